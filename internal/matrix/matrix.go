@@ -1,0 +1,161 @@
+// Package matrix is the dense form of a PromQL value over a range of steps:
+// one row per series, one column per step. An instant vector has one column,
+// and a scalar has one row with no labels.
+package matrix
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+)
+
+// AbsentBits marks a missing point. They are the bits of the stale marker,
+// which PromQL never returns and arithmetic never produces.
+const AbsentBits = value.StaleNaN
+
+// Absent is the float with AbsentBits. Test for it with IsAbsent.
+var Absent = math.Float64frombits(AbsentBits)
+
+// IsAbsent reports whether point is missing.
+func IsAbsent(point float64) bool { return math.Float64bits(point) == AbsentBits }
+
+// FillAbsent marks every point as missing.
+func FillAbsent(points []float64) {
+	absent := Absent
+	for i := range points {
+		points[i] = absent
+	}
+}
+
+// Steps is Count evaluation times, in Unix milliseconds. Interval is positive.
+type Steps struct {
+	Start    int64
+	Interval int64
+	Count    int
+}
+
+// Time returns the time of the step with the given index.
+func (s Steps) Time(index int) int64 { return s.Start + int64(index)*s.Interval }
+
+// End returns the time of the last step.
+func (s Steps) End() int64 { return s.Time(s.Count - 1) }
+
+// Slice returns the steps with indexes in [from, to).
+func (s Steps) Slice(from, to int) Steps {
+	return Steps{Start: s.Time(from), Interval: s.Interval, Count: to - from}
+}
+
+// CountThrough returns the number of steps at or before time.
+func (s Steps) CountThrough(time int64) int {
+	switch {
+	case s.Count == 0 || time < s.Start:
+		return 0
+	case time >= s.End():
+		return s.Count
+	}
+	return int((time-s.Start)/s.Interval) + 1
+}
+
+// Matrix holds len(Labels) rows of Steps.Count points.
+type Matrix struct {
+	Steps  Steps
+	Labels []labels.Labels
+	// Values is row-major. It is Absent where the series has no float point.
+	Values []float64
+	// Histograms is nil, or parallel to Values. Where an element is not nil, it
+	// is the point, and the element of Values is Absent.
+	Histograms []*histogram.FloatHistogram
+}
+
+// New returns a matrix with the given rows, in which every point is missing.
+func New(steps Steps, rows []labels.Labels) *Matrix {
+	m := &Matrix{Steps: steps, Labels: rows, Values: make([]float64, len(rows)*steps.Count)}
+	FillAbsent(m.Values)
+	return m
+}
+
+// RowCount returns the number of series.
+func (m *Matrix) RowCount() int { return len(m.Labels) }
+
+// Row returns the float points of one series. The result aliases Values.
+func (m *Matrix) Row(row int) []float64 {
+	return m.Values[row*m.Steps.Count : (row+1)*m.Steps.Count : (row+1)*m.Steps.Count]
+}
+
+// AppendRow adds a series with no points and returns its Row.
+func (m *Matrix) AppendRow(set labels.Labels) []float64 {
+	m.Labels = append(m.Labels, set)
+	m.Values = append(m.Values, make([]float64, m.Steps.Count)...)
+	if m.Histograms != nil {
+		m.Histograms = append(m.Histograms, make([]*histogram.FloatHistogram, m.Steps.Count)...)
+	}
+	points := m.Row(len(m.Labels) - 1)
+	FillAbsent(points)
+	return points
+}
+
+// Histogram returns the histogram point at row and step, or nil.
+func (m *Matrix) Histogram(row, step int) *histogram.FloatHistogram {
+	if m.Histograms == nil {
+		return nil
+	}
+	return m.Histograms[row*m.Steps.Count+step]
+}
+
+// SetHistogram makes the point at row and step a histogram.
+func (m *Matrix) SetHistogram(row, step int, point *histogram.FloatHistogram) {
+	if m.Histograms == nil {
+		m.Histograms = make([]*histogram.FloatHistogram, len(m.Values))
+	}
+	m.Histograms[row*m.Steps.Count+step] = point
+	m.Values[row*m.Steps.Count+step] = Absent
+}
+
+// HasPoint reports whether there is a float or a histogram at row and step.
+func (m *Matrix) HasPoint(row, step int) bool {
+	return !IsAbsent(m.Values[row*m.Steps.Count+step]) || m.Histogram(row, step) != nil
+}
+
+// IsRowEmpty reports whether a series has no point at any step.
+func (m *Matrix) IsRowEmpty(row int) bool {
+	for step := range m.Steps.Count {
+		if m.HasPoint(row, step) {
+			return false
+		}
+	}
+	return true
+}
+
+// SelectRows returns a new matrix with a copy of the given rows, in that order.
+func (m *Matrix) SelectRows(rows []int) *Matrix {
+	count := m.Steps.Count
+	result := &Matrix{Steps: m.Steps, Labels: make([]labels.Labels, len(rows)), Values: make([]float64, 0, len(rows)*count)}
+	for i, row := range rows {
+		result.Labels[i] = m.Labels[row]
+		result.Values = append(result.Values, m.Row(row)...)
+		if m.Histograms != nil {
+			result.Histograms = append(result.Histograms, m.Histograms[row*count:(row+1)*count]...)
+		}
+	}
+	return result
+}
+
+// SortRows returns the non-empty rows in label order. The result is m itself
+// if m is already in that form.
+func (m *Matrix) SortRows() *Matrix {
+	rows := make([]int, 0, m.RowCount())
+	for row := range m.Labels {
+		if !m.IsRowEmpty(row) {
+			rows = append(rows, row)
+		}
+	}
+	compare := func(a, b int) int { return labels.Compare(m.Labels[a], m.Labels[b]) }
+	if len(rows) == m.RowCount() && slices.IsSortedFunc(rows, compare) {
+		return m
+	}
+	slices.SortStableFunc(rows, compare)
+	return m.SelectRows(rows)
+}

@@ -1,0 +1,134 @@
+// Package topology holds the cluster-wide vocabulary: node and partition IDs,
+// epochs, the partition map, and the rule that assigns a series to a partition.
+package topology
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+)
+
+// Cluster-wide constants and defaults. Durations are in milliseconds.
+const (
+	DefaultPartitionCount = 64
+	DefaultReplicaCount   = 3
+	DefaultPartitionLabel = model.InstanceLabel
+
+	PaneWidth     int64 = 15_000
+	MaxLateness   int64 = 600_000
+	LookbackDelta int64 = 300_000
+)
+
+// NodeID identifies one data directory. It is never reused; 0 means no node.
+type NodeID uint32
+
+// PartitionID is an index into Map.Partitions.
+type PartitionID uint32
+
+// Epoch is a numbered cut through the saved samples. Reads at an epoch see no
+// timestamp after its Watermark (Unix milliseconds).
+type Epoch struct {
+	Number    uint64
+	Watermark int64
+}
+
+// Node is one member of the cluster.
+type Node struct {
+	ID            NodeID
+	PeerAddress   string
+	ClientAddress string
+	Zone          string
+	Alive         bool
+	Draining      bool
+}
+
+// Partition lists the nodes that hold one partition.
+type Partition struct {
+	Replicas []NodeID
+	Leader   NodeID // the last leader reported to the coordinator; only a hint
+}
+
+// Map is one immutable version of the membership and the replica placement.
+type Map struct {
+	Version        uint64
+	PartitionLabel string
+	Nodes          map[NodeID]Node
+	Partitions     []Partition
+}
+
+// HasReplica reports whether node holds a replica of partition.
+func (m *Map) HasReplica(partition PartitionID, node NodeID) bool {
+	return slices.Contains(m.Partitions[partition].Replicas, node)
+}
+
+// PartitionOfInstance returns the partition of every series whose partition
+// label has this non-empty value. Stored data depends on the result.
+func (m *Map) PartitionOfInstance(value []byte) PartitionID { return m.reduce(xxh3.Hash(value)) }
+
+// PartitionOfLabels returns the partition of a series. A series without the
+// partition label is assigned by all its labels but __name__ and le, which
+// keeps the series of one histogram together.
+func (m *Map) PartitionOfLabels(set labels.Labels) PartitionID {
+	if value := set.Get(m.PartitionLabel); value != "" {
+		return m.reduce(xxh3.HashString(value))
+	}
+	var hash uint64
+	set.Range(func(label labels.Label) {
+		if label.Name != model.MetricNameLabel && label.Name != model.BucketLabel && label.Value != "" {
+			hash = xxh3.HashStringSeed(label.Value, xxh3.HashStringSeed(label.Name, hash))
+		}
+	})
+	return m.reduce(hash)
+}
+
+func (m *Map) reduce(hash uint64) PartitionID {
+	index, _ := bits.Mul64(hash, uint64(len(m.Partitions)))
+	return PartitionID(index)
+}
+
+// View is one node's current knowledge of the cluster. It may be out of date,
+// so it routes requests but never decides an answer.
+type View interface {
+	LocalNode() NodeID
+	// Map returns nil until the node has joined a cluster.
+	Map() *Map
+	// Leader returns the presumed leader of a partition, or 0.
+	Leader(PartitionID) NodeID
+}
+
+// StaticView is a View of a cluster that never changes.
+type StaticView struct {
+	Node    NodeID
+	Cluster *Map
+}
+
+// LocalNode implements View.
+func (v StaticView) LocalNode() NodeID { return v.Node }
+
+// Map implements View.
+func (v StaticView) Map() *Map { return v.Cluster }
+
+// Leader implements View.
+func (v StaticView) Leader(partition PartitionID) NodeID {
+	return v.Cluster.Partitions[partition].Leader
+}
+
+// NewStaticMap returns a map of live nodes 1..len(peerAddresses), with the
+// replicas and leaders assigned round-robin.
+func NewStaticMap(peerAddresses []string, partitionCount, replicaCount int) *Map {
+	m := &Map{Version: 1, PartitionLabel: DefaultPartitionLabel, Nodes: map[NodeID]Node{}}
+	for i, address := range peerAddresses {
+		m.Nodes[NodeID(i+1)] = Node{ID: NodeID(i + 1), PeerAddress: address, Alive: true}
+	}
+	for index := range partitionCount {
+		var replicas []NodeID
+		for offset := range min(replicaCount, len(peerAddresses)) {
+			replicas = append(replicas, NodeID((index+offset)%len(peerAddresses)+1))
+		}
+		m.Partitions = append(m.Partitions, Partition{Replicas: replicas, Leader: replicas[0]})
+	}
+	return m
+}
