@@ -1,0 +1,206 @@
+package compiler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/wire"
+)
+
+// Merge is the function that combines the rows of a local expression across
+// series and partitions.
+type Merge uint8
+
+// The merge functions. Their values are part of the wire format.
+const (
+	// MergeRows keeps the rows themselves. Grouping is empty.
+	MergeRows Merge = iota
+	// MergeSum keeps the exact sum and the count of each group. If Local is a
+	// call of sum_over_time, its per-series sums are merged unrounded.
+	MergeSum
+	// MergeCount keeps the number of points of each group.
+	MergeCount
+	// MergeMin keeps the minimum of each group.
+	MergeMin
+	// MergeMax keeps the maximum of each group.
+	MergeMax
+	// MergeTopK keeps the K largest rows of each group, with all their labels.
+	// NaN ranks last, and ties rank by labels.
+	MergeTopK
+	// MergeBottomK is MergeTopK for the K smallest rows.
+	MergeBottomK
+	// MergeSketch pools the samples of each group in a quantile sketch. Local is
+	// a range selector.
+	MergeSketch
+)
+
+var mergeNames = [...]string{"rows", "sum", "count", "min", "max", "topk", "bottomk", "sketch"}
+
+// String returns the name of the merge function.
+func (m Merge) String() string { return mergeNames[m] }
+
+// Summary is the unit of evaluation and of placement: a local expression, and
+// the way its rows are grouped and merged. Treat it as immutable.
+type Summary struct {
+	// Local is the normal form of a PromQL expression that never combines series
+	// with different values of the partition label. See local.go for its grammar.
+	Local string
+	Merge Merge
+	// Grouping is sorted and has no duplicates. It lists the labels that identify
+	// a group or, with Without, the labels that are removed along with __name__.
+	Grouping []string
+	Without  bool
+	// K is positive for MergeTopK and MergeBottomK, and 0 otherwise.
+	K int
+}
+
+// Fingerprint identifies a Summary, on every node and across restarts.
+type Fingerprint uint64
+
+// String returns 16 hexadecimal digits.
+func (f Fingerprint) String() string { return fmt.Sprintf("%016x", uint64(f)) }
+
+// Fingerprint returns the hash of the wire form of s.
+func (s Summary) Fingerprint() Fingerprint {
+	var buffer [256]byte
+	encoder := wire.Encoder{Bytes: buffer[:0]}
+	s.Encode(&encoder)
+	return Fingerprint(xxh3.Hash(encoder.Bytes))
+}
+
+// Equal reports whether s and other are the same summary.
+func (s Summary) Equal(other Summary) bool {
+	return s.Local == other.Local && s.Merge == other.Merge && s.Without == other.Without &&
+		s.K == other.K && slices.Equal(s.Grouping, other.Grouping)
+}
+
+// String returns s in PromQL-like notation, for people.
+func (s Summary) String() string {
+	if s.Merge == MergeRows {
+		return s.Local
+	}
+	clause, parameter := "", ""
+	if s.Without {
+		clause = " without (" + strings.Join(s.Grouping, ", ") + ") "
+	} else if len(s.Grouping) > 0 {
+		clause = " by (" + strings.Join(s.Grouping, ", ") + ") "
+	}
+	if s.K > 0 {
+		parameter = fmt.Sprintf("%d, ", s.K)
+	}
+	return s.Merge.String() + clause + "(" + parameter + s.Local + ")"
+}
+
+// Encode appends the wire form of s. The enclosing message carries the version.
+//
+//	| local: text | merge: byte | grouping: texts | without: bool | k: uvarint |
+func (s Summary) Encode(encoder *wire.Encoder) {
+	encoder.Text(s.Local)
+	encoder.Byte(byte(s.Merge))
+	encoder.Texts(s.Grouping)
+	encoder.Bool(s.Without)
+	encoder.Count(s.K)
+}
+
+// DecodeSummary reads what Encode wrote. Errors are recorded in decoder.
+func DecodeSummary(decoder *wire.Decoder) Summary {
+	s := Summary{Local: decoder.Text(), Merge: Merge(decoder.Byte()), Grouping: decoder.Texts(), Without: decoder.Bool()}
+	k := decoder.Uvarint()
+	if s.Merge > MergeSketch || k > maxK {
+		decoder.Failf("summary has merge function %d and k %d", uint8(s.Merge), k)
+		return Summary{}
+	}
+	s.K = int(k)
+	return s
+}
+
+// maxK is the largest K of a Summary.
+const maxK = 1 << 30
+
+// ParseLocal returns the syntax tree of Local. The tree is cached and shared:
+// the caller must not modify it. It may hold parser.ParenExpr nodes.
+func (s Summary) ParseLocal() (parser.Expr, error) {
+	if expression, found := localTrees.Get(s.Local); found {
+		return expression, nil
+	}
+	expression, err := promQLParser.ParseExpr(s.Local)
+	if err != nil {
+		return nil, fmt.Errorf("parse local expression %q: %w", s.Local, err)
+	}
+	localTrees.Put(s.Local, expression, len(s.Local))
+	return expression, nil
+}
+
+// localTrees is bounded by the total length of the cached texts.
+var localTrees = NewCache[string, parser.Expr](8 << 20)
+
+// Selectors returns the selectors of Local, which the caller must not modify,
+// or nil if Local does not parse.
+func (s Summary) Selectors() []*parser.VectorSelector {
+	expression, err := s.ParseLocal()
+	if err != nil {
+		return nil
+	}
+	return listSelectors(expression)
+}
+
+// MetricNames returns the sorted, distinct metric names that Local selects. A
+// selector with no single name contributes the empty string.
+func (s Summary) MetricNames() []string {
+	var names []string
+	for _, selector := range s.Selectors() {
+		names = append(names, selector.Name)
+	}
+	return sortDistinct(names)
+}
+
+// PinnedValues returns the sorted values of label to which every selector of
+// Local is restricted. pinned is false if any selector can match another value,
+// or a series without the label.
+func (s Summary) PinnedValues(label string) (values []string, pinned bool) {
+	selectors := s.Selectors()
+	for _, selector := range selectors {
+		selectorValues, found := FindPinnedValues(selector.LabelMatchers, label)
+		if !found {
+			return nil, false
+		}
+		values = append(values, selectorValues...)
+	}
+	return sortDistinct(values), len(selectors) > 0
+}
+
+// FindPinnedValues returns a finite superset of the values of label that
+// matchers accept, if there is one without the empty value.
+func FindPinnedValues(matchers []*labels.Matcher, label string) (values []string, pinned bool) {
+	for _, matcher := range matchers {
+		switch {
+		case matcher.Name != label || matcher.Matches(""):
+		case matcher.Type == labels.MatchEqual:
+			return []string{matcher.Value}, true
+		case matcher.Type == labels.MatchRegexp && len(matcher.SetMatches()) > 0:
+			values, pinned = matcher.SetMatches(), true
+		}
+	}
+	return values, pinned
+}
+
+func listSelectors(expression parser.Expr) []*parser.VectorSelector {
+	var selectors []*parser.VectorSelector
+	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			selectors = append(selectors, selector)
+		}
+		return nil
+	})
+	return selectors
+}
+
+// sortDistinct returns a sorted copy of values without duplicates, or nil.
+func sortDistinct(values []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}

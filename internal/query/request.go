@@ -1,0 +1,87 @@
+package query
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// Published is a published epoch and the state of the producers at its watermark.
+type Published struct {
+	Epoch            topology.Epoch
+	Producers        int
+	LaggingProducers int
+}
+
+// Consistency selects the epoch of a request, and bounds its duration. The zero
+// value reads the newest published epoch, with Limits.Timeout.
+type Consistency struct {
+	// MinWatermark, if not nil, makes the request wait for an epoch that was
+	// opened after it arrived and whose watermark has reached this time.
+	MinWatermark *int64
+	// At, if not nil, is the epoch to read. Rule evaluation sets it.
+	At *Published
+	// Timeout, if positive, shortens Limits.Timeout.
+	Timeout time.Duration
+}
+
+// Request is an instant or a range query. Times are Unix milliseconds.
+type Request struct {
+	Consistency
+	Query string
+	// Time is the time of an instant query; nil means the watermark.
+	Time *int64
+	// Start, End and Step define the steps of a range query.
+	Start, End, Step int64
+	// Limit, if positive, truncates the result to that many series.
+	Limit int
+}
+
+// Coverage states what an answer covers.
+type Coverage struct {
+	Published
+	// QuantileError is the relative error of the answer; 0 when it is exact.
+	QuantileError float64
+}
+
+// Result is the answer to a query. It may share memory with other results, so
+// the caller must not modify it.
+type Result struct {
+	Type parser.ValueType
+	// Matrix holds a scalar (one row, one step), a vector (one step) or the
+	// result of a range query, with no empty row, in the order to print. It is
+	// nil for a string, and for an instant query whose type is a range vector.
+	Matrix *matrix.Matrix
+	// Samples holds the result of an instant query whose type is a range vector.
+	Samples promql.Matrix
+	// String holds a string result.
+	String string
+	// Time is the evaluation time of an instant query.
+	Time            int64
+	Coverage        Coverage
+	Warnings, Infos []string
+}
+
+// MetadataRequest selects series for Series, LabelNames and LabelValues.
+type MetadataRequest struct {
+	Consistency
+	// Selectors are alternatives. None selects every series.
+	Selectors [][]*labels.Matcher
+	// Start and End are inclusive; use math.MinInt64 and math.MaxInt64 for no bound.
+	Start, End int64
+	// Limit, if positive, truncates the result, with a warning.
+	Limit int
+}
+
+// MetadataResult is a sorted answer to a MetadataRequest.
+type MetadataResult struct {
+	Series          []labels.Labels // from Series
+	Values          []string        // from LabelNames and LabelValues
+	Coverage        Coverage
+	Warnings, Infos []string
+}
