@@ -1,0 +1,136 @@
+// Package store holds the series and samples of one partition replica.
+//
+// # Contract
+//
+// One goroutine at a time calls the writer methods: CreateSeries, the Append
+// methods, ProducerOf, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint and
+// Checkpoint. Every other method is safe for concurrent use and does not block
+// the writer for longer than an index lookup.
+//
+// Series IDs, outcomes and the samples visible at an epoch depend only on the
+// sequence of writer calls. They do not depend on when checkpoints, compactions
+// or restarts happen, so all replicas of one log agree on them.
+//
+// A Store has no log. Its durable state is the manifest and the files of its
+// last Checkpoint; the caller replays the writer calls that followed.
+//
+// # File lifetime
+//
+// Files are immutable and their names are never reused. Once a checkpoint has
+// listed a file, the caller owns it: the Store never deletes it, and the caller
+// may delete it as soon as a newer durable checkpoint no longer lists it, even
+// while readers are open. The Store deletes only files that no checkpoint has
+// listed.
+//
+// docs/storage-formats.md describes the data structures and the file formats.
+package store
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/errid"
+)
+
+// SeriesID identifies a series in one partition. IDs are assigned sequentially
+// from 0, are equal on all replicas, survive restarts and are never reused: a
+// label set keeps its ID until retention has removed all of its samples.
+type SeriesID = uint32
+
+// NoSeries is the SeriesID of a label set that the Store does not hold.
+const NoSeries = ^SeriesID(0)
+
+// ProducerID is a 64-bit hash of the job and instance labels of a series.
+type ProducerID = uint64
+
+// Outcome is the result of appending one sample.
+type Outcome uint8
+
+const (
+	// Saved means that the sample is new and was stored.
+	Saved Outcome = iota
+	// Duplicate means that the same value is already stored at that timestamp.
+	Duplicate
+	// Conflict means that another value is stored at that timestamp.
+	Conflict
+	// TooLate means that the sample is outside the lateness window or retention.
+	TooLate
+	// Retry means that the sample was not stored, because its SeriesID was removed
+	// by retention after it was resolved, or because Store.Err is not nil.
+	Retry
+)
+
+// Flags modify an append.
+type Flags uint8
+
+// BypassLateness accepts a sample of any age within retention.
+const BypassLateness Flags = 1
+
+var (
+	// ErrCorrupt reports a missing file, or a file or manifest that fails
+	// validation. The replica must be restored from a peer.
+	ErrCorrupt = errid.Define("store-corrupt", errid.Unavailable)
+	// ErrEpochUnavailable reports an epoch whose barrier has not been applied,
+	// or one that is older than Options.EpochRetention.
+	ErrEpochUnavailable = errid.Define("store-epoch-unavailable", errid.Unavailable)
+	// ErrClosed reports a call on a closed Store.
+	ErrClosed = errid.Define("store-closed", errid.Unavailable)
+)
+
+// Options configure a Store. The zero value of a field selects its default.
+type Options struct {
+	// Lateness is how far a new sample may be behind the last barrier's watermark.
+	// It must be equal on all replicas. The default is 10 minutes.
+	Lateness time.Duration
+	// EpochRetention is how long an epoch stays readable after a newer barrier
+	// was applied. The default is 10 minutes.
+	EpochRetention time.Duration
+	// MinHeadBytes is the size below which the head never asks for a checkpoint
+	// because of its size. The default is 512 KiB.
+	MinHeadBytes int
+	// OnCorruption, if set, is called once, on any goroutine, when the open Store
+	// finds a corrupt file. It must not block or call the Store.
+	OnCorruption func(error)
+	// Logger receives compaction failures. The default discards them.
+	Logger *slog.Logger
+}
+
+// Samples are the samples of one series in a scan. The slices are read-only and
+// valid until the visitor returns.
+type Samples struct {
+	// Timestamps is strictly ascending and never empty.
+	Timestamps []int64
+	// Values is parallel to Timestamps, except in Reader.ScanCounters. It includes
+	// stale markers. A histogram sample has the value 0.
+	Values []float64
+	// Histograms is nil if every sample is a float. Otherwise it is parallel to
+	// Timestamps, with nil for a float sample. The visitor may keep the elements.
+	Histograms []*histogram.FloatHistogram
+	// Token is nonzero. Within one scan, equal tokens imply equal Timestamps.
+	Token uint64
+	// MayHaveNaN is false only if Values holds no NaN, and so no stale marker.
+	MayHaveNaN bool
+}
+
+// LateChange is the time range of the late samples of one series.
+type LateChange struct {
+	ID               SeriesID
+	MinTime, MaxTime int64
+}
+
+// Stats describe the size of a Store. They differ between replicas.
+type Stats struct {
+	// ActiveSeries estimates the number of series that receive samples.
+	ActiveSeries int
+	// IndexedSeries counts the series within retention, inactive ones included.
+	IndexedSeries int
+	// HeadBytes is the memory of the samples that are not yet in a block.
+	HeadBytes int64
+	// BlockBytes and IndexBytes are the sizes of the files in use.
+	BlockBytes, IndexBytes int64
+	// BlockCount and BlockSamples count the block files and their samples.
+	BlockCount   int
+	BlockSamples int64
+}
