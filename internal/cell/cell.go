@@ -1,0 +1,133 @@
+// Package cell holds the partial results of summaries.
+//
+// A cell is the state of one merge function for one group at one step. Cells
+// merge in any order with the same result, bit for bit (invariant I6), and are
+// rounded once, by Finalize.
+//
+// A Table is the groups-by-steps array of cells that a partition computes, and
+// that nodes exchange and merge. A History is the table of a maintained
+// summary: it slides forward by Deltas, and stays readable at recent epochs.
+package cell
+
+import (
+	"fmt"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/errid"
+)
+
+// ErrDuplicateLabelSet reports two rows with equal labels at one step.
+var ErrDuplicateLabelSet = errid.Define("duplicate-label-set", errid.Execution)
+
+// Merge is a merge function. The values are part of wire formats.
+type Merge uint8
+
+// The merge functions.
+const (
+	// Sum is an exact sum and a count. It serves sum, avg, count and group.
+	Sum Merge = iota
+	// Count serves count and group.
+	Count
+	// Min and Max ignore NaN unless every value is NaN. -0 is less than +0.
+	Min
+	Max
+	// TopK and BottomK keep K series per group. NaN ranks last in both, and of
+	// two equal values, the one with the lower labels ranks first.
+	TopK
+	BottomK
+	// Sketch pools values for quantiles.
+	Sketch
+	// Rows keeps the series themselves: each series is its own group.
+	Rows
+)
+
+var mergeNames = [...]string{"sum", "count", "min", "max", "topk", "bottomk", "sketch", "rows"}
+
+// IsValid reports whether m is one of the merge functions.
+func (m Merge) IsValid() bool { return int(m) < len(mergeNames) }
+
+func (m Merge) String() string {
+	if !m.IsValid() {
+		return fmt.Sprintf("merge(%d)", uint8(m))
+	}
+	return mergeNames[m]
+}
+
+// Spec is the type of a cell.
+type Spec struct {
+	Merge Merge
+	// K is the number of series that TopK and BottomK keep.
+	K int
+}
+
+// Function selects the value that Finalize computes from a cell.
+type Function uint8
+
+// The output functions.
+const (
+	// OutputValue is the merge function's own result: the sum, count, minimum,
+	// maximum or rows.
+	OutputValue Function = iota
+	// OutputMean is the mean of a Sum cell.
+	OutputMean
+	// OutputCount is the number of contributions to a Sum or Count cell.
+	OutputCount
+	// OutputGroup is 1 for every non-empty Sum or Count cell.
+	OutputGroup
+	// OutputQuantile is a quantile of a Sketch cell.
+	OutputQuantile
+)
+
+// Output describes how cells become floats. The zero value is OutputValue.
+type Output struct {
+	Function Function
+	// Quantile is the parameter of OutputQuantile.
+	Quantile float64
+}
+
+// Projection derives the cells of one summary from those of a more detailed
+// one. The zero value is the identity.
+type Projection struct {
+	// Filter keeps the groups whose labels satisfy every matcher.
+	Filter []*labels.Matcher
+	// Regroup merges the groups that agree on the labels in Grouping or, if
+	// Without is set, on all other labels.
+	Regroup  bool
+	Grouping []string
+	Without  bool
+	// Window, if not zero, makes the cell at time t the merge of the source's
+	// cells in (t-Window, t]. It is a multiple of the source's step interval.
+	Window int64
+}
+
+// getGroupLabels returns the labels of the group that source is merged into.
+func (p *Projection) getGroupLabels(source labels.Labels, builder *labels.Builder) labels.Labels {
+	if !p.Regroup {
+		return source
+	}
+	builder.Reset(source)
+	if p.Without {
+		return builder.Del(p.Grouping...).Labels()
+	}
+	return builder.Keep(p.Grouping...).Labels()
+}
+
+// Delta is the change of a summary from one epoch to a later one. Any table
+// may be nil.
+type Delta struct {
+	// Appended holds the steps after the earlier epoch's watermark, evaluated
+	// at the later epoch.
+	Appended *Table
+	// Retracted and Added hold the contributions of the series that late
+	// samples changed, at the earlier and at the later epoch. They cover the
+	// same series and the same steps, none after the earlier watermark.
+	Retracted, Added *Table
+}
+
+// Merge adds the tables of other, which the caller must not use afterwards.
+func (d *Delta) Merge(other Delta) {
+	d.Appended = MergeTables(d.Appended, other.Appended)
+	d.Retracted = MergeTables(d.Retracted, other.Retracted)
+	d.Added = MergeTables(d.Added, other.Added)
+}

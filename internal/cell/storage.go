@@ -1,0 +1,160 @@
+package cell
+
+import (
+	"panedb/internal/exactsum"
+	"panedb/internal/matrix"
+	"panedb/internal/wire"
+)
+
+// storage is a flat array of the cells of one merge function. A source passed
+// to a method has the same Spec as the receiver, and is a different array.
+type storage interface {
+	// grow appends count empty cells.
+	grow(count int)
+	// clear empties the cells in [from, to).
+	clear(from, to int)
+	isEmpty(index int) bool
+	// addRange adds values[i] to the cell first+i, unless it is absent.
+	addRange(first int, values []float64)
+	// merge adds the cell from+i*stride of source to the cell first+i, for each
+	// i below count.
+	merge(first int, source storage, from, stride, count int)
+	// correct replaces the contribution retracted[from] to the cell at index by
+	// added[from]. It reports false if the cell must be recomputed instead.
+	correct(index int, retracted, added storage, from int) bool
+	// finalize sets results[i] to the output of the cell from+i*stride, or to
+	// matrix.Absent. It reports false if a cell holds duplicate rows.
+	finalize(results []float64, from, stride int, output Output) bool
+	encode(encoder *wire.Encoder, from, to int)
+	// decode reads what encode wrote into empty cells.
+	decode(decoder *wire.Decoder, from, to int)
+	// getBytes returns the approximate heap size.
+	getBytes() int
+}
+
+// retractable is a storage whose merge has an inverse.
+type retractable interface {
+	retract(first int, source storage, from, stride, count int)
+}
+
+func newStorage(spec Spec) storage {
+	switch spec.Merge {
+	case Sum:
+		return &sumStorage{}
+	case Count:
+		return &countStorage{}
+	case Min, Max:
+		return &extremeStorage{isMin: spec.Merge == Min}
+	case TopK, BottomK:
+		return &rankStorage{limit: spec.K, isBottom: spec.Merge == BottomK}
+	case Sketch:
+		return &sketchStorage{}
+	default:
+		return &rowStorage{}
+	}
+}
+
+// sumStorage holds Sum cells.
+type sumStorage struct{ sums exactsum.Vector }
+
+func (s *sumStorage) grow(count int)                       { s.sums.Grow(count) }
+func (s *sumStorage) clear(from, to int)                   { s.sums.Clear(from, to) }
+func (s *sumStorage) isEmpty(index int) bool               { return s.sums.Counts()[index] == 0 }
+func (s *sumStorage) addRange(first int, values []float64) { s.sums.AddRange(first, values) }
+func (s *sumStorage) getBytes() int                        { return s.sums.Bytes() }
+
+func (s *sumStorage) merge(first int, source storage, from, stride, count int) {
+	s.sums.Merge(first, &source.(*sumStorage).sums, from, stride, count)
+}
+
+func (s *sumStorage) retract(first int, source storage, from, stride, count int) {
+	s.sums.Retract(first, &source.(*sumStorage).sums, from, stride, count)
+}
+
+func (s *sumStorage) correct(index int, retracted, added storage, from int) bool {
+	s.merge(index, added, from, 1, 1)
+	s.retract(index, retracted, from, 1, 1)
+	return true
+}
+
+func (s *sumStorage) finalize(results []float64, from, stride int, output Output) bool {
+	switch output.Function {
+	case OutputMean:
+		s.sums.Mean(results, from, stride)
+	case OutputCount, OutputGroup:
+		finalizeCounts(results, s.sums.Counts()[from:], stride, output)
+	default:
+		s.sums.Round(results, from, stride)
+	}
+	return true
+}
+
+func (s *sumStorage) encode(encoder *wire.Encoder, from, to int) { s.sums.Encode(encoder, from, to) }
+func (s *sumStorage) decode(decoder *wire.Decoder, from, to int) { s.sums.Decode(decoder, from, to) }
+
+// countStorage holds Count cells.
+type countStorage struct{ counts []int32 }
+
+func (s *countStorage) grow(count int)         { s.counts = append(s.counts, make([]int32, count)...) }
+func (s *countStorage) clear(from, to int)     { clear(s.counts[from:to]) }
+func (s *countStorage) isEmpty(index int) bool { return s.counts[index] == 0 }
+func (s *countStorage) getBytes() int          { return 4 * cap(s.counts) }
+
+func (s *countStorage) addRange(first int, values []float64) {
+	counts := s.counts[first:][:len(values)]
+	for i, value := range values {
+		if !matrix.IsAbsent(value) {
+			counts[i]++
+		}
+	}
+}
+
+func (s *countStorage) merge(first int, source storage, from, stride, count int) {
+	counts := source.(*countStorage).counts
+	for i := range count {
+		s.counts[first+i] += counts[from+i*stride]
+	}
+}
+
+func (s *countStorage) retract(first int, source storage, from, stride, count int) {
+	counts := source.(*countStorage).counts
+	for i := range count {
+		s.counts[first+i] -= counts[from+i*stride]
+	}
+}
+
+func (s *countStorage) correct(index int, retracted, added storage, from int) bool {
+	s.merge(index, added, from, 1, 1)
+	s.retract(index, retracted, from, 1, 1)
+	return true
+}
+
+func (s *countStorage) finalize(results []float64, from, stride int, output Output) bool {
+	finalizeCounts(results, s.counts[from:], stride, output)
+	return true
+}
+
+func finalizeCounts(results []float64, counts []int32, stride int, output Output) {
+	for i := range results {
+		switch count := counts[i*stride]; {
+		case count == 0:
+			results[i] = matrix.Absent
+		case output.Function == OutputGroup:
+			results[i] = 1
+		default:
+			results[i] = float64(uint32(count))
+		}
+	}
+}
+
+func (s *countStorage) encode(encoder *wire.Encoder, from, to int) {
+	for _, count := range s.counts[from:to] {
+		encoder.Uvarint(uint64(uint32(count)))
+	}
+}
+
+func (s *countStorage) decode(decoder *wire.Decoder, from, to int) {
+	for index := from; index < to; index++ {
+		s.counts[index] = int32(decoder.Uvarint())
+	}
+}

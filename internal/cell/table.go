@@ -1,0 +1,243 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/exactsum"
+	"panedb/internal/matrix"
+)
+
+// Table is an array of cells with one row per group and one column per step.
+// Groups are numbered from 0 in the order of their creation. Two groups may
+// have equal labels; Merge and Finalize treat them as one.
+//
+// Methods that only read a Table are safe for concurrent use.
+type Table struct {
+	spec   Spec
+	steps  matrix.Steps
+	groups []labels.Labels
+	// groupIndexes covers groups[:indexedCount]. Group extends it on demand.
+	groupIndexes map[labels.Labels]int
+	indexedCount int
+	cells        storage
+}
+
+// NewTable returns a table with no groups.
+func NewTable(spec Spec, steps matrix.Steps) *Table {
+	return &Table{spec: spec, steps: steps, cells: newStorage(spec)}
+}
+
+// Spec returns the type of the cells.
+func (t *Table) Spec() Spec { return t.spec }
+
+// Steps returns the times of the columns.
+func (t *Table) Steps() matrix.Steps { return t.steps }
+
+// GroupCount returns the number of rows.
+func (t *Table) GroupCount() int { return len(t.groups) }
+
+// GroupLabels returns the labels of a group.
+func (t *Table) GroupLabels(group int) labels.Labels { return t.groups[group] }
+
+// groupOverheadBytes approximates the labels and the index entry of a group.
+const groupOverheadBytes = 160
+
+// Bytes returns the approximate heap size.
+func (t *Table) Bytes() int { return t.cells.getBytes() + groupOverheadBytes*len(t.groups) }
+
+// Group returns the group with the given labels, and creates it if necessary.
+// In a Rows table, create a group only for a series that has a point.
+func (t *Table) Group(set labels.Labels) int {
+	if t.groupIndexes == nil {
+		t.groupIndexes = make(map[labels.Labels]int, len(t.groups))
+	}
+	for ; t.indexedCount < len(t.groups); t.indexedCount++ {
+		t.groupIndexes[t.groups[t.indexedCount]] = t.indexedCount
+	}
+	if group, found := t.groupIndexes[set]; found {
+		return group
+	}
+	return t.AppendGroups(set)
+}
+
+// AppendGroups creates one group per label set, with no lookup, and returns
+// the index of the first. It suits a caller that caches its group mapping.
+func (t *Table) AppendGroups(sets ...labels.Labels) int {
+	first := len(t.groups)
+	t.groups = append(t.groups, sets...)
+	t.cells.grow(len(sets) * t.steps.Count)
+	return first
+}
+
+// AddRow adds one series to a group: values[i] to the cell of step i, unless it
+// is matrix.Absent. TopK and BottomK tables use OfferRow instead.
+func (t *Table) AddRow(group int, values []float64) { t.AddRange(group, 0, values) }
+
+// AddRange is AddRow for the steps from firstStep on.
+func (t *Table) AddRange(group, firstStep int, values []float64) {
+	t.cells.addRange(group*t.steps.Count+firstStep, values)
+}
+
+// Add is AddRow for a single step.
+func (t *Table) Add(group, step int, value float64) {
+	t.AddColumn(step, []int32{int32(group)}, []float64{value})
+}
+
+// AddColumn adds many series at one step: values[i] to groups[i], unless the
+// value is matrix.Absent or the group is negative.
+func (t *Table) AddColumn(step int, groups []int32, values []float64) {
+	values, stride := values[:len(groups)], t.steps.Count
+	switch cells := t.cells.(type) {
+	case *sumStorage:
+		cells.sums.AddScattered(step, stride, groups, values)
+	case *countStorage:
+		addColumn(groups, step, stride, func(index, i int) { cells.addRange(index, values[i:i+1]) })
+	case *extremeStorage:
+		addColumn(groups, step, stride, func(index, i int) { cells.addRange(index, values[i:i+1]) })
+	case *rowStorage:
+		addColumn(groups, step, stride, func(index, i int) { cells.addRange(index, values[i:i+1]) })
+	case *sketchStorage:
+		addColumn(groups, step, stride, func(index, i int) { cells.addRange(index, values[i:i+1]) })
+	case *rankStorage:
+		addColumn(groups, step, stride, func(index, i int) { cells.addRange(index, values[i:i+1]) })
+	}
+}
+
+// addColumn is inlined into each case of AddColumn, which makes the calls to
+// addRange direct and keeps their arguments off the heap.
+func addColumn(groups []int32, step, stride int, add func(index, i int)) {
+	for i, group := range groups {
+		if group >= 0 {
+			add(int(group)*stride+step, i)
+		}
+	}
+}
+
+// AddSamples adds the raw samples of one series and window to one cell, with
+// no intermediate rounding. In a Sum table they count as one contribution. The
+// samples must not include stale markers.
+func (t *Table) AddSamples(group, step int, samples []float64) {
+	if t.spec.Merge == Sum && len(samples) > 0 {
+		var sum exactsum.Sum
+		sum.AddAll(samples)
+		t.AddSum(group, step, &sum)
+		return
+	}
+	for _, sample := range samples {
+		t.Add(group, step, sample)
+	}
+}
+
+// AddSum adds an unrounded sum to one cell of a Sum table, as one contribution.
+func (t *Table) AddSum(group, step int, sum *exactsum.Sum) {
+	t.cells.(*sumStorage).sums.AddSum(group*t.steps.Count+step, sum)
+}
+
+// OfferRow is AddRow for TopK and BottomK tables. It calls getLabels, for the
+// labels of the series, at most once and only if a value can enter its cell.
+func (t *Table) OfferRow(group int, values []float64, getLabels func() labels.Labels) {
+	t.OfferRange(group, 0, values, getLabels)
+}
+
+// OfferRange is OfferRow for the steps from firstStep on.
+func (t *Table) OfferRange(group, firstStep int, values []float64, getLabels func() labels.Labels) {
+	t.cells.(*rankStorage).offerRange(group*t.steps.Count+firstStep, values, getLabels)
+}
+
+// getOccupiedRange returns the smallest range of steps that holds all
+// non-empty cells of a group. The range is empty if there are none.
+func (t *Table) getOccupiedRange(group int) (from, to int) {
+	first := group * t.steps.Count
+	to = t.steps.Count
+	for to > 0 && t.cells.isEmpty(first+to-1) {
+		to--
+	}
+	for from < to && t.cells.isEmpty(first+from) {
+		from++
+	}
+	return from, to
+}
+
+// getStepOffset returns the index that the first step of other has in t.
+func (t *Table) getStepOffset(other *Table) int {
+	if other.steps.Start == t.steps.Start {
+		return 0
+	}
+	return int((other.steps.Start - t.steps.Start) / t.steps.Interval)
+}
+
+// Merge adds the cells of other, which has the same Spec, and whose steps are
+// a contiguous part of t's steps.
+func (t *Table) Merge(other *Table) {
+	offset := t.getStepOffset(other)
+	for group, set := range other.groups {
+		if from, to := other.getOccupiedRange(group); from < to {
+			first := t.Group(set)*t.steps.Count + offset
+			t.cells.merge(first+from, other.cells, group*other.steps.Count+from, 1, to-from)
+		}
+	}
+}
+
+// MergeTables returns the merge of two tables whose steps lie on one grid.
+// Either may be nil. The result may be one of them, modified.
+func MergeTables(a, b *Table) *Table {
+	switch {
+	case a == nil || b != nil && a.steps.Count == 0:
+		return b
+	case b == nil || b.steps.Count == 0:
+		return a
+	}
+	steps := unionSteps(a.steps, b.steps)
+	if a.steps != steps {
+		a, b = b, a
+	}
+	if a.steps != steps {
+		union := NewTable(a.spec, steps)
+		union.Merge(a)
+		a = union
+	}
+	a.Merge(b)
+	return a
+}
+
+// unionSteps returns the shortest steps that include a and b.
+func unionSteps(a, b matrix.Steps) matrix.Steps {
+	start := min(a.Start, b.Start)
+	return matrix.Steps{Start: start, Interval: a.Interval, Count: int((max(a.End(), b.End())-start)/a.Interval) + 1}
+}
+
+// Finalize rounds the cells. The rows of the result are non-empty and in label
+// order. For TopK and BottomK they are the member series, not the groups.
+func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
+	order := make([]int, 0, len(t.groups))
+	for group := range t.groups {
+		if from, to := t.getOccupiedRange(group); from < to {
+			order = append(order, group)
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return labels.Compare(t.groups[a], t.groups[b]) })
+	for i := 1; i < len(order); i++ {
+		if t.groups[order[i-1]] == t.groups[order[i]] {
+			distinct := NewTable(t.spec, t.steps)
+			distinct.Merge(t)
+			return distinct.Finalize(output)
+		}
+	}
+	if ranks, isRanked := t.cells.(*rankStorage); isRanked {
+		return ranks.toRows(t.steps).Finalize(output)
+	}
+	result := &matrix.Matrix{Steps: t.steps, Labels: make([]labels.Labels, len(order)), Values: make([]float64, len(order)*t.steps.Count)}
+	for row, group := range order {
+		result.Labels[row] = t.groups[group]
+		if !t.cells.finalize(result.Row(row), group*t.steps.Count, 1, output) {
+			return nil, newDuplicateError(t.groups[group])
+		}
+	}
+	return result, nil
+}
+
+func newDuplicateError(set labels.Labels) error {
+	return ErrDuplicateLabelSet.Errorf("vector cannot contain metrics with the same labelset: %s", set)
+}
