@@ -1,0 +1,283 @@
+// Package batch holds the decoded form of one write request, whatever its wire
+// format: a flat, pointer-free list of samples, each with the hash and the
+// partition of its series, and a count of the samples refused so far.
+//
+// A Batch is reused between requests, so decoding allocates nothing per float
+// sample. Labels are not validated here. Only the key of a series that its
+// partition does not know yet needs LabelLimits.ValidateKey, because a key
+// that fails it is never stored.
+package batch
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/model/value"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/topology"
+)
+
+// MaxClockLead is how far ahead of the clock a timestamp may be, in milliseconds.
+const MaxClockLead int64 = 600_000
+
+// Memory charged for each element, including its copies on the way to the log.
+const (
+	rowBytes        = 128
+	labelBytes      = 48
+	metadataBytes   = 128
+	reservationStep = 64 << 10
+)
+
+// Series identifies the series of a sample.
+type Series struct {
+	Hash      serieskey.Hash
+	Partition topology.PartitionID
+	// The key is Buffer[keyOffset:keyOffset+keyLength].
+	keyOffset, keyLength uint32
+}
+
+// Row is one sample.
+type Row struct {
+	Hash                 serieskey.Hash
+	Timestamp            int64
+	Value                float64
+	Partition            topology.PartitionID
+	keyOffset, keyLength uint32
+	histogramNumber      uint32 // index into Batch.histograms plus 1; 0 for a float sample
+}
+
+// Metadata describes one metric family. Its strings may alias Batch.Buffer.
+type Metadata struct {
+	Family string
+	metadata.Metadata
+}
+
+// Reserver admits the memory of a request.
+type Reserver interface {
+	// Reserve adds size bytes to the reservation, or returns the reason why not.
+	Reserve(size int64) error
+}
+
+// Batch is one decoded request. Call Reset before use.
+type Batch struct {
+	// Buffer starts with the request body. Keys that the body does not contain
+	// verbatim are appended to it.
+	Buffer   []byte
+	Rows     []Row
+	Metadata []Metadata
+	Refusals Refusals
+	// Now is the arrival time of the request, in Unix milliseconds.
+	Now int64
+	// SeriesMajor is set if consecutive rows belong to the same series.
+	SeriesMajor bool
+
+	cluster       *topology.Map
+	histograms    []*histogram.FloatHistogram
+	labels        []label
+	reserver      Reserver
+	usedBytes     int64
+	reservedBytes int64
+	err           error
+}
+
+type label struct{ name, value []byte }
+
+// Reset empties the batch and keeps its capacity. A nil reserver admits everything.
+func (b *Batch) Reset(cluster *topology.Map, now int64, reserver Reserver) {
+	clear(b.Metadata)
+	*b = Batch{
+		Buffer: b.Buffer[:0], Rows: b.Rows[:0], Metadata: b.Metadata[:0], labels: b.labels[:0],
+		Now: now, cluster: cluster, reserver: reserver,
+	}
+}
+
+// Err returns the error of the first failed Charge. From then on the batch is
+// incomplete and must not be written.
+func (b *Batch) Err() error { return b.err }
+
+// Charge accounts for size more bytes and reports whether they are admitted.
+func (b *Batch) Charge(size int) bool {
+	b.usedBytes += int64(size)
+	return b.usedBytes <= b.reservedBytes || b.extendReservation()
+}
+
+func (b *Batch) extendReservation() bool {
+	size := b.usedBytes - b.reservedBytes + reservationStep
+	if b.err == nil && b.usedBytes > math.MaxUint32 {
+		b.err = ErrRequestTooLarge.Errorf("the decoded request is larger than 4 GiB; split it")
+	}
+	if b.err == nil && b.reserver != nil {
+		b.err = b.reserver.Reserve(size)
+	}
+	if b.err != nil {
+		return false
+	}
+	b.reservedBytes += size
+	return true
+}
+
+// PartitionLabel returns the name of the label that selects the partition.
+func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
+
+// BindKey returns the series whose canonical key is Buffer[offset:offset+length].
+// instance is the value of its partition label, or empty.
+func (b *Batch) BindKey(offset, length int, instance []byte) Series {
+	key := b.Buffer[offset : offset+length]
+	series := Series{Hash: serieskey.Sum(key), keyOffset: uint32(offset), keyLength: uint32(length)}
+	if len(instance) > 0 {
+		series.Partition = b.cluster.PartitionOfInstance(instance)
+	} else {
+		series.Partition = b.cluster.PartitionOfLabels(serieskey.ToLabels(key))
+	}
+	return series
+}
+
+// AddLabel adds a label, in any order, to the series that the next call to
+// BindAddedLabels returns. A label with an empty value is ignored.
+func (b *Batch) AddLabel(name, value []byte) {
+	if len(value) == 0 || len(b.labels) == cap(b.labels) && !b.Charge(labelBytes*len(b.labels)) {
+		return
+	}
+	b.labels = append(b.labels, label{name, value})
+}
+
+// BindAddedLabels returns the series of the labels added since its last call.
+func (b *Batch) BindAddedLabels() Series {
+	added := b.labels
+	b.labels = b.labels[:0]
+	size := 0
+	for _, label := range added {
+		size += len(label.name) + len(label.value) + 6
+	}
+	if !b.Charge(size) {
+		return Series{}
+	}
+	sortLabels(added)
+	offset := len(b.Buffer)
+	var instance []byte
+	for _, label := range added {
+		b.Buffer = serieskey.AppendLabel(b.Buffer, label.name, label.value)
+		if string(label.name) == b.cluster.PartitionLabel {
+			instance = label.value
+		}
+	}
+	return b.BindKey(offset, len(b.Buffer)-offset, instance)
+}
+
+func sortLabels(list []label) {
+	slices.SortFunc(list, func(left, right label) int {
+		if len(left.name) > 0 && len(right.name) > 0 && left.name[0] != right.name[0] {
+			return int(left.name[0]) - int(right.name[0])
+		}
+		return bytes.Compare(left.name, right.name)
+	})
+}
+
+// BindLabels returns the series of a sorted label set.
+func (b *Batch) BindLabels(set labels.Labels) Series {
+	if !b.Charge(int(set.ByteSize()) + 4*set.Len()) {
+		return Series{}
+	}
+	offset := len(b.Buffer)
+	b.Buffer = serieskey.Append(b.Buffer, set)
+	key := b.Buffer[offset:]
+	return Series{
+		Hash: serieskey.Sum(key), Partition: b.cluster.PartitionOfLabels(set),
+		keyOffset: uint32(offset), keyLength: uint32(len(key)),
+	}
+}
+
+// AddFloat adds a float sample, or counts it as refused.
+func (b *Batch) AddFloat(series *Series, timestamp int64, value float64) {
+	b.addRow(series, timestamp, value, 0)
+}
+
+// AddHistogram adds a native histogram sample, or counts it as refused. The
+// batch takes ownership of sample, whose memory the caller has charged.
+func (b *Batch) AddHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram) {
+	if err := normalizeHistogram(sample); err != nil {
+		if b.Refusals.Add(InvalidHistogram, 1) {
+			b.Refusals.SetExample(InvalidHistogram, "%s: %v", DescribeSample(b.getSeriesKey(series), timestamp), err)
+		}
+		return
+	}
+	b.histograms = append(b.histograms, sample)
+	b.addRow(series, timestamp, 0, uint32(len(b.histograms)))
+}
+
+// normalizeHistogram validates sample and, as Prometheus does, reduces a
+// resolution above the supported maximum.
+func normalizeHistogram(sample *histogram.FloatHistogram) error {
+	if value.IsStaleNaN(sample.Sum) {
+		*sample = histogram.FloatHistogram{Sum: sample.Sum}
+	}
+	if sample.CounterResetHint > histogram.GaugeType {
+		sample.CounterResetHint = histogram.UnknownCounterReset
+	}
+	if histogram.IsExponentialSchemaReserved(sample.Schema) && sample.Schema > histogram.ExponentialSchemaMax {
+		if err := sample.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+			return err
+		}
+	}
+	return sample.Validate()
+}
+
+func (b *Batch) addRow(series *Series, timestamp int64, value float64, histogramNumber uint32) {
+	if timestamp > b.Now+MaxClockLead {
+		b.refuseFutureSample(series, timestamp)
+		return
+	}
+	if !b.Charge(rowBytes) {
+		return
+	}
+	if count := len(b.Rows); count > 0 && b.Rows[count-1].Hash.Lo == series.Hash.Lo {
+		b.SeriesMajor = true
+	}
+	b.Rows = append(b.Rows, Row{
+		Hash: series.Hash, Timestamp: timestamp, Value: value, Partition: series.Partition,
+		keyOffset: series.keyOffset, keyLength: series.keyLength, histogramNumber: histogramNumber,
+	})
+}
+
+func (b *Batch) refuseFutureSample(series *Series, timestamp int64) {
+	if b.Refusals.Add(TooFarAhead, 1) {
+		b.Refusals.SetExample(TooFarAhead, "%s; the server's clock reads %s",
+			DescribeSample(b.getSeriesKey(series), timestamp), FormatTime(b.Now))
+	}
+}
+
+// AddMetadata adds the description of a metric family, unless it is empty.
+func (b *Batch) AddMetadata(family string, description metadata.Metadata) {
+	if family != "" && !description.IsEmpty() && b.Charge(metadataBytes) {
+		b.Metadata = append(b.Metadata, Metadata{Family: family, Metadata: description})
+	}
+}
+
+func (b *Batch) getSeriesKey(series *Series) []byte {
+	return b.Buffer[series.keyOffset:][:series.keyLength]
+}
+
+// GetKey returns the key of the series of row. It aliases Buffer.
+func (b *Batch) GetKey(row *Row) []byte { return b.Buffer[row.keyOffset:][:row.keyLength] }
+
+// GetHistogram returns the histogram of row, or nil for a float sample.
+func (b *Batch) GetHistogram(row *Row) *histogram.FloatHistogram {
+	if row.histogramNumber == 0 {
+		return nil
+	}
+	return b.histograms[row.histogramNumber-1]
+}
+
+// HasHistograms reports whether any row may be a native histogram.
+func (b *Batch) HasHistograms() bool { return len(b.histograms) > 0 }
+
+// FormatTime formats Unix milliseconds for an error message.
+func FormatTime(timestamp int64) string {
+	return time.UnixMilli(timestamp).UTC().Format("2006-01-02T15:04:05.000Z")
+}

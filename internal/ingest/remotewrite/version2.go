@@ -1,0 +1,224 @@
+package remotewrite
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/metadata"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"panedb/internal/ingest/batch"
+	"panedb/internal/wire"
+)
+
+// Tags of io.prometheus.write.v2.Request, TimeSeries and Metadata.
+const (
+	v2SymbolTag = 4<<3 | bytesType
+	v2SeriesTag = 5<<3 | bytesType
+
+	v2PackedLabelsTag   = 1<<3 | bytesType
+	v2UnpackedLabelsTag = 1<<3 | varintType
+	v2SampleTag         = 2<<3 | bytesType
+	v2HistogramTag      = 3<<3 | bytesType
+	v2MetadataTag       = 5<<3 | bytesType
+
+	v2MetadataTypeTag = 1<<3 | varintType
+	v2MetadataHelpTag = 3<<3 | varintType
+	v2MetadataUnitTag = 4<<3 | varintType
+)
+
+const (
+	symbolBytes      = 32 // memory charged for one symbol
+	maxPooledSymbols = 1 << 16
+)
+
+var (
+	errUnexpectedVersion1 = errors.New("it is a 1.0 message, which needs Content-Type: application/x-protobuf")
+	errOddReferenceCount  = errors.New("labels_refs has an odd length")
+)
+
+// symbol is one string of the request, as a range of the body.
+type symbol struct {
+	offset, length uint32
+	// lastMetadata is what was last reported for the metric of this name, so
+	// that the series of one metric add one entry to the batch.
+	lastMetadata metadataReferences
+}
+
+type metadataReferences struct{ metricType, help, unit uint32 }
+
+type v2Decoder struct {
+	output  *batch.Batch
+	body    []byte
+	symbols []symbol
+
+	// The state of the current series.
+	labelName    []byte
+	hasLabelName bool    // labelName is waiting for its value
+	metricName   *symbol // nil until __name__ is read
+}
+
+var v2Decoders = sync.Pool{New: func() any { return new(v2Decoder) }}
+
+// DecodeV2 decodes the io.prometheus.write.v2.Request in output.Buffer.
+func DecodeV2(output *batch.Batch) error {
+	decoder := v2Decoders.Get().(*v2Decoder)
+	decoder.output, decoder.body = output, output.Buffer
+	err := decoder.readSymbols()
+	if err == nil {
+		err = decoder.readAllSeries()
+	}
+	if cap(decoder.symbols) <= maxPooledSymbols {
+		*decoder = v2Decoder{symbols: decoder.symbols[:0]}
+		v2Decoders.Put(decoder)
+	}
+	return getDecodeError(output, "2.0", err)
+}
+
+func (d *v2Decoder) readSymbols() error {
+	reader := fieldReader{rest: d.body}
+	for reader.readField() && d.output.Err() == nil {
+		switch reader.tag {
+		case v2SymbolTag:
+			d.output.Charge(symbolBytes)
+			offset := len(d.body) - len(reader.rest) - len(reader.bytes)
+			d.symbols = append(d.symbols, symbol{offset: uint32(offset), length: uint32(len(reader.bytes))})
+		case v1SeriesTag:
+			// Skipping it as an unknown field would acknowledge samples that are not saved.
+			return errUnexpectedVersion1
+		}
+	}
+	return reader.err
+}
+
+func (d *v2Decoder) readAllSeries() error {
+	reader := fieldReader{rest: d.body}
+	for reader.readField() && d.output.Err() == nil {
+		if reader.tag == v2SeriesTag {
+			reader.setError(d.addSeries(reader.bytes))
+		}
+	}
+	return reader.err
+}
+
+func (d *v2Decoder) addSeries(message []byte) error {
+	if err := d.addLabels(message); err != nil {
+		return err
+	}
+	series := d.output.BindAddedLabels()
+	reader := fieldReader{rest: message}
+	for reader.readField() {
+		switch reader.tag {
+		case v2SampleTag:
+			reader.setError(addSample(d.output, &series, reader.bytes))
+		case v2HistogramTag:
+			reader.setError(addHistogram(d.output, &series, reader.bytes))
+		case v2MetadataTag:
+			reader.setError(d.addMetadata(reader.bytes))
+		}
+	}
+	return reader.err
+}
+
+func (d *v2Decoder) addLabels(message []byte) error {
+	d.metricName = nil
+	reader := fieldReader{rest: message}
+	for reader.readField() {
+		switch reader.tag {
+		case v2PackedLabelsTag:
+			reader.setError(d.addPackedReferences(reader.bytes))
+		case v2UnpackedLabelsTag:
+			reader.setError(d.addLabelReference(reader.integer))
+		}
+	}
+	if reader.err == nil && d.hasLabelName {
+		return errOddReferenceCount
+	}
+	return reader.err
+}
+
+func (d *v2Decoder) addPackedReferences(packed []byte) error {
+	for len(packed) > 0 {
+		reference, size := uint64(packed[0]), 1
+		if reference >= 0x80 {
+			if reference, size = protowire.ConsumeVarint(packed); size < 0 {
+				return fmt.Errorf("labels_refs: %w", protowire.ParseError(size))
+			}
+		}
+		if err := d.addLabelReference(reference); err != nil {
+			return err
+		}
+		packed = packed[size:]
+	}
+	return nil
+}
+
+// addLabelReference consumes one element of labels_refs: a name or a value, alternately.
+func (d *v2Decoder) addLabelReference(reference uint64) error {
+	if reference >= uint64(len(d.symbols)) {
+		return d.newReferenceError("labels_refs", reference)
+	}
+	symbol := &d.symbols[reference]
+	if d.hasLabelName = !d.hasLabelName; d.hasLabelName {
+		d.labelName = d.getText(symbol)
+		return nil
+	}
+	if string(d.labelName) == model.MetricNameLabel {
+		d.metricName = symbol
+	}
+	d.output.AddLabel(d.labelName, d.getText(symbol))
+	return nil
+}
+
+func (d *v2Decoder) getText(symbol *symbol) []byte { return d.body[symbol.offset:][:symbol.length] }
+
+func (d *v2Decoder) newReferenceError(field string, reference uint64) error {
+	return fmt.Errorf("%s refers to symbol %d, and the request has %d symbols", field, reference, len(d.symbols))
+}
+
+func (d *v2Decoder) addMetadata(message []byte) error {
+	var references metadataReferences
+	reader := fieldReader{rest: message}
+	for reader.readField() {
+		switch reader.tag {
+		case v2MetadataTypeTag:
+			references.metricType = uint32(reader.integer)
+		case v2MetadataHelpTag:
+			references.help = uint32(reader.integer)
+		case v2MetadataUnitTag:
+			references.unit = uint32(reader.integer)
+		}
+	}
+	if reader.err != nil || d.metricName == nil || d.metricName.lastMetadata == references {
+		return reader.err
+	}
+	if highest := uint64(max(references.help, references.unit)); highest >= uint64(len(d.symbols)) {
+		return d.newReferenceError("metadata", highest)
+	}
+	d.metricName.lastMetadata = references
+	metricType := getMetricType(uint64(references.metricType))
+	d.output.AddMetadata(getFamilyName(wire.BorrowString(d.getText(d.metricName)), metricType), metadata.Metadata{
+		Type: metricType,
+		Help: wire.BorrowString(d.getText(&d.symbols[references.help])),
+		Unit: wire.BorrowString(d.getText(&d.symbols[references.unit])),
+	})
+	return nil
+}
+
+var compositeTypes = []model.MetricType{model.MetricTypeHistogram, model.MetricTypeGaugeHistogram, model.MetricTypeSummary}
+
+// getFamilyName removes the suffix that a classic histogram or a summary adds to its series.
+func getFamilyName(metricName string, metricType model.MetricType) string {
+	if slices.Contains(compositeTypes, metricType) {
+		for _, suffix := range [...]string{"_bucket", "_sum", "_count", "_gsum", "_gcount"} {
+			if family, found := strings.CutSuffix(metricName, suffix); found {
+				return family
+			}
+		}
+	}
+	return metricName
+}
