@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"panedb/internal/replica"
+	"panedb/internal/rpc"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// Partitions is this node's set of partition replicas.
+type Partitions interface {
+	// Open is the replica.Factory of every group but the metadata group.
+	Open(group replica.GroupID, directory string, manifest []byte) (replica.StateMachine, error)
+	// EncodeBarrier returns the command that ends an epoch. retentionCutoff is the oldest
+	// timestamp to keep; it can be math.MinInt64, and lower than an earlier one.
+	EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte
+	// Progress returns the report of the local replica's Tracker, or the zero value.
+	Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress
+	// ListLagging returns up to limit lagging producers of the local replica, with their labels.
+	ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer
+	// Usage measures the local replica. It is called every few seconds for each partition led here.
+	Usage(partition topology.PartitionID) (series, diskBytes int64)
+	// CutoffForSize returns the retention cutoff that reduces the local replica to maxBytes, or
+	// math.MinInt64 if it is within that size.
+	CutoffForSize(partition topology.PartitionID, maxBytes int64) int64
+}
+
+// Config configures a Service. Zero values of the optional fields select defaults.
+type Config struct {
+	// Directory holds the node's identity and, below it, the replica host's files.
+	Directory  string
+	Transport  *rpc.Transport
+	Partitions Partitions
+
+	// InitialPeers lists the peer addresses of a new cluster's founders, this node included, and is
+	// the same on all of them. If it and Seeds are empty, the node founds a cluster of one.
+	InitialPeers []string
+	// Seeds lists peer addresses of an existing cluster to join. Neither list is needed once the
+	// directory holds an identity.
+	Seeds         []string
+	ClientAddress string
+	Zone          string
+
+	// These three settings are fixed when the cluster is created.
+	PartitionCount int
+	ReplicaCount   int
+	PartitionLabel string
+
+	// Retention is how long samples are kept, counted from the watermark: 15 days. RetentionBytes,
+	// if not 0, also limits the sample files of each node. The coordinator's values apply.
+	Retention      time.Duration
+	RetentionBytes int64
+	// ReplaceAfter is how long a node is unreachable before its replicas move elsewhere: 10 minutes.
+	ReplaceAfter time.Duration
+
+	// Advance, optional, is called on every node after an epoch's barriers are applied and before
+	// the epoch is published. Calls never overlap, their epochs increase, and epochs are skipped
+	// while a call runs. Publication waits for it for 5 s at most; ctx ends when the node stops.
+	// The first call can come before Start returns.
+	Advance func(ctx context.Context, epoch topology.Epoch)
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// TickInterval is passed to the replica host.
+	TickInterval time.Duration
+}

@@ -1,0 +1,59 @@
+// Package watermark decides when panes close.
+//
+// Each partition replica feeds a [Tracker] with the samples that it saves. Once a round, the
+// coordinator sends a [Request]; each partition leader answers with a [Progress]; the reports are
+// merged and given to the [Machine], which returns the next watermark.
+//
+// Nothing here affects the correctness of an answer: a pane that closes early turns samples into
+// late ones, and a pane that closes late costs freshness. The package performs no I/O and reads no
+// clock except in [MonotonicNow]. Two kinds of time appear, both in milliseconds:
+//
+//   - event time: sample timestamps, watermarks and the cluster clock (Unix time);
+//   - monotonic time: local to one process, used only for differences.
+//
+// docs/epochs.md states the rules and their constants.
+package watermark
+
+import (
+	"math"
+	"time"
+)
+
+// Durations in milliseconds.
+const (
+	// batchDeadline is the longest time between the parts of one scrape (Prometheus's default
+	// batch_send_deadline).
+	batchDeadline = 5_000
+	// overdueAfter is how long after its expected arrival a scrape still holds a pane open. It is
+	// also the time that senders get to retry after an outage.
+	overdueAfter = batchDeadline + 1_000
+	// maxMedianLag is how far a producer can be behind the fleet's median and hold a pane open.
+	maxMedianLag = 10_000
+	// sameScrapeSpan is the span of timestamps that count as one scrape.
+	sameScrapeSpan = 500
+	// maxInterval is the longest gap between scrapes that is learned as an interval.
+	maxInterval = 300_000
+	// A producer is steady once its timestamps have followed the monotonic clock within
+	// steadyMaxDrift for steadyAfter: it is sending live data, whatever the offset of its clock.
+	steadyAfter    = 30_000
+	steadyMaxDrift = 8_000
+	// minHoldTimeout and maxHoldTimeout bound how long a silent producer's backlog is protected.
+	// The maximum applies after an outage, when senders are in exponential backoff.
+	minHoldTimeout = 20_000
+	maxHoldTimeout = 90_000
+	// catchUpAge is the watermark age beyond which the cluster is catching up.
+	catchUpAge = 60_000
+)
+
+// Unbounded is the value of a minimum over no producers.
+const Unbounded = math.MaxInt64
+
+var processStart = time.Now()
+
+// MonotonicNow returns the milliseconds since the process started.
+func MonotonicNow() int64 { return time.Since(processStart).Milliseconds() }
+
+// floorTo returns the largest multiple of width that is at most value.
+func floorTo(value, width int64) int64 {
+	return value - ((value%width)+width)%width
+}

@@ -1,0 +1,148 @@
+package watermark
+
+// Config holds the cluster's settings, in milliseconds.
+type Config struct {
+	PaneWidth int64
+	Lateness  int64
+}
+
+// State is the part of a Machine that is committed with each epoch and survives the coordinator.
+type State struct {
+	// Watermark is 0 until the first samples arrive. It never decreases.
+	Watermark int64
+	// LiveWatermark is the last watermark at which the cluster was current and every partition
+	// could take writes. It is 0 while a new cluster has seen nothing but history.
+	LiveWatermark int64
+}
+
+// Observation is the outcome of one round.
+type Observation struct {
+	Now      int64    // monotonic time
+	Clock    int64    // the Clock of the Request
+	Progress Progress // merged over the partitions that answered
+	Serving  bool     // every partition answered through its leader
+}
+
+// maxRoundGap is the time without an Observation that counts as an outage.
+const maxRoundGap = 10_000
+
+// Machine computes watermarks from observations. It is a pure state machine.
+type Machine struct {
+	config Config
+	state  State
+
+	isCatchingUp bool
+	newest       int64 // newest sample timestamp observed
+
+	// Monotonic times.
+	observedAt   int64
+	servingSince int64
+	newestAt     int64 // when newest last increased
+	backlogAt    int64 // when the median was last far behind the clock
+}
+
+// NewMachine returns a Machine that continues from state at monotonic time now.
+func NewMachine(config Config, state State, now int64) *Machine {
+	return &Machine{config: config, state: state, observedAt: now, servingSince: now, newestAt: now, backlogAt: now}
+}
+
+// State returns the current state.
+func (m *Machine) State() State { return m.state }
+
+// NewRequest returns the Request for a round that starts at monotonic time now.
+func (m *Machine) NewRequest(now, clock int64) Request {
+	if now-m.observedAt > maxRoundGap {
+		m.servingSince = now
+	}
+	return Request{
+		Clock: clock, Watermark: m.state.Watermark, LiveWatermark: m.state.LiveWatermark,
+		Lateness: m.config.Lateness, ServingFor: now - m.servingSince,
+	}
+}
+
+// Observe advances the watermark as far as the observation allows and returns the new state.
+func (m *Machine) Observe(observation Observation) State {
+	now, clock, progress := observation.Now, observation.Clock, &observation.Progress
+	m.observedAt = now
+	if !observation.Serving {
+		m.servingSince = now
+	}
+	if progress.hasSamples && progress.newest > m.newest {
+		m.newest, m.newestAt = progress.newest, now
+	}
+	if m.state.Watermark == 0 && !progress.hasSamples {
+		return m.state
+	}
+
+	target, median := getFleetTarget(progress, clock)
+	if median < clock-catchUpAge {
+		m.backlogAt = now
+	}
+	backlogLimit := m.getBacklogLimit(observation, median)
+	if m.isCatchingUp = m.isCatchingUp || m.state.Watermark < clock-catchUpAge; m.isCatchingUp {
+		target = min(target, backlogLimit)
+	}
+	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation))
+	m.state.Watermark = max(m.state.Watermark, floorTo(target, m.config.PaneWidth))
+
+	if m.state.Watermark >= clock-catchUpAge && backlogLimit >= clock {
+		m.isCatchingUp = false
+	}
+	if !m.isCatchingUp && observation.Serving {
+		m.state.LiveWatermark = m.state.Watermark
+	}
+	return m.state
+}
+
+// getFleetTarget returns the timestamp that 99.9% of the active producers have finished, leaving
+// out those over maxMedianLag behind the median, and that median. With no active producer, both
+// are the clock.
+func getFleetTarget(progress *Progress, clock int64) (target, median int64) {
+	activeCount := progress.countActive(Unbounded)
+	median = min(progress.getFrontierAtRank(activeCount/2), clock)
+	excludedCount := progress.countActive(median - maxMedianLag)
+	return min(progress.getFrontierAtRank(excludedCount+(activeCount-excludedCount)/1000), clock), median
+}
+
+// getBacklogLimit returns the highest watermark at which no backlog in transit is refused.
+func (m *Machine) getBacklogLimit(observation Observation, median int64) int64 {
+	progress := &observation.Progress
+	// Once most of a live fleet is current again, the rest gets one lateness window to follow.
+	hasTimedOut := m.state.LiveWatermark != 0 && observation.Now-m.backlogAt > m.config.Lateness
+	if !progress.hasSamples || hasTimedOut {
+		return Unbounded
+	}
+	limit := int64(Unbounded)
+	if progress.hold != Unbounded {
+		limit = progress.hold + m.config.Lateness - m.config.Lateness/20
+	}
+	if median < observation.Clock-catchUpAge {
+		// Late samples cost more than on-time ones, so a fleet-wide backlog waits for its slowest sender.
+		limit = min(limit, progress.backlog)
+	}
+	return limit
+}
+
+// getHistoryLimit keeps a cluster that holds only history near the end of that history, so that
+// more of it can follow after any pause. The watermark covers the newest sample, then moves at the
+// rate of the clock for half a lateness window.
+func (m *Machine) getHistoryLimit(now, clock int64) int64 {
+	margin := m.config.Lateness / 2
+	if m.state.LiveWatermark != 0 || m.newest >= clock-margin {
+		return Unbounded
+	}
+	idleTime := max(now-m.newestAt-maxMedianLag, 0)
+	return m.newest + m.config.PaneWidth - 1 + min(idleTime, margin)
+}
+
+// getOutageLimit protects the backlog of partitions that cannot take writes.
+func (m *Machine) getOutageLimit(observation Observation) int64 {
+	switch {
+	case observation.Serving:
+		return Unbounded
+	case m.isCatchingUp || len(observation.Progress.buckets) == 0:
+		return m.state.Watermark
+	default:
+		return m.state.LiveWatermark + m.config.Lateness/2
+	}
+}

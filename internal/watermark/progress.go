@@ -1,0 +1,133 @@
+package watermark
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// Request holds the cluster-wide values against which a Tracker classifies its producers.
+type Request struct {
+	Clock         int64 // the cluster clock
+	Watermark     int64 // 0 until the cluster has one
+	LiveWatermark int64 // see State
+	Lateness      int64 // width of the lateness window
+	ServingFor    int64 // time for which every partition has been able to take writes
+}
+
+// Progress summarizes a set of producers. The zero value is the summary of none, and Merge is
+// commutative and associative, so reports can be combined in any order.
+type Progress struct {
+	Producers int // with a sample in the lateness window, and not signed off
+	Lagging   int // those of Producers that are behind the watermark
+
+	// buckets is a histogram of the frontiers of active producers (neither overdue nor behind the
+	// watermark), sorted by key.
+	buckets []bucket
+	// The fields below are valid only if hasSamples is set.
+	hasSamples bool
+	newest     int64 // newest sample timestamp
+	backlog    int64 // lowest frontier of an active producer that is not steady
+	hold       int64 // lowest result of getHold
+}
+
+type bucket struct {
+	key     int64 // see getBucketKey
+	minimum int64 // lowest frontier in the bucket
+	count   int
+}
+
+// getBucketKey maps a frontier's distance from the watermark to a bucket: one per second for the
+// first 64 s, then 32 per doubling. That bounds a report to about 1,000 buckets; a live fleet
+// needs about 20.
+func getBucketKey(distance int64) int64 {
+	seconds := uint64(max(distance, 0) / 1000)
+	shift := max(bits.Len64(seconds)-6, 0)
+	return int64(shift)<<6 | int64(seconds>>shift)
+}
+
+// Merge adds the producers of other, which must answer the same Request, to p.
+func (p *Progress) Merge(other Progress) {
+	if !other.hasSamples {
+		return
+	}
+	p.Producers += other.Producers
+	p.Lagging += other.Lagging
+	p.includeBounds(other.newest, other.backlog, other.hold)
+	for _, b := range other.buckets {
+		p.addBucket(b)
+	}
+}
+
+func (p *Progress) includeBounds(newest, backlog, hold int64) {
+	if !p.hasSamples {
+		p.hasSamples, p.newest, p.backlog, p.hold = true, newest, backlog, hold
+		return
+	}
+	p.newest, p.backlog, p.hold = max(p.newest, newest), min(p.backlog, backlog), min(p.hold, hold)
+}
+
+func (p *Progress) addBucket(added bucket) {
+	index, found := slices.BinarySearchFunc(p.buckets, added.key, func(b bucket, key int64) int { return cmp.Compare(b.key, key) })
+	if !found {
+		p.buckets = slices.Insert(p.buckets, index, added)
+		return
+	}
+	b := &p.buckets[index]
+	b.minimum, b.count = min(b.minimum, added.minimum), b.count+added.count
+}
+
+// countActive returns the number of active producers in buckets whose minimum is below limit.
+func (p *Progress) countActive(limit int64) int {
+	count := 0
+	for _, b := range p.buckets {
+		if b.minimum < limit {
+			count += b.count
+		}
+	}
+	return count
+}
+
+// getFrontierAtRank returns a lower bound of the frontier with the given rank, counted from 0.
+func (p *Progress) getFrontierAtRank(rank int) int64 {
+	for _, b := range p.buckets {
+		if rank -= b.count; rank < 0 {
+			return b.minimum
+		}
+	}
+	return Unbounded
+}
+
+type progressBuilder struct {
+	request  Request
+	progress Progress
+}
+
+func newProgressBuilder(request Request) *progressBuilder { return &progressBuilder{request: request} }
+
+func (b *progressBuilder) addProducer(p *producer, now int64) {
+	request, backlog := b.request, int64(Unbounded)
+	if !p.isSignedOff() {
+		b.progress.Producers++
+		if p.isLagging(request.Watermark) {
+			b.progress.Lagging++
+		}
+		if frontier := min(p.getFrontier(now), request.Clock); isActive(p, frontier, request, now) {
+			b.progress.addBucket(bucket{key: getBucketKey(frontier - request.Watermark), minimum: frontier, count: 1})
+			if !p.isSteady() {
+				backlog = frontier
+			}
+		}
+	}
+	b.progress.includeBounds(p.newest, backlog, p.getHold(request, now))
+}
+
+// isActive reports whether the next pane should wait for the producer. One that is already behind
+// the watermark sends late samples whatever the next pane does.
+func isActive(p *producer, frontier int64, request Request, now int64) bool {
+	if request.Watermark != 0 && frontier < request.Watermark {
+		return false
+	}
+	isRetrying := p.interval != 0 && request.ServingFor < overdueAfter
+	return frontier == request.Clock || isRetrying || !p.isOverdue(now)
+}
