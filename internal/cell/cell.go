@@ -25,8 +25,10 @@ type Merge uint8
 
 // The merge functions.
 const (
+	// Rows keeps the series themselves: each series is its own group.
+	Rows Merge = iota
 	// Sum is an exact sum and a count. It serves sum, avg, count and group.
-	Sum Merge = iota
+	Sum
 	// Count serves count and group.
 	Count
 	// Min and Max ignore NaN unless every value is NaN. -0 is less than +0.
@@ -38,11 +40,9 @@ const (
 	BottomK
 	// Sketch pools values for quantiles.
 	Sketch
-	// Rows keeps the series themselves: each series is its own group.
-	Rows
 )
 
-var mergeNames = [...]string{"sum", "count", "min", "max", "topk", "bottomk", "sketch", "rows"}
+var mergeNames = [...]string{"rows", "sum", "count", "min", "max", "topk", "bottomk", "sketch"}
 
 // IsValid reports whether m is one of the merge functions.
 func (m Merge) IsValid() bool { return int(m) < len(mergeNames) }

@@ -80,6 +80,20 @@ func (t *Table) AddRange(group, firstStep int, values []float64) {
 	t.cells.addRange(group*t.steps.Count+firstStep, values)
 }
 
+// AddRows adds len(groups) series of stepCount values each, in row-major order,
+// at the steps from firstStep on. It skips a series whose group is negative.
+func (t *Table) AddRows(groups []int32, firstStep, stepCount int, values []float64) {
+	if stepCount == 1 {
+		t.AddColumn(firstStep, groups, values)
+		return
+	}
+	for row, group := range groups {
+		if group >= 0 {
+			t.AddRange(int(group), firstStep, values[row*stepCount:(row+1)*stepCount])
+		}
+	}
+}
+
 // Add is AddRow for a single step.
 func (t *Table) Add(group, step int, value float64) {
 	t.AddColumn(step, []int32{int32(group)}, []float64{value})

@@ -75,7 +75,7 @@ func (s *Sum) Round() float64 {
 // positive.
 func (s *Sum) Mean(count int64) float64 {
 	if s.overflow.isEmpty() {
-		return divideWords(s.high, s.low, count)
+		return DivideWords(s.high, s.low, count)
 	}
 	s.overflow.add(s.high, 1)
 	s.overflow.add(s.low, 1)
@@ -98,8 +98,9 @@ func addTerm(high, low, term float64) (newHigh, newLow float64, exact bool) {
 	return high, low, term == 0
 }
 
-// divideWords returns (high+low)/count, correctly rounded.
-func divideWords(high, low float64, count int64) float64 {
+// DivideWords returns (high+low)/count, correctly rounded. Both words must be
+// finite, and count must be positive.
+func DivideWords(high, low float64, count int64) float64 {
 	sum, residual := twoSum(high, low)
 	divisor := float64(count)
 	if count < 1<<53 {

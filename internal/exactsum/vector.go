@@ -222,7 +222,7 @@ func (v *Vector) Divide(index int, divisor int64) float64 {
 	if math.IsNaN(v.high[index]) {
 		return v.spills[int(v.low[index])].divide(divisor)
 	}
-	return divideWords(v.high[index], v.low[index], divisor)
+	return DivideWords(v.high[index], v.low[index], divisor)
 }
 
 // The forms of an encoded element.

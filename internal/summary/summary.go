@@ -1,0 +1,119 @@
+// Package summary reads summaries at an epoch, from the cells of their owners
+// or by rebuilding them from the partitions, and keeps maintained summaries
+// current.
+//
+// # Contract
+//
+// Every node runs one Service, in three roles: it reads for local queries,
+// evaluates its partition replicas for other nodes, and owns the maintained
+// summaries that the Plan assigns to it.
+//
+//   - Every fan-out uses exactly one reply for each partition, or fails with an
+//     error that names the missing partitions. Any replica gives the same bytes,
+//     so requests are retried and hedged.
+//   - An owner moves a summary from one epoch to another atomically, and keeps
+//     recent epochs readable (invariant I7).
+//   - Each step of a read comes from exactly one source: cells that cover the
+//     step at the read's epoch, or a rebuild (invariant I8). The Plan therefore
+//     changes the cost of a read, never its result.
+//
+// Nothing here is durable. A lost summary is recomputed.
+package summary
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/matrix"
+	"panedb/internal/rpc"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// The refusals of this package.
+var (
+	// ErrIncomplete reports partitions that no replica could read at the epoch.
+	ErrIncomplete = errid.Define("partitions-unavailable", errid.Unavailable)
+	// ErrMemoryLimit reports a read that needs more memory than it may use.
+	ErrMemoryLimit = errid.Define("read-memory-limit", errid.Limit)
+)
+
+// Partitions gives access to this node's replicas. *partition.Set implements it.
+type Partitions interface {
+	// OpenReader waits until the replica has applied the barrier of epoch.
+	OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error)
+}
+
+// Config holds the dependencies and settings of a Service. The zero value of a
+// setting selects its default.
+type Config struct {
+	View       topology.View
+	Transport  *rpc.Transport
+	Partitions Partitions
+	// SummaryMemory is the budget, in bytes, of the summaries that this node
+	// maintains (--summary-memory). The default is 1 GiB.
+	SummaryMemory int64
+	// RebuildMemory bounds the bytes of all concurrent rebuilds and raw reads
+	// on this node. The default is 4 GiB.
+	RebuildMemory int64
+	// UnavailableTimeout is how long a read retries a partition that no replica
+	// can serve before it fails with ErrIncomplete. The default is 10 s.
+	UnavailableTimeout time.Duration
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
+}
+
+// Read asks for the finalized values of one summary.
+type Read struct {
+	Summary compiler.Summary
+	Steps   matrix.Steps
+	Output  cell.Output
+}
+
+// ReadOptions apply to all reads of one call.
+type ReadOptions struct {
+	// MaxBytes limits the memory of each read (--query-max-memory). The default
+	// is half of Config.RebuildMemory.
+	MaxBytes int64
+	// Recurring marks reads that repeat at every pane, such as those of rules.
+	// Their rebuilds keep their series bindings cached.
+	Recurring bool
+}
+
+// Result is the outcome of one Read.
+type Result struct {
+	// Matrix has non-empty rows in label order. It may be shared with other
+	// reads, so the caller must not modify it.
+	Matrix *matrix.Matrix
+	// RebuiltSteps is the number of steps that no maintained summary covered.
+	RebuiltSteps int
+	Err          error
+}
+
+// Selection identifies raw series: those that match any of the matcher sets,
+// or all series if there are no sets, within an inclusive time range.
+type Selection struct {
+	MatcherSets      [][]*labels.Matcher
+	MinTime, MaxTime int64
+	// Limit, if positive, keeps only that many results, the first in sort order.
+	Limit int
+	// MaxBytes is as in ReadOptions.
+	MaxBytes int64
+}
+
+// Series holds the raw samples of one series, stale markers included.
+type Series struct {
+	Labels     labels.Labels
+	Timestamps []int64
+	Values     []float64
+	// Histograms is nil, or parallel to Timestamps with nil for a float sample.
+	Histograms []*histogram.FloatHistogram
+}
