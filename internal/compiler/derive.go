@@ -1,6 +1,9 @@
 package compiler
 
 import (
+	"slices"
+	"time"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 )
@@ -61,9 +64,82 @@ func (d Derivation) Matches(set labels.Labels) bool {
 // how. The merge functions are equal, except that MergeSum also serves
 // MergeCount. It costs microseconds, so callers cache its result.
 func Derive(needed, maintained Summary) (Derivation, bool) {
-	return Derivation{}, needed.Equal(maintained)
+	if needed.Equal(maintained) {
+		return Derivation{}, true
+	}
+	regroup, ok := deriveRollUp(needed, maintained)
+	if !ok || !servesMerge(maintained.Merge, needed.Merge) {
+		return Derivation{}, false
+	}
+	neededTree, neededErr := needed.ParseLocal()
+	maintainedTree, maintainedErr := maintained.ParseLocal()
+	if neededErr != nil || maintainedErr != nil {
+		return Derivation{}, false
+	}
+	derivation := Derivation{Regroup: regroup}
+	var window time.Duration
+	if needed.Merge == MergeRows {
+		neededTree, maintainedTree, derivation.Threshold = deriveThreshold(neededTree, maintainedTree)
+	} else if needed.Merge == maintained.Merge {
+		window, derivation.Panes = derivePanes(neededTree, maintainedTree, needed.Merge)
+		derivation.PaneWidth = window.Milliseconds()
+	}
+	if formatShape(neededTree, window) != formatShape(maintainedTree, 0) {
+		return Derivation{}, false
+	}
+	if derivation.Filter, ok = deriveFilter(neededTree, maintainedTree, maintained); !ok {
+		return Derivation{}, false
+	}
+	return derivation, true
+}
+
+// formatShape returns the normal form of a local expression without the
+// matchers that could be lifted, and with the given window if it is positive.
+func formatShape(expression parser.Expr, window time.Duration) string {
+	return (&printer{omitMatcher: isLiftable, window: window}).format(expression)
+}
+
+// Family is equal for any two summaries of which one can be derived from the
+// other. Index summaries by it to avoid calling Derive on every pair.
+func (s Summary) Family() Fingerprint {
+	tree, err := s.ParseLocal()
+	if err != nil {
+		return s.Fingerprint()
+	}
+	var window time.Duration
+	if findPaneWindow(tree, s.Merge) > 0 || s.Merge == MergeCount && findPaneWindow(tree, MergeSum) > 0 {
+		window = paneWidth
+	}
+	for s.Merge == MergeRows {
+		inner, threshold := splitThreshold(tree)
+		if threshold == nil {
+			break
+		}
+		tree = inner
+	}
+	family := Summary{Local: formatShape(tree, window), Merge: s.Merge}
+	if s.Merge == MergeCount {
+		family.Merge = MergeSum
+	}
+	return family.Fingerprint()
 }
 
 // Candidates returns summaries from which needed can be derived, needed itself
 // first. They are the ones that related queries are likely to have in common.
-func Candidates(needed Summary) []Summary { return []Summary{needed} }
+func Candidates(needed Summary) []Summary {
+	candidates := []Summary{needed}
+	for _, rewrite := range []func(Summary, parser.Expr) []Summary{liftMatchers, removeThreshold, splitIntoPanes} {
+		for _, source := range candidates { // The range excludes what the loop appends.
+			tree, err := source.ParseLocal()
+			if err != nil {
+				continue
+			}
+			for _, candidate := range rewrite(source, tree) {
+				if _, ok := Derive(needed, candidate); ok && !slices.ContainsFunc(candidates, candidate.Equal) {
+					candidates = append(candidates, candidate)
+				}
+			}
+		}
+	}
+	return candidates
+}

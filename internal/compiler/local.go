@@ -1,29 +1,43 @@
 package compiler
 
+import (
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+)
+
 // The grammar of Summary.Local. The operator package evaluates all of it.
 //
-//	vector: selector [offset d]                      (d > 0; never @, never a subquery)
-//	      | window(selector[d] [offset d])           (windowFunctions; other arguments are numbers)
-//	      | timestamp(selector)
-//	      | point(vector, number...)                 (pointFunctions)
-//	      | label_replace(vector, ...) | label_join(vector, ...)   (destination is not the partition label)
+//	vector: selector [offset d]                  d > 0; never @, never a subquery
+//	      | window(selector[d] [offset d])       windowFunctions; other arguments are scalars
+//	      | point(vector, scalar...)             pointFunctions
 //	      | -vector | vector op scalar | scalar op vector
-//	      | vector op vector                         (any matching that includes the partition label)
-//	      | sum|avg|count|group|min|max (vector)     (any grouping that keeps the partition label)
-//	scalar: number | time()
+//	  and, at LevelInstance only:
+//	      | label_replace(vector, ...) | label_join(vector, ...)   to another label than the partition label
+//	      | vector op vector                     matched on the partition label
+//	      | sum|avg|count|group|min|max (vector) keeping the partition label
+//	scalar: number | time() | pi() | -scalar | scalar op scalar
+//
+// So each row of a local expression has the partition label of all the series
+// that it was computed from.
 
 // windowFunctions are the range-vector functions of local expressions.
 var windowFunctions = newSet(
 	"rate", "irate", "increase", "delta", "idelta", "deriv", "predict_linear", "changes", "resets",
-	"sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "last_over_time",
-	"present_over_time", "quantile_over_time", "stddev_over_time", "stdvar_over_time",
+	"sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time",
+	"last_over_time", "present_over_time", "quantile_over_time", "stddev_over_time", "stdvar_over_time",
 )
 
-// pointFunctions are the functions of local expressions that map each float
-// point by itself, and drop the metric name.
+// pointFunctions are the functions of local expressions that map each point by
+// itself, and drop the metric name.
 var pointFunctions = newSet(
 	"abs", "ceil", "floor", "round", "sgn", "sqrt", "exp", "ln", "log2", "log10", "clamp", "clamp_min", "clamp_max",
 	"sin", "cos", "tan", "asin", "acos", "atan", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh", "deg", "rad",
+	"days_in_month", "day_of_month", "day_of_week", "day_of_year", "hour", "minute", "month", "year", "timestamp",
 )
 
 func newSet(names ...string) map[string]bool {
@@ -34,10 +48,83 @@ func newSet(names ...string) map[string]bool {
 	return set
 }
 
-// IsWindowFunction reports whether the operator package implements the
-// range-vector function with this name.
-func IsWindowFunction(name string) bool { return windowFunctions[name] }
+// isLocal reports whether partitions can evaluate expression, of any type.
+func (c *compilation) isLocal(expression parser.Expr) bool {
+	expression = unwrapParentheses(expression)
+	isLocal, found := c.locality[expression]
+	if !found {
+		isLocal = c.isLocalOperator(expression) && !slices.ContainsFunc(listOperands(expression), c.isNotLocal)
+		c.locality[expression] = isLocal
+	}
+	return isLocal
+}
 
-// IsPointFunction reports whether the operator package implements the function
-// with this name as a mapping of single float points.
-func IsPointFunction(name string) bool { return pointFunctions[name] }
+func (c *compilation) isNotLocal(expression parser.Expr) bool { return !c.isLocal(expression) }
+
+// isLocalOperator is isLocal for one node, whatever its operands.
+func (c *compilation) isLocalOperator(expression parser.Expr) bool {
+	combinesSeries := c.options.Level == LevelInstance
+	switch node := expression.(type) {
+	case *parser.NumberLiteral, *parser.StringLiteral, *parser.UnaryExpr:
+		return true
+	case *parser.VectorSelector:
+		return c.isLocalSelector(node)
+	case *parser.MatrixSelector:
+		return node.Range > 0 && node.Range%time.Millisecond == 0 && c.isLocal(node.VectorSelector)
+	case *parser.BinaryExpr:
+		return !IsTrimOperator(node.Op) &&
+			(!isJoin(node) || combinesSeries && matchesOn(node.VectorMatching, c.options.PartitionLabel))
+	case *parser.AggregateExpr:
+		_, isMergeable := aggregationOutputs[node.Op]
+		return combinesSeries && isMergeable && keepsLabel(node.Grouping, node.Without, c.options.PartitionLabel)
+	case *parser.Call:
+		switch name := node.Func.Name; name {
+		case "time", "pi":
+			return true
+		case "label_replace", "label_join":
+			return combinesSeries && getString(node.Args[1]) != c.options.PartitionLabel && isValidRelabeling(node)
+		default:
+			return len(node.Args) > 0 && (windowFunctions[name] || pointFunctions[name])
+		}
+	}
+	return false
+}
+
+func (c *compilation) isLocalSelector(selector *parser.VectorSelector) bool {
+	return c.options.Level != LevelRaw && !selector.Anchored && !selector.Smoothed &&
+		getShift(selector) == Shift{} && selector.OriginalOffset%time.Millisecond == 0 &&
+		(c.options.IsView == nil || !c.options.IsView(FindMetricName(selector.LabelMatchers)))
+}
+
+// isValidRelabeling keeps calls that must fail out of summaries, where they
+// would fail only if a partition evaluated them.
+func isValidRelabeling(call *parser.Call) bool {
+	names := call.Args[1:2]
+	if call.Func.Name == "label_join" {
+		names = slices.Concat(names, call.Args[3:])
+	} else if _, err := regexp.Compile("^(?s:" + getString(call.Args[4]) + ")$"); err != nil {
+		return false
+	}
+	return !slices.ContainsFunc(names, func(name parser.Expr) bool {
+		return !model.UTF8Validation.IsValidLabelName(getString(name))
+	})
+}
+
+// IsTrimOperator reports whether operator is </ or >/, which only Prometheus's
+// engine implements.
+func IsTrimOperator(operator parser.ItemType) bool {
+	return operator == parser.TRIM_UPPER || operator == parser.TRIM_LOWER
+}
+
+// matchesOn reports whether a join pairs only rows that agree on label.
+func matchesOn(matching *parser.VectorMatching, label string) bool {
+	return keepsLabel(matching.MatchingLabels, !matching.On, label)
+}
+
+// keepsLabel reports whether label is part of a by or without grouping's key.
+func keepsLabel(grouping []string, without bool, label string) bool {
+	if without {
+		return !schema.IsMetadataLabel(label) && !slices.Contains(grouping, label)
+	}
+	return slices.Contains(grouping, label)
+}

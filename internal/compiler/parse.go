@@ -2,7 +2,10 @@ package compiler
 
 import (
 	"maps"
+	"strings"
+	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
@@ -25,3 +28,163 @@ func newParser() parser.Parser {
 // Parser returns the parser of panedb's dialect: stable PromQL and
 // PooledQuantileFunction.
 func Parser() parser.Parser { return promQLParser }
+
+// MeasureDepth returns an upper bound on the depth of the syntax tree of text:
+// each parenthesis and each operator of a chain counts as one level. It takes
+// linear time, so it can guard the parser, whose type checks are quadratic.
+func MeasureDepth(text string) int {
+	type level struct{ operatorCount, childDepth int }
+	levels := []level{{}}
+	closeLevel := func() {
+		closed := levels[len(levels)-1]
+		levels = levels[:len(levels)-1]
+		parent := &levels[len(levels)-1]
+		parent.childDepth = max(parent.childDepth, closed.operatorCount+closed.childDepth+1)
+	}
+	lexer, inBraces := parser.Lex(text), false
+	var item parser.Item
+	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
+		switch {
+		case item.Typ == parser.LEFT_BRACE || item.Typ == parser.RIGHT_BRACE:
+			inBraces = item.Typ == parser.LEFT_BRACE
+		case item.Typ == parser.LEFT_PAREN:
+			levels = append(levels, level{})
+		case item.Typ == parser.RIGHT_PAREN && len(levels) > 1:
+			closeLevel()
+		case item.Typ == parser.LEFT_BRACKET || item.Typ.IsOperator() && !inBraces:
+			levels[len(levels)-1].operatorCount++
+		}
+	}
+	for len(levels) > 1 {
+		closeLevel()
+	}
+	return levels[0].operatorCount + levels[0].childDepth
+}
+
+// durationResolver replaces duration expressions, such as [2 * step()], by
+// their values.
+type durationResolver struct {
+	step, queryRange time.Duration
+	dependsOnSteps   bool
+	err              error
+}
+
+func (r *durationResolver) resolveTree(root parser.Expr) error {
+	parser.Inspect(root, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.VectorSelector:
+			r.resolve(&node.OriginalOffsetExpr, &node.OriginalOffset, true)
+		case *parser.MatrixSelector:
+			r.resolve(&node.RangeExpr, &node.Range, false)
+		case *parser.SubqueryExpr:
+			r.resolve(&node.OriginalOffsetExpr, &node.OriginalOffset, true)
+			r.resolve(&node.RangeExpr, &node.Range, false)
+			r.resolve(&node.StepExpr, &node.Step, false)
+		}
+		return r.err
+	})
+	return r.err
+}
+
+// resolve has Prometheus evaluate one expression, inside a placeholder node.
+func (r *durationResolver) resolve(expression **parser.DurationExpr, result *time.Duration, isOffset bool) {
+	if *expression == nil || r.err != nil {
+		return
+	}
+	text := (*expression).String()
+	r.dependsOnSteps = r.dependsOnSteps || strings.Contains(text, "step()") || strings.Contains(text, "range()")
+	placeholder := &parser.SubqueryExpr{Expr: &parser.VectorSelector{}}
+	value := &placeholder.Range
+	if isOffset {
+		placeholder.OriginalOffsetExpr, value = *expression, &placeholder.OriginalOffset
+	} else {
+		placeholder.RangeExpr = *expression
+	}
+	start := time.Unix(0, 0)
+	_, r.err = promql.PreprocessExpr(placeholder, start, start.Add(r.queryRange), r.step)
+	*expression, *result = nil, *value
+}
+
+// unwrapParentheses returns the first node under expression that is not a
+// parenthesis or a unary plus.
+func unwrapParentheses(expression parser.Expr) parser.Expr {
+	for {
+		switch node := expression.(type) {
+		case *parser.ParenExpr:
+			expression = node.Expr
+		case *parser.UnaryExpr:
+			if node.Op != parser.ADD {
+				return expression
+			}
+			expression = node.Expr
+		default:
+			return expression
+		}
+	}
+}
+
+// listOperands returns the children of an operator, with an aggregation's
+// parameter after its vector. Selectors, literals and subqueries have none.
+func listOperands(expression parser.Expr) []parser.Expr {
+	switch node := expression.(type) {
+	case *parser.ParenExpr:
+		return []parser.Expr{node.Expr}
+	case *parser.UnaryExpr:
+		return []parser.Expr{node.Expr}
+	case *parser.BinaryExpr:
+		return []parser.Expr{node.LHS, node.RHS}
+	case *parser.Call:
+		return node.Args
+	case *parser.AggregateExpr:
+		if node.Param != nil {
+			return []parser.Expr{node.Expr, node.Param}
+		}
+		return []parser.Expr{node.Expr}
+	}
+	return nil
+}
+
+// foldConstant returns the value of a number, or of + - * / over numbers.
+func foldConstant(expression parser.Expr) (float64, bool) {
+	switch node := unwrapParentheses(expression).(type) {
+	case *parser.NumberLiteral:
+		return node.Val, true
+	case *parser.UnaryExpr:
+		value, ok := foldConstant(node.Expr)
+		return -value, ok
+	case *parser.BinaryExpr:
+		right, ok := foldConstant(node.RHS)
+		if !ok {
+			return 0, false
+		}
+		left, ok := foldConstant(node.LHS)
+		switch node.Op {
+		case parser.ADD:
+			return left + right, ok
+		case parser.SUB:
+			return left - right, ok
+		case parser.MUL:
+			return left * right, ok
+		case parser.DIV:
+			return left / right, ok
+		}
+	}
+	return 0, false
+}
+
+// getString returns the value of an argument of type string.
+func getString(argument parser.Expr) string {
+	return unwrapParentheses(argument).(*parser.StringLiteral).Val
+}
+
+// getCall returns expression as a call of one of the named functions, or nil.
+func getCall(expression parser.Expr, names ...string) *parser.Call {
+	if call, ok := unwrapParentheses(expression).(*parser.Call); ok {
+		for _, name := range names {
+			if call.Func.Name == name {
+				return call
+			}
+		}
+	}
+	return nil
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
@@ -154,9 +155,17 @@ func (s Summary) Selectors() []*parser.VectorSelector {
 func (s Summary) MetricNames() []string {
 	var names []string
 	for _, selector := range s.Selectors() {
-		names = append(names, selector.Name)
+		names = append(names, FindMetricName(selector.LabelMatchers))
 	}
 	return sortDistinct(names)
+}
+
+// FindMetricName returns the one metric name that matchers accept, or "".
+func FindMetricName(matchers []*labels.Matcher) string {
+	if names, pinned := FindPinnedValues(matchers, model.MetricNameLabel); pinned && len(names) == 1 {
+		return names[0]
+	}
+	return ""
 }
 
 // PinnedValues returns the sorted values of label to which every selector of

@@ -1,0 +1,207 @@
+package compiler
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/errid"
+	"panedb/internal/topology"
+)
+
+// ErrInvalidQuery reports text that is not valid PromQL.
+var ErrInvalidQuery = errid.Define("invalid-query", errid.Invalid)
+
+// Compile cuts a query into summaries and final operators. Check untrusted text
+// with MeasureDepth first.
+func Compile(text string, options Options) (*Plan, error) {
+	root, err := promQLParser.ParseExpr(text)
+	if err != nil {
+		return nil, ErrInvalidQuery.Errorf("%w", err)
+	}
+	durations := durationResolver{step: options.Step, queryRange: options.Range}
+	if err := durations.resolveTree(root); err != nil {
+		return nil, ErrInvalidQuery.Errorf("%w", err)
+	}
+	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
+	c := compilation{options: options, locality: map[parser.Expr]bool{}}
+	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), DependsOnSteps: durations.dependsOnSteps}
+	if c.err != nil {
+		return nil, ErrInvalidQuery.Errorf("%w", c.err)
+	}
+	plan.IsApproximate = c.isApproximate
+	return plan, nil
+}
+
+// compilation is the state of one call of Compile.
+type compilation struct {
+	options       Options
+	locality      map[parser.Expr]bool
+	isApproximate bool
+	err           error
+}
+
+func (c *compilation) compile(expression parser.Expr) *Node {
+	expression = unwrapParentheses(expression)
+	if value, ok := foldConstant(expression); ok {
+		return &Node{Kind: KindNumber, Expression: expression, Value: value}
+	}
+	switch node := expression.(type) {
+	case *parser.StringLiteral:
+		return &Node{Kind: KindString, Expression: node, Text: node.Val}
+	case *parser.MatrixSelector:
+		return &Node{Kind: KindRangeSelector, Expression: node, Shift: getShift(node)}
+	case *parser.SubqueryExpr:
+		return &Node{Kind: KindSubquery, Expression: node, Shift: getShift(node), Inputs: []*Node{c.compile(node.Expr)}}
+	}
+	if shift, ok := hoistShift(expression); ok {
+		clear(c.locality) // The selectors have changed.
+		input := c.compile(expression)
+		return &Node{Kind: KindShift, Expression: expression, Shift: shift, Inputs: []*Node{input}, IsOrdered: input.IsOrdered}
+	}
+	if node := c.pushDown(expression); node != nil {
+		return node
+	}
+	if selector, ok := expression.(*parser.VectorSelector); ok {
+		return &Node{Kind: KindSelector, Expression: selector}
+	}
+	var inputs []*Node
+	for _, operand := range listOperands(expression) {
+		inputs = append(inputs, c.compile(operand))
+	}
+	return newOperatorNode(expression, inputs...)
+}
+
+func newOperatorNode(expression parser.Expr, inputs ...*Node) *Node {
+	node := &Node{Kind: KindOperator, Expression: expression, Inputs: inputs}
+	switch operator := expression.(type) {
+	case *parser.AggregateExpr:
+		node.IsOrdered = operator.Op == parser.TOPK || operator.Op == parser.BOTTOMK
+		return node
+	case *parser.Call:
+		name := operator.Func.Name
+		if node.IsOrdered = name == "sort" || name == "sort_desc"; !pointFunctions[name] && !isRelabeling(operator) {
+			return node
+		}
+	}
+	for _, input := range inputs {
+		node.IsOrdered = node.IsOrdered || input.IsOrdered
+	}
+	return node
+}
+
+func isRelabeling(call *parser.Call) bool {
+	return call.Func.Name == "label_replace" || call.Func.Name == "label_join"
+}
+
+// pushDown returns a node that reads expression from one summary, or nil.
+func (c *compilation) pushDown(expression parser.Expr) *Node {
+	switch node := expression.(type) {
+	case *parser.AggregateExpr:
+		return c.pushDownAggregation(node)
+	case *parser.Call:
+		switch node.Func.Name {
+		case PooledQuantileFunction:
+			return c.pushDownPooledQuantile(node)
+		case "absent", "absent_over_time":
+			return c.pushDownAbsent(node)
+		}
+	}
+	if isVector(expression) && c.isLocal(expression) && reducesData(expression) {
+		return newSummaryNode(expression, Summary{Local: formatNormal(expression)})
+	}
+	return nil
+}
+
+// reducesData reports whether the operator at the root of a local expression
+// reads samples, or can return fewer points than it takes. Any other operator
+// stays a final one, so that "x * 8" and "x" read the same summary.
+func reducesData(expression parser.Expr) bool {
+	switch node := expression.(type) {
+	case *parser.UnaryExpr:
+		return false
+	case *parser.BinaryExpr:
+		return isJoin(node) || node.Op.IsComparisonOperator() && !node.ReturnBool
+	case *parser.Call:
+		return windowFunctions[node.Func.Name] || node.Func.Name == "timestamp"
+	}
+	return true
+}
+
+// aggregationOutputs lists the aggregations that are a finalized merge.
+var aggregationOutputs = map[parser.ItemType]struct {
+	merge  Merge
+	output Output
+}{
+	parser.SUM: {MergeSum, OutputMerged}, parser.AVG: {MergeSum, OutputAverage},
+	parser.COUNT: {MergeCount, OutputMerged}, parser.GROUP: {MergeCount, OutputGroup},
+	parser.MIN: {MergeMin, OutputMerged}, parser.MAX: {MergeMax, OutputMerged},
+}
+
+func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *Node {
+	if !c.isLocal(aggregation.Expr) {
+		return nil
+	}
+	summary := Summary{Local: formatNormal(aggregation.Expr), Grouping: sortDistinct(aggregation.Grouping), Without: aggregation.Without}
+	if finalized, ok := aggregationOutputs[aggregation.Op]; ok {
+		summary.Merge = finalized.merge
+		if aggregation.Op == parser.AVG && getCall(aggregation.Expr, "sum_over_time") != nil {
+			summary.Local += " * 1" // Rounds each series' sum, which only sum may skip.
+		}
+		node := newSummaryNode(aggregation, summary)
+		node.Output = finalized.output
+		return node
+	}
+	if aggregation.Op != parser.TOPK && aggregation.Op != parser.BOTTOMK {
+		return nil
+	}
+	k, isConstant := foldConstant(aggregation.Param)
+	if isInRange := k >= 1 && k <= maxK; !isConstant || !isInRange {
+		return nil
+	}
+	summary.Merge, summary.K = MergeTopK, int(k)
+	if aggregation.Op == parser.BOTTOMK {
+		summary.Merge = MergeBottomK
+	}
+	// The final operator selects the same rows again, and orders them.
+	return newOperatorNode(aggregation, newSummaryNode(aggregation, summary), c.compile(aggregation.Param))
+}
+
+// pushDownAbsent counts inside the partitions, instead of gathering the rows.
+func (c *compilation) pushDownAbsent(call *parser.Call) *Node {
+	if !c.isLocal(call.Args[0]) {
+		return nil
+	}
+	local := formatNormal(call.Args[0])
+	if call.Func.Name == "absent_over_time" {
+		local = "present_over_time(" + local + ")"
+	}
+	return newOperatorNode(call, newSummaryNode(call.Args[0], Summary{Local: local, Merge: MergeCount}))
+}
+
+func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
+	c.isApproximate = true
+	var grouping []string
+	for _, argument := range call.Args[2:] {
+		name := getString(argument)
+		if grouping = append(grouping, name); !model.UTF8Validation.IsValidLabelName(name) {
+			c.err = fmt.Errorf("invalid label name %q in %s", name, PooledQuantileFunction)
+		}
+	}
+	quantile, isConstant := foldConstant(call.Args[0])
+	if !isConstant {
+		c.err = fmt.Errorf("the first argument of %s must be a number, not %s", PooledQuantileFunction, call.Args[0])
+	}
+	if !c.isLocal(call.Args[1]) {
+		return nil
+	}
+	node := newSummaryNode(call, Summary{Local: formatNormal(call.Args[1]), Merge: MergeSketch, Grouping: sortDistinct(grouping)})
+	node.Output, node.Value = OutputQuantile, quantile
+	return node
+}
+
+func newSummaryNode(expression parser.Expr, summary Summary) *Node {
+	return &Node{Kind: KindSummary, Expression: expression, Summary: summary, Annotations: listAnnotations(expression)}
+}

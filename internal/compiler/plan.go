@@ -1,0 +1,136 @@
+package compiler
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// Level says how much of a query is evaluated inside partitions. Every level
+// gives the same answer. A query starts at LevelInstance, and is compiled again
+// at a later level when a partition reports data that it cannot handle.
+type Level uint8
+
+// The levels, from the most pushed down to the least.
+const (
+	// LevelInstance pushes down whatever keeps the partition label.
+	LevelInstance Level = iota
+	// LevelSeries pushes down only per-series expressions and their merge. It
+	// serves series without the partition label.
+	LevelSeries
+	// LevelRaw reads raw samples. It serves native histograms.
+	LevelRaw
+)
+
+// Options are the inputs of Compile besides the text.
+type Options struct {
+	// PartitionLabel defaults to topology.DefaultPartitionLabel.
+	PartitionLabel string
+	Level          Level
+	// Step and Range are the values of step() and range() in durations.
+	Step, Range time.Duration
+	// IsView, if not nil, selects metric names that partitions must not evaluate.
+	// Their selectors become KindSelector and KindRangeSelector nodes.
+	IsView func(metricName string) bool
+}
+
+// Plan is a compiled query. It is immutable.
+type Plan struct {
+	Text string
+	Type parser.ValueType
+	Root *Node
+	// DependsOnSteps reports that the plan used Options.Step or Options.Range.
+	DependsOnSteps bool
+	// IsApproximate reports that the query reads a sketch.
+	IsApproximate bool
+}
+
+// Kind is the kind of a Node.
+type Kind uint8
+
+// The kinds of node.
+const (
+	// KindNumber is the scalar Value.
+	KindNumber Kind = iota
+	// KindString is the string Text.
+	KindString
+	// KindSummary is Summary, finalized to Output.
+	KindSummary
+	// KindOperator applies the operator at the root of Expression to Inputs. An
+	// aggregation's parameter is its second input.
+	KindOperator
+	// KindShift evaluates its one input at the times that Shift gives.
+	KindShift
+	// KindSelector is the instant selector Expression, over raw samples.
+	KindSelector
+	// KindRangeSelector is the raw samples of the range selector Expression.
+	KindRangeSelector
+	// KindSubquery is the points of its one input, for the subquery Expression.
+	KindSubquery
+)
+
+// Output is the value that a query takes from each cell of a summary.
+type Output uint8
+
+// The outputs.
+const (
+	// OutputMerged is the result of the merge function: the rows, the sum, the
+	// count, the minimum or the maximum.
+	OutputMerged Output = iota
+	// OutputAverage is the exact sum divided by the count.
+	OutputAverage
+	// OutputGroup is 1.
+	OutputGroup
+	// OutputQuantile is the quantile Node.Value of a sketch.
+	OutputQuantile
+)
+
+// Node is one final operator, or one of their inputs.
+type Node struct {
+	Kind Kind
+	// Expression is the part of the query that the node computes.
+	Expression parser.Expr
+	Inputs     []*Node
+
+	Value float64
+	Text  string
+
+	Summary Summary
+	Output  Output
+	// Annotations create the warnings and infos that a non-empty summary implies.
+	Annotations []func() error
+
+	// Shift holds the modifiers of a KindShift, selector or subquery node.
+	Shift Shift
+	// IsOrdered reports that, in an instant query, the order of the node's rows
+	// is part of its result, as after sort or topk.
+	IsOrdered bool
+}
+
+// Walk calls visit for n and all nodes below it, parents first.
+func (n *Node) Walk(visit func(*Node)) {
+	visit(n)
+	for _, input := range n.Inputs {
+		input.Walk(visit)
+	}
+}
+
+// ListSummaries returns the distinct summaries that the plan reads.
+func (p *Plan) ListSummaries() []Summary {
+	var summaries []Summary
+	seen := map[Fingerprint]bool{}
+	p.Root.Walk(func(node *Node) {
+		if node.Kind == KindSummary && !seen[node.Summary.Fingerprint()] {
+			seen[node.Summary.Fingerprint()] = true
+			summaries = append(summaries, node.Summary)
+		}
+	})
+	return summaries
+}
+
+// ReadsRawSamples reports whether any samples bypass the partitions' operators.
+func (p *Plan) ReadsRawSamples() bool {
+	found := false
+	p.Root.Walk(func(node *Node) { found = found || node.Kind == KindSelector || node.Kind == KindRangeSelector })
+	return found
+}
