@@ -26,6 +26,7 @@ const (
 	Unsupported             // 415: unknown encoding or protocol version
 	Timeout                 // 503: the deadline passed
 	Canceled                // 499: the caller went away
+	Denied                  // 401: the token is missing or wrong
 )
 
 // ID is the stable name of one cause of refusal, in kebab case. It implements

@@ -1,0 +1,64 @@
+package api
+
+import (
+	"crypto/subtle"
+	"net/http"
+	"strings"
+
+	"panedb/internal/errid"
+)
+
+// TokenHeader carries a token where Authorization is in use for basic
+// authentication by the web configuration.
+const TokenHeader = "X-Panedb-Token"
+
+var errUnauthorized = errid.Define("unauthorized", errid.Denied)
+
+// Role is the permission that an endpoint requires.
+type Role string
+
+// The roles. The admin token has all of them.
+const (
+	Public Role = "public"
+	Read   Role = "read"
+	Write  Role = "write"
+	Admin  Role = "admin"
+)
+
+// Tokens holds the secret of each role. An empty Read or Write token opens that
+// role to every client. An empty Admin token matches nothing.
+type Tokens struct{ Read, Write, Admin string }
+
+func (t Tokens) authorize(role Role, r *http.Request) error {
+	var expected string
+	switch role {
+	case Read:
+		expected = t.Read
+	case Write:
+		expected = t.Write
+	}
+	if expected == "" && role != Admin {
+		return nil
+	}
+	if token := getToken(r); matchToken(token, expected) || matchToken(token, t.Admin) {
+		return nil
+	}
+	return errUnauthorized.Errorf("this endpoint requires the %s token (--%[1]s-token-file), as a bearer token or a basic authentication password", role)
+}
+
+func getToken(r *http.Request) string {
+	if token := r.Header.Get(TokenHeader); token != "" {
+		return token
+	}
+	if _, password, found := r.BasicAuth(); found {
+		return password
+	}
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+func matchToken(token, expected string) bool {
+	return expected != "" && subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+)
+
+// appendFloat prints a sample value as Prometheus does: the shortest digits
+// that round-trip, with an exponent only below 1e-6 and from 1e21.
+func appendFloat(buffer []byte, value float64) []byte {
+	magnitude := math.Abs(value)
+	if integer := int64(value); magnitude < 1<<53 && float64(integer) == value && integer != 0 {
+		return strconv.AppendInt(buffer, integer, 10)
+	}
+	format := byte('f')
+	if magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
+		format = 'e'
+	}
+	return strconv.AppendFloat(buffer, value, format, -1, 64)
+}
+
+// appendTime prints Unix milliseconds as seconds.
+func appendTime(buffer []byte, milliseconds int64) []byte {
+	magnitude := uint64(milliseconds)
+	if milliseconds < 0 {
+		buffer, magnitude = append(buffer, '-'), -magnitude
+	}
+	buffer = strconv.AppendUint(buffer, magnitude/1000, 10)
+	if fraction := magnitude % 1000; fraction != 0 {
+		buffer = append(buffer, '.', '0'+byte(fraction/100), '0'+byte(fraction/10%10), '0'+byte(fraction%10))
+	}
+	return buffer
+}
+
+func appendString(buffer []byte, text string) []byte {
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' {
+			quoted, _ := json.Marshal(text) // Marshaling a string cannot fail.
+			return append(buffer, quoted...)
+		}
+	}
+	return append(append(append(buffer, '"'), text...), '"')
+}
+
+func appendLabels(buffer []byte, set labels.Labels) []byte {
+	buffer = append(buffer, '{')
+	set.Range(func(label labels.Label) {
+		buffer = append(appendString(buffer, label.Name), ':')
+		buffer = append(appendString(buffer, label.Value), ',')
+	})
+	return append(bytes.TrimSuffix(buffer, []byte{','}), '}')
+}
+
+func appendFloatPoint(buffer []byte, time int64, value float64) []byte {
+	buffer = append(appendTime(append(buffer, '['), time), `,"`...)
+	return append(appendFloat(buffer, value), `"]`...)
+}
+
+// appendHistogramPoint takes the histogram's JSON form from Prometheus.
+func appendHistogramPoint(buffer []byte, time int64, point *histogram.FloatHistogram) []byte {
+	encoded, _ := promql.HPoint{H: point}.MarshalJSON() // It marshals only strings and integers.
+	return append(appendTime(append(buffer, '['), time), encoded[len("[0"):]...)
+}

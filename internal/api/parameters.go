@@ -1,0 +1,164 @@
+package api
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/query"
+	"panedb/internal/topology"
+)
+
+const (
+	maxFormBytes = 16 << 20
+	// maxTime bounds every time and duration, in milliseconds, so that sums of a
+	// few of them cannot overflow. It is over 30 million years.
+	maxTime = 1 << 60
+)
+
+// ErrInvalidParameter refuses a malformed request parameter.
+var ErrInvalidParameter = errid.Define("invalid-parameter", errid.Invalid)
+
+// The times that Prometheus's client libraries send for "no bound". They are
+// outside the range of RFC 3339.
+var unboundedTimes = map[string]int64{
+	"-292273086-05-16T16:47:06Z":          -maxTime,
+	"292277025-08-18T07:12:54.999999999Z": maxTime,
+}
+
+func parseForm(w http.ResponseWriter, r *http.Request) error {
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	err := r.ParseForm()
+	if err == nil {
+		err = r.ParseMultipartForm(maxFormBytes)
+	}
+	if err != nil && !errors.Is(err, http.ErrNotMultipart) {
+		return ErrInvalidParameter.Errorf("cannot parse the form (the limit is %d bytes): %w", maxFormBytes, err)
+	}
+	return nil
+}
+
+// parameters reads the values of a form and keeps the first error.
+type parameters struct {
+	form url.Values
+	err  error
+}
+
+func (p *parameters) fail(name, expected string) {
+	if p.err == nil {
+		p.err = ErrInvalidParameter.Errorf("invalid parameter %q: got %.100q, expected %s", name, p.form.Get(name), expected)
+	}
+}
+
+func (p *parameters) getText(name string) string { return strings.TrimSpace(p.form.Get(name)) }
+
+// parseSeconds converts a decimal number of seconds to milliseconds.
+func parseSeconds(text string) (int64, bool) {
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(seconds) {
+		return 0, false
+	}
+	return int64(max(-maxTime, min(maxTime, math.Round(seconds*1000)))), true
+}
+
+const timeFormats = "a Unix time in seconds or an RFC 3339 time"
+
+// getTime returns nil if the parameter is absent.
+func (p *parameters) getTime(name string) *int64 {
+	text := p.getText(name)
+	if text == "" {
+		return nil
+	}
+	if milliseconds, ok := parseSeconds(text); ok {
+		return &milliseconds
+	}
+	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil {
+		return new(parsed.UnixMilli())
+	}
+	if milliseconds, found := unboundedTimes[text]; found {
+		return &milliseconds
+	}
+	p.fail(name, timeFormats+" (in a URL, write + as %2B)")
+	return nil
+}
+
+func (p *parameters) getTimeOr(name string, absent int64) int64 {
+	if milliseconds := p.getTime(name); milliseconds != nil {
+		return *milliseconds
+	}
+	return absent
+}
+
+func (p *parameters) requireTime(name string) int64 {
+	if p.getText(name) == "" {
+		p.fail(name, timeFormats)
+	}
+	return p.getTimeOr(name, 0)
+}
+
+// getDuration returns milliseconds, or 0 if the parameter is absent.
+func (p *parameters) getDuration(name string) int64 {
+	text := p.getText(name)
+	if text == "" {
+		return 0
+	}
+	if milliseconds, ok := parseSeconds(text); ok && milliseconds >= 0 {
+		return milliseconds
+	}
+	parsed, err := model.ParseDuration(text)
+	if err != nil {
+		p.fail(name, "a number of seconds or a duration such as 1m30s")
+	}
+	return time.Duration(parsed).Milliseconds()
+}
+
+func (p *parameters) getLimit() int {
+	text := p.getText("limit")
+	if text == "" {
+		return 0
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 0 {
+		p.fail("limit", "a non-negative integer")
+	}
+	return limit
+}
+
+func (p *parameters) getConsistency() query.Consistency {
+	timeout := min(p.getDuration("timeout"), math.MaxInt64/int64(time.Millisecond))
+	return query.Consistency{MinWatermark: p.getTime("min_watermark"), Timeout: time.Duration(timeout) * time.Millisecond}
+}
+
+func (p *parameters) getQuery() query.Request {
+	if lookback := p.getDuration("lookback_delta"); lookback != 0 && lookback != topology.LookbackDelta {
+		p.fail("lookback_delta", "5m, the only supported value")
+	}
+	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit()}
+}
+
+func (p *parameters) getSelectors() [][]*labels.Matcher {
+	selectors, err := compiler.Parser().ParseMetricSelectors(p.form["match[]"])
+	if err != nil && p.err == nil {
+		p.err = ErrInvalidParameter.Errorf(`invalid parameter "match[]": %w`, err)
+	}
+	return selectors
+}
+
+func (p *parameters) getMetadataRequest() query.MetadataRequest {
+	return query.MetadataRequest{
+		Consistency: p.getConsistency(),
+		Selectors:   p.getSelectors(),
+		Start:       p.getTimeOr("start", math.MinInt64),
+		End:         p.getTimeOr("end", math.MaxInt64),
+		Limit:       p.getLimit(),
+	}
+}

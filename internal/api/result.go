@@ -1,0 +1,194 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/matrix"
+	"panedb/internal/query"
+)
+
+// flushBytes is the body size from which an answer is streamed. A smaller one
+// is sent in one write, with a Content-Length.
+const flushBytes = 1 << 20
+
+// answerWriter encodes one successful answer.
+type answerWriter struct {
+	response  http.ResponseWriter
+	body      []byte
+	streaming bool
+	// stepTexts[stepEnds[i]:stepEnds[i+1]] opens the point of step i: `[time,"`.
+	stepTexts []byte
+	stepEnds  []int
+}
+
+var answerWriterPool = sync.Pool{New: func() any { return new(answerWriter) }}
+
+func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerWriter {
+	header := response.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("X-Panedb-Watermark", strconv.FormatInt(coverage.Epoch.Watermark, 10))
+	header.Set("X-Panedb-Epoch", strconv.FormatUint(coverage.Epoch.Number, 10))
+	header.Set("X-Panedb-Quantile-Error", string(appendFloat(nil, coverage.QuantileError)))
+	w := answerWriterPool.Get().(*answerWriter)
+	w.response, w.body, w.streaming = response, w.body[:0], false
+	w.writeRaw(`{"status":"success","data":`)
+	return w
+}
+
+func (w *answerWriter) finishAnswer(coverage query.Coverage, warnings, infos []string) {
+	w.writeAnnotations(`,"warnings":`, warnings)
+	w.writeAnnotations(`,"infos":`, infos)
+	w.body = strconv.AppendInt(append(w.body, `,"coverage":{"watermark":`...), coverage.Epoch.Watermark, 10)
+	w.body = strconv.AppendUint(append(w.body, `,"epoch":`...), coverage.Epoch.Number, 10)
+	w.body = appendFloat(append(w.body, `,"quantileError":`...), coverage.QuantileError)
+	w.body = strconv.AppendInt(append(w.body, `,"producers":`...), int64(coverage.Producers), 10)
+	w.body = strconv.AppendInt(append(w.body, `,"laggingProducers":`...), int64(coverage.LaggingProducers), 10)
+	w.writeRaw("}}")
+	if !w.streaming {
+		w.response.Header().Set("Content-Length", strconv.Itoa(len(w.body)))
+	}
+	w.flush()
+	w.response = nil
+	answerWriterPool.Put(w)
+}
+
+func (w *answerWriter) flush() {
+	_, _ = w.response.Write(w.body) // A write fails only if the client has gone.
+	w.body, w.streaming = w.body[:0], true
+}
+
+func (w *answerWriter) writeRaw(text string) { w.body = append(w.body, text...) }
+
+func (w *answerWriter) writeAnnotations(key string, texts []string) {
+	if len(texts) > 0 {
+		w.writeRaw(key)
+		w.writeStrings(texts)
+	}
+}
+
+// writeArray writes a JSON array of count elements.
+func (w *answerWriter) writeArray(count int, writeElement func(index int)) {
+	w.writeRaw("[")
+	for index := range count {
+		if index > 0 {
+			w.writeRaw(",")
+		}
+		writeElement(index)
+		if len(w.body) >= flushBytes {
+			w.flush()
+		}
+	}
+	w.writeRaw("]")
+}
+
+func (w *answerWriter) writeStrings(texts []string) {
+	w.writeArray(len(texts), func(i int) { w.body = appendString(w.body, texts[i]) })
+}
+
+func writeMetadata(response http.ResponseWriter, result *query.MetadataResult) {
+	w := startAnswer(response, result.Coverage)
+	if len(result.Series) > 0 {
+		w.writeArray(len(result.Series), func(i int) { w.body = appendLabels(w.body, result.Series[i]) })
+	} else {
+		w.writeStrings(result.Values)
+	}
+	w.finishAnswer(result.Coverage, result.Warnings, result.Infos)
+}
+
+func writeResult(response http.ResponseWriter, result *query.Result) {
+	w := startAnswer(response, result.Coverage)
+	w.writeRaw(`{"resultType":"` + string(result.Type) + `","result":`)
+	m := result.Matrix
+	switch {
+	case result.Type == parser.ValueTypeString:
+		w.body = append(appendTime(append(w.body, '['), result.Time), ',')
+		w.body = append(appendString(w.body, result.String), ']')
+	case result.Type == parser.ValueTypeScalar:
+		w.body = appendFloatPoint(w.body, m.Steps.Start, m.Values[0])
+	case m == nil:
+		w.writeArray(len(result.Samples), func(i int) { w.writeSamples(result.Samples[i]) })
+	case result.Type == parser.ValueTypeVector:
+		w.writeArray(m.RowCount(), func(row int) { w.writeVectorRow(m, row) })
+	default:
+		w.formatSteps(m.Steps)
+		w.writeArray(m.RowCount(), func(row int) { w.writeMatrixRow(m, row) })
+	}
+	w.writeRaw("}")
+	w.finishAnswer(result.Coverage, result.Warnings, result.Infos)
+}
+
+func (w *answerWriter) startSeries(set labels.Labels) {
+	w.body = appendLabels(append(w.body, `{"metric":`...), set)
+}
+
+func (w *answerWriter) writeVectorRow(m *matrix.Matrix, row int) {
+	w.startSeries(m.Labels[row])
+	if point := m.Histogram(row, 0); point != nil {
+		w.body = appendHistogramPoint(append(w.body, `,"histogram":`...), m.Steps.Start, point)
+	} else {
+		w.body = appendFloatPoint(append(w.body, `,"value":`...), m.Steps.Start, m.Values[row])
+	}
+	w.writeRaw("}")
+}
+
+// formatSteps prints each timestamp once for all rows.
+func (w *answerWriter) formatSteps(steps matrix.Steps) {
+	w.stepTexts, w.stepEnds = w.stepTexts[:0], append(w.stepEnds[:0], 0)
+	for step := range steps.Count {
+		w.stepTexts = append(appendTime(append(w.stepTexts, '['), steps.Time(step)), `,"`...)
+		w.stepEnds = append(w.stepEnds, len(w.stepTexts))
+	}
+}
+
+func (w *answerWriter) writeMatrixRow(m *matrix.Matrix, row int) {
+	w.startSeries(m.Labels[row])
+	w.writeRowFloats(m.Row(row))
+	if m.Histograms != nil {
+		var points []promql.HPoint
+		for step := range m.Steps.Count {
+			if point := m.Histogram(row, step); point != nil {
+				points = append(points, promql.HPoint{T: m.Steps.Time(step), H: point})
+			}
+		}
+		w.writeHistograms(points)
+	}
+	w.writeRaw("}")
+}
+
+func (w *answerWriter) writeRowFloats(points []float64) {
+	body := append(w.body, `,"values":[`...)
+	emptySize := len(body)
+	for step, point := range points {
+		if !matrix.IsAbsent(point) {
+			body = append(body, w.stepTexts[w.stepEnds[step]:w.stepEnds[step+1]]...)
+			body = append(appendFloat(body, point), `"],`...)
+		}
+	}
+	if len(body) > emptySize {
+		body[len(body)-1] = ']'
+		w.body = body
+	}
+}
+
+func (w *answerWriter) writeSamples(series promql.Series) {
+	w.startSeries(series.Metric)
+	if len(series.Floats) > 0 {
+		w.writeRaw(`,"values":`)
+		w.writeArray(len(series.Floats), func(i int) { w.body = appendFloatPoint(w.body, series.Floats[i].T, series.Floats[i].F) })
+	}
+	w.writeHistograms(series.Histograms)
+	w.writeRaw("}")
+}
+
+func (w *answerWriter) writeHistograms(points []promql.HPoint) {
+	if len(points) > 0 {
+		w.writeRaw(`,"histograms":`)
+		w.writeArray(len(points), func(i int) { w.body = appendHistogramPoint(w.body, points[i].T, points[i].H) })
+	}
+}

@@ -1,0 +1,164 @@
+// Package api is the HTTP surface of a node: the Prometheus query API, and the
+// authorization, error format and request metrics that all endpoints share.
+// Other packages supply their endpoints through Handle and HandleData.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"panedb/internal/errid"
+	"panedb/internal/query"
+)
+
+// Engine answers queries. *query.Engine implements it.
+type Engine interface {
+	Instant(context.Context, query.Request) (*query.Result, error)
+	Range(context.Context, query.Request) (*query.Result, error)
+	Series(context.Context, query.MetadataRequest) (*query.MetadataResult, error)
+	LabelNames(context.Context, query.MetadataRequest) (*query.MetadataResult, error)
+	LabelValues(context.Context, string, query.MetadataRequest) (*query.MetadataResult, error)
+}
+
+// Config configures a Server.
+type Config struct {
+	Tokens     Tokens
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server routes client requests. Endpoints may be added while it serves.
+type Server struct {
+	mux        *http.ServeMux
+	handler    http.Handler
+	tokens     Tokens
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+
+	requestDuration *prometheus.HistogramVec
+	refusals        *prometheus.CounterVec
+}
+
+// NewServer returns a Server with no endpoints.
+func NewServer(config Config) *Server {
+	factory := promauto.With(config.Registerer)
+	mux := http.NewServeMux()
+	return &Server{
+		mux: mux,
+		// A web page must not be able to write to a node on the viewer's loopback.
+		handler:    http.NewCrossOriginProtection().Handler(mux),
+		tokens:     config.Tokens,
+		logger:     config.Logger,
+		logLimiter: rate.Sometimes{Interval: time.Second},
+		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "panedb_http_request_duration_seconds",
+			Help:    "Duration of client requests.",
+			Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5, 30},
+		}, []string{"handler"}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "panedb_http_refusals_total",
+			Help: "Refused read and admin requests, and unauthorized writes, by error ID.",
+		}, []string{"id"}),
+	}
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.handler.ServeHTTP(w, r) }
+
+// Handle serves an http.ServeMux pattern to the clients that have role.
+func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		start := time.Now()
+		if err := s.tokens.authorize(role, r); err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
+			s.WriteError(w, err)
+			return
+		}
+		handler.ServeHTTP(w, r)
+		s.requestDuration.WithLabelValues(pattern).Observe(time.Since(start).Seconds())
+	})
+}
+
+// HandleData serves the result of getData as the `data` of a Prometheus API
+// response. The request's form is parsed before the call.
+func (s *Server) HandleData(role Role, pattern string, getData func(*http.Request) (any, error)) {
+	s.handleForm(role, pattern, func(w http.ResponseWriter, r *http.Request) error {
+		data, err := getData(r)
+		if err != nil {
+			return err
+		}
+		body, err := json.Marshal(Response[any]{Status: "success", Data: data})
+		if err == nil {
+			writeJSON(w, http.StatusOK, body)
+		}
+		return err
+	})
+}
+
+// handleForm parses the form, calls serve, and writes the error that it returns.
+func (s *Server) handleForm(role Role, pattern string, serve func(http.ResponseWriter, *http.Request) error) {
+	s.Handle(role, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := parseForm(w, r)
+		if err == nil {
+			err = serve(w, r)
+		}
+		if err != nil {
+			s.WriteError(w, err)
+		}
+	}))
+}
+
+// Response is the envelope of the Prometheus API.
+type Response[Data any] struct {
+	Status    string `json:"status"`
+	Data      Data   `json:"data,omitempty"`
+	ErrorType string `json:"errorType,omitempty"`
+	ErrorID   string `json:"errorId,omitempty"`
+	Error     string `json:"error,omitempty"`
+}
+
+const statusClientClosedRequest = 499
+
+var errorFormats = map[errid.Kind]struct {
+	status    int
+	errorType string
+}{
+	errid.Internal:    {http.StatusInternalServerError, "internal"},
+	errid.Invalid:     {http.StatusBadRequest, "bad_data"},
+	errid.Execution:   {http.StatusUnprocessableEntity, "execution"},
+	errid.Limit:       {http.StatusUnprocessableEntity, "execution"},
+	errid.Unavailable: {http.StatusServiceUnavailable, "unavailable"},
+	errid.Unsupported: {http.StatusUnsupportedMediaType, "bad_data"},
+	errid.Timeout:     {http.StatusServiceUnavailable, "timeout"},
+	errid.Canceled:    {statusClientClosedRequest, "canceled"},
+	errid.Denied:      {http.StatusUnauthorized, "unauthorized"},
+}
+
+// WriteError sends err in the Prometheus API's error format.
+func (s *Server) WriteError(w http.ResponseWriter, err error) {
+	id, kind := errid.From(err)
+	s.refusals.WithLabelValues(string(id)).Inc()
+	switch kind {
+	case errid.Internal:
+		s.logLimiter.Do(func() { s.logger.Error("A request failed", "err", err) })
+	case errid.Unavailable:
+		w.Header().Set("Retry-After", "1")
+	}
+	format := errorFormats[kind]
+	// Marshaling strings cannot fail.
+	body, _ := json.Marshal(Response[any]{Status: "error", ErrorType: format.errorType, ErrorID: string(id), Error: err.Error()})
+	writeJSON(w, format.status, body)
+}
+
+func writeJSON(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // A write fails only if the client has gone.
+}
