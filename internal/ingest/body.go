@@ -1,0 +1,124 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+
+	"panedb/internal/ingest/batch"
+)
+
+// The values of Content-Encoding.
+const (
+	encodingIdentity = "identity"
+	encodingSnappy   = "snappy"
+	encodingZstd     = "zstd"
+	encodingGzip     = "gzip"
+)
+
+var supportedEncodings = []string{encodingSnappy, encodingZstd, encodingGzip, encodingIdentity}
+
+const (
+	minReadBytes = 16 << 10
+	// maxZstdConcurrency bounds the zstd output that is not yet charged, because
+	// a frame need not declare its size.
+	maxZstdConcurrency = 8
+)
+
+func newZstdDecoder(limits Limits) *zstd.Decoder {
+	// With no reader it starts no goroutine, and these options cannot fail.
+	decoder, _ := zstd.NewReader(nil,
+		zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), maxZstdConcurrency)),
+		zstd.WithDecoderMaxMemory(uint64(max(limits.MaxDecompressedBytes, 1))))
+	return decoder
+}
+
+// readBody sets r.batch.Buffer to the decompressed body of httpRequest.
+func (r *request) readBody(httpRequest *http.Request, defaultEncoding string) (err error) {
+	encoding := strings.ToLower(strings.TrimSpace(httpRequest.Header.Get("Content-Encoding")))
+	if encoding == "" {
+		encoding = defaultEncoding
+	}
+	if !slices.Contains(supportedEncodings, encoding) {
+		return ErrUnsupportedFormat.Errorf("Content-Encoding %.64q is not one of %s", encoding, strings.Join(supportedEncodings, ", "))
+	}
+	limit := r.service.config.Limits.MaxRequestBytes
+	destination := &r.body
+	if encoding == encodingIdentity {
+		destination = &r.batch.Buffer
+	}
+	if httpRequest.ContentLength <= limit {
+		*destination, err = r.readUpTo((*destination)[:0], httpRequest.Body, limit+1)
+	}
+	switch {
+	case r.batch.Err() != nil:
+		return r.batch.Err()
+	case max(httpRequest.ContentLength, int64(len(*destination))) > limit:
+		return batch.ErrRequestTooLarge.Errorf("the request body is larger than %s, which is %d bytes", FlagMaxRequestBytes, limit)
+	case err != nil:
+		// The data may be valid, so the sender must not drop it.
+		return ErrUnavailable.Errorf("the request body was not received: %w", err)
+	case encoding == encodingIdentity:
+		return nil
+	}
+	return r.decompressBody(encoding)
+}
+
+// readUpTo appends up to limit bytes of source to buffer. It charges them as
+// they arrive, so a declared length alone reserves nothing.
+func (r *request) readUpTo(buffer []byte, source io.Reader, limit int64) ([]byte, error) {
+	for int64(len(buffer)) < limit {
+		if len(buffer) == cap(buffer) {
+			buffer = slices.Grow(buffer, max(len(buffer)/2, minReadBytes))
+		}
+		size, err := source.Read(buffer[len(buffer):min(int64(cap(buffer)), limit)])
+		if buffer = buffer[:len(buffer)+size]; !r.batch.Charge(size) {
+			return buffer, r.batch.Err()
+		}
+		if err == io.EOF {
+			break
+		}
+		if err != nil {
+			return buffer, err
+		}
+	}
+	return buffer, nil
+}
+
+func (r *request) decompressBody(encoding string) error {
+	output, limit := &r.batch, r.service.config.Limits.MaxDecompressedBytes
+	var size int
+	var err error
+	switch encoding {
+	case encodingSnappy:
+		if size, err = snappy.DecodedLen(r.body); err == nil && int64(size) <= limit && output.Charge(size) {
+			output.Buffer, err = snappy.Decode(resizeSlice(output.Buffer, size), r.body)
+		}
+	case encodingZstd:
+		output.Buffer, err = r.service.zstdDecoder.DecodeAll(r.body, output.Buffer[:0])
+		size = len(output.Buffer)
+		output.Charge(size)
+	case encodingGzip:
+		var reader *gzip.Reader
+		if reader, err = gzip.NewReader(bytes.NewReader(r.body)); err == nil {
+			output.Buffer, err = r.readUpTo(output.Buffer[:0], reader, limit+1)
+			size = len(output.Buffer)
+		}
+	}
+	switch {
+	case int64(size) > limit || errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded):
+		return batch.ErrRequestTooLarge.Errorf("the body, decompressed as %s, is larger than %s, which is %d bytes",
+			encoding, FlagMaxDecompressedBytes, limit)
+	case err != nil && output.Err() == nil:
+		return batch.ErrMalformedRequest.Errorf("the body is not compressed with %s: %v", encoding, err)
+	}
+	return output.Err()
+}

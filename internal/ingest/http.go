@@ -1,0 +1,230 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"panedb/internal/errid"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/otlp"
+	"panedb/internal/ingest/remotewrite"
+	"panedb/internal/ingest/textformat"
+)
+
+// The paths of the write endpoints.
+const (
+	RemoteWritePath = "/api/v1/write"
+	OTLPPath        = "/api/v1/otlp/v1/metrics"
+	TextImportPath  = "/api/v1/import/prometheus"
+)
+
+const (
+	samplesWrittenHeader    = "X-Prometheus-Remote-Write-Samples-Written"
+	histogramsWrittenHeader = "X-Prometheus-Remote-Write-Histograms-Written"
+	exemplarsWrittenHeader  = "X-Prometheus-Remote-Write-Exemplars-Written"
+
+	retryAfterSeconds = "1"
+
+	protobufMediaType    = "application/x-protobuf"
+	openMetricsMediaType = "application/openmetrics-text"
+	remoteWrite1Message  = "prometheus.WriteRequest"
+	remoteWrite2Message  = "io.prometheus.write.v2.Request"
+)
+
+// format is how one request is decoded.
+type format struct {
+	protocol        protocol
+	defaultEncoding string
+	decode          func(context.Context, *batch.Batch) error
+	err             error // set if the request names an unsupported format
+}
+
+// writeOutcome is the result of one request.
+type writeOutcome struct {
+	savedFloats, savedHistograms int
+	refusals                     batch.Refusals
+	// err is set if the request failed as a whole.
+	err error
+}
+
+// ServeRemoteWrite handles Prometheus remote write 1.0 and 2.0.
+func (s *Service) ServeRemoteWrite(writer http.ResponseWriter, httpRequest *http.Request) {
+	writePlainReply(writer, s.serveWrite(httpRequest, selectRemoteWriteFormat(httpRequest.Header)))
+}
+
+// ServeTextImport handles the text exposition format and OpenMetrics.
+func (s *Service) ServeTextImport(writer http.ResponseWriter, httpRequest *http.Request) {
+	writePlainReply(writer, s.serveWrite(httpRequest, selectTextFormat(httpRequest.Header)))
+}
+
+// ServeOTLP handles OTLP/HTTP metrics, in protobuf and JSON.
+func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Request) {
+	mediaType, _ := parseContentType(httpRequest.Header)
+	encoding, dataPointCount := otlp.Encoding(mediaType), 0
+	selected := format{protocol: protocolOTLP, defaultEncoding: encodingIdentity}
+	selected.decode = func(ctx context.Context, output *batch.Batch) (err error) {
+		dataPointCount, err = encoding.Decode(ctx, output)
+		return err
+	}
+	if encoding != otlp.Protobuf && encoding != otlp.JSON {
+		selected.err = newContentTypeError(httpRequest.Header, string(otlp.Protobuf+" or "+otlp.JSON))
+		encoding = otlp.JSON
+	}
+	writeOTLPReply(writer, s.serveWrite(httpRequest, selected), encoding, dataPointCount)
+}
+
+// parseContentType returns an empty mediaType if the header is missing or malformed.
+func parseContentType(header http.Header) (mediaType string, parameters map[string]string) {
+	contentType := header.Get("Content-Type")
+	if contentType == protobufMediaType {
+		return contentType, nil
+	}
+	mediaType, parameters, err := mime.ParseMediaType(contentType)
+	if err != nil {
+		return "", nil
+	}
+	return mediaType, parameters
+}
+
+func newContentTypeError(header http.Header, expected string) error {
+	return ErrUnsupportedFormat.Errorf("Content-Type %.128q is not supported here; use %s", header.Get("Content-Type"), expected)
+}
+
+func decodeRemoteWrite1(_ context.Context, output *batch.Batch) error {
+	return remotewrite.DecodeV1(output)
+}
+func decodeRemoteWrite2(_ context.Context, output *batch.Batch) error {
+	return remotewrite.DecodeV2(output)
+}
+
+// selectRemoteWriteFormat follows the 2.0 specification: Content-Type alone
+// selects the message. The version header can only rule a request out.
+func selectRemoteWriteFormat(header http.Header) format {
+	selected := format{protocol: protocolRemoteWrite1, defaultEncoding: encodingSnappy, decode: decodeRemoteWrite1}
+	mediaType, parameters := parseContentType(header)
+	isProtobuf := mediaType == protobufMediaType || header.Get("Content-Type") == ""
+	switch message := cmp.Or(parameters["proto"], remoteWrite1Message); {
+	case isProtobuf && message == remoteWrite2Message:
+		selected.protocol, selected.decode = protocolRemoteWrite2, decodeRemoteWrite2
+	case !isProtobuf || message != remoteWrite1Message:
+		selected.err = newContentTypeError(header, protobufMediaType+" with proto="+remoteWrite1Message+" or proto="+remoteWrite2Message)
+	}
+	version := header.Get("X-Prometheus-Remote-Write-Version")
+	if major, _, _ := strings.Cut(version, "."); major != "" && major != "0" && major != "1" && major != "2" {
+		selected.err = ErrUnsupportedFormat.Errorf("remote write version %.32q is not supported; use 1.0 or 2.0", version)
+	}
+	return selected
+}
+
+// selectTextFormat accepts any other Content-Type as the Prometheus format,
+// because curl sends application/x-www-form-urlencoded by default.
+func selectTextFormat(header http.Header) format {
+	selected := format{protocol: protocolText, defaultEncoding: encodingIdentity}
+	decodeText := textformat.DecodePrometheus
+	switch mediaType, parameters := parseContentType(header); {
+	case mediaType == openMetricsMediaType && !strings.HasPrefix(parameters["version"], "2"):
+		decodeText = textformat.DecodeOpenMetrics
+	case mediaType == openMetricsMediaType || strings.HasSuffix(mediaType, "protobuf") || strings.HasPrefix(mediaType, "multipart/"):
+		selected.err = newContentTypeError(header, "text/plain, or "+openMetricsMediaType+" version 1")
+	}
+	selected.decode = func(_ context.Context, output *batch.Batch) error { return decodeText(output) }
+	return selected
+}
+
+func (s *Service) serveWrite(httpRequest *http.Request, selected format) *writeOutcome {
+	start := time.Now()
+	outcome := &writeOutcome{err: selected.err}
+	defer s.telemetry.recordRequest(selected.protocol, outcome, start, httpRequest.RemoteAddr)
+	if outcome.err != nil {
+		return outcome
+	}
+	var request *request
+	if request, outcome.err = s.startRequest(); outcome.err != nil {
+		return outcome
+	}
+	defer request.release()
+	outcome.err = request.decodeAndSave(httpRequest, selected)
+	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
+	return outcome
+}
+
+func (r *request) decodeAndSave(httpRequest *http.Request, selected format) error {
+	ctx := httpRequest.Context()
+	if err := r.readBody(httpRequest, selected.defaultEncoding); err != nil {
+		return err
+	}
+	if err := selected.decode(ctx, &r.batch); err != nil {
+		return err
+	}
+	if err := r.saveSamples(ctx); err != nil {
+		return err
+	}
+	return r.saveMetadata(ctx)
+}
+
+// getErrorStatus returns 503 unless the request itself is at fault, because
+// senders drop the data after a 4xx.
+func getErrorStatus(err error) int {
+	switch _, kind := errid.From(err); kind {
+	case errid.Invalid:
+		return http.StatusBadRequest
+	case errid.Unsupported:
+		return http.StatusUnsupportedMediaType
+	}
+	return http.StatusServiceUnavailable
+}
+
+// SetWrittenHeaders sets the three headers that every reply of a write endpoint
+// carries. Exemplars are not stored, so their count is always 0.
+func SetWrittenHeaders(header http.Header, floatCount, histogramCount int) {
+	header.Set(samplesWrittenHeader, strconv.Itoa(floatCount))
+	header.Set(histogramsWrittenHeader, strconv.Itoa(histogramCount))
+	header.Set(exemplarsWrittenHeader, "0")
+}
+
+func writeHeaders(writer http.ResponseWriter, outcome *writeOutcome, status int, contentType string) {
+	header := writer.Header()
+	SetWrittenHeaders(header, outcome.savedFloats, outcome.savedHistograms)
+	if contentType != "" {
+		header.Set("Content-Type", contentType)
+		header.Set("X-Content-Type-Options", "nosniff")
+	}
+	if status == http.StatusServiceUnavailable {
+		header.Set("Retry-After", retryAfterSeconds)
+	}
+	writer.WriteHeader(status)
+}
+
+func writePlainReply(writer http.ResponseWriter, outcome *writeOutcome) {
+	err := cmp.Or(outcome.err, outcome.refusals.Err())
+	if err == nil {
+		writeHeaders(writer, outcome, http.StatusNoContent, "")
+		return
+	}
+	writeHeaders(writer, outcome, getErrorStatus(err), "text/plain; charset=utf-8")
+	// A failed write means that the client is gone.
+	_, _ = io.WriteString(writer, err.Error()+"\n")
+	if outcome.err == nil {
+		_, _ = io.WriteString(writer, "saved: "+strconv.Itoa(outcome.savedFloats+outcome.savedHistograms)+"\n")
+	}
+}
+
+func writeOTLPReply(writer http.ResponseWriter, outcome *writeOutcome, encoding otlp.Encoding, dataPointCount int) {
+	status := http.StatusOK
+	var body []byte
+	if outcome.err != nil {
+		status, body = getErrorStatus(outcome.err), encoding.EncodeStatus(outcome.err.Error())
+	} else {
+		// One data point can become several samples.
+		body = encoding.EncodeResponse(min(outcome.refusals.GetTotal(), dataPointCount), outcome.refusals.Err())
+	}
+	writeHeaders(writer, outcome, status, string(encoding))
+	// A failed write means that the client is gone.
+	_, _ = writer.Write(body)
+}

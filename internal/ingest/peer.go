@@ -1,0 +1,186 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+
+	"panedb/internal/errid"
+	"panedb/internal/partition"
+	"panedb/internal/rpc"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The messages of writeMethod. Unmarked integers are uvarints.
+//
+//	request      = version:byte count (partition samples metadata)*     see package partition
+//	response     = version:byte (kind:byte reply)*                      one for each share
+//	failed       = errorID errorText leaderHint
+//	applied      = hasRefusals:byte [watermark:varint counts counts counts]
+//	counts       = total histograms firstIndex                          conflict, too late, retry
+//	newSeries    = availableSeries seriesLimit count indexDelta*
+//	lateDeferred = watermark:varint
+const (
+	writeMethod = "ingest.write"
+	peerVersion = 1
+)
+
+// peerExpansion is the memory of a forwarded write for each byte of its message.
+const peerExpansion = 4
+
+var messageEncoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
+
+// forwardShares sends shares to a peer and sets their replies.
+func (s *Service) forwardShares(ctx context.Context, peer topology.NodeID, shares []*share) error {
+	encoder := messageEncoderPool.Get().(*wire.Encoder)
+	defer messageEncoderPool.Put(encoder)
+	encoder.Bytes = append(encoder.Bytes[:0], peerVersion)
+	encoder.Count(len(shares))
+	for _, share := range shares {
+		encoder.Uvarint(uint64(share.partition))
+		share.samples.Encode(encoder)
+		partition.EncodeMetadataList(encoder, share.metadata)
+	}
+	decoder, err := s.callPeer(ctx, peer, writeMethod, encoder.Bytes)
+	if err != nil {
+		return err
+	}
+	for _, share := range shares {
+		share.reply = decodeReply(decoder, len(share.rowIndexes))
+	}
+	return decoder.Finish()
+}
+
+// callPeer returns a decoder of the response, after its version.
+func (s *Service) callPeer(ctx context.Context, peer topology.NodeID, method string, request []byte) (*wire.Decoder, error) {
+	address := s.config.View.Map().Nodes[peer].PeerAddress
+	if address == "" {
+		return nil, rpc.ErrUnreachable.Errorf("the address of node %d is not known", peer)
+	}
+	response, err := s.config.Transport.Call(ctx, address, method, request)
+	if err != nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(response)
+	decoder.Version(method, peerVersion)
+	return decoder, nil
+}
+
+// receivedShares holds the decoded shares of one message, for reuse.
+type receivedShares struct{ shares []*share }
+
+var receivedSharesPool = sync.Pool{New: func() any { return new(receivedShares) }}
+
+func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
+	decoder := wire.NewDecoder(request)
+	decoder.Version(writeMethod, peerVersion)
+	count := decoder.Count()
+	for index := 0; index < count && decoder.Err() == nil; index++ {
+		if index == len(r.shares) {
+			r.shares = append(r.shares, new(share))
+		}
+		share := r.shares[index]
+		share.partition = topology.PartitionID(decoder.Uvarint())
+		share.samples.Decode(decoder)
+		share.metadata = partition.DecodeMetadataList(decoder)
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return r.shares[:count], nil
+}
+
+func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, error) {
+	memory := reservation{service: s}
+	if err := memory.Reserve(min(peerExpansion*int64(len(request)), s.config.Limits.MaxInFlightBytes)); err != nil {
+		return nil, err
+	}
+	defer memory.release()
+	received := receivedSharesPool.Get().(*receivedShares)
+	shares, err := received.decodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	s.proposeShares(ctx, shares, nil)
+	encoder := wire.Encoder{Bytes: append(make([]byte, 0, 1+2*len(shares)), peerVersion)}
+	for _, share := range shares {
+		encodeReply(&encoder, &share.reply)
+		share.samples.Keys, share.samples.Histograms, share.metadata, share.reply = nil, nil, nil, shareReply{}
+	}
+	receivedSharesPool.Put(received)
+	return encoder.Bytes, nil
+}
+
+func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
+	return [...]*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry}
+}
+
+func encodeReply(encoder *wire.Encoder, reply *shareReply) {
+	encoder.Byte(byte(reply.kind))
+	switch reply.kind {
+	case replyFailed:
+		id, _ := errid.From(reply.err)
+		encoder.Text(string(id))
+		encoder.Text(reply.err.Error())
+		encoder.Uvarint(uint64(reply.leaderHint))
+	case replyApplied:
+		hasRefusals := reply.result != partition.WriteResult{}
+		if encoder.Bool(hasRefusals); hasRefusals {
+			encoder.Varint(reply.result.Watermark)
+			for _, count := range listSampleCounts(&reply.result) {
+				encoder.Count(count.Total)
+				encoder.Count(count.Histograms)
+				encoder.Count(count.FirstIndex)
+			}
+		}
+	case replyNewSeries:
+		encoder.Count(reply.availableSeries)
+		encoder.Count(reply.seriesLimit)
+		encoder.Count(len(reply.newSeriesIndexes))
+		previous := 0
+		for _, index := range reply.newSeriesIndexes {
+			encoder.Count(index - previous)
+			previous = index
+		}
+	case replyLateDeferred:
+		encoder.Varint(reply.result.Watermark)
+	}
+}
+
+// decodeReply checks that every index is below sampleCount.
+func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
+	decodeIndex := func(base int) int {
+		delta := decoder.Uvarint()
+		if delta >= uint64(sampleCount-base) {
+			decoder.Failf("index %d+%d in a share of %d samples", base, delta, sampleCount)
+			return base
+		}
+		return base + int(delta)
+	}
+	reply := shareReply{kind: replyKind(decoder.Byte())}
+	switch reply.kind {
+	case replyFailed:
+		reply.err = errid.ID(decoder.Text()).WithText(decoder.Text())
+		reply.leaderHint = topology.NodeID(decoder.Uvarint())
+	case replyApplied:
+		if decoder.Bool() {
+			reply.result.Watermark = decoder.Varint()
+			for _, count := range listSampleCounts(&reply.result) {
+				*count = partition.SampleCount{Total: int(decoder.Uvarint()), Histograms: int(decoder.Uvarint()), FirstIndex: decodeIndex(0)}
+			}
+		}
+	case replyNewSeries:
+		reply.availableSeries, reply.seriesLimit = int(decoder.Uvarint()), int(decoder.Uvarint())
+		reply.newSeriesIndexes = make([]int, decoder.Count())
+		previous := 0
+		for position := range reply.newSeriesIndexes {
+			previous = decodeIndex(previous)
+			reply.newSeriesIndexes[position] = previous
+		}
+	case replyLateDeferred:
+		reply.result.Watermark = decoder.Varint()
+	default:
+		decoder.Failf("unknown reply kind %d", reply.kind)
+	}
+	return reply
+}

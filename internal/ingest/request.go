@@ -1,0 +1,189 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/ingest/batch"
+	"panedb/internal/partition"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// A request is saved in segments, one after another, which bounds the size of
+// peer messages and log entries.
+const (
+	maxSegmentRows  = 32 << 10
+	maxSegmentBytes = 16 << 20 // of keys and histograms
+)
+
+// maxPooledBytes bounds the memory that an idle request keeps.
+const maxPooledBytes = 32 << 20
+
+// request is the state of one write on the node that received it. Its slices
+// are reused through requestPool.
+type request struct {
+	service     *Service
+	cluster     *topology.Map
+	reservation reservation
+	flags       store.Flags
+	body        []byte // as it was sent, if compressed
+	batch       batch.Batch
+
+	savedFloats, savedHistograms int
+	// deferredErr is set once a leader has refused late samples for now.
+	deferredErr error
+
+	order []uint32 // indexes of batch.Rows, in the order in which they are saved
+	// The current segment, ordered by partition. Each share holds a range of it.
+	rowIndexes      []uint32
+	columns         partition.Samples
+	shares          []share
+	partitionCursor []uint32
+}
+
+var requestPool = sync.Pool{New: func() any { return new(request) }}
+
+func (s *Service) startRequest() (*request, error) {
+	cluster := s.config.View.Map()
+	if cluster == nil || len(cluster.Partitions) == 0 {
+		return nil, ErrUnavailable.Errorf("this node has not joined a cluster yet")
+	}
+	r := requestPool.Get().(*request)
+	r.service, r.cluster, r.reservation = s, cluster, reservation{service: s}
+	r.flags, r.savedFloats, r.savedHistograms, r.deferredErr = 0, 0, 0, nil
+	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
+	return r, nil
+}
+
+func (r *request) release() {
+	isReusable := r.reservation.sizeBytes <= maxPooledBytes && cap(r.batch.Buffer) <= maxPooledBytes
+	r.reservation.release()
+	if isReusable {
+		clear(r.shares)
+		r.service, r.cluster, r.reservation = nil, nil, reservation{}
+		r.batch.Reset(nil, 0, nil)
+		requestPool.Put(r)
+	}
+}
+
+// saveSamples saves the rows of the batch, or counts them in its refusals. An
+// error means that some are neither saved nor refused.
+func (r *request) saveSamples(ctx context.Context) error {
+	r.orderRows()
+	for remaining := r.order; len(remaining) > 0; {
+		length := r.getSegmentLength(remaining)
+		r.splitSegment(remaining[:length])
+		if err := r.deliverShares(ctx, r.shares, r.service.config.Limits.Timeout); err != nil {
+			return err
+		}
+		remaining = remaining[length:]
+	}
+	return r.deferredErr
+}
+
+// orderRows keeps the order of the request, which is usually scrape after
+// scrape. If series come with several samples each, or there are several
+// segments, it orders the rows by time, so that the store receives whole
+// scrapes and a later segment cannot be too late because of an earlier one.
+func (r *request) orderRows() {
+	rows := r.batch.Rows
+	r.order = resizeSlice(r.order, len(rows))
+	if !r.batch.SeriesMajor && len(rows) <= maxSegmentRows {
+		for index := range r.order {
+			r.order[index] = uint32(index)
+		}
+		return
+	}
+	// A counting sort, which is stable: the first of two conflicting samples stays first.
+	cursors := map[int64]uint32{}
+	for index := range rows {
+		cursors[rows[index].Timestamp]++
+	}
+	var offset uint32
+	for _, timestamp := range slices.Sorted(maps.Keys(cursors)) {
+		cursors[timestamp], offset = offset, offset+cursors[timestamp]
+	}
+	for index := range rows {
+		cursor := cursors[rows[index].Timestamp]
+		r.order[cursor], cursors[rows[index].Timestamp] = uint32(index), cursor+1
+	}
+}
+
+// getSegmentLength returns how many of the rows fit in one segment: at least one.
+func (r *request) getSegmentLength(rowIndexes []uint32) int {
+	rowIndexes = rowIndexes[:min(len(rowIndexes), maxSegmentRows)]
+	if len(r.batch.Buffer) <= maxSegmentBytes && !r.batch.HasHistograms() && !r.batch.SeriesMajor {
+		return len(rowIndexes)
+	}
+	size := 0
+	for count, rowIndex := range rowIndexes {
+		row := &r.batch.Rows[rowIndex]
+		if size += len(r.batch.GetKey(row)); r.batch.GetHistogram(row) != nil {
+			size += r.batch.GetHistogram(row).Size()
+		}
+		if size > maxSegmentBytes {
+			return max(count, 1)
+		}
+	}
+	return len(rowIndexes)
+}
+
+// splitSegment sets r.shares to one share for each partition of the rows.
+func (r *request) splitSegment(rowIndexes []uint32) {
+	rows, count := r.batch.Rows, len(rowIndexes)
+	cursors := resizeSlice(r.partitionCursor, len(r.cluster.Partitions))
+	clear(cursors)
+	for _, rowIndex := range rowIndexes {
+		cursors[rows[rowIndex].Partition]++
+	}
+	columns := &r.columns
+	r.partitionCursor, r.rowIndexes = cursors, resizeSlice(r.rowIndexes, count)
+	columns.Hashes = resizeSlice(columns.Hashes, count)
+	columns.Timestamps = resizeSlice(columns.Timestamps, count)
+	columns.Values = resizeSlice(columns.Values, count)
+
+	clear(r.shares)
+	r.shares = r.shares[:0]
+	var start uint32
+	for id, length := range cursors {
+		cursors[id] = start
+		if end := start + length; length > 0 {
+			r.shares = append(r.shares, share{
+				partition: topology.PartitionID(id), rowIndexes: r.rowIndexes[start:end],
+				samples: partition.Samples{
+					Flags: r.flags, Hashes: columns.Hashes[start:end],
+					Timestamps: columns.Timestamps[start:end], Values: columns.Values[start:end],
+				},
+			})
+			start = end
+		}
+	}
+	for _, rowIndex := range rowIndexes {
+		row := &rows[rowIndex]
+		position := cursors[row.Partition]
+		cursors[row.Partition]++
+		r.rowIndexes[position] = rowIndex
+		columns.Hashes[position], columns.Timestamps[position], columns.Values[position] = row.Hash, row.Timestamp, row.Value
+	}
+	if r.batch.HasHistograms() {
+		r.attachHistograms()
+	}
+}
+
+func (r *request) attachHistograms() {
+	for index := range r.shares {
+		share := &r.shares[index]
+		share.samples.Histograms = make([]*histogram.FloatHistogram, len(share.rowIndexes))
+		for position, rowIndex := range share.rowIndexes {
+			share.samples.Histograms[position] = r.batch.GetHistogram(&r.batch.Rows[rowIndex])
+		}
+	}
+}
+
+// resizeSlice returns a slice of the given length and unspecified content.
+func resizeSlice[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }

@@ -1,0 +1,171 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/topology"
+)
+
+const (
+	// leaderCheckInterval is how often an unanswered attempt checks for a new leader.
+	leaderCheckInterval = 100 * time.Millisecond
+	// The delay before a retry doubles between these bounds.
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 160 * time.Millisecond
+)
+
+// route is the routing state of one share.
+type route struct {
+	target         topology.NodeID // where the current attempt goes
+	presumedLeader topology.NodeID // what the View named when target was chosen
+	// lastErr is the most informative failure so far.
+	lastErr error
+}
+
+// deliverShares sends shares to their leaders until each is applied or refused.
+func (r *request) deliverShares(ctx context.Context, shares []share, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pending := make([]*share, len(shares))
+	for index := range shares {
+		pending[index] = &shares[index]
+	}
+	for retryDelay := minRetryDelay; ; {
+		for _, share := range pending {
+			r.chooseTarget(share)
+		}
+		r.sendToTargets(ctx, pending)
+		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
+		if len(pending) == 0 {
+			return nil
+		}
+		if r.recordFailures(ctx, pending) {
+			select {
+			case <-time.After(retryDelay):
+			case <-ctx.Done():
+			}
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+		if ctx.Err() != nil {
+			first := pending[0]
+			return ErrUnavailable.Errorf(
+				"%d partitions did not confirm the write within %s (%s); sending it again is safe; partition %d on node %d: %v",
+				len(pending), timeout, FlagTimeout, first.partition, first.route.target, cmp.Or(first.route.lastErr, ctx.Err()))
+		}
+	}
+}
+
+// recordFailures reports whether any attempt failed.
+func (r *request) recordFailures(ctx context.Context, shares []*share) (hasFailure bool) {
+	for _, share := range shares {
+		if share.reply.kind == replyFailed {
+			hasFailure = true
+			r.service.telemetry.retries.Inc()
+			if ctx.Err() == nil {
+				share.route.lastErr = share.reply.err
+			}
+		}
+	}
+	return hasFailure
+}
+
+// chooseTarget prefers a leader that the View has newly named, then the hint of
+// the last reply, then the next replica, which at least knows the leader.
+func (r *request) chooseTarget(share *share) {
+	view, route := r.service.config.View, &share.route
+	leader := view.Leader(share.partition)
+	isNewLeader := leader != 0 && leader != route.presumedLeader
+	route.presumedLeader = leader
+	switch {
+	case isNewLeader:
+		route.target = leader
+	case route.target != 0 && share.reply.kind != replyFailed:
+	case share.reply.leaderHint != 0:
+		route.target = share.reply.leaderHint
+	default:
+		replicas := view.Map().Partitions[share.partition].Replicas
+		if route.target == 0 && slices.Contains(replicas, view.LocalNode()) {
+			route.target = view.LocalNode()
+		} else if len(replicas) > 0 {
+			route.target = replicas[(slices.Index(replicas, route.target)+1)%len(replicas)]
+		}
+	}
+}
+
+// sendToTargets makes one attempt for each share, with one message for each
+// target, and returns when every share has a reply.
+func (r *request) sendToTargets(ctx context.Context, shares []*share) {
+	slices.SortFunc(shares, func(left, right *share) int { return cmp.Compare(left.route.target, right.route.target) })
+	var attempts sync.WaitGroup
+	for len(shares) > 0 {
+		length := 1
+		for length < len(shares) && shares[length].route.target == shares[0].route.target {
+			length++
+		}
+		group := shares[:length]
+		if shares = shares[length:]; len(shares) > 0 {
+			attempts.Go(func() { r.sendToTarget(ctx, group) })
+		} else {
+			r.sendToTarget(ctx, group)
+		}
+	}
+	attempts.Wait()
+}
+
+func (r *request) sendToTarget(ctx context.Context, shares []*share) {
+	service, target := r.service, shares[0].route.target
+	ctx, stop := service.watchLeaders(ctx, shares)
+	defer stop()
+	if target == service.config.View.LocalNode() {
+		service.proposeShares(ctx, shares, r.supplyKeys)
+	} else if err := service.forwardShares(ctx, target, shares); err != nil {
+		for _, share := range shares {
+			share.reply = shareReply{err: err}
+		}
+	}
+}
+
+// supplyKeys answers the local leader's request for keys without a further
+// round. Only the attempt of the local node calls it, so it needs no lock.
+func (r *request) supplyKeys(share *share) (hasSamples bool) {
+	r.attachKeys(share)
+	return len(share.rowIndexes) > 0
+}
+
+// watchLeaders returns a context that ends once the View names a new leader for
+// one of the shares. A paused or unreachable target gives no error of its own.
+func (s *Service) watchLeaders(ctx context.Context, shares []*share) (context.Context, context.CancelFunc) {
+	// The check can outlive the shares, which are reused.
+	type assignment struct {
+		partition topology.PartitionID
+		leader    topology.NodeID
+	}
+	target, assignments := shares[0].route.target, make([]assignment, len(shares))
+	for index, share := range shares {
+		assignments[index] = assignment{share.partition, share.route.presumedLeader}
+	}
+	hasNewLeader := func(previous assignment) bool {
+		leader := s.config.View.Leader(previous.partition)
+		return leader != 0 && leader != target && leader != previous.leader
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var timer atomic.Pointer[time.Timer]
+	var checkLeaders func()
+	checkLeaders = func() {
+		if ctx.Err() != nil || slices.ContainsFunc(assignments, hasNewLeader) {
+			cancel()
+		} else {
+			timer.Store(time.AfterFunc(leaderCheckInterval, checkLeaders))
+		}
+	}
+	timer.Store(time.AfterFunc(leaderCheckInterval, checkLeaders))
+	return ctx, func() {
+		cancel()
+		timer.Load().Stop()
+	}
+}

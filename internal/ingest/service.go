@@ -1,0 +1,142 @@
+// Package ingest accepts writes on any node and saves them on the leaders of
+// their partitions.
+//
+// A request is decompressed and decoded into a batch.Batch, split into one share
+// per partition, and sent in one message per leader node. A share names its
+// series by hash. The leader resolves the hashes, asks for the keys of new
+// series, proposes one command, and replies when that command is applied.
+//
+// A write succeeds only when every sample is committed or was saved before.
+// Applying a sample twice changes nothing, so a share is sent again after any
+// failure, until the write timeout. docs/writing.md lists the replies.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/errid"
+	"panedb/internal/partition"
+	"panedb/internal/replica"
+	"panedb/internal/rpc"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// The refusals of a whole request, apart from those of package batch.
+var (
+	// ErrUnsupportedFormat reports an unknown Content-Type or Content-Encoding.
+	ErrUnsupportedFormat = errid.Define("write-unsupported-format", errid.Unsupported)
+	// ErrOverloaded reports that the node has no room for the request now.
+	ErrOverloaded = errid.Define("write-overloaded", errid.Unavailable)
+	// ErrUnavailable reports samples that were not confirmed within the timeout.
+	ErrUnavailable = errid.Define("write-unavailable", errid.Unavailable)
+	// ErrCorrectionsBehind reports late samples that are not accepted now.
+	ErrCorrectionsBehind = errid.Define("corrections-behind", errid.Unavailable)
+)
+
+// Host is the part of replica.Host that a Service uses.
+type Host interface {
+	Enqueue(group replica.GroupID, command []byte, done func(result any, err error)) error
+	ReadIndex(ctx context.Context, group replica.GroupID) (uint64, error)
+	Leader(group replica.GroupID) topology.NodeID
+	Status(group replica.GroupID) (replica.Status, bool)
+}
+
+// Config configures a Service.
+type Config struct {
+	View       topology.View
+	Transport  *rpc.Transport
+	Host       Host
+	Partitions *partition.Set
+	Limits     Limits
+
+	// CorrectionsBehind, optional, reports that a late sample accepted now might
+	// not correct the answers within 30 s. While it does, the partitions that this
+	// node leads refuse samples at or before their watermark with 503, and save
+	// the others. It is called for every write, so it must be cheap.
+	CorrectionsBehind func() bool
+	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
+	Now func() time.Time
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service is the write path of one node. It is safe for concurrent use. No
+// goroutine outlives a request, so it needs no Close.
+type Service struct {
+	config        Config
+	inFlightBytes atomic.Int64
+	seriesQuota   seriesQuota
+	metadataCache metadataCache
+	zstdDecoder   *zstd.Decoder
+	telemetry     *telemetry
+}
+
+// New returns a Service and registers its peer methods on config.Transport.
+func New(config Config) *Service {
+	config.Limits = config.Limits.applyDefaults()
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	s := &Service{config: config, zstdDecoder: newZstdDecoder(config.Limits)}
+	s.seriesQuota = seriesQuota{limit: config.Limits.MaxActiveSeries, partitions: config.Partitions}
+	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.inFlightBytes)
+	config.Transport.Handle(writeMethod, s.handlePeerWrite)
+	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)
+	return s
+}
+
+// Sample is one sample of an Append. Histogram is nil for a float sample.
+type Sample struct {
+	Labels    labels.Labels
+	Timestamp int64
+	Value     float64
+	Histogram *histogram.FloatHistogram
+}
+
+// AppendOptions modify an Append.
+type AppendOptions struct {
+	// Recorded marks the points of a recording rule. They are accepted at any age
+	// within retention, and do not count as the progress of a producer.
+	Recorded bool
+}
+
+// Append saves samples as a write request would. After an error of kind
+// errid.Invalid the samples that it does not count are saved, and a retry is
+// useless. After any other error a retry is safe.
+func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOptions) error {
+	request, err := s.startRequest()
+	if err != nil {
+		return err
+	}
+	defer request.release()
+	if options.Recorded {
+		request.flags = store.BypassLateness
+	}
+	for _, sample := range samples {
+		series := request.batch.BindLabels(sample.Labels)
+		if sample.Histogram != nil {
+			request.batch.AddHistogram(&series, sample.Timestamp, sample.Histogram.Copy())
+		} else {
+			request.batch.AddFloat(&series, sample.Timestamp, sample.Value)
+		}
+	}
+	if err := request.batch.Err(); err != nil {
+		return err
+	}
+	if err := request.saveSamples(ctx); err != nil {
+		return err
+	}
+	return request.batch.Refusals.Err()
+}

@@ -1,0 +1,197 @@
+package partition
+
+import (
+	"sync"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+	"panedb/internal/wire"
+)
+
+// applyScratch is the working memory of one write. Replicas share it through a
+// pool, which keeps it in the CPU cache.
+type applyScratch struct {
+	command  writeCommand
+	newIDs   []store.SeriesID
+	outcomes []store.Outcome
+	progress []watermark.Write
+}
+
+var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
+
+// Apply implements replica.StateMachine. If the replica has failed, the result
+// of every command is an error.
+func (r *Replica) Apply(index uint64, command []byte) any {
+	if err := r.state.Load().err; err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(command)
+	decoder.Version("the command", commandVersion)
+	switch kind := decoder.Byte(); kind {
+	case kindWrite:
+		if result := r.applyWrite(decoder); result != nil {
+			return result
+		}
+	case kindBarrier:
+		r.applyBarrier(decoder)
+	case kindMetadata:
+		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
+			r.metadata.addEntries(entries)
+		}
+	default:
+		decoder.Failf("unknown command kind %d", kind)
+	}
+	if decoder.Err() == nil {
+		return nil
+	}
+	// A newer release may have applied the command, so skipping it could diverge.
+	err := ErrUnreadableCommand.Errorf("partition %d, log index %d: %w; upgrade this node", r.id, index, decoder.Err())
+	r.logger.Error("The replica stops applying its log", "err", err)
+	r.publishState(r.LastBarrier(), err)
+	return err
+}
+
+func (r *Replica) applyBarrier(decoder *wire.Decoder) {
+	epoch := topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
+	retentionCutoff := decoder.Varint()
+	previous := r.LastBarrier()
+	if decoder.Finish() != nil || epoch.Number <= previous.Number {
+		return
+	}
+	r.store.SetRetentionCutoff(retentionCutoff)
+	r.store.ApplyBarrier(epoch)
+	if epoch.Watermark != previous.Watermark {
+		r.producers.Expire(epoch.Watermark - topology.MaxLateness)
+	}
+	r.publishState(r.store.LastBarrier(), nil)
+}
+
+// applyWrite returns nil if every sample is saved or the command is malformed.
+func (r *Replica) applyWrite(decoder *wire.Decoder) *WriteResult {
+	scratch := applyScratchPool.Get().(*applyScratch)
+	write := &scratch.command
+	defer func() {
+		clear(write.keys)
+		write.histograms = nil
+		applyScratchPool.Put(scratch)
+	}()
+	write.decode(decoder)
+	if decoder.Finish() != nil {
+		return nil
+	}
+	if len(write.keys) > 0 {
+		r.createSeries(scratch)
+	}
+	scratch.outcomes = resizeSlice(scratch.outcomes, len(write.values))
+	r.appendSamples(write, scratch.outcomes)
+	r.appliedSamples.Add(uint64(len(write.values)))
+	// Recorded points say nothing about the progress of a producer.
+	if write.flags&store.BypassLateness == 0 {
+		r.observeProgress(scratch)
+	}
+	return r.summarizeOutcomes(write, scratch.outcomes)
+}
+
+// createSeries creates the series of the keys, and turns references into IDs.
+func (r *Replica) createSeries(scratch *applyScratch) {
+	write := &scratch.command
+	scratch.newIDs = scratch.newIDs[:0]
+	for _, key := range write.keys {
+		scratch.newIDs = append(scratch.newIDs, r.store.CreateSeries(key))
+	}
+	keyCount := uint32(len(write.keys))
+	for index, reference := range write.references {
+		if reference < keyCount {
+			write.references[index] = scratch.newIDs[reference]
+		} else {
+			write.references[index] = reference - keyCount
+		}
+	}
+}
+
+// appendSamples appends in the order of the command, so that the first of two
+// samples with one series and timestamp stays.
+func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
+	start := 0
+	appendFloats := func(end int) {
+		if start < end {
+			r.store.AppendBatch(write.timestamps[start:end], write.references[start:end], write.values[start:end],
+				outcomes[start:end], write.flags)
+		}
+		start = end + 1
+	}
+	for index, sample := range write.histograms {
+		if sample != nil {
+			appendFloats(index)
+			outcomes[index] = r.store.AppendHistogram(write.references[index], write.timestamps[index], sample, write.flags)
+		}
+	}
+	appendFloats(len(outcomes))
+}
+
+// observeProgress reports each run of saved samples with one producer and timestamp.
+func (r *Replica) observeProgress(scratch *applyScratch) {
+	write, runs := &scratch.command, scratch.progress[:0]
+	var run watermark.Write
+	for index, id := range write.references {
+		if scratch.outcomes[index] != store.Saved {
+			continue
+		}
+		if producer, timestamp := r.store.ProducerOf(id), write.timestamps[index]; run.Samples == 0 || producer != run.Producer || timestamp != run.Timestamp {
+			if run.Samples > 0 {
+				runs = append(runs, run)
+			}
+			run = watermark.Write{Producer: producer, Series: id, Timestamp: timestamp}
+		}
+		run.Samples++
+		if write.isStaleMarker(index) {
+			run.StaleMarkers++
+		}
+	}
+	if run.Samples == 0 {
+		return
+	}
+	scratch.progress = append(runs, run)
+	r.producers.Observe(watermark.MonotonicNow(), scratch.progress)
+	currentWatermark := r.LastBarrier().Watermark
+	for _, run := range scratch.progress {
+		if run.Timestamp <= currentWatermark {
+			r.lateSamples.Add(uint64(run.Samples))
+		}
+	}
+}
+
+func (w *writeCommand) isHistogram(index int) bool {
+	return len(w.histograms) > 0 && w.histograms[index] != nil
+}
+
+func (w *writeCommand) isStaleMarker(index int) bool {
+	if w.isHistogram(index) {
+		return value.IsStaleNaN(w.histograms[index].Sum)
+	}
+	return value.IsStaleNaN(w.values[index])
+}
+
+func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcome) *WriteResult {
+	var result *WriteResult
+	for index, outcome := range outcomes {
+		if outcome == store.Saved || outcome == store.Duplicate {
+			continue
+		}
+		if result == nil {
+			result = &WriteResult{Watermark: r.LastBarrier().Watermark}
+		}
+		switch outcome {
+		case store.Conflict:
+			result.Conflict.addSample(index, write.isHistogram(index))
+		case store.TooLate:
+			result.TooLate.addSample(index, write.isHistogram(index))
+		default:
+			result.Retry.addSample(index, write.isHistogram(index))
+		}
+	}
+	return result
+}

@@ -1,0 +1,188 @@
+package partition
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The log holds commands in this format. Unmarked integers are uvarints.
+//
+//	command    = version:byte kind:byte (write | barrier | metadata)
+//	barrier    = epochNumber watermark:varint retentionCutoff:varint
+//	metadata   = count (family type help unit)*            each a length and bytes
+//	write      = flags:byte keyCount (length key)* sampleCount values timestamps references histograms
+//	values     = (lengths:byte bytes bytes)*               two values, see appendValues
+//	timestamps = (delta:varint runLength)*                 equal timestamps
+//	references = (delta:varint runLength)*                 consecutive references
+//	histograms = count (sampleIndex histogram)*
+//
+// A reference below keyCount is an index into the keys. Any other reference is
+// keyCount plus a series ID. The write-ahead log checksums the entry.
+const commandVersion = 1
+
+const (
+	kindWrite byte = iota + 1
+	kindBarrier
+	kindMetadata
+)
+
+func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
+	return &wire.Encoder{Bytes: append(buffer, commandVersion, kind)}
+}
+
+// EncodeBarrier returns the command that ends an epoch. From that epoch on,
+// samples before retentionCutoff are hidden; math.MinInt64 hides none. The
+// result of the command is nil.
+func EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte {
+	encoder := appendCommandHeader(nil, kindBarrier)
+	encoder.Uvarint(epoch.Number)
+	encoder.Varint(epoch.Watermark)
+	encoder.Varint(retentionCutoff)
+	return encoder.Bytes
+}
+
+// writeCommand is the content of a write. Its slices are reused.
+type writeCommand struct {
+	flags store.Flags
+	keys  [][]byte
+	// references, timestamps and values are parallel. histograms is empty or
+	// parallel to them, with nil for a float sample.
+	references []uint32
+	timestamps []int64
+	values     []float64
+	histograms []*histogram.FloatHistogram
+}
+
+func (w *writeCommand) appendTo(buffer []byte) []byte {
+	encoder := appendCommandHeader(buffer, kindWrite)
+	encoder.Byte(byte(w.flags))
+	encoder.Count(len(w.keys))
+	for _, key := range w.keys {
+		encoder.Blob(key)
+	}
+	encoder.Count(len(w.values))
+	encoder.Bytes = appendValues(encoder.Bytes, w.values)
+	encodeRuns(encoder, w.timestamps, 0)
+	encodeRuns(encoder, w.references, 1)
+	encodeHistograms(encoder, w.histograms)
+	return encoder.Bytes
+}
+
+// decode reads the fields after the header. The keys alias the input.
+func (w *writeCommand) decode(decoder *wire.Decoder) {
+	w.flags = store.Flags(decoder.Byte())
+	w.keys = w.keys[:0]
+	for range decoder.Count() {
+		w.keys = append(w.keys, decoder.Blob())
+	}
+	count := decodeValueCount(decoder)
+	w.values = resizeSlice(w.values, count)
+	w.timestamps = resizeSlice(w.timestamps, count)
+	w.references = resizeSlice(w.references, count)
+	decodeValues(decoder, w.values)
+	decodeRuns(decoder, w.timestamps, 0)
+	decodeRuns(decoder, w.references, 1)
+	w.histograms = decodeHistograms(decoder, count)
+}
+
+// resizeSlice returns a slice of the given length and unspecified content.
+func resizeSlice[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }
+
+// encodeRuns appends numbers as runs in which each one is the previous plus step.
+func encodeRuns[T int64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
+	var previous T
+	for start := 0; start < len(numbers); {
+		end := start + 1
+		for end < len(numbers) && numbers[end] == numbers[end-1]+step {
+			end++
+		}
+		encoder.Varint(int64(numbers[start]) - int64(previous))
+		encoder.Count(end - start)
+		previous, start = numbers[end-1], end
+	}
+}
+
+// decodeRuns fills numbers.
+func decodeRuns[T int64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
+	var previous T
+	for len(numbers) > 0 {
+		next, length := previous+T(decoder.Varint()), decoder.Uvarint()
+		if length == 0 || length > uint64(len(numbers)) {
+			decoder.Failf("run length %d with %d samples remaining", length, len(numbers))
+			return
+		}
+		for index := range numbers[:length] {
+			numbers[index] = next
+			next += step
+		}
+		previous, numbers = next-step, numbers[length:]
+	}
+}
+
+// appendValues appends each value in big-endian order without its trailing
+// zero bytes, of which small integers have many. One byte holds the lengths of
+// two values, the first in its low half. An odd count is padded with a 0.
+func appendValues(buffer []byte, values []float64) []byte {
+	offset := len(buffer)
+	buffer = slices.Grow(buffer, (len(values)+1)/2*17)
+	buffer = buffer[:cap(buffer)]
+	for index := 0; index < len(values); index += 2 {
+		first, second := math.Float64bits(values[index]), uint64(0)
+		if index+1 < len(values) {
+			second = math.Float64bits(values[index+1])
+		}
+		firstLength, secondLength := 8-bits.TrailingZeros64(first)/8, 8-bits.TrailingZeros64(second)/8
+		buffer[offset] = byte(firstLength | secondLength<<4)
+		binary.BigEndian.PutUint64(buffer[offset+1:], first)
+		binary.BigEndian.PutUint64(buffer[offset+1+firstLength:], second)
+		offset += 1 + firstLength + secondLength
+	}
+	return buffer[:offset]
+}
+
+// decodeValueCount reads the number of values that follow, and checks that it
+// is safe to allocate for.
+func decodeValueCount(decoder *wire.Decoder) int {
+	count := decoder.Uvarint()
+	if count > 2*uint64(len(decoder.Rest())) {
+		decoder.Failf("%d values do not fit in %d bytes", count, len(decoder.Rest()))
+		return 0
+	}
+	return int(count)
+}
+
+// decodeValues fills values.
+func decodeValues(decoder *wire.Decoder, values []float64) {
+	data, offset := decoder.Rest(), 0
+	var padded [17]byte
+	for index := 0; index < len(values); index += 2 {
+		pair := data[min(offset, len(data)):]
+		if len(pair) < len(padded) {
+			copy(padded[:], pair)
+			pair = padded[:]
+		}
+		firstLength, secondLength := int(pair[0]&15), int(pair[0]>>4)
+		if firstLength > 8 || secondLength > 8 {
+			decoder.Failf("value lengths %d and %d", firstLength, secondLength)
+			return
+		}
+		values[index] = loadValue(pair[1:], firstLength)
+		if index+1 < len(values) {
+			values[index+1] = loadValue(pair[1+firstLength:], secondLength)
+		}
+		offset += 1 + firstLength + secondLength
+	}
+	decoder.Next(offset)
+}
+
+func loadValue(data []byte, length int) float64 {
+	return math.Float64frombits(binary.BigEndian.Uint64(data) &^ (math.MaxUint64 >> (8 * uint(length))))
+}

@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/wire"
+)
+
+// The format of a native histogram in commands and peer messages:
+//
+//	histogram = resetHint:byte schema:varint zeroThreshold zeroCount count sum side side floats
+//	side      = count (offset:varint length)* floats       positive, then negative
+//	floats    = count values                               the last one holds the custom bounds
+
+// encodeHistograms appends the non-nil elements of samples with their indexes.
+func encodeHistograms(encoder *wire.Encoder, samples []*histogram.FloatHistogram) {
+	count := 0
+	for _, sample := range samples {
+		if sample != nil {
+			count++
+		}
+	}
+	encoder.Count(count)
+	for index, sample := range samples {
+		if sample != nil {
+			encoder.Count(index)
+			encodeHistogram(encoder, sample)
+		}
+	}
+}
+
+// decodeHistograms returns nil, or a new slice of sampleCount elements.
+func decodeHistograms(decoder *wire.Decoder, sampleCount int) []*histogram.FloatHistogram {
+	count := decoder.Count()
+	if count == 0 {
+		return nil
+	}
+	samples := make([]*histogram.FloatHistogram, sampleCount)
+	for ; count > 0 && decoder.Err() == nil; count-- {
+		if index := decoder.Uvarint(); index < uint64(sampleCount) {
+			samples[index] = decodeHistogram(decoder)
+		} else {
+			decoder.Failf("histogram at index %d of %d samples", index, sampleCount)
+		}
+	}
+	return samples
+}
+
+func encodeHistogram(encoder *wire.Encoder, sample *histogram.FloatHistogram) {
+	encoder.Byte(byte(sample.CounterResetHint))
+	encoder.Varint(int64(sample.Schema))
+	encoder.Float64s([]float64{sample.ZeroThreshold, sample.ZeroCount, sample.Count, sample.Sum})
+	encodeSpans(encoder, sample.PositiveSpans)
+	encodeFloats(encoder, sample.PositiveBuckets)
+	encodeSpans(encoder, sample.NegativeSpans)
+	encodeFloats(encoder, sample.NegativeBuckets)
+	encodeFloats(encoder, sample.CustomValues)
+}
+
+func decodeHistogram(decoder *wire.Decoder) *histogram.FloatHistogram {
+	return &histogram.FloatHistogram{
+		CounterResetHint: histogram.CounterResetHint(decoder.Byte()),
+		Schema:           int32(decoder.Varint()),
+		ZeroThreshold:    decoder.Float64(),
+		ZeroCount:        decoder.Float64(),
+		Count:            decoder.Float64(),
+		Sum:              decoder.Float64(),
+		PositiveSpans:    decodeSpans(decoder),
+		PositiveBuckets:  decodeFloats(decoder),
+		NegativeSpans:    decodeSpans(decoder),
+		NegativeBuckets:  decodeFloats(decoder),
+		CustomValues:     decodeFloats(decoder),
+	}
+}
+
+func encodeSpans(encoder *wire.Encoder, spans []histogram.Span) {
+	encoder.Count(len(spans))
+	for _, span := range spans {
+		encoder.Varint(int64(span.Offset))
+		encoder.Uvarint(uint64(span.Length))
+	}
+}
+
+func decodeSpans(decoder *wire.Decoder) []histogram.Span {
+	spans := resizeSlice[histogram.Span](nil, decoder.Count())
+	for index := range spans {
+		spans[index] = histogram.Span{Offset: int32(decoder.Varint()), Length: uint32(decoder.Uvarint())}
+	}
+	return spans
+}
+
+func encodeFloats(encoder *wire.Encoder, values []float64) {
+	encoder.Count(len(values))
+	encoder.Bytes = appendValues(encoder.Bytes, values)
+}
+
+func decodeFloats(decoder *wire.Decoder) []float64 {
+	values := resizeSlice[float64](nil, decodeValueCount(decoder))
+	decodeValues(decoder, values)
+	return values
+}

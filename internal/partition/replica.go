@@ -1,0 +1,137 @@
+package partition
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"panedb/internal/replica"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+	"panedb/internal/wire"
+)
+
+// The manifest of a checkpoint (invariant I5). The host checksums it.
+//
+//	manifest = version:byte producers metadata length storeManifest
+const manifestVersion = 1
+
+// Replica is the local copy of one partition. It implements
+// replica.StateMachine; its other methods are safe for concurrent use.
+type Replica struct {
+	id        topology.PartitionID
+	set       *Set
+	logger    *slog.Logger
+	store     *store.Store
+	producers watermark.Tracker
+	metadata  metadataTable
+
+	appliedSamples atomic.Uint64
+	lateSamples    atomic.Uint64
+	state          atomic.Pointer[readState]
+}
+
+// readState is what readers wait on. It is immutable.
+type readState struct {
+	lastBarrier topology.Epoch
+	err         error         // set once the replica is closed or has failed
+	replaced    chan struct{} // closed when a newer state exists
+}
+
+func openReplica(set *Set, group replica.GroupID, directory string, manifest []byte) (*Replica, error) {
+	r := &Replica{id: group.Partition(), set: set, logger: set.config.Logger.With("partition", group.Partition())}
+	var storeManifest []byte
+	if manifest != nil {
+		decoder := wire.NewDecoder(manifest)
+		decoder.Version("the partition manifest", manifestVersion)
+		r.producers.Decode(decoder)
+		r.metadata.addEntries(DecodeMetadataList(decoder))
+		storeManifest = decoder.Blob()
+		if err := decoder.Finish(); err != nil {
+			return nil, store.ErrCorrupt.Errorf("manifest of partition %d: %w", r.id, err)
+		}
+	}
+	options := set.config.Store
+	options.Logger = r.logger
+	options.OnCorruption = func(err error) { set.reportCorruption(group, err) }
+	var err error
+	if r.store, err = store.Open(directory, storeManifest, options); err != nil {
+		return nil, err
+	}
+	r.state.Store(&readState{lastBarrier: r.store.LastBarrier(), replaced: make(chan struct{})})
+	return r, nil
+}
+
+// publishState wakes the readers that wait for a barrier.
+func (r *Replica) publishState(lastBarrier topology.Epoch, err error) {
+	close(r.state.Swap(&readState{lastBarrier: lastBarrier, err: err, replaced: make(chan struct{})}).replaced)
+}
+
+// NeedsCheckpoint implements replica.StateMachine.
+func (r *Replica) NeedsCheckpoint() bool {
+	return r.state.Load().err == nil && r.store.NeedsCheckpoint()
+}
+
+// Checkpoint implements replica.StateMachine.
+func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
+	if err := r.state.Load().err; err != nil {
+		return func() (replica.Snapshot, error) { return replica.Snapshot{}, err }
+	}
+	encoder := &wire.Encoder{Bytes: []byte{manifestVersion}}
+	r.producers.Encode(encoder)
+	EncodeMetadataList(encoder, r.metadata.listEntries(""))
+	writeStore := r.store.Checkpoint()
+	return func() (replica.Snapshot, error) {
+		storeManifest, files, err := writeStore()
+		if err != nil {
+			return replica.Snapshot{}, err
+		}
+		encoder.Blob(storeManifest)
+		return replica.Snapshot{Manifest: encoder.Bytes, Files: files}, nil
+	}
+}
+
+// Close implements replica.StateMachine. Open readers stay valid.
+func (r *Replica) Close() error {
+	r.set.removeReplica(r)
+	r.publishState(r.LastBarrier(), r.newClosedError())
+	return r.store.Close()
+}
+
+func (r *Replica) newClosedError() error {
+	return replica.ErrNoReplica.Errorf("the replica of partition %d on this node was closed", r.id)
+}
+
+// ID returns the partition of the replica.
+func (r *Replica) ID() topology.PartitionID { return r.id }
+
+// Err returns the reason why the replica cannot serve, or nil.
+func (r *Replica) Err() error {
+	if err := r.state.Load().err; err != nil {
+		return err
+	}
+	return r.store.Err()
+}
+
+// LastBarrier returns the newest applied barrier, or the zero Epoch.
+func (r *Replica) LastBarrier() topology.Epoch { return r.state.Load().lastBarrier }
+
+// WaitBarrier waits until a barrier numbered epochNumber or higher is applied.
+func (r *Replica) WaitBarrier(ctx context.Context, epochNumber uint64) error {
+	for {
+		state := r.state.Load()
+		if err := r.Err(); err != nil || state.lastBarrier.Number >= epochNumber {
+			return err
+		}
+		select {
+		case <-state.replaced:
+		case <-ctx.Done():
+			return ErrBarrierMissing.Errorf("partition %d has reached epoch %d, not %d: %w",
+				r.id, state.lastBarrier.Number, epochNumber, ctx.Err())
+		}
+	}
+}
+
+// IsOverloaded reports that checkpoints are behind, so new writes should wait.
+func (r *Replica) IsOverloaded() bool { return r.store.Overloaded() }

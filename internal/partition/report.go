@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"math"
+
+	"github.com/prometheus/common/model"
+
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// This file holds what the coordinator and the planner ask of a Set. For a
+// partition with no local replica, each method reports an empty one.
+
+// EncodeBarrier calls the function of the same name.
+func (*Set) EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte {
+	return EncodeBarrier(epoch, retentionCutoff)
+}
+
+// Load holds the sizes of a replica, and counters that start at 0 when it is opened.
+type Load struct {
+	store.Stats
+	// AppliedSamples counts the samples of all writes, whatever their outcome.
+	AppliedSamples uint64
+	// LateSamples counts the saved samples at or before the watermark.
+	LateSamples uint64
+}
+
+// Load returns the load figures of a partition.
+func (s *Set) Load(partition topology.PartitionID) Load {
+	local := s.findReplica(partition)
+	if local == nil {
+		return Load{}
+	}
+	return Load{Stats: local.store.Stats(), AppliedSamples: local.appliedSamples.Load(), LateSamples: local.lateSamples.Load()}
+}
+
+// Usage returns the active series and the file sizes of a partition.
+func (s *Set) Usage(partition topology.PartitionID) (series, diskBytes int64) {
+	load := s.Load(partition)
+	return int64(load.ActiveSeries), load.BlockBytes + load.IndexBytes
+}
+
+// CutoffForSize returns the retention cutoff that reduces the files of a
+// partition to maxBytes, or math.MinInt64 if they are within it.
+func (s *Set) CutoffForSize(partition topology.PartitionID, maxBytes int64) int64 {
+	if local := s.findReplica(partition); local != nil {
+		return local.store.CutoffForSize(maxBytes)
+	}
+	return math.MinInt64
+}
+
+// Progress reports on the producers of a partition.
+func (s *Set) Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress {
+	if local := s.findReplica(partition); local != nil {
+		return local.producers.Progress(request, watermark.MonotonicNow())
+	}
+	return watermark.Progress{}
+}
+
+// ListLagging returns up to limit lagging producers of a partition, the furthest
+// behind first. It returns none while the replica cannot be read.
+func (s *Set) ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer {
+	local := s.findReplica(partition)
+	if local == nil {
+		return nil
+	}
+	reader, err := local.store.OpenReader(local.LastBarrier())
+	if err != nil {
+		return nil
+	}
+	defer reader.Close()
+	lagging := local.producers.ListLagging(request, limit)
+	for index := range lagging {
+		set := reader.Labels(lagging[index].Series)
+		lagging[index].Job, lagging[index].Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
+	}
+	return lagging
+}

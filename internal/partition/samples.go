@@ -1,0 +1,158 @@
+package partition
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store"
+	"panedb/internal/wire"
+)
+
+const hashBytes = 16
+
+// Samples are the samples of one request for one partition, before their series
+// are resolved. The slices are parallel; Histograms and Keys may be empty.
+type Samples struct {
+	Flags      store.Flags
+	Hashes     []serieskey.Hash
+	Timestamps []int64
+	Values     []float64
+	// Histograms holds nil for a float sample.
+	Histograms []*histogram.FloatHistogram
+	// Keys holds validated series keys. It is needed only for new series; the
+	// other elements are empty.
+	Keys [][]byte
+}
+
+// Encode appends the samples, with the columns encoded as in a write command:
+//
+//	samples = flags:byte count values timestamps (low:8 high:8)* histograms hasKeys:byte (length key)*
+func (s *Samples) Encode(encoder *wire.Encoder) {
+	encoder.Byte(byte(s.Flags))
+	encoder.Count(len(s.Values))
+	encoder.Bytes = appendValues(encoder.Bytes, s.Values)
+	encodeRuns(encoder, s.Timestamps, 0)
+	buffer := slices.Grow(encoder.Bytes, hashBytes*len(s.Hashes))
+	for _, hash := range s.Hashes {
+		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, hash.Lo), hash.Hi)
+	}
+	encoder.Bytes = buffer
+	encodeHistograms(encoder, s.Histograms)
+	encoder.Bool(len(s.Keys) > 0)
+	for _, key := range s.Keys {
+		encoder.Blob(key)
+	}
+}
+
+// Decode reads what Encode wrote, reusing the slices of s. Keys alias the input.
+func (s *Samples) Decode(decoder *wire.Decoder) {
+	s.Flags = store.Flags(decoder.Byte())
+	count := decoder.Count()
+	s.Values, s.Timestamps, s.Hashes = resizeSlice(s.Values, count), resizeSlice(s.Timestamps, count), resizeSlice(s.Hashes, count)
+	decodeValues(decoder, s.Values)
+	decodeRuns(decoder, s.Timestamps, 0)
+	data := decoder.Next(hashBytes * count)
+	for index := range len(data) / hashBytes {
+		hash := data[index*hashBytes:][:hashBytes]
+		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
+	}
+	s.Histograms = decodeHistograms(decoder, count)
+	s.Keys = nil
+	if decoder.Bool() {
+		s.Keys = make([][]byte, count)
+		for index := range s.Keys {
+			s.Keys[index] = decoder.Blob()
+		}
+	}
+}
+
+// IsHistogram reports whether the sample at index is a native histogram.
+func (s *Samples) IsHistogram(index int) bool {
+	return len(s.Histograms) > 0 && s.Histograms[index] != nil
+}
+
+// WriteEncoder turns Samples into a write command. The zero value is ready for
+// use, and reuses its memory between calls.
+type WriteEncoder struct {
+	ids     []store.SeriesID
+	command writeCommand
+	buffer  []byte
+}
+
+// FindNewSeries resolves the hashes of samples in replica, and returns the
+// indexes of the samples whose series it does not hold. Series IDs are equal on
+// all replicas and never reused, so a replica that is behind can only report
+// too many.
+func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexes []int) {
+	e.ids = resizeSlice(e.ids, len(samples.Hashes))
+	replica.store.Resolve(samples.Hashes, e.ids)
+	for index, id := range e.ids {
+		if id == store.NoSeries {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// Encode returns the command for the samples of the last FindNewSeries, which
+// need a key at each index that it returned. The command is valid until the
+// next call. Its result is nil if every sample is saved, else a *WriteResult.
+func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) (command []byte, newSeriesCount int) {
+	e.command = writeCommand{
+		flags: samples.Flags, references: e.ids,
+		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms,
+	}
+	if len(newSeriesIndexes) > 0 {
+		e.referToKeys(samples, newSeriesIndexes)
+	}
+	e.buffer = e.command.appendTo(e.buffer[:0])
+	newSeriesCount, e.command = len(e.command.keys), writeCommand{}
+	return e.buffer, newSeriesCount
+}
+
+// referToKeys lists each new series once, and turns e.ids into references.
+func (e *WriteEncoder) referToKeys(samples *Samples, newSeriesIndexes []int) {
+	keyIndexes := make(map[serieskey.Hash]uint32, len(newSeriesIndexes))
+	for _, index := range newSeriesIndexes {
+		if _, found := keyIndexes[samples.Hashes[index]]; !found {
+			keyIndexes[samples.Hashes[index]] = uint32(len(e.command.keys))
+			e.command.keys = append(e.command.keys, samples.Keys[index])
+		}
+	}
+	for index, id := range e.ids {
+		if id == store.NoSeries {
+			e.ids[index] = keyIndexes[samples.Hashes[index]]
+		} else {
+			e.ids[index] = id + uint32(len(keyIndexes))
+		}
+	}
+}
+
+// SampleCount counts the samples of a write that had one outcome.
+type SampleCount struct {
+	Total      int
+	Histograms int // those of Total that are native histograms
+	FirstIndex int // the index in Samples of the first one
+}
+
+func (c *SampleCount) addSample(index int, isHistogram bool) {
+	if c.Total == 0 {
+		c.FirstIndex = index
+	}
+	c.Total++
+	if isHistogram {
+		c.Histograms++
+	}
+}
+
+// WriteResult lists the samples of a write that were not saved.
+type WriteResult struct {
+	Conflict, TooLate SampleCount
+	// Retry counts the samples that must be resolved and written again.
+	Retry SampleCount
+	// Watermark is the one against which lateness was measured.
+	Watermark int64
+}
