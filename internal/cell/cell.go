@@ -12,6 +12,7 @@ package cell
 import (
 	"fmt"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
@@ -92,13 +93,16 @@ type Projection struct {
 	// Filter keeps the groups whose labels satisfy every matcher.
 	Filter []*labels.Matcher
 	// Regroup merges the groups that agree on the labels in Grouping or, if
-	// Without is set, on all other labels.
+	// Without is set, on all other labels except the metric name.
 	Regroup  bool
 	Grouping []string
 	Without  bool
-	// Window, if not zero, makes the cell at time t the merge of the source's
-	// cells in (t-Window, t]. It is a multiple of the source's step interval.
-	Window int64
+	// K, if positive, replaces the K of TopK and BottomK cells. It must not
+	// exceed the source's.
+	K int
+	// Panes, if above 1, makes the cell at a step the merge of that many
+	// consecutive source cells, the last of which is at that step.
+	Panes int
 }
 
 // getGroupLabels returns the labels of the group that source is merged into.
@@ -108,7 +112,7 @@ func (p *Projection) getGroupLabels(source labels.Labels, builder *labels.Builde
 	}
 	builder.Reset(source)
 	if p.Without {
-		return builder.Del(p.Grouping...).Labels()
+		return builder.Del(p.Grouping...).Del(model.MetricNameLabel).Labels()
 	}
 	return builder.Keep(p.Grouping...).Labels()
 }
@@ -119,9 +123,8 @@ type Delta struct {
 	// Appended holds the steps after the earlier epoch's watermark, evaluated
 	// at the later epoch.
 	Appended *Table
-	// Retracted and Added hold the contributions of the series that late
-	// samples changed, at the earlier and at the later epoch. They cover the
-	// same series and the same steps, none after the earlier watermark.
+	// Retracted and Added hold the points that late samples changed, at the
+	// earlier and at the later epoch. None is after the earlier watermark.
 	Retracted, Added *Table
 }
 

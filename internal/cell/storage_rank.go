@@ -148,7 +148,7 @@ func (s *rankStorage) correct(index int, retracted, added storage, from int) boo
 }
 
 // finalize gives the value of the member that ranks last. Table.Finalize
-// returns the members themselves, through toRows.
+// returns the members themselves, through copyMembers.
 func (s *rankStorage) finalize(results []float64, from, stride int, _ Output) bool {
 	for i := range results {
 		if heap := s.heaps[from+i*stride]; len(heap) == 0 {
@@ -160,15 +160,14 @@ func (s *rankStorage) finalize(results []float64, from, stride int, _ Output) bo
 	return true
 }
 
-// toRows returns the members of all cells as a Rows table.
-func (s *rankStorage) toRows(steps matrix.Steps) *Table {
-	rows := NewTable(Spec{Merge: Rows}, steps)
+// copyMembers adds the members of all cells to a Rows table. The cells are
+// whole rows of that table's steps.
+func (s *rankStorage) copyMembers(rows *Table) {
 	for index, heap := range s.heaps {
 		for i := range heap {
-			rows.Add(rows.Group(heap[i].labels), index%steps.Count, heap[i].value)
+			rows.Add(rows.Group(heap[i].labels), index%rows.steps.Count, heap[i].value)
 		}
 	}
-	return rows
 }
 
 // encode writes each label set once per call, at its first use:

@@ -240,7 +240,9 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 		}
 	}
 	if ranks, isRanked := t.cells.(*rankStorage); isRanked {
-		return ranks.toRows(t.steps).Finalize(output)
+		rows := NewTable(Spec{Merge: Rows}, t.steps)
+		ranks.copyMembers(rows)
+		return rows.Finalize(output)
 	}
 	result := &matrix.Matrix{Steps: t.steps, Labels: make([]labels.Labels, len(order)), Values: make([]float64, len(order)*t.steps.Count)}
 	for row, group := range order {

@@ -1,0 +1,223 @@
+package cell
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/matrix"
+)
+
+// ErrResultTooLarge reports a View.Read whose result would exceed maxBytes.
+var ErrResultTooLarge = errors.New("the result exceeds the byte limit of the read")
+
+// View reads a Projection of a History. It caches the mapping between their
+// groups. It is safe for concurrent use.
+type View struct {
+	history    *History
+	projection Projection
+	spec       Spec
+	selection  atomic.Pointer[selection]
+}
+
+// NewView returns a View of h.
+func (h *History) NewView(projection Projection) *View {
+	projection.Panes = max(projection.Panes, 1)
+	view := &View{history: h, projection: projection, spec: h.spec}
+	if projection.K > 0 {
+		view.spec.K = projection.K
+	}
+	return view
+}
+
+// IsAligned reports whether every step is a multiple of paneWidth.
+func IsAligned(steps matrix.Steps, paneWidth int64) bool {
+	return steps.Start%paneWidth == 0 && (steps.Count <= 1 || steps.Interval%paneWidth == 0)
+}
+
+// Read finalizes, at the epoch with the given number, the contiguous part of
+// steps that the History covers; the result's Steps tell which. The result is
+// nil if no step is covered. Its rows are as in Table.Finalize.
+func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes int64) (*matrix.Matrix, error) {
+	h := v.history
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	position := slices.IndexFunc(h.versions, func(version version) bool { return version.epoch.Number == epoch })
+	if position < 0 || !IsAligned(steps, h.paneWidth) {
+		return nil, nil
+	}
+	reach := int64(v.projection.Panes-1) * h.paneWidth
+	from, to := steps.CountThrough(h.start+reach-1), steps.CountThrough(h.versions[position].epoch.Watermark)
+	if from >= to {
+		return nil, nil
+	}
+	selected := v.selection.Load()
+	if selected == nil || selected.index != h.index || selected.groupCount != len(h.groups) {
+		selected = newSelection(&v.projection, h.index, h.groups)
+		v.selection.Store(selected)
+	}
+	if 8*int64(len(selected.labels))*int64(to-from) > maxBytes {
+		return nil, ErrResultTooLarge
+	}
+	reader := newRowReader(v, h.versions[position+1:], steps.Slice(from, to))
+	if v.spec.Merge == TopK || v.spec.Merge == BottomK {
+		return reader.readMembers(selected)
+	}
+	return reader.readValues(selected, output)
+}
+
+// rowReader computes the rows of one read. The History is locked for reading.
+type rowReader struct {
+	*View
+	// undos restore the read's epoch. They are ordered from newest to oldest.
+	undos []*patch
+	steps matrix.Steps
+	// stepStride is the number of panes between two steps.
+	stepStride int
+	// sourceSteps are the panes that a row needs, sourceStride panes apart.
+	sourceSteps  matrix.Steps
+	sourceStride int
+	// Scratch cells, allocated on first use.
+	merged, restored, windows storage
+}
+
+func newRowReader(view *View, laterVersions []version, steps matrix.Steps) *rowReader {
+	h := view.history
+	r := &rowReader{View: view, steps: steps, stepStride: 1}
+	for _, version := range slices.Backward(laterVersions) {
+		if version.undo != nil {
+			r.undos = append(r.undos, version.undo)
+		}
+	}
+	if steps.Count > 1 {
+		r.stepStride = int(steps.Interval / h.paneWidth)
+	}
+	r.sourceSteps, r.sourceStride = steps, r.stepStride
+	if panes := view.projection.Panes; panes > 1 {
+		r.sourceSteps, r.sourceStride = h.getPanes(steps.Start-int64(panes-1)*h.paneWidth, steps.End()), 1
+	}
+	return r
+}
+
+// resetScratch makes *scratch an array of count empty cells.
+func resetScratch(scratch *storage, spec Spec, count int) storage {
+	if *scratch == nil {
+		*scratch = newStorage(spec)
+		(*scratch).grow(count)
+	} else {
+		(*scratch).clear(0, count)
+	}
+	return *scratch
+}
+
+func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matrix, error) {
+	count := r.steps.Count
+	result := &matrix.Matrix{Steps: r.steps, Labels: make([]labels.Labels, 0, len(selected.labels))}
+	values := make([]float64, len(selected.labels)*count)
+	for group, set := range selected.labels {
+		row := values[len(result.Labels)*count:][:count]
+		if !r.finalizeRow(row, selected.getSources(group), output) {
+			return nil, newDuplicateError(set)
+		}
+		if slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
+			result.Labels = append(result.Labels, set)
+		}
+	}
+	result.Values = values[:len(result.Labels)*count]
+	return result, nil
+}
+
+func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
+	rows := NewTable(Spec{Merge: Rows}, r.steps)
+	for group := range selected.labels {
+		r.mergeWindows(r.mergeSources(selected.getSources(group))).(*rankStorage).copyMembers(rows)
+	}
+	return rows.Finalize(Output{})
+}
+
+// finalizeRow computes one output row. It reports false for a duplicate row.
+func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) bool {
+	h, panes := r.history, r.projection.Panes
+	if group := int(sources[0]); len(sources) == 1 && panes == 1 && !r.hasUndo(group) {
+		isValid := true
+		h.visitSlots(r.steps.Start, r.stepStride, len(row), func(done, slot, length int) {
+			isValid = h.cells.finalize(row[done:done+length], group*h.ringSize+slot, r.stepStride, output) && isValid
+		})
+		return isValid
+	}
+	merged := r.mergeSources(sources)
+	if _, canSlide := merged.(retractable); canSlide && panes > 2*r.stepStride {
+		r.slideWindow(row, merged, output)
+		return true
+	}
+	return r.mergeWindows(merged).finalize(row, 0, 1, output)
+}
+
+func (r *rowReader) hasUndo(group int) bool {
+	for _, undo := range r.undos {
+		if _, found := undo.runs[group]; found {
+			return true
+		}
+	}
+	return false
+}
+
+// mergeSources returns the merge of the source groups over sourceSteps.
+func (r *rowReader) mergeSources(sources []int32) storage {
+	h, steps := r.history, r.sourceSteps
+	merged := resetScratch(&r.merged, r.spec, steps.Count)
+	for _, source := range sources {
+		if r.hasUndo(int(source)) {
+			merged.merge(0, r.restoreRow(int(source)), 0, 1, steps.Count)
+		} else if h.lastTimes[source] >= steps.Start {
+			h.copyRing(merged, 0, int(source), steps.Start, r.sourceStride, steps.Count)
+		}
+	}
+	return merged
+}
+
+// restoreRow returns the cells that a group had over sourceSteps at the read's epoch.
+func (r *rowReader) restoreRow(group int) storage {
+	h, steps := r.history, r.sourceSteps
+	restored := resetScratch(&r.restored, h.spec, steps.Count)
+	h.copyRing(restored, 0, group, steps.Start, r.sourceStride, steps.Count)
+	for _, undo := range r.undos {
+		run, found := undo.runs[group]
+		from, to := steps.CountThrough(run.start-1), steps.CountThrough(run.start+int64(run.count-1)*h.paneWidth)
+		if found && from < to {
+			restored.clear(from, to)
+			restored.merge(from, undo.cells, run.offset+int((steps.Time(from)-run.start)/h.paneWidth), r.sourceStride, to-from)
+		}
+	}
+	return restored
+}
+
+// mergeWindows returns one cell per step, given the cells of sourceSteps.
+func (r *rowReader) mergeWindows(panes storage) storage {
+	if r.projection.Panes == 1 {
+		return panes
+	}
+	windows := resetScratch(&r.windows, r.spec, r.steps.Count)
+	for pane := range r.projection.Panes {
+		windows.merge(0, panes, pane, r.stepStride, r.steps.Count)
+	}
+	return windows
+}
+
+// slideWindow finalizes overlapping windows from one running cell, so that each
+// pane is merged once and retracted once.
+func (r *rowReader) slideWindow(row []float64, panes storage, output Output) {
+	window := resetScratch(&r.windows, r.spec, 1)
+	from, to := 0, 0
+	for step := range row {
+		for ; to < step*r.stepStride+r.projection.Panes; to++ {
+			window.merge(0, panes, to, 1, 1)
+		}
+		for ; from < step*r.stepStride; from++ {
+			window.(retractable).retract(0, panes, from, 1, 1)
+		}
+		window.finalize(row[step:step+1], 0, 1, output)
+	}
+}
