@@ -59,6 +59,17 @@ func (p *Progress) Merge(other Progress) {
 	}
 }
 
+// MergeAt is Merge for a report that may answer an earlier Request than the one with watermark.
+func (p *Progress) MergeAt(other Progress, watermark int64) {
+	buckets := other.buckets
+	other.buckets = nil
+	p.Merge(other)
+	for _, b := range buckets {
+		b.key = getBucketKey(b.minimum - watermark)
+		p.addBucket(b)
+	}
+}
+
 func (p *Progress) includeBounds(newest, backlog, hold int64) {
 	if !p.hasSamples {
 		p.hasSamples, p.newest, p.backlog, p.hold = true, newest, backlog, hold

@@ -1,0 +1,257 @@
+// Package allocation decides which nodes hold and lead each Raft group.
+//
+// [ComputePlan] is a pure, deterministic function from the cluster's state to its next few steps.
+// Applying the steps and calling it again converges. In order of priority it
+//
+//  1. replaces replicas on lost, draining and long-unreachable nodes, and reaches the replica count;
+//  2. spreads each group over as many zones as possible;
+//  3. balances replicas, then leaders, by measured load.
+//
+// Group 0 is the metadata group. It has its own replica count and no load.
+package allocation
+
+import (
+	"slices"
+	"time"
+
+	"panedb/internal/topology"
+)
+
+const (
+	// maxRepairsPerNode and maxRebalancesPerNode bound the replicas that one node receives at once.
+	maxRepairsPerNode    = 8
+	maxRebalancesPerNode = 2
+	// maxSnapshotsPerNode bounds the moves that one leader serves at once.
+	maxSnapshotsPerNode = 8
+	// maxMovesPerPlan and maxTransfersPerPlan bound the work of one call.
+	maxMovesPerPlan     = 128
+	maxTransfersPerPlan = 256
+	// abandonMoveAfter is how long a move waits for an unreachable destination.
+	abandonMoveAfter = 15 * time.Second
+	// replaceMetadataAfter caps Cluster.ReplaceAfter for the metadata group, which is cheap to move.
+	replaceMetadataAfter = time.Minute
+	// largeClusterSize is the node count from which the metadata group has five voters.
+	largeClusterSize = 9
+	// balanceTolerance is the load difference, as a fraction of the mean, that is left alone.
+	balanceTolerance = 0.08
+)
+
+// Node is the state of one node.
+type Node struct {
+	ID   topology.NodeID
+	Zone string
+	// UnreachableFor is 0 for a node that is alive.
+	UnreachableFor time.Duration
+	Draining       bool
+	// Lost marks a node that will never return.
+	Lost bool
+	// CanLead is false while the node is slow or its replicas are catching up.
+	CanLead bool
+	// Slow makes the node give up its leaderships.
+	Slow bool
+}
+
+// Group is the state of one Raft group.
+type Group struct {
+	// Replicas are the voters. Desired differs from it while the group moves. Both are sorted.
+	Replicas, Desired []topology.NodeID
+	Leader            topology.NodeID // 0 if the group has none
+	Load              float64
+}
+
+// Cluster is the input of ComputePlan.
+type Cluster struct {
+	Nodes        []Node  // sorted by ID; includes every node that Groups names
+	Groups       []Group // indexed by group ID
+	ReplicaCount int
+	ReplaceAfter time.Duration
+}
+
+// Move sets the desired voters of a group.
+type Move struct {
+	Group   int
+	Desired []topology.NodeID
+}
+
+// Transfer asks a group's leader to hand over.
+type Transfer struct {
+	Group    int
+	From, To topology.NodeID
+}
+
+// Plan is the output of ComputePlan.
+type Plan struct {
+	Moves     []Move
+	Transfers []Transfer
+}
+
+// ComputePlan returns the next steps. It does not modify cluster.
+func ComputePlan(cluster Cluster) Plan {
+	p := newPlanner(cluster)
+	for group := range p.groups {
+		p.repairGroup(group)
+	}
+	if !p.needsRepair {
+		p.balanceReplicas()
+	}
+	p.balanceLeaders()
+	return p.plan
+}
+
+// AssignInitial places the groups of a new cluster. The first voter of each group is its leader.
+func AssignInitial(nodes []Node, partitionCount, replicaCount int) [][]topology.NodeID {
+	p := newPlanner(Cluster{Nodes: nodes, Groups: make([]Group, partitionCount+1), ReplicaCount: replicaCount})
+	assignments := make([][]topology.NodeID, len(p.groups))
+	for group := range assignments {
+		var voters []topology.NodeID
+		for range p.getReplicaCount(group) {
+			chosen := p.chooseDestination(group, voters)
+			chosen.load += p.groups[group].Load
+			voters = append(voters, chosen.ID)
+		}
+		leaderIndex := 0
+		for index, id := range voters {
+			if p.byID[id].leaderLoad < p.byID[voters[leaderIndex]].leaderLoad {
+				leaderIndex = index
+			}
+		}
+		voters[0], voters[leaderIndex] = voters[leaderIndex], voters[0]
+		p.byID[voters[0]].leaderLoad += p.groups[group].Load
+		assignments[group] = voters
+	}
+	return assignments
+}
+
+// nodeState is a Node with the totals that the planner maintains. Loads count desired replicas.
+type nodeState struct {
+	Node
+	load, leaderLoad   float64
+	incoming, outgoing int
+	groups             []int
+}
+
+func (n *nodeState) isActive() bool { return !n.Lost && !n.Draining }
+
+func (n *nodeState) canReceive() bool { return n.isActive() && n.UnreachableFor == 0 }
+
+type planner struct {
+	cluster     Cluster
+	groups      []Group
+	nodes       []*nodeState
+	byID        map[topology.NodeID]*nodeState
+	activeCount int
+	zoneCount   int // of nodes that can receive replicas
+	needsRepair bool
+	plan        Plan
+}
+
+func newPlanner(cluster Cluster) *planner {
+	p := &planner{cluster: cluster, groups: slices.Clone(cluster.Groups), byID: make(map[topology.NodeID]*nodeState, len(cluster.Nodes))}
+	zones := map[string]bool{}
+	for _, node := range cluster.Nodes {
+		state := &nodeState{Node: node}
+		p.nodes, p.byID[node.ID] = append(p.nodes, state), state
+		if state.isActive() {
+			p.activeCount++
+		}
+		if state.canReceive() {
+			zones[node.Zone] = true
+		}
+	}
+	p.zoneCount = len(zones)
+
+	// Every partition has a fixed cost, so that empty ones are spread too.
+	fixedLoad := 1.0
+	for _, group := range p.groups {
+		fixedLoad += group.Load / float64(10*len(p.groups))
+	}
+	for index := range p.groups {
+		group := &p.groups[index]
+		if group.Load += fixedLoad; index == 0 {
+			group.Load = 0
+		}
+		p.account(index, 1)
+		for _, id := range group.Desired {
+			p.byID[id].groups = append(p.byID[id].groups, index)
+		}
+		if leader := p.byID[group.Leader]; leader != nil {
+			leader.leaderLoad += group.Load
+		}
+	}
+	return p
+}
+
+// account adds (sign 1) or removes (sign -1) a group's contribution to the nodes' totals.
+func (p *planner) account(index, sign int) {
+	group := &p.groups[index]
+	for _, id := range group.Desired {
+		p.byID[id].load += float64(sign) * group.Load
+		if !slices.Contains(group.Replicas, id) {
+			p.byID[id].incoming += sign
+			if leader := p.byID[group.Leader]; leader != nil {
+				leader.outgoing += sign
+			}
+		}
+	}
+}
+
+func (p *planner) addMove(group int, desired []topology.NodeID) {
+	slices.Sort(desired)
+	p.account(group, -1)
+	p.groups[group].Desired = desired
+	p.account(group, 1)
+	p.plan.Moves = append(p.plan.Moves, Move{Group: group, Desired: desired})
+}
+
+func (p *planner) getReplicaCount(group int) int {
+	switch {
+	case group != 0:
+		return min(p.cluster.ReplicaCount, p.activeCount)
+	case p.activeCount >= largeClusterSize:
+		return 5
+	default:
+		return min(3, p.activeCount)
+	}
+}
+
+func (p *planner) isMoving(group int) bool {
+	return !slices.Equal(p.groups[group].Replicas, p.groups[group].Desired)
+}
+
+// canStartMove reports whether the group has a leader with capacity for another snapshot.
+func (p *planner) canStartMove(group int) bool {
+	leader := p.byID[p.groups[group].Leader]
+	return leader != nil && leader.UnreachableFor == 0 && leader.outgoing < maxSnapshotsPerNode && len(p.plan.Moves) < maxMovesPerPlan
+}
+
+func (p *planner) countInZone(members []topology.NodeID, zone string) int {
+	count := 0
+	for _, id := range members {
+		if p.byID[id].Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseDestination returns the node that should join members: in the least used zone, then with
+// the least load. Ties rotate with the group, which varies the sets of nodes that share data.
+func (p *planner) chooseDestination(group int, members []topology.NodeID) *nodeState {
+	var best *nodeState
+	bestZoneCount, offset := 0, (group*(2*len(members)+1)*7919)%max(len(p.nodes), 1)
+	for index := range p.nodes {
+		node := p.nodes[(index+offset)%len(p.nodes)]
+		if !node.canReceive() || (best != nil && bestZoneCount == 0 && node.load >= best.load) || slices.Contains(members, node.ID) {
+			continue
+		}
+		zoneCount := p.countInZone(members, node.Zone)
+		if best == nil || zoneCount < bestZoneCount || (zoneCount == bestZoneCount && node.load < best.load) {
+			best, bestZoneCount = node, zoneCount
+		}
+	}
+	return best
+}
+
+func withoutNode(members []topology.NodeID, id topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(members), func(member topology.NodeID) bool { return member == id })
+}

@@ -1,0 +1,118 @@
+package allocation
+
+import (
+	"slices"
+
+	"panedb/internal/topology"
+)
+
+// repairGroup plans one step towards a group of the right size on healthy nodes in distinct zones.
+func (p *planner) repairGroup(index int) {
+	group := &p.groups[index]
+	if p.isMoving(index) {
+		if slices.ContainsFunc(group.Desired, func(id topology.NodeID) bool { return p.isAbandoned(group, id) }) {
+			p.addMove(index, slices.Clone(group.Replicas))
+		}
+		return
+	}
+	replicaCount := p.getReplicaCount(index)
+	leaving := p.findLeavingMember(index)
+	switch {
+	case leaving != nil:
+		p.replaceMember(index, leaving)
+	case len(group.Desired) < replicaCount:
+		p.addMember(index, group.Desired)
+	case len(group.Desired) > replicaCount && replicaCount > 0:
+		p.addMove(index, withoutNode(group.Desired, p.findSurplusMember(index).ID))
+	default:
+		p.spreadZones(index)
+	}
+}
+
+// isAbandoned reports whether id is the destination of a move that cannot complete.
+func (p *planner) isAbandoned(group *Group, id topology.NodeID) bool {
+	node := p.byID[id]
+	return !slices.Contains(group.Replicas, id) && (!node.isActive() || node.UnreachableFor >= abandonMoveAfter)
+}
+
+// findLeavingMember returns the member that most urgently needs a replacement, or nil.
+func (p *planner) findLeavingMember(group int) *nodeState {
+	replaceAfter := p.cluster.ReplaceAfter
+	if group == 0 {
+		replaceAfter = min(replaceAfter, replaceMetadataAfter)
+	}
+	var leaving *nodeState
+	for _, id := range p.groups[group].Desired {
+		switch node := p.byID[id]; {
+		case node.Lost:
+			return node
+		case node.UnreachableFor > replaceAfter, node.Draining && leaving == nil:
+			leaving = node
+		}
+	}
+	return leaving
+}
+
+func (p *planner) replaceMember(group int, leaving *nodeState) {
+	remaining := withoutNode(p.groups[group].Desired, leaving.ID)
+	if len(remaining) >= max(p.getReplicaCount(group), 1) {
+		p.addMove(group, remaining)
+		return
+	}
+	p.addMember(group, remaining)
+}
+
+// addMember moves a group to members plus the best destination. If that node is busy the move
+// waits for it, since a worse destination would cost a second move later.
+func (p *planner) addMember(group int, members []topology.NodeID) {
+	if !p.canStartMove(group) {
+		p.needsRepair = p.needsRepair || p.groups[group].Leader != 0
+		return
+	}
+	destination := p.chooseDestination(group, members)
+	if destination == nil {
+		return
+	}
+	p.needsRepair = true
+	if destination.incoming < maxRepairsPerNode {
+		p.addMove(group, append(slices.Clone(members), destination.ID))
+	}
+}
+
+// findSurplusMember returns the member whose removal costs least: unreachable, then in the most
+// used zone, then most loaded.
+func (p *planner) findSurplusMember(group int) *nodeState {
+	members := p.groups[group].Desired
+	surplus := p.byID[members[0]]
+	for _, id := range members[1:] {
+		node := p.byID[id]
+		zoneExcess := p.countInZone(members, node.Zone) - p.countInZone(members, surplus.Zone)
+		if surplus.UnreachableFor == 0 && (node.UnreachableFor != 0 || zoneExcess > 0 || (zoneExcess == 0 && node.load > surplus.load)) {
+			surplus = node
+		}
+	}
+	return surplus
+}
+
+// spreadZones moves a replica out of a zone that holds more than its share of the group.
+func (p *planner) spreadZones(group int) {
+	if p.zoneCount < 2 || !p.isHealthy(group) || !p.canStartMove(group) {
+		return
+	}
+	members := p.groups[group].Desired
+	crowded := p.findSurplusMember(group)
+	if p.countInZone(members, crowded.Zone) <= (len(members)+p.zoneCount-1)/p.zoneCount {
+		return
+	}
+	remaining := withoutNode(members, crowded.ID)
+	destination := p.chooseDestination(group, remaining)
+	if destination != nil && p.countInZone(remaining, destination.Zone) < p.countInZone(remaining, crowded.Zone) {
+		p.addMember(group, remaining)
+	}
+}
+
+// isHealthy reports whether a group is at rest on reachable, active nodes.
+func (p *planner) isHealthy(group int) bool {
+	members := p.groups[group].Desired
+	return len(members) > 0 && !p.isMoving(group) && !slices.ContainsFunc(members, func(id topology.NodeID) bool { return !p.byID[id].canReceive() })
+}

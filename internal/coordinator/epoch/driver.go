@@ -1,0 +1,255 @@
+// Package epoch holds the two sides of the coordinator's protocol as pure state machines.
+//
+// The [Driver] runs on the leader of the metadata group. In each round it sends every node one
+// [Directive], and each node's [Agent] answers with a [Report]. Rounds detect failures, carry
+// catalog changes and collect producer progress, and three of them complete an epoch:
+//
+//	commit Open -> round: barriers -> round: advance -> commit Publish -> round: announce
+//
+// Safety rests on the metadata log and the partition logs alone. Every wait here has a timeout, and
+// a timeout costs only latency. Times are monotonic milliseconds unless they are named clock.
+package epoch
+
+import (
+	"time"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// Durations in milliseconds.
+const (
+	// MaxAge is how long after it was opened an epoch may be served (invariant I3).
+	MaxAge = 25_000
+	// epochInterval is the time between epochs when no pane closes.
+	epochInterval = 2_000
+	// catchUpEpochInterval is the least time between the epochs of a watermark that is catching up.
+	catchUpEpochInterval = 1_000
+	// barrierTimeout and publishTimeout bound the waits of an epoch, from its opening. A new
+	// coordinator cannot serve until it has published, so its first epoch waits firstPublishTimeout.
+	barrierTimeout      = 3_000
+	publishTimeout      = 5_000
+	firstPublishTimeout = 300
+	// minRetention is the span that a size limit never deletes.
+	minRetention = 3_600_000
+	// waitTick is the resolution of timeouts while replies are outstanding.
+	waitTick = 50
+)
+
+// Config configures a Driver.
+type Config struct {
+	Address      string // the coordinator's peer address
+	Term         uint64
+	Retention    time.Duration
+	ReplaceAfter time.Duration
+}
+
+// Effects is the work that a Driver asks its host to do.
+type Effects struct {
+	// Directives go to the nodes named in them. The slice is reused by the next Step.
+	Directives []Directive
+	// Commands are proposed to the metadata group, concurrently. For each one the host calls
+	// Complete or, if the proposal fails, discards the Driver.
+	Commands []metadata.Command
+	// WakeAt is when Step must be called again if nothing else happens.
+	WakeAt int64
+}
+
+// Freshness is the time before which an epoch was not yet opened.
+type Freshness struct {
+	Number   uint64
+	OpenedAt int64
+}
+
+type phase uint8
+
+const (
+	phaseIdle phase = iota
+	phaseOpening
+	phaseBarriers
+	phaseAdvancing
+	phasePublishing
+)
+
+// Driver is the coordinator's state machine for one term. Call Step after any other method.
+type Driver struct {
+	config    Config
+	catalog   *metadata.Catalog
+	machine   *watermark.Machine
+	effects   Effects
+	steppedAt int64
+
+	roundState
+	placementState
+
+	phase        phase
+	opened       metadata.Opened
+	advance      topology.Epoch
+	published    metadata.Published
+	hasPublished bool
+	isDemanded   bool
+	openedAt     int64 // when Open was proposed
+	committedAt  int64 // when it was committed
+	// awaitedPartitions (by group) and awaitedOwners are what the current phase still waits for.
+	awaitedPartitions map[int]bool
+	awaitedOwners     map[topology.NodeID]bool
+}
+
+// NewDriver returns the Driver of a leader that has applied every committed command up to state.
+func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
+	machineConfig := watermark.Config{PaneWidth: topology.PaneWidth, Lateness: topology.MaxLateness}
+	d := &Driver{
+		config: config, opened: state.Opened, published: state.Published, advance: state.Published.Epoch, steppedAt: now,
+		machine:           watermark.NewMachine(machineConfig, watermark.State{Watermark: state.Opened.Watermark, LiveWatermark: state.Opened.LiveWatermark}, now),
+		awaitedPartitions: map[int]bool{}, awaitedOwners: map[topology.NodeID]bool{},
+	}
+	d.clockOffset, d.startedAt = clock-now, now
+	d.members, d.awaitedReports = map[topology.NodeID]*member{}, map[topology.NodeID]bool{}
+	d.groups = make([]groupState, len(state.Catalog.Groups))
+	d.SetCatalog(state.Catalog, now)
+	return d
+}
+
+// Demand makes the next epoch open as soon as possible.
+func (d *Driver) Demand() { d.isDemanded = true }
+
+// Freshness returns the age bound of the epoch that the Driver is about to publish or has published.
+func (d *Driver) Freshness() Freshness {
+	return Freshness{Number: d.opened.Number, OpenedAt: d.openedAt}
+}
+
+// Complete reports that a command of Effects was applied without error.
+func (d *Driver) Complete(command metadata.Command, now int64) {
+	switch {
+	case command.Open != nil:
+		d.startBarriers(*command.Open, now)
+	case command.Publish != nil:
+		d.phase, d.published, d.hasPublished, d.isRoundDue = phaseIdle, *command.Publish, true, true
+	case command.Update != nil:
+		d.isUpdating = false
+	}
+}
+
+// Step returns the effects that are due. Between timeouts its cost does not depend on the size of
+// the cluster, so it can be called after every report.
+func (d *Driver) Step(now int64) Effects {
+	d.effects = Effects{Directives: d.effects.Directives[:0]}
+	if now-d.steppedAt > localPause+d.getRoundInterval(heartbeatInterval) {
+		d.forgiveSilence(now)
+	}
+	d.steppedAt = now
+	if now >= d.checkedAt+waitTick {
+		d.dropSuspects(now)
+	}
+	if d.isCollecting && (len(d.awaitedReports) == 0 || now >= d.nextRoundAt) {
+		d.finishRound(now)
+	}
+	d.stepEpoch(now)
+	d.stepPlacement(now)
+	if now >= d.nextRoundAt || (d.isRoundDue && !d.isCollecting) {
+		d.startRound(now)
+	}
+
+	d.effects.WakeAt = d.nextRoundAt
+	if d.phase == phaseIdle {
+		d.effects.WakeAt = min(d.effects.WakeAt, d.getNextOpenTime())
+	}
+	if d.isCollecting || d.phase == phaseBarriers || d.phase == phaseAdvancing || d.isPlacementStale {
+		d.effects.WakeAt = min(d.effects.WakeAt, now+waitTick)
+	}
+	return d.effects
+}
+
+func (d *Driver) propose(command metadata.Command) {
+	d.effects.Commands = append(d.effects.Commands, command)
+}
+
+func (d *Driver) getClock(now int64) int64 { return now + d.clockOffset }
+
+func (d *Driver) stepEpoch(now int64) {
+	if d.phase == phaseIdle && now >= d.getNextOpenTime() {
+		d.openEpoch(now)
+	}
+	elapsed := now - d.committedAt
+	isFirstOverdue := !d.hasPublished && elapsed >= firstPublishTimeout
+	if d.phase == phaseBarriers && (len(d.awaitedPartitions) == 0 || elapsed >= barrierTimeout || isFirstOverdue) {
+		d.startAdvance(now)
+	}
+	if d.phase == phaseAdvancing && (len(d.awaitedOwners) == 0 || elapsed >= publishTimeout || isFirstOverdue) {
+		d.phase = phasePublishing
+		published := metadata.Published{Epoch: d.opened.Epoch, Producers: d.published.Producers, LaggingProducers: d.published.LaggingProducers}
+		if d.hasCounts {
+			published.Producers, published.LaggingProducers = d.producerCount, d.laggingCount
+		}
+		d.propose(metadata.Command{Publish: &published})
+	}
+}
+
+// getNextOpenTime returns when an idle Driver opens the next epoch. Epochs are at least one
+// millisecond per node apart, which bounds the message rate.
+func (d *Driver) getNextOpenTime() int64 {
+	minInterval, next := int64(len(d.members)), d.machine.State().Watermark
+	switch {
+	case !d.hasPublished:
+		return d.startedAt
+	case d.isDemanded, next == d.opened.Watermark+topology.PaneWidth && d.getClock(d.steppedAt)-next < topology.PaneWidth:
+		return d.openedAt + minInterval
+	case next != d.opened.Watermark:
+		return d.openedAt + max(catchUpEpochInterval, minInterval)
+	default:
+		return d.openedAt + epochInterval
+	}
+}
+
+func (d *Driver) openEpoch(now int64) {
+	state := d.machine.State()
+	opened := metadata.Opened{
+		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
+		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff,
+	}
+	if state.Watermark != 0 {
+		timeCutoff := state.Watermark - max(d.config.Retention.Milliseconds(), topology.MaxLateness+topology.LookbackDelta)
+		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-minRetention))
+	}
+	d.phase, d.openedAt, d.isDemanded = phaseOpening, now, false
+	d.propose(metadata.Command{Open: &opened})
+}
+
+// startBarriers waits for every partition but those that missed the previous barrier too.
+func (d *Driver) startBarriers(opened metadata.Opened, now int64) {
+	clear(d.awaitedPartitions)
+	for group := 1; group < len(d.groups); group++ {
+		if !d.hasPublished || d.groups[group].barrier >= d.opened.Number {
+			d.awaitedPartitions[group] = true
+		}
+	}
+	d.phase, d.opened, d.committedAt, d.isRoundDue = phaseBarriers, opened, now, true
+}
+
+// startAdvance waits for every responsive node, except a minority that is still busy with an
+// earlier epoch. If a barrier is missing no owner can advance, so it waits for none.
+func (d *Driver) startAdvance(now int64) {
+	previous := d.advance.Number
+	d.phase, d.advance, d.isRoundDue = phaseAdvancing, d.opened.Epoch, true
+	clear(d.awaitedOwners)
+	for _, group := range d.groups[1:] {
+		if group.barrier < d.opened.Number {
+			return
+		}
+	}
+	var busy []topology.NodeID
+	for _, member := range d.memberList {
+		if !member.isSuspect(now) && !member.isSlow {
+			d.awaitedOwners[member.id] = true
+			if member.report.Advanced < previous {
+				busy = append(busy, member.id)
+			}
+		}
+	}
+	if 2*len(busy) < len(d.awaitedOwners) {
+		for _, id := range busy {
+			delete(d.awaitedOwners, id)
+		}
+	}
+}

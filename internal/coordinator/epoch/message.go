@@ -1,0 +1,212 @@
+package epoch
+
+import (
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+	"panedb/internal/wire"
+)
+
+const messageVersion = 1
+
+// Directive is the coordinator's message to one node in one round. It states the goal, not a step,
+// so directives may be lost, repeated or reordered. Its epochs are committed in the metadata log,
+// so the directive of a deposed coordinator is harmless.
+//
+//	+---------+--------------------------------------------+---------+--------------------------+
+//	| version | cluster, address, node, term, round        | Request | Opened, Advance,         |
+//	| 1 byte  |                                            |         | Published                |
+//	+---------+--------------------------------------------+---------+--------------------------+
+//	| CatalogVersion | Delta (blob) | count | group, successor ...                              |
+//	+----------------+--------------+-------+---------------------------------------------------+
+type Directive struct {
+	ClusterID          string
+	CoordinatorAddress string
+	To                 topology.NodeID
+	Term, Round        uint64
+	Request            watermark.Request
+	// Opened is the epoch whose barrier each leader must append.
+	Opened metadata.Opened
+	// Advance is the epoch to which summary owners must advance.
+	Advance   topology.Epoch
+	Published metadata.Published
+
+	CatalogVersion uint64
+	// Delta is an encoded metadata.Delta, if the node is known to be behind.
+	Delta     []byte
+	Transfers []Transfer
+}
+
+// Transfer asks a node to hand over the leadership of a group.
+type Transfer struct {
+	Group     int
+	Successor topology.NodeID
+}
+
+// Report is a node's state. A node sends one per directive, and another when it completes work or
+// gains a leadership afterwards.
+//
+//	+---------+-----------------------------------------------------+----------+----------------+
+//	| version | cluster, node, round, sequence, clock, catalog,     | Progress | count | groups |
+//	| 1 byte  | advanced, caught up, disk bytes, size cutoff        |          |                |
+//	+---------+-----------------------------------------------------+----------+----------------+
+type Report struct {
+	ClusterID string
+	Node      topology.NodeID
+	// Term and Round are those of the newest directive; Sequence orders the reports for it.
+	Term, Round, Sequence uint64
+	Clock                 int64 // the node's wall clock
+	CatalogVersion        uint64
+	Advanced              uint64 // the newest epoch for which Advance has returned
+	CaughtUp              bool   // every local replica has caught up
+	DiskBytes             int64
+	// SizeCutoff is the retention cutoff that the node's disk limit needs, or 0.
+	SizeCutoff int64
+	// Progress covers the partitions in Groups that are Serving.
+	Progress watermark.Progress
+	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
+	Groups []GroupReport
+}
+
+// GroupReport is a node's state in one group.
+type GroupReport struct {
+	Group    int
+	IsLeader bool
+	Serving  bool // the leader can take writes
+	Term     uint64
+	Barrier  uint64 // the newest epoch whose barrier is known to be committed
+	// Voters is set if MembershipVersion or the voters differ from the node's catalog.
+	Voters            []topology.NodeID
+	MembershipVersion uint64
+	WaitingFor        []topology.NodeID
+	Series, DiskBytes int64
+}
+
+// Encode appends the directive to buffer.
+func (d *Directive) Encode(buffer []byte) []byte {
+	encoder := &wire.Encoder{Bytes: append(buffer, messageVersion)}
+	encoder.Text(d.ClusterID)
+	encoder.Text(d.CoordinatorAddress)
+	encodeUnsigned(encoder, uint64(d.To), d.Term, d.Round)
+	d.Request.Encode(encoder)
+	encodeEpoch(encoder, d.Opened.Epoch)
+	encoder.Varint(d.Opened.LiveWatermark)
+	encoder.Varint(d.Opened.RetentionCutoff)
+	encodeEpoch(encoder, d.Advance)
+	EncodePublished(encoder, d.Published)
+	encoder.Uvarint(d.CatalogVersion)
+	encoder.Blob(d.Delta)
+	encoder.Count(len(d.Transfers))
+	for _, transfer := range d.Transfers {
+		encodeUnsigned(encoder, uint64(transfer.Group), uint64(transfer.Successor))
+	}
+	return encoder.Bytes
+}
+
+// DecodeDirective reads a directive. Its Delta aliases data.
+func DecodeDirective(data []byte) (Directive, error) {
+	decoder := wire.NewDecoder(data)
+	decoder.Version("directive", messageVersion)
+	d := Directive{
+		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
+		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
+		Request: watermark.DecodeRequest(decoder),
+		Opened:  metadata.Opened{Epoch: decodeEpoch(decoder), LiveWatermark: decoder.Varint(), RetentionCutoff: decoder.Varint()},
+		Advance: decodeEpoch(decoder), Published: DecodePublished(decoder), CatalogVersion: decoder.Uvarint(),
+	}
+	if delta := decoder.Blob(); len(delta) > 0 {
+		d.Delta = delta
+	}
+	for range decoder.Count() {
+		d.Transfers = append(d.Transfers, Transfer{Group: int(uint32(decoder.Uvarint())), Successor: topology.NodeID(decoder.Uvarint())})
+	}
+	return d, decoder.Finish()
+}
+
+// Encode appends the report to buffer.
+func (r *Report) Encode(buffer []byte) []byte {
+	encoder := &wire.Encoder{Bytes: append(buffer, messageVersion)}
+	encoder.Text(r.ClusterID)
+	encodeUnsigned(encoder, uint64(r.Node), r.Term, r.Round, r.Sequence)
+	encoder.Varint(r.Clock)
+	encodeUnsigned(encoder, r.CatalogVersion, r.Advanced)
+	encoder.Bool(r.CaughtUp)
+	encoder.Varint(r.DiskBytes)
+	encoder.Varint(r.SizeCutoff)
+	r.Progress.Encode(encoder)
+	encoder.Count(len(r.Groups))
+	for _, group := range r.Groups {
+		encoder.Uvarint(uint64(group.Group))
+		encoder.Bool(group.IsLeader)
+		encoder.Bool(group.Serving)
+		encodeUnsigned(encoder, group.Term, group.Barrier)
+		encodeNodes(encoder, group.Voters)
+		encoder.Uvarint(group.MembershipVersion)
+		encodeNodes(encoder, group.WaitingFor)
+		encoder.Varint(group.Series)
+		encoder.Varint(group.DiskBytes)
+	}
+	return encoder.Bytes
+}
+
+// DecodeReport reads a report.
+func DecodeReport(data []byte) (Report, error) {
+	decoder := wire.NewDecoder(data)
+	decoder.Version("report", messageVersion)
+	r := Report{
+		ClusterID: decoder.Text(), Node: topology.NodeID(decoder.Uvarint()),
+		Term: decoder.Uvarint(), Round: decoder.Uvarint(), Sequence: decoder.Uvarint(),
+		Clock: decoder.Varint(), CatalogVersion: decoder.Uvarint(), Advanced: decoder.Uvarint(), CaughtUp: decoder.Bool(),
+		DiskBytes: decoder.Varint(), SizeCutoff: decoder.Varint(), Progress: watermark.DecodeProgress(decoder),
+	}
+	for range decoder.Count() {
+		r.Groups = append(r.Groups, GroupReport{
+			Group: int(uint32(decoder.Uvarint())), IsLeader: decoder.Bool(), Serving: decoder.Bool(),
+			Term: decoder.Uvarint(), Barrier: decoder.Uvarint(), Voters: decodeNodes(decoder), MembershipVersion: decoder.Uvarint(),
+			WaitingFor: decodeNodes(decoder), Series: decoder.Varint(), DiskBytes: decoder.Varint(),
+		})
+	}
+	return r, decoder.Finish()
+}
+
+// EncodePublished appends the number, the watermark and the two producer counts as varints.
+func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
+	encodeEpoch(encoder, published.Epoch)
+	encoder.Varint(int64(published.Producers))
+	encoder.Varint(int64(published.LaggingProducers))
+}
+
+// DecodePublished reads the result of EncodePublished.
+func DecodePublished(decoder *wire.Decoder) metadata.Published {
+	return metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint())}
+}
+
+func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
+	encoder.Uvarint(epoch.Number)
+	encoder.Varint(epoch.Watermark)
+}
+
+func decodeEpoch(decoder *wire.Decoder) topology.Epoch {
+	return topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
+}
+
+func encodeUnsigned(encoder *wire.Encoder, values ...uint64) {
+	for _, value := range values {
+		encoder.Uvarint(value)
+	}
+}
+
+func encodeNodes(encoder *wire.Encoder, nodes []topology.NodeID) {
+	encoder.Count(len(nodes))
+	for _, node := range nodes {
+		encoder.Uvarint(uint64(node))
+	}
+}
+
+func decodeNodes(decoder *wire.Decoder) []topology.NodeID {
+	var nodes []topology.NodeID
+	for range decoder.Count() {
+		nodes = append(nodes, topology.NodeID(decoder.Uvarint()))
+	}
+	return nodes
+}

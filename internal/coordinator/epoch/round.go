@@ -1,0 +1,274 @@
+package epoch
+
+import (
+	"slices"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// Durations in milliseconds.
+const (
+	// heartbeatInterval is the longest time between rounds, and closingInterval the time between
+	// them while a pane waits for its last scrapes. Both grow in large clusters.
+	heartbeatInterval = 500
+	closingInterval   = 250
+	// A node that leaves a directive unanswered is not waited for after suspectAfter, and is marked
+	// as not alive after deadAfter.
+	suspectAfter = 700
+	deadAfter    = 2_000
+	// slowLatency is the average reply time from which a node is slow.
+	slowLatency = 2 * reportDelay
+	// maxReportAge is how long a report stands in for a newer one.
+	maxReportAge = 3_000
+	// localPause is the delay of a Step that means that the coordinator itself was paused.
+	localPause = 500
+
+	answered = -1
+)
+
+// member is the Driver's knowledge of a node that is not lost.
+type member struct {
+	id     topology.NodeID
+	report Report // the newest; its Round is 0 until there is one
+	// unansweredSince is when the first directive after the newest report was sent, or answered.
+	unansweredSince int64
+	reportedAt      int64
+	clockOffset     int64 // the node's wall clock minus the Driver's monotonic time
+	latency         int64 // moving average of the reply time
+	isSlow          bool
+	transfers       []Transfer // for the next directive
+}
+
+func (m *member) getSilence(now int64) int64 {
+	if m.unansweredSince == answered {
+		return 0
+	}
+	return now - m.unansweredSince
+}
+
+func (m *member) isSuspect(now int64) bool { return m.getSilence(now) >= suspectAfter }
+
+func (m *member) hasRecentReport(now int64) bool {
+	return m.report.Round != 0 && now-m.reportedAt <= maxReportAge
+}
+
+type roundState struct {
+	members    map[topology.NodeID]*member
+	memberList []*member // sorted by ID
+
+	round          uint64
+	roundStarts    [32]int64 // by round, modulo the length
+	request        watermark.Request
+	isCollecting   bool
+	awaitedReports map[topology.NodeID]bool
+	isRoundDue     bool // the nodes have something new to learn
+	nextRoundAt    int64
+	checkedAt      int64
+
+	// clockOffset is the median of the members' offsets, so that no single clock moves the
+	// watermark. Rounds from calibratedRound on were sent with it.
+	clockOffset     int64
+	calibratedRound uint64
+
+	hasCounts                   bool
+	producerCount, laggingCount int
+	sizeCutoff                  int64
+}
+
+// SetCatalog gives the Driver a newer catalog.
+func (d *Driver) SetCatalog(catalog *metadata.Catalog, now int64) {
+	if d.catalog != nil && catalog.Version <= d.catalog.Version {
+		return
+	}
+	d.catalog, d.memberList, d.isRoundDue, d.isPlacementStale, d.isPlanDue = catalog, d.memberList[:0], true, true, true
+	for _, node := range catalog.ListNodes() {
+		if node.State == metadata.Lost {
+			delete(d.members, node.ID)
+			delete(d.awaitedReports, node.ID)
+			delete(d.awaitedOwners, node.ID)
+			continue
+		}
+		if d.members[node.ID] == nil {
+			d.members[node.ID] = &member{id: node.ID, unansweredSince: answered}
+			if !node.Alive {
+				d.members[node.ID].unansweredSince = now - deadAfter
+			}
+		}
+		d.memberList = append(d.memberList, d.members[node.ID])
+	}
+}
+
+// Receive records a report.
+func (d *Driver) Receive(report Report, now int64) {
+	member := d.members[report.Node]
+	if member == nil || report.ClusterID != d.catalog.ClusterID || report.Term != d.config.Term || report.Round > d.round {
+		return
+	}
+	previous := &member.report
+	if report.Round < previous.Round || (report.Round == previous.Round && report.Sequence <= previous.Sequence) {
+		return
+	}
+	if report.Round > previous.Round {
+		latency := int64(deadAfter)
+		if d.round-report.Round < uint64(len(d.roundStarts)) {
+			latency = min(latency, now-d.roundStarts[report.Round%uint64(len(d.roundStarts))])
+		}
+		member.latency += (latency - member.latency) / 8
+	}
+	// A node's first report tells its catalog version, without which it got no delta.
+	isNew := previous.Round == 0 || member.isSuspect(now)
+	d.isRoundDue = d.isRoundDue || (isNew && report.CatalogVersion < d.catalog.Version)
+	d.isPlacementStale = d.isPlacementStale || isNew
+	member.report, member.reportedAt, member.clockOffset, member.unansweredSince = report, now, report.Clock-now, now
+	if report.Round == d.round {
+		member.unansweredSince = answered
+		delete(d.awaitedReports, member.id)
+	}
+	if report.Advanced >= d.advance.Number {
+		delete(d.awaitedOwners, member.id)
+	}
+	for _, group := range report.Groups {
+		if group.Group < len(d.groups) {
+			d.receiveGroup(member.id, group, now)
+		}
+	}
+}
+
+// getRoundInterval stretches an interval so that timed rounds send at most 1,000 messages a second.
+func (d *Driver) getRoundInterval(interval int64) int64 { return max(interval, int64(len(d.members))) }
+
+func (d *Driver) startRound(now int64) {
+	d.round++
+	d.roundStarts[d.round%uint64(len(d.roundStarts))] = now
+	d.request = d.machine.NewRequest(now, d.getClock(now))
+	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
+	directive := Directive{
+		ClusterID: d.catalog.ClusterID, CoordinatorAddress: d.config.Address, Term: d.config.Term, Round: d.round,
+		Request: d.request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.catalog.Version,
+	}
+	deltas := map[uint64][]byte{}
+	clear(d.awaitedReports)
+	for _, member := range d.memberList {
+		directive.To, directive.Delta, directive.Transfers, member.transfers = member.id, nil, member.transfers, nil
+		if !member.isSuspect(now) {
+			if !member.isSlow {
+				d.awaitedReports[member.id] = true
+			}
+			if version := member.report.CatalogVersion; member.report.Round != 0 && version < d.catalog.Version {
+				if deltas[version] == nil {
+					deltas[version] = metadata.Encode(d.catalog.GetDelta(version))
+				}
+				directive.Delta = deltas[version]
+			}
+		}
+		if member.unansweredSince == answered {
+			member.unansweredSince = now
+		}
+		d.effects.Directives = append(d.effects.Directives, directive)
+	}
+}
+
+// getNextRoundDelay polls at the end of the open pane, and quickly while that pane is closing.
+func (d *Driver) getNextRoundDelay() int64 {
+	untilPaneEnd := d.request.Watermark + topology.PaneWidth - d.request.Clock
+	switch {
+	case untilPaneEnd > 0:
+		return d.getRoundInterval(min(untilPaneEnd, heartbeatInterval))
+	case untilPaneEnd > -topology.PaneWidth:
+		return d.getRoundInterval(closingInterval)
+	default:
+		return d.getRoundInterval(heartbeatInterval)
+	}
+}
+
+// dropSuspects stops waiting for nodes that do not answer.
+func (d *Driver) dropSuspects(now int64) {
+	d.checkedAt = now
+	for _, awaited := range []map[topology.NodeID]bool{d.awaitedReports, d.awaitedOwners} {
+		for id := range awaited {
+			if d.members[id].isSuspect(now) {
+				delete(awaited, id)
+			}
+		}
+	}
+}
+
+// forgiveSilence restarts the timeouts of nodes that were alive before the coordinator paused.
+func (d *Driver) forgiveSilence(now int64) {
+	for _, member := range d.memberList {
+		if member.unansweredSince != answered && d.catalog.Nodes[member.id].Alive {
+			member.unansweredSince = now
+		}
+	}
+}
+
+// finishRound feeds the watermark with each node's newest report. That of a slow node is from an
+// earlier round, which can only delay a pane.
+func (d *Driver) finishRound(now int64) {
+	d.isCollecting, d.isPlacementStale, d.sizeCutoff = false, true, 0
+	d.markSlowMembers(now)
+	isCalibrated := d.calibrateClock(now)
+	observation := watermark.Observation{Now: now, Clock: min(d.request.Clock, d.getClock(now))}
+	isServing := make([]bool, len(d.groups))
+	for _, member := range d.memberList {
+		if !isCalibrated || !member.hasRecentReport(now) || member.report.Round < d.calibratedRound {
+			continue
+		}
+		d.sizeCutoff = max(d.sizeCutoff, member.report.SizeCutoff)
+		servingCount := 0
+		for _, group := range member.report.Groups {
+			if group.Serving && group.Group < len(d.groups) && d.groups[group.Group].leader == member.id {
+				isServing[group.Group] = true
+				servingCount++
+			}
+		}
+		if servingCount > 0 {
+			observation.Progress.MergeAt(member.report.Progress, d.request.Watermark)
+		}
+	}
+	observation.Serving = !slices.Contains(isServing[1:], false)
+	d.machine.Observe(observation)
+	if observation.Serving {
+		d.hasCounts, d.producerCount, d.laggingCount = true, observation.Progress.Producers, observation.Progress.Lagging
+	}
+}
+
+// calibrateClock sets the cluster clock to the lower median of the nodes' clocks, and reports
+// whether enough of them are known.
+func (d *Driver) calibrateClock(now int64) bool {
+	offsets := make([]int64, 0, len(d.memberList))
+	for _, member := range d.memberList {
+		if member.hasRecentReport(now) {
+			offsets = append(offsets, member.clockOffset)
+		}
+	}
+	if len(offsets) < min(2, len(d.catalog.Groups[0].Replicas)) {
+		return false
+	}
+	slices.Sort(offsets)
+	if d.clockOffset = offsets[(len(offsets)-1)/2]; d.calibratedRound == 0 {
+		d.calibratedRound, d.isRoundDue = d.round+1, true
+	}
+	return true
+}
+
+// markSlowMembers marks nodes that answer slowly, unless most do: then the cause is not theirs.
+func (d *Driver) markSlowMembers(now int64) {
+	slowCount, responsiveCount := 0, 0
+	for _, member := range d.memberList {
+		member.isSlow = member.latency > slowLatency || (member.isSlow && member.latency > slowLatency/2)
+		if member.getSilence(now) < deadAfter {
+			responsiveCount++
+			if member.isSlow {
+				slowCount++
+			}
+		}
+	}
+	if 2*slowCount >= responsiveCount {
+		for _, member := range d.memberList {
+			member.isSlow = false
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package metadata
+
+import (
+	"bytes"
+	"slices"
+
+	"panedb/internal/errid"
+	"panedb/internal/topology"
+)
+
+// The refusals of Apply.
+var (
+	// ErrStaleCommand means that another coordinator has acted since the command was made.
+	ErrStaleCommand = errid.Define("stale-coordinator", errid.Unavailable)
+	// ErrMembership means that a membership change is not allowed in the current state.
+	ErrMembership = errid.Define("membership-refused", errid.Invalid)
+	// ErrNodeRemoved means that a data directory belongs to a node that the cluster has removed.
+	ErrNodeRemoved = errid.Define("node-removed", errid.Invalid)
+)
+
+// The gaps that SkipAhead leaves for values that a rolled-back log may already have used.
+const (
+	skippedVersions = 10_000_000
+	skippedNodeIDs  = 1_000
+)
+
+// Opened is an epoch whose barriers may be appended.
+type Opened struct {
+	topology.Epoch
+	// LiveWatermark is that of watermark.State.
+	LiveWatermark int64
+	// RetentionCutoff is the oldest timestamp to keep, or 0 for none.
+	RetentionCutoff int64
+}
+
+// Published is an epoch that queries may read.
+type Published struct {
+	topology.Epoch
+	Producers        int
+	LaggingProducers int
+}
+
+// State is the replicated state. Epoch numbers and watermarks never decrease, and
+// Published.Number <= Opened.Number.
+type State struct {
+	Catalog   *Catalog
+	LastNode  topology.NodeID // the highest ID assigned
+	Opened    Opened
+	Published Published
+}
+
+// NewState returns the state of a cluster that was founded with catalog.
+func NewState(catalog *Catalog) State {
+	return State{Catalog: catalog, LastNode: topology.NodeID(len(catalog.Nodes))}
+}
+
+// Command is one entry of the metadata log. Exactly one field is set.
+type Command struct {
+	// Open opens the epoch after State.Opened.
+	Open *Opened `json:"open,omitempty"`
+	// Publish publishes State.Opened.
+	Publish *Published `json:"publish,omitempty"`
+	// Update records the coordinator's observations and moves.
+	Update *Update `json:"update,omitempty"`
+	// Join adds a node or, if its Token is known, updates its addresses and zone. Any other node at
+	// the same peer address is lost.
+	Join        *Node        `json:"join,omitempty"`
+	SetState    *SetState    `json:"setState,omitempty"`
+	PutDocument *PutDocument `json:"putDocument,omitempty"`
+	// SkipAhead follows a forced recovery of the metadata group, which can drop committed entries.
+	// It leaves a gap in epoch numbers, catalog versions and node IDs, so that none is used twice.
+	SkipAhead bool `json:"skipAhead,omitempty"`
+}
+
+// Update is the argument of Command.Update.
+type Update struct {
+	Alive  map[topology.NodeID]bool `json:"alive,omitempty"`
+	Groups map[int]Group            `json:"groups,omitempty"`
+}
+
+// SetState is the argument of Command.SetState.
+type SetState struct {
+	Node  topology.NodeID `json:"node"`
+	State NodeState       `json:"state"`
+	// Force skips the checks that a removal loses no data.
+	Force bool `json:"force,omitempty"`
+}
+
+// PutDocument is the argument of Command.PutDocument.
+type PutDocument struct {
+	Key   string `json:"key"`
+	Value []byte `json:"value,omitempty"`
+}
+
+// Apply returns the state after command. After an error the state is unchanged.
+func (s State) Apply(command Command) (State, error) {
+	switch {
+	case command.Open != nil:
+		opened := *command.Open
+		if opened.Number != s.Opened.Number+1 || opened.Watermark < s.Opened.Watermark {
+			return s, ErrStaleCommand.Errorf("cannot open epoch %+v after %+v", opened.Epoch, s.Opened.Epoch)
+		}
+		s.Opened = opened
+	case command.Publish != nil:
+		if command.Publish.Epoch != s.Opened.Epoch {
+			return s, ErrStaleCommand.Errorf("cannot publish epoch %+v: the open epoch is %+v", command.Publish.Epoch, s.Opened.Epoch)
+		}
+		s.Published = *command.Publish
+	case command.Update != nil:
+		s.Catalog = s.Catalog.withUpdate(command.Update)
+	case command.Join != nil:
+		return s.join(*command.Join)
+	case command.SetState != nil:
+		return s.setNodeState(*command.SetState)
+	case command.PutDocument != nil:
+		if put := command.PutDocument; !bytes.Equal(s.Catalog.Documents[put.Key].Value, put.Value) {
+			s.Catalog = s.Catalog.clone()
+			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
+		}
+	case command.SkipAhead:
+		s.Opened.Number += skippedVersions
+		s.LastNode += skippedNodeIDs
+		s.Catalog = s.Catalog.withSkippedVersions()
+	}
+	return s, nil
+}
+
+// putNode stores a node in a catalog that is not shared yet.
+func (c *Catalog) putNode(node Node) {
+	node.Version, node.Alive = c.Version, node.Alive && node.State != Lost
+	c.Nodes[node.ID] = node
+}
+
+func (c *Catalog) withUpdate(update *Update) *Catalog {
+	next := c.clone()
+	for id, alive := range update.Alive {
+		if node, found := next.Nodes[id]; found {
+			node.Alive = alive
+			next.putNode(node)
+		}
+	}
+	for index, group := range update.Groups {
+		if index >= 0 && index < len(next.Groups) && group.MembershipVersion >= next.Groups[index].MembershipVersion {
+			group.Version = next.Version
+			next.Groups[index] = group
+		}
+	}
+	return next
+}
+
+// withSkippedVersions marks every entry as changed, so that the next delta overwrites what nodes
+// learned from the dropped entries.
+func (c *Catalog) withSkippedVersions() *Catalog {
+	next := c.clone()
+	next.Version += skippedVersions
+	for _, node := range c.Nodes {
+		next.putNode(node)
+	}
+	for index := range next.Groups {
+		next.Groups[index].Version = next.Version
+	}
+	for key, document := range c.Documents {
+		next.Documents[key] = Document{Value: document.Value, Version: next.Version}
+	}
+	return next
+}
+
+func (s State) join(joining Node) (State, error) {
+	node, found := s.Catalog.FindToken(joining.Token)
+	switch {
+	case !found:
+		s.LastNode++
+		node = Node{ID: s.LastNode, Token: joining.Token, State: Active, Alive: true}
+	case node.State == Lost:
+		return s, ErrNodeRemoved.Errorf("node %d was removed from the cluster; empty its data directory to join as a new node", node.ID)
+	case node.PeerAddress == joining.PeerAddress && node.ClientAddress == joining.ClientAddress && node.Zone == joining.Zone:
+		return s, nil
+	}
+	next := s.Catalog.clone()
+	for _, other := range s.Catalog.Nodes {
+		// A known node that changed its address may have swapped it with another; only a new data
+		// directory proves that the previous one at that address is gone.
+		if !found && other.PeerAddress == joining.PeerAddress && other.State != Lost {
+			other.State = Lost
+			next.putNode(other)
+		}
+	}
+	node.PeerAddress, node.ClientAddress, node.Zone = joining.PeerAddress, joining.ClientAddress, joining.Zone
+	next.putNode(node)
+	s.Catalog = next
+	return s, nil
+}
+
+func (s State) setNodeState(change SetState) (State, error) {
+	node, found := s.Catalog.Nodes[change.Node]
+	var err error
+	switch {
+	case !found:
+		err = ErrMembership.Errorf("the cluster has no node %d", change.Node)
+	case node.State == change.State:
+		return s, nil
+	case node.State == Lost:
+		err = ErrMembership.Errorf("node %d was removed", node.ID)
+	case change.State == Draining && s.Catalog.CountActiveNodes() <= s.Catalog.ReplicaCount:
+		err = ErrMembership.Errorf("draining node %d would leave %d nodes for %d replicas; add a node first",
+			node.ID, s.Catalog.CountActiveNodes()-1, s.Catalog.ReplicaCount)
+	case change.State == Lost && !change.Force:
+		err = s.Catalog.checkRemoval(node)
+	}
+	if err != nil {
+		return s, err
+	}
+	node.State = change.State
+	s.Catalog = s.Catalog.clone()
+	s.Catalog.putNode(node)
+	return s, nil
+}
+
+// checkRemoval returns an error unless node holds no replica, or is unreachable and each of its
+// groups has a majority without it.
+func (c *Catalog) checkRemoval(node Node) error {
+	for index, group := range c.Groups {
+		if !group.HasMember(node.ID) {
+			continue
+		}
+		if node.Alive {
+			return ErrMembership.Errorf("node %d is running and holds replicas; run `panedb node drain %d` and wait until it is drained", node.ID, node.ID)
+		}
+		alive := slices.DeleteFunc(slices.Clone(group.Replicas), func(id topology.NodeID) bool { return !c.Nodes[id].Alive })
+		if 2*len(alive) <= len(group.Replicas) {
+			return ErrMembership.Errorf("Raft group %d has only %d of %d replicas alive; restart the others, or run `panedb node remove --force %d`, which can lose acknowledged samples",
+				index, len(alive), len(group.Replicas), node.ID)
+		}
+	}
+	return nil
+}
