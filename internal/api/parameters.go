@@ -121,14 +121,14 @@ func (p *parameters) getDuration(name string) int64 {
 	return time.Duration(parsed).Milliseconds()
 }
 
-func (p *parameters) getLimit() int {
-	text := p.getText("limit")
+func (p *parameters) getLimit(name string) int {
+	text := p.getText(name)
 	if text == "" {
 		return 0
 	}
 	limit, err := strconv.Atoi(text)
 	if err != nil || limit < 0 {
-		p.fail("limit", "a non-negative integer")
+		p.fail(name, "a non-negative integer")
 	}
 	return limit
 }
@@ -142,7 +142,7 @@ func (p *parameters) getQuery() query.Request {
 	if lookback := p.getDuration("lookback_delta"); lookback != 0 && lookback != topology.LookbackDelta {
 		p.fail("lookback_delta", "5m, the only supported value")
 	}
-	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit()}
+	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit("limit")}
 }
 
 func (p *parameters) getSelectors() [][]*labels.Matcher {
@@ -159,6 +159,6 @@ func (p *parameters) getMetadataRequest() query.MetadataRequest {
 		Selectors:   p.getSelectors(),
 		Start:       p.getTimeOr("start", math.MinInt64),
 		End:         p.getTimeOr("end", math.MaxInt64),
-		Limit:       p.getLimit(),
+		Limit:       p.getLimit("limit"),
 	}
 }

@@ -1,0 +1,46 @@
+// Command panedb is a distributed metrics engine: it takes Prometheus remote
+// write and answers PromQL. This package holds the flags and the wiring only.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"panedb/internal/buildinfo"
+)
+
+type commandLine struct {
+	Serve   serveCommand   `cmd:"" help:"Run one node. With no flags, a single-node server on 127.0.0.1:9090."`
+	Cluster clusterCommand `cmd:"" help:"Run a cluster of node processes on this machine."`
+	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
+	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
+
+	Version kong.VersionFlag `help:"Print the version."`
+}
+
+func newParser(commands *commandLine) *kong.Kong {
+	return kong.Must(commands,
+		kong.Name("panedb"),
+		kong.Description("A distributed metrics engine for Prometheus remote write and PromQL."),
+		kong.ConfigureHelp(kong.HelpOptions{NoExpandSubcommands: true}),
+		kong.Vars{"version": buildinfo.Version},
+		getOptionDefaults(),
+	)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	parser := newParser(&commandLine{})
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	command.BindTo(ctx, (*context.Context)(nil))
+	parser.FatalIfErrorf(command.Run())
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"panedb/internal/coordinator"
+	"panedb/internal/node"
+	"panedb/internal/topology"
+)
+
+type nodeCommand struct {
+	Add    nodeAddCommand    `cmd:"" help:"Run a new node that joins an existing cluster. It takes the flags of serve, and requires --join."`
+	Drain  nodeDrainCommand  `cmd:"" help:"Move all replicas off a node, and wait for that."`
+	Remove nodeRemoveCommand `cmd:"" help:"Remove a drained or dead node."`
+}
+
+type nodeAddCommand struct {
+	Serve serveCommand `embed:""`
+}
+
+func (c *nodeAddCommand) Run(ctx context.Context) error {
+	if len(c.Serve.Join) == 0 {
+		return errors.New("--join is required: give the peer address of any member, from `panedb status`")
+	}
+	return c.Serve.Run(ctx)
+}
+
+type nodeDrainCommand struct {
+	Node   topology.NodeID `arg:"" help:"Node ID, from panedb status."`
+	Cancel bool            `help:"Return the node to service instead."`
+	Client clientOptions   `embed:""`
+}
+
+func (c *nodeDrainCommand) Run(ctx context.Context) error {
+	form := url.Values{"node": {fmt.Sprint(c.Node)}, "cancel": {strconv.FormatBool(c.Cancel)}}
+	if err := c.Client.call(ctx, http.MethodPost, node.DrainPath, form, nil); err != nil || c.Cancel {
+		return err
+	}
+	for lastReplicaCount := -1; ; time.Sleep(time.Second) {
+		status, err := c.Client.getStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("the drain continues, but its progress is unknown: %w", err)
+		}
+		index := slices.IndexFunc(status.Nodes, func(member coordinator.NodeStatus) bool { return member.ID == c.Node })
+		if index < 0 || status.Nodes[index].State == "drained" {
+			fmt.Printf("Node %d is drained. Remove it with: panedb node remove %[1]d\n", c.Node)
+			return nil
+		}
+		if replicaCount := status.Nodes[index].Replicas; replicaCount != lastReplicaCount {
+			fmt.Printf("Node %d holds %d replicas\n", c.Node, replicaCount)
+			lastReplicaCount = replicaCount
+		}
+	}
+}
+
+type nodeRemoveCommand struct {
+	Nodes   []topology.NodeID `arg:"" help:"Node IDs, from panedb status."`
+	Force   bool              `help:"Declare the nodes lost for good, which restarts the groups that wait for them. Prints what may be lost."`
+	Confirm bool              `help:"With --force: accept the loss and apply the change."`
+	Client  clientOptions     `embed:""`
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context) error {
+	form := url.Values{"confirm": {strconv.FormatBool(c.Confirm)}}
+	for _, id := range c.Nodes {
+		form.Add("node", fmt.Sprint(id))
+	}
+	if !c.Force {
+		if err := c.Client.call(ctx, http.MethodPost, node.RemovePath, form, nil); err != nil {
+			return err
+		}
+		fmt.Println("Removed nodes:", c.Nodes)
+		return nil
+	}
+	var recovery coordinator.Recovery
+	if err := c.Client.call(ctx, http.MethodPost, node.ForceRemovePath, form, &recovery); err != nil {
+		return err
+	}
+	fmt.Printf("%d groups have a replica on nodes %v.\n", len(recovery.Groups), c.Nodes)
+	for _, risk := range recovery.Risks {
+		fmt.Println("Risk:", risk)
+	}
+	if !recovery.Applied {
+		return errors.New("nothing was changed; repeat the command with --confirm")
+	}
+	fmt.Println("The nodes are removed. Delete their data directories before they start again.")
+	return nil
+}

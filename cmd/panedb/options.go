@@ -1,0 +1,113 @@
+package main
+
+import (
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+
+	"panedb/internal/ingest"
+	"panedb/internal/node"
+	"panedb/internal/query"
+	"panedb/internal/topology"
+)
+
+// nodeOptions are the flags that serve and cluster share. Each has a group.
+type nodeOptions struct {
+	Placement     string    `group:"Queries" enum:"auto,maintain-all,rebuild-all" default:"auto" help:"Which summaries to maintain: ${enum}."`
+	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 10% of --memory-limit."`
+
+	Partitions     int            `group:"Storage" default:"${partitions}" help:"Number of partitions. Fixed when the cluster is created."`
+	Replicas       int            `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
+	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
+	Retention      model.Duration `group:"Storage" default:"15d" help:"How long samples are kept."`
+	RetentionSize  byteSize       `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
+	ReplaceAfter   model.Duration `group:"Storage" default:"10m" help:"How long a node is unreachable before its replicas move to other nodes."`
+
+	MemoryLimit              *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory that each node may use. Default: the cgroup limit or the machine's memory."`
+	RebuildMemory            *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for all running queries. Default: 20% of --memory-limit."`
+	QueryMaxMemory           *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for one query. Default: half of --rebuild-memory."`
+	QueryMaxTextBytes        byteSize       `group:"Limits" default:"${queryMaxText}" help:"Size of a query's text."`
+	QueryMaxDepth            int            `group:"Limits" default:"${queryMaxDepth}" help:"Nesting depth of a query."`
+	QueryMaxSteps            int            `group:"Limits" default:"${queryMaxSteps}" help:"Steps of a range query or subquery."`
+	QueryTimeout             model.Duration `group:"Limits" default:"${queryTimeout}" help:"Duration of a query."`
+	WriteMemory              *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for all running writes. Default: 10% of --memory-limit."`
+	MaxWriteSize             byteSize       `group:"Limits" default:"${maxWriteSize}" help:"Size of a write request as it is sent."`
+	MaxWriteDecompressedSize byteSize       `group:"Limits" default:"${maxDecompressedSize}" help:"Size of a write request after decompression."`
+	MaxLabelsPerSeries       int            `group:"Limits" default:"${maxLabels}" help:"Labels of a series."`
+	MaxLabelNameLength       byteSize       `group:"Limits" default:"${maxLabelNameSize}" help:"Size of a label name."`
+	MaxLabelValueLength      byteSize       `group:"Limits" default:"${maxLabelValueSize}" help:"Size of a label value."`
+	MaxActiveSeries          int            `group:"Limits" default:"${maxActiveSeries}" help:"Active series in the replicas of one node."`
+	WriteTimeout             model.Duration `group:"Limits" default:"${writeTimeout}" help:"How long a write waits for a quorum."`
+
+	LogLevel  slog.Level `group:"Logging" default:"info" help:"debug, info, warn or error."`
+	LogFormat string     `group:"Logging" enum:"text,json" default:"text" help:"text or json."`
+}
+
+// getOptionDefaults returns the defaults that other packages define.
+func getOptionDefaults() kong.Vars {
+	write, read := ingest.DefaultLimits(), query.DefaultLimits
+	return kong.Vars{
+		"partitions":          strconv.Itoa(topology.DefaultPartitionCount),
+		"replicas":            strconv.Itoa(topology.DefaultReplicaCount),
+		"partitionLabel":      topology.DefaultPartitionLabel,
+		"queryMaxText":        humanize.IBytes(uint64(read.MaxTextBytes)),
+		"queryMaxDepth":       strconv.Itoa(read.MaxDepth),
+		"queryMaxSteps":       strconv.Itoa(read.MaxSteps),
+		"queryTimeout":        model.Duration(read.Timeout).String(),
+		"maxWriteSize":        humanize.IBytes(uint64(write.MaxRequestBytes)),
+		"maxDecompressedSize": humanize.IBytes(uint64(write.MaxDecompressedBytes)),
+		"maxLabels":           strconv.Itoa(write.MaxLabels),
+		"maxLabelNameSize":    humanize.IBytes(uint64(write.MaxLabelNameBytes)),
+		"maxLabelValueSize":   humanize.IBytes(uint64(write.MaxLabelValueBytes)),
+		"maxActiveSeries":     strconv.Itoa(write.MaxActiveSeries),
+		"writeTimeout":        model.Duration(write.Timeout).String(),
+	}
+}
+
+func getMachineMemory() (int64, error) {
+	size, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return int64(size), err
+}
+
+// applyTo copies the options into config.
+func (o nodeOptions) applyTo(config *node.Config) error {
+	machineMemory, err := getMachineMemory()
+	if err != nil {
+		return err
+	}
+	config.MemoryLimit = o.MemoryLimit.getOr(machineMemory)
+	config.Placement = o.Placement
+	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 10)
+	config.RebuildMemory = o.RebuildMemory.getOr(config.MemoryLimit / 5)
+
+	config.Cluster.PartitionCount = o.Partitions
+	config.Cluster.ReplicaCount = o.Replicas
+	config.Cluster.PartitionLabel = o.PartitionLabel
+	config.Cluster.Retention = time.Duration(o.Retention)
+	config.Cluster.RetentionBytes = int64(o.RetentionSize)
+	config.Cluster.ReplaceAfter = time.Duration(o.ReplaceAfter)
+
+	config.QueryLimits = query.Limits{
+		MaxTextBytes:   int(o.QueryMaxTextBytes),
+		MaxDepth:       o.QueryMaxDepth,
+		MaxSteps:       o.QueryMaxSteps,
+		MaxMemoryBytes: o.QueryMaxMemory.getOr(config.RebuildMemory / 2),
+		Timeout:        time.Duration(o.QueryTimeout),
+	}
+	config.WriteLimits = ingest.Limits{
+		MaxRequestBytes:      int64(o.MaxWriteSize),
+		MaxDecompressedBytes: int64(o.MaxWriteDecompressedSize),
+		MaxInFlightBytes:     o.WriteMemory.getOr(config.MemoryLimit / 10),
+		MaxLabels:            o.MaxLabelsPerSeries,
+		MaxLabelNameBytes:    int(o.MaxLabelNameLength),
+		MaxLabelValueBytes:   int(o.MaxLabelValueLength),
+		MaxActiveSeries:      o.MaxActiveSeries,
+		Timeout:              time.Duration(o.WriteTimeout),
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"panedb/internal/coordinator"
+	"panedb/internal/node"
+)
+
+type statusCommand struct {
+	Client clientOptions `embed:""`
+	JSON   bool          `help:"Print the full status as JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	status, err := c.Client.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(status)
+	}
+	printStatus(status)
+	if len(status.Problems) > 0 {
+		return fmt.Errorf("the cluster has problems: %d", len(status.Problems))
+	}
+	return nil
+}
+
+func (o clientOptions) getStatus(ctx context.Context) (status coordinator.Status, err error) {
+	err = o.call(ctx, http.MethodGet, node.StatusPath, nil, &status)
+	return status, err
+}
+
+func printStatus(status coordinator.Status) {
+	watermark := "none, no sample has arrived"
+	if status.Watermark != 0 {
+		age := time.Duration(status.Clock-status.Watermark) * time.Millisecond
+		watermark = fmt.Sprintf("%s (%s behind the clock)", time.UnixMilli(status.Watermark).UTC().Format(time.RFC3339), age.Round(time.Second))
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Cluster\t%s, %d partitions, replica count %d\n", status.ClusterID, len(status.Partitions), status.ReplicaCount)
+	fmt.Fprintf(table, "Epoch\t%d\nWatermark\t%s\n", status.Epoch, watermark)
+	fmt.Fprintf(table, "Producers\t%d, %d lagging\n\n", status.Producers, status.LaggingProducers)
+	fmt.Fprintln(table, "NODE\tCLIENT\tPEER\tZONE\tSTATE\tREPLICAS\tLEADERS\tSERIES\tDISK")
+	for _, member := range status.Nodes {
+		state := member.State
+		if !member.Alive {
+			state += ", unreachable"
+		}
+		if member.ID == status.Coordinator {
+			state += ", coordinator"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", member.ID, member.ClientAddress, member.PeerAddress, member.Zone,
+			state, member.Replicas, member.Leaders, humanize.Comma(member.Series), humanize.IBytes(uint64(member.DiskBytes)))
+	}
+	table.Flush()
+	for _, problem := range status.Problems {
+		fmt.Println("\nProblem:", problem)
+	}
+}

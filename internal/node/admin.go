@@ -1,0 +1,75 @@
+package node
+
+import (
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+
+	"panedb/internal/api"
+	"panedb/internal/topology"
+)
+
+// The paths of the cluster endpoints.
+const (
+	StatusPath      = "/api/v1/status/cluster"
+	LaggingPath     = "/api/v1/status/lagging_producers"
+	DrainPath       = "/api/v1/admin/nodes/drain"
+	RemovePath      = "/api/v1/admin/nodes/remove"
+	ForceRemovePath = "/api/v1/admin/nodes/force_remove"
+)
+
+const maxListedProducers = 500
+
+func (n *Node) handleClusterEndpoints() {
+	n.server.HandleData(api.Read, "GET "+StatusPath, func(r *http.Request) (any, error) {
+		return n.coordinator.Status(r.Context()), nil
+	})
+	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {
+		return n.coordinator.ListLaggingProducers(r.Context(), maxListedProducers)
+	})
+	n.handleEachNode(DrainPath, func(r *http.Request, id topology.NodeID) error {
+		return n.coordinator.SetDraining(r.Context(), id, r.Form.Get("cancel") != "true")
+	})
+	n.handleEachNode(RemovePath, func(r *http.Request, id topology.NodeID) error {
+		return n.coordinator.RemoveNode(r.Context(), id)
+	})
+	n.server.HandleData(api.Admin, "POST "+ForceRemovePath, func(r *http.Request) (any, error) {
+		ids, err := parseNodeIDs(r)
+		if err != nil {
+			return nil, err
+		}
+		return n.coordinator.ForceRemoveNodes(r.Context(), ids, r.Form.Get("confirm") == "true")
+	})
+}
+
+// handleEachNode serves an admin call that changes each node of its form in turn.
+func (n *Node) handleEachNode(path string, change func(*http.Request, topology.NodeID) error) {
+	n.server.HandleData(api.Admin, "POST "+path, func(r *http.Request) (any, error) {
+		ids, err := parseNodeIDs(r)
+		for i := 0; err == nil && i < len(ids); i++ {
+			err = change(r, ids[i])
+		}
+		return nil, err
+	})
+}
+
+func parseNodeIDs(r *http.Request) ([]topology.NodeID, error) {
+	var ids []topology.NodeID
+	for _, text := range r.Form["node"] {
+		id, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "node": got %.100q, expected a node ID`, text)
+		}
+		ids = append(ids, topology.NodeID(id))
+	}
+	if len(ids) == 0 {
+		return nil, api.ErrInvalidParameter.Errorf(`parameter "node" is required`)
+	}
+	return ids, nil
+}
+
+func (n *Node) handleProfiles() {
+	n.server.Handle(api.Admin, "GET /debug/pprof/", http.HandlerFunc(pprof.Index))
+	n.server.Handle(api.Admin, "GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	n.server.Handle(api.Admin, "GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"panedb/internal/api"
+	"panedb/internal/coordinator"
+	"panedb/internal/ingest"
+	"panedb/internal/query"
+)
+
+// Config holds the settings of a node. docs/configuration.md describes the flags
+// that set them.
+type Config struct {
+	DataDirectory string
+	PidFile       string
+
+	ListenAddress  string
+	WebConfigFile  string
+	AllowAnonymous bool
+	// An empty Tokens.Admin or ClusterKey is read from DataDirectory, or created there.
+	Tokens     api.Tokens
+	ClusterKey string
+
+	PeerListenAddress    string
+	PeerAdvertiseAddress string
+	// Cluster holds the settings of the coordinator. Run supplies its dependencies.
+	Cluster coordinator.Config
+
+	Placement     string
+	MemoryLimit   int64
+	SummaryMemory int64
+	RebuildMemory int64
+	QueryLimits   query.Limits
+	WriteLimits   ingest.Limits
+
+	Logger *slog.Logger
+}
+
+// Validate reports settings that contradict each other or expose the node.
+func (c Config) Validate() error {
+	peerAddress := cmp.Or(c.PeerAdvertiseAddress, c.PeerListenAddress)
+	peerHost, _, err := net.SplitHostPort(peerAddress)
+	switch {
+	case err != nil:
+		return fmt.Errorf("--peer-listen or --peer-advertise: %w", err)
+	case peerHost == "" || net.ParseIP(peerHost).IsUnspecified():
+		return fmt.Errorf("other nodes cannot dial %s: set --peer-advertise to this node's host name and peer port", peerAddress)
+	case c.ClusterKey == "" && (len(c.Cluster.Seeds) > 0 || len(c.Cluster.InitialPeers) > 1):
+		return errors.New("--join and --initial-peers require --cluster-key-file, with the same secret on every node")
+	case c.Cluster.PartitionCount < 1 || c.Cluster.ReplicaCount < 1:
+		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
+	}
+	return c.validateListener()
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/exporter-toolkit/web"
+	"go.yaml.in/yaml/v3"
+
+	"panedb/internal/errid"
+	"panedb/internal/ingest"
+)
+
+var errNotReady = errid.Define("node-not-ready", errid.Unavailable)
+
+// validateListener refuses to expose the client listener without credentials.
+func (c Config) validateListener() error {
+	if err := web.Validate(c.WebConfigFile); err != nil {
+		return fmt.Errorf("--web-config-file %s: %w", c.WebConfigFile, err)
+	}
+	address, err := net.ResolveTCPAddr("tcp", c.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if !address.IP.IsLoopback() && !c.AllowAnonymous && !c.hasCredentials() {
+		return fmt.Errorf("--listen %s is not a loopback address: set both --read-token-file and --write-token-file, "+
+			"or users or client certificates in --web-config-file, or --allow-anonymous", c.ListenAddress)
+	}
+	return nil
+}
+
+// hasCredentials reports whether every read and write must be authenticated.
+func (c Config) hasCredentials() bool {
+	if c.Tokens.Read != "" && c.Tokens.Write != "" {
+		return true
+	}
+	var webConfig struct {
+		Users map[string]string `yaml:"basic_auth_users"`
+		TLS   struct {
+			ClientAuth string `yaml:"client_auth_type"`
+		} `yaml:"tls_server_config"`
+	}
+	content, err := os.ReadFile(c.WebConfigFile)
+	return err == nil && yaml.Unmarshal(content, &webConfig) == nil &&
+		(len(webConfig.Users) > 0 || webConfig.TLS.ClientAuth == tls.RequireAndVerifyClientCert.String())
+}
+
+// startHTTP serves clients until the node stops.
+func (n *Node) startHTTP(listener net.Listener) {
+	n.httpServer = &http.Server{
+		Handler:           http.HandlerFunc(n.serveHTTP),
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       10 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		err := web.Serve(listener, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
+		if !errors.Is(err, http.ErrServerClosed) {
+			n.fail(fmt.Errorf("serve clients: %w", err))
+		}
+	}()
+}
+
+// serveHTTP answers the health checks itself, and refuses other requests with a
+// status that clients retry until every endpoint is registered.
+func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	if path := r.URL.Path; path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath {
+		ingest.SetWrittenHeaders(w.Header(), 0, 0)
+	}
+	switch {
+	case r.URL.Path == "/-/healthy":
+		fmt.Fprintln(w, "panedb is healthy.")
+	case !n.started.Load():
+		n.server.WriteError(w, errNotReady.Errorf("the node is opening its replicas or waiting for its peers"))
+	default:
+		n.server.ServeHTTP(w, r)
+	}
+}
+
+func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if err := n.coordinator.Ready(); err != nil {
+		n.server.WriteError(w, errNotReady.Errorf("%w", err))
+		return
+	}
+	fmt.Fprintln(w, "panedb is ready.")
+}

@@ -1,0 +1,134 @@
+// Package node assembles the services of one node, and stops them in the
+// reverse order. It holds no logic of its own beyond that wiring.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"panedb/internal/api"
+	"panedb/internal/buildinfo"
+	"panedb/internal/coordinator"
+	"panedb/internal/ingest"
+	"panedb/internal/partition"
+	"panedb/internal/query"
+	"panedb/internal/rpc"
+	"panedb/internal/summary"
+)
+
+// drainTimeout is how long running client requests may take after a stop signal.
+const drainTimeout = 10 * time.Second
+
+// Node holds the services of a running node.
+type Node struct {
+	config   Config
+	registry *prometheus.Registry
+	// fail stops the node with an error.
+	fail    context.CancelCauseFunc
+	closers []func() error
+	// started is set once every field below is assigned and every endpoint registered.
+	started atomic.Bool
+
+	server      *api.Server
+	httpServer  *http.Server
+	transport   *rpc.Transport
+	partitions  *partition.Set
+	coordinator *coordinator.Service
+	summaries   *summary.Service
+	engine      *query.Engine
+	ingest      *ingest.Service
+}
+
+// Run runs a node until ctx ends or the node fails. It then lets the running
+// requests finish and hands the node's leaderships over.
+func Run(ctx context.Context, config Config) error {
+	// The rest of the limit is for memory outside the Go heap.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), config.MemoryLimit/10*7))
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n := &Node{config: config, registry: newRegistry(), fail: fail}
+	err := n.start(running)
+	if err == nil {
+		<-running.Done()
+		err = context.Cause(running)
+	}
+	if ctx.Err() != nil {
+		config.Logger.Info("Stopping")
+		err = nil
+	}
+	return errors.Join(err, n.stop())
+}
+
+func (n *Node) addCloser(closer func() error) { n.closers = append(n.closers, closer) }
+
+func (n *Node) start(ctx context.Context) error {
+	if err := n.openDataDirectory(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	n.server = api.NewServer(api.Config{Tokens: n.config.Tokens, Logger: n.config.Logger, Registerer: n.registry})
+	n.startHTTP(listener)
+
+	if err := n.joinCluster(ctx, listener.Addr().String()); err != nil {
+		return err
+	}
+	n.startReadPath()
+	n.startWritePath()
+	n.handleClusterEndpoints()
+	n.handleProfiles()
+	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))
+	n.server.Handle(api.Read, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	n.started.Store(true)
+	n.config.Logger.Info("Started", "version", buildinfo.Version, "node", n.coordinator.LocalNode(), "clients", listener.Addr(), "peers", n.transport.Address())
+	return nil
+}
+
+func (n *Node) joinCluster(ctx context.Context, clientAddress string) (err error) {
+	n.transport, err = rpc.Listen(rpc.Config{
+		Address: n.config.PeerListenAddress, AdvertiseAddress: n.config.PeerAdvertiseAddress, ClusterKey: n.config.ClusterKey, Logger: n.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.transport.Close)
+
+	n.partitions = partition.NewSet(partition.Config{Logger: n.config.Logger, Registerer: n.registry})
+	config := n.config.Cluster
+	config.Directory, config.ClientAddress = n.config.DataDirectory, clientAddress
+	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
+	config.Logger, config.Registerer = n.config.Logger, n.registry
+	if n.coordinator, err = coordinator.Start(ctx, config); err != nil {
+		return err
+	}
+	n.addCloser(n.coordinator.Close)
+	n.partitions.SetCorruptionHandler(n.coordinator.Host().ReportCorruption)
+	return nil
+}
+
+func (n *Node) stop() error {
+	if n.httpServer != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancel()
+		if n.httpServer.Shutdown(ctx) != nil {
+			n.httpServer.Close()
+		}
+	}
+	var errs []error
+	for _, closer := range slices.Backward(n.closers) {
+		errs = append(errs, closer())
+	}
+	return errors.Join(errs...)
+}

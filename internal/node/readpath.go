@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+
+	"panedb/internal/coordinator"
+	"panedb/internal/query"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+func (n *Node) startReadPath() {
+	n.summaries = summary.New(summary.Config{
+		View:          n.coordinator,
+		Transport:     n.transport,
+		Partitions:    n.partitions,
+		SummaryMemory: n.config.SummaryMemory,
+		RebuildMemory: n.config.RebuildMemory,
+		Logger:        n.config.Logger,
+		Registerer:    n.registry,
+	})
+	n.addCloser(func() error {
+		n.summaries.Close()
+		return nil
+	})
+	n.engine = query.NewEngine(query.Config{
+		Epochs:         epochSource{n.coordinator},
+		Summaries:      n.summaries,
+		PartitionLabel: n.coordinator.Map().PartitionLabel,
+		Limits:         n.config.QueryLimits,
+		Logger:         n.config.Logger,
+		Registerer:     n.registry,
+	})
+	n.server.HandleQueries(n.engine)
+}
+
+// advanceSummaries is the coordinator's callback, which can run during the start.
+func (n *Node) advanceSummaries(ctx context.Context, epoch topology.Epoch) {
+	if n.started.Load() {
+		n.summaries.Advance(ctx, epoch)
+	}
+}
+
+// epochSource implements query.Epochs.
+type epochSource struct{ coordinator *coordinator.Service }
+
+func (s epochSource) ReadEpoch(ctx context.Context) (query.Published, error) {
+	return convertPublished(s.coordinator.ReadEpoch(ctx))
+}
+
+func (s epochSource) WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error) {
+	return convertPublished(s.coordinator.WaitEpoch(ctx, minWatermark))
+}
+
+func convertPublished(published coordinator.Published, err error) (query.Published, error) {
+	return query.Published{Epoch: published.Epoch, Producers: published.Producers, LaggingProducers: published.LaggingProducers}, err
+}

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"net/http"
+
+	"panedb/internal/api"
+	"panedb/internal/ingest"
+)
+
+func (n *Node) startWritePath() {
+	n.ingest = ingest.New(ingest.Config{
+		View:              n.coordinator,
+		Transport:         n.transport,
+		Host:              n.coordinator.Host(),
+		Partitions:        n.partitions,
+		Limits:            n.config.WriteLimits,
+		CorrectionsBehind: n.summaries.AreCorrectionsBehind,
+		Logger:            n.config.Logger,
+		Registerer:        n.registry,
+	})
+	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, http.HandlerFunc(n.ingest.ServeRemoteWrite))
+	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, http.HandlerFunc(n.ingest.ServeOTLP))
+	n.server.Handle(api.Write, "POST "+ingest.TextImportPath, http.HandlerFunc(n.ingest.ServeTextImport))
+	n.server.HandleMetricMetadata(n.ingest.ReadMetadata)
+}
