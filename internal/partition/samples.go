@@ -69,11 +69,6 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	}
 }
 
-// IsHistogram reports whether the sample at index is a native histogram.
-func (s *Samples) IsHistogram(index int) bool {
-	return len(s.Histograms) > 0 && s.Histograms[index] != nil
-}
-
 // WriteEncoder turns Samples into a write command. The zero value is ready for
 // use, and reuses its memory between calls.
 type WriteEncoder struct {

@@ -1,8 +1,8 @@
 // Package textformat decodes the Prometheus text exposition format and
 // OpenMetrics 1.0 into a batch.Batch, with Prometheus's parsers.
 //
-// A byte-order mark, CRLF line endings, blank lines and a missing final newline
-// do not change the result. A sample with no timestamp gets the arrival time of
+// A byte-order mark, CRLF line endings, blank lines, indentation and a missing
+// final newline do not change the result. A sample with no timestamp gets the arrival time of
 // the request. A syntax error refuses the whole request and names the line.
 package textformat
 
@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,11 +22,14 @@ import (
 
 const (
 	byteOrderMark  = "\ufeff"
-	whitespace     = " \t\n"
+	whitespace     = " \t\r\n"
 	maxParserError = 300 // bytes of the parser's message that a reply repeats
 )
 
-var errUnexpectedCharacter = errors.New("unexpected NUL character; the text must be UTF-8")
+var (
+	errUnexpectedCharacter = errors.New("unexpected NUL character; the text must be UTF-8")
+	errUnescapedNewline    = errors.New(`a quoted string continues on the next line; write a newline as \n`)
+)
 
 // DecodePrometheus decodes the text exposition format in output.Buffer.
 func DecodePrometheus(output *batch.Batch) error {
@@ -47,38 +51,62 @@ type decoder struct {
 	text   []byte
 	// offset is the start of the first line that the parser has not returned.
 	// The parsers do not report positions.
-	offset      int
-	family      string
-	description metadata.Metadata
+	offset int
+	// removedLines holds, for each blank line of the body, its offset in text.
+	removedLines []uint32
+	family       string
+	description  metadata.Metadata
 }
 
 func decodeText(output *batch.Batch, newParser func(text []byte) textparse.Parser) error {
-	if !output.Charge(len(output.Buffer)) {
-		return output.Err()
-	}
-	text := bytes.ReplaceAll(bytes.TrimPrefix(output.Buffer, []byte(byteOrderMark)), []byte("\r\n"), []byte("\n"))
-	text = append(bytes.TrimRight(text, whitespace), '\n')
-	output.Buffer = output.Buffer[:0]
-	d := decoder{output: output, parser: newParser(text), text: text}
+	d := decoder{output: output}
+	d.normalizeLines()
+	d.parser = newParser(d.text)
 	for output.Err() == nil {
 		entry, err := d.parser.Next()
-		d.offset = len(text) - len(bytes.TrimLeft(text[d.offset:], whitespace))
 		if errors.Is(err, io.EOF) {
 			return d.finishText()
+		}
+		if err == nil {
+			err = d.addEntry(entry)
 		}
 		if err != nil {
 			return d.newSyntaxError(err)
 		}
-		d.addEntry(entry)
-		d.offset += bytes.IndexByte(text[d.offset:], '\n') + 1
+		d.offset += bytes.IndexByte(d.text[d.offset:], '\n') + 1
 	}
 	return output.Err()
 }
 
-func (d *decoder) addEntry(entry textparse.Entry) {
+// normalizeLines moves the body to d.text, without blank lines and without the
+// whitespace around each line, which the parsers accept only in some positions.
+func (d *decoder) normalizeLines() {
+	body := bytes.TrimPrefix(d.output.Buffer, []byte(byteOrderMark))
+	if !d.output.Charge(len(body)) {
+		return
+	}
+	d.text = make([]byte, 0, len(body)+1)
+	for line := range bytes.Lines(body) {
+		if line = bytes.Trim(line, whitespace); len(line) > 0 && !isEmptyDescription(line) {
+			d.text = append(append(d.text, line...), '\n')
+		} else if d.output.Charge(8) {
+			d.removedLines = append(d.removedLines, uint32(len(d.text)))
+		}
+	}
+	d.output.Buffer = d.output.Buffer[:0]
+}
+
+// isEmptyDescription reports a HELP or UNIT line with a name and no text. It says
+// nothing, and the parsers need the trailing space that normalizeLines removes.
+func isEmptyDescription(line []byte) bool {
+	return (bytes.HasPrefix(line, []byte("# HELP ")) || bytes.HasPrefix(line, []byte("# UNIT "))) &&
+		(!bytes.ContainsAny(line[7:], whitespace) || line[7] == '"' && bytes.IndexByte(line[8:], '"') == len(line)-9)
+}
+
+func (d *decoder) addEntry(entry textparse.Entry) error {
 	switch entry {
 	case textparse.EntrySeries:
-		d.addSample()
+		return d.addSample()
 	case textparse.EntryHelp:
 		family, help := d.parser.Help()
 		d.startFamily(family)
@@ -92,12 +120,14 @@ func (d *decoder) addEntry(entry textparse.Entry) {
 		d.startFamily(family)
 		d.description.Type = metricType
 	}
+	return nil
 }
 
-func (d *decoder) addSample() {
+func (d *decoder) addSample() error {
 	seriesText, explicitTimestamp, value := d.parser.Series()
-	// A label value can hold a raw newline, so skip the whole series text.
-	d.offset += len(bytes.TrimLeft(seriesText, whitespace))
+	if bytes.IndexByte(seriesText, '\n') >= 0 {
+		return errUnescapedNewline
+	}
 	timestamp := d.output.Now
 	if explicitTimestamp != nil {
 		timestamp = *explicitTimestamp
@@ -106,6 +136,7 @@ func (d *decoder) addSample() {
 	d.parser.Labels(&set)
 	series := d.output.BindLabels(set)
 	d.output.AddFloat(&series, timestamp, value)
+	return nil
 }
 
 // startFamily adds the metadata of the current family if family is another one.
@@ -127,7 +158,8 @@ func (d *decoder) finishText() error {
 }
 
 func (d *decoder) newSyntaxError(cause error) error {
-	lineNumber := 1 + bytes.Count(d.text[:d.offset], []byte("\n"))
+	removedCount, _ := slices.BinarySearch(d.removedLines, uint32(d.offset)+1)
+	lineNumber := 1 + bytes.Count(d.text[:d.offset], []byte("\n")) + removedCount
 	return batch.ErrMalformedRequest.Errorf("line %d: %s; no sample of this request is saved",
 		lineNumber, batch.TruncateText(cause.Error(), maxParserError))
 }

@@ -1,0 +1,108 @@
+package otlp
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/batch/batchtest"
+)
+
+const exampleJSON = `{"resourceMetrics": [{
+  "resource": {"attributes": [
+    {"key": "service.name", "value": {"stringValue": "shop"}},
+    {"key": "service.instance.id", "value": {"stringValue": "h1"}},
+    {"key": "host.arch", "value": {"stringValue": "amd64"}}]},
+  "scopeMetrics": [{"metrics": [
+    {"name": "http.requests", "description": "Requests.", "sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [
+      {"asInt": "7", "timeUnixNano": "5000000000", "attributes": [{"key": "http.method", "value": {"stringValue": "GET"}}]},
+      {"asInt": "8"}]}},
+    {"name": "delta", "sum": {"aggregationTemporality": 1, "dataPoints": [{"asInt": "1", "timeUnixNano": "1"}, {"asInt": "1", "timeUnixNano": "2"}]}},
+    {"name": "latency", "unit": "s", "histogram": {"aggregationTemporality": 2, "dataPoints": [
+      {"timeUnixNano": "5000000000", "count": "3", "sum": 4, "explicitBounds": [0.5], "bucketCounts": ["1", "2"]}]}},
+    {"name": "size", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [
+      {"timeUnixNano": "5000000000", "count": "3", "sum": 5, "positive": {"bucketCounts": ["1", "2"]}}]}},
+    {"name": "...", "gauge": {"dataPoints": [{"asDouble": 1, "timeUnixNano": "5000000000"}]}}
+  ]}]}]}`
+
+func getExampleProtobuf(t require.TestingT) []byte {
+	request := pmetricotlp.NewExportRequest()
+	require.NoError(t, request.UnmarshalJSON([]byte(exampleJSON)))
+	body, err := request.MarshalProto()
+	require.NoError(t, err)
+	return body
+}
+
+func TestDecodeTranslatesAsPrometheusDoes(t *testing.T) {
+	formatSample := func(name string, value float64, sample *histogram.FloatHistogram, pairs ...string) string {
+		return batchtest.FormatSample(labels.FromStrings(append(pairs, "__name__", name, "job", "shop", "instance", "h1")...), 5000, value, sample)
+	}
+	for encoding, body := range map[Encoding][]byte{JSON: []byte(exampleJSON), Protobuf: getExampleProtobuf(t)} {
+		output := batchtest.NewBatch(body)
+		dataPointCount, err := encoding.Decode(t.Context(), output)
+		require.NoError(t, err)
+		require.Equal(t, 7, dataPointCount)
+		require.Equal(t, []string{
+			formatSample("http_requests_total", 7, nil, "http_method", "GET"),
+			formatSample("latency_seconds_sum", 4, nil),
+			formatSample("latency_seconds_count", 3, nil),
+			formatSample("latency_seconds_bucket", 1, nil, "le", "0.5"),
+			formatSample("latency_seconds_bucket", 3, nil, "le", "+Inf"),
+			formatSample("size", 0, &histogram.FloatHistogram{
+				ZeroThreshold: 1e-128, Count: 3, Sum: 5, PositiveSpans: []histogram.Span{{Offset: 1, Length: 2}}, PositiveBuckets: []float64{1, 2},
+			}),
+			formatSample("target_info", 1, nil, "host_arch", "amd64"),
+		}, batchtest.FormatRows(output))
+		require.ErrorContains(t, output.Refusals.Err(), "otlp-untranslatable: 4 refused")
+		require.Equal(t, "http_requests_total", output.Metadata[0].Family)
+		require.Equal(t, "Requests.", output.Metadata[0].Help)
+	}
+}
+
+func TestDeepNestingIsRefused(t *testing.T) {
+	var nested []byte
+	for range 2 * maxNesting {
+		nested = protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), nested)
+	}
+	_, err := Protobuf.Decode(t.Context(), batchtest.NewBatch(nested))
+	require.ErrorIs(t, err, batch.ErrMalformedRequest)
+	require.ErrorContains(t, err, "nested more than 100 deep")
+
+	text := `{"resourceMetrics":[{"resource":{"attributes":[{"value":` + strings.Repeat(`{"arrayValue":{"values":[`, 100_000)
+	_, err = JSON.Decode(t.Context(), batchtest.NewBatch([]byte(text)))
+	require.ErrorIs(t, err, batch.ErrMalformedRequest)
+	require.ErrorContains(t, err, "exceeded max depth")
+}
+
+func TestResponsesAreReadableByPdata(t *testing.T) {
+	for encoding, unmarshal := range map[Encoding]func(pmetricotlp.ExportResponse, []byte) error{
+		JSON: pmetricotlp.ExportResponse.UnmarshalJSON, Protobuf: pmetricotlp.ExportResponse.UnmarshalProto,
+	} {
+		response := pmetricotlp.NewExportResponse()
+		require.NoError(t, unmarshal(response, encoding.EncodeResponse(0, nil)))
+		require.Zero(t, response.PartialSuccess().RejectedDataPoints())
+		require.NoError(t, unmarshal(response, encoding.EncodeResponse(300, errors.New("too \"late\"\n"))))
+		require.EqualValues(t, 300, response.PartialSuccess().RejectedDataPoints())
+		require.Equal(t, "too \"late\"\n", response.PartialSuccess().ErrorMessage())
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte(exampleJSON))
+	f.Add(getExampleProtobuf(f))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, encoding := range []Encoding{JSON, Protobuf} {
+			output := batchtest.NewBatch(body)
+			if _, err := encoding.Decode(t.Context(), output); err == nil {
+				require.NoError(t, batchtest.CheckIdentities(output))
+			}
+		}
+	})
+}
