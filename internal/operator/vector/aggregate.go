@@ -1,0 +1,109 @@
+package vector
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/exactsum"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/window"
+)
+
+// IsAggregation reports whether Mapping.Aggregate supports op.
+func IsAggregation(op parser.ItemType) bool {
+	switch op {
+	case parser.SUM, parser.AVG, parser.COUNT, parser.GROUP, parser.MIN, parser.MAX:
+		return true
+	}
+	return false
+}
+
+// Aggregate combines the rows that have the same output row. For a sum,
+// residuals may give the parts of the input points that rounding removed.
+func (m *Mapping) Aggregate(op parser.ItemType, input Points, residuals *window.Residuals, arena *Arena) Points {
+	result := Points{arena.Allocate(m.OutputCount * input.StepCount), input.StepCount}
+	var single [1]int32
+	var sum exactsum.Sum
+	for output := range m.OutputCount {
+		rows, points := m.listInputs(output, &single), result.Row(output)
+		for step := range points {
+			column := column{input.Values[step:], input.StepCount, rows}
+			switch op {
+			case parser.SUM, parser.AVG:
+				points[step] = column.computeSum(&sum, op == parser.AVG, residuals, step)
+			case parser.MIN, parser.MAX:
+				points[step] = column.computeExtreme(op == parser.MIN)
+			default:
+				points[step] = column.computeCount(op == parser.GROUP)
+			}
+		}
+	}
+	return result
+}
+
+// column is the points of one group at one step.
+type column struct {
+	values []float64
+	stride int
+	rows   []int32
+}
+
+func (c column) computeSum(sum *exactsum.Sum, isMean bool, residuals *window.Residuals, step int) float64 {
+	sum.Reset()
+	var count int64
+	for _, row := range c.rows {
+		index := int(row) * c.stride
+		point := c.values[index]
+		if matrix.IsAbsent(point) {
+			continue
+		}
+		count++
+		if residuals == nil {
+			sum.Add(point)
+		} else {
+			residuals.AddExact(sum, point, index+step)
+		}
+	}
+	switch {
+	case count == 0:
+		return matrix.Absent
+	case isMean:
+		return sum.Mean(count)
+	}
+	return sum.Round()
+}
+
+// computeExtreme ignores NaN unless every point is NaN, and orders -0 before +0.
+func (c column) computeExtreme(isMinimum bool) float64 {
+	result := matrix.Absent
+	for _, row := range c.rows {
+		point := c.values[int(row)*c.stride]
+		switch {
+		case math.IsNaN(point):
+			if !matrix.IsAbsent(point) && math.IsNaN(result) {
+				result = math.NaN()
+			}
+		case math.IsNaN(result):
+			result = point
+		case isMinimum:
+			result = min(result, point)
+		default:
+			result = max(result, point)
+		}
+	}
+	return result
+}
+
+func (c column) computeCount(isGroup bool) float64 {
+	count := 0
+	for _, row := range c.rows {
+		if !matrix.IsAbsent(c.values[int(row)*c.stride]) {
+			count++
+		}
+	}
+	if isGroup {
+		count = min(count, 1)
+	}
+	return keepIf(count > 0, float64(count))
+}

@@ -1,0 +1,108 @@
+package vector
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/schema"
+)
+
+// Transform rewrites a sorted label set in place. It is safe for concurrent use.
+type Transform func(set []labels.Label) []labels.Label
+
+// KeepAll is the identity Transform.
+func KeepAll(set []labels.Label) []labels.Label { return set }
+
+// DropName removes __name__, __type__ and __unit__.
+func DropName(set []labels.Label) []labels.Label {
+	return slices.DeleteFunc(set, func(label labels.Label) bool { return schema.IsMetadataLabel(label.Name) })
+}
+
+// NewGrouping returns the Transform of a "by" or "without" clause, which is
+// also the one that gives the signature for "on" or "ignoring".
+func NewGrouping(names []string, without bool) Transform {
+	return func(set []labels.Label) []labels.Label {
+		if without {
+			set = DropName(set)
+		}
+		return filterNames(set, names, !without)
+	}
+}
+
+// filterNames keeps only the labels in names if keep is set, else only the others.
+func filterNames(set []labels.Label, names []string, keep bool) []labels.Label {
+	result := set[:0]
+	for _, label := range set {
+		if slices.Contains(names, label.Name) == keep {
+			result = append(result, label)
+		}
+	}
+	return result
+}
+
+// NewLabelReplace returns the Transform of label_replace.
+func NewLabelReplace(destination, replacement, source, pattern string) (Transform, error) {
+	expression, err := regexp.Compile("^(?s:" + pattern + ")$")
+	if err != nil {
+		return nil, ErrInvalidArgument.Errorf("invalid regular expression in label_replace(): %s", pattern)
+	}
+	if !model.UTF8Validation.IsValidLabelName(destination) {
+		return nil, ErrInvalidArgument.Errorf("invalid destination label name in label_replace(): %s", destination)
+	}
+	return func(set []labels.Label) []labels.Label {
+		value := GetLabel(set, source)
+		match := expression.FindStringSubmatchIndex(value)
+		if match == nil {
+			return set
+		}
+		return setLabel(set, destination, string(expression.ExpandString(nil, replacement, value, match)))
+	}, nil
+}
+
+// NewLabelJoin returns the Transform of label_join.
+func NewLabelJoin(destination, separator string, sources []string) (Transform, error) {
+	for _, source := range sources {
+		if !model.UTF8Validation.IsValidLabelName(source) {
+			return nil, ErrInvalidArgument.Errorf("invalid source label name in label_join(): %s", source)
+		}
+	}
+	if !model.UTF8Validation.IsValidLabelName(destination) {
+		return nil, ErrInvalidArgument.Errorf("invalid destination label name in label_join(): %s", destination)
+	}
+	return func(set []labels.Label) []labels.Label {
+		values := make([]string, len(sources))
+		for i, source := range sources {
+			values[i] = GetLabel(set, source)
+		}
+		return setLabel(set, destination, strings.Join(values, separator))
+	}, nil
+}
+
+// GetLabel returns the value of a label, or "".
+func GetLabel(set []labels.Label, name string) string {
+	for _, label := range set {
+		if label.Name == name {
+			return label.Value
+		}
+	}
+	return ""
+}
+
+// setLabel sets a label, or removes it if value is empty.
+func setLabel(set []labels.Label, name, value string) []labels.Label {
+	index, found := slices.BinarySearchFunc(set, name, func(label labels.Label, name string) int {
+		return strings.Compare(label.Name, name)
+	})
+	switch {
+	case found && value == "":
+		return slices.Delete(set, index, index+1)
+	case found:
+		set[index].Value = value
+	case value != "":
+		return slices.Insert(set, index, labels.Label{Name: name, Value: value})
+	}
+	return set
+}

@@ -1,0 +1,75 @@
+package window
+
+import (
+	"slices"
+
+	"panedb/internal/matrix"
+)
+
+type samples struct {
+	timestamps []int64
+	values     []float64
+	token      uint64
+}
+
+// Series is the input of kernels. It reuses its buffers and is not safe for
+// concurrent use.
+type Series struct {
+	// live is all without the stale markers.
+	all, live samples
+	filtered  samples // storage for live
+
+	hasResets bool
+	resets    []int32 // the indexes of the live values that are below their predecessor
+
+	hasPrefixSums bool
+	prefixSums    prefixSums
+}
+
+// Reset sets the samples, which must stay unchanged while kernels read them.
+// Timestamps are strictly ascending. Between two calls of Kernel.Reset, equal
+// nonzero tokens must imply equal timestamps.
+func (s *Series) Reset(timestamps []int64, values []float64, token uint64, mayHaveStaleMarkers bool) {
+	s.all.timestamps, s.all.values, s.all.token = timestamps, values, token
+	s.live.timestamps, s.live.values, s.live.token = timestamps, values, token
+	s.hasResets, s.hasPrefixSums = false, false
+	if mayHaveStaleMarkers && slices.ContainsFunc(values, matrix.IsAbsent) {
+		s.removeStaleMarkers()
+	}
+}
+
+func (s *Series) removeStaleMarkers() {
+	kept := samples{timestamps: s.filtered.timestamps[:0], values: s.filtered.values[:0]}
+	for i, value := range s.all.values {
+		if !matrix.IsAbsent(value) {
+			kept.timestamps, kept.values = append(kept.timestamps, s.all.timestamps[i]), append(kept.values, value)
+		}
+	}
+	s.filtered, s.live = kept, kept
+}
+
+func (s *Series) getResets() []int32 {
+	if !s.hasResets {
+		s.findResets()
+	}
+	return s.resets
+}
+
+func (s *Series) findResets() {
+	s.hasResets, s.resets = true, s.resets[:0]
+	values := s.live.values
+	for index := findDecrease(values); index < len(values); index += findDecrease(values[index:]) {
+		s.resets = append(s.resets, int32(index))
+	}
+}
+
+// findDecrease returns the index of the first value that is below its
+// predecessor, or len(values).
+func findDecrease(values []float64) int {
+	for i := 1; i < len(values); i++ {
+		if values[i] < values[i-1] {
+			return i
+		}
+	}
+	return len(values)
+}

@@ -1,0 +1,201 @@
+// Package window holds the PromQL functions of one series over time: the
+// instant selector and the range-vector functions, for float samples.
+//
+// A Kernel evaluates one function at a range of steps. Whatever depends only on
+// timestamps (window bounds, extrapolation factors) is computed once for all
+// consecutive series that share them. A Series caches whatever depends only on
+// values (counter resets, prefix sums) for all kernels that read it.
+//
+// Results equal those of Prometheus's engine bit for bit, with two exceptions:
+// sum_over_time and avg_over_time are exact and rounded once, and min_over_time,
+// max_over_time and quantile_over_time order -0 before +0. Expressions of the
+// form a*b+c keep the shape that they have in Prometheus, so that arm64 fuses
+// the same operations. A result never depends on the other steps evaluated.
+package window
+
+import (
+	"slices"
+
+	"panedb/internal/matrix"
+)
+
+// Function is a function of the samples in a window.
+type Function uint8
+
+// The functions. Instant and Timestamp take the lookback delta as their width.
+const (
+	Instant Function = iota
+	Timestamp
+	Rate
+	Increase
+	Delta
+	InstantRate
+	InstantDelta
+	Derivative
+	PredictLinear
+	Changes
+	Resets
+	Sum
+	Average
+	Count
+	Minimum
+	Maximum
+	First
+	Last
+	Present
+	Quantile
+	StandardDeviation
+	StandardVariance
+)
+
+var functionsByName = map[string]Function{
+	"rate": Rate, "increase": Increase, "delta": Delta, "irate": InstantRate, "idelta": InstantDelta,
+	"deriv": Derivative, "predict_linear": PredictLinear, "changes": Changes, "resets": Resets,
+	"sum_over_time": Sum, "avg_over_time": Average, "count_over_time": Count,
+	"min_over_time": Minimum, "max_over_time": Maximum, "first_over_time": First, "last_over_time": Last,
+	"present_over_time": Present, "quantile_over_time": Quantile,
+	"stddev_over_time": StandardDeviation, "stdvar_over_time": StandardVariance,
+}
+
+// LookUpFunction returns the range-vector function with a PromQL name.
+func LookUpFunction(name string) (function Function, found bool) {
+	function, found = functionsByName[name]
+	return function, found
+}
+
+// KeepsName reports whether results keep their metric name.
+func (f Function) KeepsName() bool { return f == Instant || f == First || f == Last }
+
+// Spec is a function and its window. At time t the window is
+// (t-Offset-Width, t-Offset], in milliseconds.
+type Spec struct {
+	Function      Function
+	Width, Offset int64
+	// Parameter is the quantile of Quantile, or the seconds of PredictLinear.
+	Parameter float64
+}
+
+// GetSampleRange returns the inclusive range of the timestamps that steps read.
+func (s Spec) GetSampleRange(steps matrix.Steps) (minTime, maxTime int64) {
+	return steps.Start - s.Offset - s.Width + 1, steps.End() - s.Offset
+}
+
+// Kernel evaluates one Spec. It reuses its buffers and is not safe for
+// concurrent use. Call Reset before the first use.
+type Kernel struct {
+	spec  Spec
+	steps matrix.Steps
+
+	// token identifies the timestamps that the fields below describe; 0 is none.
+	token uint64
+	// The window of step i is the samples with indexes in [from[i], to[i]).
+	from, to      []int32
+	extrapolation extrapolation
+
+	scratch []int64
+}
+
+// Reset sets the function and the steps, and forgets every token.
+func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
+	k.spec, k.steps, k.token = spec, steps, 0
+	k.from, k.to = resize(k.from, steps.Count), resize(k.to, steps.Count)
+}
+
+// resize returns a slice of the given length with undefined content.
+func resize[T any](buffer []T, length int) []T {
+	if length <= cap(buffer) {
+		return buffer[:length]
+	}
+	return slices.Grow(buffer[:0], length)[:length]
+}
+
+// Evaluate sets output, which has one element per step, to the function of
+// series, or to matrix.Absent where it has no result.
+func (k *Kernel) Evaluate(series *Series, output []float64) {
+	output = output[:len(k.from)]
+	function := k.spec.Function
+	if function <= Timestamp {
+		k.locateWindows(&series.all)
+		k.evaluateInstant(&series.all, output)
+		return
+	}
+	k.locateWindows(&series.live)
+	switch function {
+	case Rate, Increase, Delta:
+		k.evaluateExtrapolated(series, output)
+	case Sum, Average:
+		k.evaluateSums(series, output, nil, nil)
+	case Minimum, Maximum:
+		k.evaluateExtremes(series.live.values, output)
+	case Changes, Resets:
+		k.evaluateTransitions(series.live.values, output)
+	case Quantile:
+		k.evaluateQuantiles(series.live.values, output)
+	default:
+		k.evaluateEachWindow(&series.live, output)
+	}
+}
+
+// VisitWindows calls visit with the values of each non-empty window.
+func (k *Kernel) VisitWindows(series *Series, visit func(step int, values []float64)) {
+	k.locateWindows(&series.live)
+	for step, from := range k.from {
+		if to := k.to[step]; from < to {
+			visit(step, series.live.values[from:to])
+		}
+	}
+}
+
+func (k *Kernel) locateWindows(input *samples) {
+	if input.token == 0 || input.token != k.token {
+		k.token = input.token
+		k.computeBounds(input.timestamps)
+	}
+}
+
+func (k *Kernel) computeBounds(timestamps []int64) {
+	firstEnd := k.steps.Start - k.spec.Offset
+	countThrough(k.from, timestamps, firstEnd-k.spec.Width, k.steps.Interval)
+	countThrough(k.to, timestamps, firstEnd, k.steps.Interval)
+	if function := k.spec.Function; function >= Rate && function <= Delta {
+		k.computeExtrapolation(timestamps)
+	}
+}
+
+// countThrough sets counts[i] to the number of timestamps at or before
+// limit+i*interval.
+func countThrough(counts []int32, timestamps []int64, limit, interval int64) {
+	count := 0
+	for span := len(timestamps); span > 1; {
+		half := span / 2
+		count += half & int((timestamps[count+half]-limit-1)>>63)
+		span -= half
+	}
+	for i := range counts {
+		for count < len(timestamps) && timestamps[count] <= limit {
+			count++
+		}
+		counts[i] = int32(count)
+		limit += interval
+	}
+}
+
+// evaluateInstant relies on the stale marker being matrix.Absent.
+func (k *Kernel) evaluateInstant(input *samples, output []float64) {
+	from, to := k.from[:len(output)], k.to[:len(output)]
+	for step := range output {
+		point := matrix.Absent
+		if from[step] < to[step] {
+			point = input.values[to[step]-1]
+		}
+		output[step] = point
+	}
+	if k.spec.Function != Timestamp {
+		return
+	}
+	for step, point := range output {
+		if !matrix.IsAbsent(point) {
+			output[step] = float64(input.timestamps[to[step]-1]) / 1000
+		}
+	}
+}
