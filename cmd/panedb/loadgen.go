@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"panedb/internal/loadgen"
+	"panedb/internal/loadgen/report"
+)
+
+type loadgenCommand struct {
+	Run   loadgenRunCommand   `cmd:"" default:"withargs" help:"Send the workload and report the results (the default)."`
+	Rules loadgenRulesCommand `cmd:"" help:"Write the workload's alert rules, recording rules and queries to files."`
+	Merge loadgenMergeCommand `cmd:"" help:"Merge the JSON reports of the shards of one run."`
+}
+
+type reportFlags struct {
+	JSON string `name:"json" placeholder:"FILE" help:"Also write the report to this file as JSON."`
+}
+
+// writeReport prints result, and returns an error if it has a wrong answer.
+func (f reportFlags) writeReport(result *report.Report) error {
+	fmt.Print(result.FormatText())
+	if f.JSON == "" {
+		return result.Err()
+	}
+	encoded, err := json.Marshal(result)
+	if err == nil {
+		err = os.WriteFile(f.JSON, append(encoded, '\n'), 0o644)
+	}
+	return errors.Join(err, result.Err())
+}
+
+type loadgenRunCommand struct {
+	Config loadgen.Config `embed:""`
+	Report reportFlags    `embed:""`
+}
+
+func (c *loadgenRunCommand) Run(ctx context.Context) error {
+	c.Config.Logger = slog.Default()
+	c.Config.OnProgress = func(interval report.Span) {
+		fmt.Fprintln(os.Stderr, interval.End.Format(time.TimeOnly), interval.FormatLine())
+	}
+	result, err := loadgen.Run(ctx, c.Config)
+	if err != nil {
+		return err
+	}
+	return c.Report.writeReport(result)
+}
+
+type loadgenRulesCommand struct {
+	Workload        loadgen.Workload `embed:""`
+	OutputDirectory string           `required:"" placeholder:"DIR" help:"Directory for alerts.yaml, recording.yaml, alerts-recorded.yaml and queries.jsonl."`
+}
+
+func (c *loadgenRulesCommand) Run() error {
+	_, mix, err := c.Workload.Build()
+	if err != nil {
+		return err
+	}
+	files, err := mix.MarshalFiles()
+	err = errors.Join(err, os.MkdirAll(c.OutputDirectory, 0o755))
+	for name, content := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.OutputDirectory, name), content, 0o644))
+	}
+	return err
+}
+
+type loadgenMergeCommand struct {
+	Files  []string    `arg:"" help:"The shards' JSON reports."`
+	Report reportFlags `embed:""`
+}
+
+func (c *loadgenMergeCommand) Run() error {
+	reports := make([]*report.Report, len(c.Files))
+	for i, file := range c.Files {
+		reports[i] = &report.Report{}
+		content, err := os.ReadFile(file)
+		if err == nil {
+			err = json.Unmarshal(content, reports[i])
+		}
+		if err != nil {
+			return fmt.Errorf("read report %s: %w", file, err)
+		}
+	}
+	merged, err := report.Merge(reports)
+	if err != nil {
+		return err
+	}
+	return c.Report.writeReport(merged)
+}

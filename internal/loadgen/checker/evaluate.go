@@ -1,0 +1,148 @@
+package checker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"panedb/internal/loadgen/fleet"
+)
+
+// evaluate returns the expected rows of the check's groups and steps.
+func (c *Checker) evaluate(ctx context.Context, k *check) (promql.Matrix, error) {
+	if k.pooled != nil {
+		return k.evaluatePooledQuantile(), nil
+	}
+	queryable := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
+		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+			return &seriesSet{series: k.selectSeries(c.fleet.NewSelector(matchers)), index: -1}
+		},
+	}}
+	query, err := c.engine.NewRangeQuery(ctx, queryable, nil, k.expression.String(),
+		time.UnixMilli(k.start), time.UnixMilli(k.end), time.Duration(k.answer.Step)*time.Millisecond)
+	if err != nil {
+		return nil, err
+	}
+	// The query is not closed, because that would recycle the points of the returned matrix.
+	return query.Exec(ctx).Matrix()
+}
+
+func (k *check) selectSeries(selector *fleet.Selector) []fleet.Series {
+	var series []fleet.Series
+	for _, t := range k.scrapes {
+		if selector.CountSeries(t.target) > 0 {
+			series = selector.AppendSeries(series, t.scrapes)
+		}
+	}
+	return series
+}
+
+// evaluatePooledQuantile returns, per group and step, the sample of rank floor(q * (n - 1)).
+func (k *check) evaluatePooledQuantile() promql.Matrix {
+	window := k.expression.(*parser.MatrixSelector)
+	offset := window.VectorSelector.(*parser.VectorSelector).OriginalOffset.Milliseconds()
+	type pool struct {
+		labels labels.Labels
+		values [maxPooledSteps][]float64
+	}
+	pools := map[string]*pool{}
+	var timestamps []int64
+	var values []float64
+	for _, series := range k.selectSeries(k.selectors[0]) {
+		groupLabels := labels.NewBuilder(series.Labels).Keep(k.pooled.grouping...).Labels()
+		key := groupLabels.String()
+		if pools[key] == nil {
+			pools[key] = &pool{labels: groupLabels}
+		}
+		p := pools[key]
+		timestamps, values = series.AppendSamples(timestamps[:0], values[:0])
+		for index := range k.countSteps() {
+			end := k.start + int64(index)*k.answer.Step - offset
+			for i, timestamp := range timestamps {
+				if timestamp > end-window.Range.Milliseconds() && timestamp <= end && !value.IsStaleNaN(values[i]) {
+					p.values[index] = append(p.values[index], values[i])
+				}
+			}
+		}
+	}
+	var rows promql.Matrix
+	for _, p := range pools {
+		row := promql.Series{Metric: p.labels}
+		for index, pooled := range p.values {
+			if len(pooled) > 0 {
+				slices.Sort(pooled)
+				rank := int(k.pooled.quantile * float64(len(pooled)-1))
+				row.Floats = append(row.Floats, promql.FPoint{T: k.start + int64(index)*k.answer.Step, F: pooled[rank]})
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// seriesSet presents generated series to Prometheus's engine.
+type seriesSet struct {
+	series []fleet.Series
+	index  int
+}
+
+func (s *seriesSet) Next() bool                      { s.index++; return s.index < len(s.series) }
+func (s *seriesSet) At() storage.Series              { return generatedSeries{&s.series[s.index]} }
+func (*seriesSet) Err() error                        { return nil }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }
+
+type generatedSeries struct{ series *fleet.Series }
+
+func (s generatedSeries) Labels() labels.Labels { return s.series.Labels }
+
+func (s generatedSeries) Iterator(previous chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := previous.(*sampleIterator)
+	if !ok {
+		it = &sampleIterator{}
+	}
+	it.timestamps, it.values = s.series.AppendSamples(it.timestamps[:0], it.values[:0])
+	it.index = -1
+	return it
+}
+
+type sampleIterator struct {
+	timestamps []int64
+	values     []float64
+	index      int
+}
+
+func (it *sampleIterator) Next() chunkenc.ValueType {
+	if it.index++; it.index < len(it.timestamps) {
+		return chunkenc.ValFloat
+	}
+	return chunkenc.ValNone
+}
+
+// unixMilliseconds keeps go vet from mistaking Seek for a malformed io.Seeker method.
+type unixMilliseconds = int64
+
+func (it *sampleIterator) Seek(timestamp unixMilliseconds) chunkenc.ValueType {
+	found, _ := slices.BinarySearch(it.timestamps, timestamp)
+	it.index = max(it.index, found) - 1
+	return it.Next()
+}
+
+func (it *sampleIterator) At() (int64, float64) { return it.timestamps[it.index], it.values[it.index] }
+func (it *sampleIterator) AtT() int64           { return it.timestamps[it.index] }
+func (*sampleIterator) AtST() int64             { return 0 }
+func (*sampleIterator) Err() error              { return nil }
+
+func (*sampleIterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) { return 0, nil }
+
+func (*sampleIterator) AtFloatHistogram(*histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	return 0, nil
+}

@@ -1,0 +1,246 @@
+package loadgen
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"panedb/internal/loadgen/report"
+)
+
+const (
+	// Prometheus's defaults: min_backoff and max_backoff.
+	minBackoff = 30 * time.Millisecond
+	maxBackoff = 5 * time.Second
+	// avoidDuration is how long requests avoid a server that gave no reply.
+	avoidDuration    = time.Second
+	maxErrorBytes    = 512
+	maxResponseBytes = 256 << 20
+)
+
+// statusError is a reply with a status other than 2xx.
+type statusError struct {
+	status     int
+	retryAfter time.Duration
+	message    string
+}
+
+func (e *statusError) Error() string { return e.message }
+
+// client spreads requests over the servers, as a load balancer with passive health checks does.
+type client struct {
+	http        *http.Client
+	bearerToken string
+	urls        []string
+	avoidUntil  []atomic.Int64 // Unix nanoseconds, parallel to urls.
+	next        atomic.Uint64
+}
+
+func newClient(config *Config) *client {
+	c := &client{bearerToken: config.BearerToken, avoidUntil: make([]atomic.Int64, len(config.Targets))}
+	for _, target := range config.Targets {
+		c.urls = append(c.urls, strings.TrimRight(target, "/"))
+	}
+	c.http = &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+			MaxIdleConnsPerHost: config.WriteConcurrency + lateConcurrency + 512, IdleConnTimeout: time.Minute,
+			WriteBufferSize: 32 << 10, ReadBufferSize: 16 << 10, DisableCompression: true,
+		},
+	}
+	return c
+}
+
+func (c *client) pickServer() int {
+	index, now := 0, time.Now().UnixNano()
+	for range c.urls {
+		if index = int(c.next.Add(1) % uint64(len(c.urls))); c.avoidUntil[index].Load() <= now {
+			break
+		}
+	}
+	return index
+}
+
+// sendRequest sends one request to one server and copies the body of a 2xx reply to output.
+func (c *client) sendRequest(ctx context.Context, server int, method, path string, header http.Header, body []byte, output io.Writer) (http.Header, int64, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.urls[server]+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, 0, err
+	}
+	request.Header = header
+	header.Set("User-Agent", "panedb-loadgen")
+	if c.bearerToken != "" {
+		header.Set("Authorization", "Bearer "+c.bearerToken)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		c.avoidUntil[server].Store(time.Now().Add(avoidDuration).UnixNano())
+		return nil, 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status is the error; the text is a detail.
+		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+		message := fmt.Sprintf("%s: status %d: %q", request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(text))
+		return nil, 0, &statusError{response.StatusCode, time.Duration(seconds) * time.Second, message}
+	}
+	size, err := io.Copy(output, io.LimitReader(response.Body, maxResponseBytes))
+	if size == maxResponseBytes {
+		err = fmt.Errorf("%s: reply reaches the limit of %d bytes", request.URL.Redacted(), maxResponseBytes)
+	}
+	return response.Header, size, err
+}
+
+// writeWithRetries sends a remote-write request as Prometheus does: it retries network errors and
+// 5xx replies until ctx ends, and returns any other refusal. A refusal that no write can avoid
+// aborts the run.
+func (e *environment) writeWithRetries(ctx context.Context, body []byte) (retried bool, err error) {
+	for backoff := minBackoff; ; backoff, retried = min(2*backoff, maxBackoff), true {
+		attemptContext, cancel := context.WithTimeout(ctx, e.config.WriteTimeout)
+		_, _, err = e.client.sendRequest(attemptContext, e.client.pickServer(), http.MethodPost, "/api/v1/write", http.Header{
+			"Content-Encoding": {"snappy"}, "Content-Type": {"application/x-protobuf"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"},
+		}, body, io.Discard)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return retried, err
+		}
+		delay := backoff
+		if refusal, ok := errors.AsType[*statusError](err); ok {
+			switch status := refusal.status; {
+			case status == http.StatusBadRequest || status == http.StatusTooManyRequests:
+				return retried, err
+			case status/100 != 5:
+				e.abort(fmt.Errorf("the server does not accept remote write: %w", err))
+				return retried, err
+			}
+			delay = max(delay, refusal.retryAfter)
+		}
+		e.recorder.addError(report.WriteRetries, fmt.Errorf("write retried: %w", err))
+		e.recorder.record(time.Now(), func(m report.Measurements) { m.Counters[report.WriteRetries]++ })
+		sleepUntil(ctx, time.Now().Add(delay))
+	}
+}
+
+// queryRequest is a range query, or an instant query at end if step is 0. Times are in milliseconds.
+type queryRequest struct {
+	text             string
+	start, end, step int64
+}
+
+type queryResponse struct {
+	// body is nil unless it was requested.
+	body         []byte
+	size         int64
+	watermark    int64
+	hasWatermark bool
+	sent, ended  time.Time
+}
+
+func formatSeconds(milliseconds int64) string {
+	return strconv.FormatFloat(float64(milliseconds)/1000, 'f', -1, 64)
+}
+
+// sendQuery posts a query as Grafana does. It tries another server after a network error, but
+// never after a refusal.
+func (c *client) sendQuery(ctx context.Context, request queryRequest, keepBody bool) (response queryResponse, err error) {
+	path, form := "/api/v1/query", url.Values{"query": {request.text}}
+	if request.step == 0 {
+		form.Set("time", formatSeconds(request.end))
+	} else {
+		path = "/api/v1/query_range"
+		form.Set("start", formatSeconds(request.start))
+		form.Set("end", formatSeconds(request.end))
+		form.Set("step", formatSeconds(request.step))
+	}
+	var header http.Header
+	for range len(c.urls) + 1 { // One more, because an idle connection may have been closed.
+		var body bytes.Buffer
+		output := io.Discard
+		if keepBody {
+			output = &body
+		}
+		response.sent = time.Now()
+		header, response.size, err = c.sendRequest(ctx, c.pickServer(), http.MethodPost, path,
+			http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}, []byte(form.Encode()), output)
+		response.body, response.ended = body.Bytes(), time.Now()
+		if _, refused := errors.AsType[*statusError](err); err == nil || refused || ctx.Err() != nil {
+			break
+		}
+	}
+	if text := header.Get("X-Panedb-Watermark"); err == nil && text != "" {
+		response.watermark, err = strconv.ParseInt(text, 10, 64)
+		response.hasWatermark = true
+	}
+	return response, err
+}
+
+// jsonPoint is a [seconds, "value"] pair.
+type jsonPoint promql.FPoint
+
+func (p *jsonPoint) UnmarshalJSON(data []byte) error {
+	var seconds float64
+	var text string
+	err := json.Unmarshal(data, &[2]any{&seconds, &text})
+	if err == nil {
+		p.T = int64(math.Round(seconds * 1000))
+		p.F, err = strconv.ParseFloat(text, 64)
+	}
+	return err
+}
+
+// errNotSeries marks a scalar or string result.
+var errNotSeries = errors.New("result is not a vector or matrix")
+
+// decodeRows parses the body of a vector or matrix result.
+func decodeRows(body []byte) (promql.Matrix, error) {
+	var envelope struct {
+		Status string
+		Data   struct {
+			ResultType string
+			Result     json.RawMessage
+		}
+	}
+	if err := json.Unmarshal(body, &envelope); err != nil {
+		return nil, err
+	}
+	if envelope.Status != "success" {
+		return nil, fmt.Errorf("status is %q in a 2xx reply", envelope.Status)
+	}
+	if envelope.Data.ResultType == "scalar" || envelope.Data.ResultType == "string" {
+		return nil, errNotSeries
+	}
+	var result []struct {
+		Metric map[string]string
+		Value  *jsonPoint
+		Values []jsonPoint
+	}
+	if err := json.Unmarshal(envelope.Data.Result, &result); err != nil {
+		return nil, err
+	}
+	rows := make(promql.Matrix, len(result))
+	for i, row := range result {
+		if row.Value != nil {
+			row.Values = append(row.Values, *row.Value)
+		}
+		rows[i].Metric = labels.FromMap(row.Metric)
+		for _, point := range row.Values {
+			rows[i].Floats = append(rows[i].Floats, promql.FPoint(point))
+		}
+	}
+	return rows, nil
+}

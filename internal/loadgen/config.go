@@ -1,0 +1,192 @@
+package loadgen
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"panedb/internal/loadgen/fleet"
+	"panedb/internal/loadgen/querymix"
+	"panedb/internal/loadgen/report"
+)
+
+// Scaled is the value of a count that scales with the number of hosts.
+const Scaled = -1
+
+// The full size of Moraine, from which Scaled counts are derived.
+const (
+	fullHosts          = 60_000
+	fullSeriesPerHost  = 500
+	fullExporterSeries = 1_000_000
+	fullPanels         = 4000
+	fullAlerts         = 800
+)
+
+// Workload determines the fleet and the query mix. The struct tags are its command-line flags.
+type Workload struct {
+	Seed            uint64          `default:"1" help:"Seed of the fleet, its samples and the query mix."`
+	Hosts           int             `default:"600" help:"Number of hosts. Full Moraine has 60000."`
+	SeriesPerHost   int             `default:"500" help:"Series per host. The built-in queries need at least 60."`
+	ExporterSeries  int             `default:"-1" help:"Series of the one large exporter; -1 scales with the fleet."`
+	ScrapeInterval  time.Duration   `default:"20s" help:"Scrape interval."`
+	Panels          int             `default:"-1" help:"Number of panels; -1 scales with --hosts."`
+	Alerts          int             `default:"-1" help:"Number of alert rules; -1 scales with --hosts."`
+	QuerySeed       uint64          `help:"If not 0, the seed of an alternative query mix, with other popular windows and templates."`
+	QueriesFile     string          `placeholder:"FILE" help:"Query templates to use instead of the built-in ones, one per line."`
+	OtherSteps      []time.Duration `default:"30s,1m,2m" help:"Steps of the 15% of dashboards that do not use 15s. Add 20s for steps off the pane grid."`
+	PooledQuantiles bool            `help:"Add quantile_over_time_by panels, which only panedb answers."`
+}
+
+// Config describes a run. The struct tags are its command-line flags; start from DefaultConfig.
+type Config struct {
+	Workload `embed:""`
+
+	Targets     []string      `name:"target" required:"" placeholder:"URL" help:"Base URL of a server. Repeat it to spread the load and fail over."`
+	BearerToken string        `env:"PANEDB_BEARER_TOKEN" help:"Bearer token sent with every request."`
+	Replicas    int           `help:"Copies that the servers keep of each series, for the memory figure. Default: the number of targets, at most 3."`
+	History     time.Duration `default:"70m" help:"Length of the history to load first."`
+	Warmup      time.Duration `default:"1m" help:"Time under full load before measuring."`
+	Duration    time.Duration `default:"10m" help:"Measured time of a steady run; 0 runs until interrupted."`
+	Progress    time.Duration `default:"10s" help:"Interval between progress lines."`
+
+	Sender           string        `default:"mixed" enum:"per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum})."`
+	Reordered        float64       `default:"0.02" help:"Fraction of scrapes sent after the host's next scrape."`
+	Resent           float64       `default:"0.01" help:"Fraction of scrapes sent twice."`
+	Late             float64       `default:"0.001" help:"Fraction of scrapes sent up to 9.5 minutes late."`
+	WriteConcurrency int           `default:"512" help:"Maximum number of on-time write requests in flight."`
+	WriteTimeout     time.Duration `default:"30s" help:"Timeout of one write attempt."`
+
+	Refresh       time.Duration `default:"15s" help:"Interval between refreshes of a dashboard or alert query."`
+	QueryTimeout  time.Duration `default:"30s" help:"Timeout of a query, from its scheduled time."`
+	AlertQueries  bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file."`
+	UseRecordings bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
+
+	CheckCores   float64       `default:"0.25" help:"Cores, at most 1, to spend on checking answers; 0 disables the checks."`
+	CheckSeries  int           `default:"400000" help:"Maximum number of series that one check reads."`
+	Visibility   time.Duration `default:"30s" help:"An answer must hold every sample acknowledged this long before the request."`
+	ExistingData bool          `help:"The servers hold older samples of the same fleet, so do not check points that read them."`
+
+	Scenario      string        `default:"steady" enum:"steady,stall,late-burst,outage,incident" help:"What happens in the measured time (${enum})."`
+	PhaseDuration time.Duration `default:"1m" help:"Length of each phase of a scenario. Scenarios ignore --duration."`
+	LateSamples   int           `default:"200000" help:"Size of the late burst, in samples."`
+
+	Shard        Shard     `default:"0/1" placeholder:"I/N" help:"Generate part I, from 0, of N. Needs --start-time."`
+	StartTime    Timestamp `placeholder:"TIME" help:"When loading starts, as Unix seconds or RFC 3339; the same for all shards. Default: now."`
+	HistorySpeed float64   `default:"10" help:"Seconds of history that the shards load per second, in lockstep. Without shards there is no limit."`
+
+	// Logger receives the first few errors of each kind. It may be nil.
+	Logger *slog.Logger `kong:"-"`
+	// OnProgress, if not nil, receives the measurements of each progress interval.
+	OnProgress func(report.Span) `kong:"-"`
+}
+
+// DefaultConfig returns the defaults of the command line. The caller sets Targets.
+func DefaultConfig() Config {
+	var config Config
+	if err := kong.ApplyDefaults(&config); err != nil {
+		panic(fmt.Sprintf("invalid default in the tags of loadgen.Config: %v", err))
+	}
+	return config
+}
+
+// Shard selects one of Count disjoint parts of the targets and queries.
+type Shard struct{ Index, Count int }
+
+// UnmarshalText parses "I/N".
+func (s *Shard) UnmarshalText(text []byte) error {
+	index, count, _ := strings.Cut(string(text), "/")
+	var indexErr, countErr error
+	s.Index, indexErr = strconv.Atoi(index)
+	s.Count, countErr = strconv.Atoi(count)
+	if indexErr != nil || countErr != nil {
+		return fmt.Errorf("shard %q is not of the form I/N", text)
+	}
+	return nil
+}
+
+func (s Shard) owns(index int) bool { return index%s.Count == s.Index }
+
+// Timestamp is a Unix time in milliseconds.
+type Timestamp int64
+
+// UnmarshalText parses Unix seconds or RFC 3339.
+func (t *Timestamp) UnmarshalText(text []byte) error {
+	if seconds, err := strconv.ParseFloat(string(text), 64); err == nil {
+		*t = Timestamp(seconds * 1000)
+		return nil
+	}
+	parsed, err := time.Parse(time.RFC3339, string(text))
+	if err != nil {
+		return fmt.Errorf("time %q is neither Unix seconds nor RFC 3339", text)
+	}
+	*t = Timestamp(parsed.UnixMilli())
+	return nil
+}
+
+func (c *Config) validate() error {
+	var problems []error
+	require := func(condition bool, format string, arguments ...any) {
+		if !condition {
+			problems = append(problems, fmt.Errorf(format, arguments...))
+		}
+	}
+	require(len(c.Targets) > 0, "--target is required")
+	for _, target := range c.Targets {
+		parsed, err := url.Parse(target)
+		require(err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != "", "--target %q is not an http or https URL", target)
+	}
+	require(min(c.History, c.Warmup, c.Duration, c.Visibility) >= 0, "--history, --warmup, --duration and --visibility must not be negative")
+	require(min(c.Progress, c.Refresh, c.QueryTimeout, c.WriteTimeout, c.PhaseDuration) >= time.Millisecond,
+		"--progress, --refresh, --query-timeout, --write-timeout and --phase-duration must be at least 1ms")
+	require(min(c.Reordered, c.Resent, c.Late) >= 0 && c.Reordered+c.Resent+c.Late <= 1, "--reordered, --resent and --late must be fractions with a sum of at most 1")
+	require(min(c.WriteConcurrency, c.CheckSeries, c.LateSamples) > 0, "--write-concurrency, --check-series and --late-samples must be positive")
+	require(c.CheckCores >= 0 && c.CheckCores <= 1, "--check-cores %g is outside 0 to 1", c.CheckCores)
+	require(c.Shard.Index >= 0 && c.Shard.Index < c.Shard.Count && c.Shard.Count <= c.Hosts, "--shard %d/%d needs 0 <= I < N <= --hosts", c.Shard.Index, c.Shard.Count)
+	require(c.Shard.Count <= 1 || c.StartTime != 0, "--shard needs a --start-time that all shards share")
+	require(c.StartTime == 0 || time.Since(time.UnixMilli(int64(c.StartTime))).Abs() < 24*time.Hour, "--start-time is more than 24 hours from now")
+	require(c.HistorySpeed > 1, "--history-speed %g must exceed 1", c.HistorySpeed)
+	return errors.Join(problems...)
+}
+
+// Build returns the workload's fleet and initial query mix.
+func (w Workload) Build() (*fleet.Fleet, *querymix.Mix, error) {
+	scale := func(count, full, minimum int) int {
+		if count >= 0 {
+			return count
+		}
+		return max(minimum, full*w.Hosts/fullHosts)
+	}
+	f, err := fleet.New(fleet.Config{
+		Seed: w.Seed, Hosts: w.Hosts, SeriesPerHost: w.SeriesPerHost, Interval: w.ScrapeInterval.Milliseconds(),
+		ExporterSeries: scale(w.ExporterSeries, fullExporterSeries*w.SeriesPerHost/fullSeriesPerHost, 1),
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	config := querymix.Config{
+		Seed: fleet.Hash(w.Seed, w.QuerySeed), Panels: scale(w.Panels, fullPanels, 20), Alerts: scale(w.Alerts, fullAlerts, 4),
+		ShufflePopularity: w.QuerySeed != 0, OtherSteps: w.OtherSteps, PooledQuantiles: w.PooledQuantiles,
+	}
+	for _, step := range w.OtherSteps {
+		if step < time.Millisecond {
+			return nil, nil, fmt.Errorf("--other-steps has %s, which is under 1ms", step)
+		}
+	}
+	if w.QueriesFile != "" {
+		text, err := os.ReadFile(w.QueriesFile)
+		if err == nil {
+			config.Templates, err = querymix.ParseTemplates(string(text))
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("--queries-file %s: %w", w.QueriesFile, err)
+		}
+	}
+	return f, querymix.New(f, config), nil
+}

@@ -1,0 +1,127 @@
+package fleet
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// WholeScrape is the Segment.Queue value that selects every series of a scrape.
+const WholeScrape = -1
+
+// Segment is the part of one scrape that one request carries.
+type Segment struct {
+	Target *Target
+	Number int64
+	// Queue selects the series that hash to one send queue, as Prometheus's shards do.
+	Queue int
+}
+
+// partTemplates holds the templates for one subset of a layout's series.
+type partTemplates struct {
+	first, following *template
+	staleMarkers     *template
+}
+
+// Encoder builds snappy-compressed remote-write 1.0 requests. It is safe for concurrent use.
+type Encoder struct {
+	fleet *Fleet
+	parts map[*layout][]partTemplates // Indexed by Segment.Queue + 1.
+}
+
+// NewEncoder compiles the fleet's templates for whole scrapes and for queueCount send queues.
+func NewEncoder(f *Fleet, queueCount int) *Encoder {
+	e := &Encoder{fleet: f, parts: map[*layout][]partTemplates{}}
+	for _, example := range []*Target{&f.Targets[0], &f.Targets[len(f.Targets)-1]} {
+		for queue := len(e.parts[example.layout]) - 1; queue < queueCount; queue++ {
+			var all, inPod []int
+			for slotIndex := range example.layout.slots {
+				if queue != WholeScrape && int(Hash(f.Seed, uint64(slotIndex))%uint64(queueCount)) != queue {
+					continue
+				}
+				all = append(all, slotIndex)
+				if example.layout.inPod[slotIndex] {
+					inPod = append(inPod, slotIndex)
+				}
+			}
+			e.parts[example.layout] = append(e.parts[example.layout], partTemplates{
+				newTemplate(example, all, false), newTemplate(example, all, true), newTemplate(example, inPod, false),
+			})
+		}
+	}
+	return e
+}
+
+// CountSeries returns the number of samples in segment, not counting stale markers.
+func (e *Encoder) CountSeries(segment Segment) int {
+	return len(e.parts[segment.Target.layout][segment.Queue+1].first.slotIndexes)
+}
+
+// EncodeRequest encodes segments into buffer, which it overwrites and may grow. body is a part of
+// the returned buffer.
+func (e *Encoder) EncodeRequest(buffer []byte, segments []Segment) (grown, body []byte, sampleCount int) {
+	var header [binary.MaxVarintLen32]byte
+	buffer = append(buffer[:0], header[:]...)
+	uncompressedSize := 0
+	var previous *partTemplates
+	for _, segment := range segments {
+		part := &e.parts[segment.Target.layout][segment.Queue+1]
+		scrape := e.fleet.GetScrape(segment.Target, segment.Number)
+		t := part.first
+		if part == previous {
+			t = part.following
+		}
+		buffer = t.appendSamples(buffer, &scrape)
+		uncompressedSize += t.uncompressedSize
+		sampleCount += len(t.slotIndexes)
+		previous = part
+		if scrape.replacesPod {
+			buffer = part.staleMarkers.appendStaleMarkers(buffer, &scrape)
+			uncompressedSize += part.staleMarkers.uncompressedSize
+			sampleCount += len(part.staleMarkers.slotIndexes)
+			previous = nil
+		}
+	}
+	headerSize := binary.PutUvarint(header[:], uint64(uncompressedSize))
+	body = buffer[len(header)-headerSize:]
+	copy(body, header[:headerSize])
+	return buffer, body, sampleCount
+}
+
+// appendLabels appends the template with the timestamp and the target's fields patched in.
+func (t *template) appendLabels(buffer []byte, scrape *Scrape, generation int64) (grown, appended []byte) {
+	var storage [192]byte
+	variables := binary.AppendUvarint(storage[:0], uint64(scrape.Timestamp))
+	for name := range noField {
+		variables = scrape.target.appendField(variables, name, generation)
+	}
+	grown = append(buffer, t.compressed...)
+	appended = grown[len(buffer):]
+	for _, p := range t.patches {
+		copy(appended[p.destination:], variables[p.source:p.source+p.length])
+	}
+	return grown, appended
+}
+
+func (t *template) appendSamples(buffer []byte, scrape *Scrape) []byte {
+	buffer, appended := t.appendLabels(buffer, scrape, scrape.generation)
+	models := scrape.target.layout.models
+	previousIndex, value := -1, 0.0
+	for position, slotIndex := range t.slotIndexes {
+		if models[slotIndex].kind == bucketKind && slotIndex == previousIndex+1 {
+			value += scrape.computeTerm(slotIndex) // Bucket terms are integers, so the order of addition is immaterial.
+		} else {
+			value = scrape.computeValue(slotIndex)
+		}
+		previousIndex = slotIndex
+		binary.LittleEndian.PutUint64(appended[t.valueOffsets[position]:], math.Float64bits(value))
+	}
+	return buffer
+}
+
+func (t *template) appendStaleMarkers(buffer []byte, scrape *Scrape) []byte {
+	buffer, appended := t.appendLabels(buffer, scrape, scrape.generation-1)
+	for _, offset := range t.valueOffsets {
+		binary.LittleEndian.PutUint64(appended[offset:], math.Float64bits(staleMarker))
+	}
+	return buffer
+}

@@ -1,0 +1,174 @@
+package fleet
+
+import "encoding/binary"
+
+// A template is a run of remote-write TimeSeries messages that is compressed once, with
+// placeholders for the bytes that differ between scrapes. The compressor works on symbols instead
+// of bytes: a symbol below firstVariable is that byte, and any other stands for one byte of a
+// variable buffer. Equal symbols are equal bytes in every scrape, so a snappy copy stays valid
+// whatever the variables hold, and only placeholders inside literals need patching.
+//
+//	variable buffer: | timestamp varint (6) | target fields | value (8) per series ... |
+//
+// Snappy copy offsets are relative, so patched templates concatenate into one valid block.
+type template struct {
+	compressed       []byte
+	uncompressedSize int
+	// patches copy the timestamp and the target's fields into compressed.
+	patches []patch
+	// slotIndexes and valueOffsets are parallel: the series, and where its value is in compressed.
+	slotIndexes  []int
+	valueOffsets []int
+}
+
+type patch struct{ destination, source, length int }
+
+type symbol uint32
+
+const (
+	firstVariable symbol = 256
+	firstValue    symbol = 1 << 16
+	// opaque stands for a variable byte of the preceding scrape, which no copy may refer to.
+	opaque symbol = 1<<32 - 1
+
+	timestampSize = 6 // The varint size of every Unix time in milliseconds from 1971 to 2109.
+	minCopyLength = 4
+	maxCopyLength = 64
+	maxCopyOffset = 1<<16 - 1
+)
+
+// newTemplate compiles the series at slotIndexes. example is any target of the layout. If
+// followsSameSeries is set, the template may refer to an immediately preceding scrape of the same
+// series, as a general-purpose compressor would.
+func newTemplate(example *Target, slotIndexes []int, followsSameSeries bool) *template {
+	symbols := encodeSymbols(example, slotIndexes)
+	t := &template{uncompressedSize: len(symbols), slotIndexes: slotIndexes}
+	var dictionary []symbol
+	if followsSameSeries {
+		for _, s := range symbols {
+			if s >= firstVariable {
+				s = opaque
+			}
+			dictionary = append(dictionary, s)
+		}
+	}
+	t.compress(append(dictionary, symbols...), len(dictionary))
+	return t
+}
+
+func appendBytes(symbols []symbol, text string) []symbol {
+	for i := range len(text) {
+		symbols = append(symbols, symbol(text[i]))
+	}
+	return symbols
+}
+
+func appendRun(symbols []symbol, first symbol, count int) []symbol {
+	for i := range count {
+		symbols = append(symbols, first+symbol(i))
+	}
+	return symbols
+}
+
+// appendMessage appends a length-delimited protobuf field.
+func appendMessage(symbols []symbol, fieldNumber byte, body []symbol) []symbol {
+	header := binary.AppendUvarint([]byte{fieldNumber<<3 | 2}, uint64(len(body)))
+	return append(appendBytes(symbols, string(header)), body...)
+}
+
+// encodeSymbols returns the uncompressed remote-write 1.0 encoding of the series at slotIndexes.
+func encodeSymbols(example *Target, slotIndexes []int) []symbol {
+	var fields [noField + 1][]symbol
+	next := firstVariable + timestampSize
+	for name := range noField {
+		width := len(example.appendField(nil, name, 0))
+		fields[name] = appendRun(nil, next, width)
+		next += symbol(width)
+	}
+	var symbols []symbol
+	for position, slotIndex := range slotIndexes {
+		var series []symbol
+		for _, l := range example.layout.slots[slotIndex].labels {
+			value := appendBytes(append([]symbol(nil), fields[l.field]...), l.text)
+			series = appendMessage(series, 1, appendMessage(appendMessage(nil, 1, appendBytes(nil, l.name)), 2, value))
+		}
+		sample := appendRun([]symbol{1<<3 | 1}, firstValue+symbol(8*position), 8)
+		sample = appendRun(append(sample, 2<<3), firstVariable, timestampSize)
+		symbols = appendMessage(symbols, 1, appendMessage(series, 2, sample))
+	}
+	return symbols
+}
+
+// compress emits symbols[start:] as snappy elements, greedily taking the longest of the most
+// recent matches.
+func (t *template) compress(symbols []symbol, start int) {
+	const candidateCount = 32
+	occurrences := map[[minCopyLength]symbol][]int{}
+	literalStart, indexed := start, 0
+	for position := start; position+minCopyLength <= len(symbols); {
+		for ; indexed < position; indexed++ {
+			prefix := [minCopyLength]symbol(symbols[indexed:])
+			occurrences[prefix] = append(occurrences[prefix], indexed)
+		}
+		candidates := occurrences[[minCopyLength]symbol(symbols[position:])]
+		offset, length := findLongestMatch(symbols, position, candidates[max(0, len(candidates)-candidateCount):])
+		if length < minCopyLength {
+			position++
+			continue
+		}
+		t.emitLiteral(symbols[literalStart:position])
+		t.emitCopy(offset, length)
+		position += length
+		literalStart = position
+	}
+	t.emitLiteral(symbols[literalStart:])
+}
+
+func findLongestMatch(symbols []symbol, position int, candidates []int) (offset, length int) {
+	for _, candidate := range candidates {
+		matched := 0
+		for position+matched < len(symbols) && symbols[candidate+matched] == symbols[position+matched] {
+			matched++
+		}
+		if matched >= length && position-candidate <= maxCopyOffset {
+			offset, length = position-candidate, matched
+		}
+	}
+	return offset, length
+}
+
+func (t *template) emitCopy(offset, length int) {
+	for ; length > 0; length -= maxCopyLength {
+		if length >= minCopyLength && length < 12 && offset < 2048 {
+			t.compressed = append(t.compressed, byte(offset>>8<<5|(length-minCopyLength)<<2|1), byte(offset))
+		} else {
+			t.compressed = append(t.compressed, byte((min(length, maxCopyLength)-1)<<2|2), byte(offset), byte(offset>>8))
+		}
+	}
+}
+
+// emitLiteral emits one literal, which is shorter than 64 KiB because series share label names.
+func (t *template) emitLiteral(symbols []symbol) {
+	switch last := len(symbols) - 1; {
+	case last < 0:
+		return
+	case last < 60:
+		t.compressed = append(t.compressed, byte(last<<2))
+	default:
+		t.compressed = append(t.compressed, 61<<2, byte(last), byte(last>>8))
+	}
+	for i, s := range symbols {
+		switch {
+		case s < firstVariable:
+		case s >= firstValue:
+			if (s-firstValue)%8 == 0 {
+				t.valueOffsets = append(t.valueOffsets, len(t.compressed))
+			}
+		case i > 0 && s > firstVariable && symbols[i-1] == s-1:
+			t.patches[len(t.patches)-1].length++
+		default:
+			t.patches = append(t.patches, patch{len(t.compressed), int(s - firstVariable), 1})
+		}
+		t.compressed = append(t.compressed, byte(s))
+	}
+}

@@ -1,0 +1,180 @@
+package loadgen
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+
+	"panedb/internal/loadgen/report"
+)
+
+const (
+	// paneWidth is panedb's default, in milliseconds.
+	paneWidth         = 15_000
+	watermarkInterval = 250 * time.Millisecond
+	heartbeatInterval = 2 * time.Second
+	// lateProbeAge is twice the largest healthy watermark age, so that a probe is always late.
+	lateProbeAge          = time.Minute
+	lateProbePollInterval = 100 * time.Millisecond
+	lateProbeTimeout      = time.Minute
+	lateProbeMaxPause     = 3 * time.Second
+)
+
+// progressMetrics name the fields of a shard's progress.
+var progressMetrics = []string{"loadgen_settled_ms", "loadgen_refused_first_ms", "loadgen_refused_last_ms"}
+
+// writeOwnSamples writes one sample per metric name, as this shard's own producer.
+func (e *environment) writeOwnSamples(ctx context.Context, timestamp int64, names []string, values ...int64) error {
+	var request prompb.WriteRequest
+	for i, name := range names {
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+			Labels: []prompb.Label{
+				{Name: "__name__", Value: name}, {Name: "instance", Value: strconv.Itoa(e.config.Shard.Index)},
+				{Name: "job", Value: "loadgen"}, {Name: "run", Value: strconv.FormatInt(int64(e.config.StartTime), 10)},
+			},
+			Samples: []prompb.Sample{{Timestamp: timestamp, Value: float64(values[i])}},
+		})
+	}
+	encoded, err := request.Marshal()
+	if err == nil {
+		_, err = e.writeWithRetries(ctx, snappy.Encode(nil, encoded))
+	}
+	return err
+}
+
+func (e *environment) queryRows(ctx context.Context, request queryRequest) (promql.Matrix, error) {
+	response, err := e.runQuery(ctx, request, time.Now(), true)
+	if err != nil {
+		return nil, err
+	}
+	return decodeRows(response.body)
+}
+
+// exchangeProgress publishes this shard's progress as samples and reads that of the others, so
+// shards need no channel besides the servers. The samples also keep the producer of the late probes
+// from counting as lagging.
+func (e *environment) exchangeProgress(ctx context.Context) {
+	for sleepUntil(ctx, time.Now().Add(heartbeatInterval)) {
+		own, _ := e.ledger.getProgress()
+		err := e.writeOwnSamples(ctx, time.Now().UnixMilli(), progressMetrics, own.settled, own.refused.first, own.refused.last)
+		if err == nil && e.config.Shard.Count > 1 {
+			err = e.readShardProgress(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			e.recorder.addError("progress", fmt.Errorf("progress exchange failed: %w", err))
+		}
+	}
+}
+
+func (e *environment) readShardProgress(ctx context.Context) error {
+	instant := time.Now().UnixMilli()
+	text := fmt.Sprintf(`{__name__=~"loadgen_.+_ms",job="loadgen",run="%d"}`, e.config.StartTime)
+	rows, err := e.queryRows(ctx, queryRequest{text: text, start: instant, end: instant})
+	fields := make([][3]int64, e.config.Shard.Count)
+	for _, row := range rows {
+		shard, err := strconv.Atoi(row.Metric.Get("instance"))
+		field := slices.Index(progressMetrics, row.Metric.Get("__name__"))
+		if err == nil && shard >= 0 && shard < len(fields) && field >= 0 && len(row.Floats) == 1 {
+			fields[shard][field] = int64(row.Floats[0].F)
+		}
+	}
+	for shard, f := range fields {
+		if shard != e.config.Shard.Index && f[0] != 0 {
+			e.ledger.observeProgress(shard, progress{f[0], timeRange{f[1], f[2]}}, e.getObservationRetention())
+		}
+	}
+	return err
+}
+
+// getObservationRetention covers the oldest request whose answer can still await its check.
+func (e *environment) getObservationRetention() time.Duration {
+	return e.config.Visibility + e.config.QueryTimeout + 5*time.Minute
+}
+
+// pollWatermark measures the watermark's age and the delay from each pane's end to its publication.
+// It returns if the servers have no watermark.
+func (e *environment) pollWatermark(ctx context.Context) {
+	var previous int64
+	for sleepUntil(ctx, time.Now().Add(watermarkInterval)) {
+		// A range query is answered even when the watermark is far behind.
+		step := time.Now().UnixMilli() / paneWidth * paneWidth
+		response, err := e.runQuery(ctx, queryRequest{"vector(1)", step, step, paneWidth}, time.Now(), true)
+		if err == nil && !response.hasWatermark {
+			return
+		}
+		var body struct {
+			Coverage struct {
+				LaggingProducers float64 `json:"laggingProducers"`
+			}
+		}
+		if err != nil || response.watermark == 0 || json.Unmarshal(response.body, &body) != nil {
+			continue
+		}
+		e.recorder.record(response.ended, func(m report.Measurements) {
+			m.GetHistogram(report.WatermarkAge).Observe(response.ended.Sub(time.UnixMilli(response.watermark)))
+			m.Maxima[report.LaggingProducers] = max(m.Maxima[report.LaggingProducers], body.Coverage.LaggingProducers)
+			for paneEnd := response.watermark; previous != 0 && paneEnd > previous; paneEnd -= paneWidth {
+				m.GetHistogram(report.PanePublication).Observe(response.ended.Sub(time.UnixMilli(paneEnd)))
+			}
+		})
+		previous = response.watermark
+	}
+}
+
+// probeCorrections measures the correction delay of one late sample after another. The random
+// pauses keep the probes from locking on to the server's publication cycle.
+func (e *environment) probeCorrections(ctx context.Context) {
+	for sleepUntil(ctx, time.Now().Add(rand.N(lateProbeMaxPause))) {
+		delay, err := e.measureCorrection(ctx, "loadgen_late_probe")
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			e.recorder.addError(report.LateCorrection, fmt.Errorf("late probe refused: %w", err))
+			continue
+		}
+		e.recorder.record(time.Now(), func(m report.Measurements) { m.GetHistogram(report.LateCorrection).Observe(delay) })
+	}
+}
+
+// measureCorrection writes a late sample, and returns the time from its acknowledgement until a
+// repeated aggregation shows it, or lateProbeTimeout. An answer without the sample is wrong if it
+// was requested Visibility after the acknowledgement.
+func (e *environment) measureCorrection(ctx context.Context, metric string) (time.Duration, error) {
+	timestamp := time.Now().Add(-lateProbeAge).UnixMilli()
+	if watermark := e.watermark.Load(); watermark != 0 {
+		timestamp = min(timestamp, watermark-1-rand.Int64N(paneWidth))
+	}
+	if err := e.writeOwnSamples(ctx, timestamp, []string{metric}, timestamp); err != nil {
+		return 0, err
+	}
+	acknowledged := time.Now()
+	paneEnd := (timestamp + paneWidth - 1) / paneWidth * paneWidth
+	text := fmt.Sprintf(`max(max_over_time(%s{instance="%d",run="%d"}[1m]))`, metric, e.config.Shard.Index, e.config.StartTime)
+	request := queryRequest{text, paneEnd, paneEnd, paneWidth}
+	for time.Since(acknowledged) < lateProbeTimeout {
+		if response, err := e.runQuery(ctx, request, time.Now(), true); err == nil {
+			rows, _ := decodeRows(response.body) // A malformed body does not show the sample.
+			if len(rows) == 1 && len(rows[0].Floats) == 1 && int64(rows[0].Floats[0].F) >= timestamp {
+				break
+			}
+			covered := !response.hasWatermark || response.watermark >= paneEnd
+			if waited := response.sent.Sub(acknowledged); covered && waited > e.config.Visibility && e.config.CheckCores > 0 {
+				e.recorder.addWrongAnswer(request, response, fmt.Sprintf("the sample at %d is missing %s after its acknowledgement", timestamp, waited))
+				break
+			}
+		}
+		if !sleepUntil(ctx, time.Now().Add(lateProbePollInterval)) {
+			break
+		}
+	}
+	return time.Since(acknowledged), ctx.Err()
+}

@@ -1,0 +1,241 @@
+// Package loadgen drives the Moraine workload against Prometheus-compatible servers.
+//
+// A run loads history in time order, catches up with the clock, then adds open-loop dashboard and
+// alert queries. It measures latency, freshness and resource use, and verifies sampled answers
+// against Prometheus's engine. Samples (package fleet), queries (package querymix) and send times
+// (schedule) are functions of the seed, so shards of one run share nothing but a start time.
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/loadgen/fleet"
+	"panedb/internal/loadgen/querymix"
+	"panedb/internal/loadgen/report"
+)
+
+const (
+	unlimitedDuration = 100 * 365 * 24 * time.Hour
+	pollInterval      = 20 * time.Millisecond
+	ledgerInterval    = 250 * time.Millisecond
+	caughtUpBacklog   = time.Second
+)
+
+// environment is the state that the goroutines of a run share.
+type environment struct {
+	config   *Config
+	fleet    *fleet.Fleet
+	schedule *schedule
+	ledger   *ledger
+	client   *client
+	recorder *recorder
+	// watermark is the highest that any answer has stated.
+	watermark atomic.Int64
+	// abort ends the run with an error.
+	abort func(error)
+}
+
+// run belongs to the goroutine that called Run.
+type run struct {
+	*environment
+	mix        *querymix.Mix
+	sender     *sender
+	goroutines sync.WaitGroup
+	// lastReading ends the previous progress interval, and measuredStart begins the measured time.
+	lastReading   reading
+	measuredStart *reading
+	measuredUsage report.Usage
+	results       map[string]float64
+}
+
+// Run executes the workload and returns its report. If ctx ends first, the report covers the run so
+// far. The error does not reflect wrong answers; see Report.Err.
+func Run(ctx context.Context, config Config) (*report.Report, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	f, mix, err := config.Build()
+	if err != nil {
+		return nil, err
+	}
+	config.StartTime = cmp.Or(config.StartTime, Timestamp(time.Now().UnixMilli()))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var abortOnce sync.Once
+	var abortErr error
+	e := &environment{
+		config: &config, fleet: f, schedule: newSchedule(&config, f), client: newClient(&config), recorder: newRecorder(config.Logger),
+		abort: func(err error) { abortOnce.Do(func() { abortErr = err; cancel() }) },
+	}
+	e.ledger = newLedger(e.schedule.historyStart, config.Shard.Count)
+	r := &run{environment: e, mix: mix, sender: newSender(e), results: map[string]float64{}}
+	phases, err := r.listPhases()
+	if err != nil {
+		return nil, err
+	}
+	r.executePhases(ctx, phases)
+	cancel()
+	r.goroutines.Wait()
+	e.client.http.CloseIdleConnections()
+	if abortErr != nil {
+		return nil, abortErr
+	}
+	return r.buildReport(), nil
+}
+
+func (r *run) executePhases(ctx context.Context, phases []phase) {
+	sleepUntil(ctx, time.UnixMilli(int64(r.config.StartTime)))
+	r.lastReading = r.takeReading(ctx, reading{})
+	r.executePhase(ctx, time.Time{}, phase{name: "load", action: r.loadHistory})
+	end := time.Now()
+	if r.config.Shard.Count > 1 {
+		end = time.UnixMilli(r.schedule.getShardLiveTime())
+	}
+	r.sender.liveFrom.Store(end.UnixMilli())
+	r.schedule.scenarioStart.Store(end.Add(r.config.Warmup + r.config.PhaseDuration).UnixMilli())
+
+	scheduling, stopScheduling := context.WithCancel(ctx)
+	defer stopScheduling()
+	v := newVerifier(r.environment)
+	var queries sync.WaitGroup
+	queryStart := end
+	queries.Go(func() { newQuerier(r.environment, r.mix, v).sendAll(ctx, scheduling, queryStart) })
+	for _, loop := range []func(context.Context){v.checkAll, r.exchangeProgress, r.pollWatermark, r.probeCorrections} {
+		r.goroutines.Go(func() { loop(ctx) })
+	}
+	end = end.Add(r.config.Warmup)
+	r.executePhase(ctx, end, phase{name: "warm-up"})
+	measuredStart := r.lastReading
+	r.measuredStart = &measuredStart
+	for _, p := range phases {
+		end = end.Add(p.duration)
+		r.executePhase(ctx, end, p)
+	}
+	stopScheduling()
+	r.recorder.beginSpan("drain") // Queries in flight still count in the span that scheduled them.
+	queries.Wait()
+}
+
+// loadHistory starts the senders and returns when they have reached the clock. Shards return at
+// their common live time, so that their phases coincide.
+func (r *run) loadHistory(ctx context.Context) map[string]float64 {
+	r.goroutines.Go(func() { r.sender.sendAll(ctx) })
+	r.goroutines.Go(func() { r.observeLedger(ctx) })
+	if r.config.Shard.Count > 1 {
+		sleepUntil(ctx, time.UnixMilli(r.schedule.getShardLiveTime()))
+	} else {
+		waitUntil(ctx, r.isCaughtUp)
+	}
+	return nil
+}
+
+func (r *run) isCaughtUp() bool { return r.sender.getBacklog() < caughtUpBacklog }
+
+func (r *run) observeLedger(ctx context.Context) {
+	for sleepUntil(ctx, time.Now().Add(ledgerInterval)) {
+		own, _ := r.ledger.getProgress()
+		r.ledger.observeProgress(r.config.Shard.Index, own, r.getObservationRetention())
+		backlog := r.sender.getBacklog().Seconds()
+		r.recorder.record(time.Now(), func(m report.Measurements) {
+			m.Maxima[report.BacklogSeconds] = max(m.Maxima[report.BacklogSeconds], backlog)
+		})
+	}
+}
+
+// executePhase reports progress until end has passed and the phase's action has returned.
+func (r *run) executePhase(ctx context.Context, end time.Time, p phase) {
+	span, first := r.recorder.beginSpan(p.name), r.lastReading
+	if ctx.Err() != nil {
+		return
+	}
+	done := make(chan map[string]float64)
+	go func() {
+		var results map[string]float64
+		if p.action != nil {
+			results = p.action(ctx)
+		}
+		sleepUntil(ctx, end)
+		done <- results
+	}()
+	for finished := false; !finished; {
+		next := time.Now().Add(r.config.Progress)
+		if end.Sub(next).Abs() < r.config.Progress/4 { // Avoids a very short last interval.
+			next = next.Add(r.config.Progress / 2)
+		}
+		select {
+		case results := <-done:
+			maps.Copy(r.results, results)
+			finished = true
+		case <-time.After(time.Until(next)):
+		}
+		r.reportProgress(ctx, p.name)
+		extendUsage(&span.Usage, r.client.urls, first, r.lastReading)
+		span.End = r.lastReading.time
+	}
+}
+
+func (r *run) reportProgress(ctx context.Context, name string) {
+	interval := report.Span{Name: name, End: time.Now(), Measurements: r.recorder.takeInterval()}
+	previous := r.lastReading
+	r.lastReading = r.takeReading(ctx, previous)
+	extendUsage(&interval.Usage, r.client.urls, previous, r.lastReading)
+	if r.measuredStart != nil {
+		extendUsage(&r.measuredUsage, r.client.urls, *r.measuredStart, r.lastReading)
+	}
+	r.trackIncident(interval)
+	if r.config.OnProgress != nil {
+		r.config.OnProgress(interval)
+	}
+}
+
+// buildReport is called after every goroutine has ended.
+func (r *run) buildReport() *report.Report {
+	c := r.config
+	workload := report.Workload{
+		Seed: c.Seed, Hosts: c.Hosts, Series: r.fleet.SeriesCount(), Panels: len(r.mix.ListPanels()) - len(r.mix.Alerts),
+		Replicas: cmp.Or(c.Replicas, min(3, len(c.Targets))), Sender: c.Sender, Scenario: c.Scenario,
+		History: c.History.String(), Warmup: c.Warmup.String(), StartTime: int64(c.StartTime), Shards: c.Shard.Count,
+	}
+	if c.AlertQueries {
+		workload.Alerts = len(r.mix.Alerts)
+	}
+	result, spans := report.New(workload, c.Shard.Index), r.recorder.spans
+	result.Load, result.Warmup = spans[0].Span, spans[1].Span
+	result.Measured.Usage, result.Measured.End = r.measuredUsage, r.lastReading.time
+	for _, span := range spans[2 : len(spans)-1] {
+		result.Measured.Merge(span.Measurements)
+		if c.Scenario != "steady" {
+			result.Phases = append(result.Phases, span.Span)
+		}
+	}
+	result.Checks, result.Errors, result.Scenario = r.recorder.checks, r.recorder.examples, r.results
+	return result
+}
+
+// sleepUntil returns false if ctx has ended.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	if delay := time.Until(deadline); delay > 0 {
+		timer := time.NewTimer(delay)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// waitUntil polls condition. It returns false if ctx has ended.
+func waitUntil(ctx context.Context, condition func() bool) bool {
+	for !condition() {
+		if !sleepUntil(ctx, time.Now().Add(pollInterval)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,290 @@
+package loadgen
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/loadgen/fleet"
+	"panedb/internal/loadgen/report"
+)
+
+const (
+	// Prometheus's defaults: max_samples_per_send and batch_send_deadline.
+	batchSamples  = 2000
+	batchDeadline = 5000
+	// batchQueues is the number of send queues over which a batching sender hashes its series.
+	batchQueues = 8
+	resendDelay = 1500
+	// catchUpLead and liveLead bound how far, in due time, the sender runs ahead of its oldest
+	// unanswered request, behind the clock and at the clock. They keep a backlog in time order.
+	catchUpLead = 20_000
+	liveLead    = 120_000
+	// clockSlack is how far a sender may trail the clock and still count as live.
+	clockSlack      = 2000
+	lateConcurrency = 64
+	requestQueue    = 1 << 16
+)
+
+// writeRequest is one request before it is encoded.
+type writeRequest struct {
+	segments    []fleet.Segment
+	sampleCount int
+	// firstDue is when its first segment was due, and scheduled is when the request was complete.
+	firstDue, scheduled int64
+	kind                deliveryKind
+}
+
+type delivery struct {
+	due    int64
+	target *fleet.Target
+	number int64
+	kind   deliveryKind
+}
+
+type deliveryHeap []delivery
+
+func (h deliveryHeap) Len() int           { return len(h) }
+func (h deliveryHeap) Less(i, j int) bool { return h[i].due < h[j].due }
+func (h deliveryHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *deliveryHeap) Push(x any)        { *h = append(*h, x.(delivery)) }
+func (h *deliveryHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// sender sends this shard's scrapes in due order. History and live traffic take the same path:
+// history is a backlog.
+type sender struct {
+	*environment
+	encoder *fleet.Encoder
+	// Late requests have their own workers, as they come from other senders than on-time ones.
+	onTimeRequests, lateRequests chan writeRequest
+	// liveFrom is the earliest scheduled time whose latency is recorded; 0 while history loads.
+	liveFrom                   atomic.Int64
+	burstPending, burstSamples atomic.Int64
+
+	// The remaining fields belong to the goroutine in dispatchDeliveries.
+	targets    []*fleet.Target // By phase.
+	nextTarget int
+	nextNumber int64
+	delayed    deliveryHeap
+	batches    [batchQueues]writeRequest
+}
+
+func newSender(e *environment) *sender {
+	s := &sender{
+		environment: e, encoder: fleet.NewEncoder(e.fleet, batchQueues), nextNumber: e.schedule.historyStart / e.fleet.Interval,
+		onTimeRequests: make(chan writeRequest, requestQueue), lateRequests: make(chan writeRequest, requestQueue),
+	}
+	for index := range e.fleet.Targets {
+		if e.config.Shard.owns(index) {
+			s.targets = append(s.targets, &e.fleet.Targets[index])
+		}
+	}
+	slices.SortStableFunc(s.targets, func(a, b *fleet.Target) int { return cmp.Compare(a.Phase, b.Phase) })
+	return s
+}
+
+// sendAll sends until ctx ends.
+func (s *sender) sendAll(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range s.config.WriteConcurrency {
+		workers.Go(func() { s.sendRequests(ctx, s.onTimeRequests) })
+	}
+	for range lateConcurrency {
+		workers.Go(func() { s.sendRequests(ctx, s.lateRequests) })
+	}
+	s.dispatchDeliveries(ctx)
+	workers.Wait()
+}
+
+func (s *sender) getNextScrapeTime() int64 {
+	return s.fleet.NominalTime(s.targets[s.nextTarget], s.nextNumber) + scrapeDuration
+}
+
+func (s *sender) getNextEventTime() int64 {
+	next := s.getNextScrapeTime()
+	if len(s.delayed) > 0 {
+		next = min(next, s.delayed[0].due)
+	}
+	for i := range s.batches {
+		if len(s.batches[i].segments) > 0 {
+			next = min(next, s.batches[i].firstDue+batchDeadline)
+		}
+	}
+	return next
+}
+
+func (s *sender) dispatchDeliveries(ctx context.Context) {
+	for {
+		now := s.getNextEventTime()
+		s.ledger.setCursor(now - 1)
+		if !sleepUntil(ctx, time.UnixMilli(s.schedule.getReleaseTime(now))) || !s.waitForLead(ctx, now) {
+			return
+		}
+		for s.getNextScrapeTime() <= now {
+			s.scheduleNextScrape()
+		}
+		for len(s.delayed) > 0 && s.delayed[0].due <= now {
+			s.dispatchDelivery(ctx, heap.Pop(&s.delayed).(delivery))
+		}
+		for queue := range s.batches {
+			if batch := &s.batches[queue]; len(batch.segments) > 0 && batch.firstDue+batchDeadline <= now {
+				s.flushBatch(ctx, batch, now)
+			}
+		}
+	}
+}
+
+// waitForLead waits until due is within the permitted lead of the oldest unanswered request.
+func (s *sender) waitForLead(ctx context.Context, due int64) bool {
+	for {
+		current, _ := s.ledger.getProgress()
+		lead := due - current.settled
+		if lead <= catchUpLead || lead <= liveLead && time.Now().UnixMilli()-due < clockSlack {
+			return true
+		}
+		select {
+		case <-s.ledger.advanced:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (s *sender) scheduleNextScrape() {
+	target, number := s.targets[s.nextTarget], s.nextNumber
+	if s.nextTarget++; s.nextTarget == len(s.targets) {
+		s.nextTarget, s.nextNumber = 0, number+1
+	}
+	due, kind := s.schedule.getDelivery(target, number)
+	if kind != neverSent {
+		heap.Push(&s.delayed, delivery{due, target, number, kind})
+	}
+	if kind == resent {
+		heap.Push(&s.delayed, delivery{due + resendDelay, target, number, onTime})
+	}
+}
+
+func (s *sender) isBatched(target *fleet.Target) bool {
+	if s.config.Sender == "mixed" {
+		return target.Index >= s.fleet.Hosts || fleet.Hash(s.fleet.Seed, uint64(target.Index))%2 == 0
+	}
+	return s.config.Sender == "batched"
+}
+
+func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
+	segment := fleet.Segment{Target: d.target, Number: d.number, Queue: fleet.WholeScrape}
+	if d.kind == late || d.kind == burst || !s.isBatched(d.target) {
+		s.ledger.beginRequest(d.due)
+		s.enqueueRequest(ctx, writeRequest{segments: []fleet.Segment{segment}, firstDue: d.due, scheduled: d.due, kind: d.kind})
+		return
+	}
+	for segment.Queue = range s.batches {
+		batch, count := &s.batches[segment.Queue], s.encoder.CountSeries(segment)
+		if count == 0 {
+			continue
+		}
+		if len(batch.segments) > 0 && batch.sampleCount+count > batchSamples {
+			s.flushBatch(ctx, batch, d.due)
+		}
+		if len(batch.segments) == 0 {
+			s.ledger.beginRequest(d.due)
+			batch.firstDue = d.due
+		}
+		batch.segments = append(batch.segments, segment)
+		batch.sampleCount += count
+	}
+}
+
+func (s *sender) flushBatch(ctx context.Context, batch *writeRequest, now int64) {
+	batch.scheduled = now
+	s.enqueueRequest(ctx, *batch)
+	*batch = writeRequest{segments: make([]fleet.Segment, 0, len(batch.segments)+1)}
+}
+
+func (s *sender) enqueueRequest(ctx context.Context, request writeRequest) {
+	queue := s.onTimeRequests
+	if request.kind == late || request.kind == burst {
+		queue = s.lateRequests
+	}
+	if request.kind == burst {
+		s.burstPending.Add(1)
+	}
+	select {
+	case queue <- request:
+	case <-ctx.Done():
+	}
+}
+
+// encodeBuffers is shared by the workers, so that the few buffers in use stay in cache.
+var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *sender) sendRequests(ctx context.Context, queue <-chan writeRequest) {
+	for {
+		select {
+		case request := <-queue:
+			s.sendRequest(ctx, request)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
+	buffer := encodeBuffers.Get().(*[]byte)
+	var body []byte
+	*buffer, body, request.sampleCount = s.encoder.EncodeRequest(*buffer, request.segments)
+	retried, err := s.writeWithRetries(ctx, body)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		s.ledger.markRefused(s.fleet, request.segments)
+		s.recorder.addError(report.RefusedRequests, fmt.Errorf("write refused: %w", err))
+	} else if !retried { // After a failed attempt the transport may still be reading body.
+		encodeBuffers.Put(buffer)
+	}
+	s.ledger.endRequest(request.firstDue)
+	s.recordRequest(request, len(body), err == nil)
+}
+
+func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged bool) {
+	if request.kind == burst {
+		if acknowledged {
+			s.burstSamples.Add(int64(request.sampleCount))
+		}
+		s.burstPending.Add(-1)
+	}
+	now, liveFrom := time.Now(), s.liveFrom.Load()
+	s.recorder.record(now, func(m report.Measurements) {
+		m.Counters[report.WriteRequests]++
+		latency := now.Sub(time.UnixMilli(request.scheduled))
+		if acknowledged {
+			m.Counters[report.Samples] += int64(request.sampleCount)
+			m.Counters[report.WriteBytes] += int64(byteCount)
+		} else {
+			m.Counters[report.RefusedRequests]++
+			latency = max(latency, s.config.WriteTimeout)
+		}
+		if liveFrom != 0 && request.scheduled >= liveFrom && request.kind != burst {
+			m.GetHistogram(report.WriteLatency).Observe(latency)
+		}
+	})
+}
+
+// getBacklog returns how far the sender is behind the clock, beyond the time that batches wait.
+func (s *sender) getBacklog() time.Duration {
+	current, cursor := s.ledger.getProgress()
+	if s.config.Sender != "per-host" {
+		current.settled += batchDeadline
+	}
+	return max(0, time.Since(time.UnixMilli(min(cursor, current.settled))))
+}
