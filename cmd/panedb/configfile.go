@@ -77,5 +77,5 @@ func convertEntry(entry *yaml.Node, flag *kong.Flag) (any, error) {
 		return nil, err
 	}
 	scanner := kong.Scan().PushTyped(strings.TrimSpace(text), kong.FlagValueToken)
-	return strings.TrimSpace(text), flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem())
+	return strings.TrimSpace(text), flag.Parse(scanner, reflect.New(flag.Target.Type()).Elem())
 }

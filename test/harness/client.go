@@ -41,8 +41,8 @@ func Send(method, address, body string, header ...string) (Reply, error) {
 	return Reply{response.StatusCode, response.Header, string(content)}, err
 }
 
-// sendUntilAvailable repeats a request while it gets 503, as real clients do.
-func sendUntilAvailable(t testing.TB, method, address, body string) (reply Reply) {
+// SendUntilAvailable repeats a request while it gets 503, as real clients do.
+func SendUntilAvailable(t testing.TB, method, address, body string) (reply Reply) {
 	t.Helper()
 	WaitUntil(t, func() (err error) {
 		if reply, err = Send(method, address, body); err == nil && reply.Status == http.StatusServiceUnavailable {
@@ -56,7 +56,7 @@ func sendUntilAvailable(t testing.TB, method, address, body string) (reply Reply
 // TryImport writes samples in the text format and returns the final reply.
 func TryImport(t testing.TB, nodeURL, text string) Reply {
 	t.Helper()
-	return sendUntilAvailable(t, http.MethodPost, nodeURL+"/api/v1/import/prometheus", text)
+	return SendUntilAvailable(t, http.MethodPost, nodeURL+"/api/v1/import/prometheus", text)
 }
 
 // Import writes samples in the text format and requires that all are saved.
@@ -69,7 +69,7 @@ func Import(t testing.TB, nodeURL, text string) {
 // GetData decodes the `data` of a successful API response.
 func GetData(t testing.TB, nodeURL, path string, form url.Values, data any) {
 	t.Helper()
-	reply := sendUntilAvailable(t, http.MethodGet, nodeURL+path+"?"+form.Encode(), "")
+	reply := SendUntilAvailable(t, http.MethodGet, nodeURL+path+"?"+form.Encode(), "")
 	require.Equal(t, http.StatusOK, reply.Status, reply.Body)
 	require.NoError(t, json.Unmarshal([]byte(reply.Body), &struct{ Data any }{data}))
 }
