@@ -3,9 +3,9 @@
 // # Contract
 //
 // One goroutine at a time calls the writer methods: CreateSeries, the Append
-// methods, ProducerOf, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint and
-// Checkpoint. Every other method is safe for concurrent use and does not block
-// the writer for longer than an index lookup.
+// methods, ProducerOf, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint,
+// Checkpoint and Close. Every other method is safe for concurrent use and does
+// not block the writer for longer than an index lookup.
 //
 // Series IDs, outcomes and the samples visible at an epoch depend only on the
 // sequence of writer calls. They do not depend on when checkpoints, compactions
@@ -102,8 +102,8 @@ type Options struct {
 type Samples struct {
 	// Timestamps is strictly ascending and never empty.
 	Timestamps []int64
-	// Values is parallel to Timestamps, except in Reader.ScanCounters. It includes
-	// stale markers. A histogram sample has the value 0.
+	// Values is parallel to Timestamps. It includes stale markers. A histogram
+	// sample has the value 0.
 	Values []float64
 	// Histograms is nil if every sample is a float. Otherwise it is parallel to
 	// Timestamps, with nil for a float sample. The visitor may keep the elements.

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// appendBatchLength is the number of samples whose cache misses are overlapped.
+const appendBatchLength = 64
+
+// appendStep caches the decisions that consecutive samples of one timestamp share.
+type appendStep struct {
+	key sampleKey
+	// isExpired refuses every sample; isTooLate refuses only new ones.
+	isExpired, isTooLate bool
+	// mayBeSealed is true if writerState.sealedScanner has sources for the timestamp.
+	mayBeSealed bool
+
+	// parent is the node of the last series. For series at that node, existing is
+	// the node that already has the timestamp, or nil; child is the node to move
+	// to, or 0 if not yet known; and slot is the index of the value in its chunk.
+	parent      uint32
+	existing    *timelineNode
+	child, slot uint32
+	// isRepeatable is true if a series at parent needs no further check.
+	isRepeatable bool
+}
+
+// Append stores values[i] for ids[i] at one timestamp and sets outcomes[i].
+func (s *Store) Append(timestamp int64, ids []SeriesID, values []float64, outcomes []Outcome, flags Flags) {
+	s.appendFloats([]int64{timestamp}, 0, ids, values, outcomes, flags)
+}
+
+// AppendBatch is Append with one timestamp per sample. One call for a whole log
+// entry is faster than many short calls, because their cache misses overlap.
+func (s *Store) AppendBatch(timestamps []int64, ids []SeriesID, values []float64, outcomes []Outcome, flags Flags) {
+	s.appendFloats(timestamps, 1, ids, values, outcomes, flags)
+}
+
+// AppendHistogram stores one native histogram sample.
+func (s *Store) AppendHistogram(id SeriesID, timestamp int64, value *histogram.FloatHistogram, flags Flags) Outcome {
+	s.refreshWriterView()
+	defer s.publishLoad()
+	step := s.prepareStep(timestamp, flags)
+	step.key.attributes |= 1
+	return s.appendSample(&step, id, 0, encodeHistogram(value))
+}
+
+// appendFloats appends sample i at timestamps[i*stride].
+func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, values []float64, outcomes []Outcome, flags Flags) {
+	if len(ids) == 0 {
+		return
+	}
+	s.refreshWriterView()
+	head := s.writer.head
+	step := s.prepareStep(timestamps[0], flags)
+	var cells [appendBatchLength]*atomic.Uint64
+	for start := 0; start < len(ids); start += appendBatchLength {
+		batch := ids[start:min(start+appendBatchLength, len(ids))]
+		head.prefetchForAppend(batch, &cells)
+		for offset, cell := range cells[:len(batch)] {
+			index := start + offset
+			if timestamp := timestamps[index*stride]; timestamp != step.key.timestamp {
+				step = s.prepareStep(timestamp, flags)
+			}
+			if step.isRepeatable && cell != nil {
+				if state := cellState(cell.Load()); state.getNode() == step.parent {
+					head.addValue(cell, state, step.child, step.slot, values[index])
+					head.sampleCount++
+					outcomes[index] = Saved
+					continue
+				}
+			}
+			outcomes[index] = s.appendSample(&step, ids[index], values[index], nil)
+		}
+	}
+	s.publishLoad()
+}
+
+// prefetchForAppend finds the cells of ids and loads them, their nodes and their
+// chunks into the CPU cache. Each loop is short, so that its misses overlap.
+func (h *head) prefetchForAppend(ids []SeriesID, cells *[appendBatchLength]*atomic.Uint64) {
+	for index, id := range ids {
+		cells[index] = h.findCell(id)
+	}
+	var states [appendBatchLength]cellState
+	for index, cell := range cells[:len(ids)] {
+		if cell != nil {
+			states[index] = cellState(cell.Load())
+		}
+	}
+	h.prefetchSeries(states[:len(ids)])
+}
+
+// prefetchSeries loads the newest node and chunk of each series into the CPU cache.
+func (h *head) prefetchSeries(states []cellState) {
+	var sum uint32
+	for _, state := range states {
+		if state != 0 {
+			sum += h.chunks.Get(state.getChunk()).previous + h.nodes.Get(state.getNode()).parent
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// prepareStep decides, from the last barrier, how samples at timestamp are treated.
+func (s *Store) prepareStep(timestamp int64, flags Flags) appendStep {
+	w, last := &s.writer, s.epochs.getLast()
+	step := appendStep{key: sampleKey{timestamp: timestamp}, isExpired: timestamp < last.cutoff}
+	if last.number > 0 && timestamp <= last.watermark {
+		step.key.attributes = last.number << 1
+		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.options.Lateness.Milliseconds())
+	}
+	if timestamp <= w.view.sealedMaxTime {
+		w.sealedScanner.reset(w.view, w.view.blocks, w.view.heads[:len(w.view.heads)-1], timestamp, timestamp, math.MaxUint64)
+		step.mayBeSealed = w.sealedScanner.hasSources()
+	}
+	return step
+}
+
+// appendSample stores one sample: a float, or an encoded histogram if not nil.
+func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encoded []byte) Outcome {
+	w := &s.writer
+	if step.isExpired {
+		return TooLate
+	}
+	head := w.head
+	var state cellState
+	cell := head.findCell(id)
+	if cell != nil {
+		state = cellState(cell.Load())
+	}
+	if state == 0 && (id >= w.nextID || w.view.retired.contains(id)) {
+		return Retry
+	}
+	if parent := state.getNode(); parent != step.parent {
+		step.parent, step.existing = parent, head.findTimestamp(parent, step.key.timestamp)
+		step.child, step.isRepeatable = 0, false
+	}
+	if step.existing != nil {
+		stored := head.loadValue(state, step.existing)
+		if step.existing.isHistogram() {
+			return compareSamples(0, head.getHistogram(stored), value, encoded)
+		}
+		return compareSamples(stored, nil, value, encoded)
+	}
+	if step.mayBeSealed {
+		if outcome := s.findSealedSample(id, value, encoded); outcome != Saved {
+			return outcome
+		}
+	}
+	if step.isTooLate {
+		return TooLate
+	}
+
+	if step.child == 0 {
+		step.child = head.extendTimeline(step.parent, step.key)
+		step.slot = head.nodes.Get(step.child).position % chunkLength
+		step.isRepeatable = step.parent != 0 && step.key.attributes == 0 && !step.mayBeSealed
+	}
+	if cell == nil {
+		cell = head.createCell(id)
+	}
+	if state == 0 {
+		head.seriesCount++
+	}
+	if encoded != nil {
+		value = head.addHistogram(encoded)
+	}
+	head.addValue(cell, state, step.child, step.slot, value)
+	head.sampleCount++
+	if step.key.getTag() != 0 {
+		head.addLateEntry(id, step.child)
+	}
+	return Saved
+}
+
+// findSealedSample compares a sample with the one in a block or frozen head. It
+// returns Saved if there is none.
+func (s *Store) findSealedSample(id SeriesID, value float64, encoded []byte) Outcome {
+	outcome := Saved
+	metric, _ := s.writer.view.findMetric(id)
+	err := s.writer.sealedScanner.scan([]SeriesID{id}, []uint32{metric}, func(_ int, stored *scannedSeries) {
+		var storedHistogram []byte
+		if stored.histograms != nil {
+			storedHistogram = stored.histograms[0]
+		}
+		outcome = compareSamples(stored.Values[0], storedHistogram, value, encoded)
+	})
+	if s.recordError(err) != nil {
+		return Retry
+	}
+	return outcome
+}
+
+func compareSamples(storedValue float64, storedHistogram []byte, value float64, encoded []byte) Outcome {
+	if math.Float64bits(storedValue) == math.Float64bits(value) && bytes.Equal(storedHistogram, encoded) {
+		return Duplicate
+	}
+	return Conflict
+}

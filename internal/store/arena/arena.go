@@ -1,0 +1,86 @@
+// Package arena allocates pointer-free elements outside the Go heap, so that they
+// add neither garbage collection work nor garbage collection headroom.
+//
+// One goroutine allocates. Any goroutine may call Get with a reference that it
+// received through an atomic operation or a lock. Elements never move.
+package arena
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// slabSize is the size of a transparent huge page.
+const slabSize = 2 << 20
+
+// Arena is a growable array of T, which must hold no pointers. The zero value is
+// empty and uses no memory.
+type Arena[T any] struct {
+	slabs    atomic.Pointer[[]unsafe.Pointer]
+	mappings [][]byte
+	count    uint32
+	capacity uint64
+}
+
+// Allocate returns the reference of a new zeroed element. References are
+// consecutive and start at 1, so 0 can stand for none.
+func (a *Arena[T]) Allocate() uint32 {
+	if uint64(a.count)+1 >= a.capacity {
+		a.addSlab()
+	}
+	a.count++
+	return a.count
+}
+
+// Get returns the element of a reference. Reference 0 is a zero element, valid
+// after the first Allocate.
+func (a *Arena[T]) Get(reference uint32) *T {
+	var element T
+	size := uint32(unsafe.Sizeof(element))
+	return (*T)(unsafe.Add((*a.slabs.Load())[reference/(slabSize/size)], reference%(slabSize/size)*size))
+}
+
+// Count returns the number of elements. Only the allocating goroutine may call it.
+func (a *Arena[T]) Count() int { return int(a.count) }
+
+// Size returns the bytes of the elements. Only the allocating goroutine may call it.
+func (a *Arena[T]) Size() int {
+	var element T
+	return int(a.count) * int(unsafe.Sizeof(element))
+}
+
+// Free returns the memory to the operating system and invalidates all references.
+func (a *Arena[T]) Free() {
+	for _, mapping := range a.mappings {
+		_ = unix.Munmap(mapping) // It fails only for a slice that Mmap did not return.
+	}
+	a.slabs.Store(nil)
+	a.mappings, a.count, a.capacity = nil, 0, 0
+}
+
+// addSlab maps one more slab. Like the Go allocator, it panics without memory.
+func (a *Arena[T]) addSlab() {
+	var element T
+	if a.capacity += slabSize / uint64(unsafe.Sizeof(element)); a.capacity > math.MaxUint32 {
+		panic("arena: the element count exceeds 2^32")
+	}
+	// Twice the size is mapped so that an aligned slab fits. The rest is never touched.
+	mapping, err := unix.Mmap(-1, 0, 2*slabSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("arena: cannot map %d bytes: %v", 2*slabSize, err))
+	}
+	// The first slab uses small pages, so that a small arena stays small.
+	setHugePages(mapping, len(a.mappings) > 0)
+	a.mappings = append(a.mappings, mapping)
+
+	var slabs []unsafe.Pointer
+	if current := a.slabs.Load(); current != nil {
+		slabs = *current
+	}
+	slabs = append(slabs, unsafe.Pointer(&mapping[-uintptr(unsafe.Pointer(&mapping[0]))%slabSize]))
+	a.slabs.Store(&slabs)
+}

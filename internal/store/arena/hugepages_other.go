@@ -1,0 +1,6 @@
+//go:build !linux
+
+package arena
+
+// setHugePages does nothing, because only Linux has transparent huge pages.
+func setHugePages([]byte, bool) {}

@@ -1,0 +1,237 @@
+package store
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"panedb/internal/store/mapped"
+)
+
+const (
+	// A head is full when it has chunksPerSeriesEighths/8 chunks for each series:
+	// when series start to need a third chunk.
+	chunksPerSeriesEighths = 17
+	// maxBytesPerSeries bounds a head of histograms or of unshared timestamps.
+	maxBytesPerSeries = 1024
+	// maxHeadBytes keeps a sealed block far below the format's 4 GiB sections.
+	maxHeadBytes = 1 << 30
+	// maxMemtableSeries bounds the part of the index that is on the Go heap.
+	maxMemtableSeries = 64 << 10
+	// maxCheckpointAge is the advance of the watermark that causes a checkpoint.
+	maxCheckpointAge = int64(time.Hour / time.Millisecond)
+)
+
+// checkpointState is the writer's state at a checkpoint.
+type checkpointState struct {
+	sequence                        uint64
+	nextID                          SeriesID
+	epochs                          epochHistory
+	pendingCutoff, retirementCutoff int64
+	retired                         *retiredSet
+}
+
+// getActiveSeries estimates the number of series that receive samples.
+func (w *writerState) getActiveSeries() int { return max(w.head.seriesCount, w.previousSeriesCount) }
+
+// exceedsLimits reports whether the head or the memtable is factor times full.
+func (s *Store) exceedsLimits(factor int) bool {
+	w := &s.writer
+	size, seriesCount := w.head.getSize(), w.getActiveSeries()
+	return int(w.nextID-w.memtable.firstID) >= factor*maxMemtableSeries || (size >= factor*s.options.MinHeadBytes &&
+		(8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || size >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)))
+}
+
+// publishLoad updates what Stats and Overloaded read.
+func (s *Store) publishLoad() {
+	w := &s.writer
+	if size := int64(w.head.getSize()); size != w.head.publishedSize.Load() {
+		w.head.publishedSize.Store(size)
+	}
+	if count := int64(w.getActiveSeries()); count != s.activeSeries.Load() {
+		s.activeSeries.Store(count)
+	}
+	if overloaded := s.exceedsLimits(2); overloaded != s.overloaded.Load() {
+		s.overloaded.Store(overloaded)
+	}
+}
+
+// Overloaded reports that checkpoints are failing or not keeping up with appends.
+// The caller should then refuse or delay new writes before they enter the log.
+func (s *Store) Overloaded() bool {
+	current := s.current.Load()
+	if len(current.heads) == 1 && len(current.memtables) == 1 {
+		return false
+	}
+	return s.overloaded.Load() || len(current.heads) > 3 || len(current.memtables) > 3
+}
+
+// NeedsCheckpoint reports whether a checkpoint would free enough memory or disk.
+func (s *Store) NeedsCheckpoint() bool {
+	s.refreshWriterView()
+	w := &s.writer
+	if s.exceedsLimits(1) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
+		return true
+	}
+	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
+		return true
+	}
+	// The search for a duplicate is linear in the head and logarithmic in a block.
+	if w.head.searchSteps > 1<<24+64*w.head.sampleCount {
+		return true
+	}
+	cutoff := s.epochs.getOldestCutoff()
+	return len(w.view.blocks) > 0 && w.view.blocks[0].maxTime < cutoff && w.view.blocks[0].maxTime >= w.checkpointCutoff
+}
+
+// Checkpoint freezes the current state. The returned function writes it, on any
+// goroutine, and returns the manifest and the file names within the directory.
+// After an error, the next Checkpoint covers the same data again.
+func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error) {
+	s.refreshWriterView()
+	w := &s.writer
+	if w.head.sampleCount >= max(w.staggerSamples*w.getActiveSeries(), 1) {
+		w.staggerSamples = 0
+	}
+	w.checkpointSequence++
+	w.checkpointWatermark, w.checkpointCutoff = s.epochs.getLast().watermark, s.epochs.getOldestCutoff()
+	s.freezeHead()
+	if w.nextID > w.memtable.firstID {
+		s.updateView(func(next *view) { next.memtables = append(next.memtables, newMemtable(w.nextID)) })
+		s.refreshWriterView()
+	}
+	s.publishLoad()
+	state := checkpointState{
+		sequence: w.checkpointSequence, nextID: w.nextID, epochs: s.epochs,
+		pendingCutoff: w.pendingCutoff, retirementCutoff: w.retirementCutoff, retired: w.view.retired,
+	}
+	return func() ([]byte, []string, error) {
+		manifest, files, err := s.writeCheckpoint(state)
+		return manifest, files, s.recordError(err)
+	}
+}
+
+// freezeHead starts a new head.
+func (s *Store) freezeHead() {
+	w := &s.writer
+	frozen := w.head
+	// A head that was frozen early may not have seen every active series.
+	w.previousSeriesCount = frozen.seriesCount + max(w.previousSeriesCount-frozen.sampleCount, 0)/2
+	frozen.branches = nil
+	s.updateView(func(next *view) {
+		if frozen.sampleCount == 0 {
+			next.heads = next.heads[:len(next.heads)-1]
+		}
+		next.heads = append(next.heads, newHead(w.checkpointSequence))
+	})
+	s.refreshWriterView()
+}
+
+func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files []string, err error) {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if err := s.checkUsable(); err != nil {
+		return nil, nil, err
+	}
+	if state.sequence < s.writtenSequence {
+		return nil, nil, fmt.Errorf("checkpoint %d is superseded by checkpoint %d", state.sequence, s.writtenSequence)
+	}
+	s.writtenSequence = state.sequence
+	limit := s.horizon.advance(state)
+	if err := s.flushMemtables(state); err != nil {
+		return nil, nil, fmt.Errorf("write an index segment: %w", err)
+	}
+	if err := s.sealHeads(state, limit); err != nil {
+		return nil, nil, fmt.Errorf("write a block: %w", err)
+	}
+	if err := s.saveRetiredSet(state.retired); err != nil {
+		return nil, nil, fmt.Errorf("write the retired series: %w", err)
+	}
+	names := s.listCheckpointFiles(limit)
+	if files = names.listAll(); len(files) > 0 {
+		if err := syncDirectory(s.directory); err != nil {
+			return nil, nil, err
+		}
+	}
+	s.startCompaction()
+	return encodeManifest(state, names), files, nil
+}
+
+// flushMemtables replaces the memtables of a checkpoint by one segment.
+func (s *Store) flushMemtables(state checkpointState) error {
+	var parts []indexPart
+	for _, memtable := range s.current.Load().memtables {
+		if memtable.firstID < state.nextID {
+			parts = append(parts, memtable)
+		}
+	}
+	if len(parts) == 0 {
+		return nil
+	}
+	flushed, err := writeSegment(s.directory, parts, nil)
+	if err != nil {
+		return err
+	}
+	s.updateView(func(next *view) {
+		next.segments, next.memtables = append(next.segments, flushed), next.memtables[len(parts):]
+	})
+	return nil
+}
+
+// sealHeads replaces the heads of a checkpoint by one block, and drops expired blocks.
+func (s *Store) sealHeads(state checkpointState, limit horizon) error {
+	current := s.acquireView()
+	defer current.release()
+	count := slices.IndexFunc(current.heads, func(h *head) bool { return h.sequence >= state.sequence })
+	var sealed *block
+	if count > 0 {
+		var err error
+		if sealed, err = writeBlock(s.lifetime, s.directory, current, nil, current.heads[:count], limit); err != nil {
+			return err
+		}
+	}
+	s.updateView(func(next *view) {
+		next.heads = slices.Delete(next.heads, 0, count)
+		next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return b.maxTime < limit.cutoff })
+		if sealed != nil {
+			next.blocks = append(next.blocks, sealed)
+		}
+	})
+	return nil
+}
+
+// saveRetiredSet writes retired unless it is the set of the last checkpoint.
+func (s *Store) saveRetiredSet(retired *retiredSet) error {
+	if retired == s.savedRetired {
+		return nil
+	}
+	writer, err := createFile(s.directory, "retired", retiredFormat)
+	if err != nil {
+		return err
+	}
+	writer.EndSection(mapped.AsBytes(retired.ids))
+	file, err := writer.Finish()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	s.savedRetired, s.retiredFileName = retired, filepath.Base(file.Path())
+	return nil
+}
+
+// listCheckpointFiles passes the current files to the caller of Checkpoint, and
+// lets compaction advance to limit.
+func (s *Store) listCheckpointFiles(limit horizon) fileNames {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.horizon = limit
+	current, names := s.current.Load(), fileNames{retired: s.retiredFileName}
+	for _, block := range current.blocks {
+		block.listed, names.blocks = true, append(names.blocks, block.getName())
+	}
+	for _, segment := range current.segments {
+		segment.listed, names.segments = true, append(names.segments, segment.getName())
+	}
+	return names
+}

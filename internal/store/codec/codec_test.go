@@ -1,0 +1,182 @@
+package codec
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+)
+
+type pattern struct {
+	name string
+	// maxBytesPerSample bounds the size of full frames.
+	maxBytesPerSample float64
+	next              func(random *rand.Rand, previous float64) float64
+}
+
+var patterns = []pattern{
+	{"constant", 0.06, func(*rand.Rand, float64) float64 { return 1500 }},
+	{"linear", 0.07, func(_ *rand.Rand, previous float64) float64 { return previous + 20 }},
+	{"counter", 1.1, func(random *rand.Rand, previous float64) float64 { return previous + float64(1000+random.IntN(256)) }},
+	{"counter_with_resets", 1.2, func(random *rand.Rand, previous float64) float64 {
+		if random.IntN(200) == 0 {
+			return 0
+		}
+		return previous + float64(1000+random.IntN(256))
+	}},
+	{"rare_events", 0.15, func(random *rand.Rand, previous float64) float64 { return previous + float64(random.IntN(50)/49*900) }},
+	{"cpu_seconds", 1.1, func(random *rand.Rand, previous float64) float64 {
+		return (math.Round(previous*100) + float64(random.IntN(256))) / 100
+	}},
+	{"memory_pages", 1.1, func(random *rand.Rand, _ float64) float64 { return float64((1<<20 + random.IntN(256)) * 4096) }},
+	{"random_floats", 7.2, func(random *rand.Rand, _ float64) float64 { return 1 + random.Float64() }},
+	{"random_bits", 8.3, func(random *rand.Rand, _ float64) float64 { return math.Float64frombits(random.Uint64()) }},
+}
+
+var specialValues = []float64{
+	math.Float64frombits(value.StaleNaN), math.NaN(), math.Float64frombits(0xfff8000000000123), math.Inf(1), math.Inf(-1),
+	math.Copysign(0, -1), math.MaxFloat64, math.SmallestNonzeroFloat64, math.MaxInt64, math.MinInt64, 1 << 53, -1e-18, 0.1, math.Pi,
+}
+
+func generateValues(random *rand.Rand, source pattern, count int) []float64 {
+	values, previous := make([]float64, count), float64(random.IntN(1e6))
+	for index := range values {
+		previous = source.next(random, previous)
+		values[index] = previous
+	}
+	return values
+}
+
+func checkFloatRoundTrip(t *testing.T, values []float64, prefixLength int) {
+	t.Helper()
+	data := new(Encoder).AppendFloats(nil, values)
+	for data = data[:len(data):len(data)]; len(values) > 0; {
+		var frame Frame
+		frame, data = NextFrame(data)
+		require.NotZero(t, frame.Count)
+		for _, count := range []int{frame.Count, min(prefixLength, frame.Count)} {
+			decoded := make([]float64, count)
+			mayHaveNaN, err := frame.DecodeFloats(decoded)
+			require.NoError(t, err)
+			for index, actual := range decoded {
+				if math.Float64bits(actual) != math.Float64bits(values[index]) || (math.IsNaN(actual) && !mayHaveNaN) {
+					t.Fatalf("element %d of %v decoded as %v, mayHaveNaN %v", index, values, actual, mayHaveNaN)
+				}
+			}
+		}
+		values = values[frame.Count:]
+	}
+	require.Empty(t, data)
+}
+
+func TestFloatsRoundTripBitForBit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20000 {
+		values := generateValues(random, patterns[random.IntN(len(patterns))], 1+random.IntN(1<<random.IntN(10)))
+		for range random.IntN(1 << random.IntN(6)) {
+			values[random.IntN(len(values))] = specialValues[random.IntN(len(specialValues))]
+		}
+		checkFloatRoundTrip(t, values, random.IntN(20))
+	}
+}
+
+func TestIntegersRoundTrip(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 50000 {
+		values := make([]int64, 1+random.IntN(MaxFrameLength))
+		noiseShift, zeroBits := random.IntN(65), random.IntN(1<<random.IntN(7))
+		for index := range values {
+			values[index] = int64(random.Uint64()) >> noiseShift << zeroBits
+			if random.IntN(60) == 0 {
+				values[index] = int64(random.Uint64()) << zeroBits
+			}
+		}
+		for range random.IntN(3) {
+			accumulate(values)
+		}
+		frame, rest := NextFrame(new(Encoder).AppendIntegers(nil, values))
+		decoded := make([]int64, frame.Count)
+		require.NoError(t, frame.DecodeIntegers(decoded))
+		require.Equal(t, values, decoded)
+		require.Empty(t, rest)
+	}
+}
+
+func TestCompressedSize(t *testing.T) {
+	for _, source := range patterns {
+		values := generateValues(rand.New(rand.NewPCG(5, 6)), source, 20*MaxFrameLength)
+		size := len(new(Encoder).AppendFloats(nil, values))
+		require.LessOrEqual(t, float64(size)/float64(len(values)), source.maxBytesPerSample, source.name)
+	}
+}
+
+func TestOpaqueFrame(t *testing.T) {
+	payload := make([]byte, 300)
+	frame, rest := NextFrame(AppendOpaque(nil, 7, payload))
+	require.True(t, frame.IsOpaque())
+	require.Equal(t, 7, frame.Count)
+	require.Equal(t, payload, frame.Payload())
+	require.Empty(t, rest)
+	require.ErrorIs(t, frame.DecodeIntegers(make([]int64, 7)), ErrMalformed)
+}
+
+// checkArbitraryFrame decodes untrusted data. Whatever decodes must round-trip.
+func checkArbitraryFrame(t *testing.T, data []byte) {
+	if frame, _ := NextFrame(data[:len(data):len(data)]); frame.Count > 0 {
+		values := make([]float64, frame.Count)
+		if _, err := frame.DecodeFloats(values); err == nil {
+			checkFloatRoundTrip(t, values, 1)
+		}
+	}
+}
+
+func TestMutatedFramesDoNotPanic(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for range 20000 {
+		data := new(Encoder).AppendFloats(nil, generateValues(random, patterns[random.IntN(len(patterns))], 1+random.IntN(40)))
+		data[random.IntN(min(len(data), 8))] = byte(random.Uint32())
+		checkArbitraryFrame(t, data)
+	}
+}
+
+func FuzzDecodeFloats(f *testing.F) {
+	for _, source := range patterns {
+		f.Add(new(Encoder).AppendFloats(nil, append(generateValues(rand.New(rand.NewPCG(9, 10)), source, 40), math.NaN())))
+	}
+	f.Fuzz(checkArbitraryFrame)
+}
+
+func BenchmarkFloats(b *testing.B) {
+	const frameCount = 4096
+	for _, source := range patterns {
+		for _, length := range []int{14, MaxFrameLength} {
+			values := generateValues(rand.New(rand.NewPCG(1, 1)), source, length*frameCount)
+			encoder, data := new(Encoder), []byte(nil)
+			encodeAll := func() {
+				data = data[:0]
+				for start := 0; start < len(values); start += length {
+					data = encoder.AppendFloats(data, values[start:start+length])
+				}
+			}
+			decodeAll := func() {
+				var output [MaxFrameLength]float64
+				for frame, rest := NextFrame(data); frame.Count > 0; frame, rest = NextFrame(rest) {
+					_, _ = frame.DecodeFloats(output[:length])
+				}
+			}
+			encodeAll()
+			for index, run := range []func(){encodeAll, decodeAll} {
+				b.Run(fmt.Sprintf("%s/%s/%d", []string{"encode", "decode"}[index], source.name, length), func(b *testing.B) {
+					for b.Loop() {
+						run()
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(values)), "ns/sample")
+					b.ReportMetric(float64(len(data))/float64(len(values)), "B/sample")
+				})
+			}
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	"panedb/internal/topology"
+)
+
+// maxBarrierCount bounds the history, and so the manifest, when epochs are opened
+// much faster than usual.
+const maxBarrierCount = 8192
+
+// barrier is the state of the Store at the end of an epoch.
+type barrier struct {
+	number    uint64
+	watermark int64
+	// cutoff is the oldest visible timestamp.
+	cutoff int64
+	// seriesCount is the first ID created after the barrier.
+	seriesCount SeriesID
+	// appliedAt is local: it decides only when a read becomes an error.
+	appliedAt time.Time
+}
+
+// epochHistory holds the barriers of the readable epochs. Its slice is only
+// appended to and trimmed at the front, so a copy is a snapshot.
+type epochHistory struct {
+	barriers []barrier
+	// expiredNumber is the number of the newest barrier that was dropped.
+	expiredNumber uint64
+}
+
+// noBarrier stands for the start of the log.
+var noBarrier = barrier{cutoff: math.MinInt64}
+
+func (h *epochHistory) getLast() *barrier {
+	if len(h.barriers) == 0 {
+		return &noBarrier
+	}
+	return &h.barriers[len(h.barriers)-1]
+}
+
+// getOldestCutoff returns the oldest timestamp that any readable epoch shows.
+func (h *epochHistory) getOldestCutoff() int64 {
+	if len(h.barriers) == 0 {
+		return math.MinInt64
+	}
+	return h.barriers[0].cutoff
+}
+
+// add appends a barrier and drops those superseded more than retention ago.
+func (h *epochHistory) add(next barrier, retention time.Duration) {
+	h.barriers = append(h.barriers, next)
+	for len(h.barriers) > maxBarrierCount || (len(h.barriers) > 1 && next.appliedAt.Sub(h.barriers[1].appliedAt) > retention) {
+		h.expiredNumber, h.barriers = h.barriers[0].number, h.barriers[1:]
+	}
+}
+
+// find returns the barrier that ends epoch: the first with at least its number.
+func (h *epochHistory) find(epoch topology.Epoch) (barrier, error) {
+	if epoch.Number == 0 && h.expiredNumber == 0 {
+		return noBarrier, nil
+	}
+	if epoch.Number <= h.expiredNumber {
+		return barrier{}, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", epoch.Number, h.expiredNumber+1)
+	}
+	index := sort.Search(len(h.barriers), func(index int) bool { return h.barriers[index].number >= epoch.Number })
+	if index == len(h.barriers) {
+		return barrier{}, ErrEpochUnavailable.Errorf("epoch %d is newer than the last barrier %d", epoch.Number, h.getLast().number)
+	}
+	found := h.barriers[index]
+	if epoch.Watermark > found.watermark {
+		return barrier{}, ErrEpochUnavailable.Errorf("watermark %d of epoch %d is after watermark %d of barrier %d",
+			epoch.Watermark, epoch.Number, found.watermark, found.number)
+	}
+	return found, nil
+}
+
+// ApplyBarrier ends an epoch. It ignores an epoch that is not newer than the last.
+func (s *Store) ApplyBarrier(epoch topology.Epoch) {
+	last := s.epochs.getLast()
+	if epoch.Number <= last.number {
+		return
+	}
+	s.refreshWriterView()
+	next := barrier{number: epoch.Number, watermark: epoch.Watermark, cutoff: s.writer.pendingCutoff, seriesCount: s.writer.nextID, appliedAt: time.Now()}
+	if last.number > 0 {
+		next.watermark = max(next.watermark, last.watermark)
+	}
+	s.retireExpiredSeries(next)
+	s.mutex.Lock()
+	s.epochs.add(next, s.options.EpochRetention)
+	s.mutex.Unlock()
+	s.publishLoad()
+}
+
+// LastBarrier returns the last accepted barrier, or the zero Epoch.
+func (s *Store) LastBarrier() topology.Epoch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := s.epochs.getLast()
+	return topology.Epoch{Number: last.number, Watermark: last.watermark}
+}

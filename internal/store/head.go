@@ -1,0 +1,305 @@
+package store
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"panedb/internal/store/arena"
+	"panedb/internal/store/runs"
+)
+
+const (
+	// chunkLength values and a link fill one cache line.
+	chunkLength = 7
+	// cellPageLength and pageGroupLength are the fan-outs of the table of cells.
+	cellPageLength  = 64
+	pageGroupLength = 1024
+	groupSpan       = cellPageLength * pageGroupLength
+)
+
+// head holds uncompressed samples in arrival order.
+//
+//	series ID -> cell -> node  -> parent -> ...    timestamps, shared between series
+//	                  -> chunk -> previous -> ...  values of this series
+//
+// The nodes form a trie of timestamp sequences. The series of one scrape take the
+// same path, so a scrape costs one node, and a series with its own timestamps or
+// with a gap takes its own branch. Nodes and values are immutable once a cell
+// refers to them, so readers need no lock.
+type head struct {
+	resource
+	// sequence orders the head among checkpoints: checkpoint n writes the heads below n.
+	sequence uint64
+
+	groups    atomic.Pointer[[]*pageGroup]
+	cellPages arena.Arena[[cellPageLength]atomic.Uint64]
+	nodes     arena.Arena[timelineNode]
+	chunks    arena.Arena[valueChunk]
+	// lateLog lists the late samples in arrival order, and so by ascending tag.
+	lateLog   arena.Arena[lateEntry]
+	lateCount atomic.Uint32
+
+	// histograms holds encoded histograms. The value of a histogram sample is its index.
+	histogramMutex sync.RWMutex
+	histograms     [][]byte
+	hasHistograms  atomic.Bool
+
+	minTime, maxTime atomic.Int64
+	publishedSize    atomic.Int64
+
+	// The remaining fields belong to the writer until the head is frozen.
+
+	// branches holds the children that are not the firstChild of their parent.
+	branches map[branchKey]uint32
+	// heapSize estimates the bytes of branches and histograms.
+	heapSize                 int
+	seriesCount, sampleCount int
+	// searchSteps counts the nodes visited to find duplicates.
+	searchSteps int
+}
+
+// pageGroup holds references into head.cellPages.
+type pageGroup [pageGroupLength]atomic.Uint32
+
+// cellState is the content of a cell: the references of the newest node and chunk
+// of a series, or 0 if the series has no sample in the head.
+type cellState uint64
+
+func newCellState(node, chunk uint32) cellState { return cellState(node)<<32 | cellState(chunk) }
+func (c cellState) getNode() uint32             { return uint32(c >> 32) }
+func (c cellState) getChunk() uint32            { return uint32(c) }
+
+// timelineNode is the last sample of a sequence of timestamps.
+type timelineNode struct {
+	sampleKey
+	// maxTime is the greatest timestamp of the sequence.
+	maxTime int64
+	parent  uint32
+	// position is the number of samples before this one.
+	position uint32
+	// firstChild is used only by the writer.
+	firstChild uint32
+}
+
+// sampleKey is everything that series share about a sample.
+type sampleKey struct {
+	timestamp int64
+	// attributes is the late tag, or 0, shifted left by one, plus 1 for a histogram.
+	attributes uint64
+}
+
+func (k sampleKey) getTag() uint64    { return k.attributes >> 1 }
+func (k sampleKey) isHistogram() bool { return k.attributes&1 != 0 }
+
+type branchKey struct {
+	sampleKey
+	parent uint32
+}
+
+type valueChunk struct {
+	previous uint32
+	values   [chunkLength]float64
+}
+
+type lateEntry struct {
+	id   SeriesID
+	node uint32
+}
+
+func newHead(sequence uint64) *head {
+	h := &head{sequence: sequence}
+	h.groups.Store(new([]*pageGroup))
+	h.minTime.Store(math.MaxInt64)
+	h.maxTime.Store(math.MinInt64)
+	h.free = func() {
+		h.cellPages.Free()
+		h.nodes.Free()
+		h.chunks.Free()
+		h.lateLog.Free()
+	}
+	return h
+}
+
+func (h *head) overlaps(minTime, maxTime int64) bool {
+	first, last := h.minTime.Load(), h.maxTime.Load()
+	return first <= last && first <= maxTime && last >= minTime
+}
+
+// getSize returns the memory in use. Only the writer may call it.
+func (h *head) getSize() int {
+	return h.cellPages.Size() + h.nodes.Size() + h.chunks.Size() + h.lateLog.Size() + h.heapSize
+}
+
+// findCell returns the cell of a series, or nil if its page does not exist.
+func (h *head) findCell(id SeriesID) *atomic.Uint64 {
+	groups := *h.groups.Load()
+	if int(id/groupSpan) >= len(groups) || groups[id/groupSpan] == nil {
+		return nil
+	}
+	page := groups[id/groupSpan][id/cellPageLength%pageGroupLength].Load()
+	if page == 0 {
+		return nil
+	}
+	return &h.cellPages.Get(page)[id%cellPageLength]
+}
+
+func (h *head) loadCell(id SeriesID) cellState {
+	if cell := h.findCell(id); cell != nil {
+		return cellState(cell.Load())
+	}
+	return 0
+}
+
+// createCell adds the page of a series for which findCell returned nil.
+func (h *head) createCell(id SeriesID) *atomic.Uint64 {
+	groups, index := *h.groups.Load(), int(id/groupSpan)
+	if index >= len(groups) || groups[index] == nil {
+		extended := make([]*pageGroup, max(len(groups), index+1))
+		copy(extended, groups)
+		extended[index] = new(pageGroup)
+		h.groups.Store(&extended)
+		groups = extended
+	}
+	groups[index][id/cellPageLength%pageGroupLength].Store(h.cellPages.Allocate())
+	return h.findCell(id)
+}
+
+// listSeries returns the series with a sample at or after minTime.
+func (h *head) listSeries(minTime int64) runs.List {
+	var list runs.List
+	includesAll := minTime <= h.minTime.Load()
+	for groupIndex, group := range *h.groups.Load() {
+		for pageIndex := 0; group != nil && pageIndex < pageGroupLength; pageIndex++ {
+			page := group[pageIndex].Load()
+			if page == 0 {
+				continue
+			}
+			cells, firstID := h.cellPages.Get(page), SeriesID(groupIndex*groupSpan+pageIndex*cellPageLength)
+			for index := range cells {
+				if state := cellState(cells[index].Load()); state != 0 && (includesAll || h.nodes.Get(state.getNode()).maxTime >= minTime) {
+					list = list.AppendID(firstID + SeriesID(index))
+				}
+			}
+		}
+	}
+	return list
+}
+
+// filterSeries returns the candidates that have a sample in the head.
+func (h *head) filterSeries(candidates runs.List) runs.List {
+	var list runs.List
+	for id := range candidates.All {
+		if h.loadCell(id) != 0 {
+			list = list.AppendID(id)
+		}
+	}
+	return list
+}
+
+// findTimestamp returns the node with timestamp in the sequence that ends at node, or nil.
+func (h *head) findTimestamp(node uint32, timestamp int64) *timelineNode {
+	for node != 0 {
+		current := h.nodes.Get(node)
+		if current.maxTime < timestamp {
+			break
+		}
+		if current.timestamp == timestamp {
+			return current
+		}
+		node = current.parent
+		h.searchSteps++
+	}
+	return nil
+}
+
+// loadValue returns the value of the sample of a series at one of its nodes.
+func (h *head) loadValue(state cellState, node *timelineNode) float64 {
+	chunk := h.chunks.Get(state.getChunk())
+	for range h.nodes.Get(state.getNode()).position/chunkLength - node.position/chunkLength {
+		chunk = h.chunks.Get(chunk.previous)
+	}
+	return chunk.values[node.position%chunkLength]
+}
+
+// extendTimeline returns the child of parent for key, creating it if needed.
+func (h *head) extendTimeline(parent uint32, key sampleKey) uint32 {
+	child := timelineNode{sampleKey: key, maxTime: key.timestamp, parent: parent}
+	if parent != 0 {
+		node := h.nodes.Get(parent)
+		child.maxTime, child.position = max(node.maxTime, key.timestamp), node.position+1
+		if node.firstChild == 0 {
+			node.firstChild = h.addNode(child)
+		}
+		if h.nodes.Get(node.firstChild).sampleKey == key {
+			return node.firstChild
+		}
+	}
+	reference, found := h.branches[branchKey{key, parent}]
+	if !found {
+		if h.branches == nil {
+			h.branches = map[branchKey]uint32{}
+		}
+		reference = h.addNode(child)
+		h.branches[branchKey{key, parent}] = reference
+		h.heapSize += 64
+	}
+	return reference
+}
+
+func (h *head) addNode(node timelineNode) uint32 {
+	if node.timestamp < h.minTime.Load() {
+		h.minTime.Store(node.timestamp)
+	}
+	if node.timestamp > h.maxTime.Load() {
+		h.maxTime.Store(node.timestamp)
+	}
+	reference := h.nodes.Allocate()
+	*h.nodes.Get(reference) = node
+	return reference
+}
+
+// addValue writes value at slot and then publishes it by moving cell to node.
+func (h *head) addValue(cell *atomic.Uint64, state cellState, node, slot uint32, value float64) {
+	chunk := state.getChunk()
+	if slot == 0 {
+		chunk = h.chunks.Allocate()
+		h.chunks.Get(chunk).previous = state.getChunk()
+	}
+	h.chunks.Get(chunk).values[slot] = value
+	cell.Store(uint64(newCellState(node, chunk)))
+}
+
+func (h *head) addLateEntry(id SeriesID, node uint32) {
+	reference := h.lateLog.Allocate()
+	*h.lateLog.Get(reference) = lateEntry{id, node}
+	h.lateCount.Store(reference)
+}
+
+// visitLateSamples calls visit for each late sample with a tag of at least minTag.
+func (h *head) visitLateSamples(minTag uint64, visit func(SeriesID, lateSample)) {
+	for reference := h.lateCount.Load(); reference > 0; reference-- {
+		entry := h.lateLog.Get(reference)
+		key := h.nodes.Get(entry.node).sampleKey
+		if key.getTag() < minTag {
+			return
+		}
+		visit(entry.id, lateSample{key.timestamp, key.getTag()})
+	}
+}
+
+// addHistogram stores an encoded histogram and returns the value that refers to it.
+func (h *head) addHistogram(encoded []byte) float64 {
+	h.histogramMutex.Lock()
+	defer h.histogramMutex.Unlock()
+	h.hasHistograms.Store(true)
+	h.histograms = append(h.histograms, encoded)
+	h.heapSize += cap(encoded) + 24
+	return float64(len(h.histograms) - 1)
+}
+
+func (h *head) getHistogram(value float64) []byte {
+	h.histogramMutex.RLock()
+	defer h.histogramMutex.RUnlock()
+	return h.histograms[int(value)]
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/tsdb/encoding"
+	"github.com/prometheus/prometheus/tsdb/record"
+
+	"panedb/internal/wire"
+)
+
+// The constructors fail only for invalid options, and start no goroutine without a stream.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+		return encoder
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+		return decoder
+	})
+)
+
+// encodeHistogram returns the form that Prometheus's write-ahead log uses.
+func encodeHistogram(value *histogram.FloatHistogram) []byte {
+	buffer := encoding.Encbuf{B: make([]byte, 0, 64+8*(len(value.PositiveBuckets)+len(value.NegativeBuckets)+len(value.CustomValues)))}
+	record.EncodeFloatHistogram(&buffer, value)
+	return buffer.Get()
+}
+
+func decodeHistogram(encoded []byte) (*histogram.FloatHistogram, error) {
+	buffer, value := encoding.Decbuf{B: encoded}, new(histogram.FloatHistogram)
+	if record.DecodeFloatHistogram(&buffer, value); buffer.Err() != nil {
+		return nil, ErrCorrupt.Errorf("stored histogram: %w", buffer.Err())
+	}
+	return value, nil
+}
+
+// encodeHistogramFrame returns the payload of an opaque frame. Compressed with
+// zstd, it holds for each sample | histogram blob |, or | empty blob | float64 |.
+func encodeHistogramFrame(values []float64, histograms [][]byte) []byte {
+	var encoder wire.Encoder
+	for index, encoded := range histograms {
+		if encoder.Blob(encoded); encoded == nil {
+			encoder.Float64(values[index])
+		}
+	}
+	return getCompressor().EncodeAll(encoder.Bytes, nil)
+}
+
+// decodeHistogramFrame fills values and histograms from the samples after the first skipCount.
+func decodeHistogramFrame(payload []byte, skipCount int, values []float64, histograms [][]byte) error {
+	data, err := getDecompressor().DecodeAll(payload, nil)
+	if err != nil {
+		return fmt.Errorf("histogram frame: %w", err)
+	}
+	decoder := wire.NewDecoder(data)
+	for index := -skipCount; index < len(values); index++ {
+		value, encoded := 0.0, decoder.Blob()
+		if len(encoded) == 0 {
+			value, encoded = decoder.Float64(), nil
+		}
+		if index >= 0 {
+			values[index], histograms[index] = value, encoded
+		}
+	}
+	return decoder.Err()
+}

@@ -1,0 +1,405 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/topology"
+)
+
+const (
+	testStartTime = int64(1_700_000_000_000)
+	minute        = int64(60_000)
+)
+
+// scanSamples collects a Scan and checks the invariants of Samples.
+func scanSamples(reader *Reader, ids []SeriesID, minTime, maxTime int64) (map[SeriesID][]testSample, error) {
+	result, timestampsByToken := map[SeriesID][]testSample{}, map[uint64][]int64{}
+	var violations []error
+	err := reader.Scan(ids, minTime, maxTime, func(index int, samples *Samples) {
+		if previous, found := timestampsByToken[samples.Token]; samples.Token == 0 || (found && !slices.Equal(previous, samples.Timestamps)) {
+			violations = append(violations, fmt.Errorf("token %d stands for %v and %v", samples.Token, previous, samples.Timestamps))
+		}
+		timestampsByToken[samples.Token] = slices.Clone(samples.Timestamps)
+		if !samples.MayHaveNaN && slices.ContainsFunc(samples.Values, math.IsNaN) {
+			violations = append(violations, fmt.Errorf("series %d has a NaN, but MayHaveNaN is false", ids[index]))
+		}
+		collected := []testSample{}
+		for position, timestamp := range samples.Timestamps {
+			sample := testSample{timestamp: timestamp, bits: math.Float64bits(samples.Values[position])}
+			if samples.Histograms != nil && samples.Histograms[position] != nil {
+				sample.bits, sample.isHistogram = math.Float64bits(samples.Histograms[position].Sum), true
+				if !samples.Histograms[position].Equals(newTestHistogram(sample.bits)) || !reader.MayHaveHistograms(minTime, maxTime) {
+					violations = append(violations, fmt.Errorf("series %d has the unexpected histogram %v", ids[index], samples.Histograms[position]))
+				}
+			}
+			collected = append(collected, sample)
+		}
+		result[ids[index]] = collected
+	})
+	return result, errors.Join(append(violations, err)...)
+}
+
+// history applies one random sequence of operations to a Store and to the model.
+type history struct {
+	t         *testing.T
+	random    *rand.Rand
+	directory string
+	options   Options
+	store     *Store
+	model     *model
+
+	now, interval, retention int64
+	// hostGenerations holds the churn counter of each host.
+	hostGenerations []int
+	epochs          []topology.Epoch
+	sent            []sentSample
+
+	// log holds the writer calls since the durable checkpoint, with their checks.
+	log          []func()
+	manifest     []byte
+	files        []string
+	pendingWrite func() ([]byte, []string, error)
+	// pendingLength is the length of log at pendingWrite.
+	pendingLength int
+	selections    []*Selection
+}
+
+type sentSample struct {
+	id SeriesID
+	testSample
+}
+
+var testSelectors = [][]*labels.Matcher{
+	nil,
+	{labels.MustNewMatcher(labels.MatchEqual, "__name__", "metric_1")},
+	{labels.MustNewMatcher(labels.MatchEqual, "__name__", "metric_0"), labels.MustNewMatcher(labels.MatchEqual, "instance", "host-1")},
+	{labels.MustNewMatcher(labels.MatchRegexp, "__name__", "metric_0|metric_2"), labels.MustNewMatcher(labels.MatchNotEqual, "shard", "1")},
+	{labels.MustNewMatcher(labels.MatchEqual, "shard", ""), labels.MustNewMatcher(labels.MatchNotRegexp, "instance", "host-(0|2)")},
+	{labels.MustNewMatcher(labels.MatchNotEqual, "shard", ""), labels.MustNewMatcher(labels.MatchRegexp, "pod", ".*[13]")},
+	{labels.MustNewMatcher(labels.MatchRegexp, "shard", "|2"), labels.MustNewMatcher(labels.MatchRegexp, "missing", ".*")},
+	{labels.MustNewMatcher(labels.MatchEqual, "instance", "host-0"), labels.MustNewMatcher(labels.MatchEqual, "shard", "2"), labels.MustNewMatcher(labels.MatchNotRegexp, "pod", ".*2")},
+	{labels.MustNewMatcher(labels.MatchNotRegexp, "shard", "|1")},
+	{labels.MustNewMatcher(labels.MatchEqual, "missing", "value")},
+}
+
+func TestRandomHistoriesMatchTheModel(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			newHistory(t, seed).run(900)
+		})
+	}
+}
+
+func newHistory(t *testing.T, seed uint64) *history {
+	random := rand.New(rand.NewPCG(seed, 1))
+	h := &history{
+		t: t, random: random, directory: filepath.Join(t.TempDir(), "store"), now: testStartTime,
+		options:         Options{Lateness: 5 * time.Minute, MinHeadBytes: 1 << (10 + random.IntN(8))},
+		model:           &model{lateness: 5 * minute, idByLabels: map[string]SeriesID{}, retirementCutoff: math.MinInt64},
+		interval:        []int64{2, 15_000, 60_000}[seed%3],
+		hostGenerations: make([]int, 1+random.IntN(4)),
+	}
+	if seed%4 >= 2 {
+		h.retention = 20 * minute
+	}
+	if seed%2 == 1 {
+		h.options.EpochRetention = time.Nanosecond
+	}
+	for _, matchers := range testSelectors {
+		h.selections = append(h.selections, NewSelection(matchers))
+	}
+	h.openStore()
+	t.Cleanup(func() { require.NoError(t, h.store.Close()) })
+	return h
+}
+
+func (h *history) run(operationCount int) {
+	for range operationCount {
+		switch choice := h.random.IntN(100); {
+		case choice < 45:
+			h.appendScrape()
+		case choice < 60:
+			h.appendScattered()
+		case choice < 75:
+			h.applyBarrier()
+		case choice < 85:
+			h.checkRead()
+		case choice < 88:
+			h.hostGenerations[h.random.IntN(len(h.hostGenerations))] = h.random.IntN(12)
+		case choice < 91:
+			h.startCheckpoint()
+		case choice < 98:
+			h.finishCheckpoint()
+		case choice < 99:
+			h.store.background.Wait()
+		default:
+			h.restart()
+		}
+		if h.pendingWrite == nil && h.store.NeedsCheckpoint() {
+			h.startCheckpoint()
+		}
+	}
+}
+
+func (h *history) applyAndLog(call func()) {
+	call()
+	h.log = append(h.log, call)
+}
+
+func (h *history) openStore() {
+	var err error
+	h.store, err = Open(h.directory, h.manifest, h.options)
+	require.NoError(h.t, err)
+}
+
+// restart keeps only the files of the durable checkpoint, and replays the log.
+func (h *history) restart() {
+	require.NoError(h.t, h.store.Close())
+	entries, _ := os.ReadDir(h.directory)
+	for _, entry := range entries {
+		require.Contains(h.t, h.files, entry.Name(), "Close must delete the unlisted files")
+	}
+	h.pendingWrite = nil
+	h.openStore()
+	for _, call := range h.log {
+		call()
+	}
+}
+
+// startCheckpoint abandons any pending checkpoint, as a failed write does.
+func (h *history) startCheckpoint() {
+	h.pendingWrite, h.pendingLength = h.store.Checkpoint(), len(h.log)
+}
+
+func (h *history) finishCheckpoint() {
+	if h.pendingWrite == nil {
+		return
+	}
+	manifest, files, err := h.pendingWrite()
+	require.NoError(h.t, err)
+	for _, name := range h.files {
+		if !slices.Contains(files, name) {
+			require.NoError(h.t, os.Remove(filepath.Join(h.directory, name)))
+		}
+	}
+	h.manifest, h.files, h.log, h.pendingWrite = manifest, files, h.log[h.pendingLength:], nil
+}
+
+// resolveHost returns the IDs of the series of a host, creating the missing ones.
+func (h *history) resolveHost(host int) []SeriesID {
+	var sets []labels.Labels
+	var hashes []serieskey.Hash
+	for index := range 12 + 60*(host/3) {
+		builder := labels.NewBuilder(labels.FromStrings("__name__", fmt.Sprint("metric_", index%3), "instance", fmt.Sprint("host-", host), "job", "test"))
+		if index >= 3 {
+			builder.Set("shard", fmt.Sprint(index/3))
+		}
+		if index%4 != 0 {
+			builder.Set("pod", fmt.Sprint("pod-", host, "-", h.hostGenerations[host]))
+		}
+		sets, hashes = append(sets, builder.Labels()), append(hashes, serieskey.Sum(serieskey.Append(nil, builder.Labels())))
+	}
+	ids := make([]SeriesID, len(sets))
+	h.store.Resolve(hashes, ids)
+	for index, set := range sets {
+		expected, found := h.model.idByLabels[set.String()]
+		if !found {
+			expected = NoSeries
+		}
+		require.Equal(h.t, expected, ids[index])
+		if !found || h.random.IntN(50) == 0 {
+			id := h.model.createSeries(set)
+			h.applyAndLog(func() { require.Equal(h.t, id, h.store.CreateSeries(serieskey.Append(nil, set))) })
+			ids[index] = id
+		}
+		require.Equal(h.t, h.store.ProducerOf(ids[0]), h.store.ProducerOf(ids[index]))
+	}
+	return ids
+}
+
+func (h *history) generateBits(timestamp int64) uint64 {
+	switch h.random.IntN(40) {
+	case 0:
+		return value.StaleNaN
+	case 1:
+		return h.random.Uint64()
+	default:
+		return math.Float64bits(float64((timestamp-testStartTime)/100+h.random.Int64N(3)) / 100)
+	}
+}
+
+func (h *history) appendScrape() {
+	h.now += 1 + h.random.Int64N(h.interval)/int64(len(h.hostGenerations))
+	timestamp := h.now
+	if h.random.IntN(8) == 0 {
+		timestamp -= h.random.Int64N(8 * h.interval)
+	}
+	var batch []sentSample
+	for _, id := range h.resolveHost(h.random.IntN(len(h.hostGenerations))) {
+		if h.random.IntN(30) != 0 {
+			batch = append(batch, sentSample{id, testSample{timestamp, h.generateBits(timestamp), id%29 == 7 && h.random.IntN(5) != 0}})
+		}
+	}
+	h.appendSamples(batch, 0)
+}
+
+// appendScattered sends resent, conflicting and unrelated samples in one batch.
+func (h *history) appendScattered() {
+	var batch []sentSample
+	for range min(h.random.IntN(30), len(h.sent)) {
+		sample := h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(16)))]
+		switch h.random.IntN(6) {
+		case 0:
+			sample.bits = h.generateBits(sample.timestamp)
+		case 1:
+			sample.timestamp += h.random.Int64N(5) - 2
+		case 2:
+			sample.id = SeriesID(h.random.IntN(len(h.model.series) + 2))
+		case 3:
+			batch = append(batch, sample)
+		}
+		batch = append(batch, sample)
+	}
+	h.appendSamples(batch, Flags(h.random.IntN(4)/3))
+}
+
+func (h *history) appendSamples(batch []sentSample, flags Flags) {
+	h.sent = append(h.sent, batch...)
+	var timestamps []int64
+	var ids []SeriesID
+	var values []float64
+	expected := []Outcome{}
+	for _, sample := range batch {
+		if sample.isHistogram {
+			outcome := h.model.appendSample(sample.id, sample.testSample, flags)
+			h.applyAndLog(func() {
+				require.Equal(h.t, outcome, h.store.AppendHistogram(sample.id, sample.timestamp, newTestHistogram(sample.bits), flags))
+			})
+		}
+	}
+	for _, sample := range batch {
+		if !sample.isHistogram {
+			timestamps, ids, values = append(timestamps, sample.timestamp), append(ids, sample.id), append(values, math.Float64frombits(sample.bits))
+			expected = append(expected, h.model.appendSample(sample.id, sample.testSample, flags))
+		}
+	}
+	h.applyAndLog(func() {
+		outcomes := make([]Outcome, len(ids))
+		if len(ids) > 0 && slices.Min(timestamps) == slices.Max(timestamps) {
+			h.store.Append(timestamps[0], ids, values, outcomes, flags)
+		} else {
+			h.store.AppendBatch(timestamps, ids, values, outcomes, flags)
+		}
+		require.Equal(h.t, expected, outcomes)
+	})
+}
+
+// applyBarrier opens one or two epochs. Only the last of them reaches the log.
+func (h *history) applyBarrier() {
+	epoch := topology.Epoch{Watermark: testStartTime}
+	if len(h.epochs) > 0 {
+		epoch = h.epochs[len(h.epochs)-1]
+	}
+	for range 1 + h.random.IntN(6)/5 {
+		epoch = topology.Epoch{Number: epoch.Number + 1, Watermark: max(epoch.Watermark, h.now-h.random.Int64N(2*h.interval))}
+		h.epochs = append(h.epochs, epoch)
+	}
+	cutoff := int64(math.MinInt64)
+	if h.retention > 0 {
+		cutoff = epoch.Watermark - h.retention
+	}
+	h.model.applyBarrier(epoch, cutoff)
+	h.applyAndLog(func() {
+		h.store.SetRetentionCutoff(cutoff)
+		h.store.ApplyBarrier(epoch)
+		h.store.ApplyBarrier(topology.Epoch{Number: epoch.Number, Watermark: math.MaxInt64})
+		require.Equal(h.t, epoch, h.store.LastBarrier())
+	})
+}
+
+func (h *history) checkRead() {
+	if len(h.epochs) == 0 {
+		return
+	}
+	age := h.random.IntN(min(len(h.epochs), 1<<h.random.IntN(7)))
+	epoch := h.epochs[len(h.epochs)-1-age]
+	reader, err := h.store.OpenReader(epoch)
+	if h.options.EpochRetention != 0 && age > 0 && errors.Is(err, ErrEpochUnavailable) {
+		return
+	}
+	require.NoError(h.t, err)
+	defer reader.Close()
+	// What follows the opening of a reader must not change what it reads.
+	h.appendScattered()
+	h.finishCheckpoint()
+
+	minTime, maxTime := int64(math.MinInt64), int64(math.MaxInt64)
+	if h.random.IntN(4) != 0 && len(h.sent) > 0 {
+		maxTime = h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(14)))].timestamp
+		minTime = maxTime - h.random.Int64N(h.interval<<h.random.IntN(8))*int64(min(h.random.IntN(8), 1))
+	}
+	selector := h.random.IntN(len(testSelectors))
+	h.checkSelector(reader, selector, minTime, maxTime)
+
+	from := h.epochs[max(len(h.epochs)-1-age-h.random.IntN(4), 0)]
+	changes, err := reader.LateChanges(from)
+	if h.options.EpochRetention == 0 || !errors.Is(err, ErrEpochUnavailable) {
+		require.NoError(h.t, err)
+		require.Equal(h.t, h.model.listLateChanges(from, epoch), changes)
+	}
+}
+
+func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime int64) {
+	matchers := testSelectors[selector]
+	expected := h.model.readSamples(reader.Epoch(), matchers, minTime, maxTime)
+	ids := reader.Select(matchers, minTime, maxTime)
+	reader.UpdateSelection(h.selections[selector], minTime, maxTime)
+	for _, scanned := range [][]SeriesID{ids, h.selections[selector].IDs} {
+		require.True(h.t, slices.IsSorted(scanned))
+		if scanned = slices.Clone(scanned); h.random.IntN(3) == 0 {
+			scanned = append(scanned, NoSeries, SeriesID(len(h.model.series)))
+			h.random.Shuffle(len(scanned), reflect.Swapper(scanned))
+		}
+		actual, err := scanSamples(reader, scanned, minTime, maxTime)
+		require.NoError(h.t, err)
+		if !maps.EqualFunc(expected, actual, slices.Equal) {
+			require.Equal(h.t, expected, actual)
+		}
+	}
+
+	exact, err := reader.SelectExact(matchers, minTime, maxTime)
+	require.NoError(h.t, err)
+	require.Equal(h.t, slices.AppendSeq([]SeriesID{}, slices.Values(slices.Sorted(maps.Keys(expected)))), exact)
+	names, pods := map[string]bool{}, map[string]bool{}
+	reader.PrefetchLabels(exact)
+	for _, id := range exact {
+		set := h.model.series[id].labels
+		require.Equal(h.t, set, reader.Labels(id))
+		require.Equal(h.t, set.Get("pod"), reader.LabelValue(id, "pod"))
+		set.Range(func(label labels.Label) { names[label.Name] = true })
+		pods[set.Get("pod")] = true
+	}
+	delete(pods, "")
+	actualNames, err := reader.LabelNames(matchers, minTime, maxTime)
+	require.NoError(h.t, err)
+	require.Equal(h.t, slices.Sorted(maps.Keys(names)), actualNames)
+	actualPods, err := reader.LabelValues("pod", matchers, minTime, maxTime)
+	require.NoError(h.t, err)
+	require.Equal(h.t, slices.Sorted(maps.Keys(pods)), actualPods)
+}

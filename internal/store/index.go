@@ -1,0 +1,181 @@
+package store
+
+import (
+	"math/bits"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/runs"
+)
+
+// indexPart is a memtable or a segment: the series of one range of IDs. A pair is
+// a distinct (name, value), numbered within the part. Returned strings and lists
+// are read-only and may point into a mapped file.
+type indexPart interface {
+	// getRange returns the range of IDs. A segment lacks the retired series in it.
+	getRange() runs.Run
+	findMetric(id SeriesID) (metric uint32, found bool)
+	// findProducer and findLabelValue return the zero value for an unknown id.
+	findProducer(id SeriesID) ProducerID
+	findLabelValue(id SeriesID, name string) string
+	appendLabels(buffer []labels.Label, id SeriesID) []labels.Label
+
+	listNames() []string
+	// listPairs returns the number of pairs with name, and a function that maps 0..count-1 to them.
+	listPairs(name string) (count int, getPair func(index int) uint32)
+	findPair(name, value string) (pair uint32, found bool)
+	getPairValue(pair uint32) string
+	getPostings(pair uint32) runs.List
+
+	// visitSeries calls visit for each series in ID order. The part must not be growing.
+	visitSeries(visit func(record *seriesRecord))
+}
+
+// seriesRecord is one series of an indexPart.
+type seriesRecord struct {
+	id       SeriesID
+	hash     serieskey.Hash
+	producer ProducerID
+	// metric is a hash of the metric name. It only groups the rows of a block, so
+	// a collision is harmless.
+	metric uint32
+	// pairs is sorted by name.
+	pairs []uint32
+}
+
+// CreateSeries returns the ID of the series with the canonical key, creating it
+// if needed. It returns NoSeries if key is malformed or all IDs have been used.
+func (s *Store) CreateSeries(key []byte) SeriesID {
+	s.refreshWriterView()
+	w, hash := &s.writer, serieskey.Sum(key)
+	if id, _, _ := w.view.findSeries(hash); id != NoSeries {
+		return id
+	}
+	if w.nextID == NoSeries || !w.memtable.addSeries(key, hash) {
+		return NoSeries
+	}
+	w.nextID++
+	return w.nextID - 1
+}
+
+// ProducerOf returns the producer of a series, or 0 for an unknown id.
+func (s *Store) ProducerOf(id SeriesID) ProducerID {
+	if part := s.writer.view.findIndexPart(id); part != nil {
+		return part.findProducer(id)
+	}
+	return 0
+}
+
+// Resolve sets ids[i] to the series with hashes[i], or to NoSeries. It predicts
+// consecutive IDs and overlaps cache misses, so pass whole batches.
+func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
+	current := s.acquireView()
+	defer current.release()
+	var buffer [resolveBatchLength]int32
+	pending := buffer[:0]
+	// A scrape lists its series in the order in which they were created, so the
+	// row after the last match is tried first. That needs a match to start from,
+	// which is looked up singly: rarely, unless such lookups keep leading to matches.
+	var predicted *segment
+	var row, failureCount int
+	minFailureCount := 4
+	for index, hash := range hashes {
+		if row++; predicted != nil && row < len(predicted.hashes) && predicted.hashes[row] == hash {
+			if id := predicted.getID(row); !current.retired.contains(id) {
+				ids[index], failureCount, minFailureCount = id, 0, 4
+				continue
+			}
+		}
+		failureCount++
+		if len(hashes)-index >= resolveBatchLength && (index == 0 || failureCount >= minFailureCount) {
+			ids[index], predicted, row = current.findSeries(hash)
+			failureCount, minFailureCount = 0, 8*minFailureCount
+			continue
+		}
+		if pending = append(pending, int32(index)); len(pending) == resolveBatchLength {
+			current.resolveBatch(hashes, ids, pending)
+			pending = pending[:0]
+		}
+	}
+	current.resolveBatch(hashes, ids, pending)
+}
+
+// resolveBatchLength is the number of lookups whose cache misses are overlapped.
+const resolveBatchLength = 64
+
+// resolveBatch resolves the hashes at the pending indexes, and overwrites pending.
+func (v *view) resolveBatch(hashes []serieskey.Hash, ids []SeriesID, pending []int32) {
+	for _, segment := range v.lookupOrder {
+		if len(pending) == 0 {
+			return
+		}
+		segment.prefetchHashes(hashes, pending)
+		remaining := pending[:0]
+		for _, index := range pending {
+			if row, found := segment.findHash(hashes[index], v.retired); found {
+				ids[index] = segment.getID(row)
+			} else {
+				remaining = append(remaining, index)
+			}
+		}
+		pending = remaining
+	}
+	for _, index := range pending {
+		ids[index] = v.findInMemtables(hashes[index])
+	}
+}
+
+// findSeries returns the ID of hash or NoSeries, and its location if it is in a segment.
+func (v *view) findSeries(hash serieskey.Hash) (id SeriesID, part *segment, row int) {
+	for _, segment := range v.lookupOrder {
+		if row, found := segment.findHash(hash, v.retired); found {
+			return segment.getID(row), segment, row
+		}
+	}
+	return v.findInMemtables(hash), nil, 0
+}
+
+func (v *view) findInMemtables(hash serieskey.Hash) SeriesID {
+	for _, memtable := range v.memtables {
+		if id, found := memtable.findHash(hash); found && !v.retired.contains(id) {
+			return id
+		}
+	}
+	return NoSeries
+}
+
+// hashTable is an open-addressing table with linear probing. A slot is 0, or
+// holds row + 1 in the bits of rowMask and a fingerprint of the hash in the rest.
+type hashTable struct {
+	slots   []uint32
+	rowMask uint32
+}
+
+func newHashTable(slots []uint32, rowCount int) hashTable {
+	return hashTable{slots, 1<<bits.Len(uint(rowCount)) - 1}
+}
+
+func buildHashTable(hashes []serieskey.Hash) hashTable {
+	table := newHashTable(make([]uint32, 2*len(hashes)+1), len(hashes))
+	for row, hash := range hashes {
+		slot, fingerprint := table.locate(hash)
+		for table.slots[slot] != 0 {
+			slot = table.getNextSlot(slot)
+		}
+		table.slots[slot] = fingerprint | uint32(row+1)
+	}
+	return table
+}
+
+func (t hashTable) locate(hash serieskey.Hash) (slot int, fingerprint uint32) {
+	high, _ := bits.Mul64(hash.Lo, uint64(len(t.slots)))
+	return int(high), uint32(hash.Hi) &^ t.rowMask
+}
+
+func (t hashTable) getNextSlot(slot int) int {
+	if slot+1 == len(t.slots) {
+		return 0
+	}
+	return slot + 1
+}

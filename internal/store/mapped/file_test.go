@@ -1,0 +1,70 @@
+package mapped
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var testFormat = Format{Magic: "PANETST", Version: 1, SectionCount: 3}
+
+func writeTestFile(t testing.TB, numbers []uint64) *File {
+	writer, err := Create(filepath.Join(t.TempDir(), "file"), testFormat)
+	require.NoError(t, err)
+	writer.Append([]byte("ab"))
+	writer.EndSection([]byte("c"))
+	writer.EndSection(nil)
+	writer.EndSection(AsBytes(numbers))
+	file, err := writer.Finish()
+	require.NoError(t, err)
+	t.Cleanup(file.Close)
+	return file
+}
+
+func verifyContent(t testing.TB, path string, content []byte) error {
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := Open(path, testFormat)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.VerifyAll()
+}
+
+func TestSectionsRoundTrip(t *testing.T) {
+	numbers := make([]uint64, 50000)
+	for index := range numbers {
+		numbers[index] = uint64(index) * 77
+	}
+	file := writeTestFile(t, numbers)
+	require.NoError(t, file.VerifyAll())
+	require.Equal(t, []byte("abc"), Section[byte](file, 0))
+	require.Empty(t, Section[uint32](file, 1))
+	require.Equal(t, numbers, Section[uint64](file, 2))
+
+	_, err := Open(file.Path(), Format{Magic: testFormat.Magic, Version: 2, SectionCount: 3})
+	require.ErrorContains(t, err, "version 1, expected")
+	require.NotErrorIs(t, err, ErrInvalid, "a file of another version must not be treated as corrupt")
+}
+
+func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
+	content, err := os.ReadFile(writeTestFile(t, []uint64{1, 2, 3}).Path())
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "corrupt")
+	for offset := range content {
+		require.ErrorIs(t, verifyContent(t, path, content[:offset]), ErrInvalid)
+		content[offset] ^= 1 << (offset % 8)
+		require.ErrorIs(t, verifyContent(t, path, content), ErrInvalid)
+		content[offset] ^= 1 << (offset % 8)
+	}
+	require.NoError(t, verifyContent(t, path, content))
+}
+
+func FuzzOpen(f *testing.F) {
+	content, err := os.ReadFile(writeTestFile(f, []uint64{1}).Path())
+	require.NoError(f, err)
+	f.Add(content)
+	f.Fuzz(func(t *testing.T, content []byte) { _ = verifyContent(t, filepath.Join(t.TempDir(), "file"), content) })
+}

@@ -1,0 +1,95 @@
+package mapped
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+)
+
+// Writer writes the sections of a new file in order. Finish reports any write error.
+type Writer struct {
+	format       Format
+	file         *os.File
+	buffer       *bufio.Writer
+	pages        pageChecksummer
+	size         uint64
+	sectionStart uint64
+	sections     []extent
+}
+
+// pageChecksummer writes to a file and checksums each page.
+type pageChecksummer struct {
+	file      *os.File
+	size      int
+	checksums []uint32
+}
+
+func (p *pageChecksummer) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		if p.size%pageSize == 0 {
+			p.checksums = append(p.checksums, 0)
+		}
+		count, checksum := min(len(rest), pageSize-p.size%pageSize), &p.checksums[len(p.checksums)-1]
+		*checksum = crc32.Update(*checksum, castagnoli, rest[:count])
+		p.size, rest = p.size+count, rest[count:]
+	}
+	return p.file.Write(data)
+}
+
+// Create starts the file at path, which must not exist. The caller must call
+// Finish or Abort.
+func Create(path string, format Format) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	writer := &Writer{format: format, file: file, pages: pageChecksummer{file: file}, sectionStart: headerSize}
+	writer.buffer = bufio.NewWriterSize(&writer.pages, 4*pageSize)
+	writer.Append(append([]byte(format.Magic), format.Version))
+	return writer, nil
+}
+
+// Append adds data to the current section.
+func (w *Writer) Append(data []byte) {
+	_, _ = w.buffer.Write(data) // The buffer keeps the error for Flush.
+	w.size += uint64(len(data))
+}
+
+// EndSection adds data to the current section and starts the next one.
+func (w *Writer) EndSection(data []byte) {
+	w.Append(data)
+	w.sections = append(w.sections, extent{w.sectionStart, w.size - w.sectionStart})
+	var padding [8]byte
+	w.Append(padding[:-w.size%8])
+	w.sectionStart = w.size
+}
+
+// Finish completes and fsyncs the file, but not its directory, and opens it.
+// After an error the file is deleted.
+func (w *Writer) Finish() (*File, error) {
+	err := w.buffer.Flush()
+	if err == nil {
+		tail := append(append([]byte(nil), AsBytes(w.pages.checksums)...), AsBytes(w.sections)...)
+		tail = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(tail, w.size), uint32(len(w.sections)))
+		_, err = w.file.Write(binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli)))
+	}
+	if err == nil {
+		err = errors.Join(w.file.Sync(), w.file.Close())
+	}
+	var file *File
+	if err == nil {
+		file, err = Open(w.file.Name(), w.format)
+	}
+	if err != nil {
+		w.Abort()
+	}
+	return file, err
+}
+
+// Abort deletes the unfinished file.
+func (w *Writer) Abort() {
+	_ = w.file.Close()
+	_ = os.Remove(w.file.Name())
+}

@@ -1,0 +1,208 @@
+package store
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/runs"
+)
+
+const metricNameLabel = "__name__"
+
+// memtable indexes the series created since the last checkpoint. Readers hold its
+// lock for one lookup at a time.
+type memtable struct {
+	firstID SeriesID
+
+	mutex    sync.RWMutex
+	idByHash map[serieskey.Hash]SeriesID
+	rows     []memtableRow
+	// rowPairs holds the pairs of all rows, in row order.
+	rowPairs []uint32
+	pairs    []memtablePair
+	// pairByEncoding is keyed by the bytes of the label in a series key.
+	pairByEncoding map[string]uint32
+	pairsByName    map[string][]uint32
+}
+
+type memtableRow struct {
+	hash     serieskey.Hash
+	producer ProducerID
+	metric   uint32
+	pairsEnd uint32
+}
+
+type memtablePair struct {
+	// name and value are substrings of encoding.
+	encoding, name, value string
+	valueHash             uint64
+	postings              runs.List
+}
+
+func newMemtable(firstID SeriesID) *memtable {
+	return &memtable{firstID: firstID, idByHash: map[serieskey.Hash]SeriesID{}, pairByEncoding: map[string]uint32{}, pairsByName: map[string][]uint32{}}
+}
+
+// addSeries adds a series under the next ID. It returns false if key is malformed.
+func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
+	for rest, ok := key, true; len(rest) > 0; {
+		if _, _, rest, ok = serieskey.Next(rest); !ok {
+			return false
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	id, row := m.firstID+SeriesID(len(m.rows)), memtableRow{hash: hash}
+	previousPairs := m.getRowPairs(id - 1)
+	for position := 0; len(key) > 0; position++ {
+		name, value, rest, _ := serieskey.Next(key)
+		encoding := key[:len(key)-len(rest)]
+		// Consecutive series share most of their labels.
+		var index uint32
+		if position < len(previousPairs) && m.pairs[previousPairs[position]].encoding == string(encoding) {
+			index = previousPairs[position]
+		} else {
+			index = m.internPair(encoding, name, value)
+		}
+		pair := &m.pairs[index]
+		pair.postings = pair.postings.AppendID(id)
+		switch pair.name {
+		case metricNameLabel:
+			row.metric = uint32(pair.valueHash)
+		case "instance":
+			row.producer += pair.valueHash
+		case "job":
+			row.producer += pair.valueHash * hashMultiplier
+		}
+		m.rowPairs, key = append(m.rowPairs, index), rest
+	}
+	row.pairsEnd = uint32(len(m.rowPairs))
+	m.rows, m.idByHash[hash] = append(m.rows, row), id
+	return true
+}
+
+func (m *memtable) internPair(encoding, name, value []byte) uint32 {
+	if index, found := m.pairByEncoding[string(encoding)]; found {
+		return index
+	}
+	index, pair := uint32(len(m.pairs)), memtablePair{encoding: string(encoding), valueHash: xxh3.Hash(value)}
+	pair.name = pair.encoding[bytes.Index(encoding, name):][:len(name)]
+	pair.value = pair.encoding[len(encoding)-len(value):]
+	m.pairs, m.pairByEncoding[pair.encoding] = append(m.pairs, pair), index
+	m.pairsByName[pair.name] = append(m.pairsByName[pair.name], index)
+	return index
+}
+
+// getRowPairs returns the pairs of a series, or nil. The caller holds the lock.
+func (m *memtable) getRowPairs(id SeriesID) []uint32 {
+	row, start := int(id)-int(m.firstID), uint32(0)
+	if row < 0 || row >= len(m.rows) {
+		return nil
+	}
+	if row > 0 {
+		start = m.rows[row-1].pairsEnd
+	}
+	return m.rowPairs[start:m.rows[row].pairsEnd]
+}
+
+func (m *memtable) findRow(id SeriesID) (row memtableRow, found bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if index := int(id - m.firstID); index < len(m.rows) {
+		return m.rows[index], true
+	}
+	return memtableRow{}, false
+}
+
+func (m *memtable) findHash(hash serieskey.Hash) (SeriesID, bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	id, found := m.idByHash[hash]
+	return id, found
+}
+
+func (m *memtable) getRange() runs.Run {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return runs.Run{Start: m.firstID, End: m.firstID + SeriesID(len(m.rows))}
+}
+
+func (m *memtable) findMetric(id SeriesID) (uint32, bool) {
+	row, found := m.findRow(id)
+	return row.metric, found
+}
+
+func (m *memtable) findProducer(id SeriesID) ProducerID {
+	row, _ := m.findRow(id)
+	return row.producer
+}
+
+func (m *memtable) findLabelValue(id SeriesID, name string) string {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, pair := range m.getRowPairs(id) {
+		if m.pairs[pair].name == name {
+			return m.pairs[pair].value
+		}
+	}
+	return ""
+}
+
+func (m *memtable) appendLabels(buffer []labels.Label, id SeriesID) []labels.Label {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, pair := range m.getRowPairs(id) {
+		buffer = append(buffer, labels.Label{Name: m.pairs[pair].name, Value: m.pairs[pair].value})
+	}
+	return buffer
+}
+
+func (m *memtable) listNames() []string {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.Collect(maps.Keys(m.pairsByName))
+}
+
+func (m *memtable) listPairs(name string) (int, func(int) uint32) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	pairs := m.pairsByName[name]
+	return len(pairs), func(index int) uint32 { return pairs[index] }
+}
+
+func (m *memtable) findPair(name, value string) (uint32, bool) {
+	var buffer [128]byte
+	encoding := serieskey.AppendLabel(buffer[:0], name, value)
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	pair, found := m.pairByEncoding[string(encoding)]
+	return pair, found
+}
+
+func (m *memtable) getPairValue(pair uint32) string {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.pairs[pair].value
+}
+
+// getPostings returns a copy, because the writer extends the last run in place.
+func (m *memtable) getPostings(pair uint32) runs.List {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.Clone(m.pairs[pair].postings)
+}
+
+func (m *memtable) visitSeries(visit func(*seriesRecord)) {
+	var record seriesRecord
+	for index, row := range m.rows {
+		id := m.firstID + SeriesID(index)
+		record = seriesRecord{id: id, hash: row.hash, producer: row.producer, metric: row.metric, pairs: m.getRowPairs(id)}
+		visit(&record)
+	}
+}

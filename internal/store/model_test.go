@@ -1,0 +1,135 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/topology"
+)
+
+// testSample is comparable. For a histogram, bits holds its sum.
+type testSample struct {
+	timestamp   int64
+	bits        uint64
+	isHistogram bool
+}
+
+func newTestHistogram(bits uint64) *histogram.FloatHistogram {
+	return &histogram.FloatHistogram{
+		Schema: 2, Count: 5, ZeroCount: 1, ZeroThreshold: 0.001, Sum: math.Float64frombits(bits),
+		PositiveSpans: []histogram.Span{{Offset: -1, Length: 2}}, PositiveBuckets: []float64{1, 3},
+	}
+}
+
+type modelSample struct {
+	testSample
+	// barrierCount is the number of barriers before the append.
+	barrierCount int
+}
+
+type modelSeries struct {
+	labels    labels.Labels
+	samples   map[int64]modelSample
+	isRetired bool
+}
+
+type modelBarrier struct {
+	epoch  topology.Epoch
+	cutoff int64
+}
+
+// model is the specification of a Store: it keeps every sample with its log position.
+type model struct {
+	lateness         int64
+	series           []*modelSeries
+	idByLabels       map[string]SeriesID
+	barriers         []modelBarrier
+	retirementCutoff int64
+}
+
+func (m *model) createSeries(set labels.Labels) SeriesID {
+	id, found := m.idByLabels[set.String()]
+	if !found {
+		id = SeriesID(len(m.series))
+		m.idByLabels[set.String()] = id
+		m.series = append(m.series, &modelSeries{labels: set, samples: map[int64]modelSample{}})
+	}
+	return id
+}
+
+func (m *model) appendSample(id SeriesID, sample testSample, flags Flags) Outcome {
+	last := modelBarrier{topology.Epoch{Watermark: math.MinInt64 / 2}, math.MinInt64}
+	if len(m.barriers) > 0 {
+		last = m.barriers[len(m.barriers)-1]
+	}
+	if sample.timestamp < last.cutoff {
+		return TooLate
+	}
+	if int(id) >= len(m.series) || m.series[id].isRetired {
+		return Retry
+	}
+	if stored, found := m.series[id].samples[sample.timestamp]; found {
+		if stored.testSample == sample {
+			return Duplicate
+		}
+		return Conflict
+	}
+	if flags&BypassLateness == 0 && last.epoch.Watermark-sample.timestamp > m.lateness {
+		return TooLate
+	}
+	m.series[id].samples[sample.timestamp] = modelSample{sample, len(m.barriers)}
+	return Saved
+}
+
+func (m *model) applyBarrier(epoch topology.Epoch, cutoff int64) {
+	m.barriers = append(m.barriers, modelBarrier{epoch, cutoff})
+	if m.retirementCutoff == math.MinInt64 {
+		m.retirementCutoff = cutoff
+	}
+	if cutoff-m.retirementCutoff < max((epoch.Watermark-cutoff)/8, minRetirementInterval) {
+		return
+	}
+	m.retirementCutoff = cutoff
+	for _, series := range m.series {
+		if !series.isRetired && !slices.ContainsFunc(slices.Collect(maps.Keys(series.samples)), func(timestamp int64) bool { return timestamp >= cutoff }) {
+			series.isRetired = true
+			delete(m.idByLabels, series.labels.String())
+		}
+	}
+}
+
+// readSamples returns the samples of the matching series that epoch shows in the range.
+func (m *model) readSamples(epoch topology.Epoch, matchers []*labels.Matcher, minTime, maxTime int64) map[SeriesID][]testSample {
+	barrierIndex := slices.IndexFunc(m.barriers, func(b modelBarrier) bool { return b.epoch.Number >= epoch.Number })
+	minTime, maxTime = max(minTime, m.barriers[barrierIndex].cutoff), min(maxTime, epoch.Watermark)
+	result := map[SeriesID][]testSample{}
+	for index, series := range m.series {
+		if slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(series.labels.Get(matcher.Name)) }) {
+			continue
+		}
+		id := SeriesID(index)
+		for timestamp, sample := range series.samples {
+			if sample.barrierCount <= barrierIndex && timestamp >= minTime && timestamp <= maxTime {
+				result[id] = append(result[id], sample.testSample)
+			}
+		}
+		slices.SortFunc(result[id], func(a, b testSample) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	}
+	return result
+}
+
+func (m *model) listLateChanges(from, to topology.Epoch) (changes []LateChange) {
+	before, after := m.readSamples(from, nil, math.MinInt64, math.MaxInt64), m.readSamples(to, nil, math.MinInt64, from.Watermark)
+	for _, id := range slices.Sorted(maps.Keys(after)) {
+		added := slices.DeleteFunc(after[id], func(sample testSample) bool { return slices.Contains(before[id], sample) })
+		if len(added) > 0 {
+			changes = append(changes, LateChange{id, added[0].timestamp, added[len(added)-1].timestamp})
+		}
+	}
+	return changes
+}

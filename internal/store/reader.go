@@ -1,0 +1,183 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/topology"
+)
+
+// Reader reads one epoch. It is safe for concurrent use. Time ranges are inclusive.
+// It keeps heads and files alive that the Store has replaced, so close it soon.
+type Reader struct {
+	store *Store
+	view  *view
+	epoch topology.Epoch
+	// barrier ended the epoch. Late tags up to expiredNumber may have been dropped.
+	barrier       barrier
+	expiredNumber uint64
+	// retired holds only series that were already retired at the epoch.
+	retired  *retiredSet
+	isClosed atomic.Bool
+}
+
+// OpenReader opens a view of exactly the samples of epoch: those appended before
+// the first barrier with at least its number, from that barrier's retention
+// cutoff up to epoch.Watermark.
+func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkUsable(); err != nil {
+		return nil, err
+	}
+	found, err := s.epochs.find(epoch)
+	if err != nil {
+		return nil, err
+	}
+	current := s.current.Load()
+	current.retain()
+	reader := &Reader{store: s, view: current, epoch: epoch, barrier: found, expiredNumber: s.epochs.expiredNumber, retired: current.retired}
+	if found.number < current.retired.epoch {
+		reader.retired = &retiredSet{}
+	}
+	return reader, nil
+}
+
+// Close releases the Reader. No other method may be running or be called afterwards.
+func (r *Reader) Close() {
+	if !r.isClosed.Swap(true) {
+		r.view.release()
+		r.view = nil
+	}
+}
+
+// Epoch returns the epoch of the Reader.
+func (r *Reader) Epoch() topology.Epoch { return r.epoch }
+
+// clampRange limits a range to what the epoch shows. The result may be empty.
+func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {
+	if r.epoch.Number == 0 {
+		return 1, 0
+	}
+	return max(minTime, r.barrier.cutoff), min(maxTime, r.epoch.Watermark)
+}
+
+// readerScan holds the buffers of one Reader.Scan.
+type readerScan struct {
+	scanner
+	// visible is a series without the late samples that the epoch does not show.
+	visible    scannedSeries
+	histograms []*histogram.FloatHistogram
+}
+
+var scanPool = sync.Pool{New: func() any { return new(readerScan) }}
+
+// Scan calls visit, in order, for each ids[index] that has samples in the range.
+// Any IDs are allowed; ascending IDs of one metric are fastest. After an error,
+// the caller must discard what was visited.
+func (r *Reader) Scan(ids []SeriesID, minTime, maxTime int64, visit func(index int, samples *Samples)) error {
+	return r.scanVisible(ids, minTime, maxTime, false, visit)
+}
+
+func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) error {
+	state := scanPool.Get().(*readerScan)
+	defer scanPool.Put(state)
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	state.reset(r.view, r.view.blocks, r.view.heads, minTime, maxTime, r.epoch.Number)
+	state.skipValues = skipValues
+	return r.store.recordError(state.scan(ids, nil, func(index int, series *scannedSeries) {
+		if len(series.late) > 0 {
+			if series = state.hideLateSamples(series); len(series.Timestamps) == 0 {
+				return
+			}
+		}
+		if series.Histograms = nil; series.histograms != nil {
+			series.Histograms = state.decodeHistograms(series.histograms)
+		}
+		if state.err == nil {
+			visit(index, &series.Samples)
+		}
+	}))
+}
+
+// hideLateSamples returns series without series.late, which is newer than the epoch.
+func (s *readerScan) hideLateSamples(series *scannedSeries) *scannedSeries {
+	hidden, visible := series.late, &s.visible
+	slices.SortFunc(hidden, func(a, b lateSample) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	visible.Timestamps, visible.Values, visible.histograms = visible.Timestamps[:0], visible.Values[:0], nil
+	for index, timestamp := range series.Timestamps {
+		if len(hidden) > 0 && hidden[0].timestamp == timestamp {
+			hidden = hidden[1:]
+			continue
+		}
+		visible.Timestamps, visible.Values = append(visible.Timestamps, timestamp), append(visible.Values, series.Values[index])
+		if series.histograms != nil {
+			visible.histograms = append(visible.histograms, series.histograms[index])
+		}
+	}
+	// These tokens count down from the maximum, so they differ from the scanner's.
+	visible.Token, visible.MayHaveNaN = visible.Token-1, series.MayHaveNaN
+	return visible
+}
+
+// decodeHistograms returns nil if every element of encoded is nil.
+func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.FloatHistogram) {
+	s.histograms = resize(s.histograms, len(encoded))
+	clear(s.histograms)
+	for index, data := range encoded {
+		if data != nil {
+			value, err := decodeHistogram(data)
+			s.setError(err)
+			s.histograms[index], decoded = value, s.histograms
+		}
+	}
+	return decoded
+}
+
+// MayHaveHistograms is false only if no series has a native histogram in the range.
+func (r *Reader) MayHaveHistograms(minTime, maxTime int64) bool {
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	return slices.ContainsFunc(r.view.blocks, func(b *block) bool { return b.hasHistograms && b.overlaps(minTime, maxTime) }) ||
+		slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.hasHistograms.Load() && h.overlaps(minTime, maxTime) })
+}
+
+// LateChanges returns, ascending by ID, the series with samples at or before
+// from.Watermark that are visible to this Reader and not at from.
+func (r *Reader) LateChanges(from topology.Epoch) ([]LateChange, error) {
+	if r.expiredNumber > 0 && from.Number <= r.expiredNumber {
+		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
+	}
+	minTime, maxTime := r.clampRange(r.barrier.cutoff, from.Watermark)
+	changes := map[SeriesID]LateChange{}
+	add := func(id SeriesID, sample lateSample) {
+		if sample.tag >= r.epoch.Number || sample.timestamp < minTime || sample.timestamp > maxTime {
+			return
+		}
+		change, found := changes[id]
+		if !found {
+			change = LateChange{id, sample.timestamp, sample.timestamp}
+		}
+		changes[id] = LateChange{id, min(change.MinTime, sample.timestamp), max(change.MaxTime, sample.timestamp)}
+	}
+	minTag := max(from.Number, 1)
+	for _, head := range r.view.heads {
+		head.visitLateSamples(minTag, add)
+	}
+	for _, block := range r.view.blocks {
+		if block.maxTag < minTag {
+			continue
+		}
+		if err := block.verifyDirectory(); err != nil {
+			return nil, r.store.recordError(err)
+		}
+		for _, late := range block.lateRows {
+			block.visitLateList(late.list, minTag, func(sample lateSample) { add(block.rows[late.row].id, sample) })
+		}
+	}
+	return slices.SortedFunc(maps.Values(changes), func(a, b LateChange) int { return cmp.Compare(a.ID, b.ID) }), nil
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"panedb/internal/store/runs"
+)
+
+// minRetirementInterval is the least advance of the cutoff between two searches
+// for expired series.
+const minRetirementInterval = int64(10 * time.Minute / time.Millisecond)
+
+// horizon is what no readable epoch needs any longer. It follows checkpoints, not
+// barriers: a file must still hold what a replay from its manifest will look at.
+type horizon struct {
+	// cutoff is the oldest timestamp to keep.
+	cutoff int64
+	// minTag is the lowest late tag to keep. It is at least 1.
+	minTag uint64
+	// retiredIDs holds the series that the index may drop.
+	retiredIDs runs.List
+}
+
+// advance returns the horizon at a checkpoint.
+func (h horizon) advance(state checkpointState) horizon {
+	h.cutoff, h.minTag = state.epochs.getOldestCutoff(), state.epochs.expiredNumber+1
+	if len(state.epochs.barriers) > 0 && state.retired.epoch <= state.epochs.barriers[0].number {
+		h.retiredIDs = state.retired.ids
+	}
+	return h
+}
+
+// SetRetentionCutoff hides the samples before cutoff from the epoch of the next
+// accepted barrier on, and deletes them later. The cutoff never decreases.
+func (s *Store) SetRetentionCutoff(cutoff int64) {
+	s.writer.pendingCutoff = max(s.writer.pendingCutoff, cutoff)
+}
+
+// CutoffForSize returns the retention cutoff that would reduce the files to
+// maxBytes, or math.MinInt64 if they are within it. It never gives up samples
+// within the lateness window, so that writes keep being accepted.
+func (s *Store) CutoffForSize(maxBytes int64) int64 {
+	current := s.acquireView()
+	defer current.release()
+	var size int64
+	for _, file := range current.listFiles() {
+		size += file.file.Size()
+	}
+	cutoff := int64(math.MinInt64)
+	byAge := slices.SortedFunc(slices.Values(current.blocks), func(a, b *block) int { return cmp.Compare(a.maxTime, b.maxTime) })
+	for ; size > maxBytes && len(byAge) > 0; byAge = byAge[1:] {
+		size, cutoff = size-byAge[0].file.Size(), byAge[0].maxTime+1
+	}
+	return min(cutoff, s.LastBarrier().Watermark-s.options.Lateness.Milliseconds())
+}
+
+// retireExpiredSeries removes the series without a sample at or after the cutoff
+// of next, each time the cutoff has advanced by an eighth of the retention. The
+// result depends only on the log, so all replicas keep assigning equal IDs.
+func (s *Store) retireExpiredSeries(next barrier) {
+	w := &s.writer
+	if w.retirementCutoff == math.MinInt64 {
+		w.retirementCutoff = next.cutoff
+	}
+	if next.cutoff-w.retirementCutoff < max((next.watermark-next.cutoff)/8, minRetirementInterval) {
+		return
+	}
+	w.retirementCutoff = next.cutoff
+	expired := runs.FromRange(0, w.nextID)
+	for _, head := range w.view.heads {
+		expired = runs.Subtract(expired, head.listSeries(next.cutoff))
+	}
+	for _, block := range w.view.blocks {
+		live, err := block.listSeries(next.cutoff)
+		if s.recordError(err) != nil {
+			return
+		}
+		expired = runs.Subtract(expired, live)
+	}
+	if slices.Equal(expired, w.view.retired.ids) {
+		return
+	}
+	// Appends check the retired set only for a series that is not in the head.
+	if len(w.head.filterSeries(runs.Subtract(expired, w.view.retired.ids))) > 0 {
+		s.freezeHead()
+	}
+	s.updateView(func(updated *view) { updated.retired = &retiredSet{epoch: next.number, ids: expired} })
+	s.refreshWriterView()
+}

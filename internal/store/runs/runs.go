@@ -1,0 +1,143 @@
+// Package runs implements sets of uint32 as sorted lists of intervals.
+//
+// The series of one host have consecutive IDs, so postings are short in this form,
+// and a List can be used directly from a mapped file. Intersect and Subtract skip
+// ahead exponentially, so their cost follows the smaller operand and the result.
+package runs
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Run is the non-empty interval [Start, End).
+type Run struct{ Start, End uint32 }
+
+// List is an ascending list of runs that neither overlap nor touch.
+type List []Run
+
+// FromRange returns the set [start, end).
+func FromRange(start, end uint32) List {
+	if start >= end {
+		return nil
+	}
+	return List{{start, end}}
+}
+
+// AppendRun adds a run that does not start before the last one. Like the built-in
+// append, it may modify l.
+func (l List) AppendRun(run Run) List {
+	if last := len(l) - 1; last >= 0 && run.Start <= l[last].End {
+		l[last].End = max(l[last].End, run.End)
+		return l
+	}
+	return append(l, run)
+}
+
+// AppendID is AppendRun for one element.
+func (l List) AppendID(id uint32) List { return l.AppendRun(Run{id, id + 1}) }
+
+// Count returns the number of elements.
+func (l List) Count() int {
+	count := 0
+	for _, run := range l {
+		count += int(run.End - run.Start)
+	}
+	return count
+}
+
+// All iterates over the elements in ascending order.
+func (l List) All(yield func(uint32) bool) {
+	for _, run := range l {
+		for id := run.Start; id < run.End; id++ {
+			if !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// Expand returns the elements in ascending order.
+func (l List) Expand() []uint32 {
+	ids := make([]uint32, 0, l.Count())
+	for id := range l.All {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// Contains reports whether id is an element.
+func (l List) Contains(id uint32) bool {
+	l = l.skipTo(id)
+	return len(l) > 0 && l[0].Start <= id
+}
+
+// skipTo drops the runs that end at or before id.
+func (l List) skipTo(id uint32) List {
+	low, high := 0, 1
+	for high <= len(l) && l[high-1].End <= id {
+		low, high = high, 2*high
+	}
+	for high = min(high-1, len(l)); low < high; {
+		if middle := (low + high) / 2; l[middle].End <= id {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return l[low:]
+}
+
+// Intersect returns a new List of the elements that are in both a and b.
+func Intersect(a, b List) List {
+	var result List
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0].End <= b[0].Start:
+			a = a.skipTo(b[0].Start)
+		case b[0].End <= a[0].Start:
+			b = b.skipTo(a[0].Start)
+		default:
+			if result == nil {
+				result = make(List, 0, min(len(a), len(b)))
+			}
+			end := min(a[0].End, b[0].End)
+			result = append(result, Run{max(a[0].Start, b[0].Start), end})
+			if a[0].End == end {
+				a = a[1:]
+			} else {
+				b = b[1:]
+			}
+		}
+	}
+	return result
+}
+
+// Subtract returns a new List of the elements of a that are not in b.
+func Subtract(a, b List) List {
+	var result List
+	for _, run := range a {
+		for b = b.skipTo(run.Start); len(b) > 0 && b[0].Start < run.End; b = b[1:] {
+			if run.Start < b[0].Start {
+				result = append(result, Run{run.Start, b[0].Start})
+			}
+			if run.Start = b[0].End; run.Start >= run.End {
+				break
+			}
+		}
+		if run.Start < run.End {
+			result = append(result, run)
+		}
+	}
+	return result
+}
+
+// Normalize turns runs in any order, which may overlap, into a List, in place.
+func Normalize(unordered []Run) List {
+	slices.SortFunc(unordered, func(a, b Run) int { return cmp.Compare(a.Start, b.Start) })
+	result := List(unordered[:0])
+	for _, run := range unordered {
+		result = result.AppendRun(run)
+	}
+	return result
+}

@@ -1,0 +1,44 @@
+package runs
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const universeSize = 300
+
+func filterUniverse(keep func(id uint32) bool) (list List) {
+	for id := range uint32(universeSize) {
+		if keep(id) {
+			list = list.AppendID(id)
+		}
+	}
+	return list
+}
+
+func generateSet(random *rand.Rand) (members [universeSize]bool, list List) {
+	period, member := 1+random.IntN(100), random.IntN(2) == 0
+	for id := range members {
+		member = member != (random.IntN(period) == 0)
+		members[id] = member
+	}
+	return members, filterUniverse(func(id uint32) bool { return members[id] })
+}
+
+func TestOperationsMatchBooleanArrays(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		inA, a := generateSet(random)
+		inB, b := generateSet(random)
+		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] && inB[id] }), Intersect(a, b))
+		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] && !inB[id] }), Subtract(a, b))
+		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] || inB[id] }), Normalize(slices.Concat(a, b)))
+		require.Equal(t, a, filterUniverse(a.Contains))
+		ids := a.Expand()
+		require.Len(t, ids, a.Count())
+		require.Equal(t, a, filterUniverse(func(id uint32) bool { return slices.Contains(ids, id) }))
+	}
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/store/runs"
+)
+
+// Select returns, ascending, the matching series that may have samples in the
+// range. It can include series that have none.
+func (r *Reader) Select(matchers []*labels.Matcher, minTime, maxTime int64) []SeriesID {
+	return r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime).Expand()
+}
+
+// SelectExact is Select without the series that have no sample in the range.
+func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64) ([]SeriesID, error) {
+	selected, err := r.selectExactRuns(matchers, minTime, maxTime)
+	return selected.Expand(), err
+}
+
+func (r *Reader) selectExactRuns(matchers []*labels.Matcher, minTime, maxTime int64) (runs.List, error) {
+	candidates := r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime)
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	uncertain := candidates
+	for _, block := range r.view.blocks {
+		if block.minTime >= minTime && block.maxTime <= maxTime && block.maxTag < r.epoch.Number {
+			uncertain = runs.Subtract(uncertain, block.idRuns)
+		}
+	}
+	ids := uncertain.Expand()
+	var confirmed runs.List
+	if err := r.scanVisible(ids, minTime, maxTime, true, func(index int, _ *Samples) { confirmed = confirmed.AppendID(ids[index]) }); err != nil {
+		return nil, err
+	}
+	return runs.Subtract(candidates, runs.Subtract(uncertain, confirmed)), nil
+}
+
+// Selection caches the result of Select between readers of one partition, on any
+// replica and in any order of epochs. It is not safe for concurrent use.
+type Selection struct {
+	// IDs is the result of the last UpdateSelection. A change allocates a new slice.
+	IDs []SeriesID
+
+	matchers []*labels.Matcher
+	// matched holds the matching series below matchedEnd, whatever their time
+	// range, except those in the retired set of retiredEpoch.
+	matched      runs.List
+	matchedEnd   SeriesID
+	retiredEpoch uint64
+	// selected is IDs as runs.
+	selected runs.List
+}
+
+// NewSelection returns an empty Selection for matchers.
+func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{matchers: matchers} }
+
+// UpdateSelection sets selection.IDs as Select would and reports whether it
+// changed. It evaluates the matchers only on series that are new since the last call.
+func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) bool {
+	if selection.retiredEpoch != r.retired.epoch {
+		selection.matched, selection.matchedEnd, selection.retiredEpoch = nil, 0, r.retired.epoch
+	}
+	if selection.matchedEnd < r.barrier.seriesCount {
+		for _, run := range r.matchSeries(selection.matchers, selection.matchedEnd) {
+			selection.matched = selection.matched.AppendRun(run)
+		}
+		selection.matchedEnd = r.barrier.seriesCount
+	}
+	selected := r.filterByTime(runs.Intersect(selection.matched, runs.FromRange(0, r.barrier.seriesCount)), minTime, maxTime)
+	if slices.Equal(selected, selection.selected) {
+		return false
+	}
+	selection.selected, selection.IDs = selected, selected.Expand()
+	return true
+}
+
+// filterByTime returns the candidates that are in a block or head that overlaps the range.
+func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
+	if minTime, maxTime = r.clampRange(minTime, maxTime); minTime > maxTime {
+		return nil
+	}
+	absent := candidates
+	for _, block := range slices.Backward(r.view.blocks) {
+		if len(absent) > 0 && block.overlaps(minTime, maxTime) {
+			absent = runs.Subtract(absent, block.idRuns)
+		}
+	}
+	for _, head := range r.view.heads {
+		if len(absent) > 0 && head.overlaps(minTime, maxTime) {
+			absent = runs.Subtract(absent, head.filterSeries(absent))
+		}
+	}
+	if len(absent) == 0 {
+		return candidates
+	}
+	return runs.Subtract(candidates, absent)
+}
+
+// matchSeries returns the matching series of the epoch from firstID on.
+func (r *Reader) matchSeries(matchers []*labels.Matcher, firstID SeriesID) runs.List {
+	var matched runs.List
+	for _, part := range r.view.indexParts {
+		bounds := part.getRange()
+		for _, run := range matchPart(part, matchers, runs.FromRange(max(bounds.Start, firstID), min(bounds.End, r.barrier.seriesCount))) {
+			matched = matched.AppendRun(run)
+		}
+	}
+	if len(r.retired.ids) > 0 {
+		return runs.Subtract(matched, r.retired.ids)
+	}
+	return matched
+}
+
+func isEquality(matcher *labels.Matcher) bool {
+	return matcher.Type == labels.MatchEqual && matcher.Value != ""
+}
+
+// matchPart returns the candidates, all in the range of part, that satisfy matchers.
+// It intersects the shortest postings first and evaluates expressions last.
+func matchPart(part indexPart, matchers []*labels.Matcher, candidates runs.List) runs.List {
+	if len(candidates) == 0 {
+		return nil
+	}
+	postings := make([]runs.List, 0, 8)
+	for _, matcher := range matchers {
+		if isEquality(matcher) {
+			pair, found := part.findPair(matcher.Name, matcher.Value)
+			if !found {
+				return nil
+			}
+			postings = append(postings, part.getPostings(pair))
+		}
+	}
+	slices.SortFunc(postings, func(a, b runs.List) int { return cmp.Compare(len(a), len(b)) })
+	for _, list := range postings {
+		candidates = runs.Intersect(candidates, list)
+	}
+	for _, matcher := range matchers {
+		if len(candidates) > 0 && !isEquality(matcher) && (matcher.Type != labels.MatchRegexp || matcher.Value != ".*") {
+			candidates = applyMatcher(part, matcher, candidates)
+		}
+	}
+	return candidates
+}
+
+// applyMatcher returns the candidates that satisfy matcher. A missing label has the value "".
+func applyMatcher(part indexPart, matcher *labels.Matcher, candidates runs.List) runs.List {
+	// differing holds the candidates whose result is not that of a missing label.
+	var differing []runs.Run
+	matchesMissing := matcher.Matches("")
+	values := matcher.SetMatches()
+	if matcher.Type == labels.MatchNotEqual {
+		values = []string{matcher.Value}
+	}
+	pairCount, getPair := part.listPairs(matcher.Name)
+	switch {
+	case len(values) > 0 && !slices.Contains(values, ""):
+		for _, value := range values {
+			if pair, found := part.findPair(matcher.Name, value); found {
+				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair))...)
+			}
+		}
+	case candidates.Count() < pairCount:
+		for id := range candidates.All {
+			if matcher.Matches(part.findLabelValue(id, matcher.Name)) != matchesMissing {
+				differing = runs.List(differing).AppendID(id)
+			}
+		}
+	default:
+		for index := range pairCount {
+			if pair := getPair(index); matcher.Matches(part.getPairValue(pair)) != matchesMissing {
+				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair))...)
+			}
+		}
+	}
+	if matchesMissing {
+		return runs.Subtract(candidates, runs.Normalize(differing))
+	}
+	return runs.Normalize(differing)
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Store holds one partition replica.
+type Store struct {
+	directory string
+	options   Options
+
+	// mutex guards changes of current, and the fields in this group. It is never
+	// held during I/O.
+	mutex   sync.Mutex
+	current atomic.Pointer[view]
+	// epochs is changed only by the writer, which may read it without the mutex.
+	epochs epochHistory
+	// horizon is what compaction may discard, as of the last checkpoint.
+	horizon      horizon
+	isCompacting bool
+
+	// checkpointMutex is held while a checkpoint is written, and guards this group.
+	checkpointMutex sync.Mutex
+	writtenSequence uint64
+	savedRetired    *retiredSet
+	retiredFileName string
+
+	writer writerState
+
+	activeSeries atomic.Int64
+	overloaded   atomic.Bool
+	corruption   atomic.Pointer[error]
+
+	// lifetime is canceled by Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// writerState is used only by the writer methods.
+type writerState struct {
+	// view is a reference to a recent view, so that appends take no lock.
+	view     *view
+	head     *head
+	memtable *memtable
+	// nextID is the ID of the next new series.
+	nextID SeriesID
+	// pendingCutoff is the retention cutoff of the next barrier.
+	pendingCutoff int64
+	// retirementCutoff is the cutoff at which expired series were last retired.
+	retirementCutoff int64
+	// sealedScanner looks for duplicates in blocks and frozen heads.
+	sealedScanner scanner
+
+	checkpointSequence uint64
+	// checkpointWatermark and checkpointCutoff are the watermark and the horizon's
+	// cutoff at the last checkpoint.
+	checkpointWatermark, checkpointCutoff int64
+	// previousSeriesCount is the number of series in the last frozen head.
+	previousSeriesCount int
+	// staggerSamples, if not 0, is the number of samples per series at which the
+	// first head is sealed. It is random, so that partitions seal at different times.
+	staggerSamples int
+}
+
+// Open opens the checkpoint that manifest describes; nil opens an empty Store.
+// It returns ErrCorrupt if the manifest or a file is invalid. Large block files
+// are verified only as they are read.
+func Open(directory string, manifest []byte, options Options) (*Store, error) {
+	options.Lateness = cmp.Or(options.Lateness, 10*time.Minute)
+	options.EpochRetention = cmp.Or(options.EpochRetention, 10*time.Minute)
+	options.MinHeadBytes = cmp.Or(options.MinHeadBytes, 512<<10)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+
+	state := checkpointState{pendingCutoff: math.MinInt64, retirementCutoff: math.MinInt64, retired: &retiredSet{}}
+	var names fileNames
+	var err error
+	if len(manifest) > 0 {
+		if state, names, err = decodeManifest(manifest); err != nil {
+			return nil, err
+		}
+	}
+	initial, err := openFiles(directory, names, state)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+
+	s := &Store{
+		directory: directory, options: options, epochs: state.epochs,
+		savedRetired: initial.retired, retiredFileName: names.retired,
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.current.Store(initial)
+	s.horizon = s.horizon.advance(state)
+	s.writer = writerState{
+		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
+		checkpointWatermark: state.epochs.getLast().watermark, checkpointCutoff: math.MinInt64,
+		staggerSamples: 3 + rand.IntN(2*chunkLength-2),
+	}
+	if count := len(initial.blocks); count > 0 {
+		s.writer.previousSeriesCount = initial.blocks[count-1].getRowCount()
+	}
+	s.refreshWriterView()
+	s.publishLoad()
+	return s, nil
+}
+
+// Close stops background work and deletes the files that no checkpoint has
+// listed. Open readers stay valid until they are closed.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	s.background.Wait()
+	s.updateView(func(next *view) {
+		*next = view{heads: []*head{newHead(0)}, memtables: []*memtable{newMemtable(0)}, retired: &retiredSet{}}
+	})
+	s.writer.nextID = 0
+	s.refreshWriterView()
+	return nil
+}
+
+// Err returns the ErrCorrupt that the Store has met, or nil. After it, outcomes
+// may differ from those of other replicas, and Checkpoint and OpenReader fail.
+func (s *Store) Err() error {
+	if err := s.corruption.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// recordError classifies err, and keeps it for Err if it reports corruption.
+func (s *Store) recordError(err error) error {
+	if err == nil {
+		return nil
+	}
+	classified := classifyError(err)
+	if errors.Is(classified, ErrCorrupt) && s.corruption.CompareAndSwap(nil, &classified) && s.options.OnCorruption != nil {
+		s.options.OnCorruption(classified)
+	}
+	return classified
+}
+
+// checkUsable returns an error if the Store is closed or corrupt.
+func (s *Store) checkUsable() error {
+	if s.lifetime.Err() != nil {
+		return ErrClosed.Errorf("the store in %s is closed", s.directory)
+	}
+	return s.Err()
+}
+
+// acquireView returns the current view, which the caller must release.
+func (s *Store) acquireView() *view {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.current.Load()
+	current.retain()
+	return current
+}
+
+// updateView replaces the current view by a copy that change has modified, and
+// deletes the unlisted files that change has removed.
+func (s *Store) updateView(change func(next *view)) {
+	s.mutex.Lock()
+	previous := s.current.Load()
+	next := previous.clone()
+	change(next)
+	s.current.Store(next.activate())
+	obsolete := map[*storedFile]bool{}
+	for _, file := range previous.listFiles() {
+		if !file.listed {
+			obsolete[file] = true
+		}
+	}
+	s.mutex.Unlock()
+
+	for _, file := range next.listFiles() {
+		delete(obsolete, file)
+	}
+	for file := range obsolete {
+		if err := os.Remove(file.file.Path()); err != nil && !errors.Is(err, os.ErrNotExist) {
+			s.options.Logger.Warn("cannot delete an obsolete file", "error", err)
+		}
+	}
+	previous.release()
+}
+
+// refreshWriterView moves the writer to the current view.
+func (s *Store) refreshWriterView() {
+	w := &s.writer
+	if w.view == s.current.Load() {
+		return
+	}
+	if w.view != nil {
+		// Unmapping a sealed head takes milliseconds, so the writer does not wait for it.
+		if previous := w.view; s.lifetime.Err() == nil {
+			s.background.Go(previous.release)
+		} else {
+			previous.release()
+		}
+	}
+	w.view = s.acquireView()
+	w.head, w.memtable = w.view.heads[len(w.view.heads)-1], w.view.memtables[len(w.view.memtables)-1]
+}
+
+// Stats returns the current sizes.
+func (s *Store) Stats() Stats {
+	current := s.acquireView()
+	defer current.release()
+	stats := Stats{ActiveSeries: int(s.activeSeries.Load()), BlockCount: len(current.blocks)}
+	for _, head := range current.heads {
+		stats.HeadBytes += head.publishedSize.Load()
+	}
+	for _, block := range current.blocks {
+		stats.BlockBytes += block.file.Size()
+		stats.BlockSamples += block.sampleCount
+	}
+	for _, segment := range current.segments {
+		stats.IndexBytes += segment.file.Size()
+	}
+	stats.IndexedSeries = int(current.memtables[len(current.memtables)-1].getRange().End) - current.retired.ids.Count()
+	return stats
+}
