@@ -24,6 +24,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/rpc"
 	"panedb/internal/summary"
+	"panedb/internal/ui"
 )
 
 // drainTimeout is how long running client requests may take after a stop signal.
@@ -91,6 +92,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))
 	n.server.Handle(api.Read, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	for _, pattern := range ui.Patterns {
+		n.server.Handle(api.Read, pattern, http.HandlerFunc(ui.Serve))
+	}
 	n.started.Store(true)
 	n.config.Logger.Info("Started", "version", buildinfo.Version, "node", n.coordinator.LocalNode(), "clients", listener.Addr(), "peers", n.transport.Address())
 	return nil
