@@ -1,91 +1,257 @@
-// Package coordinator forms the cluster and drives its epochs.
+// Package coordinator forms the cluster, publishes its epochs and places its replicas.
+//
+// A [Service] runs on every node. The one that leads the metadata Raft group is the coordinator.
+// This package connects pure state machines to Raft, the network and the clock:
+//
+//	bootstrap   node identity; founding and joining
+//	metadata    the replicated state and its commands
+//	epoch       the coordinator's rounds (Driver) and each node's part in them (Agent)
+//	allocation  which nodes hold and lead each group
+//
+// docs/epochs.md and docs/cluster.md describe the protocol and its operation.
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
-	"panedb/internal/watermark"
 )
 
-// Published is an epoch that queries may read.
-type Published struct {
-	topology.Epoch
-	Producers        int
-	LaggingProducers int
+// Defaults of Config.
+const (
+	DefaultRetention    = 15 * 24 * time.Hour
+	DefaultReplaceAfter = 10 * time.Minute
+)
+
+// handoverTimeout bounds the leadership transfers of Close.
+const handoverTimeout = time.Second
+
+// Published is an epoch that queries may read, with its count of producers and of lagging ones.
+type Published = metadata.Published
+
+// view is one catalog with its routing map.
+type view struct {
+	catalog *metadata.Catalog
+	routing *topology.Map
 }
 
-// Service runs on every node. It implements topology.View.
-type Service struct{}
+// Service runs on every node. It implements topology.View, and is safe for concurrent use.
+type Service struct {
+	config       Config
+	logger       *slog.Logger
+	metrics      *metrics
+	bootstrapper *bootstrap.Bootstrapper
+	identity     bootstrap.Identity
+	host         *replica.Host
+	isStarted    atomic.Bool // identity and host are set
+
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	spawnMutex sync.Mutex // orders spawn with cancel
+	goroutines sync.WaitGroup
+
+	// view is the newest catalog from any source. state is that of the local replica of the
+	// metadata group, if there is one.
+	view      variable[view]
+	state     variable[metadata.State]
+	published variable[Published]
+	documents variable[map[string]metadata.Document]
+
+	coordinator  variable[*coordinatorLink]
+	agent        agentHost
+	leadership   leadership
+	epochBatcher epochBatcher
+	usage        variable[usage]
+
+	hasJoinedGroups atomic.Bool           // see checkJoined
+	fault           atomic.Pointer[error] // why this node can never become ready
+}
 
 // Start opens the node's identity, or blocks until it has founded or joined a cluster, and then
 // opens the replica host. ctx bounds only the start.
-func Start(ctx context.Context, config Config) (*Service, error) { return nil, errors.ErrUnsupported }
-
-// Close hands over this node's leaderships and closes the replica host, but not the transport.
-func (s *Service) Close() error { return nil }
-
-// Host returns the node's replica host.
-func (s *Service) Host() *replica.Host { return nil }
-
-// LocalNode implements topology.View.
-func (s *Service) LocalNode() topology.NodeID { return 0 }
-
-// Map implements topology.View. It is never nil.
-func (s *Service) Map() *topology.Map { return nil }
-
-// Leader implements topology.View.
-func (s *Service) Leader(partition topology.PartitionID) topology.NodeID { return 0 }
-
-// ReadEpoch returns the newest published epoch, linearizably.
-func (s *Service) ReadEpoch(ctx context.Context) (Published, error) { return Published{}, nil }
-
-// WaitEpoch returns an epoch that was opened after the call and has at least minWatermark.
-func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (Published, error) {
-	return Published{}, nil
+func Start(ctx context.Context, config Config) (*Service, error) {
+	config = config.withDefaults()
+	if config.PartitionCount < 1 || config.ReplicaCount < 1 {
+		return nil, fmt.Errorf("the partition count (%d) and the replica count (%d) must be positive", config.PartitionCount, config.ReplicaCount)
+	}
+	bootstrapper, err := bootstrap.New(bootstrap.Config{
+		Directory: config.Directory, Transport: config.Transport, InitialPeers: config.InitialPeers, Seeds: config.Seeds,
+		ClientAddress: config.ClientAddress, Zone: config.Zone, Logger: config.Logger,
+		PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, PartitionLabel: config.PartitionLabel,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{config: config, logger: config.Logger, bootstrapper: bootstrapper}
+	s.agent.wake, s.leadership.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	s.coordinator.set(newCoordinatorLink(s.ctx, ""))
+	config.Transport.HandleMessage(directiveMethod, s.receiveDirective)
+	if s.identity, err = bootstrapper.Establish(ctx); err == nil {
+		err = s.openHost()
+	}
+	if err != nil {
+		s.cancel()
+		return nil, err
+	}
+	s.metrics = newMetrics(config.Registerer, s)
+	s.registerHandlers()
+	s.isStarted.Store(true)
+	for _, loop := range []func(){s.runAgent, s.runLeadership, s.runRegistration, s.runIdentityWriter, s.runUsageMeter} {
+		s.spawn(loop)
+	}
+	return s, nil
 }
 
-// WaitPublished returns a published epoch whose number is above afterNumber.
-func (s *Service) WaitPublished(ctx context.Context, afterNumber uint64) (Published, error) {
-	return Published{}, nil
+func (c Config) withDefaults() Config {
+	c.PartitionCount = cmp.Or(c.PartitionCount, topology.DefaultPartitionCount)
+	c.ReplicaCount = cmp.Or(c.ReplicaCount, topology.DefaultReplicaCount)
+	c.PartitionLabel = cmp.Or(c.PartitionLabel, topology.DefaultPartitionLabel)
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, DefaultReplaceAfter)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return c
 }
 
-// PutDocument replicates a document to every node. An empty value deletes it.
-func (s *Service) PutDocument(ctx context.Context, key string, value []byte) error { return nil }
-
-// GetDocument returns the local copy of a document (read-only, nil if absent) and a channel that
-// is closed when any document changes.
-func (s *Service) GetDocument(key string) (value []byte, changed <-chan struct{}) { return nil, nil }
-
-// IsCoordinator reports whether this node leads the metadata group.
-func (s *Service) IsCoordinator() bool { return false }
-
-// CoordinatorAddress returns the peer address of the presumed coordinator, or "".
-func (s *Service) CoordinatorAddress() string { return "" }
-
-// Ready returns nil once the node can take writes and answer queries, or the reason why not.
-func (s *Service) Ready() error { return nil }
-
-// Status returns the state of the cluster.
-func (s *Service) Status(ctx context.Context) Status { return Status{} }
-
-// ListLaggingProducers returns up to limit lagging producers, the furthest behind first.
-func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]watermark.LaggingProducer, error) {
-	return nil, nil
-}
-
-// SetDraining starts or cancels moving all replicas off a node.
-func (s *Service) SetDraining(ctx context.Context, node topology.NodeID, draining bool) error {
+// openHost restarts the node's replicas and, on a founder, creates the founding groups.
+func (s *Service) openHost() (err error) {
+	s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return s.identity.Catalog })
+	s.host, err = replica.Open(replica.Config{
+		Node: s.identity.Node, Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
+		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange,
+		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval,
+	})
+	if err != nil {
+		return err
+	}
+	for index, group := range s.identity.Founding.Groups {
+		if !group.HasMember(s.identity.Node) {
+			continue
+		}
+		if err := s.host.CreateGroup(replica.GroupID(index), bootstrap.ListInitialVoters(group)); err != nil {
+			return errors.Join(fmt.Errorf("create %s: %w", replica.GroupID(index), err), s.host.Close())
+		}
+	}
 	return nil
 }
 
-// RemoveNode removes a node that is drained or unreachable, if that can lose no data.
-func (s *Service) RemoveNode(ctx context.Context, node topology.NodeID) error { return nil }
+func (s *Service) openStateMachine(group replica.GroupID, directory string, manifest []byte) (replica.StateMachine, error) {
+	if group == replica.MetadataGroup {
+		return openMetadataMachine(s, manifest)
+	}
+	return s.config.Partitions.Open(group, directory, manifest)
+}
 
-// ForceRemoveNodes declares nodes lost for good, which restarts the groups that wait for them. It
-// needs no coordinator. Unless confirm is set, it only reports what may be lost.
-func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID, confirm bool) (Recovery, error) {
-	return Recovery{}, nil
+func (s *Service) handleReplicaChange(group replica.GroupID) {
+	s.agent.hasReplicaChange.Store(true)
+	signal(s.agent.wake)
+	if group == replica.MetadataGroup {
+		signal(s.leadership.wake)
+	}
+}
+
+// Close hands over this node's leaderships and closes the replica host, but not the transport.
+func (s *Service) Close() error {
+	ctx, cancel := context.WithTimeout(s.ctx, handoverTimeout)
+	defer cancel()
+	if err := s.host.TransferAllLeadership(ctx); err != nil {
+		s.logger.Debug("stopping without a complete leadership transfer", "err", err)
+	}
+	s.spawnMutex.Lock()
+	s.cancel()
+	s.spawnMutex.Unlock()
+	s.goroutines.Wait()
+	return s.host.Close()
+}
+
+// spawn runs task on a goroutine that Close waits for, and reports false if the Service is closed.
+func (s *Service) spawn(task func()) bool {
+	s.spawnMutex.Lock()
+	defer s.spawnMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(task)
+	return true
+}
+
+// Host returns the node's replica host.
+func (s *Service) Host() *replica.Host { return s.host }
+
+// LocalNode implements topology.View.
+func (s *Service) LocalNode() topology.NodeID { return s.identity.Node }
+
+// Map implements topology.View. It is never nil.
+func (s *Service) Map() *topology.Map { return s.view.get().routing }
+
+// Leader implements topology.View. The local replica knows of a new leader first; other nodes use
+// the last reported one or, if it is down, any live replica, which can name the leader.
+func (s *Service) Leader(partition topology.PartitionID) topology.NodeID {
+	if leader := s.host.Leader(replica.PartitionGroup(partition)); leader != 0 {
+		return leader
+	}
+	routing := s.Map()
+	placement := routing.Partitions[partition]
+	isAlive := func(id topology.NodeID) bool { return routing.Nodes[id].Alive }
+	if index := slices.IndexFunc(placement.Replicas, isAlive); index >= 0 && !isAlive(placement.Leader) {
+		return placement.Replicas[index]
+	}
+	return placement.Leader
+}
+
+func (s *Service) getCatalog() *metadata.Catalog { return s.view.get().catalog }
+
+func (s *Service) resolveAddress(id topology.NodeID) string {
+	if id == s.identity.Node {
+		return s.config.Transport.Address()
+	}
+	if node := s.getCatalog().Nodes[id]; node.State != metadata.Lost {
+		return node.PeerAddress
+	}
+	return ""
+}
+
+// installCatalog replaces the view with derive(current catalog), if that is newer.
+func (s *Service) installCatalog(derive func(*metadata.Catalog) *metadata.Catalog) {
+	s.view.update(func(current view) (view, bool) {
+		catalog := derive(current.catalog)
+		if current.catalog != nil && catalog.Version <= current.catalog.Version {
+			return current, false
+		}
+		routing := catalog.BuildMap()
+		if self, found := routing.Nodes[s.identity.Node]; found {
+			// The catalog has the previous address until a node that moved has registered.
+			self.PeerAddress = s.config.Transport.Address()
+			routing.Nodes[self.ID] = self
+		}
+		s.installDocuments(catalog.Documents)
+		s.logCatalogChange(current.catalog, catalog)
+		return view{catalog: catalog, routing: routing}, true
+	})
+}
+
+func (s *Service) logCatalogChange(previous, catalog *metadata.Catalog) {
+	if previous == nil || !s.isStarted.Load() || !s.IsCoordinator() {
+		return
+	}
+	for id, node := range catalog.Nodes {
+		if old := previous.Nodes[id]; old.Alive != node.Alive || old.State != node.State {
+			s.logger.Info("node changed", "node", id, "address", node.PeerAddress, "state", node.State, "alive", node.Alive)
+		}
+	}
+}
+
+func (s *Service) installPublished(published Published) {
+	s.published.update(func(current Published) (Published, bool) { return published, published.Number > current.Number })
 }

@@ -39,8 +39,10 @@ const (
 
 // Config configures a Driver.
 type Config struct {
-	Address      string // the coordinator's peer address
-	Term         uint64
+	Address string // the coordinator's peer address
+	Term    uint64
+	// FirstRound must be above the Round of any earlier Driver of the same Term.
+	FirstRound   uint64
 	Retention    time.Duration
 	ReplaceAfter time.Duration
 }
@@ -104,12 +106,15 @@ func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
 		machine:           watermark.NewMachine(machineConfig, watermark.State{Watermark: state.Opened.Watermark, LiveWatermark: state.Opened.LiveWatermark}, now),
 		awaitedPartitions: map[int]bool{}, awaitedOwners: map[topology.NodeID]bool{},
 	}
-	d.clockOffset, d.startedAt = clock-now, now
+	d.clockOffset, d.startedAt, d.round = clock-now, now, max(config.FirstRound, 1)-1
 	d.members, d.awaitedReports = map[topology.NodeID]*member{}, map[topology.NodeID]bool{}
 	d.groups = make([]groupState, len(state.Catalog.Groups))
 	d.SetCatalog(state.Catalog, now)
 	return d
 }
+
+// Round returns the number of the last round.
+func (d *Driver) Round() uint64 { return d.round }
 
 // Demand makes the next epoch open as soon as possible.
 func (d *Driver) Demand() { d.isDemanded = true }

@@ -103,7 +103,7 @@ func (d *Driver) SetCatalog(catalog *metadata.Catalog, now int64) {
 // Receive records a report.
 func (d *Driver) Receive(report Report, now int64) {
 	member := d.members[report.Node]
-	if member == nil || report.ClusterID != d.catalog.ClusterID || report.Term != d.config.Term || report.Round > d.round {
+	if member == nil || report.ClusterID != d.catalog.ClusterID || report.Term != d.config.Term || report.Round > d.round || report.Round < d.config.FirstRound {
 		return
 	}
 	previous := &member.report

@@ -1,0 +1,215 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// agentHost holds the node's epoch.Agent. Its mutex is never held across a call to the host.
+type agentHost struct {
+	wake             chan struct{}
+	hasReplicaChange atomic.Bool
+
+	mutex     sync.Mutex
+	machine   epoch.Agent
+	transfers []epoch.Transfer
+
+	// reconciledVersion is the catalog version whose targets the host has. Only runAgent uses it.
+	reconciledVersion uint64
+	foreignLogOnce    sync.Once
+}
+
+// run calls action on the Agent and schedules a Step.
+func (a *agentHost) run(action func(machine *epoch.Agent, now int64)) {
+	a.mutex.Lock()
+	action(&a.machine, watermark.MonotonicNow())
+	a.mutex.Unlock()
+	signal(a.wake)
+}
+
+func (a *agentHost) getDirective() (directive epoch.Directive, age time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	directive, heardAt := a.machine.Directive()
+	if directive.Round == 0 {
+		return directive, math.MaxInt64
+	}
+	return directive, time.Duration(watermark.MonotonicNow()-heardAt) * time.Millisecond
+}
+
+func (s *Service) receiveDirective(payload []byte) {
+	directive, err := epoch.DecodeDirective(payload)
+	switch {
+	case err != nil:
+		return
+	case !s.isStarted.Load():
+		s.bootstrapper.Invite(directive.CoordinatorAddress)
+		return
+	case directive.ClusterID != s.identity.Founding.ClusterID:
+		s.agent.foreignLogOnce.Do(func() {
+			s.logger.Error("another cluster expects a member at this node's peer address; to join it, empty the data directory and set it as the seed",
+				"coordinator", directive.CoordinatorAddress, "cluster", directive.ClusterID)
+		})
+		return
+	case directive.To != s.identity.Node:
+		return
+	}
+	if directive.Delta != nil {
+		if delta, err := metadata.Decode[metadata.Delta](directive.Delta); err == nil {
+			s.installCatalog(func(catalog *metadata.Catalog) *metadata.Catalog { return catalog.WithDelta(delta) })
+		}
+	}
+	s.agent.run(func(machine *epoch.Agent, now int64) {
+		if machine.Receive(directive, now) {
+			s.setCoordinator(directive.CoordinatorAddress)
+			if len(directive.Transfers) > 0 {
+				s.agent.transfers = directive.Transfers
+			}
+		}
+	})
+	s.installPublished(directive.Published)
+}
+
+func (s *Service) runAgent() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	s.agent.hasReplicaChange.Store(true)
+	for {
+		select {
+		case <-s.agent.wake:
+		case <-timer.C:
+		case <-s.ctx.Done():
+			return
+		}
+		resetTimer(timer, s.stepAgent())
+	}
+}
+
+func (s *Service) stepAgent() (wakeAt int64) {
+	agent := &s.agent
+	hasReplicaChange := agent.hasReplicaChange.Swap(false)
+	var ledGroups []int
+	if hasReplicaChange {
+		for _, status := range s.host.Statuses() {
+			if status.IsLeader && status.Group != replica.MetadataGroup {
+				ledGroups = append(ledGroups, int(status.Group))
+			}
+		}
+	}
+
+	agent.mutex.Lock()
+	now := watermark.MonotonicNow()
+	if hasReplicaChange {
+		agent.machine.SetLedGroups(ledGroups, now)
+	}
+	effects, transfers := agent.machine.Step(now), agent.transfers
+	directive, _ := agent.machine.Directive()
+	agent.transfers = nil
+	agent.mutex.Unlock()
+
+	s.proposeBarriers(effects.Barriers, effects.Opened)
+	if effects.Advance.Number != 0 {
+		s.startAdvance(effects.Advance)
+	}
+	for _, transfer := range transfers {
+		_ = s.host.TransferLeadership(replica.GroupID(transfer.Group), transfer.Successor) // the next plan retries
+	}
+	if effects.Report != nil {
+		statuses, catalog := s.host.Statuses(), s.getCatalog()
+		s.fillReport(effects.Report, directive.Request, statuses, catalog)
+		s.send(directive.CoordinatorAddress, reportMethod, effects.Report.Encode(nil), s.receiveReport)
+		if catalog.Version >= directive.CatalogVersion {
+			s.reconcileGroups(statuses, catalog)
+		}
+	}
+	return effects.WakeAt
+}
+
+func (s *Service) proposeBarriers(groups []int, opened metadata.Opened) {
+	if len(groups) == 0 {
+		return
+	}
+	cutoff := opened.RetentionCutoff
+	if cutoff == 0 {
+		cutoff = math.MinInt64
+	}
+	command := s.config.Partitions.EncodeBarrier(opened.Epoch, cutoff)
+	for _, group := range groups {
+		done := func(result any, err error) {
+			_, isRefused := result.(error)
+			s.agent.run(func(machine *epoch.Agent, now int64) {
+				machine.CompleteBarrier(group, opened.Number, err == nil && !isRefused, now)
+			})
+		}
+		if err := s.host.Enqueue(replica.GroupID(group), command, done); err != nil {
+			done(nil, err)
+		}
+	}
+	s.host.Flush()
+}
+
+func (s *Service) startAdvance(target topology.Epoch) {
+	s.spawn(func() {
+		if s.config.Advance != nil {
+			s.config.Advance(s.ctx, target)
+		}
+		s.agent.run((*epoch.Agent).CompleteAdvance)
+	})
+}
+
+func (s *Service) fillReport(report *epoch.Report, request watermark.Request, statuses []replica.Status, catalog *metadata.Catalog) {
+	usage := s.usage.get()
+	report.ClusterID, report.Node, report.CatalogVersion = catalog.ClusterID, s.identity.Node, catalog.Version
+	report.CaughtUp, report.DiskBytes, report.SizeCutoff = true, usage.diskBytes, usage.sizeCutoff
+	for _, status := range statuses {
+		report.CaughtUp = report.CaughtUp && status.Err == nil && (status.CaughtUp || !slices.Contains(status.Voters, s.identity.Node))
+		if (!status.IsLeader && len(status.WaitingFor) == 0) || int(status.Group) >= len(catalog.Groups) {
+			continue
+		}
+		group := epoch.GroupReport{Group: int(status.Group), IsLeader: status.IsLeader, Term: status.Term, WaitingFor: status.WaitingFor}
+		if known := catalog.Groups[status.Group]; status.IsLeader && !slices.Equal(status.Voters, known.Replicas) {
+			group.Voters, group.MembershipVersion = status.Voters, status.MembershipVersion
+		}
+		if status.IsLeader && status.Group != replica.MetadataGroup {
+			measured := usage.groups[status.Group]
+			group.Series, group.DiskBytes = measured.series, measured.diskBytes
+			if group.Serving = status.CaughtUp && status.Err == nil; group.Serving {
+				report.Progress.Merge(s.config.Partitions.Progress(status.Group.Partition(), request))
+			}
+		}
+		report.Groups = append(report.Groups, group)
+	}
+	s.agent.mutex.Lock()
+	for index := range report.Groups {
+		report.Groups[index].Barrier = s.agent.machine.GetBarrier(report.Groups[index].Group)
+	}
+	s.agent.mutex.Unlock()
+	report.Clock = time.Now().UnixMilli()
+}
+
+// reconcileGroups moves the groups led here towards the catalog. A new catalog can cancel a move,
+// so then every group gets its target again.
+func (s *Service) reconcileGroups(statuses []replica.Status, catalog *metadata.Catalog) {
+	isNewCatalog := s.agent.reconciledVersion != catalog.Version
+	s.agent.reconciledVersion = catalog.Version
+	for _, status := range statuses {
+		if !status.IsLeader || int(status.Group) >= len(catalog.Groups) {
+			continue
+		}
+		desired := catalog.Groups[status.Group].Desired
+		if isNewCatalog || len(status.Learners) > 0 || !slices.Equal(status.Voters, desired) {
+			if _, err := s.host.Reconcile(status.Group, desired); err != nil {
+				s.logger.Debug("reconciliation postponed", "group", status.Group, "err", err)
+			}
+		}
+	}
+}

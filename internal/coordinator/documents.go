@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/errid"
+)
+
+// MaxDocumentBytes is the size limit of one document.
+const MaxDocumentBytes = 16 << 20
+
+// ErrDocumentTooLarge means that a document is over MaxDocumentBytes.
+var ErrDocumentTooLarge = errid.Define("document-too-large", errid.Limit)
+
+// PutDocument replicates a document to every node. An empty value deletes it. GetDocument on this
+// node returns the new value at once, and on the others after the next round.
+func (s *Service) PutDocument(ctx context.Context, key string, value []byte) error {
+	if len(value) > MaxDocumentBytes {
+		return ErrDocumentTooLarge.Errorf("document %q has %d bytes, the limit is %d", key, len(value), MaxDocumentBytes)
+	}
+	return s.submitCommand(ctx, metadata.Command{PutDocument: &metadata.PutDocument{Key: key, Value: value}})
+}
+
+// GetDocument returns the local copy of a document (read-only, nil if absent) and a channel that
+// is closed when any document changes.
+func (s *Service) GetDocument(key string) (value []byte, changed <-chan struct{}) {
+	documents, changed := s.documents.watch()
+	return documents[key].Value, changed
+}
+
+func (s *Service) installDocuments(documents map[string]metadata.Document) {
+	s.documents.update(func(current map[string]metadata.Document) (map[string]metadata.Document, bool) {
+		return documents, !maps.EqualFunc(current, documents, func(a, b metadata.Document) bool { return a.Version == b.Version })
+	})
+}

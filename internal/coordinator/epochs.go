@@ -1,0 +1,192 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/errid"
+	"panedb/internal/replica"
+	"panedb/internal/watermark"
+	"panedb/internal/wire"
+)
+
+// ErrWatermarkNotReached means that a wait for a watermark timed out.
+var ErrWatermarkNotReached = errid.Define("watermark-not-reached", errid.Unavailable)
+
+// epochReadTimeout bounds one attempt to read the published epoch.
+const epochReadTimeout = 2 * time.Second
+
+// The request of readEpochMethod is empty, and that of waitEpochMethod is this version and a varint
+// watermark. Both replies are this version and epoch.EncodePublished.
+const epochCallVersion = 1
+
+// epochBatcher keeps one epoch read in flight. Callers that arrive meanwhile share the next one:
+// the one in flight may have read the epoch before they were called.
+type epochBatcher struct {
+	mutex     sync.Mutex
+	next      *epochBatch
+	isRunning bool
+}
+
+type epochBatch struct {
+	done      chan struct{}
+	published Published
+	err       error
+}
+
+// ReadEpoch returns the newest published epoch, linearizably. It was opened at most 25 s before.
+func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
+	published, err := s.readEpochBatched(ctx)
+	if err == nil {
+		return published, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	err = s.retry(ctx, func() (err error) {
+		published, err = s.readEpochBatched(ctx)
+		return err
+	})
+	return published, err
+}
+
+func (s *Service) readEpochBatched(ctx context.Context) (Published, error) {
+	batcher := &s.epochBatcher
+	batcher.mutex.Lock()
+	if batcher.next == nil {
+		batcher.next = &epochBatch{done: make(chan struct{})}
+	}
+	batch := batcher.next
+	if !batcher.isRunning {
+		batcher.isRunning = s.spawn(s.runEpochBatches)
+	}
+	isRunning := batcher.isRunning
+	batcher.mutex.Unlock()
+	if !isRunning {
+		return Published{}, replica.ErrClosed
+	}
+	select {
+	case <-batch.done:
+		return batch.published, batch.err
+	case <-ctx.Done():
+		return Published{}, ctx.Err()
+	}
+}
+
+func (s *Service) runEpochBatches() {
+	batcher := &s.epochBatcher
+	for {
+		batcher.mutex.Lock()
+		batch := batcher.next
+		batcher.next, batcher.isRunning = nil, batch != nil
+		batcher.mutex.Unlock()
+		if batch == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, epochReadTimeout)
+		batch.published, batch.err = s.decodeEpochReply(s.callCoordinatorOnce(ctx, readEpochMethod, nil))
+		cancel()
+		close(batch.done)
+	}
+}
+
+// WaitEpoch returns an epoch that was opened after the call and has at least minWatermark. So it
+// holds every sample that was acknowledged before the call.
+func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published Published, err error) {
+	request := wire.Encoder{Bytes: []byte{epochCallVersion}}
+	request.Varint(minWatermark)
+	err = s.retry(ctx, func() (err error) {
+		published, err = s.decodeEpochReply(s.callCoordinatorOnce(ctx, waitEpochMethod, request.Bytes))
+		return err
+	})
+	if _, age := s.agent.getDirective(); errors.Is(err, ErrNoCoordinator) && age < maxDirectiveAge {
+		if current := s.published.get().Watermark; current < minWatermark {
+			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", formatTime(current), formatTime(minWatermark))
+		}
+	}
+	return published, err
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano)
+}
+
+// WaitPublished returns a published epoch whose number is above afterNumber. It is the newest that
+// this node knows, which is not a linearizable read.
+func (s *Service) WaitPublished(ctx context.Context, afterNumber uint64) (Published, error) {
+	ctx, cancel := withCancelFrom(ctx, s.ctx)
+	defer cancel()
+	return s.published.waitUntil(ctx, func(published Published) bool { return published.Number > afterNumber })
+}
+
+func (s *Service) decodeEpochReply(reply []byte, err error) (Published, error) {
+	if err != nil {
+		return Published{}, err
+	}
+	decoder := wire.NewDecoder(reply)
+	decoder.Version("epoch reply", epochCallVersion)
+	return epoch.DecodePublished(decoder), decoder.Finish()
+}
+
+func (s *Service) handleReadEpoch(ctx context.Context, _ []byte) ([]byte, error) {
+	return s.serveEpoch(ctx, func(*leaderTerm, metadata.State) func(Published) bool { return nil })
+}
+
+func (s *Service) handleWaitEpoch(ctx context.Context, request []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(request)
+	decoder.Version("epoch wait", epochCallVersion)
+	minWatermark := decoder.Varint()
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return s.serveEpoch(ctx, func(term *leaderTerm, state metadata.State) func(Published) bool {
+		term.submit(func(driver *epoch.Driver, _ int64) { driver.Demand() })
+		return func(published Published) bool {
+			return published.Number > state.Opened.Number && published.Watermark >= minWatermark
+		}
+	})
+}
+
+// serveEpoch reads the state linearizably, derives an optional condition from it, and returns the
+// first epoch from then on that is fresh and satisfies the condition.
+func (s *Service) serveEpoch(ctx context.Context, getCondition func(*leaderTerm, metadata.State) func(Published) bool) ([]byte, error) {
+	term := s.leadership.term.Load()
+	if term == nil {
+		return nil, ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
+	}
+	if _, err := s.host.ReadIndex(ctx, replica.MetadataGroup); err != nil {
+		return nil, err
+	}
+	condition := getCondition(term, s.state.get())
+	for {
+		state, stateChanged := s.state.watch()
+		if s.isFresh(state.Published.Number) && (condition == nil || condition(state.Published)) {
+			reply := wire.Encoder{Bytes: append(make([]byte, 0, 32), epochCallVersion)}
+			epoch.EncodePublished(&reply, state.Published)
+			return reply.Bytes, nil
+		}
+		select {
+		case <-stateChanged:
+		case <-term.ctx.Done():
+			return nil, ErrNoCoordinator.Errorf("node %d is no longer the coordinator", s.identity.Node)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// isFresh enforces invariant I3. Only the process that opened an epoch can bound its age without
+// comparing clocks, so a new coordinator publishes before it serves.
+func (s *Service) isFresh(number uint64) bool {
+	if recent := s.leadership.freshness.Load(); recent != nil {
+		for _, freshness := range recent {
+			if freshness.Number == number && number != 0 {
+				return watermark.MonotonicNow()-freshness.OpenedAt <= epoch.MaxAge
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"slices"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/errid"
+	"panedb/internal/replica"
+)
+
+// ErrNotReady means that the node cannot yet take writes and answer queries.
+var ErrNotReady = errid.Define("not-ready", errid.Unavailable)
+
+// Ready returns nil once the node can take writes and answer queries, or the reason why not.
+func (s *Service) Ready() error {
+	if fault := s.fault.Load(); fault != nil {
+		return *fault
+	}
+	directive, age := s.agent.getDirective()
+	catalog := s.getCatalog()
+	switch {
+	case catalog.Nodes[s.identity.Node].State == metadata.Lost:
+		return metadata.ErrNodeRemoved.Errorf("node %d was removed from the cluster", s.identity.Node)
+	case age > maxDirectiveAge:
+		return ErrNotReady.Errorf("%s", s.explainCoordinator())
+	case directive.Published.Number == 0:
+		return ErrNotReady.Errorf("the coordinator has not published an epoch yet")
+	case catalog.Version < directive.CatalogVersion || !s.isRegistered():
+		if !s.hasJoinedGroups.Load() {
+			return ErrNotReady.Errorf("the node's copy of the cluster map is not current yet")
+		}
+	}
+	if err := s.checkReplicas(catalog); err != nil {
+		return err
+	}
+	return s.checkJoined(catalog)
+}
+
+// checkReplicas fails while a voting replica on this node cannot serve.
+func (s *Service) checkReplicas(catalog *metadata.Catalog) error {
+	for _, status := range s.host.Statuses() {
+		if int(status.Group) >= len(catalog.Groups) || !slices.Contains(catalog.Groups[status.Group].Replicas, s.identity.Node) {
+			continue
+		}
+		switch {
+		case status.Err != nil:
+			return ErrNotReady.Errorf("the replica of %s failed: %v", status.Group, status.Err)
+		case status.Recovering && len(status.WaitingFor) > 0:
+			return ErrNotReady.Errorf("%s", describeWait(status.Group.String(), status.WaitingFor))
+		case !status.CaughtUp:
+			return ErrNotReady.Errorf("the replica of %s is catching up", status.Group)
+		}
+	}
+	return nil
+}
+
+// checkJoined fails until, for the first time since the start, every group has a leader and this
+// node has the replicas that it joined to take over. Otherwise an operator could stop the next node
+// while a replacement is still empty. Later moves and elections do not make the node unready.
+func (s *Service) checkJoined(catalog *metadata.Catalog) error {
+	if s.hasJoinedGroups.Load() {
+		return nil
+	}
+	self, fullCount := catalog.Nodes[s.identity.Node], min(catalog.ReplicaCount, catalog.CountActiveNodes())
+	for index, group := range catalog.Groups {
+		id := replica.GroupID(index)
+		status, isLocal := s.host.Status(id)
+		if slices.Contains(group.Replicas, self.ID) {
+			if !isLocal || status.Leader == 0 {
+				return ErrNotReady.Errorf("%s has no leader", id)
+			}
+			continue
+		}
+		replacesMember := false
+		for _, member := range group.Replicas {
+			node := catalog.Nodes[member]
+			replacesMember = replacesMember || (node.State == metadata.Lost && node.PeerAddress == self.PeerAddress)
+		}
+		if replacesMember || (len(group.Replicas) < fullCount && self.State == metadata.Active && catalog.CountActiveNodes() <= catalog.ReplicaCount) {
+			return ErrNotReady.Errorf("%s is being copied", id)
+		}
+	}
+	s.hasJoinedGroups.Store(true)
+	return nil
+}

@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+)
+
+// recoveryRequest is the request of recoverMethod.
+type recoveryRequest struct {
+	Lost    []topology.NodeID
+	Confirm bool
+}
+
+// recoveryReply lists a node's replicas of the groups that include a lost node.
+type recoveryReply struct {
+	Node   topology.NodeID
+	Groups []affectedGroup
+}
+
+type affectedGroup struct {
+	Group  replica.GroupID
+	Voters []topology.NodeID
+	// IsStuck is set if the replica has no leader or waits for a lost node.
+	IsStuck bool
+}
+
+// ForceRemoveNodes declares nodes lost for good, which restarts the groups that wait for them. It
+// needs no coordinator. Unless confirm is set, it only reports what may be lost.
+func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID, confirm bool) (Recovery, error) {
+	catalog := s.getCatalog()
+	for _, id := range nodes {
+		if _, found := catalog.Nodes[id]; !found {
+			return Recovery{}, metadata.ErrMembership.Errorf("the cluster has no node %d", id)
+		}
+	}
+	replies := s.broadcastRecovery(ctx, catalog, recoveryRequest{Lost: nodes})
+	for _, id := range nodes {
+		if _, isRunning := replies[id]; isRunning {
+			return Recovery{}, metadata.ErrMembership.Errorf("node %d is running; stop it for good, or run `panedb node drain %d`", id, id)
+		}
+	}
+	recovery, err := assessRecovery(catalog, nodes, replies)
+	if err != nil || !confirm {
+		return recovery, err
+	}
+	s.logger.Warn("removing nodes by force", "nodes", nodes, "risks", recovery.Risks)
+	confirmed := s.broadcastRecovery(ctx, catalog, recoveryRequest{Lost: nodes, Confirm: true})
+	for id := range replies {
+		if _, found := confirmed[id]; !found {
+			return recovery, ErrNoCoordinator.Errorf("node %d did not confirm the removal; run the command again", id)
+		}
+	}
+	for _, id := range nodes {
+		if err := s.submitCommand(ctx, metadata.Command{SetState: &metadata.SetState{Node: id, State: metadata.Lost, Force: true}}); err != nil {
+			return recovery, err
+		}
+	}
+	recovery.Applied = true
+	return recovery, nil
+}
+
+// broadcastRecovery returns the replies of the nodes that are reachable.
+func (s *Service) broadcastRecovery(ctx context.Context, catalog *metadata.Catalog, request recoveryRequest) map[topology.NodeID]recoveryReply {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	replies := map[topology.NodeID]recoveryReply{}
+	for id, node := range catalog.Nodes {
+		if node.State == metadata.Lost || (request.Confirm && slices.Contains(request.Lost, id)) {
+			continue
+		}
+		calls.Go(func() error {
+			if reply, err := inspectNode[recoveryReply](ctx, s, id, recoverMethod, request); err == nil && reply.Node == id {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[id] = reply
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+	return replies
+}
+
+func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (recoveryReply, error) {
+	reply := recoveryReply{Node: s.identity.Node}
+	isLost := func(id topology.NodeID) bool { return slices.Contains(request.Lost, id) }
+	var errs []error
+	for _, status := range s.host.Statuses() {
+		isWaiting := slices.ContainsFunc(status.WaitingFor, isLost)
+		if !isWaiting && !slices.ContainsFunc(status.Voters, isLost) {
+			continue
+		}
+		group := affectedGroup{Group: status.Group, Voters: status.Voters, IsStuck: isWaiting || status.Leader == 0 || isLost(status.Leader)}
+		reply.Groups = append(reply.Groups, group)
+		if !request.Confirm {
+			continue
+		}
+		if status.Group == replica.MetadataGroup && (group.IsStuck || !hasMajorityWithout(group.Voters, request.Lost)) {
+			s.leadership.mustSkipAhead.Store(true)
+			if term := s.leadership.term.Load(); term != nil {
+				term.fail(errors.New("forced recovery of the metadata group"))
+			}
+		}
+		errs = append(errs, s.host.ForceRecover(status.Group, request.Lost))
+	}
+	return reply, errors.Join(errs...)
+}
+
+func listSurvivors(voters, lost []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return slices.Contains(lost, id) })
+}
+
+func hasMajorityWithout(voters, lost []topology.NodeID) bool {
+	return 2*len(listSurvivors(voters, lost)) > len(voters)
+}
+
+// assessRecovery states what removing the lost nodes may lose, or why it cannot be done.
+func assessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]recoveryReply) (Recovery, error) {
+	isStuck := map[replica.GroupID]bool{}
+	for _, reply := range replies {
+		for _, group := range reply.Groups {
+			isStuck[group.Group] = isStuck[group.Group] || group.IsStuck
+		}
+	}
+	recovery := Recovery{Groups: []string{}, Risks: []string{}}
+	var minority, restarted []int
+	for index, group := range catalog.Groups {
+		id, survivors := replica.GroupID(index), listSurvivors(group.Replicas, lost)
+		if len(survivors) == len(group.Replicas) {
+			continue
+		}
+		recovery.Groups = append(recovery.Groups, id.String())
+		if len(survivors) == 0 {
+			return recovery, metadata.ErrMembership.Errorf("all replicas of %s are on the nodes to remove; restore the data directory of one of nodes %s", id, formatNodes(group.Replicas, ", "))
+		}
+		hasMajority := hasMajorityWithout(group.Replicas, lost)
+		if hasMajority && !isStuck[id] {
+			continue
+		}
+		for _, survivor := range survivors {
+			if _, found := replies[survivor]; !found {
+				return recovery, metadata.ErrMembership.Errorf("%s also needs node %d, which is unreachable; restart it, or remove it in the same command", id, survivor)
+			}
+		}
+		switch {
+		case id == replica.MetadataGroup:
+			recovery.Risks = append(recovery.Risks, "the metadata group may lose its last changes to the membership, the placement plan and the rules; epoch numbers jump ahead")
+		case hasMajority:
+			restarted = append(restarted, index-1)
+		default:
+			minority = append(minority, index-1)
+		}
+	}
+	if len(minority) > 0 {
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("a majority of the replicas of %s is lost; acknowledged samples that the survivor had not yet received are lost with them", describePartitions(minority)))
+	}
+	if len(restarted) > 0 {
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the surviving replicas of %s cannot prove that they are current; acknowledged samples are lost only if a survivor's disk was restored from an older copy", describePartitions(restarted)))
+	}
+	return recovery, nil
+}

@@ -1,0 +1,205 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/errid"
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+)
+
+// The rpc methods. Rounds, epoch reads and administration have a lane each, so that a large
+// catalog or document never delays a query.
+const (
+	directiveMethod = "round.directive"
+	reportMethod    = "round.report"
+	readEpochMethod = "epoch.read"
+	waitEpochMethod = "epoch.wait"
+	proposeMethod   = "admin.propose"
+	statusMethod    = "admin.status"
+	laggingMethod   = "admin.lagging"
+	recoverMethod   = "admin.recover"
+)
+
+const (
+	// coordinatorTimeout bounds the retries of a call that needs the coordinator.
+	coordinatorTimeout = 10 * time.Second
+	retryDelay         = 50 * time.Millisecond
+)
+
+// ErrNoCoordinator means that no node could act as the coordinator in time.
+var ErrNoCoordinator = errid.Define("no-coordinator", errid.Unavailable)
+
+// coordinatorLink is the presumed coordinator. Its context ends when another one is known, which
+// cancels the calls that a paused or disconnected coordinator would never answer.
+type coordinatorLink struct {
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+func newCoordinatorLink(ctx context.Context, address string) *coordinatorLink {
+	link := &coordinatorLink{address: address}
+	link.ctx, link.cancel = context.WithCancel(ctx)
+	return link
+}
+
+func (s *Service) setCoordinator(address string) {
+	s.coordinator.update(func(current *coordinatorLink) (*coordinatorLink, bool) {
+		if current.address == address {
+			return current, false
+		}
+		current.cancel()
+		return newCoordinatorLink(s.ctx, address), true
+	})
+}
+
+// CoordinatorAddress returns the peer address of the presumed coordinator, or "".
+func (s *Service) CoordinatorAddress() string { return s.coordinator.get().address }
+
+func (s *Service) registerHandlers() {
+	transport := s.config.Transport
+	transport.HandleMessage(reportMethod, s.receiveReport)
+	transport.Handle(readEpochMethod, s.handleReadEpoch)
+	transport.Handle(waitEpochMethod, s.handleWaitEpoch)
+	handle(s, proposeMethod, s.handleProposal)
+	handle(s, statusMethod, s.handleStatus)
+	handle(s, laggingMethod, s.handleLagging)
+	handle(s, recoverMethod, s.handleRecovery)
+	handle(s, bootstrap.JoinMethod, s.handleJoin)
+}
+
+// send sends a one-way message or, if address is this node's, passes it to receive.
+func (s *Service) send(address, method string, payload []byte, receive func([]byte)) {
+	if address == s.config.Transport.Address() {
+		receive(payload)
+		return
+	}
+	s.config.Transport.Send(address, method, payload)
+}
+
+// handle registers a method whose request and reply use metadata.Encode.
+func handle[Request, Reply any](s *Service, method string, handler func(context.Context, Request) (Reply, error)) {
+	s.config.Transport.Handle(method, func(ctx context.Context, data []byte) ([]byte, error) {
+		request, err := metadata.Decode[Request](data)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := handler(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return metadata.Encode(reply), nil
+	})
+}
+
+// decodeReply decodes the result of a call to a method that handle registered.
+func decodeReply[Reply any](data []byte, err error) (reply Reply, _ error) {
+	if err != nil {
+		return reply, err
+	}
+	return metadata.Decode[Reply](data)
+}
+
+// callCoordinatorOnce calls the presumed coordinator.
+func (s *Service) callCoordinatorOnce(ctx context.Context, method string, request []byte) ([]byte, error) {
+	link := s.coordinator.get()
+	if link.address == "" {
+		return nil, errors.New("no coordinator has contacted this node")
+	}
+	ctx, cancel := withCancelFrom(ctx, link.ctx)
+	defer cancel()
+	return s.config.Transport.Call(ctx, link.address, method, request)
+}
+
+// callCoordinator calls an idempotent method on whichever node is or becomes the coordinator.
+func (s *Service) callCoordinator(ctx context.Context, method string, request []byte) (reply []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	err = s.retry(ctx, func() (err error) {
+		reply, err = s.callCoordinatorOnce(ctx, method, request)
+		return err
+	})
+	return reply, err
+}
+
+// retry repeats attempt until it succeeds, is refused as invalid, or ctx ends. A new coordinator
+// is tried at once.
+func (s *Service) retry(ctx context.Context, attempt func() error) error {
+	for {
+		_, coordinatorChanged := s.coordinator.watch()
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if _, kind := errid.From(err); kind == errid.Invalid {
+			return err
+		}
+		select {
+		case <-coordinatorChanged:
+		case <-time.After(retryDelay):
+		case <-s.ctx.Done():
+			return replica.ErrClosed.Errorf("node %d is stopping", s.identity.Node)
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return ctx.Err()
+			}
+			return ErrNoCoordinator.Errorf("%s: %v", s.explainCoordinator(), err)
+		}
+	}
+}
+
+// explainCoordinator says what this node knows about a coordinator that does not answer.
+func (s *Service) explainCoordinator() string {
+	if status, found := s.host.Status(replica.MetadataGroup); found && len(status.WaitingFor) > 0 {
+		return describeWait("the metadata group", status.WaitingFor)
+	}
+	return "no coordinator answered; a majority of the metadata group, nodes " + formatNodes(s.getCatalog().Groups[0].Replicas, ", ") + ", must be reachable"
+}
+
+func describeWait(subject string, nodes []topology.NodeID) string {
+	return fmt.Sprintf("%s cannot proceed without node %s; restart it or, if its disk is lost, run `panedb node remove --force %s`, which can lose acknowledged samples",
+		subject, formatNodes(nodes, " and node "), formatNodes(nodes, " "))
+}
+
+func formatNodes(nodes []topology.NodeID, separator string) string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = fmt.Sprint(node)
+	}
+	return strings.Join(names, separator)
+}
+
+// proposal is the request of proposeMethod.
+type proposal struct {
+	Command metadata.Command
+	// CatalogVersion is the caller's. The reply is the delta from it.
+	CatalogVersion uint64
+}
+
+// submitCommand commits an idempotent command through the coordinator. When it returns, the local
+// catalog reflects the command.
+func (s *Service) submitCommand(ctx context.Context, command metadata.Command) error {
+	request := metadata.Encode(proposal{Command: command, CatalogVersion: s.getCatalog().Version})
+	delta, err := decodeReply[metadata.Delta](s.callCoordinator(ctx, proposeMethod, request))
+	if err == nil {
+		s.installCatalog(func(catalog *metadata.Catalog) *metadata.Catalog { return catalog.WithDelta(delta) })
+	}
+	return err
+}
+
+func (s *Service) handleProposal(ctx context.Context, request proposal) (metadata.Delta, error) {
+	if s.leadership.mustSkipAhead.Load() {
+		return metadata.Delta{}, ErrNoCoordinator.Errorf("node %d is recovering the metadata group", s.identity.Node)
+	}
+	if err := s.propose(ctx, request.Command); err != nil {
+		return metadata.Delta{}, err
+	}
+	return s.state.get().Catalog.GetDelta(request.CatalogVersion), nil
+}
