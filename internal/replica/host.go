@@ -2,121 +2,277 @@ package replica
 
 import (
 	"context"
-	"log/slog"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
-	"panedb/internal/rpc"
+	"panedb/internal/replica/consensus"
+	"panedb/internal/replica/wal"
 	"panedb/internal/topology"
 )
 
-// Config configures a Host. Zero values of the optional fields select defaults.
-type Config struct {
-	// Node is this node's ID, not 0. A node with an empty disk needs a new one.
-	Node topology.NodeID
-	// Directory holds the write-ahead log and the state machines.
-	Directory string
-	Transport *rpc.Transport
-	// ResolveAddress returns the peer address of a node, or "" if it is unknown.
-	// The address from which the node last wrote to this host takes precedence.
-	// It must not block or call the Host.
-	ResolveAddress func(topology.NodeID) string
-	Factory        Factory
-	// OnChange, optional, is called after a replica was created or deleted, or a
-	// field of its Status other than the indexes changed. It must not block; of
-	// the Host's methods it may call only Status, Statuses and Leader.
-	OnChange   func(GroupID)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
-
-	// TickInterval is the unit of heartbeat and election timeouts: 100 ms.
-	TickInterval time.Duration
-}
-
 // Host runs the Raft groups of one node. Its methods are safe for concurrent use.
-type Host struct{}
+//
+// There is no Raft goroutine. Whoever has an input (a received frame, a tick, a
+// completed write or apply) passes it to update, which steps the groups under
+// one mutex and hands their effects on. Nothing under that mutex waits for a
+// disk, a peer or a state machine.
+type Host struct {
+	config  Config
+	metrics *metrics
+	log     *wal.Log
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// groups is replaced, never modified, so that readers need no lock.
+	groups atomic.Pointer[map[GroupID]*group]
+	// storageError is set while the write-ahead log cannot be written.
+	storageError atomic.Pointer[error]
+	isLogFull    atomic.Bool
+	applySlots   chan struct{}
+	flusher      flusher
+	snapshots    snapshotService
+
+	// mutex guards the fields below and the protocol state of every group.
+	mutex           sync.Mutex
+	isClosed        bool
+	isStopping      bool
+	tickCount       uint64
+	touchedGroups   []*group
+	effects         consensus.Effects
+	writer          logWriter
+	network         network
+	checkpointCount int
+}
 
 // Open restarts the replicas in config.Directory. It opens their state machines
 // from the last checkpoints; committed commands are applied in the background.
 //
 // From then on the host creates a replica when a peer adds this node to a
 // group, and deletes it, files included, when the group has removed it.
-func Open(config Config) (*Host, error) { return &Host{}, nil }
+func Open(config Config) (*Host, error) {
+	if config.Node == 0 || config.Directory == "" || config.Transport == nil || config.Factory == nil {
+		return nil, errors.New("replica.Config needs Node, Directory, Transport and Factory")
+	}
+	config.setDefaults()
+	h := &Host{config: config, applySlots: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	h.groups.Store(&map[GroupID]*group{})
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	restored, err := h.restoreGroups()
+	if err != nil {
+		h.cancel()
+		return nil, err
+	}
+	h.metrics = newMetrics(h)
+	h.writer.wake = make(chan struct{}, 1)
+	h.flusher.wake = make(chan struct{}, 1)
+	h.startNetwork()
+	h.startSnapshotService()
+	h.update(func() {
+		for _, group := range restored.groups {
+			h.startGroup(group)
+		}
+	})
+	h.registerHandlers()
+	h.goroutines.Go(h.runWriter)
+	h.goroutines.Go(h.runFlusher)
+	h.goroutines.Go(h.runTicker)
+	h.goroutines.Go(h.runRetention)
+	return h, nil
+}
+
+// restoredGroup is a group as it was found on disk.
+type restoredGroup struct {
+	*group
+	state     *consensus.State
+	openError error
+}
+
+// restorer is the wal.Visitor of a start.
+type restorer struct {
+	host   *Host
+	groups map[GroupID]*restoredGroup
+}
+
+func (r *restorer) VisitRecord(record *wal.Record) error {
+	if group := r.groups[GroupID(record.Group)]; group != nil {
+		return group.state.Replay(&record.Record)
+	}
+	return nil
+}
+
+func (r *restorer) VisitCorruption(cause error) {
+	r.host.config.Logger.Error("The write-ahead log is corrupt; affected replicas recover from their peers", "err", cause)
+	for _, group := range r.groups {
+		group.state.MarkDamaged()
+	}
+}
+
+// restoreGroups reads the descriptors and the log, and opens the state machines.
+func (h *Host) restoreGroups() (*restorer, error) {
+	entries, err := os.ReadDir(filepath.Join(h.config.Directory, groupsDirectoryName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	restored := &restorer{host: h, groups: map[GroupID]*restoredGroup{}}
+	for _, entry := range entries {
+		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			if restored.groups[GroupID(id)], err = h.loadGroup(GroupID(id)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	h.log, err = wal.Open(wal.Options{
+		Directory:    filepath.Join(h.config.Directory, logDirectoryName),
+		SegmentBytes: min(h.config.MaxLogBytes/64, maxSegmentBytes),
+		Sync:         h.config.syncLog,
+	}, restored)
+	if err != nil {
+		return nil, err
+	}
+	var openers errgroup.Group
+	openers.SetLimit(cap(h.applySlots))
+	for _, group := range restored.groups {
+		openers.Go(func() error {
+			group.openError = errors.Join(group.openError, group.openMachine())
+			return nil
+		})
+	}
+	return restored, openers.Wait()
+}
+
+func (h *Host) loadGroup(id GroupID) (*restoredGroup, error) {
+	restored := &restoredGroup{group: newGroup(h, id)}
+	if err := restored.directory.load(); errors.Is(err, errDescriptorChecksum) {
+		restored.openError = err
+	} else if err != nil {
+		return nil, err
+	}
+	checkpoint := restored.directory.getDescriptor().Checkpoint
+	if owner := checkpoint.Replica.Node(); owner != 0 && owner != h.config.Node {
+		return nil, fmt.Errorf("%s belongs to node %d, but this is node %d", restored.directory.path, owner, h.config.Node)
+	}
+	restored.state = consensus.NewState(checkpoint)
+	return restored, nil
+}
+
+// startGroup adds a group to the host. The caller holds h.mutex.
+func (h *Host) startGroup(restored *restoredGroup) {
+	g := restored.group
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	g.protocol = consensus.NewGroup(consensus.Config{Node: h.config.Node, Random: random, Logger: g.logger}, restored.state)
+	groups := maps.Clone(*h.groups.Load())
+	groups[g.id] = g
+	h.groups.Store(&groups)
+	h.goroutines.Go(g.runWorker)
+	g.updateEligibility()
+	if restored.openError != nil {
+		// The fault may be transient, so the log is kept for the next start.
+		g.pinnedSegment = restored.state.OldestSegment()
+		g.repair(restored.openError, true)
+	}
+}
+
+// getOrCreateGroup returns a group, which need not have a replica. The caller
+// holds h.mutex.
+func (h *Host) getOrCreateGroup(id GroupID) *group {
+	if h.getGroup(id) == nil {
+		h.startGroup(&restoredGroup{group: newGroup(h, id), state: consensus.NewState(consensus.Checkpoint{})})
+	}
+	return h.getGroup(id)
+}
+
+func (h *Host) getGroup(id GroupID) *group { return (*h.groups.Load())[id] }
+
+// update runs change under the mutex, then executes the effects of the groups
+// that it touched. It reports false, without running change, after Close.
+func (h *Host) update(change func()) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isClosed {
+		return false
+	}
+	change()
+	for i := 0; i < len(h.touchedGroups); i++ {
+		h.touchedGroups[i].isTouched = false
+		h.touchedGroups[i].executeEffects()
+	}
+	h.touchedGroups = h.touchedGroups[:0]
+	h.network.flush()
+	h.writer.flush()
+	return true
+}
+
+func (h *Host) runTicker() {
+	// A ticker drops ticks while the process is stalled, so a pause does not look
+	// like the leader's silence.
+	ticker := time.NewTicker(h.config.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		h.update(func() {
+			h.tickCount++
+			for _, g := range *h.groups.Load() {
+				g.tick()
+			}
+		})
+	}
+}
+
+// sleep waits for a duration and reports false if the host closed first.
+func (h *Host) sleep(duration time.Duration) bool {
+	select {
+	case <-h.ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// signal wakes the receiver of a channel of capacity 1.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
 
 // Close stops all replicas and closes their state machines. Call
 // TransferAllLeadership first to avoid an election timeout on the peers.
-func (h *Host) Close() error { return nil }
-
-// CreateGroup founds a group with an empty state machine. Every call for one
-// group, on any node at any time, must pass the same initialVoters. It does
-// nothing if this node is not among them, or has or had a replica of the group.
-// One founder's call creates the replicas of the others too. The first of
-// initialVoters becomes the first leader, once all of them are reachable.
-func (h *Host) CreateGroup(group GroupID, initialVoters []topology.NodeID) error { return ErrClosed }
-
-// Propose replicates a command without delay, and returns the result of its
-// Apply on this node, which must be the leader. After ErrOutcomeUnknown or an
-// error of ctx the command may still be applied; after other errors it is not.
-func (h *Host) Propose(ctx context.Context, group GroupID, command []byte) (any, error) {
-	return nil, ErrClosed
+func (h *Host) Close() error {
+	h.mutex.Lock()
+	if h.isClosed {
+		h.mutex.Unlock()
+		return nil
+	}
+	h.isClosed = true
+	for _, g := range *h.groups.Load() {
+		g.stop()
+	}
+	h.mutex.Unlock()
+	h.cancel()
+	h.goroutines.Wait()
+	err := h.log.Close()
+	for _, g := range *h.groups.Load() {
+		err = errors.Join(err, g.closeMachine())
+	}
+	return err
 }
 
-// Enqueue is the asynchronous form of Propose, for bulk traffic. It copies the
-// command and never blocks. All commands that are pending for a group at the
-// next flush become one log entry, in the order of the calls. Flushes are
-// immediate when the host is idle or many bytes wait, and otherwise paced.
-//
-// If Enqueue returns nil, done is called exactly once, on a goroutine of the
-// host, with the result of Apply or an error as for Propose. It must not block.
-func (h *Host) Enqueue(group GroupID, command []byte, done func(result any, err error)) error {
-	return ErrClosed
-}
-
-// Flush proposes the enqueued commands of all groups without further delay.
-func (h *Host) Flush() {}
-
-// ReadIndex waits until the local state machine has applied every command that
-// was committed before the call, and returns the index it waited for. It works
-// on any replica, learners included. Concurrent calls share one round trip.
-func (h *Host) ReadIndex(ctx context.Context, group GroupID) (uint64, error) { return 0, ErrClosed }
-
-// Reconcile makes the desired nodes the voters of a group. It sets the target
-// on the local leader and returns at once; converged reports whether the target
-// is already reached. In the background the leader adds learners, promotes them
-// when they have caught up, and removes the other members, transferring its
-// leadership if it is one of them. The target is forgotten when the leader
-// changes, so call Reconcile on the current leader until it has converged.
-func (h *Host) Reconcile(group GroupID, desired []topology.NodeID) (converged bool, err error) {
-	return false, ErrClosed
-}
-
-// TransferLeadership asks the local leader to hand over to a voter, and returns
-// at once. It does nothing if that voter is unreachable or far behind.
-func (h *Host) TransferLeadership(group GroupID, target topology.NodeID) error { return ErrClosed }
-
-// TransferAllLeadership hands every group that this node leads to another
-// voter, where one is available, and waits for that until ctx ends. The node
-// no longer stands for election afterwards.
-func (h *Host) TransferAllLeadership(ctx context.Context) error { return ErrClosed }
-
-// ForceRecover declares that the lost nodes will never return with their data.
-// Call it on every surviving replica of a stuck group. The replica stops
-// waiting for them (I1). If the surviving voters are not a majority, the
-// survivor with the newest log becomes the only voter. Commands that only lost
-// nodes held, acknowledged ones included, are lost.
-func (h *Host) ForceRecover(group GroupID, lost []topology.NodeID) error { return ErrClosed }
-
-// ReportCorruption tells the host that a file of the group's state machine
-// failed its checksum. If the group has other voters, the host closes the state
-// machine and repairs it from a peer. It never blocks.
-func (h *Host) ReportCorruption(group GroupID, cause error) {}
-
-// Status returns the status of the local replica, if there is one. It never blocks.
-func (h *Host) Status(group GroupID) (Status, bool) { return Status{}, false }
-
-// Statuses returns the status of every local replica, sorted by group.
-func (h *Host) Statuses() []Status { return nil }
-
-// Leader returns the leader known to the local replica, or 0. It takes no lock.
-func (h *Host) Leader(group GroupID) topology.NodeID { return 0 }
+func newClosedError(node topology.NodeID) error { return ErrClosed.Errorf("node %d is stopping", node) }

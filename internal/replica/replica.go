@@ -131,7 +131,7 @@ type Status struct {
 	Leader   topology.NodeID
 	IsLeader bool
 	Term     uint64
-	// Voters and Learners are the newest applied membership, sorted.
+	// Voters and Learners are the newest committed membership, sorted.
 	Voters, Learners []topology.NodeID
 	// MembershipVersion grows with every membership change of the group.
 	MembershipVersion uint64

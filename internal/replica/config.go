@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"panedb/internal/rpc"
+	"panedb/internal/topology"
+)
+
+// Config configures a Host. Zero values of the optional fields select defaults.
+type Config struct {
+	// Node is this node's ID, not 0. A node with an empty disk needs a new one.
+	Node topology.NodeID
+	// Directory holds the write-ahead log and the state machines.
+	Directory string
+	Transport *rpc.Transport
+	// ResolveAddress returns the peer address of a node, or "" if it is unknown.
+	// The address from which the node last wrote to this host takes precedence.
+	// It must not block or call the Host.
+	ResolveAddress func(topology.NodeID) string
+	Factory        Factory
+	// OnChange, optional, is called after a replica was created or deleted, or a
+	// field of its Status other than the indexes changed. It must not block; of
+	// the Host's methods it may call only Status, Statuses and Leader.
+	OnChange   func(GroupID)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+
+	// TickInterval is the unit of heartbeat and election timeouts: 100 ms.
+	TickInterval time.Duration
+	// FlushInterval is the longest delay of an enqueued command: 20 ms.
+	FlushInterval time.Duration
+	// MaxLogBytes is the size that the write-ahead log is kept under by forcing
+	// checkpoints: 4 GiB. At twice that size, writes are refused.
+	MaxLogBytes int64
+	// SnapshotBytesPerSecond limits sent snapshots, and received ones: 256 MiB.
+	SnapshotBytesPerSecond int
+
+	// syncLog replaces the fdatasync of the write-ahead log in tests.
+	syncLog func(*os.File) error
+}
+
+func (c *Config) setDefaults() {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.TickInterval = cmp.Or(c.TickInterval, 100*time.Millisecond)
+	c.FlushInterval = cmp.Or(c.FlushInterval, 20*time.Millisecond)
+	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 4<<30)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 256<<20)
+	if c.OnChange == nil {
+		c.OnChange = func(GroupID) {}
+	}
+	if c.ResolveAddress == nil {
+		c.ResolveAddress = func(topology.NodeID) string { return "" }
+	}
+}

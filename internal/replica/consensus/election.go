@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"panedb/internal/topology"
+)
+
+// Timeouts, in ticks.
+const (
+	heartbeatTicks = 2
+	// leaseTicks is how long a follower that heard from its leader refuses other
+	// candidates, and how long a leader lasts without hearing from a quorum.
+	leaseTicks = 12
+	// A follower campaigns after leaseTicks plus 1 to electionJitterTicks.
+	electionJitterTicks = 7
+	// A pre-vote disturbs nobody, so it is repeated after preVoteRetryTicks plus jitter.
+	preVoteRetryTicks = 2
+	// activeTicks is how recently a peer must have been heard to count as active.
+	activeTicks = 3 * heartbeatTicks
+	// snapshotTimeoutTicks is how long the receiver of a snapshot may be silent.
+	snapshotTimeoutTicks = 100
+	// maxTransferLag is how many entries the target of a transfer may be behind.
+	maxTransferLag = 64
+)
+
+// electionState is the election timer. Raft's own timer draws from crypto/rand,
+// which no seed reproduces, so followers tick with TickQuiesced, which only
+// expires the lease, and campaign from here.
+type electionState struct {
+	elapsedTicks, timeoutTicks int
+	// eagerTicks counts down the ticks in which the preferred leader campaigns
+	// without waiting for a timeout.
+	eagerTicks   int
+	isIneligible bool
+}
+
+func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
+	g.role, g.leader = role, leader
+	g.effects.StatusChanged = true
+	g.reads.sentTicket = g.reads.confirmedTicket
+	g.resetElectionTimer()
+	if leader != 0 {
+		g.election.eagerTicks = 0
+		g.recovery.lostNodes, g.recovery.isForced = nil, false
+	}
+	if g.isLeader() {
+		g.urgentIndex = g.state.lastIndex() + 1
+	} else {
+		g.desired = nil
+	}
+}
+
+func (g *Group) resetElectionTimer() {
+	baseTicks := leaseTicks
+	if g.role == raft.StatePreCandidate {
+		baseTicks = preVoteRetryTicks
+	}
+	g.election.elapsedTicks = 0
+	g.election.timeoutTicks = baseTicks + 1 + g.config.Random.IntN(electionJitterTicks)
+}
+
+func (g *Group) tickElection() {
+	g.node.TickQuiesced() //nolint:staticcheck // See electionState.
+	election := &g.election
+	election.elapsedTicks++
+	election.eagerTicks = max(0, election.eagerTicks-1)
+	isEager := election.eagerTicks > 0 && g.role != raft.StateCandidate
+	isSoleVoter := len(g.membership().Voters) == 1 && g.role == raft.StateFollower
+	if election.elapsedTicks >= election.timeoutTicks {
+		g.resetElectionTimer()
+		_ = g.node.ForgetLeader() // cannot fail
+		g.campaign()
+	} else if isEager || isSoleVoter {
+		g.campaign()
+	}
+}
+
+func (g *Group) campaign() {
+	if g.mayCampaign() {
+		_ = g.node.Campaign() // cannot fail
+	}
+}
+
+func (g *Group) mayCampaign() bool {
+	return g.node != nil && !g.recovery.isSilent && !g.election.isIneligible &&
+		g.membership().isVoter(g.id()) && !g.state.lastPosition().Less(g.getVoteFloor())
+}
+
+// raiseTerm makes the replica a follower of an unknown leader in a higher term.
+func (g *Group) raiseTerm(term uint64) {
+	g.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)})
+	g.drain()
+}
+
+// handleRestarted keeps a restart from costing an election timeout. The sender
+// has raised its term by one, which deposes this leader, so it campaigns at
+// once, as after a transfer, which overrides the followers' leases.
+func (g *Group) handleRestarted(term uint64) {
+	if !g.isLeader() || term != g.state.term+1 {
+		return
+	}
+	desired := g.desired
+	if g.raiseTerm(term); g.mayCampaign() {
+		g.stepRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), Term: new(term)})
+		g.drain()
+		g.desired = desired
+	}
+}
+
+// SetEligible sets whether the replica may lead. An ineligible leader transfers
+// its leadership as soon as another voter can take it.
+func (g *Group) SetEligible(isEligible bool) {
+	g.election.isIneligible = !isEligible
+	g.drain()
+	g.reconcile()
+}
+
+// TransferLeadership starts a transfer to a voter on a node that satisfies isTarget, or
+// to any voter if isTarget is nil. It reports whether one was fit to lead.
+func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
+	if g.drain(); !g.isLeader() {
+		return false
+	}
+	var best ReplicaID
+	var bestMatch uint64
+	g.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id := ReplicaID(raftID)
+		isFit := id != g.id() && !progress.IsLearner && g.isActive(id) && progress.Match+maxTransferLag >= g.state.commit
+		if isFit && progress.Match > bestMatch && (isTarget == nil || isTarget(id.Node())) {
+			best, bestMatch = id, progress.Match
+		}
+	})
+	if best != 0 && g.node.BasicStatus().LeadTransferee == raft.None {
+		g.needsEmptyAppends = true
+		g.node.TransferLeader(uint64(best))
+	}
+	return best != 0
+}
+
+func (g *Group) isActive(id ReplicaID) bool {
+	tick, found := g.lastHeard[id.Node()]
+	return id == g.id() || found && g.ticks-tick <= activeTicks
+}

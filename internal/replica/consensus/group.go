@@ -1,0 +1,261 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"panedb/internal/topology"
+)
+
+// Limits of one group.
+const (
+	maxMessageBytes     = 1 << 20
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 256
+	maxApplyingBytes    = 4 << 20
+	maxCacheBytes       = 4 << 20
+	// A follower with more committed but unapplied bytes accepts no entries.
+	maxUnappliedBytes = 64 << 20
+)
+
+// The errors of Propose. After either, the entry was not appended.
+var (
+	ErrNotLeader    = errors.New("the replica is not the leader")
+	ErrTransferring = errors.New("a leadership transfer is in progress")
+)
+
+// Config configures a Group.
+type Config struct {
+	Node   topology.NodeID
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Group is one node's part in a Raft group. The node need not hold a replica.
+// A Group is not safe for concurrent use.
+type Group struct {
+	config Config
+	state  *State
+	// known is the newest configuration that is known to be committed, from any
+	// source. It may be ahead of the log.
+	known   Membership
+	effects Effects
+	ticks   uint64
+
+	// node is nil if there is no replica, and during an install.
+	node *raft.RawNode
+	// install is the Install in progress.
+	install *Install
+	// records and applies mirror the host's queues.
+	records []pendingRecord
+	applies []*pb.Message
+	applied uint64
+
+	role   raft.StateType
+	leader ReplicaID
+	// lastHeard is the tick of the last Raft message from each node.
+	lastHeard map[topology.NodeID]uint64
+	election  electionState
+	recovery  recoveryState
+	reads     readState
+	// desired is the target of reconciliation while this replica leads.
+	desired []topology.NodeID
+
+	// Followers learn at once that entries up to urgentIndex are committed.
+	// Otherwise the next append or heartbeat tells them.
+	urgentIndex uint64
+	// needsEmptyAppends is set if Raft may have a reason other than a new commit
+	// index to send an append without entries.
+	needsEmptyAppends bool
+}
+
+// NewGroup restarts a group from what was on disk.
+func NewGroup(config Config, state *State) *Group {
+	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}}
+	g.reads.nonce = config.Random.Uint64()
+	g.recovery.sequence = config.Random.Uint64() >> 1
+	if g.id() != 0 {
+		g.beginRecovery()
+		g.startRaft()
+	}
+	return g
+}
+
+func (g *Group) id() ReplicaID { return g.state.checkpoint.Replica }
+
+func (g *Group) isLeader() bool { return g.role == raft.StateLeader }
+
+// membership returns the configuration that Raft uses: the last applied one.
+func (g *Group) membership() Membership { return g.state.membershipAt(g.applied) }
+
+func (g *Group) startRaft() {
+	state := g.state
+	if term := state.lastPosition().Term; state.term < term {
+		state.term, state.vote = term, 0
+	}
+	g.applied = state.checkpoint.Position.Index
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(g.id()),
+		ElectionTick:              leaseTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   state,
+		Applied:                   g.applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{g.config.Logger},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start Raft replica %x: %v", g.id(), err))
+	}
+	g.node = node
+	g.setRole(raft.StateFollower, 0)
+	g.reads.catchUpTicket, g.reads.catchUpIndex = g.RequestRead(), 0
+	g.drain()
+	g.advanceRecovery()
+}
+
+// Step processes a message from another node.
+func (g *Group) Step(message *Message) {
+	switch {
+	case g.install != nil:
+	case message.Kind != KindRaft:
+		g.stepControl(message)
+	case g.node == nil || message.To != g.id():
+		if message.Raft.GetType() == pb.MsgHeartbeat {
+			g.sendControl(KindProbe, message.From, 0) // the reply names the replica that belongs here
+		}
+	case g.admitRaftMessage(message.Raft):
+		g.lastHeard[message.From.Node()] = g.ticks
+		g.stepRaft(message.Raft)
+	}
+}
+
+// admitRaftMessage is the filter in front of Raft.
+func (g *Group) admitRaftMessage(m *pb.Message) bool {
+	if g.recovery.isSilent {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if m.GetTerm() >= g.state.term {
+			g.election.elapsedTicks = 0
+		}
+		return len(m.Entries) == 0 || g.state.offsetAt(g.state.commit)-g.state.offsetAt(g.applied) < maxUnappliedBytes
+	case pb.MsgVote, pb.MsgPreVote:
+		return !Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Less(g.getVoteFloor())
+	case pb.MsgTimeoutNow:
+		g.drain()
+		return g.mayCampaign()
+	case pb.MsgReadIndex:
+		g.drain()
+		return g.hasCommittedInTerm()
+	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *Group) stepRaft(m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
+		g.needsEmptyAppends = true
+	}
+	// Step fails only for a response from a replica that is no longer a member.
+	_ = g.node.Step(m)
+}
+
+// Tick advances time by one unit.
+func (g *Group) Tick() {
+	if g.drain(); g.node == nil {
+		return
+	}
+	g.ticks++
+	g.tickReads()
+	if g.isLeader() {
+		g.node.Tick()
+		g.drain()
+		g.reconcile()
+		return
+	}
+	g.tickRecovery()
+	g.tickElection()
+}
+
+// Propose appends a copy of data to the log. The entry is applied if and only
+// if an entry with the returned position appears in Effects.Applies.
+func (g *Group) Propose(data []byte) (Position, error) {
+	if g.drain(); !g.isLeader() {
+		return Position{}, ErrNotLeader
+	}
+	if g.node.Propose(data) != nil {
+		return Position{}, ErrTransferring
+	}
+	position := Position{Term: g.state.term, Index: g.state.lastIndex() + 1}
+	g.drain()
+	return position, nil
+}
+
+// MarkUrgent has followers told at once when the entries so far are committed.
+func (g *Group) MarkUrgent() { g.urgentIndex = g.state.lastIndex() }
+
+// TakeEffects moves the pending effects to effects, whose slices it reuses.
+func (g *Group) TakeEffects(effects *Effects) {
+	g.drain()
+	clear(effects.Messages)
+	clear(effects.Records)
+	clear(effects.Applies)
+	*effects, g.effects = g.effects, Effects{
+		Messages: effects.Messages[:0],
+		Records:  effects.Records[:0],
+		Applies:  effects.Applies[:0],
+		Reads:    effects.Reads[:0],
+	}
+}
+
+// Status describes a Group.
+type Status struct {
+	// HasReplica is false if the node holds no member of the group.
+	HasReplica bool
+	IsLeader   bool
+	Leader     topology.NodeID
+	Term       uint64
+	Membership Membership
+	CaughtUp   bool
+	Recovering bool
+	// IsDamaged is set if committed entries may be lost and no peer has them.
+	IsDamaged  bool
+	WaitingFor []topology.NodeID
+}
+
+// GetStatus describes the group as of the last TakeEffects.
+func (g *Group) GetStatus() Status {
+	status := Status{
+		HasReplica: g.id() != 0 && (g.known.hasMember(g.id()) || g.leader != 0),
+		IsLeader:   g.isLeader(),
+		Leader:     g.leader.Node(),
+		Term:       g.state.term,
+		Membership: g.known,
+		CaughtUp:   g.node != nil && g.isCaughtUp(),
+		Recovering: g.recovery.isSilent,
+	}
+	if g.node != nil && g.leader == 0 {
+		status.WaitingFor = g.listAwaitedNodes()
+		status.IsDamaged = g.state.isDamaged && len(status.WaitingFor) == 0
+	}
+	return status
+}
+
+// GetIndexes returns the commit index and the applied index.
+func (g *Group) GetIndexes() (commit, applied uint64) { return g.state.commit, g.applied }

@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"panedb/internal/topology"
+)
+
+// maxPromotionLag is how many entries a learner may be behind at its promotion.
+const maxPromotionLag = 16
+
+// SetDesired sets the nodes that this leader makes the group's voters, and
+// reports whether they already are its only members.
+func (g *Group) SetDesired(nodes []topology.NodeID) (isConverged bool, err error) {
+	if g.drain(); !g.isLeader() {
+		return false, ErrNotLeader
+	}
+	g.desired = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	membership := g.membership()
+	if g.canChangeMembership() && len(membership.Learners) == 0 && slices.Equal(ListNodes(membership.Voters), g.desired) {
+		g.desired = nil
+		return true, nil
+	}
+	g.reconcile()
+	return false, nil
+}
+
+// canChangeMembership reports whether every earlier change, of this leader or a
+// previous one, is applied or can no longer commit.
+func (g *Group) canChangeMembership() bool {
+	return g.hasCommittedInTerm() && g.state.positionAt(g.applied).Term == g.state.term &&
+		g.state.membershipAt(g.state.lastIndex()).Version == g.membership().Version
+}
+
+func (g *Group) isDesired(node topology.NodeID) bool { return slices.Contains(g.desired, node) }
+
+// reconcile takes the leader's next step toward g.desired, one member at a time.
+func (g *Group) reconcile() {
+	if g.isLeader() && g.election.isIneligible {
+		g.TransferLeadership(nil)
+		return
+	}
+	if len(g.desired) == 0 || !g.canChangeMembership() {
+		return
+	}
+	membership := g.membership()
+	if id := g.findRemovableMember(membership); id != 0 {
+		g.proposeMembership(membership.removeMember(id))
+	} else if id := g.findPromotableLearner(); id != 0 {
+		next := membership.removeMember(id)
+		next.Voters = append(next.Voters, id)
+		g.proposeMembership(next)
+	} else if g.hasAllDesiredVoters(membership) && !g.isDesired(g.config.Node) {
+		g.TransferLeadership(g.isDesired)
+	} else {
+		for _, node := range g.desired {
+			if membership.FindMember(node) == 0 {
+				g.sendControl(KindInvite, ReplicaID(node), 0)
+				break // only one invitation per version can succeed
+			}
+		}
+	}
+}
+
+func (g *Group) hasAllDesiredVoters(membership Membership) bool {
+	return !slices.ContainsFunc(g.desired, func(node topology.NodeID) bool { return !membership.isVoter(membership.FindMember(node)) })
+}
+
+// findRemovableMember returns an undesired member that can go now, or 0. A live
+// voter stays until its replacement votes. An unreachable one goes first,
+// because under I1 it would block the restart of any other replica.
+func (g *Group) findRemovableMember(membership Membership) ReplicaID {
+	for _, id := range membership.Members() {
+		if g.isDesired(id.Node()) || id == g.id() {
+			continue
+		}
+		if !membership.isVoter(id) {
+			return id
+		}
+		if (g.hasAllDesiredVoters(membership) || !g.isActive(id)) && g.hasCurrentQuorum(membership.removeMember(id)) {
+			return id
+		}
+	}
+	return 0
+}
+
+// listCurrentMembers returns the members that are active and have caught up.
+func (g *Group) listCurrentMembers() (replicas []ReplicaID) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= g.state.commit && g.isActive(ReplicaID(id)) {
+			replicas = append(replicas, ReplicaID(id))
+		}
+	})
+	return replicas
+}
+
+func (g *Group) hasCurrentQuorum(membership Membership) bool {
+	voters := slices.DeleteFunc(g.listCurrentMembers(), func(id ReplicaID) bool { return !membership.isVoter(id) })
+	return len(voters) >= membership.quorumSize()
+}
+
+func (g *Group) findPromotableLearner() ReplicaID {
+	for _, id := range g.listCurrentMembers() {
+		if !g.membership().isVoter(id) && g.isDesired(id.Node()) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (g *Group) handleAccept(message *Message) {
+	membership, node := g.membership(), message.From.Node()
+	if g.isDesired(node) && g.canChangeMembership() && message.Report.Known.Version == membership.Version && membership.FindMember(node) == 0 {
+		next := membership.removeMember(message.From)
+		next.Learners = append(next.Learners, message.From)
+		g.proposeMembership(next)
+	}
+}
+
+func (g *Group) proposeMembership(membership Membership) {
+	g.urgentIndex = g.state.lastIndex() + 1
+	// A proposal that is dropped during a leadership transfer is repeated later.
+	_ = g.node.ProposeConfChange(newConfChange(membership))
+	g.drain()
+}
+
+// applyMembership moves Raft from one configuration to the next. Only a forced
+// configuration differs in more than one member.
+func (g *Group) applyMembership(previous, next Membership) {
+	apply := func(changeType pb.ConfChangeType, id ReplicaID) {
+		g.node.ApplyConfChange(&pb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
+	}
+	for _, id := range next.Voters {
+		if !previous.isVoter(id) {
+			apply(pb.ConfChangeAddNode, id)
+		}
+	}
+	for _, id := range next.Learners {
+		if !slices.Contains(previous.Learners, id) {
+			apply(pb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	for _, id := range previous.Members() {
+		if !next.hasMember(id) {
+			apply(pb.ConfChangeRemoveNode, id)
+			if g.isLeader() {
+				g.sendControl(KindReport, id, 0) // lets it delete its files without a timeout
+			}
+		}
+	}
+}

@@ -1,0 +1,56 @@
+// Package disk has the file operations whose results survive a power loss.
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// The permissions of created files and directories.
+const (
+	FileMode      = 0o640
+	DirectoryMode = 0o750
+)
+
+// SyncDirectory makes the creations, renames and deletions in a directory durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory durably creates a directory and its missing parents.
+func CreateDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, DirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
+// ReplaceFile durably sets the contents of a file. After a crash the file has
+// either its old or its new contents.
+func ReplaceFile(path string, contents []byte) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, FileMode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}

@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/replica/disk"
+	"panedb/internal/wire"
+)
+
+const chunkTimeout = time.Minute
+
+// incomingSnapshot is the one snapshot that a group is receiving.
+type incomingSnapshot struct {
+	descriptor descriptor
+	installed  chan error
+}
+
+// handleOffer receives and installs a snapshot. It succeeds too if the replica
+// does not need it; the leader's next append finds out which is the case.
+func (h *Host) handleOffer(ctx context.Context, request []byte) ([]byte, error) {
+	offer, err := decodeSnapshotOffer(request)
+	if err != nil {
+		return nil, err
+	}
+	g := h.getGroup(offer.group)
+	if g == nil {
+		return nil, h.newNoReplicaError(offer.group)
+	}
+	if g.id != MetadataGroup {
+		select {
+		case h.snapshots.receiveSlots <- struct{}{}:
+			defer func() { <-h.snapshots.receiveSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	incoming := &incomingSnapshot{descriptor: offer.descriptor, installed: make(chan error, 1)}
+	err = ErrOverloaded.Errorf("the replica of %s on node %d cannot receive a snapshot now", g.id, h.config.Node)
+	isNeeded := false
+	h.update(func() {
+		if g.incoming != nil || h.getStorageError() != nil {
+			return
+		}
+		if isNeeded, err = g.touch().NeedsSnapshot(offer.request, offer.descriptor.Position), nil; isNeeded {
+			g.incoming = incoming
+			h.goroutines.Add(1)
+		}
+	})
+	if !isNeeded {
+		return nil, err
+	}
+	defer h.goroutines.Done()
+	defer h.update(func() { g.incoming = nil })
+	return nil, g.receiveSnapshot(ctx, offer, incoming)
+}
+
+func (g *group) receiveSnapshot(ctx context.Context, offer *snapshotOffer, incoming *incomingSnapshot) error {
+	h := g.host
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+	if err := g.stageFiles(ctx, offer); err != nil {
+		return err
+	}
+	isAccepted := false
+	if !h.update(func() { isAccepted = g.touch().OfferSnapshot(offer.request, offer.descriptor.Checkpoint) }) {
+		return newClosedError(h.config.Node)
+	}
+	if !isAccepted {
+		return os.RemoveAll(g.directory.getIncomingPath())
+	}
+	if err := <-incoming.installed; err != nil {
+		return err
+	}
+	h.metrics.snapshotInstalls.Inc()
+	g.logger.Debug("Installed a snapshot", "index", offer.descriptor.Position.Index, "file_count", len(offer.descriptor.files))
+	return nil
+}
+
+// stageFiles makes the incoming directory a durable copy of the snapshot. A file
+// is not fetched if an interrupted transfer or the current state machine has
+// its contents, which are hashed again to prove it.
+func (g *group) stageFiles(ctx context.Context, offer *snapshotOffer) error {
+	incomingPath, current := g.directory.getIncomingPath(), g.directory.getDescriptor()
+	localPaths := map[fileContents]string{}
+	for _, file := range current.files {
+		localPaths[file.fileContents] = filepath.Join(g.directory.getStatePath(current.generation), file.name)
+	}
+	if err := errors.Join(disk.CreateDirectory(incomingPath), removeUnlistedFiles(incomingPath, offer.descriptor.indexFiles())); err != nil {
+		return err
+	}
+	directories := map[string]bool{incomingPath: true}
+	for i, file := range offer.descriptor.files {
+		path := filepath.Join(incomingPath, file.name)
+		directories[filepath.Dir(path)] = true
+		if err := errors.Join(ctx.Err(), disk.CreateDirectory(filepath.Dir(path))); err != nil {
+			return err
+		}
+		if reuseFile(path, localPaths[file.fileContents], file.fileContents) {
+			g.host.metrics.snapshotBytes.WithLabelValues("reused").Add(float64(file.size))
+		} else if err := g.host.fetchFile(ctx, offer, i, path); err != nil {
+			return err
+		}
+	}
+	for directory := range directories {
+		if err := disk.SyncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reuseFile reports whether path now has the expected contents without a
+// transfer. Otherwise path does not exist.
+func reuseFile(path, localPath string, expected fileContents) bool {
+	if hasContents(path, expected) {
+		return true
+	}
+	_ = os.Remove(path) // fetchFile fails if the file still exists
+	if localPath != "" && os.Link(localPath, path) == nil && hasContents(path, expected) {
+		return true
+	}
+	_ = os.Remove(path)
+	return false
+}
+
+// fetchFile leaves either a complete and durable file, or none.
+func (h *Host) fetchFile(ctx context.Context, offer *snapshotOffer, fileIndex int, path string) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, disk.FileMode)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, file.Close()); err != nil {
+			_ = os.Remove(path) // an incomplete file is never reused
+		}
+	}()
+	expected, hasher := offer.descriptor.files[fileIndex], xxh3.New()
+	for offset := int64(0); offset < expected.size; offset += chunkBytes {
+		data, err := h.fetchChunk(ctx, offer, fileIndex, offset)
+		if err != nil {
+			return err
+		}
+		_, _ = hasher.Write(data) // cannot fail
+		if _, err := file.Write(data); err != nil {
+			return err
+		}
+		// Syncing as it goes keeps a large writeback from stalling the log's fsyncs.
+		if offset%(8*chunkBytes) == 7*chunkBytes {
+			if err := disk.SyncData(file); err != nil {
+				return err
+			}
+		}
+	}
+	if hasher.Sum128() != expected.checksum {
+		return errSnapshotCorrupt.Errorf("file %s of %s fails its checksum", expected.name, offer.group)
+	}
+	return file.Sync()
+}
+
+func (h *Host) fetchChunk(ctx context.Context, offer *snapshotOffer, fileIndex int, offset int64) ([]byte, error) {
+	size := int(min(chunkBytes, offer.descriptor.files[fileIndex].size-offset))
+	if err := h.snapshots.receiveLimiter.WaitN(ctx, size); err != nil {
+		return nil, err
+	}
+	var request wire.Encoder
+	request.Byte(snapshotVersion)
+	request.Uint64(offer.transferID)
+	request.Count(fileIndex)
+	request.Uvarint(uint64(offset))
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	chunk, err := h.config.Transport.Call(ctx, offer.address, chunkMethod, request.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	d := wire.NewDecoder(chunk)
+	checksum, data := d.Uint32(), d.Next(size)
+	if d.Finish() != nil || checksum != crc32.Checksum(data, castagnoli) {
+		return nil, fmt.Errorf("the chunk at offset %d of file %d fails its checksum", offset, fileIndex)
+	}
+	h.metrics.snapshotBytes.WithLabelValues("received").Add(float64(size))
+	return data, nil
+}

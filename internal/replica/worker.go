@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"panedb/internal/replica/consensus"
+	"panedb/internal/replica/disk"
+	"panedb/internal/wire"
+)
+
+// retryInterval is the pause before a failed disk operation is repeated.
+const retryInterval = 250 * time.Millisecond
+
+// worker runs a group's applies, checkpoint freezes and installs in order. Its
+// queue is bounded by Raft's limit on the bytes being applied.
+type worker struct {
+	wake  chan struct{}
+	mutex sync.Mutex
+	tasks []func()
+
+	// The remaining fields belong to the worker's goroutine.
+	machine StateMachine
+	// isBroken is set once the machine has missed an entry.
+	isBroken bool
+	// checkpointWriter counts the background half of a checkpoint.
+	checkpointWriter sync.WaitGroup
+}
+
+func (w *worker) schedule(task func()) {
+	w.mutex.Lock()
+	w.tasks = append(w.tasks, task)
+	w.mutex.Unlock()
+	signal(w.wake)
+}
+
+func (g *group) runWorker() {
+	w := &g.worker
+	var tasks []func()
+	for isOpen := true; isOpen; {
+		select {
+		case <-g.host.ctx.Done():
+			isOpen = false // the remaining tasks answer their proposers
+		case <-w.wake:
+		}
+		w.mutex.Lock()
+		tasks, w.tasks = w.tasks, tasks[:0]
+		w.mutex.Unlock()
+		for _, task := range tasks {
+			task()
+		}
+		clear(tasks)
+	}
+}
+
+func (g *group) openMachine() error {
+	current := g.directory.getDescriptor()
+	if current.Position.Index == 0 {
+		return nil
+	}
+	path := g.directory.getStatePath(current.generation)
+	if err := disk.CreateDirectory(path); err != nil {
+		return err
+	}
+	if err := g.directory.verifySizes(&current); err != nil {
+		return err
+	}
+	machine, err := g.host.config.Factory(g.id, path, current.manifest)
+	if err == nil {
+		g.worker.machine, g.worker.isBroken = machine, false
+	}
+	return err
+}
+
+func (g *group) closeMachine() error {
+	g.worker.checkpointWriter.Wait()
+	machine := g.worker.machine
+	if machine == nil {
+		return nil
+	}
+	g.worker.machine = nil
+	return machine.Close()
+}
+
+func (w *worker) isUsable() bool { return w.machine != nil && !w.isBroken }
+
+func (g *group) scheduleApply(entries []consensus.Entry) {
+	batches, installCount := g.matchProposals(entries), g.installCount
+	g.worker.schedule(func() {
+		wasUsable := g.worker.isUsable()
+		err := g.applyEntries(entries, batches)
+		if !wasUsable {
+			return
+		}
+		needsCheckpoint := err == nil && g.worker.machine.NeedsCheckpoint()
+		g.host.update(func() {
+			switch {
+			case installCount != g.installCount:
+			case err != nil:
+				g.repair(err, true)
+			default:
+				g.touch().FinishApply()
+				g.checkpoint.request(needsCheckpoint)
+			}
+		})
+	})
+}
+
+// applyEntries applies committed entries and finishes their batches. After an
+// error the state machine is broken.
+func (g *group) applyEntries(entries []consensus.Entry, batches []*batch) (err error) {
+	if g.id != MetadataGroup {
+		g.host.applySlots <- struct{}{}
+		defer func() { <-g.host.applySlots }()
+	}
+	if !g.worker.isUsable() {
+		err = fmt.Errorf("the state machine of %s is unusable", g.id)
+	}
+	var buffer []byte
+	for i, entry := range entries {
+		var b *batch
+		if batches != nil {
+			b = batches[i]
+		}
+		appliedCount := 0
+		if err == nil && !entry.IsMembership && entry.Size > 0 {
+			if entry.Data == nil {
+				buffer, err = g.host.log.ReadEntry(entry, buffer)
+				entry.Data = buffer
+			}
+			if err == nil {
+				appliedCount, err = g.applyCommands(entry, b)
+			}
+		}
+		if b != nil && err != nil {
+			g.finishBatch(b, appliedCount, g.newOutcomeUnknownError(err))
+		} else if b != nil {
+			g.finishBatch(b, appliedCount, nil)
+		}
+	}
+	g.worker.isBroken = err != nil
+	return err
+}
+
+func (g *group) applyCommands(entry consensus.Entry, b *batch) (appliedCount int, err error) {
+	for d := wire.NewDecoder(entry.Data); len(d.Rest()) > 0; appliedCount++ {
+		command := d.Blob()
+		if d.Err() != nil {
+			return appliedCount, fmt.Errorf("log entry %d: %w", entry.Index, d.Err())
+		}
+		result := g.worker.machine.Apply(entry.Index, command)
+		if b != nil {
+			b.callbacks[appliedCount](result, nil)
+		}
+	}
+	return appliedCount, nil
+}
+
+func (g *group) scheduleInstall(install consensus.Install) {
+	g.installCount++
+	g.failProposals(fmt.Errorf("the log of node %d was replaced", g.host.config.Node))
+	next, incoming := descriptor{}, g.incoming
+	if install.Reason == consensus.InstallSnapshot {
+		next = incoming.descriptor
+	}
+	next.Checkpoint = install.Checkpoint
+	g.worker.schedule(func() {
+		err := g.replaceMachine(install.Reason, next)
+		g.host.update(func() {
+			g.touch().FinishInstall()
+			if install.Reason == consensus.InstallRepair {
+				return
+			}
+			g.failure, g.pinnedSegment = nil, 0
+			g.corruption.Store(nil)
+			g.updateEligibility()
+			if err != nil {
+				g.repair(err, true)
+			}
+		})
+		if install.Reason == consensus.InstallSnapshot {
+			incoming.installed <- err
+		}
+	})
+}
+
+// replaceMachine executes an install. The group cannot go on without it, so a
+// failed write is repeated until it succeeds.
+func (g *group) replaceMachine(reason consensus.InstallReason, next descriptor) error {
+	if err := g.closeMachine(); err != nil {
+		g.logger.Warn("Closing the state machine failed", "err", err)
+	}
+	if reason == consensus.InstallRepair {
+		return nil
+	}
+	for attempt := 0; ; attempt++ {
+		err := g.directory.commitGeneration(next, reason == consensus.InstallSnapshot)
+		if err == nil {
+			return g.openMachine()
+		}
+		if attempt == 0 {
+			g.logger.Error("Writing the replica's files failed; retrying", "err", err)
+		}
+		if !g.host.sleep(retryInterval) {
+			return err
+		}
+	}
+}

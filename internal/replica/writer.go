@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"time"
+
+	"panedb/internal/replica/consensus"
+	"panedb/internal/replica/wal"
+)
+
+// targetFrameBytes bounds one write, and with it the memory of a replay.
+const targetFrameBytes = 8 << 20
+
+// logWriter is the queue of the goroutine that commits all groups' records
+// together. The limits on pending proposals and on each leader's bytes in flight
+// bound it. Host.mutex guards it.
+type logWriter struct {
+	wake    chan struct{}
+	records []wal.Record
+	isIdle  bool
+	// finishedSegment is the last segment at the time of the last finished write.
+	finishedSegment uint32
+}
+
+func (w *logWriter) enqueue(id GroupID, record consensus.Record) {
+	w.records = append(w.records, wal.Record{Group: uint32(id), Record: record})
+}
+
+func (w *logWriter) flush() {
+	if w.isIdle && len(w.records) > 0 {
+		w.isIdle = false
+		signal(w.wake)
+	}
+}
+
+// takeFrame moves the records of the next write to frame.
+func (w *logWriter) takeFrame(frame []wal.Record) []wal.Record {
+	count := 0
+	for size := 0; count < len(w.records) && size < targetFrameBytes; count++ {
+		for _, entry := range w.records[count].Entries {
+			size += int(entry.Size)
+		}
+	}
+	clear(frame)
+	frame = append(frame[:0], w.records[:count]...)
+	remainingCount := copy(w.records, w.records[count:])
+	clear(w.records[remainingCount:])
+	w.records, w.isIdle = w.records[:remainingCount], count == 0
+	return frame
+}
+
+func (h *Host) runWriter() {
+	var frame []wal.Record
+	for h.update(func() { h.finishFrame(frame); frame = h.writer.takeFrame(frame) }) {
+		if len(frame) > 0 {
+			h.writeFrame(frame)
+			continue
+		}
+		select {
+		case <-h.ctx.Done():
+		case <-h.writer.wake:
+		}
+	}
+}
+
+func (h *Host) finishFrame(frame []wal.Record) {
+	for i := range frame {
+		h.getGroup(GroupID(frame[i].Group)).touch().FinishRecord(frame[i].Entries)
+	}
+	h.writer.finishedSegment = h.log.GetLastSegmentNumber()
+}
+
+// writeFrame returns once the frame is durable or the host has closed. Raft has
+// not acknowledged anything in it, so after a failure it is simply written again.
+func (h *Host) writeFrame(frame []wal.Record) {
+	for i := range frame {
+		h.loadPayloads(&frame[i])
+	}
+	for {
+		start := time.Now()
+		err := h.log.Write(frame)
+		h.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+		if (err != nil) != (h.getStorageError() != nil) {
+			h.update(func() { h.setStorageError(err) })
+		}
+		if err == nil || !h.sleep(retryInterval) {
+			return
+		}
+	}
+}
+
+// loadPayloads reads the entries of a record that rewrites a log. If one is
+// corrupt, the record is reduced to its term and vote.
+func (h *Host) loadPayloads(record *wal.Record) {
+	for i := range record.Entries {
+		if entry := &record.Entries[i]; entry.Data == nil && entry.Size > 0 {
+			var err error
+			if entry.Data, err = h.log.ReadEntry(*entry, nil); err != nil {
+				h.ReportCorruption(GroupID(record.Group), err)
+				record.Previous, record.Entries = consensus.Position{}, nil
+				return
+			}
+		}
+	}
+}
+
+func (h *Host) getStorageError() error {
+	if err := h.storageError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// setStorageError makes the node refuse proposals and entries and give up its
+// leaderships, or, if cause is nil, resume.
+func (h *Host) setStorageError(cause error) {
+	if cause == nil {
+		h.config.Logger.Info("The write-ahead log is writable again")
+		h.storageError.Store(nil)
+	} else {
+		h.config.Logger.Error("The write-ahead log cannot be written; retrying", "err", cause)
+		h.storageError.Store(new(ErrStorageFailed.Errorf("node %d cannot write its log: %w", h.config.Node, cause)))
+	}
+	for _, g := range *h.groups.Load() {
+		if g.updateEligibility(); cause != nil {
+			g.failBatches(g.queue.take(), h.getStorageError())
+			g.failProposals(h.getStorageError())
+		}
+	}
+}
