@@ -201,3 +201,13 @@ func (o Operation) applyPairs(output, left, right []float64) {
 		}
 	}
 }
+
+// FindPoint returns the index of the first point that is not absent, or len(points).
+func FindPoint(points []float64) int {
+	for i, point := range points {
+		if !matrix.IsAbsent(point) {
+			return i
+		}
+	}
+	return len(points)
+}

@@ -1,0 +1,179 @@
+package operator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+	"panedb/internal/store"
+)
+
+// memoryCheckInterval is the number of new groups between two checks of the
+// memory limit within one shard.
+const memoryCheckInterval = 256
+
+// addRows adds the rows of a job, which have the given steps, to a sink.
+func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error {
+	first := vector.FindPoint(rows.Values)
+	if first == len(rows.Values) {
+		return nil
+	}
+	firstStep := j.steps.CountThrough(steps.Start) - 1
+	a := s.acquireAccumulator(j)
+	var err error
+	if j.spec.Merge == cell.Rows {
+		err = w.appendSurvivors(j, a, rows, first, firstStep)
+	} else if err = w.resolveGroups(j, a, rows); err == nil {
+		w.addToGroups(j, a.table, rows, firstStep)
+	}
+	return cmp.Or(err, s.releaseAccumulator(j, a))
+}
+
+// createGroup returns the new group, or -1 if the request excludes it.
+func (a *accumulator) createGroup(j *job, set labels.Labels) (int, error) {
+	if j.selectedGroups != nil && !j.selectedGroups[set] {
+		return -1, nil
+	}
+	group := a.table.AppendGroups(set)
+	if group%memoryCheckInterval == memoryCheckInterval-1 {
+		return group, j.checkMemory(a)
+	}
+	return group, nil
+}
+
+// appendSurvivors reads the labels of only those rows that have a point. index is
+// that of the first point.
+func (w *worker) appendSurvivors(j *job, a *accumulator, rows value, index, firstStep int) error {
+	for ; index < len(rows.Values); index += vector.FindPoint(rows.Values[index:]) {
+		row := index / rows.StepCount
+		group, err := a.createGroup(j, w.binder.copyLabels(j.rowsIndex, row))
+		if err != nil {
+			return err
+		}
+		if group >= 0 {
+			a.table.AddRange(group, firstStep, rows.Row(row))
+		}
+		index = (row + 1) * rows.StepCount
+	}
+	return nil
+}
+
+// groupResolver translates the rows of a shard to the groups of one accumulator.
+type groupResolver struct {
+	job         *job
+	accumulator *accumulator
+	numbers     []int32 // per row, in the dictionary
+	dictionary  []labels.Labels
+}
+
+func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
+	numbers := w.binder.getBinding(j.groupsIndex).indexes
+	dictionary := w.binder.program.shapes[j.groupsIndex].dictionary.listGroups()
+	a.tableGroups = append(a.tableGroups, make([]int32, len(dictionary)-len(a.tableGroups))...)
+	return groupResolver{j, a, numbers, dictionary}
+}
+
+// resolveGroup returns the group of a row, which it creates if necessary, or a
+// negative number if the request excludes it.
+func (r *groupResolver) resolveGroup(row int) (int32, error) {
+	entry := &r.accumulator.tableGroups[r.numbers[row]]
+	if *entry != 0 {
+		return *entry - 1, nil
+	}
+	group, err := r.accumulator.createGroup(r.job, r.dictionary[r.numbers[row]])
+	if *entry = int32(group + 1); group < 0 {
+		*entry = -1
+	}
+	return int32(group), err
+}
+
+// resolveGroups sets w.groups. It creates no group for a row without points.
+func (w *worker) resolveGroups(j *job, a *accumulator, rows value) (err error) {
+	resolver := w.newGroupResolver(j, a)
+	w.groups = resize(w.groups, len(resolver.numbers))
+	groups, tableGroups := w.groups[:len(resolver.numbers)], a.tableGroups
+	for row, number := range resolver.numbers {
+		if groups[row] = tableGroups[number] - 1; groups[row] != -1 || vector.FindPoint(rows.Row(row)) == rows.StepCount {
+			continue
+		}
+		if groups[row], err = resolver.resolveGroup(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep int) {
+	switch {
+	case j.spec.Merge == cell.TopK || j.spec.Merge == cell.BottomK:
+		row := 0
+		getLabels := func() labels.Labels { return w.binder.copyLabels(j.rowsIndex, row) }
+		for ; row < len(w.groups); row++ {
+			if w.groups[row] >= 0 {
+				table.OfferRange(int(w.groups[row]), firstStep, rows.Row(row), getLabels)
+			}
+		}
+	case rows.residuals != nil && slices.ContainsFunc(rows.residuals.Low, isResidual):
+		w.addUnrounded(table, rows, firstStep)
+	default:
+		table.AddRows(w.groups, firstStep, rows.StepCount, rows.Values)
+	}
+}
+
+func isResidual(low float64) bool { return low != 0 && !matrix.IsAbsent(low) }
+
+func (w *worker) addUnrounded(table *cell.Table, rows value, firstStep int) {
+	for row, group := range w.groups {
+		for step, point := range rows.Row(row) {
+			if group >= 0 && !matrix.IsAbsent(point) {
+				w.sum.Reset()
+				rows.residuals.AddExact(&w.sum, point, row*rows.StepCount+step)
+				table.AddSum(int(group), firstStep+step, &w.sum)
+			}
+		}
+	}
+}
+
+// addSketches adds the raw samples in the windows of steps to a sink. In a
+// correction it adds only the windows that hold a late sample of their series.
+func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, steps matrix.Steps) error {
+	selector, spec := w.binder.getBinding(j.rowsIndex), j.root.window
+	w.ids = w.ids[:0]
+	for row := range selector.rowCount {
+		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
+	}
+	a := s.acquireAccumulator(j)
+	resolver, ages := w.newGroupResolver(j, a), emptyAges.include(j.leaves)
+	firstStep := j.steps.CountThrough(steps.Start) - 1
+	w.kernel.Reset(spec, steps)
+	var err error
+	minTime, maxTime := spec.GetSampleRange(steps)
+	scanErr := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
+		if samples.Histograms != nil && err == nil {
+			err = newHistogramError()
+		}
+		var group int32
+		if err == nil {
+			group, err = resolver.resolveGroup(row)
+		}
+		if err != nil || group < 0 {
+			return
+		}
+		affected := getStepRange(steps)
+		if u.changes != nil {
+			position := selector.getPosition(row)
+			affected = getStepRange(ages.selectAffected(steps, getChangedRange(u.changes[position:position+1])))
+		}
+		w.series.Reset(samples.Timestamps, samples.Values, samples.Token, samples.MayHaveNaN)
+		w.kernel.VisitWindows(&w.series, func(step int, values []float64) {
+			if time := steps.Time(step); time >= affected.minTime && time <= affected.maxTime {
+				a.table.AddSamples(int(group), firstStep+step, values)
+			}
+		})
+	})
+	return cmp.Or(scanErr, err, s.releaseAccumulator(j, a))
+}

@@ -1,0 +1,246 @@
+package operator
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/operator/vector"
+	"panedb/internal/store"
+)
+
+// binding is the rows of one shape in one shard. It is immutable and holds no labels.
+type binding struct {
+	rowCount int
+	// indexes has, for a selector, the position in the shard of each row, or nil
+	// if the rows are the whole shard. For a group it has each row's number in
+	// the dictionary.
+	indexes []int32
+	mapping vector.Mapping
+	binary  vector.Binding
+	err     error
+}
+
+// emptyBinding stands for every shape without rows.
+var emptyBinding = &binding{}
+
+func (b *binding) measureBytes() int64 {
+	const bindingBytes = 128
+	if b == emptyBinding {
+		return 0
+	}
+	total := bindingBytes + 4*len(b.indexes) + b.mapping.Bytes()
+	if b.binary != nil {
+		total += bindingBytes + b.binary.Bytes()
+	}
+	return int64(total)
+}
+
+// getPosition returns the position in the shard of a row of a selector.
+func (b *binding) getPosition(row int) int {
+	if b.indexes == nil {
+		return row
+	}
+	return int(b.indexes[row])
+}
+
+// binder gives the bindings and the labels of the shapes of a program in one shard.
+type binder struct {
+	program  *program
+	reader   *store.Reader
+	ids      []store.SeriesID
+	bindings []*binding
+	// addedBytes is the size of the bindings made, and isPrefetched says that the
+	// labels of ids have been requested.
+	addedBytes   int64
+	isPrefetched bool
+
+	rows   []shapeRows
+	buffer []labels.Label
+	hashes []identity
+	hasher vector.Hasher
+}
+
+// shapeRows is the vector.Rows of one shape.
+type shapeRows struct {
+	binder *binder
+	index  int
+}
+
+func (r *shapeRows) RowCount() int { return r.binder.getBinding(r.index).rowCount }
+
+func (r *shapeRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
+	return r.binder.readLabels(buffer, r.index, row)
+}
+
+func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, bindings []*binding) {
+	b.program, b.reader, b.ids, b.bindings, b.addedBytes, b.isPrefetched = p, reader, ids, bindings, 0, false
+	for len(b.rows) < len(p.shapes) {
+		b.rows = append(b.rows, shapeRows{b, len(b.rows)})
+	}
+}
+
+// detach drops every reference to the reader and to its mapped files.
+func (b *binder) detach() {
+	b.program, b.reader, b.ids, b.bindings = nil, nil, nil, nil
+	clear(b.buffer[:cap(b.buffer)])
+}
+
+// readLabels is vector.Rows.ReadLabels for a shape. The strings are valid only
+// while the reader is open.
+func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels.Label {
+	s, bound := &b.program.shapes[shapeIndex], b.getBinding(shapeIndex)
+	switch s.kind {
+	case selectShape:
+		return b.reader.AppendLabels(buffer[:0], b.ids[bound.getPosition(row)])
+	case binaryShape:
+		return bound.binary.ReadLabels(buffer, row, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
+	}
+	if s.storedNames == nil {
+		return s.transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
+	}
+	return b.readStoredLabels(buffer, s, row)
+}
+
+// readStoredLabels reads only the labels of a group, directly from its series.
+func (b *binder) readStoredLabels(buffer []labels.Label, group *programShape, row int) []labels.Label {
+	selector := group.inputIndexes[0]
+	if input := &b.program.shapes[selector]; input.kind != selectShape {
+		selector = input.inputIndexes[0]
+	}
+	id := b.ids[b.getBinding(selector).getPosition(row)]
+	buffer = buffer[:0]
+	for _, name := range group.storedNames {
+		if value := b.reader.LabelValue(id, name); value != "" {
+			buffer = append(buffer, labels.Label{Name: name, Value: value})
+		}
+	}
+	return buffer
+}
+
+// copyLabels returns the labels of a row in memory of their own.
+func (b *binder) copyLabels(shapeIndex, row int) labels.Labels {
+	b.buffer = b.readLabels(b.buffer, shapeIndex, row)
+	return labels.New(b.buffer...)
+}
+
+func (b *binder) getBinding(shapeIndex int) *binding {
+	if bound := b.bindings[b.program.shapes[shapeIndex].slot]; bound != nil {
+		return bound
+	}
+	return b.bindShape(shapeIndex)
+}
+
+func (b *binder) bindShape(shapeIndex int) *binding {
+	s := &b.program.shapes[shapeIndex]
+	var bound *binding
+	switch s.kind {
+	case selectShape:
+		bound = b.bindSelector(s.filter)
+	case relabelShape:
+		bound = b.bindRelabel(s)
+	case binaryShape:
+		bound = b.bindBinary(s)
+	case groupShape:
+		bound = b.bindGroups(shapeIndex)
+	}
+	if bound.rowCount == 0 && bound.err == nil && bound.binary == nil {
+		bound = emptyBinding
+	}
+	b.bindings[s.slot] = bound
+	b.addedBytes += bound.measureBytes()
+	return bound
+}
+
+func (b *binder) prefetchLabels() {
+	if !b.isPrefetched && len(b.ids) <= maxShardSeries {
+		b.isPrefetched = true
+		b.reader.PrefetchLabels(b.ids)
+	}
+}
+
+func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
+	if len(filter) == 0 {
+		return &binding{rowCount: len(b.ids)}
+	}
+	b.prefetchLabels()
+	var positions []int32
+	for position, id := range b.ids {
+		if matchSeries(b.reader, id, filter) {
+			positions = append(positions, int32(position))
+		}
+	}
+	switch len(positions) {
+	case 0:
+		return emptyBinding
+	case len(b.ids):
+		return &binding{rowCount: len(b.ids)}
+	}
+	return &binding{rowCount: len(positions), indexes: slices.Clone(positions)}
+}
+
+func (b *binder) bindRelabel(s *programShape) *binding {
+	input := &b.rows[s.inputIndexes[0]]
+	mapping := vector.Mapping{OutputCount: input.RowCount()}
+	if !s.isOneToOne() && mapping.OutputCount > 1 {
+		b.prefetchLabels()
+		mapping = vector.BindMapping(input, s.transform)
+	}
+	return &binding{rowCount: mapping.OutputCount, mapping: mapping}
+}
+
+func (b *binder) bindBinary(s *programShape) *binding {
+	b.prefetchLabels()
+	binary, err := vector.BindBinary(s.operation, s.matching, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
+	if err != nil {
+		return &binding{err: err}
+	}
+	return &binding{rowCount: binary.RowCount(), binary: binary}
+}
+
+// dictionary numbers the groups of one shape, across all partitions of the node.
+type dictionary struct {
+	mutex   sync.Mutex
+	numbers map[identity]int32
+	groups  []labels.Labels // append-only
+	bytes   int64
+}
+
+func (d *dictionary) listGroups() []labels.Labels {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.groups
+}
+
+func (b *binder) bindGroups(shapeIndex int) *binding {
+	s := &b.program.shapes[shapeIndex]
+	rowCount := b.getBinding(s.inputIndexes[0]).rowCount
+	bound := &binding{rowCount: rowCount, indexes: make([]int32, rowCount)}
+	b.bindings[s.slot] = bound // readLabels needs it
+	if s.storedNames == nil || len(s.storedNames) > 0 {
+		b.prefetchLabels()
+	}
+	b.hashes = b.hashes[:0]
+	for row := range rowCount {
+		b.buffer = b.readLabels(b.buffer, shapeIndex, row)
+		b.hashes = append(b.hashes, b.hasher.Hash(b.buffer))
+	}
+	d := s.dictionary
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.numbers == nil {
+		d.numbers = map[identity]int32{}
+	}
+	for row, hash := range b.hashes {
+		number, found := d.numbers[hash]
+		if !found {
+			const entryBytes = 64
+			number = int32(len(d.groups))
+			d.groups, d.numbers[hash] = append(d.groups, b.copyLabels(shapeIndex, row)), number
+			d.bytes += entryBytes + int64(d.groups[number].ByteSize())
+		}
+		bound.indexes[row] = number
+	}
+	return bound
+}

@@ -1,0 +1,223 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/pool"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// maxCachedStepCount is the most steps for which cached shards, which are sized
+// for one step, are used.
+const maxCachedStepCount = 16
+
+// call is the state of one Evaluate.
+type call struct {
+	*Evaluator
+	ctx        context.Context
+	task       *pool.Task
+	priority   Priority
+	partitions []Partition
+
+	jobs          []*job
+	families      []*family
+	familiesByKey map[familyKey]*family
+	// changes is parallel to partitions, if any request has correction steps.
+	changes []lateChanges
+}
+
+type familyMode uint8
+
+const (
+	rebuildMode    familyMode = iota // exact selectors, nothing cached
+	recurringMode                    // whole metrics, cached shards
+	correctionMode                   // the series with late samples, at two epochs
+)
+
+type familyKey struct {
+	stateKey
+	mode familyMode
+	// steps is only the grid for corrections: an offset and an interval.
+	steps matrix.Steps
+}
+
+// family is the jobs that are evaluated together, shard by shard.
+type family struct {
+	familyKey
+	program *program
+	jobs    []*job
+	// allSteps includes the steps of every job.
+	allSteps matrix.Steps
+	ages     ageRange
+	state    *familyState // nil unless mode is recurringMode and the cache has room
+}
+
+// unit is the evaluation of one shard.
+type unit struct {
+	family    *family
+	partition *Partition
+	shard     *shard
+	steps     matrix.Steps
+	// changes is parallel to shard.ids in a per-series correction, else nil.
+	changes []store.LateChange
+}
+
+func (c *call) evaluate(requests []Request, results []Result) error {
+	if err := c.readLateChanges(requests); err != nil {
+		return err
+	}
+	c.familiesByKey = map[familyKey]*family{}
+	for i := range requests {
+		results[i].Err = c.addRequest(&requests[i], &results[i])
+	}
+	units, err := c.planUnits()
+	if err != nil {
+		return err
+	}
+	if err := c.task.Run(c.ctx, len(units), func(index int) { c.runUnit(&units[index]) }); err != nil {
+		return err
+	}
+	if err := c.task.Run(c.ctx, len(c.jobs), func(index int) { c.jobs[index].mergeTables() }); err != nil {
+		return err
+	}
+	for _, j := range c.jobs {
+		j.report()
+		if !j.isCorrection {
+			c.seriesSteps.Add(float64(j.seriesCount.Load() * int64(j.steps.Count)))
+		}
+	}
+	return nil
+}
+
+func (c *call) releaseResources() {
+	for _, f := range c.families {
+		if f.state != nil {
+			c.cache.releaseState(f.state)
+		}
+	}
+	for _, j := range c.jobs {
+		c.tableBytes.Add(-j.bytes.Load())
+	}
+}
+
+func (c *call) addRequest(request *Request, result *Result) error {
+	x, err := c.getExpression(request.Summary)
+	if err != nil {
+		return err
+	}
+	if request.Steps.Count > 0 {
+		mode, bases := rebuildMode, x.selectors
+		if request.Groups != nil {
+			bases = x.restrictToGroups(request.Groups, c.config.PartitionLabel)
+		} else if request.Recurring && request.Steps.Count <= maxCachedStepCount {
+			mode, bases = recurringMode, x.metrics
+		}
+		c.addJob(newJob(c, x, request, result, request.Steps), bases, familyKey{mode: mode, steps: request.Steps})
+	}
+	if steps := c.findCorrectionSteps(x, request); steps.Count > 0 {
+		j := newJob(c, x, request, result, steps)
+		j.isCorrection = true
+		grid := matrix.Steps{Start: steps.Start % steps.Interval, Interval: steps.Interval}
+		c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid})
+	}
+	return nil
+}
+
+func (c *call) addJob(j *job, bases baseSet, key familyKey) {
+	key.stateKey = stateKey{bases.id, j.needsInstances}
+	f := c.familiesByKey[key]
+	if f == nil {
+		f = &family{familyKey: key, program: newProgram(bases), allSteps: j.steps, ages: emptyAges}
+		c.families, c.familiesByKey[key] = append(c.families, f), f
+	}
+	if f.allSteps != j.steps {
+		all := getStepRange(f.allSteps).unite(getStepRange(j.steps))
+		f.allSteps.Start, f.allSteps.Count = all.minTime, int((all.maxTime-all.minTime)/f.allSteps.Interval)+1
+	}
+	f.ages = f.ages.include(j.leaves)
+	// A sketch reads raw samples in a scan of its own, so it has no node.
+	if j.spec.Merge != cell.Sketch {
+		j.rootIndex = f.program.addNode(j.root)
+	}
+	j.rowsIndex = f.program.addShape(j.root.shape)
+	if j.groups != nil {
+		j.groupsIndex = f.program.addShape(j.groups)
+	}
+	for _, leaf := range j.leaves {
+		j.selectorIndexes = appendDistinct(j.selectorIndexes, f.program.addShape(leaf.shape))
+	}
+	f.jobs, c.jobs = append(f.jobs, j), append(c.jobs, j)
+}
+
+// planUnits selects the series of every family in every partition that it reads.
+func (c *call) planUnits() ([]unit, error) {
+	type selection struct {
+		family    *family
+		partition int
+		units     []unit
+	}
+	var selections []selection
+	now := time.Now()
+	for _, f := range c.families {
+		if f.mode == recurringMode {
+			if f.state = c.cache.acquireState(f.stateKey); f.state != nil {
+				f.state.assignSlots(f.program, now)
+			}
+		}
+		for i := range c.partitions {
+			if f.readsPartition(c.partitions[i].ID) && (f.mode != correctionMode || c.changes[i].affects(f.program.bases)) {
+				selections = append(selections, selection{family: f, partition: i})
+			}
+		}
+	}
+	err := c.task.Run(c.ctx, len(selections), func(index int) {
+		s, start := &selections[index], time.Now()
+		if s.family.mode == correctionMode {
+			s.units = c.planCorrections(s.family, s.partition)
+		} else {
+			s.units = c.planPartition(s.family, &c.partitions[s.partition])
+		}
+		share := time.Since(start) / time.Duration(len(s.family.jobs))
+		for _, j := range s.family.jobs {
+			j.elapsed.Add(int64(share))
+		}
+	})
+	var units []unit
+	for _, s := range selections {
+		units = append(units, s.units...)
+	}
+	return units, err
+}
+
+func (f *family) readsPartition(id topology.PartitionID) bool {
+	return slices.ContainsFunc(f.jobs, func(j *job) bool { return j.request.readsPartition(id) })
+}
+
+// newSharder returns an empty sharder for evaluating stepCount steps.
+func (c *call) newSharder(f *family, stepCount int) sharder {
+	const minShardSeries = 8
+	s := sharder{targetSize: min(max(shardPointCount/stepCount, minShardSeries), maxShardSeries)}
+	if f.needsInstances {
+		s.partitionLabel, s.targetSize = c.config.PartitionLabel, min(s.targetSize, maxInstanceShardSeries)
+	}
+	return s
+}
+
+func (c *call) planPartition(f *family, partition *Partition) []unit {
+	samples, s := f.ages.getSampleRange(f.allSteps), c.newSharder(f, f.allSteps.Count)
+	if f.state != nil {
+		s.shards = f.state.getLayout(partition.ID).updateShards(partition.Reader, f.program.bases, s, samples)
+	} else {
+		s.addSeries(partition.Reader, f.program.bases.selectSeries(partition.Reader, samples))
+	}
+	units := make([]unit, len(s.shards))
+	for i, shard := range s.shards {
+		units[i] = unit{family: f, partition: partition, shard: shard, steps: f.allSteps}
+	}
+	return units
+}

@@ -1,0 +1,195 @@
+package operator
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+	"panedb/internal/operator/window"
+	"panedb/internal/store"
+)
+
+// maxInstanceLookups is the number of instances above which one selection of the
+// whole metric costs less than one selection per instance.
+const maxInstanceLookups = 32
+
+// changeList is late changes, ascending by series, and the range of their samples.
+type changeList struct {
+	changes []store.LateChange
+	samples timeRange
+}
+
+// lateChanges maps a metric name to its changes in one partition. The empty name
+// maps to the changes of all series.
+type lateChanges map[string]*changeList
+
+func (l lateChanges) affects(bases baseSet) bool {
+	return slices.ContainsFunc(bases.bases, func(base []*labels.Matcher) bool { return l[compiler.FindMetricName(base)] != nil })
+}
+
+func (c *call) readLateChanges(requests []Request) error {
+	if !slices.ContainsFunc(requests, func(request Request) bool { return request.CorrectionSteps.Count > 0 }) {
+		return nil
+	}
+	c.changes = make([]lateChanges, len(c.partitions))
+	errs := make([]error, len(c.partitions))
+	err := c.task.Run(c.ctx, len(c.partitions), func(index int) {
+		c.changes[index], errs[index] = indexLateChanges(&c.partitions[index])
+	})
+	return errors.Join(append(errs, err)...)
+}
+
+func indexLateChanges(partition *Partition) (lateChanges, error) {
+	if partition.Previous == nil {
+		return nil, nil
+	}
+	changes, err := partition.Reader.LateChanges(partition.Previous.Epoch())
+	if err != nil || len(changes) == 0 {
+		return nil, err
+	}
+	index := lateChanges{"": {changes: changes}}
+	for batch := range slices.Chunk(changes, prefetchCount) {
+		partition.Reader.PrefetchLabels(listChangedSeries(batch))
+		for _, change := range batch {
+			if name := partition.Reader.LabelValue(change.ID, model.MetricNameLabel); name != "" {
+				list := index[name]
+				if list == nil {
+					list = &changeList{}
+					index[strings.Clone(name)] = list
+				}
+				list.changes = append(list.changes, change)
+			}
+		}
+	}
+	for _, list := range index {
+		list.samples = getChangedRange(list.changes)
+	}
+	return index, nil
+}
+
+func listChangedSeries(changes []store.LateChange) []store.SeriesID {
+	ids := make([]store.SeriesID, len(changes))
+	for i, change := range changes {
+		ids[i] = change.ID
+	}
+	return ids
+}
+
+func getChangedRange(changes []store.LateChange) timeRange {
+	samples := emptyRange
+	for _, change := range changes {
+		samples = samples.unite(timeRange{change.MinTime, change.MaxTime})
+	}
+	return samples
+}
+
+// findCorrectionSteps returns the steps of a request that late samples of its
+// metrics can change.
+func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps {
+	if request.CorrectionSteps.Count == 0 {
+		return matrix.Steps{}
+	}
+	samples := emptyRange
+	for i, changes := range c.changes {
+		if len(changes) == 0 || !request.readsPartition(c.partitions[i].ID) {
+			continue
+		}
+		for _, leaf := range x.leaves {
+			if list := changes[leaf.shape.name]; list != nil {
+				samples = samples.unite(list.samples)
+			}
+		}
+	}
+	if samples.isEmpty() {
+		return matrix.Steps{}
+	}
+	return emptyAges.include(x.leaves).selectAffected(request.CorrectionSteps, samples)
+}
+
+// listChanges returns the changes of the series of bases. Those of one base are ascending.
+func (l lateChanges) listChanges(reader *store.Reader, bases baseSet) (result []store.LateChange) {
+	for _, base := range bases.bases {
+		name := compiler.FindMetricName(base)
+		if l[name] == nil {
+			continue
+		}
+		for _, change := range l[name].changes {
+			if name != "" && len(base) == 1 || matchSeries(reader, change.ID, base) {
+				result = append(result, change)
+			}
+		}
+	}
+	return result
+}
+
+// planCorrections returns units for the series, or the instances, with late samples.
+func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
+	partition := &c.partitions[partitionIndex]
+	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases)
+	if len(changes) == 0 {
+		return nil
+	}
+	steps := f.ages.selectAffected(f.allSteps, getChangedRange(changes))
+	if steps.Count == 0 {
+		return nil
+	}
+	s := c.newSharder(f, steps.Count)
+	if !f.needsInstances { // then there is one base
+		for chunk := range slices.Chunk(changes, s.targetSize) {
+			affected := f.ages.selectAffected(steps, getChangedRange(chunk))
+			units = append(units, unit{f, partition, &shard{ids: listChangedSeries(chunk)}, affected, chunk})
+		}
+		return units
+	}
+	s.addSeries(partition.Reader, c.selectInstances(partition.Reader, f.program.bases, changes, f.ages.getSampleRange(steps)))
+	for _, shard := range s.shards {
+		units = append(units, unit{family: f, partition: partition, shard: shard, steps: steps})
+	}
+	return units
+}
+
+// selectInstances returns the series of bases that share an instance with a change.
+func (c *call) selectInstances(reader *store.Reader, bases baseSet, changes []store.LateChange, samples timeRange) (ids []store.SeriesID) {
+	label, instances := c.config.PartitionLabel, map[string]bool{}
+	for _, change := range changes {
+		instances[reader.LabelValue(change.ID, label)] = true
+	}
+	if len(instances) > maxInstanceLookups {
+		return slices.DeleteFunc(slices.Clone(bases.selectSeries(reader, samples)), func(id store.SeriesID) bool {
+			return !instances[reader.LabelValue(id, label)]
+		})
+	}
+	for instance := range instances {
+		ids = uniteSorted(ids, bases.selectSeries(reader, samples, labels.MustNewMatcher(labels.MatchEqual, label, strings.Clone(instance))))
+	}
+	return ids
+}
+
+// removeUnchanged returns copies of two results without the points that are equal
+// in both, and reports whether any point is left.
+func removeUnchanged(before, after value, arena *vector.Arena) (removed, added value, isChanged bool) {
+	removed, added = before, after
+	removed.Values, added.Values = arena.Allocate(len(before.Values)), arena.Allocate(len(after.Values))
+	for i, old := range before.Values {
+		current := after.Values[i]
+		if math.Float64bits(old) == math.Float64bits(current) && (matrix.IsAbsent(old) || haveEqualResiduals(before.residuals, after.residuals, i)) {
+			old, current = matrix.Absent, matrix.Absent
+		} else {
+			isChanged = true
+		}
+		removed.Values[i], added.Values[i] = old, current
+	}
+	return removed, added, isChanged
+}
+
+// haveEqualResiduals is false for residuals that are lists of terms, which are NaN.
+func haveEqualResiduals(a, b *window.Residuals, index int) bool {
+	return a == nil || a.Low[index] == b.Low[index]
+}

@@ -1,0 +1,196 @@
+// Package operator evaluates summaries over the partitions of one node.
+//
+// One call of Evaluator.Evaluate computes many summaries. Requests that read the
+// same metrics form a family, which has one program: a graph in which equal
+// subexpressions are one node and each metric is scanned once. The series of a
+// family are split into shards, small enough for the CPU cache. A shard holds
+// whole instances if the family has joins or inner aggregations, so it can be
+// evaluated by itself. One shard is one unit of work on the pool.
+//
+// Within a shard, all label work is in bindings: immutable index arrays, one per
+// distinct label structure (shape). Recurring requests keep their shards and
+// bindings between calls, so a pane close reads no labels, except those of new
+// series and of the rows that it returns.
+//
+// The cells of a result depend only on the summary, the step and the samples of
+// the epoch: never on the other requests or steps, on how series are spread over
+// partitions, or on the cache. docs/operators.md has the details.
+package operator
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/pool"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+var (
+	// ErrNeedsGather means that the expression combines series that may be in
+	// other partitions. The query must be compiled again, with per-series local
+	// expressions only.
+	ErrNeedsGather = errid.Define("needs-gather", errid.Execution)
+	// ErrNeedsRawSamples means that the expression read native histograms that it
+	// has no operator for. The query must be compiled again, onto raw samples.
+	ErrNeedsRawSamples = errid.Define("needs-raw-samples", errid.Execution)
+	// ErrMemoryLimit reports a result that outgrew its limit or the node's.
+	ErrMemoryLimit = errid.Define("evaluation-memory-limit", errid.Limit)
+	// ErrNotLocal reports a summary outside the grammar of local expressions.
+	ErrNotLocal = errid.Define("not-a-local-expression", errid.Internal)
+)
+
+// Priority orders the work of concurrent calls.
+type Priority = pool.Priority
+
+// The priorities, most urgent first. PriorityQuery drops below PriorityAdvance
+// after 5 ms of CPU time, so callers need not know whether a query is cheap.
+const (
+	PriorityQuery   = pool.Query
+	PriorityAdvance = pool.Advance
+	PriorityRebuild = pool.Rebuild
+	PriorityWarmUp  = pool.WarmUp
+)
+
+// Config configures an Evaluator. The zero value of a field selects its default.
+type Config struct {
+	// PartitionLabel defaults to topology.DefaultPartitionLabel.
+	PartitionLabel string
+	// LookbackDelta is in milliseconds and defaults to topology.LookbackDelta.
+	LookbackDelta int64
+	// Workers is the number of units that run at once. The default leaves one
+	// core to other work.
+	Workers int
+	// CacheBytes bounds the bindings kept between calls. The default is 2 GiB.
+	CacheBytes int64
+	// MemoryLimit bounds the tables of all running calls. The default is 4 GiB.
+	MemoryLimit int64
+	Registerer  prometheus.Registerer
+}
+
+// Partition is one partition at the epoch to evaluate.
+type Partition struct {
+	ID     topology.PartitionID
+	Reader *store.Reader
+	// Previous reads an earlier epoch. Only corrections need it.
+	Previous *store.Reader
+}
+
+// Request asks for the cells of one summary.
+type Request struct {
+	Summary compiler.Summary
+	// Steps are the cells to compute. Count may be 0.
+	Steps matrix.Steps
+	// CorrectionSteps are the cells that the caller holds from the epoch of
+	// Partition.Previous, none after its watermark. Count may be 0.
+	CorrectionSteps matrix.Steps
+	// Partitions restricts the request to some of the call's partitions; nil means all.
+	Partitions []topology.PartitionID
+	// Groups restricts the result to these groups; nil means all.
+	Groups []labels.Labels
+	// Recurring says that the summary is requested at every pane close, so its
+	// bindings are worth keeping.
+	Recurring bool
+	// MaxBytes bounds the memory of the result; 0 means Config.MemoryLimit.
+	MaxBytes int64
+}
+
+// Result answers one Request, for all of its partitions together.
+type Result struct {
+	// Table has the cells of Request.Steps. It is nil if there are no steps.
+	Table *cell.Table
+	// Removed and Added are the contributions that late samples changed, at the
+	// earlier and at the later epoch, over a part of Request.CorrectionSteps.
+	// Both are nil if nothing changed.
+	Removed, Added *cell.Table
+	// Err is set in place of the tables.
+	Err error
+	// CPU is the time spent on Table, and CorrectionCPU on the other two. Work
+	// shared by several requests is divided among them.
+	CPU, CorrectionCPU time.Duration
+	// SeriesCount is the number of series read for Table, once per selector.
+	SeriesCount int
+}
+
+// Evaluator evaluates summaries. It is safe for concurrent use.
+type Evaluator struct {
+	config      Config
+	pool        *pool.Pool
+	expressions *compiler.Cache[compiler.Fingerprint, *expression]
+	cache       *bindingCache
+	workers     sync.Pool // of *worker
+	tableBytes  atomic.Int64
+
+	cpuSeconds  [PriorityWarmUp + 1]prometheus.Counter
+	seriesSteps prometheus.Counter
+}
+
+// expressionCacheBytes bounds the compiled expressions that are kept.
+const expressionCacheBytes = 64 << 20
+
+// New returns an Evaluator.
+func New(config Config) *Evaluator {
+	config.PartitionLabel = cmp.Or(config.PartitionLabel, topology.DefaultPartitionLabel)
+	config.LookbackDelta = cmp.Or(config.LookbackDelta, topology.LookbackDelta)
+	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
+	config.CacheBytes = cmp.Or(config.CacheBytes, 2<<30)
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, 4<<30)
+	e := &Evaluator{
+		config:      config,
+		pool:        pool.New(config.Workers),
+		expressions: compiler.NewCache[compiler.Fingerprint, *expression](expressionCacheBytes),
+		cache:       newBindingCache(config.CacheBytes),
+	}
+	e.workers.New = func() any { return new(worker) }
+	e.registerMetrics(promauto.With(config.Registerer))
+	return e
+}
+
+func (e *Evaluator) registerMetrics(factory promauto.Factory) {
+	seconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_operator_seconds_total", Help: "Time spent evaluating summaries, by the priority of the call.",
+	}, []string{"priority"})
+	for priority, name := range [...]string{"query", "advance", "rebuild", "warm_up"} {
+		e.cpuSeconds[priority] = seconds.WithLabelValues(name)
+	}
+	e.seriesSteps = factory.NewCounter(prometheus.CounterOpts{
+		Name: "panedb_operator_series_steps_total", Help: "Series times steps evaluated, once per summary and selector.",
+	})
+	addGauge := func(name, help string, read func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	addGauge("panedb_operator_cache_bytes", "Memory of the bindings kept between pane closes.", e.cache.bytes.Load)
+	addGauge("panedb_operator_table_bytes", "Memory of the tables of running evaluations.", e.tableBytes.Load)
+	addGauge("panedb_operator_waiting_workers", "Goroutines that wait for a slot of the evaluation pool.",
+		func() int64 { return int64(e.pool.CountWaiters()) })
+}
+
+// Close drops the cache and stops its timer.
+func (e *Evaluator) Close() { e.cache.close() }
+
+// Evaluate returns one Result per request. A request that fails does not affect
+// the others. The readers are not used after it returns.
+func (e *Evaluator) Evaluate(ctx context.Context, priority Priority, partitions []Partition, requests []Request) []Result {
+	c := &call{Evaluator: e, ctx: ctx, task: e.pool.NewTask(priority), priority: priority, partitions: partitions}
+	results := make([]Result, len(requests))
+	defer c.releaseResources()
+	if err := c.evaluate(requests, results); err != nil {
+		for i := range results {
+			results[i] = Result{Err: err}
+		}
+	}
+	e.cpuSeconds[priority].Add(c.task.GetElapsed().Seconds())
+	return results
+}

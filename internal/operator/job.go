@@ -1,0 +1,162 @@
+package operator
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// smallTableBytes is the size up to which a job may grow while the node is over
+// Config.MemoryLimit, so that one large query does not fail the small ones.
+const smallTableBytes = 4 << 20
+
+// job is the new steps, or the corrections, of one request.
+type job struct {
+	*expression
+	call         *call
+	request      *Request
+	result       *Result
+	steps        matrix.Steps
+	isCorrection bool
+	// selectedGroups is nil unless the request is restricted to some groups.
+	selectedGroups map[labels.Labels]bool
+
+	// Indexes into the program of the job's family.
+	rootIndex, rowsIndex, groupsIndex int
+	selectorIndexes                   []int
+
+	// added receives the contributions at the call's epoch, and removed those of
+	// a correction at the previous epoch.
+	added, removed sink
+
+	err                         atomic.Pointer[error]
+	elapsed, seriesCount, bytes atomic.Int64
+}
+
+func newJob(c *call, x *expression, request *Request, result *Result, steps matrix.Steps) *job {
+	j := &job{expression: x, call: c, request: request, result: result, steps: steps}
+	if request.Groups != nil {
+		j.selectedGroups = make(map[labels.Labels]bool, len(request.Groups))
+		for _, group := range request.Groups {
+			j.selectedGroups[group] = true
+		}
+	}
+	return j
+}
+
+func (r *Request) readsPartition(id topology.PartitionID) bool {
+	return r.Partitions == nil || slices.Contains(r.Partitions, id)
+}
+
+func (j *job) fail(err error) { j.err.CompareAndSwap(nil, &err) }
+
+func (j *job) hasFailed() bool { return j.err.Load() != nil }
+
+// accumulator is a table that one unit at a time adds to.
+type accumulator struct {
+	table *cell.Table
+	// tableGroups maps a number in the dictionary to a group of table, plus one.
+	// 0 is a group not yet created, and -1 is one that the request excludes.
+	tableGroups []int32
+	// measuredBytes is the part of job.bytes that belongs to this accumulator.
+	measuredBytes int64
+}
+
+// sink holds as many accumulators as units have added to it at the same time.
+type sink struct {
+	mutex sync.Mutex
+	idle  []*accumulator
+}
+
+func (s *sink) acquireAccumulator(j *job) *accumulator {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := len(s.idle) - 1
+	if last < 0 {
+		return &accumulator{table: cell.NewTable(j.spec, j.steps)}
+	}
+	a := s.idle[last]
+	s.idle = s.idle[:last]
+	return a
+}
+
+// releaseAccumulator returns the error of checkMemory.
+func (s *sink) releaseAccumulator(j *job, a *accumulator) error {
+	err := j.checkMemory(a)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idle = append(s.idle, a)
+	return err
+}
+
+// checkMemory accounts for the growth of an accumulator.
+func (j *job) checkMemory(a *accumulator) error {
+	growth := int64(a.table.Bytes()+4*len(a.tableGroups)) - a.measuredBytes
+	if growth == 0 {
+		return nil
+	}
+	a.measuredBytes += growth
+	own, total, nodeLimit := j.bytes.Add(growth), j.call.tableBytes.Add(growth), j.call.config.MemoryLimit
+	if limit := j.request.MaxBytes; limit > 0 && own > limit {
+		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.summary, limit)
+	}
+	if own > nodeLimit || total > nodeLimit && own > smallTableBytes && j.call.priority != PriorityAdvance {
+		return ErrMemoryLimit.Errorf("the evaluations running on a node need more than its limit of %d bytes (--rebuild-memory); retry, or select fewer series or steps", nodeLimit)
+	}
+	return nil
+}
+
+// mergeAccumulators leaves one accumulator, which it creates if necessary.
+func (s *sink) mergeAccumulators(j *job) {
+	if len(s.idle) == 0 {
+		s.idle = append(s.idle, s.acquireAccumulator(j))
+	}
+	slices.SortFunc(s.idle, func(a, b *accumulator) int { return cmp.Compare(b.table.GroupCount(), a.table.GroupCount()) })
+	for _, other := range s.idle[1:] {
+		s.idle[0].table.Merge(other.table)
+	}
+	clear(s.idle[1:])
+	s.idle = s.idle[:1]
+}
+
+// mergeTables runs after the last unit.
+func (j *job) mergeTables() {
+	if j.hasFailed() || j.isCorrection && len(j.added.idle)+len(j.removed.idle) == 0 {
+		return
+	}
+	start := time.Now()
+	j.added.mergeAccumulators(j)
+	if j.isCorrection {
+		j.removed.mergeAccumulators(j)
+	}
+	j.elapsed.Add(int64(time.Since(start)))
+}
+
+// report fills the job's part of its Result.
+func (j *job) report() {
+	r := j.result
+	if err := j.err.Load(); err != nil && r.Err == nil {
+		r.Err = *err
+	}
+	if j.isCorrection {
+		r.CorrectionCPU = time.Duration(j.elapsed.Load())
+	} else {
+		r.CPU, r.SeriesCount = time.Duration(j.elapsed.Load()), int(j.seriesCount.Load())
+	}
+	switch {
+	case r.Err != nil:
+		r.Table, r.Removed, r.Added = nil, nil, nil
+	case !j.isCorrection:
+		r.Table = j.added.idle[0].table
+	case len(j.added.idle) > 0:
+		r.Removed, r.Added = j.removed.idle[0].table, j.added.idle[0].table
+	}
+}

@@ -1,0 +1,140 @@
+package operator
+
+import (
+	"errors"
+
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+	"panedb/internal/operator/window"
+	"panedb/internal/store"
+)
+
+// value is the result of a node in one shard.
+type value struct {
+	vector.Points
+	// residuals is set only for an unrounded sum_over_time.
+	residuals *window.Residuals
+}
+
+type nodeResult struct {
+	value
+	err    error
+	isDone bool
+}
+
+// pass evaluates the nodes of a program over one shard, at one epoch.
+type pass struct {
+	*binder
+	steps               matrix.Steps
+	lacksPartitionLabel bool
+	scanner             scanner
+	results             []nodeResult
+	// shared lasts for the pass, and temporary for one job. Reusing the memory of
+	// the previous job keeps hundreds of thresholds within the L1 cache.
+	shared, temporary vector.Arena
+	scalars           [][]float64
+}
+
+func (p *pass) start(b *binder, reader *store.Reader, steps matrix.Steps, lacksPartitionLabel bool) {
+	p.binder, p.steps, p.lacksPartitionLabel = b, steps, lacksPartitionLabel
+	p.shared.Reset()
+	p.results = resize(p.results, len(b.program.nodes))
+	clear(p.results)
+	p.scanner.scanSources(b, reader, steps, &p.shared)
+}
+
+// evaluateJob returns the rows of a job, valid until the next job is evaluated.
+func (p *pass) evaluateJob(j *job) (value, error) {
+	p.temporary.Reset()
+	return p.evaluateNode(j.rootIndex, p.lacksPartitionLabel && j.combinesSeries)
+}
+
+func newGatherError() error {
+	return ErrNeedsGather.Errorf("the expression combines series that may be in different partitions")
+}
+
+// evaluateNode fails with ErrNeedsGather if mustBeEmpty is set and a leaf has a point.
+func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
+	n, result := &p.program.nodes[index], &p.results[index]
+	if result.isDone && !mustBeEmpty {
+		return result.value, result.err
+	}
+	var inputs [2]value
+	var err error
+	for i := 0; i < len(n.inputs) && err == nil; i++ {
+		inputs[i], err = p.evaluateNode(n.inputIndexes[i], mustBeEmpty)
+	}
+	if err != nil {
+		return value{}, err
+	}
+	arena := &p.temporary
+	if n.isShared {
+		arena = &p.shared
+	}
+	output, err := p.applyOperator(n, inputs[0], inputs[1], arena)
+	if err == nil && mustBeEmpty && vector.FindPoint(output.Values) < len(output.Values) {
+		return value{}, newGatherError()
+	}
+	if n.isShared {
+		*result = nodeResult{output, err, true}
+	}
+	return output, err
+}
+
+func (p *pass) applyOperator(n *programNode, left, right value, arena *vector.Arena) (value, error) {
+	switch n.kind {
+	case leafNode:
+		return p.scanner.readLeaf(p.binder, n, p.steps.Count, arena)
+	case functionNode:
+		return value{Points: vector.ApplyFunction(n.function, left.Points, p.steps, p.evaluateScalars(n.scalars), arena)}, nil
+	case scalarNode:
+		return value{Points: n.operation.ApplyScalar(left.Points, p.evaluateScalars(n.scalars)[0], n.scalarOnLeft, arena)}, nil
+	case aggregateNode:
+		return value{Points: p.getBinding(n.shapeIndex).mapping.Aggregate(n.operation.Op, left.Points, left.residuals, arena)}, nil
+	case binaryNode:
+		return p.applyBinary(n, left, right, arena)
+	}
+	if n.shape.isOneToOne() {
+		return left, nil
+	}
+	return mergeRows(&p.getBinding(n.shapeIndex).mapping, left, arena)
+}
+
+func (p *pass) evaluateScalars(scalars []scalar) [][]float64 {
+	p.scalars = p.scalars[:0]
+	for _, s := range scalars {
+		values := p.temporary.Allocate(p.steps.Count)
+		for step := range values {
+			if step > 0 && s.isConstant {
+				values[step] = values[0]
+			} else {
+				values[step] = s.evaluate(p.steps.Time(step))
+			}
+		}
+		p.scalars = append(p.scalars, values)
+	}
+	return p.scalars
+}
+
+func (p *pass) applyBinary(n *programNode, left, right value, arena *vector.Arena) (value, error) {
+	bound, inputs := p.getBinding(n.shapeIndex), p.program.shapes[n.shapeIndex].inputIndexes
+	if bound.err != nil {
+		return value{}, bound.err
+	}
+	points, err := bound.binary.Apply(n.operation,
+		vector.Operand{Rows: &p.rows[inputs[0]], Points: left.Points, IsPartial: true},
+		vector.Operand{Rows: &p.rows[inputs[1]], Points: right.Points, IsPartial: true}, arena)
+	if errors.Is(err, vector.ErrUndecided) {
+		err = newGatherError()
+	}
+	return value{Points: points}, err
+}
+
+func mergeRows(mapping *vector.Mapping, input value, arena *vector.Arena) (value, error) {
+	points, err := mapping.Merge(input.Points, arena)
+	if err != nil || input.residuals == nil {
+		return value{Points: points}, err
+	}
+	low, err := mapping.Merge(vector.Points{Values: input.residuals.Low, StepCount: input.StepCount}, arena)
+	return value{points, &window.Residuals{Low: low.Values, Terms: input.residuals.Terms}}, err
+}

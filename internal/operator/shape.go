@@ -1,0 +1,131 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/compiler"
+	"panedb/internal/operator/vector"
+)
+
+// identity is the hash of a description. Equal identities are interchangeable.
+type identity = xxh3.Uint128
+
+func newIdentity(format string, arguments ...any) identity {
+	return xxh3.Hash128(fmt.Appendf(nil, format, arguments...))
+}
+
+type shapeKind uint8
+
+const (
+	selectShape  shapeKind = iota // the series that satisfy matchers
+	relabelShape                  // the distinct label sets of the input after transform
+	binaryShape                   // the result rows of a vector-vector operator
+	groupShape                    // the rows of the input, each with its group of the summary
+)
+
+// shape is the label structure of a vector: what is left of an expression
+// without its windows, thresholds and functions of values. Expressions with the
+// same shape share a binding.
+type shape struct {
+	id     identity
+	kind   shapeKind
+	inputs []*shape
+	// name is the metric name of every row, unless hasMixedNames is set.
+	name          string
+	hasMixedNames bool
+
+	matchers []*labels.Matcher
+
+	transform vector.Transform
+	// isNameDrop marks vector.DropName. It is one-to-one if the input has one name.
+	isNameDrop bool
+	// storedNames, for a group, lists its labels if they are those of the series.
+	storedNames []string
+
+	operation vector.Operation
+	matching  *parser.VectorMatching
+}
+
+func formatMatchers(matchers []*labels.Matcher) string {
+	texts := make([]string, len(matchers))
+	for i, matcher := range matchers {
+		texts[i] = matcher.String()
+	}
+	slices.Sort(texts)
+	return strings.Join(texts, ",")
+}
+
+func newSelectShape(matchers []*labels.Matcher) *shape {
+	name := compiler.FindMetricName(matchers)
+	return &shape{id: newIdentity("select %s", formatMatchers(matchers)), matchers: matchers, name: name, hasMixedNames: name == ""}
+}
+
+// isOneToOne reports whether the rows of s are those of its input.
+func (s *shape) isOneToOne() bool { return s.isNameDrop && !s.inputs[0].hasMixedNames }
+
+// isPerSeries reports whether each row is one series, with at most its name dropped.
+func (s *shape) isPerSeries() bool {
+	return s.kind == selectShape || s.isOneToOne() && s.inputs[0].kind == selectShape
+}
+
+func (s *shape) newRelabel(description string, transform vector.Transform) *shape {
+	return &shape{id: newIdentity("%s %x", description, s.id), kind: relabelShape, inputs: []*shape{s}, transform: transform}
+}
+
+func (s *shape) dropName() *shape {
+	if s.isNameDrop {
+		return s
+	}
+	result := s.newRelabel("drop name", vector.DropName)
+	result.isNameDrop = true
+	return result
+}
+
+func (s *shape) rewriteLabel(arguments []string, transform vector.Transform) *shape {
+	result := s.newRelabel(fmt.Sprintf("rewrite %q", arguments), transform)
+	result.name, result.hasMixedNames = s.name, s.hasMixedNames || slices.Contains(arguments, model.MetricNameLabel)
+	return result
+}
+
+func (s *shape) aggregate(grouping []string, without bool) *shape {
+	grouping = slices.Sorted(slices.Values(grouping))
+	result := s.newRelabel(fmt.Sprintf("aggregate %t %q", without, grouping), vector.NewGrouping(grouping, without))
+	if !without && slices.Contains(grouping, model.MetricNameLabel) {
+		result.name, result.hasMixedNames = s.name, s.hasMixedNames
+	}
+	return result
+}
+
+// group returns the shape that maps the rows of s to the groups of a summary.
+func (s *shape) group(grouping []string, without bool) *shape {
+	result := s.newRelabel(fmt.Sprintf("group %t %q", without, grouping), vector.NewGrouping(grouping, without))
+	result.kind = groupShape
+	if s.isPerSeries() && !without && !slices.ContainsFunc(grouping, schema.IsMetadataLabel) {
+		result.storedNames = append([]string{}, slices.Compact(slices.Sorted(slices.Values(grouping)))...)
+	}
+	return result
+}
+
+func newBinaryShape(operation vector.Operation, matching *parser.VectorMatching, left, right *shape) *shape {
+	result := &shape{kind: binaryShape, inputs: []*shape{left, right}, operation: operation, matching: matching}
+	result.id = newIdentity("%s %d %t %q %q %x %x", vector.ClassifyOperation(operation),
+		matching.Card, matching.On, matching.MatchingLabels, matching.Include, left.id, right.id)
+	switch {
+	case operation.Op == parser.LAND || operation.Op == parser.LUNLESS:
+		result.name, result.hasMixedNames = left.name, left.hasMixedNames
+	case operation.Op == parser.LOR:
+		result.name, result.hasMixedNames = left.name, left.hasMixedNames || right.hasMixedNames || left.name != right.name
+	default:
+		// Mixed names only cost a check for duplicates, so this may overestimate.
+		result.hasMixedNames = !operation.DropsName() || slices.Contains(matching.Include, model.MetricNameLabel)
+	}
+	return result
+}

@@ -1,0 +1,184 @@
+package operator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/exactsum"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/window"
+	"panedb/internal/store"
+)
+
+const (
+	// maxPassPointCount bounds series times steps of one pass. Only a shard with
+	// one very large instance reaches it, and is then evaluated in several passes.
+	maxPassPointCount = 2 << 20
+	// maxRetainedBytes bounds the arenas that an idle worker keeps.
+	maxRetainedBytes = 32 << 20
+)
+
+// worker holds the buffers for running one unit at a time.
+type worker struct {
+	binder            binder
+	current, previous pass
+	privateBindings   []*binding
+	jobs              []activeJob
+
+	groups []int32
+	sum    exactsum.Sum
+	kernel window.Kernel
+	series window.Series
+	ids    []store.SeriesID
+}
+
+// activeJob is a job with series in the current shard.
+type activeJob struct {
+	*job
+	seriesCount int
+	elapsed     time.Duration
+}
+
+func (c *call) runUnit(u *unit) {
+	w := c.workers.Get().(*worker)
+	start := time.Now()
+	if u.family.state != nil && u.shard.lockBindings(u.family.program, u.partition.Reader) {
+		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
+		w.evaluateShard(c, u, start)
+		u.shard.bytes.Add(w.binder.addedBytes)
+		u.shard.mutex.Unlock()
+		c.cache.bytes.Add(w.binder.addedBytes)
+	} else {
+		w.privateBindings = resize(w.privateBindings, u.family.program.slotCount)
+		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, w.privateBindings)
+		w.evaluateShard(c, u, start)
+		clear(w.privateBindings)
+	}
+	clear(w.jobs)
+	w.binder.detach()
+	if w.current.shared.Bytes()+w.current.temporary.Bytes() <= maxRetainedBytes {
+		c.workers.Put(w)
+	}
+}
+
+// lockBindings locks a cached shard and makes room for the shapes of p. It reports
+// false, with the shard unlocked, if reader is older than the shard's newest
+// series: it would bind that series without labels.
+func (s *shard) lockBindings(p *program, reader *store.Reader) bool {
+	var buffer [32]labels.Label
+	if len(reader.AppendLabels(buffer[:0], s.ids[len(s.ids)-1])) == 0 {
+		return false
+	}
+	s.mutex.Lock()
+	if missing := p.slotCount - len(s.bindings); missing > 0 {
+		s.bindings = slices.Concat(s.bindings, make([]*binding, missing))
+	}
+	return true
+}
+
+// listActiveJobs sets w.jobs and returns the sum of their series counts.
+func (w *worker) listActiveJobs(u *unit) (total int) {
+	w.jobs = w.jobs[:0]
+	for _, j := range u.family.jobs {
+		seriesCount := 0
+		for _, selector := range j.selectorIndexes {
+			seriesCount += w.binder.getBinding(selector).rowCount
+		}
+		if seriesCount > 0 && j.request.readsPartition(u.partition.ID) && !j.hasFailed() {
+			w.jobs, total = append(w.jobs, activeJob{job: j, seriesCount: seriesCount}), total+seriesCount
+		}
+	}
+	return total
+}
+
+// evaluateShard charges each job its own time, and a part of the rest in
+// proportion to its series.
+func (w *worker) evaluateShard(c *call, u *unit, start time.Time) {
+	totalSeries := w.listActiveJobs(u)
+	if totalSeries == 0 {
+		return
+	}
+	var attributed time.Duration
+	passStepCount := max(maxPassPointCount/len(u.shard.ids), 1)
+	for from := 0; from < u.steps.Count && c.ctx.Err() == nil; from += passStepCount {
+		steps := u.steps.Slice(from, min(from+passStepCount, u.steps.Count))
+		w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel)
+		if u.family.mode == correctionMode {
+			w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel)
+		}
+		first := time.Since(start)
+		last := first
+		for i := range w.jobs {
+			if err := w.evaluateJob(w.jobs[i].job, u, steps); err != nil {
+				w.jobs[i].fail(err)
+			}
+			now := time.Since(start)
+			w.jobs[i].elapsed, last = w.jobs[i].elapsed+now-last, now
+		}
+		attributed += last - first
+	}
+	timePerSeries := float64(time.Since(start)-attributed) / float64(totalSeries)
+	for _, j := range w.jobs {
+		j.job.elapsed.Add(int64(j.elapsed) + int64(timePerSeries*float64(j.seriesCount)))
+		j.job.seriesCount.Add(int64(j.seriesCount))
+	}
+}
+
+// evaluateJob adds the contributions of the shard at steps to the tables of j.
+func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
+	own := steps
+	if j.isCorrection {
+		own = getStepRange(j.steps).selectSteps(steps)
+	}
+	if own.Count == 0 || j.hasFailed() {
+		return nil
+	}
+	if j.spec.Merge == cell.Sketch {
+		if err := w.addSketches(j, &j.added, u, u.partition.Reader, own); err != nil || !j.isCorrection {
+			return err
+		}
+		return w.addSketches(j, &j.removed, u, u.partition.Previous, own)
+	}
+	after, err := w.current.evaluateJob(j)
+	if err != nil {
+		return err
+	}
+	if !j.isCorrection {
+		return w.addRows(j, &j.added, after, own)
+	}
+	before, err := w.previous.evaluateJob(j)
+	if err != nil {
+		return err
+	}
+	if own != steps {
+		before, after = w.cropSteps(before, steps, own), w.cropSteps(after, steps, own)
+	}
+	removed, added, isChanged := removeUnchanged(before, after, &w.current.temporary)
+	if !isChanged {
+		return nil
+	}
+	if err := w.addRows(j, &j.removed, removed, own); err != nil {
+		return err
+	}
+	return w.addRows(j, &j.added, added, own)
+}
+
+// cropSteps returns the columns of input, which has steps, that belong to part.
+func (w *worker) cropSteps(input value, steps, part matrix.Steps) value {
+	first, rowCount := steps.CountThrough(part.Start)-1, len(input.Values)/steps.Count
+	crop := func(points []float64) []float64 {
+		result := w.current.temporary.Allocate(rowCount * part.Count)
+		for row := range rowCount {
+			copy(result[row*part.Count:][:part.Count], points[row*steps.Count+first:])
+		}
+		return result
+	}
+	input.Values, input.StepCount = crop(input.Values), part.Count
+	if input.residuals != nil {
+		input.residuals = &window.Residuals{Low: crop(input.residuals.Low), Terms: input.residuals.Terms}
+	}
+	return input
+}
