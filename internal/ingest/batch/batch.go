@@ -9,9 +9,7 @@
 package batch
 
 import (
-	"bytes"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -29,7 +27,6 @@ const MaxClockLead int64 = 600_000
 // Memory charged for each element, including its copies on the way to the log.
 const (
 	rowBytes        = 128
-	labelBytes      = 48
 	metadataBytes   = 128
 	reservationStep = 64 << 10
 )
@@ -38,18 +35,17 @@ const (
 type Series struct {
 	Hash      serieskey.Hash
 	Partition topology.PartitionID
-	// The key is Buffer[keyOffset:keyOffset+keyLength].
-	keyOffset, keyLength uint32
+	key       Span
 }
 
 // Row is one sample.
 type Row struct {
-	Hash                 serieskey.Hash
-	Timestamp            int64
-	Value                float64
-	Partition            topology.PartitionID
-	keyOffset, keyLength uint32
-	histogramNumber      uint32 // index into Batch.histograms plus 1; 0 for a float sample
+	Hash            serieskey.Hash
+	Timestamp       int64
+	Value           float64
+	Partition       topology.PartitionID
+	key             Span
+	histogramNumber uint32 // index into Batch.histograms plus 1; 0 for a float sample
 }
 
 // Metadata describes one metric family. Its strings may alias Batch.Buffer.
@@ -85,8 +81,6 @@ type Batch struct {
 	reservedBytes int64
 	err           error
 }
-
-type label struct{ name, value []byte }
 
 // Reset empties the batch and keeps its capacity. A nil reserver admits everything.
 func (b *Batch) Reset(cluster *topology.Map, now int64, reserver Reserver) {
@@ -129,54 +123,13 @@ func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 // instance is the value of its partition label, or empty.
 func (b *Batch) BindKey(offset, length int, instance []byte) Series {
 	key := b.Buffer[offset : offset+length]
-	series := Series{Hash: serieskey.Sum(key), keyOffset: uint32(offset), keyLength: uint32(length)}
+	series := Series{Hash: serieskey.Sum(key), key: Span{uint32(offset), uint32(length)}}
 	if len(instance) > 0 {
 		series.Partition = b.cluster.PartitionOfInstance(instance)
 	} else {
 		series.Partition = b.cluster.PartitionOfLabels(serieskey.ToLabels(key))
 	}
 	return series
-}
-
-// AddLabel adds a label, in any order, to the series that the next call to
-// BindAddedLabels returns. A label with an empty value is ignored.
-func (b *Batch) AddLabel(name, value []byte) {
-	if len(value) == 0 || len(b.labels) == cap(b.labels) && !b.Charge(labelBytes*len(b.labels)) {
-		return
-	}
-	b.labels = append(b.labels, label{name, value})
-}
-
-// BindAddedLabels returns the series of the labels added since its last call.
-func (b *Batch) BindAddedLabels() Series {
-	added := b.labels
-	b.labels = b.labels[:0]
-	size := 0
-	for _, label := range added {
-		size += len(label.name) + len(label.value) + 6
-	}
-	if !b.Charge(size) {
-		return Series{}
-	}
-	sortLabels(added)
-	offset := len(b.Buffer)
-	var instance []byte
-	for _, label := range added {
-		b.Buffer = serieskey.AppendLabel(b.Buffer, label.name, label.value)
-		if string(label.name) == b.cluster.PartitionLabel {
-			instance = label.value
-		}
-	}
-	return b.BindKey(offset, len(b.Buffer)-offset, instance)
-}
-
-func sortLabels(list []label) {
-	slices.SortFunc(list, func(left, right label) int {
-		if len(left.name) > 0 && len(right.name) > 0 && left.name[0] != right.name[0] {
-			return int(left.name[0]) - int(right.name[0])
-		}
-		return bytes.Compare(left.name, right.name)
-	})
 }
 
 // BindLabels returns the series of a sorted label set.
@@ -189,7 +142,7 @@ func (b *Batch) BindLabels(set labels.Labels) Series {
 	key := b.Buffer[offset:]
 	return Series{
 		Hash: serieskey.Sum(key), Partition: b.cluster.PartitionOfLabels(set),
-		keyOffset: uint32(offset), keyLength: uint32(len(key)),
+		key: Span{uint32(offset), uint32(len(key))},
 	}
 }
 
@@ -203,7 +156,7 @@ func (b *Batch) AddFloat(series *Series, timestamp int64, value float64) {
 func (b *Batch) AddHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram) {
 	if err := normalizeHistogram(sample); err != nil {
 		if b.Refusals.Add(InvalidHistogram, 1) {
-			b.Refusals.SetExample(InvalidHistogram, "%s: %v", DescribeSample(b.getSeriesKey(series), timestamp), err)
+			b.Refusals.SetExample(InvalidHistogram, "%s: %v", DescribeSample(series.key.getBytes(b.Buffer), timestamp), err)
 		}
 		return
 	}
@@ -241,14 +194,14 @@ func (b *Batch) addRow(series *Series, timestamp int64, value float64, histogram
 	}
 	b.Rows = append(b.Rows, Row{
 		Hash: series.Hash, Timestamp: timestamp, Value: value, Partition: series.Partition,
-		keyOffset: series.keyOffset, keyLength: series.keyLength, histogramNumber: histogramNumber,
+		key: series.key, histogramNumber: histogramNumber,
 	})
 }
 
 func (b *Batch) refuseFutureSample(series *Series, timestamp int64) {
 	if b.Refusals.Add(TooFarAhead, 1) {
 		b.Refusals.SetExample(TooFarAhead, "%s; the server's clock reads %s",
-			DescribeSample(b.getSeriesKey(series), timestamp), FormatTime(b.Now))
+			DescribeSample(series.key.getBytes(b.Buffer), timestamp), FormatTime(b.Now))
 	}
 }
 
@@ -259,12 +212,8 @@ func (b *Batch) AddMetadata(family string, description metadata.Metadata) {
 	}
 }
 
-func (b *Batch) getSeriesKey(series *Series) []byte {
-	return b.Buffer[series.keyOffset:][:series.keyLength]
-}
-
 // GetKey returns the key of the series of row. It aliases Buffer.
-func (b *Batch) GetKey(row *Row) []byte { return b.Buffer[row.keyOffset:][:row.keyLength] }
+func (b *Batch) GetKey(row *Row) []byte { return row.key.getBytes(b.Buffer) }
 
 // GetHistogram returns the histogram of row, or nil for a float sample.
 func (b *Batch) GetHistogram(row *Row) *histogram.FloatHistogram {

@@ -44,6 +44,17 @@ func (r *fieldReader) readField() bool {
 	if len(r.rest) == 0 {
 		return false
 	}
+	if data := r.rest; len(data) > 2 && data[0]&0x87 == byte(bytesType) && data[0] > 7 {
+		// A one-byte tag with a length of one or two bytes.
+		start, length := 2, int(data[1])
+		if length >= 0x80 {
+			start, length = 3, length&0x7f|int(data[2])<<7
+		}
+		if length < 1<<14 && start+length <= len(data) {
+			r.tag, r.bytes, r.rest = uint64(data[0]), data[start:start+length], data[start+length:]
+			return true
+		}
+	}
 	number, wireType, size := protowire.ConsumeTag(r.rest)
 	if size > 0 {
 		r.tag, r.rest = protowire.EncodeTag(number, wireType), r.rest[size:]
@@ -64,6 +75,11 @@ func (r *fieldReader) readField() bool {
 	}
 	r.rest = r.rest[size:]
 	return true
+}
+
+// getSpan returns the position of r.bytes in the buffer, where the message ends at messageEnd.
+func (r *fieldReader) getSpan(messageEnd int) batch.Span {
+	return batch.Span{Offset: uint32(messageEnd - len(r.rest) - len(r.bytes)), Length: uint32(len(r.bytes))}
 }
 
 // setError ends the iteration if err is not nil.

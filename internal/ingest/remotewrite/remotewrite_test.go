@@ -21,6 +21,7 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
+	"panedb/internal/topology"
 )
 
 func marshalMessage(t require.TestingT, message interface{ Marshal() ([]byte, error) }) []byte {
@@ -31,16 +32,16 @@ func marshalMessage(t require.TestingT, message interface{ Marshal() ([]byte, er
 
 func drawText(t *rapid.T) string {
 	return rapid.OneOf(
-		rapid.SampledFrom([]string{"", "__name__", "instance", "instanc", "instance_", "le", "job", "Z", "größe"}),
+		rapid.SampledFrom([]string{"", "__name__", "instance", "instanc", "instance_", "instance_id", "a", "a\x00", "le", "job", "Z", "größe"}),
 		rapid.StringN(0, 6, -1),
-		// Lengths around the limit of a one-byte varint.
-		rapid.Map(rapid.IntRange(105, 135), func(length int) string { return strings.Repeat("x", length) }),
+		// Lengths around the limits of a name prefix, a short copy and a one-byte varint.
+		rapid.Map(rapid.OneOf(rapid.IntRange(7, 34), rapid.IntRange(105, 135)), func(length int) string { return strings.Repeat("x", length) }),
 	).Draw(t, "text")
 }
 
 func drawSeries(t *rapid.T) prompb.TimeSeries {
 	var series prompb.TimeSeries
-	pairs := rapid.MapOfN(rapid.Custom(drawText), rapid.Custom(drawText), 0, 8).Draw(t, "labels")
+	pairs := rapid.MapOfN(rapid.Custom(drawText), rapid.Custom(drawText), 0, 40).Draw(t, "labels")
 	delete(pairs, "")
 	for _, name := range slices.Sorted(maps.Keys(pairs)) {
 		series.Labels = append(series.Labels, prompb.Label{Name: name, Value: pairs[name]})
@@ -163,6 +164,20 @@ func TestV1AcceptsAnyProtobufEncoding(t *testing.T) {
 
 func appendField(message []byte, tag uint64, content []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendVarint(message, tag), content)
+}
+
+func TestLongAndShortPartitionLabels(t *testing.T) {
+	for _, partitionLabel := range []string{"pod", "kubernetes_node"} {
+		cluster := topology.NewStaticMap([]string{"node-1"}, 1000, 1)
+		cluster.PartitionLabel = partitionLabel
+		set := labels.FromStrings("__name__", "m", "instance", "a", "kubernetes_node", "b", "kubernetes_zone", "c", "pod", "d", "pod_ip", "e")
+		list := []prompb.TimeSeries{{Labels: prompb.FromLabels(set, nil), Samples: []prompb.Sample{{Value: 1}}}}
+		var output batch.Batch
+		output.Reset(cluster, batchtest.Now, nil)
+		output.Buffer = marshalMessage(t, &prompb.WriteRequest{Timeseries: list})
+		require.NoError(t, DecodeV1(&output))
+		require.Equal(t, cluster.PartitionOfInstance([]byte(set.Get(partitionLabel))), output.Rows[0].Partition)
+	}
 }
 
 func TestNegativeZero(t *testing.T) {

@@ -2,7 +2,9 @@ package remotewrite
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/prometheus/prometheus/model/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -26,6 +28,13 @@ const (
 	v1MetadataUnitTag   = 5<<3 | bytesType
 )
 
+// The first four bytes of a label under 128 bytes, as a little-endian number,
+// are its tag, its size, the tag of its name and the length of its name.
+const (
+	shortLabelMask   = 0x00_ff_80_ff
+	shortLabelHeader = serieskey.NameTag<<16 | serieskey.LabelTag
+)
+
 var errUnexpectedVersion2 = errors.New(
 	"it is a 2.0 message, which needs Content-Type: application/x-protobuf;proto=io.prometheus.write.v2.Request")
 
@@ -36,8 +45,7 @@ func DecodeV1(output *batch.Batch) error {
 	for reader.readField() {
 		switch reader.tag {
 		case v1SeriesTag:
-			offset := len(body) - len(reader.rest) - len(reader.bytes)
-			reader.setError(addV1Series(output, reader.bytes, offset))
+			reader.setError(addV1Series(output, reader.bytes, int(reader.getSpan(len(body)).Offset)))
 		case v1MetadataTag:
 			reader.setError(addV1Metadata(output, reader.bytes))
 		case v2SeriesTag:
@@ -53,20 +61,18 @@ func DecodeV1(output *batch.Batch) error {
 func addV1Series(output *batch.Batch, message []byte, offset int) error {
 	keyLength, instance := scanCanonicalLabels(message, output.PartitionLabel())
 	rest := message[keyLength:]
-	if len(rest) >= 2 && uint64(rest[0]) == v1SampleTag && rest[1] < 0x80 && int(rest[1]) == len(rest)-2 {
-		// The usual series: canonical labels, then exactly one sample.
-		series := output.BindKey(offset, keyLength, instance)
-		return addSample(output, &series, rest[2:])
-	}
-
 	var series batch.Series
-	if hasLabelField(rest) {
-		if err := addV1Labels(output, message); err != nil {
+	if isOneSample(rest) || !hasLabelField(rest) {
+		series = output.BindKey(offset, keyLength, instance)
+	} else {
+		var err error
+		if rest, err = addV1Labels(output, message, offset); err != nil {
 			return err
 		}
 		series = output.BindAddedLabels()
-	} else {
-		series = output.BindKey(offset, keyLength, instance)
+	}
+	if isOneSample(rest) {
+		return addSample(output, &series, rest[2:])
 	}
 	reader := fieldReader{rest: rest}
 	for reader.readField() {
@@ -80,49 +86,108 @@ func addV1Series(output *batch.Batch, message []byte, offset int) error {
 	return reader.err
 }
 
+// isOneSample reports whether fields is exactly one sample, as it nearly always is.
+func isOneSample(fields []byte) bool {
+	return len(fields) >= 2 && uint64(fields[0]) == v1SampleTag && fields[1] < 0x80 && int(fields[1]) == len(fields)-2
+}
+
+// measureShortLabel returns the end of the name and the end of the label that
+// starts at message[start], if it is under 128 bytes and has its canonical
+// encoding. Otherwise end is 0.
+func measureShortLabel(message []byte, start int) (nameEnd, end int) {
+	if start+4 > len(message) {
+		return 0, 0
+	}
+	header := binary.LittleEndian.Uint32(message[start:])
+	nameEnd, end = start+4+int(header>>24), start+2+int(header>>8&0xff)
+	if header&shortLabelMask != shortLabelHeader || end > len(message) || nameEnd+2 > end ||
+		message[nameEnd] != serieskey.ValueTag || int(message[nameEnd+1]) != end-nameEnd-2 {
+		return 0, 0
+	}
+	return nameEnd, end
+}
+
 // scanCanonicalLabels returns the length of the longest prefix of message that
 // is a series key, and the value of partitionLabel in that prefix.
 func scanCanonicalLabels(message []byte, partitionLabel string) (keyLength int, instance []byte) {
 	var previousName []byte
-	rest := message
-	for len(rest) > 4 && rest[0] == serieskey.LabelTag {
-		var name, value []byte
-		size := 2 + int(rest[1])
-		if nameEnd := 4 + int(rest[3]); rest[1] < 0x80 {
-			if size > len(rest) || nameEnd+2 > size || rest[2] != serieskey.NameTag ||
-				rest[nameEnd] != serieskey.ValueTag || int(rest[nameEnd+1]) != size-nameEnd-2 {
-				break
-			}
-			name, value = rest[4:nameEnd], rest[nameEnd+2:size]
-		} else {
-			name, value, size = splitLongLabel(rest)
+	for {
+		var lastStart, instanceStart int
+		keyLength, lastStart, instanceStart = skipPlainLabels(message, keyLength, previousName, partitionLabel)
+		if instanceStart > 0 {
+			instance = message[instanceStart:][:message[instanceStart-1]]
 		}
-		if len(name) == 0 || len(value) == 0 {
-			break
+		if keyLength == len(message) || message[keyLength] != serieskey.LabelTag {
+			return keyLength, instance
 		}
-		if len(previousName) > 0 && name[0] <= previousName[0] && bytes.Compare(name, previousName) <= 0 {
-			break
+		if lastStart >= 0 {
+			previousName = message[lastStart+4:][:message[lastStart+3]]
+		}
+		name, value, end := splitCanonicalLabel(message, keyLength)
+		if len(value) == 0 || bytes.Compare(name, previousName) <= 0 {
+			return keyLength, instance
 		}
 		if string(name) == partitionLabel {
 			instance = value
 		}
-		previousName, rest = name, rest[size:]
+		previousName, keyLength = name, end
 	}
-	return len(message) - len(rest), instance
 }
 
-// splitLongLabel reads a label of 128 bytes or more. It returns empty results
-// unless the label has its canonical encoding.
-func splitLongLabel(data []byte) (name, value []byte, size int) {
-	name, value, rest, ok := serieskey.Next(data)
-	size = 1 + protowire.SizeBytes(2+protowire.SizeBytes(len(name))+protowire.SizeBytes(len(value)))
-	if !ok || size != len(data)-len(rest) {
+// skipPlainLabels is the inner loop of scanCanonicalLabels, and makes no calls.
+// From message[start], it skips the canonical labels that are under 128 bytes and
+// whose order shows in the first 8 bytes of their names. It returns where it
+// stopped, the start of the last label skipped or -1, and the start of the value
+// of partitionLabel or 0.
+func skipPlainLabels(message []byte, start int, previousName []byte, partitionLabel string) (end, lastStart, instanceStart int) {
+	previousPrefix, partitionPrefix := getNamePrefix(previousName), getNamePrefix(partitionLabel)
+	lastStart = -1
+	for start+12 <= len(message) {
+		head := (*[12]byte)(message[start : start+12])
+		header, nameLength := binary.LittleEndian.Uint32(head[:4]), int(head[3])
+		valueStart, next := start+6+nameLength, start+2+int(head[1])
+		prefix := binary.BigEndian.Uint64(head[4:]) &^ (math.MaxUint64 >> (8 * uint(nameLength)))
+		if header&shortLabelMask != shortLabelHeader || next > len(message) || valueStart >= next || prefix <= previousPrefix ||
+			message[valueStart-2] != serieskey.ValueTag || int(message[valueStart-1]) != next-valueStart {
+			break
+		}
+		if prefix == partitionPrefix && nameLength == len(partitionLabel) {
+			if nameLength > 8 {
+				break
+			}
+			instanceStart = valueStart
+		}
+		previousPrefix, lastStart, start = prefix, start, next
+	}
+	return start, lastStart, instanceStart
+}
+
+// getNamePrefix returns the first 8 bytes of name, big-endian and padded with zeros.
+func getNamePrefix[Text string | []byte](name Text) (prefix uint64) {
+	if len(name) >= 8 {
+		return binary.BigEndian.Uint64([]byte(name[:8]))
+	}
+	for index := range len(name) {
+		prefix |= uint64(name[index]) << (56 - 8*index)
+	}
+	return prefix
+}
+
+// splitCanonicalLabel reads the label at message[start]. It returns empty
+// results unless the label has its canonical encoding.
+func splitCanonicalLabel(message []byte, start int) (name, value []byte, end int) {
+	name, value, rest, ok := serieskey.Next(message[start:])
+	end = start + 1 + protowire.SizeBytes(2+protowire.SizeBytes(len(name))+protowire.SizeBytes(len(value)))
+	if !ok || end != len(message)-len(rest) {
 		return nil, nil, 0
 	}
-	return name, value, size
+	return name, value, end
 }
 
 func hasLabelField(message []byte) bool {
+	if len(message) > 0 && message[0] == serieskey.LabelTag {
+		return true
+	}
 	reader := fieldReader{rest: message}
 	for reader.readField() {
 		if reader.tag == serieskey.LabelTag {
@@ -132,35 +197,38 @@ func hasLabelField(message []byte) bool {
 	return false
 }
 
-// addV1Labels passes every label of a TimeSeries message to output.AddLabel.
-func addV1Labels(output *batch.Batch, message []byte) error {
-	for {
-		name, value, rest, ok := serieskey.Next(message)
-		if !ok {
-			break
-		}
-		output.AddLabel(name, value)
-		message = rest
+// addV1Labels passes every label of the TimeSeries message at output.Buffer[offset]
+// to output.AddLabel. It returns a suffix of message that has all other fields.
+func addV1Labels(output *batch.Batch, message []byte, offset int) (rest []byte, err error) {
+	start := 0
+	for nameEnd, end := measureShortLabel(message, 0); end > 0; nameEnd, end = measureShortLabel(message, start) {
+		output.AddLabel(
+			batch.Span{Offset: uint32(offset + start + 4), Length: uint32(nameEnd - start - 4)},
+			batch.Span{Offset: uint32(offset + nameEnd + 2), Length: uint32(end - nameEnd - 2)})
+		start = end
 	}
-	reader := fieldReader{rest: message}
+	if rest = message[start:]; isOneSample(rest) {
+		return rest, nil
+	}
+	reader := fieldReader{rest: rest}
 	for reader.readField() {
 		if reader.tag != serieskey.LabelTag {
 			continue
 		}
-		var name, value []byte
-		label := fieldReader{rest: reader.bytes}
+		var name, value batch.Span
+		label, labelEnd := fieldReader{rest: reader.bytes}, offset+len(message)-len(reader.rest)
 		for label.readField() {
 			switch label.tag {
 			case serieskey.NameTag:
-				name = label.bytes
+				name = label.getSpan(labelEnd)
 			case serieskey.ValueTag:
-				value = label.bytes
+				value = label.getSpan(labelEnd)
 			}
 		}
 		output.AddLabel(name, value)
 		reader.setError(label.err)
 	}
-	return reader.err
+	return rest, reader.err
 }
 
 func addV1Metadata(output *batch.Batch, message []byte) error {

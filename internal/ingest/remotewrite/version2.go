@@ -43,7 +43,8 @@ var (
 
 // symbol is one string of the request, as a range of the body.
 type symbol struct {
-	offset, length uint32
+	batch.Span
+	isMetricNameLabel bool
 	// lastMetadata is what was last reported for the metric of this name, so
 	// that the series of one metric add one entry to the batch.
 	lastMetadata metadataReferences
@@ -57,9 +58,8 @@ type v2Decoder struct {
 	symbols []symbol
 
 	// The state of the current series.
-	labelName    []byte
-	hasLabelName bool    // labelName is waiting for its value
-	metricName   *symbol // nil until __name__ is read
+	references []uint32
+	metricName *symbol // nil if it has no __name__
 }
 
 var v2Decoders = sync.Pool{New: func() any { return new(v2Decoder) }}
@@ -72,8 +72,8 @@ func DecodeV2(output *batch.Batch) error {
 	if err == nil {
 		err = decoder.readAllSeries()
 	}
-	if cap(decoder.symbols) <= maxPooledSymbols {
-		*decoder = v2Decoder{symbols: decoder.symbols[:0]}
+	if max(cap(decoder.symbols), cap(decoder.references)) <= maxPooledSymbols {
+		*decoder = v2Decoder{symbols: decoder.symbols[:0], references: decoder.references}
 		v2Decoders.Put(decoder)
 	}
 	return getDecodeError(output, "2.0", err)
@@ -85,8 +85,9 @@ func (d *v2Decoder) readSymbols() error {
 		switch reader.tag {
 		case v2SymbolTag:
 			d.output.Charge(symbolBytes)
-			offset := len(d.body) - len(reader.rest) - len(reader.bytes)
-			d.symbols = append(d.symbols, symbol{offset: uint32(offset), length: uint32(len(reader.bytes))})
+			d.symbols = append(d.symbols, symbol{
+				Span: reader.getSpan(len(d.body)), isMetricNameLabel: string(reader.bytes) == model.MetricNameLabel,
+			})
 		case v1SeriesTag:
 			// Skipping it as an unknown field would acknowledge samples that are not saved.
 			return errUnexpectedVersion1
@@ -125,58 +126,61 @@ func (d *v2Decoder) addSeries(message []byte) error {
 }
 
 func (d *v2Decoder) addLabels(message []byte) error {
+	if err := d.readReferences(message); err != nil {
+		return err
+	}
+	if len(d.references)%2 != 0 {
+		return errOddReferenceCount
+	}
 	d.metricName = nil
+	for pairs, symbols := d.references, d.symbols; len(pairs) >= 2; pairs = pairs[2:] {
+		if highest := max(pairs[0], pairs[1]); int(highest) >= len(symbols) {
+			return d.newReferenceError("labels_refs", highest)
+		}
+		name, value := &symbols[pairs[0]], &symbols[pairs[1]]
+		if name.isMetricNameLabel {
+			d.metricName = value
+		}
+		d.output.AddLabel(name.Span, value.Span)
+	}
+	return nil
+}
+
+// readReferences sets d.references to the labels_refs of a TimeSeries message.
+func (d *v2Decoder) readReferences(message []byte) error {
+	if len(message) > cap(d.references) {
+		if !d.output.Charge(4 * len(message)) {
+			return d.output.Err()
+		}
+		d.references = make([]uint32, len(message))
+	}
+	references := d.references[:0]
 	reader := fieldReader{rest: message}
 	for reader.readField() {
 		switch reader.tag {
-		case v2PackedLabelsTag:
-			reader.setError(d.addPackedReferences(reader.bytes))
 		case v2UnpackedLabelsTag:
-			reader.setError(d.addLabelReference(reader.integer))
+			references = append(references, uint32(reader.integer))
+		case v2PackedLabelsTag:
+			for packed, position := reader.bytes, 0; position < len(packed); {
+				reference, size := uint64(packed[position]), 1
+				if reference >= 0x80 {
+					if reference, size = protowire.ConsumeVarint(packed[position:]); size < 0 {
+						return fmt.Errorf("labels_refs: %w", protowire.ParseError(size))
+					}
+				}
+				references, position = append(references, uint32(reference)), position+size
+			}
 		}
 	}
-	if reader.err == nil && d.hasLabelName {
-		return errOddReferenceCount
-	}
+	d.references = references
 	return reader.err
 }
 
-func (d *v2Decoder) addPackedReferences(packed []byte) error {
-	for len(packed) > 0 {
-		reference, size := uint64(packed[0]), 1
-		if reference >= 0x80 {
-			if reference, size = protowire.ConsumeVarint(packed); size < 0 {
-				return fmt.Errorf("labels_refs: %w", protowire.ParseError(size))
-			}
-		}
-		if err := d.addLabelReference(reference); err != nil {
-			return err
-		}
-		packed = packed[size:]
-	}
-	return nil
+func (d *v2Decoder) getText(symbol *symbol) string {
+	return wire.BorrowString(d.body[symbol.Offset:][:symbol.Length])
 }
 
-// addLabelReference consumes one element of labels_refs: a name or a value, alternately.
-func (d *v2Decoder) addLabelReference(reference uint64) error {
-	if reference >= uint64(len(d.symbols)) {
-		return d.newReferenceError("labels_refs", reference)
-	}
-	symbol := &d.symbols[reference]
-	if d.hasLabelName = !d.hasLabelName; d.hasLabelName {
-		d.labelName = d.getText(symbol)
-		return nil
-	}
-	if string(d.labelName) == model.MetricNameLabel {
-		d.metricName = symbol
-	}
-	d.output.AddLabel(d.labelName, d.getText(symbol))
-	return nil
-}
-
-func (d *v2Decoder) getText(symbol *symbol) []byte { return d.body[symbol.offset:][:symbol.length] }
-
-func (d *v2Decoder) newReferenceError(field string, reference uint64) error {
+func (d *v2Decoder) newReferenceError(field string, reference uint32) error {
 	return fmt.Errorf("%s refers to symbol %d, and the request has %d symbols", field, reference, len(d.symbols))
 }
 
@@ -196,15 +200,15 @@ func (d *v2Decoder) addMetadata(message []byte) error {
 	if reader.err != nil || d.metricName == nil || d.metricName.lastMetadata == references {
 		return reader.err
 	}
-	if highest := uint64(max(references.help, references.unit)); highest >= uint64(len(d.symbols)) {
+	if highest := max(references.help, references.unit); int(highest) >= len(d.symbols) {
 		return d.newReferenceError("metadata", highest)
 	}
 	d.metricName.lastMetadata = references
 	metricType := getMetricType(uint64(references.metricType))
-	d.output.AddMetadata(getFamilyName(wire.BorrowString(d.getText(d.metricName)), metricType), metadata.Metadata{
+	d.output.AddMetadata(getFamilyName(d.getText(d.metricName), metricType), metadata.Metadata{
 		Type: metricType,
-		Help: wire.BorrowString(d.getText(&d.symbols[references.help])),
-		Unit: wire.BorrowString(d.getText(&d.symbols[references.unit])),
+		Help: d.getText(&d.symbols[references.help]),
+		Unit: d.getText(&d.symbols[references.unit]),
 	})
 	return nil
 }

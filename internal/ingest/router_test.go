@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"panedb/internal/partition"
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+func (c *testCluster) transferLeadership(id topology.PartitionID, target *testNode) {
+	group := replica.PartitionGroup(id)
+	require.Eventually(c.t, func() bool {
+		for _, node := range c.nodes {
+			_ = node.TransferLeadership(group, target.id) // only the leader accepts
+		}
+		return target.Leader(group) == target.id
+	}, waitTimeout, 20*time.Millisecond)
+}
+
+func TestWriteLeavesAnUnresponsiveLeader(t *testing.T) {
+	for name, receiver := range map[string]int{"local": 0, "forwarded": 1} {
+		t.Run(name, func(t *testing.T) {
+			// With this timeout, only the new leader can end the first attempt.
+			cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1, limits: Limits{Timeout: time.Hour}})
+			paused := cluster.nodes[0]
+			cluster.transferLeadership(0, paused)
+			paused.dropsCommands.Store(true)
+			series, expected := newFleetScrape(10, 0, 1)
+			replies := make(chan *httptest.ResponseRecorder)
+			go func() { replies <- cluster.nodes[receiver].writeSeries(series...) }()
+			require.Eventually(t, func() bool { return paused.droppedCount.Load() > 0 }, waitTimeout, time.Millisecond)
+			cluster.transferLeadership(0, cluster.nodes[2])
+			requireReply(t, <-replies, http.StatusNoContent, 10, 0)
+			require.Equal(t, expected, cluster.readSamples())
+		})
+	}
+}
+
+// The fourth node holds no replica, and its View always names the first leader.
+func TestWriteFindsTheLeaderDespiteAStaleView(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 4, partitionCount: 1, limits: Limits{Timeout: waitTimeout}})
+	cluster.transferLeadership(0, cluster.nodes[2])
+	requireReply(t, cluster.nodes[3].writeSeries(newSeries(0, 1, "__name__", "m")), http.StatusNoContent, 1, 0)
+	cluster.nodes[0].stop()
+	requireReply(t, cluster.nodes[3].writeSeries(newSeries(1, 2, "__name__", "m")), http.StatusNoContent, 1, 0)
+	require.Equal(t, []string{`{__name__="m"} @0 1`, `{__name__="m"} @1 2`}, cluster.readSamples())
+}
+
+func TestWriteSurvivesTheLossOfANode(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 6, limits: Limits{Timeout: waitTimeout}})
+	series, expected := newFleetScrape(100, 0, 1)
+	requireReply(t, cluster.nodes[0].writeSeries(series...), http.StatusNoContent, 100, 0)
+	cluster.nodes[1].stop()
+	series, lines := newFleetScrape(200, 1, 2)
+	requireReply(t, cluster.nodes[0].writeSeries(series...), http.StatusNoContent, 200, 0)
+	require.ElementsMatch(t, append(expected, lines...), cluster.readSamples())
+}
+
+func TestWriteWithoutAQuorumIsUnavailable(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 3, limits: Limits{Timeout: 300 * time.Millisecond}})
+	cluster.nodes[1].stop()
+	cluster.nodes[2].stop()
+	series, _ := newFleetScrape(100, 0, 1)
+	// A refused sample must not turn the reply into a 400, which would drop the others.
+	series = append(series, newSeries(3_600_000, 1, "__name__", "m"))
+	requireReply(t, cluster.nodes[0].writeSeries(series...), http.StatusServiceUnavailable, 0, 0,
+		"3 partitions did not confirm", "--write-timeout", "(write-unavailable)")
+	require.Zero(t, cluster.nodes[0].service.inFlightBytes.Load())
+}
+
+func drawReply(t *rapid.T) shareReply {
+	indexes := rapid.IntRange(0, 99)
+	reply := shareReply{kind: replyKind(rapid.IntRange(0, 3).Draw(t, "kind"))}
+	switch reply.kind {
+	case replyFailed:
+		reply.err = replica.ErrNotLeader.WithText(rapid.String().Draw(t, "text"))
+		reply.leaderHint = topology.NodeID(rapid.Uint32().Draw(t, "hint"))
+	case replyApplied:
+		for _, count := range listSampleCounts(&reply.result) {
+			*count = partition.SampleCount{Total: indexes.Draw(t, "total"), Histograms: indexes.Draw(t, "histograms"), FirstIndex: indexes.Draw(t, "first")}
+		}
+		fallthrough
+	case replyLateDeferred:
+		reply.result.Watermark = rapid.Int64().Draw(t, "watermark")
+	case replyNewSeries:
+		reply.availableSeries, reply.seriesLimit = rapid.IntMin(0).Draw(t, "available"), rapid.IntMin(0).Draw(t, "limit")
+		reply.newSeriesIndexes = rapid.SliceOfNDistinct(indexes, 1, 50, rapid.ID).Draw(t, "indexes")
+		slices.Sort(reply.newSeriesIndexes)
+	}
+	return reply
+}
+
+func TestReplyRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		reply := drawReply(t)
+		var encoder wire.Encoder
+		encodeReply(&encoder, &reply)
+		decoder := wire.NewDecoder(encoder.Bytes)
+		require.Equal(t, reply, decodeReply(decoder, 100))
+		require.NoError(t, decoder.Finish())
+	})
+}
+
+func FuzzPeerMessages(f *testing.F) {
+	for seed := range 8 {
+		reply := rapid.Custom(drawReply).Example(seed)
+		var encoder wire.Encoder
+		encodeReply(&encoder, &reply)
+		f.Add(encoder.Bytes)
+	}
+	f.Add(append([]byte{peerVersion, 1, 7, 0, 1, 1, 0x40, 2, 1}, make([]byte, 19)...))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		shares, _ := new(receivedShares).decodeRequest(message)
+		for _, share := range shares {
+			require.Len(t, share.samples.Hashes, len(share.samples.Values))
+			require.Len(t, share.samples.Timestamps, len(share.samples.Values))
+		}
+		for _, index := range decodeReply(wire.NewDecoder(message), 100).newSeriesIndexes {
+			require.True(t, index >= 0 && index < 100)
+		}
+	})
+}

@@ -1,0 +1,200 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/replica"
+	"panedb/internal/serieskey"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+const (
+	testPartition topology.PartitionID = 3
+	startTime     int64                = 1_800_000_000_000
+)
+
+type testSample struct {
+	instance string
+	offset   int64 // from startTime
+	value    float64
+}
+
+func openTestReplica(t *testing.T, directory string, manifest []byte) *Replica {
+	machine, err := NewSet(Config{}).Open(replica.PartitionGroup(testPartition), directory, manifest)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = machine.Close() })
+	return machine.(*Replica)
+}
+
+func encodeSamples(local *Replica, flags store.Flags, list ...testSample) []byte {
+	samples := Samples{Flags: flags}
+	for _, sample := range list {
+		key := serieskey.Append(nil, labels.FromStrings("__name__", "m", "job", "j", "instance", sample.instance))
+		samples.Keys, samples.Hashes = append(samples.Keys, key), append(samples.Hashes, serieskey.Sum(key))
+		samples.Timestamps, samples.Values = append(samples.Timestamps, startTime+sample.offset), append(samples.Values, sample.value)
+	}
+	var encoder WriteEncoder
+	command, _ := encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
+	return command
+}
+
+func applySamples(local *Replica, list ...testSample) any {
+	return local.Apply(1, encodeSamples(local, 0, list...))
+}
+
+func applyBarrier(t *testing.T, local *Replica, number uint64, offset int64) topology.Epoch {
+	epoch := topology.Epoch{Number: number, Watermark: startTime + offset}
+	require.Nil(t, local.Apply(1, EncodeBarrier(epoch, math.MinInt64)))
+	return epoch
+}
+
+func readSamples(t *testing.T, local *Replica, epoch topology.Epoch) []testSample {
+	reader, err := local.set.OpenReader(t.Context(), testPartition, epoch)
+	require.NoError(t, err)
+	defer reader.Close()
+	var list []testSample
+	ids := reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "job", "j")}, 0, epoch.Watermark)
+	require.NoError(t, reader.Scan(ids, 0, epoch.Watermark, func(index int, samples *store.Samples) {
+		for position, timestamp := range samples.Timestamps {
+			list = append(list, testSample{reader.Labels(ids[index]).Get("instance"), timestamp - startTime, samples.Values[position]})
+		}
+	}))
+	return list
+}
+
+func TestApplyDecidesDuplicatesThenConflictsThenLateness(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	require.Equal(t, &WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 3}},
+		applySamples(local, testSample{"a", 2, 20}, testSample{"a", 1, 10}, testSample{"a", 2, 20}, testSample{"a", 1, 11}))
+	const offset = 3_600_000
+	first := applyBarrier(t, local, 1, offset)
+	require.Nil(t, applySamples(local, testSample{"a", 1, 10}))
+	require.Equal(t,
+		&WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 1}, TooLate: SampleCount{Total: 2, FirstIndex: 2}, Watermark: first.Watermark},
+		applySamples(local, testSample{"b", offset - topology.MaxLateness, 1}, testSample{"a", 2, 21},
+			testSample{"a", 3, 30}, testSample{"b", offset - topology.MaxLateness - 1, 1}))
+	require.Nil(t, local.Apply(1, encodeSamples(local, store.BypassLateness, testSample{"a", 4, 40})))
+	second := applyBarrier(t, local, 2, offset)
+
+	require.Equal(t, []testSample{{"a", 1, 10}, {"a", 2, 20}}, readSamples(t, local, first))
+	require.Equal(t, []testSample{{"a", 1, 10}, {"a", 2, 20}, {"a", 4, 40}, {"b", offset - topology.MaxLateness, 1}}, readSamples(t, local, second))
+	require.EqualValues(t, 10, local.set.Load(testPartition).AppliedSamples)
+	require.EqualValues(t, 1, local.set.Load(testPartition).LateSamples)
+}
+
+func TestCommandsEncodedConcurrentlyShareNewSeries(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	require.Nil(t, applySamples(local, testSample{"a", 1, 1}))
+	first := encodeSamples(local, 0, testSample{"b", 2, 2}, testSample{"a", 2, 3}, testSample{"c", 2, 4})
+	second := encodeSamples(local, 0, testSample{"c", 3, 5}, testSample{"b", 3, 6}, testSample{"a", 3, 7})
+	require.Nil(t, local.Apply(1, first))
+	require.Nil(t, local.Apply(1, second))
+	require.Equal(t, []testSample{{"a", 1, 1}, {"a", 2, 3}, {"a", 3, 7}, {"b", 2, 2}, {"b", 3, 6}, {"c", 2, 4}, {"c", 3, 5}},
+		readSamples(t, local, applyBarrier(t, local, 1, 10)))
+}
+
+func TestCheckpointRestoresEverything(t *testing.T) {
+	directory := t.TempDir()
+	local := openTestReplica(t, directory, nil)
+	entries := []MetricMetadata{{Family: "m", Metadata: metadata.Metadata{Type: "gauge", Help: "Help."}}}
+	require.Nil(t, local.Apply(1, local.EncodeNewMetadata(entries)))
+	require.Nil(t, applySamples(local, testSample{"a", 0, 1}, testSample{"a", 15_000, 2}))
+	epoch := applyBarrier(t, local, 7, 45_000)
+	writeCheckpoint := local.Checkpoint()
+	require.Nil(t, applySamples(local, testSample{"a", 30_000, 3}, testSample{"after", 30_000, 4}))
+	snapshot, err := writeCheckpoint()
+	require.NoError(t, err)
+	require.NoError(t, local.Close())
+
+	restored := openTestReplica(t, directory, snapshot.Manifest)
+	require.Equal(t, epoch, restored.LastBarrier())
+	require.Equal(t, entries, restored.ListMetadata("m"))
+	require.Nil(t, restored.EncodeNewMetadata(entries))
+	lagging := restored.set.ListLagging(testPartition, newProgressRequest(epoch), 10)
+	require.Equal(t, []watermark.LaggingProducer{{Job: "j", Instance: "a", Newest: startTime + 15_000, Interval: 15_000}}, lagging)
+	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 15_000, 2}}, readSamples(t, restored, applyBarrier(t, restored, 8, 45_000)))
+
+	_, err = NewSet(Config{}).Open(1, directory, snapshot.Manifest[:len(snapshot.Manifest)-1])
+	require.ErrorIs(t, err, store.ErrCorrupt)
+}
+
+func newProgressRequest(epoch topology.Epoch) watermark.Request {
+	return watermark.Request{Clock: epoch.Watermark, Watermark: epoch.Watermark, Lateness: topology.MaxLateness}
+}
+
+func TestProgressCountsOnlyLiveProducers(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	require.Nil(t, applySamples(local, testSample{"live", 0, 1}, testSample{"stalled", 0, 1}, testSample{"gone", 0, 1}))
+	require.Nil(t, applySamples(local, testSample{"live", 45_000, 1}, testSample{"stalled", 15_000, 1},
+		testSample{"gone", 15_000, math.Float64frombits(value.StaleNaN)}))
+	require.Nil(t, local.Apply(1, encodeSamples(local, store.BypassLateness, testSample{"recorded", 0, 1})))
+	progress := local.set.Progress(testPartition, newProgressRequest(applyBarrier(t, local, 1, 45_000)))
+	require.Equal(t, 2, progress.Producers)
+	require.Equal(t, 1, progress.Lagging)
+}
+
+func TestWaitBarrier(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	epoch := applyBarrier(t, local, 5, 0)
+	applyBarrier(t, local, 4, 99)
+	require.Equal(t, epoch, local.LastBarrier())
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, local.WaitBarrier(canceled, 5))
+	require.ErrorIs(t, local.WaitBarrier(canceled, 6), ErrBarrierMissing)
+
+	results := make(chan error)
+	for _, number := range []uint64{6, 8} {
+		go func() { results <- local.WaitBarrier(t.Context(), number) }()
+	}
+	applyBarrier(t, local, 7, 0)
+	require.NoError(t, <-results)
+	require.NoError(t, local.Close())
+	require.ErrorIs(t, <-results, replica.ErrNoReplica)
+	_, err := local.set.OpenReader(t.Context(), testPartition, epoch)
+	require.ErrorIs(t, err, replica.ErrNoReplica)
+}
+
+func TestUnreadableCommandStopsTheReplica(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	epoch := applyBarrier(t, local, 1, 0)
+	require.ErrorIs(t, local.Apply(2, []byte{commandVersion + 1, kindWrite}).(error), ErrUnreadableCommand)
+	require.ErrorIs(t, applySamples(local, testSample{"a", 1, 1}).(error), ErrUnreadableCommand)
+	_, err := local.set.OpenReader(t.Context(), testPartition, epoch)
+	require.ErrorIs(t, err, ErrUnreadableCommand)
+	_, err = local.Checkpoint()()
+	require.ErrorIs(t, err, ErrUnreadableCommand)
+}
+
+func TestMetadataTableEvictsTheOldest(t *testing.T) {
+	var table metadataTable
+	newEntry := func(family, help string) []MetricMetadata {
+		return []MetricMetadata{{Family: family, Metadata: metadata.Metadata{Help: help}}}
+	}
+	table.addEntries(newEntry("first", "help"))
+	for variant := range maxVariantsPerFamily + 2 {
+		table.addEntries(newEntry("varied", fmt.Sprint(variant)))
+	}
+	require.Len(t, table.listEntries(""), 1+maxVariantsPerFamily)
+	require.Equal(t, "2", table.listEntries("varied")[0].Help)
+
+	help := strings.Repeat("x", 4096)
+	for family := range 3000 {
+		table.addEntries(newEntry(fmt.Sprint(family), help))
+	}
+	require.Empty(t, table.listEntries("first"))
+	require.Equal(t, newEntry("2999", help), table.listEntries("2999"))
+	require.InDelta(t, maxMetadataBytes-2500, table.sizeBytes, 2500)
+	require.Len(t, table.families, len(table.queue))
+}
