@@ -63,6 +63,9 @@ func newClient(config *Config) *client {
 			WriteBufferSize: 32 << 10, ReadBufferSize: 16 << 10, DisableCompression: true,
 		},
 	}
+	if config.Transport != nil {
+		c.http.Transport = config.Transport
+	}
 	return c
 }
 

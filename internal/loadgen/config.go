@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/url"
 	"os"
 	"strconv"
@@ -48,7 +49,7 @@ type Workload struct {
 type Config struct {
 	Workload `embed:""`
 
-	Targets     []string      `name:"target" required:"" placeholder:"URL" help:"Base URL of a server. Repeat it to spread the load and fail over."`
+	Targets     []string      `name:"target" placeholder:"URL" help:"Base URL of a server (required). Repeat it to spread the load and fail over."`
 	BearerToken string        `env:"PANEDB_BEARER_TOKEN" help:"Bearer token sent with every request."`
 	Replicas    int           `help:"Copies that the servers keep of each series, for the memory figure. Default: the number of targets, at most 3."`
 	History     time.Duration `default:"70m" help:"Length of the history to load first."`
@@ -56,7 +57,11 @@ type Config struct {
 	Duration    time.Duration `default:"10m" help:"Measured time of a steady run; 0 runs until interrupted."`
 	Progress    time.Duration `default:"10s" help:"Interval between progress lines."`
 
-	Sender           string        `default:"mixed" enum:"per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum})."`
+	Sender string `default:"mixed" enum:"per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum})."`
+	// BulkHistory about halves the generator's CPU while loading. It is off because the load figures
+	// then describe neither real sender style; turn it on when the generator limits the load rate
+	// (journal/load-generator.md).
+	BulkHistory      bool          `help:"Load history as whole scrapes in 2000-sample requests, whatever --sender is."`
 	Reordered        float64       `default:"0.02" help:"Fraction of scrapes sent after the host's next scrape."`
 	Resent           float64       `default:"0.01" help:"Fraction of scrapes sent twice."`
 	Late             float64       `default:"0.001" help:"Fraction of scrapes sent up to 9.5 minutes late."`
@@ -81,6 +86,8 @@ type Config struct {
 	StartTime    Timestamp `placeholder:"TIME" help:"When loading starts, as Unix seconds or RFC 3339; the same for all shards. Default: now."`
 	HistorySpeed float64   `default:"10" help:"Seconds of history that the shards load per second, in lockstep. Without shards there is no limit."`
 
+	// Transport, if not nil, replaces the network, for servers in the same process.
+	Transport http.RoundTripper `kong:"-"`
 	// Logger receives the first few errors of each kind. It may be nil.
 	Logger *slog.Logger `kong:"-"`
 	// OnProgress, if not nil, receives the measurements of each progress interval.
@@ -148,7 +155,7 @@ func (c *Config) validate() error {
 	require(min(c.Reordered, c.Resent, c.Late) >= 0 && c.Reordered+c.Resent+c.Late <= 1, "--reordered, --resent and --late must be fractions with a sum of at most 1")
 	require(min(c.WriteConcurrency, c.CheckSeries, c.LateSamples) > 0, "--write-concurrency, --check-series and --late-samples must be positive")
 	require(c.CheckCores >= 0 && c.CheckCores <= 1, "--check-cores %g is outside 0 to 1", c.CheckCores)
-	require(c.Shard.Index >= 0 && c.Shard.Index < c.Shard.Count && c.Shard.Count <= c.Hosts, "--shard %d/%d needs 0 <= I < N <= --hosts", c.Shard.Index, c.Shard.Count)
+	require(c.Shard.Index >= 0 && c.Shard.Index < c.Shard.Count && c.Shard.Count <= max(1, c.Hosts), "--shard %d/%d needs 0 <= I < N <= --hosts", c.Shard.Index, c.Shard.Count)
 	require(c.Shard.Count <= 1 || c.StartTime != 0, "--shard needs a --start-time that all shards share")
 	require(c.StartTime == 0 || time.Since(time.UnixMilli(int64(c.StartTime))).Abs() < 24*time.Hour, "--start-time is more than 24 hours from now")
 	require(c.HistorySpeed > 1, "--history-speed %g must exceed 1", c.HistorySpeed)

@@ -182,26 +182,33 @@ func (s *sender) isBatched(target *fleet.Target) bool {
 
 func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 	segment := fleet.Segment{Target: d.target, Number: d.number, Queue: fleet.WholeScrape}
-	if d.kind == late || d.kind == burst || !s.isBatched(d.target) {
+	switch isLate := d.kind == late || d.kind == burst; {
+	case !isLate && s.config.BulkHistory && s.liveFrom.Load() == 0:
+		s.addToBatch(ctx, &s.batches[0], segment, d.due)
+	case !isLate && s.isBatched(d.target):
+		for segment.Queue = range s.batches {
+			s.addToBatch(ctx, &s.batches[segment.Queue], segment, d.due)
+		}
+	default:
 		s.ledger.beginRequest(d.due)
 		s.enqueueRequest(ctx, writeRequest{segments: []fleet.Segment{segment}, firstDue: d.due, scheduled: d.due, kind: d.kind})
+	}
+}
+
+func (s *sender) addToBatch(ctx context.Context, batch *writeRequest, segment fleet.Segment, due int64) {
+	count := s.encoder.CountSeries(segment)
+	if count == 0 {
 		return
 	}
-	for segment.Queue = range s.batches {
-		batch, count := &s.batches[segment.Queue], s.encoder.CountSeries(segment)
-		if count == 0 {
-			continue
-		}
-		if len(batch.segments) > 0 && batch.sampleCount+count > batchSamples {
-			s.flushBatch(ctx, batch, d.due)
-		}
-		if len(batch.segments) == 0 {
-			s.ledger.beginRequest(d.due)
-			batch.firstDue = d.due
-		}
-		batch.segments = append(batch.segments, segment)
-		batch.sampleCount += count
+	if len(batch.segments) > 0 && batch.sampleCount+count > batchSamples {
+		s.flushBatch(ctx, batch, due)
 	}
+	if len(batch.segments) == 0 {
+		s.ledger.beginRequest(due)
+		batch.firstDue = due
+	}
+	batch.segments = append(batch.segments, segment)
+	batch.sampleCount += count
 }
 
 func (s *sender) flushBatch(ctx context.Context, batch *writeRequest, now int64) {
@@ -283,7 +290,7 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 // getBacklog returns how far the sender is behind the clock, beyond the time that batches wait.
 func (s *sender) getBacklog() time.Duration {
 	current, cursor := s.ledger.getProgress()
-	if s.config.Sender != "per-host" {
+	if s.config.Sender != "per-host" || s.config.BulkHistory {
 		current.settled += batchDeadline
 	}
 	return max(0, time.Since(time.UnixMilli(min(cursor, current.settled))))

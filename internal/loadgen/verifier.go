@@ -16,7 +16,7 @@ const (
 	maxClockSkew = 2000
 	// typicalVisibility, in milliseconds, separates the probably included scrapes from the others.
 	typicalVisibility = 3000
-	// requeryInterval limits, per class, the extra queries that strict checks of instant queries need.
+	// requeryInterval limits, per requeryKey, the extra queries that strict checks of instant queries need.
 	requeryInterval = 15 * time.Second
 	// shardProgressDelay is roughly how old another shard's progress is when it is read.
 	shardProgressDelay = 30 * time.Second
@@ -28,6 +28,12 @@ type sampledAnswer struct {
 	response queryResponse
 }
 
+// requeryKey gives answers with rows their own rate limit, since most alert answers are empty.
+type requeryKey struct {
+	class   querymix.Class
+	hasRows bool
+}
+
 // verifier checks sampled answers on one goroutine. It holds at most one answer per class, so the
 // classes take turns.
 type verifier struct {
@@ -35,14 +41,14 @@ type verifier struct {
 	checker     *checker.Checker
 	reserved    map[querymix.Class]*atomic.Bool
 	answers     chan sampledAnswer
-	lastRequery map[querymix.Class]time.Time
+	lastRequery map[requeryKey]time.Time
 }
 
 func newVerifier(e *environment) *verifier {
 	v := &verifier{
 		environment: e, checker: checker.New(e.fleet, e.config.CheckSeries, e.config.Seed+uint64(e.config.Shard.Index)),
 		reserved: map[querymix.Class]*atomic.Bool{}, answers: make(chan sampledAnswer, len(querymix.Classes)),
-		lastRequery: map[querymix.Class]time.Time{},
+		lastRequery: map[requeryKey]time.Time{},
 	}
 	for _, class := range querymix.Classes {
 		v.reserved[class] = &atomic.Bool{}
@@ -80,10 +86,12 @@ func (v *verifier) checkAll(ctx context.Context) {
 // checkOlderInstant repeats an instant query at older times, because recent samples leave nothing
 // certain about the present: first just before those samples, then before the lateness window.
 func (v *verifier) checkOlderInstant(ctx context.Context, answer sampledAnswer) {
-	if time.Since(v.lastRequery[answer.class]) < min(requeryInterval, v.config.Refresh) {
+	rows, _ := decodeRows(answer.response.body) // checkAnswer has reported a malformed body.
+	key := requeryKey{answer.class, len(rows) > 0}
+	if time.Since(v.lastRequery[key]) < requeryInterval {
 		return
 	}
-	v.lastRequery[answer.class] = time.Now()
+	v.lastRequery[key] = time.Now()
 	settling := v.config.Visibility + v.config.ScrapeInterval + 2*batchDeadline*time.Millisecond
 	if v.config.Shard.Count > 1 {
 		settling += shardProgressDelay

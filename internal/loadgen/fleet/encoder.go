@@ -104,14 +104,9 @@ func (t *template) appendLabels(buffer []byte, scrape *Scrape, generation int64)
 
 func (t *template) appendSamples(buffer []byte, scrape *Scrape) []byte {
 	buffer, appended := t.appendLabels(buffer, scrape, scrape.generation)
-	models := scrape.target.layout.models
 	previousIndex, value := -1, 0.0
 	for position, slotIndex := range t.slotIndexes {
-		if models[slotIndex].kind == bucketKind && slotIndex == previousIndex+1 {
-			value += scrape.computeTerm(slotIndex) // Bucket terms are integers, so the order of addition is immaterial.
-		} else {
-			value = scrape.computeValue(slotIndex)
-		}
+		value = scrape.computeValue(slotIndex, previousIndex, value)
 		previousIndex = slotIndex
 		binary.LittleEndian.PutUint64(appended[t.valueOffsets[position]:], math.Float64bits(value))
 	}

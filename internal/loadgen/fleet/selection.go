@@ -104,7 +104,7 @@ func (s Series) AppendSamples(timestamps []int64, values []float64) ([]int64, []
 		scrape := &s.scrapes[i]
 		switch {
 		case !scrape.target.layout.inPod[s.slotIndex] || scrape.generation == s.generation:
-			timestamps, values = append(timestamps, scrape.Timestamp), append(values, scrape.computeValue(s.slotIndex))
+			timestamps, values = append(timestamps, scrape.Timestamp), append(values, scrape.computeValue(s.slotIndex, -1, 0))
 		case scrape.replacesPod && scrape.generation == s.generation+1:
 			timestamps, values = append(timestamps, scrape.Timestamp), append(values, staleMarker)
 		}

@@ -109,11 +109,15 @@ func interpolateNoise(key uint64, number int64, shift uint) float64 {
 
 var staleMarker = math.Float64frombits(value.StaleNaN)
 
-// computeValue returns the value of the series at slotIndex.
-func (s *Scrape) computeValue(slotIndex int) float64 {
+// computeValue returns the value of the series at slotIndex. knownValue is the value at knownIndex,
+// or knownIndex is -1; it saves recomputing the lower buckets of a histogram. Bucket terms are
+// integers, so the order of addition is immaterial.
+func (s *Scrape) computeValue(slotIndex, knownIndex int, knownValue float64) float64 {
 	total := s.computeTerm(slotIndex)
 	for s.target.layout.models[slotIndex].kind == bucketKind {
-		slotIndex--
+		if slotIndex--; slotIndex == knownIndex {
+			return total + knownValue
+		}
 		total += s.computeTerm(slotIndex)
 	}
 	return total

@@ -137,7 +137,7 @@ var hostAlertTemplates = []string{
 	`rate(node_disk_io_time_seconds_total[$window]) > 0.5 * $margin`,
 	`max by (instance) (avg_over_time(queue_depth[$window])) > 1000 * $margin`,
 	`increase(node_netstat_Tcp_RetransSegs[$window]) > 6000 * $margin`,
-	`max by (instance) (min_over_time(rpc_latency_seconds[$window])) > 0.2 * $margin`,
+	`min by (instance) (avg_over_time(rpc_latency_seconds[$window])) > 0.06 * $margin`,
 }
 
 var serviceAlertTemplates = []string{
