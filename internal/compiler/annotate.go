@@ -19,7 +19,7 @@ func listAnnotations(expression parser.Expr) []func() error {
 		position := unwrapParentheses(call.Args[0]).PositionRange()
 		switch call.Func.Name {
 		case "rate", "increase":
-			if name := FindMetricName(listSelectors(call)[0].LabelMatchers); name != "" && !hasCounterSuffix(name) {
+			if name := FindMetricName(listSelectors(call)[0].LabelMatchers); !MayBeCounter(name) {
 				constructors = append(constructors, func() error { return annotations.NewPossibleNonCounterInfo(name, position) })
 			}
 		case "quantile_over_time", PooledQuantileFunction:
@@ -35,11 +35,12 @@ func listAnnotations(expression parser.Expr) []func() error {
 // IsValidQuantile reports whether quantile is in [0, 1].
 func IsValidQuantile(quantile float64) bool { return quantile >= 0 && quantile <= 1 }
 
-func hasCounterSuffix(name string) bool {
+// MayBeCounter reports whether a metric name is empty or ends like a counter's.
+func MayBeCounter(name string) bool {
 	for _, suffix := range []string{"_total", "_sum", "_count", "_bucket"} {
 		if strings.HasSuffix(name, suffix) {
 			return true
 		}
 	}
-	return false
+	return name == ""
 }

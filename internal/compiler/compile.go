@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/cell"
 	"panedb/internal/errid"
 	"panedb/internal/topology"
 )
@@ -27,11 +28,14 @@ func Compile(text string, options Options) (*Plan, error) {
 	}
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, locality: map[parser.Expr]bool{}}
-	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), DependsOnSteps: durations.dependsOnSteps}
+	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps}
 	if c.err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", c.err)
 	}
-	plan.IsApproximate = c.isApproximate
+	if plan.ReadsRawSamples() {
+		markHistogramStatistics(root, text)
+	}
+	plan.IsApproximate, plan.ReadsSamples = c.isApproximate, len(listSelectors(root)) > 0
 	return plan, nil
 }
 
@@ -133,11 +137,11 @@ func reducesData(expression parser.Expr) bool {
 // aggregationOutputs lists the aggregations that are a finalized merge.
 var aggregationOutputs = map[parser.ItemType]struct {
 	merge  Merge
-	output Output
+	output cell.Function
 }{
-	parser.SUM: {MergeSum, OutputMerged}, parser.AVG: {MergeSum, OutputAverage},
-	parser.COUNT: {MergeCount, OutputMerged}, parser.GROUP: {MergeCount, OutputGroup},
-	parser.MIN: {MergeMin, OutputMerged}, parser.MAX: {MergeMax, OutputMerged},
+	parser.SUM: {MergeSum, cell.OutputValue}, parser.AVG: {MergeSum, cell.OutputMean},
+	parser.COUNT: {MergeCount, cell.OutputCount}, parser.GROUP: {MergeCount, cell.OutputGroup},
+	parser.MIN: {MergeMin, cell.OutputValue}, parser.MAX: {MergeMax, cell.OutputValue},
 }
 
 func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *Node {
@@ -151,7 +155,7 @@ func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *No
 			summary.Local += " * 1" // Rounds each series' sum, which only sum may skip.
 		}
 		node := newSummaryNode(aggregation, summary)
-		node.Output = finalized.output
+		node.Output.Function = finalized.output
 		return node
 	}
 	if aggregation.Op != parser.TOPK && aggregation.Op != parser.BOTTOMK {
@@ -178,7 +182,9 @@ func (c *compilation) pushDownAbsent(call *parser.Call) *Node {
 	if call.Func.Name == "absent_over_time" {
 		local = "present_over_time(" + local + ")"
 	}
-	return newOperatorNode(call, newSummaryNode(call.Args[0], Summary{Local: local, Merge: MergeCount}))
+	count := newSummaryNode(unwrapParentheses(call.Args[0]), Summary{Local: local, Merge: MergeCount})
+	count.Output.Function = cell.OutputCount
+	return newOperatorNode(call, count)
 }
 
 func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
@@ -198,7 +204,7 @@ func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
 		return nil
 	}
 	node := newSummaryNode(call, Summary{Local: formatNormal(call.Args[1]), Merge: MergeSketch, Grouping: sortDistinct(grouping)})
-	node.Output, node.Value = OutputQuantile, quantile
+	node.Output = cell.Output{Function: cell.OutputQuantile, Quantile: quantile}
 	return node
 }
 

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/cell"
 )
 
 // Explanation describes one node of a plan and the nodes below it, for JSON and
@@ -52,13 +54,13 @@ func explainNode(node *Node) Explanation {
 func explainSummary(node *Node) Explanation {
 	summary := node.Summary
 	explanation := Explanation{Kind: "summary", Description: summary.String(), Fingerprint: summary.Fingerprint().String(), Summary: &summary}
-	switch node.Output {
-	case OutputAverage:
+	switch node.Output.Function {
+	case cell.OutputMean:
 		explanation.Description += " as average"
-	case OutputGroup:
+	case cell.OutputGroup:
 		explanation.Description += " as group"
-	case OutputQuantile:
-		explanation.Description += fmt.Sprintf(" as quantile %g", node.Value)
+	case cell.OutputQuantile:
+		explanation.Description += fmt.Sprintf(" as quantile %g", node.Output.Quantile)
 	}
 	for _, candidate := range Candidates(summary)[1:] {
 		explanation.Candidates = append(explanation.Candidates, candidate.String())

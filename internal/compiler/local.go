@@ -65,8 +65,10 @@ func (c *compilation) isNotLocal(expression parser.Expr) bool { return !c.isLoca
 func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 	combinesSeries := c.options.Level == LevelInstance
 	switch node := expression.(type) {
-	case *parser.NumberLiteral, *parser.StringLiteral, *parser.UnaryExpr:
+	case *parser.NumberLiteral, *parser.StringLiteral:
 		return true
+	case *parser.UnaryExpr:
+		return node.Op == parser.SUB
 	case *parser.VectorSelector:
 		return c.isLocalSelector(node)
 	case *parser.MatrixSelector:

@@ -105,21 +105,32 @@ func (r *durationResolver) resolve(expression **parser.DurationExpr, result *tim
 	*expression, *result = nil, *value
 }
 
+// markHistogramStatistics sets SkipHistogramBuckets where Prometheus would, such
+// as under histogram_count. It changes results: histograms without buckets can
+// be added whatever their schemas. Prometheus marks a second tree, because it
+// also rewrites that tree for one time range.
+func markHistogramStatistics(root parser.Expr, text string) {
+	marked, err := promQLParser.ParseExpr(text)
+	if err != nil {
+		return
+	}
+	markedSelectors := listSelectors(marked)
+	// The marks are set before anything can fail.
+	_, _ = promql.PreprocessExpr(marked, time.Time{}, time.Time{}, 0)
+	for i, selector := range listSelectors(root) {
+		selector.SkipHistogramBuckets = markedSelectors[i].SkipHistogramBuckets
+	}
+}
+
 // unwrapParentheses returns the first node under expression that is not a
-// parenthesis or a unary plus.
+// parenthesis.
 func unwrapParentheses(expression parser.Expr) parser.Expr {
 	for {
-		switch node := expression.(type) {
-		case *parser.ParenExpr:
-			expression = node.Expr
-		case *parser.UnaryExpr:
-			if node.Op != parser.ADD {
-				return expression
-			}
-			expression = node.Expr
-		default:
+		parentheses, ok := expression.(*parser.ParenExpr)
+		if !ok {
 			return expression
 		}
+		expression = parentheses.Expr
 	}
 }
 
@@ -151,7 +162,10 @@ func foldConstant(expression parser.Expr) (float64, bool) {
 		return node.Val, true
 	case *parser.UnaryExpr:
 		value, ok := foldConstant(node.Expr)
-		return -value, ok
+		if node.Op == parser.SUB {
+			value = -value
+		}
+		return value, ok
 	case *parser.BinaryExpr:
 		right, ok := foldConstant(node.RHS)
 		if !ok {

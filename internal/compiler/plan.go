@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/cell"
 )
 
 // Level says how much of a query is evaluated inside partitions. Every level
@@ -36,11 +38,14 @@ type Options struct {
 
 // Plan is a compiled query. It is immutable.
 type Plan struct {
-	Text string
-	Type parser.ValueType
-	Root *Node
+	Text  string
+	Type  parser.ValueType
+	Root  *Node
+	Level Level
 	// DependsOnSteps reports that the plan used Options.Step or Options.Range.
 	DependsOnSteps bool
+	// ReadsSamples reports that the query has a selector.
+	ReadsSamples bool
 	// IsApproximate reports that the query reads a sketch.
 	IsApproximate bool
 }
@@ -69,22 +74,6 @@ const (
 	KindSubquery
 )
 
-// Output is the value that a query takes from each cell of a summary.
-type Output uint8
-
-// The outputs.
-const (
-	// OutputMerged is the result of the merge function: the rows, the sum, the
-	// count, the minimum or the maximum.
-	OutputMerged Output = iota
-	// OutputAverage is the exact sum divided by the count.
-	OutputAverage
-	// OutputGroup is 1.
-	OutputGroup
-	// OutputQuantile is the quantile Node.Value of a sketch.
-	OutputQuantile
-)
-
 // Node is one final operator, or one of their inputs.
 type Node struct {
 	Kind Kind
@@ -96,7 +85,7 @@ type Node struct {
 	Text  string
 
 	Summary Summary
-	Output  Output
+	Output  cell.Output
 	// Annotations create the warnings and infos that a non-empty summary implies.
 	Annotations []func() error
 

@@ -10,40 +10,36 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/cell"
 	"panedb/internal/wire"
 )
 
 // Merge is the function that combines the rows of a local expression across
 // series and partitions.
-type Merge uint8
+type Merge = cell.Merge
 
-// The merge functions. Their values are part of the wire format.
+// The merge functions.
 const (
 	// MergeRows keeps the rows themselves. Grouping is empty.
-	MergeRows Merge = iota
+	MergeRows = cell.Rows
 	// MergeSum keeps the exact sum and the count of each group. If Local is a
 	// call of sum_over_time, its per-series sums are merged unrounded.
-	MergeSum
+	MergeSum = cell.Sum
 	// MergeCount keeps the number of points of each group.
-	MergeCount
+	MergeCount = cell.Count
 	// MergeMin keeps the minimum of each group.
-	MergeMin
+	MergeMin = cell.Min
 	// MergeMax keeps the maximum of each group.
-	MergeMax
+	MergeMax = cell.Max
 	// MergeTopK keeps the K largest rows of each group, with all their labels.
 	// NaN ranks last, and ties rank by labels.
-	MergeTopK
+	MergeTopK = cell.TopK
 	// MergeBottomK is MergeTopK for the K smallest rows.
-	MergeBottomK
+	MergeBottomK = cell.BottomK
 	// MergeSketch pools the samples of each group in a quantile sketch. Local is
 	// a range selector.
-	MergeSketch
+	MergeSketch = cell.Sketch
 )
-
-var mergeNames = [...]string{"rows", "sum", "count", "min", "max", "topk", "bottomk", "sketch"}
-
-// String returns the name of the merge function.
-func (m Merge) String() string { return mergeNames[m] }
 
 // Summary is the unit of evaluation and of placement: a local expression, and
 // the way its rows are grouped and merged. Treat it as immutable.
@@ -112,7 +108,7 @@ func (s Summary) Encode(encoder *wire.Encoder) {
 func DecodeSummary(decoder *wire.Decoder) Summary {
 	s := Summary{Local: decoder.Text(), Merge: Merge(decoder.Byte()), Grouping: decoder.Texts(), Without: decoder.Bool()}
 	k := decoder.Uvarint()
-	if s.Merge > MergeSketch || k > maxK {
+	if !s.Merge.IsValid() || k > maxK {
 		decoder.Failf("summary has merge function %d and k %d", uint8(s.Merge), k)
 		return Summary{}
 	}

@@ -1,13 +1,39 @@
 // Package query answers PromQL: request -> epoch -> summaries -> final operators.
+//
+// # Contract
+//
+// A request reads one published epoch, and every subexpression sees exactly the
+// samples of that epoch. Steps after its watermark are not evaluated. A request
+// either gets a complete answer or an error; there are no partial answers.
+//
+// An answer is a function of the query and the epoch alone. Its values and their
+// order do not depend on placement, on the node, or on the compiler.Level at
+// which the query ran: every operator takes its rows in label order, sums are
+// exact, and ties break by labels.
+//
+// An operator with no native implementation runs on Prometheus's engine, alone,
+// over inputs that this package has already evaluated.
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/matrix"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // Epochs is the source of published epochs.
@@ -19,12 +45,31 @@ type Epochs interface {
 }
 
 // Summaries is the source of data. *summary.Service implements it.
-type Summaries interface{}
+type Summaries interface {
+	Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result
+	ReadSamples(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]summary.Series, error)
+	ListSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error)
+	ListLabelNames(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]string, error)
+	ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection summary.Selection) ([]string, error)
+}
+
+// Views serves the selectors of some metric names in place of Summaries, such
+// as those of recording rules. It sees only selectors with one metric name.
+type Views interface {
+	// Version changes whenever the result of IsView does.
+	Version() uint64
+	IsView(metricName string) bool
+	// ReadSamples returns all samples of the selection, stored ones included, in
+	// label order. It may evaluate queries with Consistency.At set to published.
+	ReadSamples(ctx context.Context, published Published, selection summary.Selection) ([]summary.Series, error)
+}
 
 // Config holds the dependencies and settings of an Engine.
 type Config struct {
 	Epochs    Epochs
 	Summaries Summaries
+	// Views may be nil.
+	Views Views
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Limits         Limits
@@ -36,35 +81,149 @@ type Config struct {
 
 // Engine answers queries. It is safe for concurrent use, and starts no
 // goroutine that outlives a call.
-type Engine struct{ config Config }
+type Engine struct {
+	config  Config
+	plans   *compiler.Cache[planKey, *compiler.Plan]
+	levels  *compiler.Cache[string, rememberedLevel]
+	metrics *metrics
+	// fallback evaluates the operators that have no native implementation.
+	fallback *promql.Engine
+	// usedMemory is the memory that all running evaluations have reserved.
+	usedMemory atomic.Int64
+}
+
+// ErrInvalidRequest reports parameters that contradict each other or the query.
+var ErrInvalidRequest = errid.Define("invalid-query-request", errid.Invalid)
 
 // NewEngine returns an Engine.
 func NewEngine(config Config) *Engine {
 	config.Limits = config.Limits.withDefaults()
-	return &Engine{config: config}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	return &Engine{
+		config:   config,
+		plans:    compiler.NewCache[planKey, *compiler.Plan](planCacheBytes),
+		levels:   compiler.NewCache[string, rememberedLevel](levelCacheBytes),
+		metrics:  newMetrics(config.Registerer),
+		fallback: newFallbackEngine(config),
+	}
 }
 
 // Instant evaluates an instant query.
-func (e *Engine) Instant(ctx context.Context, request Request) (*Result, error) {
-	return nil, errors.ErrUnsupported
+func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, err error) {
+	ctx, finish := e.beginRequest(ctx, request.Consistency, "instant")
+	defer finish(&err)
+	request.Start, request.End, request.Step = 0, 0, 0
+	plan, err := e.getPlan(request, e.getLevel(request.Query))
+	if err != nil {
+		return nil, err
+	}
+	published, err := e.readEpoch(ctx, request.Consistency)
+	if err != nil {
+		return nil, err
+	}
+	requested, evaluated := e.config.Now().UnixMilli(), published.Epoch.Watermark
+	if request.Time != nil {
+		requested, evaluated = *request.Time, min(*request.Time, evaluated)
+	}
+	if text := e.describeOldWatermark(published, requested); text != "" && request.At == nil {
+		return nil, ErrWatermarkBehind.Errorf("the answer would be incomplete: %s; query a time up to the watermark, or retry later", text)
+	}
+	request.Start = max(evaluated, -maxTime)
+	request.End = request.Start
+	return e.execute(ctx, request, plan, published, matrix.Steps{Start: request.Start, Interval: topology.PaneWidth, Count: 1})
 }
 
 // Range evaluates a range query.
-func (e *Engine) Range(ctx context.Context, request Request) (*Result, error) {
-	return nil, errors.ErrUnsupported
+func (e *Engine) Range(ctx context.Context, request Request) (result *Result, err error) {
+	ctx, finish := e.beginRequest(ctx, request.Consistency, "range")
+	defer finish(&err)
+	steps, err := e.getRequestedSteps(request)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := e.getPlan(request, e.getLevel(request.Query))
+	if err != nil {
+		return nil, err
+	}
+	if plan.Type != parser.ValueTypeVector && plan.Type != parser.ValueTypeScalar {
+		return nil, ErrInvalidRequest.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(plan.Type))
+	}
+	published, err := e.readEpoch(ctx, request.Consistency)
+	if err != nil {
+		return nil, err
+	}
+	steps.Count = steps.CountThrough(published.Epoch.Watermark)
+	if result, err = e.execute(ctx, request, plan, published, steps); err != nil {
+		return nil, err
+	}
+	if text := e.describeOldWatermark(published, request.End); text != "" {
+		result.Warnings = append(result.Warnings, "the answer is incomplete: "+text+", and later steps are missing")
+	}
+	return result, nil
 }
 
-// Series returns the label sets of the selected series.
-func (e *Engine) Series(ctx context.Context, request MetadataRequest) (*MetadataResult, error) {
-	return nil, errors.ErrUnsupported
+// maxTime bounds evaluation times, in milliseconds, so that adding ranges and
+// offsets to them cannot overflow. It is about 285,000 years.
+const maxTime = 1 << 53
+
+func (e *Engine) getRequestedSteps(request Request) (matrix.Steps, error) {
+	switch {
+	case request.Step <= 0:
+		return matrix.Steps{}, ErrInvalidRequest.Errorf("step must be at least 1 ms, not %d ms", request.Step)
+	case request.End < request.Start:
+		return matrix.Steps{}, ErrInvalidRequest.Errorf("end timestamp must not be before start time")
+	case request.Start < -maxTime || request.End > maxTime:
+		return matrix.Steps{}, ErrInvalidRequest.Errorf("start and end must be within %d ms of the Unix epoch", int64(maxTime))
+	}
+	count := (request.End-request.Start)/request.Step + 1
+	return matrix.Steps{Start: request.Start, Interval: min(request.Step, 4*maxTime), Count: int(count)}, e.config.Limits.checkSteps("query", count)
 }
 
-// LabelNames returns the label names of the selected series.
-func (e *Engine) LabelNames(ctx context.Context, request MetadataRequest) (*MetadataResult, error) {
-	return nil, errors.ErrUnsupported
+// errQueryTimeout is the cause of a context that ended at the query's timeout.
+var errQueryTimeout = errors.New("query timeout")
+
+// beginRequest applies the timeout. The returned function ends the request: it
+// explains a timeout in *err, and counts the outcome.
+func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind string) (context.Context, func(err *error)) {
+	timeout, setting := e.config.Limits.Timeout, "--query-timeout"
+	if consistency.Timeout > 0 && consistency.Timeout < timeout {
+		timeout, setting = consistency.Timeout, "the timeout parameter"
+	}
+	start := time.Now()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errQueryTimeout)
+	return ctx, func(err *error) {
+		defer cancel()
+		// An Unavailable error names what was missing, which says more than a timeout.
+		if *err != nil && errors.Is(context.Cause(ctx), errQueryTimeout) {
+			if _, errorKind := errid.From(*err); errorKind != errid.Unavailable {
+				*err = ErrQueryTimeout.Errorf("the query did not finish within %s (%s): %w", timeout, setting, *err)
+			}
+		}
+		e.metrics.observeRequest(kind, time.Since(start), *err)
+	}
 }
 
-// LabelValues returns the values of one label in the selected series.
-func (e *Engine) LabelValues(ctx context.Context, name string, request MetadataRequest) (*MetadataResult, error) {
-	return nil, errors.ErrUnsupported
+// execute evaluates plan, and compiles the query again at a later level for as
+// long as the partitions ask for one.
+func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Plan, published Published, steps matrix.Steps) (*Result, error) {
+	for {
+		result, err := e.evaluatePlan(ctx, request, plan, published, steps)
+		level := getRequiredLevel(err)
+		if level <= plan.Level {
+			return result, err
+		}
+		e.rememberLevel(request.Query, level)
+		if plan, err = e.getPlan(request, level); err != nil {
+			return nil, fmt.Errorf("compile at level %d: %w", level, err)
+		}
+	}
+}
+
+func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compiler.Plan, published Published, steps matrix.Steps) (*Result, error) {
+	run := &evaluation{engine: e, ctx: ctx, request: request, published: published}
+	defer func() { run.releaseMemory(run.usedMemory) }()
+	return run.evaluatePlan(plan, steps)
 }

@@ -1,0 +1,198 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+)
+
+// ErrEvaluation reports a valid query that PromQL gives no result on this data.
+var ErrEvaluation = errid.Define("query-evaluation", errid.Execution)
+
+func (v *evaluation) applyAggregation(node *compiler.Node, inputs []*matrix.Matrix) (*matrix.Matrix, error) {
+	aggregation, input := node.Expression.(*parser.AggregateExpr), inputs[0]
+	if node.Inputs[0].IsOrdered {
+		input = input.SortRows()
+	}
+	aggregate := func(input *matrix.Matrix) (*matrix.Matrix, error) {
+		return vector.Aggregate(aggregation.Op, aggregation.Grouping, aggregation.Without, input)
+	}
+	switch aggregation.Op {
+	case parser.COUNT, parser.GROUP:
+		return aggregate(replaceHistograms(input))
+	case parser.COUNT_VALUES:
+		return v.countValues(aggregation, node.Inputs[1].Text, input)
+	case parser.SUM, parser.AVG:
+		floats, err := aggregate(dropHistograms(input))
+		if err != nil || input.Histograms == nil {
+			return floats, err
+		}
+		mixed, err := v.applyFallback(node, []*matrix.Matrix{input}, nil, input.Steps)
+		return overlayFloats(mixed, floats), err
+	}
+	if input.Histograms != nil {
+		v.annotations.Add(annotations.NewHistogramIgnoredInAggregationInfo(aggregation.Op.String(), aggregation.Expr.PositionRange()))
+		input = dropHistograms(input)
+	}
+	switch aggregation.Op {
+	case parser.TOPK, parser.BOTTOMK:
+		return selectRanked(aggregation, inputs[1].Values, input)
+	case parser.QUANTILE:
+		quantiles := inputs[1].Values
+		v.checkQuantiles(quantiles, node.Inputs[1].Expression)
+		return reduceGroups(aggregation, input, func(step int, values []float64) float64 { return computeQuantile(quantiles[step], values) }), nil
+	case parser.STDVAR:
+		return reduceGroups(aggregation, input, func(_ int, values []float64) float64 { return computeVariance(values) }), nil
+	case parser.STDDEV:
+		return reduceGroups(aggregation, input, func(_ int, values []float64) float64 { return math.Sqrt(computeVariance(values)) }), nil
+	}
+	return aggregate(input)
+}
+
+// checkQuantiles warns about the extremes of quantiles that are outside [0, 1].
+func (v *evaluation) checkQuantiles(quantiles []float64, argument parser.Expr) {
+	for _, quantile := range []float64{slices.Min(quantiles), slices.Max(quantiles)} {
+		if !compiler.IsValidQuantile(quantile) {
+			v.annotations.Add(annotations.NewInvalidQuantileWarning(quantile, argument.PositionRange()))
+		}
+	}
+}
+
+// overlayFloats replaces the float points of result, which may be nil, by those
+// of exact. Prometheus decides which points exist where histograms and floats
+// mix, but its float sums are not exact.
+func overlayFloats(result, exact *matrix.Matrix) *matrix.Matrix {
+	if result == nil {
+		return nil
+	}
+	exact = exact.SortRows()
+	for row, set := range result.Labels {
+		if exactRow, found := slices.BinarySearchFunc(exact.Labels, set, labels.Compare); found {
+			points := result.Row(row)
+			for step, point := range exact.Row(exactRow) {
+				if !matrix.IsAbsent(points[step]) && !matrix.IsAbsent(point) {
+					points[step] = point
+				}
+			}
+		}
+	}
+	return result
+}
+
+// newGrouper returns a function from the labels of a row to those of its group.
+func newGrouper(grouping []string, without bool) func(labels.Labels) labels.Labels {
+	transform := vector.NewGrouping(grouping, without)
+	var buffer []labels.Label
+	return func(set labels.Labels) labels.Labels {
+		buffer = buffer[:0]
+		set.Range(func(label labels.Label) { buffer = append(buffer, label) })
+		return labels.New(transform(buffer)...)
+	}
+}
+
+// groupRows returns the labels and the ascending rows of each group, in the
+// order of the groups' first rows.
+func groupRows(aggregation *parser.AggregateExpr, input *matrix.Matrix) (groupLabels []labels.Labels, members [][]int) {
+	getGroup, groups := newGrouper(aggregation.Grouping, aggregation.Without), map[string]int{}
+	var key []byte
+	for row, set := range input.Labels {
+		set = getGroup(set)
+		key = set.Bytes(key)
+		group, found := groups[string(key)]
+		if !found {
+			group, groupLabels, members = len(members), append(groupLabels, set), append(members, nil)
+			groups[string(key)] = group
+		}
+		members[group] = append(members[group], row)
+	}
+	return groupLabels, members
+}
+
+// reduceGroups calls reduce with the points of each non-empty group and step.
+// They are in label order, so rounding does not depend on arrival order.
+func reduceGroups(aggregation *parser.AggregateExpr, input *matrix.Matrix, reduce func(step int, values []float64) float64) *matrix.Matrix {
+	groupLabels, members := groupRows(aggregation, input)
+	result := matrix.New(input.Steps, groupLabels)
+	var values []float64
+	for group, rows := range members {
+		for step := range input.Steps.Count {
+			values = values[:0]
+			for _, row := range rows {
+				if point := input.Values[row*input.Steps.Count+step]; !matrix.IsAbsent(point) {
+					values = append(values, point)
+				}
+			}
+			if len(values) > 0 {
+				result.Row(group)[step] = reduce(step, values)
+			}
+		}
+	}
+	return result
+}
+
+// computeQuantile interpolates between the two nearest ranks. It sorts values.
+func computeQuantile(quantile float64, values []float64) float64 {
+	if !compiler.IsValidQuantile(quantile) {
+		return quantile * math.Inf(1)
+	}
+	slices.Sort(values)
+	rank, weight := math.Modf(float64(quantile * float64(len(values)-1)))
+	if weight == 0 {
+		return values[int(rank)]
+	}
+	return float64(values[int(rank)]*(1-weight)) + float64(values[int(rank)+1]*weight)
+}
+
+// computeVariance is Welford's algorithm for the population variance.
+func computeVariance(values []float64) float64 {
+	var mean, squares float64
+	for i, value := range values {
+		delta := value - mean
+		mean += delta / float64(i+1)
+		squares += float64(delta * (value - mean))
+	}
+	return squares / float64(len(values))
+}
+
+// countValues is count_values.
+func (v *evaluation) countValues(aggregation *parser.AggregateExpr, label string, input *matrix.Matrix) (*matrix.Matrix, error) {
+	if !model.UTF8Validation.IsValidLabelName(label) {
+		return nil, ErrEvaluation.Errorf("invalid label name %q", label)
+	}
+	grouping := aggregation.Grouping
+	if !aggregation.Without {
+		grouping = append(slices.Clone(grouping), label)
+	}
+	getGroup, table := newGrouper(grouping, aggregation.Without), cell.NewTable(cell.Spec{Merge: cell.Count}, input.Steps)
+	for row, set := range input.Labels {
+		builder, groupText, group := labels.NewBuilder(set), "", 0
+		for step, point := range input.Row(row) {
+			if !input.HasPoint(row, step) {
+				continue
+			}
+			text := strconv.FormatFloat(point, 'f', -1, 64)
+			if histogram := input.Histogram(row, step); histogram != nil {
+				text = histogram.String()
+			}
+			if text != groupText {
+				groupText, group = text, table.Group(getGroup(builder.Set(label, text).Labels()))
+				if err := v.checkMemory(2 * getMatrixBytes(table.GroupCount(), input.Steps.Count)); err != nil {
+					return nil, err
+				}
+			}
+			table.Add(group, step, 1)
+		}
+	}
+	return table.Finalize(cell.Output{Function: cell.OutputCount})
+}

@@ -1,0 +1,59 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"panedb/internal/errid"
+)
+
+// ErrWatermarkBehind reports a watermark that is too old for the request.
+var ErrWatermarkBehind = errid.Define("watermark-behind", errid.Unavailable)
+
+// maxWatermarkAge is how far the watermark may be behind both the clock and the
+// requested time before an answer counts as incomplete.
+const maxWatermarkAge = 2 * time.Minute
+
+// readEpoch returns the epoch that every read of one request uses.
+func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (Published, error) {
+	switch {
+	case consistency.At != nil:
+		return *consistency.At, nil
+	case consistency.MinWatermark == nil:
+		return e.config.Epochs.ReadEpoch(ctx)
+	}
+	published, err := e.config.Epochs.WaitEpoch(ctx, *consistency.MinWatermark)
+	if _, kind := errid.From(err); err != nil && kind == errid.Timeout {
+		err = ErrWatermarkBehind.Errorf("the watermark did not reach min_watermark %s before the timeout: %w", formatTime(*consistency.MinWatermark), err)
+	}
+	return published, err
+}
+
+// describeOldWatermark returns "" unless the watermark is too old to cover the
+// requested time. A new cluster, whose watermark is 0, has nothing to miss.
+func (e *Engine) describeOldWatermark(published Published, requested int64) string {
+	watermark, now := published.Epoch.Watermark, e.config.Now().UnixMilli()
+	if watermark == 0 || min(now, requested) <= watermark+maxWatermarkAge.Milliseconds() {
+		return ""
+	}
+	age := (time.Duration(now-watermark) * time.Millisecond).Round(time.Second)
+	return fmt.Sprintf("the watermark %s is %s behind the clock", formatTime(watermark), age)
+}
+
+// listInfos returns the facts of c that Grafana must show to its user.
+func (c Coverage) listInfos() []string {
+	var infos []string
+	if c.QuantileError > 0 {
+		infos = append(infos, fmt.Sprintf("the answer is approximate: quantile_over_time_by has a relative error of up to %g%%", 100*c.QuantileError))
+	}
+	if 100*c.LaggingProducers > c.Producers {
+		infos = append(infos, fmt.Sprintf("%d of %d producers are lagging behind the watermark %s; their late samples will correct this answer",
+			c.LaggingProducers, c.Producers, formatTime(c.Epoch.Watermark)))
+	}
+	return infos
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano)
+}

@@ -1,0 +1,119 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+)
+
+// bucketRow is one bucket of a classic histogram, at every step.
+type bucketRow struct {
+	upperBound float64
+	counts     []float64
+}
+
+// applyHistogramQuantile is histogram_quantile over classic buckets. Steps at
+// which a histogram needs no repair are computed here; the others go to
+// promql.BucketQuantile. Both give Prometheus's bits.
+func (v *evaluation) applyHistogramQuantile(node *compiler.Node, quantiles []float64, input *matrix.Matrix) (*matrix.Matrix, error) {
+	v.checkQuantiles(quantiles, node.Inputs[0].Expression)
+	position := node.Inputs[1].Expression.PositionRange()
+	histogramLabels, histograms := v.groupBuckets(input, position)
+	result := matrix.New(input.Steps, histogramLabels)
+	scan := newBucketScan(input.Steps.Count)
+	var scratch promql.Buckets
+	for row, buckets := range histograms {
+		scan.run(buckets, quantiles)
+		points, isRegular := result.Row(row), hasRegularBounds(buckets)
+		for step, quantile := range quantiles {
+			if isRegular && scan.irregular[step] >= 0 {
+				points[step] = interpolateQuantile(buckets, int(scan.indexes[step]), step, math.Float64frombits(uint64(scan.ranks[step])))
+				continue
+			}
+			if scratch = appendPresentBuckets(scratch[:0], buckets, step); len(scratch) == 0 {
+				continue
+			}
+			point, wasForced, _, minBucket, maxBucket, maxDiff := promql.BucketQuantile(quantile, scratch)
+			if points[step] = point; wasForced {
+				v.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", position, input.Steps.Time(step), minBucket, maxBucket, maxDiff))
+			}
+		}
+	}
+	return vector.Relabel(result, vector.DropName)
+}
+
+// groupBuckets returns the labels of each histogram, and its sorted buckets.
+func (v *evaluation) groupBuckets(input *matrix.Matrix, position posrange.PositionRange) (histogramLabels []labels.Labels, histograms [][]bucketRow) {
+	indexes, builder := map[string]int{}, labels.NewBuilder(labels.EmptyLabels())
+	var key []byte
+	var boundText string
+	upperBound, err := strconv.ParseFloat(boundText, 64)
+	for row, set := range input.Labels {
+		if text := set.Get(model.BucketLabel); text != boundText {
+			boundText = text
+			upperBound, err = strconv.ParseFloat(text, 64)
+		}
+		if err != nil || math.IsNaN(upperBound) {
+			v.annotations.Add(annotations.NewBadBucketLabelWarning("", boundText, position))
+			continue
+		}
+		key = set.BytesWithoutLabels(key, model.BucketLabel)
+		index, found := indexes[string(key)]
+		if !found {
+			builder.Reset(set)
+			index, histogramLabels = len(histograms), append(histogramLabels, builder.Del(model.BucketLabel).Labels())
+			indexes[string(key)], histograms = index, append(histograms, make([]bucketRow, 0, 16))
+		}
+		histograms[index] = append(histograms[index], bucketRow{upperBound, input.Row(row)})
+	}
+	for _, buckets := range histograms {
+		slices.SortStableFunc(buckets, func(a, b bucketRow) int { return cmp.Compare(a.upperBound, b.upperBound) })
+	}
+	return histogramLabels, histograms
+}
+
+func appendPresentBuckets(present promql.Buckets, buckets []bucketRow, step int) promql.Buckets {
+	for _, bucket := range buckets {
+		if count := bucket.counts[step]; !matrix.IsAbsent(count) {
+			present = append(present, promql.Bucket{UpperBound: bucket.upperBound, Count: count})
+		}
+	}
+	return present
+}
+
+// hasRegularBounds reports whether the bounds are distinct, and end in +Inf
+// after at least one other.
+func hasRegularBounds(buckets []bucketRow) bool {
+	for i := 1; i < len(buckets); i++ {
+		if buckets[i].upperBound == buckets[i-1].upperBound {
+			return false
+		}
+	}
+	return len(buckets) > 1 && math.IsInf(buckets[len(buckets)-1].upperBound, 1)
+}
+
+// interpolateQuantile places rank linearly within the bucket with this index.
+func interpolateQuantile(buckets []bucketRow, index, step int, rank float64) float64 {
+	upper := &buckets[index]
+	var lowerBound, lowerCount float64
+	if index > 0 {
+		lowerBound, lowerCount = buckets[index-1].upperBound, buckets[index-1].counts[step]
+	} else if upper.upperBound <= 0 {
+		return upper.upperBound
+	}
+	if index == len(buckets)-1 {
+		return lowerBound
+	}
+	return lowerBound + (upper.upperBound-lowerBound)*((rank-lowerCount)/(upper.counts[step]-lowerCount))
+}

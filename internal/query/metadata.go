@@ -1,0 +1,75 @@
+package query
+
+import (
+	"context"
+
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// truncationWarning is Prometheus's text, which Grafana recognizes.
+const truncationWarning = "results truncated due to limit"
+
+// Series returns the label sets of the selected series.
+func (e *Engine) Series(ctx context.Context, request MetadataRequest) (*MetadataResult, error) {
+	return e.readMetadata(ctx, request, func(ctx context.Context, epoch topology.Epoch, selection summary.Selection, result *MetadataResult) (err error) {
+		result.Series, err = e.config.Summaries.ListSeries(ctx, epoch, selection)
+		return err
+	})
+}
+
+// LabelNames returns the label names of the selected series.
+func (e *Engine) LabelNames(ctx context.Context, request MetadataRequest) (*MetadataResult, error) {
+	return e.readMetadata(ctx, request, func(ctx context.Context, epoch topology.Epoch, selection summary.Selection, result *MetadataResult) (err error) {
+		result.Values, err = e.config.Summaries.ListLabelNames(ctx, epoch, selection)
+		return err
+	})
+}
+
+// LabelValues returns the values of one label in the selected series.
+func (e *Engine) LabelValues(ctx context.Context, name string, request MetadataRequest) (*MetadataResult, error) {
+	return e.readMetadata(ctx, request, func(ctx context.Context, epoch topology.Epoch, selection summary.Selection, result *MetadataResult) (err error) {
+		result.Values, err = e.config.Summaries.ListLabelValues(ctx, epoch, name, selection)
+		return err
+	})
+}
+
+type metadataReader func(context.Context, topology.Epoch, summary.Selection, *MetadataResult) error
+
+func (e *Engine) readMetadata(ctx context.Context, request MetadataRequest, read metadataReader) (result *MetadataResult, err error) {
+	ctx, finish := e.beginRequest(ctx, request.Consistency, "metadata")
+	defer finish(&err)
+	published, err := e.readEpoch(ctx, request.Consistency)
+	if err != nil {
+		return nil, err
+	}
+	result = &MetadataResult{Coverage: Coverage{Published: published}}
+	result.Infos = result.Coverage.listInfos()
+	selection := summary.Selection{
+		MatcherSets: request.Selectors,
+		MinTime:     max(request.Start, -maxTime),
+		MaxTime:     min(request.End, published.Epoch.Watermark),
+		MaxBytes:    e.config.Limits.MaxMemoryBytes,
+	}
+	if published.Epoch.Watermark == 0 || selection.MaxTime < selection.MinTime {
+		return result, nil
+	}
+	if request.Limit > 0 {
+		selection.Limit = max(request.Limit, request.Limit+1) // One more reveals truncation.
+	}
+	if err := read(ctx, published.Epoch, selection, result); err != nil {
+		return nil, err
+	}
+	result.Series = truncate(result.Series, request.Limit, &result.Warnings)
+	result.Values = truncate(result.Values, request.Limit, &result.Warnings)
+	return result, nil
+}
+
+// truncate applies a positive limit to values, with a warning if it removes any.
+func truncate[S ~[]E, E any](values S, limit int, warnings *[]string) S {
+	if limit <= 0 || len(values) <= limit {
+		return values
+	}
+	*warnings = append(*warnings, truncationWarning)
+	return values[:limit]
+}

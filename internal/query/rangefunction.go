@@ -1,0 +1,198 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+	"panedb/internal/operator/window"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// This file evaluates the selectors and range-vector functions that are not
+// pushed down: those over subqueries, views and native histograms. Floats go
+// through the same kernels as in a partition.
+
+// evaluateSelector evaluates an instant selector over raw samples. node is the
+// selector node itself, or the call of timestamp on it.
+func (v *evaluation) evaluateSelector(node, selectorNode *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	samples, err := v.readSamples(selectorNode, steps)
+	if err != nil {
+		return nil, err
+	}
+	spec, isNative := getWindowSpec(selectorNode, window.Instant)
+	if node != selectorNode {
+		spec.Function = window.Timestamp
+	}
+	if isNative && !hasHistogramSamples(samples) {
+		return v.applyKernel(spec, node, samples, steps)
+	}
+	source := &fallbackSource{}
+	expression := v.newSelectorInput(selectorNode, samples, source)
+	if node != selectorNode {
+		expression = replaceOperands(node.Expression, []parser.Expr{expression})
+	}
+	return v.runFallbackToMatrix(expression, source, steps, topology.LookbackDelta)
+}
+
+// getWindowSpec returns the window of a selector or subquery node, and whether
+// it has no modifier that the kernels lack.
+func getWindowSpec(node *compiler.Node, function window.Function) (spec window.Spec, isNative bool) {
+	selector, width := getSelector(node)
+	isNative = node.Shift == compiler.Shift{} && !selector.Anchored && !selector.Smoothed && width%time.Millisecond == 0
+	return window.Spec{Function: function, Width: width.Milliseconds(), Offset: selector.OriginalOffset.Milliseconds()}, isNative
+}
+
+func getRangeInput(node *compiler.Node) *compiler.Node {
+	return node.Inputs[slices.IndexFunc(node.Inputs, isRangeVector)]
+}
+
+func (v *evaluation) evaluateRangeFunction(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	samples, err := v.readSamples(getRangeInput(node), steps)
+	if err != nil {
+		return nil, err
+	}
+	return v.applyRangeFunction(node, samples, steps)
+}
+
+// strictFunctions are those whose float results the contract defines more
+// strictly than Prometheus does: exact sums, and -0 below +0.
+var strictFunctions = []window.Function{window.Sum, window.Average, window.Minimum, window.Maximum, window.Quantile}
+
+func (v *evaluation) applyRangeFunction(node *compiler.Node, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+	inputs, err := v.evaluateInputs(node, steps)
+	if err != nil {
+		return nil, err
+	}
+	if isCallOf(node, compiler.PooledQuantileFunction) {
+		v.checkQuantiles(inputs[0].Values, node.Inputs[0].Expression)
+		output := cell.Output{Function: cell.OutputQuantile, Quantile: inputs[0].Values[0]}
+		return v.poolWindows(cell.Sketch, output, newGrouper(listTexts(node), false), node.Inputs[1], samples, steps)
+	}
+	function, hasKernel := window.LookUpFunction(node.Expression.(*parser.Call).Func.Name)
+	spec, isNative := getWindowSpec(getRangeInput(node), function)
+	for _, parameter := range inputs {
+		if parameter != nil {
+			spec.Parameter = parameter.Values[0]
+			isNative = isNative && !slices.ContainsFunc(parameter.Values[1:], func(other float64) bool { return other != spec.Parameter })
+		}
+	}
+	isMixed := hasHistogramSamples(samples)
+	if !hasKernel || !isNative || isMixed && !slices.Contains(strictFunctions, function) {
+		return v.applyFallback(node, inputs, samples, steps)
+	}
+	floats, err := v.applyKernel(spec, node, samples, steps)
+	if err != nil || !isMixed {
+		return floats, err
+	}
+	mixed, err := v.applyFallback(node, inputs, samples, steps)
+	return overlayFloats(mixed, floats), err
+}
+
+// applyKernel evaluates node, whose function is spec, over the float samples.
+func (v *evaluation) applyKernel(spec window.Spec, node *compiler.Node, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+	if err := v.checkMemory(getMatrixBytes(len(samples), steps.Count)); err != nil {
+		return nil, err
+	}
+	result := matrix.New(steps, make([]labels.Labels, len(samples)))
+	err := v.visitSeries(spec, samples, steps, func(row int, kernel *window.Kernel, series *window.Series) {
+		kernel.Evaluate(series, result.Row(row))
+	})
+	for row, series := range samples {
+		if result.Labels[row] = series.Labels; !result.IsRowEmpty(row) {
+			v.annotateWindow(spec, node, series.Labels.Get(model.MetricNameLabel))
+		}
+	}
+	if err != nil || spec.Function.KeepsName() {
+		return result, err
+	}
+	return vector.Relabel(result, vector.DropName)
+}
+
+func (v *evaluation) annotateWindow(spec window.Spec, node *compiler.Node, metricName string) {
+	switch spec.Function {
+	case window.Rate, window.Increase:
+		if !compiler.MayBeCounter(metricName) {
+			v.annotations.Add(annotations.NewPossibleNonCounterInfo(metricName, node.Inputs[0].Expression.PositionRange()))
+		}
+	case window.Quantile:
+		v.checkQuantiles([]float64{spec.Parameter}, node.Inputs[0].Expression)
+	}
+}
+
+// visitSeries calls visit with the float samples of each series that has any.
+func (v *evaluation) visitSeries(spec window.Spec, samples []summary.Series, steps matrix.Steps, visit func(row int, kernel *window.Kernel, series *window.Series)) error {
+	var kernel window.Kernel
+	var series window.Series
+	kernel.Reset(spec, steps)
+	for row := range samples {
+		if floats := dropHistogramSamples(samples[row]); len(floats.Timestamps) > 0 {
+			series.Reset(floats.Timestamps, floats.Values, 0, true)
+			visit(row, &kernel, &series)
+		}
+		if err := v.ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// poolWindows merges the floats in the windows of rangeNode, across the series
+// of each group, with no intermediate rounding.
+func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup func(labels.Labels) labels.Labels, rangeNode *compiler.Node, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+	table := cell.NewTable(cell.Spec{Merge: merge}, steps)
+	groups := make([]int, len(samples))
+	for row, series := range samples {
+		groups[row] = table.Group(getGroup(series.Labels))
+		if err := v.checkMemory(4 * getMatrixBytes(table.GroupCount(), steps.Count)); err != nil {
+			return nil, err
+		}
+	}
+	spec, _ := getWindowSpec(rangeNode, window.Sum) // The compiler has hoisted any shift.
+	err := v.visitSeries(spec, samples, steps, func(row int, kernel *window.Kernel, series *window.Series) {
+		kernel.VisitWindows(series, func(step int, values []float64) { table.AddSamples(groups[row], step, values) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return table.Finalize(output)
+}
+
+func isSumOfWindowSums(node *compiler.Node) bool {
+	aggregation, ok := node.Expression.(*parser.AggregateExpr)
+	return ok && aggregation.Op == parser.SUM && isCallOf(node.Inputs[0], "sum_over_time")
+}
+
+// evaluateSumOfWindowSums rounds sum(sum_over_time(...)) once. The two operators
+// also run one after the other, for their errors and their histograms.
+func (v *evaluation) evaluateSumOfWindowSums(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	aggregation, rangeNode := node.Expression.(*parser.AggregateExpr), node.Inputs[0].Inputs[0]
+	samples, err := v.readSamples(rangeNode, steps)
+	if err != nil {
+		return nil, err
+	}
+	windowSums, err := v.applyRangeFunction(node.Inputs[0], samples, steps)
+	if err != nil {
+		return nil, err
+	}
+	result, err := v.applyAggregation(node, []*matrix.Matrix{windowSums.SortRows()})
+	if err != nil {
+		return nil, err
+	}
+	dropName, regroup := newGrouper(nil, true), newGrouper(aggregation.Grouping, aggregation.Without)
+	getGroup := func(set labels.Labels) labels.Labels { return regroup(dropName(set)) }
+	exact, err := v.poolWindows(cell.Sum, cell.Output{}, getGroup, rangeNode, samples, steps)
+	if err != nil {
+		return nil, err
+	}
+	return overlayFloats(result, exact), nil
+}

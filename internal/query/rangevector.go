@@ -1,0 +1,145 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// defaultSubqueryStep is Prometheus's default evaluation interval.
+const defaultSubqueryStep = time.Minute
+
+// pointBytes is the size of a promql.FPoint.
+const pointBytes = 16
+
+func isRangeVector(node *compiler.Node) bool {
+	return node.Kind == compiler.KindRangeSelector || node.Kind == compiler.KindSubquery
+}
+
+// getSelector returns the selector of a selector node, or one that has the
+// modifiers of a subquery node, and the node's range.
+func getSelector(node *compiler.Node) (*parser.VectorSelector, time.Duration) {
+	switch expression := node.Expression.(type) {
+	case *parser.MatrixSelector:
+		return expression.VectorSelector.(*parser.VectorSelector), expression.Range
+	case *parser.SubqueryExpr:
+		return &parser.VectorSelector{OriginalOffset: expression.OriginalOffset}, expression.Range
+	}
+	return node.Expression.(*parser.VectorSelector), time.Duration(topology.LookbackDelta) * time.Millisecond
+}
+
+// getWindows returns the end of the window of a selector or subquery node at
+// each step, and its length. An @ modifier gives one end for all steps.
+func (v *evaluation) getWindows(node *compiler.Node, steps matrix.Steps) (ends matrix.Steps, length int64) {
+	selector, window := getSelector(node)
+	ends = v.applyFixedTime(node.Shift, steps)
+	ends.Start -= selector.OriginalOffset.Milliseconds()
+	return ends, window.Milliseconds()
+}
+
+// getSubquerySteps returns the multiples of the subquery's step in its windows.
+func (v *evaluation) getSubquerySteps(node *compiler.Node, steps matrix.Steps) (matrix.Steps, error) {
+	ends, length := v.getWindows(node, steps)
+	interval := max(1, cmp.Or(node.Expression.(*parser.SubqueryExpr).Step, defaultSubqueryStep).Milliseconds())
+	first, last := divideFloor(ends.Start-length, interval)+1, divideFloor(ends.End(), interval)
+	count := max(0, last-first+1)
+	return matrix.Steps{Start: first * interval, Interval: interval, Count: int(count)}, v.engine.config.Limits.checkSteps("subquery", count)
+}
+
+func divideFloor(dividend, divisor int64) int64 {
+	if dividend%divisor < 0 {
+		return dividend/divisor - 1
+	}
+	return dividend / divisor
+}
+
+// readSamples returns, in label order, the samples that a selector or subquery
+// node can see from any of the steps. Raw samples include stale markers.
+func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]summary.Series, error) {
+	if node.Kind == compiler.KindSubquery {
+		return v.evaluateSubquery(node, steps)
+	}
+	ends, length := v.getWindows(node, steps)
+	selector, _ := getSelector(node)
+	selection := summary.Selection{
+		MatcherSets: [][]*labels.Matcher{selector.LabelMatchers},
+		MinTime:     ends.Start - length + 1,
+		MaxTime:     ends.End(),
+		MaxBytes:    max(1, (v.engine.config.Limits.MaxMemoryBytes-v.usedMemory)/2),
+	}
+	if selector.Anchored || selector.Smoothed {
+		selection.MinTime -= topology.LookbackDelta
+		selection.MaxTime += topology.LookbackDelta
+	}
+	selection.MaxTime = min(selection.MaxTime, v.published.Epoch.Watermark)
+	if v.published.Epoch.Watermark == 0 || selection.MaxTime < selection.MinTime {
+		return nil, nil
+	}
+	samples, err := v.readSelection(selection)
+	if err != nil {
+		return nil, err
+	}
+	// Twice, for the copy that the fallback or the result may need.
+	return samples, v.reserveMemory(2 * pointBytes * countSamples(samples))
+}
+
+func (v *evaluation) readSelection(selection summary.Selection) ([]summary.Series, error) {
+	if views := v.engine.config.Views; views != nil && views.IsView(compiler.FindMetricName(selection.MatcherSets[0])) {
+		return views.ReadSamples(v.ctx, v.published, selection)
+	}
+	return v.engine.config.Summaries.ReadSamples(v.ctx, v.published.Epoch, selection)
+}
+
+func (v *evaluation) evaluateSubquery(node *compiler.Node, steps matrix.Steps) ([]summary.Series, error) {
+	inputSteps, err := v.getSubquerySteps(node, steps)
+	if err != nil {
+		return nil, err
+	}
+	input, err := v.evaluate(node.Inputs[0], inputSteps)
+	if err != nil {
+		return nil, err
+	}
+	return viewAsSamples(input.SortRows()), v.reserveMemory(pointBytes * int64(len(input.Values)))
+}
+
+// clearResetHints makes counter resets be detected again in the result of a
+// subquery: a hint refers to the previous raw sample, not to the previous step.
+func clearResetHints(samples promql.Matrix) {
+	for _, series := range samples {
+		for i, point := range series.Histograms {
+			if point.H.CounterResetHint != histogram.GaugeType {
+				cleared := *point.H
+				cleared.CounterResetHint = histogram.UnknownCounterReset
+				series.Histograms[i].H = &cleared
+			}
+		}
+	}
+}
+
+// evaluateRangeVector returns the result of an instant query whose root is a
+// range selector or a subquery.
+func (v *evaluation) evaluateRangeVector(node *compiler.Node, steps matrix.Steps) (promql.Matrix, error) {
+	samples, err := v.readSamples(node, steps)
+	if err != nil {
+		return nil, err
+	}
+	if selector, _ := getSelector(node); !selector.Anchored && !selector.Smoothed {
+		return slices.DeleteFunc(convertSamples(samples, isPoint), func(series promql.Series) bool { return len(series.Floats)+len(series.Histograms) == 0 }), nil
+	}
+	source := &fallbackSource{}
+	result, err := v.runFallback(v.newSelectorInput(node, samples, source), source, steps, topology.LookbackDelta)
+	if err != nil {
+		return nil, err
+	}
+	return result.(promql.Matrix), nil
+}
