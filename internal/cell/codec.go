@@ -79,7 +79,7 @@ func EncodeSteps(encoder *wire.Encoder, steps matrix.Steps) {
 // DecodeSteps reads what EncodeSteps wrote.
 func DecodeSteps(decoder *wire.Decoder) matrix.Steps {
 	start, interval, count := decoder.Varint(), decoder.Varint(), decoder.Uvarint()
-	if interval <= 0 || count > maxStepCount {
+	if interval <= 0 && count > 0 || count > maxStepCount {
 		decoder.Failf("steps have interval %d and count %d", interval, count)
 		return matrix.Steps{Interval: 1}
 	}

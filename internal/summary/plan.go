@@ -2,6 +2,7 @@ package summary
 
 import (
 	"slices"
+	"time"
 
 	"panedb/internal/compiler"
 	"panedb/internal/topology"
@@ -16,8 +17,8 @@ type Plan struct {
 // Placement is the decision to maintain one summary.
 type Placement struct {
 	Summary compiler.Summary
-	// PaneWidth is the interval between cells in milliseconds: a multiple of
-	// topology.PaneWidth. Cells are aligned to the Unix epoch.
+	// PaneWidth is the interval between cells in milliseconds, usually a multiple
+	// of topology.PaneWidth. Cells are aligned to the Unix epoch.
 	PaneWidth int64
 	// RetainedPanes is the number of cells per group, back from the watermark.
 	RetainedPanes int
@@ -49,3 +50,26 @@ func NewUniformPlan(owner topology.NodeID, retainedPanes int, summaries ...compi
 }
 
 func (p Placement) isOwnedBy(node topology.NodeID) bool { return slices.Contains(p.Owners, node) }
+
+// instanceKey identifies one allocation of a maintained summary. A change of
+// the retained panes creates a new one, which is seeded from the old.
+type instanceKey struct {
+	Key
+	retainedPanes int
+}
+
+func (p Placement) getInstanceKey() instanceKey { return instanceKey{p.Key(), p.RetainedPanes} }
+
+// maxRetainedPanes bounds Placement.RetainedPanes.
+const maxRetainedPanes = 1 << 20
+
+// SetPlan replaces the plan. It does not block. It ignores a placement whose
+// PaneWidth or RetainedPanes is not positive.
+func (s *Service) SetPlan(plan Plan) {
+	placements := slices.DeleteFunc(slices.Clone(plan.Placements), func(p Placement) bool {
+		return p.PaneWidth <= 0 || p.RetainedPanes <= 0 || p.RetainedPanes > maxRetainedPanes
+	})
+	s.planMutex.Lock()
+	defer s.planMutex.Unlock()
+	s.owner.setPlan(placements, s.router.setPlan(placements, time.Now()))
+}

@@ -1,63 +1,56 @@
 package summary
 
 import (
-	"context"
-	"errors"
-
-	"github.com/prometheus/prometheus/model/labels"
-
-	"panedb/internal/topology"
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // Service is one node's part of the read path. It is safe for concurrent use.
-type Service struct{}
+type Service struct {
+	config  Config
+	metrics *metrics
+	tasks   *taskGroup
+	peers   *peers
+	// A node holds a gather slot while it waits for serve slots on other nodes,
+	// so the two kinds are separate to exclude a deadlock.
+	gatherSlots, serveSlots slots
+
+	router   *router
+	rebuilds rebuildSet
+	seeds    seedCache
+	usage    usageRecorder
+	owner    *owner
+	// planMutex gives the router and the owner the same order of plans.
+	planMutex sync.Mutex
+
+	correctionsBehindAt atomic.Pointer[time.Time]
+}
 
 // New starts a Service and registers its handlers with the transport.
-func New(config Config) *Service { return &Service{} }
-
-// Close stops all background work.
-func (s *Service) Close() {}
-
-// Read returns one Result per Read, at epoch.
-func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, options ReadOptions) []Result {
-	return make([]Result, len(reads))
+func New(config Config) *Service {
+	config.SummaryMemory = cmp.Or(config.SummaryMemory, 1<<30)
+	config.RebuildMemory = cmp.Or(config.RebuildMemory, 4<<30)
+	config.UnavailableTimeout = cmp.Or(config.UnavailableTimeout, 10*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Service{
+		config: config, tasks: newTaskGroup(), gatherSlots: newSlots(), serveSlots: newSlots(), router: newRouter(),
+		rebuilds: rebuildSet{running: map[rebuildKey]*rebuild{}}, usage: usageRecorder{entries: map[usageKey]*Usage{}},
+	}
+	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
+	s.metrics = newMetrics(config.Registerer, s.owner)
+	config.Transport.Handle(evaluateMethod, s.handleEvaluate)
+	config.Transport.Handle(readCellsMethod, s.handleReadCells)
+	config.Transport.Handle(seedMethod, s.handleSeed)
+	samplesQuery.register(s)
+	seriesQuery.register(s)
+	labelsQuery.register(s)
+	s.tasks.start(s.owner.runAdvanceLoop)
+	return s
 }
 
-// ReadSamples returns the selected series that have samples, in label order.
-func (s *Service) ReadSamples(ctx context.Context, epoch topology.Epoch, selection Selection) ([]Series, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// ListSeries returns the sorted label sets of the selected series.
-func (s *Service) ListSeries(ctx context.Context, epoch topology.Epoch, selection Selection) ([]labels.Labels, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// ListLabelNames returns the sorted label names of the selected series.
-func (s *Service) ListLabelNames(ctx context.Context, epoch topology.Epoch, selection Selection) ([]string, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// ListLabelValues returns the sorted values of one label in the selected series.
-func (s *Service) ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection Selection) ([]string, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// SetPlan replaces the plan. It does not block.
-func (s *Service) SetPlan(plan Plan) {}
-
-// Advance moves the summaries that this node owns to epoch.
-func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {}
-
-// WaitWarm waits until no summary of this node is queued or warming. Warm-ups
-// start after the first call of Advance.
-func (s *Service) WaitWarm(ctx context.Context) error { return nil }
-
-// TakeUsage returns and resets the statistics of this node's reads.
-func (s *Service) TakeUsage() []Usage { return nil }
-
-// ListStatuses describes the summaries that this node owns.
-func (s *Service) ListStatuses() []Status { return nil }
-
-// AreCorrectionsBehind reports that ingest should refuse late samples for now.
-func (s *Service) AreCorrectionsBehind() bool { return false }
+// Close stops all background work and fails the reads that depend on it. The
+// transport's handlers keep serving this node's replicas until it is closed.
+func (s *Service) Close() { s.tasks.stop() }

@@ -1,9 +1,13 @@
 package summary
 
 import (
+	"sync"
 	"time"
 
 	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator"
+	"panedb/internal/topology"
 )
 
 // Usage describes the reads of one summary at one step interval on one node,
@@ -11,7 +15,7 @@ import (
 type Usage struct {
 	Summary compiler.Summary
 	// PaneWidth is the widest pane that could serve the reads: the greatest
-	// common divisor of their step times. It is 0 if they are off the pane grid.
+	// common divisor of their step times. It is 0 if that is not whole seconds.
 	PaneWidth int64
 	// StepCount is the largest number of steps in one read.
 	StepCount int
@@ -58,11 +62,14 @@ type Status struct {
 	// DemotionReason is the error text for StateDemoted.
 	DemotionReason string
 	// Epoch is the number of the newest epoch that the cells reflect.
-	Epoch                   uint64
-	Bytes                   int64
+	Epoch uint64
+	// Bytes counts against Config.SummaryMemory. UndoBytes, the overwritten cells
+	// that keep earlier epochs readable, is small except after a burst of late samples.
+	Bytes, UndoBytes        int64
 	GroupCount, SeriesCount int
-	// ReadCount counts the reads that the cells served.
+	// ReadCount counts the reads that the cells served, and ReadCPU their cost.
 	ReadCount int64
+	ReadCPU   time.Duration
 	// PaneCount counts the panes that advances appended, and PaneCPU their cost.
 	PaneCount int
 	PaneCPU   time.Duration
@@ -71,4 +78,81 @@ type Status struct {
 	WarmUpCPU     time.Duration
 	// Age is the time since the owner began to maintain the summary.
 	Age time.Duration
+}
+
+// maxUsageEntries bounds the statistics between two calls of TakeUsage.
+const maxUsageEntries = 100_000
+
+// usageRecorder accumulates Usage.
+type usageRecorder struct {
+	mutex   sync.Mutex
+	entries map[usageKey]*Usage
+}
+
+type usageKey struct {
+	summary   string
+	paneWidth int64
+}
+
+// getPaneWidth returns Usage.PaneWidth for steps. A single step follows the
+// watermark, so it needs a pane wherever the watermark can be.
+func getPaneWidth(steps matrix.Steps) int64 {
+	width, remainder := steps.Interval, max(steps.Start, -steps.Start)
+	if steps.Count == 1 {
+		width = topology.PaneWidth
+	}
+	for remainder != 0 {
+		width, remainder = remainder, width%remainder
+	}
+	if width%1000 != 0 {
+		return 0
+	}
+	return width
+}
+
+// update calls change on the entry of a need, unless the recorder is full.
+func (r *usageRecorder) update(needed *need, paneWidth int64, change func(*Usage)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	key := usageKey{needed.encoded, paneWidth}
+	usage := r.entries[key]
+	if usage == nil {
+		if len(r.entries) == maxUsageEntries {
+			return
+		}
+		usage = &Usage{Summary: needed.summary, PaneWidth: paneWidth}
+		r.entries[key] = usage
+	}
+	change(usage)
+}
+
+func (r *usageRecorder) recordRead(read gap, epoch topology.Epoch, options ReadOptions) {
+	r.update(read.need, read.paneWidth, func(usage *Usage) {
+		usage.RequestCount++
+		usage.StepCount, usage.MaxAge = max(usage.StepCount, read.steps.Count), max(usage.MaxAge, epoch.Watermark-read.steps.Start)
+		usage.Recurring = usage.Recurring || options.Recurring
+	})
+}
+
+func (r *usageRecorder) recordRebuild(rebuilt gap, result operator.Result, latency time.Duration) {
+	r.update(rebuilt.need, rebuilt.paneWidth, func(usage *Usage) {
+		usage.RebuildCount++
+		usage.RebuiltSteps += rebuilt.steps.Count
+		usage.RebuildCPU += result.CPU
+		usage.RebuildLatency += latency
+		usage.SeriesCount, usage.GroupCount = max(usage.SeriesCount, result.SeriesCount), max(usage.GroupCount, result.Table.GroupCount())
+	})
+}
+
+// TakeUsage returns, in any order, and resets the statistics of this node's reads.
+func (s *Service) TakeUsage() []Usage {
+	s.usage.mutex.Lock()
+	entries := s.usage.entries
+	s.usage.entries = map[usageKey]*Usage{}
+	s.usage.mutex.Unlock()
+	result := make([]Usage, 0, len(entries))
+	for _, usage := range entries {
+		result = append(result, *usage)
+	}
+	return result
 }

@@ -33,6 +33,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/operator"
 	"panedb/internal/rpc"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -44,6 +45,9 @@ var (
 	ErrIncomplete = errid.Define("partitions-unavailable", errid.Unavailable)
 	// ErrMemoryLimit reports a read that needs more memory than it may use.
 	ErrMemoryLimit = errid.Define("read-memory-limit", errid.Limit)
+
+	errNotJoined = ErrIncomplete.Errorf("this node has not joined a cluster yet")
+	errClosed    = ErrIncomplete.Errorf("this node is shutting down")
 )
 
 // Partitions gives access to this node's replicas. *partition.Set implements it.
@@ -58,11 +62,13 @@ type Config struct {
 	View       topology.View
 	Transport  *rpc.Transport
 	Partitions Partitions
+	// Evaluator runs summaries on this node's replicas. The caller closes it after the Service.
+	Evaluator *operator.Evaluator
 	// SummaryMemory is the budget, in bytes, of the summaries that this node
 	// maintains (--summary-memory). The default is 1 GiB.
 	SummaryMemory int64
 	// RebuildMemory bounds the bytes of all concurrent rebuilds and raw reads
-	// on this node. The default is 4 GiB.
+	// on this node (--rebuild-memory). The default is 4 GiB.
 	RebuildMemory int64
 	// UnavailableTimeout is how long a read retries a partition that no replica
 	// can serve before it fails with ErrIncomplete. The default is 10 s.

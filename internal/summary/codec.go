@@ -1,0 +1,145 @@
+package summary
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/errid"
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// protocolVersion is the first byte of every request. A reply has the version
+// of its request. The messages share these parts:
+//
+//	epoch      = uvarint(number) varint(watermark)
+//	partitions = uvarint(n) n*uvarint(partition)
+//	assignment = partitions varint(barrier timeout, ns)
+//	error      = text(ID) text(message)                  (an empty ID, and no message, for none)
+//	failures   = uvarint(n) n*( uvarint(partition) error )
+//	matrix     = false | true steps uvarint(rows) rows*labels rows*steps*float64
+const protocolVersion = 1
+
+func newRequestEncoder() *wire.Encoder { return &wire.Encoder{Bytes: []byte{protocolVersion}} }
+
+func newRequestDecoder(request []byte) *wire.Decoder {
+	decoder := wire.NewDecoder(request)
+	decoder.Version("summary request", protocolVersion)
+	return decoder
+}
+
+func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
+	encoder.Uvarint(epoch.Number)
+	encoder.Varint(epoch.Watermark)
+}
+
+func decodeEpoch(decoder *wire.Decoder) topology.Epoch {
+	return topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
+}
+
+// encodeList appends a count and each element.
+func encodeList[T any](encoder *wire.Encoder, list []T, encode func(*wire.Encoder, T)) {
+	encoder.Count(len(list))
+	for _, element := range list {
+		encode(encoder, element)
+	}
+}
+
+// decodeList reads what encodeList wrote. An empty list is nil.
+func decodeList[T any](decoder *wire.Decoder, decode func(*wire.Decoder) T) (list []T) {
+	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+		list = append(list, decode(decoder))
+	}
+	return list
+}
+
+func encodePartition(encoder *wire.Encoder, partition topology.PartitionID) {
+	encoder.Uvarint(uint64(partition))
+}
+
+func decodePartition(decoder *wire.Decoder) topology.PartitionID {
+	return topology.PartitionID(decoder.Uvarint())
+}
+
+func (a assignment) encode(encoder *wire.Encoder) {
+	encodeList(encoder, a.partitions, encodePartition)
+	encoder.Varint(int64(a.barrierTimeout))
+}
+
+func decodeAssignment(decoder *wire.Decoder) assignment {
+	return assignment{partitions: decodeList(decoder, decodePartition), barrierTimeout: time.Duration(decoder.Varint())}
+}
+
+func decodeClass(decoder *wire.Decoder) class {
+	value := class(decoder.Byte())
+	if value >= classCount {
+		decoder.Failf("admission class %d", value)
+		return 0
+	}
+	return value
+}
+
+func encodeError(encoder *wire.Encoder, err error) {
+	if err == nil {
+		encoder.Text("")
+		return
+	}
+	id, _ := errid.From(err)
+	encoder.Text(string(id))
+	encoder.Text(err.Error())
+}
+
+func decodeError(decoder *wire.Decoder) error {
+	if id := errid.ID(decoder.Text()); id != "" {
+		return id.WithText(decoder.Text())
+	}
+	return nil
+}
+
+func (f failures) encode(encoder *wire.Encoder) {
+	encoder.Count(len(f))
+	for partition, cause := range f {
+		encodePartition(encoder, partition)
+		encodeError(encoder, cause)
+	}
+}
+
+func decodeFailures(decoder *wire.Decoder) failures {
+	result := failures{}
+	for range decoder.Count() {
+		partition := decodePartition(decoder)
+		result[partition] = decodeError(decoder)
+	}
+	return result
+}
+
+// encodeMatrix appends a matrix of floats, which may be nil.
+func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
+	if encoder.Bool(m != nil); m != nil {
+		cell.EncodeSteps(encoder, m.Steps)
+		encodeList(encoder, m.Labels, (*wire.Encoder).Labels)
+		encoder.Float64s(m.Values)
+	}
+}
+
+func decodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
+	if !decoder.Bool() {
+		return nil
+	}
+	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder), Labels: decodeLabelSets(decoder)}
+	pointCount := len(m.Labels) * m.Steps.Count
+	if 8*pointCount > len(decoder.Rest()) {
+		decoder.Failf("matrix has %d points in %d bytes", pointCount, len(decoder.Rest()))
+		return nil
+	}
+	m.Values = make([]float64, pointCount)
+	decoder.Float64s(m.Values)
+	return m
+}
+
+func decodeLabelSets(decoder *wire.Decoder) []labels.Labels {
+	return decodeList(decoder, (*wire.Decoder).Labels)
+}

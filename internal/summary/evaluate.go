@@ -1,0 +1,290 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/operator"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// evaluateMethod evaluates summaries on one node's replicas.
+//
+//	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) uvarint(n) n*item
+//	item    = summary steps steps(corrections) partitions bool(recurring) varint(max bytes) uvarint(n) n*labels
+//	reply   = failures uvarint(n) n*result
+//	result  = error table table(removed) table(added) varint(CPU) varint(correction CPU) uvarint(series)
+const evaluateMethod = "summary.evaluate"
+
+// maxLocalPartitions is the largest read that prefers local replicas to leaders.
+const maxLocalPartitions = 4
+
+// errEpochExpired reports a replica that can no longer compute the changes since an epoch.
+var errEpochExpired = errid.Define("summary-epoch-expired", errid.Unavailable)
+
+// evaluation is a batch of requests at one epoch.
+type evaluation struct {
+	class class
+	epoch topology.Epoch
+	// previous is the epoch that corrections start from. Its number is 0 if no
+	// request has CorrectionSteps.
+	previous topology.Epoch
+	// areCorrectionsBehind passes an owner's signal to the nodes that take writes.
+	areCorrectionsBehind bool
+	requests             []operator.Request
+}
+
+// evaluate returns the merged results of all partitions, one per request.
+func (s *Service) evaluate(ctx context.Context, batch evaluation) []operator.Result {
+	totals := make([]operator.Result, len(batch.requests))
+	missing, err := s.gatherResults(ctx, batch, totals)
+	for i, request := range batch.requests {
+		total := &totals[i]
+		if total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError()); total.Err != nil {
+			total.Table, total.Removed, total.Added = nil, nil, nil
+		} else if total.Table == nil {
+			total.Table = cell.NewTable(getSpec(request.Summary), request.Steps)
+		}
+	}
+	return totals
+}
+
+func getSpec(summary compiler.Summary) cell.Spec {
+	return cell.Spec{Merge: cell.Merge(summary.Merge), K: summary.K}
+}
+
+func (s *Service) gatherResults(ctx context.Context, batch evaluation, totals []operator.Result) (failures, error) {
+	var partitions []topology.PartitionID
+	for _, request := range batch.requests {
+		if request.Partitions == nil {
+			partitions = nil
+			break
+		}
+		partitions = append(partitions, request.Partitions...)
+	}
+	return runFanOut(ctx, s, batch.class, partitions, &fanOut[[]operator.Result]{
+		call: func(ctx context.Context, node topology.NodeID, assigned assignment) ([]operator.Result, failures, error) {
+			if s.peers.isLocal(node) {
+				return s.evaluateLocally(ctx, batch, assigned)
+			}
+			return s.evaluateRemotely(ctx, node, batch, assigned)
+		},
+		accept: func(results []operator.Result) error {
+			failedCount := 0
+			for i := range results {
+				if mergeResult(&totals[i], results[i], batch.requests[i].MaxBytes); totals[i].Err != nil {
+					failedCount++
+				}
+			}
+			if failedCount == len(totals) {
+				return totals[0].Err
+			}
+			return nil
+		},
+	})
+}
+
+// runFanOut admits and runs a fan-out over partitions. nil means all partitions.
+func runFanOut[Reply any](ctx context.Context, s *Service, class class, partitions []topology.PartitionID, f *fanOut[Reply]) (failures, error) {
+	cluster := s.config.View.Map()
+	if cluster == nil {
+		return nil, errNotJoined
+	}
+	f.partitions = slices.Compact(slices.Sorted(slices.Values(partitions)))
+	for partition := 0; partitions == nil && partition < len(cluster.Partitions); partition++ {
+		f.partitions = append(f.partitions, topology.PartitionID(partition))
+	}
+	release, err := s.gatherSlots.acquire(ctx, class)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	f.peers, f.timeout, f.isSerial = s.peers, s.config.UnavailableTimeout, class == classLarge
+	f.preferLocal = class == classPinned && len(f.partitions) <= maxLocalPartitions
+	return f.run(ctx)
+}
+
+// listPartitions returns the partitions that hold the given values of the
+// partition label, or nil, which means all, if there are no values.
+func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []topology.PartitionID) {
+	for _, value := range pinnedValues {
+		partitions = append(partitions, cluster.PartitionOfInstance([]byte(value)))
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions)
+}
+
+func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
+	total.CPU += part.CPU
+	total.CorrectionCPU += part.CorrectionCPU
+	total.SeriesCount += part.SeriesCount
+	if total.Err = cmp.Or(total.Err, part.Err); total.Err != nil {
+		return
+	}
+	start := time.Now()
+	total.Table = cell.MergeTables(total.Table, part.Table)
+	total.CPU += time.Since(start)
+	total.Removed, total.Added = cell.MergeTables(total.Removed, part.Removed), cell.MergeTables(total.Added, part.Added)
+	if total.Table != nil && int64(total.Table.Bytes()) > maxBytes {
+		total.Err = errOverAllowance
+	}
+}
+
+// replicaReaders are the open readers of one assignment.
+type replicaReaders struct {
+	partitions []operator.Partition
+	failures   failures
+	release    func()
+}
+
+// openReaders admits a request and opens the assigned partitions at epoch and,
+// unless its number is 0, at previous.
+func (s *Service) openReaders(ctx context.Context, class class, assigned assignment, epoch, previous topology.Epoch) (*replicaReaders, error) {
+	release, err := s.serveSlots.acquire(ctx, class)
+	if err != nil {
+		return nil, err
+	}
+	readers := &replicaReaders{failures: failures{}, release: release}
+	ctx, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
+	defer cancel()
+	for _, id := range assigned.partitions {
+		partition := operator.Partition{ID: id}
+		if partition.Reader, err = s.config.Partitions.OpenReader(ctx, id, epoch); err != nil {
+			readers.failures[id] = err
+			continue
+		}
+		if previous.Number != 0 {
+			if partition.Previous, err = s.config.Partitions.OpenReader(ctx, id, previous); err != nil {
+				partition.Reader.Close()
+				readers.failures[id] = errEpochExpired.Errorf("open epoch %d: %w", previous.Number, err)
+				continue
+			}
+		}
+		readers.partitions = append(readers.partitions, partition)
+	}
+	return readers, nil
+}
+
+func (r *replicaReaders) close() {
+	for _, partition := range r.partitions {
+		partition.Reader.Close()
+		if partition.Previous != nil {
+			partition.Previous.Close()
+		}
+	}
+	r.release()
+}
+
+func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) ([]operator.Result, failures, error) {
+	if batch.areCorrectionsBehind {
+		s.signalCorrectionsBehind()
+	}
+	readers, err := s.openReaders(ctx, batch.class, assigned, batch.epoch, batch.previous)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer readers.close()
+	if len(readers.partitions) == 0 {
+		return make([]operator.Result, len(batch.requests)), readers.failures, nil
+	}
+	results := s.config.Evaluator.Evaluate(ctx, priorities[batch.class], readers.partitions, batch.requests)
+	for _, result := range results {
+		// A fault of this replica is not the summary's result.
+		if result.Err != nil && isRetryable(result.Err) {
+			return nil, nil, result.Err
+		}
+	}
+	return results, readers.failures, nil
+}
+
+func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) ([]operator.Result, failures, error) {
+	encoder := newRequestEncoder()
+	assigned.encode(encoder)
+	batch.encode(encoder)
+	reply, err := s.peers.call(ctx, node, evaluateMethod, encoder.Bytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	decoder := wire.NewDecoder(reply)
+	failed, results := decodeFailures(decoder), decodeList(decoder, decodeResult)
+	if len(results) != len(batch.requests) {
+		decoder.Failf("node %d returned %d results for %d requests", node, len(results), len(batch.requests))
+	}
+	return results, failed, decoder.Finish()
+}
+
+func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, error) {
+	decoder := newRequestDecoder(request)
+	assigned, batch := decodeAssignment(decoder), decodeEvaluation(decoder)
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	results, failed, err := s.evaluateLocally(ctx, batch, assigned)
+	if err != nil {
+		return nil, err
+	}
+	var encoder wire.Encoder
+	failed.encode(&encoder)
+	encodeList(&encoder, results, encodeResult)
+	return encoder.Bytes, nil
+}
+
+func (e evaluation) encode(encoder *wire.Encoder) {
+	encoder.Byte(byte(e.class))
+	encodeEpoch(encoder, e.epoch)
+	encodeEpoch(encoder, e.previous)
+	encoder.Bool(e.areCorrectionsBehind)
+	encodeList(encoder, e.requests, encodeRequest)
+}
+
+func decodeEvaluation(decoder *wire.Decoder) evaluation {
+	return evaluation{
+		class: decodeClass(decoder), epoch: decodeEpoch(decoder), previous: decodeEpoch(decoder),
+		areCorrectionsBehind: decoder.Bool(), requests: decodeList(decoder, decodeRequest),
+	}
+}
+
+func encodeRequest(encoder *wire.Encoder, request operator.Request) {
+	request.Summary.Encode(encoder)
+	cell.EncodeSteps(encoder, request.Steps)
+	cell.EncodeSteps(encoder, request.CorrectionSteps)
+	encodeList(encoder, request.Partitions, encodePartition)
+	encoder.Bool(request.Recurring)
+	encoder.Varint(request.MaxBytes)
+	encodeList(encoder, request.Groups, (*wire.Encoder).Labels)
+}
+
+func decodeRequest(decoder *wire.Decoder) operator.Request {
+	return operator.Request{
+		Summary: compiler.DecodeSummary(decoder), Steps: cell.DecodeSteps(decoder), CorrectionSteps: cell.DecodeSteps(decoder),
+		Partitions: decodeList(decoder, decodePartition), Recurring: decoder.Bool(), MaxBytes: decoder.Varint(),
+		Groups: decodeLabelSets(decoder),
+	}
+}
+
+func encodeResult(encoder *wire.Encoder, result operator.Result) {
+	start := time.Now()
+	encodeError(encoder, result.Err)
+	result.Table.Encode(encoder)
+	result.CPU += time.Since(start)
+	result.Removed.Encode(encoder)
+	result.Added.Encode(encoder)
+	encoder.Varint(int64(result.CPU))
+	encoder.Varint(int64(result.CorrectionCPU))
+	encoder.Count(result.SeriesCount)
+}
+
+func decodeResult(decoder *wire.Decoder) operator.Result {
+	start := time.Now()
+	result := operator.Result{Err: decodeError(decoder), Table: cell.DecodeTable(decoder), CPU: time.Since(start)}
+	result.Removed, result.Added = cell.DecodeTable(decoder), cell.DecodeTable(decoder)
+	result.CPU += time.Duration(decoder.Varint())
+	result.CorrectionCPU, result.SeriesCount = time.Duration(decoder.Varint()), int(decoder.Uvarint())
+	return result
+}

@@ -1,0 +1,329 @@
+package summary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"panedb/internal/errid"
+	"panedb/internal/topology"
+)
+
+const (
+	// A replica waits this long for a missing barrier before it reports the
+	// partition as unavailable: briefly while other replicas are untried.
+	firstBarrierTimeout = 100 * time.Millisecond
+	laterBarrierTimeout = 500 * time.Millisecond
+	// retryInterval separates attempts once every replica has been tried.
+	retryInterval = 100 * time.Millisecond
+)
+
+var errNoResponse = errors.New("no response to probes")
+
+// assignment is the part of a fan-out that one attempt asks of one node.
+type assignment struct {
+	partitions     []topology.PartitionID
+	barrierTimeout time.Duration
+}
+
+// failures maps each partition that could not be read to the cause.
+type failures map[topology.PartitionID]error
+
+// fanOut gathers exactly one reply for each partition.
+//
+// A reply covers all the partitions that its node could read, already merged.
+// So a reply is accepted only if none of its attempt's partitions has been
+// accepted before, and accepting it cancels every attempt that overlaps it.
+type fanOut[Reply any] struct {
+	peers      *peers
+	partitions []topology.PartitionID
+	// preferLocal picks a local replica over the leader.
+	preferLocal bool
+	// isSerial asks one node at a time, which bounds the memory of the replies.
+	isSerial bool
+	// timeout is how long a partition may fail before it is given up.
+	timeout time.Duration
+	// call runs concurrently. The reply excludes the partitions in its failures.
+	call func(ctx context.Context, node topology.NodeID, assigned assignment) (Reply, failures, error)
+	// accept runs on the goroutine of run. An error ends the fan-out.
+	accept func(Reply) error
+
+	pending  map[topology.PartitionID]*partitionState
+	attempts map[*attempt]bool
+	events   chan attemptEvent[Reply]
+	running  sync.WaitGroup
+}
+
+// partitionState tracks a partition with no accepted reply.
+type partitionState struct {
+	attempts []*attempt
+	// tried lists the node of every attempt so far.
+	tried        []topology.NodeID
+	retryAt      time.Time
+	failingSince time.Time
+	cause        error
+}
+
+type attempt struct {
+	node       topology.NodeID
+	partitions []topology.PartitionID
+	cancel     context.CancelFunc
+	isStalled  bool
+}
+
+// attemptEvent is the outcome of a probe, or the end of an attempt.
+type attemptEvent[Reply any] struct {
+	attempt   *attempt
+	isProbe   bool
+	isStalled bool
+	reply     Reply
+	failures  failures
+	err       error
+}
+
+// run returns the partitions that it gave up.
+func (f *fanOut[Reply]) run(ctx context.Context) (failures, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer f.running.Wait()
+	defer cancel()
+	f.pending, f.attempts, f.events = map[topology.PartitionID]*partitionState{}, map[*attempt]bool{}, make(chan attemptEvent[Reply])
+	for _, partition := range f.partitions {
+		f.pending[partition] = &partitionState{}
+	}
+	missing := failures{}
+	for len(f.pending) > 0 {
+		var retry <-chan time.Time
+		if isWaiting := f.startAttempts(ctx, missing); isWaiting {
+			retry = time.After(retryInterval)
+		} else if len(f.pending) == 0 {
+			break
+		}
+		select {
+		case event := <-f.events:
+			if err := f.handleEvent(event); err != nil {
+				return nil, err
+			}
+		case <-retry:
+		case <-ctx.Done():
+			return nil, f.explainCancellation(ctx.Err())
+		}
+	}
+	return missing, nil
+}
+
+// explainCancellation names the failing partitions if the deadline has passed.
+func (f *fanOut[Reply]) explainCancellation(cause error) error {
+	failing := failures{}
+	for partition, state := range f.pending {
+		if state.cause != nil && len(state.tried) > 1 {
+			failing[partition] = state.cause
+		}
+	}
+	if len(failing) > 0 && errors.Is(cause, context.DeadlineExceeded) {
+		return failing.toError()
+	}
+	return cause
+}
+
+// startAttempts assigns every partition that has no responsive attempt. It
+// moves those that have failed for too long to missing, and reports whether
+// any other is left unassigned.
+func (f *fanOut[Reply]) startAttempts(ctx context.Context, missing failures) (isWaiting bool) {
+	cluster, now := f.peers.view.Map(), time.Now()
+	assigned := map[topology.NodeID][]topology.PartitionID{}
+	for _, partition := range f.partitions {
+		state := f.pending[partition]
+		if state == nil || slices.ContainsFunc(state.attempts, isResponsiveAttempt) {
+			continue
+		}
+		replicas := cluster.Partitions[partition].Replicas
+		if len(replicas) == 0 {
+			state.recordFailure(errors.New("it has no replicas"))
+		}
+		if state.cause != nil && len(state.tried) >= len(replicas) && now.Sub(state.failingSince) > f.timeout {
+			missing[partition] = state.cause
+			f.finishPartition(partition)
+		} else if node := f.chooseReplica(partition, replicas, state); node != 0 && !now.Before(state.retryAt) {
+			assigned[node] = append(assigned[node], partition)
+		} else {
+			isWaiting = true
+		}
+	}
+	for node, partitions := range assigned {
+		if f.isSerial && slices.ContainsFunc(slices.Collect(maps.Keys(f.attempts)), isResponsiveAttempt) {
+			break
+		}
+		f.startAttempt(ctx, cluster, node, partitions)
+	}
+	return isWaiting
+}
+
+func isResponsiveAttempt(candidate *attempt) bool { return !candidate.isStalled }
+
+// chooseReplica returns the best replica with no attempt in progress, or 0.
+func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas []topology.NodeID, state *partitionState) topology.NodeID {
+	// The leader is preferred so that its series bindings stay cached.
+	preferred := f.peers.view.Leader(partition)
+	if local := f.peers.view.LocalNode(); f.preferLocal && slices.Contains(replicas, local) {
+		preferred = local
+	}
+	var best topology.NodeID
+	var bestPenalty int
+	for i := range replicas {
+		// Rotating by partition spreads a dead leader's partitions over the others.
+		node := replicas[(i+int(partition))%len(replicas)]
+		if slices.ContainsFunc(state.attempts, func(running *attempt) bool { return running.node == node }) {
+			continue
+		}
+		penalty := 0
+		if node != preferred {
+			penalty++
+		}
+		if !f.peers.isResponsive(node) {
+			penalty += 4
+		}
+		for _, tried := range state.tried {
+			if tried == node {
+				penalty += 2
+			}
+		}
+		if best == 0 || penalty < bestPenalty {
+			best, bestPenalty = node, penalty
+		}
+	}
+	return best
+}
+
+func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map, node topology.NodeID, partitions []topology.PartitionID) {
+	ctx, cancel := context.WithCancel(ctx)
+	started := &attempt{node: node, partitions: partitions, cancel: cancel}
+	f.attempts[started] = true
+	assigned := assignment{partitions: partitions, barrierTimeout: laterBarrierTimeout}
+	for _, partition := range partitions {
+		state := f.pending[partition]
+		state.attempts, state.tried = append(state.attempts, started), append(state.tried, node)
+		if len(state.tried) < len(cluster.Partitions[partition].Replicas) {
+			assigned.barrierTimeout = firstBarrierTimeout
+		}
+	}
+	send := func(event attemptEvent[Reply]) {
+		select {
+		case f.events <- event:
+		case <-ctx.Done():
+		}
+	}
+	f.peers.watch(ctx, node, func(isResponsive bool) {
+		send(attemptEvent[Reply]{attempt: started, isProbe: true, isStalled: !isResponsive})
+	})
+	f.running.Go(func() {
+		event := attemptEvent[Reply]{attempt: started}
+		event.reply, event.failures, event.err = f.call(ctx, node, assigned)
+		send(event)
+	})
+}
+
+func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
+	source := event.attempt
+	if !f.attempts[source] {
+		return nil
+	}
+	if event.isProbe {
+		if source.isStalled = event.isStalled; source.isStalled {
+			for _, partition := range source.partitions {
+				f.pending[partition].recordFailure(fmt.Errorf("node %d: %w", source.node, errNoResponse))
+			}
+		}
+		return nil
+	}
+	f.endAttempt(source)
+	if event.err != nil && !isRetryable(event.err) {
+		return event.err
+	}
+	cluster, hasReply := f.peers.view.Map(), false
+	for _, partition := range source.partitions {
+		cause := event.err
+		if cause == nil {
+			cause = event.failures[partition]
+		}
+		if cause == nil {
+			f.finishPartition(partition)
+			hasReply = true
+			continue
+		}
+		state := f.pending[partition]
+		state.recordFailure(fmt.Errorf("node %d: %w", source.node, cause))
+		if len(state.tried) >= len(cluster.Partitions[partition].Replicas) {
+			state.retryAt = time.Now().Add(retryInterval)
+		}
+	}
+	if hasReply {
+		return f.accept(event.reply)
+	}
+	return nil
+}
+
+func (s *partitionState) recordFailure(cause error) {
+	if s.cause == nil {
+		s.failingSince = time.Now()
+	}
+	s.cause = cause
+}
+
+// finishPartition ends the attempts of a partition, so that every partition of
+// a running attempt is pending.
+func (f *fanOut[Reply]) finishPartition(partition topology.PartitionID) {
+	for _, running := range slices.Clone(f.pending[partition].attempts) {
+		f.endAttempt(running)
+	}
+	delete(f.pending, partition)
+}
+
+func (f *fanOut[Reply]) endAttempt(ended *attempt) {
+	ended.cancel()
+	delete(f.attempts, ended)
+	for _, partition := range ended.partitions {
+		state := f.pending[partition]
+		state.attempts = slices.DeleteFunc(state.attempts, func(running *attempt) bool { return running == ended })
+	}
+}
+
+// isRetryable reports whether another replica, or a later attempt, may succeed.
+func isRetryable(err error) bool {
+	_, kind := errid.From(err)
+	return kind == errid.Unavailable || kind == errid.Canceled || kind == errid.Timeout
+}
+
+// restrict returns the failures among partitions. nil means all partitions.
+func (f failures) restrict(partitions []topology.PartitionID) failures {
+	if partitions == nil || len(f) == 0 {
+		return f
+	}
+	restricted := failures{}
+	for _, partition := range partitions {
+		if cause := f[partition]; cause != nil {
+			restricted[partition] = cause
+		}
+	}
+	return restricted
+}
+
+// toError returns an ErrIncomplete that names the partitions and wraps the
+// cause of the first, or nil if there are none.
+func (f failures) toError() error {
+	const maxListed = 16
+	if len(f) == 0 {
+		return nil
+	}
+	partitions := slices.Sorted(maps.Keys(f))
+	list := strings.Trim(fmt.Sprint(partitions[:min(len(partitions), maxListed)]), "[]")
+	if len(partitions) > maxListed {
+		list += fmt.Sprintf(" and %d more", len(partitions)-maxListed)
+	}
+	return ErrIncomplete.Errorf("the answer would be incomplete: no replica can read partitions %s; partition %d: %w",
+		list, partitions[0], f[partitions[0]])
+}

@@ -1,0 +1,146 @@
+package summary
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"panedb/internal/rpc"
+	"panedb/internal/topology"
+)
+
+const (
+	// probeMethod has its own lane, so that no large reply delays a probe.
+	probeMethod = "probe.ping"
+	// probeInterval is how long a call runs before, and between, probes.
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = 400 * time.Millisecond
+)
+
+// peers calls other nodes and tracks which of them respond.
+//
+// The duration of a read says little about its server: a rebuild takes from
+// microseconds to minutes, and hedging by elapsed time would double the load
+// exactly when the cluster is slow. So a call that has not returned is judged
+// by probes of its node, which all calls to that node share.
+type peers struct {
+	view      topology.View
+	transport *rpc.Transport
+	tasks     *taskGroup
+
+	mutex  sync.Mutex
+	states map[topology.NodeID]*peerState
+}
+
+type peerState struct {
+	// isSuspect is set from a failed probe or call until a successful probe.
+	isSuspect bool
+	probedAt  time.Time
+	// probeDone is not nil while a probe runs.
+	probeDone chan struct{}
+}
+
+func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *peers {
+	transport.Handle(probeMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+	return &peers{view: view, transport: transport, tasks: tasks, states: map[topology.NodeID]*peerState{}}
+}
+
+func (p *peers) isLocal(node topology.NodeID) bool { return node == p.view.LocalNode() }
+
+// getState requires p.mutex.
+func (p *peers) getState(node topology.NodeID) *peerState {
+	state := p.states[node]
+	if state == nil {
+		state = &peerState{}
+		p.states[node] = state
+	}
+	return state
+}
+
+// isAlive reports the coordinator's opinion of a node.
+func (p *peers) isAlive(node topology.NodeID) bool {
+	cluster := p.view.Map()
+	return p.isLocal(node) || cluster != nil && cluster.Nodes[node].Alive
+}
+
+// isResponsive reports whether a node is alive and not suspect. It probes a
+// suspect node in the background.
+func (p *peers) isResponsive(node topology.NodeID) bool {
+	if !p.isAlive(node) {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.getState(node)
+	if state.isSuspect {
+		p.startProbe(node, state)
+	}
+	return !state.isSuspect
+}
+
+// startProbe requires p.mutex. It does nothing if a probe runs or is recent.
+func (p *peers) startProbe(node topology.NodeID, state *peerState) {
+	if state.probeDone != nil || time.Since(state.probedAt) < probeInterval {
+		return
+	}
+	done := make(chan struct{})
+	isStarted := p.tasks.start(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, err := p.call(ctx, node, probeMethod, nil)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		state.isSuspect, state.probedAt, state.probeDone = err != nil, time.Now(), nil
+		close(done)
+	})
+	if isStarted {
+		state.probeDone = done
+	}
+}
+
+// probe reports whether a node answered a running or recent probe.
+func (p *peers) probe(node topology.NodeID) bool {
+	p.mutex.Lock()
+	state := p.getState(node)
+	p.startProbe(node, state)
+	done := state.probeDone
+	p.mutex.Unlock()
+	if done != nil {
+		<-done
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !state.isSuspect
+}
+
+// watch probes a remote node until ctx ends, and reports each outcome.
+func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
+	if p.isLocal(node) {
+		return
+	}
+	timer := time.AfterFunc(probeInterval, func() {
+		for isRunning := ctx.Err() == nil; isRunning; isRunning = sleep(ctx, probeInterval) {
+			report(p.probe(node))
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
+}
+
+// call runs a method on a node.
+func (p *peers) call(ctx context.Context, node topology.NodeID, method string, request []byte) ([]byte, error) {
+	var address string
+	if cluster := p.view.Map(); cluster != nil {
+		address = cluster.Nodes[node].PeerAddress
+	}
+	if address == "" {
+		return nil, rpc.ErrUnreachable.Errorf("node %d is not a member of the cluster", node)
+	}
+	reply, err := p.transport.Call(ctx, address, method, request)
+	if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
+		p.mutex.Lock()
+		p.getState(node).isSuspect = true
+		p.mutex.Unlock()
+	}
+	return reply, err
+}

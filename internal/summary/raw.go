@@ -1,0 +1,203 @@
+package summary
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// rawQuery is a kind of read whose result is a sorted set of items, each of
+// which comes straight from the store.
+//
+//	request = version assignment class(1 byte) epoch text(label name) varint(min time) varint(max time)
+//	          uvarint(limit) varint(allowance) uvarint(n) n*matchers
+//	reply   = failures uvarint(n) n*item
+type rawQuery[Item any] struct {
+	method string
+	// gather emits the items of one partition, until emit reports false.
+	gather  func(reader *store.Reader, request rawRequest, emit func(Item) bool) error
+	compare func(a, b Item) int
+	size    func(Item) int
+	encode  func(*wire.Encoder, Item)
+	decode  func(*wire.Decoder) Item
+}
+
+// rawRequest is a Selection whose MaxBytes is the allowance of its class, and
+// that has at least one matcher set.
+type rawRequest struct {
+	Selection
+	class     class
+	epoch     topology.Epoch
+	labelName string
+}
+
+// collector keeps the first Limit distinct items within a byte allowance.
+type collector[Item any] struct {
+	query   *rawQuery[Item]
+	request *rawRequest
+	items   []Item
+	bytes   int64
+	// compactAt is the length at which duplicates and excess items are dropped.
+	compactAt int
+}
+
+// add reports false if the items exceed the allowance.
+func (c *collector[Item]) add(item Item) bool {
+	c.items = append(c.items, item)
+	c.bytes += int64(c.query.size(item))
+	if len(c.items) >= c.compactAt {
+		c.compact()
+	}
+	return c.bytes <= c.request.MaxBytes
+}
+
+func (c *collector[Item]) compact() {
+	slices.SortFunc(c.items, c.query.compare)
+	c.items = slices.CompactFunc(c.items, func(a, b Item) bool { return c.query.compare(a, b) == 0 })
+	if limit := c.request.Limit; limit > 0 && len(c.items) > limit {
+		c.items = slices.Delete(c.items, limit, len(c.items))
+	}
+	c.bytes, c.compactAt = 0, 4*len(c.items)+1024
+	for _, item := range c.items {
+		c.bytes += int64(c.query.size(item))
+	}
+}
+
+// run gathers the items of all partitions that the selection can match.
+func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest) ([]Item, error) {
+	cluster := s.config.View.Map()
+	if cluster == nil {
+		return nil, errNotJoined
+	}
+	if len(request.MatcherSets) == 0 {
+		request.MatcherSets = [][]*labels.Matcher{nil}
+	}
+	partitions := listPartitions(cluster, findPinnedValues(request.MatcherSets, cluster.PartitionLabel))
+	if request.class = classPinned; partitions == nil {
+		request.class = classStandard
+	}
+	for maxBytes := request.MaxBytes; ; request.class++ {
+		request.MaxBytes = s.getAllowance(request.class, maxBytes)
+		items, err := q.runInClass(ctx, s, request, partitions)
+		if !s.shouldEscalate(request.class, maxBytes, err) {
+			return items, s.explainLimit(err, "the selection", maxBytes)
+		}
+	}
+}
+
+// findPinnedValues returns the values of label to which all sets are restricted, or nil.
+func findPinnedValues(sets [][]*labels.Matcher, label string) (values []string) {
+	for _, matchers := range sets {
+		setValues, isPinned := compiler.FindPinnedValues(matchers, label)
+		if !isPinned {
+			return nil
+		}
+		values = append(values, setValues...)
+	}
+	return values
+}
+
+func (q *rawQuery[Item]) runInClass(ctx context.Context, s *Service, request rawRequest, partitions []topology.PartitionID) ([]Item, error) {
+	total := collector[Item]{query: q, request: &request}
+	missing, err := runFanOut(ctx, s, request.class, partitions, &fanOut[[]Item]{
+		call: func(ctx context.Context, node topology.NodeID, assigned assignment) ([]Item, failures, error) {
+			if s.peers.isLocal(node) {
+				return q.gatherLocally(ctx, s, request, assigned)
+			}
+			return q.gatherRemotely(ctx, s, node, request, assigned)
+		},
+		accept: func(items []Item) error {
+			for _, item := range items {
+				if !total.add(item) {
+					return errOverAllowance
+				}
+			}
+			return nil
+		},
+	})
+	if err == nil {
+		err = missing.toError()
+	}
+	if err != nil {
+		return nil, err
+	}
+	total.compact()
+	return total.items, nil
+}
+
+func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request rawRequest, assigned assignment) ([]Item, failures, error) {
+	readers, err := s.openReaders(ctx, request.class, assigned, request.epoch, topology.Epoch{})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer readers.close()
+	collected := collector[Item]{query: q, request: &request}
+	emit := func(item Item) bool { return collected.add(item) && ctx.Err() == nil }
+	for _, partition := range readers.partitions {
+		switch err := q.gather(partition.Reader, request, emit); {
+		case err != nil:
+			return nil, nil, err
+		case ctx.Err() != nil:
+			return nil, nil, ctx.Err()
+		case collected.bytes > request.MaxBytes:
+			return nil, nil, errOverAllowance
+		}
+	}
+	collected.compact()
+	return collected.items, readers.failures, nil
+}
+
+func (q *rawQuery[Item]) gatherRemotely(ctx context.Context, s *Service, node topology.NodeID, request rawRequest, assigned assignment) ([]Item, failures, error) {
+	encoder := newRequestEncoder()
+	assigned.encode(encoder)
+	request.encode(encoder)
+	reply, err := s.peers.call(ctx, node, q.method, encoder.Bytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	decoder := wire.NewDecoder(reply)
+	failed, items := decodeFailures(decoder), decodeList(decoder, q.decode)
+	return items, failed, decoder.Finish()
+}
+
+func (q *rawQuery[Item]) register(s *Service) {
+	s.config.Transport.Handle(q.method, func(ctx context.Context, data []byte) ([]byte, error) {
+		decoder := newRequestDecoder(data)
+		assigned, request := decodeAssignment(decoder), decodeRawRequest(decoder)
+		if err := decoder.Finish(); err != nil {
+			return nil, err
+		}
+		items, failed, err := q.gatherLocally(ctx, s, request, assigned)
+		if err != nil {
+			return nil, err
+		}
+		var encoder wire.Encoder
+		failed.encode(&encoder)
+		encodeList(&encoder, items, q.encode)
+		return encoder.Bytes, nil
+	})
+}
+
+func (r rawRequest) encode(encoder *wire.Encoder) {
+	encoder.Byte(byte(r.class))
+	encodeEpoch(encoder, r.epoch)
+	encoder.Text(r.labelName)
+	encoder.Varint(r.MinTime)
+	encoder.Varint(r.MaxTime)
+	encoder.Count(max(r.Limit, 0))
+	encoder.Varint(r.MaxBytes)
+	encodeList(encoder, r.MatcherSets, (*wire.Encoder).Matchers)
+}
+
+func decodeRawRequest(decoder *wire.Decoder) rawRequest {
+	return rawRequest{class: decodeClass(decoder), epoch: decodeEpoch(decoder), labelName: decoder.Text(), Selection: Selection{
+		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
+		MatcherSets: decodeList(decoder, (*wire.Decoder).Matchers),
+	}}
+}

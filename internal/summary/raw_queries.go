@@ -1,0 +1,174 @@
+package summary
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// ReadSamples returns the selected series that have samples, in label order.
+func (s *Service) ReadSamples(ctx context.Context, epoch topology.Epoch, selection Selection) ([]Series, error) {
+	return samplesQuery.run(ctx, s, rawRequest{Selection: selection, epoch: epoch})
+}
+
+// ListSeries returns the sorted label sets of the selected series.
+func (s *Service) ListSeries(ctx context.Context, epoch topology.Epoch, selection Selection) ([]labels.Labels, error) {
+	return seriesQuery.run(ctx, s, rawRequest{Selection: selection, epoch: epoch})
+}
+
+// ListLabelNames returns the sorted label names of the selected series.
+func (s *Service) ListLabelNames(ctx context.Context, epoch topology.Epoch, selection Selection) ([]string, error) {
+	return labelsQuery.run(ctx, s, rawRequest{Selection: selection, epoch: epoch})
+}
+
+// ListLabelValues returns the sorted values of one label in the selected series.
+func (s *Service) ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection Selection) ([]string, error) {
+	if name == "" {
+		return nil, nil
+	}
+	return labelsQuery.run(ctx, s, rawRequest{Selection: selection, epoch: epoch, labelName: name})
+}
+
+var samplesQuery = rawQuery[Series]{
+	method: "summary.samples", gather: gatherSamples, size: getSeriesSize, encode: encodeSeries, decode: decodeSeries,
+	compare: func(a, b Series) int { return labels.Compare(a.Labels, b.Labels) },
+}
+
+var seriesQuery = rawQuery[labels.Labels]{
+	method: "summary.series", gather: gatherSeries, size: getLabelsSize, encode: (*wire.Encoder).Labels, decode: (*wire.Decoder).Labels,
+	compare: labels.Compare,
+}
+
+// labelsQuery lists the values of a label or, with no label name, the names.
+var labelsQuery = rawQuery[string]{
+	method: "summary.labels", gather: gatherLabels, encode: (*wire.Encoder).Text, decode: (*wire.Decoder).Text,
+	compare: strings.Compare, size: func(text string) int { return 16 + len(text) },
+}
+
+func gatherLabels(reader *store.Reader, request rawRequest, emit func(string) bool) (err error) {
+	for _, matchers := range request.MatcherSets {
+		var texts []string
+		if request.labelName == "" {
+			texts, err = reader.LabelNames(matchers, request.MinTime, request.MaxTime)
+		} else {
+			texts, err = reader.LabelValues(request.labelName, matchers, request.MinTime, request.MaxTime)
+		}
+		if err != nil {
+			return err
+		}
+		for _, text := range texts {
+			if !emit(strings.Clone(text)) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func gatherSeries(reader *store.Reader, request rawRequest, emit func(labels.Labels) bool) error {
+	for _, matchers := range request.MatcherSets {
+		ids, err := reader.SelectExact(matchers, request.MinTime, request.MaxTime)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if !emit(reader.Labels(id)) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func gatherSamples(reader *store.Reader, request rawRequest, emit func(Series) bool) error {
+	// A scan cannot be interrupted, so each covers a bounded number of series.
+	const seriesPerScan = 256
+	var ids []store.SeriesID
+	for _, matchers := range request.MatcherSets {
+		ids = append(ids, reader.Select(matchers, request.MinTime, request.MaxTime)...)
+	}
+	slices.Sort(ids)
+	isAccepting := true
+	for chunk := range slices.Chunk(slices.Compact(ids), seriesPerScan) {
+		err := reader.Scan(chunk, request.MinTime, request.MaxTime, func(index int, samples *store.Samples) {
+			isAccepting = isAccepting && emit(Series{
+				Labels: reader.Labels(chunk[index]), Timestamps: slices.Clone(samples.Timestamps),
+				Values: slices.Clone(samples.Values), Histograms: slices.Clone(samples.Histograms),
+			})
+		})
+		if err != nil || !isAccepting {
+			return err
+		}
+	}
+	return nil
+}
+
+func getLabelsSize(set labels.Labels) int { return 16 + int(set.ByteSize()) }
+
+func getSeriesSize(series Series) int {
+	const headerBytes = 72
+	size := headerBytes + getLabelsSize(series.Labels) + 16*len(series.Timestamps) + 8*len(series.Histograms)
+	for _, value := range series.Histograms {
+		if value != nil {
+			size += value.Size()
+		}
+	}
+	return size
+}
+
+// encodeSeries appends one series.
+//
+//	series    = labels uvarint(n) n*varint(timestamp delta) n*float64 (false | true n*histogram)
+//	histogram = blob(remote-write 1.0 Histogram), empty for a float sample
+func encodeSeries(encoder *wire.Encoder, series Series) {
+	encoder.Labels(series.Labels)
+	encoder.Count(len(series.Timestamps))
+	var previous int64
+	for _, timestamp := range series.Timestamps {
+		encoder.Varint(timestamp - previous)
+		previous = timestamp
+	}
+	encoder.Float64s(series.Values)
+	encoder.Bool(series.Histograms != nil)
+	for _, value := range series.Histograms {
+		var data []byte
+		if value != nil {
+			message := prompb.FromFloatHistogram(0, value)
+			data, _ = message.Marshal() // The generated method has no failing path.
+		}
+		encoder.Blob(data)
+	}
+}
+
+func decodeSeries(decoder *wire.Decoder) Series {
+	series := Series{Labels: decoder.Labels(), Timestamps: make([]int64, decoder.Count())}
+	var timestamp int64
+	for i := range series.Timestamps {
+		timestamp += decoder.Varint()
+		series.Timestamps[i] = timestamp
+	}
+	series.Values = make([]float64, len(series.Timestamps))
+	decoder.Float64s(series.Values)
+	if !decoder.Bool() {
+		return series
+	}
+	series.Histograms = make([]*histogram.FloatHistogram, len(series.Timestamps))
+	for i := range series.Histograms {
+		if data := decoder.Blob(); len(data) > 0 {
+			var message prompb.Histogram
+			if err := message.Unmarshal(data); err != nil {
+				decoder.Failf("histogram sample: %v", err)
+			}
+			series.Histograms[i] = message.ToFloatHistogram()
+		}
+	}
+	return series
+}

@@ -1,0 +1,198 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+const (
+	// maxConcurrentReads bounds the owner calls of one call of Read.
+	maxConcurrentReads = 16
+	// A read waits for an owner that is behind, because a fleet of panels that
+	// all fall back to rebuilds would starve the owner. It waits only briefly if
+	// the alternative is cheap: a pinned rebuild, or a second owner.
+	shortOwnerTimeout = 250 * time.Millisecond
+	longOwnerTimeout  = 20 * time.Second
+	// ownerSilenceTimeout is how long the only owner of an expensive summary may
+	// fail its probes before a read rebuilds instead.
+	ownerSilenceTimeout = 1500 * time.Millisecond
+)
+
+// Read returns one Result per Read, at epoch.
+func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, options ReadOptions) []Result {
+	results := make([]Result, len(reads))
+	cluster := s.config.View.Map()
+	if cluster == nil {
+		for i := range results {
+			results[i].Err = errNotJoined
+		}
+		return results
+	}
+	parts, gapsByRead := make([][]*matrix.Matrix, len(reads)), make([][]gap, len(reads))
+	runParallel(len(reads), maxConcurrentReads, func(i int) {
+		if reads[i].Steps.Count == 0 {
+			return
+		}
+		whole := gap{i, s.router.getNeed(cluster, reads[i].Summary), reads[i].Steps, reads[i].Output, getPaneWidth(reads[i].Steps)}
+		s.usage.recordRead(whole, epoch, options)
+		parts[i], gapsByRead[i] = s.readMaintained(ctx, epoch, whole, s.router.findRoutes(cluster, whole.need, whole.steps), options)
+	})
+	if gaps := slices.Concat(gapsByRead...); len(gaps) > 0 {
+		rebuilds := s.joinRebuilds(epoch, gaps, options)
+		defer s.leaveRebuilds(rebuilds)
+		for i, gap := range gaps {
+			part, err := s.waitRebuild(ctx, rebuilds[i])
+			result := &results[gap.readIndex]
+			result.RebuiltSteps, result.Err = result.RebuiltSteps+gap.steps.Count, cmp.Or(result.Err, err)
+			parts[gap.readIndex] = append(parts[gap.readIndex], part)
+		}
+	}
+	for i := range results {
+		if results[i].Err == nil {
+			results[i].Matrix = concatenateParts(reads[i].Steps, parts[i])
+		}
+		s.metrics.countRead(reads[i].Steps.Count, results[i].RebuiltSteps)
+	}
+	return results
+}
+
+func (s *Service) waitRebuild(ctx context.Context, awaited *rebuild) (*matrix.Matrix, error) {
+	select {
+	case <-awaited.done:
+		return awaited.result, awaited.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-s.tasks.ctx.Done():
+		return nil, errClosed
+	}
+}
+
+// readMaintained reads as many steps of whole as the routes cover. Each step is
+// in exactly one of the returned parts and gaps.
+func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap) {
+	// No cells lie past the watermark.
+	closedCount := whole.steps.CountThrough(epoch.Watermark)
+	if len(routes) == 0 || closedCount == 0 {
+		return nil, []gap{whole}
+	}
+	addGap := func(steps matrix.Steps) {
+		if steps.Count > 0 {
+			gaps = append(gaps, gap{whole.readIndex, whole.need, steps, whole.output, whole.paneWidth})
+		}
+	}
+	addGap(whole.steps.Slice(closedCount, whole.steps.Count))
+	request := cellRequest{
+		summary: whole.need.summary, epoch: epoch, steps: whole.steps.Slice(0, closedCount), output: whole.output,
+		maxBytes: s.getAllowance(classStandard, options.MaxBytes),
+	}
+	// A retired summary only stands in for a replacement that is not warm yet.
+	isReplacementPending := false
+	for _, route := range routes {
+		if request.steps.Count == 0 || route.isRetired && !isReplacementPending {
+			break
+		}
+		request.key = route.key
+		reply := s.readRoute(ctx, route, request, whole.need.partitions != nil)
+		isReplacementPending = isReplacementPending || reply.isWarming
+		if reply.matrix != nil {
+			from := request.steps.CountThrough(reply.matrix.Steps.Start - 1)
+			addGap(request.steps.Slice(from+reply.matrix.Steps.Count, request.steps.Count))
+			parts, request.steps = append(parts, reply.matrix), request.steps.Slice(0, from)
+		}
+	}
+	addGap(request.steps)
+	return parts, gaps
+}
+
+// readRoute asks the owners of a route in turn, the local node first.
+func (s *Service) readRoute(ctx context.Context, route route, request cellRequest, isPinned bool) (reply cellReply) {
+	owners := s.orderOwners(route.owners, isPinned)
+	for i, owner := range owners {
+		hasAlternative := isPinned || i+1 < len(owners)
+		if request.timeout = longOwnerTimeout; hasAlternative {
+			request.timeout = shortOwnerTimeout
+		}
+		attempted := s.readOwner(ctx, owner, request, hasAlternative)
+		if attempted.matrix != nil {
+			return attempted
+		}
+		reply.isWarming = reply.isWarming || attempted.isWarming
+		if attempted.isBehind && hasAlternative && !isPinned {
+			// If the other owner cannot serve either, waiting for this one is best.
+			route.owners = []topology.NodeID{owner}
+		}
+	}
+	if len(route.owners) == 1 && len(owners) > 1 {
+		return s.readRoute(ctx, route, request, isPinned)
+	}
+	return reply
+}
+
+// orderOwners returns the live owners: local, then responsive, then suspect.
+func (s *Service) orderOwners(owners []topology.NodeID, isPinned bool) []topology.NodeID {
+	var ordered, suspects []topology.NodeID
+	for _, owner := range owners {
+		switch {
+		case s.peers.isLocal(owner):
+			ordered = slices.Insert(ordered, 0, owner)
+		case s.peers.isResponsive(owner):
+			ordered = append(ordered, owner)
+		case s.peers.isAlive(owner) && !isPinned:
+			suspects = append(suspects, owner)
+		}
+	}
+	return append(ordered, suspects...)
+}
+
+// readOwner returns an empty reply if the owner fails or stops responding.
+func (s *Service) readOwner(ctx context.Context, owner topology.NodeID, request cellRequest, hasAlternative bool) cellReply {
+	if s.peers.isLocal(owner) {
+		return s.owner.readCells(ctx, request)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	respondedAt := time.Now()
+	s.peers.watch(ctx, owner, func(isResponsive bool) {
+		if isResponsive {
+			respondedAt = time.Now()
+		} else if hasAlternative || !s.peers.isAlive(owner) || time.Since(respondedAt) > ownerSilenceTimeout {
+			cancel()
+		}
+	})
+	reply, err := s.readCellsRemotely(ctx, owner, request)
+	if err != nil {
+		s.config.Logger.Debug("reading a maintained summary failed", "owner", owner, "summary", request.key.Fingerprint, "err", err)
+		return cellReply{}
+	}
+	return reply
+}
+
+// concatenateParts joins matrices over disjoint parts of steps.
+func concatenateParts(steps matrix.Steps, parts []*matrix.Matrix) *matrix.Matrix {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	var rows []labels.Labels
+	for _, part := range parts {
+		rows = append(rows, part.Labels...)
+	}
+	slices.SortFunc(rows, labels.Compare)
+	result := matrix.New(steps, slices.CompactFunc(rows, labels.Equal))
+	for _, part := range parts {
+		offset, row := steps.CountThrough(part.Steps.Start-1), 0
+		for partRow, set := range part.Labels {
+			for !labels.Equal(result.Labels[row], set) {
+				row++
+			}
+			copy(result.Row(row)[offset:], part.Row(partRow))
+		}
+	}
+	return result
+}

@@ -1,0 +1,214 @@
+package summary
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+const (
+	// maxRetirement bounds how long a summary outlives its removal from the plan.
+	maxRetirement = 5 * time.Minute
+	// needCacheBytes bounds the cache of needs.
+	needCacheBytes = 32 << 20
+)
+
+// need holds what a node has worked out about a summary that its queries read.
+type need struct {
+	summary compiler.Summary
+	// encoded is the wire form of summary.
+	encoded string
+	// partitions is nil unless the summary pins the partition label.
+	partitions []topology.PartitionID
+	// buckets are those that can hold a placement that serves the summary.
+	buckets []bucketKey
+
+	mutex sync.Mutex
+	// sources holds the entries, up to scannedSequence, that the summary derives from.
+	sources         []source
+	scannedSequence uint64
+}
+
+// source is a placement from which a need can be derived.
+type source struct {
+	entry      *routeEntry
+	derivation compiler.Derivation
+}
+
+// bucketKey narrows the placements on which a need tries compiler.Derive. A
+// placement that pins the partition label is under each of its values.
+type bucketKey struct{ metrics, pinnedValue string }
+
+// routeEntry is a placement of the current plan or of a recent one.
+type routeEntry struct {
+	placement Placement
+	key       instanceKey
+	// sequence increases with each new entry.
+	sequence uint64
+	// retiredAt is zero while the placement is in the plan.
+	retiredAt time.Time
+}
+
+// route is one way to read a need from an owner.
+type route struct {
+	key       instanceKey
+	owners    []topology.NodeID
+	isRetired bool
+	// cost orders routes by the work that the owner does.
+	cost int
+}
+
+// router finds the placements that can serve a read.
+type router struct {
+	needs *compiler.Cache[string, *need]
+
+	mutex    sync.RWMutex
+	entries  map[instanceKey]*routeEntry
+	sequence uint64
+	// buckets is built on first use, because it needs the partition label.
+	buckets     map[bucketKey][]*routeEntry
+	bucketsOnce *sync.Once
+}
+
+func newRouter() *router {
+	return &router{
+		needs:   compiler.NewCache[string, *need](needCacheBytes),
+		entries: map[instanceKey]*routeEntry{}, bucketsOnce: &sync.Once{},
+	}
+}
+
+func joinMetricNames(summary compiler.Summary) string {
+	return strings.Join(summary.MetricNames(), "\xff")
+}
+
+// setPlan replaces the plan. A removed placement stays as a retired entry if
+// the plan has a possible replacement: a placement over the same metrics that
+// is newer. It returns the keys of the retired entries.
+func (r *router) setPlan(placements []Placement, now time.Time) (retired map[instanceKey]bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.entries
+	r.entries, r.bucketsOnce = make(map[instanceKey]*routeEntry, len(placements)), &sync.Once{}
+	newestSequences := map[string]uint64{}
+	for _, placement := range placements {
+		key := placement.getInstanceKey()
+		entry := previous[key]
+		if entry == nil {
+			r.sequence++
+			entry = &routeEntry{key: key, sequence: r.sequence}
+		}
+		entry.placement, entry.retiredAt, r.entries[key] = placement, time.Time{}, entry
+		metrics := joinMetricNames(placement.Summary)
+		newestSequences[metrics] = max(newestSequences[metrics], entry.sequence)
+	}
+	retired = map[instanceKey]bool{}
+	for key, entry := range previous {
+		if r.entries[key] != nil {
+			continue
+		}
+		entry.retiredAt = cmp.Or(entry.retiredAt, now)
+		if now.Sub(entry.retiredAt) < maxRetirement && newestSequences[joinMetricNames(entry.placement.Summary)] > entry.sequence {
+			r.entries[key], retired[key] = entry, true
+		}
+	}
+	return retired
+}
+
+// getBuckets requires a read lock.
+func (r *router) getBuckets(partitionLabel string) map[bucketKey][]*routeEntry {
+	r.bucketsOnce.Do(func() {
+		r.buckets = map[bucketKey][]*routeEntry{}
+		for _, entry := range r.entries {
+			values, isPinned := entry.placement.Summary.PinnedValues(partitionLabel)
+			if !isPinned {
+				values = []string{""}
+			}
+			for _, value := range values {
+				key := bucketKey{joinMetricNames(entry.placement.Summary), value}
+				r.buckets[key] = append(r.buckets[key], entry)
+			}
+		}
+	})
+	return r.buckets
+}
+
+// getNeed returns the cached need of a summary.
+func (r *router) getNeed(cluster *topology.Map, summary compiler.Summary) *need {
+	var encoder wire.Encoder
+	summary.Encode(&encoder)
+	encoded := string(encoder.Bytes)
+	if cached, found := r.needs.Get(encoded); found {
+		return cached
+	}
+	metrics := joinMetricNames(summary)
+	created := &need{summary: summary, encoded: encoded, buckets: []bucketKey{{metrics: metrics}}}
+	if values, isPinned := summary.PinnedValues(cluster.PartitionLabel); isPinned && len(values) > 0 {
+		created.partitions = listPartitions(cluster, values)
+		created.buckets = append(created.buckets, bucketKey{metrics, values[0]})
+	}
+	const needOverheadBytes = 1024
+	r.needs.Put(encoded, created, 2*len(encoded)+needOverheadBytes)
+	return created
+}
+
+// findRoutes returns the routes whose panes include steps: those of the current
+// plan first, each part in order of cost.
+func (r *router) findRoutes(cluster *topology.Map, needed *need, steps matrix.Steps) (routes []route) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	needed.mutex.Lock()
+	defer needed.mutex.Unlock()
+	if needed.scannedSequence < r.sequence {
+		needed.scanEntries(r.getBuckets(cluster.PartitionLabel))
+		needed.scannedSequence = r.sequence
+	}
+	needed.sources = slices.DeleteFunc(needed.sources, func(s source) bool { return r.entries[s.entry.key] != s.entry })
+	for _, source := range needed.sources {
+		if entry := source.entry; cell.IsAligned(steps, entry.key.PaneWidth) {
+			routes = append(routes, route{entry.key, entry.placement.Owners, !entry.retiredAt.IsZero(), source.getCost()})
+		}
+	}
+	slices.SortFunc(routes, func(a, b route) int {
+		return cmp.Or(a.cost-b.cost, b.key.retainedPanes-a.key.retainedPanes)
+	})
+	return routes
+}
+
+// scanEntries adds the sources among the entries that are new to n.
+func (n *need) scanEntries(buckets map[bucketKey][]*routeEntry) {
+	for _, key := range n.buckets {
+		for _, entry := range buckets[key] {
+			if entry.sequence <= n.scannedSequence {
+				continue
+			}
+			if derivation, isDerivable := derive(n.summary, entry.placement); isDerivable {
+				n.sources = append(n.sources, source{entry, derivation})
+			}
+		}
+	}
+}
+
+// derive is compiler.Derive for a summary at a given pane width.
+func derive(needed compiler.Summary, placement Placement) (compiler.Derivation, bool) {
+	derivation, isDerivable := compiler.Derive(needed, placement.Summary)
+	return derivation, isDerivable && (derivation.Panes <= 1 || derivation.PaneWidth == placement.PaneWidth)
+}
+
+func (s source) getCost() (cost int) {
+	for _, isCostly := range []bool{
+		!s.entry.retiredAt.IsZero(), s.derivation.Regroup, s.derivation.Threshold != nil, s.derivation.Panes > 1, len(s.derivation.Filter) > 0,
+	} {
+		if cost *= 2; isCostly {
+			cost++
+		}
+	}
+	return cost
+}
