@@ -62,14 +62,12 @@ func (v *Vector) Add(index int, term float64) {
 // matrix.Absent.
 func (v *Vector) AddRange(first int, terms []float64) {
 	for len(terms) > 0 {
-		end := first + len(terms)
-		added := addRange(v.high[first:end], v.low[first:end], v.counts[first:end], terms)
+		target := v.slice(first, first+len(terms))
+		added := addRange(&target, terms)
 		if added == len(terms) {
 			return
 		}
-		if !matrix.IsAbsent(terms[added]) {
-			v.Add(first+added, terms[added])
-		}
+		v.Add(first+added, terms[added])
 		first, terms = first+added+1, terms[added+1:]
 	}
 }
@@ -114,26 +112,27 @@ func (v *Vector) Retract(first int, source *Vector, from, stride, count int) {
 }
 
 func (v *Vector) combine(first int, source *Vector, from, stride, count int, sign int32) {
-	highs, lows, counts := v.high[first:first+count], v.low[first:first+count], v.counts[first:first+count]
-	factor := float64(sign)
-	for i := range counts {
-		index := from + i*stride
-		counts[i] += sign * source.counts[index]
-		high, low, exact := addTerm(highs[i], lows[i], factor*source.high[index])
-		low, residual := twoSum(low, factor*source.low[index])
-		if exact && residual == 0 {
-			highs[i], lows[i] = high, low
-			continue
+	for count > 0 {
+		target, part := v.slice(first, first+count), source.slice(from, from+(count-1)*stride+1)
+		merged := mergeRange(&target, &part, stride, sign)
+		if merged == count {
+			return
 		}
-		if math.IsNaN(source.high[index]) {
-			v.spill(first+i).merge(&source.spills[int(source.low[index])], int64(sign))
-		} else {
-			v.addUncounted(first+i, factor*source.high[index])
-			v.addUncounted(first+i, factor*source.low[index])
-		}
-		if sign < 0 {
-			v.unspill(first + i)
-		}
+		v.combineElement(first+merged, source, from+merged*stride, sign)
+		first, from, count = first+merged+1, from+(merged+1)*stride, count-merged-1
+	}
+}
+
+func (v *Vector) combineElement(index int, source *Vector, from int, sign int32) {
+	v.counts[index] += sign * source.counts[from]
+	if math.IsNaN(source.high[from]) {
+		v.spill(index).merge(&source.spills[int(source.low[from])], int64(sign))
+	} else {
+		v.addUncounted(index, float64(sign)*source.high[from])
+		v.addUncounted(index, float64(sign)*source.low[from])
+	}
+	if sign < 0 {
+		v.unspill(index)
 	}
 }
 
@@ -191,16 +190,14 @@ func (v *Vector) releaseSpill(index int) {
 // Round sets results[i] to the correctly rounded sum of the element
 // from+i*stride, or to matrix.Absent if its count is zero.
 func (v *Vector) Round(results []float64, from, stride int) {
-	highs, lows, counts := v.high, v.low[:len(v.high)], v.counts[:len(v.high)]
-	for i := range results {
-		index := from + i*stride
-		result := highs[index] + lows[index]
-		if counts[index] == 0 {
-			result = matrix.Absent
-		} else if math.IsNaN(result) {
-			result = v.spills[int(lows[index])].divide(1)
+	for len(results) > 0 {
+		source := v.slice(from, from+(len(results)-1)*stride+1)
+		rounded := roundRange(results, &source, stride)
+		if rounded == len(results) {
+			return
 		}
-		results[i] = result
+		results[rounded] = v.Divide(from+rounded*stride, 1)
+		results, from = results[rounded+1:], from+(rounded+1)*stride
 	}
 }
 

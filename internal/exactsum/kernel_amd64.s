@@ -1,0 +1,135 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+// Every kernel takes at least four elements. AX is the index of the current
+// vector, and CX the element count rounded down to a multiple of four.
+
+// TWO_SUM sets sum to a+b and b to the rounding error. It overwrites a, Y6 and Y7.
+#define TWO_SUM(a, b, sum) \
+	VADDPD b, a, sum  \
+	VSUBPD a, sum, Y6 \
+	VSUBPD Y6, sum, Y7 \
+	VSUBPD Y7, a, a   \
+	VSUBPD Y6, b, b   \
+	VADDPD a, b, b
+
+// LOAD_ELEMENTS loads the array addresses of the elements that DX points to.
+#define LOAD_ELEMENTS(highs, lows, counts) \
+	MOVQ elements_highs(DX), highs \
+	MOVQ elements_lows(DX), lows   \
+	MOVQ elements_counts(DX), counts
+
+// JUMP_IF_NONZERO jumps if a lane of residual is not zero, or is NaN. Y15 is zero.
+#define JUMP_IF_NONZERO(residual, label) \
+	VCMPPD    $4, Y15, residual, residual \
+	VMOVMSKPD residual, DX                \
+	TESTL     DX, DX                      \
+	JNZ       label
+
+// func addAVX2(target *elements, terms []float64, absentBits uint64) int
+TEXT ·addAVX2(SB), NOSPLIT, $0-48
+	MOVQ         target+0(FP), DX
+	LOAD_ELEMENTS(R8, R9, R10)
+	MOVQ         terms_base+8(FP), SI
+	MOVQ         terms_len+16(FP), CX
+	VBROADCASTSD absentBits+32(FP), Y14
+	ANDQ         $-4, CX
+	XORL         AX, AX
+	VPXOR        Y15, Y15, Y15
+	VPCMPEQD     X13, X13, X13
+
+loop:
+	VMOVUPD  (SI)(AX*8), Y0
+	VPCMPEQQ Y14, Y0, Y5      // Y5 marks the absent terms, which become zero.
+	VPANDN   Y0, Y5, Y0
+	VMOVUPD  (R8)(AX*8), Y1
+	VMOVUPD  (R9)(AX*8), Y2
+	TWO_SUM(Y1, Y0, Y3)
+	TWO_SUM(Y2, Y0, Y4)
+	JUMP_IF_NONZERO(Y0, done)
+	VMOVUPD  Y3, (R8)(AX*8)
+	VMOVUPD  Y4, (R9)(AX*8)
+
+	// count += 1 + (absent ? -1 : 0)
+	VEXTRACTF128 $1, Y5, X6
+	VSHUFPS      $0x88, X6, X5, X5
+	VPSUBD       X13, X5, X5
+	VPADDD       (R10)(AX*4), X5, X5
+	VMOVDQU      X5, (R10)(AX*4)
+	ADDQ         $4, AX
+	CMPQ         AX, CX
+	JLT          loop
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+40(FP)
+	RET
+
+// func mergeAVX2(target, source *elements, count int, factor float64) int
+TEXT ·mergeAVX2(SB), NOSPLIT, $0-40
+	MOVQ         target+0(FP), DX
+	LOAD_ELEMENTS(R8, R9, R10)
+	MOVQ         source+8(FP), DX
+	LOAD_ELEMENTS(SI, DI, BX)
+	MOVQ         count+16(FP), CX
+	VBROADCASTSD factor+24(FP), Y14
+	VCVTPD2DQY   Y14, X13
+	ANDQ         $-4, CX
+	XORL         AX, AX
+	VPXOR        Y15, Y15, Y15
+
+loop:
+	VMULPD  (SI)(AX*8), Y14, Y0
+	VMULPD  (DI)(AX*8), Y14, Y5
+	VMOVUPD (R8)(AX*8), Y1
+	VMOVUPD (R9)(AX*8), Y2
+	TWO_SUM(Y1, Y0, Y3)
+	TWO_SUM(Y2, Y0, Y4)
+	TWO_SUM(Y4, Y5, Y2)
+	VORPD   Y5, Y0, Y0        // The union of the bits is zero only if both residuals are.
+	JUMP_IF_NONZERO(Y0, done)
+	VMOVUPD Y3, (R8)(AX*8)
+	VMOVUPD Y2, (R9)(AX*8)
+	VMOVDQU (BX)(AX*4), X5
+	VPSIGND X13, X5, X5
+	VPADDD  (R10)(AX*4), X5, X5
+	VMOVDQU X5, (R10)(AX*4)
+	ADDQ    $4, AX
+	CMPQ    AX, CX
+	JLT     loop
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+32(FP)
+	RET
+
+// func roundAVX2(results []float64, source *elements, absentBits uint64) int
+TEXT ·roundAVX2(SB), NOSPLIT, $0-48
+	MOVQ         results_base+0(FP), DI
+	MOVQ         results_len+8(FP), CX
+	MOVQ         source+24(FP), DX
+	LOAD_ELEMENTS(R8, R9, R10)
+	VBROADCASTSD absentBits+32(FP), Y14
+	ANDQ         $-4, CX
+	XORL         AX, AX
+	VPXOR        Y15, Y15, Y15
+
+loop:
+	VMOVUPD   (R8)(AX*8), Y0
+	VADDPD    (R9)(AX*8), Y0, Y0
+	VCMPPD    $3, Y0, Y0, Y1     // A NaN marks a spilled element.
+	VMOVMSKPD Y1, DX
+	TESTL     DX, DX
+	JNZ       done
+	VPMOVSXDQ (R10)(AX*4), Y1
+	VPCMPEQQ  Y15, Y1, Y1
+	VBLENDVPD Y1, Y14, Y0, Y0
+	VMOVUPD   Y0, (DI)(AX*8)
+	ADDQ      $4, AX
+	CMPQ      AX, CX
+	JLT       loop
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+40(FP)
+	RET

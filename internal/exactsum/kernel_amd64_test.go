@@ -1,0 +1,49 @@
+package exactsum
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/wire"
+)
+
+// runKernels returns the unrounded and the rounded outcome of random operations.
+func runKernels(seed uint64) []byte {
+	random := rand.New(rand.NewPCG(seed, 5))
+	columns := make([][]float64, 1+random.IntN(70))
+	var total Vector
+	total.Grow(len(columns))
+	for _, sign := range []int32{1, 1, -1} {
+		for i := range columns {
+			if columns[i] = generateTerms(random); random.IntN(20) > 0 {
+				columns[i] = columns[i][:0]
+				for range random.IntN(5) {
+					columns[i] = append(columns[i], math.Exp(3*random.NormFloat64()))
+				}
+			}
+		}
+		total.combine(0, buildVector(random, columns), 0, 1, len(columns), sign)
+	}
+	var encoder wire.Encoder
+	total.Encode(&encoder, 0, total.Len())
+	results := make([]float64, total.Len())
+	total.Round(results, 0, 1)
+	encoder.Float64s(results)
+	return encoder.Bytes
+}
+
+func TestVectorKernelsEqualPortableKernels(t *testing.T) {
+	if !useVectors {
+		t.Skip("the CPU has no AVX2")
+	}
+	defer func() { useVectors = true }()
+	for seed := range uint64(2000) {
+		useVectors = true
+		vectorized := runKernels(seed)
+		useVectors = false
+		require.Equal(t, runKernels(seed), vectorized, "seed %d", seed)
+	}
+}

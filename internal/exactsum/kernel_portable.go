@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package exactsum
+
+func addVectors(*elements, []float64) int { return 0 }
+
+func mergeVectors(_, _ *elements, _ float64) int { return 0 }
+
+func roundVectors([]float64, *elements) int { return 0 }
