@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -121,6 +122,7 @@ func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	if encoder.Bool(m != nil); m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
 		encodeList(encoder, m.Labels, (*wire.Encoder).Labels)
+		encoder.Bytes = slices.Grow(encoder.Bytes, 8*len(m.Values))
 		encoder.Float64s(m.Values)
 	}
 }

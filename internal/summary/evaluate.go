@@ -56,7 +56,7 @@ func (s *Service) evaluate(ctx context.Context, batch evaluation) []operator.Res
 }
 
 func getSpec(summary compiler.Summary) cell.Spec {
-	return cell.Spec{Merge: cell.Merge(summary.Merge), K: summary.K}
+	return cell.Spec{Merge: summary.Merge, K: summary.K}
 }
 
 func (s *Service) gatherResults(ctx context.Context, batch evaluation, totals []operator.Result) (failures, error) {

@@ -111,8 +111,9 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 	}
 	batch := evaluation{class: class, epoch: rebuilds[0].key.epoch}
 	for _, member := range rebuilds {
+		summary, steps := member.getSource()
 		batch.requests = append(batch.requests, operator.Request{
-			Summary: member.need.summary, Steps: member.steps, Partitions: member.need.partitions,
+			Summary: summary, Steps: steps, Partitions: member.need.partitions,
 			Recurring: options.Recurring, MaxBytes: s.getAllowance(class, options.MaxBytes),
 		})
 	}
@@ -134,10 +135,11 @@ func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start
 		finished.err = s.explainLimit(result.Err, finished.need.summary.String(), finished.key.maxBytes)
 	} else {
 		finalizeStart := time.Now()
-		finished.result, finished.err = result.Table.Finalize(finished.output)
+		finished.result, finished.err = finished.finalize(result.Table)
 		result.CPU += time.Since(finalizeStart)
 		s.usage.recordRebuild(finished.gap, result, time.Since(start))
-		s.seeds.offer(finished.need, finished.key.epoch, result)
+		summary, _ := finished.getSource()
+		s.seeds.offer(summary, finished.key.epoch, result)
 		s.metrics.rebuildCPU.Add(result.CPU.Seconds())
 	}
 	s.metrics.rebuildDuration.Observe(time.Since(start).Seconds())

@@ -3,7 +3,6 @@ package summary
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +29,8 @@ type need struct {
 	partitions []topology.PartitionID
 	// buckets are those that can hold a placement that serves the summary.
 	buckets []bucketKey
+	// panes is nil unless rebuilds should compute the summary from panes.
+	panes *paneForm
 
 	mutex sync.Mutex
 	// sources holds the entries, up to scannedSequence, that the summary derives from.
@@ -45,12 +46,16 @@ type source struct {
 
 // bucketKey narrows the placements on which a need tries compiler.Derive. A
 // placement that pins the partition label is under each of its values.
-type bucketKey struct{ metrics, pinnedValue string }
+type bucketKey struct {
+	family      compiler.Fingerprint
+	pinnedValue string
+}
 
 // routeEntry is a placement of the current plan or of a recent one.
 type routeEntry struct {
 	placement Placement
 	key       instanceKey
+	family    compiler.Fingerprint
 	// sequence increases with each new entry.
 	sequence uint64
 	// retiredAt is zero while the placement is in the plan.
@@ -85,29 +90,24 @@ func newRouter() *router {
 	}
 }
 
-func joinMetricNames(summary compiler.Summary) string {
-	return strings.Join(summary.MetricNames(), "\xff")
-}
-
 // setPlan replaces the plan. A removed placement stays as a retired entry if
-// the plan has a possible replacement: a placement over the same metrics that
-// is newer. It returns the keys of the retired entries.
+// the plan has a possible replacement: a newer placement of the same
+// family. It returns the keys of the retired entries.
 func (r *router) setPlan(placements []Placement, now time.Time) (retired map[instanceKey]bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.entries
 	r.entries, r.bucketsOnce = make(map[instanceKey]*routeEntry, len(placements)), &sync.Once{}
-	newestSequences := map[string]uint64{}
+	newestSequences := map[compiler.Fingerprint]uint64{}
 	for _, placement := range placements {
 		key := placement.getInstanceKey()
 		entry := previous[key]
 		if entry == nil {
 			r.sequence++
-			entry = &routeEntry{key: key, sequence: r.sequence}
+			entry = &routeEntry{key: key, family: placement.Summary.Family(), sequence: r.sequence}
 		}
 		entry.placement, entry.retiredAt, r.entries[key] = placement, time.Time{}, entry
-		metrics := joinMetricNames(placement.Summary)
-		newestSequences[metrics] = max(newestSequences[metrics], entry.sequence)
+		newestSequences[entry.family] = max(newestSequences[entry.family], entry.sequence)
 	}
 	retired = map[instanceKey]bool{}
 	for key, entry := range previous {
@@ -115,7 +115,7 @@ func (r *router) setPlan(placements []Placement, now time.Time) (retired map[ins
 			continue
 		}
 		entry.retiredAt = cmp.Or(entry.retiredAt, now)
-		if now.Sub(entry.retiredAt) < maxRetirement && newestSequences[joinMetricNames(entry.placement.Summary)] > entry.sequence {
+		if now.Sub(entry.retiredAt) < maxRetirement && newestSequences[entry.family] > entry.sequence {
 			r.entries[key], retired[key] = entry, true
 		}
 	}
@@ -132,7 +132,7 @@ func (r *router) getBuckets(partitionLabel string) map[bucketKey][]*routeEntry {
 				values = []string{""}
 			}
 			for _, value := range values {
-				key := bucketKey{joinMetricNames(entry.placement.Summary), value}
+				key := bucketKey{entry.family, value}
 				r.buckets[key] = append(r.buckets[key], entry)
 			}
 		}
@@ -148,11 +148,11 @@ func (r *router) getNeed(cluster *topology.Map, summary compiler.Summary) *need 
 	if cached, found := r.needs.Get(encoded); found {
 		return cached
 	}
-	metrics := joinMetricNames(summary)
-	created := &need{summary: summary, encoded: encoded, buckets: []bucketKey{{metrics: metrics}}}
+	family := summary.Family()
+	created := &need{summary: summary, encoded: encoded, buckets: []bucketKey{{family: family}}, panes: findPaneForm(summary)}
 	if values, isPinned := summary.PinnedValues(cluster.PartitionLabel); isPinned && len(values) > 0 {
 		created.partitions = listPartitions(cluster, values)
-		created.buckets = append(created.buckets, bucketKey{metrics, values[0]})
+		created.buckets = append(created.buckets, bucketKey{family, values[0]})
 	}
 	const needOverheadBytes = 1024
 	r.needs.Put(encoded, created, 2*len(encoded)+needOverheadBytes)

@@ -47,7 +47,7 @@ type seedCache struct {
 	seeds []seed
 }
 
-func (c *seedCache) offer(needed *need, epoch topology.Epoch, result operator.Result) {
+func (c *seedCache) offer(summary compiler.Summary, epoch topology.Epoch, result operator.Result) {
 	steps := result.Table.Steps()
 	if result.CPU < minSeedCPU || steps.Count < 2 || !cell.IsAligned(steps, steps.Interval) ||
 		steps.End() > epoch.Watermark || result.Table.Bytes() > maxSeedBytes {
@@ -56,9 +56,9 @@ func (c *seedCache) offer(needed *need, epoch topology.Epoch, result operator.Re
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.seeds = slices.DeleteFunc(c.seeds, func(s seed) bool {
-		return s.matches(needed.summary, steps.Interval) && s.table.Steps().Count <= steps.Count
+		return s.matches(summary, steps.Interval) && s.table.Steps().Count <= steps.Count
 	})
-	c.seeds = append(c.seeds, seed{epoch: epoch, table: result.Table, summary: needed.summary, createdAt: time.Now()})
+	c.seeds = append(c.seeds, seed{epoch: epoch, table: result.Table, summary: summary, createdAt: time.Now()})
 	totalBytes := 0
 	for i, kept := range slices.Backward(c.seeds) {
 		if totalBytes += kept.table.Bytes(); totalBytes > maxSeedBytes {

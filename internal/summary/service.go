@@ -31,7 +31,6 @@ type Service struct {
 
 // New starts a Service and registers its handlers with the transport.
 func New(config Config) *Service {
-	config.SummaryMemory = cmp.Or(config.SummaryMemory, 1<<30)
 	config.RebuildMemory = cmp.Or(config.RebuildMemory, 4<<30)
 	config.UnavailableTimeout = cmp.Or(config.UnavailableTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

@@ -65,7 +65,7 @@ type Config struct {
 	// Evaluator runs summaries on this node's replicas. The caller closes it after the Service.
 	Evaluator *operator.Evaluator
 	// SummaryMemory is the budget, in bytes, of the summaries that this node
-	// maintains (--summary-memory). The default is 1 GiB.
+	// maintains (--summary-memory). It has no default: with 0, none fits.
 	SummaryMemory int64
 	// RebuildMemory bounds the bytes of all concurrent rebuilds and raw reads
 	// on this node (--rebuild-memory). The default is 4 GiB.

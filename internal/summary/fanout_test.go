@@ -1,0 +1,128 @@
+package summary
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/errid"
+	"panedb/internal/rpc"
+	"panedb/internal/rpc/rpctest"
+	"panedb/internal/topology"
+)
+
+type partitionList = []topology.PartitionID
+
+// newTestFanOut returns a fan-out from node 1 of 4, over 16 partitions of three
+// replicas, whose replies list their partitions. Node silentNode never answers
+// a probe. accepted collects the accepted partitions.
+func newTestFanOut(t *testing.T, silentNode int, accepted *partitionList) *fanOut[partitionList] {
+	var transports []*rpc.Transport
+	var addresses []string
+	for node := 1; node <= 4; node++ {
+		transport := rpctest.NewTransport(t)
+		transport.Handle(probeMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+			if node == silentNode {
+				<-ctx.Done()
+			}
+			return nil, ctx.Err()
+		})
+		transports, addresses = append(transports, transport), append(addresses, transport.Address())
+	}
+	tasks := newTaskGroup()
+	t.Cleanup(tasks.stop)
+	view := topology.StaticView{Node: 1, Cluster: topology.NewStaticMap(addresses, 16, 3)}
+	f := &fanOut[partitionList]{
+		peers:   &peers{view: view, transport: transports[0], tasks: tasks, states: map[topology.NodeID]*peerState{}},
+		timeout: time.Minute,
+		accept: func(reply partitionList) error {
+			*accepted = append(*accepted, reply...)
+			return nil
+		},
+	}
+	for partition := range topology.PartitionID(16) {
+		f.partitions = append(f.partitions, partition)
+	}
+	return f
+}
+
+func TestFanOutSendsOneRequestToEachLeader(t *testing.T) {
+	var accepted partitionList
+	var requests sync.Map
+	f := newTestFanOut(t, 0, &accepted)
+	f.call = func(_ context.Context, node topology.NodeID, assigned assignment) (partitionList, failures, error) {
+		if _, isRepeated := requests.LoadOrStore(node, assigned.partitions); isRepeated {
+			t.Errorf("node %d received a second request", node)
+		}
+		return assigned.partitions, nil, nil
+	}
+	_, err := f.run(t.Context())
+	require.NoError(t, err)
+	second, _ := requests.Load(topology.NodeID(2))
+	require.Equal(t, partitionList{1, 5, 9, 13}, second)
+	require.ElementsMatch(t, f.partitions, accepted)
+}
+
+func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			var accepted partitionList
+			var mutex sync.Mutex
+			random, f := rand.New(rand.NewPCG(seed, 1)), newTestFanOut(t, 3, &accepted)
+			f.isSerial = seed%4 == 0
+			f.call = func(ctx context.Context, node topology.NodeID, assigned assignment) (reply partitionList, failed failures, err error) {
+				mutex.Lock()
+				failedIndex, delay := random.IntN(3*len(assigned.partitions)), time.Duration(random.IntN(150))*time.Millisecond
+				isUnreachable := random.IntN(5) == 0
+				mutex.Unlock()
+				if node == 3 {
+					// The silent node replies at about the time when it is hedged.
+					delay += probeInterval + probeTimeout
+				}
+				if sleep(ctx, delay); isUnreachable {
+					return nil, nil, rpc.ErrUnreachable.Errorf("connection refused")
+				}
+				if reply = slices.Clone(assigned.partitions); failedIndex < len(reply) {
+					failed = failures{reply[failedIndex]: errReplicaDown}
+					reply = slices.Delete(reply, failedIndex, failedIndex+1)
+				}
+				return reply, failed, nil
+			}
+			missing, err := f.run(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, missing)
+			require.ElementsMatch(t, f.partitions, accepted)
+		})
+	}
+}
+
+func TestFanOutHedgesAroundSilentNode(t *testing.T) {
+	var accepted partitionList
+	f := newTestFanOut(t, 2, &accepted)
+	f.call = func(ctx context.Context, node topology.NodeID, assigned assignment) (partitionList, failures, error) {
+		if node == 2 {
+			<-ctx.Done()
+		}
+		return assigned.partitions, nil, ctx.Err()
+	}
+	missing, err := f.run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, missing)
+	require.ElementsMatch(t, f.partitions, accepted)
+	require.False(t, f.peers.isResponsive(2))
+}
+
+func TestFanOutDoesNotRetryFinalErrors(t *testing.T) {
+	f := newTestFanOut(t, 0, &partitionList{})
+	f.call = func(context.Context, topology.NodeID, assignment) (partitionList, failures, error) {
+		return nil, nil, errid.ErrInternal.Errorf("defect")
+	}
+	_, err := f.run(t.Context())
+	require.ErrorIs(t, err, errid.ErrInternal)
+}
