@@ -79,11 +79,12 @@ func newTestCluster(t testing.TB, configure func(*Config)) *testCluster {
 	for i, node := range c.nodes {
 		config := Config{
 			View: topology.StaticView{Node: topology.NodeID(i + 1), Cluster: c.layout}, Transport: node.transport,
-			Partitions: node, Evaluator: operator.NewEvaluator(operator.Config{}), SummaryMemory: 1 << 30,
+			Partitions: node, Evaluator: operator.New(operator.Config{}), SummaryMemory: 1 << 30,
 		}
 		if configure != nil {
 			configure(&config)
 		}
+		t.Cleanup(config.Evaluator.Close)
 		node.Service = New(config)
 		t.Cleanup(node.Close)
 	}

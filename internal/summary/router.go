@@ -60,6 +60,19 @@ type routeEntry struct {
 	sequence uint64
 	// retiredAt is zero while the placement is in the plan.
 	retiredAt time.Time
+	// formerOwners held the summary until it got new owners, at movedAt.
+	formerOwners []topology.NodeID
+	movedAt time.Time
+}
+
+// setPlacement makes the entry a part of the current plan.
+func (e *routeEntry) setPlacement(placement Placement, now time.Time) {
+	if slices.ContainsFunc(placement.Owners, func(owner topology.NodeID) bool { return !e.placement.isOwnedBy(owner) }) {
+		e.formerOwners, e.movedAt = slices.DeleteFunc(slices.Clone(e.placement.Owners), placement.isOwnedBy), now
+	} else if now.Sub(e.movedAt) > maxRetirement {
+		e.formerOwners = nil
+	}
+	e.placement, e.retiredAt = placement, time.Time{}
 }
 
 // route is one way to read a need from an owner.
@@ -92,13 +105,13 @@ func newRouter() *router {
 
 // setPlan replaces the plan. A removed placement stays as a retired entry if
 // the plan has a possible replacement: a newer placement of the same
-// family. It returns the keys of the retired entries.
-func (r *router) setPlan(placements []Placement, now time.Time) (retired map[instanceKey]bool) {
+// family. It returns the keys of the summaries that former owners should keep.
+func (r *router) setPlan(placements []Placement, now time.Time) map[instanceKey]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.entries
 	r.entries, r.bucketsOnce = make(map[instanceKey]*routeEntry, len(placements)), &sync.Once{}
-	newestSequences := map[compiler.Fingerprint]uint64{}
+	retired, newestSequences := map[instanceKey]bool{}, map[compiler.Fingerprint]uint64{}
 	for _, placement := range placements {
 		key := placement.getInstanceKey()
 		entry := previous[key]
@@ -106,10 +119,10 @@ func (r *router) setPlan(placements []Placement, now time.Time) (retired map[ins
 			r.sequence++
 			entry = &routeEntry{key: key, family: placement.Summary.Family(), sequence: r.sequence}
 		}
-		entry.placement, entry.retiredAt, r.entries[key] = placement, time.Time{}, entry
+		entry.setPlacement(placement, now)
+		r.entries[key], retired[key] = entry, len(entry.formerOwners) > 0
 		newestSequences[entry.family] = max(newestSequences[entry.family], entry.sequence)
 	}
-	retired = map[instanceKey]bool{}
 	for key, entry := range previous {
 		if r.entries[key] != nil {
 			continue
@@ -172,8 +185,13 @@ func (r *router) findRoutes(cluster *topology.Map, needed *need, steps matrix.St
 	}
 	needed.sources = slices.DeleteFunc(needed.sources, func(s source) bool { return r.entries[s.entry.key] != s.entry })
 	for _, source := range needed.sources {
-		if entry := source.entry; cell.IsAligned(steps, entry.key.PaneWidth) {
-			routes = append(routes, route{entry.key, entry.placement.Owners, !entry.retiredAt.IsZero(), source.getCost()})
+		entry := source.entry
+		if !cell.IsAligned(steps, entry.key.PaneWidth) {
+			continue
+		}
+		routes = append(routes, newRoute(source, entry.placement.Owners, !entry.retiredAt.IsZero()))
+		if len(entry.formerOwners) > 0 {
+			routes = append(routes, newRoute(source, entry.formerOwners, true))
 		}
 	}
 	slices.SortFunc(routes, func(a, b route) int {
@@ -202,13 +220,13 @@ func derive(needed compiler.Summary, placement Placement) (compiler.Derivation, 
 	return derivation, isDerivable && (derivation.Panes <= 1 || derivation.PaneWidth == placement.PaneWidth)
 }
 
-func (s source) getCost() (cost int) {
-	for _, isCostly := range []bool{
-		!s.entry.retiredAt.IsZero(), s.derivation.Regroup, s.derivation.Threshold != nil, s.derivation.Panes > 1, len(s.derivation.Filter) > 0,
-	} {
-		if cost *= 2; isCostly {
-			cost++
+func newRoute(from source, owners []topology.NodeID, isRetired bool) route {
+	result, derivation := route{key: from.entry.key, owners: owners, isRetired: isRetired}, from.derivation
+	// Each condition outweighs all that follow it.
+	for _, isCostly := range []bool{isRetired, derivation.Regroup, derivation.Threshold != nil, derivation.Panes > 1, len(derivation.Filter) > 0} {
+		if result.cost *= 2; isCostly {
+			result.cost++
 		}
 	}
-	return cost
+	return result
 }
