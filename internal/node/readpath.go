@@ -4,16 +4,23 @@ import (
 	"context"
 
 	"panedb/internal/coordinator"
+	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
 func (n *Node) startReadPath() {
+	evaluator := operator.New(operator.Config{
+		PartitionLabel: n.coordinator.Map().PartitionLabel,
+		MemoryLimit:    n.config.RebuildMemory,
+		Registerer:     n.registry,
+	})
 	n.summaries = summary.New(summary.Config{
 		View:          n.coordinator,
 		Transport:     n.transport,
 		Partitions:    n.partitions,
+		Evaluator:     evaluator,
 		SummaryMemory: n.config.SummaryMemory,
 		RebuildMemory: n.config.RebuildMemory,
 		Logger:        n.config.Logger,
@@ -21,6 +28,7 @@ func (n *Node) startReadPath() {
 	})
 	n.addCloser(func() error {
 		n.summaries.Close()
+		evaluator.Close()
 		return nil
 	})
 	n.engine = query.NewEngine(query.Config{

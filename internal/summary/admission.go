@@ -36,7 +36,7 @@ var (
 	slotCounts = [classCount]int64{classPinned: 64, classStandard: 16, classLarge: 1, classWarmUp: 2, classAdvance: 1 << 20}
 	// allowanceDivisors gives a table's allowance as a fraction of Config.RebuildMemory.
 	allowanceDivisors = [classCount]int64{classPinned: 1024, classStandard: 64, classLarge: 4, classWarmUp: 32, classAdvance: 32}
-	priorities = [classCount]operator.Priority{
+	priorities        = [classCount]operator.Priority{
 		classPinned: operator.PriorityQuery, classStandard: operator.PriorityQuery, classLarge: operator.PriorityRebuild,
 		classWarmUp: operator.PriorityWarmUp, classAdvance: operator.PriorityAdvance,
 	}

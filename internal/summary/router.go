@@ -62,7 +62,7 @@ type routeEntry struct {
 	retiredAt time.Time
 	// formerOwners held the summary until it got new owners, at movedAt.
 	formerOwners []topology.NodeID
-	movedAt time.Time
+	movedAt      time.Time
 }
 
 // setPlacement makes the entry a part of the current plan.
