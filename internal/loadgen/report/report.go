@@ -137,7 +137,7 @@ type Span struct {
 
 func (s *Span) merge(other Span) {
 	s.Usage.merge(other.Usage)
-	s.Measurements.Merge(other.Measurements)
+	s.Merge(other.Measurements)
 }
 
 // Workload identifies a run. All its shards have the same Workload.
