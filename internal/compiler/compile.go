@@ -151,8 +151,10 @@ func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *No
 	summary := Summary{Local: formatNormal(aggregation.Expr), Grouping: sortDistinct(aggregation.Grouping), Without: aggregation.Without}
 	if finalized, ok := aggregationOutputs[aggregation.Op]; ok {
 		summary.Merge = finalized.merge
-		if aggregation.Op == parser.AVG && getCall(aggregation.Expr, "sum_over_time") != nil {
-			summary.Local += " * 1" // Rounds each series' sum, which only sum may skip.
+		if aggregation.Op == parser.AVG && getCall(aggregation.Expr, paneFunctions[MergeSum]...) != nil {
+			// The factor rounds each series' sum, which only sum may skip. It also keeps
+			// the summary from being tiled by panes, whose counts are not series counts.
+			summary.Local += " * 1"
 		}
 		node := newSummaryNode(aggregation, summary)
 		node.Output.Function = finalized.output
@@ -180,7 +182,7 @@ func (c *compilation) pushDownAbsent(call *parser.Call) *Node {
 	}
 	local := formatNormal(call.Args[0])
 	if call.Func.Name == "absent_over_time" {
-		local = "present_over_time(" + local + ")"
+		local = "last_over_time(" + local + ")" // It keeps names, so series cannot collide.
 	}
 	count := newSummaryNode(unwrapParentheses(call.Args[0]), Summary{Local: local, Merge: MergeCount})
 	count.Output.Function = cell.OutputCount

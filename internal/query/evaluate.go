@@ -62,7 +62,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	result.Infos = append(result.Infos, result.Coverage.listInfos()...)
 	result.Samples = truncate(result.Samples, v.request.Limit, &result.Warnings)
 	if limit := v.request.Limit; result.Matrix != nil && limit > 0 {
-		result.Matrix = result.Matrix.SelectRows(truncate(listRows(result.Matrix), limit, &result.Warnings))
+		result.Matrix = result.Matrix.SelectRows(truncate(listIndexes(result.Matrix.RowCount()), limit, &result.Warnings))
 	}
 	return result, nil
 }
@@ -172,7 +172,7 @@ func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.
 		return nil, err
 	}
 	if node.IsOrdered && v.isInstant() {
-		result = result.SelectRows(slices.DeleteFunc(listRows(result), result.IsRowEmpty))
+		result = result.SelectRows(slices.DeleteFunc(listIndexes(result.RowCount()), result.IsRowEmpty))
 	} else {
 		result = result.SortRows()
 	}
@@ -242,11 +242,11 @@ func newScalar(steps matrix.Steps, getValue func(step int) float64) *matrix.Matr
 	return result
 }
 
-// listRows returns the indexes of all rows.
-func listRows(input *matrix.Matrix) []int {
-	rows := make([]int, input.RowCount())
-	for row := range rows {
-		rows[row] = row
+// listIndexes returns 0 to count-1.
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for i := range indexes {
+		indexes[i] = i
 	}
-	return rows
+	return indexes
 }

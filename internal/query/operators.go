@@ -215,7 +215,7 @@ func sortByValue(input *matrix.Matrix, descending bool) *matrix.Matrix {
 	if input = input.SortRows(); input.Steps.Count > 1 {
 		return input
 	}
-	rows := listRows(input)
+	rows := listIndexes(input.RowCount())
 	slices.SortStableFunc(rows, func(a, b int) int { return compareRanks(input.Values[a], input.Values[b], descending) })
 	return input.SelectRows(rows)
 }

@@ -24,10 +24,10 @@ func selectRanked(aggregation *parser.AggregateExpr, ks []float64, input *matrix
 	case highest >= math.MaxInt64:
 		return nil, ErrEvaluation.Errorf("Scalar value %v overflows int64", highest)
 	}
-	_, members := groupRows(aggregation, input)
+	groupLabels, members := groupRows(aggregation, input)
 	descending := aggregation.Op == parser.TOPK
 	if input.Steps.Count == 1 {
-		return input.SelectRows(rankRows(members, input.Values, int(ks[0]), descending)), nil
+		return input.SelectRows(rankRows(groupLabels, members, input.Values, int(ks[0]), descending)), nil
 	}
 	result := matrix.New(input.Steps, input.Labels)
 	for from, to := 0, 0; from < len(ks); from = to {
@@ -50,10 +50,12 @@ func selectRanked(aggregation *parser.AggregateExpr, ks []float64, input *matrix
 }
 
 // rankRows returns the k best rows of each group, given one value per row.
-func rankRows(members [][]int, values []float64, k int, descending bool) []int {
+func rankRows(groupLabels []labels.Labels, members [][]int, values []float64, k int, descending bool) []int {
+	groups := listIndexes(len(members))
+	slices.SortFunc(groups, func(a, b int) int { return labels.Compare(groupLabels[a], groupLabels[b]) })
 	var ranked []int
-	for _, rows := range members {
-		rows = slices.DeleteFunc(rows, func(row int) bool { return matrix.IsAbsent(values[row]) })
+	for _, group := range groups {
+		rows := slices.DeleteFunc(members[group], func(row int) bool { return matrix.IsAbsent(values[row]) })
 		slices.SortStableFunc(rows, func(a, b int) int { return compareRanks(values[a], values[b], descending) })
 		ranked = append(ranked, rows[:min(k, len(rows))]...)
 	}

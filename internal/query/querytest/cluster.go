@@ -1,0 +1,257 @@
+// Package querytest runs the read path in one process, for tests: real stores,
+// operators, summary services and transports, with no Raft and no coordinator.
+//
+// The test appends samples and publishes epochs itself. The Cluster also keeps
+// the saved samples in plain slices, over which Prometheus's engine gives the
+// reference answer.
+package querytest
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/compiler"
+	"panedb/internal/operator"
+	"panedb/internal/query"
+	"panedb/internal/rpc"
+	"panedb/internal/rpc/rpctest"
+	"panedb/internal/serieskey"
+	"panedb/internal/store"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// Options size a Cluster. The defaults are 3 nodes and 8 partitions.
+type Options struct{ NodeCount, PartitionCount int }
+
+// Cluster is the nodes and their data. Queries may run concurrently with each
+// other and with the other methods, which one goroutine at a time may call.
+type Cluster struct {
+	t   testing.TB
+	Map *topology.Map
+	// Stores has one store per partition, which its replicas share.
+	Stores []*store.Store
+	// Services and Engines have one element per node; node i has the ID i+1.
+	Services []*summary.Service
+	Engines  []*query.Engine
+	// Reference holds the saved samples.
+	Reference *Reference
+	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
+	MaintainedSteps, RebuiltSteps atomic.Int64
+
+	published atomic.Pointer[query.Published]
+}
+
+// NewCluster starts an empty Cluster, whose watermark is 0, until the test ends.
+func NewCluster(t testing.TB, options Options) *Cluster {
+	var transports []*rpc.Transport
+	var addresses []string
+	for range cmp.Or(options.NodeCount, 3) {
+		transport := rpctest.NewTransport(t)
+		transports, addresses = append(transports, transport), append(addresses, transport.Address())
+	}
+	c := &Cluster{t: t, Map: topology.NewStaticMap(addresses, cmp.Or(options.PartitionCount, 8), 2), Reference: NewReference()}
+	for range c.Map.Partitions {
+		partition, err := store.Open(t.TempDir(), nil, store.Options{})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, partition.Close()) })
+		c.Stores = append(c.Stores, partition)
+	}
+	for node, transport := range transports {
+		evaluator := operator.New(operator.Config{})
+		t.Cleanup(evaluator.Close)
+		service := summary.New(summary.Config{
+			View:          topology.StaticView{Node: topology.NodeID(node + 1), Cluster: c.Map},
+			Transport:     transport,
+			Partitions:    c,
+			Evaluator:     evaluator,
+			SummaryMemory: 1 << 30,
+		})
+		t.Cleanup(service.Close)
+		c.Services = append(c.Services, service)
+		c.Engines = append(c.Engines, query.NewEngine(c.NewConfig(node)))
+	}
+	c.published.Store(&query.Published{})
+	c.Publish(0)
+	return c
+}
+
+// NewConfig returns the configuration of a node's engine. Its clock is 5 s past
+// the watermark.
+func (c *Cluster) NewConfig(node int) query.Config {
+	return query.Config{
+		Epochs:    c,
+		Summaries: countingSummaries{c.Services[node], c},
+		Now:       func() time.Time { return time.UnixMilli(c.Epoch().Watermark + 5000) },
+	}
+}
+
+// NewEngineAtLevel returns an engine whose first query runs at level or later.
+func (c *Cluster) NewEngineAtLevel(level compiler.Level) *query.Engine {
+	config := c.NewConfig(0)
+	if err := map[compiler.Level]error{compiler.LevelSeries: operator.ErrNeedsGather, compiler.LevelRaw: operator.ErrNeedsRawSamples}[level]; err != nil {
+		config.Summaries = &failingSummaries{Summaries: config.Summaries, err: err}
+	}
+	return query.NewEngine(config)
+}
+
+// OpenReader implements summary.Partitions.
+func (c *Cluster) OpenReader(_ context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
+	return c.Stores[partition].OpenReader(epoch)
+}
+
+// ReadEpoch implements query.Epochs.
+func (c *Cluster) ReadEpoch(context.Context) (query.Published, error) {
+	return *c.published.Load(), nil
+}
+
+// WaitEpoch implements query.Epochs. It publishes nothing, so it waits for the
+// end of ctx unless the watermark has already reached minWatermark.
+func (c *Cluster) WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error) {
+	if c.Epoch().Watermark < minWatermark {
+		<-ctx.Done()
+		return query.Published{}, ctx.Err()
+	}
+	return c.ReadEpoch(ctx)
+}
+
+// Epoch returns the newest published epoch.
+func (c *Cluster) Epoch() topology.Epoch { return c.published.Load().Epoch }
+
+// Append stores one float sample. It is visible from the next epoch on.
+func (c *Cluster) Append(set labels.Labels, timestamp int64, value float64) store.Outcome {
+	partition, id := c.createSeries(set)
+	var outcome [1]store.Outcome
+	partition.Append(timestamp, []store.SeriesID{id}, []float64{value}, outcome[:], 0)
+	if outcome[0] == store.Saved {
+		c.Reference.Add(set, timestamp, value, nil)
+	}
+	return outcome[0]
+}
+
+// AppendHistogram is Append for a native histogram.
+func (c *Cluster) AppendHistogram(set labels.Labels, timestamp int64, value *histogram.FloatHistogram) store.Outcome {
+	partition, id := c.createSeries(set)
+	outcome := partition.AppendHistogram(id, timestamp, value.Copy(), 0)
+	if outcome == store.Saved {
+		c.Reference.Add(set, timestamp, 0, value.Copy())
+	}
+	return outcome
+}
+
+func (c *Cluster) createSeries(set labels.Labels) (*store.Store, store.SeriesID) {
+	partition := c.Stores[c.Map.PartitionOfLabels(set)]
+	return partition, partition.CreateSeries(serieskey.Append(nil, set))
+}
+
+// Publish does what the coordinator does: it applies a barrier, lets the owners
+// advance, and publishes the epoch.
+func (c *Cluster) Publish(watermark int64) {
+	epoch := topology.Epoch{Number: c.Epoch().Number + 1, Watermark: watermark}
+	for _, partition := range c.Stores {
+		partition.ApplyBarrier(epoch)
+	}
+	var group sync.WaitGroup
+	for _, service := range c.Services {
+		group.Go(func() { service.Advance(c.t.Context(), epoch) })
+	}
+	group.Wait()
+	c.Reference.Publish(watermark)
+	c.published.Store(&query.Published{Epoch: epoch})
+}
+
+// Checkpoint moves the samples of every store from memory to block files.
+func (c *Cluster) Checkpoint() {
+	for _, partition := range c.Stores {
+		_, _, err := partition.Checkpoint()()
+		require.NoError(c.t, err)
+	}
+}
+
+// SetMaintained makes summaries the whole plan, with owners chosen by
+// fingerprint. It does not wait for their warm-ups.
+func (c *Cluster) SetMaintained(retainedPanes int, summaries ...compiler.Summary) {
+	var plan summary.Plan
+	placed := map[compiler.Fingerprint]bool{}
+	for _, maintained := range summaries {
+		if fingerprint := maintained.Fingerprint(); !placed[fingerprint] {
+			placed[fingerprint] = true
+			owner := topology.NodeID(uint64(fingerprint)%uint64(len(c.Services)) + 1)
+			plan.Placements = append(plan.Placements, summary.NewUniformPlan(owner, retainedPanes, maintained).Placements...)
+		}
+	}
+	for _, service := range c.Services {
+		service.SetPlan(plan)
+	}
+}
+
+// WaitWarm waits until every summary of the plan is warm or demoted.
+func (c *Cluster) WaitWarm() {
+	for _, service := range c.Services {
+		require.NoError(c.t, service.WaitWarm(c.t.Context()))
+	}
+}
+
+// ListSummaries returns the summaries that queries can read at any level. It
+// skips texts that do not compile.
+func ListSummaries(texts ...string) []compiler.Summary {
+	var summaries []compiler.Summary
+	for _, text := range texts {
+		for _, level := range []compiler.Level{compiler.LevelInstance, compiler.LevelSeries} {
+			if plan, err := compiler.Compile(text, compiler.Options{Level: level}); err == nil {
+				summaries = append(summaries, plan.ListSummaries()...)
+			}
+		}
+	}
+	return summaries
+}
+
+// Run evaluates a range query, or an instant query if request.Step is 0.
+func Run(ctx context.Context, engine *query.Engine, request query.Request) (*query.Result, error) {
+	if request.Step == 0 {
+		return engine.Instant(ctx, request)
+	}
+	return engine.Range(ctx, request)
+}
+
+type countingSummaries struct {
+	query.Summaries
+	cluster *Cluster
+}
+
+func (s countingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	results := s.Summaries.Read(ctx, epoch, reads, options)
+	for i, result := range results {
+		if result.Err == nil {
+			s.cluster.RebuiltSteps.Add(int64(result.RebuiltSteps))
+			s.cluster.MaintainedSteps.Add(int64(reads[i].Steps.Count - result.RebuiltSteps))
+		}
+	}
+	return results
+}
+
+// failingSummaries fails its first call of Read with err.
+type failingSummaries struct {
+	query.Summaries
+	err       error
+	hasFailed atomic.Bool
+}
+
+func (s *failingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	if s.hasFailed.Swap(true) {
+		return s.Summaries.Read(ctx, epoch, reads, options)
+	}
+	results := make([]summary.Result, len(reads))
+	for i := range results {
+		results[i].Err = s.err
+	}
+	return results
+}
