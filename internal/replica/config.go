@@ -16,6 +16,9 @@ import (
 type Config struct {
 	// Node is this node's ID, not 0. A node with an empty disk needs a new one.
 	Node topology.NodeID
+	// ClusterID tells this cluster from another with the same key and node IDs.
+	// Messages from a host with another ClusterID are dropped.
+	ClusterID string
 	// Directory holds the write-ahead log and the state machines.
 	Directory string
 	Transport *rpc.Transport

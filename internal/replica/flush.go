@@ -84,6 +84,7 @@ func (h *Host) runFlusher() {
 		if delay > 0 && f.queuedBytes.Load() < flushBytes {
 			timer.Reset(delay)
 			select {
+			case <-h.ctx.Done():
 			case <-timer.C:
 			case <-f.wake:
 				timer.Stop()

@@ -66,6 +66,15 @@ func TestRefusals(t *testing.T) {
 	require.ErrorContains(t, err, "belongs to node 1")
 }
 
+func TestOtherClusterIsIgnored(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, func(config *Config) { config.ClusterID = fmt.Sprint(config.Node / 3) })
+	require.NoError(t, c.getHost(1).CreateGroup(testGroup, []topology.NodeID{1, 2, 3}))
+	c.waitForAwaitedNodes(1, 3)
+	c.waitForAwaitedNodes(2, 3)
+	require.Empty(t, c.getHost(3).Statuses())
+}
+
 func TestEnqueueCoalescesInOrder(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, func(config *Config) { config.FlushInterval = time.Hour })

@@ -14,7 +14,7 @@ import (
 // one with the appends, and one with everything else. The two have separate
 // connections, so heartbeats and ReadIndex never queue behind entries.
 //
-//	frame  | version byte | sender's node | sender's address | (group | message)... |
+//	frame  | version byte | cluster ID | sender's node | sender's address | (group | message)... |
 const (
 	frameVersion  = 1
 	appendMethod  = "raftlog.frame"
@@ -55,6 +55,7 @@ type network struct {
 func (h *Host) startNetwork() {
 	var header wire.Encoder
 	header.Byte(frameVersion)
+	header.Text(h.config.ClusterID)
 	header.Uvarint(uint64(h.config.Node))
 	header.Text(h.config.Transport.Address())
 	h.network = network{config: &h.config, header: header.Bytes, peers: map[topology.NodeID]*peer{}, loads: make(chan queuedLoad, maxQueuedLoads)}
@@ -160,15 +161,16 @@ type groupMessage struct {
 }
 
 type messageFrame struct {
-	sender   topology.NodeID
-	address  []byte
-	messages []groupMessage
+	clusterID []byte
+	sender    topology.NodeID
+	address   []byte
+	messages  []groupMessage
 }
 
 func decodeMessageFrame(payload []byte) (messageFrame, error) {
 	d := wire.NewDecoder(payload)
 	d.Version("Raft frame", frameVersion)
-	frame := messageFrame{sender: topology.NodeID(d.Uvarint()), address: d.Blob()}
+	frame := messageFrame{clusterID: d.Blob(), sender: topology.NodeID(d.Uvarint()), address: d.Blob()}
 	for d.Err() == nil && len(d.Rest()) > 0 {
 		frame.messages = append(frame.messages, groupMessage{GroupID(d.Uvarint()), consensus.DecodeMessage(d)})
 	}
@@ -179,6 +181,9 @@ func (h *Host) receiveFrame(payload []byte) {
 	frame, err := decodeMessageFrame(payload)
 	if err != nil {
 		h.config.Logger.Error("Dropping a malformed Raft frame", "sender", frame.sender, "err", err)
+		return
+	}
+	if string(frame.clusterID) != h.config.ClusterID {
 		return
 	}
 	h.update(func() {

@@ -31,7 +31,7 @@ func (h *Host) handleOffer(ctx context.Context, request []byte) ([]byte, error) 
 		return nil, err
 	}
 	g := h.getGroup(offer.group)
-	if g == nil {
+	if g == nil || offer.clusterID != h.config.ClusterID {
 		return nil, h.newNoReplicaError(offer.group)
 	}
 	if g.id != MetadataGroup {

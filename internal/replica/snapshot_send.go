@@ -20,7 +20,7 @@ import (
 // The leader offers its checkpoint in one call, which lasts until the receiver
 // has fetched the files that it lacks, chunk by chunk, and installed them.
 //
-//	offer          | version byte | group | from | to | term | transfer ID u64 |
+//	offer          | version byte | cluster ID | group | from | to | term | transfer ID u64 |
 //	               | sender's address | descriptor blob |
 //	chunk request  | version byte | transfer ID u64 | file index | offset |
 //	chunk          | CRC-32C u32 | data |
@@ -51,6 +51,7 @@ type outgoingSnapshot struct {
 }
 
 type snapshotOffer struct {
+	clusterID  string
 	group      GroupID
 	request    consensus.SnapshotRequest
 	transferID uint64
@@ -61,6 +62,7 @@ type snapshotOffer struct {
 func (o *snapshotOffer) encode() []byte {
 	var e wire.Encoder
 	e.Byte(snapshotVersion)
+	e.Text(o.clusterID)
 	for _, value := range []uint64{uint64(o.group), uint64(o.request.From), uint64(o.request.To), o.request.Term} {
 		e.Uvarint(value)
 	}
@@ -74,6 +76,7 @@ func decodeSnapshotOffer(data []byte) (*snapshotOffer, error) {
 	d := wire.NewDecoder(data)
 	d.Version("snapshot offer", snapshotVersion)
 	offer := &snapshotOffer{
+		clusterID:  d.Text(),
 		group:      GroupID(d.Uvarint()),
 		request:    consensus.SnapshotRequest{From: consensus.ReplicaID(d.Uvarint()), To: consensus.ReplicaID(d.Uvarint()), Term: d.Uvarint()},
 		transferID: d.Uint64(),
@@ -122,7 +125,7 @@ func (g *group) sendSnapshot(ctx context.Context, request consensus.SnapshotRequ
 			return ctx.Err()
 		}
 	}
-	offer := snapshotOffer{g.id, request, rand.Uint64(), h.config.Transport.Address(), g.directory.pin()}
+	offer := snapshotOffer{h.config.ClusterID, g.id, request, rand.Uint64(), h.config.Transport.Address(), g.directory.pin()}
 	defer g.directory.unpin()
 	outgoing := &outgoingSnapshot{g.directory.getStatePath(offer.descriptor.generation), offer.descriptor.files}
 	h.snapshots.outgoing.Store(offer.transferID, outgoing)

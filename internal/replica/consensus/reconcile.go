@@ -81,7 +81,8 @@ func (g *Group) findRemovableMember(membership Membership) ReplicaID {
 		if !membership.isVoter(id) {
 			return id
 		}
-		if (g.hasAllDesiredVoters(membership) || !g.isActive(id)) && g.hasCurrentQuorum(membership.removeMember(id)) {
+		isDispensable := g.hasAllDesiredVoters(membership) || !g.isActive(id) && len(membership.Voters) > 2
+		if isDispensable && g.hasCurrentQuorum(membership.removeMember(id)) {
 			return id
 		}
 	}
