@@ -101,7 +101,8 @@ func (s *Service) catchUpAsLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if s.leadership.mustSkipAhead.Load() {
-		return s.propose(ctx, metadata.Command{SkipAhead: true})
+		directive, _ := s.agent.getDirective()
+		return s.propose(ctx, metadata.Command{SkipAhead: &directive.Opened.Epoch})
 	}
 	_, err := s.host.ReadIndex(ctx, replica.MetadataGroup)
 	return err

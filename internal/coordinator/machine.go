@@ -41,7 +41,7 @@ func (m *metadataMachine) Apply(_ uint64, data []byte) any {
 	if err != nil {
 		return err
 	}
-	if command.SkipAhead {
+	if command.SkipAhead != nil {
 		m.service.leadership.mustSkipAhead.Store(false)
 	}
 	m.setState(state)

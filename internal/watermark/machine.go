@@ -33,12 +33,13 @@ type Machine struct {
 
 	isCatchingUp bool
 	newest       int64 // newest sample timestamp observed
+	holdAge      int64 // the clock minus the oldest backlog's position, at backlogAt
 
 	// Monotonic times.
 	observedAt   int64
 	servingSince int64
 	newestAt     int64 // when newest last increased
-	backlogAt    int64 // when the median was last far behind the clock
+	backlogAt    int64 // when a backlog last deserved protection; see trackBacklog
 }
 
 // NewMachine returns a Machine that continues from state at monotonic time now.
@@ -75,9 +76,7 @@ func (m *Machine) Observe(observation Observation) State {
 	}
 
 	target, median := getFleetTarget(progress, clock)
-	if median < clock-catchUpAge {
-		m.backlogAt = now
-	}
+	m.trackBacklog(observation, median)
 	backlogLimit := m.getBacklogLimit(observation, median)
 	if m.isCatchingUp = m.isCatchingUp || m.state.Watermark < clock-catchUpAge; m.isCatchingUp {
 		target = min(target, backlogLimit)
@@ -104,10 +103,19 @@ func getFleetTarget(progress *Progress, clock int64) (target, median int64) {
 	return min(progress.getFrontierAtRank(excludedCount+(activeCount-excludedCount)/1000), clock), median
 }
 
+// trackBacklog renews the protection of backlogs while the fleet as a whole is behind, or the
+// slowest sender gains on the clock. One that never will must not hold a live cluster for good.
+func (m *Machine) trackBacklog(observation Observation, median int64) {
+	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock)
+	isGaining := holdAge < m.holdAge-catchUpAge
+	if isGaining || !m.isCatchingUp || median < observation.Clock-catchUpAge || observation.Now-m.servingSince < maxHoldTimeout {
+		m.backlogAt, m.holdAge = observation.Now, holdAge
+	}
+}
+
 // getBacklogLimit returns the highest watermark at which no backlog in transit is refused.
 func (m *Machine) getBacklogLimit(observation Observation, median int64) int64 {
 	progress := &observation.Progress
-	// Once most of a live fleet is current again, the rest gets one lateness window to follow.
 	hasTimedOut := m.state.LiveWatermark != 0 && observation.Now-m.backlogAt > m.config.Lateness
 	if !progress.hasSamples || hasTimedOut {
 		return Unbounded

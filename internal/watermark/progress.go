@@ -125,7 +125,7 @@ func (b *progressBuilder) addProducer(p *producer, now int64) {
 		}
 		if frontier := min(p.getFrontier(now), request.Clock); isActive(p, frontier, request, now) {
 			b.progress.addBucket(bucket{key: getBucketKey(frontier - request.Watermark), minimum: frontier, count: 1})
-			if !p.isSteady() {
+			if !p.isSteady(now) {
 				backlog = frontier
 			}
 		}

@@ -199,7 +199,9 @@ func (p *producer) isTracked(request Request) bool {
 // isSignedOff reports whether the newest scrape holds only stale markers.
 func (p *producer) isSignedOff() bool { return p.staleMarkers == p.samples }
 
-func (p *producer) isSteady() bool { return p.scrapeArrival-p.anchorArrival >= steadyAfter }
+func (p *producer) isSteady(now int64) bool {
+	return p.scrapeArrival-p.anchorArrival >= steadyAfter && now-p.scrapeArrival <= int64(p.interval)+steadyMaxDrift
+}
 
 func (p *producer) isLagging(watermark int64) bool {
 	return p.interval != 0 && !p.isSignedOff() && p.newest+int64(p.interval) <= watermark
@@ -235,7 +237,7 @@ func (p *producer) getHold(request Request, now int64) int64 {
 			return p.newest
 		}
 	}
-	if p.isSteady() {
+	if p.isSteady(now) {
 		return Unbounded
 	}
 	// Several senders can share one producer, so the oldest recent write counts too. Writes that

@@ -248,7 +248,11 @@ func (d *Driver) calibrateClock(now int64) bool {
 		return false
 	}
 	slices.Sort(offsets)
-	if d.clockOffset = offsets[(len(offsets)-1)/2]; d.calibratedRound == 0 {
+	if d.clockOffset = offsets[(len(offsets)-1)/2]; d.getClock(now) < d.opened.Watermark {
+		// The watermark never passed the cluster clock, so of two middle clocks this is the wrong one.
+		d.clockOffset = offsets[len(offsets)/2]
+	}
+	if d.calibratedRound == 0 {
 		d.calibratedRound, d.isRoundDue = d.round+1, true
 	}
 	return true

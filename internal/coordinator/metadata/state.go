@@ -69,7 +69,8 @@ type Command struct {
 	PutDocument *PutDocument `json:"putDocument,omitempty"`
 	// SkipAhead follows a forced recovery of the metadata group, which can drop committed entries.
 	// It leaves a gap in epoch numbers, catalog versions and node IDs, so that none is used twice.
-	SkipAhead bool `json:"skipAhead,omitempty"`
+	// Its value is the newest epoch that the proposer has heard of, whose watermark is kept.
+	SkipAhead *topology.Epoch `json:"skipAhead,omitempty"`
 }
 
 // Update is the argument of Command.Update.
@@ -117,8 +118,9 @@ func (s State) Apply(command Command) (State, error) {
 			s.Catalog = s.Catalog.clone()
 			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
 		}
-	case command.SkipAhead:
-		s.Opened.Number += skippedVersions
+	case command.SkipAhead != nil:
+		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + skippedVersions
+		s.Opened.Watermark = max(s.Opened.Watermark, command.SkipAhead.Watermark)
 		s.LastNode += skippedNodeIDs
 		s.Catalog = s.Catalog.withSkippedVersions()
 	}

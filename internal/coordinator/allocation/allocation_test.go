@@ -1,0 +1,197 @@
+package allocation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"panedb/internal/topology"
+)
+
+func newCluster(nodeCount, zoneCount, partitionCount int) *Cluster {
+	cluster := &Cluster{ReplicaCount: 3, ReplaceAfter: 10 * time.Minute}
+	addNodes(cluster, nodeCount, zoneCount)
+	for _, voters := range AssignInitial(cluster.Nodes, partitionCount, cluster.ReplicaCount) {
+		sorted := slices.Sorted(slices.Values(voters))
+		cluster.Groups = append(cluster.Groups, Group{Replicas: sorted, Desired: sorted, Leader: voters[0], Load: 1000})
+	}
+	return cluster
+}
+
+func addNodes(cluster *Cluster, count, zoneCount int) {
+	for range count {
+		id := len(cluster.Nodes) + 1
+		cluster.Nodes = append(cluster.Nodes, Node{ID: topology.NodeID(id), Zone: fmt.Sprint(id % zoneCount), CanLead: true})
+	}
+}
+
+// converge applies plans, completing each move one plan later, and returns the number of moves.
+func converge(t require.TestingT, cluster *Cluster) (moveCount int) {
+	isUsable := func(id topology.NodeID) bool {
+		return cluster.Nodes[id-1].UnreachableFor == 0 && !cluster.Nodes[id-1].Lost
+	}
+	for range 2000 {
+		for index := range cluster.Groups {
+			if group := &cluster.Groups[index]; !slices.Contains(group.Replicas, group.Leader) || !isUsable(group.Leader) {
+				group.Leader = group.Replicas[slices.IndexFunc(group.Replicas, isUsable)]
+			}
+		}
+		plan, isAtRest := ComputePlan(*cluster), true
+		incoming := map[topology.NodeID]int{}
+		for _, move := range plan.Moves {
+			for _, id := range move.Desired {
+				if !slices.Contains(cluster.Groups[move.Group].Replicas, id) {
+					incoming[id]++
+				}
+			}
+		}
+		for index := range cluster.Groups {
+			group := &cluster.Groups[index]
+			for _, id := range group.Desired {
+				if !slices.Contains(group.Replicas, id) {
+					incoming[id]++
+					require.LessOrEqual(t, incoming[id], maxRepairsPerNode)
+				}
+			}
+			group.Replicas, isAtRest = group.Desired, isAtRest && slices.Equal(group.Replicas, group.Desired)
+		}
+		for _, move := range plan.Moves {
+			cluster.Groups[move.Group].Desired = move.Desired
+		}
+		for _, transfer := range plan.Transfers {
+			cluster.Groups[transfer.Group].Leader = transfer.To
+		}
+		if moveCount += len(plan.Moves); isAtRest && len(plan.Moves)+len(plan.Transfers) == 0 {
+			return moveCount
+		}
+	}
+	require.Fail(t, "the plans do not converge")
+	return 0
+}
+
+// getImbalance returns the highest replica and leader load of a node, relative to the mean.
+func getImbalance(cluster *Cluster, nodeCount int) (replicas, leaders float64) {
+	replicaLoads, leaderLoads, total := make([]float64, len(cluster.Nodes)+1), make([]float64, len(cluster.Nodes)+1), 0.0
+	for _, group := range cluster.Groups[1:] {
+		total += group.Load
+		leaderLoads[group.Leader] += group.Load
+		for _, id := range group.Replicas {
+			replicaLoads[id] += group.Load
+		}
+	}
+	mean := total / float64(nodeCount)
+	return slices.Max(replicaLoads) / mean / 3, slices.Max(leaderLoads) / mean
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	for _, nodeCount := range []int{4, 6, 12, 40} {
+		cluster := newCluster(3, 1, 64)
+		require.Zero(t, converge(t, cluster))
+		addNodes(cluster, nodeCount-3, 1)
+		moveCount := converge(t, cluster)
+		replicas, leaders := getImbalance(cluster, nodeCount)
+		minMoveCount := 192 * (nodeCount - 3) / nodeCount
+		t.Logf("3 to %d nodes: %d moves (%d needed), highest load %.2f, highest leader load %.2f", nodeCount, moveCount, minMoveCount, replicas, leaders)
+		require.Less(t, replicas, 1.1)
+		require.Less(t, leaders, 1.1+float64(nodeCount)/64)
+		require.Less(t, moveCount, minMoveCount*12/10)
+
+		for index := range nodeCount - 3 {
+			cluster.Nodes[index].Draining = true
+		}
+		converge(t, cluster)
+		last := topology.NodeID(nodeCount)
+		for _, group := range cluster.Groups {
+			require.Equal(t, []topology.NodeID{last - 2, last - 1, last}, group.Replicas)
+		}
+	}
+}
+
+func TestBalanceFollowsMeasuredLoad(t *testing.T) {
+	cluster := newCluster(6, 3, 64)
+	for index := range cluster.Groups {
+		cluster.Groups[index].Load = 500_000
+	}
+	cluster.Groups[5].Load, cluster.Groups[9].Load = 4_000_000, 3_000_000
+	converge(t, cluster)
+	replicas, leaders := getImbalance(cluster, 6)
+	require.Less(t, replicas, 1.1)
+	require.Less(t, leaders, 1.2)
+}
+
+func TestUnreachableNodeKeepsItsReplicasUntilTheTimeout(t *testing.T) {
+	cluster := newCluster(5, 1, 20)
+	cluster.Nodes[4].UnreachableFor = 50 * time.Second
+	require.Zero(t, converge(t, cluster))
+	cluster.Nodes[4].UnreachableFor = 11 * time.Minute
+	require.GreaterOrEqual(t, converge(t, cluster), 12)
+	for _, group := range cluster.Groups {
+		require.Len(t, group.Replicas, 3)
+		require.NotContains(t, group.Replicas, topology.NodeID(5))
+	}
+
+	small := newCluster(3, 1, 20)
+	small.Nodes[0].UnreachableFor = time.Hour
+	require.Zero(t, converge(t, small), "with no spare node, the replicas wait for their node")
+}
+
+func TestMoveToAnUnreachableNodeIsCancelled(t *testing.T) {
+	cluster := newCluster(3, 1, 1)
+	addNodes(cluster, 1, 1)
+	cluster.Groups[1].Desired, cluster.Nodes[3].UnreachableFor = []topology.NodeID{1, 2, 4}, abandonMoveAfter
+	require.Equal(t, []Move{{Group: 1, Desired: []topology.NodeID{1, 2, 3}}}, ComputePlan(*cluster).Moves)
+}
+
+func TestRandomClustersConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zoneCount := rapid.IntRange(1, 4).Draw(t, "zones")
+		cluster := newCluster(rapid.IntRange(1, 8).Draw(t, "founders"), rapid.IntRange(1, zoneCount).Draw(t, "foundingZones"), rapid.IntRange(1, 40).Draw(t, "partitions"))
+		for index := range cluster.Groups {
+			cluster.Groups[index].Load = rapid.Float64Range(0, 1e6).Draw(t, "load")
+		}
+		addNodes(cluster, rapid.IntRange(4, 10).Draw(t, "joiners"), zoneCount)
+		converge(t, cluster)
+		leaving := &cluster.Nodes[rapid.IntRange(0, len(cluster.Nodes)-1).Draw(t, "leaving")]
+		leaving.Lost = rapid.Bool().Draw(t, "isLost")
+		leaving.Draining = !leaving.Lost
+		converge(t, cluster)
+
+		availableZones := map[string]bool{}
+		for _, node := range cluster.Nodes {
+			if node.ID != leaving.ID {
+				availableZones[node.Zone] = true
+			}
+		}
+		for _, group := range cluster.Groups[1:] {
+			zones := map[string]bool{}
+			for _, id := range group.Replicas {
+				zones[cluster.Nodes[id-1].Zone] = true
+			}
+			require.Len(t, group.Replicas, 3)
+			require.NotContains(t, group.Replicas, leaving.ID)
+			require.Len(t, zones, min(3, len(availableZones)))
+		}
+		require.Len(t, cluster.Groups[0].Replicas, map[bool]int{false: 3, true: 5}[len(cluster.Nodes)-1 >= largeClusterSize])
+	})
+}
+
+func TestInitialPlacementOfALargeClusterIsBalanced(t *testing.T) {
+	cluster := newCluster(999, 3, 2997)
+	require.Zero(t, converge(t, cluster))
+	replicas, _ := getImbalance(cluster, 999)
+	require.InDelta(t, 1, replicas, 0.01)
+}
+
+func BenchmarkPlanFor1000Nodes(b *testing.B) {
+	cluster := newCluster(1000, 3, 3000)
+	for index := range 20 {
+		cluster.Nodes[3*index].UnreachableFor = time.Hour
+	}
+	for b.Loop() {
+		ComputePlan(*cluster)
+	}
+}

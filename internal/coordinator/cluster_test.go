@@ -1,0 +1,300 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
+	"panedb/internal/rpc"
+	"panedb/internal/rpc/rpctest"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+const (
+	testPartitionCount = 6
+	testTimeout        = 40 * time.Second
+)
+
+// fakeCommand is a barrier or, if Barrier.Number is 0, a write.
+type fakeCommand struct {
+	Barrier topology.Epoch
+	Cutoff  int64
+	Write   watermark.Write
+}
+
+// fakeState is the replicated state of a fakePartition.
+type fakeState struct {
+	Barrier    topology.Epoch
+	Cutoff     int64
+	WriteCount int
+	// CutWriteCount is the WriteCount at Barrier.
+	CutWriteCount int
+}
+
+type fakePartition struct {
+	state   variable[fakeState]
+	tracker watermark.Tracker
+}
+
+func (p *fakePartition) Apply(_ uint64, data []byte) any {
+	command, err := metadata.Decode[fakeCommand](data)
+	state := p.state.get()
+	if command.Barrier.Number == 0 {
+		state.WriteCount++
+		p.tracker.Observe(watermark.MonotonicNow(), []watermark.Write{command.Write})
+	} else if command.Barrier.Number > state.Barrier.Number {
+		state.Barrier, state.Cutoff, state.CutWriteCount = command.Barrier, command.Cutoff, state.WriteCount
+	}
+	p.state.set(state)
+	return err
+}
+
+func (p *fakePartition) NeedsCheckpoint() bool { return false }
+
+func (p *fakePartition) Checkpoint() func() (replica.Snapshot, error) {
+	manifest := metadata.Encode(p.state.get())
+	return func() (replica.Snapshot, error) { return replica.Snapshot{Manifest: manifest}, nil }
+}
+
+func (p *fakePartition) Close() error { return nil }
+
+type fakePartitions struct {
+	replicas   sync.Map // topology.PartitionID -> *fakePartition
+	sizeCutoff int64
+}
+
+func (f *fakePartitions) get(partition topology.PartitionID) *fakePartition {
+	found, _ := f.replicas.LoadOrStore(partition, &fakePartition{})
+	return found.(*fakePartition)
+}
+
+func (f *fakePartitions) Open(group replica.GroupID, _ string, manifest []byte) (replica.StateMachine, error) {
+	opened := &fakePartition{}
+	if manifest != nil {
+		state, err := metadata.Decode[fakeState](manifest)
+		if err != nil {
+			return nil, err
+		}
+		opened.state.set(state)
+	}
+	f.replicas.Store(group.Partition(), opened)
+	return opened, nil
+}
+
+func (f *fakePartitions) EncodeBarrier(epoch topology.Epoch, cutoff int64) []byte {
+	return metadata.Encode(fakeCommand{Barrier: epoch, Cutoff: cutoff})
+}
+
+func (f *fakePartitions) Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress {
+	return f.get(partition).tracker.Progress(request, watermark.MonotonicNow())
+}
+
+func (f *fakePartitions) ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer {
+	return f.get(partition).tracker.ListLagging(request, limit)
+}
+
+func (f *fakePartitions) Usage(topology.PartitionID) (series, diskBytes int64) { return 100, 1000 }
+
+func (f *fakePartitions) CutoffForSize(_ topology.PartitionID, maxBytes int64) int64 {
+	if maxBytes >= 1000 {
+		return math.MinInt64
+	}
+	return f.sizeCutoff
+}
+
+type testNode struct {
+	*Service
+	config     Config
+	address    string
+	partitions *fakePartitions
+	advanced   atomic.Uint64
+}
+
+type testCluster struct {
+	testing.TB
+	ctx   context.Context
+	nodes []*testNode
+}
+
+var lastTestHost atomic.Uint32
+
+// reserveAddress returns a free port on a loopback address that no other node of this process
+// uses, so that the port is still free when the node restarts.
+func reserveAddress(t testing.TB) string {
+	host := net.IPv4(127, 1+byte(os.Getpid()%250), byte(os.Getpid()/250), 1+byte(lastTestHost.Add(1)%250)).String()
+	listener, err := net.Listen("tcp", host+":0")
+	if err != nil { // only Linux routes all of 127.0.0.0/8
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startCluster founds a cluster and waits until it is ready.
+func startCluster(t testing.TB, nodeCount int, configure ...func(*testNode)) *testCluster {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*testTimeout)
+	c := &testCluster{TB: t, ctx: ctx}
+	var addresses []string
+	for range nodeCount {
+		addresses = append(addresses, c.addNode().address)
+	}
+	t.Cleanup(func() { c.crash(c.nodes...); cancel() })
+	for _, node := range c.nodes {
+		node.config.InitialPeers = addresses
+		for _, apply := range configure {
+			apply(node)
+		}
+	}
+	c.start(c.nodes...)
+	c.waitUntilReady(c.nodes...)
+	return c
+}
+
+func (c *testCluster) addNode(seeds ...string) *testNode {
+	node := &testNode{address: reserveAddress(c), partitions: &fakePartitions{}}
+	node.config = Config{Directory: c.TempDir(), Seeds: seeds, PartitionCount: testPartitionCount, TickInterval: 50 * time.Millisecond}
+	node.config.Advance = func(_ context.Context, epoch topology.Epoch) { node.advanced.Store(epoch.Number) }
+	if os.Getenv("PANEDB_TEST_LOG") != "" {
+		node.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("address", node.address)
+	}
+	c.nodes = append(c.nodes, node)
+	return node
+}
+
+func (n *testNode) start(ctx context.Context) (err error) {
+	if n.config.Transport, err = rpc.Listen(rpc.Config{Address: n.address, ClusterKey: rpctest.ClusterKey}); err != nil {
+		return err
+	}
+	n.partitions = &fakePartitions{sizeCutoff: n.partitions.sizeCutoff}
+	n.config.Partitions = n.partitions
+	if n.Service, err = Start(ctx, n.config); err != nil {
+		_ = n.config.Transport.Close()
+	}
+	return err
+}
+
+func (c *testCluster) start(nodes ...*testNode) {
+	var starts sync.WaitGroup
+	for _, node := range nodes {
+		starts.Go(func() { assert.NoError(c, node.start(c.ctx)) })
+	}
+	if starts.Wait(); c.Failed() {
+		c.FailNow()
+	}
+}
+
+// crash disconnects the nodes before it stops them, so that they hand over nothing.
+func (c *testCluster) crash(nodes ...*testNode) {
+	var stops sync.WaitGroup
+	for _, node := range nodes {
+		if service := node.Service; service != nil {
+			node.Service = nil
+			stops.Go(func() {
+				service.cancel()
+				assert.NoError(c, node.config.Transport.Close())
+				assert.NoError(c, service.Close())
+			})
+		}
+	}
+	stops.Wait()
+}
+
+func (c *testCluster) wipe(node *testNode) {
+	c.crash(node)
+	require.NoError(c, os.RemoveAll(node.config.Directory))
+}
+
+func (c *testCluster) listRunning() []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.Service == nil })
+}
+
+func (c *testCluster) waitUntil(check func(t *assert.CollectT)) {
+	c.Helper()
+	require.EventuallyWithT(c, check, testTimeout, 20*time.Millisecond)
+}
+
+func (c *testCluster) waitUntilReady(nodes ...*testNode) {
+	c.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, node := range nodes {
+			assert.NoError(t, node.Ready())
+		}
+	})
+}
+
+// waitUntilPlaced waits until the partitions are at rest with the expected replicas per node.
+func (c *testCluster) waitUntilPlaced(expected map[topology.NodeID]int) {
+	c.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		status, actual := c.listRunning()[0].Status(c.ctx), map[topology.NodeID]int{}
+		for _, node := range status.Nodes {
+			actual[node.ID] = node.Replicas
+		}
+		assert.Equal(t, expected, actual)
+		assert.NotZero(t, status.Coordinator)
+		for _, group := range append(status.Partitions, status.Metadata) {
+			assert.Empty(t, group.Target)
+		}
+	})
+}
+
+func (c *testCluster) findCoordinator() (coordinator *testNode) {
+	c.waitUntil(func(t *assert.CollectT) {
+		running := c.listRunning()
+		index := slices.IndexFunc(running, func(node *testNode) bool { return node.IsCoordinator() })
+		require.GreaterOrEqual(t, index, 0)
+		coordinator = running[index]
+	})
+	return coordinator
+}
+
+// write commits one write to a partition, through the leader that the first running node names.
+func (c *testCluster) write(partition topology.PartitionID, write watermark.Write) {
+	c.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		running := c.listRunning()
+		leader := running[0].Leader(partition)
+		index := slices.IndexFunc(running, func(node *testNode) bool { return node.LocalNode() == leader })
+		require.GreaterOrEqual(t, index, 0)
+		_, err := running[index].Host().Propose(c.ctx, replica.PartitionGroup(partition), metadata.Encode(fakeCommand{Write: write}))
+		assert.NoError(t, err)
+	})
+}
+
+func (c *testCluster) writeToAll() {
+	c.Helper()
+	for partition := range topology.PartitionID(testPartitionCount) {
+		c.write(partition, watermark.Write{Producer: uint64(partition), Timestamp: time.Now().UnixMilli(), Samples: 1})
+	}
+}
+
+// requireWriteCount checks that a new epoch cuts every replica after at least count writes.
+func (c *testCluster) requireWriteCount(count int) {
+	c.Helper()
+	published, err := c.listRunning()[0].WaitEpoch(c.ctx, 0)
+	require.NoError(c, err)
+	for _, node := range c.listRunning() {
+		for partition := range topology.PartitionID(testPartitionCount) {
+			if !node.Map().HasReplica(partition, node.LocalNode()) {
+				continue
+			}
+			state, err := node.partitions.get(partition).state.waitUntil(c.ctx, func(state fakeState) bool { return state.Barrier.Number >= published.Number })
+			require.NoError(c, err)
+			require.GreaterOrEqual(c, state.CutWriteCount, count, "node %d, partition %d", node.LocalNode(), partition)
+		}
+	}
+}

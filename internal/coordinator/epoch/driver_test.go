@@ -1,0 +1,148 @@
+package epoch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+const testClock = 1_800_000_000_000
+
+// scenario runs a Driver and three Agents with no latency. Node N leads partition group N.
+type scenario struct {
+	t      *testing.T
+	now    int64
+	state  metadata.State
+	driver *Driver
+	agents [4]Agent
+	log    []string
+
+	isSilent, failsBarriers, blocksAdvance [4]bool
+}
+
+func newScenario(t *testing.T) *scenario {
+	members := []topology.NodeID{1, 2, 3}
+	catalog := &metadata.Catalog{ClusterID: "test", ReplicaCount: 3, Version: 1, Nodes: map[topology.NodeID]metadata.Node{}}
+	catalog.Groups = []metadata.Group{{Replicas: members, Desired: members}}
+	for _, id := range members {
+		catalog.Nodes[id] = metadata.Node{ID: id, State: metadata.Active, Alive: true}
+		catalog.Groups = append(catalog.Groups, metadata.Group{Replicas: members, Desired: members, Leader: id})
+	}
+	s := &scenario{t: t, state: metadata.NewState(catalog)}
+	s.driver = NewDriver(Config{Term: 1, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, 0, testClock)
+	s.wait(0)
+	return s
+}
+
+// wait passes time in steps of 50 ms and returns the commands committed meanwhile.
+func (s *scenario) wait(duration int64) []string {
+	s.log = nil
+	for end := s.now + duration; ; s.now += 50 {
+		for s.step() {
+		}
+		if s.now >= end {
+			return s.log
+		}
+	}
+}
+
+func (s *scenario) step() (hasEffects bool) {
+	s.driver.SetCatalog(s.state.Catalog, s.now)
+	effects := s.driver.Step(s.now)
+	for _, directive := range effects.Directives {
+		s.agents[directive.To].Receive(directive, s.now)
+	}
+	for _, command := range effects.Commands {
+		s.commit(command)
+	}
+	hasEffects = len(effects.Directives)+len(effects.Commands) > 0
+	for id := 1; id <= 3; id++ {
+		hasEffects = (!s.isSilent[id] && s.stepAgent(id)) || hasEffects
+	}
+	return hasEffects
+}
+
+func (s *scenario) commit(command metadata.Command) {
+	var err error
+	s.state, err = s.state.Apply(command)
+	require.NoError(s.t, err)
+	switch {
+	case command.Open != nil:
+		s.log = append(s.log, fmt.Sprintf("%d open %d", s.now, command.Open.Number))
+	case command.Publish != nil:
+		s.log = append(s.log, fmt.Sprintf("%d publish %d", s.now, command.Publish.Number))
+	default:
+		s.log = append(s.log, fmt.Sprintf("%d alive %v", s.now, command.Update.Alive))
+	}
+	s.driver.Complete(command, s.now)
+}
+
+func (s *scenario) stepAgent(id int) (hasEffects bool) {
+	agent := &s.agents[id]
+	agent.SetLedGroups([]int{id}, s.now)
+	effects := agent.Step(s.now)
+	for _, group := range effects.Barriers {
+		agent.CompleteBarrier(group, effects.Opened.Number, !s.failsBarriers[id], s.now)
+	}
+	if effects.Advance.Number != 0 && !s.blocksAdvance[id] {
+		agent.CompleteAdvance(s.now)
+	}
+	if report := effects.Report; report != nil {
+		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now, s.state.Catalog.Version
+		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
+		s.driver.Receive(*report, s.now)
+	}
+	return len(effects.Barriers) > 0 || effects.Advance.Number != 0 || effects.Report != nil
+}
+
+func TestEpochsOpenPeriodicallyAndOnDemand(t *testing.T) {
+	s := newScenario(t)
+	require.Equal(t, []string{"0 open 1", "0 publish 1"}, s.log)
+	require.Equal(t, []string{"2000 open 2", "2000 publish 2"}, s.wait(2_500))
+	s.driver.Demand()
+	require.Equal(t, []string{"2500 open 3", "2500 publish 3", "4500 open 4", "4500 publish 4"}, s.wait(2_000))
+	require.Equal(t, Freshness{Number: 4, OpenedAt: 4_500}, s.driver.Freshness())
+}
+
+func TestMissingBarrierDelaysOnlyOneEpoch(t *testing.T) {
+	s := newScenario(t)
+	s.failsBarriers[2] = true
+	require.Equal(t, []string{"2000 open 2", "5000 publish 2", "5000 open 3", "5000 publish 3", "7000 open 4", "7000 publish 4"}, s.wait(7_500))
+}
+
+func TestBlockedOwnerDelaysOnlyOneEpoch(t *testing.T) {
+	s := newScenario(t)
+	s.blocksAdvance[2] = true
+	require.Equal(t, []string{"2000 open 2", "7000 publish 2", "7000 open 3", "7200 publish 3", "9000 open 4", "9000 publish 4"}, s.wait(9_500))
+}
+
+func TestSilentNodeIsMarkedDeadAndAlive(t *testing.T) {
+	s := newScenario(t)
+	s.isSilent[3] = true
+	require.Contains(t, s.wait(3_000), "2500 alive map[3:false]")
+	s.isSilent[3] = false
+	require.Contains(t, s.wait(100), "3050 alive map[3:true]")
+}
+
+func TestPausedCoordinatorBlamesNoNode(t *testing.T) {
+	s := newScenario(t)
+	s.isSilent[2], s.isSilent[3] = true, true
+	s.wait(500)
+	s.now += 60_000
+	s.wait(100)
+	require.Equal(t, uint64(1), s.state.Catalog.Version)
+}
+
+func TestAgentIgnoresADeposedCoordinator(t *testing.T) {
+	var agent Agent
+	require.True(t, agent.Receive(Directive{Term: 5, Round: 2, Advance: topology.Epoch{Number: 9}}, 1_000))
+	require.False(t, agent.Receive(Directive{Term: 4, Round: 70}, 1_100))
+	require.False(t, agent.Receive(Directive{Term: 5, Round: 1}, 1_100))
+	require.True(t, agent.Receive(Directive{Term: 6, Round: 1, Advance: topology.Epoch{Number: 8}}, 1_200))
+	require.Equal(t, uint64(9), agent.Step(1_200).Advance.Number)
+}

@@ -1,0 +1,171 @@
+package watermark
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	second     = int64(1000)
+	minute     = 60 * second
+	hour       = 60 * minute
+	paneWidth  = 15 * second
+	lateness   = 10 * minute
+	startClock = int64(1_800_000_000_000) // a pane end
+	roundTime  = 250
+	scrapeSize = 500
+)
+
+// sender models one producer and its remote-write queue, which retries until it is answered.
+type sender struct {
+	id       uint64
+	interval int64
+	next     int64 // timestamp of the next scrape to send
+	end      int64 // if not 0, the sender has nothing after this timestamp
+	skew     int64 // the producer's clock minus the true one
+	maxDelay int64 // a scrape arrives in two parts, each up to this long after it was taken
+	speed    float64
+	credit   float64 // event time that the sender may still send; speed refills it
+	resumeAt int64   // the sender is silent before this clock
+}
+
+type delayedWrite struct {
+	arrival int64
+	write   Write
+}
+
+// fleet connects senders to four trackers and a Machine, with one round every roundTime.
+type fleet struct {
+	random   *rand.Rand
+	clock    int64
+	senders  []*sender
+	inFlight []delayedWrite
+	trackers [4]Tracker
+	machine  *Machine
+	isDown   [4]bool
+
+	progress    Progress
+	savedCount  int
+	lateCount   int
+	refusedIDs  map[uint64]bool
+	maxAge      int64   // of the watermark
+	closeDelays []int64 // from pane end to its closing
+}
+
+func newFleet() *fleet {
+	f := &fleet{random: rand.New(rand.NewPCG(1, 2)), clock: startClock}
+	f.machine = NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness}, State{}, 0)
+	f.resetStatistics()
+	return f
+}
+
+// newLiveFleet returns a fleet in its steady state, with Prometheus's batch deadline.
+func newLiveFleet(senderCount int) *fleet {
+	f := newFleet()
+	f.addSenders(senderCount, sender{interval: 20 * second, next: startClock, maxDelay: 5 * second, speed: 50})
+	f.run(2 * minute)
+	f.resetStatistics()
+	return f
+}
+
+func (f *fleet) resetStatistics() {
+	f.savedCount, f.lateCount, f.refusedIDs, f.maxAge, f.closeDelays = 0, 0, map[uint64]bool{}, 0, nil
+}
+
+// addSenders adds copies of template with random phases.
+func (f *fleet) addSenders(count int, template sender) []*sender {
+	for range count {
+		added := template
+		added.id, added.next = uint64(len(f.senders)), template.next+template.skew+f.random.Int64N(template.interval)
+		f.senders = append(f.senders, &added)
+	}
+	return f.senders[len(f.senders)-count:]
+}
+
+func (f *fleet) getNow() int64 { return f.clock - startClock }
+
+func (f *fleet) getWatermark() int64 { return f.machine.State().Watermark }
+
+func (f *fleet) getAge() int64 { return f.clock - f.getWatermark() }
+
+func (f *fleet) run(duration int64) {
+	for range duration / roundTime {
+		f.clock += roundTime
+		for _, s := range f.senders {
+			f.send(s)
+		}
+		f.inFlight = slices.DeleteFunc(f.inFlight, func(delayed delayedWrite) bool {
+			return delayed.arrival <= f.clock && f.save(delayed.write)
+		})
+		f.runRound()
+	}
+}
+
+// runUntil returns how long it took for condition to hold, or timeout.
+func (f *fleet) runUntil(timeout int64, condition func() bool) int64 {
+	start := f.clock
+	for !condition() && f.clock-start < timeout {
+		f.run(roundTime)
+	}
+	return f.clock - start
+}
+
+// stopCluster passes time with no round, then restarts from checkpoints with a new coordinator.
+func (f *fleet) stopCluster(duration int64) {
+	f.clock += duration
+	for i := range f.trackers {
+		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
+	}
+	f.machine = NewMachine(f.machine.config, f.machine.State(), f.getNow())
+}
+
+func (f *fleet) send(s *sender) {
+	if f.clock < s.resumeAt || f.isDown[s.id%4] {
+		return
+	}
+	s.credit = min(s.credit, float64(s.interval)) + s.speed*roundTime
+	for ; s.next-s.skew <= f.clock && (s.end == 0 || s.next <= s.end) && s.credit >= float64(s.interval); s.next += s.interval {
+		s.credit -= float64(s.interval)
+		for range 2 {
+			arrival := s.next - s.skew + f.random.Int64N(s.maxDelay+1)
+			f.inFlight = append(f.inFlight, delayedWrite{arrival, Write{Producer: s.id, Series: uint32(s.id), Timestamp: s.next, Samples: scrapeSize / 2}})
+		}
+	}
+}
+
+// save reports whether the write was answered.
+func (f *fleet) save(write Write) bool {
+	switch watermark := f.getWatermark(); {
+	case f.isDown[write.Producer%4]:
+		return false
+	case write.Timestamp < watermark-lateness || write.Timestamp > f.clock+lateness:
+		f.refusedIDs[write.Producer] = true
+		return true
+	case write.Timestamp <= watermark:
+		f.lateCount++
+	}
+	f.savedCount++
+	f.trackers[write.Producer%4].Observe(f.getNow(), []Write{write})
+	return true
+}
+
+func (f *fleet) runRound() {
+	request := f.machine.NewRequest(f.getNow(), f.clock)
+	f.progress = Progress{}
+	for i := range f.trackers {
+		if !f.isDown[i] {
+			f.progress.Merge(f.trackers[i].Progress(request, f.getNow()))
+		}
+	}
+	f.maxAge = max(f.maxAge, f.getAge())
+	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: f.clock, Progress: f.progress, Serving: f.isDown == [4]bool{}})
+	if state.Watermark < request.Watermark || state.Watermark > f.clock || state.Watermark%paneWidth != 0 {
+		panic("the watermark decreased, passed the clock or left the pane grid")
+	}
+	if state.Watermark != request.Watermark {
+		f.closeDelays = append(f.closeDelays, f.getAge())
+		for i := range f.trackers {
+			f.trackers[i].Expire(state.Watermark - lateness)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package watermark
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// All times in these scenarios are simulated.
+
+func TestPaneClosesOnceItsScrapesHaveArrived(t *testing.T) {
+	for _, maxDelay := range []int64{100, 5 * second} {
+		f := newFleet()
+		f.addSenders(2000, sender{interval: 20 * second, next: startClock, maxDelay: maxDelay, speed: 50})
+		f.run(minute)
+		f.resetStatistics()
+		f.run(10 * minute)
+		t.Logf("delay up to %d ms: panes close within %d ms, %d of %d writes are late", maxDelay, slices.Max(f.closeDelays), f.lateCount, f.savedCount)
+		require.Len(t, f.closeDelays, 40)
+		require.LessOrEqual(t, slices.Max(f.closeDelays), maxDelay+2*roundTime)
+		require.LessOrEqual(t, f.lateCount, f.savedCount/1000)
+		require.Equal(t, 2000, f.progress.Producers)
+	}
+}
+
+func TestStalledProducersDoNotHoldTheWatermark(t *testing.T) {
+	for _, stalledCount := range []int{1, 300, 600, 1000} {
+		t.Run(fmt.Sprint(stalledCount), func(t *testing.T) {
+			f := newLiveFleet(1000)
+			for _, s := range f.senders[:stalledCount] {
+				s.resumeAt = f.clock + 8*minute
+			}
+			f.run(7 * minute)
+			require.Equal(t, stalledCount, f.progress.Lagging)
+			f.run(3 * minute)
+			t.Logf("the watermark's age peaks at %d ms", f.maxAge)
+			require.LessOrEqual(t, f.maxAge, 27*second)
+			require.Empty(t, f.refusedIDs)
+			require.LessOrEqual(t, f.progress.Lagging, 1)
+		})
+	}
+}
+
+func TestLaggingProducersAreListedForTheLatenessWindow(t *testing.T) {
+	f := newLiveFleet(8)
+	f.senders[0].end = f.senders[0].next - 1
+	f.senders[4].end = f.senders[4].next - 1
+	f.run(20 * second)
+	f.save(Write{Producer: 4, Timestamp: f.senders[4].next, Samples: scrapeSize, StaleMarkers: scrapeSize})
+	f.run(9 * minute)
+	request := f.machine.NewRequest(f.getNow(), f.clock)
+	expected := []LaggingProducer{{Series: 0, Newest: f.senders[0].next - 20*second, Interval: 20 * second}}
+	require.Equal(t, expected, f.trackers[0].ListLagging(request, 10))
+	require.Equal(t, [2]int{7, 1}, [2]int{f.progress.Producers, f.progress.Lagging})
+	f.run(2 * minute)
+	require.Equal(t, [2]int{6, 0}, [2]int{f.progress.Producers, f.progress.Lagging})
+}
+
+func TestSkewedClocksDoNotDragTheWatermark(t *testing.T) {
+	for _, skew := range []int64{-hour, -9 * minute, -40 * second, 40 * second, 9 * minute} {
+		for _, healthyCount := range []int{0, 1, 100} {
+			f := newLiveFleet(max(healthyCount, 1))
+			if healthyCount == 0 {
+				f.senders[0].end = f.clock
+			}
+			f.addSenders(1, sender{interval: 15 * second, next: f.clock, skew: skew, speed: 50})
+			f.run(15 * minute)
+			require.LessOrEqual(t, f.maxAge, 27*second, "skew %d with %d healthy producers", skew, healthyCount)
+			require.Less(t, len(f.refusedIDs), 2)
+		}
+	}
+}
+
+func TestSlowClockDelaysANewClusterOnlyBriefly(t *testing.T) {
+	f := newFleet()
+	f.addSenders(20, sender{interval: 15 * second, next: startClock, speed: 50})
+	f.addSenders(1, sender{interval: 15 * second, next: startClock, skew: -hour, speed: 50})
+	f.run(minute)
+	f.resetStatistics()
+	f.run(5 * minute)
+	require.LessOrEqual(t, f.maxAge, 16*second)
+}
+
+func TestBacklogOfAClusterOutageIsAccepted(t *testing.T) {
+	for _, outage := range []int64{20 * second, 3 * minute, 20 * minute, 2 * hour} {
+		f := newLiveFleet(500)
+		f.senders[0].end = f.clock // one host is gone for good
+		f.addSenders(1, sender{interval: 20 * second, next: f.clock, skew: -5 * minute, speed: 50})
+		f.run(20 * second)
+		f.stopCluster(outage)
+		for _, s := range f.senders {
+			s.resumeAt, s.speed = f.clock+f.random.Int64N(minute), 4+f.random.Float64()*100
+		}
+		f.senders[500].speed = 100
+		f.resetStatistics()
+		f.run(roundTime)
+		recoveryTime := f.runUntil(2*hour, func() bool { return f.getAge() < 30*second })
+		f.run(outage / 3)
+		t.Logf("outage of %d s: current after %d s, %d of %d writes late", outage/second, recoveryTime/second, f.lateCount, f.savedCount)
+		delete(f.refusedIDs, 500)
+		require.Empty(t, f.refusedIDs, "outage %d", outage)
+		require.Less(t, recoveryTime, outage/3+2*minute)
+	}
+}
+
+func TestBacklogOfAnUnavailablePartitionIsAccepted(t *testing.T) {
+	f := newLiveFleet(100)
+	f.isDown[1] = true
+	f.run(4 * minute)
+	require.LessOrEqual(t, f.maxAge, 27*second, "the other partitions go on at first")
+	f.run(16 * minute)
+	f.isDown[1] = false
+	f.run(2 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.Less(t, f.getAge(), 22*second)
+}
+
+func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
+	f := newLiveFleet(10)
+	f.stopCluster(20 * minute)
+	f.senders[0].speed = 0.6
+	f.run(roundTime)
+	require.InDelta(t, lateness+maxHoldTimeout, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(5*second))
+	f.run(minute)
+	require.Equal(t, map[uint64]bool{0: true}, f.refusedIDs)
+}
+
+func TestWatermarkFollowsTheClockWhenTheFleetIsGoneAfterAnOutage(t *testing.T) {
+	f := newLiveFleet(10)
+	f.senders, f.inFlight = nil, nil
+	f.stopCluster(hour)
+	require.InDelta(t, maxHoldTimeout, f.runUntil(hour, func() bool { return f.getAge() <= paneWidth }), float64(second))
+}
+
+func TestHistoryFromParallelSendersIsNeverRefused(t *testing.T) {
+	for _, speeds := range [][]float64{{20_000, 20_000}, {50_000, 3_000, 100}, {1_000, 2}, {1_000, 1_000, 1_000, 0.5}} {
+		f := newFleet()
+		start, end := startClock-48*hour, startClock-47*hour
+		for index, speed := range speeds {
+			f.addSenders(10, sender{interval: 5 * second, next: start, end: end, speed: speed, credit: 5_000, resumeAt: startClock + int64(index)*second})
+		}
+		f.runUntil(3*hour, func() bool { return f.senders[len(f.senders)-1].next > end })
+		visibleAfter := f.runUntil(hour, func() bool { return f.getWatermark() >= end })
+		t.Logf("speeds %v: all visible %d ms after the last write, %d of %d writes late", speeds, visibleAfter, f.lateCount, f.savedCount)
+		require.Empty(t, f.refusedIDs, "speeds %v", speeds)
+		require.LessOrEqual(t, visibleAfter, 10*second)
+
+		// Users query the history for a while, and then the next part follows.
+		f.run(hour)
+		require.LessOrEqual(t, f.getWatermark(), end+lateness/2+paneWidth)
+		for _, s := range f.senders {
+			s.end, s.speed = 0, 20_000
+		}
+		f.runUntil(hour, func() bool { return f.getAge() < 30*second })
+		require.Empty(t, f.refusedIDs, "speeds %v", speeds)
+		require.Less(t, f.getAge(), 30*second)
+	}
+}
+
+func TestHistoryOfOneProducerFromParallelSendersIsNeverRefused(t *testing.T) {
+	f := newFleet()
+	for _, speed := range []float64{100_000, 300} {
+		f.addSenders(1, sender{interval: 15 * second, next: startClock - 3*hour, speed: speed})[0].id = 0
+	}
+	f.run(3 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.Less(t, f.getAge(), 30*second)
+}
+
+func TestLateSamplesDoNotHoldTheEndOfACatchUp(t *testing.T) {
+	f := newFleet()
+	f.addSenders(100, sender{interval: 20 * second, next: startClock - hour, speed: 200})
+	elapsed := f.runUntil(hour, func() bool {
+		s := f.senders[f.random.IntN(100)]
+		f.save(Write{Producer: s.id, Timestamp: s.next - s.interval - f.random.Int64N(9*minute), Samples: 1})
+		return f.getAge() < 30*second
+	})
+	require.Less(t, elapsed, 30*second)
+	require.Empty(t, f.refusedIDs)
+}
+
+func TestSingleImportedSampleBecomesVisible(t *testing.T) {
+	for age, expectedDelay := range map[int64]int64{-second: paneWidth, 0: 5 * second, 2 * minute: 5 * second, 8 * minute: 5 * second, 400 * 24 * hour: 5 * second} {
+		f := newFleet()
+		f.run(minute)
+		require.Zero(t, f.getWatermark(), "a cluster with no samples has no watermark")
+		timestamp := f.clock - age
+		f.save(Write{Timestamp: timestamp, Samples: 1})
+		require.Equal(t, expectedDelay, f.runUntil(hour, func() bool { return f.getWatermark() >= timestamp }), "age %d", age)
+		f.run(minute)
+		require.Zero(t, f.progress.Lagging, "a producer with no interval is never expected back")
+	}
+}
+
+func TestSampleImportedAfterARestartBecomesVisible(t *testing.T) {
+	f := newFleet()
+	f.save(Write{Timestamp: f.clock, Samples: 1})
+	f.run(minute)
+	f.stopCluster(24 * hour)
+	timestamp := f.clock
+	f.save(Write{Producer: 1, Timestamp: timestamp, Samples: 1})
+	require.Equal(t, 5*second, f.runUntil(hour, func() bool { return f.getWatermark() >= timestamp }))
+}
