@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"panedb/internal/ingest/batch/batchtest"
 	"panedb/internal/ingest/remotewrite"
 	"panedb/internal/ingest/textformat"
+	"panedb/internal/serieskey"
 )
 
 const (
@@ -31,8 +33,8 @@ const (
 	samplesPerMixedHost  = 10
 )
 
-// benchmarkFleet holds the labels of each host's series.
-type benchmarkFleet [][][]prompb.Label
+// benchmarkFleet holds the keys of each host's series.
+type benchmarkFleet [][seriesPerHost][]byte
 
 func newBenchmarkFleet(hostCount int) benchmarkFleet {
 	fleet := make(benchmarkFleet, hostCount)
@@ -42,50 +44,61 @@ func newBenchmarkFleet(hostCount int) benchmarkFleet {
 			"job", fmt.Sprint("service-", host%30), "region", "europe-west1", "zone", fmt.Sprint("zone-", host%3),
 		}
 		for index := range seriesPerHost {
-			fleet[host] = append(fleet[host], prompb.FromLabels(labels.FromStrings(append(hostPairs,
+			fleet[host][index] = serieskey.Append(make([]byte, 0, 256), labels.FromStrings(append(hostPairs,
 				"__name__", fmt.Sprintf("http_server_metric_%d_seconds_bucket", index/60), "code", "200",
-				"handler", fmt.Sprint("/api/v1/resource-", index/12%5), "le", fmt.Sprint(float64(int(1)<<(index%12))/1000))...), nil))
+				"handler", fmt.Sprint("/api/v1/resource-", index/12%5), "le", fmt.Sprint(float64(int(1)<<(index%12))/1000))...))
 		}
 	}
 	return fleet
 }
 
-// getSeries returns a counter for four series in five, and otherwise a noisy gauge.
-func (f benchmarkFleet) getSeries(host, index, scrape int) prompb.TimeSeries {
-	sample := prompb.Sample{Timestamp: testNow - 3_600_000 + int64(scrape*scrapeInterval+host*7%scrapeInterval)}
+// appendSeries appends one TimeSeries field: a counter for four series in five,
+// and otherwise a noisy gauge.
+func (f benchmarkFleet) appendSeries(body []byte, host, index, scrape int) []byte {
+	sample := prompb.Sample{Timestamp: getScrapeStart(scrape) + int64(host*7%scrapeInterval)}
 	if sample.Value = float64((1000+scrape)*(index+1) + rand.IntN(index+1)); index%5 == 0 {
 		sample.Value = rand.Float64()
 	}
-	return prompb.TimeSeries{Labels: f[host][index], Samples: []prompb.Sample{sample}}
+	var encoded [20]byte
+	size, _ := sample.MarshalTo(encoded[:])
+	key := f[host][index]
+	body = binary.AppendUvarint(append(body, 0x0a), uint64(len(key)+2+size))
+	return append(append(append(body, key...), 0x12, byte(size)), encoded[:size]...)
 }
 
-// listScrapeRequests returns one request for each host.
-func (f benchmarkFleet) listScrapeRequests(scrape int) (requests [][]prompb.TimeSeries) {
+func getScrapeStart(scrape int) int64 { return testNow - 24*3_600_000 + int64(scrape*scrapeInterval) }
+
+// encodeScrapeRequests returns one compressed request for each host.
+func (f benchmarkFleet) encodeScrapeRequests(scrape int) (bodies [][]byte) {
+	var body, compressed []byte
 	for host := range f {
-		var request []prompb.TimeSeries
+		body = body[:0]
 		for index := range seriesPerHost {
-			request = append(request, f.getSeries(host, index, scrape))
+			body = f.appendSeries(body, host, index, scrape)
 		}
-		requests = append(requests, request)
+		compressed = snappy.Encode(compressed, body)
+		bodies = append(bodies, slices.Clone(compressed))
 	}
-	return requests
+	return bodies
 }
 
-// listMixedRequests shards the series as Prometheus does with 50 shards.
-func (f benchmarkFleet) listMixedRequests(scrape int) (requests [][]prompb.TimeSeries) {
+// encodeMixedRequests shards the series as Prometheus does with 50 shards.
+func (f benchmarkFleet) encodeMixedRequests(scrape int) (bodies [][]byte) {
 	const shardCount = seriesPerHost / samplesPerMixedHost
+	var body, compressed []byte
 	for firstHost := 0; firstHost < len(f); firstHost += hostsPerMixedRequest {
 		for shard := range shardCount {
-			var request []prompb.TimeSeries
+			body = body[:0]
 			for host := firstHost; host < firstHost+hostsPerMixedRequest; host++ {
 				for index := shard; index < seriesPerHost; index += shardCount {
-					request = append(request, f.getSeries(host, index, scrape))
+					body = f.appendSeries(body, host, index, scrape)
 				}
 			}
-			requests = append(requests, request)
+			compressed = snappy.Encode(compressed, body)
+			bodies = append(bodies, slices.Clone(compressed))
 		}
 	}
-	return requests
+	return bodies
 }
 
 func marshalVersion2(list []prompb.TimeSeries) []byte {
@@ -103,7 +116,11 @@ func marshalVersion2(list []prompb.TimeSeries) []byte {
 
 // BenchmarkDecode includes snappy decompression. Its input stays in the CPU cache.
 func BenchmarkDecode(b *testing.B) {
-	list := newBenchmarkFleet(hostsPerMixedRequest).listMixedRequests(0)[0]
+	version1, err := snappy.Decode(nil, newBenchmarkFleet(hostsPerMixedRequest).encodeMixedRequests(0)[0])
+	require.NoError(b, err)
+	var request prompb.WriteRequest
+	require.NoError(b, request.Unmarshal(version1))
+	list := request.Timeseries
 	unsorted, text := slices.Clone(list), []byte(nil)
 	for index, series := range list {
 		// vmagent sends the metric's labels first and the target's after them.
@@ -114,7 +131,6 @@ func BenchmarkDecode(b *testing.B) {
 		set := series.ToLabels(new(labels.ScratchBuilder), nil)
 		text = fmt.Appendf(text, "%s%s %g\n", set.Get("__name__"), labels.NewBuilder(set).Del("__name__").Labels(), series.Samples[0].Value)
 	}
-	version1 := marshalMessage(&prompb.WriteRequest{Timeseries: list})
 	for _, test := range []struct {
 		name   string
 		body   []byte
@@ -150,31 +166,29 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkWritePath reports the CPU time of all nodes, from the handler to the
 // store, for 1 million series in 64 partitions. One iteration is one scrape of
-// them all by 64 senders; run it with -benchtime 30x to include checkpoints.
+// them all by 64 senders; run it with -benchtime 30x. Checkpoint work that
+// continues between two iterations is not counted.
 func BenchmarkWritePath(b *testing.B) {
-	const hostCount, senderCount = 2000, 64
+	const hostCount, senderCount, warmUpScrapes = 2000, 64, 15
 	fleet := newBenchmarkFleet(hostCount)
-	encodeRequests := func(requests [][]prompb.TimeSeries) (bodies [][]byte) {
-		for _, request := range requests {
-			bodies = append(bodies, snappy.Encode(nil, marshalMessage(&prompb.WriteRequest{Timeseries: request})))
-		}
-		return bodies
-	}
 	for _, style := range []struct {
-		name         string
-		listRequests func(int) [][]prompb.TimeSeries
-	}{{"scrape", fleet.listScrapeRequests}, {"mixed", fleet.listMixedRequests}} {
+		name           string
+		encodeRequests func(scrape int) [][]byte
+	}{{"scrape", fleet.encodeScrapeRequests}, {"mixed", fleet.encodeMixedRequests}} {
 		for _, nodeCount := range []int{1, 3} {
 			b.Run(fmt.Sprintf("%s/nodes=%d", style.name, nodeCount), func(b *testing.B) {
-				var scrapes [][][]byte
-				for scrape := range b.N + 1 {
-					scrapes = append(scrapes, encodeRequests(style.listRequests(scrape)))
-				}
 				cluster := startCluster(b, clusterOptions{nodeCount: nodeCount, partitionCount: 64})
-				creationTime := cluster.sendBodies(b, scrapes[0], senderCount)
-				b.ResetTimer()
+				creationTime := cluster.sendBodies(b, style.encodeRequests(0), senderCount)
+				scrape := 1
+				for ; scrape <= warmUpScrapes; scrape++ {
+					cluster.sendBodies(b, style.encodeRequests(scrape), senderCount)
+				}
 				var cpuTime time.Duration
-				for _, bodies := range scrapes[1:] {
+				for ; b.Loop(); scrape++ {
+					b.StopTimer()
+					bodies := style.encodeRequests(scrape)
+					cluster.closeEpoch(getScrapeStart(scrape) - 1)
+					b.StartTimer()
 					cpuTime += cluster.sendBodies(b, bodies, senderCount)
 				}
 				b.ReportMetric(float64(cpuTime)/float64(b.N*hostCount*seriesPerHost), "cpu-ns/sample")
