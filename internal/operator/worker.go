@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -104,27 +105,47 @@ func (w *worker) evaluateShard(c *call, u *unit, start time.Time) {
 	var attributed time.Duration
 	passStepCount := max(maxPassPointCount/len(u.shard.ids), 1)
 	for from := 0; from < u.steps.Count && c.ctx.Err() == nil; from += passStepCount {
-		steps := u.steps.Slice(from, min(from+passStepCount, u.steps.Count))
-		w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel)
-		if u.family.mode == correctionMode {
-			w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel)
-		}
-		first := time.Since(start)
-		last := first
-		for i := range w.jobs {
-			if err := w.evaluateJob(w.jobs[i].job, u, steps); err != nil {
-				w.jobs[i].fail(err)
-			}
-			now := time.Since(start)
-			w.jobs[i].elapsed, last = w.jobs[i].elapsed+now-last, now
-		}
-		attributed += last - first
+		attributed += w.evaluateJobs(u, u.steps.Slice(from, min(from+passStepCount, u.steps.Count)), start)
 	}
 	timePerSeries := float64(time.Since(start)-attributed) / float64(totalSeries)
 	for _, j := range w.jobs {
 		j.job.elapsed.Add(int64(j.elapsed) + int64(timePerSeries*float64(j.seriesCount)))
 		j.job.seriesCount.Add(int64(j.seriesCount))
 	}
+}
+
+func (w *worker) startPasses(u *unit, steps matrix.Steps) {
+	w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel)
+	if u.family.mode == correctionMode {
+		w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel)
+	}
+}
+
+// evaluateJobs runs one pass and returns the time that it charged to jobs.
+func (w *worker) evaluateJobs(u *unit, steps matrix.Steps, start time.Time) time.Duration {
+	w.startPasses(u, steps)
+	var suspects []*job
+	first := time.Since(start)
+	last := first
+	for i := range w.jobs {
+		j := &w.jobs[i]
+		if err := w.evaluateJob(j.job, u, steps); err != nil && j.isCorrection && !errors.Is(err, ErrMemoryLimit) {
+			suspects = append(suspects, j.job)
+		} else if err != nil {
+			j.fail(err)
+		}
+		now := time.Since(start)
+		j.elapsed, last = j.elapsed+now-last, now
+	}
+	// The error of a correction may be at a step that only other jobs asked for.
+	for _, j := range suspects {
+		own := getStepRange(j.steps).selectSteps(steps)
+		w.startPasses(u, own)
+		if err := w.evaluateJob(j, u, own); err != nil {
+			j.fail(err)
+		}
+	}
+	return last - first
 }
 
 // evaluateJob adds the contributions of the shard at steps to the tables of j.
