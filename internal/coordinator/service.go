@@ -128,7 +128,8 @@ func (c Config) withDefaults() Config {
 func (s *Service) openHost() (err error) {
 	s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return s.identity.Catalog })
 	s.host, err = replica.Open(replica.Config{
-		Node: s.identity.Node, Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
+		Node: s.identity.Node, ClusterID: s.identity.Founding.ClusterID,
+		Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
 		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange,
 		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval,
 	})
