@@ -1,0 +1,135 @@
+package reported
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+
+	"panedb/test/harness"
+)
+
+func queryScalar(t *testing.T, nodeURL, expression string, second int) float64 {
+	t.Helper()
+	values := harness.Query(t, nodeURL, expression, toTime(second))
+	require.Len(t, values, 1, expression)
+	return values["{}"]
+}
+
+// grafana/mimir issue 4048: rules miss the samples of a lagging sender.
+func TestLateSenderCorrectsEveryStep(t *testing.T) {
+	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
+		const expression = `sum(rate(c[1m]))`
+		harness.Import(t, urls[0], formatCounter(`c{instance="a"}`, 0, 615)+formatCounter(`c{instance="b"}`, 0, 300))
+		require.InDelta(t, 1, queryScalar(t, urls[1], expression, 600), 1e-12)
+
+		harness.Import(t, urls[2], formatCounter(`c{instance="b"}`, 315, 615))
+		for second := 300; second <= 600; second += 15 {
+			require.InDelta(t, 2, queryScalar(t, urls[second%3], expression, second), 1e-12, "second %d", second)
+		}
+	})
+}
+
+// grafana/mimir issue 2275: cached ranges ignore older samples accepted later.
+func TestLateSampleReplacesEarlierAnswerOnce(t *testing.T) {
+	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
+		const expression, series = `sum(sum_over_time(g[1m]))`, `g{instance="a"}`
+		harness.Import(t, urls[0], formatSample(series, 1, 15)+formatSample(series, 1, 30)+formatSample(series, 1, 60)+
+			formatCounter(`c{instance="a"}`, 0, 555))
+		queryScalar(t, urls[1], `sum(c)`, 540)
+		require.Equal(t, 3.0, queryScalar(t, urls[1], expression, 60))
+		for _, nodeURL := range urls {
+			harness.Import(t, nodeURL, formatSample(series, 10, 45))
+			require.Equal(t, 13.0, queryScalar(t, urls[1], expression, 60))
+		}
+	})
+}
+
+type rangeAnswer struct {
+	Data     struct{ Result model.Matrix }
+	Coverage struct{ LaggingProducers int }
+}
+
+// queryCoveredSteps returns the steps of a range that the watermark covers now.
+func queryCoveredSteps(t *testing.T, nodeURL, expression string, firstSecond, lastSecond int) (answer rangeAnswer) {
+	form := url.Values{"query": {expression}, "step": {"15"}, "start": {harness.FormatTime(toTime(firstSecond))}, "end": {harness.FormatTime(toTime(lastSecond))}}
+	reply := harness.SendUntilAvailable(t, "GET", nodeURL+"/api/v1/query_range?"+form.Encode(), "")
+	require.Equal(t, 200, reply.Status, reply.Body)
+	require.NoError(t, json.Unmarshal([]byte(reply.Body), &answer))
+	return answer
+}
+
+// VictoriaMetrics issue 1509: the newest points repeat an older value.
+func TestDelayedHostNeverGivesInventedPoint(t *testing.T) {
+	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
+		const expression = `sum(sum_over_time(g[15s]))`
+		harness.Import(t, urls[0], formatSample(`g{instance="a"}`, 5, 0)+formatSample(`g{instance="b"}`, 5, 0))
+		harness.Import(t, urls[0], formatSample(`g{instance="a"}`, 7, 15))
+		for range 20 {
+			if answer := queryCoveredSteps(t, urls[1], expression, 15, 15); len(answer.Data.Result) > 0 {
+				require.EqualValues(t, 7, answer.Data.Result[0].Values[0].Value)
+				require.Equal(t, 1, answer.Coverage.LaggingProducers, "an answer without host b must say so")
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		harness.Import(t, urls[2], formatSample(`g{instance="b"}`, 7, 15))
+		require.Equal(t, 14.0, queryScalar(t, urls[1], expression, 15))
+	})
+}
+
+// VictoriaMetrics issue 4580: the buckets of one scrape land in different flushes.
+func TestSplitScrapeGivesWholeHistogram(t *testing.T) {
+	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
+		const expression = `histogram_quantile(0.99, sum by (le) (rate(h_bucket[1m])))`
+		// Prometheus sends the parts of a scrape at most this far apart. A test
+		// machine that stalls for longer makes the remaining parts late.
+		const batchDeadline = 5 * time.Second
+		requireWholeHistograms := func(answer rangeAnswer) {
+			for _, series := range answer.Data.Result {
+				for _, point := range series.Values {
+					require.InDelta(t, 0.91, float64(point.Value), 1e-9, "at %v", point.Timestamp)
+				}
+			}
+		}
+		for scrape := range 8 {
+			start := time.Now()
+			for index, bound := range []string{"+Inf", "0.1", "1"} {
+				increase := []int{100, 90, 100}[index]
+				series := fmt.Sprintf(`h_bucket{instance="a",le=%q}`, bound)
+				harness.Import(t, urls[index], formatSample(series, float64(increase*(scrape+10)), 15*scrape))
+				time.Sleep(700 * time.Millisecond)
+				if answer := queryCoveredSteps(t, urls[0], expression, 15, 105); time.Since(start) < batchDeadline {
+					requireWholeHistograms(answer)
+				}
+			}
+			if time.Since(start) >= batchDeadline {
+				harness.Query(t, urls[0], expression, toTime(15*scrape))
+			}
+		}
+		require.InDelta(t, 0.91, queryScalar(t, urls[0], expression, 105), 1e-9)
+		answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
+		require.Len(t, answer.Data.Result[0].Values, 7)
+		requireWholeHistograms(answer)
+	})
+}
+
+// prometheus/prometheus issue 2598: a sum depends on the order of its terms.
+func TestSumDoesNotDependOnOrder(t *testing.T) {
+	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
+		terms := []float64{1e16, 1, -1e16}
+		expected := map[string]float64{}
+		for order, indexes := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+			for host, index := range indexes {
+				harness.Import(t, urls[host], formatSample(fmt.Sprintf(`g{instance="h%d",order="%d"}`, host, order), terms[index], 0))
+			}
+			expected[fmt.Sprintf(`{order="%d"}`, order)] = 1
+		}
+		for _, nodeURL := range urls {
+			require.Equal(t, expected, harness.Query(t, nodeURL, `sum by (order) (g)`, toTime(0)))
+		}
+	})
+}
