@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
@@ -53,44 +52,6 @@ func newStorage(spec Spec) storage {
 		return &rowStorage{}
 	}
 }
-
-// sumStorage holds Sum cells.
-type sumStorage struct{ sums exactsum.Vector }
-
-func (s *sumStorage) grow(count int)                       { s.sums.Grow(count) }
-func (s *sumStorage) clear(from, to int)                   { s.sums.Clear(from, to) }
-func (s *sumStorage) isEmpty(index int) bool               { return s.sums.Counts()[index] == 0 }
-func (s *sumStorage) addRange(first int, values []float64) { s.sums.AddRange(first, values) }
-func (s *sumStorage) getBytes() int                        { return s.sums.Bytes() }
-
-func (s *sumStorage) merge(first int, source storage, from, stride, count int) {
-	s.sums.Merge(first, &source.(*sumStorage).sums, from, stride, count)
-}
-
-func (s *sumStorage) retract(first int, source storage, from, stride, count int) {
-	s.sums.Retract(first, &source.(*sumStorage).sums, from, stride, count)
-}
-
-func (s *sumStorage) correct(index int, retracted, added storage, from int) bool {
-	s.merge(index, added, from, 1, 1)
-	s.retract(index, retracted, from, 1, 1)
-	return true
-}
-
-func (s *sumStorage) finalize(results []float64, from, stride int, output Output) bool {
-	switch output.Function {
-	case OutputMean:
-		s.sums.Mean(results, from, stride)
-	case OutputCount, OutputGroup:
-		finalizeCounts(results, s.sums.Counts()[from:], stride, output)
-	default:
-		s.sums.Round(results, from, stride)
-	}
-	return true
-}
-
-func (s *sumStorage) encode(encoder *wire.Encoder, from, to int) { s.sums.Encode(encoder, from, to) }
-func (s *sumStorage) decode(decoder *wire.Decoder, from, to int) { s.sums.Decode(decoder, from, to) }
 
 // countStorage holds Count cells.
 type countStorage struct{ counts []int32 }

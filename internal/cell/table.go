@@ -3,6 +3,7 @@ package cell
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/exactsum"
@@ -149,6 +150,11 @@ func (t *Table) AddSum(group, step int, sum *exactsum.Sum) {
 	t.cells.(*sumStorage).sums.AddSum(group*t.steps.Count+step, sum)
 }
 
+// AddHistogram adds a native histogram to one cell of a Sum table.
+func (t *Table) AddHistogram(group, step int, value *histogram.FloatHistogram) {
+	t.cells.(*sumStorage).addHistogram(group*t.steps.Count+step, value)
+}
+
 // OfferRow is AddRow for TopK and BottomK tables. It calls getLabels, for the
 // labels of the series, at most once and only if a value can enter its cell.
 func (t *Table) OfferRow(group int, values []float64, getLabels func() labels.Labels) {
@@ -249,6 +255,9 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 		result.Labels[row] = t.groups[group]
 		if !t.cells.finalize(result.Row(row), group*t.steps.Count, 1, output) {
 			return nil, newDuplicateError(t.groups[group])
+		}
+		if err := finalizeHistograms(result, row, t.cells, group*t.steps.Count, output); err != nil {
+			return nil, err
 		}
 	}
 	return result, nil

@@ -81,14 +81,18 @@ type rowReader struct {
 	sourceStride int
 	// Scratch cells, allocated on first use.
 	merged, restored, windows storage
+	// hasHistograms makes finalizeRow leave the cells of its row in lastRow.
+	hasHistograms bool
+	lastRow       storage
 }
 
 func newRowReader(view *View, laterVersions []version, steps matrix.Steps) *rowReader {
 	h := view.history
-	r := &rowReader{View: view, steps: steps, stepStride: 1}
+	r := &rowReader{View: view, steps: steps, stepStride: 1, hasHistograms: hasHistograms(h.cells)}
 	for _, version := range slices.Backward(laterVersions) {
 		if version.undo != nil {
 			r.undos = append(r.undos, version.undo)
+			r.hasHistograms = r.hasHistograms || hasHistograms(version.undo.cells)
 		}
 	}
 	if steps.Count > 1 {
@@ -115,17 +119,25 @@ func resetScratch(scratch *storage, spec Spec, count int) storage {
 func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matrix, error) {
 	count := r.steps.Count
 	result := &matrix.Matrix{Steps: r.steps, Labels: make([]labels.Labels, 0, len(selected.labels))}
-	values := make([]float64, len(selected.labels)*count)
+	result.Values = make([]float64, len(selected.labels)*count)
 	for group, set := range selected.labels {
-		row := values[len(result.Labels)*count:][:count]
+		row := result.Row(len(result.Labels))
 		if !r.finalizeRow(row, selected.getSources(group), output) {
 			return nil, newDuplicateError(set)
 		}
-		if slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
-			result.Labels = append(result.Labels, set)
+		if !slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
+			continue
 		}
+		if r.hasHistograms {
+			if err := finalizeHistograms(result, len(result.Labels), r.lastRow, 0, output); err != nil {
+				return nil, err
+			}
+		}
+		result.Labels = append(result.Labels, set)
 	}
-	result.Values = values[:len(result.Labels)*count]
+	if result.Values = result.Values[:len(result.Labels)*count]; result.Histograms != nil {
+		result.Histograms = result.Histograms[:len(result.Values)]
+	}
 	return result, nil
 }
 
@@ -140,7 +152,7 @@ func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
 // finalizeRow computes one output row. It reports false for a duplicate row.
 func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) bool {
 	h, panes := r.history, r.projection.Panes
-	if group := int(sources[0]); len(sources) == 1 && panes == 1 && !r.hasUndo(group) {
+	if group := int(sources[0]); len(sources) == 1 && panes == 1 && !r.hasHistograms && !r.hasUndo(group) {
 		isValid := true
 		h.visitSlots(r.steps.Start, r.stepStride, len(row), func(done, slot, length int) {
 			isValid = h.cells.finalize(row[done:done+length], group*h.ringSize+slot, r.stepStride, output) && isValid
@@ -148,11 +160,12 @@ func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) b
 		return isValid
 	}
 	merged := r.mergeSources(sources)
-	if _, canSlide := merged.(retractable); canSlide && panes > 2*r.stepStride {
+	if _, canSlide := merged.(retractable); canSlide && !r.hasHistograms && panes > 2*r.stepStride {
 		r.slideWindow(row, merged, output)
 		return true
 	}
-	return r.mergeWindows(merged).finalize(row, 0, 1, output)
+	r.lastRow = r.mergeWindows(merged)
+	return r.lastRow.finalize(row, 0, 1, output)
 }
 
 func (r *rowReader) hasUndo(group int) bool {

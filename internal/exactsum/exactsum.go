@@ -9,7 +9,8 @@
 // A zero sum is +0 whatever the signs of its terms, as in Prometheus. A NaN
 // result always has the bits of math.NaN().
 //
-// Sum is one accumulator. Vector is a flat array of accumulators.
+// Sum is one accumulator, Vector is a flat array of accumulators, and Histogram
+// accumulates native histograms.
 package exactsum
 
 import "math"

@@ -234,7 +234,7 @@ const (
 // Encode appends the elements with indexes in [from, to), unrounded. The
 // enclosing format carries the version and the number of elements.
 //
-//	element  = uvarint(count<<2 | form) body
+//	element  = uvarint(count<<2 + form) body
 //	body     = high | high low | wide | nothing       (forms 0 to 3)
 //	wide     = varint(NaNs) varint(+Infs) varint(-Infs) uvarint(first) uvarint(n) n*varint(digit)
 func (v *Vector) Encode(encoder *wire.Encoder, from, to int) {
@@ -242,17 +242,17 @@ func (v *Vector) Encode(encoder *wire.Encoder, from, to int) {
 		header := uint64(uint32(v.counts[index])) << formBits
 		switch high, low := v.high[index], v.low[index]; {
 		case math.IsNaN(high):
-			encoder.Uvarint(header | formWide)
+			encoder.Uvarint(header + formWide)
 			v.spills[int(low)].encode(encoder)
 		case low != 0:
-			encoder.Uvarint(header | formTwoWords)
+			encoder.Uvarint(header + formTwoWords)
 			encoder.Float64(high)
 			encoder.Float64(low)
 		case high != 0:
-			encoder.Uvarint(header | formOneWord)
+			encoder.Uvarint(header + formOneWord)
 			encoder.Float64(high)
 		default:
-			encoder.Uvarint(header | formZero)
+			encoder.Uvarint(header + formZero)
 		}
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 
 	"panedb/internal/cell"
 	"panedb/internal/errid"
@@ -21,7 +23,8 @@ import (
 //	assignment = partitions varint(barrier timeout, ns)
 //	error      = text(ID) text(message)                  (an empty ID, and no message, for none)
 //	failures   = uvarint(n) n*( uvarint(partition) error )
-//	matrix     = false | true steps uvarint(rows) rows*labels rows*steps*float64
+//	matrix     = false | true steps uvarint(rows) rows*labels rows*steps*float64 histograms
+//	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
 const protocolVersion = 1
 
 func newRequestEncoder() *wire.Encoder { return &wire.Encoder{Bytes: []byte{protocolVersion}} }
@@ -117,13 +120,14 @@ func decodeFailures(decoder *wire.Decoder) failures {
 	return result
 }
 
-// encodeMatrix appends a matrix of floats, which may be nil.
+// encodeMatrix appends a matrix, which may be nil.
 func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	if encoder.Bool(m != nil); m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
 		encodeList(encoder, m.Labels, (*wire.Encoder).Labels)
 		encoder.Bytes = slices.Grow(encoder.Bytes, 8*len(m.Values))
 		encoder.Float64s(m.Values)
+		encodeHistograms(encoder, m.Histograms)
 	}
 }
 
@@ -139,9 +143,40 @@ func decodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
 	}
 	m.Values = make([]float64, pointCount)
 	decoder.Float64s(m.Values)
+	m.Histograms = decodeHistograms(decoder, pointCount)
 	return m
 }
 
 func decodeLabelSets(decoder *wire.Decoder) []labels.Labels {
 	return decodeList(decoder, (*wire.Decoder).Labels)
+}
+
+// encodeHistograms appends nil, or the histograms that are parallel to some floats.
+func encodeHistograms(encoder *wire.Encoder, points []*histogram.FloatHistogram) {
+	encoder.Bool(points != nil)
+	for _, point := range points {
+		var data []byte
+		if point != nil {
+			message := prompb.FromFloatHistogram(0, point)
+			data, _ = message.Marshal() // The generated method has no failing path.
+		}
+		encoder.Blob(data)
+	}
+}
+
+func decodeHistograms(decoder *wire.Decoder, pointCount int) []*histogram.FloatHistogram {
+	if !decoder.Bool() {
+		return nil
+	}
+	points := make([]*histogram.FloatHistogram, pointCount)
+	for i := range points {
+		if data := decoder.Blob(); len(data) > 0 {
+			var message prompb.Histogram
+			if err := message.Unmarshal(data); err != nil {
+				decoder.Failf("histogram point: %v", err)
+			}
+			points[i] = message.ToFloatHistogram()
+		}
+	}
+	return points
 }

@@ -105,7 +105,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, partitio
 		return nil, err
 	}
 	defer release()
-	f.peers, f.timeout, f.isSerial = s.peers, s.config.UnavailableTimeout, class == classLarge
+	f.peers, f.outages, f.timeout, f.isSerial = s.peers, &s.outages, s.config.UnavailableTimeout, class == classLarge
 	f.preferLocal = class == classPinned && len(f.partitions) <= maxLocalPartitions
 	return f.run(ctx)
 }

@@ -41,6 +41,7 @@ type failures map[topology.PartitionID]error
 // accepted before, and accepting it cancels every attempt that overlaps it.
 type fanOut[Reply any] struct {
 	peers      *peers
+	outages    *outages
 	partitions []topology.PartitionID
 	// preferLocal picks a local replica over the leader.
 	preferLocal bool
@@ -110,24 +111,10 @@ func (f *fanOut[Reply]) run(ctx context.Context) (failures, error) {
 			}
 		case <-retry:
 		case <-ctx.Done():
-			return nil, f.explainCancellation(ctx.Err())
+			return nil, f.outages.explainDeadline(ctx.Err(), f.partitions)
 		}
 	}
 	return missing, nil
-}
-
-// explainCancellation names the failing partitions if the deadline has passed.
-func (f *fanOut[Reply]) explainCancellation(cause error) error {
-	failing := failures{}
-	for partition, state := range f.pending {
-		if state.cause != nil && len(state.tried) > 1 {
-			failing[partition] = state.cause
-		}
-	}
-	if len(failing) > 0 && errors.Is(cause, context.DeadlineExceeded) {
-		return failing.toError()
-	}
-	return cause
 }
 
 // startAttempts assigns every partition that has no responsive attempt. It
@@ -252,6 +239,7 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 		}
 		if cause == nil {
 			f.finishPartition(partition)
+			f.outages.recordSuccess(partition)
 			hasReply = true
 			continue
 		}
@@ -259,6 +247,7 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 		state.recordFailure(fmt.Errorf("node %d: %w", source.node, cause))
 		if len(state.tried) >= len(cluster.Partitions[partition].Replicas) {
 			state.retryAt = time.Now().Add(retryInterval)
+			state.failingSince = f.outages.recordFailure(partition, state.failingSince, state.cause)
 		}
 	}
 	if hasReply {

@@ -39,7 +39,7 @@ func newTestFanOut(t *testing.T, silentNode int, accepted *partitionList) *fanOu
 	view := topology.StaticView{Node: 1, Cluster: topology.NewStaticMap(addresses, 16, 3)}
 	f := &fanOut[partitionList]{
 		peers:   &peers{view: view, transport: transports[0], tasks: tasks, states: map[topology.NodeID]*peerState{}},
-		timeout: time.Minute,
+		outages: &outages{}, timeout: time.Minute,
 		accept: func(reply partitionList) error {
 			*accepted = append(*accepted, reply...)
 			return nil

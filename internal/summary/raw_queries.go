@@ -5,9 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/prompb"
 
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -126,8 +124,7 @@ func getSeriesSize(series Series) int {
 
 // encodeSeries appends one series.
 //
-//	series    = labels uvarint(n) n*varint(timestamp delta) n*float64 (false | true n*histogram)
-//	histogram = blob(remote-write 1.0 Histogram), empty for a float sample
+//	series = labels uvarint(n) n*varint(timestamp delta) n*float64 histograms
 func encodeSeries(encoder *wire.Encoder, series Series) {
 	encoder.Labels(series.Labels)
 	encoder.Count(len(series.Timestamps))
@@ -137,15 +134,7 @@ func encodeSeries(encoder *wire.Encoder, series Series) {
 		previous = timestamp
 	}
 	encoder.Float64s(series.Values)
-	encoder.Bool(series.Histograms != nil)
-	for _, value := range series.Histograms {
-		var data []byte
-		if value != nil {
-			message := prompb.FromFloatHistogram(0, value)
-			data, _ = message.Marshal() // The generated method has no failing path.
-		}
-		encoder.Blob(data)
-	}
+	encodeHistograms(encoder, series.Histograms)
 }
 
 func decodeSeries(decoder *wire.Decoder) Series {
@@ -157,18 +146,6 @@ func decodeSeries(decoder *wire.Decoder) Series {
 	}
 	series.Values = make([]float64, len(series.Timestamps))
 	decoder.Float64s(series.Values)
-	if !decoder.Bool() {
-		return series
-	}
-	series.Histograms = make([]*histogram.FloatHistogram, len(series.Timestamps))
-	for i := range series.Histograms {
-		if data := decoder.Blob(); len(data) > 0 {
-			var message prompb.Histogram
-			if err := message.Unmarshal(data); err != nil {
-				decoder.Failf("histogram sample: %v", err)
-			}
-			series.Histograms[i] = message.ToFloatHistogram()
-		}
-	}
+	series.Histograms = decodeHistograms(decoder, len(series.Timestamps))
 	return series
 }

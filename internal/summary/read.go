@@ -68,7 +68,7 @@ func (s *Service) waitRebuild(ctx context.Context, awaited *rebuild) (*matrix.Ma
 	case <-awaited.done:
 		return awaited.result, awaited.err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, s.outages.explainDeadline(ctx.Err(), awaited.need.partitions)
 	case <-s.tasks.ctx.Done():
 		return nil, errClosed
 	}
@@ -192,6 +192,11 @@ func concatenateParts(steps matrix.Steps, parts []*matrix.Matrix) *matrix.Matrix
 				row++
 			}
 			copy(result.Row(row)[offset:], part.Row(partRow))
+			for step := 0; part.Histograms != nil && step < part.Steps.Count; step++ {
+				if point := part.Histogram(partRow, step); point != nil {
+					result.SetHistogram(row, offset+step, point)
+				}
+			}
 		}
 	}
 	return result

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"testing"
@@ -225,4 +226,21 @@ func FuzzDecodeMessages(f *testing.F) {
 		decodeCellRequest(wire.NewDecoder(data))
 		decodeRawRequest(wire.NewDecoder(data))
 	})
+}
+
+func TestKnownOutageIsNamedAtTheDeadlineAndRefusedSooner(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.UnavailableTimeout = time.Hour })
+	c.setHook(func(context.Context, topology.PartitionID, topology.Epoch) error { return errReplicaDown })
+	node, partition := c.nodes[0], c.layout.PartitionOfInstance([]byte("host-07"))
+	reads := []Read{{Summary: compileSummary(t, `load{instance="host-07"}`), Steps: c.getLastSteps(3)}}
+	waitUntil(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		return errors.Is(node.Read(ctx, c.epoch, reads, ReadOptions{})[0].Err, ErrIncomplete)
+	})
+	node.outages.recordFailure(partition, time.Now().Add(-2*time.Hour), errReplicaDown)
+	require.ErrorIs(t, node.readAt(c.epoch, reads[0]).Err, ErrIncomplete)
+	c.setHook(nil)
+	requireConstant(t, node.readAt(c.epoch, reads[0]), 3, 7)
+	require.Equal(t, context.DeadlineExceeded, node.outages.explainDeadline(context.DeadlineExceeded, nil))
 }

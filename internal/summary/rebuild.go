@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -136,6 +137,9 @@ func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start
 	} else {
 		finalizeStart := time.Now()
 		finished.result, finished.err = finished.finalize(result.Table)
+		if errors.Is(finished.err, cell.ErrIrregularHistograms) {
+			finished.err = operator.ErrNeedsRawSamples.Errorf("%w", finished.err)
+		}
 		result.CPU += time.Since(finalizeStart)
 		s.usage.recordRebuild(finished.gap, result, time.Since(start))
 		summary, _ := finished.getSource()

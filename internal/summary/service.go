@@ -14,6 +14,7 @@ type Service struct {
 	metrics *metrics
 	tasks   *taskGroup
 	peers   *peers
+	outages outages
 	// A node holds a gather slot while it waits for serve slots on other nodes,
 	// so the two kinds are separate to exclude a deadlock.
 	gatherSlots, serveSlots slots
