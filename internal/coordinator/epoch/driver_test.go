@@ -138,6 +138,19 @@ func TestPausedCoordinatorBlamesNoNode(t *testing.T) {
 	require.Equal(t, uint64(1), s.state.Catalog.Version)
 }
 
+func TestWaitsAreReportedOnlyForGroupsThatStayLeaderless(t *testing.T) {
+	s := newScenario(t)
+	s.isSilent[3] = true
+	waiting := GroupReport{Group: 3, WaitingFor: []topology.NodeID{3}}
+	s.driver.receiveGroup(1, waiting, s.now)
+	require.Empty(t, s.driver.GetHealth(s.now).Groups[3].WaitingFor)
+	s.wait(4_000)
+	s.driver.receiveGroup(1, waiting, s.now)
+	require.Equal(t, GroupHealth{WaitingFor: waiting.WaitingFor}, s.driver.GetHealth(s.now).Groups[3])
+	s.driver.receiveGroup(2, GroupReport{Group: 3, IsLeader: true}, s.now)
+	require.Equal(t, GroupHealth{Leader: 2}, s.driver.GetHealth(s.now).Groups[3])
+}
+
 func TestAgentIgnoresADeposedCoordinator(t *testing.T) {
 	var agent Agent
 	require.True(t, agent.Receive(Directive{Term: 5, Round: 2, Advance: topology.Epoch{Number: 9}}, 1_000))

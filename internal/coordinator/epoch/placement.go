@@ -43,7 +43,8 @@ type placementState struct {
 
 func (d *Driver) receiveGroup(node topology.NodeID, report GroupReport, now int64) {
 	group := &d.groups[report.Group]
-	if len(report.WaitingFor) > 0 {
+	// During an election the followers wait for the old leader, which needs no operator.
+	if report.IsLeader || d.getLeader(report.Group, now) == 0 {
 		group.waitingFor, group.waitingAt = report.WaitingFor, now
 	}
 	if group.barrier = max(group.barrier, report.Barrier); group.barrier >= d.opened.Number {
