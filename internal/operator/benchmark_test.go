@@ -161,8 +161,8 @@ func (p *partitionBenchmark) listSummaries(b *testing.B, classes ...querymix.Cla
 		plan, err := compiler.Compile(panel.Text, compiler.Options{})
 		require.NoError(b, err)
 		for _, summary := range plan.ListSummaries() {
-			if candidates := compiler.Candidates(summary); summary.Merge != cell.Rows && len(candidates) > 0 {
-				summary = slices.MinFunc(candidates, func(a, b compiler.Summary) int { return cmp.Compare(len(a.Local), len(b.Local)) })
+			if candidates := compiler.Candidates(summary); summary.Merge != cell.Rows {
+				summary = candidates[len(candidates)-1]
 			}
 			summaries[summary.String()] = summary
 		}

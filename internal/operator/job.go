@@ -105,7 +105,12 @@ func (j *job) checkMemory(a *accumulator) error {
 	}
 	a.measuredBytes += growth
 	own, total, nodeLimit := j.bytes.Add(growth), j.call.tableBytes.Add(growth), j.call.config.MemoryLimit
-	if limit := j.request.MaxBytes; limit > 0 && own > limit {
+	// Accumulators may hold the same groups, but never the same rows.
+	resultBytes := a.measuredBytes
+	if j.spec.Merge == cell.Rows {
+		resultBytes = own
+	}
+	if limit := j.request.MaxBytes; limit > 0 && resultBytes > limit {
 		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.summary, limit)
 	}
 	if own > nodeLimit || total > nodeLimit && own > smallTableBytes && j.call.priority != PriorityAdvance {

@@ -152,6 +152,8 @@ func (s *scanner) visitSeries(row int, samples *store.Samples) {
 		case len(c.isNeeded) > 0 && !c.isNeeded[row]:
 		case c.isUnrounded:
 			c.kernel.EvaluateUnrounded(&s.series, c.points.Row(row), &c.residuals, row*c.points.StepCount)
+		case c.points.StepCount == 1:
+			c.points.Values[row] = c.kernel.EvaluateStep(&s.series)
 		default:
 			c.kernel.Evaluate(&s.series, c.points.Row(row))
 		}

@@ -29,6 +29,14 @@ func decodeKey(key, inversion int64) float64 {
 	return math.Float64frombits(uint64(key ^ (key>>63)&math.MaxInt64))
 }
 
+func findLargestKey(values []float64, inversion int64) int64 {
+	largest, done := reduceKeyVectors(values, inversion)
+	for _, value := range values[done:] {
+		largest = max(largest, encodeKey(value, inversion))
+	}
+	return largest
+}
+
 // evaluateExtremes splits each window at a pivot. The part before the pivot is
 // read from an array of suffix maxima, and the part after it is a running
 // maximum, so each sample is visited at most twice whatever the width.
@@ -36,6 +44,10 @@ func (k *Kernel) evaluateExtremes(values, output []float64) {
 	var inversion int64
 	if k.spec.Function == Minimum {
 		inversion = -1
+	}
+	if len(output) == 1 && k.from[0] < k.to[0] {
+		output[0] = decodeKey(findLargestKey(values[k.from[0]:k.to[0]], inversion), inversion)
+		return
 	}
 	k.scratch = resize(k.scratch, len(values))
 	suffixes := k.scratch

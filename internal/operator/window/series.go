@@ -66,7 +66,7 @@ func (s *Series) findResets() {
 // findDecrease returns the index of the first value that is below its
 // predecessor, or len(values).
 func findDecrease(values []float64) int {
-	for i := 1; i < len(values); i++ {
+	for i := skipNonDecreasing(values); i < len(values); i++ {
 		if values[i] < values[i-1] {
 			return i
 		}

@@ -66,6 +66,8 @@ func LookUpFunction(name string) (function Function, found bool) {
 // KeepsName reports whether results keep their metric name.
 func (f Function) KeepsName() bool { return f == Instant || f == First || f == Last }
 
+func (f Function) isExtrapolated() bool { return f >= Rate && f <= Delta }
+
 // Spec is a function and its window. At time t the window is
 // (t-Offset-Width, t-Offset], in milliseconds.
 type Spec struct {
@@ -93,12 +95,16 @@ type Kernel struct {
 	extrapolation extrapolation
 
 	scratch []int64
+	point   [1]float64
 }
 
 // Reset sets the function and the steps, and forgets every token.
 func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
 	k.spec, k.steps, k.token = spec, steps, 0
 	k.from, k.to = resize(k.from, steps.Count), resize(k.to, steps.Count)
+	if spec.Function.isExtrapolated() {
+		k.extrapolation.reset(spec, steps.Count)
+	}
 }
 
 // resize returns a slice of the given length with undefined content.
@@ -148,17 +154,18 @@ func (k *Kernel) VisitWindows(series *Series, visit func(step int, values []floa
 
 func (k *Kernel) locateWindows(input *samples) {
 	if input.token == 0 || input.token != k.token {
-		k.token = input.token
-		k.computeBounds(input.timestamps)
+		k.computeBounds(input)
 	}
 }
 
-func (k *Kernel) computeBounds(timestamps []int64) {
+func (k *Kernel) computeBounds(input *samples) {
+	timestamps := input.timestamps
+	k.token = input.token
 	firstEnd := k.steps.Start - k.spec.Offset
 	countThrough(k.from, timestamps, firstEnd-k.spec.Width, k.steps.Interval)
 	countThrough(k.to, timestamps, firstEnd, k.steps.Interval)
-	if function := k.spec.Function; function >= Rate && function <= Delta {
-		k.computeExtrapolation(timestamps)
+	if k.spec.Function.isExtrapolated() {
+		k.computeFactors(timestamps, k.computeFactorVectors(timestamps))
 	}
 }
 

@@ -1,0 +1,67 @@
+package window
+
+import (
+	"golang.org/x/sys/cpu"
+
+	"panedb/internal/matrix"
+)
+
+// These functions process a prefix of their input with AVX-512, and return where
+// the portable code continues. They round exactly as that code does.
+
+// useVectors is a variable so that tests can compare both implementations.
+var useVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
+
+// computeFactorVectors is computeFactors for whole vectors of steps.
+func (k *Kernel) computeFactorVectors(timestamps []int64) int {
+	stepCount := len(k.from) &^ (laneCount - 1)
+	if !useVectors || stepCount == 0 {
+		return 0
+	}
+	var ends [laneCount]int64
+	for lane := range ends {
+		ends[lane] = k.steps.Time(lane) - k.spec.Offset
+	}
+	constants := [...]float64{1000, gapTolerance, 0.5}
+	computeFactorsAVX512(k, timestamps, stepCount, &ends, laneCount*k.steps.Interval, k.spec.Width, &constants)
+	return stepCount
+}
+
+// extrapolateVectors is extrapolateSteps for whole vectors of steps.
+func (k *Kernel) extrapolateVectors(values, output []float64) int {
+	stepCount := len(output) &^ (laneCount - 1)
+	if !useVectors || stepCount == 0 {
+		return 0
+	}
+	extrapolateAVX512(k, values, stepCount, &output[0], zeroMargin, matrix.AbsentBits)
+	return stepCount
+}
+
+// skipNonDecreasing returns a positive index before which no value decreases.
+func skipNonDecreasing(values []float64) int {
+	if !useVectors || len(values) < 2 {
+		return 1
+	}
+	return findDecreaseAVX512(values)
+}
+
+// reduceKeyVectors returns the largest key of the first done values.
+func reduceKeyVectors(values []float64, inversion int64) (largest int64, done int) {
+	done = len(values) &^ (laneCount - 1)
+	if !useVectors || done == 0 {
+		return nanKey, 0
+	}
+	return reduceKeysAVX512(values[:done], inversion), done
+}
+
+//go:noescape
+func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[laneCount]int64, stride, width int64, constants *[3]float64)
+
+//go:noescape
+func extrapolateAVX512(k *Kernel, values []float64, stepCount int, output *float64, margin float64, absentBits uint64)
+
+//go:noescape
+func findDecreaseAVX512(values []float64) int
+
+//go:noescape
+func reduceKeysAVX512(values []float64, inversion int64) int64

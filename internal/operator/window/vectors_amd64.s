@@ -1,0 +1,211 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define EXTRAPOLATION(field) (Kernel_extrapolation+field)
+
+// LOAD_BOUNDS sets Y0 to the first and Y1 to the last sample index of the 8 steps
+// from CX on, and K1 to the steps with two samples or more. R8 and R9 point to
+// Kernel.from and Kernel.to, and every element of Y31 is -1.
+#define LOAD_BOUNDS \
+	VMOVDQU32 (R8)(CX*4), Y0; \
+	VPADDD    (R9)(CX*4), Y31, Y1; \
+	VPCMPGTD  Y0, Y1, K1
+
+// LOAD_SAMPLES sets the lanes K1 of result to the elements of the array at SI, of
+// length DX, whose ascending indexes are in the register indexes. The indexes are
+// also in memory, at bounds, plus bias. If they span under 16 elements, two masked
+// loads and a permutation replace the gather, which takes four times as long.
+#define LOAD_SAMPLES(bounds, bias, indexes, result, gather, done) \
+	MOVLQSX      (bounds)(CX*4), AX; \
+	MOVLQSX      28(bounds)(CX*4), BX; \
+	SUBQ         AX, BX; \
+	CMPQ         BX, $16; \
+	JGE          gather; \
+	SUBQ         $bias, AX; \
+	JLT          gather; \
+	MOVQ         DX, BX; \
+	SUBQ         AX, BX; \
+	MOVQ         $16, R14; \
+	CMPQ         BX, R14; \
+	CMOVQGT      R14, BX; \
+	MOVQ         $-1, R14; \
+	BZHIQ        BX, R14, BX; \
+	KMOVW        BX, K2; \
+	KSHIFTRW     $8, K2, K3; \
+	VPBROADCASTD AX, Y4; \
+	VPSUBD       Y4, indexes, Y4; \
+	VPMOVZXDQ    Y4, Z4; \
+	VMOVDQU64.Z  (SI)(AX*8), K2, result; \
+	VMOVDQU64.Z  64(SI)(AX*8), K3, Z5; \
+	VPERMT2Q     Z5, Z4, result; \
+	JMP          done; \
+gather: \
+	KMOVB        K1, K2; \
+	VPXORQ       result, result, result; \
+	VPGATHERDQ   (SI)(indexes*8), K2, result; \
+done:
+
+// func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[8]int64, stride, width int64, constants *[3]float64)
+TEXT ·computeFactorsAVX512(SB), NOSPLIT, $0-72
+	MOVQ         k+0(FP), DI
+	MOVQ         timestamps_base+8(FP), SI
+	MOVQ         timestamps_len+16(FP), DX
+	MOVQ         Kernel_from(DI), R8
+	MOVQ         Kernel_to(DI), R9
+	MOVQ         EXTRAPOLATION(extrapolation_sampled)(DI), R10
+	MOVQ         EXTRAPOLATION(extrapolation_toStart)(DI), R11
+	MOVQ         EXTRAPOLATION(extrapolation_toEnd)(DI), R12
+	MOVQ         EXTRAPOLATION(extrapolation_factor)(DI), R13
+	VBROADCASTSD EXTRAPOLATION(extrapolation_divisor)(DI), Z16
+	MOVQ         ends+40(FP), AX
+	VMOVDQU64    (AX), Z17
+	MOVQ         stride+48(FP), AX
+	VPBROADCASTQ AX, Z18
+	MOVQ         width+56(FP), AX
+	VPBROADCASTQ AX, Z19
+	MOVQ         constants+64(FP), AX
+	VBROADCASTSD (AX), Z20              // milliseconds per second
+	VBROADCASTSD 8(AX), Z21             // gapTolerance
+	VBROADCASTSD 16(AX), Z22            // one half
+	VPTERNLOGD   $0xff, Y31, Y31, Y31
+	XORQ         CX, CX
+
+loop:
+	LOAD_BOUNDS
+	LOAD_SAMPLES(R8, 0, Y0, Z2, gatherFirst, haveFirst)
+	LOAD_SAMPLES(R9, 1, Y1, Z3, gatherLast, haveLast)
+	VPSUBQ    Z2, Z3, Z6
+	VCVTQQ2PD Z6, Z6
+	VDIVPD    Z20, Z6, Z6       // sampled
+	VPSUBD    Y0, Y1, Y7
+	VCVTDQ2PD Y7, Z7
+	VDIVPD    Z7, Z6, Z7        // mean gap
+	VPSUBQ    Z17, Z2, Z8
+	VPADDQ    Z19, Z8, Z8
+	VCVTQQ2PD Z8, Z8
+	VDIVPD    Z20, Z8, Z8       // toStart
+	VPSUBQ    Z3, Z17, Z9
+	VCVTQQ2PD Z9, Z9
+	VDIVPD    Z20, Z9, Z9       // toEnd
+	VMULPD    Z21, Z7, Z10
+	VCMPPD    $0x1d, Z10, Z8, K2 // toStart >= tolerated gap
+	VCMPPD    $0x1d, Z10, Z9, K3
+	VMULPD    Z22, Z7, K2, Z8
+	VMULPD    Z22, Z7, K3, Z9
+	VADDPD    Z8, Z6, Z10
+	VADDPD    Z9, Z10, Z10
+	VDIVPD    Z6, Z10, Z10
+	VDIVPD    Z16, Z10, Z10
+	VMOVUPD   Z6, (R10)(CX*8)
+	VMOVUPD   Z8, (R11)(CX*8)
+	VMOVUPD   Z9, (R12)(CX*8)
+	VMOVUPD   Z10, (R13)(CX*8)
+	VPADDQ    Z18, Z17, Z17
+	ADDQ      $8, CX
+	CMPQ      CX, stepCount+32(FP)
+	JLT       loop
+	VZEROUPPER
+	RET
+
+// func extrapolateAVX512(k *Kernel, values []float64, stepCount int, output *float64, margin float64, absentBits uint64)
+TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-64
+	MOVQ         k+0(FP), DI
+	MOVQ         values_base+8(FP), SI
+	MOVQ         values_len+16(FP), DX
+	MOVQ         Kernel_from(DI), R8
+	MOVQ         Kernel_to(DI), R9
+	MOVQ         EXTRAPOLATION(extrapolation_sampled)(DI), R10
+	MOVQ         EXTRAPOLATION(extrapolation_toStart)(DI), R11
+	MOVQ         EXTRAPOLATION(extrapolation_nearZero)(DI), R12
+	MOVQ         EXTRAPOLATION(extrapolation_factor)(DI), R13
+	MOVQ         output+40(FP), DI
+	VBROADCASTSD margin+48(FP), Z16
+	MOVQ         absentBits+56(FP), AX
+	VPBROADCASTQ AX, Z17
+	VPXORQ       Z18, Z18, Z18
+	VPTERNLOGD   $0xff, Y31, Y31, Y31
+	XORQ         CX, CX
+
+loop:
+	LOAD_BOUNDS
+	LOAD_SAMPLES(R8, 0, Y0, Z2, gatherFirst, haveFirst)
+	LOAD_SAMPLES(R9, 1, Y1, Z3, gatherLast, haveLast)
+	VSUBPD  Z2, Z3, Z3                 // increase
+	VMOVAPD Z17, Z6
+	VMULPD  (R13)(CX*8), Z3, K1, Z6
+	VMOVUPD Z6, (DI)(CX*8)
+	VMULPD  (R10)(CX*8), Z2, Z2        // first * sampled
+	VMULPD  (R11)(CX*8), Z16, Z7
+	VMULPD  Z7, Z3, Z7                 // increase * toStart * margin
+	VCMPPD  $0x12, Z7, Z2, K1, K2      // <=
+	VCMPPD  $0x1e, Z18, Z3, K2, K2     // increase > 0
+	KMOVB   K2, (R12)
+	INCQ    R12
+	ADDQ    $8, CX
+	CMPQ    CX, stepCount+32(FP)
+	JLT     loop
+	VZEROUPPER
+	RET
+
+// func findDecreaseAVX512(values []float64) int
+TEXT ·findDecreaseAVX512(SB), NOSPLIT, $0-32
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), DX
+	MOVQ $1, CX
+	LEAQ -8(DX), DI
+
+loop:
+	CMPQ     CX, DI
+	JGT      tail
+	VMOVUPD  (SI)(CX*8), Z0
+	VCMPPD   $0x11, -8(SI)(CX*8), Z0, K1 // value < predecessor
+	KORTESTB K1, K1
+	JNE      found
+	ADDQ     $8, CX
+	JMP      loop
+
+tail:
+	MOVQ      DX, BX
+	SUBQ      CX, BX
+	MOVQ      $-1, AX
+	BZHIQ     BX, AX, AX
+	KMOVB     AX, K2
+	VMOVUPD.Z (SI)(CX*8), K2, Z0
+	VMOVUPD.Z -8(SI)(CX*8), K2, Z1
+	VCMPPD    $0x11, Z1, Z0, K1
+	KORTESTB  K1, K1
+	CMOVQEQ   DX, CX
+
+found:
+	MOVQ CX, ret+24(FP)
+	VZEROUPPER
+	RET
+
+// func reduceKeysAVX512(values []float64, inversion int64) int64
+TEXT ·reduceKeysAVX512(SB), NOSPLIT, $0-40
+	MOVQ         values_base+0(FP), SI
+	MOVQ         values_len+8(FP), DX
+	MOVQ         inversion+24(FP), AX
+	VPBROADCASTQ AX, Z1
+	MOVQ         $const_nanKey, AX
+	VPBROADCASTQ AX, Z0
+
+loop:
+	VMOVUPD    (SI), Z2
+	VCMPPD     $7, Z2, Z2, K1   // not NaN
+	VPSRAQ     $63, Z2, Z3
+	VPSRLQ     $1, Z3, Z3
+	VPTERNLOGQ $0x96, Z1, Z3, Z2 // exclusive or of all three
+	VPMAXSQ    Z2, Z0, K1, Z0
+	ADDQ       $64, SI
+	SUBQ       $8, DX
+	JGT        loop
+	VALIGNQ    $4, Z0, Z0, Z1
+	VPMAXSQ    Z1, Z0, Z0
+	VALIGNQ    $2, Z0, Z0, Z1
+	VPMAXSQ    Z1, Z0, Z0
+	VALIGNQ    $1, Z0, Z0, Z1
+	VPMAXSQ    Z1, Z0, Z0
+	VMOVQ      X0, ret+32(FP)
+	VZEROUPPER
+	RET

@@ -1,0 +1,14 @@
+//go:build !amd64
+
+package window
+
+// These functions process a prefix of their input with vector instructions, and
+// return where the portable code continues. See vectors_amd64.go.
+
+func (k *Kernel) computeFactorVectors([]int64) int { return 0 }
+
+func (k *Kernel) extrapolateVectors(_, _ []float64) int { return 0 }
+
+func skipNonDecreasing([]float64) int { return 1 }
+
+func reduceKeyVectors([]float64, int64) (largest int64, done int) { return nanKey, 0 }
