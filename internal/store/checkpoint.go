@@ -36,10 +36,11 @@ type checkpointState struct {
 func (w *writerState) getActiveSeries() int { return max(w.head.seriesCount, w.previousSeriesCount) }
 
 // exceedsLimits reports whether the head or the memtable is factor times full.
-func (s *Store) exceedsLimits(factor int) bool {
+// A head below minBytes is never full.
+func (s *Store) exceedsLimits(factor, minBytes int) bool {
 	w := &s.writer
 	size, seriesCount := w.head.getSize(), w.getActiveSeries()
-	return int(w.nextID-w.memtable.firstID) >= factor*maxMemtableSeries || (size >= factor*s.options.MinHeadBytes &&
+	return int(w.nextID-w.memtable.firstID) >= factor*maxMemtableSeries || (size >= minBytes &&
 		(8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || size >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)))
 }
 
@@ -52,7 +53,7 @@ func (s *Store) publishLoad() {
 	if count := int64(w.getActiveSeries()); count != s.activeSeries.Load() {
 		s.activeSeries.Store(count)
 	}
-	if overloaded := s.exceedsLimits(2); overloaded != s.overloaded.Load() {
+	if overloaded := s.exceedsLimits(2, 8*s.options.MinHeadBytes); overloaded != s.overloaded.Load() {
 		s.overloaded.Store(overloaded)
 	}
 }
@@ -61,9 +62,6 @@ func (s *Store) publishLoad() {
 // The caller should then refuse or delay new writes before they enter the log.
 func (s *Store) Overloaded() bool {
 	current := s.current.Load()
-	if len(current.heads) == 1 && len(current.memtables) == 1 {
-		return false
-	}
 	return s.overloaded.Load() || len(current.heads) > 3 || len(current.memtables) > 3
 }
 
@@ -71,7 +69,7 @@ func (s *Store) Overloaded() bool {
 func (s *Store) NeedsCheckpoint() bool {
 	s.refreshWriterView()
 	w := &s.writer
-	if s.exceedsLimits(1) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
+	if s.exceedsLimits(1, s.options.MinHeadBytes) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
 	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {

@@ -67,6 +67,23 @@ func (s *Store) ProducerOf(id SeriesID) ProducerID {
 	return 0
 }
 
+// FindProducers sets producers[i] to ProducerOf(ids[i]), overlapping the cache misses.
+func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
+	// dense holds the producers from firstID on, of the last segment without gaps.
+	var dense []ProducerID
+	var firstID SeriesID
+	for index, id := range ids {
+		if offset := uint(id - firstID); offset < uint(len(dense)) {
+			producers[index] = dense[offset]
+			continue
+		}
+		producers[index] = s.ProducerOf(id)
+		if part, isSegment := s.writer.view.findIndexPart(id).(*segment); isSegment && part.ranks == nil {
+			dense, firstID = part.producers, part.firstID
+		}
+	}
+}
+
 // Resolve sets ids[i] to the series with hashes[i], or to NoSeries. It predicts
 // consecutive IDs and overlaps cache misses, so pass whole batches.
 func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {

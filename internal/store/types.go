@@ -3,9 +3,9 @@
 // # Contract
 //
 // One goroutine at a time calls the writer methods: CreateSeries, the Append
-// methods, ProducerOf, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint,
-// Checkpoint and Close. Every other method is safe for concurrent use and does
-// not block the writer for longer than an index lookup.
+// methods, ProducerOf, FindProducers, SetRetentionCutoff, ApplyBarrier,
+// NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent
+// use and does not block the writer for longer than an index lookup.
 //
 // Series IDs, outcomes and the samples visible at an epoch depend only on the
 // sequence of writer calls. They do not depend on when checkpoints, compactions
