@@ -95,7 +95,9 @@ func TestIntegersRoundTrip(t *testing.T) {
 			}
 		}
 		for range random.IntN(3) {
-			accumulate(values)
+			for index := 1; index < len(values); index++ {
+				values[index] += values[index-1]
+			}
 		}
 		frame, rest := NextFrame(new(Encoder).AppendIntegers(nil, values))
 		decoded := make([]int64, frame.Count)

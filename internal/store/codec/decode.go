@@ -3,165 +3,124 @@ package codec
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"unsafe"
 )
 
 // DecodeIntegers sets output to the first len(output) elements of the frame.
 func (f Frame) DecodeIntegers(output []int64) error {
-	_, _, err := f.decodeIntegers(output)
+	_, err := f.decode(output, false)
 	return err
 }
 
 // DecodeFloats sets output to the first len(output) elements of the frame.
 // mayHaveNaN is false only if none of them is a NaN.
 func (f Frame) DecodeFloats(output []float64) (mayHaveNaN bool, err error) {
-	// The integers are decoded into output and converted in place.
-	integers := unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(output))), len(output))
-	scale, exceptions, err := f.decodeIntegers(integers)
-	switch {
-	case err != nil:
-		return false, err
-	case scale == 0:
-		for index, integer := range integers {
-			output[index] = float64(integer)
-		}
-	case scale < len(powersOfTen):
-		power := powersOfTen[scale]
-		for index, integer := range integers {
-			output[index] = float64(integer) / power
-		}
-	case scale == scaleBits:
-		for _, value := range output {
-			if value != value {
-				return true, nil
-			}
-		}
-	default:
+	return f.decode(unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(output))), len(output)), true)
+}
+
+// decode fills output with integers, or with the bits of floats.
+func (f Frame) decode(output []int64, asFloats bool) (mayHaveNaN bool, err error) {
+	body := f.body
+	flags, position, scale := body[0], 1, 0
+	var job unpackJob
+	job.order = int(flags & orderMask)
+	if job.order == orderOpaque || job.order > f.Count || len(output) > f.Count || len(body) < 2+int(flags>>2&1+flags>>3&1+flags>>4&1) {
 		return false, ErrMalformed
 	}
-	for ; len(exceptions) >= 9; exceptions = exceptions[9:] {
-		if index := int(exceptions[0]); index < len(output) {
-			output[index] = math.Float64frombits(binary.LittleEndian.Uint64(exceptions[1:]))
-			mayHaveNaN = mayHaveNaN || math.IsNaN(output[index])
+	if flags&flagScale != 0 {
+		scale, position = int(body[position]), position+1
+	}
+	if flags&flagShift != 0 {
+		job.shift, position = uint64(body[position]&63), position+1
+	}
+	if flags&flagWidth != 0 {
+		job.width, position = uint64(body[position]), position+1
+	}
+	if asFloats && scale < len(powersOfTen) {
+		job.divisor = powersOfTen[scale]
+	}
+	if job.order >= 1 {
+		if job.value, position = readVarint(body, position); len(output) > 0 {
+			output[0] = convertInteger(job.value, job.divisor)
+		}
+	}
+	if job.order == 2 {
+		job.delta, position = readVarint(body, position)
+		if job.value += job.delta; len(output) > 1 {
+			output[1] = convertInteger(job.value, job.divisor)
+		}
+	}
+	job.base, position = readVarint(body, position)
+	end := position + ((f.Count-job.order)*int(job.width)+7)/8
+	if end > len(body) || (job.width > maxLoadWidth && job.width != 64) {
+		return false, ErrMalformed
+	}
+	job.output, job.packed = output[min(job.order, len(output)):], body[position:end]
+	if flags&flagPatches != 0 {
+		end = unpackPatched(&job, body, end)
+	} else {
+		unpack(&job)
+	}
+	if end == len(body) && scale < len(powersOfTen) {
+		return false, nil
+	}
+	return applyExceptions(output, body, end, scale)
+}
+
+// unpackPatched runs job with the patches at position, and returns the position after them.
+func unpackPatched(job *unpackJob, body []byte, position int) int {
+	unpack(&unpackJob{output: job.output, packed: job.packed, width: job.width, shift: job.shift, base: job.base})
+	position = applyPatches(job.output, body, position, job.shift)
+	job.packed = unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(job.output))), 8*cap(job.output))[:8*len(job.output)]
+	job.width, job.shift, job.base = 64, 0, 0
+	unpack(job)
+	return position
+}
+
+// applyExceptions finishes a frame that has exceptions at position or holds bit patterns.
+func applyExceptions(output []int64, body []byte, position, scale int) (mayHaveNaN bool, err error) {
+	if scale == scaleBits && position == len(body) {
+		for _, pattern := range output {
+			mayHaveNaN = mayHaveNaN || math.IsNaN(math.Float64frombits(uint64(pattern)))
+		}
+		return mayHaveNaN, nil
+	}
+	if scale >= len(powersOfTen) || body[0]&flagExceptions == 0 || position >= len(body) || position+1+9*int(body[position]) != len(body) {
+		return false, ErrMalformed
+	}
+	for exceptions := body[position+1:]; len(exceptions) > 0; exceptions = exceptions[9:] {
+		if index, pattern := int(exceptions[0]), binary.LittleEndian.Uint64(exceptions[1:]); index < len(output) {
+			output[index] = int64(pattern)
+			mayHaveNaN = mayHaveNaN || math.IsNaN(math.Float64frombits(pattern))
 		}
 	}
 	return mayHaveNaN, nil
 }
 
-// decodeIntegers fills output and returns the scale and the exception records.
-func (f Frame) decodeIntegers(output []int64) (scale int, exceptions []byte, err error) {
-	body := f.body
-	flags, position := body[0], 1
-	order := int(flags & orderMask)
-	if order == orderOpaque || order > f.Count || len(output) > f.Count || len(body) < 2+int(flags>>2&1+flags>>3&1+flags>>4&1) {
-		return 0, nil, ErrMalformed
-	}
-	var shift, width uint
-	if flags&flagScale != 0 {
-		scale, position = int(body[position]), position+1
-	}
-	if flags&flagShift != 0 {
-		shift, position = uint(body[position]), position+1
-	}
-	if flags&flagWidth != 0 {
-		width, position = uint(body[position]), position+1
-	}
-	for index := range order {
-		var initial int64
-		if initial, position = readVarint(body, position); index < len(output) {
-			output[index] = initial
-		}
-	}
-	base, position := readVarint(body, position)
-	packedEnd := position + ((f.Count-order)*int(width)+7)/8
-	if packedEnd > len(body) || (width > maxLoadWidth && width != 64) {
-		return 0, nil, ErrMalformed
-	}
-	residuals := output[min(order, len(output)):]
-	if order == 1 && flags&flagPatches == 0 && len(output) > 0 {
-		unpackSums(residuals, padPacked(body, position, packedEnd), width, shift, base, output[0])
-		position = packedEnd
-	} else {
-		unpack(residuals, padPacked(body, position, packedEnd), width, shift, base)
-		if position = packedEnd; flags&flagPatches != 0 {
-			position = applyPatches(residuals, body, position, shift)
-		}
-		for level := min(order, len(output)) - 1; level >= 0; level-- {
-			accumulate(output[level:])
-		}
-	}
-	if flags&flagExceptions != 0 && position < len(body) {
-		exceptions = body[position+1:]
-		position += 1 + 9*int(body[position])
-	}
-	if position != len(body) {
-		return 0, nil, ErrMalformed
-	}
-	return scale, exceptions, nil
-}
-
 // readVarint returns the varint at position and the position after it, which is
-// beyond len(data) if the varint is truncated.
+// beyond len(data) if the varint is truncated. Up to 8 bytes are decoded without a
+// branch on the length, which differs unpredictably between series.
 func readVarint(data []byte, position int) (int64, int) {
-	var value uint64
-	for shift := uint(0); position < len(data); shift += 7 {
-		next := data[position]
-		value |= uint64(next&0x7f) << (shift & 63)
-		if position++; next < 0x80 {
-			return int64(value>>1) ^ -int64(value&1), position
+	if position+8 <= cap(data) {
+		word := binary.LittleEndian.Uint64(data[position : position+8])
+		if stops := ^word & 0x8080808080808080; stops != 0 {
+			word &= stops ^ (stops - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
+			return int64(word>>1) ^ -int64(word&1), position + (bits.TrailingZeros64(stops)+1)/8
 		}
 	}
-	return 0, len(data) + 1
-}
-
-// padPacked returns a pointer to body[start:end] followed by 8 readable bytes.
-func padPacked(body []byte, start, end int) unsafe.Pointer {
-	if end+8 <= cap(body) {
-		return unsafe.Pointer(&body[start : end+8][0])
+	value, size := binary.Varint(data[min(position, len(data)):])
+	if size <= 0 {
+		return 0, len(data) + 1
 	}
-	padded := make([]byte, end-start+8)
-	copy(padded, body[start:end])
-	return unsafe.Pointer(&padded[0])
-}
-
-func loadBits(packed unsafe.Pointer, offset uint) uint64 {
-	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(packed, offset>>3))[:]) >> (offset & 7)
-}
-
-func unpack(output []int64, packed unsafe.Pointer, width, shift uint, base int64) {
-	if width == 0 {
-		for index := range output {
-			output[index] = base
-		}
-		return
-	}
-	mask, step, offset := uint64(1)<<width-1, int64(1)<<(shift&63), uint(0)
-	for index := range output {
-		output[index] = base + int64(loadBits(packed, offset)&mask)*step
-		offset += width
-	}
-}
-
-// unpackSums is unpack followed by accumulate, starting from sum.
-func unpackSums(output []int64, packed unsafe.Pointer, width, shift uint, base, sum int64) {
-	mask, step, offset := uint64(1)<<width-1, int64(1)<<(shift&63), uint(0)
-	for index := range output {
-		sum += base + int64(loadBits(packed, offset)&mask)*step
-		output[index] = sum
-		offset += width
-	}
-}
-
-func accumulate(values []int64) {
-	var sum int64
-	for index, value := range values {
-		sum += value
-		values[index] = sum
-	}
+	return value, position + size
 }
 
 // applyPatches applies the patches at position and returns the position after them.
-func applyPatches(residuals []int64, body []byte, position int, shift uint) int {
+func applyPatches(residuals []int64, body []byte, position int, shift uint64) int {
 	if position >= len(body) {
 		return len(body) + 1
 	}

@@ -15,11 +15,12 @@ const maxScaledInteger = 1 << 50
 
 // Encoder holds the buffers for encoding. The zero value is ready to use.
 type Encoder struct {
-	integers   [MaxFrameLength]int64
-	residuals  [MaxFrameLength]int64
-	exceptions []byte
-	patches    []byte
-	body       [maxBodySize]byte
+	integers [MaxFrameLength]int64
+	// differences holds the first and second differences of a frame.
+	differences [2][MaxFrameLength]int64
+	exceptions  []byte
+	patches     []byte
+	body        [maxBodySize]byte
 }
 
 // AppendIntegers appends values as a sequence of frames.
@@ -46,11 +47,7 @@ func (e *Encoder) AppendFloats(output []byte, values []float64) []byte {
 
 // convertFloats fills e.integers and e.exceptions and returns the scale.
 func (e *Encoder) convertFloats(values []float64) int {
-	e.exceptions = e.exceptions[:0]
 	integers := e.integers[:len(values)]
-	if convertWholeNumbers(integers, values) {
-		return 0
-	}
 	for scale := 0; scale != scaleBits; {
 		required := e.convertDecimals(integers, values, scale)
 		if required == scale {
@@ -65,27 +62,15 @@ func (e *Encoder) convertFloats(values []float64) int {
 	return scaleBits
 }
 
-func convertWholeNumbers(integers []int64, values []float64) bool {
-	for index, value := range values {
-		integer := int64(value)
-		if math.Float64bits(float64(integer)) != math.Float64bits(value) {
-			return false
-		}
-		integers[index] = integer
-	}
-	return true
-}
-
 // convertDecimals converts values at scale and returns scale, or returns the
 // larger scale that one of the values requires.
 func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int) int {
 	e.exceptions = e.exceptions[:0]
-	power, previous := powersOfTen[scale], int64(0)
-	for index, value := range values {
-		if integer, exact := scaleDecimal(value, power); exact {
-			integers[index], previous = integer, integer
-			continue
+	for index := 0; index < len(values); index++ {
+		if index += scaleDecimals(integers[index:], values[index:], powersOfTen[scale]); index == len(values) {
+			break
 		}
+		value := values[index]
 		for larger := scale + 1; larger < len(powersOfTen) && math.Abs(value)*powersOfTen[larger] < maxScaledInteger; larger++ {
 			if _, exact := scaleDecimal(value, powersOfTen[larger]); exact {
 				return larger
@@ -95,20 +80,18 @@ func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int)
 			return scaleBits
 		}
 		e.exceptions = binary.LittleEndian.AppendUint64(append(e.exceptions, byte(index)), math.Float64bits(value))
-		integers[index] = previous
+		if integers[index] = 0; index > 0 {
+			integers[index] = integers[index-1]
+		}
 	}
 	return scale
-}
-
-func scaleDecimal(value, power float64) (integer int64, exact bool) {
-	integer = int64(math.RoundToEven(value * power))
-	return integer, math.Float64bits(float64(integer)/power) == math.Float64bits(value)
 }
 
 // packing describes how the residuals of a frame are stored.
 type packing struct {
 	order, shift, width int
 	base                int64
+	hasPatches          bool
 	// cost is the estimated size in bits.
 	cost int
 }
@@ -130,22 +113,21 @@ func (e *Encoder) appendFrame(output []byte, integers []int64, scale int) []byte
 	residuals := integers
 	if layout.order >= 1 {
 		body = binary.AppendVarint(body, integers[0])
-		residuals = e.residuals[1:len(integers)]
+		residuals = e.differences[layout.order-1][:len(integers)-layout.order]
 	}
 	if layout.order == 2 {
-		body = binary.AppendVarint(body, residuals[0])
-		for index := len(residuals) - 1; index > 0; index-- {
-			residuals[index] -= residuals[index-1]
-		}
-		residuals = residuals[1:]
+		body = binary.AppendVarint(body, e.differences[0][0])
 	}
 	body = binary.AppendVarint(body, layout.base)
-	e.patches = e.patches[:0]
-	if layout.cost != 0 {
-		var patchCount int
-		if body, patchCount = e.packResiduals(body, residuals, layout); patchCount > 0 {
-			flags, body = flags|flagPatches, append(append(body, byte(patchCount)), e.patches...)
-		}
+	var patchCount int
+	if layout.hasPatches {
+		patchCount = e.extractPatches(residuals, layout)
+	}
+	if layout.width > 0 {
+		body = e.packResiduals(body, residuals, layout)
+	}
+	if patchCount > 0 {
+		flags, body = flags|flagPatches, append(append(body, byte(patchCount)), e.patches...)
 	}
 	if len(e.exceptions) > 0 {
 		flags, body = flags|flagExceptions, append(append(body, byte(len(e.exceptions)/9)), e.exceptions...)
@@ -155,66 +137,76 @@ func (e *Encoder) appendFrame(output []byte, integers []int64, scale int) []byte
 	return append(output, body...)
 }
 
-// packResiduals appends the bit-packed residuals to body, a prefix of e.body, and
-// collects those that exceed the width in e.patches.
-func (e *Encoder) packResiduals(body []byte, residuals []int64, layout packing) (_ []byte, patchCount int) {
-	width, shift := uint(layout.width), uint(layout.shift)&63
-	if width == 64 {
-		for _, residual := range residuals {
-			body = binary.LittleEndian.AppendUint64(body, uint64(residual-layout.base)>>shift)
-		}
-		return body, 0
-	}
-	limit, size := uint64(1)<<(width&63), len(body)
-	var pending uint64
-	var pendingBits uint
+// extractPatches moves the residuals that exceed the width to e.patches and counts them.
+func (e *Encoder) extractPatches(residuals []int64, layout packing) (patchCount int) {
+	e.patches = e.patches[:0]
+	base, shift, limit := layout.base, layout.shift&63, uint64(1)<<layout.width
 	for index, residual := range residuals {
-		offset := uint64(residual-layout.base) >> shift
-		if offset >= limit {
-			e.patches = binary.AppendVarint(append(e.patches, byte(index)), (residual-layout.base)>>shift)
+		if uint64(residual-base)>>shift >= limit {
+			e.patches = binary.AppendVarint(append(e.patches, byte(index)), (residual-base)>>shift)
+			residuals[index] = base
 			patchCount++
-			offset = 0
 		}
-		pending |= offset << (pendingBits & 63)
-		pendingBits += width
-		binary.LittleEndian.PutUint64(e.body[size:size+8], pending)
-		size += int(pendingBits >> 3)
-		pending >>= pendingBits & 56
-		pendingBits &= 7
 	}
-	return e.body[:size+int(pendingBits+7)/8], patchCount
+	return patchCount
 }
 
-// choosePacking returns the smallest packing, with cost 0 for a constant frame.
-// It leaves the first differences in e.residuals[1:].
+// packResiduals appends the bit-packed residuals to body, a prefix of e.body.
+func (e *Encoder) packResiduals(body []byte, residuals []int64, layout packing) []byte {
+	base, width, shift := layout.base, uint(layout.width), uint(layout.shift)&63
+	size := len(body) + (len(residuals)*layout.width+7)/8
+	position := len(body)
+	var pending uint64
+	var pendingBits uint
+	// Narrow residuals are combined in fours, which shortens the dependency chain.
+	for ; width <= maxLoadWidth/4 && len(residuals) >= 4; residuals = residuals[4:] {
+		low := uint64(residuals[0]-base)>>shift | uint64(residuals[1]-base)>>shift<<(width&63)
+		high := uint64(residuals[2]-base)>>shift | uint64(residuals[3]-base)>>shift<<(width&63)
+		pending |= (low | high<<(2*width&63)) << (pendingBits & 7)
+		binary.LittleEndian.PutUint64(e.body[position:position+8], pending)
+		pendingBits += 4 * width
+		position, pending, pendingBits = position+int(pendingBits>>3), pending>>(pendingBits&56), pendingBits&7
+	}
+	for _, residual := range residuals {
+		pending |= uint64(residual-base) >> shift << (pendingBits & 7)
+		binary.LittleEndian.PutUint64(e.body[position:position+8], pending)
+		pendingBits += width
+		position, pending, pendingBits = position+int(pendingBits>>3), pending>>(pendingBits&120), pendingBits&7
+	}
+	return e.body[:size]
+}
+
+// choosePacking returns the smallest packing. It leaves its residuals in e.differences.
 func (e *Encoder) choosePacking(integers []int64) packing {
 	count := len(integers)
-	deltas := e.residuals[1:count]
-	previous, minValue, maxValue := integers[0], integers[0], integers[0]
-	var changedBits int64
-	for index, value := range integers[1:] {
-		deltas[index] = value - previous
-		changedBits |= value - previous
-		minValue, maxValue, previous = min(minValue, value), max(maxValue, value), value
+	var first, second differenceSummary
+	if count > 1 {
+		computeDifferences(e.differences[0][:], integers, &first)
 	}
-	if changedBits == 0 {
-		return packing{base: minValue}
+	if first.changedBits == 0 {
+		return packing{base: integers[0]}
 	}
-	shift := bits.TrailingZeros64(uint64(changedBits))
-	best := packDeltas(deltas, shift)
+	deltas, shift := e.differences[0][:count-1], bits.TrailingZeros64(first.changedBits)
+	best := packRange(1, first.minDelta, first.maxDelta, shift, count-1)
+	// Outliers are searched for if a few differences are negative, as at a counter
+	// reset, or if the mean difference is far below the middle of their range.
+	hasFewNegative := first.negativeCount > 0 && first.negativeCount <= 1+count/8
+	isSkewed := float64(integers[count-1]-integers[0]) < float64(count-1)*(0.7*float64(first.minDelta)+0.3*float64(first.maxDelta))
+	if hasFewNegative {
+		best = choosePatches(best, deltas, int64(first.minUnsignedDelta))
+	} else if isSkewed {
+		best = choosePatches(best, deltas, first.minDelta)
+	}
 	best.cost += 8 * varintSize(best.base)
-	if plain := packRange(0, minValue, maxValue, shift, count); plain.cost < best.cost {
+	if plain := packRange(0, first.minValue, first.maxValue, shift, count); plain.cost < best.cost {
 		best = plain
 	}
 	// The second order needs one more varint, which short frames do not repay.
 	if count >= 32 && best.width > 2 {
-		low, high := int64(math.MaxInt64), int64(math.MinInt64)
-		for index, delta := range deltas[1:] {
-			low, high = min(low, delta-deltas[index]), max(high, delta-deltas[index])
-		}
-		second := packRange(2, low, high, shift, count-2)
-		if second.cost += 8 * (varintSize(low) + varintSize(deltas[0])); second.cost < best.cost {
-			best = second
+		computeDifferences(e.differences[1][:], deltas, &second)
+		smooth := packRange(2, second.minDelta, second.maxDelta, shift, count-2)
+		if smooth.cost += 8 * (varintSize(smooth.base) + varintSize(deltas[0])); smooth.cost < best.cost {
+			best = smooth
 		}
 	}
 	return best
@@ -226,39 +218,24 @@ func packRange(order int, low, high int64, shift, count int) packing {
 	if width > maxLoadWidth {
 		width = 64
 	}
-	return packing{order: order, shift: shift, width: width, base: low, cost: 1 + width*count}
+	return packing{order: order, shift: shift, width: width, base: low, cost: width * count}
 }
 
-// packDeltas returns the smallest first-order packing, with patches if they pay.
-func packDeltas(deltas []int64, shift int) packing {
-	low, high, lowNonNegative, negativeCount := deltas[0], deltas[0], uint64(math.MaxUint64), 0
-	for _, delta := range deltas {
-		low, high, lowNonNegative = min(low, delta), max(high, delta), min(lowNonNegative, uint64(delta))
-		negativeCount += int(uint64(delta) >> 63)
-	}
-	best := packRange(1, low, high, shift, len(deltas))
+// choosePatches returns best, or a smaller packing of deltas from base with patches.
+func choosePatches(best packing, deltas []int64, base int64) packing {
 	patchCost := 8 * (2 + best.width/7)
 	if best.cost <= 2*patchCost {
 		return best
 	}
-	base := low
-	if negativeCount > 0 && negativeCount <= 1+len(deltas)/8 {
-		base = int64(lowNonNegative)
-	}
-	var countByWidth [128]uint8
+	// Offsets wider than the first candidate are counted together, one above it.
+	width, shift := min(best.width, maxLoadWidth), best.shift&63
+	var countByWidth [64]uint8
 	for _, delta := range deltas {
-		countByWidth[bits.Len64(uint64(delta-base)>>(shift&63))]++
+		countByWidth[min(bits.Len64(uint64(delta-base)>>shift), width+1)&63]++
 	}
-	patchCount := 0
-	width := min(best.width, maxLoadWidth)
-	if base != low || best.width > maxLoadWidth {
-		for _, count := range countByWidth[width+1 : 65] {
-			patchCount += int(count)
-		}
-	}
-	for ; width >= 0 && patchCount*patchCost < best.cost; width-- {
-		if cost := 9 + width*len(deltas) + patchCount*patchCost; cost < best.cost {
-			best.width, best.base, best.cost = width, base, cost
+	for patchCount := int(countByWidth[width+1]); width >= 0 && patchCount*patchCost < best.cost; width-- {
+		if cost := 8 + width*len(deltas) + patchCount*patchCost; cost < best.cost {
+			best.width, best.base, best.cost, best.hasPatches = width, base, cost, true
 		}
 		patchCount += int(countByWidth[width])
 	}

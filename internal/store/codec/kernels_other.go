@@ -1,0 +1,13 @@
+//go:build !amd64
+
+package codec
+
+func unpack(job *unpackJob) { unpackPortable(job) }
+
+func scaleDecimals(integers []int64, values []float64, power float64) int {
+	return scaleDecimalsPortable(integers, values, power)
+}
+
+func computeDifferences(deltas, values []int64, summary *differenceSummary) {
+	computeDifferencesPortable(deltas, values, summary)
+}

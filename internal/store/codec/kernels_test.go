@@ -1,0 +1,58 @@
+package codec
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKernelsEqualTheirPortableVersions(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	generateIntegers := func(count int) []int64 {
+		integers, shift := make([]int64, count), random.IntN(64)
+		for index := range integers {
+			integers[index] = int64(random.Uint64()) >> shift
+		}
+		return integers
+	}
+	for range 20000 {
+		count := random.IntN(MaxFrameLength + 1)
+		initial := generateIntegers(3)
+		job := unpackJob{
+			width: uint64(random.IntN(maxLoadWidth + 2)), shift: uint64(random.IntN(64)), order: random.IntN(3),
+			base: initial[0], value: initial[1], delta: initial[2], divisor: []float64{0, 1, 100, 1e18}[random.IntN(4)],
+		}
+		if job.width > maxLoadWidth {
+			job.width = 64
+		}
+		job.packed = make([]byte, (count*int(job.width)+7)/8)
+		for index := range job.packed {
+			job.packed[index] = byte(random.Uint32())
+		}
+		// The elements after count must stay unchanged.
+		expected := generateIntegers(count + 8)
+		actual := slices.Clone(expected)
+		job.output = expected[:count]
+		unpackPortable(&job)
+		job.output = actual[:count]
+		unpack(&job)
+		require.Equal(t, expected, actual)
+
+		values := generateValues(random, patterns[random.IntN(len(patterns))], count+1)
+		values[random.IntN(len(values))] = specialValues[random.IntN(len(specialValues))]
+		power := powersOfTen[random.IntN(4)]
+		exactCount := scaleDecimalsPortable(expected, values[:count], power)
+		require.Equal(t, exactCount, scaleDecimals(actual, values[:count], power))
+		require.Equal(t, expected[:exactCount], actual[:exactCount])
+		require.Equal(t, expected[count:], actual[count:])
+
+		var expectedSummary, actualSummary differenceSummary
+		integers := generateIntegers(count + 2)
+		computeDifferencesPortable(expected, integers, &expectedSummary)
+		computeDifferences(actual, integers, &actualSummary)
+		require.Equal(t, expectedSummary, actualSummary)
+		require.Equal(t, expected, actual)
+	}
+}
