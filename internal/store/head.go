@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"panedb/internal/store/arena"
+	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
 )
 
@@ -267,7 +268,7 @@ func (h *head) addValue(cell *atomic.Uint64, state cellState, node, slot uint32,
 		h.chunks.Get(chunk).previous = state.getChunk()
 	}
 	h.chunks.Get(chunk).values[slot] = value
-	cell.Store(uint64(newCellState(node, chunk)))
+	cpu.StoreRelease(cell, uint64(newCellState(node, chunk)))
 }
 
 func (h *head) addLateEntry(id SeriesID, node uint32) {

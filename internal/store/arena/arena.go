@@ -6,16 +6,10 @@
 package arena
 
 import (
-	"fmt"
 	"math"
 	"sync/atomic"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
-
-// slabSize is the size of a transparent huge page.
-const slabSize = 2 << 20
 
 // Arena is a growable array of T, which must hold no pointers. The zero value is
 // empty and uses no memory.
@@ -53,34 +47,28 @@ func (a *Arena[T]) Size() int {
 	return int(a.count) * int(unsafe.Sizeof(element))
 }
 
-// Free returns the memory to the operating system and invalidates all references.
+// Free releases the memory and invalidates all references.
 func (a *Arena[T]) Free() {
-	for _, mapping := range a.mappings {
-		_ = unix.Munmap(mapping) // It fails only for a slice that Mmap did not return.
+	for index, mapping := range a.mappings {
+		releaseSlab(mapping, index > 0)
 	}
 	a.slabs.Store(nil)
 	a.mappings, a.count, a.capacity = nil, 0, 0
 }
 
-// addSlab maps one more slab. Like the Go allocator, it panics without memory.
 func (a *Arena[T]) addSlab() {
 	var element T
 	if a.capacity += slabSize / uint64(unsafe.Sizeof(element)); a.capacity > math.MaxUint32 {
 		panic("arena: the element count exceeds 2^32")
 	}
-	// Twice the size is mapped so that an aligned slab fits. The rest is never touched.
-	mapping, err := unix.Mmap(-1, 0, 2*slabSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("arena: cannot map %d bytes: %v", 2*slabSize, err))
-	}
 	// The first slab uses small pages, so that a small arena stays small.
-	setHugePages(mapping, len(a.mappings) > 0)
+	mapping := acquireSlab(len(a.mappings) > 0)
 	a.mappings = append(a.mappings, mapping)
 
 	var slabs []unsafe.Pointer
 	if current := a.slabs.Load(); current != nil {
 		slabs = *current
 	}
-	slabs = append(slabs, unsafe.Pointer(&mapping[-uintptr(unsafe.Pointer(&mapping[0]))%slabSize]))
+	slabs = append(slabs, unsafe.Pointer(&alignSlab(mapping)[0]))
 	a.slabs.Store(&slabs)
 }

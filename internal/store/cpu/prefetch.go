@@ -1,0 +1,10 @@
+//go:build amd64 || arm64
+
+package cpu
+
+import "unsafe"
+
+// Prefetch starts to load the cache lines at two addresses, which need not be valid.
+//
+//go:noescape
+func Prefetch(first, second unsafe.Pointer)
