@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,10 +17,14 @@ import (
 	"panedb/internal/wire"
 )
 
+// mergeBatchLength is the number of series between two checks for cancellation.
+const mergeBatchLength = 1024
+
 // blockBuilder streams the values of a block to its file and collects the other sections.
 type blockBuilder struct {
 	block
 	writer  *mapped.Writer
+	inputs  scanner
 	encoder codec.Encoder
 	// flushedSize is the number of value bytes already passed to writer.
 	flushedSize int
@@ -29,130 +34,164 @@ type blockBuilder struct {
 	// lastTimeline is the offset of the timeline of the series with lastToken.
 	lastToken    uint64
 	lastTimeline uint32
-	// emptyRows holds the series that had only expired samples.
+	// emptyRows holds, in no order, the series that had only expired samples.
 	emptyRows []runs.Run
 }
 
-// writeBlock merges blocks and frozen heads of source into one block, without what
-// limit has expired. It returns nil if no sample remains.
-func writeBlock(ctx context.Context, directory string, source *view, blocks []*block, heads []*head, limit horizon) (*block, error) {
-	var idRuns []runs.Run
-	header, sampleCount := blockHeader{minTime: math.MaxInt64, maxTime: math.MinInt64}, int64(0)
-	for _, input := range blocks {
-		if err := input.verifyDirectory(); err != nil {
-			return nil, err
-		}
-		idRuns, sampleCount = append(idRuns, input.idRuns...), sampleCount+input.sampleCount
-		header.level = max(header.level, input.level+1)
-	}
-	for _, input := range heads {
-		idRuns, sampleCount = append(idRuns, input.listSeries(math.MinInt64)...), sampleCount+int64(input.sampleCount)
-	}
-	allIDs := runs.Normalize(idRuns)
+// metricGroup holds the series of one metric, and their encoded rows that are not
+// yet in the block. Its offsets and row numbers are relative to the group.
+type metricGroup struct {
+	ids      runs.List
+	rows     []blockRow
+	lateRows []lateRow
+	values   []byte
+}
 
+// writeBlock merges blocks, or else frozen heads, of source into one block, without
+// what limit has expired. It returns nil if no sample remains.
+func writeBlock(ctx context.Context, directory string, source *view, blocks []*block, heads []*head, limit horizon) (*block, error) {
 	writer, err := createFile(directory, "block", blockFormat)
 	if err != nil {
 		return nil, err
 	}
 	builder := &blockBuilder{writer: writer, timelineByHash: map[xxh3.Uint128]uint32{}, lateListByHash: map[xxh3.Uint128]uint32{}}
-	builder.blockHeader = header
-	builder.rows = make([]blockRow, 0, allIDs.Count()+1)
-	builder.filter = make(timestampFilter, min(8+sampleCount/1024, 1<<17))
-
-	inputs := new(scanner)
-	inputs.reset(source, blocks, heads, limit.cutoff, math.MaxInt64, limit.minTag)
-	idsByMetric := builder.groupByMetric(source, allIDs)
-	for _, metric := range slices.Sorted(maps.Keys(idsByMetric)) {
-		if err == nil {
-			err = builder.addMetric(ctx, inputs, metric, *idsByMetric[metric])
-		}
+	builder.minTime, builder.maxTime = math.MaxInt64, math.MinInt64
+	var idRuns []runs.Run
+	var sampleCount int64
+	for _, input := range blocks {
+		idRuns, sampleCount = append(idRuns, input.idRuns...), sampleCount+input.sampleCount
+		builder.level = max(builder.level, input.level+1)
 	}
-	if err != nil || len(builder.rows) == 0 {
+	for _, input := range heads {
+		idRuns, sampleCount = append(idRuns, input.listSeries(math.MinInt64)...), sampleCount+int64(input.sampleCount)
+	}
+	ids := runs.Normalize(idRuns)
+	builder.rows = make([]blockRow, 0, ids.Count()+1)
+	builder.filter = make(timestampFilter, min(8+sampleCount/1024, 1<<17))
+	builder.inputs.reset(source, blocks, heads, limit.cutoff, math.MaxInt64, limit.minTag)
+	if err := builder.addSeries(ctx, source, ids, len(heads) > 0); err != nil || len(builder.rows) == 0 {
 		writer.Abort()
 		return nil, err
 	}
-	builder.idRuns = runs.Subtract(allIDs, runs.Normalize(builder.emptyRows))
+	builder.idRuns = runs.Subtract(ids, runs.Normalize(builder.emptyRows))
 	return builder.finish()
 }
 
-// groupByMetric splits ids by metric hash.
-func (b *blockBuilder) groupByMetric(source *view, ids runs.List) map[uint32]*runs.List {
-	groups := map[uint32]*runs.List{}
-	var group *runs.List
-	var groupMetric uint32
-	for id := range ids.All {
-		metric, found := source.findMetric(id)
-		if !found {
-			// The index drops a series only after all of its samples have expired.
-			b.emptyRows = runs.List(b.emptyRows).AppendID(id)
+// addSeries adds all rows. It reads its inputs in their memory order: heads by ID,
+// buffering the encoded rows of each metric, and blocks by metric.
+func (b *blockBuilder) addSeries(ctx context.Context, source *view, ids runs.List, isHeadOrder bool) error {
+	groupByMetric := map[uint32]*metricGroup{}
+	var groups [mergeBatchLength]*metricGroup
+	for batch := range slices.Chunk(ids.Expand(), mergeBatchLength) {
+		assignGroups(source, batch, groupByMetric, groups[:])
+		if isHeadOrder {
+			if err := b.encodeRows(ctx, batch, nil, func(index int) *metricGroup { return groups[index] }); err != nil {
+				return err
+			}
 			continue
 		}
-		if group == nil || metric != groupMetric {
-			if group, groupMetric = groups[metric], metric; group == nil {
-				group = new(runs.List)
-				groups[metric] = group
-			}
+		for index, id := range batch {
+			groups[index].ids = groups[index].ids.AppendID(id)
 		}
-		*group = group.AppendID(id)
 	}
-	return groups
-}
-
-// addMetric adds the rows of one metric.
-func (b *blockBuilder) addMetric(ctx context.Context, inputs *scanner, metric uint32, series runs.List) error {
-	firstRow := len(b.rows)
-	metrics := slices.Repeat([]uint32{metric}, min(series.Count(), 1024))
-	for ids := range slices.Chunk(series.Expand(), len(metrics)) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		nextIndex := 0
-		skipTo := func(index int) {
-			for ; nextIndex < index; nextIndex++ {
-				b.emptyRows = append(b.emptyRows, runs.Run{Start: ids[nextIndex], End: ids[nextIndex] + 1})
+	for _, metric := range slices.Sorted(maps.Keys(groupByMetric)) {
+		group := groupByMetric[metric]
+		delete(groupByMetric, metric)
+		b.flushGroup(metric, group)
+		metrics := slices.Repeat([]uint32{metric}, min(group.ids.Count(), mergeBatchLength))
+		for batch := range slices.Chunk(group.ids.Expand(), mergeBatchLength) {
+			if err := b.encodeRows(ctx, batch, metrics, func(int) *metricGroup { return group }); err != nil {
+				return err
 			}
-			nextIndex++
+			b.flushGroup(metric, group)
 		}
-		err := inputs.scan(ids, metrics[:len(ids)], func(index int, samples *scannedSeries) {
-			skipTo(index)
-			b.addRow(ids[index], samples)
-		})
-		if err != nil {
-			return err
-		}
-		skipTo(len(ids))
 	}
-	if size := max(b.flushedSize+len(b.values), len(b.timelines), len(b.lateLists)); size > math.MaxUint32 {
+	if size := max(b.flushedSize, len(b.timelines), len(b.lateLists)); size > math.MaxUint32 {
 		return fmt.Errorf("a block section of %d bytes exceeds the format's limit", size)
-	}
-	if len(b.rows) > firstRow {
-		b.metrics = append(b.metrics, metricEntry{metric, uint32(firstRow)})
 	}
 	return nil
 }
 
-func (b *blockBuilder) addRow(id SeriesID, samples *scannedSeries) {
+// assignGroups sets groups[i] to the group of ids[i]. A series that the index has
+// dropped joins any group: all of its samples have expired, so it gets no row.
+func assignGroups(source *view, ids []SeriesID, groupByMetric map[uint32]*metricGroup, groups []*metricGroup) {
+	var group *metricGroup
+	var groupMetric uint32
+	for index, id := range ids {
+		if metric, _ := source.findMetric(id); group == nil || metric != groupMetric {
+			if group, groupMetric = groupByMetric[metric], metric; group == nil {
+				group = new(metricGroup)
+				groupByMetric[metric] = group
+			}
+		}
+		groups[index] = group
+	}
+}
+
+// encodeRows adds the samples of each ids[index] to getGroup(index).
+func (b *blockBuilder) encodeRows(ctx context.Context, ids []SeriesID, metrics []uint32, getGroup func(index int) *metricGroup) error {
+	nextIndex := 0
+	skipTo := func(index int) {
+		for ; nextIndex < index; nextIndex++ {
+			b.emptyRows = append(b.emptyRows, runs.Run{Start: ids[nextIndex], End: ids[nextIndex] + 1})
+		}
+		nextIndex++
+	}
+	err := b.inputs.scan(ids, metrics, func(index int, samples *scannedSeries) {
+		skipTo(index)
+		b.encodeRow(getGroup(index), ids[index], samples)
+	})
+	skipTo(len(ids))
+	return cmp.Or(err, ctx.Err())
+}
+
+func (b *blockBuilder) encodeRow(group *metricGroup, id SeriesID, samples *scannedSeries) {
 	if samples.Token != b.lastToken {
 		b.lastToken, b.lastTimeline = samples.Token, b.internTimeline(samples.Timestamps)
 	}
 	if len(samples.late) > 0 {
-		b.lateRows = append(b.lateRows, lateRow{uint32(len(b.rows)), b.internLateList(samples.late)})
+		group.lateRows = append(group.lateRows, lateRow{uint32(len(group.rows)), b.internLateList(samples.late)})
 	}
-	b.rows = append(b.rows, blockRow{id, b.lastTimeline, uint32(b.flushedSize + len(b.values))})
+	group.rows = append(reserve(group.rows, 1), blockRow{id, b.lastTimeline, uint32(len(group.values))})
 	b.sampleCount += int64(len(samples.Values))
 	if samples.histograms == nil {
-		b.values = b.encoder.AppendFloats(b.values, samples.Values)
-	} else {
-		b.hasHistograms = true
-		for start := 0; start < len(samples.Values); start += codec.MaxFrameLength {
-			end := min(start+codec.MaxFrameLength, len(samples.Values))
-			b.values = codec.AppendOpaque(b.values, end-start, encodeHistogramFrame(samples.Values[start:end], samples.histograms[start:end]))
-		}
+		group.values = b.encoder.AppendFloats(reserve(group.values, 64), samples.Values)
+		return
 	}
-	if len(b.values) >= 32<<10 {
-		b.writer.Append(b.values)
-		b.flushedSize, b.values = b.flushedSize+len(b.values), b.values[:0]
+	b.hasHistograms = true
+	for start := 0; start < len(samples.Values); start += codec.MaxFrameLength {
+		end := min(start+codec.MaxFrameLength, len(samples.Values))
+		group.values = codec.AppendOpaque(group.values, end-start, encodeHistogramFrame(samples.Values[start:end], samples.histograms[start:end]))
 	}
+}
+
+// reserve makes room for count elements by doubling. The built-in append grows a
+// large slice by only a quarter, and so copies it more often.
+func reserve[T any](buffer []T, count int) []T {
+	if len(buffer)+count > cap(buffer) {
+		return slices.Grow(buffer, len(buffer)+count)
+	}
+	return buffer
+}
+
+// flushGroup moves the encoded rows of a group to the block.
+func (b *blockBuilder) flushGroup(metric uint32, group *metricGroup) {
+	if len(group.rows) == 0 {
+		return
+	}
+	if len(b.metrics) == 0 || b.metrics[len(b.metrics)-1].metric != metric {
+		b.metrics = append(b.metrics, metricEntry{metric, uint32(len(b.rows))})
+	}
+	for _, late := range group.lateRows {
+		b.lateRows = append(b.lateRows, lateRow{uint32(len(b.rows)) + late.row, late.list})
+	}
+	for _, row := range group.rows {
+		row.valuesStart += uint32(b.flushedSize)
+		b.rows = append(b.rows, row)
+	}
+	b.writer.Append(group.values)
+	b.flushedSize += len(group.values)
+	group.rows, group.lateRows, group.values = group.rows[:0], group.lateRows[:0], group.values[:0]
 }
 
 func (b *blockBuilder) internTimeline(timestamps []int64) uint32 {
@@ -194,9 +233,9 @@ func (b *blockBuilder) internLateList(late []lateSample) uint32 {
 
 func (b *blockBuilder) finish() (*block, error) {
 	b.metrics = append(b.metrics, metricEntry{firstRow: uint32(len(b.rows))})
-	b.rows = append(b.rows, blockRow{id: NoSeries, valuesStart: uint32(b.flushedSize + len(b.values))})
+	b.rows = append(b.rows, blockRow{id: NoSeries, valuesStart: uint32(b.flushedSize)})
 	for _, section := range [blockSectionCount][]byte{
-		blockValues:    b.values,
+		blockValues:    nil, // flushGroup has written them.
 		blockRows:      mapped.AsBytes(b.rows),
 		blockTimelines: b.timelines,
 		blockLateRows:  mapped.AsBytes(b.lateRows),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/store/arena"
 	"panedb/internal/store/mapped"
 )
 
@@ -117,11 +118,14 @@ func (s *Store) freezeHead() {
 	// A head that was frozen early may not have seen every active series.
 	w.previousSeriesCount = frozen.seriesCount + max(w.previousSeriesCount-frozen.sampleCount, 0)/2
 	frozen.branches = nil
+	started := newHead(w.checkpointSequence)
+	started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
+	started.chunks.StartsHuge = frozen.chunks.Size() >= arena.HugeThreshold
 	s.updateView(func(next *view) {
 		if frozen.sampleCount == 0 {
 			next.heads = next.heads[:len(next.heads)-1]
 		}
-		next.heads = append(next.heads, newHead(w.checkpointSequence))
+		next.heads = append(next.heads, started)
 	})
 	s.refreshWriterView()
 }

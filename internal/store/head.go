@@ -190,9 +190,13 @@ func (h *head) listSeries(minTime int64) runs.List {
 // filterSeries returns the candidates that have a sample in the head.
 func (h *head) filterSeries(candidates runs.List) runs.List {
 	var list runs.List
-	for id := range candidates.All {
-		if h.loadCell(id) != 0 {
-			list = list.AppendID(id)
+	for _, run := range candidates {
+		for id := run.Start; id < run.End; id++ {
+			if cell := h.findCell(id); cell == nil {
+				id = min(id|(cellPageLength-1), run.End-1) // The whole page is absent.
+			} else if cell.Load() != 0 {
+				list = list.AppendID(id)
+			}
 		}
 	}
 	return list

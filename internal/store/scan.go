@@ -3,7 +3,7 @@ package store
 import "slices"
 
 // scanBatchLength is the number of series whose cache misses are overlapped.
-const scanBatchLength = 64
+const scanBatchLength = 256
 
 // scannedSeries holds the samples of one series from all sources, whatever their
 // late tags. Samples.Histograms is not set.
@@ -131,7 +131,9 @@ func (s *scanner) readSeries(offset int) bool {
 		}
 	}
 	for index := range s.heads {
-		if cursor := &s.heads[index]; cursor.states[offset] != 0 {
+		cursor := &s.heads[index]
+		cursor.prefetch(cursor.states[offset+2*prefetchDistance], cursor.states[offset+prefetchDistance])
+		if cursor.states[offset] != 0 {
 			cursor.read(s, cursor.states[offset])
 		}
 	}

@@ -1,11 +1,15 @@
 package store
 
 import (
-	"runtime"
 	"slices"
+	"unsafe"
 
 	"panedb/internal/store/codec"
+	"panedb/internal/store/cpu"
 )
+
+// valuePrefetchBytes is how far a scan prefetches ahead in the values of a block.
+const valuePrefetchBytes = 1024
 
 // blockCursor reads one block for a scanner.
 type blockCursor struct {
@@ -28,7 +32,7 @@ func (c *blockCursor) reset(source *block, keyBase uint64) {
 	c.cache.clear()
 }
 
-// locate finds the rows of ids, verifies their values and loads them into the CPU cache.
+// locate finds the rows of ids, verifies their values and starts to prefetch them.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
 	rows, rowCount := c.block.rows, c.block.getRowCount()
 	for index, id := range ids {
@@ -43,7 +47,6 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
 	if s.skipValues {
 		return
 	}
-	var sum byte
 	located := c.rows[:len(ids)]
 	for index := 0; index < len(located); index++ {
 		first := located[index]
@@ -53,11 +56,13 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
 		for index+1 < len(located) && located[index+1] == located[index]+1 {
 			index++
 		}
-		start := rows[first].valuesStart
-		s.setError(c.block.file.VerifyRange(blockValues, int(start), int(rows[located[index]+1].valuesStart)))
-		sum += c.block.values[start] + c.block.timelines[rows[first].timeline]
+		start, end := int(rows[first].valuesStart), int(rows[located[index]+1].valuesStart)
+		s.setError(c.block.file.VerifyRange(blockValues, start, end))
+		// read prefetches the rest of a long run of rows.
+		for timeline := &c.block.timelines[rows[first].timeline]; start < min(end, int(rows[first].valuesStart)+valuePrefetchBytes); start += 64 {
+			cpu.Prefetch(unsafe.Pointer(&c.block.values[start]), unsafe.Pointer(timeline))
+		}
 	}
-	runtime.KeepAlive(sum)
 }
 
 // searchRow returns the row of id, or -1. knownMetric is empty or starts with its metric.
@@ -103,6 +108,9 @@ func (c *blockCursor) read(s *scanner, row int) {
 		return
 	}
 	frames := b.values[b.rows[row].valuesStart:b.rows[row+1].valuesStart]
+	// The hardware prefetcher stops at the end of a 4 KiB page.
+	cpu.Prefetch(unsafe.Pointer(&b.values[min(int(b.rows[row].valuesStart)+valuePrefetchBytes, len(b.values)-1)]),
+		unsafe.Pointer(&b.values[min(int(b.rows[row+1].valuesStart)+valuePrefetchBytes-64, len(b.values)-1)]))
 	if err := s.decodeValues(frames, window.skipCount, output); err != nil {
 		s.setError(b.file.Errorf("series %d: %v", b.rows[row].id, err))
 	}

@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
+	"unsafe"
+
+	"panedb/internal/store/cpu"
 )
 
 // headCursor reads one head for a scanner.
@@ -11,8 +13,8 @@ type headCursor struct {
 	head *head
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// states holds the cell of each series of the located batch.
-	states [scanBatchLength]cellState
+	// states holds the cell of each series of the located batch, followed by zeros.
+	states [scanBatchLength + 2*prefetchDistance]cellState
 	cache  windowCache
 	nodes  []*timelineNode
 	chunks []*valueChunk
@@ -23,20 +25,33 @@ func (c *headCursor) reset(source *head, keyBase uint64) {
 	c.cache.clear()
 }
 
-// locate loads the cells of ids, and their two newest chunks into the CPU cache.
+// prefetchDistance is the number of series between a prefetch and its use.
+const prefetchDistance = 12
+
+// locate loads the cells of ids and starts the prefetches for the first of them.
 func (c *headCursor) locate(ids []SeriesID) {
-	h, states := c.head, c.states[:len(ids)]
 	for index, id := range ids {
-		states[index] = h.loadCell(id)
+		c.states[index] = c.head.loadCell(id)
 	}
-	h.prefetchSeries(states)
-	var sum uint32
-	for _, state := range states {
-		if state != 0 {
-			sum += h.chunks.Get(h.chunks.Get(state.getChunk()).previous).previous
-		}
+	clear(c.states[len(ids):][:2*prefetchDistance])
+	for index := range min(len(ids), 2*prefetchDistance) {
+		c.prefetch(c.states[index], 0)
 	}
-	runtime.KeepAlive(sum)
+	for index := range min(len(ids), prefetchDistance) {
+		c.prefetch(0, c.states[index])
+	}
+}
+
+// prefetch starts to load the newest chunk and node of far, and the chunk before
+// the newest of near, which an earlier call has passed as far.
+func (c *headCursor) prefetch(far, near cellState) {
+	h := c.head
+	if far != 0 {
+		cpu.Prefetch(unsafe.Pointer(h.chunks.Get(far.getChunk())), unsafe.Pointer(h.nodes.Get(far.getNode())))
+	}
+	if near != 0 {
+		cpu.Prefetch(unsafe.Pointer(h.chunks.Get(h.chunks.Get(near.getChunk()).previous)), unsafe.Pointer(h.nodes.Get(h.nodes.Get(near.getNode()).parent)))
+	}
 }
 
 // read adds the samples of a cell to the scanner's current series.

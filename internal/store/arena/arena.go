@@ -11,9 +11,17 @@ import (
 	"unsafe"
 )
 
+// HugeThreshold is the size from which a huge page wastes little enough memory.
+const HugeThreshold = slabSize / 2
+
 // Arena is a growable array of T, which must hold no pointers. The zero value is
 // empty and uses no memory.
 type Arena[T any] struct {
+	// StartsHuge makes the first slab a huge page, as the later ones always are.
+	// It suits an arena that is expected to reach HugeThreshold bytes. Set it
+	// before the first Allocate.
+	StartsHuge bool
+
 	slabs    atomic.Pointer[[]unsafe.Pointer]
 	mappings [][]byte
 	count    uint32
@@ -50,7 +58,7 @@ func (a *Arena[T]) Size() int {
 // Free releases the memory and invalidates all references.
 func (a *Arena[T]) Free() {
 	for index, mapping := range a.mappings {
-		releaseSlab(mapping, index > 0)
+		releaseSlab(mapping, a.StartsHuge || index > 0)
 	}
 	a.slabs.Store(nil)
 	a.mappings, a.count, a.capacity = nil, 0, 0
@@ -61,8 +69,7 @@ func (a *Arena[T]) addSlab() {
 	if a.capacity += slabSize / uint64(unsafe.Sizeof(element)); a.capacity > math.MaxUint32 {
 		panic("arena: the element count exceeds 2^32")
 	}
-	// The first slab uses small pages, so that a small arena stays small.
-	mapping := acquireSlab(len(a.mappings) > 0)
+	mapping := acquireSlab(a.StartsHuge || len(a.mappings) > 0)
 	a.mappings = append(a.mappings, mapping)
 
 	var slabs []unsafe.Pointer
