@@ -78,9 +78,10 @@ func Derive(needed, maintained Summary) (Derivation, bool) {
 	}
 	derivation := Derivation{Regroup: regroup}
 	var window time.Duration
-	if needed.Merge == MergeRows {
+	switch needed.Merge {
+	case MergeRows:
 		neededTree, maintainedTree, derivation.Threshold = deriveThreshold(neededTree, maintainedTree)
-	} else if needed.Merge == maintained.Merge {
+	case maintained.Merge:
 		window, derivation.Panes = derivePanes(neededTree, maintainedTree, needed.Merge)
 		derivation.PaneWidth = window.Milliseconds()
 	}

@@ -38,7 +38,9 @@ func requireEvaluated(t *testing.T, err error, description string) {
 }
 
 func describeRequest(request query.Request) string {
-	if request.Time != nil {
+	if request.Step == 0 && request.Time == nil {
+		return request.Query + " at the watermark"
+	} else if request.Step == 0 {
 		return fmt.Sprintf("%s at %d", request.Query, *request.Time)
 	}
 	return fmt.Sprintf("%s from %d, step %d", request.Query, request.Start, request.Step)
@@ -73,24 +75,27 @@ func TestGeneratedQueriesAreIndependentOfLevelAndPlacement(t *testing.T) {
 		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random}
 		for range 250 {
 			request := generateRequest(random, generator.GenerateQuery(random.IntN(4)), cluster.Epoch().Watermark)
-			cluster.SetMaintained(0)
-			expected, expectedErr := querytest.Run(t.Context(), cluster.NewEngineAtLevel(compiler.LevelRaw), request)
-			requireEvaluated(t, expectedErr, describeRequest(request))
-			check := func(variant string, engine *query.Engine) {
-				result, err := querytest.Run(t.Context(), engine, request)
-				description := variant + ": " + describeRequest(request)
-				requireEvaluated(t, err, description)
-				require.Equal(t, expectedErr == nil, err == nil, "%s: %v, %v", description, expectedErr, err)
-				if err == nil {
-					requireSameData(t, expected, result, description)
-				}
-			}
-			check("per series", cluster.NewEngineAtLevel(compiler.LevelSeries))
-			check("per instance", cluster.Engines[0])
+			requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.NewEngineAtLevel(compiler.LevelSeries), cluster.Engines[0])
 			cluster.SetMaintained(80, pickCandidates(random, querytest.ListSummaries(request.Query, request.Query))...)
 			cluster.WaitWarm()
-			check("maintained", cluster.Engines[1])
+			requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[1])
 		}
 		require.Positive(t, cluster.MaintainedSteps.Load())
 	})
+}
+
+// requireSameAnswer asserts that all engines give the same data, or all fail.
+func requireSameAnswer(t *testing.T, request query.Request, first *query.Engine, others ...*query.Engine) {
+	t.Helper()
+	expected, expectedErr := querytest.Run(t.Context(), first, request)
+	requireEvaluated(t, expectedErr, describeRequest(request))
+	for i, engine := range others {
+		result, err := querytest.Run(t.Context(), engine, request)
+		description := fmt.Sprintf("engine %d: %s", i+1, describeRequest(request))
+		requireEvaluated(t, err, description)
+		require.Equal(t, expectedErr == nil, err == nil, "%s: %v, %v", description, expectedErr, err)
+		if err == nil {
+			requireSameData(t, expected, result, description)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
 	"panedb/internal/query"
@@ -209,4 +210,72 @@ func divideExactSum(terms []float64, divisor int) []float64 {
 	}
 	quotient, _ := sum.Quo(sum, big.NewRat(int64(divisor), 1)).Float64()
 	return []float64{quotient}
+}
+
+// TestGeneratedQueriesSurviveCorrections maintains the summaries of random
+// queries through a history, and compares them with raw samples, which bypass
+// the partitions' operators. The larger fleets span several shards.
+func TestGeneratedQueriesSurviveCorrections(t *testing.T) {
+	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
+		const duration = 25 * 60_000
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 1 + random.IntN(4)})
+		generator, texts := querytest.Generator{Random: random}, make([]string, 40)
+		for i := range texts {
+			texts[i] = generator.GenerateQuery(1 + random.IntN(3))
+		}
+		summaries := querytest.ListSummaries(texts...)
+		cluster.SetMaintained(70, slices.Concat(pickCandidates(random, summaries), pickCandidates(random, summaries))...)
+		writes := querytest.GenerateHistory(random, []int{4, 12, 100}[random.IntN(3)], duration)
+		for now := querytest.HistoryStart + 20_000; now < querytest.HistoryStart+duration; now += 2000 + random.Int64N(50_000) {
+			if writes = cluster.Replay(writes, now); random.IntN(8) == 0 {
+				cluster.Checkpoint()
+			}
+			cluster.WaitWarm()
+			for _, index := range random.Perm(len(texts))[:4] {
+				request := generateRequest(random, texts[index], cluster.Epoch().Watermark)
+				if random.IntN(2) == 0 { // As a rule does, which caches the bindings of rebuilds.
+					request.At = &query.Published{Epoch: cluster.Epoch()}
+				}
+				requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[random.IntN(2)])
+			}
+		}
+		require.Positive(t, cluster.MaintainedSteps.Load())
+	})
+}
+
+// TestQueriesDuringWritesReadOneEpoch writes 1 to each series at every pane, a
+// pane late, while readers check that no answer mixes two epochs.
+func TestQueriesDuringWritesReadOneEpoch(t *testing.T) {
+	const seriesCount, paneCount = 20, 60
+	const text = `sum(sum_over_time(ones[1h])) + sum(count_over_time(ones[1h]) > 0) + count(ones)`
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	cluster.Publish(querytest.HistoryStart)
+	firstEpoch := cluster.Epoch().Number
+	var group errgroup.Group
+	for _, engine := range cluster.Engines {
+		group.Go(func() error {
+			for pane := uint64(0); pane < paneCount; {
+				result, err := engine.Instant(t.Context(), query.Request{Query: text})
+				if err != nil {
+					return err
+				}
+				pane = result.Coverage.Epoch.Number - firstEpoch
+				if expected := float64(seriesCount * (2*pane + 1)); pane > 0 && !slices.Equal(result.Matrix.Values, []float64{expected}) {
+					return fmt.Errorf("pane %d: expected %g, actual %v", pane, expected, result.Matrix.Values)
+				}
+			}
+			return nil
+		})
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range paneCount {
+		for series := range seriesCount {
+			cluster.Append(newLabels("ones", strconv.Itoa(series)), cluster.Epoch().Watermark-1000, 1)
+		}
+		if random.IntN(5) == 0 {
+			cluster.SetMaintained(10, pickCandidates(random, querytest.ListSummaries(text))...)
+		}
+		cluster.Publish(cluster.Epoch().Watermark + topology.PaneWidth)
+	}
+	require.NoError(t, group.Wait())
 }

@@ -102,6 +102,9 @@ func (g Generator) GenerateSelector() string {
 	if g.Random.IntN(10) == 0 {
 		name = g.pick("orphan", "orphan_total", "unknown", "load|memory", "load|orphan", "requests_total|host_.*")
 	}
+	if !g.IsComparable && g.Random.IntN(10) == 0 {
+		name = "wide"
+	}
 	return fmt.Sprintf(`{__name__=~"%s"%s}`, name, g.GenerateMatchers())
 }
 
