@@ -61,7 +61,7 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 		return &Node{Kind: KindSubquery, Expression: node, Shift: getShift(node), Inputs: []*Node{c.compile(node.Expr)}}
 	}
 	if shift, ok := hoistShift(expression); ok {
-		clear(c.locality) // The selectors have changed.
+		c.forgetLocality(expression) // Its selectors have changed.
 		input := c.compile(expression)
 		return &Node{Kind: KindShift, Expression: expression, Shift: shift, Inputs: []*Node{input}, IsOrdered: input.IsOrdered}
 	}

@@ -59,6 +59,15 @@ func (c *compilation) isLocal(expression parser.Expr) bool {
 	return isLocal
 }
 
+func (c *compilation) forgetLocality(expression parser.Expr) {
+	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
+		if subexpression, ok := node.(parser.Expr); ok {
+			delete(c.locality, subexpression)
+		}
+		return nil
+	})
+}
+
 func (c *compilation) isNotLocal(expression parser.Expr) bool { return !c.isLocal(expression) }
 
 // isLocalOperator is isLocal for one node, whatever its operands.

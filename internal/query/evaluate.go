@@ -27,6 +27,7 @@ type evaluation struct {
 
 	reads       []summary.Read
 	readIndexes map[*compiler.Node]int
+	readsByKey  map[readKey]int
 	results     []summary.Result
 
 	annotations annotations.Annotations
@@ -106,7 +107,7 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 }
 
 func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) error {
-	v.readIndexes = map[*compiler.Node]int{}
+	v.readIndexes, v.readsByKey = map[*compiler.Node]int{}, map[readKey]int{}
 	if err := v.collectReads(root, steps); err != nil || len(v.reads) == 0 || v.published.Epoch.Watermark == 0 {
 		return err
 	}
@@ -144,12 +145,20 @@ func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps) error
 	return err
 }
 
+// readKey identifies a summary.Read.
+type readKey struct {
+	fingerprint compiler.Fingerprint
+	steps       matrix.Steps
+	output      cell.Output
+}
+
+// addRead returns the index of a read, which equal nodes share.
 func (v *evaluation) addRead(needed compiler.Summary, output cell.Output, steps matrix.Steps) int {
-	index := slices.IndexFunc(v.reads, func(read summary.Read) bool {
-		return read.Steps == steps && read.Output == output && read.Summary.Equal(needed)
-	})
-	if index < 0 {
+	key := readKey{needed.Fingerprint(), steps, output}
+	index, found := v.readsByKey[key]
+	if !found || !v.reads[index].Summary.Equal(needed) {
 		index, v.reads = len(v.reads), append(v.reads, summary.Read{Summary: needed, Steps: steps, Output: output})
+		v.readsByKey[key] = index
 	}
 	return index
 }

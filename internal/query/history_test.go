@@ -65,6 +65,8 @@ var comparableQueries = []string{
 	`max_over_time(sum(rate(requests_total[1m]))[2m:30s])`,
 	`sum(rate(requests_total[1m] offset -30s))`,
 	`time() - timestamp(memory) > 25`,
+	`histogram_quantile(0.9, sum by (service) (rate(native_seconds[2m])))`,
+	`count(native_seconds)`,
 }
 
 // panedbQueries have a right answer that only panedb's contract fixes.

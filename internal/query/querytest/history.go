@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
@@ -23,6 +24,16 @@ type Write struct {
 	Value              float64
 }
 
+// nativeMetric is stored as native histograms whose counts grow with Write.Value.
+const nativeMetric = "native_seconds"
+
+func newNativeHistogram(count float64) *histogram.FloatHistogram {
+	return &histogram.FloatHistogram{
+		Count: 3 * count, Sum: 5 * count,
+		PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{count, 2 * count},
+	}
+}
+
 // seriesModel generates the values of one series.
 type seriesModel struct {
 	labels labels.Labels
@@ -37,6 +48,7 @@ type seriesModel struct {
 //	load, memory {instance, service}      gauges, with ties, NaN and infinities
 //	wide {instance, service}              magnitudes from 1e-100 to 1e100
 //	latency_bucket {instance, service, le}
+//	native_seconds {instance, service}    native histograms
 //	host_info {instance, zone}
 //	orphan_total, orphan {service, code}  without instance
 func GenerateHistory(random *rand.Rand, hostCount int, duration int64) []Write {
@@ -70,6 +82,7 @@ func newHostModels(random *rand.Rand, host int) []seriesModel {
 	models := []seriesModel{
 		{newLabels("load"), newGauge(random)},
 		{newLabels("memory"), newGauge(random)},
+		{newLabels(nativeMetric), newCounter(random)},
 		{newLabels("wide"), func() float64 { return pick(random, 1e100, -1e100, 1e50, -1e50, 1, 0.1, 1e-100, random.NormFloat64()) }},
 		{labels.FromStrings("__name__", "host_info", "instance", instance, "zone", pick(random, "east", "west")), func() float64 { return 1 }},
 	}
@@ -155,7 +168,11 @@ func generateDelay(random *rand.Rand, rarity int) int64 {
 // watermark is the last pane end 5 s or more before now, and returns the rest.
 func (c *Cluster) Replay(writes []Write, now int64) []Write {
 	for ; len(writes) > 0 && writes[0].Arrival <= now; writes = writes[1:] {
-		c.Append(writes[0].Labels, writes[0].Timestamp, writes[0].Value)
+		if write := writes[0]; write.Labels.Get("__name__") == nativeMetric && !value.IsStaleNaN(write.Value) {
+			c.AppendHistogram(write.Labels, write.Timestamp, newNativeHistogram(write.Value))
+		} else {
+			c.Append(write.Labels, write.Timestamp, write.Value)
+		}
 	}
 	c.Publish((now - 5000) / topology.PaneWidth * topology.PaneWidth)
 	return writes
