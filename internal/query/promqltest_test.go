@@ -37,6 +37,9 @@ import (
 // A stable query must meet the suite's expectation. Any other must agree with the
 // default Prometheus.
 func TestPrometheusSuite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs about 47,000 queries on three engines")
+	}
 	for name, isMaintained := range map[string]bool{"rebuild-all": false, "maintain-all": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
