@@ -39,7 +39,7 @@ type group struct {
 	installCount   uint64
 	proposals      []*batch // appended, in log order, but not yet handed to the worker
 	lastLeadTick   uint64
-	isQueueBlocked bool // by a leadership transfer
+	isQueueBlocked bool // by consensus.ErrBusy
 	readers        []*reader
 	checkpoint     checkpointState
 	transfers      map[consensus.SnapshotRequest]context.CancelFunc
@@ -193,5 +193,5 @@ func (g *group) newNotLeaderError() error {
 
 func newRecoveringError(status *Status) error {
 	return ErrRecovering.Errorf("the replica of %s has restarted and waits for nodes %v; "+
-		"if they are lost for good, `panedb node recover` continues without them and may lose acknowledged writes", status.Group, status.WaitingFor)
+		"if they are lost for good, `panedb node remove --force` continues without them and may lose acknowledged writes", status.Group, status.WaitingFor)
 }

@@ -162,13 +162,13 @@ func (g *group) checkAdmission(commandSize int) error {
 }
 
 // proposeQueued appends the queued batches to the log. During a leadership
-// transfer they stay queued, and the next tick tries again.
+// transfer or a membership change they stay queued until the next flush or tick.
 func (g *group) proposeQueued() {
 	g.isQueueBlocked = false
 	batches := g.queue.take()
 	for i, b := range batches {
 		var err error
-		if b.position, err = g.touch().Propose(b.payload); errors.Is(err, consensus.ErrTransferring) {
+		if b.position, err = g.touch().Propose(b.payload); errors.Is(err, consensus.ErrBusy) {
 			g.queue.putBack(batches[i:])
 			g.isQueueBlocked = true
 			return

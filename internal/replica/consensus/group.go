@@ -25,8 +25,8 @@ const (
 
 // The errors of Propose. After either, the entry was not appended.
 var (
-	ErrNotLeader    = errors.New("the replica is not the leader")
-	ErrTransferring = errors.New("a leadership transfer is in progress")
+	ErrNotLeader = errors.New("the replica is not the leader")
+	ErrBusy      = errors.New("a leadership transfer or membership change is in progress")
 )
 
 // Config configures a Group.
@@ -199,8 +199,9 @@ func (g *Group) Propose(data []byte) (Position, error) {
 	if g.drain(); !g.isLeader() {
 		return Position{}, ErrNotLeader
 	}
-	if g.node.Propose(data) != nil {
-		return Position{}, ErrTransferring
+	// See I1 in recovery.go for why a command must not follow an uncommitted change.
+	if g.state.membershipAt(g.state.lastIndex()).Position.Index > g.state.commit || g.node.Propose(data) != nil {
+		return Position{}, ErrBusy
 	}
 	position := Position{Term: g.state.term, Index: g.state.lastIndex() + 1}
 	g.drain()

@@ -19,9 +19,14 @@ import (
 //  2. It then moves to the highest reported term plus one, which voids its
 //     forgotten votes and the leader's record of its log.
 //  3. From then on it neither campaigns with, nor votes for, a log that is behind
-//     the newest reported entry.
+//     the newest entry that a voter of the committed configuration reported.
 //
-// It keeps ticking and applying committed entries throughout.
+// A voter of an uncommitted configuration only adds its term and what it knows
+// to be committed. That suffices because a leader appends no command after a
+// change until the change is committed: whoever acknowledged a command under the
+// new configuration has stored that it is committed, and reports so.
+//
+// The replica keeps ticking and applying committed entries throughout.
 
 const (
 	// probeTicks is the interval of probes while no leader is known.
@@ -185,35 +190,34 @@ func (g *Group) advanceRecovery() {
 // getVoteFloor returns the position that a candidate's log must have reached.
 func (g *Group) getVoteFloor() Position {
 	floor := maxPosition(g.recovery.committed, g.known.Position)
-	if len(g.recovery.reports) == 0 {
-		return floor
-	}
-	for _, report := range g.recovery.reports {
+	for node, report := range g.recovery.reports {
 		floor = maxPosition(floor, report.Committed)
-	}
-	// A log outside the configuration may end in an entry that no voter will get.
-	for _, node := range g.listReporters() {
-		if report := g.recovery.reports[node].Report; report != nil {
+		// A log that cannot stand for election may end in an entry that no voter has.
+		if g.known.isVoter(g.known.FindMember(node)) {
 			floor = maxPosition(floor, report.Last)
 		}
 	}
 	return floor
 }
 
-// needsForcedMembership reports whether this replica has the newest surviving
-// log, and the survivors cannot elect it by themselves.
+// needsForcedMembership reports whether the survivors cannot elect a leader by
+// themselves, and this replica has the newest of their logs.
 func (g *Group) needsForcedMembership() bool {
 	last := g.state.lastPosition()
-	for _, node := range g.listReporters() {
-		if other := g.recovery.reports[node].Last; last.Less(other) || last == other && node < g.config.Node {
-			return false
+	isNewest, voterCount, newestVoterLast := last.Index > 0, 0, Position{}
+	if g.known.isVoter(g.id()) {
+		voterCount, newestVoterLast = 1, last
+	}
+	for _, id := range g.listSurvivors(g.known.Members()) {
+		other := g.recovery.reports[id.Node()].Last
+		if last.Less(other) || last == other && id.Node() < g.config.Node {
+			isNewest = false
+		}
+		if g.known.isVoter(id) {
+			voterCount, newestVoterLast = voterCount+1, maxPosition(newestVoterLast, other)
 		}
 	}
-	hasQuorum := func(membership Membership) bool {
-		return membership.isVoter(g.id()) && len(g.listSurvivors(membership.Voters))+1 >= membership.quorumSize()
-	}
-	canBeElected := hasQuorum(g.membership()) && hasQuorum(g.state.membershipAt(last.Index)) && !last.Less(g.getVoteFloor())
-	return last.Index > 0 && !canBeElected
+	return isNewest && (voterCount < g.known.quorumSize() || newestVoterLast.Less(g.getVoteFloor()))
 }
 
 // listSurvivors returns the replicas that are neither local nor lost.
@@ -249,7 +253,7 @@ func (g *Group) listAwaitedNodes() []topology.NodeID {
 	}
 	var nodes []topology.NodeID
 	for _, node := range slices.Sorted(maps.Keys(g.recovery.reports)) {
-		if g.state.lastPosition().Less(g.recovery.reports[node].Last) {
+		if g.known.isVoter(g.known.FindMember(node)) && g.state.lastPosition().Less(g.recovery.reports[node].Last) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+	"pgregory.net/rapid"
+
+	"panedb/internal/replica/consensus"
+)
+
+func TestSnapshotOfferRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		offer := &snapshotOffer{
+			clusterID:  rapid.String().Draw(t, "cluster"),
+			group:      GroupID(rapid.Uint32().Draw(t, "group")),
+			request:    rapid.Make[consensus.SnapshotRequest]().Draw(t, "request"),
+			transferID: rapid.Uint64().Draw(t, "transfer"),
+			address:    rapid.String().Draw(t, "address"),
+			descriptor: descriptor{generation: rapid.Uint64().Draw(t, "generation")},
+		}
+		offer.descriptor.Position = rapid.Make[consensus.Position]().Draw(t, "position")
+		offer.descriptor.Known.Voters = rapid.SliceOfN(rapid.Make[consensus.ReplicaID](), 1, 5).Draw(t, "voters")
+		if rapid.Bool().Draw(t, "has manifest") {
+			offer.descriptor.manifest = append([]byte{}, rapid.SliceOf(rapid.Byte()).Draw(t, "manifest")...)
+		}
+		for _, name := range rapid.SliceOf(rapid.StringMatching(`[a-z]{1,8}(/[a-z]{1,8})?`)).Draw(t, "names") {
+			offer.descriptor.files = append(offer.descriptor.files, fileDescriptor{name, fileContents{int64(len(name)), xxh3.HashString128(name)}})
+		}
+		decoded, err := decodeSnapshotOffer(offer.encode())
+		require.NoError(t, err)
+		require.Equal(t, offer, decoded)
+
+		data := offer.descriptor.encode()
+		data[rapid.IntRange(0, len(data)-1).Draw(t, "corrupt offset")] ^= 1
+		_, err = decodeDescriptor(data)
+		require.ErrorIs(t, err, errDescriptorChecksum)
+	})
+}
+
+func TestDescriptorRejectsFileOutsideItsDirectory(t *testing.T) {
+	_, err := decodeDescriptor((&descriptor{files: []fileDescriptor{{name: "../checkpoint"}}}).encode())
+	require.ErrorContains(t, err, "outside the state machine's directory")
+}
+
+func FuzzDecoders(f *testing.F) {
+	example := descriptor{manifest: []byte("manifest"), files: []fileDescriptor{{name: "a"}}}
+	f.Add(example.encode()[:len(example.encode())-8])
+	f.Add((&snapshotOffer{descriptor: example}).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decodeMessageFrame(data)
+		_, _ = decodeSnapshotOffer(data)
+		if decoded, err := decodeDescriptor(binary.LittleEndian.AppendUint64(data[:len(data):len(data)], xxh3.Hash(data))); err == nil {
+			again, err := decodeDescriptor(decoded.encode())
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
+		}
+	})
+}
