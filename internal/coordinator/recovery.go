@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -16,8 +17,10 @@ import (
 
 // recoveryRequest is the request of recoverMethod.
 type recoveryRequest struct {
-	Lost    []topology.NodeID
-	Confirm bool
+	Lost []topology.NodeID
+	// Surviving lists the nodes that answered the unconfirmed request.
+	Surviving []topology.NodeID
+	Confirm   bool
 }
 
 // recoveryReply lists a node's replicas of the groups that include a lost node.
@@ -53,7 +56,7 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 		return recovery, err
 	}
 	s.logger.Warn("removing nodes by force", "nodes", nodes, "risks", recovery.Risks)
-	confirmed := s.broadcastRecovery(ctx, catalog, recoveryRequest{Lost: nodes, Confirm: true})
+	confirmed := s.broadcastRecovery(ctx, catalog, recoveryRequest{Lost: nodes, Surviving: slices.Sorted(maps.Keys(replies)), Confirm: true})
 	for id := range replies {
 		if _, found := confirmed[id]; !found {
 			return recovery, ErrNoCoordinator.Errorf("node %d did not confirm the removal; run the command again", id)
@@ -111,7 +114,7 @@ func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (re
 				term.fail(errors.New("forced recovery of the metadata group"))
 			}
 		}
-		errs = append(errs, s.host.ForceRecover(status.Group, request.Lost))
+		errs = append(errs, s.host.ForceRecover(status.Group, request.Lost, request.Surviving))
 	}
 	return reply, errors.Join(errs...)
 }

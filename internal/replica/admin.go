@@ -126,9 +126,12 @@ func (h *Host) TransferAllLeadership(ctx context.Context) error {
 // waiting for them (I1). If the surviving voters are not a majority, the
 // survivor with the newest log becomes the only voter. Commands that only lost
 // nodes held, acknowledged ones included, are lost.
-func (h *Host) ForceRecover(id GroupID, lost []topology.NodeID) error {
+//
+// surviving lists every running node of the cluster. The replica asks them all
+// first, so that a replica that missed its own removal cannot fork the group.
+func (h *Host) ForceRecover(id GroupID, lost, surviving []topology.NodeID) error {
 	return h.updateReplica(id, func(g *group) error {
-		g.touch().ForceRecover(lost)
+		g.touch().ForceRecover(lost, surviving)
 		return nil
 	})
 }

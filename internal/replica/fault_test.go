@@ -71,7 +71,7 @@ func TestForceRecover(t *testing.T) {
 			c.stop(1)
 			c.start(1)
 			c.waitForAwaitedNodes(1, lost...)
-			require.NoError(t, c.getHost(1).ForceRecover(testGroup, lost))
+			require.NoError(t, c.getHost(1).ForceRecover(testGroup, lost, c.listRunning()))
 			c.propose(testGroup, "b")
 			c.reconcile(testGroup, 1, 4, 5)
 			c.requireCommands(testGroup, []string{"a", "b"}, 1, 4, 5)
@@ -83,6 +83,20 @@ func TestForceRecover(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestForceRecoverOfRemovedReplicaDoesNotForkTheGroup(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	c.stop(1)
+	c.reconcile(testGroup, 4, 5)
+	c.propose(testGroup, "a")
+	c.stop(2, 3)
+	c.start(1)
+	require.NoError(t, c.getHost(1).ForceRecover(testGroup, []topology.NodeID{2, 3}, c.listRunning()))
+	c.waitUntil("the replica is deleted", func() bool { return len(c.getHost(1).Statuses()) == 0 })
+	c.requireCommands(testGroup, []string{"a"}, 4, 5)
 }
 
 func TestTornLogTail(t *testing.T) {
@@ -135,7 +149,7 @@ func TestCorruptLogWithoutPeersNeedsForce(t *testing.T) {
 	require.ErrorIs(t, status.Err, errLogDamaged)
 	require.True(t, status.Recovering)
 
-	require.NoError(t, c.getHost(1).ForceRecover(testGroup, nil))
+	require.NoError(t, c.getHost(1).ForceRecover(testGroup, nil, nil))
 	c.propose(testGroup, "c")
 	c.stop(1)
 	c.start(1)

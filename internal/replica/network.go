@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"panedb/internal/replica/consensus"
-	"panedb/internal/replica/wal"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -142,13 +140,10 @@ func (h *Host) runLoader() {
 		case <-h.ctx.Done():
 			return
 		case load := <-h.network.loads:
-			err := load.message.Load(func(entry consensus.Entry) ([]byte, error) { return h.log.ReadEntry(entry, nil) })
-			if err == nil && load.address != "" {
+			if h.loadEntries(load.group, load.message.Load) && load.address != "" {
 				frame.Bytes = frame.Bytes[:0]
 				h.network.appendMessage(&frame, load.group, &load.message)
 				h.config.Transport.Send(load.address, appendMethod, frame.Bytes)
-			} else if err != nil && !errors.Is(err, wal.ErrReleased) {
-				h.ReportCorruption(load.group, err)
 			}
 			load.peer.loadCount.Add(-1)
 		}

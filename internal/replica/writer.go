@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"panedb/internal/replica/consensus"
@@ -73,7 +74,7 @@ func (h *Host) finishFrame(frame []wal.Record) {
 // not acknowledged anything in it, so after a failure it is simply written again.
 func (h *Host) writeFrame(frame []wal.Record) {
 	for i := range frame {
-		h.loadPayloads(&frame[i])
+		h.loadEntries(GroupID(frame[i].Group), frame[i].Load)
 	}
 	for {
 		start := time.Now()
@@ -88,19 +89,14 @@ func (h *Host) writeFrame(frame []wal.Record) {
 	}
 }
 
-// loadPayloads reads the entries of a record that rewrites a log. If one is
-// corrupt, the record is reduced to its term and vote.
-func (h *Host) loadPayloads(record *wal.Record) {
-	for i := range record.Entries {
-		if entry := &record.Entries[i]; entry.Data == nil && entry.Size > 0 {
-			var err error
-			if entry.Data, err = h.log.ReadEntry(*entry, nil); err != nil {
-				h.ReportCorruption(GroupID(record.Group), err)
-				record.Previous, record.Entries = consensus.Position{}, nil
-				return
-			}
-		}
+// loadEntries runs load with a reader of the write-ahead log, and reports whether
+// it succeeded. A released segment is no fault: a checkpoint has overtaken the read.
+func (h *Host) loadEntries(id GroupID, load func(read func(consensus.Entry) ([]byte, error)) error) bool {
+	err := load(func(entry consensus.Entry) ([]byte, error) { return h.log.ReadEntry(entry, nil) })
+	if err != nil && !errors.Is(err, wal.ErrReleased) {
+		h.ReportCorruption(id, err)
 	}
+	return err == nil
 }
 
 func (h *Host) getStorageError() error {

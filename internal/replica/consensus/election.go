@@ -44,7 +44,7 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	g.resetElectionTimer()
 	if leader != 0 {
 		g.election.eagerTicks = 0
-		g.recovery.lostNodes, g.recovery.isForced = nil, false
+		g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = nil, nil, false
 	}
 	if g.isLeader() {
 		g.urgentIndex = g.state.lastIndex() + 1

@@ -48,9 +48,9 @@ type recoveryState struct {
 	reports map[topology.NodeID]sequencedReport
 	// committed is an entry that was committed in a log that has been discarded.
 	committed Position
-	// lostNodes and isForced hold the operator's ForceRecover until a leader is known.
-	lostNodes []topology.NodeID
-	isForced  bool
+	// The rest holds the operator's ForceRecover until a leader is known.
+	lostNodes, survivingNodes []topology.NodeID
+	isForced                  bool
 }
 
 type sequencedReport struct {
@@ -68,12 +68,17 @@ func (g *Group) beginRecovery() {
 
 // ForceRecover makes the replica recover without the lost nodes. If the rest
 // cannot elect a leader, the one with the newest log becomes the only voter. It
-// does nothing while the replica knows a leader.
-func (g *Group) ForceRecover(lostNodes []topology.NodeID) {
-	if g.drain(); g.node == nil || g.leader != 0 {
+// does nothing while the replica knows a leader that is not lost.
+//
+// All surviving nodes must report, members or not. Otherwise a replica that was
+// removed long ago, and whose former peers are lost, would start a second group.
+func (g *Group) ForceRecover(lostNodes, survivingNodes []topology.NodeID) {
+	if g.drain(); g.node == nil || g.leader != 0 && !slices.Contains(lostNodes, g.leader.Node()) {
 		return
 	}
-	g.recovery.lostNodes, g.recovery.isForced = slices.Clone(lostNodes), true
+	_ = g.node.ForgetLeader() // cannot fail
+	g.drain()
+	g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = slices.Clone(lostNodes), slices.Clone(survivingNodes), true
 	g.beginRecovery()
 	g.advanceRecovery()
 }
@@ -99,6 +104,9 @@ func (g *Group) listReporters() []topology.NodeID {
 	replicas := slices.Clone(g.known.Voters)
 	if g.recovery.isForced {
 		replicas = g.known.Members()
+		for _, node := range g.recovery.survivingNodes {
+			replicas = append(replicas, ReplicaID(node))
+		}
 	}
 	addPending := func(pending Membership) {
 		if pending.Version > g.known.Version {

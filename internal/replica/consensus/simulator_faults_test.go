@@ -139,10 +139,12 @@ func (s *simulator) runClients() {
 
 // runOperator forces the recovery of replicas that wait for a lost node.
 func (s *simulator) runOperator() {
-	var lost []topology.NodeID
+	var lost, surviving []topology.NodeID
 	for _, n := range s.nodes {
 		if n.isLost {
 			lost = append(lost, n.id)
+		} else {
+			surviving = append(surviving, n.id)
 		}
 	}
 	for _, n := range s.listNodes() {
@@ -151,7 +153,7 @@ func (s *simulator) runOperator() {
 			if slices.ContainsFunc(lost, isAwaited) {
 				s.tracef("node %d is forced to recover without %v", n.id, lost)
 				s.counts["forced recoveries"]++
-				p.group.ForceRecover(lost)
+				p.group.ForceRecover(lost, surviving)
 			}
 		})
 	}

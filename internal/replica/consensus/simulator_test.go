@@ -74,16 +74,13 @@ func (d *simulatedDisk) read(entry Entry) ([]byte, error) {
 	return record.Entries[entry.Location.Offset].Data, nil
 }
 
-func (d *simulatedDisk) write(record Record) {
+func (d *simulatedDisk) write(record *Record) {
+	_ = record.Load(d.read) // fails only for a released segment
 	d.lastSegment++
 	for i := range record.Entries {
-		entry := &record.Entries[i]
-		if entry.Data == nil && entry.Size > 0 {
-			entry.Data = mustRead(d, *entry)
-		}
-		entry.Location = Location{Segment: d.lastSegment, Offset: uint32(i)}
+		record.Entries[i].Location = Location{Segment: d.lastSegment, Offset: uint32(i)}
 	}
-	d.segments[d.lastSegment] = record
+	d.segments[d.lastSegment] = *record
 	d.term = Record{Replica: record.Replica, Term: record.Term, Vote: record.Vote}
 }
 
@@ -222,7 +219,7 @@ func (s *simulator) executeEffects(n *simulatedNode) {
 	}
 	for _, record := range effects.Records {
 		s.scheduleInOrder(n, &p.logBusyUntil, func(p *simulatedProcess) {
-			n.disk.write(record)
+			n.disk.write(&record)
 			p.group.FinishRecord(record.Entries)
 		})
 	}

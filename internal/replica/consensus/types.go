@@ -130,6 +130,20 @@ type Record struct {
 	Entries      []Entry
 }
 
+// Load reads the payloads that are not in memory, as in a record of RewriteLog.
+// After an error the record holds only its term and vote, and must be written so.
+func (r *Record) Load(read func(Entry) ([]byte, error)) (err error) {
+	for i := range r.Entries {
+		if entry := &r.Entries[i]; entry.Data == nil && entry.Size > 0 {
+			if entry.Data, err = read(*entry); err != nil {
+				r.Previous, r.Entries = Position{}, nil
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // MessageKind is the type of a Message.
 type MessageKind uint8
 
