@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -30,10 +32,10 @@ const (
 	// One partition of the Moraine workload, with 130 minutes of history.
 	benchmarkHosts    = 940
 	scrapeInterval    = 20_000
-	benchmarkScrapes  = 390
+	recentStart       = start + 130*minute
+	recentScrapes     = 13
 	measuredPaneCount = 8
-	// lateFraction of the samples of the last 10 minutes arrive in the last epochs.
-	lateFraction = 0.001
+	lateFraction      = 0.001
 )
 
 // partitionBenchmark is one loaded partition, and its last epochs.
@@ -60,7 +62,7 @@ func (p *partitionBenchmark) applyBatch(batch sampleBatch, watermark int64) {
 		to := min(from+500, len(batch.ids))
 		p.store.AppendBatch(batch.timestamps[from:to], batch.ids[from:to], batch.values[from:to], make([]store.Outcome, to-from), 0)
 	}
-	p.epochs = append(p.epochs, topology.Epoch{Number: uint64(len(p.epochs) + 1), Watermark: watermark})
+	p.epochs = append(p.epochs, topology.Epoch{Number: p.store.LastBarrier().Number + 1, Watermark: watermark})
 	p.store.ApplyBarrier(p.epochs[len(p.epochs)-1])
 }
 
@@ -93,41 +95,59 @@ func loadPartition(b *testing.B) *partitionBenchmark {
 	source, err := fleet.New(fleet.Config{Seed: 1, Hosts: benchmarkHosts, SeriesPerHost: 500, Interval: scrapeInterval})
 	require.NoError(b, err)
 	p := &partitionBenchmark{fleet: source, evicting: make([]byte, 128<<20)}
-	p.store, err = store.Open(b.TempDir(), nil, store.Options{})
+	directory := cmp.Or(os.Getenv("PANEDB_BENCHMARK_DIRECTORY"), b.TempDir())
+	manifestPath := filepath.Join(directory, "manifest")
+	manifest, _ := os.ReadFile(manifestPath)
+	p.store, err = store.Open(filepath.Join(directory, "store"), manifest, store.Options{})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, p.store.Close()) })
-	const roundsPerCall, end = 30, start + benchmarkScrapes*scrapeInterval
-	random := rand.New(rand.NewPCG(1, 1))
-	// One epoch of 3 s receives 3/480 of the late samples of these 8 minutes.
-	isLate := func(timestamp int64) bool {
-		return timestamp > end-11*minute && timestamp <= end-3*minute && random.Float64() < lateFraction*3/480
+	if manifest == nil {
+		require.NoError(b, os.WriteFile(manifestPath, p.loadHistory(b), 0o600))
 	}
-	var late sampleBatch
-	for first := start / scrapeInterval; first < end/scrapeInterval; first += roundsPerCall {
-		for round, batch := range p.generateScrapes(first, roundsPerCall, isLate, &late) {
-			p.applyBatch(batch, min((first+int64(round)-1)*scrapeInterval, end-3*minute)/pane*pane)
-			if p.store.NeedsCheckpoint() {
-				_, _, err := p.store.Checkpoint()()
+	p.loadRecentScrapes()
+	time.Sleep(2 * time.Second) // Compaction must not be charged to the first stage.
+	return p
+}
+
+// loadHistory loads the scrapes before recentStart and returns their manifest.
+func (p *partitionBenchmark) loadHistory(b *testing.B) (manifest []byte) {
+	const roundsPerCall = 30
+	for first := start / scrapeInterval; first < recentStart/scrapeInterval; first += roundsPerCall {
+		for round, batch := range p.generateScrapes(first, roundsPerCall, func(int64) bool { return false }, nil) {
+			p.applyBatch(batch, (first+int64(round)-1)*scrapeInterval)
+			if p.store.NeedsCheckpoint() || first+int64(round)+1 == recentStart/scrapeInterval {
+				var err error
+				manifest, _, err = p.store.Checkpoint()()
 				require.NoError(b, err)
 			}
 		}
 	}
-	p.applyBatch(late, end-3*minute)
-	for i := range int64(measuredPaneCount) + 1 {
-		p.applyBatch(sampleBatch{}, end-3*minute+(i+1)*pane)
-	}
-	p.epochs = p.epochs[len(p.epochs)-measuredPaneCount-3:]
-	time.Sleep(3 * time.Second) // Compaction must not be charged to the first stage.
-	return p
+	return manifest
 }
 
-// measureCall returns the CPU time of one call at epochs[index], with cold CPU
+// loadRecentScrapes fills the head and sets epochs: one before some late samples,
+// and one after them.
+func (p *partitionBenchmark) loadRecentScrapes() {
+	const lateEnd = recentStart + 2*minute
+	random := rand.New(rand.NewPCG(1, 1))
+	// An epoch of 3 s receives as many late samples as 3 s of scrapes have.
+	isLate := func(timestamp int64) bool { return timestamp <= lateEnd && random.Float64() < lateFraction*3/120 }
+	var late sampleBatch
+	for _, batch := range p.generateScrapes(recentStart/scrapeInterval, recentScrapes, isLate, &late) {
+		p.applyBatch(batch, recentStart-scrapeInterval)
+	}
+	p.epochs = nil
+	p.applyBatch(sampleBatch{}, lateEnd+measuredPaneCount*pane)
+	p.applyBatch(late, lateEnd+measuredPaneCount*pane)
+}
+
+// measureCall returns the CPU time of one call at the last epoch, with cold CPU
 // caches, and the number of series that it read.
-func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evaluator, index int, requests []operator.Request) (cpu time.Duration, seriesCount int) {
-	reader, err := p.store.OpenReader(p.epochs[index])
+func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evaluator, requests []operator.Request) (cpu time.Duration, seriesCount int) {
+	reader, err := p.store.OpenReader(p.epochs[1])
 	require.NoError(b, err)
 	defer reader.Close()
-	previous, err := p.store.OpenReader(p.epochs[index-1])
+	previous, err := p.store.OpenReader(p.epochs[0])
 	require.NoError(b, err)
 	defer previous.Close()
 	for i := 0; i < len(p.evicting); i += 64 {
@@ -170,8 +190,9 @@ func (p *partitionBenchmark) listSummaries(b *testing.B, classes ...querymix.Cla
 	return slices.SortedFunc(maps.Values(summaries), func(a, b compiler.Summary) int { return cmp.Compare(a.String(), b.String()) })
 }
 
-func (p *partitionBenchmark) listPanes(index, count int) matrix.Steps {
-	return matrix.Steps{Start: p.epochs[index].Watermark - int64(count-1)*pane, Interval: pane, Count: count}
+// listPanes returns count steps, the last of which is age panes before the watermark.
+func (p *partitionBenchmark) listPanes(age, count int) matrix.Steps {
+	return matrix.Steps{Start: p.epochs[1].Watermark - int64(age+count-1)*pane, Interval: pane, Count: count}
 }
 
 func getMedian(durations []time.Duration) float64 {
@@ -184,9 +205,9 @@ func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Su
 	defer evaluator.Close()
 	var durations []time.Duration
 	var seriesCount int
-	for index := 2; index < len(p.epochs); index++ {
+	for age := measuredPaneCount - 1; age >= 0; age-- {
 		var cpu time.Duration
-		cpu, seriesCount = p.measureCall(b, evaluator, index, newRequests(summaries, operator.Request{Steps: p.listPanes(index, 1), Recurring: true}))
+		cpu, seriesCount = p.measureCall(b, evaluator, newRequests(summaries, operator.Request{Steps: p.listPanes(age, 1), Recurring: true}))
 		durations = append(durations, cpu)
 	}
 	_, cacheBytes := evaluator.SweepCache(0)
@@ -197,13 +218,15 @@ func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Su
 	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")
 }
 
-func (p *partitionBenchmark) runRepeatedly(b *testing.B, index int, requests []operator.Request) {
+func (p *partitionBenchmark) runRepeatedly(b *testing.B, requests []operator.Request) {
 	evaluator := operator.New(operator.Config{Workers: 1})
 	defer evaluator.Close()
-	durations := make([]time.Duration, 9)
+	var durations []time.Duration
 	var seriesCount int
-	for i := range durations {
-		durations[i], seriesCount = p.measureCall(b, evaluator, index, requests)
+	for begin := time.Now(); len(durations) < 5 || time.Since(begin) < 2*time.Second; {
+		var cpu time.Duration
+		cpu, seriesCount = p.measureCall(b, evaluator, requests)
+		durations = append(durations, cpu)
 	}
 	b.ReportMetric(getMedian(durations)/1e3, "us/call")
 	if seriesCount > 0 {
@@ -213,6 +236,7 @@ func (p *partitionBenchmark) runRepeatedly(b *testing.B, index int, requests []o
 
 // BenchmarkPartition reports the CPU time of pane closes, corrections and rebuilds
 // in one of the 64 partitions of the Moraine workload. Run it with -benchtime 1x.
+// PANEDB_BENCHMARK_DIRECTORY names a directory that keeps the history between runs.
 func BenchmarkPartition(b *testing.B) {
 	p := loadPartition(b)
 	alerts, all := p.listSummaries(b, querymix.Alert), p.listSummaries(b, querymix.Alert, querymix.Service, querymix.Fleet)
@@ -220,7 +244,7 @@ func BenchmarkPartition(b *testing.B) {
 	b.Run("pane/all", func(b *testing.B) { p.runPaneCloses(b, all) })
 	b.Run("correction", func(b *testing.B) {
 		panels := p.listSummaries(b, querymix.Service, querymix.Fleet)
-		p.runRepeatedly(b, 1, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(1, 241)}))
+		p.runRepeatedly(b, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(0, 241)}))
 	})
 	host := p.fleet.Targets[7].Label("instance")
 	for _, rebuild := range [][2]string{
@@ -238,8 +262,7 @@ func BenchmarkPartition(b *testing.B) {
 		b.Run("rebuild/"+rebuild[0], func(b *testing.B) {
 			plan, err := compiler.Compile(rebuild[1], compiler.Options{})
 			require.NoError(b, err)
-			last := len(p.epochs) - 1
-			p.runRepeatedly(b, last, newRequests(plan.ListSummaries(), operator.Request{Steps: p.listPanes(last, 241)}))
+			p.runRepeatedly(b, newRequests(plan.ListSummaries(), operator.Request{Steps: p.listPanes(0, 241)}))
 		})
 	}
 }

@@ -23,6 +23,10 @@ func IsAggregation(op parser.ItemType) bool {
 // residuals may give the parts of the input points that rounding removed.
 func (m *Mapping) Aggregate(op parser.ItemType, input Points, residuals *window.Residuals, arena *Arena) Points {
 	result := Points{arena.Allocate(m.OutputCount * input.StepCount), input.StepCount}
+	if (op == parser.SUM || op == parser.AVG) && residuals == nil && input.StepCount >= minVectorStepCount {
+		m.sumRows(result, input, op == parser.AVG)
+		return result
+	}
 	var single [1]int32
 	var sum exactsum.Sum
 	for output := range m.OutputCount {
@@ -40,6 +44,27 @@ func (m *Mapping) Aggregate(op parser.ItemType, input Points, residuals *window.
 		}
 	}
 	return result
+}
+
+// minVectorStepCount is the number of steps from which adding whole rows is
+// faster than adding the points of one step at a time.
+const minVectorStepCount = 8
+
+func (m *Mapping) sumRows(result, input Points, isMean bool) {
+	var single [1]int32
+	var sums exactsum.Vector
+	sums.Grow(input.StepCount)
+	for output := range m.OutputCount {
+		for _, row := range m.listInputs(output, &single) {
+			sums.AddRange(0, input.Row(int(row)))
+		}
+		if isMean {
+			sums.Mean(result.Row(output), 0, 1)
+		} else {
+			sums.Round(result.Row(output), 0, 1)
+		}
+		sums.Clear(0, input.StepCount)
+	}
 }
 
 // column is the points of one group at one step.

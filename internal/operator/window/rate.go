@@ -1,7 +1,9 @@
 package window
 
 import (
+	"encoding/binary"
 	"math/bits"
+	"slices"
 	"time"
 
 	"panedb/internal/matrix"
@@ -19,14 +21,14 @@ type extrapolation struct {
 	// factor is the multiplier of a series whose extension is not cut off at zero.
 	factor  []float64
 	divisor float64
-	// nearZero has one bit per step, for the series being evaluated.
+	// nearZero has one bit per step, for the series being evaluated. It is padded to 64 bits.
 	nearZero []uint8
 }
 
 func (e *extrapolation) reset(spec Spec, stepCount int) {
 	e.sampled, e.toStart = resize(e.sampled, stepCount), resize(e.toStart, stepCount)
 	e.toEnd, e.factor = resize(e.toEnd, stepCount), resize(e.factor, stepCount)
-	e.nearZero, e.divisor = resize(e.nearZero, (stepCount+laneCount-1)/laneCount), 1
+	e.nearZero, e.divisor = resize(e.nearZero, (stepCount+63)/64*8), 1
 	if spec.Function == Rate {
 		e.divisor = (time.Duration(spec.Width) * time.Millisecond).Seconds()
 	}
@@ -122,20 +124,19 @@ func (k *Kernel) evaluateExtrapolated(series *Series, output []float64) {
 	if k.spec.Function == Delta {
 		return
 	}
-	for index, mask := range e.nearZero {
-		for ; mask != 0; mask &= mask - 1 {
-			step := index*laneCount + bits.TrailingZeros8(mask)
+	for index := 0; index < len(output); index += 64 {
+		for mask := binary.LittleEndian.Uint64(e.nearZero[index/laneCount:]); mask != 0; mask &= mask - 1 {
+			step := index + bits.TrailingZeros64(mask)
 			first := values[k.from[step]]
 			output[step] = e.extrapolateCounter(step, first, values[k.to[step]-1]-first)
 		}
 	}
-	resets := series.getResets()
-	for step := 0; step < len(output) && len(resets) > 0; step++ {
-		for len(resets) > 0 && resets[0] <= k.from[step] {
-			resets = resets[1:]
-		}
-		if len(resets) > 0 && resets[0] < k.to[step] {
-			output[step] = k.evaluateWithResets(values, resets, step)
+	step, resets := 0, series.getResets()
+	for i, reset := range resets {
+		// The steps before step have been repaired, or hold none of resets[i:].
+		skipCount, _ := slices.BinarySearch(k.to[step:], reset+1)
+		for step += skipCount; step < len(output) && k.from[step] < reset; step++ {
+			output[step] = k.evaluateWithResets(values, resets[i:], step)
 		}
 	}
 }

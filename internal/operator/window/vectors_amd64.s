@@ -11,39 +11,34 @@
 	VPADDD    (R9)(CX*4), Y31, Y1; \
 	VPCMPGTD  Y0, Y1, K1
 
-// LOAD_SAMPLES sets the lanes K1 of result to the elements of the array at SI, of
-// length DX, whose ascending indexes are in the register indexes. The indexes are
-// also in memory, at bounds, plus bias. If they span under 16 elements, two masked
-// loads and a permutation replace the gather, which takes four times as long.
+// LOAD_SAMPLES sets the lanes K1 of result to the elements of the array at SI
+// whose ascending indexes are in the register indexes. The indexes are also in
+// memory, at bounds, plus bias. DX is the length of the array minus 16. If 16
+// consecutive elements include them all, a permutation replaces the gather.
 #define LOAD_SAMPLES(bounds, bias, indexes, result, gather, done) \
 	MOVLQSX      (bounds)(CX*4), AX; \
 	MOVLQSX      28(bounds)(CX*4), BX; \
-	SUBQ         AX, BX; \
-	CMPQ         BX, $16; \
-	JGE          gather; \
 	SUBQ         $bias, AX; \
-	JLT          gather; \
-	MOVQ         DX, BX; \
+	CMPQ         AX, DX; \
+	CMOVQGT      DX, AX; \
 	SUBQ         AX, BX; \
-	MOVQ         $16, R14; \
-	CMPQ         BX, R14; \
-	CMOVQGT      R14, BX; \
-	MOVQ         $-1, R14; \
-	BZHIQ        BX, R14, BX; \
-	KMOVW        BX, K2; \
-	KSHIFTRW     $8, K2, K3; \
+	SUBQ         $(16+bias), BX; \
+	ANDNQ        BX, AX, BX; \
+	JPL          gather; \
 	VPBROADCASTD AX, Y4; \
 	VPSUBD       Y4, indexes, Y4; \
 	VPMOVZXDQ    Y4, Z4; \
-	VMOVDQU64.Z  (SI)(AX*8), K2, result; \
-	VMOVDQU64.Z  64(SI)(AX*8), K3, Z5; \
-	VPERMT2Q     Z5, Z4, result; \
-	JMP          done; \
-gather: \
-	KMOVB        K1, K2; \
-	VPXORQ       result, result, result; \
-	VPGATHERDQ   (SI)(indexes*8), K2, result; \
+	VMOVDQU64    (SI)(AX*8), result; \
+	VPERMT2Q     64(SI)(AX*8), Z4, result; \
 done:
+
+// GATHER_SAMPLES is the other branch of LOAD_SAMPLES.
+#define GATHER_SAMPLES(indexes, result, gather, done) \
+gather: \
+	KMOVB      K1, K2; \
+	VPXORQ     result, result, result; \
+	VPGATHERDQ (SI)(indexes*8), K2, result; \
+	JMP        done
 
 // func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[8]int64, stride, width int64, constants *[3]float64)
 TEXT ·computeFactorsAVX512(SB), NOSPLIT, $0-72
@@ -68,6 +63,7 @@ TEXT ·computeFactorsAVX512(SB), NOSPLIT, $0-72
 	VBROADCASTSD 8(AX), Z21             // gapTolerance
 	VBROADCASTSD 16(AX), Z22            // one half
 	VPTERNLOGD   $0xff, Y31, Y31, Y31
+	SUBQ         $16, DX
 	XORQ         CX, CX
 
 loop:
@@ -106,6 +102,8 @@ loop:
 	JLT       loop
 	VZEROUPPER
 	RET
+	GATHER_SAMPLES(Y0, Z2, gatherFirst, haveFirst)
+	GATHER_SAMPLES(Y1, Z3, gatherLast, haveLast)
 
 // func extrapolateAVX512(k *Kernel, values []float64, stepCount int, output *float64, margin float64, absentBits uint64)
 TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-64
@@ -124,6 +122,7 @@ TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-64
 	VPBROADCASTQ AX, Z17
 	VPXORQ       Z18, Z18, Z18
 	VPTERNLOGD   $0xff, Y31, Y31, Y31
+	SUBQ         $16, DX
 	XORQ         CX, CX
 
 loop:
@@ -146,6 +145,8 @@ loop:
 	JLT     loop
 	VZEROUPPER
 	RET
+	GATHER_SAMPLES(Y0, Z2, gatherFirst, haveFirst)
+	GATHER_SAMPLES(Y1, Z3, gatherLast, haveLast)
 
 // func findDecreaseAVX512(values []float64) int
 TEXT ·findDecreaseAVX512(SB), NOSPLIT, $0-32

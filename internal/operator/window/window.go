@@ -88,6 +88,10 @@ type Kernel struct {
 	spec  Spec
 	steps matrix.Steps
 
+	// From the step with index shift on, a window starts where that of the step
+	// shift before it ends.
+	shift int
+
 	// token identifies the timestamps that the fields below describe; 0 is none.
 	token uint64
 	// The window of step i is the samples with indexes in [from[i], to[i]).
@@ -100,7 +104,10 @@ type Kernel struct {
 
 // Reset sets the function and the steps, and forgets every token.
 func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
-	k.spec, k.steps, k.token = spec, steps, 0
+	k.spec, k.steps, k.token, k.shift = spec, steps, 0, steps.Count
+	if steps.Count > 1 && spec.Width%steps.Interval == 0 {
+		k.shift = int(min(spec.Width/steps.Interval, int64(steps.Count)))
+	}
 	k.from, k.to = resize(k.from, steps.Count), resize(k.to, steps.Count)
 	if spec.Function.isExtrapolated() {
 		k.extrapolation.reset(spec, steps.Count)
@@ -162,8 +169,11 @@ func (k *Kernel) computeBounds(input *samples) {
 	timestamps := input.timestamps
 	k.token = input.token
 	firstEnd := k.steps.Start - k.spec.Offset
-	countThrough(k.from, timestamps, firstEnd-k.spec.Width, k.steps.Interval)
 	countThrough(k.to, timestamps, firstEnd, k.steps.Interval)
+	countThrough(k.from[:k.shift], timestamps, firstEnd-k.spec.Width, k.steps.Interval)
+	if k.shift < len(k.from) {
+		copy(k.from[k.shift:], k.to)
+	}
 	if k.spec.Function.isExtrapolated() {
 		k.computeFactors(timestamps, k.computeFactorVectors(timestamps))
 	}
