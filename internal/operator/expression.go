@@ -62,6 +62,8 @@ type expression struct {
 	// selectors are the matchers of the leaves, and metrics are the same reduced
 	// to the metric name and the partition label.
 	selectors, metrics baseSet
+	// summedRate is not nil if the expression can read native histograms.
+	summedRate *parser.Call
 }
 
 // getExpression compiles a summary, or finds it in the cache.
@@ -107,6 +109,7 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 		metrics = append(metrics, reduceMatchers(leaf.shape, config.PartitionLabel))
 	}
 	c.selectors, c.metrics = newBaseSet(selectors), newBaseSet(metrics)
+	c.summedRate = c.findSummedRate(tree)
 	return c.expression, nil
 }
 

@@ -164,6 +164,12 @@ func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
 		return w.addSketches(j, &j.removed, u, u.partition.Previous, own)
 	}
 	after, err := w.current.evaluateJob(j)
+	if call := j.summedRate; call != nil && errors.Is(err, ErrNeedsRawSamples) {
+		if err := w.addHistogramRates(j, call, &j.added, u, u.partition.Reader, own); err != nil || !j.isCorrection {
+			return err
+		}
+		return w.addHistogramRates(j, call, &j.removed, u, u.partition.Previous, own)
+	}
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 )
@@ -39,7 +40,7 @@ func (v *evaluation) applyAggregation(node *compiler.Node, inputs []*matrix.Matr
 			return floats, err
 		}
 		mixed, err := v.applyFallback(node, []*matrix.Matrix{input}, nil, input.Steps)
-		return overlayFloats(mixed, floats), err
+		return overlayHistograms(overlayFloats(mixed, floats), aggregation, input), err
 	}
 	if input.Histograms != nil {
 		v.annotations.Add(annotations.NewHistogramIgnoredInAggregationInfo(aggregation.Op.String(), aggregation.Expr.PositionRange()))
@@ -84,6 +85,41 @@ func overlayFloats(result, exact *matrix.Matrix) *matrix.Matrix {
 				if !matrix.IsAbsent(points[step]) && !matrix.IsAbsent(point) {
 					points[step] = point
 				}
+			}
+		}
+	}
+	return result
+}
+
+// overlayHistograms replaces the histogram points of result, which may be nil, by
+// the exact sums or means that a pushed-down summary gives. It keeps Prometheus's
+// point where the terms have different zero thresholds or custom buckets.
+func overlayHistograms(result *matrix.Matrix, aggregation *parser.AggregateExpr, input *matrix.Matrix) *matrix.Matrix {
+	if result == nil || result.Histograms == nil {
+		return result
+	}
+	result = result.SortRows()
+	groupLabels, members := groupRows(aggregation, input)
+	for group, set := range groupLabels {
+		row, found := slices.BinarySearchFunc(result.Labels, set, labels.Compare)
+		for step := 0; found && step < result.Steps.Count; step++ {
+			inexact := result.Histogram(row, step)
+			if inexact == nil {
+				continue
+			}
+			var sum exactsum.Histogram
+			for _, member := range members[group] {
+				if term := input.Histogram(member, step); term != nil {
+					sum.Add(term)
+				}
+			}
+			divisor := int64(1)
+			if aggregation.Op == parser.AVG {
+				divisor = int64(sum.Count())
+			}
+			if exact, isRegular := sum.Divide(divisor); isRegular {
+				exact.CounterResetHint = inexact.CounterResetHint
+				result.SetHistogram(row, step, exact)
 			}
 		}
 	}

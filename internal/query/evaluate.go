@@ -194,7 +194,8 @@ func (v *evaluation) getSummaryResult(node *compiler.Node, steps matrix.Steps) *
 		return matrix.New(steps, nil)
 	}
 	result := v.results[v.readIndexes[node]].Matrix
-	if result.RowCount() > 0 {
+	// The annotations are those of float samples.
+	if slices.ContainsFunc(result.Values, func(point float64) bool { return !matrix.IsAbsent(point) }) {
 		for _, newAnnotation := range node.Annotations {
 			v.annotations.Add(newAnnotation())
 		}

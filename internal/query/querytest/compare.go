@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -117,9 +118,27 @@ func CompareValues(expected, actual parser.Value, tolerance float64) error {
 	return fmt.Errorf("%d of %d points differ:\n%s", len(lines), len(expectedPoints), strings.Join(lines[:min(4, len(lines))], "\n"))
 }
 
+// areHistogramsClose compares two compacted histograms.
+func areHistogramsClose(a, b *histogram.FloatHistogram, tolerance float64) bool {
+	listValues := func(h *histogram.FloatHistogram) (bounds, values []float64) {
+		values = []float64{h.Count, h.Sum}
+		for buckets := h.AllBucketIterator(); buckets.Next(); {
+			if bucket := buckets.At(); bucket.Count != 0 {
+				bounds, values = append(bounds, bucket.Lower, bucket.Upper), append(values, bucket.Count)
+			}
+		}
+		return bounds, values
+	}
+	boundsA, valuesA := listValues(a)
+	boundsB, valuesB := listValues(b)
+	return slices.Equal(boundsA, boundsB) && slices.EqualFunc(valuesA, valuesB, func(a, b float64) bool {
+		return areClose(promql.Sample{F: a}, promql.Sample{F: b}, tolerance)
+	})
+}
+
 func areClose(a, b promql.Sample, tolerance float64) bool {
 	if a.H != nil || b.H != nil {
-		return a.H != nil && b.H != nil && a.H.Copy().Compact(0).String() == b.H.Copy().Compact(0).String()
+		return a.H != nil && b.H != nil && areHistogramsClose(a.H.Copy().Compact(0), b.H.Copy().Compact(0), tolerance)
 	}
 	if math.IsInf(a.F, 0) || math.IsInf(b.F, 0) {
 		return a.F == b.F

@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"cmp"
+	"slices"
+
+	promvalue "github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/window"
+	"panedb/internal/store"
+)
+
+// This file sums rate, increase and delta over native histograms: the form that
+// nearly every query on them has. Prometheus's own function computes each window,
+// as it does for raw samples, so both give the same bits. Any other expression,
+// and any window that Prometheus annotates, fails with ErrNeedsRawSamples.
+
+// findSummedRate returns the call at the root of a summary if addHistogramRates
+// can evaluate it, or nil.
+func (x *expression) findSummedRate(tree parser.Expr) *parser.Call {
+	if x.spec.Merge != cell.Sum || x.root.kind != relabelNode || x.root.inputs[0].kind != leafNode || !x.root.shape.isPerSeries() {
+		return nil
+	}
+	call, _ := removeParentheses(tree).(*parser.Call)
+	if call == nil || !slices.Contains([]string{"rate", "increase", "delta"}, call.Func.Name) {
+		return nil
+	}
+	return call
+}
+
+// addHistogramRates adds the value of call for every series of the shard, float
+// or histogram, to a sink.
+func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, reader *store.Reader, steps matrix.Steps) error {
+	selector, spec := w.binder.getBinding(j.selectorIndexes[0]), j.leaves[0].window
+	w.ids = w.ids[:0]
+	for row := range selector.rowCount {
+		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
+	}
+	a := s.acquireAccumulator(j)
+	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(steps.Start)-1
+	points := make([]float64, steps.Count)
+	w.kernel.Reset(spec, steps)
+	var err error
+	minTime, maxTime := spec.GetSampleRange(steps)
+	scanErr := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
+		var group int32
+		if err == nil {
+			group, err = resolver.resolveGroup(row)
+		}
+		switch {
+		case err != nil || group < 0:
+		case samples.Histograms == nil:
+			w.series.Reset(samples.Timestamps, samples.Values, samples.Token, samples.MayHaveNaN)
+			w.kernel.Evaluate(&w.series, points)
+			a.table.AddRange(int(group), firstStep, points)
+		default:
+			err = visitHistogramRates(call, spec, samples, steps, func(step int, point promql.Sample) {
+				a.table.AddHistogram(int(group), firstStep+step, point.H)
+			})
+		}
+	})
+	return cmp.Or(scanErr, err, s.releaseAccumulator(j, a))
+}
+
+// visitHistogramRates calls visit with each point of call over one series.
+func visitHistogramRates(call *parser.Call, spec window.Spec, samples *store.Samples, steps matrix.Steps, visit func(step int, point promql.Sample)) error {
+	var all []promql.HPoint
+	for i, sample := range samples.Histograms {
+		if sample == nil && !promvalue.IsStaleNaN(samples.Values[i]) {
+			return newHistogramError()
+		}
+		if sample != nil && !promvalue.IsStaleNaN(sample.Sum) {
+			all = append(all, promql.HPoint{T: samples.Timestamps[i], H: sample})
+		}
+	}
+	// The offset is applied here, because the engine has not prepared call.
+	arguments := parser.Expressions{&parser.MatrixSelector{
+		VectorSelector: &parser.VectorSelector{}, Range: removeParentheses(call.Args[0]).(*parser.MatrixSelector).Range,
+	}}
+	function, input, helper := promql.FunctionCalls[call.Func.Name], promql.Matrix{{}}, &promql.EvalNodeHelper{}
+	from, to := 0, 0
+	for step := range steps.Count {
+		helper.Ts, helper.Out = steps.Time(step)-spec.Offset, helper.Out[:0]
+		for to < len(all) && all[to].T <= helper.Ts {
+			to++
+		}
+		for from < to && all[from].T <= helper.Ts-spec.Width {
+			from++
+		}
+		input[0].Histograms = all[from:to]
+		result, annotations := function(nil, input, arguments, helper)
+		if len(annotations) > 0 {
+			return newHistogramError()
+		}
+		if helper.Out = result; len(result) > 0 {
+			visit(step, result[0])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package query_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/compiler"
+	"panedb/internal/query/querytest"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// nativeHistogramQueries are pushed down. Host 0 of the metric "mixed" has floats.
+var nativeHistogramQueries = []string{
+	`sum by (service) (rate(native[1m]))`,
+	`avg(increase(native{service="1"}[2m] offset 30s))`,
+	`histogram_quantile(0.9, sum(rate(native[1m])))`,
+	`count(rate(native[1m]))`,
+	`sum by (instance) (rate(mixed[1m]))`,
+}
+
+// newNativeHistogram returns the sample of a host at a scrape. The host restarts
+// every 17 scrapes, and some hosts change their schema when they do.
+func newNativeHistogram(host, scrape int) *histogram.FloatHistogram {
+	age := float64(1 + (scrape+host)%17)
+	buckets := []float64{age * 3, math.Floor(age * age / 3), age * float64(host)}
+	return &histogram.FloatHistogram{
+		Schema: int32(2 - host/4*((scrape+host)/17%2)), ZeroThreshold: 1e-9, ZeroCount: age,
+		Count: age + buckets[0] + buckets[1] + buckets[2], Sum: age * math.Pi,
+		PositiveSpans: []histogram.Span{{Offset: int32(host - 3), Length: 2}, {Offset: 2, Length: 1}}, PositiveBuckets: buckets,
+	}
+}
+
+func TestNativeHistogramSumsAreMaintainedAndCorrected(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		cluster := querytest.NewCluster(t, querytest.Options{})
+		cluster.SetMaintained(70, querytest.ListSummaries(`sum by (service) (rate(native[1m]))`, nativeHistogramQueries[1], nativeHistogramQueries[4])...)
+		arrivals := map[int][]func(){}
+		for scrape := range 50 {
+			now := querytest.HistoryStart + int64(scrape)*topology.PaneWidth
+			for host := range 6 {
+				arrival, sample := scrape+random.IntN(8)*random.IntN(3)/2, newNativeHistogram(host, scrape)
+				if random.IntN(30) == 0 {
+					sample = &histogram.FloatHistogram{Sum: math.Float64frombits(value.StaleNaN)}
+				}
+				arrivals[arrival] = append(arrivals[arrival], func() {
+					for _, name := range []string{"native", "mixed"} {
+						series := labels.FromStrings("__name__", name, "instance", strconv.Itoa(host), "service", strconv.Itoa(host%2))
+						if name == "mixed" && host == 0 {
+							cluster.Append(series, now-1000, float64(scrape))
+						} else {
+							cluster.AppendHistogram(series, now-int64(host)*1000, sample)
+						}
+					}
+				})
+			}
+			for _, appendSamples := range arrivals[scrape] {
+				appendSamples()
+			}
+			cluster.Publish(now)
+			cluster.WaitWarm()
+			// The last query mixes floats and histograms in one sum, so it is not pushed down.
+			for _, text := range append(nativeHistogramQueries, `sum by (service) (rate(mixed[1m]))`) {
+				request := generateRequest(random, text, now)
+				expected, err := querytest.Run(t.Context(), cluster.NewEngineAtLevel(compiler.LevelRaw), request)
+				require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), expected, err, 1e-13), text)
+				actual, err := querytest.Run(t.Context(), cluster.Engines[random.IntN(3)], request)
+				require.NoError(t, err, text)
+				requireSameData(t, expected, actual, text)
+			}
+		}
+		require.Greater(t, cluster.MaintainedSteps.Load(), 2*cluster.RebuiltSteps.Load())
+		for _, service := range cluster.Services {
+			for _, status := range service.ListStatuses() {
+				require.Equal(t, summary.StateWarm, status.State, status.DemotionReason)
+			}
+		}
+	})
+}
