@@ -134,14 +134,20 @@ func addColumn(groups []int32, step, stride int, add func(index, i int)) {
 // no intermediate rounding. In a Sum table they count as one contribution. The
 // samples must not include stale markers.
 func (t *Table) AddSamples(group, step int, samples []float64) {
-	if t.spec.Merge == Sum && len(samples) > 0 {
-		var sum exactsum.Sum
-		sum.AddAll(samples)
-		t.AddSum(group, step, &sum)
-		return
-	}
-	for _, sample := range samples {
-		t.Add(group, step, sample)
+	index := group*t.steps.Count + step
+	switch cells := t.cells.(type) {
+	case *sketchStorage:
+		cells.setSketch(index, cells.sketches[index].Add(samples...))
+	case *sumStorage:
+		if len(samples) > 0 {
+			var sum exactsum.Sum
+			sum.AddAll(samples)
+			cells.sums.AddSum(index, &sum)
+		}
+	default:
+		for _, sample := range samples {
+			t.Add(group, step, sample)
+		}
 	}
 }
 

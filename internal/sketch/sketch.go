@@ -10,6 +10,7 @@ package sketch
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"panedb/internal/wire"
@@ -30,15 +31,28 @@ const (
 // Methods that return a Sketch reuse the receiver's storage, as append does.
 type Sketch []uint64
 
-// Add inserts one value.
-func (s Sketch) Add(value float64) Sketch {
-	bucket := uint64(getKey(value)) << countBits
-	index, _ := slices.BinarySearch(s, bucket)
-	if index < len(s) && s[index]&^countMask == bucket {
-		s[index]++
-		return s
+// Add inserts values.
+func (s Sketch) Add(values ...float64) Sketch {
+	for _, value := range values {
+		bucket := uint64(getKey(value)) << countBits
+		if index := s.findBucket(bucket); index < len(s) && s[index]^bucket <= countMask {
+			s[index]++
+		} else {
+			s = slices.Insert(s, index, bucket+1)
+		}
 	}
-	return slices.Insert(s, index, bucket+1)
+	return s
+}
+
+// findBucket returns the number of elements below bucket. It has no branch that
+// depends on the data, which a CPU would mispredict half of the time.
+func (s Sketch) findBucket(bucket uint64) int {
+	index := 0
+	for length := len(s); length > 0; length /= 2 {
+		_, isBelow := bits.Sub64(s[index+length/2], bucket, 0)
+		index += (length - length/2) & -int(isBelow)
+	}
+	return index
 }
 
 // Merge inserts every value of other.

@@ -96,3 +96,14 @@ func FuzzDecode(f *testing.F) {
 		s.Quantile(1)
 	})
 }
+
+func BenchmarkAdd(b *testing.B) {
+	random, values := rand.New(rand.NewPCG(3, 3)), make([]float64, 100_000)
+	for i := range values {
+		values[i] = math.Exp(random.NormFloat64())
+	}
+	s := buildSketch(values)
+	for i := 0; b.Loop(); i++ {
+		s = s.Add(values[i%len(values)])
+	}
+}

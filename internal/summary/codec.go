@@ -125,7 +125,7 @@ func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	if encoder.Bool(m != nil); m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
 		encodeList(encoder, m.Labels, (*wire.Encoder).Labels)
-		encoder.Bytes = slices.Grow(encoder.Bytes, 8*len(m.Values))
+		encoder.Bytes = slices.Grow(encoder.Bytes, 8*len(m.Values)+1)
 		encoder.Float64s(m.Values)
 		encodeHistograms(encoder, m.Histograms)
 	}

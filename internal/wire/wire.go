@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sys/cpu"
 )
 
 // ErrMalformed is in the chain of every decoding error.
@@ -54,6 +55,10 @@ func (e *Encoder) Float64(value float64) { e.Uint64(math.Float64bits(value)) }
 
 // Float64s appends the bits of each value, with no count.
 func (e *Encoder) Float64s(values []float64) {
+	if !cpu.IsBigEndian {
+		e.Bytes = append(e.Bytes, borrowBytes(values)...)
+		return
+	}
 	for _, value := range values {
 		e.Float64(value)
 	}
@@ -209,6 +214,10 @@ func (d *Decoder) Float64() float64 { return math.Float64frombits(d.Uint64()) }
 // Float64s fills values.
 func (d *Decoder) Float64s(values []float64) {
 	data := d.Next(8 * len(values))
+	if !cpu.IsBigEndian {
+		copy(borrowBytes(values), data)
+		return
+	}
 	for i := range len(data) / 8 {
 		values[i] = math.Float64frombits(binary.LittleEndian.Uint64(data[8*i:]))
 	}
@@ -255,6 +264,11 @@ func (d *Decoder) Matchers() []*labels.Matcher {
 		matchers = append(matchers, matcher)
 	}
 	return matchers
+}
+
+// borrowBytes returns the memory of values.
+func borrowBytes(values []float64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 8*len(values))
 }
 
 // BorrowString returns data as a string without copying. The string is valid
