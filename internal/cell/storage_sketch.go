@@ -46,16 +46,9 @@ func (s *sketchStorage) merge(first int, source storage, from, stride, count int
 	}
 }
 
-func (s *sketchStorage) retract(first int, source storage, from, stride, count int) {
-	sketches := source.(*sketchStorage).sketches
-	for i := range count {
-		s.setSketch(first+i, s.sketches[first+i].Retract(sketches[from+i*stride]))
-	}
-}
-
 func (s *sketchStorage) correct(index int, retracted, added storage, from int) bool {
 	s.merge(index, added, from, 1, 1)
-	s.retract(index, retracted, from, 1, 1)
+	s.setSketch(index, s.sketches[index].Retract(retracted.(*sketchStorage).sketches[from]))
 	return true
 }
 

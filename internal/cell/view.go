@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/matrix"
+	"panedb/internal/sketch"
 )
 
 // ErrResultTooLarge reports a View.Read whose result would exceed maxBytes.
@@ -159,6 +160,10 @@ func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) b
 		})
 		return isValid
 	}
+	if h.spec.Merge == Sketch {
+		sketch.SlideQuantile(row, r.listSketches(sources), r.stepStride/r.sourceStride, panes, output.Quantile, matrix.Absent)
+		return true
+	}
 	merged := r.mergeSources(sources)
 	if _, canSlide := merged.(retractable); canSlide && !r.hasHistograms && panes > 2*r.stepStride {
 		r.slideWindow(row, merged, output)
@@ -166,6 +171,17 @@ func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) b
 	}
 	r.lastRow = r.mergeWindows(merged)
 	return r.lastRow.finalize(row, 0, 1, output)
+}
+
+// prefetchRow overlaps the cache misses of a group's cells with the work on the
+// previous group. A row is too short for the hardware prefetcher.
+func (r *rowReader) prefetchRow(group int32) {
+	h := r.history
+	if cells, isSum := h.cells.(*sumStorage); isSum && r.sourceStride == 1 {
+		h.visitSlots(r.sourceSteps.Start, 1, r.sourceSteps.Count, func(_, slot, length int) {
+			cells.sums.Prefetch(int(group)*h.ringSize+slot, length)
+		})
+	}
 }
 
 func (r *rowReader) hasUndo(group int) bool {
@@ -181,7 +197,10 @@ func (r *rowReader) hasUndo(group int) bool {
 func (r *rowReader) mergeSources(sources []int32) storage {
 	h, steps := r.history, r.sourceSteps
 	merged := resetScratch(&r.merged, r.spec, steps.Count)
-	for _, source := range sources {
+	for i, source := range sources {
+		if i+1 < len(sources) {
+			r.prefetchRow(sources[i+1])
+		}
 		if r.hasUndo(int(source)) {
 			merged.merge(0, r.restoreRow(int(source)), 0, 1, steps.Count)
 		} else if h.lastTimes[source] >= steps.Start {
@@ -191,20 +210,51 @@ func (r *rowReader) mergeSources(sources []int32) storage {
 	return merged
 }
 
+// listSketches returns, without copying their buckets, the sketches of the source
+// groups over sourceSteps.
+func (r *rowReader) listSketches(sources []int32) [][]sketch.Sketch {
+	h, steps := r.history, r.sourceSteps
+	rows := make([][]sketch.Sketch, len(sources))
+	for i, source := range sources {
+		rows[i] = make([]sketch.Sketch, steps.Count)
+		ring := h.cells.(*sketchStorage).sketches[int(source)*h.ringSize:]
+		h.visitSlots(steps.Start, r.sourceStride, steps.Count, func(done, slot, length int) {
+			for pane := range length {
+				rows[i][done+pane] = ring[slot+pane*r.sourceStride]
+			}
+		})
+		r.visitUndoRuns(int(source), func(from, to int, undo storage, first int) {
+			for pane := range to - from {
+				rows[i][from+pane] = undo.(*sketchStorage).sketches[first+pane*r.sourceStride]
+			}
+		})
+	}
+	return rows
+}
+
 // restoreRow returns the cells that a group had over sourceSteps at the read's epoch.
 func (r *rowReader) restoreRow(group int) storage {
 	h, steps := r.history, r.sourceSteps
 	restored := resetScratch(&r.restored, h.spec, steps.Count)
 	h.copyRing(restored, 0, group, steps.Start, r.sourceStride, steps.Count)
+	r.visitUndoRuns(group, func(from, to int, undo storage, first int) {
+		restored.clear(from, to)
+		restored.merge(from, undo, first, r.sourceStride, to-from)
+	})
+	return restored
+}
+
+// visitUndoRuns calls visit, newest first, for each run that replaces the
+// sourceSteps in [from, to) of a group. Its cells in undo begin at first.
+func (r *rowReader) visitUndoRuns(group int, visit func(from, to int, undo storage, first int)) {
+	h, steps := r.history, r.sourceSteps
 	for _, undo := range r.undos {
 		run, found := undo.runs[group]
 		from, to := steps.CountThrough(run.start-1), steps.CountThrough(run.start+int64(run.count-1)*h.paneWidth)
 		if found && from < to {
-			restored.clear(from, to)
-			restored.merge(from, undo.cells, run.offset+int((steps.Time(from)-run.start)/h.paneWidth), r.sourceStride, to-from)
+			visit(from, to, undo.cells, run.offset+int((steps.Time(from)-run.start)/h.paneWidth))
 		}
 	}
-	return restored
 }
 
 // mergeWindows returns one cell per step, given the cells of sourceSteps.

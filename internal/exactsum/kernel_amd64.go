@@ -41,3 +41,6 @@ func mergeAVX2(target, source *elements, count int, factor float64) int
 
 //go:noescape
 func roundAVX2(results []float64, source *elements, absentBits uint64) int
+
+//go:noescape
+func prefetchElements(source *elements, count int)

@@ -133,3 +133,21 @@ done:
 	VZEROUPPER
 	MOVQ AX, ret+40(FP)
 	RET
+
+// func prefetchElements(source *elements, count int)
+TEXT ·prefetchElements(SB), NOSPLIT, $0-16
+	MOVQ source+0(FP), DX
+	LOAD_ELEMENTS(R8, R9, R10)
+	MOVQ count+8(FP), CX
+	XORL AX, AX
+
+loop:
+	PREFETCHT1 (R8)(AX*8)
+	PREFETCHT1 64(R8)(AX*8)
+	PREFETCHT1 (R9)(AX*8)
+	PREFETCHT1 64(R9)(AX*8)
+	PREFETCHT1 (R10)(AX*4)
+	ADDQ       $16, AX
+	CMPQ       AX, CX
+	JLT        loop
+	RET

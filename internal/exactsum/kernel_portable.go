@@ -7,3 +7,5 @@ func addVectors(*elements, []float64) int { return 0 }
 func mergeVectors(_, _ *elements, _ float64) int { return 0 }
 
 func roundVectors([]float64, *elements) int { return 0 }
+
+func prefetchElements(*elements, int) {}

@@ -42,6 +42,12 @@ func (v *Vector) Bytes() int {
 // Counts returns the count of every element. The caller must not modify it.
 func (v *Vector) Counts() []int32 { return v.counts }
 
+// Prefetch starts to load count elements, from first on, into the CPU cache.
+func (v *Vector) Prefetch(first, count int) {
+	source := v.slice(first, first+count)
+	prefetchElements(&source, count)
+}
+
 // Clear empties the elements with indexes in [from, to).
 func (v *Vector) Clear(from, to int) {
 	for index := from; len(v.spills) > len(v.freeSpills) && index < to; index++ {

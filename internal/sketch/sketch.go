@@ -112,17 +112,23 @@ func (s Sketch) Count() uint64 {
 // Quantile estimates the value of rank floor(q * (n - 1)) among the n values.
 // As in Prometheus, the result is -Inf if q < 0, +Inf if q > 1, and NaN if q is
 // NaN or the sketch is empty.
-func (s Sketch) Quantile(q float64) float64 {
+func (s Sketch) Quantile(q float64) float64 { return s.findQuantile(q, s.Count()) }
+
+// findQuantile is Quantile, given Count. It allows empty buckets.
+func (s Sketch) findQuantile(q float64, count uint64) float64 {
 	switch {
-	case len(s) == 0 || math.IsNaN(q):
+	case count == 0 || math.IsNaN(q):
 		return math.NaN()
 	case q < 0:
 		return math.Inf(-1)
 	case q > 1:
 		return math.Inf(1)
 	}
-	rank, index := uint64(q*float64(s.Count()-1)), 0
-	for ; rank >= s[index]&countMask; index++ {
+	rank, index, direction := uint64(q*float64(count-1)), 0, 1
+	if q > 0.5 {
+		rank, index, direction = count-1-rank, len(s)-1, -1
+	}
+	for ; rank >= s[index]&countMask; index += direction {
 		rank -= s[index] & countMask
 	}
 	return getValue(int(s[index] >> countBits))
