@@ -192,8 +192,19 @@ func BenchmarkPartition(b *testing.B) {
 			b.ReportMetric(float64(stats.IndexBytes)/float64(stats.IndexedSeries), "index-B/series")
 			b.ReportMetric(float64(oldest.file.Size())/float64(oldest.sampleCount), "block-B/sample")
 			f.measureReads()
+			f.measureOpen()
 		})
 	}
+}
+
+func (f *benchmarkFleet) measureOpen() {
+	manifest, _, err := f.stores[0].Checkpoint()()
+	require.NoError(f.b, err)
+	f.b.ReportMetric(float64(measureCPU("open", func() {
+		reopened, err := Open(f.stores[0].directory, manifest, Options{})
+		require.NoError(f.b, err)
+		require.NoError(f.b, reopened.Close())
+	}))/1e6, "open-ms")
 }
 
 func (f *benchmarkFleet) measureReads() {

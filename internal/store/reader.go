@@ -59,6 +59,9 @@ func (r *Reader) Close() {
 // Epoch returns the epoch of the Reader.
 func (r *Reader) Epoch() topology.Epoch { return r.epoch }
 
+// RetentionCutoff returns the oldest timestamp that the epoch shows, or math.MinInt64.
+func (r *Reader) RetentionCutoff() int64 { return r.barrier.cutoff }
+
 // clampRange limits a range to what the epoch shows. The result may be empty.
 func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {
 	if r.epoch.Number == 0 {

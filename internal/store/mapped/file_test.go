@@ -62,6 +62,17 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 	require.NoError(t, verifyContent(t, path, content))
 }
 
+func TestFailedWriteDeletesTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	writer, err := Create(path, testFormat)
+	require.NoError(t, err)
+	require.NoError(t, writer.file.Close())
+	writer.EndSection(make([]byte, 1<<20))
+	_, err = writer.Finish()
+	require.ErrorIs(t, err, os.ErrClosed)
+	require.NoFileExists(t, path)
+}
+
 func FuzzOpen(f *testing.F) {
 	content, err := os.ReadFile(writeTestFile(f, []uint64{1}).Path())
 	require.NoError(f, err)
