@@ -18,7 +18,8 @@ import (
 //	command    = version:byte kind:byte (write | barrier | metadata)
 //	barrier    = epochNumber watermark:varint retentionCutoff:varint
 //	metadata   = count (family type help unit)*            each a length and bytes
-//	write      = flags:byte keyCount (length key)* sampleCount values timestamps references histograms
+//	write      = flags:byte keys sampleCount values timestamps references histograms
+//	keys       = length s2(keyCount (length key)*)         length 0 if there are none
 //	values     = (lengths:byte bytes bytes)*               two values, see appendValues
 //	timestamps = (delta:varint runLength)*                 equal timestamps
 //	references = (delta:varint runLength)*                 consecutive references
@@ -64,10 +65,7 @@ type writeCommand struct {
 func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder := appendCommandHeader(buffer, kindWrite)
 	encoder.Byte(byte(w.flags))
-	encoder.Count(len(w.keys))
-	for _, key := range w.keys {
-		encoder.Blob(key)
-	}
+	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
 	encoder.Bytes = appendValues(encoder.Bytes, w.values)
 	encodeRuns(encoder, w.timestamps, 0)
@@ -76,13 +74,10 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	return encoder.Bytes
 }
 
-// decode reads the fields after the header. The keys alias the input.
+// decode reads the fields after the header.
 func (w *writeCommand) decode(decoder *wire.Decoder) {
 	w.flags = store.Flags(decoder.Byte())
-	w.keys = w.keys[:0]
-	for range decoder.Count() {
-		w.keys = append(w.keys, decoder.Blob())
-	}
+	w.keys = decodeKeys(decoder)
 	count := decodeValueCount(decoder)
 	w.values = resizeSlice(w.values, count)
 	w.timestamps = resizeSlice(w.timestamps, count)

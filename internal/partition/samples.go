@@ -29,7 +29,7 @@ type Samples struct {
 
 // Encode appends the samples, with the columns encoded as in a write command:
 //
-//	samples = flags:byte count values timestamps (low:8 high:8)* histograms hasKeys:byte (length key)*
+//	samples = flags:byte count values timestamps (low:8 high:8)* histograms keys
 func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Byte(byte(s.Flags))
 	encoder.Count(len(s.Values))
@@ -41,13 +41,10 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	}
 	encoder.Bytes = buffer
 	encodeHistograms(encoder, s.Histograms)
-	encoder.Bool(len(s.Keys) > 0)
-	for _, key := range s.Keys {
-		encoder.Blob(key)
-	}
+	encodeKeys(encoder, s.Keys)
 }
 
-// Decode reads what Encode wrote, reusing the slices of s. Keys alias the input.
+// Decode reads what Encode wrote, reusing the slices of s.
 func (s *Samples) Decode(decoder *wire.Decoder) {
 	s.Flags = store.Flags(decoder.Byte())
 	count := decoder.Count()
@@ -60,12 +57,8 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
 	}
 	s.Histograms = decodeHistograms(decoder, count)
-	s.Keys = nil
-	if decoder.Bool() {
-		s.Keys = make([][]byte, count)
-		for index := range s.Keys {
-			s.Keys[index] = decoder.Blob()
-		}
+	if s.Keys = decodeKeys(decoder); s.Keys != nil && len(s.Keys) != count {
+		decoder.Failf("%d keys for %d samples", len(s.Keys), count)
 	}
 }
 
