@@ -87,6 +87,7 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.startReadPath()
+	n.startPlacement()
 	n.startWritePath()
 	n.handleClusterEndpoints()
 	n.handleProfiles()

@@ -1,0 +1,123 @@
+package placement
+
+import (
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+)
+
+// CPU times are in seconds, and rates of CPU use in cores.
+//
+// Each formula gives the proportions between summaries. Its scale comes from the
+// measured summaries of the same family or, failing that, of the whole cluster.
+const (
+	// placementOverhead, in cores, prices the plan entry, the routing and the
+	// advance requests of one maintained summary, which no owner measures.
+	placementOverhead = 1e-3 / 15
+	// latencyThreshold is the CPU time above which a read endangers the 25 ms
+	// target: the panels of a dashboard refresh together.
+	latencyThreshold = 5e-3
+	// The penalty is penaltyFactor times the excess, which counts up to maxExcess:
+	// a miss is a miss, and the CPU time is priced by itself.
+	penaltyFactor = 2
+	maxExcess     = 25e-3
+
+	assumedScrapeInterval = 20.0
+)
+
+// size is the number of series that a summary reads and of groups that it has.
+type size struct {
+	seriesCount, groupCount int
+	measuredAt              time.Time
+}
+
+func (s size) isKnown() bool { return !s.measuredAt.IsZero() }
+
+// addLatencyPenalty returns the price of one read that takes cpu.
+func addLatencyPenalty(cpu float64) float64 {
+	return cpu + penaltyFactor*min(max(cpu-latencyThreshold, 0), maxExcess)
+}
+
+func getFanOutCPU(v *vertex) float64 {
+	if v.isPinned {
+		return 30e-6
+	}
+	return 400e-6
+}
+
+// modelRebuildCPU returns the CPU time to compute stepCount steps, spread over history milliseconds.
+func modelRebuildCPU(v *vertex, s size, stepCount int, history int64) float64 {
+	steps, window := float64(stepCount), v.window.Seconds()
+	samples := (min(float64(history)/1000, steps*max(window, assumedScrapeInterval)) + window) / assumedScrapeInterval
+	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + float64(s.groupCount)*(1e-6+20e-9*steps)
+}
+
+// modelUpkeep returns the cores that pane closes and corrections take.
+func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
+	perSeries := 100e-9 + 2e-9*v.window.Seconds()/assumedScrapeInterval
+	return (getFanOutCPU(v)/2 + float64(s.seriesCount)*perSeries + float64(s.groupCount)*1e-6) / (float64(paneWidth) / 1000)
+}
+
+func modelBytes(v *vertex, s size, paneCount int) float64 {
+	bytes := float64(cell.EstimateHistoryBytes(v.summary.Merge, max(s.groupCount, 1), paneCount))
+	switch cellCount := float64(s.groupCount * paneCount); v.summary.Merge {
+	case compiler.MergeTopK, compiler.MergeBottomK:
+		bytes += cellCount * 16 * min(float64(v.summary.K), float64(s.seriesCount)/float64(max(s.groupCount, 1)))
+	case compiler.MergeSketch:
+		samples := float64(s.seriesCount) / float64(max(s.groupCount, 1)) * v.window.Seconds() / assumedScrapeInterval
+		bytes += cellCount * 8 * min(samples, 300)
+	}
+	return bytes
+}
+
+// modelReadCPU returns the CPU time to read stepCount steps of a need from a source.
+func modelReadCPU(from source, needed, maintained size, stepCount int) float64 {
+	groups := float64(maintained.groupCount)
+	if len(from.derivation.Filter) > 0 {
+		groups *= min(float64(needed.seriesCount)/float64(max(maintained.seriesCount, 1)), 1)
+	}
+	perCell := 4e-9
+	if merge := from.summary.Merge; merge == compiler.MergeSketch {
+		perCell = 300e-9
+	} else if from.summary.K > 0 {
+		perCell = 40e-9
+	}
+	cells := max(groups, float64(needed.groupCount)) * float64(stepCount+from.derivation.Panes+10)
+	if from.derivation.Panes > 1 {
+		cells *= 3
+	}
+	return 10e-6 + cells*perCell + float64(needed.groupCount*stepCount)*4e-9
+}
+
+// calibration holds the ratios of measured to modelled values of one formula.
+type calibration struct {
+	overall  ratio
+	byFamily map[calibrationKey]ratio
+}
+
+// calibrationKey separates one-instance summaries, whose costs are mostly fixed.
+type calibrationKey struct {
+	family   compiler.Fingerprint
+	isPinned bool
+}
+
+type ratio struct{ measured, modelled float64 }
+
+func (c *calibration) add(v *vertex, measured, modelled float64) {
+	if c.byFamily == nil {
+		c.byFamily = map[calibrationKey]ratio{}
+	}
+	key := calibrationKey{v.family, v.isPinned}
+	c.byFamily[key] = ratio{c.byFamily[key].measured + measured, c.byFamily[key].modelled + modelled}
+	c.overall = ratio{c.overall.measured + measured, c.overall.modelled + modelled}
+}
+
+func (c *calibration) correct(v *vertex, modelled float64) float64 {
+	for _, r := range [...]ratio{c.byFamily[calibrationKey{v.family, v.isPinned}], c.overall} {
+		if r.modelled > 0 {
+			return modelled * r.measured / r.modelled
+		}
+	}
+	return modelled
+}

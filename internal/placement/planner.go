@@ -1,0 +1,241 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"panedb/internal/compiler"
+	"panedb/internal/placement/solver"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// Mode says which summaries are maintained.
+type Mode string
+
+// The values of --placement.
+const (
+	// ModeAuto minimizes the total cost within the memory budget.
+	ModeAuto Mode = "auto"
+	// ModeMaintainAll maintains every summary that is read, without sharing: the
+	// most frequent first, if they do not all fit.
+	ModeMaintainAll Mode = "maintain-all"
+	// ModeRebuildAll maintains nothing.
+	ModeRebuildAll Mode = "rebuild-all"
+)
+
+const (
+	// takeoverTime is how long a new planner keeps inherited summaries for which
+	// it has seen no demand.
+	takeoverTime = 90 * time.Second
+	// A demoted summary is barred for minBackoff, doubled at each demotion up to maxBackoff.
+	minBackoff = 20 * time.Second
+	maxBackoff = 10 * time.Minute
+)
+
+// entryKey identifies a summary on a grid.
+type entryKey struct {
+	fingerprint compiler.Fingerprint
+	grid
+}
+
+// entry is a maintained summary.
+type entry struct {
+	*vertex
+	grid
+	owners   []topology.NodeID
+	placedAt time.Time
+	// predicted is the estimate at the time of the decision. It is zero if inherited.
+	predicted price
+	// reports has the newest report of each owner.
+	reports map[topology.NodeID]entryReport
+	// upkeep and readCPU are in cores per owner, and in seconds per read.
+	upkeep, readCPU average
+	bytes           int64
+}
+
+func (e *entry) getKey() entryKey { return entryKey{e.fingerprint, e.grid} }
+
+// price is what one copy of a maintained summary takes.
+type price struct {
+	upkeep, warmUpCPU float64
+	bytes             int64
+}
+
+// demotion records that an owner gave a summary up.
+type demotion struct {
+	count  int
+	until  time.Time
+	reason string
+}
+
+// planner turns reports into plans. It has no clock, does no I/O, and is not
+// safe for concurrent use.
+type planner struct {
+	mode Mode
+	// defaultBudget applies to a node that has not reported its own.
+	defaultBudget int64
+	budgets       map[topology.NodeID]int64
+	startedAt     time.Time
+
+	lattice   *lattice
+	demands   map[demandKey]*demand
+	probes    map[string]probe
+	demotions map[compiler.Fingerprint]demotion
+	entries   map[entryKey]*entry
+
+	// hasNews reports a change that should not wait for the periodic plan.
+	hasNews                 bool
+	flipCount               int
+	rebalancedAt, cleanedAt time.Time
+	// last is the newest round, or nil.
+	last *round
+}
+
+// newPlanner returns a planner that continues from the inherited plan.
+func newPlanner(mode Mode, partitionLabel string, defaultBudget int64, inherited []summary.Placement, now time.Time) *planner {
+	p := &planner{
+		mode: mode, defaultBudget: defaultBudget, budgets: map[topology.NodeID]int64{}, startedAt: now, rebalancedAt: now,
+		lattice: newLattice(partitionLabel), demands: map[demandKey]*demand{}, probes: map[string]probe{},
+		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true,
+	}
+	for _, placement := range inherited {
+		e := &entry{
+			vertex: p.lattice.getVertex(placement.Summary, now), grid: grid{placement.PaneWidth, placement.RetainedPanes},
+			owners: placement.Owners, placedAt: now,
+		}
+		p.entries[e.getKey()] = e
+	}
+	return p
+}
+
+func (p *planner) addReport(r report, now time.Time) {
+	p.budgets[r.node] = r.budget
+	for _, usage := range r.usages {
+		p.addUsage(usage, now)
+	}
+	for _, reported := range r.entries {
+		if e := p.entries[reported.key]; e != nil && slices.Contains(e.owners, r.node) {
+			p.addEntryReport(e, r.node, reported, now)
+		}
+	}
+}
+
+func (p *planner) addUsage(usage summary.Usage, now time.Time) {
+	d := p.findDemand(usage, now)
+	if d == nil {
+		return
+	}
+	wasPlanned := d.reportCount > 0 && d.isActive(now) && d.rebuildCPU.isKnown()
+	d.need.usedAt = now
+	d.addUsage(usage, now)
+	if !wasPlanned && d.rebuildCPU.isKnown() && (d.rebuildCPU.getMean() > latencyThreshold/2 || p.mode == ModeMaintainAll) {
+		p.hasNews = true
+	}
+}
+
+// findDemand returns the demand of usage, which it adds if necessary, or nil.
+func (p *planner) findDemand(usage summary.Usage, now time.Time) *demand {
+	if usage.RequestCount == 0 {
+		// The rebuild ended after the report that had its request.
+		if need := p.lattice.vertices[usage.Summary.Fingerprint()]; need != nil {
+			return p.demands[demandKey{need.fingerprint, need.lastGrids[usage.PaneWidth]}]
+		}
+		return nil
+	}
+	needed, isAllowed := findUsageGrid(usage)
+	key := demandKey{usage.Summary.Fingerprint(), needed}
+	if isAllowed && p.demands[key] == nil && len(p.demands) < maxDemands {
+		p.demands[key] = &demand{need: p.lattice.getNeed(usage.Summary, now), grid: needed}
+	}
+	d := p.demands[key]
+	if d != nil {
+		if d.need.lastGrids == nil {
+			d.need.lastGrids = map[int64]grid{}
+		}
+		d.need.lastGrids[usage.PaneWidth] = needed
+	}
+	return d
+}
+
+func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryReport, now time.Time) {
+	if e.reports == nil {
+		e.reports = map[topology.NodeID]entryReport{}
+	}
+	previous := e.reports[node]
+	e.reports[node] = reported
+	switch reported.state {
+	case summary.StateDemoted:
+		if record := p.demotions[e.fingerprint]; now.After(record.until) {
+			backoff := min(minBackoff<<min(record.count, 10), maxBackoff)
+			p.demotions[e.fingerprint], p.hasNews = demotion{record.count + 1, now.Add(backoff), reported.demotionReason}, true
+		}
+	case summary.StateWarm:
+		e.bytes = reported.bytes
+		e.size = size{seriesCount: cmp.Or(reported.seriesCount, e.size.seriesCount), groupCount: reported.groupCount, measuredAt: now}
+		// The first pane builds the series bindings, so it is not typical.
+		if paneCount := reported.paneCount - previous.paneCount; previous.paneCount > 0 && paneCount >= 0 {
+			e.upkeep.add((reported.upkeepCPU - previous.upkeepCPU).Seconds(), float64(int64(paneCount)*e.paneWidth)/1000, now)
+		}
+		if readCount := reported.readCount - previous.readCount; readCount > 0 {
+			e.readCPU.add((reported.readCPU - previous.readCPU).Seconds(), float64(readCount), now)
+		}
+	}
+}
+
+// makePlan decides, and returns the maintained summaries, most beneficial first.
+func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []summary.Placement {
+	p.removeUnused(now)
+	owners := p.chooseOwnerNodes(cluster, coordinator)
+	r := p.newRound(owners, now)
+	isChosen := make([]bool, len(r.candidates))
+	switch p.mode {
+	case ModeMaintainAll:
+		isChosen = r.chooseMostFrequent(r.problem.Budget)
+	case ModeRebuildAll:
+	default:
+		solution := solver.Solve(r.problem)
+		isChosen, r.bytePrice = solution.IsChosen, solution.BytePrice
+	}
+	r.solution = solver.Evaluate(r.problem, isChosen)
+	placed := p.assignOwners(r, owners)
+	r.solution = solver.Evaluate(r.problem, isChosen)
+	p.last, p.hasNews = r, false
+	return p.replaceEntries(placed, now)
+}
+
+func (p *planner) replaceEntries(placed []*candidate, now time.Time) []summary.Placement {
+	previous, placements := p.entries, make([]summary.Placement, len(placed))
+	p.entries = make(map[entryKey]*entry, len(placed))
+	for i, c := range placed {
+		if c.entry == nil {
+			c.entry = &entry{vertex: c.vertex, grid: c.grid, placedAt: now, predicted: c.price}
+			p.flipCount++
+		}
+		c.entry.owners, c.usedAt = c.owners, now
+		maps.DeleteFunc(c.entry.reports, func(node topology.NodeID, _ entryReport) bool { return !slices.Contains(c.owners, node) })
+		p.entries[c.entry.getKey()] = c.entry
+		delete(previous, c.entry.getKey())
+		placements[i] = summary.Placement{Summary: c.summary, PaneWidth: c.paneWidth, RetainedPanes: c.paneCount, Owners: c.owners}
+	}
+	p.flipCount += len(previous)
+	return placements
+}
+
+// removeUnused bounds the planner's memory.
+func (p *planner) removeUnused(now time.Time) {
+	if now.Sub(p.cleanedAt) < time.Minute {
+		return
+	}
+	p.cleanedAt = now
+	cutoff := now.Add(-demandMemory)
+	maps.DeleteFunc(p.demands, func(_ demandKey, d *demand) bool { return d.requestedAt.Before(cutoff) })
+	maps.DeleteFunc(p.probes, func(_ string, probed probe) bool { return now.Sub(probed.measuredAt) > 2*probeLifetime })
+	maps.DeleteFunc(p.demotions, func(_ compiler.Fingerprint, record demotion) bool { return record.until.Before(cutoff) })
+	for _, e := range p.entries {
+		e.usedAt = now
+	}
+	p.lattice.removeUnused(cutoff)
+}

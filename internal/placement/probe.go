@@ -1,0 +1,81 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
+	"panedb/internal/summary"
+)
+
+const (
+	// probeLifetime is the age at which the size of a summary is measured again.
+	probeLifetime = 30 * time.Minute
+	// probeRetryInterval follows a probe that could not read every partition.
+	probeRetryInterval = 10 * time.Second
+	// minProbePotential, in cores, is the rebuild cost below which sharing is not explored.
+	minProbePotential = 10 * placementOverhead
+	maxProbeBatch     = 16
+)
+
+// probe is the outcome of evaluating one step of a summary that is not built.
+// It applies to every summary of the same shape.
+type probe struct {
+	size
+	// failure is the error text if the summary cannot be evaluated, or is too large.
+	failure string
+	// retryAt is when the shape is probed again.
+	retryAt time.Time
+}
+
+// getSize returns the best knowledge of a summary's size.
+func (p *planner) getSize(v *vertex) size {
+	// A rebuild or an owner has seen all the groups of a range, and a probe only those of one step.
+	probed := p.probes[v.shape]
+	if probed.failure != "" || v.size.isKnown() && probed.measuredAt.Sub(v.size.measuredAt) < probeLifetime {
+		return v.size
+	}
+	return probed.size
+}
+
+// listProbes returns the summaries of unknown or old size that could save the most.
+func (p *planner) listProbes(now time.Time) []compiler.Summary {
+	if p.last == nil || p.mode == ModeRebuildAll {
+		return nil
+	}
+	var due []*vertex
+	for v, o := range p.last.offers {
+		isWorthwhile := o.isExact || p.mode == ModeAuto && o.isUseful() && o.potential > minProbePotential
+		if isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime && !now.Before(p.probes[v.shape].retryAt) {
+			due = append(due, v)
+		}
+	}
+	slices.SortFunc(due, func(a, b *vertex) int {
+		return cmp.Or(cmp.Compare(p.last.offers[b].potential, p.last.offers[a].potential), cmp.Compare(a.fingerprint, b.fingerprint))
+	})
+	// Summaries of one metric share a scan.
+	var batch []compiler.Summary
+	isListed := map[string]bool{}
+	for _, v := range due {
+		if len(batch) < maxProbeBatch && v.metric == due[0].metric && !isListed[v.shape] {
+			batch, isListed[v.shape] = append(batch, v.summary), true
+		}
+	}
+	return batch
+}
+
+func (p *planner) addProbe(probed compiler.Summary, measured summary.Measurement, now time.Time) {
+	shape := getShape(probed)
+	result := probe{size: size{measured.SeriesCount, measured.GroupCount, now}, retryAt: now.Add(probeLifetime)}
+	if measured.Err != nil {
+		if _, kind := errid.From(measured.Err); kind == errid.Limit || kind == errid.Execution {
+			result.failure = measured.Err.Error()
+		} else {
+			result = p.probes[shape]
+			result.retryAt = now.Add(probeRetryInterval)
+		}
+	}
+	p.probes[shape] = result
+}

@@ -1,0 +1,314 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"panedb/internal/placement/solver"
+	"panedb/internal/topology"
+)
+
+const (
+	// New summaries fill a node to fillFraction of its budget. They may then grow
+	// to maxFraction before the planner removes some.
+	fillFraction = 0.95
+	maxFraction  = 0.99
+	// warmUpHorizon, in seconds, is the time within which a change must repay its warm-up.
+	warmUpHorizon = 600.0
+	// priceMargin and minSaving are the hysteresis; see solver.Problem.
+	priceMargin = 0.2
+	minSaving   = 0.01
+	// maxGrids bounds the grids on which one shared summary is priced.
+	maxGrids = 12
+)
+
+// round is one planning problem, priced from the planner's measurements, and its solution.
+type round struct {
+	*planner
+	now time.Time
+	// demands and candidates are parallel to those of problem.
+	demands    []pricedDemand
+	candidates []*candidate
+	problem    solver.Problem
+	solution   solver.Solution
+	bytePrice  float64
+	nodes      []*ownerNode
+	// offers has the candidates of each vertex.
+	offers map[*vertex]*offer
+	// maxBytes is the size of the largest summary that fits a node.
+	maxBytes int64
+
+	rebuilds, upkeeps, bytes calibration
+	reads                    ratio
+}
+
+type pricedDemand struct {
+	*demand
+	size size
+	// rate is in requests per second, and cpu in seconds per rebuild.
+	rate, cpu float64
+}
+
+// offer lists the grids that demands ask of one summary, and then its candidates.
+type offer struct {
+	size size
+	// grids has the request rate on each grid.
+	grids      map[grid]float64
+	needCount  int
+	lastNeed   *vertex
+	isExact    bool
+	candidates []*candidate
+	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
+	potential float64
+}
+
+// candidate is a summary on a grid.
+type candidate struct {
+	*vertex
+	grid
+	price
+	index int
+	// entry is nil unless the summary is maintained.
+	entry  *entry
+	owners []topology.NodeID
+	// isHeld marks an inherited summary whose demands are not known yet.
+	isHeld bool
+}
+
+func (p *planner) newRound(owners []*ownerNode, now time.Time) *round {
+	r := &round{planner: p, now: now, offers: map[*vertex]*offer{}, problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
+	for _, owner := range owners {
+		r.problem.Budget += owner.getLimit(fillFraction)
+		r.problem.Slack += owner.getLimit(maxFraction) - owner.getLimit(fillFraction)
+		r.maxBytes = max(r.maxBytes, owner.getLimit(maxFraction))
+	}
+	entries := slices.SortedFunc(maps.Values(p.entries), func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.fingerprint, b.fingerprint), compareGrids(a.grid, b.grid))
+	})
+	demands := slices.SortedFunc(maps.Values(p.demands), func(a, b *demand) int {
+		return cmp.Or(cmp.Compare(a.need.fingerprint, b.need.fingerprint), compareGrids(a.grid, b.grid))
+	})
+	r.calibrate(entries, demands)
+	for _, e := range entries {
+		r.addEntry(e)
+	}
+	for _, d := range demands {
+		if d.isActive(now) {
+			r.addDemand(d)
+		}
+	}
+	for _, d := range r.demands {
+		r.problem.Demands = append(r.problem.Demands, solver.Demand{RebuildCost: d.rate * addLatencyPenalty(d.cpu), Options: r.listOptions(d)})
+	}
+	return r
+}
+
+func compareGrids(a, b grid) int {
+	return cmp.Or(cmp.Compare(a.paneWidth, b.paneWidth), a.paneCount-b.paneCount)
+}
+
+// calibrate compares the formulas with all that has been measured.
+func (r *round) calibrate(entries []*entry, demands []*demand) {
+	for _, d := range demands {
+		if d.rebuildCPU.isKnown() {
+			r.rebuilds.add(d.need, d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory()))
+		}
+	}
+	for _, e := range entries {
+		if e.upkeep.isKnown() {
+			r.upkeeps.add(e.vertex, e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth))
+		}
+		if e.bytes > 0 {
+			r.bytes.add(e.vertex, float64(e.bytes), modelBytes(e.vertex, e.size, e.paneCount))
+		}
+	}
+	// Bytes are exact for most merge functions, so one family says nothing about another.
+	r.bytes.overall = ratio{}
+	r.reads = ratio{1, 1}
+	if r.last != nil {
+		r.reads = r.last.compareReads()
+	}
+}
+
+// compareReads returns the measured and the modelled cores of the round's reads from cells.
+func (r *round) compareReads() ratio {
+	const prior = 1e-4
+	result := ratio{prior, prior}
+	for i, d := range r.demands {
+		index := r.solution.Sources[i]
+		if index == solver.Rebuild {
+			continue
+		}
+		if e := r.candidates[index].entry; e != nil && e.readCPU.isKnown() {
+			result.measured += d.rate * e.readCPU.getMean()
+			result.modelled += d.rate * r.modelRead(d, d.need.findSource(e.vertex))
+		}
+	}
+	return result
+}
+
+func (r *round) modelRead(d pricedDemand, from source) float64 {
+	return modelReadCPU(from, d.size, r.offers[from.vertex].size, d.stepCount)
+}
+
+func (r *round) getReadCPU(d pricedDemand, from source) float64 {
+	return r.modelRead(d, from) * r.reads.measured / r.reads.modelled
+}
+
+func (r *round) getOffer(v *vertex) *offer {
+	if r.offers[v] == nil {
+		r.offers[v] = &offer{size: r.getSize(v)}
+	}
+	return r.offers[v]
+}
+
+// addEntry makes a maintained summary a candidate.
+func (r *round) addEntry(e *entry) {
+	c := r.addCandidate(e.vertex, e.grid, e)
+	if c != nil && e.predicted == (price{}) && r.now.Sub(r.startedAt) < takeoverTime && r.mode != ModeRebuildAll {
+		c.isHeld = true
+	}
+}
+
+// addDemand prices the rebuilds of d, and notes its grid with each source.
+func (r *round) addDemand(d *demand) {
+	priced := pricedDemand{demand: d, size: r.getOffer(d.need).size, rate: d.requests.getMean()}
+	// A need that has never been rebuilt is, until it is probed, as large as its smallest maintained source.
+	for _, from := range d.need.sources {
+		if o := r.offers[from.vertex]; o != nil && len(o.candidates) > 0 && !r.offers[d.need].size.isKnown() &&
+			(!priced.size.isKnown() || o.size.seriesCount < priced.size.seriesCount) {
+			priced.size = size{seriesCount: o.size.seriesCount, groupCount: 1, measuredAt: o.size.measuredAt}
+		}
+	}
+	if priced.cpu = r.rebuilds.correct(d.need, modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory())); d.rebuildCPU.isKnown() {
+		priced.cpu = d.rebuildCPU.getMean()
+	}
+	r.demands = append(r.demands, priced)
+	for _, from := range d.need.sources {
+		needed, ok := d.findGrid(from)
+		if !ok {
+			continue
+		}
+		o := r.getOffer(from.vertex)
+		if o.grids == nil {
+			o.grids = map[grid]float64{}
+		}
+		if o.lastNeed != d.need {
+			o.lastNeed, o.needCount = d.need, o.needCount+1
+		}
+		o.grids[needed] += priced.rate
+		o.potential += priced.rate * priced.cpu
+		o.isExact = o.isExact || from.vertex == d.need
+	}
+}
+
+// isUseful excludes a summary that only one other need could be derived from.
+func (o *offer) isUseful() bool { return o.isExact || o.needCount > 1 }
+
+// addCandidates turns the grids of an offer into candidates: the most requested
+// ones, and one that covers them all.
+func (r *round) addCandidates(v *vertex, o *offer) {
+	grids := slices.SortedFunc(maps.Keys(o.grids), func(a, b grid) int { return cmp.Or(cmp.Compare(o.grids[b], o.grids[a]), compareGrids(a, b)) })
+	if o.grids = nil; len(grids) == 0 || !o.isUseful() || !o.size.isKnown() {
+		return
+	}
+	width, history := grids[0].paneWidth, int64(0)
+	for _, g := range grids {
+		width, history = getGreatestCommonDivisor(width, g.paneWidth), max(history, g.getHistory())
+	}
+	grids = grids[:min(len(grids), maxGrids)]
+	if all := newGrid(width, history); width >= topology.PaneWidth && all.paneCount <= maxRetainedPanes {
+		grids = append(grids, all)
+	}
+	for _, g := range grids {
+		if !slices.ContainsFunc(o.candidates, func(c *candidate) bool { return c.grid == g }) {
+			r.addCandidate(v, g, nil)
+		}
+	}
+}
+
+func getGreatestCommonDivisor(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// predictPrice returns the price of a summary from the calibrated formulas.
+func (r *round) predictPrice(v *vertex, s size, g grid) price {
+	// Each demotion is evidence that the summary outgrows its estimate.
+	growth := math.Pow(1.5, float64(min(r.demotions[v.fingerprint].count, 10)))
+	return price{
+		upkeep:    r.upkeeps.correct(v, modelUpkeep(v, s, g.paneWidth)),
+		warmUpCPU: r.rebuilds.correct(v, modelRebuildCPU(v, s, g.paneCount, g.getHistory())),
+		bytes:     int64(growth * r.bytes.correct(v, modelBytes(v, s, g.paneCount))),
+	}
+}
+
+// addCandidate returns nil if the summary is barred or fits no node.
+func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
+	o := r.getOffer(v)
+	c := &candidate{vertex: v, grid: g, price: r.predictPrice(v, o.size, g), index: len(r.candidates), entry: e}
+	if e != nil && e.upkeep.isKnown() {
+		c.upkeep = e.upkeep.getMean()
+	}
+	if e != nil && e.bytes > 0 {
+		c.bytes = e.bytes
+	}
+	if c.bytes > r.maxBytes || r.now.Before(r.demotions[v.fingerprint].until) {
+		return nil
+	}
+	o.candidates, r.candidates = append(o.candidates, c), append(r.candidates, c)
+	r.problem.Candidates = append(r.problem.Candidates, solver.Candidate{
+		Cost: c.upkeep + placementOverhead, Bytes: c.bytes, EntryCost: c.warmUpCPU / warmUpHorizon, IsCurrent: e != nil,
+	})
+	return c
+}
+
+func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
+	for _, from := range d.need.sources {
+		needed, ok := d.findGrid(from)
+		if !ok {
+			continue
+		}
+		o := r.offers[from.vertex]
+		if o.grids != nil {
+			r.addCandidates(from.vertex, o)
+		}
+		cost := d.rate * addLatencyPenalty(r.getReadCPU(d, from))
+		for _, c := range o.candidates {
+			if c.covers(needed) && (from.derivation.Panes <= 1 || c.paneWidth == needed.paneWidth) {
+				options = append(options, solver.Option{Candidate: c.index, Cost: cost})
+			}
+		}
+	}
+	return options
+}
+
+// chooseMostFrequent chooses each demand's own summary, by request rate, while it fits budget.
+func (r *round) chooseMostFrequent(budget int64) []bool {
+	isChosen := make([]bool, len(r.candidates))
+	var own []*candidate
+	ranks := map[*candidate]float64{}
+	for _, d := range r.demands {
+		for _, c := range r.offers[d.need].candidates {
+			if c.grid != d.grid {
+				continue
+			}
+			// Requests per minute are rounded, so that noise does not reorder equal rates.
+			if own, ranks[c] = append(own, c), math.Round(d.rate*60/2); c.entry != nil {
+				ranks[c] += 1.5
+			}
+		}
+	}
+	slices.SortStableFunc(own, func(a, b *candidate) int { return cmp.Compare(ranks[b], ranks[a]) })
+	for _, c := range own {
+		if c.bytes <= budget {
+			isChosen[c.index], budget = true, budget-c.bytes
+		}
+	}
+	return isChosen
+}

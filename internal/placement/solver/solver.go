@@ -1,0 +1,175 @@
+// Package solver chooses which candidates to maintain under a memory budget.
+//
+// The problem is facility location with a knapsack constraint: each demand pays
+// for its cheapest chosen candidate, or for a rebuild; each chosen candidate
+// costs upkeep and bytes. Solve returns a feasible choice, and ComputeLowerBound
+// a cost that no feasible choice is below. Both are deterministic, pure functions.
+package solver
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Problem is one instance. All costs have one unit, and none is negative.
+type Problem struct {
+	Candidates []Candidate
+	Demands    []Demand
+	// Budget bounds the bytes of a choice. The current choice may grow by Slack
+	// more before it loses members.
+	Budget, Slack int64
+	// Margin is the fraction by which the price of a current member is lowered,
+	// and that of any other candidate raised.
+	Margin float64
+	// MinSaving is the fraction of the total cost that a new choice must save over
+	// an incremental update of the current one.
+	MinSaving float64
+}
+
+// Candidate is something that can be maintained.
+type Candidate struct {
+	Cost  float64
+	Bytes int64
+	// EntryCost is added to Cost unless IsCurrent: the amortized warm-up.
+	EntryCost float64
+	IsCurrent bool
+}
+
+// Demand is a stream of reads.
+type Demand struct {
+	RebuildCost float64
+	Options     []Option
+}
+
+// Option is the cost of serving a demand from one candidate. A demand has at
+// most one per candidate.
+type Option struct {
+	Candidate int
+	Cost      float64
+}
+
+// Rebuild is the source of a demand that no candidate serves.
+const Rebuild = -1
+
+// Solution is a feasible choice.
+type Solution struct {
+	IsChosen []bool
+	// Benefits has, for each chosen candidate, the cost that its removal would add
+	// to the demands; for any other, the cost that its addition would remove.
+	Benefits []float64
+	// Sources has, for each demand, the index of a candidate or Rebuild.
+	Sources []int
+	// Cost excludes margins and entry costs.
+	Cost  float64
+	Bytes int64
+	// BytePrice is the cost per byte at which the budget is just met; 0 if it does not bind.
+	BytePrice float64
+}
+
+// priceIterations is the number of bisections of the logarithm of the byte price.
+const priceIterations = 11
+
+// Solve returns the best of an incremental update of the current choice and of
+// greedy choices near the byte price that meets the budget.
+func Solve(problem Problem) Solution {
+	g := newGraph(problem)
+	incremental := newChoice(g)
+	for index, candidate := range problem.Candidates {
+		if candidate.IsCurrent {
+			incremental.setChosen(index, true)
+		}
+	}
+	incremental.complete(problem.Budget + problem.Slack)
+
+	best, bestCost := incremental, incremental.getBiasedCost()*(1-problem.MinSaving)
+	choices, bytePrice := g.searchBytePrice()
+	for _, alternative := range append(choices, newChoice(g)) {
+		alternative.complete(problem.Budget)
+		if cost := alternative.getBiasedCost(); cost < bestCost {
+			best, bestCost = alternative, cost
+		}
+	}
+	solution := best.toSolution()
+	solution.BytePrice = bytePrice
+	return solution
+}
+
+// Evaluate returns the Solution of a given choice, feasible or not.
+func Evaluate(problem Problem, isChosen []bool) Solution {
+	c := newChoice(newGraph(problem))
+	for index := range isChosen {
+		if isChosen[index] {
+			c.setChosen(index, true)
+		}
+	}
+	return c.toSolution()
+}
+
+// searchBytePrice returns the choices on both sides of the lowest byte price at
+// which a greedy choice fits the budget, and that price.
+func (g *graph) searchBytePrice() ([]*choice, float64) {
+	order := newChoice(g).listByDensity()
+	chooseAt := func(bytePrice float64) *choice {
+		c := newChoice(g)
+		c.bytePrice = bytePrice
+		for range 2 {
+			c.addAll(order, math.MaxInt64)
+		}
+		c.bytePrice = 0
+		return c
+	}
+	over, within := chooseAt(0), newChoice(g)
+	if over.bytes <= g.Budget {
+		return []*choice{over}, 0
+	}
+	low, high := g.getPriceRange()
+	for range priceIterations {
+		middle := math.Sqrt(low * high)
+		if c := chooseAt(middle); c.bytes <= g.Budget {
+			within, high = c, middle
+		} else {
+			over, low = c, middle
+		}
+	}
+	return []*choice{within, over}, high
+}
+
+// graph is a Problem with its options indexed by candidate. It has only the
+// options that are cheaper than a rebuild, cheapest first.
+type graph struct {
+	Problem
+	options [][]Option
+	edges   [][]edge
+}
+
+type edge struct {
+	demand int
+	cost   float64
+}
+
+func newGraph(problem Problem) *graph {
+	g := &graph{Problem: problem, options: make([][]Option, len(problem.Demands)), edges: make([][]edge, len(problem.Candidates))}
+	for index, demand := range problem.Demands {
+		options := slices.DeleteFunc(slices.Clone(demand.Options), func(o Option) bool { return o.Cost >= demand.RebuildCost })
+		slices.SortStableFunc(options, func(a, b Option) int { return cmp.Compare(a.Cost, b.Cost) })
+		for _, option := range options {
+			g.edges[option.Candidate] = append(g.edges[option.Candidate], edge{index, option.Cost})
+		}
+		g.options[index] = options
+	}
+	return g
+}
+
+// getPriceRange returns byte prices at which memory is almost free, and at which
+// no candidate pays.
+func (g *graph) getPriceRange() (low, high float64) {
+	for index, edges := range g.edges {
+		saving := 0.0
+		for _, e := range edges {
+			saving += g.Demands[e.demand].RebuildCost - e.cost
+		}
+		high = max(high, saving/float64(max(g.Candidates[index].Bytes, 1)))
+	}
+	return high * 1e-9, 2 * high
+}
