@@ -41,6 +41,10 @@ const (
 	// The maximum applies after an outage, when senders are in exponential backoff.
 	minHoldTimeout = 20_000
 	maxHoldTimeout = 90_000
+	// lowWindow is the width of the two windows in which a producer's oldest write is remembered.
+	lowWindow = 2_000
+	// discoveryTime is how long a new cluster that receives history waits for its other senders.
+	discoveryTime = 5_000
 	// catchUpAge is the watermark age beyond which the cluster is catching up.
 	catchUpAge = 60_000
 )

@@ -33,18 +33,19 @@ type Machine struct {
 
 	isCatchingUp bool
 	newest       int64 // newest sample timestamp observed
-	holdAge      int64 // the clock minus the oldest backlog's position, at backlogAt
+	holdAge      int64 // the clock minus the lowest hold, at backlogAt
 
 	// Monotonic times.
 	observedAt   int64
 	servingSince int64
+	emptyAt      int64 // when no partition last had a sample
 	newestAt     int64 // when newest last increased
 	backlogAt    int64 // when a backlog last deserved protection; see trackBacklog
 }
 
 // NewMachine returns a Machine that continues from state at monotonic time now.
 func NewMachine(config Config, state State, now int64) *Machine {
-	return &Machine{config: config, state: state, observedAt: now, servingSince: now, newestAt: now, backlogAt: now}
+	return &Machine{config: config, state: state, observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now}
 }
 
 // State returns the current state.
@@ -71,7 +72,10 @@ func (m *Machine) Observe(observation Observation) State {
 	if progress.hasSamples && progress.newest > m.newest {
 		m.newest, m.newestAt = progress.newest, now
 	}
-	if m.state.Watermark == 0 && !progress.hasSamples {
+	if !progress.hasSamples {
+		m.emptyAt = now
+	}
+	if m.state.Watermark == 0 && (!progress.hasSamples || (progress.hold < clock && now-m.emptyAt < discoveryTime)) {
 		return m.state
 	}
 
@@ -120,10 +124,7 @@ func (m *Machine) getBacklogLimit(observation Observation, median int64) int64 {
 	if !progress.hasSamples || hasTimedOut {
 		return Unbounded
 	}
-	limit := int64(Unbounded)
-	if progress.hold != Unbounded {
-		limit = progress.hold + m.config.Lateness - m.config.Lateness/20
-	}
+	limit := progress.hold
 	if median < observation.Clock-catchUpAge {
 		// Late samples cost more than on-time ones, so a fleet-wide backlog waits for its slowest sender.
 		limit = min(limit, progress.backlog)

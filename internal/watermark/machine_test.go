@@ -175,9 +175,14 @@ func TestLateSamplesDoNotHoldTheEndOfACatchUp(t *testing.T) {
 	elapsed := f.runUntil(hour, func() bool {
 		s := f.senders[f.random.IntN(100)]
 		f.save(Write{Producer: s.id, Timestamp: s.next - s.interval - f.random.Int64N(9*minute), Samples: 1})
+		if watermark := f.getWatermark(); watermark != 0 { // a monitor that probes the lateness window
+			f.save(Write{Producer: 1000, Timestamp: f.clock, Samples: 1})
+			f.save(Write{Producer: 1000, Timestamp: watermark - lateness + second, Samples: 1})
+		}
 		return f.getAge() < 30*second
 	})
-	require.Less(t, elapsed, 30*second)
+	loadTime := hour / (200 - 1)
+	require.Less(t, elapsed, loadTime+5*second)
 	require.Empty(t, f.refusedIDs)
 }
 

@@ -160,9 +160,9 @@ func (p *producer) observe(now int64, write Write) {
 	case timestamp >= p.previous && timestamp < p.previous+sameScrapeSpan:
 		p.expectedSamples += write.Samples
 	}
-	if age := now - p.lowArrival; age >= batchDeadline {
+	if now-p.lowArrival >= lowWindow {
 		p.priorLow, p.low, p.lowArrival = p.low, timestamp, now
-		if now-p.lastArrival >= batchDeadline {
+		if now-p.lastArrival >= lowWindow {
 			p.priorLow = timestamp
 		}
 	}
@@ -226,27 +226,28 @@ func (p *producer) isOverdue(now int64) bool {
 	return now-p.scrapeArrival >= min(int64(p.interval), 2*int64(p.arrivalGap))+overdueAfter
 }
 
-// getHold returns the oldest timestamp that the producer may still send as part of a backlog, or
-// Unbounded if it is not sending one.
+// getHold returns the highest watermark that protects the producer's backlog, or Unbounded if it
+// is not sending one.
 func (p *producer) getHold(request Request, now int64) int64 {
 	silence := now - p.lastArrival
+	refusalLimit := p.newest + request.Lateness - request.Lateness/20
 	if silence > request.ServingFor {
 		// Not heard since an outage: protect it if it was current when the outage began.
 		wasCurrent := p.interval != 0 && !p.isSignedOff() && p.newest >= request.LiveWatermark-catchUpAge
 		if wasCurrent && request.ServingFor < maxHoldTimeout {
-			return p.newest
+			return refusalLimit
 		}
 	}
 	if p.isSteady(now) {
 		return Unbounded
 	}
-	// Several senders can share one producer, so the oldest recent write counts too. Writes that
-	// are about as old as the lateness window allows are ordinary late samples, not a backlog.
-	if low := min(p.low, p.priorLow); silence < batchDeadline && low < request.Clock-request.Lateness-catchUpAge {
-		return low
+	// Several senders can share one producer, so the watermark stays below the oldest recent write.
+	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
+	if low := min(p.low, p.priorLow); silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
+		return low - 1
 	}
 	if p.isSignedOff() || silence >= min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout) {
 		return Unbounded
 	}
-	return p.newest
+	return refusalLimit
 }

@@ -55,7 +55,12 @@ func simulateFaults(seed uint64) *world {
 	for _, n := range w.nodeList {
 		n.extraLatency, n.advanceTime = 0, 50
 	}
-	w.run(5 * minute)
+	w.run(150 * second)
+	// A wrong clock stays, unless only two nodes are left: then the slower clock applies.
+	if running := slices.DeleteFunc(slices.Clone(w.nodeList), func(n *node) bool { return n.isDown }); len(running) == 2 {
+		running[0].clockSkew, running[1].clockSkew = max(running[0].clockSkew, 0), max(running[1].clockSkew, 0)
+	}
+	w.run(150 * second)
 	w.maxWatermarkAge, w.maxUnready = 0, 0
 	w.run(30 * second)
 	w.checkConvergence()
