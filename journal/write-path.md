@@ -69,3 +69,18 @@ The profiles cover 61 scrapes, series creation included. In ns per sample:
 Not tried yet: half or more of the resolve time is Go map lookups in the store's memtable, which
 holds series until their first checkpoint; apply calls `ProducerOf` for each sample instead of each
 run; and a mixed request allocates a closure and takes the host's lock for each of its 64 partitions.
+
+## Keys on a real network
+
+The first run of full Moraine on three separate machines (links of 30 to 50 MB/s between two nodes)
+spent over two minutes on its first scrape, with writes timing out and leaders changing. Each of the
+31 million keys, 270 bytes on average, crossed the network up to three times and entered each log
+once. On loopback this had been invisible. Compressing the key list of each command and peer message
+with S2 was the only change to this path between these two runs:
+
+| Keys | Series created per second | First scrape of 31 million series | Refused writes |
+|---|---|---|---|
+| Plain | 0.1 to 0.39 million | about 135 s | over 2,000 |
+| S2 | 1.0 to 1.3 million | about 28 s | none |
+
+Compressing every peer message was not tried: after creation two thirds of a message are hashes.

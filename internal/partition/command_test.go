@@ -103,7 +103,7 @@ func TestWriteCommandFormat(t *testing.T) {
 	write := writeCommand{keys: [][]byte{[]byte("k")}, references: []uint32{5, 6, 0}, timestamps: []int64{7, 7, 7}, values: []float64{1, 0, 2}}
 	require.Equal(t, []byte{
 		1, 1, 0, // version, kind, flags
-		1, 1, 'k', // keys
+		5, 3, 8, 1, 1, 'k', // keys: one S2 literal
 		3, 0x02, 0x3f, 0xf0, 0x01, 0x40, // values
 		14, 3, // timestamps
 		10, 2, 11, 1, // references
