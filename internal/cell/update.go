@@ -15,6 +15,7 @@ type Update struct {
 	epoch               topology.Epoch
 	held, appendedSteps matrix.Steps
 	appended            *Table
+	minTime             int64
 	// runs locates the corrected cells, both in before and in after.
 	runs          []correctedRun
 	before, after storage
@@ -37,7 +38,7 @@ type dirtyCell struct {
 // Prepare computes the effect of the delta that leads to the later epoch
 // target. The steps of its tables are parts of those from SplitSteps.
 func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
-	update := &Update{epoch: target, appended: delta.Appended}
+	update := &Update{epoch: target, appended: delta.Appended, minTime: math.MinInt64}
 	update.held, update.appendedSteps = h.SplitSteps(target)
 	if delta.Retracted == nil && delta.Added == nil {
 		return update
@@ -131,6 +132,9 @@ func (u *Update) Repair(rebuilt *Table) {
 	u.dirty = nil
 }
 
+// DropPanesBefore makes the update end the coverage of the panes before time.
+func (u *Update) DropPanesBefore(time int64) { u.minTime = time }
+
 // Commit atomically moves the History to the epoch of the update that Prepare
 // returned last. The update must have no dirty cells.
 func (h *History) Commit(update *Update) {
@@ -139,7 +143,9 @@ func (h *History) Commit(update *Update) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.start = update.held.Start
+	if h.start = update.held.Start; update.minTime > h.start {
+		h.start = update.minTime + floorModulo(-update.minTime, h.paneWidth)
+	}
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
 	h.visitSlots(update.appendedSteps.Start, 1, update.appendedSteps.Count, func(_, slot, length int) {
 		for first := slot; first < len(h.groups)*h.ringSize; first += h.ringSize {

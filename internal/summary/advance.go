@@ -143,13 +143,16 @@ func (o *owner) advanceCells(ctx context.Context, class class, move transition) 
 		request.CorrectionSteps, request.Steps = run.history.SplitSteps(move.to)
 		batch.requests = append(batch.requests, request)
 	}
-	results, updates := s.evaluate(ctx, batch), make([]*cell.Update, len(errs))
+	changes := s.evaluate(ctx, batch)
+	results, updates := changes.results, make([]*cell.Update, len(errs))
 	runParallel(len(errs), maxConcurrentCommits, func(i int) {
 		updates[i], errs[i] = o.prepareUpdate(move.runs[i], move.to, &results[i])
 	})
 	o.repairUpdates(ctx, batch, results, updates, errs)
 	runParallel(len(errs), maxConcurrentCommits, func(i int) {
 		if errs[i] == nil {
+			// Retention removes samples with no correction, so the cells that read them go too.
+			updates[i].DropPanesBefore(changes.retentionCutoff + move.runs[i].maxSampleAge)
 			errs[i] = o.commitUpdate(move.runs[i], updates[i], results[i])
 		}
 	})
@@ -199,7 +202,7 @@ func (o *owner) repairUpdates(ctx context.Context, advance evaluation, results [
 		return
 	}
 	o.service.metrics.repairs.Add(float64(len(indexes)))
-	for position, rebuilt := range o.service.evaluate(ctx, batch) {
+	for position, rebuilt := range o.service.evaluate(ctx, batch).results {
 		i := indexes[position]
 		results[i].CorrectionCPU += rebuilt.CPU
 		if errs[i] = rebuilt.Err; rebuilt.Err == nil {

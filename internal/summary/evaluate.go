@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 //
 //	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) uvarint(n) n*item
 //	item    = summary steps steps(corrections) partitions bool(recurring) varint(max bytes) uvarint(n) n*labels
-//	reply   = failures uvarint(n) n*result
+//	reply   = failures varint(retention cutoff) uvarint(n) n*result
 //	result  = error table table(removed) table(added) varint(CPU) varint(correction CPU) uvarint(series)
 const evaluateMethod = "summary.evaluate"
 
@@ -40,26 +41,34 @@ type evaluation struct {
 	requests             []operator.Request
 }
 
-// evaluate returns the merged results of all partitions, one per request.
-func (s *Service) evaluate(ctx context.Context, batch evaluation) []operator.Result {
-	totals := make([]operator.Result, len(batch.requests))
-	missing, err := s.gatherResults(ctx, batch, totals)
+// outcome answers an evaluation for some or all partitions.
+type outcome struct {
+	// results has one element per request.
+	results []operator.Result
+	// retentionCutoff is the latest time before which a partition hides samples.
+	retentionCutoff int64
+}
+
+// evaluate returns the merged outcome of all partitions.
+func (s *Service) evaluate(ctx context.Context, batch evaluation) outcome {
+	merged := outcome{make([]operator.Result, len(batch.requests)), math.MinInt64}
+	missing, err := s.gatherOutcomes(ctx, batch, &merged)
 	for i, request := range batch.requests {
-		total := &totals[i]
+		total := &merged.results[i]
 		if total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError()); total.Err != nil {
 			total.Table, total.Removed, total.Added = nil, nil, nil
 		} else if total.Table == nil {
 			total.Table = cell.NewTable(getSpec(request.Summary), request.Steps)
 		}
 	}
-	return totals
+	return merged
 }
 
 func getSpec(summary compiler.Summary) cell.Spec {
 	return cell.Spec{Merge: summary.Merge, K: summary.K}
 }
 
-func (s *Service) gatherResults(ctx context.Context, batch evaluation, totals []operator.Result) (failures, error) {
+func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, merged *outcome) (failures, error) {
 	var partitions []topology.PartitionID
 	for _, request := range batch.requests {
 		if request.Partitions == nil {
@@ -68,17 +77,18 @@ func (s *Service) gatherResults(ctx context.Context, batch evaluation, totals []
 		}
 		partitions = append(partitions, request.Partitions...)
 	}
-	return runFanOut(ctx, s, batch.class, partitions, &fanOut[[]operator.Result]{
-		call: func(ctx context.Context, node topology.NodeID, assigned assignment) ([]operator.Result, failures, error) {
+	return runFanOut(ctx, s, batch.class, partitions, &fanOut[outcome]{
+		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (outcome, failures, error) {
 			if s.peers.isLocal(node) {
 				return s.evaluateLocally(ctx, batch, assigned)
 			}
 			return s.evaluateRemotely(ctx, node, batch, assigned)
 		},
-		accept: func(results []operator.Result) error {
-			failedCount := 0
-			for i := range results {
-				if mergeResult(&totals[i], results[i], batch.requests[i].MaxBytes); totals[i].Err != nil {
+		accept: func(part outcome) error {
+			merged.retentionCutoff = max(merged.retentionCutoff, part.retentionCutoff)
+			totals, failedCount := merged.results, 0
+			for i := range totals {
+				if mergeResult(&totals[i], part.results[i], batch.requests[i].MaxBytes); totals[i].Err != nil {
 					failedCount++
 				}
 			}
@@ -181,42 +191,42 @@ func (r *replicaReaders) close() {
 	r.release()
 }
 
-func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) ([]operator.Result, failures, error) {
+func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
 	if batch.areCorrectionsBehind {
 		s.signalCorrectionsBehind()
 	}
 	readers, err := s.openReaders(ctx, batch.class, assigned, batch.epoch, batch.previous)
 	if err != nil {
-		return nil, nil, err
+		return outcome{}, nil, err
 	}
 	defer readers.close()
-	if len(readers.partitions) == 0 {
-		return make([]operator.Result, len(batch.requests)), readers.failures, nil
+	local := outcome{s.config.Evaluator.Evaluate(ctx, priorities[batch.class], readers.partitions, batch.requests), math.MinInt64}
+	for _, partition := range readers.partitions {
+		local.retentionCutoff = max(local.retentionCutoff, partition.Reader.RetentionCutoff())
 	}
-	results := s.config.Evaluator.Evaluate(ctx, priorities[batch.class], readers.partitions, batch.requests)
-	for _, result := range results {
+	for _, result := range local.results {
 		// A fault of this replica is not the summary's result.
 		if result.Err != nil && isRetryable(result.Err) {
-			return nil, nil, result.Err
+			return outcome{}, nil, result.Err
 		}
 	}
-	return results, readers.failures, nil
+	return local, readers.failures, nil
 }
 
-func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) ([]operator.Result, failures, error) {
+func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) (outcome, failures, error) {
 	encoder := newRequestEncoder()
 	assigned.encode(encoder)
 	batch.encode(encoder)
 	reply, err := s.peers.call(ctx, node, evaluateMethod, encoder.Bytes)
 	if err != nil {
-		return nil, nil, err
+		return outcome{}, nil, err
 	}
 	decoder := wire.NewDecoder(reply)
-	failed, results := decodeFailures(decoder), decodeList(decoder, decodeResult)
+	failed, cutoff, results := decodeFailures(decoder), decoder.Varint(), decodeList(decoder, decodeResult)
 	if len(results) != len(batch.requests) {
 		decoder.Failf("node %d returned %d results for %d requests", node, len(results), len(batch.requests))
 	}
-	return results, failed, decoder.Finish()
+	return outcome{results, cutoff}, failed, decoder.Finish()
 }
 
 func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, error) {
@@ -225,13 +235,14 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	results, failed, err := s.evaluateLocally(ctx, batch, assigned)
+	local, failed, err := s.evaluateLocally(ctx, batch, assigned)
 	if err != nil {
 		return nil, err
 	}
 	var encoder wire.Encoder
 	failed.encode(&encoder)
-	encodeList(&encoder, results, encodeResult)
+	encoder.Varint(local.retentionCutoff)
+	encodeList(&encoder, local.results, encodeResult)
 	return encoder.Bytes, nil
 }
 

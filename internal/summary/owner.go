@@ -76,12 +76,13 @@ type maintained struct {
 
 // warmCells is the part of a maintained summary that is used without the owner's mutex.
 type warmCells struct {
-	summary    *maintained
-	placement  Placement
-	partitions []topology.PartitionID
-	startedAt  time.Time
-	history    *cell.History
-	views      *compiler.Cache[compiler.Fingerprint, *derivedView]
+	summary      *maintained
+	placement    Placement
+	partitions   []topology.PartitionID
+	maxSampleAge int64
+	startedAt    time.Time
+	history      *cell.History
+	views        *compiler.Cache[compiler.Fingerprint, *derivedView]
 
 	readCount, readCPU atomic.Int64
 }

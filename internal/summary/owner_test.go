@@ -230,7 +230,7 @@ func TestSummaryWithNoReplacementIsDroppedAtOnce(t *testing.T) {
 func TestWarmUpStartsFromRebuildOnAnotherNode(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
 	request := operator.Request{Summary: summary, Steps: c.getLastSteps(6), MaxBytes: 1 << 20}
-	result := c.nodes[0].evaluate(t.Context(), evaluation{class: classStandard, epoch: c.epoch, requests: []operator.Request{request}})[0]
+	result := c.nodes[0].evaluate(t.Context(), evaluation{class: classStandard, epoch: c.epoch, requests: []operator.Request{request}}).results[0]
 	// The marker shows which cells come from the seed.
 	result.Table.AddRow(0, slices.Repeat([]float64{1000}, 6))
 	result.CPU = minSeedCPU
@@ -286,4 +286,26 @@ func TestReadsStayRightWhilePlansFlip(t *testing.T) {
 			requireConstant(t, result, result.RebuiltSteps, sumsByService...)
 		}
 	}
+}
+
+func TestCellsThatReadExpiredSamplesAreNotServed(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(count_over_time(load[1m] offset 30s))`)
+	c.maintain(NewUniformPlan(2, 10, summary))
+	for _, partition := range c.stores {
+		partition.SetRetentionCutoff(c.epoch.Watermark - 8*paneWidth)
+	}
+	c.closePanes(0)
+	result := c.nodes[0].readLast(summary, 6)
+	require.Equal(t, 3, result.RebuiltSteps)
+	require.Equal(t, []float64{24, 48, 72, 96, 96, 96}, result.Matrix.Values)
+
+	for _, partition := range c.stores {
+		partition.SetRetentionCutoff(c.epoch.Watermark - 3*paneWidth)
+	}
+	c.closePanes(0)
+	requireConstant(t, c.nodes[0].readLast(summary, 1), 1, 24)
+	c.closePanes(4)
+	result = c.nodes[0].readLast(summary, 4)
+	require.Equal(t, 2, result.RebuiltSteps)
+	require.Equal(t, []float64{48, 72, 96, 96}, result.Matrix.Values)
 }

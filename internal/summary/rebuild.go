@@ -119,7 +119,7 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 		})
 	}
 	var escalated []*rebuild
-	for i, result := range s.evaluate(ctx, batch) {
+	for i, result := range s.evaluate(ctx, batch).results {
 		if s.shouldEscalate(class, options.MaxBytes, result.Err) {
 			escalated = append(escalated, rebuilds[i])
 		} else {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
@@ -40,7 +42,7 @@ func (o *owner) startWarmUp(cluster *topology.Map, summary *maintained) bool {
 	placement := summary.status.Placement
 	run := &warmCells{
 		summary: summary, placement: placement, partitions: o.service.router.getNeed(cluster, placement.Summary).partitions,
-		startedAt: time.Now(), views: compiler.NewCache[compiler.Fingerprint, *derivedView](viewCacheBytes),
+		maxSampleAge: getMaxSampleAge(placement.Summary), startedAt: time.Now(), views: compiler.NewCache[compiler.Fingerprint, *derivedView](viewCacheBytes),
 	}
 	ctx, cancel := context.WithCancel(o.service.tasks.ctx)
 	epoch, mayUseSeed := o.epochs[len(o.epochs)-1], !summary.hasWarmUpFailed
@@ -55,6 +57,27 @@ func (o *owner) startWarmUp(cluster *topology.Map, summary *maintained) bool {
 		}
 		o.finishWarmUp(run, err)
 	})
+}
+
+// getMaxSampleAge returns how far before its step, in milliseconds, a cell reads samples.
+func getMaxSampleAge(summary compiler.Summary) (age int64) {
+	tree, err := summary.ParseLocal()
+	if err != nil {
+		return 0 // The warm-up reports the error.
+	}
+	parser.Inspect(tree, func(node parser.Node, path []parser.Node) error {
+		if selector, isSelector := node.(*parser.VectorSelector); isSelector {
+			width := topology.LookbackDelta
+			if len(path) > 0 {
+				if window, isWindow := path[len(path)-1].(*parser.MatrixSelector); isWindow {
+					width = window.Range.Milliseconds()
+				}
+			}
+			age = max(age, width+selector.OriginalOffset.Milliseconds())
+		}
+		return nil
+	})
+	return age
 }
 
 func (o *owner) finishWarmUp(run *warmCells, err error) {
@@ -111,7 +134,7 @@ func (o *owner) loadSteps(ctx context.Context, run *warmCells, steps matrix.Step
 		result := o.service.evaluate(ctx, evaluation{class: classWarmUp, epoch: run.history.Epoch(), requests: []operator.Request{{
 			Summary: run.placement.Summary, Steps: steps.Slice(from, steps.Count), Partitions: run.partitions,
 			MaxBytes: o.service.getAllowance(classWarmUp, 0),
-		}}})[0]
+		}}}).results[0]
 		if isOverLimit(result.Err) && steps.Count-from > 1 {
 			chunkPanes = max((steps.Count-from)/4, 1)
 			continue
