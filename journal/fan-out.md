@@ -12,7 +12,7 @@ A node merges its partitions before it replies, which makes the reply up to 21 t
 
 The size of a table is known only after evaluation. Reserving the query's whole limit would run two rebuilds at a time. Reserving as tables grow lets eight large queries each hold a part and all fail. Reads therefore start with a small allowance and repeat in a larger class, whose single slot serializes the large ones. The cost is one aborted evaluation per class.
 
-The first version escalated a 3 MB table on a 32-core machine by its own accounting: the evaluator compared the allowance with the sum of its per-worker copies. I found that by reading the code, and the evaluator now compares the largest copy.
+The first version would have escalated a 3 MB table on a 32-core machine: the evaluator compared the allowance with the sum of its per-worker copies. I found that by reading the code, and the evaluator now compares the largest copy.
 
 ## Which epoch an owner goes to next
 

@@ -217,7 +217,7 @@ func FuzzDecodeTable(f *testing.F) {
 		f.Add(encoder.Bytes)
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		if table := DecodeTable(wire.NewDecoder(data)); table != nil {
+		if table := decodeTable(wire.NewDecoder(data), 1<<12); table != nil {
 			_, _ = table.Finalize(getOutput(table.spec))
 		}
 	})

@@ -40,7 +40,9 @@ func (t *Table) Encode(encoder *wire.Encoder) {
 }
 
 // DecodeTable reads what Encode wrote. It returns nil if the decoder fails.
-func DecodeTable(decoder *wire.Decoder) *Table {
+func DecodeTable(decoder *wire.Decoder) *Table { return decodeTable(decoder, maxDecodedCells) }
+
+func decodeTable(decoder *wire.Decoder, maxCells int) *Table {
 	decoder.Version("cell table", tableFormatVersion)
 	if !decoder.Bool() {
 		return nil
@@ -53,7 +55,7 @@ func DecodeTable(decoder *wire.Decoder) *Table {
 	stepCount := table.steps.Count
 	for count := decoder.Count(); count > 0; count = decoder.Count() {
 		from := decoder.Uvarint()
-		if count > stepCount || from > uint64(stepCount-count) || (len(table.groups)+1)*stepCount > maxDecodedCells {
+		if count > stepCount || from > uint64(stepCount-count) || (len(table.groups)+1)*stepCount > maxCells {
 			decoder.Failf("row %d has %d cells from step %d in a table of %d steps", len(table.groups), count, from, stepCount)
 			break
 		}

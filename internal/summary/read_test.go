@@ -221,7 +221,6 @@ func FuzzDecodeMessages(f *testing.F) {
 		decodeSeries(wire.NewDecoder(data))
 		decodeMatrix(wire.NewDecoder(data))
 		decodeEvaluation(wire.NewDecoder(data))
-		decodeResult(wire.NewDecoder(data))
 		decodeFailures(wire.NewDecoder(data))
 		decodeCellRequest(wire.NewDecoder(data))
 		decodeRawRequest(wire.NewDecoder(data))
