@@ -28,7 +28,7 @@ func (s *Service) Measure(ctx context.Context, epoch topology.Epoch, summaries [
 		})
 	}
 	measurements := make([]Measurement, len(summaries))
-	for i, result := range s.evaluate(ctx, batch) {
+	for i, result := range s.evaluate(ctx, batch).results {
 		if measurements[i] = (Measurement{SeriesCount: result.SeriesCount, CPU: result.CPU, Err: result.Err}); result.Err == nil {
 			measurements[i].GroupCount = result.Table.GroupCount()
 		}
