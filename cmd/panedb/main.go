@@ -18,6 +18,7 @@ type commandLine struct {
 	Cluster clusterCommand `cmd:"" help:"Run a cluster of node processes on this machine."`
 	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
+	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`
 	Loadgen loadgenCommand `cmd:"" help:"Run a synthetic fleet and its queries against any Prometheus-compatible server."`
 
 	Version kong.VersionFlag `help:"Print the version."`

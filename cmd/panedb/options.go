@@ -21,6 +21,10 @@ type nodeOptions struct {
 	Placement     string    `group:"Queries" enum:"auto,maintain-all,rebuild-all" default:"auto" help:"Which summaries to maintain: ${enum}."`
 	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 10% of --memory-limit."`
 
+	Rules           []string `group:"Rules" type:"path" placeholder:"GLOB" help:"Prometheus rule files. May be repeated."`
+	AlertmanagerURL []string `group:"Rules" placeholder:"URL" help:"Alertmanager that receives the alerts. May be repeated."`
+	ExternalURL     string   `group:"Rules" placeholder:"URL" help:"Base of the links in alerts. Default: the address of the evaluating node."`
+
 	Partitions     int            `group:"Storage" default:"${partitions}" help:"Number of partitions. Fixed when the cluster is created."`
 	Replicas       int            `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
 	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
@@ -84,6 +88,8 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.Placement = o.Placement
 	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 10)
 	config.RebuildMemory = o.RebuildMemory.getOr(config.MemoryLimit / 5)
+
+	config.RulePatterns, config.AlertmanagerURLs, config.ExternalURL = o.Rules, o.AlertmanagerURL, o.ExternalURL
 
 	config.Cluster.PartitionCount = o.Partitions
 	config.Cluster.ReplicaCount = o.Replicas

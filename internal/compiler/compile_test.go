@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
@@ -71,7 +72,7 @@ func TestCut(t *testing.T) {
 		{text: `max_over_time(sum(x)[5m:1m])`, expected: `operator max_over_time; subquery [5m:1m]; summary sum(x)`},
 		{text: `sum(view:a / x)`, expected: `operator sum; operator /; raw-samples view:a; summary x`},
 	} {
-		plan, err := compiler.Compile(test.text, compiler.Options{Level: test.level, IsView: func(name string) bool { return name == "view:a" }})
+		plan, err := compiler.Compile(test.text, compiler.Options{Level: test.level, IsView: func(matchers []*labels.Matcher) bool { return compiler.FindMetricName(matchers) == "view:a" }})
 		require.NoError(t, err)
 		var lines []string
 		for line := range strings.Lines(plan.Explain().String()) {

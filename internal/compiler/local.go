@@ -104,7 +104,7 @@ func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 func (c *compilation) isLocalSelector(selector *parser.VectorSelector) bool {
 	return c.options.Level != LevelRaw && !selector.Anchored && !selector.Smoothed &&
 		getShift(selector) == Shift{} && selector.OriginalOffset%time.Millisecond == 0 &&
-		(c.options.IsView == nil || !c.options.IsView(FindMetricName(selector.LabelMatchers)))
+		(c.options.IsView == nil || !c.options.IsView(selector.LabelMatchers))
 }
 
 // isValidRelabeling keeps calls that must fail out of summaries, where they

@@ -3,6 +3,7 @@ package compiler
 import (
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/cell"
@@ -31,9 +32,9 @@ type Options struct {
 	Level          Level
 	// Step and Range are the values of step() and range() in durations.
 	Step, Range time.Duration
-	// IsView, if not nil, selects metric names that partitions must not evaluate.
-	// Their selectors become KindSelector and KindRangeSelector nodes.
-	IsView func(metricName string) bool
+	// IsView, if not nil, reports the selectors that partitions must not evaluate.
+	// They become KindSelector and KindRangeSelector nodes.
+	IsView func(matchers []*labels.Matcher) bool
 }
 
 // Plan is a compiled query. It is immutable.

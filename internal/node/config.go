@@ -38,6 +38,10 @@ type Config struct {
 	QueryLimits   query.Limits
 	WriteLimits   ingest.Limits
 
+	RulePatterns     []string
+	AlertmanagerURLs []string
+	ExternalURL      string
+
 	Logger *slog.Logger
 }
 
@@ -55,5 +59,5 @@ func (c Config) Validate() error {
 	case c.Cluster.PartitionCount < 1 || c.Cluster.ReplicaCount < 1:
 		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
 	}
-	return c.validateListener()
+	return errors.Join(c.validateListener(), c.validateRules())
 }

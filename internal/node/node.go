@@ -23,6 +23,7 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/query"
 	"panedb/internal/rpc"
+	"panedb/internal/rules"
 	"panedb/internal/summary"
 	"panedb/internal/ui"
 )
@@ -48,6 +49,7 @@ type Node struct {
 	summaries   *summary.Service
 	engine      *query.Engine
 	ingest      *ingest.Service
+	rules       *rules.Service
 }
 
 // Run runs a node until ctx ends or the node fails. It then lets the running
@@ -73,6 +75,7 @@ func Run(ctx context.Context, config Config) error {
 func (n *Node) addCloser(closer func() error) { n.closers = append(n.closers, closer) }
 
 func (n *Node) start(ctx context.Context) error {
+	hangups := n.notifyHangups()
 	if err := n.openDataDirectory(); err != nil {
 		return err
 	}
@@ -86,9 +89,12 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.joinCluster(ctx, listener.Addr().String()); err != nil {
 		return err
 	}
-	n.startReadPath()
+	if err := n.startReadPath(); err != nil {
+		return err
+	}
 	n.startPlacement()
 	n.startWritePath()
+	n.startRules(hangups)
 	n.handleClusterEndpoints()
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))

@@ -10,7 +10,7 @@ import (
 	"panedb/internal/topology"
 )
 
-func (n *Node) startReadPath() {
+func (n *Node) startReadPath() error {
 	evaluator := operator.New(operator.Config{
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		MemoryLimit:    n.config.RebuildMemory,
@@ -31,15 +31,20 @@ func (n *Node) startReadPath() {
 		evaluator.Close()
 		return nil
 	})
+	if err := n.createRules(); err != nil {
+		return err
+	}
 	n.engine = query.NewEngine(query.Config{
 		Epochs:         epochSource{n.coordinator},
-		Summaries:      n.summaries,
+		Summaries:      n.rules.GetCatalog(),
+		Views:          n.rules.GetViews(),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		Limits:         n.config.QueryLimits,
 		Logger:         n.config.Logger,
 		Registerer:     n.registry,
 	})
 	n.server.HandleQueries(n.engine)
+	return nil
 }
 
 // advanceSummaries is the coordinator's callback, which can run during the start.

@@ -54,11 +54,11 @@ type Summaries interface {
 }
 
 // Views serves the selectors of some metric names in place of Summaries, such
-// as those of recording rules. It sees only selectors with one metric name.
+// as those of recording rules.
 type Views interface {
 	// Version changes whenever the result of IsView does.
 	Version() uint64
-	IsView(metricName string) bool
+	IsView(matchers []*labels.Matcher) bool
 	// ReadSamples returns all samples of the selection, stored ones included, in
 	// label order. It may evaluate queries with Consistency.At set to published.
 	ReadSamples(ctx context.Context, published Published, selection summary.Selection) ([]summary.Series, error)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -224,8 +225,10 @@ func TestNumbers(t *testing.T) {
 // constantViews serves "view" as one series with one sample at the watermark.
 type constantViews struct{}
 
-func (constantViews) Version() uint64         { return 1 }
-func (constantViews) IsView(name string) bool { return name == "view" }
+func (constantViews) Version() uint64 { return 1 }
+func (constantViews) IsView(matchers []*labels.Matcher) bool {
+	return compiler.FindMetricName(matchers) == "view"
+}
 
 func (constantViews) ReadSamples(_ context.Context, published query.Published, _ summary.Selection) ([]summary.Series, error) {
 	return []summary.Series{{Labels: newLabels("view", "a"), Timestamps: []int64{published.Epoch.Watermark}, Values: []float64{3}}}, nil

@@ -107,12 +107,13 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 }
 
 func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) error {
-	v.readIndexes, v.readsByKey = map[*compiler.Node]int{}, map[readKey]int{}
-	if err := v.collectReads(root, steps); err != nil || len(v.reads) == 0 || v.published.Epoch.Watermark == 0 {
-		return err
+	if v.readIndexes == nil { // Otherwise RangeBatch has read them.
+		if err := v.listReads(root, steps); err != nil || len(v.reads) == 0 || v.published.Epoch.Watermark == 0 {
+			return err
+		}
+		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil}
+		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	}
-	options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil}
-	v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	var err error
 	var bytes int64
 	for _, result := range v.results {
@@ -126,6 +127,12 @@ func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) erro
 		return err
 	}
 	return v.reserveMemory(bytes)
+}
+
+// listReads sets v.reads to the summaries that root needs.
+func (v *evaluation) listReads(root *compiler.Node, steps matrix.Steps) error {
+	v.readIndexes, v.readsByKey = map[*compiler.Node]int{}, map[readKey]int{}
+	return v.collectReads(root, steps)
 }
 
 func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps) error {

@@ -94,7 +94,7 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 }
 
 func (v *evaluation) readSelection(selection summary.Selection) ([]summary.Series, error) {
-	if views := v.engine.config.Views; views != nil && views.IsView(compiler.FindMetricName(selection.MatcherSets[0])) {
+	if views := v.engine.config.Views; views != nil && views.IsView(selection.MatcherSets[0]) {
 		return views.ReadSamples(v.ctx, v.published, selection)
 	}
 	return v.engine.config.Summaries.ReadSamples(v.ctx, v.published.Epoch, selection)

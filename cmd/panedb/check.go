@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"panedb/internal/rules"
+)
+
+type checkCommand struct {
+	Config checkConfigCommand `cmd:"" help:"Check a configuration file, and the files that it names."`
+	Rules  checkRulesCommand  `cmd:"" help:"Check rule files, as one rule set."`
+}
+
+type checkConfigCommand struct {
+	File string `arg:"" help:"The file of serve --config."`
+}
+
+func (c *checkConfigCommand) Run() error {
+	var commands commandLine
+	if _, err := newParser(&commands).Parse([]string{"serve", "--config=" + c.File}); err != nil {
+		return fmt.Errorf("%s", err.Error()) // A kong.ParseError would print the usage of serve.
+	}
+	if _, err := commands.Serve.buildConfig(); err != nil {
+		return err
+	}
+	fmt.Printf("%s is valid\n", c.File)
+	return nil
+}
+
+type checkRulesCommand struct {
+	Patterns []string `arg:"" name:"glob" sep:"none" help:"Rule files, or glob patterns."`
+}
+
+func (c *checkRulesCommand) Run() error {
+	definitions, err := rules.Load(c.Patterns)
+	if err != nil {
+		return err
+	}
+	for _, pattern := range c.Patterns {
+		if matches, _ := filepath.Glob(pattern); len(matches) == 0 { // Load has checked the syntax.
+			return fmt.Errorf("%s matches no file", pattern)
+		}
+	}
+	recordingCount := 0
+	for _, definition := range definitions {
+		if definition.IsRecording {
+			recordingCount++
+		}
+	}
+	fmt.Printf("%d alert rules and %d recording rules are valid\n", len(definitions)-recordingCount, recordingCount)
+	return nil
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"panedb/internal/rules"
+)
+
+// Rules reports and reloads the cluster's rules. *rules.Service implements it.
+type Rules interface {
+	ListRules(context.Context, rules.Filter) []rules.GroupStatus
+	ListAlerts(context.Context) ([]rules.Alert, error)
+	Reload(context.Context) error
+}
+
+// HandleRules adds /api/v1/rules, /api/v1/alerts and /-/reload.
+func (s *Server) HandleRules(service Rules) {
+	s.HandleData(Read, "GET /api/v1/rules", func(r *http.Request) (any, error) {
+		p := parameters{form: r.Form}
+		filter := p.getRuleFilter()
+		if p.err != nil {
+			return nil, p.err
+		}
+		return map[string]any{"groups": service.ListRules(r.Context(), filter)}, nil
+	})
+	s.HandleData(Read, "GET /api/v1/alerts", func(r *http.Request) (any, error) {
+		alerts, err := service.ListAlerts(r.Context())
+		return map[string]any{"alerts": alerts}, err
+	})
+	for _, method := range []string{http.MethodPost, http.MethodPut} {
+		s.HandleData(Admin, fmt.Sprintf("%s /-/reload", method), func(r *http.Request) (any, error) {
+			return nil, service.Reload(r.Context())
+		})
+	}
+}
+
+func (p *parameters) getRuleFilter() rules.Filter {
+	filter := rules.Filter{
+		Type:  strings.ToLower(p.getText("type")),
+		Names: p.form["rule_name[]"], Groups: p.form["rule_group[]"], Files: p.form["file[]"], Selectors: p.getSelectors(),
+	}
+	if filter.Type != "" && filter.Type != "alert" && filter.Type != "record" {
+		p.fail("type", `"alert" or "record"`)
+	}
+	if text := p.getText("exclude_alerts"); text != "" {
+		var err error
+		if filter.ExcludeAlerts, err = strconv.ParseBool(text); err != nil {
+			p.fail("exclude_alerts", "true or false")
+		}
+	}
+	return filter
+}

@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/summary"
+)
+
+// maxBatchConcurrency bounds the queries of a batch whose final operators run at once.
+const maxBatchConcurrency = 4
+
+// BatchQuery is one range query of a batch. Its steps end at or before the watermark.
+type BatchQuery struct {
+	Query string
+	Steps matrix.Steps
+}
+
+// BatchResult is the outcome of one BatchQuery. The caller must not modify Matrix.
+type BatchResult struct {
+	Matrix *matrix.Matrix
+	Err    error
+}
+
+// batchMember is one query of a batch, compiled at its current level.
+type batchMember struct {
+	evaluation
+	plan   *compiler.Plan
+	steps  matrix.Steps
+	result *BatchResult
+}
+
+// RangeBatch evaluates queries that repeat at every pane, such as rules, at one
+// epoch. All their summaries are read in one call, so that they share scans and
+// subexpressions. Each query succeeds or fails alone.
+func (e *Engine) RangeBatch(ctx context.Context, published Published, queries []BatchQuery) []BatchResult {
+	var batchErr error
+	ctx, finish := e.beginRequest(ctx, Consistency{}, "batch")
+	defer finish(&batchErr)
+	results, pending := make([]BatchResult, len(queries)), listIndexes(len(queries))
+	for len(pending) > 0 {
+		members := make([]*batchMember, len(pending))
+		for i, index := range pending {
+			members[i] = e.compileBatchMember(ctx, published, queries[index], &results[index])
+		}
+		e.readBatchSummaries(ctx, published, members)
+		evaluateBatchMembers(members)
+		var repeated []int
+		for i, member := range members {
+			if level := getRequiredLevel(member.result.Err); member.plan != nil && level > member.plan.Level {
+				e.rememberLevel(member.request.Query, level)
+				repeated = append(repeated, pending[i])
+			}
+		}
+		pending = repeated
+	}
+	return results
+}
+
+func (e *Engine) compileBatchMember(ctx context.Context, published Published, query BatchQuery, result *BatchResult) *batchMember {
+	request := Request{Query: query.Query, Start: query.Steps.Start, End: query.Steps.End(), Step: query.Steps.Interval}
+	request.At = &published
+	member := &batchMember{steps: query.Steps, result: result}
+	member.evaluation = evaluation{engine: e, ctx: ctx, request: request, published: published}
+	member.plan, result.Err = e.getPlan(request, e.getLevel(query.Query))
+	switch {
+	case result.Err != nil:
+	case member.plan.Type != parser.ValueTypeVector && member.plan.Type != parser.ValueTypeScalar:
+		result.Err = ErrInvalidRequest.Errorf("invalid expression type %q, must be Scalar or instant Vector", parser.DocumentedType(member.plan.Type))
+	default:
+		result.Err = member.listReads(member.plan.Root, query.Steps)
+	}
+	return member
+}
+
+// readBatchSummaries sets the results of every member's reads.
+func (e *Engine) readBatchSummaries(ctx context.Context, published Published, members []*batchMember) {
+	var reads []summary.Read
+	for _, member := range members {
+		reads = append(reads, member.reads...)
+	}
+	if len(reads) == 0 || published.Epoch.Watermark == 0 {
+		return
+	}
+	results := e.config.Summaries.Read(ctx, published.Epoch, reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: true})
+	for _, member := range members {
+		member.results, results = results[:len(member.reads)], results[len(member.reads):]
+	}
+}
+
+func evaluateBatchMembers(members []*batchMember) {
+	var group errgroup.Group
+	group.SetLimit(maxBatchConcurrency)
+	for _, member := range members {
+		if member.result.Err != nil {
+			continue
+		}
+		group.Go(func() error {
+			defer func() { member.releaseMemory(member.usedMemory) }()
+			result, err := member.evaluatePlan(member.plan, member.steps)
+			if member.result.Err = err; err == nil {
+				member.result.Matrix = result.Matrix
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Errors are in the results.
+}

@@ -1,0 +1,192 @@
+package rules
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/serieskey"
+)
+
+const (
+	alertsPath = "/api/v2/alerts"
+	// maxRequestAlerts and maxRequestBytes bound one request to Alertmanager.
+	maxRequestAlerts = 1000
+	maxRequestBytes  = 1 << 20
+	requestTimeout   = 30 * time.Second
+)
+
+// postableAlert is an alert of Alertmanager's API version 2.
+type postableAlert struct {
+	Labels       labels.Labels `json:"labels"`
+	Annotations  labels.Labels `json:"annotations"`
+	StartsAt     time.Time     `json:"startsAt"`
+	EndsAt       time.Time     `json:"endsAt"`
+	GeneratorURL string        `json:"generatorURL,omitempty"`
+}
+
+// notification is an encoded postableAlert.
+type notification struct {
+	key       serieskey.Hash
+	payload   []byte
+	expiresAt time.Time
+}
+
+// ParseHTTPURL parses an absolute http or https URL.
+func ParseHTTPURL(text string) (*url.URL, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("expected a URL of the form http://HOST:PORT or https://HOST:PORT")
+	}
+	return parsed, nil
+}
+
+// sender delivers notifications to one Alertmanager, and retries until they
+// expire. Its queue holds only the newest notification of each alert, so it is
+// bounded by the alerts of the last alertValidity, and drops none for space.
+type sender struct {
+	service  *Service
+	endpoint *url.URL
+	wake     chan struct{}
+	stop     context.CancelFunc
+
+	mutex  sync.Mutex
+	queued map[serieskey.Hash]notification
+	// order holds the keys of queued, oldest first.
+	order []serieskey.Hash
+}
+
+// getSenders returns one running sender for each configured Alertmanager. A
+// node without --alertmanager-url uses those of the node that loaded the rules.
+func (s *Service) getSenders() map[string]*sender {
+	addresses := s.config.AlertmanagerURLs
+	if len(addresses) == 0 {
+		addresses = s.getRuleSet().AlertmanagerURLs
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := strings.Join(addresses, " ")
+	if key == s.sendersKey {
+		return s.senders
+	}
+	for _, previous := range s.senders {
+		previous.stop()
+	}
+	s.senders, s.sendersKey = map[string]*sender{}, key
+	for _, address := range addresses {
+		if base, err := ParseHTTPURL(address); err == nil && s.senders[address] == nil {
+			base.Path = strings.TrimSuffix(strings.TrimSuffix(base.Path, "/"), alertsPath) + alertsPath
+			ctx, stop := context.WithCancel(s.ctx)
+			added := &sender{service: s, endpoint: base, wake: make(chan struct{}, 1), stop: stop, queued: map[serieskey.Hash]notification{}}
+			s.senders[address] = added
+			s.tasks.Go(func() { added.run(ctx) })
+		}
+	}
+	return s.senders
+}
+
+func (d *sender) enqueue(notifications []notification) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, added := range notifications {
+		if _, found := d.queued[added.key]; !found {
+			d.order = append(d.order, added.key)
+		}
+		d.queued[added.key] = added
+	}
+	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Set(float64(len(d.order)))
+	signal(d.wake)
+}
+
+// requeue returns unsent notifications to the queue, unless newer ones are in it.
+func (d *sender) requeue(notifications []notification) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, unsent := range notifications {
+		if _, found := d.queued[unsent.key]; !found {
+			d.queued[unsent.key], d.order = unsent, append(d.order, unsent.key)
+		}
+	}
+}
+
+// takeBatch removes the notifications of one request from the queue.
+func (d *sender) takeBatch(now time.Time) (batch []notification) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for size := 0; len(d.order) > 0 && len(batch) < maxRequestAlerts && size < maxRequestBytes; d.order = d.order[1:] {
+		next := d.queued[d.order[0]]
+		if delete(d.queued, next.key); now.After(next.expiresAt) {
+			d.countNotifications("expired", 1)
+		} else {
+			batch, size = append(batch, next), size+len(next.payload)
+		}
+	}
+	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Set(float64(len(d.order)))
+	return batch
+}
+
+func (d *sender) countNotifications(outcome string, count int) {
+	d.service.metrics.notifications.WithLabelValues(d.endpoint.Redacted(), outcome).Add(float64(count))
+}
+
+func (d *sender) run(ctx context.Context) {
+	var loggedAt time.Time
+	for ctx.Err() == nil {
+		batch := d.takeBatch(time.Now())
+		if len(batch) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-d.wake:
+			}
+			continue
+		}
+		status, err := d.post(ctx, batch)
+		if err != nil && ctx.Err() == nil && time.Since(loggedAt) > resendInterval {
+			loggedAt = time.Now()
+			d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.endpoint.Redacted(), "alerts", len(batch), "err", err)
+		}
+		switch {
+		case err == nil:
+			d.countNotifications("sent", len(batch))
+		case status == http.StatusBadRequest:
+			// Alertmanager has taken the valid alerts of the request.
+			d.countNotifications("refused", len(batch))
+		default:
+			d.countNotifications("retried", len(batch))
+			d.requeue(batch)
+			_ = sleep(ctx, retryInterval) // The loop tests ctx.
+		}
+	}
+}
+
+func (d *sender) post(ctx context.Context, batch []notification) (status int, err error) {
+	body := []byte{'['}
+	for _, member := range batch {
+		body = append(append(body, member.payload...), ',')
+	}
+	body[len(body)-1] = ']'
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.endpoint.String(), bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := d.service.httpClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(io.LimitReader(response.Body, 1024)); response.StatusCode/100 != 2 {
+		err = fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(reply))
+	}
+	return response.StatusCode, err
+}

@@ -1,0 +1,199 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+const (
+	// resendInterval is how often a firing alert is sent again.
+	resendInterval = time.Minute
+	// alertValidity is how long Alertmanager keeps an alert firing without a
+	// resend. It covers the time during which no node can take a rule over.
+	alertValidity = 15 * time.Minute
+	// dispatchInterval is how often resends and the node's health are checked.
+	dispatchInterval = 5 * time.Second
+	// maxUnsentAge is the age, in milliseconds of event time, up to which an alert
+	// that fired and ended between two dispatches is still sent.
+	maxUnsentAge = 120_000
+
+	// IncompleteAlertName is the alert that a node raises while it cannot evaluate its rules.
+	IncompleteAlertName = "PanedbRuleEvaluationIncomplete"
+	// An evaluation is incomplete when a rule has failed for maxFailureDuration, or the
+	// watermark has not moved for maxStallDuration, or is maxWatermarkAge behind the clock.
+	maxFailureDuration = 30 * time.Second
+	maxStallDuration   = 45 * time.Second
+	maxWatermarkAge    = 2 * time.Minute
+)
+
+// runDispatcher gives alerts to the senders. It does not wait for evaluations,
+// so firing alerts stay alive while those fail or hang.
+func (s *Service) runDispatcher(ctx context.Context) {
+	ticker := time.NewTicker(dispatchInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-s.dispatchRequests:
+		}
+		s.dispatchAlerts(ctx, time.Now())
+	}
+}
+
+func (s *Service) dispatchAlerts(ctx context.Context, now time.Time) {
+	templates := s.newExpander(ctx)
+	for _, state := range *s.alertRules.Load() {
+		s.dispatchRule(state, templates, now)
+	}
+	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
+	s.dispatchRule(s.incomplete, templates, now)
+}
+
+func (s *Service) dispatchRule(state *alertRule, templates *expander, now time.Time) {
+	definition, due := state.takeDueAlerts(now)
+	senders := s.getSenders()
+	if len(due) == 0 || len(senders) == 0 {
+		return
+	}
+	generatorURL := strings.TrimSuffix(s.externalURL.text, "/") + "/#query?query=" + url.QueryEscape(definition.query)
+	notifications := make([]notification, len(due))
+	for i, current := range state.annotate(due, templates) {
+		endsAt := now.Add(alertValidity)
+		if current.resolvedAt != 0 {
+			endsAt = time.UnixMilli(current.resolvedAt)
+		}
+		startsAt := time.UnixMilli(current.activeAt).Add(definition.For)
+		if startsAt.After(endsAt) {
+			startsAt = endsAt
+		}
+		notifications[i] = notification{key: current.key, expiresAt: now.Add(alertValidity)}
+		notifications[i].payload, _ = json.Marshal(postableAlert{ // Label sets and valid times always marshal.
+			Labels: current.labels, Annotations: current.annotations, StartsAt: startsAt.UTC(), EndsAt: endsAt.UTC(), GeneratorURL: generatorURL,
+		})
+	}
+	for _, target := range senders {
+		target.enqueue(notifications)
+	}
+}
+
+// takeDueAlerts returns the alerts to send now, and marks them as sent.
+func (r *alertRule) takeDueAlerts(now time.Time) (definition *rule, due []*alert) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var postponed []*alert
+	for _, ended := range r.resolved {
+		switch successor := r.active[ended.key]; {
+		case successor != nil && successor.state == stateFiring:
+		case ended.isSent:
+			due = append(due, ended)
+		case r.evaluatedAt-ended.resolvedAt <= maxUnsentAge:
+			// It fired and ended during a catch-up. Its end follows in the next dispatch.
+			firing := *ended
+			firing.resolvedAt, ended.isSent = 0, true
+			due, postponed = append(due, &firing), append(postponed, ended)
+		}
+	}
+	isResendDue := !now.Before(r.resendAt)
+	if isResendDue {
+		r.resendAt = now.Add(resendInterval)
+	}
+	if isResendDue || r.hasNews {
+		for _, current := range r.active {
+			if current.state == stateFiring && (isResendDue || !current.isSent) {
+				due, current.isSent = append(due, current), true
+			}
+		}
+	}
+	r.resolved, r.hasNews = postponed, false
+	return r.rule, due
+}
+
+// progress is what the alert evaluator last saw of the watermark.
+type progress struct {
+	mutex     sync.Mutex
+	watermark int64
+	// advancedAt is when the watermark last moved, or was last seen to be 0.
+	advancedAt time.Time
+}
+
+func (p *progress) observeWatermark(watermark int64, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if watermark > p.watermark || watermark == 0 {
+		p.watermark, p.advancedAt = watermark, now
+	}
+}
+
+func (p *progress) describeDelay(now time.Time) string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stall := now.Sub(p.advancedAt); stall > maxStallDuration {
+		return fmt.Sprintf("no pane has been evaluated for %s: the watermark is stalled, or no epoch is published", stall.Round(time.Second))
+	}
+	if age := now.Sub(time.UnixMilli(p.watermark)); p.watermark != 0 && age > maxWatermarkAge {
+		return fmt.Sprintf("the watermark is %s behind the clock", age.Round(time.Second))
+	}
+	return ""
+}
+
+// describeIncompleteness returns "" while this node's rules are evaluated in time.
+func (s *Service) describeIncompleteness(now time.Time) string {
+	description, failingCount := "", 0
+	s.visitHealth(func(definition *rule, current health) {
+		if current.err != nil && now.Sub(current.failingSince) >= maxFailureDuration {
+			description = max(description, fmt.Sprintf("%s (%s:%d): %v", definition.Name, definition.File, definition.Line, current.err))
+			failingCount++
+		}
+	})
+	if failingCount > 0 {
+		return fmt.Sprintf("%d rules are failing, such as %s", failingCount, description)
+	}
+	if len(s.getRuleSet().rules) == 0 && len(s.startDefinitions) == 0 {
+		return ""
+	}
+	return s.progress.describeDelay(now)
+}
+
+func newIncompleteRule() *alertRule {
+	return newAlertRule(&rule{
+		id: IncompleteAlertName, query: "panedb_rule_evaluation_incomplete > 0",
+		Definition: Definition{Group: "panedb", Name: IncompleteAlertName, Labels: map[string]string{"severity": "critical"}},
+	})
+}
+
+// updateIncompleteAlert fires the node's own alert, or ends it if description is empty.
+// It is not saved in ALERTS: writes may be impossible, and its times are not event times.
+func (s *Service) updateIncompleteAlert(description string, now time.Time) {
+	state := s.incomplete
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.evaluatedAt = now.UnixMilli()
+	state.health.update(now, nil)
+	set := labels.NewBuilder(labels.FromMap(state.rule.Labels)).Set(model.AlertNameLabel, IncompleteAlertName).
+		Set("node", strconv.Itoa(int(s.config.Cluster.LocalNode()))).Labels()
+	key := hashLabels(set, new([]byte))
+	current := state.active[key]
+	if description == "" {
+		if s.metrics.incomplete.Set(0); current != nil {
+			state.changeState(current, stateInactive, now.UnixMilli(), nil)
+		}
+		return
+	}
+	if s.metrics.incomplete.Set(1); current == nil {
+		s.config.Logger.Warn("Rule evaluation is incomplete", "cause", description)
+		current = &alert{key: key, labels: set, state: stateFiring, activeAt: now.UnixMilli(), annotatedAt: now.UnixMilli()}
+		current.sample.F, state.active[key], state.hasNews = 1, current, true
+	}
+	current.annotations = labels.FromStrings("summary", "Rule evaluation is incomplete, so alerts keep their last state", "description", description)
+}

@@ -1,0 +1,52 @@
+package rules
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	evaluationDelay                               prometheus.Histogram
+	evaluations, evaluationFailures, skippedSteps prometheus.Counter
+	droppedSamples, refusedWrites                 prometheus.Counter
+	incomplete, reloadSuccessful                  prometheus.Gauge
+	notifications                                 *prometheus.CounterVec
+	queuedNotifications                           *prometheus.GaugeVec
+}
+
+func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "panedb_rules_assigned", Help: "Rules that this node evaluates."}, func() (count float64) {
+		service.visitHealth(func(*rule, health) { count++ })
+		return count
+	})
+	m := &metrics{
+		evaluationDelay: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "panedb_rule_evaluation_delay_seconds",
+			Help:    "Time from the publication of a new watermark until all alert rules of this node are evaluated.",
+			Buckets: []float64{0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30},
+		}),
+		evaluations:        newCounter("panedb_rule_evaluations_total", "Evaluations of one rule, over one or more steps."),
+		evaluationFailures: newCounter("panedb_rule_evaluation_failures_total", "Evaluations of one rule that failed."),
+		skippedSteps:       newCounter("panedb_rule_skipped_steps_total", "Steps of alert rules that were too old to catch up."),
+		droppedSamples:     newCounter("panedb_rule_dropped_state_samples_total", "Samples of alert state that were dropped because writes were too far behind."),
+		refusedWrites:      newCounter("panedb_rule_refused_writes_total", "Writes of rule output in which some samples were refused."),
+		incomplete: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "panedb_rule_evaluation_incomplete", Help: "1 while this node raises " + IncompleteAlertName + ".",
+		}),
+		reloadSuccessful: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "panedb_rule_last_reload_successful", Help: "0 if the last reload on this node failed.",
+		}),
+		notifications: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "panedb_alert_notifications_total", Help: "Alerts for Alertmanager, by outcome: sent, retried, refused or expired.",
+		}, []string{"alertmanager", "outcome"}),
+		queuedNotifications: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "panedb_alert_notifications_queued", Help: "Alerts that wait to be sent.",
+		}, []string{"alertmanager"}),
+	}
+	m.reloadSuccessful.Set(1)
+	return m
+}

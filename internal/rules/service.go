@@ -1,0 +1,219 @@
+// Package rules evaluates Prometheus alert and recording rules.
+//
+// # Contract
+//
+// The cluster has one rule set, a replicated document. Each rule is assigned to
+// one live node, by the metric that it reads. Two nodes may evaluate a rule at
+// once while their maps differ; that repeats writes and notifications, which are
+// idempotent.
+//
+// A node evaluates its alert rules as one batch after each pane close, in event
+// time, and applies the steps in order. It saves their state as series, from
+// which the next evaluator continues. An evaluation that fails changes no state.
+//
+// A recorded point is computed on demand while late samples can change it, and
+// stored when they no longer can. Both ways use one function, so they agree.
+package rules
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"panedb/internal/compiler"
+	"panedb/internal/ingest"
+	"panedb/internal/query"
+	"panedb/internal/rpc"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// Cluster is the part of the coordinator that a Service uses.
+type Cluster interface {
+	topology.View
+	// WaitEpoch returns an epoch opened after the call, with at least minWatermark.
+	WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error)
+	// WaitPublished returns an epoch above afterNumber. It fails only when the node stops.
+	WaitPublished(ctx context.Context, afterNumber uint64) (query.Published, error)
+	PutDocument(ctx context.Context, key string, value []byte) error
+	GetDocument(key string) (value []byte, changed <-chan struct{})
+}
+
+// Engine evaluates queries. *query.Engine implements it.
+type Engine interface {
+	Instant(context.Context, query.Request) (*query.Result, error)
+	RangeBatch(context.Context, query.Published, []query.BatchQuery) []query.BatchResult
+}
+
+// Appender saves samples. *ingest.Service implements it.
+type Appender interface {
+	Append(context.Context, []ingest.Sample, ingest.AppendOptions) error
+}
+
+// Config holds the settings and dependencies of a Service.
+type Config struct {
+	// Patterns are the globs of this node's rule files (--rules).
+	Patterns         []string
+	AlertmanagerURLs []string
+	// ExternalURL is the base of the links in alerts.
+	ExternalURL string
+	// Directory holds the digest of the rules that this node loaded last.
+	Directory string
+
+	Cluster    Cluster
+	Transport  *rpc.Transport
+	Summaries  query.Summaries
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service runs on every node. It is safe for concurrent use.
+type Service struct {
+	config      Config
+	engine      Engine
+	appender    Appender
+	externalURL externalURL
+	httpClient  *http.Client
+	metrics     *metrics
+	logLimiter  rate.Sometimes
+	ctx         context.Context
+	stop        context.CancelFunc
+	tasks       sync.WaitGroup
+
+	// startDefinitions are the rules of this node's files when it started.
+	startDefinitions []Definition
+	// reloadMutex serializes the loads of this node, and guards hasLoaded.
+	reloadMutex sync.Mutex
+	hasLoaded   bool
+	installed   atomic.Pointer[installedRuleSet]
+	// installMutex serializes the changes of installed.
+	installMutex sync.Mutex
+
+	// alertRules holds this node's alert rules by ID. Each map is immutable.
+	alertRules atomic.Pointer[map[string]*alertRule]
+	// assignedSet and assignedCluster, which only the evaluator uses, produced alertRules.
+	assignedSet      *ruleSet
+	assignedCluster  *topology.Map
+	progress         progress
+	incomplete       *alertRule
+	dispatchRequests chan struct{}
+	stateBatches     chan stateBatch
+	queuedSamples    atomic.Int64
+
+	// recordingHealth holds this node's recording rules by ID. Each map is immutable.
+	recordingHealth atomic.Pointer[map[string]ruleHealth]
+	viewCache       *compiler.Cache[viewKey, []summary.Series]
+	boundaryCache   *compiler.Cache[topology.Epoch, map[string]int64]
+
+	// mutex guards the fields below. Each map is immutable.
+	mutex      sync.Mutex
+	senders    map[string]*sender
+	sendersKey string
+}
+
+type externalURL struct {
+	text   string
+	parsed *url.URL
+}
+
+// New loads this node's rule files and returns a Service that is not started.
+func New(config Config) (*Service, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	definitions, err := Load(config.Patterns)
+	if err != nil {
+		return nil, err
+	}
+	parsedURL, err := url.Parse(config.ExternalURL)
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{
+		config: config, externalURL: externalURL{config.ExternalURL, parsedURL}, startDefinitions: definitions,
+		httpClient: &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone()},
+		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
+		incomplete: newIncompleteRule(), dispatchRequests: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
+		viewCache:     compiler.NewCache[viewKey, []summary.Series](viewCacheBytes),
+		boundaryCache: compiler.NewCache[topology.Epoch, map[string]int64](boundaryCacheBytes),
+	}
+	s.recordingHealth.Store(&map[string]ruleHealth{})
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.alertRules.Store(&map[string]*alertRule{})
+	s.installed.Store(&installedRuleSet{set: &ruleSet{}})
+	s.progress.advancedAt = time.Now()
+	s.metrics = newMetrics(config.Registerer, s)
+	return s, nil
+}
+
+// Start begins to evaluate rules with engine, and to save their output with
+// appender. It reloads the rule files for each signal from reloads.
+func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Signal) {
+	s.engine, s.appender = engine, appender
+	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
+	s.config.Transport.Handle(statusMethod, s.handleStatus)
+	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runRecorder} {
+		s.tasks.Go(func() { run(s.ctx) })
+	}
+}
+
+// Close stops the Service. It resolves no alert: another node takes the rules over.
+func (s *Service) Close() error {
+	s.stop()
+	s.tasks.Wait()
+	s.httpClient.CloseIdleConnections()
+	return nil
+}
+
+// visitEpochs calls visit with the newest epoch after each publication, until ctx ends.
+func (s *Service) visitEpochs(ctx context.Context, visit func(query.Published)) {
+	for number := uint64(0); ; {
+		published, err := s.config.Cluster.WaitPublished(ctx, number)
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		number = published.Epoch.Number
+		visit(published)
+	}
+}
+
+func (s *Service) newExpander(ctx context.Context) *expander {
+	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL}
+}
+
+// visitHealth calls visit for each rule that this node evaluates.
+func (s *Service) visitHealth(visit func(*rule, health)) {
+	for _, state := range *s.alertRules.Load() {
+		state.mutex.Lock()
+		definition, current := state.rule, state.health
+		state.mutex.Unlock()
+		visit(definition, current)
+	}
+	for _, current := range *s.recordingHealth.Load() {
+		visit(current.rule, current.health)
+	}
+}
+
+// signal wakes the receiver of a channel with capacity 1.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,187 @@
+package rules
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"panedb/internal/errid"
+	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/query"
+	"panedb/internal/summary"
+)
+
+const (
+	// maxStateAge is the age, in milliseconds of event time, up to which saved state is restored.
+	maxStateAge = 3600_000
+	// maxQueuedBatches and maxQueuedSamples bound the state that waits to be saved.
+	maxQueuedBatches = 64
+	maxQueuedSamples = 8 << 20
+	// appendBatchSize is the number of samples in one write.
+	appendBatchSize = 10_000
+	retryInterval   = time.Second
+)
+
+// stateBatch is the output of one evaluation. Its markers are saved after all
+// its samples, so a marker proves that the state at its time is complete.
+type stateBatch struct{ samples, markers []ingest.Sample }
+
+func (s *Service) enqueueState(batch stateBatch) {
+	count := int64(len(batch.samples))
+	if len(batch.samples)+len(batch.markers) == 0 {
+		return
+	}
+	// The evaluator is the only sender, so the send cannot block.
+	if queued := s.queuedSamples.Load(); len(s.stateBatches) == maxQueuedBatches || queued > 0 && queued+count > maxQueuedSamples {
+		s.metrics.droppedSamples.Add(float64(count))
+		s.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", count)
+		return
+	}
+	s.queuedSamples.Add(count)
+	s.stateBatches <- batch
+}
+
+func (s *Service) runStateWriter(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case batch := <-s.stateBatches:
+			if s.saveSamples(ctx, batch.samples) == nil {
+				_ = s.saveSamples(ctx, batch.markers) // It fails only when ctx ends.
+			}
+			s.queuedSamples.Add(-int64(len(batch.samples)))
+		}
+	}
+}
+
+// saveSamples retries until each sample is saved or refused for good, or ctx ends.
+func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample) error {
+	for chunk := range slices.Chunk(samples, appendBatchSize) {
+		for {
+			err := s.appender.Append(ctx, chunk, ingest.AppendOptions{Recorded: true})
+			if err == nil {
+				break
+			}
+			if _, kind := errid.From(err); kind == errid.Invalid {
+				s.metrics.refusedWrites.Inc()
+				s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
+				break
+			}
+			if err := sleep(ctx, retryInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// restoreAlertRules reads the saved state of the rules that are new on this
+// node. It returns the epoch to evaluate, which is at least published.
+func (s *Service) restoreAlertRules(ctx context.Context, published query.Published, owned map[string]*alertRule) query.Published {
+	pending := maps.Clone(owned)
+	maps.DeleteFunc(pending, func(_ string, state *alertRule) bool { return state.isRestored })
+	if len(pending) == 0 {
+		return published
+	}
+	start := time.Now()
+	// This epoch holds everything that the previous evaluator saved.
+	current, err := s.config.Cluster.WaitEpoch(ctx, published.Epoch.Watermark)
+	var saved map[string]*savedState
+	if err == nil {
+		published = current
+		saved, err = s.readSavedState(ctx, published, pending)
+	}
+	for id, state := range pending {
+		state.mutex.Lock()
+		if err != nil {
+			s.updateHealth(state.rule, &state.health, start, err)
+		} else {
+			state.restore(saved[id], published.Epoch.Watermark)
+		}
+		state.mutex.Unlock()
+	}
+	return published
+}
+
+// savedState is what a rule's previous evaluator left in the store.
+type savedState struct {
+	evaluatedAt int64
+	alerts      []summary.Series
+}
+
+func (s *Service) readSavedState(ctx context.Context, published query.Published, states map[string]*alertRule) (map[string]*savedState, error) {
+	var maxDelay int64
+	for _, state := range states {
+		maxDelay = max(maxDelay, state.rule.interval+state.rule.QueryOffset.Milliseconds())
+	}
+	ids := labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(slices.Sorted(maps.Keys(states)), "|"))
+	markers, err := s.readSeries(ctx, published, evaluatedMetric, published.Epoch.Watermark-maxStateAge-maxDelay, ids)
+	if err != nil || len(markers) == 0 {
+		return nil, err
+	}
+	saved, oldest := map[string]*savedState{}, int64(math.MaxInt64)
+	for _, marker := range markers {
+		if count := len(marker.Timestamps); count > 0 {
+			saved[marker.Labels.Get(ruleLabel)] = &savedState{evaluatedAt: marker.Timestamps[count-1]}
+			oldest = min(oldest, marker.Timestamps[count-1])
+		}
+	}
+	alerts, err := s.readSeries(ctx, published, stateMetric, oldest-2*stateRefreshInterval, ids)
+	for _, series := range alerts {
+		if state := saved[series.Labels.Get(ruleLabel)]; state != nil {
+			state.alerts = append(state.alerts, series)
+		}
+	}
+	return saved, err
+}
+
+// readSeries returns the stored samples of a metric from minTime on.
+func (s *Service) readSeries(ctx context.Context, published query.Published, metric string, minTime int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
+	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric))
+	selection := summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Epoch.Watermark}
+	return s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+}
+
+// restore requires the mutex. A rule with no saved state starts far enough in
+// the past to recompute its timers from the samples.
+func (r *alertRule) restore(saved *savedState, watermark int64) {
+	r.isRestored = true
+	if saved == nil {
+		history := min((r.rule.For + r.rule.KeepFiringFor + r.rule.Interval).Milliseconds(), (maxCatchUpSteps-1)*r.rule.interval)
+		if r.rule.For+r.rule.KeepFiringFor == 0 {
+			history = 0
+		}
+		r.evaluatedAt = roundDown(watermark-r.rule.QueryOffset.Milliseconds(), r.rule.interval) - history - 1
+		return
+	}
+	r.evaluatedAt = saved.evaluatedAt
+	var buffer []byte
+	for _, series := range saved.alerts {
+		count, _ := slices.BinarySearch(series.Timestamps, saved.evaluatedAt+1)
+		if count == 0 || series.Timestamps[count-1] < saved.evaluatedAt-2*stateRefreshInterval {
+			continue
+		}
+		set := labels.NewBuilder(series.Labels).Del(model.MetricNameLabel, ruleLabel).Labels()
+		restored := &alert{key: hashLabels(set, &buffer), labels: set, sample: promql.Sample{Metric: set, T: saved.evaluatedAt, F: math.NaN()}}
+		if activeSince := series.Values[count-1]; !matrix.IsAbsent(activeSince) {
+			restored.activeAt = int64(activeSince) * 1000
+			restored.setState(r.rule.getActiveState(restored.activeAt, saved.evaluatedAt))
+			r.active[restored.key], r.hasNews = restored, true
+		} else if count > 1 && !matrix.IsAbsent(series.Values[count-2]) {
+			// The previous evaluator may have stopped before it sent this end.
+			restored.activeAt, restored.resolvedAt, restored.isSent = int64(series.Values[count-2])*1000, series.Timestamps[count-1], true
+			if r.rule.getActiveState(restored.activeAt, restored.resolvedAt-r.rule.interval) == stateFiring {
+				r.resolved = append(r.resolved, restored)
+			}
+		}
+	}
+}

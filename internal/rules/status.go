@@ -1,0 +1,236 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/errid"
+	"panedb/internal/topology"
+)
+
+// ErrStateUnavailable reports an alert rule whose evaluating node cannot tell its alerts.
+var ErrStateUnavailable = errid.Define("alert-state-unavailable", errid.Unavailable)
+
+const (
+	// statusMethod takes a statusRequest and returns a statusReply, both as JSON.
+	statusMethod  = "rules.status.v1"
+	statusTimeout = 30 * time.Second
+)
+
+// Alert is an active alert in the format of the Prometheus API.
+type Alert struct {
+	Labels          labels.Labels `json:"labels"`
+	Annotations     labels.Labels `json:"annotations"`
+	State           string        `json:"state"`
+	ActiveAt        time.Time     `json:"activeAt"`
+	KeepFiringSince time.Time     `json:"keepFiringSince,omitzero"`
+	Value           string        `json:"value"`
+}
+
+// Evaluation is the part of a RuleStatus that the evaluating node supplies.
+type Evaluation struct {
+	State          string    `json:"state,omitempty"`
+	Alerts         []Alert   `json:"alerts,omitzero"`
+	Health         string    `json:"health"`
+	LastError      string    `json:"lastError,omitempty"`
+	EvaluationTime float64   `json:"evaluationTime"`
+	LastEvaluation time.Time `json:"lastEvaluation"`
+}
+
+// RuleStatus is a rule in the format of the Prometheus API, with its evaluating node.
+type RuleStatus struct {
+	Type          string            `json:"type"`
+	Name          string            `json:"name"`
+	Query         string            `json:"query"`
+	Duration      *float64          `json:"duration,omitempty"`
+	KeepFiringFor *float64          `json:"keepFiringFor,omitempty"`
+	Labels        labels.Labels     `json:"labels"`
+	Annotations   map[string]string `json:"annotations,omitzero"`
+	Node          topology.NodeID   `json:"node"`
+	Evaluation
+}
+
+// GroupStatus is a rule group in the format of the Prometheus API.
+type GroupStatus struct {
+	Name           string       `json:"name"`
+	File           string       `json:"file"`
+	Rules          []RuleStatus `json:"rules"`
+	Interval       float64      `json:"interval"`
+	Limit          int          `json:"limit"`
+	EvaluationTime float64      `json:"evaluationTime"`
+	LastEvaluation time.Time    `json:"lastEvaluation"`
+}
+
+// Filter holds the parameters of /api/v1/rules. An empty field selects everything.
+type Filter struct {
+	// Type is "alert" or "record".
+	Type                 string
+	Names, Groups, Files []string
+	// Selectors are alternatives for the labels in a rule's definition.
+	Selectors     [][]*labels.Matcher
+	ExcludeAlerts bool
+}
+
+func (f Filter) matches(candidate *rule) bool {
+	contains := func(allowed []string, value string) bool { return len(allowed) == 0 || slices.Contains(allowed, value) }
+	return (f.Type == "" || candidate.IsRecording == (f.Type == "record")) &&
+		contains(f.Names, candidate.Name) && contains(f.Groups, candidate.Group) && contains(f.Files, candidate.File) &&
+		matchesAny(f.Selectors, func(name string) string { return candidate.Labels[name] })
+}
+
+type statusRequest struct {
+	IDs           []string
+	ExcludeAlerts bool
+}
+
+// statusReply holds the evaluations by rule ID.
+type statusReply map[string]Evaluation
+
+// ListRules returns the rule groups of the whole cluster. A rule whose node does
+// not answer has the health "unknown", and the cause as its last error.
+func (s *Service) ListRules(ctx context.Context, filter Filter) []GroupStatus {
+	cluster := s.config.Cluster.Map()
+	selected := slices.DeleteFunc(slices.Clone(s.getRuleSet().rules), func(candidate *rule) bool { return !filter.matches(candidate) })
+	owners, ids := newAssignment(cluster), map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
+	for _, definition := range selected {
+		ids[owners.getOwner(definition)] = append(ids[owners.getOwner(definition)], definition.id)
+	}
+	replies := s.collectStatus(ctx, cluster, ids, filter.ExcludeAlerts)
+	groups := []GroupStatus{}
+	for _, definition := range selected {
+		owner := owners.getOwner(definition)
+		groups = appendRuleStatus(groups, definition, owner, replies[owner][definition.id])
+	}
+	for _, node := range slices.Sorted(maps.Keys(replies)) {
+		if own := replies[node][IncompleteAlertName]; own.State == stateFiring && filter.matches(s.incomplete.rule) {
+			groups = appendRuleStatus(groups, s.incomplete.rule, node, own)
+		}
+	}
+	return groups
+}
+
+// ListAlerts returns the pending and firing alerts of the whole cluster, or an
+// error if a node that evaluates alert rules does not answer.
+func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
+	alerts := []Alert{}
+	for _, group := range s.ListRules(ctx, Filter{Type: "alert"}) {
+		for _, status := range group.Rules {
+			if status.Health == "unknown" && status.LastError != "" {
+				return nil, ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)
+			}
+			alerts = append(alerts, status.Alerts...)
+		}
+	}
+	return alerts, nil
+}
+
+func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.NodeID, evaluation Evaluation) []GroupStatus {
+	status := RuleStatus{Type: "recording", Name: definition.Name, Query: definition.query, Labels: labels.FromMap(definition.Labels), Node: node, Evaluation: evaluation}
+	if status.Health = cmp.Or(status.Health, "unknown"); !definition.IsRecording {
+		status.Type, status.State = "alerting", cmp.Or(status.State, stateInactive)
+		status.Duration, status.KeepFiringFor = new(definition.For.Seconds()), new(definition.KeepFiringFor.Seconds())
+		status.Annotations, status.Alerts = map[string]string{}, append([]Alert{}, status.Alerts...)
+		maps.Copy(status.Annotations, definition.Annotations)
+	}
+	if last := len(groups) - 1; last < 0 || groups[last].Name != definition.Group || groups[last].File != definition.File {
+		groups = append(groups, GroupStatus{Name: definition.Group, File: definition.File, Interval: float64(definition.interval) / 1000, Limit: definition.Limit})
+	}
+	group := &groups[len(groups)-1]
+	group.Rules, group.EvaluationTime = append(group.Rules, status), max(group.EvaluationTime, status.EvaluationTime)
+	if status.LastEvaluation.After(group.LastEvaluation) {
+		group.LastEvaluation = status.LastEvaluation
+	}
+	return groups
+}
+
+func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids map[topology.NodeID][]string, excludeAlerts bool) map[topology.NodeID]statusReply {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	replies := map[topology.NodeID]statusReply{}
+	var calls sync.WaitGroup
+	for node, nodeIDs := range ids {
+		reply := statusReply{}
+		replies[node] = reply
+		calls.Go(func() {
+			request, _ := json.Marshal(statusRequest{nodeIDs, excludeAlerts}) // Strings always marshal.
+			encoded, err := s.config.Transport.Call(ctx, cluster.Nodes[node].PeerAddress, statusMethod, request)
+			if err == nil {
+				err = json.Unmarshal(encoded, &reply)
+			}
+			for i := 0; err != nil && i < len(nodeIDs); i++ {
+				reply[nodeIDs[i]] = Evaluation{LastError: fmt.Sprintf("node %d does not answer: %v", node, err)}
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
+func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, error) {
+	var request statusRequest
+	if err := json.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	templates, owned := s.newExpander(ctx), *s.alertRules.Load()
+	reply := statusReply{IncompleteAlertName: s.incomplete.describe(templates, request.ExcludeAlerts)}
+	for _, id := range request.IDs {
+		if state := owned[id]; state != nil {
+			reply[id] = state.describe(templates, request.ExcludeAlerts)
+		} else if recorded, found := (*s.recordingHealth.Load())[id]; found {
+			reply[id] = recorded.health.describe()
+		} else {
+			reply[id] = Evaluation{LastError: "its node has not taken the rule over yet"}
+		}
+	}
+	return json.Marshal(reply)
+}
+
+func (h health) describe() Evaluation {
+	evaluation := Evaluation{Health: "ok", EvaluationTime: h.duration.Seconds(), LastEvaluation: h.finishedAt.UTC()}
+	if h.err != nil {
+		evaluation.Health, evaluation.LastError = "err", h.err.Error()
+	} else if h.finishedAt.IsZero() {
+		evaluation.Health = "unknown"
+	}
+	return evaluation
+}
+
+func (r *alertRule) describe(templates *expander, excludeAlerts bool) Evaluation {
+	r.mutex.Lock()
+	evaluation, alerts := r.health.describe(), slices.Collect(maps.Values(r.active))
+	for _, current := range alerts {
+		if evaluation.State != stateFiring {
+			evaluation.State = current.state
+		}
+	}
+	if !r.isRestored && r.health.err != nil {
+		evaluation.Health = "unknown"
+	}
+	r.mutex.Unlock()
+	if excludeAlerts {
+		return evaluation
+	}
+	for _, current := range r.annotate(alerts, templates) {
+		described := Alert{
+			Labels: current.labels, Annotations: current.annotations, State: current.state,
+			ActiveAt: time.UnixMilli(current.activeAt).UTC(), Value: strconv.FormatFloat(current.sample.F, 'e', -1, 64),
+		}
+		if current.keepFiringSince != 0 {
+			described.KeepFiringSince = time.UnixMilli(current.keepFiringSince).UTC()
+		}
+		if current.state != stateInactive {
+			evaluation.Alerts = append(evaluation.Alerts, described)
+		}
+	}
+	slices.SortFunc(evaluation.Alerts, func(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) })
+	return evaluation
+}
