@@ -16,6 +16,7 @@ import (
 type commandLine struct {
 	Serve   serveCommand   `cmd:"" help:"Run one node. With no flags, a single-node server on 127.0.0.1:9090."`
 	Cluster clusterCommand `cmd:"" help:"Run a cluster of node processes on this machine."`
+	Explain explainCommand `cmd:"" help:"Show the summaries of a query, their placement and both prices."`
 	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
 	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`

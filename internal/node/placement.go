@@ -1,7 +1,18 @@
 package node
 
 import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"panedb/internal/api"
 	"panedb/internal/placement"
+)
+
+// The paths of the placement endpoints.
+const (
+	PlacementPath = "/api/v1/status/placement"
+	ExplainPath   = "/api/v1/explain"
 )
 
 func (n *Node) startPlacement() {
@@ -14,4 +25,16 @@ func (n *Node) startPlacement() {
 		service.Close()
 		return nil
 	})
+	n.server.HandleData(api.Read, "GET "+PlacementPath, func(r *http.Request) (any, error) {
+		limit, err := strconv.Atoi(cmp.Or(r.Form.Get("limit"), "100"))
+		if err != nil || limit < 0 {
+			return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "limit": got %.100q, expected a non-negative integer`, r.Form.Get("limit"))
+		}
+		return service.GetStatus(r.Context(), placement.StatusRequest{Limit: limit, HasCurve: r.Form.Get("curve") == "true"})
+	})
+	for _, method := range []string{"GET ", "POST "} {
+		n.server.HandleData(api.Read, method+ExplainPath, func(r *http.Request) (any, error) {
+			return service.Explain(r.Context(), r.Form.Get("query"))
+		})
+	}
 }

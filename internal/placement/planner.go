@@ -90,7 +90,7 @@ type planner struct {
 	hasNews                 bool
 	flipCount               int
 	rebalancedAt, cleanedAt time.Time
-	// last is the newest round, or nil.
+	// last is the newest round.
 	last *round
 }
 
@@ -101,6 +101,7 @@ func newPlanner(mode Mode, partitionLabel string, defaultBudget int64, inherited
 		lattice: newLattice(partitionLabel), demands: map[demandKey]*demand{}, probes: map[string]probe{},
 		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true,
 	}
+	p.last = &round{planner: p, now: now}
 	for _, placement := range inherited {
 		e := &entry{
 			vertex: p.lattice.getVertex(placement.Summary, now), grid: grid{placement.PaneWidth, placement.RetainedPanes},
@@ -189,7 +190,7 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []summary.Placement {
 	p.removeUnused(now)
 	owners := p.chooseOwnerNodes(cluster, coordinator)
-	r := p.newRound(owners, now)
+	r := p.newRound(owners, nil, now)
 	isChosen := make([]bool, len(r.candidates))
 	switch p.mode {
 	case ModeMaintainAll:

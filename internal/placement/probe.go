@@ -42,7 +42,7 @@ func (p *planner) getSize(v *vertex) size {
 
 // listProbes returns the summaries of unknown or old size that could save the most.
 func (p *planner) listProbes(now time.Time) []compiler.Summary {
-	if p.last == nil || p.mode == ModeRebuildAll {
+	if p.mode == ModeRebuildAll {
 		return nil
 	}
 	var due []*vertex

@@ -78,7 +78,8 @@ type candidate struct {
 	isHeld bool
 }
 
-func (p *planner) newRound(owners []*ownerNode, now time.Time) *round {
+// newRound prices the active demands and the assumed ones.
+func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time) *round {
 	r := &round{planner: p, now: now, offers: map[*vertex]*offer{}, problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
 	for _, owner := range owners {
 		r.problem.Budget += owner.getLimit(fillFraction)
@@ -95,7 +96,7 @@ func (p *planner) newRound(owners []*ownerNode, now time.Time) *round {
 	for _, e := range entries {
 		r.addEntry(e)
 	}
-	for _, d := range demands {
+	for _, d := range slices.Concat(demands, assumed) {
 		if d.isActive(now) {
 			r.addDemand(d)
 		}
@@ -127,10 +128,7 @@ func (r *round) calibrate(entries []*entry, demands []*demand) {
 	}
 	// Bytes are exact for most merge functions, so one family says nothing about another.
 	r.bytes.overall = ratio{}
-	r.reads = ratio{1, 1}
-	if r.last != nil {
-		r.reads = r.last.compareReads()
-	}
+	r.reads = r.last.compareReads()
 }
 
 // compareReads returns the measured and the modelled cores of the round's reads from cells.

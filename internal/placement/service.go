@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"panedb/internal/compiler"
 	"panedb/internal/coordinator"
@@ -78,10 +79,11 @@ type Config struct {
 
 // Service is one node's part of placement. It is safe for concurrent use.
 type Service struct {
-	config  Config
-	metrics *metrics
-	cancel  context.CancelFunc
-	loops   sync.WaitGroup
+	config      Config
+	metrics     *metrics
+	cancel      context.CancelFunc
+	loops       sync.WaitGroup
+	inspections *semaphore.Weighted
 
 	// storedMutex guards stored, and orders the calls of SetPlan.
 	storedMutex sync.Mutex
@@ -97,8 +99,10 @@ func Start(config Config) *Service {
 	config.Mode = cmp.Or(config.Mode, ModeAuto)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, metrics: newMetrics(config.Registerer), cancel: cancel}
+	s := &Service{config: config, metrics: newMetrics(config.Registerer), cancel: cancel, inspections: semaphore.NewWeighted(1)}
 	config.Transport.Handle(reportMethod, s.handleReport)
+	handleInspection(s, statusMethod, s.serveStatus)
+	handleInspection(s, explainMethod, s.serveExplain)
 	for _, loop := range []func(context.Context){s.runApplyLoop, s.runReportLoop, s.runPlanLoop, s.runProbeLoop} {
 		s.loops.Go(func() { loop(ctx) })
 	}

@@ -49,15 +49,7 @@ func newChoice(g *graph) *choice {
 	return c
 }
 
-// getPrice returns what a candidate must save the demands to be worth choosing.
-func (c *choice) getPrice(index int) float64 {
-	candidate := &c.Candidates[index]
-	price := candidate.Cost + c.bytePrice*float64(candidate.Bytes)
-	if candidate.IsCurrent {
-		return price * (1 - c.Margin)
-	}
-	return price*(1+c.Margin) + candidate.EntryCost
-}
+func (c *choice) getPrice(index int) float64 { return c.GetPrice(index, c.bytePrice) }
 
 func (c *choice) getBiasedCost() float64 {
 	total := c.demandCost

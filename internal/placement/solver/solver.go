@@ -27,6 +27,17 @@ type Problem struct {
 	MinSaving float64
 }
 
+// GetPrice returns what a candidate must save the demands to be worth choosing,
+// if each of its bytes costs bytePrice.
+func (p *Problem) GetPrice(index int, bytePrice float64) float64 {
+	candidate := &p.Candidates[index]
+	price := candidate.Cost + bytePrice*float64(candidate.Bytes)
+	if candidate.IsCurrent {
+		return price * (1 - p.Margin)
+	}
+	return price*(1+p.Margin) + candidate.EntryCost
+}
+
 // Candidate is something that can be maintained.
 type Candidate struct {
 	Cost  float64

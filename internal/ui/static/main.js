@@ -1,6 +1,7 @@
 import { renderAlerts } from "./alerts.js";
 import { renderCluster, renderProducers } from "./cluster.js";
 import { createElement, createMessage } from "./dom.js";
+import { renderPlacement } from "./placement.js";
 import { renderQuery } from "./query.js";
 
 const refreshInterval = 5000;
@@ -8,6 +9,7 @@ const refreshInterval = 5000;
 // render takes the URL parameters of the page and resolves to its content.
 const pages = {
   query: { title: "Query", render: renderQuery },
+  placement: { title: "Placement", render: renderPlacement, refreshes: true },
   alerts: { title: "Alerts", render: renderAlerts, refreshes: true },
   producers: { title: "Lagging producers", render: renderProducers, refreshes: true },
   cluster: { title: "Cluster", render: renderCluster, refreshes: true },

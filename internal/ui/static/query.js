@@ -2,6 +2,7 @@ import { callApi } from "./api.js";
 import { createCode, createElement, createFigures, createMessage, createSection, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatLabels, formatTime } from "./format.js";
 import { createGraph, createSwatch } from "./graph.js";
+import { renderSummaryGraph } from "./placement.js";
 
 const paneWidth = 15_000;
 const stepCount = 240;
@@ -70,5 +71,8 @@ export async function renderQuery(parameters) {
   if (!query.trim()) return form;
   const answer = await renderAnswer(query, rangeMinutes[range], end ? Date.parse(end) : Date.now())
     .catch((error) => createSection(null, createMessage("bad", error.message)));
-  return [form, answer];
+  // The graph can take longer than the answer, and the answer already shows an error in the query.
+  const graph = createElement("div");
+  renderSummaryGraph(query).then((section) => graph.append(section), () => graph.remove());
+  return [form, answer, graph];
 }

@@ -1,0 +1,84 @@
+import { callApi } from "./api.js";
+import { createCode, createElement, createFigures, createMessage, createSection, createTable, createText } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
+
+const formatMillicores = (cores) => `${formatNumber(Number((cores * 1000).toPrecision(3)))} millicores`;
+const formatPercent = (fraction) => `${(fraction * 100).toFixed(1)}%`;
+const formatGrid = (candidate) => `${formatDuration(candidate.paneWidth * candidate.retainedPanes)} at ${formatDuration(candidate.paneWidth)}`;
+const sumCores = (totals) => totals.upkeepCores + totals.readCores + totals.rebuildCores;
+
+// Shows the measured value of a price, if there is one, and the predicted one.
+function comparePrices(candidate, field, format) {
+  const measured = candidate.measured[field], predicted = candidate.predicted[field];
+  return [measured > 0 && createElement("div", {}, format(measured)), predicted > 0 && createText("muted", `predicted ${format(predicted)}`)];
+}
+
+function describeReaders(candidate) {
+  if (!candidate.readerCount) return "none";
+  return createElement("details", {}, createElement("summary", {}, formatCount(candidate.readerCount)),
+    candidate.readers.map((reader) => createElement("div", {}, createCode(reader))));
+}
+
+const candidateColumns = {
+  Summary: (candidate) => createCode(candidate.summary),
+  History: formatGrid,
+  Owners: (candidate) => candidate.owners
+    ? [candidate.owners.join(", "), " ", createText(candidate.state === "warm" ? "good" : "warning", candidate.state)]
+    : createText("muted", "not maintained"),
+  Readers: describeReaders,
+  Groups: (candidate) => formatCount(candidate.groupCount),
+  Saves: (candidate) => formatMillicores(candidate.benefitCores),
+  Upkeep: (candidate) => comparePrices(candidate, "upkeepCores", formatMillicores),
+  Memory: (candidate) => comparePrices(candidate, "bytes", formatBytes),
+};
+
+export async function renderPlacement() {
+  const { data: status } = await callApi("status/placement");
+  const plans = [["This plan", status.plan], ["maintain-all", status.maintainAll], ["rebuild-all", status.rebuildAll]];
+  return [
+    createSection(null, createFigures({
+      Mode: status.mode,
+      "Distinct reads": formatCount(status.demandCount),
+      "Reads per second": formatNumber(status.requestsPerSecond),
+      "Maintained summaries": formatCount(status.plan.summaryCount),
+      "Cost over the lower bound": status.lowerBound > 0 ? formatPercent(Math.max(status.plan.cost / status.lowerBound - 1, 0)) : "-",
+      Flips: formatCount(status.flipCount),
+    })),
+    createSection("Expected cost of the present workload", createTable(plans, "", {
+      Plan: ([name]) => name,
+      CPU: ([, totals]) => formatMillicores(sumCores(totals)),
+      Upkeep: ([, totals]) => formatMillicores(totals.upkeepCores),
+      Rebuilds: ([, totals]) => formatMillicores(totals.rebuildCores),
+      "Reads rebuilt": ([, totals]) => formatPercent(totals.rebuiltShare),
+      Memory: ([, totals]) => formatBytes(totals.bytes),
+    })),
+    createSection("Owners", createTable(status.nodes, "No node has memory for summaries.", {
+      Node: (node) => node.id,
+      Memory: (node) => formatBytes(node.bytes),
+      Budget: (node) => formatBytes(node.budget),
+    })),
+    createSection("Maintained summaries that save the most", createTable(status.summaries, "No summary is maintained.", candidateColumns)),
+  ];
+}
+
+function describeDecision(decision) {
+  const reads = `${decision.isAssumed ? "Assuming " : ""}${formatNumber(decision.requestsPerSecond * 60)} reads a minute of ${decision.stepCount} steps`;
+  const maintainedPrice = decision.options ? `, ${formatMillicores(decision.maintainedCores)} maintained` : "";
+  return createElement("li", {},
+    createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "Maintained" : "Rebuilt"), `: ${decision.reason}.`,
+    createMessage("muted", `${reads}: ${formatMillicores(decision.rebuiltCores)} rebuilt${maintainedPrice}.`),
+    decision.options && createTable(decision.options, "", candidateColumns));
+}
+
+function createTreeNode(node, decisions) {
+  const children = [
+    ...decisions.filter((decision) => decision.fingerprint === node.fingerprint).map(describeDecision),
+    ...(node.inputs ?? []).map((input) => createTreeNode(input, decisions)),
+  ];
+  return createElement("li", {}, createText("muted", node.kind + " "), createCode(node.description), children.length > 0 && createElement("ul", {}, children));
+}
+
+export async function renderSummaryGraph(query) {
+  const { data } = await callApi("explain", { query });
+  return createSection("Summary graph", createElement("ul", { class: "tree" }, createTreeNode(data.graph, data.decisions ?? [])));
+}
