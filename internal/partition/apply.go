@@ -14,10 +14,11 @@ import (
 // applyScratch is the working memory of one write. Replicas share it through a
 // pool, which keeps it in the CPU cache.
 type applyScratch struct {
-	command  writeCommand
-	newIDs   []store.SeriesID
-	outcomes []store.Outcome
-	progress []watermark.Write
+	command   writeCommand
+	newIDs    []store.SeriesID
+	outcomes  []store.Outcome
+	producers []store.ProducerID
+	progress  []watermark.Write
 }
 
 var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
@@ -135,12 +136,14 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 // observeProgress reports each run of saved samples with one producer and timestamp.
 func (r *Replica) observeProgress(scratch *applyScratch) {
 	write, runs := &scratch.command, scratch.progress[:0]
+	scratch.producers = resizeSlice(scratch.producers, len(write.references))
+	r.store.FindProducers(write.references, scratch.producers)
 	var run watermark.Write
 	for index, id := range write.references {
 		if scratch.outcomes[index] != store.Saved {
 			continue
 		}
-		if producer, timestamp := r.store.ProducerOf(id), write.timestamps[index]; run.Samples == 0 || producer != run.Producer || timestamp != run.Timestamp {
+		if producer, timestamp := scratch.producers[index], write.timestamps[index]; run.Samples == 0 || producer != run.Producer || timestamp != run.Timestamp {
 			if run.Samples > 0 {
 				runs = append(runs, run)
 			}

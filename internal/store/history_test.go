@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -97,8 +99,11 @@ var testSelectors = [][]*labels.Matcher{
 	{labels.MustNewMatcher(labels.MatchEqual, "missing", "value")},
 }
 
+// PANEDB_TEST_SEEDS overrides the number of histories.
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
-	for seed := range uint64(24) {
+	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "48"), 10, 64)
+	require.NoError(t, err)
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			newHistory(t, seed).run(900)
