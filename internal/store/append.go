@@ -93,15 +93,16 @@ func (h *head) prefetchForAppend(ids []SeriesID, cells *[appendBatchLength]*atom
 			states[index] = cellState(cell.Load())
 		}
 	}
-	h.prefetchSeries(states[:len(ids)])
-}
-
-// prefetchSeries loads the newest node and chunk of each series into the CPU cache.
-func (h *head) prefetchSeries(states []cellState) {
 	var sum uint32
-	for _, state := range states {
+	for _, state := range states[:len(ids)] {
 		if state != 0 {
 			sum += h.chunks.Get(state.getChunk()).previous + h.nodes.Get(state.getNode()).parent
+		}
+	}
+	var previous uint32
+	for _, state := range states[:len(ids)] {
+		if node := state.getNode(); node != previous && node != 0 {
+			sum, previous = sum+h.nodes.Get(h.nodes.Get(node).firstChild).parent, node
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"panedb/internal/store/cpu"
 )
 
 const (
@@ -42,7 +44,7 @@ func acquireSlab(isHuge bool) []byte {
 	if err != nil {
 		panic(fmt.Sprintf("arena: cannot map %d bytes: %v", 2*slabSize, err))
 	}
-	setHugePages(mapping, isHuge)
+	cpu.SetHugePages(mapping, isHuge)
 	return mapping
 }
 

@@ -1,3 +1,3 @@
-// Package cpu gives access to two memory operations that Go does not expose:
-// Prefetch, a load that does not wait, and StoreRelease, a store without a fence.
+// Package cpu holds the platform-specific memory operations of the store:
+// prefetches, stores without a fence, and huge pages. None of them changes a result.
 package cpu
