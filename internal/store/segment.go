@@ -65,6 +65,7 @@ type segment struct {
 }
 
 func loadSegment(file *mapped.File) (*segment, error) {
+	file.UseHugePages()
 	if err := file.VerifyAll(); err != nil {
 		return nil, err
 	}
