@@ -65,7 +65,6 @@ type segment struct {
 }
 
 func loadSegment(file *mapped.File) (*segment, error) {
-	file.UseHugePages()
 	if err := file.VerifyAll(); err != nil {
 		return nil, err
 	}

@@ -25,8 +25,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"panedb/internal/store/cpu"
 )
 
 const (
@@ -125,10 +123,6 @@ func (f *File) parse(format Format) error {
 func (f *File) Errorf(format string, arguments ...any) error {
 	return fmt.Errorf("%w %s: %s", ErrInvalid, f.path, fmt.Sprintf(format, arguments...))
 }
-
-// UseHugePages asks for huge pages, for a file that is read at random offsets and
-// stays in memory.
-func (f *File) UseHugePages() { cpu.SetHugePages(f.data, true) }
 
 // Path returns the path that was opened.
 func (f *File) Path() string { return f.path }

@@ -1,27 +1,41 @@
 package mapped
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"os"
-	"slices"
 )
-
-// writeSize is the size and alignment of writes. It lets a file system with large
-// folios cache the file in huge pages.
-const writeSize = 2 << 20
 
 // Writer writes the sections of a new file in order. Finish reports any write error.
 type Writer struct {
 	format       Format
 	file         *os.File
-	buffer       []byte
-	err          error
+	buffer       *bufio.Writer
+	pages        pageChecksummer
 	size         uint64
-	checksums    []uint32
 	sectionStart uint64
 	sections     []extent
+}
+
+// pageChecksummer writes to a file and checksums each page.
+type pageChecksummer struct {
+	file      *os.File
+	size      int
+	checksums []uint32
+}
+
+func (p *pageChecksummer) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		if p.size%pageSize == 0 {
+			p.checksums = append(p.checksums, 0)
+		}
+		count, checksum := min(len(rest), pageSize-p.size%pageSize), &p.checksums[len(p.checksums)-1]
+		*checksum = crc32.Update(*checksum, castagnoli, rest[:count])
+		p.size, rest = p.size+count, rest[count:]
+	}
+	return p.file.Write(data)
 }
 
 // Create starts the file at path, which must not exist. The caller must call
@@ -31,31 +45,16 @@ func Create(path string, format Format) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{format: format, file: file, sectionStart: headerSize}
+	writer := &Writer{format: format, file: file, pages: pageChecksummer{file: file}, sectionStart: headerSize}
+	writer.buffer = bufio.NewWriterSize(&writer.pages, 4*pageSize)
 	writer.Append(append([]byte(format.Magic), format.Version))
 	return writer, nil
 }
 
 // Append adds data to the current section.
 func (w *Writer) Append(data []byte) {
+	_, _ = w.buffer.Write(data) // The buffer keeps the error for Flush.
 	w.size += uint64(len(data))
-	for len(data) > 0 {
-		count := min(len(data), writeSize-len(w.buffer))
-		if w.buffer, data = append(w.buffer, data[:count]...), data[count:]; len(w.buffer) == writeSize {
-			w.flush()
-		}
-	}
-}
-
-// flush checksums and writes the buffer, which starts at a page boundary.
-func (w *Writer) flush() {
-	for page := range slices.Chunk(w.buffer, pageSize) {
-		w.checksums = append(w.checksums, crc32.Checksum(page, castagnoli))
-	}
-	if w.err == nil {
-		_, w.err = w.file.Write(w.buffer)
-	}
-	w.buffer = w.buffer[:0]
 }
 
 // EndSection adds data to the current section and starts the next one.
@@ -70,10 +69,9 @@ func (w *Writer) EndSection(data []byte) {
 // Finish completes and fsyncs the file, but not its directory, and opens it.
 // After an error the file is deleted.
 func (w *Writer) Finish() (*File, error) {
-	w.flush()
-	err := w.err
+	err := w.buffer.Flush()
 	if err == nil {
-		tail := append(append([]byte(nil), AsBytes(w.checksums)...), AsBytes(w.sections)...)
+		tail := append(append([]byte(nil), AsBytes(w.pages.checksums)...), AsBytes(w.sections)...)
 		tail = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(tail, w.size), uint32(len(w.sections)))
 		_, err = w.file.Write(binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli)))
 	}
