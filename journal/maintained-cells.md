@@ -24,6 +24,7 @@ Old and new binaries ran alternately, three times each.
 | Prefetch the next source row in a roll-up of 3,600 groups | 4.2, 4.3, 4.1 ms | 2.5, 3.0, 3.4 ms |
 | The same prefetch in a direct read of 600 groups | 0.45, 0.34, 0.38 ms | 0.38, 0.44, 0.42 ms: no gain, removed before it was committed |
 | Slide sketch windows over dense counts (6 groups, 40 panes per window) | 9.2, 8.6, 7.8 ms | 1.8, 2.2, 2.2 ms |
+| A flat array of each top-k cell's entry threshold (6,000 series, 241 steps) | 6.3, 13.4, 6.4 ms | 3.7, 3.6, 2.6 ms |
 | Branch-free bucket search when adding to a sketch (one run each) | 62 ns | 38 ns |
 | Copy floats to and from the wire as bytes, remote read of 600 groups (one run each) | 4.1 ms | 3.4 ms |
 

@@ -222,3 +222,18 @@ func FuzzDecodeTable(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkOfferRow(b *testing.B) {
+	const rowCount, stepCount = 6000, 241
+	random, values := rand.New(rand.NewPCG(4, 4)), make([]float64, rowCount*stepCount)
+	for i := range values {
+		values[i] = random.Float64()
+	}
+	for b.Loop() {
+		table := NewTable(Spec{TopK, 10}, matrix.Steps{Interval: 1, Count: stepCount})
+		group := table.Group(labels.EmptyLabels())
+		for row := range slices.Chunk(values, stepCount) {
+			table.OfferRow(group, row, labels.EmptyLabels)
+		}
+	}
+}

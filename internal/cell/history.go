@@ -154,7 +154,7 @@ func (h *History) getUndoBytes() (total int) {
 // EstimateHistoryBytes returns the size of a History with that many groups and
 // panes, not counting the buckets of sketches and the members of top-k cells.
 func EstimateHistoryBytes(merge Merge, groupCount, retainedPanes int) int64 {
-	cellBytes := [...]int64{Rows: 12, Sum: 20, Count: 4, Min: 12, Max: 12, TopK: 24, BottomK: 24, Sketch: 24}
+	cellBytes := [...]int64{Rows: 12, Sum: 20, Count: 4, Min: 12, Max: 12, TopK: 32, BottomK: 32, Sketch: 24}
 	return int64(groupCount) * (groupOverheadBytes + cellBytes[merge]*int64(retainedPanes+sparePanes))
 }
 

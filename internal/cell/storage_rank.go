@@ -20,19 +20,34 @@ type member struct {
 // rankStorage holds TopK and BottomK cells. A cell is a binary heap of at most
 // limit members, whose root is the member that ranks last.
 type rankStorage struct {
-	heaps    [][]member
+	heaps [][]member
+	// floors is parallel to heaps. A value cannot enter a cell if its score is
+	// below the floor: the root's score if the heap is full, and NaN otherwise.
+	floors   []float64
 	limit    int
 	isBottom bool
 	// memberCapacity is the total capacity of the heaps.
 	memberCapacity int
 }
 
-func (s *rankStorage) grow(count int) { s.heaps = append(s.heaps, make([][]member, count)...) }
+func (s *rankStorage) grow(count int) {
+	s.heaps = append(s.heaps, make([][]member, count)...)
+	s.floors = append(s.floors, slices.Repeat([]float64{math.NaN()}, count)...)
+}
+
+// getSign returns the factor that turns a value into a score, which is higher
+// for a value that ranks earlier.
+func (s *rankStorage) getSign() float64 {
+	if s.isBottom {
+		return -1
+	}
+	return 1
+}
 
 func (s *rankStorage) clear(from, to int) {
 	for index := from; index < to; index++ {
 		s.memberCapacity -= cap(s.heaps[index])
-		s.heaps[index] = nil
+		s.heaps[index], s.floors[index] = nil, math.NaN()
 	}
 }
 
@@ -41,7 +56,7 @@ func (s *rankStorage) isEmpty(index int) bool { return len(s.heaps[index]) == 0 
 func (s *rankStorage) getBytes() int {
 	// Members share label sets; this is a member's size plus a typical share.
 	const memberBytes = 64
-	return 24*cap(s.heaps) + memberBytes*s.memberCapacity
+	return 32*cap(s.heaps) + memberBytes*s.memberCapacity
 }
 
 // compareValues is negative if a ranks before b.
@@ -72,8 +87,11 @@ func (s *rankStorage) addRange(first int, values []float64) {
 // once, and only if a value can enter its cell.
 func (s *rankStorage) offerRange(first int, values []float64, getLabels func() labels.Labels) {
 	var candidate member
-	hasLabels := false
+	hasLabels, sign, floors := false, s.getSign(), s.floors[first:][:len(values)]
 	for i, value := range values {
+		if sign*value < floors[i] {
+			continue
+		}
 		heap := s.heaps[first+i]
 		if matrix.IsAbsent(value) || len(heap) >= s.limit && (len(heap) == 0 || s.compareValues(value, heap[0].value) > 0) {
 			continue
@@ -87,6 +105,13 @@ func (s *rankStorage) offerRange(first int, values []float64, getLabels func() l
 }
 
 func (s *rankStorage) offerMember(index int, candidate member) {
+	s.insertMember(index, candidate)
+	if heap := s.heaps[index]; len(heap) > 0 && len(heap) == s.limit {
+		s.floors[index] = s.getSign() * heap[0].value
+	}
+}
+
+func (s *rankStorage) insertMember(index int, candidate member) {
 	heap := s.heaps[index]
 	if len(heap) < s.limit {
 		grown := append(heap, candidate)
@@ -133,7 +158,7 @@ func (s *rankStorage) correct(index int, retracted, added storage, from int) boo
 	// changed series, so the retracted cell lists it.
 	removed := slices.SortedFunc(slices.Values(retracted.(*rankStorage).heaps[from]), s.compareMembers)
 	slices.SortFunc(previous, s.compareMembers)
-	s.heaps[index] = s.heaps[index][:0]
+	s.heaps[index], s.floors[index] = s.heaps[index][:0], math.NaN()
 	for _, candidate := range previous {
 		if len(removed) > 0 && s.compareMembers(candidate, removed[0]) == 0 {
 			removed = removed[1:]
