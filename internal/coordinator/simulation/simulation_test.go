@@ -140,6 +140,9 @@ func (w *world) stopCluster() {
 	isBehind := func(p *producer) bool { return p.stalledUntil > w.now || p.next < startClock+w.now-10*second }
 	if w.random.IntN(2) == 0 && !slices.ContainsFunc(w.producers, isBehind) {
 		downtime = 20 * minute
+		for _, p := range w.producers {
+			p.stalledUntil = w.now + downtime + w.random.Int64N(minute) // exponential backoff
+		}
 	}
 	for _, n := range w.nodeList {
 		if !n.isDown {
