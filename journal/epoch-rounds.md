@@ -41,6 +41,8 @@ The price is that a new coordinator must publish before it serves. With the ordi
 | The fastest clock is used | 68 |
 | No backlog is protected | 0 at first; 59 once senders back off for up to a minute after an outage |
 
+Seed 1954 then refused a backlog, through a defect of the model: nodes that were already down restarted in the middle of the outage and formed a majority. That is a 20-minute stall of the fleet, whose samples are rightly late. The outage now postpones their restarts too.
+
 ## Bootstrap
 
 A static list cannot tell a new cluster from a founder that lost its disk. Letting any majority of empty peers found the cluster would start faster, but two wiped nodes of three would then found a second one with the same node IDs. So founding needs every listed peer to answer that it has no ID, and records a random token from each data directory. Only the first peer probes all the others; if all did, 1,000 founders would open a million connections.

@@ -16,6 +16,7 @@ type node struct {
 	id          topology.NodeID
 	incarnation int
 	isDown      bool
+	restartAt   int64
 	pausedUntil int64
 
 	clockSkew    int64

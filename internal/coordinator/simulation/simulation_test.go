@@ -125,6 +125,7 @@ func (w *world) canLoseNode() bool {
 
 func (w *world) restartAfter(n *node, downtime int64) {
 	w.crash(n)
+	n.restartAt = w.now + downtime
 	incarnation := n.incarnation
 	w.schedule(downtime, func() {
 		if n.incarnation == incarnation {
@@ -145,7 +146,7 @@ func (w *world) stopCluster() {
 		}
 	}
 	for _, n := range w.nodeList {
-		if !n.isDown {
+		if !n.isDown || n.restartAt > w.now {
 			w.restartAfter(n, downtime+w.random.Int64N(10*second))
 		}
 	}
