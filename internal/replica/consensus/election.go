@@ -49,7 +49,7 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	if g.isLeader() {
 		g.urgentIndex = g.state.lastIndex() + 1
 	} else {
-		g.desired = nil
+		g.desired, g.withheldAck = nil, nil
 	}
 }
 

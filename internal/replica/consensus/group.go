@@ -65,6 +65,8 @@ type Group struct {
 	reads     readState
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
+	// withheldAck is the last acknowledgement that isPrematureAck held back.
+	withheldAck *pb.Message
 
 	// Followers learn at once that entries up to urgentIndex are committed.
 	// Otherwise the next append or heartbeat tells them.
@@ -172,8 +174,16 @@ func (g *Group) stepRaft(m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
 		g.needsEmptyAppends = true
 	}
+	if m.GetType() == pb.MsgAppResp && g.isPrematureAck(m) {
+		g.withheldAck = m
+		return
+	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = g.node.Step(m)
+	if withheld := g.withheldAck; withheld != nil && m.GetType() == pb.MsgAppResp {
+		g.withheldAck = nil
+		g.stepRaft(withheld)
+	}
 }
 
 // Tick advances time by one unit.
@@ -187,6 +197,7 @@ func (g *Group) Tick() {
 		g.node.Tick()
 		g.drain()
 		g.reconcile()
+		g.effects.StatusChanged = g.effects.StatusChanged || g.withheldAck != nil // WaitingFor changes with time
 		return
 	}
 	g.tickRecovery()
@@ -251,9 +262,9 @@ func (g *Group) GetStatus() Status {
 		CaughtUp:   g.node != nil && g.isCaughtUp(),
 		Recovering: g.recovery.isSilent,
 	}
-	if g.node != nil && g.leader == 0 {
+	if g.node != nil {
 		status.WaitingFor = g.listAwaitedNodes()
-		status.IsDamaged = g.state.isDamaged && len(status.WaitingFor) == 0
+		status.IsDamaged = g.state.isDamaged && g.recovery.isSilent && len(status.WaitingFor) == 0
 	}
 	return status
 }

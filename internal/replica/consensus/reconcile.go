@@ -104,6 +104,24 @@ func (g *Group) hasCurrentQuorum(membership Membership) bool {
 	return len(voters) >= membership.quorumSize()
 }
 
+// isPrematureAck reports whether a voter acknowledges its own removal before a
+// quorum of the remaining voters has. It deletes its log once the removal
+// commits, so its acknowledgement must not be what makes entries committed.
+func (g *Group) isPrematureAck(m *pb.Message) bool {
+	pending := g.state.membershipAt(g.state.lastIndex())
+	index, sender := pending.Position.Index, ReplicaID(m.GetFrom())
+	if !g.isLeader() || index <= g.state.commit || m.GetIndex() < index || m.GetReject() || m.GetTerm() != g.state.term || pending.hasMember(sender) {
+		return false
+	}
+	voterCount := 0
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if pending.isVoter(ReplicaID(id)) && progress.Match >= index {
+			voterCount++
+		}
+	})
+	return voterCount < pending.quorumSize()
+}
+
 func (g *Group) findPromotableLearner() ReplicaID {
 	for _, id := range g.listCurrentMembers() {
 		if !g.membership().isVoter(id) && g.isDesired(id.Node()) {

@@ -68,19 +68,35 @@ func (g *Group) beginRecovery() {
 
 // ForceRecover makes the replica recover without the lost nodes. If the rest
 // cannot elect a leader, the one with the newest log becomes the only voter. It
-// does nothing while the replica knows a leader that is not lost.
+// does nothing while the replica knows a leader that needs none of them.
 //
 // All surviving nodes must report, members or not. Otherwise a replica that was
 // removed long ago, and whose former peers are lost, would start a second group.
 func (g *Group) ForceRecover(lostNodes, survivingNodes []topology.NodeID) {
-	if g.drain(); g.node == nil || g.leader != 0 && !slices.Contains(lostNodes, g.leader.Node()) {
+	if g.drain(); g.node == nil {
 		return
 	}
-	_ = g.node.ForgetLeader() // cannot fail
-	g.drain()
+	hasQuorum := hasQuorumWithout(g.known, lostNodes) && hasQuorumWithout(g.getPendingMembership(), lostNodes)
+	if g.leader != 0 && !slices.Contains(lostNodes, g.leader.Node()) && hasQuorum {
+		return
+	}
+	g.raiseTerm(g.state.term + 1)
 	g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = slices.Clone(lostNodes), slices.Clone(survivingNodes), true
 	g.beginRecovery()
 	g.advanceRecovery()
+}
+
+func hasQuorumWithout(membership Membership, lostNodes []topology.NodeID) bool {
+	isLost := func(id ReplicaID) bool { return slices.Contains(lostNodes, id.Node()) }
+	return len(slices.DeleteFunc(slices.Clone(membership.Voters), isLost)) >= membership.quorumSize()
+}
+
+// getPendingMembership returns the newest configuration, committed or not.
+func (g *Group) getPendingMembership() Membership {
+	if last := g.state.membershipAt(g.state.lastIndex()); last.Version > g.known.Version {
+		return last
+	}
+	return g.known
 }
 
 func (g *Group) newReport() *Report {
@@ -89,7 +105,7 @@ func (g *Group) newReport() *Report {
 		Last:      g.state.lastPosition(),
 		Committed: maxPosition(g.recovery.committed, g.known.Position),
 		Known:     g.known,
-		Pending:   g.state.membershipAt(g.state.lastIndex()),
+		Pending:   g.getPendingMembership(),
 	}
 }
 
@@ -113,7 +129,7 @@ func (g *Group) listReporters() []topology.NodeID {
 			replicas = append(replicas, pending.Voters...)
 		}
 	}
-	addPending(g.state.membershipAt(g.state.lastIndex()))
+	addPending(g.getPendingMembership())
 	for _, report := range g.recovery.reports {
 		addPending(report.Pending)
 	}
@@ -211,21 +227,23 @@ func (g *Group) getVoteFloor() Position {
 // needsForcedMembership reports whether the survivors cannot elect a leader by
 // themselves, and this replica has the newest of their logs.
 func (g *Group) needsForcedMembership() bool {
-	last := g.state.lastPosition()
-	isNewest, voterCount, newestVoterLast := last.Index > 0, 0, Position{}
+	local := g.newReport()
+	newestVoter := &Report{Pending: g.known}
 	if g.known.isVoter(g.id()) {
-		voterCount, newestVoterLast = 1, last
+		newestVoter = local
 	}
 	for _, id := range g.listSurvivors(g.known.Members()) {
-		other := g.recovery.reports[id.Node()].Last
-		if last.Less(other) || last == other && id.Node() < g.config.Node {
-			isNewest = false
+		other := g.recovery.reports[id.Node()].Report
+		if local.Last.Less(other.Last) || local.Last == other.Last && id.Node() < g.config.Node {
+			return false
 		}
-		if g.known.isVoter(id) {
-			voterCount, newestVoterLast = voterCount+1, maxPosition(newestVoterLast, other)
+		if g.known.isVoter(id) && newestVoter.Last.Less(other.Last) {
+			newestVoter = other
 		}
 	}
-	return isNewest && (voterCount < g.known.quorumSize() || newestVoterLast.Less(g.getVoteFloor()))
+	lostNodes := g.recovery.lostNodes
+	hasQuorum := hasQuorumWithout(g.known, lostNodes) && hasQuorumWithout(newestVoter.Pending, lostNodes)
+	return local.Last.Index > 0 && (!hasQuorum || newestVoter.Last.Less(g.getVoteFloor()))
 }
 
 // listSurvivors returns the replicas that are neither local nor lost.
@@ -253,11 +271,16 @@ func (g *Group) forceMembership(term uint64) {
 	g.drain()
 }
 
-// listAwaitedNodes returns the nodes that keep a replica without a leader from
-// making progress.
+// listAwaitedNodes returns the nodes that keep the replica from making progress.
 func (g *Group) listAwaitedNodes() []topology.NodeID {
 	if g.recovery.isSilent {
 		return g.listMissingReporters()
+	}
+	if g.withheldAck != nil {
+		return ListNodes(slices.DeleteFunc(slices.Clone(g.getPendingMembership().Voters), g.isActive))
+	}
+	if g.leader != 0 {
+		return nil
 	}
 	var nodes []topology.NodeID
 	for _, node := range slices.Sorted(maps.Keys(g.recovery.reports)) {

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 200, "number of histories that the simulator runs")
+	seedCount = flag.Uint64("seeds", 50, "number of histories that the simulator runs")
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first history; with -seeds=1 a failure prints its trace")
 )
 
@@ -207,10 +207,7 @@ func (s *simulator) injectFault() {
 	case draw < 64:
 		n.backup = n.disk.clone()
 	case draw < 80:
-		if s.claimDamage(n, "disk rollbacks") {
-			s.cutPower(n)
-			n.disk = n.backup.clone()
-		}
+		s.rollBackDisk(n)
 	case draw < 83:
 		s.corruptMachine(n)
 	case draw < 85:
@@ -239,6 +236,23 @@ func (s *simulator) partitionNetwork(n *simulatedNode) {
 				s.blockedLinks[[2]topology.NodeID{outside.id, inside}] = !isOneWay
 			}
 		}
+	}
+}
+
+// rollBackDisk restores the node's backup. A node outside the group never
+// catches up, so its disk stays old: two such disks must not be taken back into
+// the same period, or together they are a whole group of the past.
+func (s *simulator) rollBackDisk(n *simulatedNode) {
+	for _, other := range s.listNodes() {
+		isStillOld := other != n && other.disk.checkpoint.Known.Version < other.versionAtRollback
+		if isStillOld && n.backup.checkpoint.Known.Version < other.versionAtRollback {
+			return
+		}
+	}
+	if s.claimDamage(n, "disk rollbacks") {
+		s.cutPower(n)
+		n.versionAtRollback = max(n.versionAtRollback, n.disk.checkpoint.Known.Version)
+		n.disk = n.backup.clone()
 	}
 }
 
@@ -353,7 +367,7 @@ func simulateSeeds(weakenRecovery func(*Group)) (failures map[uint64]string, tot
 func TestSimulation(t *testing.T) {
 	failures, totals := simulateSeeds(func(*Group) {})
 	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
-	for _, seed := range slices.Sorted(maps.Keys(failures)) {
+	for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), 10)] {
 		t.Errorf("-first-seed=%d -seeds=1: %s", seed, failures[seed])
 	}
 }

@@ -96,6 +96,8 @@ type simulatedNode struct {
 	id     topology.NodeID
 	disk   simulatedDisk
 	backup simulatedDisk
+	// versionAtRollback is the newest membership version that a rollback erased.
+	versionAtRollback uint64
 	// process is nil while the node is down.
 	process     *simulatedProcess
 	pausedUntil time.Duration

@@ -199,7 +199,7 @@ type Report struct {
 	// need not hold.
 	Committed Position
 	Known     Membership
-	// Pending is the last configuration in the sender's log.
+	// Pending is an uncommitted configuration in the sender's log, or else Known.
 	Pending Membership
 }
 
