@@ -99,14 +99,18 @@ func (e *environment) getObservationRetention() time.Duration {
 	return e.config.Visibility + e.config.QueryTimeout + 5*time.Minute
 }
 
+// probeWatermark sends a range query, which is answered even when the watermark is far behind.
+func (e *environment) probeWatermark(ctx context.Context) (queryResponse, error) {
+	step := time.Now().UnixMilli() / paneWidth * paneWidth
+	return e.runQuery(ctx, queryRequest{"vector(1)", step, step, paneWidth}, time.Now(), true)
+}
+
 // pollWatermark measures the watermark's age and the delay from each pane's end to its publication.
 // It returns if the servers have no watermark.
 func (e *environment) pollWatermark(ctx context.Context) {
 	var previous int64
 	for sleepUntil(ctx, time.Now().Add(watermarkInterval)) {
-		// A range query is answered even when the watermark is far behind.
-		step := time.Now().UnixMilli() / paneWidth * paneWidth
-		response, err := e.runQuery(ctx, queryRequest{"vector(1)", step, step, paneWidth}, time.Now(), true)
+		response, err := e.probeWatermark(ctx)
 		if err == nil && !response.hasWatermark {
 			return
 		}

@@ -9,7 +9,9 @@ package loadgen
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,9 @@ const (
 	pollInterval      = 20 * time.Millisecond
 	ledgerInterval    = 250 * time.Millisecond
 	caughtUpBacklog   = time.Second
+	// caughtUpWatermarkAge is a pane plus the time that its publication may take.
+	caughtUpWatermarkAge = 25 * time.Second
+	watermarkTimeout     = 5 * time.Minute
 )
 
 // environment is the state that the goroutines of a run share.
@@ -121,8 +126,8 @@ func (r *run) executePhases(ctx context.Context, phases []phase) {
 	queries.Wait()
 }
 
-// loadHistory starts the senders and returns when they have reached the clock. Shards return at
-// their common live time, so that their phases coincide.
+// loadHistory starts the senders and returns when they and the watermark have reached the clock.
+// Shards return at their common live time, so that their phases coincide.
 func (r *run) loadHistory(ctx context.Context) map[string]float64 {
 	r.goroutines.Go(func() { r.sender.sendAll(ctx) })
 	r.goroutines.Go(func() { r.observeLedger(ctx) })
@@ -130,8 +135,26 @@ func (r *run) loadHistory(ctx context.Context) map[string]float64 {
 		sleepUntil(ctx, time.UnixMilli(r.schedule.getShardLiveTime()))
 	} else {
 		waitUntil(ctx, r.isCaughtUp)
+		r.waitForWatermark(ctx)
 	}
 	return nil
+}
+
+// waitForWatermark returns once the watermark is current, or at once if the servers state none.
+// Until then they refuse instant queries, and their panes close faster than the clock.
+func (r *run) waitForWatermark(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
+	defer cancel()
+	for r.config.History > 0 && ctx.Err() == nil {
+		response, err := r.probeWatermark(ctx)
+		refusal, refused := errors.AsType[*statusError](err)
+		unavailable := refused && refusal.status == http.StatusServiceUnavailable
+		behind := response.hasWatermark && time.Since(time.UnixMilli(response.watermark)) > caughtUpWatermarkAge
+		if !unavailable && !behind {
+			return
+		}
+		sleepUntil(ctx, time.Now().Add(watermarkInterval))
+	}
 }
 
 func (r *run) isCaughtUp() bool { return r.sender.getBacklog() < caughtUpBacklog }
