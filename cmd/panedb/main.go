@@ -14,6 +14,7 @@ import (
 )
 
 type commandLine struct {
+	Demo    demoCommand    `cmd:"" help:"Run a 3-node cluster with a synthetic fleet, panels and rules."`
 	Serve   serveCommand   `cmd:"" help:"Run one node. With no flags, a single-node server on 127.0.0.1:9090."`
 	Cluster clusterCommand `cmd:"" help:"Run a cluster of node processes on this machine."`
 	Explain explainCommand `cmd:"" help:"Show the summaries of a query, their placement and both prices."`

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	"panedb/internal/loadgen"
+	"panedb/internal/loadgen/report"
+	"panedb/internal/localcluster"
+	"panedb/internal/node"
+	"panedb/internal/placement"
+)
+
+type demoCommand struct {
+	Hosts    int           `default:"100" help:"Hosts of the synthetic fleet, with 500 series each."`
+	BasePort int           `default:"9090" help:"First of six consecutive ports."`
+	Duration time.Duration `help:"Stop after this long. Default: run until interrupted."`
+}
+
+func (c *demoCommand) Run(ctx context.Context) error {
+	directory, err := os.MkdirTemp("", "panedb-demo")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+
+	load := loadgen.DefaultConfig()
+	load.Hosts, load.Panels, load.Alerts = c.Hosts, 120, 20
+	load.Warmup, load.Duration, load.Progress, load.AlertQueries = 15*time.Second, c.Duration, 5*time.Second, false
+	if err := (&loadgenRulesCommand{Workload: load.Workload, OutputDirectory: directory}).Run(); err != nil {
+		return err
+	}
+	config := localcluster.Config{Directory: directory, NodeCount: 3, BasePort: c.BasePort, Options: map[string]any{
+		"rules":      filepath.Join(directory, "alerts.yaml"),
+		"partitions": 12,
+	}}
+	return runLocalCluster(ctx, config, func(cluster *localcluster.Cluster) error {
+		if err := cluster.WaitReady(ctx); err != nil {
+			return err
+		}
+		fmt.Printf("Loading %s of history for %d hosts, then refreshing %d panels and %d alert rules.\n", load.History, load.Hosts, load.Panels, load.Alerts)
+		fmt.Printf("Open the UI at %s/ and press Ctrl-C to stop.\n\n", cluster.Nodes[0].URL)
+		load.Targets = cluster.URLs()
+		load.OnProgress = func(interval report.Span) {
+			fmt.Println(interval.End.Format(time.TimeOnly), interval.FormatLine())
+			fmt.Println("        ", describePlacement(ctx, clientOptions{URL: cluster.Nodes[0].URL}))
+		}
+		result, err := loadgen.Run(ctx, load)
+		if err != nil {
+			return err
+		}
+		return reportFlags{}.writeReport(result)
+	})
+}
+
+func describePlacement(ctx context.Context, client clientOptions) string {
+	var status placement.Status
+	if err := client.call(ctx, http.MethodGet, node.PlacementPath, url.Values{"limit": {"1"}}, &status); err != nil {
+		return "placement: " + err.Error()
+	}
+	return fmt.Sprintf("placement: %d summaries maintained in %s, %.0f%% of reads rebuilt; cost %s, against %s with none maintained",
+		status.Plan.SummaryCount, formatBytes(status.Plan.Bytes), 100*status.Plan.RebuiltShare,
+		formatMillicores(status.Plan.Cost), formatMillicores(status.RebuildAll.Cost))
+}
