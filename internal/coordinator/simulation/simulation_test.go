@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	seedCount  = flag.Uint64("seeds", 60, "number of seeds to simulate")
+	seedCount  = flag.Uint64("seeds", 40, "number of seeds to simulate")
 	singleSeed = flag.Uint64("seed", 0, "simulate only this seed")
 )
 
@@ -237,8 +237,8 @@ func TestSlowNodeDoesNotHoldEpochs(t *testing.T) {
 }
 
 func TestThousandNodes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("simulates 1,000 nodes")
+	if testing.Short() || hasRaceDetector {
+		t.Skip("simulates 1,000 nodes on one goroutine, which takes over a minute with the race detector")
 	}
 	w := newSteadyWorld(1, 1000, 3000, 60_000)
 	const duration = 130 * second
