@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/exporter-toolkit/web"
@@ -49,6 +50,16 @@ func (c Config) hasCredentials() bool {
 	content, err := os.ReadFile(c.WebConfigFile)
 	return err == nil && yaml.Unmarshal(content, &webConfig) == nil &&
 		(len(webConfig.Users) > 0 || webConfig.TLS.ClientAuth == tls.RequireAndVerifyClientCert.String())
+}
+
+// getClientAddress returns the address that status shows for a client listener.
+// A wildcard takes the host of the peer address.
+func (n *Node) getClientAddress(listenAddress *net.TCPAddr) string {
+	peerHost, _, err := net.SplitHostPort(n.transport.Address())
+	if err != nil || !listenAddress.IP.IsUnspecified() {
+		return listenAddress.String()
+	}
+	return net.JoinHostPort(peerHost, strconv.Itoa(listenAddress.Port))
 }
 
 // startHTTP serves clients until the node stops.

@@ -86,7 +86,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.server = api.NewServer(api.Config{Tokens: n.config.Tokens, Logger: n.config.Logger, Registerer: n.registry})
 	n.startHTTP(listener)
 
-	if err := n.joinCluster(ctx, listener.Addr().String()); err != nil {
+	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
 	if err := n.startReadPath(); err != nil {
@@ -107,7 +107,7 @@ func (n *Node) start(ctx context.Context) error {
 	return nil
 }
 
-func (n *Node) joinCluster(ctx context.Context, clientAddress string) (err error) {
+func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err error) {
 	n.transport, err = rpc.Listen(rpc.Config{
 		Address: n.config.PeerListenAddress, AdvertiseAddress: n.config.PeerAdvertiseAddress, ClusterKey: n.config.ClusterKey, Logger: n.config.Logger,
 	})
@@ -118,7 +118,7 @@ func (n *Node) joinCluster(ctx context.Context, clientAddress string) (err error
 
 	n.partitions = partition.NewSet(partition.Config{Logger: n.config.Logger, Registerer: n.registry})
 	config := n.config.Cluster
-	config.Directory, config.ClientAddress = n.config.DataDirectory, clientAddress
+	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
 	config.Logger, config.Registerer = n.config.Logger, n.registry
 	if n.coordinator, err = coordinator.Start(ctx, config); err != nil {
