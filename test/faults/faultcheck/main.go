@@ -1,0 +1,95 @@
+// Command faultcheck records a workload under faults and checks the record against the contract.
+// It exits with status 1 on a violation. docs/guarantees.md describes it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"panedb/test/faults/history"
+	"panedb/test/faults/injector"
+	"panedb/test/faults/workload"
+)
+
+type commands struct {
+	Run   runCommand   `cmd:"" help:"Start a cluster on this machine, and inject faults while driving it."`
+	Drive driveCommand `cmd:"" help:"Drive a running cluster, whose faults are injected from outside."`
+	Check checkCommand `cmd:"" help:"Check a record again."`
+}
+
+type workloadOptions struct {
+	Duration time.Duration `default:"5m" help:"How long faults may occur. The cluster must be healed within 3 minutes after that."`
+	Seed     uint64        `default:"1" help:"Seed of the workload and the faults."`
+	Shards   int           `default:"50" help:"Size of the load, in units of 120 series and 24 samples a second."`
+}
+
+type runCommand struct {
+	Binary    string            `arg:"" type:"existingfile" help:"The panedb binary."`
+	Directory string            `arg:"" type:"path" help:"New directory for the nodes' files and the record."`
+	BasePort  int               `default:"19000" help:"First of 18 ports."`
+	Nodes     int               `default:"3" help:"Initial number of nodes, from 3 to 5."`
+	Option    map[string]string `help:"Flag of every node, such as placement=maintain-all."`
+	Tmpfs     bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
+	Faults    []string          `help:"Faults to run first, in order: ${faults}. Random ones follow until --duration has passed."`
+	Workload  workloadOptions   `embed:""`
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	options := map[string]any{}
+	for name, value := range c.Option {
+		options[name] = value
+	}
+	return printReport(injector.Run(ctx, injector.Config{
+		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, NodeOptions: options, UseTmpfs: c.Tmpfs,
+		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, Faults: c.Faults, Duration: c.Workload.Duration, Log: os.Stdout,
+	}))
+}
+
+type driveCommand struct {
+	URLs     []string        `arg:"" name:"url" help:"Client address of each node."`
+	Record   string          `default:"record.jsonl.zst" help:"File that receives the record."`
+	Workload workloadOptions `embed:""`
+}
+
+func (c *driveCommand) Run(ctx context.Context) error {
+	config := workload.Config{
+		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, RecordPath: c.Record, Log: os.Stdout,
+		GetURLs: func() []string { return c.URLs },
+	}
+	return printReport(workload.Run(ctx, config, func(*history.Recorder) { workload.Sleep(ctx, c.Workload.Duration) }))
+}
+
+type checkCommand struct {
+	Record string `arg:"" type:"existingfile" help:"A record of drive or run."`
+}
+
+func (c *checkCommand) Run() error {
+	checker := history.NewChecker(os.Stdout)
+	err := history.ReadFile(c.Record, checker.Check)
+	return printReport(checker.Report, err)
+}
+
+func printReport(report history.Report, err error) error {
+	if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+		return err
+	}
+	if err == nil && len(report.Violations) > 0 {
+		return fmt.Errorf("violations: %v", report.Violations)
+	}
+	return err
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parsed := kong.Parse(&commands{}, kong.Vars{"faults": strings.Join(injector.ListFaults(), ", ")}, kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
+}

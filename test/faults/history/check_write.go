@@ -1,0 +1,132 @@
+package history
+
+import (
+	"net/http"
+	"regexp"
+	"strconv"
+)
+
+// scrapeState is what the record has shown about one scrape.
+type scrapeState struct {
+	variants [variantCount]variantState
+	// samples is indexed by metric and shard. It is nil until an answer covers the scrape.
+	samples []sampleState
+}
+
+// variantState holds the first time of each outcome for all samples of the scrape, or 0.
+type variantState struct {
+	sentAt, savedAt, refusedAt int64
+	isVisible                  bool
+}
+
+func (c *Checker) getScrape(scrape Scrape) *scrapeState {
+	state := c.scrapes[scrape]
+	if state == nil {
+		state = &scrapeState{}
+		c.scrapes[scrape] = state
+	}
+	return state
+}
+
+var refusalPattern = regexp.MustCompile(`([a-z-]+): (\d+) refused`)
+
+func (c *Checker) checkReply(reply *Reply) {
+	c.Report.Writes[reply.Status]++
+	sampleCount := len(reply.Scrapes) * c.layout.CountSamples()
+	switch reply.Status {
+	case 0:
+	case http.StatusNoContent:
+		c.checkWrittenHeader(reply, sampleCount)
+		for _, scrape := range reply.Scrapes {
+			c.checkAccepted(scrape, reply.Variant)
+		}
+	case http.StatusBadRequest:
+		c.checkRefusals(reply, sampleCount)
+	case http.StatusServiceUnavailable:
+		if reply.RetryAfter == "" || reply.Written == "" {
+			c.reportViolation(RuleProtocol, "a 503 lacks Retry-After or the Written header")
+		}
+	default:
+		c.reportViolation(RuleProtocol, "write status %d, expected 204, 400 or 503", reply.Status)
+	}
+}
+
+func (c *Checker) checkWrittenHeader(reply *Reply, expected int) {
+	if reply.Written != strconv.Itoa(expected) {
+		c.reportViolation(RuleProtocol, "the Written header is %q, expected %d", reply.Written, expected)
+	}
+}
+
+func (c *Checker) checkAccepted(scrape Scrape, variant Variant) {
+	state, timestamp := &c.getScrape(scrape).variants[variant], c.layout.GetTimestamp(scrape)
+	lateness := c.serviceWatermarks[scrape.Host/HostsPerService].getValueBefore(state.sentAt) - timestamp
+	if lateness > maxLateness {
+		c.reportViolation(RuleWriteOutcome, "%+v was first sent %d ms behind the watermark, and accepted", scrape, lateness)
+	}
+	if state.savedAt == 0 {
+		c.Report.AcknowledgedSamples += c.layout.CountSamples()
+		if lateness >= 0 {
+			c.Report.LateSamples += c.layout.CountSamples()
+		}
+	}
+	c.markSaved(scrape, variant)
+}
+
+// markSaved notes that a variant is saved, which excludes the other one.
+func (c *Checker) markSaved(scrape Scrape, variant Variant) {
+	state := &c.getScrape(scrape).variants[variant]
+	if state.sentAt == 0 || state.refusedAt != 0 {
+		c.reportViolation(RuleWriteOutcome, "the reply implies that variant %d of %+v is saved, but its history is %+v", variant, scrape, *state)
+	}
+	setOnce(&state.savedAt, c.event.Time)
+	c.markRefused(scrape, 1-variant)
+}
+
+// markRefused notes that a variant is not saved and never can be.
+func (c *Checker) markRefused(scrape Scrape, variant Variant) {
+	state := &c.getScrape(scrape).variants[variant]
+	if state.savedAt != 0 || state.isVisible {
+		c.reportViolation(RuleWriteOutcome, "the reply implies that variant %d of %+v is not saved, but its history is %+v", variant, scrape, *state)
+	}
+	setOnce(&state.refusedAt, c.event.Time)
+}
+
+// checkRefusals draws conclusions about samples only if one reason applies to all of them. The
+// workload resends the scrapes of a partly refused request one by one.
+func (c *Checker) checkRefusals(reply *Reply, sampleCount int) {
+	counts, total := map[string]int{}, 0
+	for _, match := range refusalPattern.FindAllStringSubmatch(reply.Body, -1) {
+		counts[match[1]], _ = strconv.Atoi(match[2]) // The pattern matches only digits.
+		total += counts[match[1]]
+	}
+	tooLateCount, conflictCount := counts["sample-too-late"], counts["sample-conflict"]
+	if total == 0 || total != tooLateCount+conflictCount {
+		c.reportViolation(RuleProtocol, "a 400 has the reasons %v, expected sample-too-late or sample-conflict", counts)
+	}
+	c.checkWrittenHeader(reply, sampleCount-total)
+
+	maxTooLateCount, maxConflictCount := 0, 0
+	for _, scrape := range reply.Scrapes {
+		state := c.getScrape(scrape)
+		isFirstRefusal := state.variants[reply.Variant].refusedAt == 0
+		if c.event.Time/1000+maxClockSkew-c.layout.GetTimestamp(scrape) > maxLateness {
+			maxTooLateCount += c.layout.CountSamples()
+		}
+		if state.variants[1-reply.Variant].sentAt != 0 {
+			maxConflictCount += c.layout.CountSamples()
+		}
+		switch sampleCount {
+		case tooLateCount:
+			c.markRefused(scrape, reply.Variant)
+			if isFirstRefusal {
+				c.Report.TooLateSamples += c.layout.CountSamples()
+			}
+		case conflictCount:
+			c.markSaved(scrape, 1-reply.Variant)
+			c.Report.ConflictSamples += c.layout.CountSamples()
+		}
+	}
+	if tooLateCount > maxTooLateCount || conflictCount > maxConflictCount {
+		c.reportViolation(RuleWriteOutcome, "refused %v, but at most %d samples are too late and %d can conflict", counts, maxTooLateCount, maxConflictCount)
+	}
+}

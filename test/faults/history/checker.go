@@ -1,0 +1,139 @@
+package history
+
+import (
+	"fmt"
+	"io"
+	"sort"
+	"time"
+)
+
+// The limits of the contract, in milliseconds.
+const (
+	visibilityDelay = 30_000
+	maxLateness     = 600_000
+	maxWatermarkAge = 120_000
+	// maxClockSkew is the assumed difference between the recorder's clock and any node's.
+	maxClockSkew = 2_000
+)
+
+// maxPrintedPerRule bounds the log when one bug repeats in every answer.
+const maxPrintedPerRule = 5
+
+// Rule names a requirement that a record can violate.
+type Rule string
+
+// The rules.
+const (
+	RuleProtocol      Rule = "protocol"          // statuses, headers and steps are as documented
+	RuleLost          Rule = "lost-sample"       // P1, P3: acknowledged 30 s earlier, or before min_watermark
+	RuleCountedOnce   Rule = "counted-once"      // P1: the witness is a sum of distinct samples
+	RuleNotSaved      Rule = "unsaved-sample"    // P3: nothing unsent or refused is visible
+	RuleWriteOutcome  Rule = "write-outcome"     // P1, P3: replies agree with each other and with the watermark
+	RuleMonotonic     Rule = "monotonic"         // P2: epoch and watermark never decrease
+	RuleOneSet        Rule = "one-set-per-epoch" // P2: an epoch has one set, which later epochs include
+	RuleRecomputation Rule = "recomputation"     // P4, P5: the expression equals a recomputation
+	RuleLiveness      Rule = "liveness"          // no crash, and convergence after the faults
+)
+
+// Report sums up a record.
+type Report struct {
+	// Violations counts by rule. An answer counts at most once per rule.
+	Violations map[Rule]int
+	// Writes and Queries count by HTTP status; 0 is no response.
+	Writes, Queries map[int]int
+	// The samples of each kind, counted once.
+	AcknowledgedSamples, LateSamples, TooLateSamples, ConflictSamples int
+	// CheckedSamples counts the samples whose presence or absence an answer showed.
+	CheckedSamples, RecomputedPoints, Epochs int
+}
+
+// Checker checks the events of one record, in order.
+type Checker struct {
+	Report Report
+
+	log     io.Writer
+	layout  Layout
+	event   Event
+	flagged map[Rule]bool // the rules that event violates
+
+	scrapes map[Scrape]*scrapeState
+	// epochs and watermarks hold the highest values that answers have shown.
+	epochs, watermarks timeline
+	// serviceWatermarks counts only the answers that read a service's hosts.
+	serviceWatermarks [ServiceCount]timeline
+	watermarkByEpoch  map[int64]int64
+}
+
+// NewChecker returns a checker that prints notes and violations to log.
+func NewChecker(log io.Writer) *Checker {
+	return &Checker{
+		Report: Report{Violations: map[Rule]int{}, Writes: map[int]int{}, Queries: map[int]int{}},
+		log:    log, flagged: map[Rule]bool{}, scrapes: map[Scrape]*scrapeState{}, watermarkByEpoch: map[int64]int64{},
+	}
+}
+
+// Check checks the next event.
+func (c *Checker) Check(event Event) {
+	c.event = event
+	clear(c.flagged)
+	switch {
+	case event.Layout != nil:
+		c.layout = *event.Layout
+	case event.Write != nil:
+		for _, scrape := range event.Write.Scrapes {
+			setOnce(&c.getScrape(scrape).variants[event.Write.Variant].sentAt, event.Time)
+		}
+	case event.Reply != nil:
+		c.checkReply(event.Reply)
+	case event.Answer != nil:
+		c.checkAnswer(event.Answer)
+	case event.Failure != "":
+		c.reportViolation(RuleLiveness, "%s", event.Failure)
+	default:
+		fmt.Fprintf(c.log, "%s %s\n", formatTime(event.Time), event.Note)
+	}
+}
+
+func (c *Checker) reportViolation(rule Rule, format string, arguments ...any) {
+	if c.flagged[rule] {
+		return
+	}
+	c.flagged[rule] = true
+	if c.Report.Violations[rule]++; c.Report.Violations[rule] > maxPrintedPerRule && rule != RuleLiveness {
+		return
+	}
+	fmt.Fprintf(c.log, "%s VIOLATION %s: %s\n", formatTime(c.event.Time), rule, fmt.Sprintf(format, arguments...))
+	if answer := c.event.Answer; answer != nil {
+		fmt.Fprintf(c.log, "\tfrom %s, sent %s, epoch %s, watermark %s, %+v: %s\n",
+			answer.URL, formatTime(answer.SentAt), answer.Epoch, answer.Watermark, answer.Query, c.layout.FormatQuery(answer.Query))
+	}
+	if reply := c.event.Reply; reply != nil {
+		fmt.Fprintf(c.log, "\tfrom %s, sent %s, status %d: %.400s\n", reply.URL, formatTime(reply.SentAt), reply.Status, reply.Body)
+	}
+}
+
+func formatTime(microseconds int64) string {
+	return time.UnixMicro(microseconds).UTC().Format("15:04:05.000")
+}
+
+func setOnce(field *int64, time int64) {
+	if *field == 0 {
+		*field = time
+	}
+}
+
+// timeline is a running maximum over time.
+type timeline []struct{ time, value int64 }
+
+func (t *timeline) addValue(time, value int64) {
+	if value > t.getValueBefore(time+1) {
+		*t = append(*t, struct{ time, value int64 }{time, value})
+	}
+}
+
+func (t timeline) getValueBefore(time int64) int64 {
+	if count := sort.Search(len(t), func(i int) bool { return t[i].time >= time }); count > 0 {
+		return t[count-1].value
+	}
+	return 0
+}

@@ -1,0 +1,140 @@
+// Package history records what clients send and receive, and checks the record
+// against the contract. It imports nothing from the product.
+//
+// # Values identify sample sets
+//
+// A service has 5 hosts, and each is scraped once per 5 s slot. So a 15 s window
+// of one (metric, service, shard) holds at most 15 samples. Each of them owns one
+// octal digit, in which one variant of the sample writes 1 and the other,
+// which conflicts with it, writes 3. The sum over the window is below 2^45, hence
+// exact, and its digits name the samples behind it:
+//
+//	0 absent   1, 3 present in that variant   2, 4, 6 counted twice
+//
+// Every query asks for these sums, the witness, beside the expression under
+// test. The checker decodes the witness, checks that set against the writes, and
+// recomputes the expression over it with Prometheus's engine.
+package history
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// The shape of the fleet. Durations are in milliseconds.
+const (
+	ServiceCount    = 12
+	HostsPerService = 5
+	HostCount       = ServiceCount * HostsPerService
+	SlotWidth       = 5_000
+	WitnessWidth    = slotsPerWitness * SlotWidth
+
+	slotsPerWitness = 3
+	// slotsPerPod is the lifetime of a series: its `pod` label then changes.
+	slotsPerPod = 60
+	digitBits   = 3
+)
+
+var metricNames = [...]string{"fault_left", "fault_right"}
+
+// Variant selects one of the two values that may be sent for a sample.
+type Variant uint8
+
+// The variants.
+const (
+	First Variant = iota
+	Conflicting
+	variantCount
+)
+
+// Layout defines every sample that a run may send.
+type Layout struct {
+	// Run is the `job` label, which separates runs on one cluster.
+	Run string
+	// Origin is the start of slot 0 in Unix milliseconds, a multiple of WitnessWidth.
+	Origin int64
+	// ShardCount is the number of series per host and metric.
+	ShardCount int
+}
+
+// Scrape names the samples of one host in one slot.
+type Scrape struct{ Host, Slot int }
+
+// Sample names one sample of a scrape.
+type Sample struct {
+	Scrape
+	Metric, Shard int
+}
+
+// CountSamples returns the number of samples in a scrape.
+func (l Layout) CountSamples() int { return len(metricNames) * l.ShardCount }
+
+// ListSamples returns the samples of a scrape.
+func (l Layout) ListSamples(scrape Scrape) []Sample {
+	samples := make([]Sample, 0, l.CountSamples())
+	for metric := range metricNames {
+		for shard := range l.ShardCount {
+			samples = append(samples, Sample{scrape, metric, shard})
+		}
+	}
+	return samples
+}
+
+// getPhase is 0 for every fourth host, whose samples then fall on pane boundaries.
+func getPhase(host int) int64 {
+	if host%4 == 0 {
+		return 0
+	}
+	return int64(host) * 1237 % SlotWidth
+}
+
+// GetTimestamp returns the timestamp of a scrape in Unix milliseconds.
+func (l Layout) GetTimestamp(scrape Scrape) int64 {
+	return l.Origin + int64(scrape.Slot)*SlotWidth + getPhase(scrape.Host)
+}
+
+// findLastSlot returns the last slot of host at or before time. It may be negative.
+func (l Layout) findLastSlot(host int, time int64) int {
+	return int(math.Floor(float64(time-l.Origin-getPhase(host)) / SlotWidth))
+}
+
+func mixBits(word int) int {
+	hash := uint64(word) * 0x9e3779b97f4a7c15
+	return int((hash ^ hash>>29) * 0xbf58476d1ce4e5b9 >> 40)
+}
+
+// getShift returns the bit offset of a sample's digit. Each group orders its hosts differently.
+func (s Sample) getShift() int {
+	member := (s.Host + mixBits(s.Shard<<12|s.Host/HostsPerService<<1|s.Metric)) % HostsPerService
+	return (member*slotsPerWitness + s.Slot%slotsPerWitness) * digitBits
+}
+
+// listDigits returns the digit of each variant. A hash decides which is 1, so that the values of
+// a series are not periodic, and a sample in the wrong slot or series changes the sum.
+func (s Sample) listDigits() [variantCount]uint64 {
+	if mixBits(s.Slot<<32|s.Shard<<12|s.Host<<1|s.Metric)%2 == 0 {
+		return [...]uint64{1, 3}
+	}
+	return [...]uint64{3, 1}
+}
+
+// GetValue returns the value of a variant of the sample.
+func (s Sample) GetValue(variant Variant) float64 {
+	return float64(s.listDigits()[variant] << s.getShift())
+}
+
+func getPod(scrape Scrape) int { return (scrape.Slot + scrape.Host*7) / slotsPerPod }
+
+// GetLabels returns the series of a sample.
+func (l Layout) GetLabels(sample Sample) labels.Labels {
+	return labels.FromStrings(
+		labels.MetricName, metricNames[sample.Metric],
+		"instance", "host-"+strconv.Itoa(sample.Host),
+		"job", l.Run,
+		"pod", strconv.Itoa(getPod(sample.Scrape)),
+		"service", strconv.Itoa(sample.Host/HostsPerService),
+		"shard", strconv.Itoa(sample.Shard),
+	)
+}

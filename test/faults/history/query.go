@@ -1,0 +1,113 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+)
+
+// All, as a Query's Service or Shard, selects every value of that label.
+const All = -1
+
+// partLabel tells the rows of the witnesses (a metric name) from those of the expression.
+const (
+	partLabel      = "part"
+	expressionPart = "expression"
+)
+
+// Expression is PromQL under test, in which $left and $right stand for selectors.
+type Expression struct {
+	Text string
+	// Window is how far back the expression reads, in milliseconds.
+	Window int64
+	// SumBy, if set, wraps Text in `sum by (SumBy)`. The checker computes that sum
+	// itself, because Prometheus's is not exact.
+	SumBy string
+}
+
+// Expressions are the expressions under test. Records refer to them by index. The first is empty.
+var Expressions = []Expression{
+	{},
+	{Text: `sum by (service) (count_over_time($left[15s]))`, Window: 15_000},
+	{Text: `sum by (service) (sum_over_time($left[15s])) / sum by (service) (count_over_time($right[15s]))`, Window: 15_000},
+	{Text: `max by (service) (max_over_time($left[15s]))`, Window: 15_000},
+	{Text: `sum_over_time($left[15s]) > on (instance, pod, shard) sum_over_time($right[15s])`, Window: 15_000},
+	{Text: `rate($left[1m])`, Window: 60_000, SumBy: "service"},
+	{Text: `increase($right[80s])`, Window: 80_000, SumBy: "shard"},
+	{Text: `rate($left[1m]) / on (instance, pod, shard) sum_over_time($right[1m])`, Window: 60_000, SumBy: "service"},
+	{Text: `min by (shard) (min_over_time($right[30s]))`, Window: 30_000},
+	{Text: `max by (service) (rate($right[45s]))`, Window: 45_000},
+	{Text: `sum by (service, shard) (sum_over_time($left[2m]))`, Window: 120_000},
+	// The outer sum makes the result independent of how ties are broken.
+	{Text: `sum(topk(3, sum_over_time($left[30s])))`, Window: 30_000},
+	{Text: `sum by (service) (bottomk by (service) (2, max_over_time($right[1m])))`, Window: 60_000},
+	{Text: `count by (service) ($left > 4096)`, Window: 300_000},
+	{Text: `count(count_over_time($left[15s]) unless on (instance) (count_over_time($right[15s]) == 3))`, Window: 15_000},
+}
+
+// Query is one request. Times are Unix milliseconds.
+type Query struct {
+	Expression     int
+	Service, Shard int
+	// A range query has the steps Start, Start+WitnessWidth and so on up to End. If Start is 0, the
+	// query is an instant query at End, or with no time if End is 0 too.
+	Start, End int64
+	// MinWatermark is the parameter min_watermark, or 0.
+	MinWatermark int64 `json:",omitempty"`
+}
+
+func (l Layout) formatSelector(query Query, metricName string) string {
+	selector := fmt.Sprintf(`%s{job=%q`, metricName, l.Run)
+	if query.Service != All {
+		selector += fmt.Sprintf(`,service="%d"`, query.Service)
+	}
+	if query.Shard != All {
+		selector += fmt.Sprintf(`,shard="%d"`, query.Shard)
+	}
+	return selector + "}"
+}
+
+// formatInner returns the query's expression without its SumBy.
+func (l Layout) formatInner(query Query) string {
+	return strings.NewReplacer("$left", l.formatSelector(query, metricNames[0]), "$right", l.formatSelector(query, metricNames[1])).
+		Replace(Expressions[query.Expression].Text)
+}
+
+// FormatQuery returns the union of the witnesses and the query's expression.
+func (l Layout) FormatQuery(query Query) string {
+	var parts []string
+	addPart := func(name, text string) {
+		parts = append(parts, fmt.Sprintf(`label_replace(%s, %q, %q, "", "")`, text, partLabel, name))
+	}
+	for _, name := range metricNames {
+		addPart(name, fmt.Sprintf(`sum by (service, shard) (sum_over_time(%s[15s]))`, l.formatSelector(query, name)))
+	}
+	if text, sumBy := l.formatInner(query), Expressions[query.Expression].SumBy; sumBy != "" {
+		addPart(expressionPart, fmt.Sprintf(`sum by (%s) (%s)`, sumBy, text))
+	} else if text != "" {
+		addPart(expressionPart, text)
+	}
+	return strings.Join(parts, " or ")
+}
+
+// listSteps returns the times at which an answer with this watermark is evaluated.
+func (q Query) listSteps(watermark int64) []int64 {
+	if q.Start == 0 {
+		if q.End == 0 {
+			return []int64{watermark}
+		}
+		return []int64{min(q.End, watermark)}
+	}
+	var steps []int64
+	for time := q.Start; time <= min(q.End, watermark); time += WitnessWidth {
+		steps = append(steps, time)
+	}
+	return steps
+}
+
+// getBounds returns the half-open range of the values that a Service or Shard selects.
+func getBounds(selected, count int) (first, end int) {
+	if selected == All {
+		return 0, count
+	}
+	return selected, selected + 1
+}

@@ -1,0 +1,206 @@
+// Package injector runs a cluster of real processes on this machine, and injects faults
+// while package workload drives it. It needs Linux.
+//
+// Faults overlap freely, except that at most one node at a time has lost or damaged data:
+// more would be outside the fault model. After each fault the cluster must become healthy.
+package injector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"panedb/internal/api"
+	"panedb/internal/coordinator"
+	"panedb/test/faults/history"
+	"panedb/test/faults/workload"
+)
+
+// Config describes a run.
+type Config struct {
+	// Executable is the panedb binary.
+	Executable string
+	// Directory receives the nodes' files and the record. It must not hold an earlier run.
+	Directory string
+	// BasePort is the first of 18 ports.
+	BasePort int
+	// NodeCount is the initial number of members, from 3 to 5.
+	NodeCount int
+	// NodeOptions are further entries of each configuration file.
+	NodeOptions map[string]any
+	// UseTmpfs puts each node's data on its own tmpfs, which full-disk needs. It requires root.
+	UseTmpfs bool
+
+	Seed       uint64
+	ShardCount int
+	// Faults are run once each, in order. Then random faults follow until Duration has passed.
+	Faults   []string
+	Duration time.Duration
+	Log      io.Writer
+}
+
+// injector is the state of a run. Its faults run on one goroutine.
+type injector struct {
+	*cluster
+	ctx    context.Context
+	random *rand.Rand
+	// corruptible is the only node whose files get bit flips. A flip is found only when the file is
+	// read, so flips on several nodes could accumulate until no intact copy is left.
+	corruptible *node
+}
+
+// ListFaults returns the names of the faults.
+func ListFaults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// Run starts a cluster, injects faults under load, and returns the checker's report.
+func Run(ctx context.Context, config Config) (history.Report, error) {
+	for _, name := range config.Faults {
+		if faults[name] == nil {
+			return history.Report{}, fmt.Errorf("unknown fault %q, expected one of %v", name, ListFaults())
+		}
+	}
+	if config.NodeCount < minNodeCount || config.NodeCount >= maxNodeCount {
+		return history.Report{}, fmt.Errorf("node count %d, expected %d to %d", config.NodeCount, minNodeCount, maxNodeCount-1)
+	}
+	started, err := startCluster(config)
+	if err != nil {
+		return history.Report{}, err
+	}
+	i := &injector{cluster: started, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 1<<32))}
+	i.corruptible = i.pickMember()
+	var report history.Report
+	if err = i.waitHealthy(); err == nil {
+		report, err = workload.Run(ctx, workload.Config{
+			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs,
+			RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
+		}, i.injectFaults)
+	}
+	return report, errors.Join(err, i.close())
+}
+
+func (i *injector) injectFaults(recorder *history.Recorder) {
+	i.recorder.Store(recorder)
+	defer i.recorder.Store(nil)
+	deadline, names := time.Now().Add(i.config.Duration), ListFaults()
+	for index := 0; i.ctx.Err() == nil && (index < len(i.config.Faults) || time.Now().Before(deadline)); index++ {
+		// The choice of faults depends only on the seed, not on what earlier ones found on disk.
+		i.random = rand.New(rand.NewPCG(i.config.Seed, 1<<33+uint64(index)))
+		name := names[i.random.IntN(len(names))]
+		if index < len(i.config.Faults) {
+			name = i.config.Faults[index]
+		}
+		i.sleepUpTo(4 * time.Second)
+		recorder.RecordNote("fault %d: %s", index, name)
+		if err := errors.Join(faults[name](i), i.healFaults()); err != nil && i.ctx.Err() == nil {
+			recorder.RecordFailure("fault %d, %s: %v", index, name, err)
+			return
+		}
+	}
+}
+
+func (i *injector) recordStep(format string, arguments ...any) {
+	i.recorder.Load().RecordNote("  "+format, arguments...)
+}
+
+// healFaults ends the network faults, starts the stopped members and waits for a healthy cluster.
+func (i *injector) healFaults() error {
+	i.recordStep("heal")
+	startTime := time.Now()
+	i.network.healLinks(i.random.IntN(2) == 0)
+	if err := errors.Join(i.startNodes(i.listMembers()...), i.waitHealthy()); err != nil {
+		return err
+	}
+	i.recordStep("healthy after %.1f s", time.Since(startTime).Seconds())
+	return nil
+}
+
+// waitHealthy waits until every member is ready, and the status shows no problem and no move.
+func (i *injector) waitHealthy() error {
+	return i.waitUntil(func(ctx context.Context) error {
+		readyError := i.waitReady(ctx)
+		status, err := i.getStatus()
+		if err != nil || readyError != nil || len(status.Problems) > 0 {
+			return errors.Join(err, readyError, fmt.Errorf("problems: %q", status.Problems))
+		}
+		for index, group := range append(status.Partitions, status.Metadata) {
+			if group.Leader == 0 || len(group.Target) > 0 || len(group.Replicas) < status.ReplicaCount {
+				return fmt.Errorf("group at index %d is %+v", index, group)
+			}
+		}
+		return nil
+	})
+}
+
+// waitUntil calls check until it returns nil, or returns its last error after the convergence timeout.
+func (i *injector) waitUntil(check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(i.ctx, workload.ConvergenceTimeout)
+	defer cancel()
+	for {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		if !workload.Sleep(ctx, 250*time.Millisecond) {
+			return fmt.Errorf("no convergence in %s: %w", workload.ConvergenceTimeout, err)
+		}
+	}
+}
+
+// getClient returns an admin client of the first running member.
+func (i *injector) getClient() api.Client {
+	members := i.listMembers()
+	index := max(0, slices.IndexFunc(members, func(n *node) bool { return n.exited != nil }))
+	return api.Client{URL: members[index].URL, Token: i.adminToken, HTTP: &http.Client{Timeout: time.Minute}}
+}
+
+func (i *injector) getStatus() (status coordinator.Status, err error) {
+	err = i.getClient().Call(i.ctx, http.MethodGet, "/api/v1/status/cluster", nil, &status)
+	return status, err
+}
+
+func (i *injector) sleepUpTo(limit time.Duration) {
+	workload.Sleep(i.ctx, time.Duration(i.random.Int64N(int64(limit))))
+}
+
+// holdFault waits for an election's time or, one time in six, past the 30 s of P3.
+func (i *injector) holdFault() {
+	if i.random.IntN(6) == 0 {
+		workload.Sleep(i.ctx, 32*time.Second)
+	}
+	i.sleepUpTo(10 * time.Second)
+}
+
+// shuffleMembers returns the members in random order. Half of the time, the coordinator is first.
+func (i *injector) shuffleMembers() []*node {
+	members := i.listMembers()
+	i.random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	if i.random.IntN(2) == 0 {
+		return members
+	}
+	status, _ := i.getStatus() // Without a status the order stays random.
+	for index, member := range members {
+		if id, found := findNode(status, member); found && id.ID == status.Coordinator {
+			members[0], members[index] = members[index], members[0]
+		}
+	}
+	return members
+}
+
+func (i *injector) pickMember() *node { return i.shuffleMembers()[0] }
+
+// findNode returns the entry of the newest node ID at the address of n.
+func findNode(status coordinator.Status, n *node) (newest coordinator.NodeStatus, found bool) {
+	for _, entry := range status.Nodes {
+		if entry.PeerAddress == n.proxyAddress && entry.ID > newest.ID {
+			newest, found = entry, true
+		}
+	}
+	return newest, found
+}

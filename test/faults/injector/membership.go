@@ -1,0 +1,88 @@
+package injector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"syscall"
+	"time"
+
+	"panedb/internal/coordinator"
+)
+
+// minNodeCount is the replica count: a smaller cluster could not survive a lost disk.
+const minNodeCount = 3
+
+// changeMembership adds or drains a node, with another fault while the replicas move.
+func (i *injector) changeMembership() error {
+	if count := len(i.listMembers()); count == minNodeCount || (count < maxNodeCount-1 && i.random.IntN(3) == 0) {
+		return errors.Join(i.addNode(), i.disturbMove())
+	}
+	victim := i.pickMember()
+	i.recordStep("drain %v", victim)
+	if err := errors.Join(i.callAdmin("drain", victim), i.disturbMove(), i.healFaults()); err != nil {
+		return err
+	}
+	err := i.waitNode(victim, func(entry coordinator.NodeStatus) bool { return entry.State == "drained" })
+	if err != nil {
+		return err
+	}
+	return i.removeNode(victim)
+}
+
+// replaceDeadNode kills a node for good, adds another and removes the dead one.
+func (i *injector) replaceDeadNode() error {
+	victim := i.pickMember()
+	i.killNodes(victim)
+	err := errors.Join(i.addNode(), i.waitNode(victim, func(entry coordinator.NodeStatus) bool { return !entry.Alive }))
+	if err != nil {
+		return err
+	}
+	return i.removeNode(victim)
+}
+
+func (i *injector) disturbMove() error {
+	i.sleepUpTo(2 * time.Second)
+	disturbances := []func() error{func() error { return nil }, i.killOne, i.partitionMinority, i.pauseSome, i.killDuringReplay}
+	return disturbances[i.random.IntN(len(disturbances))]()
+}
+
+func (i *injector) addNode() error {
+	spare := i.nodes[slices.IndexFunc(i.nodes, func(n *node) bool { return !n.isMember.Load() })]
+	i.recordStep("add %v", spare)
+	err := errors.Join(spare.wipeData(), i.configureNode(spare, "join"), i.startNodes(spare))
+	spare.isMember.Store(true)
+	return err
+}
+
+func (i *injector) removeNode(victim *node) error {
+	i.recordStep("remove %v", victim)
+	victim.isMember.Store(false)
+	defer i.stopNodes(syscall.SIGTERM, victim)
+	return i.callAdmin("remove", victim)
+}
+
+func (i *injector) waitNode(n *node, isDone func(coordinator.NodeStatus) bool) error {
+	return i.waitUntil(func(context.Context) error {
+		status, err := i.getStatus()
+		if entry, found := findNode(status, n); !found || !isDone(entry) {
+			return errors.Join(err, fmt.Errorf("%v is %+v; problems: %q", n, entry, status.Problems))
+		}
+		return nil
+	})
+}
+
+// callAdmin repeats an admin call about n until it succeeds, or the status no longer lists n.
+func (i *injector) callAdmin(action string, n *node) error {
+	return i.waitUntil(func(ctx context.Context) error {
+		status, err := i.getStatus()
+		entry, found := findNode(status, n)
+		if err != nil || !found {
+			return err
+		}
+		return i.getClient().Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(entry.ID)}}, nil)
+	})
+}

@@ -1,0 +1,140 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"panedb/test/faults/history"
+)
+
+const (
+	// Each reader stays with one node, so that a paused node does not hold up the others' readers.
+	readerCount = 6
+	// queryDelay is the mean pause between the queries of a reader.
+	queryDelay = 300 * time.Millisecond
+	// queryTimeout is the parameter `timeout`.
+	queryTimeout = "10s"
+	// maxHealthyAge is the age of the watermark in a healthy cluster.
+	maxHealthyAge = 30 * time.Second
+	// rangeSteps covers the lateness window.
+	rangeSteps = 48
+)
+
+func (w *Workload) runReader(ctx context.Context, index int) {
+	random := rand.New(rand.NewPCG(w.config.Seed, uint64(1+index)))
+	for Sleep(ctx, time.Duration(random.Int64N(int64(2*queryDelay)))) {
+		urls := w.config.GetURLs()
+		answer := w.sendQuery(ctx, urls[index%len(urls)], w.drawQuery(random))
+		// A query right after an answer, on another node, is the likeliest to see an older epoch.
+		if answer.Status == http.StatusOK && random.IntN(3) == 0 {
+			w.sendQuery(ctx, w.pickURL(random), history.Query{Service: random.IntN(history.ServiceCount)})
+		}
+	}
+}
+
+// drawQuery favors a few shards, so that automatic placement maintains their summaries.
+func (w *Workload) drawQuery(random *rand.Rand) history.Query {
+	now := time.Now().UnixMilli()
+	query := history.Query{
+		Expression: random.IntN(len(history.Expressions)), Service: random.IntN(history.ServiceCount), Shard: random.IntN(min(2, w.config.ShardCount)),
+		End: alignToPane(now) + history.WitnessWidth,
+	}
+	stepCount := int64(rangeSteps)
+	switch percentile := random.IntN(100); {
+	case percentile < 30:
+		query.Service = history.All
+	case percentile < 33:
+		query.Shard, stepCount = history.All, 12
+	case percentile < 45:
+		query.Shard = random.IntN(w.config.ShardCount)
+	}
+	switch percentile := random.IntN(100); {
+	case percentile < 10: // Anywhere in the run.
+		query.End = alignToPane(w.layout.Origin + random.Int64N(now-w.layout.Origin))
+	case percentile < 17: // Off the pane grid.
+		query.End += random.Int64N(history.WitnessWidth)
+	}
+	query.Start = query.End - stepCount*history.WitnessWidth
+	switch percentile := random.IntN(100); {
+	case percentile < 8:
+		query.Start, query.End = 0, 0
+	case percentile < 14:
+		query.Start, query.End = 0, query.End-random.Int64N(stepCount)*history.WitnessWidth
+	}
+	if random.IntN(100) < 6 {
+		query.MinWatermark = w.watermark.Load() + random.Int64N(8)/7*history.WitnessWidth
+	}
+	return query
+}
+
+func formatSeconds(milliseconds int64) string {
+	return strconv.FormatFloat(float64(milliseconds)/1000, 'f', 3, 64)
+}
+
+func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.Query) history.Answer {
+	path, form := "/api/v1/query", url.Values{"query": {w.layout.FormatQuery(query)}, "timeout": {queryTimeout}}
+	if query.Start != 0 {
+		path = "/api/v1/query_range"
+		form.Set("start", formatSeconds(query.Start))
+		form.Set("end", formatSeconds(query.End))
+		form.Set("step", formatSeconds(history.WitnessWidth))
+	} else if query.End != 0 {
+		form.Set("time", formatSeconds(query.End))
+	}
+	if query.MinWatermark != 0 {
+		form.Set("min_watermark", formatSeconds(query.MinWatermark))
+	}
+	answer := history.Answer{URL: nodeURL, Query: query, SentAt: w.Recorder.GetTime()}
+	var header http.Header
+	answer.Status, header, answer.Body = w.post(ctx, nodeURL+path, "application/x-www-form-urlencoded", strings.NewReader(form.Encode()))
+	answer.Watermark, answer.Epoch = header.Get("X-Panedb-Watermark"), header.Get("X-Panedb-Epoch")
+	w.Recorder.Record(history.Event{Answer: &answer})
+	if watermark, err := strconv.ParseInt(answer.Watermark, 10, 64); err == nil {
+		w.watermark.Store(watermark)
+	}
+	return answer
+}
+
+// waitFreshWatermark requires that the watermark catches up with the clock.
+func (w *Workload) waitFreshWatermark(ctx context.Context) {
+	deadline := time.Now().Add(ConvergenceTimeout)
+	for ctx.Err() == nil {
+		age := time.Since(time.UnixMilli(w.watermark.Load()))
+		if age <= maxHealthyAge {
+			return
+		}
+		if time.Now().After(deadline) {
+			w.Recorder.RecordFailure("the watermark is %s old, %s after the faults", age, ConvergenceTimeout)
+			return
+		}
+		Sleep(ctx, retryDelay)
+	}
+}
+
+// readEverything reads every series over the whole run, with a min_watermark after the last write.
+// The nodes take turns by shard, and each reads shard 0.
+func (w *Workload) readEverything(ctx context.Context) {
+	now, urls := time.Now().UnixMilli(), w.config.GetURLs()
+	query := history.Query{Service: history.All, Start: w.layout.Origin, End: now + history.WitnessWidth, MinWatermark: now}
+	for turn := range len(urls) + w.config.ShardCount - 1 {
+		query.Shard, query.Expression = max(0, turn-len(urls)+1), 0
+		if query.Shard == 0 {
+			query.Expression = 1 + turn%(len(history.Expressions)-1)
+		}
+		for deadline := time.Now().Add(ConvergenceTimeout); ; Sleep(ctx, retryDelay) {
+			answer := w.sendQuery(ctx, urls[turn%len(urls)], query)
+			if answer.Status == http.StatusOK {
+				break
+			}
+			if time.Now().After(deadline) || ctx.Err() != nil {
+				w.Recorder.RecordFailure("%s does not answer after the faults: status %d: %.600s", answer.URL, answer.Status, answer.Body)
+				return
+			}
+		}
+	}
+}
