@@ -34,7 +34,7 @@ const (
 	scrapeInterval    = 20_000
 	recentStart       = start + 130*minute
 	recentScrapes     = 13
-	measuredPaneCount = 8
+	measuredPaneCount = 17
 	lateFraction      = 0.001
 )
 
@@ -137,8 +137,8 @@ func (p *partitionBenchmark) loadRecentScrapes() {
 		p.applyBatch(batch, recentStart-scrapeInterval)
 	}
 	p.epochs = nil
-	p.applyBatch(sampleBatch{}, lateEnd+measuredPaneCount*pane)
-	p.applyBatch(late, lateEnd+measuredPaneCount*pane)
+	p.applyBatch(sampleBatch{}, recentStart+4*minute)
+	p.applyBatch(late, recentStart+4*minute)
 }
 
 // measureCall returns the CPU time of one call at the last epoch, with cold CPU
@@ -195,13 +195,20 @@ func (p *partitionBenchmark) listPanes(age, count int) matrix.Steps {
 	return matrix.Steps{Start: p.epochs[1].Watermark - int64(age+count-1)*pane, Interval: pane, Count: count}
 }
 
+func getMean(durations []time.Duration) (mean float64) {
+	for _, duration := range durations {
+		mean += float64(duration) / float64(len(durations))
+	}
+	return mean
+}
+
 func getMedian(durations []time.Duration) float64 {
 	slices.Sort(durations)
 	return float64(durations[len(durations)/2])
 }
 
-func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Summary) {
-	evaluator := operator.New(operator.Config{Workers: 1})
+func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Summary, lookaheadBytes int64) {
+	evaluator := operator.New(operator.Config{Workers: 1, LookaheadBytes: lookaheadBytes})
 	defer evaluator.Close()
 	var durations []time.Duration
 	var seriesCount int
@@ -213,8 +220,9 @@ func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Su
 	_, cacheBytes := evaluator.SweepCache(0)
 	b.ReportMetric(float64(len(summaries)), "summaries")
 	b.ReportMetric(float64(durations[0])/1e6, "first-ms")
-	b.ReportMetric(getMedian(durations[1:])/1e6, "ms/pane")
-	b.ReportMetric(getMedian(durations[1:])/float64(seriesCount), "ns/series-evaluation")
+	b.ReportMetric(getMean(durations[1:])/1e6, "ms/pane")
+	b.ReportMetric(getMean(durations[1:])/float64(seriesCount), "ns/series-evaluation")
+	b.ReportMetric(float64(evaluator.GetLookaheadBytes())/1e6, "lookahead-MB")
 	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")
 }
 
@@ -240,8 +248,10 @@ func (p *partitionBenchmark) runRepeatedly(b *testing.B, requests []operator.Req
 func BenchmarkPartition(b *testing.B) {
 	p := loadPartition(b)
 	alerts, all := p.listSummaries(b, querymix.Alert), p.listSummaries(b, querymix.Alert, querymix.Service, querymix.Fleet)
-	b.Run("pane/alerts", func(b *testing.B) { p.runPaneCloses(b, alerts) })
-	b.Run("pane/all", func(b *testing.B) { p.runPaneCloses(b, all) })
+	b.Run("pane/alerts", func(b *testing.B) { p.runPaneCloses(b, alerts, 0) })
+	b.Run("pane/alerts-full-scans", func(b *testing.B) { p.runPaneCloses(b, alerts, -1) })
+	b.Run("pane/mix", func(b *testing.B) { p.runPaneCloses(b, all, 0) })
+	b.Run("pane/full-scans", func(b *testing.B) { p.runPaneCloses(b, all, -1) })
 	b.Run("correction", func(b *testing.B) {
 		panels := p.listSummaries(b, querymix.Service, querymix.Fleet)
 		p.runRepeatedly(b, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(0, 241)}))

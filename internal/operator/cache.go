@@ -39,7 +39,8 @@ type familyState struct {
 	// userCount and lastUsed are guarded by bindingCache.mutex.
 	userCount int
 	lastUsed  time.Time
-	bytes     int64 // as of the last sweep
+	// bytes and lookaheadBytes are as of the last sweep.
+	bytes, lookaheadBytes int64
 
 	mutex       sync.Mutex
 	layouts     map[topology.PartitionID]*layout
@@ -78,7 +79,7 @@ func (s *familyState) assignSlots(p *program, now time.Time) {
 
 // sweep removes what has expired and sets bytes. No call may be using s.
 func (s *familyState) sweep(now time.Time) {
-	s.bytes = 0
+	s.bytes, s.lookaheadBytes = 0, 0
 	var freed []int
 	for id, slot := range s.slots {
 		if now.After(slot.idleDeadline) || slot.dictionary != nil && now.After(slot.ageDeadline) {
@@ -96,6 +97,9 @@ func (s *familyState) sweep(now time.Time) {
 		}
 		for _, shard := range l.sharder.shards {
 			shard.removeBindings(freed)
+			for _, cached := range shard.lookaheads {
+				s.lookaheadBytes += cached.measureBytes()
+			}
 		}
 		s.bytes += l.measureBytes()
 	}
@@ -114,8 +118,8 @@ func (s *shard) removeBindings(indexes []int) {
 // limit it admits no new family, which is then bound anew on every call.
 type bindingCache struct {
 	limit int64
-	// bytes is measured by each sweep, and increased by bindings in between.
-	bytes atomic.Int64
+	// The sizes are measured by each sweep, and increased by additions in between.
+	bytes, lookaheadBytes atomic.Int64
 
 	mutex    sync.Mutex
 	states   map[stateKey]*familyState
@@ -176,6 +180,11 @@ func (c *bindingCache) sweep(now time.Time) {
 		total = c.evictStates(total)
 	}
 	c.bytes.Store(total)
+	total = 0
+	for _, state := range c.states {
+		total += state.lookaheadBytes
+	}
+	c.lookaheadBytes.Store(total)
 	c.stopTimer()
 	c.scheduleSweep()
 }
@@ -205,4 +214,5 @@ func (c *bindingCache) close() {
 	c.stopTimer()
 	clear(c.states)
 	c.bytes.Store(0)
+	c.lookaheadBytes.Store(0)
 }

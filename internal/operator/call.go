@@ -28,7 +28,8 @@ type call struct {
 	families      []*family
 	familiesByKey map[familyKey]*family
 	// changes is parallel to partitions, if any request has correction steps.
-	changes []lateChanges
+	changes     []lateChanges
+	lateChanges lateChangeCache
 }
 
 type familyMode uint8

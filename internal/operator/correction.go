@@ -41,16 +41,16 @@ func (c *call) readLateChanges(requests []Request) error {
 	c.changes = make([]lateChanges, len(c.partitions))
 	errs := make([]error, len(c.partitions))
 	err := c.task.Run(c.ctx, len(c.partitions), func(index int) {
-		c.changes[index], errs[index] = indexLateChanges(&c.partitions[index])
+		c.changes[index], errs[index] = c.indexLateChanges(&c.partitions[index])
 	})
 	return errors.Join(append(errs, err)...)
 }
 
-func indexLateChanges(partition *Partition) (lateChanges, error) {
+func (c *call) indexLateChanges(partition *Partition) (lateChanges, error) {
 	if partition.Previous == nil {
 		return nil, nil
 	}
-	changes, err := partition.Reader.LateChanges(partition.Previous.Epoch())
+	changes, err := c.lateChanges.listChanges(partition.Reader, partition.Previous.Epoch())
 	if err != nil || len(changes) == 0 {
 		return nil, err
 	}

@@ -75,6 +75,9 @@ type Config struct {
 	Workers int
 	// CacheBytes bounds the bindings kept between calls. The default is 2 GiB.
 	CacheBytes int64
+	// LookaheadBytes bounds the window starts kept between pane closes, without
+	// which every pane close decodes its long windows again. The default is 2 GiB.
+	LookaheadBytes int64
 	// MemoryLimit bounds the tables of all running calls. The default is 4 GiB.
 	MemoryLimit int64
 	Registerer  prometheus.Registerer
@@ -146,6 +149,7 @@ func New(config Config) *Evaluator {
 	config.LookbackDelta = cmp.Or(config.LookbackDelta, topology.LookbackDelta)
 	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
 	config.CacheBytes = cmp.Or(config.CacheBytes, 2<<30)
+	config.LookaheadBytes = cmp.Or(config.LookaheadBytes, 2<<30)
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, 4<<30)
 	e := &Evaluator{
 		config:      config,
@@ -172,6 +176,7 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	addGauge("panedb_operator_cache_bytes", "Memory of the bindings kept between pane closes.", e.cache.bytes.Load)
+	addGauge("panedb_operator_lookahead_bytes", "Memory of the window starts kept between pane closes.", e.cache.lookaheadBytes.Load)
 	addGauge("panedb_operator_table_bytes", "Memory of the tables of running evaluations.", e.tableBytes.Load)
 	addGauge("panedb_operator_waiting_workers", "Goroutines that wait for a slot of the evaluation pool.",
 		func() int64 { return int64(e.pool.CountWaiters()) })

@@ -15,3 +15,6 @@ func (e *Evaluator) GetCacheBytes() int64 { return e.cache.bytes.Load() }
 
 // GetTableBytes returns the memory that running calls hold.
 func (e *Evaluator) GetTableBytes() int64 { return e.tableBytes.Load() }
+
+// GetLookaheadBytes returns the size of the lookaheads.
+func (e *Evaluator) GetLookaheadBytes() int64 { return e.cache.lookaheadBytes.Load() }

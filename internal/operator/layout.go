@@ -32,9 +32,10 @@ type shard struct {
 	// lacksPartitionLabel marks the shard of the series without the partition label.
 	lacksPartitionLabel bool
 
-	mutex    sync.Mutex
-	bindings []*binding // by shapeSlot.index
-	bytes    atomic.Int64
+	mutex      sync.Mutex
+	bindings   []*binding   // by shapeSlot.index
+	bytes      atomic.Int64 // of the bindings
+	lookaheads []*cachedLookahead
 }
 
 // sharder assigns series to shards.

@@ -43,6 +43,8 @@ type scanner struct {
 	nextRow int
 	current *sourceScan
 	indexes []int32
+
+	lookahead lookaheadScanner
 }
 
 // resize returns a slice of the given length. It keeps the buffers that old elements hold.
@@ -64,12 +66,22 @@ func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Step
 				s.active, samples = append(s.active, &s.columns[index]), samples.unite(timeRange{minTime, maxTime})
 			}
 		}
-		if len(s.active) > 0 {
-			s.nextRow = 0
-			s.current.err = reader.Scan(s.current.ids, samples.minTime, samples.maxTime, s.visitSeries)
-			s.skipRows(len(s.current.ids))
+		if len(s.active) == 0 {
+			continue
+		}
+		var isDone bool
+		if isDone, s.current.err = s.scanWithLookahead(reader, steps, samples); !isDone {
+			s.current.err = s.scanRows(reader, samples, s.visitSeries)
 		}
 	}
+}
+
+// scanRows scans the current source. visit must call visitSeries.
+func (s *scanner) scanRows(reader *store.Reader, samples timeRange, visit func(row int, samples *store.Samples)) error {
+	s.nextRow = 0
+	err := reader.Scan(s.current.ids, samples.minTime, samples.maxTime, visit)
+	s.skipRows(len(s.current.ids))
+	return err
 }
 
 // collectRows sets ids to the series of any of the selectors.

@@ -44,14 +44,21 @@ func (k *Kernel) computeFactors(timestamps []int64, firstStep int) {
 		if gapCount < 1 {
 			continue
 		}
-		first, last, end := timestamps[from], timestamps[from+gapCount], k.steps.Time(step)-k.spec.Offset
-		sampled := float64(last-first) / 1000
-		meanGap := sampled / float64(gapCount)
-		toStart := limitExtension(float64(first-(end-k.spec.Width))/1000, meanGap)
-		toEnd := limitExtension(float64(end-last)/1000, meanGap)
-		e.sampled[step], e.toStart[step], e.toEnd[step] = sampled, toStart, toEnd
-		e.factor[step] = (sampled + toStart + toEnd) / sampled / e.divisor
+		end := k.steps.Time(step) - k.spec.Offset
+		x := newExtension(end-k.spec.Width, timestamps[from], timestamps[from+gapCount], end, gapCount, e.divisor)
+		e.sampled[step], e.toStart[step], e.toEnd[step], e.factor[step] = x.sampled, x.toStart, x.toEnd, x.factor
 	}
+}
+
+// extension is one step of an extrapolation.
+type extension struct{ sampled, toStart, toEnd, factor float64 }
+
+// newExtension takes the start of a window, its first and last timestamp, and its end.
+func newExtension(start, first, last, end int64, gapCount int32, divisor float64) extension {
+	sampled := float64(last-first) / 1000
+	meanGap := sampled / float64(gapCount)
+	toStart, toEnd := limitExtension(float64(first-start)/1000, meanGap), limitExtension(float64(end-last)/1000, meanGap)
+	return extension{sampled, toStart, toEnd, (sampled + toStart + toEnd) / sampled / divisor}
 }
 
 // gapTolerance is the multiple of the mean gap from which a series is assumed
@@ -83,15 +90,18 @@ func isNearZero(first, increase, sampled, toStart float64) bool {
 }
 
 // extrapolateCounter returns the result for a counter that starts at first and
-// grows by increase within the window of step.
-func (e *extrapolation) extrapolateCounter(step int, first, increase float64) float64 {
-	sampled, toStart := e.sampled[step], e.toStart[step]
+// grows by increase within the window.
+func (x extension) extrapolateCounter(first, increase, divisor float64) float64 {
 	if increase > 0 && first >= 0 {
-		if toZero := float64(sampled * (first / increase)); toZero < toStart {
-			return increase * ((sampled + toZero + e.toEnd[step]) / sampled / e.divisor)
+		if toZero := float64(x.sampled * (first / increase)); toZero < x.toStart {
+			return increase * ((x.sampled + toZero + x.toEnd) / x.sampled / divisor)
 		}
 	}
-	return increase * e.factor[step]
+	return increase * x.factor
+}
+
+func (e *extrapolation) extrapolateCounter(step int, first, increase float64) float64 {
+	return extension{e.sampled[step], e.toStart[step], e.toEnd[step], e.factor[step]}.extrapolateCounter(first, increase, e.divisor)
 }
 
 // extrapolateSteps evaluates the steps from firstStep on, a multiple of laneCount,
@@ -156,10 +166,9 @@ func (k *Kernel) evaluateWithResets(values []float64, resets []int32, step int) 
 	return k.extrapolation.extrapolateCounter(step, values[from], increase)
 }
 
-// EvaluateStep is Evaluate for a Kernel with one step. For a counter it takes a
-// third of the time.
+// EvaluateStep is Evaluate for a Kernel with one step. It has a shorter path for counters.
 func (k *Kernel) EvaluateStep(series *Series) float64 {
-	if k.spec.Function != Rate && k.spec.Function != Increase {
+	if !k.spec.Function.IsCounterRate() {
 		k.Evaluate(series, k.point[:])
 		return k.point[0]
 	}

@@ -66,6 +66,9 @@ func LookUpFunction(name string) (function Function, found bool) {
 // KeepsName reports whether results keep their metric name.
 func (f Function) KeepsName() bool { return f == Instant || f == First || f == Last }
 
+// IsCounterRate reports whether f is Rate or Increase.
+func (f Function) IsCounterRate() bool { return f == Rate || f == Increase }
+
 func (f Function) isExtrapolated() bool { return f >= Rate && f <= Delta }
 
 // Spec is a function and its window. At time t the window is
@@ -113,6 +116,9 @@ func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
 		k.extrapolation.reset(spec, steps.Count)
 	}
 }
+
+// GetSpec returns the Spec of the last Reset.
+func (k *Kernel) GetSpec() Spec { return k.spec }
 
 // resize returns a slice of the given length with undefined content.
 func resize[T any](buffer []T, length int) []T {

@@ -1,0 +1,78 @@
+package operator_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator"
+	"panedb/internal/query/querytest"
+	"panedb/internal/topology"
+)
+
+func listLongWindowSummaries() (summaries []compiler.Summary) {
+	for _, name := range []string{"requests_total", "latency_bucket", "load"} {
+		for _, format := range []string{
+			"rate(%s[45s])", "rate(%s[121s])", "increase(%s[3m])", "rate(%s[9m])", "increase(%s[9m])", `rate(%s{service="api"}[21m])`,
+			"irate(%s[1m])", "rate(%s[10m] offset 37s)", "sum by (instance) (rate(%s[9m]))", "sum by (instance) (rate(%s[22m]))", "max by (instance) (%s)",
+		} {
+			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf(format, name), Merge: cell.Rows})
+		}
+	}
+	return summaries
+}
+
+// Pane closes that continue from recorded window starts equal full scans, through
+// late samples, resets, stale markers, gaps, older epochs and a retention cutoff.
+func TestLookaheadEqualsFullScans(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, random *rand.Rand) {
+		f := newFixture(t, 1, operator.Config{})
+		writes, summaries := querytest.GenerateHistory(random, 5, 30*minute), listLongWindowSummaries()
+		var epochs []topology.Epoch
+		for now := start + pane; now < start+42*minute; now += pick(random, pane, pane, pane, pane/3, 3*pane) {
+			if now > start+36*minute {
+				f.Stores[0].SetRetentionCutoff(start + 29*minute)
+			}
+			writes = f.Replay(writes, now)
+			epochs = append(epochs, f.Epoch())
+			epoch := epochs[max(len(epochs)-pick(random, 1, 1, 1, 1, 2, 9), 0)]
+			subset := summaries
+			if random.IntN(6) == 0 {
+				subset = slices.DeleteFunc(slices.Clone(summaries), func(compiler.Summary) bool { return random.IntN(3) == 0 })
+			}
+			steps := matrix.Steps{Start: epoch.Watermark + pick(random, 0, 0, 0, 0, 0, -pane, pane, -7), Interval: pane, Count: 1}
+			expected := f.evaluateAt(newRequests(subset, operator.Request{Steps: steps}), epoch)
+			for i, result := range f.evaluateAt(newRequests(subset, operator.Request{Steps: steps, Recurring: true}), epoch) {
+				require.NoError(t, result.Err)
+				requireEqualResults(t, subset[i], expected[i], result)
+			}
+			if now < start+36*minute && now > start+5*minute {
+				require.Positive(t, f.evaluator.GetLookaheadBytes())
+			}
+		}
+		f.evaluator.SweepCache(1 << 50)
+		require.Zero(t, f.evaluator.GetLookaheadBytes())
+	})
+}
+
+func TestLookaheadReportsHistogramsWhileTheyAreInTheWindow(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	const histogramIndex, windowPanes = 11, 40
+	for index := range int64(70) {
+		if series, timestamp := newLabels("m", "instance", "a"), start+index*pane; index == histogramIndex {
+			f.AppendHistogram(series, timestamp, tsdbutil.GenerateTestFloatHistogram(1))
+		} else {
+			f.Append(series, timestamp, float64(index))
+		}
+		f.Publish(start + index*pane)
+		result := f.evaluate(operator.Request{Summary: compiler.Summary{Local: "rate(m[10m])", Merge: cell.Max}, Steps: f.listLastPanes(1), Recurring: true})
+		require.Equal(t, index >= histogramIndex && index < histogramIndex+windowPanes, result.Err != nil, "pane %d: %v", index, result.Err)
+	}
+}
