@@ -14,6 +14,8 @@ func (n *Node) startReadPath() error {
 	evaluator := operator.New(operator.Config{
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		MemoryLimit:    n.config.RebuildMemory,
+		CacheBytes:     n.config.MemoryLimit / 16,
+		LookaheadBytes: n.config.MemoryLimit / 12,
 		Registerer:     n.registry,
 	})
 	n.summaries = summary.New(summary.Config{

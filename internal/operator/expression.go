@@ -90,7 +90,7 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 	if err != nil {
 		return nil, err
 	}
-	c := expressionCompiler{&expression{summary: summary, spec: cell.Spec{Merge: cell.Merge(summary.Merge), K: summary.K}}, config}
+	c := expressionCompiler{&expression{summary: summary, spec: cell.Spec{Merge: summary.Merge, K: summary.K}}, config}
 	if c.spec.Merge == cell.Sketch {
 		c.root, err = c.compileRange(tree, window.Spec{Function: window.Count}, false)
 	} else {

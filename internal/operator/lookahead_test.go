@@ -76,3 +76,20 @@ func TestLookaheadReportsHistogramsWhileTheyAreInTheWindow(t *testing.T) {
 		require.Equal(t, index >= histogramIndex && index < histogramIndex+windowPanes, result.Err != nil, "pane %d: %v", index, result.Err)
 	}
 }
+
+func TestLookaheadHidesLateSamplesFromAnOlderEpoch(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	series := newLabels("m", "instance", "a")
+	f.Append(series, start-minute, 100)
+	f.Append(series, start, 160)
+	f.Publish(start)
+	older := f.Epoch()
+	f.Append(series, start-2*minute, 99)
+	f.Publish(start)
+	request := operator.Request{Summary: compiler.Summary{Local: "increase(m[10m])", Merge: cell.Max}, Steps: f.listLastPanes(1), Recurring: true}
+	require.Equal(t, []float64{76.25}, f.evaluateValues(request))
+	require.Positive(t, f.evaluator.GetLookaheadBytes())
+	result, err := finalizeResult(f.evaluateAt([]operator.Request{request}, older)[0])
+	require.NoError(t, err)
+	require.Equal(t, []float64{90}, result.Matrix.Values)
+}

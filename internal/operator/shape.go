@@ -118,10 +118,10 @@ func newBinaryShape(operation vector.Operation, matching *parser.VectorMatching,
 	result := &shape{kind: binaryShape, inputs: []*shape{left, right}, operation: operation, matching: matching}
 	result.id = newIdentity("%s %d %t %q %q %x %x", vector.ClassifyOperation(operation),
 		matching.Card, matching.On, matching.MatchingLabels, matching.Include, left.id, right.id)
-	switch {
-	case operation.Op == parser.LAND || operation.Op == parser.LUNLESS:
+	switch operation.Op {
+	case parser.LAND, parser.LUNLESS:
 		result.name, result.hasMixedNames = left.name, left.hasMixedNames
-	case operation.Op == parser.LOR:
+	case parser.LOR:
 		result.name, result.hasMixedNames = left.name, left.hasMixedNames || right.hasMixedNames || left.name != right.name
 	default:
 		// Mixed names only cost a check for duplicates, so this may overestimate.
