@@ -22,6 +22,7 @@ type commandLine struct {
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
 	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`
 	Loadgen loadgenCommand `cmd:"" help:"Run a synthetic fleet and its queries against any Prometheus-compatible server."`
+	Bench   benchCommand   `cmd:"" help:"Benchmark this binary beside given Prometheus and VictoriaMetrics binaries."`
 
 	Version kong.VersionFlag `help:"Print the version."`
 }

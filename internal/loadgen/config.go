@@ -53,6 +53,7 @@ type Config struct {
 	BearerToken string        `env:"PANEDB_BEARER_TOKEN" help:"Bearer token sent with every request."`
 	Replicas    int           `help:"Copies that the servers keep of each series, for the memory figure. Default: the number of targets, at most 3."`
 	History     time.Duration `default:"70m" help:"Length of the history to load first."`
+	WritesOnly  time.Duration `help:"Time of live writes with no queries, between the history and the warm-up."`
 	Warmup      time.Duration `default:"1m" help:"Time under full load before measuring."`
 	Duration    time.Duration `default:"10m" help:"Measured time of a steady run; 0 runs until interrupted."`
 	Progress    time.Duration `default:"10s" help:"Interval between progress lines."`
@@ -92,6 +93,9 @@ type Config struct {
 	Logger *slog.Logger `kong:"-"`
 	// OnProgress, if not nil, receives the measurements of each progress interval.
 	OnProgress func(report.Span) `kong:"-"`
+	// OnPhase, if not nil, is called as each phase begins, with one of the Phase constants or the
+	// name of a scenario's phase.
+	OnPhase func(name string) `kong:"-"`
 }
 
 // DefaultConfig returns the defaults of the command line. The caller sets Targets.
@@ -149,7 +153,7 @@ func (c *Config) validate() error {
 		parsed, err := url.Parse(target)
 		require(err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != "", "--target %q is not an http or https URL", target)
 	}
-	require(min(c.History, c.Warmup, c.Duration, c.Visibility) >= 0, "--history, --warmup, --duration and --visibility must not be negative")
+	require(min(c.History, c.WritesOnly, c.Warmup, c.Duration, c.Visibility) >= 0, "--history, --writes-only, --warmup, --duration and --visibility must not be negative")
 	require(min(c.Progress, c.Refresh, c.QueryTimeout, c.WriteTimeout, c.PhaseDuration) >= time.Millisecond,
 		"--progress, --refresh, --query-timeout, --write-timeout and --phase-duration must be at least 1ms")
 	require(min(c.Reordered, c.Resent, c.Late) >= 0 && c.Reordered+c.Resent+c.Late <= 1, "--reordered, --resent and --late must be fractions with a sum of at most 1")

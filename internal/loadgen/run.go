@@ -31,6 +31,15 @@ const (
 	watermarkTimeout     = 5 * time.Minute
 )
 
+// The phases of a steady run, in order. Queries in flight complete during PhaseDrain.
+const (
+	PhaseLoad       = "load"
+	PhaseWritesOnly = "writes-only"
+	PhaseWarmup     = "warm-up"
+	PhaseMeasured   = "measured"
+	PhaseDrain      = "drain"
+)
+
 // environment is the state that the goroutines of a run share.
 type environment struct {
 	config   *Config
@@ -96,13 +105,15 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 func (r *run) executePhases(ctx context.Context, phases []phase) {
 	sleepUntil(ctx, time.UnixMilli(int64(r.config.StartTime)))
 	r.lastReading = r.takeReading(ctx, reading{})
-	r.executePhase(ctx, time.Time{}, phase{name: "load", action: r.loadHistory})
+	r.executePhase(ctx, time.Time{}, phase{name: PhaseLoad, action: r.loadHistory})
 	end := time.Now()
 	if r.config.Shard.Count > 1 {
 		end = time.UnixMilli(r.schedule.getShardLiveTime())
 	}
 	r.sender.liveFrom.Store(end.UnixMilli())
+	end = end.Add(r.config.WritesOnly)
 	r.schedule.scenarioStart.Store(end.Add(r.config.Warmup + r.config.PhaseDuration).UnixMilli())
+	r.executePhase(ctx, end, phase{name: PhaseWritesOnly})
 
 	scheduling, stopScheduling := context.WithCancel(ctx)
 	defer stopScheduling()
@@ -114,7 +125,7 @@ func (r *run) executePhases(ctx context.Context, phases []phase) {
 		r.goroutines.Go(func() { loop(ctx) })
 	}
 	end = end.Add(r.config.Warmup)
-	r.executePhase(ctx, end, phase{name: "warm-up"})
+	r.executePhase(ctx, end, phase{name: PhaseWarmup})
 	measuredStart := r.lastReading
 	r.measuredStart = &measuredStart
 	for _, p := range phases {
@@ -122,7 +133,7 @@ func (r *run) executePhases(ctx context.Context, phases []phase) {
 		r.executePhase(ctx, end, p)
 	}
 	stopScheduling()
-	r.recorder.beginSpan("drain") // Queries in flight still count in the span that scheduled them.
+	r.beginPhase(PhaseDrain) // Queries in flight still count in the span that scheduled them.
 	queries.Wait()
 }
 
@@ -170,10 +181,17 @@ func (r *run) observeLedger(ctx context.Context) {
 	}
 }
 
+func (r *run) beginPhase(name string) *openSpan {
+	if r.config.OnPhase != nil {
+		r.config.OnPhase(name)
+	}
+	return r.recorder.beginSpan(name)
+}
+
 // executePhase reports progress until end has passed and the phase's action has returned.
 func (r *run) executePhase(ctx context.Context, end time.Time, p phase) {
-	span, first := r.recorder.beginSpan(p.name), r.lastReading
-	if ctx.Err() != nil {
+	span, first := r.beginPhase(p.name), r.lastReading
+	if ctx.Err() != nil || p.name == PhaseWritesOnly && r.config.WritesOnly == 0 {
 		return
 	}
 	done := make(chan map[string]float64)
@@ -228,9 +246,9 @@ func (r *run) buildReport() *report.Report {
 		workload.Alerts = len(r.mix.Alerts)
 	}
 	result, spans := report.New(workload, c.Shard.Index), r.recorder.spans
-	result.Load, result.Warmup = spans[0].Span, spans[1].Span
+	result.Load, result.WritesOnly, result.Warmup = spans[0].Span, spans[1].Span, spans[2].Span
 	result.Measured.Usage, result.Measured.End = r.measuredUsage, r.lastReading.time
-	for _, span := range spans[2 : len(spans)-1] {
+	for _, span := range spans[3 : len(spans)-1] {
 		result.Measured.Merge(span.Measurements)
 		if c.Scenario != "steady" {
 			result.Phases = append(result.Phases, span.Span)

@@ -26,9 +26,9 @@ func (r *run) listPhases() ([]phase, error) {
 	switch r.config.Scenario {
 	case "steady":
 		if r.config.Duration == 0 {
-			return []phase{{name: "measured", duration: unlimitedDuration}}, nil
+			return []phase{{name: PhaseMeasured, duration: unlimitedDuration}}, nil
 		}
-		return []phase{{name: "measured", duration: r.config.Duration}}, nil
+		return []phase{{name: PhaseMeasured, duration: r.config.Duration}}, nil
 	case "stall":
 		for _, fraction := range stallFractions {
 			name := "stall of one producer"

@@ -71,6 +71,10 @@ func NewSet(config Config) *Set {
 		func(stats store.Stats) int64 { return int64(stats.IndexedSeries) })
 	addGauge("panedb_head_bytes", "Memory of the samples that are not yet in a block.",
 		func(stats store.Stats) int64 { return stats.HeadBytes })
+	addGauge("panedb_block_bytes", "Size of the block files on this node.",
+		func(stats store.Stats) int64 { return stats.BlockBytes })
+	addGauge("panedb_block_samples", "Samples in the block files on this node.",
+		func(stats store.Stats) int64 { return stats.BlockSamples })
 	addGauge("panedb_store_disk_bytes", "Size of the block and index files on this node.",
 		func(stats store.Stats) int64 { return stats.BlockBytes + stats.IndexBytes })
 	return s

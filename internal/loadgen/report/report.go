@@ -163,6 +163,7 @@ type Report struct {
 	// ShardIndexes lists the shards whose measurements the report holds.
 	ShardIndexes []int `json:"shard_indexes"`
 	Load         Span  `json:"load"`
+	WritesOnly   Span  `json:"writes_only"`
 	Warmup       Span  `json:"warmup"`
 	Measured     Span  `json:"measured"`
 	// Phases splits Measured by scenario phase. It is empty for a steady run.
@@ -180,7 +181,7 @@ func New(workload Workload, shardIndexes ...int) *Report {
 	newSpan := func(name string) Span { return Span{Name: name, Measurements: NewMeasurements()} }
 	return &Report{
 		Version: FormatVersion, Workload: workload, ShardIndexes: shardIndexes,
-		Load: newSpan("load"), Warmup: newSpan("warm-up"), Measured: newSpan("measured"),
+		Load: newSpan("load"), WritesOnly: newSpan("writes-only"), Warmup: newSpan("warm-up"), Measured: newSpan("measured"),
 		Checks: map[string]int64{}, Scenario: map[string]float64{},
 	}
 }
@@ -209,7 +210,7 @@ func Merge(reports []*Report) (*Report, error) {
 func (r *Report) add(other *Report) {
 	r.ShardIndexes = append(r.ShardIndexes, other.ShardIndexes...)
 	r.Errors = append(r.Errors, other.Errors...)
-	for span, addend := range map[*Span]Span{&r.Load: other.Load, &r.Warmup: other.Warmup, &r.Measured: other.Measured} {
+	for span, addend := range map[*Span]Span{&r.Load: other.Load, &r.WritesOnly: other.WritesOnly, &r.Warmup: other.Warmup, &r.Measured: other.Measured} {
 		span.End = cmp.Or(span.End, addend.End)
 		span.merge(addend)
 	}
