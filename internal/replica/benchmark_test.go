@@ -26,10 +26,13 @@ func (emptyMachine) Checkpoint() func() (Snapshot, error) {
 	return func() (Snapshot, error) { return Snapshot{}, nil }
 }
 
-func newBenchmarkCluster(b *testing.B, flushInterval time.Duration) *testCluster {
+func newBenchmarkCluster(b *testing.B, configure func(*Config)) *testCluster {
 	c := newTestCluster(b, 3, func(config *Config) {
-		config.TickInterval, config.FlushInterval, config.MaxLogBytes = 0, flushInterval, 1<<30
+		config.TickInterval, config.FlushInterval, config.MaxLogBytes = 0, 0, 1<<30
 		config.Factory = func(GroupID, string, []byte) (StateMachine, error) { return emptyMachine{}, nil }
+		if configure != nil {
+			configure(config)
+		}
 	})
 	for group := range GroupID(benchmarkGroupCount) {
 		first := topology.NodeID(group%3 + 1)
@@ -73,7 +76,7 @@ func (l *latencies) report(b *testing.B, name string) {
 }
 
 func BenchmarkIdle(b *testing.B) {
-	newBenchmarkCluster(b, 0)
+	newBenchmarkCluster(b, nil)
 	defer measureCores(b)()
 	for b.Loop() {
 		time.Sleep(100 * time.Millisecond)
@@ -85,7 +88,7 @@ func BenchmarkIdle(b *testing.B) {
 func BenchmarkSteady(b *testing.B) {
 	for _, flushInterval := range []time.Duration{1, 10 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond} {
 		b.Run(fmt.Sprint("flush=", flushInterval), func(b *testing.B) {
-			c, command := newBenchmarkCluster(b, flushInterval), make([]byte, 5000)
+			c, command := newBenchmarkCluster(b, func(config *Config) { config.FlushInterval = flushInterval }), make([]byte, 5000)
 			var acknowledgements, reads latencies
 			var pending sync.WaitGroup
 			reportCores, scheduled := measureCores(b), time.Now()
@@ -116,7 +119,7 @@ func BenchmarkSteady(b *testing.B) {
 
 // BenchmarkBulk is closed-loop, with 512 commands of 50,000 bytes outstanding.
 func BenchmarkBulk(b *testing.B) {
-	c, command, slots := newBenchmarkCluster(b, 0), make([]byte, 50_000), make(chan struct{}, 512)
+	c, command, slots := newBenchmarkCluster(b, nil), make([]byte, 50_000), make(chan struct{}, 512)
 	defer measureCores(b)()
 	b.SetBytes(int64(len(command)))
 	for i := 0; b.Loop(); i++ {
@@ -127,7 +130,7 @@ func BenchmarkBulk(b *testing.B) {
 }
 
 func BenchmarkReadIndex(b *testing.B) {
-	c := newBenchmarkCluster(b, 0)
+	c := newBenchmarkCluster(b, nil)
 	leader := c.findLeader(MetadataGroup)
 	for name, id := range map[string]topology.NodeID{"leader": leader, "follower": leader%3 + 1} {
 		b.Run(name, func(b *testing.B) {
@@ -146,7 +149,7 @@ func BenchmarkReadIndex(b *testing.B) {
 // BenchmarkFailover reports how long the slowest group takes no write after a
 // node stops without a handover, and after it restarts.
 func BenchmarkFailover(b *testing.B) {
-	c := newBenchmarkCluster(b, 0)
+	c := newBenchmarkCluster(b, nil)
 	writeAll := func() {
 		var writers sync.WaitGroup
 		for group := range GroupID(benchmarkGroupCount) {

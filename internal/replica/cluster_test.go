@@ -158,7 +158,6 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		n := c.getNode(id)
 		if n.transport == nil {
 			n.transport = rpctest.NewTransport(c.t)
-			c.addresses.Store(id, n.transport.Address())
 		}
 		config := Config{
 			Node: id, Directory: n.directory, Transport: n.transport, Factory: n.openMachine,
@@ -179,6 +178,7 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		if c.configure != nil {
 			c.configure(&config)
 		}
+		c.addresses.Store(id, config.Transport.Address())
 		n.machines.Clear()
 		host, err := Open(config)
 		require.NoError(c.t, err)

@@ -71,7 +71,7 @@ func (g *group) executeEffects() {
 	h, effects := g.host, &g.host.effects
 	g.protocol.TakeEffects(effects)
 	for i := range effects.Messages {
-		h.network.send(g, &effects.Messages[i])
+		h.network.send(g.id, &effects.Messages[i])
 	}
 	for _, record := range effects.Records {
 		h.writer.enqueue(g.id, record)

@@ -228,6 +228,7 @@ func (h *Host) runTicker() {
 		}
 		h.update(func() {
 			h.tickCount++
+			h.network.tick()
 			for _, g := range *h.groups.Load() {
 				g.tick()
 			}

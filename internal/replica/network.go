@@ -1,53 +1,33 @@
 package replica
 
 import (
-	"sync/atomic"
-
 	"panedb/internal/replica/consensus"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
-// All messages that one update produces for a peer travel in two frames at most:
-// one with the appends, and one with everything else. The two have separate
-// connections, so heartbeats and ReadIndex never queue behind entries.
+// The messages that one update produces for a peer travel in two frames: one
+// with the appends of partitions, and one with everything else. The two have
+// separate connections, so heartbeats, ReadIndex and metadata never queue behind
+// samples.
 //
-//	frame  | version byte | cluster ID | sender's node | sender's address | (group | message)... |
+//	frame  | version byte | cluster ID | sender's node | sender's address |
+//	       | (group | message)... | sent offset u64 | acknowledged offset u64 |
+//
+// The sent offset is 0 in a control frame. See peer for the offsets.
 const (
-	frameVersion  = 1
-	appendMethod  = "raftlog.frame"
-	controlMethod = "raft.frame"
-
-	targetMessageFrameBytes = 2 << 20
-	maxQueuedLoads          = 4096
+	frameVersion      = 2
+	frameTrailerBytes = 16
+	appendMethod      = "raftlog.frame"
+	controlMethod     = "raft.frame"
 )
-
-// peer is the destination of messages.
-type peer struct {
-	node topology.NodeID
-	// address is the one from which the peer last wrote, or "".
-	address           string
-	appends, controls wire.Encoder
-	isDirty           bool
-	// While loadCount appends wait for the loader, later ones follow them there,
-	// to keep their order.
-	loadCount atomic.Int32
-}
-
-type queuedLoad struct {
-	group   GroupID
-	peer    *peer
-	address string
-	message consensus.Message
-}
 
 // network batches outgoing messages. Host.mutex guards it.
 type network struct {
-	config     *Config
+	host       *Host
 	header     []byte
 	peers      map[topology.NodeID]*peer
 	dirtyPeers []*peer
-	loads      chan queuedLoad
 }
 
 func (h *Host) startNetwork() {
@@ -56,8 +36,7 @@ func (h *Host) startNetwork() {
 	header.Text(h.config.ClusterID)
 	header.Uvarint(uint64(h.config.Node))
 	header.Text(h.config.Transport.Address())
-	h.network = network{config: &h.config, header: header.Bytes, peers: map[topology.NodeID]*peer{}, loads: make(chan queuedLoad, maxQueuedLoads)}
-	h.goroutines.Go(h.runLoader)
+	h.network = network{host: h, header: header.Bytes, peers: map[topology.NodeID]*peer{}}
 }
 
 func (h *Host) registerHandlers() {
@@ -69,7 +48,7 @@ func (h *Host) registerHandlers() {
 
 func (n *network) getPeer(node topology.NodeID) *peer {
 	if n.peers[node] == nil {
-		n.peers[node] = &peer{node: node}
+		n.peers[node] = &peer{node: node, backlog: map[GroupID][]consensus.Message{}}
 	}
 	return n.peers[node]
 }
@@ -78,75 +57,103 @@ func (n *network) getAddress(p *peer) string {
 	if p.address != "" {
 		return p.address
 	}
-	return n.config.ResolveAddress(p.node)
+	return n.host.config.ResolveAddress(p.node)
 }
 
-func (n *network) appendMessage(frame *wire.Encoder, id GroupID, message *consensus.Message) {
-	if len(frame.Bytes) == 0 {
-		frame.Bytes = append(frame.Bytes, n.header...)
-	}
-	frame.Uvarint(uint64(id))
-	message.Encode(frame)
-}
-
-func (n *network) send(g *group, message *consensus.Message) {
-	p := n.getPeer(message.To.Node())
+func (n *network) markDirty(p *peer) {
 	if !p.isDirty {
 		p.isDirty = true
 		n.dirtyPeers = append(n.dirtyPeers, p)
 	}
-	switch {
-	case !message.IsAppend():
-		n.appendMessage(&p.controls, g.id, message)
-	case message.NeedsLoad() || p.loadCount.Load() > 0:
-		n.sendFrame(p, appendMethod, &p.appends)
-		if len(n.loads) < cap(n.loads) { // otherwise Raft resends it
-			p.loadCount.Add(1)
-			n.loads <- queuedLoad{g.id, p, n.getAddress(p), *message}
-		}
-	default:
-		if n.appendMessage(&p.appends, g.id, message); len(p.appends.Bytes) >= targetMessageFrameBytes {
-			n.sendFrame(p, appendMethod, &p.appends)
-		}
+}
+
+// openFrame makes sure that a frame is sent, even if it gets no message.
+func (n *network) openFrame(frame *wire.Encoder) {
+	if len(frame.Bytes) == 0 {
+		frame.Bytes = append(frame.Bytes, n.header...)
 	}
 }
 
-func (n *network) sendFrame(p *peer, method string, frame *wire.Encoder) {
+func (n *network) appendMessage(frame *wire.Encoder, id GroupID, message *consensus.Message) {
+	n.openFrame(frame)
+	frame.Uvarint(uint64(id))
+	message.Encode(frame)
+}
+
+func (n *network) send(id GroupID, message *consensus.Message) {
+	p := n.getPeer(message.To.Node())
+	n.markDirty(p)
+	switch {
+	case !message.IsAppend() || id == MetadataGroup && !message.NeedsLoad():
+		n.appendMessage(&p.controls, id, message)
+	case message.NeedsLoad() || p.hasBacklog() || !p.isWindowOpen():
+		p.pushBacklog(id, message)
+	default:
+		p.sentOffset += message.CountPayloadBytes()
+		n.appendMessage(&p.appends, id, message)
+	}
+}
+
+// sendFrame completes, sends and resets a frame, unless it is empty.
+func (n *network) sendFrame(address, method string, frame *wire.Encoder, sentOffset, receivedOffset uint64) {
 	if len(frame.Bytes) == 0 {
 		return
 	}
-	if address := n.getAddress(p); address != "" {
-		n.config.Transport.Send(address, method, frame.Bytes)
+	frame.Uint64(sentOffset)
+	frame.Uint64(receivedOffset)
+	if address != "" {
+		n.host.config.Transport.Send(address, method, frame.Bytes)
 	}
-	if frame.Bytes = frame.Bytes[:0]; cap(frame.Bytes) > 2*targetMessageFrameBytes {
+	if frame.Bytes = frame.Bytes[:0]; cap(frame.Bytes) > 2*windowBytes {
 		frame.Bytes = nil
 	}
 }
 
 func (n *network) flush() {
 	for _, p := range n.dirtyPeers {
-		n.sendFrame(p, controlMethod, &p.controls)
-		n.sendFrame(p, appendMethod, &p.appends)
-		p.isDirty = false
+		address := n.getAddress(p)
+		if len(p.controls.Bytes) > 0 {
+			p.echoedOffset = p.receivedOffset
+		}
+		n.sendFrame(address, controlMethod, &p.controls, 0, p.receivedOffset)
+		n.sendFrame(address, appendMethod, &p.appends, p.sentOffset, p.receivedOffset)
+		if p.isDirty = false; len(p.turns) > 0 && !p.isDraining && p.isWindowOpen() {
+			p.isDraining = true
+			n.host.goroutines.Go(func() { n.drainBacklog(p) })
+		}
 	}
 	n.dirtyPeers = n.dirtyPeers[:0]
 }
 
-// runLoader sends the appends whose entries must first be read from the log.
-func (h *Host) runLoader() {
+func (n *network) tick() {
+	for _, p := range n.peers {
+		if p.tick() && !p.isDraining {
+			n.openFrame(&p.appends) // an empty frame asks for a new acknowledgement
+			n.markDirty(p)
+		}
+	}
+}
+
+// drainBacklog sends waiting appends while the window is open. It reads and
+// encodes them outside the mutex.
+func (n *network) drainBacklog(p *peer) {
 	var frame wire.Encoder
 	for {
-		select {
-		case <-h.ctx.Done():
+		var message groupMessage
+		var address string
+		var sentOffset uint64
+		found := false
+		n.host.update(func() {
+			message, found = p.popBacklog()
+			p.isDraining, address, sentOffset = found, n.getAddress(p), p.sentOffset
+		})
+		if !found {
 			return
-		case load := <-h.network.loads:
-			if h.loadEntries(load.group, load.message.Load) && load.address != "" {
-				frame.Bytes = frame.Bytes[:0]
-				h.network.appendMessage(&frame, load.group, &load.message)
-				h.config.Transport.Send(load.address, appendMethod, frame.Bytes)
-			}
-			load.peer.loadCount.Add(-1)
 		}
+		if n.openFrame(&frame); n.host.loadEntries(message.group, message.Load) {
+			n.appendMessage(&frame, message.group, &message.Message)
+		}
+		n.sendFrame(address, appendMethod, &frame, sentOffset, 0)
 	}
 }
 
@@ -156,20 +163,22 @@ type groupMessage struct {
 }
 
 type messageFrame struct {
-	clusterID []byte
-	sender    topology.NodeID
-	address   []byte
-	messages  []groupMessage
+	clusterID               []byte
+	sender                  topology.NodeID
+	address                 []byte
+	messages                []groupMessage
+	sentOffset, ackedOffset uint64
 }
 
 func decodeMessageFrame(payload []byte) (messageFrame, error) {
 	d := wire.NewDecoder(payload)
 	d.Version("Raft frame", frameVersion)
 	frame := messageFrame{clusterID: d.Blob(), sender: topology.NodeID(d.Uvarint()), address: d.Blob()}
-	for d.Err() == nil && len(d.Rest()) > 0 {
+	for d.Err() == nil && len(d.Rest()) > frameTrailerBytes {
 		frame.messages = append(frame.messages, groupMessage{GroupID(d.Uvarint()), consensus.DecodeMessage(d)})
 	}
-	return frame, d.Err()
+	frame.sentOffset, frame.ackedOffset = d.Uint64(), d.Uint64()
+	return frame, d.Finish()
 }
 
 func (h *Host) receiveFrame(payload []byte) {
@@ -182,15 +191,30 @@ func (h *Host) receiveFrame(payload []byte) {
 		return
 	}
 	h.update(func() {
-		if p := h.network.getPeer(frame.sender); p.address != string(frame.address) {
-			p.address = string(frame.address)
-		}
+		h.network.updatePeer(&frame)
 		for i := range frame.messages {
 			if message := &frame.messages[i]; h.admitMessage(message) {
 				h.getOrCreateGroup(message.group).touch().Step(&message.Message)
 			}
 		}
 	})
+}
+
+func (n *network) updatePeer(frame *messageFrame) {
+	p := n.getPeer(frame.sender)
+	if p.address != string(frame.address) {
+		p.address = string(frame.address)
+	}
+	if p.acknowledge(frame.ackedOffset); len(p.turns) > 0 {
+		n.markDirty(p)
+	}
+	if frame.sentOffset == 0 {
+		return
+	}
+	if p.receivedOffset = frame.sentOffset; p.receivedOffset-p.echoedOffset >= ackBytes || len(frame.messages) == 0 {
+		n.openFrame(&p.controls)
+		n.markDirty(p)
+	}
 }
 
 // admitMessage drops messages for a previous node at this address, and entries
@@ -202,5 +226,8 @@ func (h *Host) admitMessage(message *groupMessage) bool {
 	if !message.IsAppend() {
 		return true
 	}
-	return h.getStorageError() == nil && (!h.isLogFull.Load() || message.group == MetadataGroup)
+	// A replica under repair may be what holds the log. It must reject an append
+	// to be sent a snapshot.
+	g := h.getGroup(message.group)
+	return h.getStorageError() == nil && (!h.isLogFull.Load() || message.group == MetadataGroup || g != nil && g.failure != nil)
 }

@@ -65,6 +65,9 @@ func (g *Group) resetElectionTimer() {
 func (g *Group) tickElection() {
 	g.node.TickQuiesced() //nolint:staticcheck // See electionState.
 	election := &g.election
+	if g.role == raft.StateCandidate && len(g.records) > 0 {
+		return // a slow disk must not turn one election into many
+	}
 	election.elapsedTicks++
 	election.eagerTicks = max(0, election.eagerTicks-1)
 	isEager := election.eagerTicks > 0 && g.role != raft.StateCandidate

@@ -93,14 +93,17 @@ func (g *Group) writeRecord(record Record) {
 }
 
 // deferResponses delivers Raft's responses once all records so far are durable.
+// A pre-vote promises nothing, so it does not wait.
 func (g *Group) deferResponses(responses []*pb.Message) {
 	for _, m := range responses {
+		isLocal, isDue := ReplicaID(m.GetTo()) == g.id(), len(g.records) == 0 || m.GetType() == pb.MsgPreVoteResp
 		switch {
-		case ReplicaID(m.GetTo()) != g.id():
-			if g.maySend(m) {
-				g.sendWhenDurable(g.wrapRaftMessage(m))
-			}
-		case len(g.records) == 0:
+		case !isLocal && !g.maySend(m):
+		case !isLocal && isDue:
+			g.effects.Messages = append(g.effects.Messages, g.wrapRaftMessage(m))
+		case !isLocal:
+			g.sendWhenDurable(g.wrapRaftMessage(m))
+		case isDue:
 			g.stepRaft(m)
 		default:
 			last := &g.records[len(g.records)-1]

@@ -137,7 +137,7 @@ func (s *simulator) runClients() {
 	s.schedule(50*time.Millisecond, s.runClients)
 }
 
-// runOperator forces the recovery of replicas that wait for a lost node.
+// runOperator forces a recovery on every node if a replica waits for a lost one.
 func (s *simulator) runOperator() {
 	var lost, surviving []topology.NodeID
 	for _, n := range s.nodes {
@@ -147,15 +147,17 @@ func (s *simulator) runOperator() {
 			surviving = append(surviving, n.id)
 		}
 	}
+	isStuck := func(n *simulatedNode) bool {
+		isLost := func(id topology.NodeID) bool { return slices.Contains(lost, id) }
+		return n.process != nil && slices.ContainsFunc(n.process.group.GetStatus().WaitingFor, isLost)
+	}
+	if !slices.ContainsFunc(s.listNodes(), isStuck) {
+		return
+	}
+	s.tracef("recovery is forced without %v", lost)
+	s.counts["forced recoveries"]++
 	for _, n := range s.listNodes() {
-		s.scheduleOn(n, 0, func(p *simulatedProcess) {
-			isAwaited := func(id topology.NodeID) bool { return slices.Contains(p.group.GetStatus().WaitingFor, id) }
-			if slices.ContainsFunc(lost, isAwaited) {
-				s.tracef("node %d is forced to recover without %v", n.id, lost)
-				s.counts["forced recoveries"]++
-				p.group.ForceRecover(lost, surviving)
-			}
-		})
+		s.scheduleOn(n, s.drawDelay(), func(p *simulatedProcess) { p.group.ForceRecover(lost, surviving) })
 	}
 }
 

@@ -174,6 +174,19 @@ type Message struct {
 // node should be delivered in order; no other message depends on order.
 func (m *Message) IsAppend() bool { return m.Kind == KindRaft && m.Raft.GetType() == pb.MsgApp }
 
+// Supersedes reports whether an append makes an earlier one of its group useless.
+func (m *Message) Supersedes(earlier *Message) bool {
+	return m.To != earlier.To || m.Raft.GetTerm() > earlier.Raft.GetTerm() || m.Raft.GetIndex() <= earlier.Raft.GetIndex()
+}
+
+// CountPayloadBytes returns the size of an append's entries, loaded or not.
+func (m *Message) CountPayloadBytes() (size uint64) {
+	for _, entry := range m.Raft.Entries {
+		size += uint64(len(entry.Data))
+	}
+	return size
+}
+
 // NeedsLoad reports whether Load must be called before the message is sent.
 func (m *Message) NeedsLoad() bool { return len(m.unloaded) > 0 }
 

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"slices"
+
+	"panedb/internal/replica/consensus"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+const (
+	// windowBytes bounds the payload bytes on their way to one peer, over all
+	// groups. Raft's own limit is per group; together the groups would fill the
+	// queues of a slow link with seconds of data, behind which heartbeats wait.
+	windowBytes = 4 << 20
+	// A receiver acknowledges in its next frame, and at once after ackBytes.
+	ackBytes = windowBytes / 8
+	// backlogTimeoutTicks is how long appends wait for a peer that acknowledges nothing.
+	backlogTimeoutTicks = 50
+)
+
+// peer is the state of the traffic with another node. Host.mutex guards it.
+type peer struct {
+	node topology.NodeID
+	// address is the one from which the peer last wrote, or "".
+	address           string
+	appends, controls wire.Encoder
+	isDirty           bool
+
+	// Offsets count the payload bytes of appends since the sender's start. An
+	// acknowledgement echoes the last offset received, so it covers lost frames.
+	sentOffset, ackedOffset      uint64
+	receivedOffset, echoedOffset uint64
+	stalledTicks                 int
+
+	// backlog holds, by group, the appends that wait for the window or for a read
+	// from the log. Raft's limit on each group's bytes in flight bounds it.
+	backlog map[GroupID][]consensus.Message
+	// turns lists the groups in backlog, which take turns.
+	turns []GroupID
+	// isDraining is set while a goroutine sends from the backlog.
+	isDraining bool
+}
+
+func (p *peer) isWindowOpen() bool { return p.sentOffset-p.ackedOffset < windowBytes }
+
+func (p *peer) hasBacklog() bool { return p.isDraining || len(p.turns) > 0 }
+
+// pushBacklog adds an append and drops those that it supersedes. Without that,
+// a leader that probes a follower would queue its entries once per heartbeat.
+func (p *peer) pushBacklog(id GroupID, message *consensus.Message) {
+	queue, hasTurn := p.backlog[id]
+	if !hasTurn {
+		p.turns = append(p.turns, id)
+	}
+	queue = slices.DeleteFunc(queue, func(queued consensus.Message) bool { return message.Supersedes(&queued) })
+	p.backlog[id] = append(queue, *message)
+}
+
+// popBacklog removes the next append, if the window allows it.
+func (p *peer) popBacklog() (message groupMessage, found bool) {
+	if len(p.turns) == 0 || !p.isWindowOpen() {
+		return groupMessage{}, false
+	}
+	id := p.turns[0]
+	p.turns = p.turns[1:]
+	queue := p.backlog[id]
+	message, queue[0] = groupMessage{id, queue[0]}, consensus.Message{}
+	if len(queue) == 1 {
+		delete(p.backlog, id)
+	} else {
+		p.backlog[id], p.turns = queue[1:], append(p.turns, id)
+	}
+	p.sentOffset += message.CountPayloadBytes()
+	return message, true
+}
+
+// acknowledge ignores an echo that is old or from before this node's start.
+func (p *peer) acknowledge(offset uint64) {
+	if offset > p.ackedOffset && offset <= p.sentOffset {
+		p.ackedOffset, p.stalledTicks = offset, 0
+	}
+}
+
+// tick reports whether the window is stalled, in which case its last frames or
+// their acknowledgement may be lost.
+func (p *peer) tick() (isStalled bool) {
+	if p.isWindowOpen() {
+		return false
+	}
+	if p.stalledTicks++; p.stalledTicks > backlogTimeoutTicks {
+		clear(p.backlog) // Raft resends what is still needed
+		p.turns = nil
+	}
+	return p.stalledTicks > 1
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"panedb/internal/replica/consensus"
+)
+
+func TestPeerBacklog(t *testing.T) {
+	p := &peer{backlog: map[GroupID][]consensus.Message{}}
+	payload := make([]byte, windowBytes/2)
+	push := func(id GroupID, term, index uint64) {
+		p.pushBacklog(id, &consensus.Message{Raft: &pb.Message{Term: &term, Index: &index, Entries: []*pb.Entry{{Data: payload}}}})
+	}
+	popAll := func() (sent [][2]uint64) {
+		for message, found := p.popBacklog(); found; message, found = p.popBacklog() {
+			sent = append(sent, [2]uint64{uint64(message.group), message.Raft.GetIndex()})
+		}
+		return sent
+	}
+	push(1, 1, 10)
+	push(1, 1, 11)
+	push(1, 1, 12)
+	push(1, 1, 11) // a resend supersedes the two before it
+	push(2, 1, 20)
+	push(2, 2, 21) // so does a new term
+	require.Equal(t, [][2]uint64{{1, 10}, {2, 21}}, popAll(), "the groups take turns until the window is full")
+
+	p.acknowledge(p.sentOffset + 1)
+	require.Empty(t, popAll(), "an echo from before the start opens nothing")
+	p.acknowledge(p.sentOffset)
+	require.Equal(t, [][2]uint64{{1, 11}}, popAll())
+
+	push(1, 1, 12)
+	push(1, 1, 13)
+	require.Len(t, popAll(), 1)
+	for range backlogTimeoutTicks {
+		p.tick()
+	}
+	require.True(t, p.hasBacklog())
+	require.True(t, p.tick())
+	require.False(t, p.hasBacklog())
+}
+
+// The frames that fill the window are lost while the peer is down.
+func TestWindowReopensAfterLostFrames(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	follower := c.waitForLeader(testGroup)%3 + 1
+	c.stop(follower)
+	commands := makeCommands("a", 12, 1<<20)
+	c.propose(testGroup, commands...)
+	c.start(follower)
+	c.requireCommands(testGroup, commands, follower)
+}
