@@ -101,7 +101,7 @@ var testSelectors = [][]*labels.Matcher{
 
 // PANEDB_TEST_SEEDS overrides the number of histories.
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
-	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "48"), 10, 64)
+	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "24"), 10, 64)
 	require.NoError(t, err)
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {

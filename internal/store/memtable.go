@@ -51,7 +51,8 @@ func newMemtable(firstID SeriesID) *memtable {
 
 // addSeries adds a series under the next ID. It returns false if key is malformed.
 func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
-	for rest, ok := key, true; len(rest) > 0; {
+	for rest := key; len(rest) > 0; {
+		var ok bool
 		if _, _, rest, ok = serieskey.Next(rest); !ok {
 			return false
 		}
