@@ -3,27 +3,12 @@ package api
 import (
 	"bytes"
 	"encoding/json"
-	"math"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 )
-
-// appendFloat prints a sample value as Prometheus does: the shortest digits
-// that round-trip, with an exponent only below 1e-6 and from 1e21.
-func appendFloat(buffer []byte, value float64) []byte {
-	magnitude := math.Abs(value)
-	if integer := int64(value); magnitude < 1<<53 && float64(integer) == value && integer != 0 {
-		return strconv.AppendInt(buffer, integer, 10)
-	}
-	format := byte('f')
-	if magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e21) {
-		format = 'e'
-	}
-	return strconv.AppendFloat(buffer, value, format, -1, 64)
-}
 
 // appendTime prints Unix milliseconds as seconds.
 func appendTime(buffer []byte, milliseconds int64) []byte {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -22,10 +23,22 @@ type answerWriter struct {
 	response  http.ResponseWriter
 	body      []byte
 	streaming bool
-	// stepTexts[stepEnds[i]:stepEnds[i+1]] opens the point of step i: `[time,"`.
-	stepTexts []byte
-	stepEnds  []int
+	// stepTexts holds the text of each of formattedSteps. Panels that refresh together share them.
+	stepTexts      []stepText
+	formattedSteps matrix.Steps
 }
+
+// stepText opens the point of one step: `[time,"`. Its fixed size makes it cheap to copy.
+type stepText struct {
+	text   [stepTextBytes]byte
+	length int
+}
+
+const (
+	stepTextBytes = 24 // Enough for any int64 time.
+	// pointBufferBytes is the space that printing one point may overwrite.
+	pointBufferBytes = stepTextBytes + floatBufferBytes
+)
 
 var answerWriterPool = sync.Pool{New: func() any { return new(answerWriter) }}
 
@@ -139,10 +152,13 @@ func (w *answerWriter) writeVectorRow(m *matrix.Matrix, row int) {
 
 // formatSteps prints each timestamp once for all rows.
 func (w *answerWriter) formatSteps(steps matrix.Steps) {
-	w.stepTexts, w.stepEnds = w.stepTexts[:0], append(w.stepEnds[:0], 0)
-	for step := range steps.Count {
-		w.stepTexts = append(appendTime(append(w.stepTexts, '['), steps.Time(step)), `,"`...)
-		w.stepEnds = append(w.stepEnds, len(w.stepTexts))
+	if steps == w.formattedSteps {
+		return
+	}
+	w.formattedSteps, w.stepTexts = steps, slices.Grow(w.stepTexts[:0], steps.Count)[:steps.Count]
+	for step := range w.stepTexts {
+		target := &w.stepTexts[step]
+		target.length = len(append(appendTime(append(target.text[:0], '['), steps.Time(step)), `,"`...))
 	}
 }
 
@@ -162,17 +178,21 @@ func (w *answerWriter) writeMatrixRow(m *matrix.Matrix, row int) {
 }
 
 func (w *answerWriter) writeRowFloats(points []float64) {
-	body := append(w.body, `,"values":[`...)
-	emptySize := len(body)
+	body := slices.Grow(append(w.body, `,"values":[`...), len(points)*pointBufferBytes)
+	length, output := len(body), body[:cap(body)]
 	for step, point := range points {
-		if !matrix.IsAbsent(point) {
-			body = append(body, w.stepTexts[w.stepEnds[step]:w.stepEnds[step+1]]...)
-			body = append(appendFloat(body, point), `"],`...)
+		if matrix.IsAbsent(point) {
+			continue
 		}
+		opening := &w.stepTexts[step]
+		*(*[stepTextBytes]byte)(output[length:]) = opening.text
+		length += opening.length
+		length += putFloat((*[floatBufferBytes]byte)(output[length:]), point)
+		length += copy(output[length:length+3], `"],`)
 	}
-	if len(body) > emptySize {
-		body[len(body)-1] = ']'
-		w.body = body
+	if length > len(body) {
+		output[length-1] = ']'
+		w.body = output[:length]
 	}
 }
 
