@@ -47,10 +47,12 @@ func (x *groupIndex) findGroups(filter []*labels.Matcher, groups []labels.Labels
 		return all
 	}
 	return slices.DeleteFunc(x.findCandidates(filter, groups), func(group int32) bool {
-		return slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool {
-			return !matcher.Matches(groups[group].Get(matcher.Name))
-		})
+		return !satisfiesFilter(groups[group], filter)
 	})
+}
+
+func satisfiesFilter(set labels.Labels, filter []*labels.Matcher) bool {
+	return !slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool { return !matcher.Matches(set.Get(matcher.Name)) })
 }
 
 // findCandidates returns the groups of the most selective equality matcher or,
@@ -91,11 +93,31 @@ type selection struct {
 }
 
 func newSelection(projection *Projection, index *groupIndex, groups []labels.Labels) *selection {
+	empty := selection{index: index, offsets: []int32{0}}
+	return empty.insertSources(projection, index.findGroups(projection.Filter, groups), groups)
+}
+
+// extend returns a selection that also covers the groups created since s. Under
+// churn there are a few at every pane, so it does not sort the others again.
+func (s *selection) extend(projection *Projection, groups []labels.Labels) *selection {
+	var sources []int32
+	for group := s.groupCount; group < len(groups); group++ {
+		if satisfiesFilter(groups[group], projection.Filter) {
+			sources = append(sources, int32(group))
+		}
+	}
+	if len(sources) == 0 {
+		return &selection{s.index, len(groups), s.labels, s.offsets, s.sources}
+	}
+	return s.insertSources(projection, sources, groups)
+}
+
+// insertSources returns a copy of s with more sources, all above those of s.
+func (s *selection) insertSources(projection *Projection, sources []int32, groups []labels.Labels) *selection {
 	type mapping struct {
 		labels labels.Labels
 		source int32
 	}
-	sources := index.findGroups(projection.Filter, groups)
 	mappings := make([]mapping, len(sources))
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for i, source := range sources {
@@ -107,15 +129,34 @@ func newSelection(projection *Projection, index *groupIndex, groups []labels.Lab
 		}
 		return labels.Compare(a.labels, b.labels)
 	})
-	result := &selection{index: index, groupCount: len(groups), sources: sources}
-	for i, mapping := range mappings {
-		sources[i] = mapping.source
-		if i == 0 || mapping.labels != mappings[i-1].labels {
-			result.labels, result.offsets = append(result.labels, mapping.labels), append(result.offsets, int32(i))
+	result := &selection{index: s.index, groupCount: len(groups), sources: make([]int32, 0, len(s.sources)+len(sources))}
+	copiedCount := 0
+	for _, mapping := range mappings {
+		if last := len(result.labels) - 1; last < 0 || result.labels[last] != mapping.labels {
+			count, found := slices.BinarySearchFunc(s.labels[copiedCount:], mapping.labels, labels.Compare)
+			if found {
+				count++
+			}
+			result.appendGroups(s, copiedCount, copiedCount+count)
+			if copiedCount += count; !found {
+				result.labels, result.offsets = append(result.labels, mapping.labels), append(result.offsets, int32(len(result.sources)))
+			}
 		}
+		result.sources = append(result.sources, mapping.source)
 	}
-	result.offsets = append(result.offsets, int32(len(sources)))
+	result.appendGroups(s, copiedCount, len(s.labels))
+	result.offsets = append(result.offsets, int32(len(result.sources)))
 	return result
+}
+
+// appendGroups appends the output groups of other in [from, to), without a final offset.
+func (s *selection) appendGroups(other *selection, from, to int) {
+	shift := int32(len(s.sources)) - other.offsets[from]
+	for _, offset := range other.offsets[from:to] {
+		s.offsets = append(s.offsets, offset+shift)
+	}
+	s.labels = append(s.labels, other.labels[from:to]...)
+	s.sources = append(s.sources, other.sources[other.offsets[from]:other.offsets[to]]...)
 }
 
 func (s *selection) getSources(group int) []int32 {

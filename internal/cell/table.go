@@ -224,7 +224,12 @@ func MergeTables(a, b *Table) *Table {
 		union.Merge(a)
 		a = union
 	}
-	a.Merge(b)
+	if a.spec.Merge == Rows && a.steps == b.steps {
+		// Two parts of one result have different rows, so no labels are hashed.
+		a.cells.merge(a.AppendGroups(b.groups...)*steps.Count, b.cells, 0, 1, len(b.groups)*steps.Count)
+	} else {
+		a.Merge(b)
+	}
 	return a
 }
 

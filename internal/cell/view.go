@@ -55,8 +55,11 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 		return nil, nil
 	}
 	selected := v.selection.Load()
-	if selected == nil || selected.index != h.index || selected.groupCount != len(h.groups) {
+	if selected == nil || selected.index != h.index {
 		selected = newSelection(&v.projection, h.index, h.groups)
+		v.selection.Store(selected)
+	} else if selected.groupCount != len(h.groups) {
+		selected = selected.extend(&v.projection, h.groups)
 		v.selection.Store(selected)
 	}
 	if 8*int64(len(selected.labels))*int64(to-from) > maxBytes {

@@ -126,7 +126,7 @@ func (s *sink) mergeAccumulators(j *job) {
 	}
 	slices.SortFunc(s.idle, func(a, b *accumulator) int { return cmp.Compare(b.table.GroupCount(), a.table.GroupCount()) })
 	for _, other := range s.idle[1:] {
-		s.idle[0].table.Merge(other.table)
+		s.idle[0].table = cell.MergeTables(s.idle[0].table, other.table)
 	}
 	clear(s.idle[1:])
 	s.idle = s.idle[:1]
