@@ -4,6 +4,7 @@ package faults
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,20 +29,20 @@ func runFaults(t *testing.T, executable, placement string, faults ...string) his
 	return report
 }
 
+// The runs mostly wait, so they are concurrent whatever -parallel is.
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	var runs sync.WaitGroup
+	defer runs.Wait()
 	for placement, faults := range map[string][]string{
 		"maintain-all": {"kill", "partition-one-way", "kill-all", "pause"},
 		"rebuild-all":  {"wipe", "torn-log", "membership"},
+		"auto":         {"rollback-majority", "corrupt", "partition"},
 	} {
-		t.Run(placement, func(t *testing.T) {
-			t.Parallel()
-			requireCleanReport(t, runFaults(t, harness.Executable, placement, faults...))
+		runs.Go(func() {
+			t.Run(placement, func(t *testing.T) { requireCleanReport(t, runFaults(t, harness.Executable, placement, faults...)) })
 		})
 	}
-	t.Run("auto", func(t *testing.T) {
-		t.Parallel()
-		requireCleanReport(t, runFaults(t, harness.Executable, "auto", "rollback-majority", "corrupt", "partition"))
-	})
 }
 
 // requireCleanReport also requires that the run had every kind of sample, so that it cannot pass vacuously.

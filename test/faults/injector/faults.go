@@ -30,6 +30,7 @@ var faults = map[string]func(*injector) error{
 	"full-disk":           (*injector).fillDisks,
 	"membership":          (*injector).changeMembership,
 	"replace":             (*injector).replaceDeadNode,
+	"force-remove":        (*injector).forceRemoveDeadNode,
 }
 
 func (i *injector) killNodes(nodes ...*node) {
@@ -294,6 +295,8 @@ func (i *injector) fillDisks() (err error) {
 	i.holdFault()
 	if i.random.IntN(3) == 0 {
 		i.killNodes(victims[0])
+		err = errors.Join(err, i.restartNodes(victims[0]))
+		i.sleepUpTo(5 * time.Second)
 	}
 	for _, victim := range victims {
 		err = errors.Join(err, victim.resizeDisk(tmpfsBytes))

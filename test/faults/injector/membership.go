@@ -30,7 +30,7 @@ func (i *injector) changeMembership() error {
 	if err != nil {
 		return err
 	}
-	return i.removeNode(victim)
+	return i.removeNode("remove", victim)
 }
 
 // replaceDeadNode kills a node for good, adds another and removes the dead one.
@@ -41,7 +41,23 @@ func (i *injector) replaceDeadNode() error {
 	if err != nil {
 		return err
 	}
-	return i.removeNode(victim)
+	return i.removeNode("remove", victim)
+}
+
+// forceRemoveDeadNode restarts nodes while another is dead for good, which stops their groups (I1)
+// until the operator removes it. The survivors' disks are current, so nothing may be lost.
+func (i *injector) forceRemoveDeadNode() error {
+	members := i.shuffleMembers()
+	killed := members[:2+i.random.IntN(len(members)-1)]
+	i.killNodes(killed...)
+	if err := i.restartNodes(killed[1:]...); err != nil {
+		return err
+	}
+	i.holdFault()
+	if err := i.removeNode("force_remove", members[0]); err != nil {
+		return err
+	}
+	return i.addNode()
 }
 
 func (i *injector) disturbMove() error {
@@ -58,11 +74,11 @@ func (i *injector) addNode() error {
 	return err
 }
 
-func (i *injector) removeNode(victim *node) error {
-	i.recordStep("remove %v", victim)
+func (i *injector) removeNode(action string, victim *node) error {
+	i.recordStep("%s %v", action, victim)
 	victim.isMember.Store(false)
 	defer i.stopNodes(syscall.SIGTERM, victim)
-	return i.callAdmin("remove", victim)
+	return i.callAdmin(action, victim)
 }
 
 func (i *injector) waitNode(n *node, isDone func(coordinator.NodeStatus) bool) error {
@@ -83,6 +99,6 @@ func (i *injector) callAdmin(action string, n *node) error {
 		if err != nil || !found {
 			return err
 		}
-		return i.getClient().Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(entry.ID)}}, nil)
+		return i.getClient().Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(entry.ID)}, "confirm": {"true"}}, nil)
 	})
 }

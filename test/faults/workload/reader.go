@@ -109,7 +109,7 @@ func (w *Workload) waitFreshWatermark(ctx context.Context) {
 			return
 		}
 		if time.Now().After(deadline) {
-			w.Recorder.RecordFailure("the watermark is %s old, %s after the faults", age, ConvergenceTimeout)
+			w.Recorder.RecordFailure("the watermark is %s old after %s with no fault", age, ConvergenceTimeout)
 			return
 		}
 		Sleep(ctx, retryDelay)

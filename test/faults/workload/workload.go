@@ -89,6 +89,7 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*history.Rec
 	}
 	select {
 	case <-historyLoaded:
+		w.waitFreshWatermark(ctx)
 		w.Recorder.RecordNote("history is loaded")
 		injectFaults(w.Recorder)
 		w.Recorder.RecordNote("the faults have ended")

@@ -1,0 +1,122 @@
+package history
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	origin    = 1_500_000_000_000
+	watermark = origin + WitnessWidth
+	// countExpression is the index of the count of fault_left's samples by service.
+	countExpression = 1
+)
+
+var (
+	testLayout = Layout{Run: "test", Origin: origin, ShardCount: 1}
+	testScrape = Scrape{Host: 1, Slot: 1}
+)
+
+// getTime returns an event time, in seconds after the watermark.
+func getTime(seconds int64) int64 { return (watermark + seconds*1000) * 1000 }
+
+// newWrite returns the events of a write of testScrape that takes no time.
+func newWrite(seconds int64, variant Variant, status int, body string) []Event {
+	write, written := Write{Scrapes: []Scrape{testScrape}, Variant: variant}, "0"
+	if status == 204 {
+		written = "2"
+	}
+	reply := Reply{Write: write, SentAt: getTime(seconds), Status: status, Body: body, Written: written, RetryAfter: "1"}
+	return []Event{{Time: reply.SentAt, Write: &write}, {Time: reply.SentAt, Reply: &reply}}
+}
+
+// newAnswer returns an answer whose witnesses hold the given variants of testScrape, and whose
+// expression has the value count.
+func newAnswer(seconds, epoch int64, count float64, variants ...Variant) []Event {
+	rows := model.Vector{}
+	for metric, name := range metricNames {
+		row := &model.Sample{Metric: model.Metric{partLabel: model.LabelValue(name), "service": "0", "shard": "0"}, Timestamp: watermark}
+		for _, variant := range variants {
+			row.Value += model.SampleValue(Sample{testScrape, metric, 0}.GetValue(variant))
+		}
+		if len(variants) > 0 {
+			rows = append(rows, row)
+		}
+	}
+	if count > 0 {
+		rows = append(rows, &model.Sample{Metric: model.Metric{partLabel: expressionPart, "service": "0"}, Timestamp: watermark, Value: model.SampleValue(count)})
+	}
+	body, _ := json.Marshal(map[string]any{"data": map[string]any{"result": rows}, "coverage": map[string]int64{"epoch": epoch, "watermark": watermark}})
+	return []Event{{Time: getTime(seconds), Answer: &Answer{
+		Query: Query{Expression: countExpression, End: watermark}, SentAt: getTime(seconds), Status: 200, Body: string(body),
+		Epoch: strconv.FormatInt(epoch, 10), Watermark: strconv.FormatInt(watermark, 10),
+	}}}
+}
+
+func TestEachRuleDetectsItsViolation(t *testing.T) {
+	saved, unknown := newWrite(0, First, 204, ""), newWrite(0, First, 503, "")
+	withMinWatermark := newAnswer(1, 1, 0)
+	withMinWatermark[0].Answer.Query.MinWatermark = watermark
+	pastWatermark := newAnswer(1, 1, 1, First)
+	pastWatermark[0].Answer.Query.Start = watermark + WitnessWidth
+	for name, test := range map[string]struct {
+		events   []Event
+		expected Rule
+	}{
+		"visible within 30 s":          {slices.Concat(saved, newAnswer(29, 1, 0), newAnswer(31, 2, 1, First)), ""},
+		"unknown outcome, saved":       {slices.Concat(unknown, newAnswer(40, 1, 0), newAnswer(50, 2, 1, First)), ""},
+		"absent after 30 s":            {slices.Concat(saved, newAnswer(31, 1, 0)), RuleLost},
+		"absent with min_watermark":    {slices.Concat(saved, withMinWatermark), RuleLost},
+		"counted twice":                {slices.Concat(saved, newAnswer(1, 1, 2, First, First)), RuleCountedOnce},
+		"both variants counted":        {slices.Concat(saved, newAnswer(1, 1, 2, First, Conflicting)), RuleCountedOnce},
+		"never sent":                   {newAnswer(1, 1, 1, First), RuleNotSaved},
+		"refused but visible":          {slices.Concat(newWrite(700, First, 400, "sample-too-late: 2 refused"), newAnswer(701, 1, 1, First)), RuleNotSaved},
+		"both variants acknowledged":   {slices.Concat(saved, newWrite(1, Conflicting, 204, "")), RuleWriteOutcome},
+		"resend refused":               {slices.Concat(saved, newWrite(700, First, 400, "sample-too-late: 2 refused")), RuleWriteOutcome},
+		"refused too early":            {newWrite(500, First, 400, "sample-too-late: 2 refused"), RuleWriteOutcome},
+		"conflict with nothing":        {newWrite(0, First, 400, "sample-conflict: 2 refused"), RuleWriteOutcome},
+		"epoch decreases":              {slices.Concat(newAnswer(1, 2, 0), newAnswer(2, 1, 0)), RuleMonotonic},
+		"two sets in one epoch":        {slices.Concat(saved, newAnswer(1, 1, 0), newAnswer(2, 1, 1, First)), RuleOneSet},
+		"set shrinks":                  {slices.Concat(unknown, newAnswer(1, 1, 1, First), newAnswer(2, 2, 0)), RuleOneSet},
+		"expression sees a larger set": {slices.Concat(saved, newAnswer(1, 1, 1)), RuleRecomputation},
+		"expression has a wrong value": {slices.Concat(saved, newAnswer(1, 1, 2, First)), RuleRecomputation},
+		"point past the watermark":     {slices.Concat(saved, pastWatermark), RuleProtocol},
+		"status 429":                   {newWrite(0, First, 429, ""), RuleProtocol},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker := NewChecker(t.Output())
+			for _, event := range append([]Event{{Layout: &testLayout}}, test.events...) {
+				checker.Check(event)
+			}
+			if test.expected == "" {
+				require.Empty(t, checker.Report.Violations)
+			} else {
+				require.Equal(t, []Rule{test.expected}, slices.Collect(maps.Keys(checker.Report.Violations)))
+			}
+		})
+	}
+}
+
+func TestRecordGivesTheSameReportAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record")
+	recorder, err := NewRecorder(path, testLayout, io.Discard)
+	require.NoError(t, err)
+	for _, event := range slices.Concat(newWrite(0, First, 204, ""), newAnswer(1, 1, 2, First)) {
+		recorder.Record(event)
+	}
+	report, err := recorder.Close()
+	require.NoError(t, err)
+	require.Equal(t, map[Rule]int{RuleRecomputation: 1}, report.Violations)
+
+	checker := NewChecker(io.Discard)
+	require.NoError(t, ReadFile(path, checker.Check))
+	require.Equal(t, report, checker.Report)
+}
