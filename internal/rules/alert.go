@@ -63,6 +63,9 @@ type alertRule struct {
 	rule  *rule
 	// isRestored is false until the saved state has been read.
 	isRestored bool
+	// restoredAt is the time of the saved state. The steps through it only supply
+	// the values of the restored alerts, which are not saved.
+	restoredAt int64
 	// evaluatedAt is the time of the last step that was applied or failed for good.
 	evaluatedAt int64
 	active      map[serieskey.Hash]*alert

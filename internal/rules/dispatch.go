@@ -91,6 +91,9 @@ func (s *Service) dispatchRule(state *alertRule, templates *expander, now time.T
 func (r *alertRule) takeDueAlerts(now time.Time) (definition *rule, due []*alert) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.evaluatedAt < r.restoredAt && now.Before(r.resendAt) {
+		return r.rule, nil // The restored alerts have no values yet.
+	}
 	var postponed []*alert
 	for _, ended := range r.resolved {
 		switch successor := r.active[ended.key]; {

@@ -68,7 +68,9 @@ func (s *Service) applyTask(state *alertRule, evaluated *task, templates *expand
 		}
 		for step := 0; part.Err == nil && step < part.steps.Count; step++ {
 			var observations []observation
-			if observations, err = state.observe(part.Matrix, step, templates); err == nil {
+			if observations, err = state.observe(part.Matrix, step, templates); err == nil && part.steps.Time(step) <= state.restoredAt {
+				state.restoreValues(observations)
+			} else if err == nil {
 				appliedAt = part.steps.Time(step)
 				batch.samples = state.applyStep(appliedAt, observations, batch.samples)
 			}
@@ -84,6 +86,9 @@ func (s *Service) applyTask(state *alertRule, evaluated *task, templates *expand
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	if state.evaluatedAt < state.restoredAt && evaluatedAt > state.evaluatedAt {
+		state.resendAt = time.Time{}
+	}
 	state.evaluatedAt = evaluatedAt
 	s.updateHealth(state.rule, &state.health, start, err)
 }

@@ -7,18 +7,15 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/rulefmt"
-	"go.yaml.in/yaml/v3"
 
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
-	"panedb/internal/query"
 )
 
 // ErrInvalidRules reports rule files that cannot be loaded.
@@ -63,14 +60,6 @@ func expandPatterns(patterns []string) (paths []string, err error) {
 	return paths, err
 }
 
-// fileLayout holds the positions in a rule file.
-type fileLayout struct {
-	Groups []struct {
-		Name  yaml.Node
-		Rules []yaml.Node
-	}
-}
-
 func loadFile(path string) ([]Definition, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return nil, fmt.Errorf("%s: is a directory; use a pattern such as %s", path, filepath.Join(path, "*.yaml"))
@@ -90,67 +79,16 @@ func loadFile(path string) ([]Definition, error) {
 		errs[i] = layout.locateError(path, errs[i])
 	}
 	if len(errs) > 0 {
-		return nil, errors.Join(errs...)
+		// rulefmt decodes twice, so it can report an error twice.
+		return nil, errors.Join(slices.CompactFunc(errs, func(a, b error) bool { return a.Error() == b.Error() })...)
 	}
 	var definitions []Definition
 	for groupIndex, group := range groups.Groups {
 		for ruleIndex, rule := range group.Rules {
-			definitions = append(definitions, newDefinition(path, layout.Groups[groupIndex].Rules[ruleIndex].Line, group, rule))
+			definitions = append(definitions, newDefinition(path, layout.getLine(groupIndex, ruleIndex), group, rule))
 		}
 	}
 	return definitions, nil
-}
-
-// readLayout also refuses what rulefmt would ignore or parse too slowly. It
-// leaves syntax errors to rulefmt.
-func readLayout(path string, content []byte) (layout fileLayout, err error) {
-	decoder := yaml.NewDecoder(strings.NewReader(string(content)))
-	if decoder.Decode(&layout) != nil {
-		return layout, nil
-	}
-	if next := new(yaml.Node); decoder.Decode(next) == nil && next.Content[0].Tag != "!!null" {
-		return layout, fmt.Errorf("%s:%d: a second YAML document; put all groups in one", path, next.Line)
-	}
-	for i := range layout.Groups {
-		group := &layout.Groups[i]
-		group.Rules = slices.DeleteFunc(group.Rules, func(rule yaml.Node) bool { return rule.ShortTag() == "!!null" })
-		for _, rule := range group.Rules {
-			var fields struct{ Expr string }
-			if limit := query.DefaultLimits.MaxDepth; rule.Decode(&fields) == nil && compiler.MeasureDepth(fields.Expr) > limit {
-				return layout, fmt.Errorf("%s:%d: the expression nests more than %d levels of operators and parentheses", path, rule.Line, limit)
-			}
-		}
-	}
-	return layout, nil
-}
-
-// positionPattern matches the position at the start of a message of yaml or rulefmt.
-var positionPattern = regexp.MustCompile(`^\s*(?:yaml: )?(?:line (\d+): |(?:(\d+):\d+: )+)`)
-
-// locateError rewrites an error of rulefmt as "file:line: cause".
-func (l fileLayout) locateError(path string, err error) error {
-	if typeErr, ok := errors.AsType[*yaml.TypeError](err); ok {
-		var errs []error
-		for _, message := range typeErr.Errors {
-			errs = append(errs, l.locateError(path, errors.New(message)))
-		}
-		return errors.Join(errs...)
-	}
-	message, line := err.Error(), "0"
-	if match := positionPattern.FindStringSubmatch(message); match != nil {
-		message, line = message[len(match[0]):], match[1]+match[2]
-	}
-	if ruleErr, ok := errors.AsType[*rulefmt.Error](err); ok && line == "0" {
-		for _, group := range l.Groups {
-			if group.Name.Value == ruleErr.Group && ruleErr.Rule <= len(group.Rules) {
-				line = fmt.Sprint(group.Rules[ruleErr.Rule-1].Line)
-			}
-		}
-	}
-	if line == "0" {
-		return fmt.Errorf("%s: %s", path, message)
-	}
-	return fmt.Errorf("%s:%s: %s", path, line, message)
 }
 
 func newDefinition(path string, line int, group rulefmt.RuleGroup, rule rulefmt.Rule) Definition {

@@ -55,12 +55,16 @@ func (s *Service) runStateWriter(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case batch := <-s.stateBatches:
-			if s.saveSamples(ctx, batch.samples) == nil {
-				_ = s.saveSamples(ctx, batch.markers) // It fails only when ctx ends.
-			}
-			s.queuedSamples.Add(-int64(len(batch.samples)))
+			s.saveState(ctx, batch)
 		}
 	}
+}
+
+func (s *Service) saveState(ctx context.Context, batch stateBatch) {
+	if s.saveSamples(ctx, batch.samples) == nil {
+		_ = s.saveSamples(ctx, batch.markers) // It fails only when ctx ends.
+	}
+	s.queuedSamples.Add(-int64(len(batch.samples)))
 }
 
 // saveSamples retries until each sample is saved or refused for good, or ctx ends.
@@ -163,7 +167,8 @@ func (r *alertRule) restore(saved *savedState, watermark int64) {
 		r.evaluatedAt = roundDown(watermark-r.rule.QueryOffset.Milliseconds(), r.rule.interval) - history - 1
 		return
 	}
-	r.evaluatedAt = saved.evaluatedAt
+	r.restoredAt, r.evaluatedAt = saved.evaluatedAt, saved.evaluatedAt-2*r.rule.interval
+	r.resendAt = time.Now().Add(maxFailureDuration)
 	var buffer []byte
 	for _, series := range saved.alerts {
 		count, _ := slices.BinarySearch(series.Timestamps, saved.evaluatedAt+1)
@@ -175,13 +180,28 @@ func (r *alertRule) restore(saved *savedState, watermark int64) {
 		if activeSince := series.Values[count-1]; !matrix.IsAbsent(activeSince) {
 			restored.activeAt = int64(activeSince) * 1000
 			restored.setState(r.rule.getActiveState(restored.activeAt, saved.evaluatedAt))
-			r.active[restored.key], r.hasNews = restored, true
-		} else if count > 1 && !matrix.IsAbsent(series.Values[count-2]) {
+			r.active[restored.key], restored.isSent = restored, restored.state == stateFiring
+		} else if count > 1 && series.Timestamps[count-1] == saved.evaluatedAt && !matrix.IsAbsent(series.Values[count-2]) {
 			// The previous evaluator may have stopped before it sent this end.
 			restored.activeAt, restored.resolvedAt, restored.isSent = int64(series.Values[count-2])*1000, series.Timestamps[count-1], true
 			if r.rule.getActiveState(restored.activeAt, restored.resolvedAt-r.rule.interval) == stateFiring {
 				r.resolved = append(r.resolved, restored)
 			}
+		}
+	}
+}
+
+// restoreValues gives the restored alerts their samples, for the annotations.
+func (r *alertRule) restoreValues(observations []observation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	restored := maps.Clone(r.active)
+	for _, ended := range r.resolved {
+		restored[ended.key] = ended
+	}
+	for _, observed := range observations {
+		if current := restored[observed.alert.key]; current != nil {
+			current.sample, current.annotatedAt = observed.sample, 0
 		}
 	}
 }

@@ -1,0 +1,307 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/matrix"
+	"panedb/internal/serieskey"
+)
+
+func formatAlertRule(groupFields, ruleFields string) string {
+	return fmt.Sprintf("groups:\n- {name: test, %s rules: [{alert: High, expr: load > 1, %s}]}\n", groupFields, ruleFields)
+}
+
+// In a script, one character is one pane: the load of host a, and the expected state after it.
+func TestTransitions(t *testing.T) {
+	for _, test := range []struct{ name, groupFields, ruleFields, loads, states string }{
+		{"immediate", "", "", "0220200", ".FF.F.."},
+		{"for", "", "for: 30s", "022022220", ".PP.PPFF."},
+		{"keep_firing_for", "", "for: 15s, keep_firing_for: 30s", "020220020000", ".P.PFFFFFF.."},
+		{"interval", "interval: 1m,", "", "0222200002", "....FFFF.."},
+		{"query_offset", "query_offset: 30s,", "", "0002200000", ".....FF..."},
+	} {
+		for _, failsOver := range []bool{false, true} {
+			if failsOver && test.name == "keep_firing_for" {
+				continue // Each failover starts that timer again.
+			}
+			t.Run(fmt.Sprint(test.name, " failover ", failsOver), func(t *testing.T) {
+				f := newFixture(t, formatAlertRule(test.groupFields, test.ruleFields))
+				node, states := f.startNode(), ""
+				for step, load := range test.loads {
+					if f.write("load", "a", startTime+int64(step)*pane, float64(load-'0')); failsOver {
+						node = f.startNode()
+					}
+					node.advance(startTime + int64(step)*pane)
+					state := "."
+					for _, alert := range node.listAlerts() {
+						state = map[string]string{statePending: "P", stateFiring: "F"}[alert.State]
+					}
+					states += state
+				}
+				require.Equal(t, test.states, states)
+			})
+		}
+	}
+}
+
+// Skipped publications and failovers must not change the ALERTS series.
+func TestCatchUpAndFailoverGiveTheSameSeries(t *testing.T) {
+	for seed := range uint64(5) {
+		run := func(isDisturbed bool) string {
+			f := newFixture(t, formatAlertRule("", "for: 45s"))
+			node, loads, faults := f.startNode(), rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+			for step := range int64(80) {
+				for host := range 5 {
+					f.write("load", strconv.Itoa(host), startTime+step*pane, float64(min(loads.IntN(2+host*host), 2)))
+				}
+				if isDisturbed && faults.IntN(5) == 0 {
+					node = f.startNode()
+				}
+				if !isDisturbed || step == 0 || step == 79 || faults.IntN(3) == 0 {
+					node.advance(startTime + step*pane)
+				}
+			}
+			return node.queryRange(`ALERTS`) + node.queryRange(`ALERTS_FOR_STATE`)
+		}
+		expected := run(false)
+		require.Contains(t, expected, `alertstate="firing"`)
+		require.Equal(t, expected, run(true), "seed %d", seed)
+	}
+}
+
+func TestNotifications(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	step := func(index int64, load float64) {
+		f.write("load", "a", startTime+index*pane, load)
+	}
+	step(0, 2)
+	node.advance(startTime)
+	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+	node.advance(startTime + pane)
+	require.Empty(t, node.dispatch(), "an unchanged alert is not sent at every pane")
+	node.clock = node.clock.Add(resendInterval)
+	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+
+	step(2, 0)
+	node.advance(startTime + 2*pane)
+	node = f.startNode()
+	node.advance(startTime + 3*pane)
+	require.Equal(t, []string{"a from 0 to 2"}, describeSent(node.dispatch()), "the next evaluator sends an end that was saved but not sent")
+
+	step(4, 2)
+	step(5, 0)
+	node.advance(startTime + 6*pane)
+	require.Equal(t, []string{"a from 4"}, describeSent(node.dispatch()), "an alert inside a catch-up is not missed")
+	require.Equal(t, []string{"a from 4 to 5"}, describeSent(node.dispatch()))
+
+	step(7, 2)
+	node.advance(startTime + 7*pane)
+	require.Equal(t, []string{"a from 7"}, describeSent(node.dispatch()))
+	f.writeRules("groups: []")
+	require.NoError(t, node.Reload(t.Context()))
+	node.advance(startTime + 8*pane)
+	require.Equal(t, []string{"a from 7 to 8"}, describeSent(node.dispatch()), "removing a rule ends its alerts")
+	require.Empty(t, node.queryInstant("ALERTS"))
+}
+
+func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	f.write("load", "a", startTime, 2)
+	f.write("load", "a", startTime+pane, 0)
+	node.advance(startTime)
+	node.dispatch()
+
+	f.isUnavailable.Store(true)
+	node.advance(startTime + 2*pane)
+	node.clock = time.Now().Add(resendInterval)
+	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+	own := node.incomplete.describe(node.newExpander(t.Context()), false)
+	require.Equal(t, stateFiring, own.State)
+	require.Contains(t, own.Alerts[0].Annotations.Get("description"), "partition 3 has no replica")
+
+	f.isUnavailable.Store(false)
+	node.advance(startTime + 2*pane)
+	require.Equal(t, []string{"a from 0 to 1"}, describeSent(node.dispatch()))
+
+	now := time.Now()
+	node.progress.observeWatermark(now.UnixMilli(), now)
+	require.Empty(t, node.describeIncompleteness(now.Add(maxStallDuration)))
+	require.Contains(t, node.describeIncompleteness(now.Add(2*maxStallDuration)), "stalled")
+}
+
+func TestLateSamplesDoNotRevisePastSteps(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", "for: 30s"))
+	node := f.startNode()
+	f.write("load", "a", startTime, 2)
+	f.write("load", "a", startTime+2*pane, 2)
+	node.advance(startTime)
+	node.advance(startTime + 2*pane)
+	f.write("load", "a", startTime+pane, 0)
+	node = f.startNode()
+	node.advance(startTime + 3*pane)
+	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()))
+}
+
+func TestNewRuleRecomputesItsTimer(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", "for: 2m"))
+	f.write("load", "a", startTime, 2)
+	f.write("load", "b", startTime+8*pane, 2)
+	node := f.startNode()
+	node.advance(startTime + 10*pane)
+	require.Equal(t, []string{"a from 10"}, describeSent(node.dispatch()))
+	require.Equal(t, startTime+8*pane, node.listAlerts()[1].ActiveAt.UnixMilli())
+}
+
+func TestCatchUpIsBounded(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	node.advance(startTime)
+	node.advance(startTime + 1000*pane)
+	require.Equal(t, float64(1000-maxCatchUpSteps), testutil.ToFloat64(node.metrics.skippedSteps))
+}
+
+func TestFailedStepsKeepTheState(t *testing.T) {
+	for ruleFile, cause := range map[string]string{
+		formatAlertRule("limit: 1,", ""):                                                  "exceeded limit of 1 with 2 alerts",
+		formatAlertRule("", "labels: {instance: same}"):                                   "same labelset",
+		"groups: [{name: a, rules: [{alert: High, expr: (load > 1) + on () vector(0)}]}]": "multiple matches",
+	} {
+		f := newFixture(t, ruleFile)
+		node := f.startNode()
+		node.advance(startTime - pane)
+		f.write("load", "a", startTime, 2)
+		f.write("load", "b", startTime+pane, 2)
+		node.advance(startTime + 3*pane)
+		require.Len(t, node.listAlerts(), 1, cause)
+		require.Contains(t, node.describeIncompleteness(time.Now().Add(maxFailureDuration)), cause)
+	}
+}
+
+func TestRulesOfOneNameKeepTheirOwnState(t *testing.T) {
+	f := newFixture(t, "groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: High, expr: load > 5}]}]")
+	f.write("load", "a", startTime, 2)
+	f.startNode().advance(startTime)
+	node := f.startNode()
+	node.advance(startTime + pane)
+	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+}
+
+func TestRestoredAlertsHaveTheirValues(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", `annotations: {value: "{{ $value }}"}`))
+	f.write("load", "a", startTime, 2)
+	f.write("load", "b", startTime, 3)
+	f.write("load", "b", startTime+pane, 0)
+	first := f.startNode()
+	first.advance(startTime)
+	first.advance(startTime + pane)
+	node := f.startNode()
+	node.advance(startTime + pane)
+	sent := node.dispatch()
+	require.Equal(t, []string{"b from 0 to 1", "a from 0"}, describeSent(sent))
+	require.Equal(t, []string{"3", "2"}, []string{sent[0].Annotations.Get("value"), sent[1].Annotations.Get("value")})
+}
+
+func TestTemplates(t *testing.T) {
+	f := newFixture(t, `groups:
+- name: a
+  labels: {team: core, severity: low}
+  rules:
+  - alert: High
+    expr: load > 1
+    labels:
+      severity: '{{ if gt $value 2000.0 }}page{{ else }}ticket{{ end }}'
+    annotations:
+      summary: '{{- $labels.instance }} is at {{ $value | humanize }}{{ $labels.missing }} {{ $.Labels.__name__ -}} '
+      total: '{{ with query "sum(load)" }}{{ . | first | value }}{{ end }}'
+      defined: '{{ define "x" }}<{{ . }}>{{ end }}{{ template "x" $externalURL }}'
+      broken: '{{ query "absent(load)" | first }}'
+`)
+	node := f.startNode()
+	f.write("load", "a", startTime, 1500)
+	f.write("load", "b", startTime, 3000)
+	node.advance(startTime)
+	alerts := node.listAlerts()
+	require.Equal(t, `{alertname="High", instance="a", severity="ticket", team="core"}`, alerts[0].Labels.String())
+	require.Equal(t, "page", alerts[1].Labels.Get("severity"))
+	require.Equal(t, "b is at 3k load", alerts[1].Annotations.Get("summary"))
+	require.Equal(t, "4500", alerts[1].Annotations.Get("total"))
+	require.Equal(t, "<http://panedb.test>", alerts[1].Annotations.Get("defined"))
+	require.Contains(t, alerts[1].Annotations.Get("broken"), "<error expanding template")
+
+	f.write("load", "a", startTime+pane, 2500)
+	node.advance(startTime + pane)
+	alerts = node.listAlerts()
+	require.Equal(t, "page", alerts[0].Labels.Get("severity"))
+	require.Equal(t, "5500", alerts[1].Annotations.Get("total"))
+}
+
+func TestSenderRetriesAndDropsNothing(t *testing.T) {
+	const alertCount = 60_000
+	var requestCount, byteCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1) == 3 || r.URL.Path != "/prefix/api/v2/alerts" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			byteCount.Add(r.ContentLength - 1) // Each alert is followed by one byte.
+		}
+	}))
+	defer server.Close()
+	f := newFixture(t, "")
+	f.alertmanagerURL = server.URL + "/prefix/"
+	notifications := make([]notification, alertCount)
+	for i := range notifications {
+		notifications[i] = notification{key: serieskey.Hash{Lo: uint64(i)}, payload: []byte("{}"), expiresAt: time.Now().Add(time.Hour)}
+	}
+	f.startNode().getSenders()[f.alertmanagerURL].enqueue(slices.Concat(notifications, notifications))
+	require.Eventually(t, func() bool { return byteCount.Load() == 3*alertCount }, time.Minute, time.Millisecond)
+}
+
+func listHostSamples(count int) []promql.Sample {
+	samples := make([]promql.Sample, count)
+	for i := range samples {
+		samples[i] = promql.Sample{Metric: labels.FromStrings("instance", fmt.Sprintf("host-%06d:9100", i), "job", "node"), F: float64(i)}
+	}
+	return samples
+}
+
+func BenchmarkExpand(b *testing.B) {
+	templates, samples := map[string]string{"summary": "{{ $labels.instance }} is at {{ $value | humanize }}"}, listHostSamples(60_000)
+	for _, batchSize := range []int{1, len(samples)} {
+		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
+			for b.Loop() {
+				for batch := range slices.Chunk(samples, batchSize) {
+					(&expander{ctx: b.Context()}).expand("High", templates, batch, 0)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkStep applies one pane to 60,000 alerts that keep firing.
+func BenchmarkStep(b *testing.B) {
+	state, result := newAlertRule(&rule{Definition: Definition{Name: "High", Labels: map[string]string{"target": "{{ $labels.instance }}"}}}), matrix.New(matrix.Steps{Interval: pane, Count: 1}, nil)
+	for _, sample := range listHostSamples(60_000) {
+		result.AppendRow(sample.Metric)[0] = sample.F
+	}
+	for b.Loop() {
+		result.Steps.Start += pane
+		observations, err := state.observe(result, 0, &expander{ctx: b.Context()})
+		require.NoError(b, err)
+		state.applyStep(result.Steps.Start, observations, nil)
+	}
+}

@@ -1,0 +1,224 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/internal/query"
+	"panedb/internal/query/querytest"
+	"panedb/internal/serieskey"
+	"panedb/internal/store"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+const (
+	pane      = topology.PaneWidth
+	startTime = int64(1_700_000_040_000) // a multiple of one minute
+)
+
+// fixture is real stores and a real read path. The test publishes the epochs and
+// runs the loops of each Service itself, so everything is deterministic.
+type fixture struct {
+	*querytest.Cluster
+	t        *testing.T
+	path     string
+	document atomic.Pointer[[]byte]
+	// isUnavailable makes every summary read fail.
+	isUnavailable atomic.Bool
+	outcomes      map[store.Outcome]int
+
+	alertmanagerURL string
+	mutex           sync.Mutex
+	received        []postableAlert
+}
+
+func newFixture(t *testing.T, ruleFile string) *fixture {
+	f := &fixture{
+		Cluster: querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
+		t:       t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{},
+	}
+	f.document.Store(new([]byte))
+	f.writeRules(ruleFile)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []postableAlert
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts))
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.received = append(f.received, alerts...)
+	}))
+	t.Cleanup(server.Close)
+	f.alertmanagerURL = server.URL
+	return f
+}
+
+func (f *fixture) writeRules(content string) {
+	require.NoError(f.t, os.WriteFile(f.path, []byte(content), 0o600))
+}
+
+func (f *fixture) LocalNode() topology.NodeID                  { return 1 }
+func (f *fixture) Map() *topology.Map                          { return f.Cluster.Map }
+func (f *fixture) Leader(topology.PartitionID) topology.NodeID { return 1 }
+
+func (f *fixture) WaitEpoch(ctx context.Context, _ int64) (query.Published, error) {
+	f.Publish(f.Epoch().Watermark)
+	return f.ReadEpoch(ctx)
+}
+
+func (f *fixture) WaitPublished(ctx context.Context, _ uint64) (query.Published, error) {
+	return f.ReadEpoch(ctx)
+}
+
+func (f *fixture) PutDocument(_ context.Context, _ string, value []byte) error {
+	f.document.Store(&value)
+	return nil
+}
+
+func (f *fixture) GetDocument(string) ([]byte, <-chan struct{}) { return *f.document.Load(), nil }
+
+// Append implements Appender.
+func (f *fixture) Append(_ context.Context, samples []ingest.Sample, _ ingest.AppendOptions) error {
+	for _, sample := range samples {
+		partition := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
+		id, outcome := partition.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)
+		if sample.Histogram != nil {
+			outcome[0] = partition.AppendHistogram(id, sample.Timestamp, sample.Histogram.Copy(), store.BypassLateness)
+		} else {
+			partition.Append(sample.Timestamp, []store.SeriesID{id}, []float64{sample.Value}, outcome, store.BypassLateness)
+		}
+		f.outcomes[outcome[0]]++
+	}
+	return nil
+}
+
+// write saves a raw sample of one host.
+func (f *fixture) write(metric, instance string, timestamp int64, value float64) {
+	require.Equal(f.t, store.Saved, f.Cluster.Append(labels.FromStrings("__name__", metric, "instance", instance), timestamp, value))
+}
+
+type switchedSummaries struct {
+	query.Summaries
+	isUnavailable *atomic.Bool
+}
+
+func (s switchedSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	results := s.Summaries.Read(ctx, epoch, reads, options)
+	for i := 0; s.isUnavailable.Load() && i < len(results); i++ {
+		results[i] = summary.Result{Err: summary.ErrIncomplete.Errorf("partition 3 has no replica")}
+	}
+	return results
+}
+
+// testNode is one process of a node. A new one starts with nothing in memory.
+type testNode struct {
+	*Service
+	*fixture
+	queries  *query.Engine
+	recorder recorder
+	// clock is the wall-clock time that the dispatcher sees.
+	clock time.Time
+}
+
+func (f *fixture) startNode() *testNode { return f.startNodeWith(f.t.TempDir(), f.path) }
+
+func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode {
+	config := f.NewConfig(0)
+	service, err := New(Config{
+		Patterns: patterns, AlertmanagerURLs: []string{f.alertmanagerURL}, ExternalURL: "http://panedb.test", Directory: directory,
+		Cluster: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
+	})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, service.Close()) })
+	config.Summaries, config.Views = service.GetCatalog(), service.GetViews()
+	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config), recorder: recorder{service: service}, clock: time.Now()}
+	service.engine, service.appender = node.queries, f
+	service.publishAtStart(f.t.Context())
+	return node
+}
+
+// advance publishes a watermark, evaluates the rules, and saves their output.
+func (n *testNode) advance(watermark int64) {
+	ctx := n.t.Context()
+	n.Publish(watermark)
+	n.evaluateAlerts(ctx, query.Published{Epoch: n.Epoch()})
+	for len(n.stateBatches) > 0 {
+		n.saveState(ctx, <-n.stateBatches)
+	}
+	n.recorder.assignRecordings()
+	n.recorder.storeFinalPoints(ctx, query.Published{Epoch: n.Epoch()})
+	n.Publish(watermark)
+}
+
+// dispatch returns what the dispatcher sends at n.clock, except the node's own alert.
+func (n *testNode) dispatch() (sent []postableAlert) {
+	n.dispatchAlerts(n.t.Context(), n.clock)
+	// The queue is ordered, so everything before the sentinel has arrived with it.
+	n.getSenders()[n.alertmanagerURL].enqueue([]notification{{payload: []byte(`{"generatorURL":"sentinel"}`), expiresAt: time.Now().Add(time.Hour)}})
+	require.Eventually(n.t, func() bool {
+		n.fixture.mutex.Lock()
+		defer n.fixture.mutex.Unlock()
+		count := len(n.received)
+		if count == 0 || n.received[count-1].GeneratorURL != "sentinel" {
+			return false
+		}
+		for _, alert := range n.received[:count-1] {
+			if alert.Labels.Get("alertname") != IncompleteAlertName {
+				sent = append(sent, alert)
+			}
+		}
+		n.received = nil
+		return true
+	}, time.Minute, time.Millisecond)
+	return sent
+}
+
+// describeSent prints each alert as its instance, and its start and end in panes after startTime.
+func describeSent(alerts []postableAlert) (lines []string) {
+	for _, alert := range alerts {
+		line := fmt.Sprintf("%s from %d", alert.Labels.Get("instance"), (alert.StartsAt.UnixMilli()-startTime)/pane)
+		if alert.EndsAt.Before(time.Now()) {
+			line += fmt.Sprintf(" to %d", (alert.EndsAt.UnixMilli()-startTime)/pane)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func (n *testNode) listAlerts() (alerts []Alert) {
+	for _, state := range *n.alertRules.Load() {
+		alerts = append(alerts, state.describe(n.newExpander(n.t.Context()), false).Alerts...)
+	}
+	return alerts
+}
+
+// queryRange returns the printed result of a range query from startTime to the watermark.
+func (n *testNode) queryRange(text string) string {
+	result, err := n.queries.Range(n.t.Context(), query.Request{Query: text, Start: startTime, End: n.Epoch().Watermark, Step: pane})
+	require.NoError(n.t, err)
+	return querytest.ConvertResult(result).String()
+}
+
+// queryInstant returns the values at the watermark by label set.
+func (n *testNode) queryInstant(text string) map[string]float64 {
+	result, err := n.queries.Instant(n.t.Context(), query.Request{Query: text})
+	require.NoError(n.t, err)
+	values := map[string]float64{}
+	for row, set := range result.Matrix.Labels {
+		values[set.String()] = result.Matrix.Values[row]
+	}
+	return values
+}

@@ -1,0 +1,164 @@
+package rules
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/matrix"
+	"panedb/internal/query"
+	"panedb/internal/store"
+)
+
+const recordingRules = `groups:
+- name: a
+  rules:
+  - {record: "chain:sum", expr: "sum(host:high)"}
+  - {record: "host:high", expr: load > 4}
+  - {record: shared, expr: load < 3}
+  - {record: shared, expr: load > 6}
+`
+
+// Through late samples, skipped publications and failovers, a recorded name
+// equals its expression at every step, on both sides of the boundary.
+func TestRecordedSeriesEqualTheirExpressions(t *testing.T) {
+	for seed := range uint64(3) {
+		f, random := newFixture(t, recordingRules), rand.New(rand.NewPCG(seed, 0))
+		node, late := f.startNode(), map[int64][]func(){}
+		node.recorder.assignRecordings()
+		for step := range int64(130) {
+			for host := range 4 {
+				value, arrival := float64(random.IntN(10)), step
+				if random.IntN(5) == 0 {
+					arrival += random.Int64N(41)
+				}
+				late[arrival] = append(late[arrival], func() { f.write("load", strconv.Itoa(host), startTime+step*pane, value) })
+			}
+			for _, write := range late[step] {
+				write()
+			}
+			if random.IntN(15) == 0 {
+				node = f.startNode()
+			}
+			if step < 36 || random.IntN(3) > 0 {
+				node.advance(startTime + step*pane)
+			} else {
+				f.Publish(startTime + step*pane)
+			}
+			if step%7 == 0 {
+				for recorded, expression := range map[string]string{
+					`{__name__=~"host:.*"} + 0`: `(load > 4) + 0`, `chain:sum + 0`: `sum(load > 4)`, `shared{instance="1"} + 0`: `(load < 3 or load{instance="1"} > 6) + on (instance) 0 * load{instance="1"}`,
+					`count_over_time(chain:sum[5m])`: `count_over_time(sum(load > 4)[5m:15s])`,
+				} {
+					require.Equal(t, node.queryRange(expression), node.queryRange(recorded), "seed %d, step %d, %s", seed, step, recorded)
+				}
+			}
+		}
+		for range maxRecordingBacklog / maxStoreRange {
+			node.advance(f.Epoch().Watermark)
+		}
+		require.Zero(t, f.outcomes[store.Conflict])
+		require.Zero(t, f.outcomes[store.Duplicate], "each point is written once")
+		stored, err := node.readSeries(t.Context(), query.Published{Epoch: f.Epoch()}, "chain:sum", 0)
+		require.NoError(t, err)
+		require.InDelta(t, getFinalTime(f.Epoch().Watermark)-storeInterval/2, stored[0].Timestamps[len(stored[0].Timestamps)-1], storeInterval/2+float64(pane))
+		require.Equal(t, node.queryRange(`sum(load > 4)`), node.queryRange(`chain:sum + 0`))
+	}
+}
+
+func TestBoundaryWaitsForTheEpochOfItsPoints(t *testing.T) {
+	f := newFixture(t, recordingRules)
+	node := f.startNode()
+	f.Publish(startTime)
+	marker := labels.FromStrings("__name__", boundaryMetric, ruleLabel, "shared")
+	f.Cluster.Append(marker, startTime-pane, float64(f.Epoch().Number+2))
+	for _, expected := range []int64{0, startTime - pane} {
+		f.Publish(startTime)
+		boundaries, err := node.getRecentBoundaries(t.Context(), query.Published{Epoch: f.Epoch()})
+		require.NoError(t, err)
+		require.Equal(t, expected, boundaries["shared"])
+	}
+}
+
+func TestReloadKeepsThePointsOfTheOldDefinition(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: vector(1), labels: {version: old}}, {record: removed, expr: vector(1)}]}]`)
+	f.Publish(startTime)
+	node := f.startNode()
+	node.advance(startTime + 4*pane)
+	f.writeRules(`groups: [{name: a, rules: [{record: r, expr: vector(2), labels: {version: new}}]}]`)
+	require.NoError(t, node.Reload(t.Context()))
+	for step := int64(5); step < 100; step += 7 {
+		node.advance(startTime + step*pane)
+		boundary := strconv.FormatInt((startTime+4*pane)/1000, 10)
+		require.Equal(t, node.queryRange(`vector(1 + (time() > bool `+boundary+`))`), node.queryRange(`sum(r)`))
+		require.Equal(t, node.queryRange(`vector(1) and vector(time()) <= `+boundary), node.queryRange(`sum(removed)`))
+	}
+}
+
+func TestAlertReadsARecordedSeries(t *testing.T) {
+	f := newFixture(t, recordingRules+"  - {alert: High, expr: 'chain:sum > 10'}\n")
+	node := f.startNode()
+	f.write("load", "a", startTime, 5)
+	f.write("load", "b", startTime, 6)
+	node.advance(startTime)
+	require.Equal(t, "1.1e+01", node.listAlerts()[0].Value)
+}
+
+func TestWildcardSelectorInARuleIsNoCycle(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: series, expr: 'count({__name__=~"[lsd].*"})'}, {record: double, expr: load * 2}]}]`)
+	f.Publish(startTime - pane)
+	node := f.startNode()
+	for step := range int64(60) {
+		f.write("load", "a", startTime+step*pane, 5)
+		node.advance(startTime + step*pane)
+	}
+	require.Equal(t, node.queryRange("vector(2)"), node.queryRange("sum(series)"))
+}
+
+func TestFailedStepHasNoPoints(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load, labels: {instance: same}}, {record: joined, expr: load + on () vector(0)}]}]`)
+	node := f.startNode()
+	f.write("load", "a", startTime, 1)
+	f.write("load", "b", startTime+pane, 1)
+	f.write("load", "b", startTime+2*pane, matrix.Absent)
+	f.Publish(startTime + 3*pane)
+	for _, name := range []string{"r", "joined"} {
+		require.Equal(t, node.queryRange("count(load) == 1"), node.queryRange("sum("+name+")"))
+	}
+}
+
+func TestNativeHistogramsAreRecorded(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(latency)}]}]`)
+	f.Publish(startTime - pane)
+	node := f.startNode()
+	for step := range int64(60) {
+		count := float64(step + 1)
+		f.AppendHistogram(labels.FromStrings("__name__", "latency", "instance", "a"), startTime+step*pane, &histogram.FloatHistogram{Count: count, ZeroCount: count})
+		node.advance(startTime + step*pane)
+	}
+	require.Equal(t, node.queryRange("histogram_count(sum(latency))"), node.queryRange("histogram_count(r)"))
+}
+
+func TestLabelAPIsListUnstoredSeries(t *testing.T) {
+	f := newFixture(t, recordingRules)
+	node := f.startNode()
+	f.write("load", "a", startTime, 5)
+	f.Publish(startTime)
+	request := query.MetadataRequest{Start: math.MinInt64, End: math.MaxInt64}
+	names, err := node.queries.LabelValues(t.Context(), "__name__", request)
+	require.NoError(t, err)
+	require.Equal(t, []string{"chain:sum", "host:high", "load", "shared"}, names.Values)
+
+	request.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "host:high")}}
+	series, err := node.queries.Series(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []labels.Labels{labels.FromStrings("__name__", "host:high", "instance", "a")}, series.Series)
+	names, err = node.queries.LabelNames(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []string{"__name__", "instance"}, names.Values)
+}
