@@ -2,6 +2,7 @@ package rules
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ type alert struct {
 // alertRule is the state of one alert rule on its evaluating node.
 type alertRule struct {
 	// mutex guards all fields and the alerts. Only the evaluator changes rule,
-	// evaluatedAt, identities and the keys of active, so it reads them without it.
+	// evaluatedAt, health, identities and the keys of active, so it reads them without it.
 	mutex sync.Mutex
 	rule  *rule
 	// isRestored is false until the saved state has been read.
@@ -96,7 +97,7 @@ func (h *health) update(start time.Time, err error) {
 }
 
 func newAlertRule(definition *rule) *alertRule {
-	return &alertRule{rule: definition, active: map[serieskey.Hash]*alert{}}
+	return &alertRule{rule: definition, resendAt: time.Now().Add(drawFirstResendDelay()), active: map[serieskey.Hash]*alert{}}
 }
 
 // hashLabels uses *buffer as scratch space.
@@ -116,7 +117,7 @@ type observation struct {
 // observe matches one step of a result with the alerts. It expands label
 // templates only for new series, unless their output can change.
 func (r *alertRule) observe(result *matrix.Matrix, step int, templates *expander) ([]observation, error) {
-	var observations []observation
+	observations := make([]observation, 0, result.RowCount())
 	var unknownIndexes []int
 	var unknownSamples []promql.Sample
 	var buffer []byte
@@ -182,6 +183,7 @@ func (r *alertRule) applyStep(stepTime int64, observations []observation, sample
 			r.identities[observed.sourceKey] = current
 		}
 	}
+	samples = slices.Grow(samples, len(r.active))
 	for _, current := range r.active {
 		samples = r.changeState(current, r.getNextState(current, stepTime), stepTime, samples)
 	}

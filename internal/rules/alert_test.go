@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -93,7 +94,7 @@ func TestNotifications(t *testing.T) {
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 	node.advance(startTime + pane)
 	require.Empty(t, node.dispatch(), "an unchanged alert is not sent at every pane")
-	node.clock = node.clock.Add(resendInterval)
+	node.clock = time.Now().Add(resendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 
 	step(2, 0)
@@ -212,8 +213,8 @@ func TestRestoredAlertsHaveTheirValues(t *testing.T) {
 	node := f.startNode()
 	node.advance(startTime + pane)
 	sent := node.dispatch()
-	require.Equal(t, []string{"b from 0 to 1", "a from 0"}, describeSent(sent))
-	require.Equal(t, []string{"3", "2"}, []string{sent[0].Annotations.Get("value"), sent[1].Annotations.Get("value")})
+	require.Equal(t, []string{"a from 0", "b from 0 to 1"}, describeSent(sent))
+	require.Equal(t, []string{"2", "3"}, []string{sent[0].Annotations.Get("value"), sent[1].Annotations.Get("value")})
 }
 
 func TestTemplates(t *testing.T) {
@@ -267,8 +268,20 @@ func TestSenderRetriesAndDropsNothing(t *testing.T) {
 	for i := range notifications {
 		notifications[i] = notification{key: serieskey.Hash{Lo: uint64(i)}, payload: []byte("{}"), expiresAt: time.Now().Add(time.Hour)}
 	}
-	f.startNode().getSenders()[f.alertmanagerURL].enqueue(slices.Concat(notifications, notifications))
+	f.startNode().getSenders()[f.alertmanagerURL].enqueue(slices.Concat(notifications, notifications)) // The copies replace the originals.
 	require.Eventually(t, func() bool { return byteCount.Load() == 3*alertCount }, time.Minute, time.Millisecond)
+}
+
+func TestChangesOvertakeResends(t *testing.T) {
+	queue := lane{sender: &sender{service: newFixture(t, "").startNode().Service, endpoint: &url.URL{}}, queued: map[serieskey.Hash]notification{}}
+	for i, priority := range []priority{priorityResend, priorityResend, priorityChange, priorityChange} {
+		queue.put(notification{key: serieskey.Hash{Lo: uint64(i % 3)}, priority: priority, payload: []byte{byte(i)}, expiresAt: time.Now().Add(time.Hour)})
+	}
+	var order []byte
+	for _, taken := range queue.takeBatch(time.Now()) {
+		order = append(order, taken.payload...)
+	}
+	require.Equal(t, []byte{2, 3, 1}, order)
 }
 
 func listHostSamples(count int) []promql.Sample {

@@ -22,6 +22,17 @@ const (
 	maxRequestAlerts = 1000
 	maxRequestBytes  = 1 << 20
 	requestTimeout   = 30 * time.Second
+	// laneCount is the number of concurrent requests to one Alertmanager.
+	laneCount = 4
+)
+
+// priority keeps a change from waiting behind the resends of a large fleet.
+type priority uint8
+
+const (
+	priorityChange priority = iota
+	priorityResend
+	priorityCount
 )
 
 // postableAlert is an alert of Alertmanager's API version 2.
@@ -36,6 +47,7 @@ type postableAlert struct {
 // notification is an encoded postableAlert.
 type notification struct {
 	key       serieskey.Hash
+	priority  priority
 	payload   []byte
 	expiresAt time.Time
 }
@@ -49,19 +61,26 @@ func ParseHTTPURL(text string) (*url.URL, error) {
 	return parsed, nil
 }
 
-// sender delivers notifications to one Alertmanager, and retries until they
-// expire. Its queue holds only the newest notification of each alert, so it is
-// bounded by the alerts of the last alertValidity, and drops none for space.
+// sender delivers notifications to one Alertmanager, and retries until they expire.
 type sender struct {
 	service  *Service
 	endpoint *url.URL
-	wake     chan struct{}
 	stop     context.CancelFunc
+	// An alert always takes the same lane, so its notifications stay in order.
+	lanes [laneCount]lane
+}
+
+// lane is a queue with one request in flight. It holds only the newest
+// notification of each alert, so it is bounded by the alerts of the last
+// alertValidity, and drops none for space.
+type lane struct {
+	*sender
+	wake chan struct{}
 
 	mutex  sync.Mutex
 	queued map[serieskey.Hash]notification
-	// order holds the keys of queued, oldest first.
-	order []serieskey.Hash
+	// order holds the keys of queued, oldest first, and some that have left it.
+	order [priorityCount][]serieskey.Hash
 }
 
 // getSenders returns one running sender for each configured Alertmanager. A
@@ -85,51 +104,77 @@ func (s *Service) getSenders() map[string]*sender {
 		if base, err := ParseHTTPURL(address); err == nil && s.senders[address] == nil {
 			base.Path = strings.TrimSuffix(strings.TrimSuffix(base.Path, "/"), alertsPath) + alertsPath
 			ctx, stop := context.WithCancel(s.ctx)
-			added := &sender{service: s, endpoint: base, wake: make(chan struct{}, 1), stop: stop, queued: map[serieskey.Hash]notification{}}
+			added := &sender{service: s, endpoint: base, stop: stop}
+			for i := range added.lanes {
+				added.lanes[i] = lane{sender: added, wake: make(chan struct{}, 1), queued: map[serieskey.Hash]notification{}}
+				s.tasks.Go(func() { added.lanes[i].run(ctx) })
+			}
 			s.senders[address] = added
-			s.tasks.Go(func() { added.run(ctx) })
 		}
 	}
 	return s.senders
 }
 
 func (d *sender) enqueue(notifications []notification) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, added := range notifications {
-		if _, found := d.queued[added.key]; !found {
-			d.order = append(d.order, added.key)
-		}
-		d.queued[added.key] = added
+	for i := range d.lanes {
+		target := &d.lanes[i]
+		target.updateQueue(func() {
+			for _, added := range notifications {
+				if added.key.Lo%laneCount == uint64(i) {
+					target.put(added)
+				}
+			}
+		})
+		signal(target.wake)
 	}
-	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Set(float64(len(d.order)))
-	signal(d.wake)
 }
 
-// requeue returns unsent notifications to the queue, unless newer ones are in it.
-func (d *sender) requeue(notifications []notification) {
+// updateQueue calls update under the mutex, and keeps the gauge current.
+func (d *lane) updateQueue(update func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, unsent := range notifications {
-		if _, found := d.queued[unsent.key]; !found {
-			d.queued[unsent.key], d.order = unsent, append(d.order, unsent.key)
-		}
+	before := len(d.queued)
+	update()
+	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Add(float64(len(d.queued) - before))
+}
+
+func (d *lane) put(added notification) {
+	if previous, found := d.queued[added.key]; found && previous.priority <= added.priority {
+		added.priority = previous.priority
+	} else {
+		d.order[added.priority] = append(d.order[added.priority], added.key)
 	}
+	d.queued[added.key] = added
+}
+
+// requeue puts unsent notifications at the end of the queue, unless newer ones are in it.
+func (d *lane) requeue(notifications []notification) {
+	d.updateQueue(func() {
+		for _, unsent := range notifications {
+			if _, found := d.queued[unsent.key]; !found {
+				unsent.priority = priorityResend
+				d.put(unsent)
+			}
+		}
+	})
 }
 
 // takeBatch removes the notifications of one request from the queue.
-func (d *sender) takeBatch(now time.Time) (batch []notification) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for size := 0; len(d.order) > 0 && len(batch) < maxRequestAlerts && size < maxRequestBytes; d.order = d.order[1:] {
-		next := d.queued[d.order[0]]
-		if delete(d.queued, next.key); now.After(next.expiresAt) {
-			d.countNotifications("expired", 1)
-		} else {
-			batch, size = append(batch, next), size+len(next.payload)
+func (d *lane) takeBatch(now time.Time) (batch []notification) {
+	d.updateQueue(func() {
+		size := 0
+		for priority, keys := range d.order {
+			for ; len(keys) > 0 && len(batch) < maxRequestAlerts && size < maxRequestBytes; keys = keys[1:] {
+				next, found := d.queued[keys[0]]
+				if delete(d.queued, keys[0]); found && now.After(next.expiresAt) {
+					d.countNotifications("expired", 1)
+				} else if found {
+					batch, size = append(batch, next), size+len(next.payload)
+				}
+			}
+			d.order[priority] = keys
 		}
-	}
-	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Set(float64(len(d.order)))
+	})
 	return batch
 }
 
@@ -137,7 +182,7 @@ func (d *sender) countNotifications(outcome string, count int) {
 	d.service.metrics.notifications.WithLabelValues(d.endpoint.Redacted(), outcome).Add(float64(count))
 }
 
-func (d *sender) run(ctx context.Context) {
+func (d *lane) run(ctx context.Context) {
 	var loggedAt time.Time
 	for ctx.Err() == nil {
 		batch := d.takeBatch(time.Now())

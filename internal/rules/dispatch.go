@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -51,17 +54,25 @@ func (s *Service) runDispatcher(ctx context.Context) {
 	}
 }
 
+// dispatchAlerts sends changes first. Resends stop when new changes wait.
 func (s *Service) dispatchAlerts(ctx context.Context, now time.Time) {
-	templates := s.newExpander(ctx)
-	for _, state := range *s.alertRules.Load() {
-		s.dispatchRule(state, templates, now)
-	}
 	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
-	s.dispatchRule(s.incomplete, templates, now)
+	templates, states := s.newExpander(ctx), append(slices.Collect(maps.Values(*s.alertRules.Load())), s.incomplete)
+	for _, state := range states {
+		s.dispatchChanges(state, templates, now)
+	}
+	for i := 0; i < len(states) && len(s.dispatchRequests) == 0; i++ {
+		definition, due := states[i].takeResends(now)
+		s.sendAlerts(states[i], definition, due, priorityResend, templates, now)
+	}
 }
 
-func (s *Service) dispatchRule(state *alertRule, templates *expander, now time.Time) {
-	definition, due := state.takeDueAlerts(now)
+func (s *Service) dispatchChanges(state *alertRule, templates *expander, now time.Time) {
+	definition, due := state.takeChanges(now)
+	s.sendAlerts(state, definition, due, priorityChange, templates, now)
+}
+
+func (s *Service) sendAlerts(state *alertRule, definition *rule, due []*alert, priority priority, templates *expander, now time.Time) {
 	senders := s.getSenders()
 	if len(due) == 0 || len(senders) == 0 {
 		return
@@ -77,7 +88,7 @@ func (s *Service) dispatchRule(state *alertRule, templates *expander, now time.T
 		if startsAt.After(endsAt) {
 			startsAt = endsAt
 		}
-		notifications[i] = notification{key: current.key, expiresAt: now.Add(alertValidity)}
+		notifications[i] = notification{key: current.key, priority: priority, expiresAt: now.Add(alertValidity)}
 		notifications[i].payload, _ = json.Marshal(postableAlert{ // Label sets and valid times always marshal.
 			Labels: current.labels, Annotations: current.annotations, StartsAt: startsAt.UTC(), EndsAt: endsAt.UTC(), GeneratorURL: generatorURL,
 		})
@@ -87,8 +98,8 @@ func (s *Service) dispatchRule(state *alertRule, templates *expander, now time.T
 	}
 }
 
-// takeDueAlerts returns the alerts to send now, and marks them as sent.
-func (r *alertRule) takeDueAlerts(now time.Time) (definition *rule, due []*alert) {
+// takeChanges returns the alerts that have fired or ended, and marks them as sent.
+func (r *alertRule) takeChanges(now time.Time) (definition *rule, due []*alert) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.evaluatedAt < r.restoredAt && now.Before(r.resendAt) {
@@ -107,19 +118,40 @@ func (r *alertRule) takeDueAlerts(now time.Time) (definition *rule, due []*alert
 			due, postponed = append(due, &firing), append(postponed, ended)
 		}
 	}
-	isResendDue := !now.Before(r.resendAt)
-	if isResendDue {
-		r.resendAt = now.Add(resendInterval)
-	}
-	if isResendDue || r.hasNews {
+	if r.hasNews {
 		for _, current := range r.active {
-			if current.state == stateFiring && (isResendDue || !current.isSent) {
+			if current.state == stateFiring && !current.isSent {
 				due, current.isSent = append(due, current), true
 			}
 		}
 	}
 	r.resolved, r.hasNews = postponed, false
 	return r.rule, due
+}
+
+// takeResends returns the alerts that were sent as firing, once in each resendInterval.
+func (r *alertRule) takeResends(now time.Time) (definition *rule, due []*alert) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case now.Before(r.resendAt):
+		return r.rule, nil
+	case r.resendAt.IsZero():
+		r.resendAt = now.Add(drawFirstResendDelay())
+	default:
+		r.resendAt = now.Add(resendInterval)
+	}
+	for _, current := range r.active {
+		if current.isSent {
+			due = append(due, current)
+		}
+	}
+	return r.rule, due
+}
+
+// drawFirstResendDelay spreads the resends of rules that start together.
+func drawFirstResendDelay() time.Duration {
+	return resendInterval - rand.N(resendInterval-dispatchInterval)
 }
 
 // progress is what the alert evaluator last saw of the watermark.

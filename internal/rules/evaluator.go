@@ -2,6 +2,8 @@ package rules
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -14,7 +16,9 @@ import (
 const (
 	// maxCatchUpSteps bounds the missed steps that a rule evaluates. Older ones are skipped.
 	maxCatchUpSteps = 41
-	// evaluationTimeout bounds one batch.
+	// maxBatchSteps bounds the steps of a rule in one batch, and so the memory of a catch-up.
+	maxBatchSteps = 7
+	// evaluationTimeout bounds the batches of one epoch.
 	evaluationTimeout = time.Minute
 )
 
@@ -32,28 +36,37 @@ func (s *Service) evaluateAlerts(ctx context.Context, published query.Published)
 		return
 	}
 	published = s.restoreAlertRules(ctx, published, owned)
-	var states []*alertRule
+	states := slices.Collect(maps.Values(owned))
+	if states = s.evaluateNextSteps(ctx, published, states, start); len(states) == 0 {
+		return
+	}
+	for len(states) > 0 {
+		states = slices.DeleteFunc(states, func(state *alertRule) bool { return isTransient(state.health.err) })
+		states = s.evaluateNextSteps(ctx, published, states, start)
+	}
+	s.metrics.evaluationDelay.Observe(time.Since(start).Seconds())
+	signal(s.dispatchRequests)
+}
+
+// evaluateNextSteps runs one batch, and returns the rules that had steps in it.
+func (s *Service) evaluateNextSteps(ctx context.Context, published query.Published, states []*alertRule, start time.Time) (evaluated []*alertRule) {
 	var tasks []*task
-	for _, state := range owned {
+	for _, state := range states {
 		definition := state.rule
 		through := published.Epoch.Watermark - definition.QueryOffset.Milliseconds()
 		steps := listSteps(max(state.evaluatedAt, through-maxCatchUpSteps*definition.interval, 0), through, definition.interval)
-		if state.isRestored && steps.Count > 0 {
-			states, tasks = append(states, state), append(tasks, &task{rule: definition, steps: steps})
+		if steps.Count = min(steps.Count, maxBatchSteps); state.isRestored && steps.Count > 0 {
+			evaluated, tasks = append(evaluated, state), append(tasks, &task{rule: definition, steps: steps})
 		}
-	}
-	if len(tasks) == 0 {
-		return
 	}
 	runTasks(ctx, s.engine, published, tasks)
 	var batch stateBatch
 	templates := s.newExpander(ctx)
-	for i, state := range states {
+	for i, state := range evaluated {
 		s.applyTask(state, tasks[i], templates, &batch, start)
 	}
-	s.metrics.evaluationDelay.Observe(time.Since(start).Seconds())
-	signal(s.dispatchRequests)
 	s.enqueueState(batch)
+	return evaluated
 }
 
 // applyTask applies the steps of a task in order, up to the first that may
@@ -133,7 +146,7 @@ func (s *Service) assignAlertRules(watermark int64) map[string]*alertRule {
 	for id, state := range previous {
 		if !isDefined[id] {
 			batch.samples = state.resolveAll(batch.samples, watermark)
-			s.dispatchRule(state, s.newExpander(s.ctx), time.Now())
+			s.dispatchChanges(state, s.newExpander(s.ctx), time.Now())
 		}
 	}
 	s.enqueueState(batch)

@@ -8,7 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,23 +43,22 @@ type fixture struct {
 	outcomes      map[store.Outcome]int
 
 	alertmanagerURL string
-	mutex           sync.Mutex
-	received        []postableAlert
+	received        chan postableAlert
 }
 
 func newFixture(t *testing.T, ruleFile string) *fixture {
 	f := &fixture{
 		Cluster: querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
-		t:       t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{},
+		t:       t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, received: make(chan postableAlert, 1000),
 	}
 	f.document.Store(new([]byte))
 	f.writeRules(ruleFile)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var alerts []postableAlert
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts))
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.received = append(f.received, alerts...)
+		for _, alert := range alerts {
+			f.received <- alert
+		}
 	}))
 	t.Cleanup(server.Close)
 	f.alertmanagerURL = server.URL
@@ -166,23 +165,20 @@ func (n *testNode) advance(watermark int64) {
 // dispatch returns what the dispatcher sends at n.clock, except the node's own alert.
 func (n *testNode) dispatch() (sent []postableAlert) {
 	n.dispatchAlerts(n.t.Context(), n.clock)
-	// The queue is ordered, so everything before the sentinel has arrived with it.
-	n.getSenders()[n.alertmanagerURL].enqueue([]notification{{payload: []byte(`{"generatorURL":"sentinel"}`), expiresAt: time.Now().Add(time.Hour)}})
-	require.Eventually(n.t, func() bool {
-		n.fixture.mutex.Lock()
-		defer n.fixture.mutex.Unlock()
-		count := len(n.received)
-		if count == 0 || n.received[count-1].GeneratorURL != "sentinel" {
-			return false
+	// A lane is ordered, so everything before its sentinel has arrived with that.
+	for lane := range uint64(laneCount) {
+		n.getSenders()[n.alertmanagerURL].enqueue([]notification{{
+			key: serieskey.Hash{Lo: lane}, priority: priorityResend, payload: []byte(`{}`), expiresAt: time.Now().Add(time.Hour),
+		}})
+	}
+	for sentinelCount := 0; sentinelCount < laneCount; {
+		if alert := <-n.received; alert.Labels.IsEmpty() {
+			sentinelCount++
+		} else if alert.Labels.Get("alertname") != IncompleteAlertName {
+			sent = append(sent, alert)
 		}
-		for _, alert := range n.received[:count-1] {
-			if alert.Labels.Get("alertname") != IncompleteAlertName {
-				sent = append(sent, alert)
-			}
-		}
-		n.received = nil
-		return true
-	}, time.Minute, time.Millisecond)
+	}
+	slices.SortFunc(sent, func(a, b postableAlert) int { return labels.Compare(a.Labels, b.Labels) })
 	return sent
 }
 

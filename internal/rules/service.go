@@ -136,9 +136,11 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = laneCount
 	s := &Service{
 		config: config, externalURL: externalURL{config.ExternalURL, parsedURL}, startDefinitions: definitions,
-		httpClient: &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone()},
+		httpClient: &http.Client{Transport: transport},
 		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 		incomplete: newIncompleteRule(), dispatchRequests: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
 		viewCache:     compiler.NewCache[viewKey, []summary.Series](viewCacheBytes),
