@@ -164,6 +164,8 @@ func (n *testNode) advance(watermark int64) {
 
 // dispatch returns what the dispatcher sends at n.clock, except the node's own alert.
 func (n *testNode) dispatch() (sent []postableAlert) {
+	signal(n.dispatchRequests)
+	<-n.dispatchRequests
 	n.dispatchAlerts(n.t.Context(), n.clock)
 	// A lane is ordered, so everything before its sentinel has arrived with that.
 	for lane := range uint64(laneCount) {
