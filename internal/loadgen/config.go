@@ -69,10 +69,11 @@ type Config struct {
 	WriteConcurrency int           `default:"512" help:"Maximum number of on-time write requests in flight."`
 	WriteTimeout     time.Duration `default:"30s" help:"Timeout of one write attempt."`
 
-	Refresh       time.Duration `default:"15s" help:"Interval between refreshes of a dashboard or alert query."`
-	QueryTimeout  time.Duration `default:"30s" help:"Timeout of a query, from its scheduled time."`
-	AlertQueries  bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file."`
-	UseRecordings bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
+	Refresh        time.Duration `default:"15s" help:"Interval between refreshes of a dashboard or alert query."`
+	ReplacedPanels float64       `default:"0.02" help:"Fraction of panels that get a new text each minute."`
+	QueryTimeout   time.Duration `default:"30s" help:"Timeout of a query, from its scheduled time."`
+	AlertQueries   bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file."`
+	UseRecordings  bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
 
 	CheckCores   float64       `default:"0.25" help:"Cores, at most 1, to spend on checking answers; 0 disables the checks."`
 	CheckSeries  int           `default:"400000" help:"Maximum number of series that one check reads."`
@@ -154,6 +155,7 @@ func (c *Config) validate() error {
 		require(err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != "", "--target %q is not an http or https URL", target)
 	}
 	require(min(c.History, c.WritesOnly, c.Warmup, c.Duration, c.Visibility) >= 0, "--history, --writes-only, --warmup, --duration and --visibility must not be negative")
+	require(c.ReplacedPanels >= 0 && c.ReplacedPanels <= 1, "--replaced-panels must be from 0 to 1")
 	require(min(c.Progress, c.Refresh, c.QueryTimeout, c.WriteTimeout, c.PhaseDuration) >= time.Millisecond,
 		"--progress, --refresh, --query-timeout, --write-timeout and --phase-duration must be at least 1ms")
 	require(min(c.Reordered, c.Resent, c.Late) >= 0 && c.Reordered+c.Resent+c.Late <= 1, "--reordered, --resent and --late must be fractions with a sum of at most 1")

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	replacedPanelsPerMinute = 0.02
-	incidentFraction        = 0.8
+	incidentFraction = 0.8
 	// maxQueriesInFlight bounds memory and sockets. A query beyond it is a miss.
 	maxQueriesInFlight = 20_000
 )
@@ -71,7 +70,7 @@ func (q *querier) sendAll(ctx, scheduling context.Context, start time.Time) {
 	for round := start; len(refreshes) > 0; round = round.Add(q.config.Refresh) {
 		for _, r := range refreshes {
 			scheduled := round.Add(r.offset)
-			for ; replacedCount < int(scheduled.Sub(start).Minutes()*replacedPanelsPerMinute*float64(panelCount)); replacedCount++ {
+			for ; replacedCount < int(scheduled.Sub(start).Minutes()*q.config.ReplacedPanels*float64(panelCount)); replacedCount++ {
 				q.mix.ReplacePanel()
 			}
 			if incidentPending && q.schedule.getScenarioPhase(scheduled.UnixMilli()) >= 0 {

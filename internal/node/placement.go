@@ -11,8 +11,9 @@ import (
 
 // The paths of the placement endpoints.
 const (
-	PlacementPath = "/api/v1/status/placement"
-	ExplainPath   = "/api/v1/explain"
+	PlacementPath     = "/api/v1/status/placement"
+	PlacementModePath = "/api/v1/admin/placement"
+	ExplainPath       = "/api/v1/explain"
 )
 
 func (n *Node) startPlacement() {
@@ -31,6 +32,9 @@ func (n *Node) startPlacement() {
 			return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "limit": got %.100q, expected a non-negative integer`, r.Form.Get("limit"))
 		}
 		return service.GetStatus(r.Context(), placement.StatusRequest{Limit: limit, HasCurve: r.Form.Get("curve") == "true"})
+	})
+	n.server.HandleData(api.Admin, "POST "+PlacementModePath, func(r *http.Request) (any, error) {
+		return nil, service.SetMode(r.Context(), placement.Mode(r.Form.Get("mode")))
 	})
 	for _, method := range []string{"GET ", "POST "} {
 		n.server.HandleData(api.Read, method+ExplainPath, func(r *http.Request) (any, error) {

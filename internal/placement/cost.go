@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	"panedb/internal/cell"
@@ -10,7 +11,7 @@ import (
 // CPU times are in seconds, and rates of CPU use in cores.
 //
 // Each formula gives the proportions between summaries. Its scale comes from the
-// measured summaries of the same family or, failing that, of the whole cluster.
+// most similar summaries that have been measured; see calibration.
 const (
 	// placementOverhead, in cores, prices the plan entry, the routing and the
 	// advance requests of one maintained summary, which no owner measures.
@@ -55,8 +56,10 @@ func modelRebuildCPU(v *vertex, s size, stepCount int, history int64) float64 {
 
 // modelUpkeep returns the cores that pane closes and corrections take.
 func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
-	perSeries := 100e-9 + 2e-9*v.window.Seconds()/assumedScrapeInterval
-	return (getFanOutCPU(v)/2 + float64(s.seriesCount)*perSeries + float64(s.groupCount)*1e-6) / (float64(paneWidth) / 1000)
+	// The window does not matter: a pane reads its ends, or block headers. The root
+	// stands for the partitions and shards, whose number grows more slowly than the series.
+	series := float64(s.seriesCount)
+	return (50e-6 + 8e-6*math.Sqrt(series) + 120e-9*series + 500e-9*float64(s.groupCount)) / (float64(paneWidth) / 1000)
 }
 
 func modelBytes(v *vertex, s size, paneCount int) float64 {
@@ -91,32 +94,45 @@ func modelReadCPU(from source, needed, maintained size, stepCount int) float64 {
 }
 
 // calibration holds the ratios of measured to modelled values of one formula.
-type calibration struct {
-	overall  ratio
-	byFamily map[calibrationKey]ratio
-}
+type calibration map[calibrationKey]logRatio
 
-// calibrationKey separates one-instance summaries, whose costs are mostly fixed.
+// calibrationKey names a set of similar summaries. One-instance summaries, whose
+// costs are mostly fixed, are kept apart.
 type calibrationKey struct {
 	family   compiler.Fingerprint
+	metrics  string
 	isPinned bool
 }
 
-type ratio struct{ measured, modelled float64 }
+// logRatio is a weighted geometric mean, which an outlier moves little.
+type logRatio struct{ sum, weight float64 }
 
-func (c *calibration) add(v *vertex, measured, modelled float64) {
-	if c.byFamily == nil {
-		c.byFamily = map[calibrationKey]ratio{}
-	}
-	key := calibrationKey{v.family, v.isPinned}
-	c.byFamily[key] = ratio{c.byFamily[key].measured + measured, c.byFamily[key].modelled + modelled}
-	c.overall = ratio{c.overall.measured + measured, c.overall.modelled + modelled}
+// The functions below list the sets that predict a summary, the best first.
+
+func listRebuildSets(v *vertex) []calibrationKey {
+	return []calibrationKey{{family: v.family, isPinned: v.isPinned}, {metrics: v.metrics, isPinned: v.isPinned}, {isPinned: v.isPinned}}
 }
 
-func (c *calibration) correct(v *vertex, modelled float64) float64 {
-	for _, r := range [...]ratio{c.byFamily[calibrationKey{v.family, v.isPinned}], c.overall} {
-		if r.modelled > 0 {
-			return modelled * r.measured / r.modelled
+// The summaries of a metric divide one scan, which dominates their upkeep.
+func listUpkeepSets(v *vertex) []calibrationKey { return listRebuildSets(v)[1:] }
+
+// Bytes are exact for most merge functions, so one family says nothing about another.
+func listByteSets(v *vertex) []calibrationKey { return listRebuildSets(v)[:1] }
+
+func (c calibration) add(sets []calibrationKey, measured, modelled float64) {
+	if measured <= 0 {
+		return
+	}
+	weight, logarithm := math.Sqrt(modelled), math.Log(measured/modelled)
+	for _, key := range sets {
+		c[key] = logRatio{c[key].sum + weight*logarithm, c[key].weight + weight}
+	}
+}
+
+func (c calibration) correct(sets []calibrationKey, modelled float64) float64 {
+	for _, key := range sets {
+		if r, isKnown := c[key]; isKnown {
+			return modelled * math.Exp(r.sum/r.weight)
 		}
 	}
 	return modelled

@@ -90,7 +90,8 @@ func (p *planner) explain(needs []compiler.Summary, now time.Time) (decisions []
 			c.owners = c.entry.owners
 		}
 	}
-	r.solution, r.bytePrice = solver.Evaluate(r.problem, isChosen), p.last.bytePrice
+	r.solution = solver.Evaluate(r.problem, isChosen)
+	r.solution.BytePrice = p.last.solution.BytePrice
 	readers := r.listReaders()
 	for index, d := range r.demands {
 		if isExplained[d.need] {
@@ -115,7 +116,7 @@ func (r *round) explainDemand(index int, isAssumed bool, readers map[int][]*vert
 		options = append(options, r.candidates[option.Candidate])
 	}
 	slices.SortStableFunc(options, func(a, b *candidate) int {
-		return cmp.Compare(r.getNetBenefit(b)-r.bytePrice*float64(b.bytes), r.getNetBenefit(a)-r.bytePrice*float64(a.bytes))
+		return cmp.Compare(r.getNetBenefit(b)-r.solution.BytePrice*float64(b.bytes), r.getNetBenefit(a)-r.solution.BytePrice*float64(a.bytes))
 	})
 	if position := slices.IndexFunc(options, func(c *candidate) bool { return c.index == chosen }); position > 0 {
 		options = slices.Insert(slices.Delete(options, position, position+1), 0, r.candidates[chosen])
@@ -157,7 +158,7 @@ func (r *round) explainOption(decision Decision, best *candidate) string {
 		return fmt.Sprintf("the summary saves its readers %.3g millicores, latency penalties included, for an upkeep of %.3g", benefit, 1e3*best.upkeep)
 	case r.mode == ModeAuto && benefit <= charge:
 		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, overhead, warm-up and hysteresis margin", benefit, charge)
-	case r.solution.Bytes+best.bytes > r.problem.Budget || r.bytePrice*float64(best.bytes) > r.getNetBenefit(best):
+	case r.solution.Bytes+best.bytes > r.problem.Budget || r.solution.BytePrice*float64(best.bytes) > r.getNetBenefit(best):
 		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.bytes)
 	case decision.IsAssumed:
 		return "nobody has asked for it recently; as a dashboard panel it would be maintained"

@@ -3,6 +3,7 @@ package placement
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -22,8 +23,8 @@ type vertex struct {
 	summary     compiler.Summary
 	fingerprint compiler.Fingerprint
 	family      compiler.Fingerprint
-	// metric decides the owner.
-	metric string
+	// metrics joins the metric names. Summaries with equal ones share a scan.
+	metrics string
 	// shape is equal for summaries that differ only in their windows, and so in size.
 	shape string
 	// window is the longest window of the local expression.
@@ -81,9 +82,7 @@ func (l *lattice) getVertex(summary compiler.Summary, now time.Time) *vertex {
 		shape: getShape(summary), window: findLongestWindow(summary),
 	}
 	_, v.isPinned = summary.PinnedValues(l.partitionLabel)
-	if names := summary.MetricNames(); len(names) > 0 {
-		v.metric = names[0]
-	}
+	v.metrics = strings.Join(summary.MetricNames(), ",")
 	l.vertices[fingerprint] = v
 	if neighbors := l.getNeighborhood(v); len(neighbors.members) < maxNeighbors {
 		neighbors.members = append(neighbors.members, v)

@@ -44,7 +44,7 @@ func (n *ownerNode) tryOwn(c *candidate, fraction float64) bool {
 		return false
 	}
 	n.bytes, c.owners = n.bytes+c.bytes, append(c.owners, n.id)
-	n.metricBytes[c.metric] += c.bytes
+	n.metricBytes[c.metrics] += c.bytes
 	return true
 }
 
@@ -131,7 +131,7 @@ func addOwner(c *candidate, nodes []*ownerNode, fraction float64) bool {
 		return 0
 	}
 	ordered := slices.SortedStableFunc(slices.Values(nodes), func(a, b *ownerNode) int {
-		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricBytes[c.metric], a.metricBytes[c.metric]), cmp.Compare(a.bytes, b.bytes))
+		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricBytes[c.metrics], a.metricBytes[c.metrics]), cmp.Compare(a.bytes, b.bytes))
 	})
 	return slices.ContainsFunc(ordered, func(n *ownerNode) bool { return n.tryOwn(c, fraction) })
 }
@@ -153,7 +153,7 @@ func moveMetric(chosen []*candidate, nodes []*ownerNode) {
 		}
 	}
 	for _, c := range chosen {
-		if movedBytes > 0 && c.metric == moved && c.owners[0] == from.id && to.tryOwn(c, fillFraction) {
+		if movedBytes > 0 && c.metrics == moved && c.owners[0] == from.id && to.tryOwn(c, fillFraction) {
 			c.owners, from.bytes = c.owners[1:], from.bytes-c.bytes
 			from.metricBytes[moved] -= c.bytes
 		}

@@ -12,20 +12,6 @@ import (
 	"panedb/internal/topology"
 )
 
-// Mode says which summaries are maintained.
-type Mode string
-
-// The values of --placement.
-const (
-	// ModeAuto minimizes the total cost within the memory budget.
-	ModeAuto Mode = "auto"
-	// ModeMaintainAll maintains every summary that is read, without sharing: the
-	// most frequent first, if they do not all fit.
-	ModeMaintainAll Mode = "maintain-all"
-	// ModeRebuildAll maintains nothing.
-	ModeRebuildAll Mode = "rebuild-all"
-)
-
 const (
 	// takeoverTime is how long a new planner keeps inherited summaries for which
 	// it has seen no demand.
@@ -191,18 +177,17 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	p.removeUnused(now)
 	owners := p.chooseOwnerNodes(cluster, coordinator)
 	r := p.newRound(owners, nil, now)
-	isChosen := make([]bool, len(r.candidates))
 	switch p.mode {
 	case ModeMaintainAll:
-		isChosen = r.chooseMostFrequent(r.problem.Budget)
+		r.solution = solver.Evaluate(r.problem, r.chooseMostFrequent(r.problem.Budget))
 	case ModeRebuildAll:
+		r.solution = solver.Evaluate(r.problem, nil)
 	default:
-		solution := solver.Solve(r.problem)
-		isChosen, r.bytePrice = solution.IsChosen, solution.BytePrice
+		r.solution = solver.Solve(r.problem)
 	}
-	r.solution = solver.Evaluate(r.problem, isChosen)
-	placed := p.assignOwners(r, owners)
-	r.solution = solver.Evaluate(r.problem, isChosen)
+	placed, bytePrice := p.assignOwners(r, owners), r.solution.BytePrice
+	r.solution = solver.Evaluate(r.problem, r.solution.IsChosen)
+	r.solution.BytePrice = bytePrice
 	p.last, p.hasNews = r, false
 	return p.replaceEntries(placed, now)
 }

@@ -59,7 +59,7 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	var batch []compiler.Summary
 	isListed := map[string]bool{}
 	for _, v := range due {
-		if len(batch) < maxProbeBatch && v.metric == due[0].metric && !isListed[v.shape] {
+		if len(batch) < maxProbeBatch && v.metrics == due[0].metrics && !isListed[v.shape] {
 			batch, isListed[v.shape] = append(batch, v.summary), true
 		}
 	}

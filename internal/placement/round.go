@@ -21,6 +21,9 @@ const (
 	// priceMargin and minSaving are the hysteresis; see solver.Problem.
 	priceMargin = 0.2
 	minSaving   = 0.01
+	// upkeepTolerance is the factor by which the formula may differ from a measured
+	// upkeep. Pricing members by their noise would replace each unlucky one.
+	upkeepTolerance = 1.5
 	// maxGrids bounds the grids on which one shared summary is priced.
 	maxGrids = 12
 )
@@ -34,7 +37,6 @@ type round struct {
 	candidates []*candidate
 	problem    solver.Problem
 	solution   solver.Solution
-	bytePrice  float64
 	nodes      []*ownerNode
 	// offers has the candidates of each vertex.
 	offers map[*vertex]*offer
@@ -44,6 +46,8 @@ type round struct {
 	rebuilds, upkeeps, bytes calibration
 	reads                    ratio
 }
+
+type ratio struct{ measured, modelled float64 }
 
 type pricedDemand struct {
 	*demand
@@ -107,27 +111,31 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 	return r
 }
 
+// reconcile returns the value nearest to modelled that is within a factor of measured.
+func reconcile(modelled, measured, factor float64) float64 {
+	return min(max(modelled, measured/factor), measured*factor)
+}
+
 func compareGrids(a, b grid) int {
 	return cmp.Or(cmp.Compare(a.paneWidth, b.paneWidth), a.paneCount-b.paneCount)
 }
 
 // calibrate compares the formulas with all that has been measured.
 func (r *round) calibrate(entries []*entry, demands []*demand) {
+	r.rebuilds, r.upkeeps, r.bytes = calibration{}, calibration{}, calibration{}
 	for _, d := range demands {
 		if d.rebuildCPU.isKnown() {
-			r.rebuilds.add(d.need, d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory()))
+			r.rebuilds.add(listRebuildSets(d.need), d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory()))
 		}
 	}
 	for _, e := range entries {
 		if e.upkeep.isKnown() {
-			r.upkeeps.add(e.vertex, e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth))
+			r.upkeeps.add(listUpkeepSets(e.vertex), e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth))
 		}
 		if e.bytes > 0 {
-			r.bytes.add(e.vertex, float64(e.bytes), modelBytes(e.vertex, e.size, e.paneCount))
+			r.bytes.add(listByteSets(e.vertex), float64(e.bytes), modelBytes(e.vertex, e.size, e.paneCount))
 		}
 	}
-	// Bytes are exact for most merge functions, so one family says nothing about another.
-	r.bytes.overall = ratio{}
 	r.reads = r.last.compareReads()
 }
 
@@ -181,8 +189,10 @@ func (r *round) addDemand(d *demand) {
 			priced.size = size{seriesCount: o.size.seriesCount, groupCount: 1, measuredAt: o.size.measuredAt}
 		}
 	}
-	if priced.cpu = r.rebuilds.correct(d.need, modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory())); d.rebuildCPU.isKnown() {
-		priced.cpu = d.rebuildCPU.getMean()
+	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory()))
+	if d.rebuildCPU.isKnown() {
+		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
+		priced.cpu = reconcile(priced.cpu, d.rebuildCPU.getMean(), 1+2/max(d.rebuildCPU.weight, 1))
 	}
 	r.demands = append(r.demands, priced)
 	for _, from := range d.need.sources {
@@ -240,9 +250,9 @@ func (r *round) predictPrice(v *vertex, s size, g grid) price {
 	// Each demotion is evidence that the summary outgrows its estimate.
 	growth := math.Pow(1.5, float64(min(r.demotions[v.fingerprint].count, 10)))
 	return price{
-		upkeep:    r.upkeeps.correct(v, modelUpkeep(v, s, g.paneWidth)),
-		warmUpCPU: r.rebuilds.correct(v, modelRebuildCPU(v, s, g.paneCount, g.getHistory())),
-		bytes:     int64(growth * r.bytes.correct(v, modelBytes(v, s, g.paneCount))),
+		upkeep:    r.upkeeps.correct(listUpkeepSets(v), modelUpkeep(v, s, g.paneWidth)),
+		warmUpCPU: r.rebuilds.correct(listRebuildSets(v), modelRebuildCPU(v, s, g.paneCount, g.getHistory())),
+		bytes:     int64(growth * r.bytes.correct(listByteSets(v), modelBytes(v, s, g.paneCount))),
 	}
 }
 
@@ -251,7 +261,7 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	o := r.getOffer(v)
 	c := &candidate{vertex: v, grid: g, price: r.predictPrice(v, o.size, g), index: len(r.candidates), entry: e}
 	if e != nil && e.upkeep.isKnown() {
-		c.upkeep = e.upkeep.getMean()
+		c.upkeep = reconcile(c.upkeep, e.upkeep.getMean(), upkeepTolerance)
 	}
 	if e != nil && e.bytes > 0 {
 		c.bytes = e.bytes

@@ -69,7 +69,7 @@ type Config struct {
 	Cluster   Cluster
 	Summaries Summaries
 	Transport *rpc.Transport
-	// Mode defaults to ModeAuto. That of the coordinator applies.
+	// Mode defaults to ModeAuto. That of the coordinator applies, unless SetMode overrides it.
 	Mode Mode
 	// SummaryMemory is this node's budget in bytes.
 	SummaryMemory int64
@@ -198,6 +198,9 @@ func (s *Service) usePlanner(use func(*planner)) error {
 	if s.planner == nil {
 		stored, _ := s.applyStoredPlan()
 		s.planner = newPlanner(s.config.Mode, s.config.Cluster.Map().PartitionLabel, s.config.SummaryMemory, stored.listPlacements(), time.Now())
+	}
+	if mode := s.getMode(); mode != s.planner.mode {
+		s.planner.mode, s.planner.hasNews = mode, true
 	}
 	use(s.planner)
 	return nil

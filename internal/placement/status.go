@@ -76,6 +76,8 @@ type Candidate struct {
 	// A field is 0 if it is not known.
 	Predicted Price `json:"predicted"`
 	Measured  Price `json:"measured"`
+	// Modelled is what the formulas, corrected by all measurements, predict now.
+	Modelled Price `json:"modelled"`
 	// BenefitCores is the cost of reads that the summary saves, given the rest of the plan.
 	BenefitCores float64 `json:"benefitCores"`
 	// ReaderCount counts the distinct reads that it serves, and Readers names some.
@@ -116,7 +118,7 @@ func (r *round) compare(hasCurve bool) comparison {
 	problem.Budget = max(problem.Budget, r.solution.Bytes)
 	result := comparison{
 		rebuildAll: solver.Evaluate(problem, nil), maintainAll: solver.Evaluate(problem, r.chooseMostFrequent(1<<62)),
-		usableBytes: problem.Budget, lowerBound: solver.ComputeLowerBound(problem),
+		usableBytes: problem.Budget, lowerBound: solver.ComputeLowerBound(problem, r.solution),
 	}
 	if !hasCurve {
 		return result
@@ -127,8 +129,9 @@ func (r *round) compare(hasCurve bool) comparison {
 	}
 	for _, fraction := range curveFractions {
 		problem.Budget = int64(fraction * float64(result.maintainAll.Bytes))
+		auto := solver.Solve(problem)
 		result.curve = append(result.curve, curveSolutions{
-			problem.Budget, solver.Solve(problem), solver.Evaluate(problem, r.chooseMostFrequent(problem.Budget)), solver.ComputeLowerBound(problem),
+			problem.Budget, auto, solver.Evaluate(problem, r.chooseMostFrequent(problem.Budget)), solver.ComputeLowerBound(problem, auto),
 		})
 	}
 	return result
@@ -137,7 +140,7 @@ func (r *round) compare(hasCurve bool) comparison {
 func (r *round) getStatus(others comparison, limit int) Status {
 	status := Status{
 		Mode: r.mode, PlannedAt: r.now.UnixMilli(), DemandCount: len(r.demands), CandidateCount: len(r.candidates), FlipCount: r.flipCount,
-		Plan: r.getTotals(), LowerBound: others.lowerBound, UsableBytes: others.usableBytes, CoresPerGiB: r.bytePrice * (1 << 30),
+		Plan: r.getTotals(), LowerBound: others.lowerBound, UsableBytes: others.usableBytes, CoresPerGiB: r.solution.BytePrice * (1 << 30),
 		RebuildAll: r.sumSolution(others.rebuildAll), MaintainAll: r.sumSolution(others.maintainAll),
 	}
 	for _, d := range r.demands {
@@ -177,7 +180,7 @@ func (r *round) describeCandidate(c *candidate, readers []*vertex) Candidate {
 	described := Candidate{
 		Fingerprint: c.fingerprint.String(), Summary: c.summary.String(), PaneWidth: c.paneWidth, RetainedPanes: c.paneCount,
 		Owners: c.owners, SeriesCount: s.seriesCount, GroupCount: s.groupCount, Predicted: c.export(),
-		BenefitCores: r.solution.Benefits[c.index], ReaderCount: len(readers),
+		Modelled: r.predictPrice(c.vertex, s, c.grid).export(), BenefitCores: r.solution.Benefits[c.index], ReaderCount: len(readers),
 	}
 	for _, reader := range readers[:min(len(readers), maxListedReaders)] {
 		described.Readers = append(described.Readers, reader.summary.String())

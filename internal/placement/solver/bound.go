@@ -2,79 +2,137 @@ package solver
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
-// boundIterations is the number of golden-section steps over the byte price.
-const boundIterations = 18
+const (
+	boundIterations = 300
+	// The step length halves after maxStalledIterations without a better bound.
+	maxStalledIterations = 12
+	// momentum is the weight of the earlier directions in a step.
+	momentum = 0.7
+)
 
 // ComputeLowerBound returns a cost, without margins and entry costs, that no
-// choice within problem.Budget is below.
+// choice within problem.Budget is below. known is any feasible solution; it only
+// guides the search.
 //
-// It relaxes the budget to a byte price (Lagrangian relaxation), and bounds the
-// remaining facility location problem by a feasible solution of its dual.
-func ComputeLowerBound(problem Problem) float64 {
-	dual := newDual(newGraph(problem))
-	best := dual.computeBound(0)
-	low, high := dual.getPriceRange()
-	if high == 0 {
-		return best
-	}
-	// The bound is close to concave in the price, and flat towards a price of 0.
-	const ratio = 0.6180339887498949
-	low, high = math.Log(low), math.Log(high)
-	left, right := high-ratio*(high-low), low+ratio*(high-low)
-	leftBound, rightBound := dual.computeBound(math.Exp(left)), dual.computeBound(math.Exp(right))
+// The bound is a Lagrangian relaxation. Each demand offers a payment instead of
+// having exactly one source. A candidate earns what the payments exceed its
+// options by, and the most profitable ones fill the budget, the last in part.
+// For any payments, their sum less that profit is a lower bound, and subgradient
+// ascent raises it.
+func ComputeLowerBound(problem Problem, known Solution) float64 {
+	r := newRelaxation(newGraph(problem), known)
+	best, stepLength, stalledCount := 0.0, 1.0, 0
 	for range boundIterations {
-		if leftBound > rightBound {
-			high, right, rightBound = right, left, leftBound
-			left = high - ratio*(high-low)
-			leftBound = dual.computeBound(math.Exp(left))
-		} else {
-			low, left, leftBound = left, right, rightBound
-			right = low + ratio*(high-low)
-			rightBound = dual.computeBound(math.Exp(right))
+		bound := r.evaluate()
+		if stalledCount++; bound > best {
+			best, stalledCount = bound, 0
+		} else if stalledCount == maxStalledIterations {
+			stepLength, stalledCount = stepLength/2, 0
+		}
+		if best > 0.999*known.Cost || !r.movePayments(stepLength*(known.Cost-bound)) {
+			break
 		}
 	}
-	return max(best, leftBound, rightBound)
+	return min(best, known.Cost)
 }
 
-// dual assigns each demand a payment, at most its rebuild cost. What a payment
-// exceeds an option's cost by counts against that candidate's price. While no
-// price is exceeded, the payments add up to a lower bound.
-type dual struct {
+type relaxation struct {
 	*graph
-	// order lists the demands with few options first: they use up the least slack.
-	order  []int
-	slacks []float64
+	// payments are at most the rebuild costs.
+	payments []float64
+	// coverages has, for each demand, how many of the candidates in the budget take its payment.
+	coverages, directions []float64
+	profitable            []profit
 }
 
-func newDual(g *graph) *dual {
-	d := &dual{graph: g, order: make([]int, len(g.Demands)), slacks: make([]float64, len(g.Candidates))}
-	for index := range d.order {
-		d.order[index] = index
-	}
-	slices.SortStableFunc(d.order, func(a, b int) int { return cmp.Compare(len(g.options[a]), len(g.options[b])) })
-	return d
+type profit struct {
+	candidate       int
+	amount, density float64
 }
 
-func (d *dual) computeBound(bytePrice float64) float64 {
-	for index, candidate := range d.Candidates {
-		if d.slacks[index] = candidate.Cost + bytePrice*float64(candidate.Bytes); candidate.Bytes > d.Budget {
-			d.slacks[index] = math.Inf(1)
+// newRelaxation starts with the payments that share each candidate's price in known.
+func newRelaxation(g *graph, known Solution) *relaxation {
+	count := len(g.Demands)
+	r := &relaxation{graph: g, payments: make([]float64, count), coverages: make([]float64, count), directions: make([]float64, count)}
+	savings := make([]float64, len(g.Candidates))
+	for index, edges := range g.edges {
+		for _, e := range edges {
+			if known.Sources[e.demand] == index {
+				savings[index] += g.Demands[e.demand].RebuildCost - e.cost
+			}
 		}
 	}
-	bound := -bytePrice * float64(d.Budget)
-	for _, demand := range d.order {
-		payment := d.Demands[demand].RebuildCost
-		for _, option := range d.options[demand] {
-			payment = min(payment, option.Cost+d.slacks[option.Candidate])
+	for demand, options := range g.options {
+		r.payments[demand] = g.Demands[demand].RebuildCost
+		for _, option := range options {
+			if candidate := g.Candidates[option.Candidate]; option.Candidate == known.Sources[demand] {
+				share := min((candidate.Cost+known.BytePrice*float64(candidate.Bytes))/savings[option.Candidate], 1)
+				r.payments[demand] = option.Cost + share*(r.payments[demand]-option.Cost)
+			}
 		}
-		for _, option := range d.options[demand] {
-			d.slacks[option.Candidate] -= max(payment-option.Cost, 0)
-		}
+	}
+	return r
+}
+
+// evaluate returns the bound of the present payments, and sets coverages.
+func (r *relaxation) evaluate() (bound float64) {
+	for _, payment := range r.payments {
 		bound += payment
 	}
+	r.profitable = r.profitable[:0]
+	for index, edges := range r.edges {
+		candidate := &r.Candidates[index]
+		amount := -candidate.Cost
+		for _, e := range edges {
+			amount += max(r.payments[e.demand]-e.cost, 0)
+		}
+		if amount > 0 && candidate.Bytes <= r.Budget {
+			r.profitable = append(r.profitable, profit{index, amount, amount / float64(candidate.Bytes)})
+		}
+	}
+	slices.SortFunc(r.profitable, func(a, b profit) int { return cmp.Compare(b.density, a.density) })
+	clear(r.coverages)
+	freeBytes := r.Budget
+	for _, taken := range r.profitable {
+		fraction, bytes := 1.0, r.Candidates[taken.candidate].Bytes
+		if bytes > freeBytes {
+			fraction = float64(freeBytes) / float64(bytes)
+		}
+		bound -= fraction * taken.amount
+		for _, e := range r.edges[taken.candidate] {
+			if r.payments[e.demand] > e.cost {
+				r.coverages[e.demand] += fraction
+			}
+		}
+		if freeBytes -= bytes; freeBytes < 0 {
+			break
+		}
+	}
 	return bound
+}
+
+// movePayments raises the payments that nobody takes and lowers those taken
+// twice, by a step that is expected to add gain to the bound. Costs span orders
+// of magnitude, so each payment moves in proportion to itself.
+func (r *relaxation) movePayments(gain float64) (isMoved bool) {
+	norm := 0.0
+	for demand, payment := range r.payments {
+		direction := momentum*r.directions[demand] + 1 - r.coverages[demand]
+		if direction > 0 && payment >= r.Demands[demand].RebuildCost {
+			direction = 0
+		}
+		r.directions[demand] = direction
+		norm += payment * direction * direction
+	}
+	if norm == 0 {
+		return false
+	}
+	for demand, payment := range r.payments {
+		factor := min(max(1+gain/norm*r.directions[demand], 0.5), 2)
+		r.payments[demand] = min(payment*factor, r.Demands[demand].RebuildCost)
+	}
+	return true
 }

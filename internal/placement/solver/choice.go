@@ -2,14 +2,16 @@ package solver
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
 const (
 	// maxFillPasses bounds the greedy passes of complete.
-	maxFillPasses = 4
-	// tolerance is the relative gain below which a move is rounding error.
-	tolerance = 1e-9
+	maxFillPasses       = 4
+	maxForcedCandidates = 6
+	// tolerance is the gain, relative to the cost of all demands, below which a move is rounding error.
+	tolerance = 1e-12
 )
 
 // choice is a set of candidates, with the state that prices a move in time
@@ -25,6 +27,8 @@ type choice struct {
 	demandCost  float64
 	bytes       int64
 
+	// changes lists the candidates added or removed, in order, for revert.
+	changes []int
 	// reliefs and displaced are the scratch space of estimateMove.
 	reliefs   []float64
 	displaced []int
@@ -61,9 +65,10 @@ func (c *choice) getBiasedCost() float64 {
 	return total
 }
 
-// setChosen adds a candidate that is not chosen, or removes one that is.
-func (c *choice) setChosen(index int, isChosen bool) {
-	if c.isChosen[index] = isChosen; isChosen {
+// toggle adds a candidate that is not chosen, or removes one that is.
+func (c *choice) toggle(index int) {
+	c.changes = append(c.changes, index)
+	if c.isChosen[index] = !c.isChosen[index]; c.isChosen[index] {
 		c.bytes += c.Candidates[index].Bytes
 	} else {
 		c.bytes -= c.Candidates[index].Bytes
@@ -126,30 +131,102 @@ func (c *choice) estimateMove(index int) (gain float64, bytes int64) {
 	return gain, bytes
 }
 
-// tryMove makes the move of estimateMove if it gains and fits budget.
-func (c *choice) tryMove(index int, budget int64) bool {
-	price := c.getPrice(index)
-	if gain, bytes := c.estimateMove(index); gain <= tolerance*price || c.bytes+bytes > budget {
-		return false
-	}
-	gain := c.demandCost - price
-	c.setChosen(index, true)
-	dropped := slices.DeleteFunc(c.displaced, func(member int) bool {
-		if c.losses[member] >= c.getPrice(member) {
-			return true
+// tryChange calls change, and reverts it unless it lowers the biased cost and fits budget.
+func (c *choice) tryChange(budget int64, change func()) bool {
+	start, gain, scale := len(c.changes), c.demandCost, c.demandCost
+	change()
+	changed := c.changes[start:]
+	// Going back through the changes gives each toggle its sign.
+	for _, index := range slices.Backward(changed) {
+		if c.isChosen[index] = !c.isChosen[index]; c.isChosen[index] {
+			gain += c.getPrice(index)
+		} else {
+			gain -= c.getPrice(index)
 		}
-		gain += c.getPrice(member)
-		c.setChosen(member, false)
-		return false
-	})
-	if gain-c.demandCost > tolerance*price && c.bytes <= budget {
+	}
+	for _, index := range changed {
+		c.isChosen[index] = !c.isChosen[index]
+	}
+	if gain-c.demandCost > tolerance*scale && c.bytes <= budget {
 		return true
 	}
-	for _, member := range dropped {
-		c.setChosen(member, true)
+	for _, index := range slices.Backward(changed) {
+		c.toggle(index)
 	}
-	c.setChosen(index, false)
+	c.changes = c.changes[:start]
 	return false
+}
+
+// tryMove makes the move of estimateMove if it gains and fits budget.
+func (c *choice) tryMove(index int, budget int64) bool {
+	if gain, bytes := c.estimateMove(index); gain <= 0 || c.bytes+bytes > budget {
+		return false
+	}
+	return c.tryChange(budget, func() {
+		c.toggle(index)
+		c.dropUnprofitable(c.displaced)
+	})
+}
+
+func (c *choice) dropUnprofitable(members []int) {
+	for _, member := range members {
+		if c.isChosen[member] && c.losses[member] <= c.getPrice(member) {
+			c.toggle(member)
+		}
+	}
+}
+
+func (c *choice) listMembers() (members []int) {
+	for index, isChosen := range c.isChosen {
+		if isChosen {
+			members = append(members, index)
+		}
+	}
+	return members
+}
+
+// splitShared tries to replace each shared member by other options of its demands.
+func (c *choice) splitShared(budget int64) {
+	var others []int
+	for _, member := range c.listMembers() {
+		if !c.isChosen[member] || len(c.edges[member]) < 2 {
+			continue
+		}
+		others = others[:0]
+		for _, e := range c.edges[member] {
+			for _, option := range c.options[e.demand] {
+				if c.assignments[e.demand].source == member && option.Candidate != member {
+					others = append(others, option.Candidate)
+				}
+			}
+		}
+		slices.SortFunc(others, func(a, b int) int { return cmp.Or(len(c.edges[a])-len(c.edges[b]), a-b) })
+		c.tryChange(budget, func() {
+			c.toggle(member)
+			c.addAll(slices.Compact(others), budget)
+		})
+	}
+}
+
+// forceLargest tries to add, by dropping others, the candidates that gain most but do not fit.
+func (c *choice) forceLargest() {
+	order, gains := c.listByDensity(), make([]float64, len(c.Candidates))
+	for _, index := range order {
+		gains[index], _ = c.estimateMove(index)
+	}
+	largest := slices.SortedStableFunc(slices.Values(order), func(a, b int) int { return cmp.Compare(gains[b], gains[a]) })
+	for _, index := range largest[:min(len(largest), maxForcedCandidates)] {
+		c.tryChange(c.Budget, func() {
+			start := len(c.changes)
+			if c.isChosen[index] || !c.tryMove(index, math.MaxInt64) {
+				return
+			}
+			c.shrink(c.Budget, index)
+			dropped := slices.Clone(c.changes[start:])
+			slices.Reverse(dropped)
+			c.addAll(slices.Concat(dropped, order), c.Budget)
+		})
+	}
 }
 
 // addAll tries the moves of the candidates in order, and reports whether any succeeded.
@@ -181,34 +258,28 @@ func (c *choice) listByDensity() []int {
 // complete drops the members that do not pay, shrinks the choice to maxBytes,
 // and then fills the budget greedily.
 func (c *choice) complete(maxBytes int64) {
-	for index := range c.isChosen {
-		if c.isChosen[index] && c.losses[index] <= c.getPrice(index) {
-			c.setChosen(index, false)
-		}
-	}
-	c.shrink(maxBytes)
+	c.dropUnprofitable(c.listMembers())
+	c.shrink(maxBytes, Rebuild)
 	for pass := 0; pass < maxFillPasses && c.addAll(c.listByDensity(), c.Budget); pass++ {
 	}
 }
 
-// shrink drops members, least gain per byte first, until the choice fits maxBytes.
-func (c *choice) shrink(maxBytes int64) {
+// shrink drops members other than kept, least gain per byte first, until the choice fits maxBytes.
+func (c *choice) shrink(maxBytes int64, kept int) {
 	getDensity := func(index int) float64 {
 		return (c.losses[index] - c.getPrice(index)) / float64(max(c.Candidates[index].Bytes, 1))
 	}
 	for c.bytes > maxBytes {
-		var members []int
+		members := slices.DeleteFunc(c.listMembers(), func(index int) bool { return index == kept })
 		densities := make([]float64, len(c.Candidates))
-		for index, isChosen := range c.isChosen {
-			if isChosen {
-				members, densities[index] = append(members, index), getDensity(index)
-			}
+		for _, index := range members {
+			densities[index] = getDensity(index)
 		}
 		slices.SortFunc(members, func(a, b int) int { return cmp.Or(cmp.Compare(densities[a], densities[b]), a-b) })
 		for _, index := range members {
 			// An earlier drop can make a member more valuable; the next round ranks it again.
 			if c.bytes > maxBytes && getDensity(index) <= densities[index] {
-				c.setChosen(index, false)
+				c.toggle(index)
 			}
 		}
 	}

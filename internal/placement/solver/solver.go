@@ -78,8 +78,12 @@ type Solution struct {
 	BytePrice float64
 }
 
-// priceIterations is the number of bisections of the logarithm of the byte price.
-const priceIterations = 11
+// The logarithm of the byte price is bisected priceIterations times, or until the
+// choices on both sides differ by byteTolerance of the budget.
+const (
+	priceIterations = 9
+	byteTolerance   = 0.05
+)
 
 // Solve returns the best of an incremental update of the current choice and of
 // greedy choices near the byte price that meets the budget.
@@ -88,18 +92,25 @@ func Solve(problem Problem) Solution {
 	incremental := newChoice(g)
 	for index, candidate := range problem.Candidates {
 		if candidate.IsCurrent {
-			incremental.setChosen(index, true)
+			incremental.toggle(index)
 		}
 	}
 	incremental.complete(problem.Budget + problem.Slack)
 
-	best, bestCost := incremental, incremental.getBiasedCost()*(1-problem.MinSaving)
+	var best *choice
 	choices, bytePrice := g.searchBytePrice()
 	for _, alternative := range append(choices, newChoice(g)) {
+		alternative.splitShared(math.MaxInt64)
+		alternative.bytePrice = 0
 		alternative.complete(problem.Budget)
-		if cost := alternative.getBiasedCost(); cost < bestCost {
-			best, bestCost = alternative, cost
+		if best == nil || alternative.getBiasedCost() < best.getBiasedCost() {
+			best = alternative
 		}
+	}
+	best.splitShared(problem.Budget)
+	best.forceLargest()
+	if best.getBiasedCost() >= incremental.getBiasedCost()*(1-problem.MinSaving) {
+		best = incremental
 	}
 	solution := best.toSolution()
 	solution.BytePrice = bytePrice
@@ -111,7 +122,7 @@ func Evaluate(problem Problem, isChosen []bool) Solution {
 	c := newChoice(newGraph(problem))
 	for index := range isChosen {
 		if isChosen[index] {
-			c.setChosen(index, true)
+			c.toggle(index)
 		}
 	}
 	return c.toSolution()
@@ -127,7 +138,6 @@ func (g *graph) searchBytePrice() ([]*choice, float64) {
 		for range 2 {
 			c.addAll(order, math.MaxInt64)
 		}
-		c.bytePrice = 0
 		return c
 	}
 	over, within := chooseAt(0), newChoice(g)
@@ -135,7 +145,7 @@ func (g *graph) searchBytePrice() ([]*choice, float64) {
 		return []*choice{over}, 0
 	}
 	low, high := g.getPriceRange()
-	for range priceIterations {
+	for i := 0; i < priceIterations && float64(over.bytes-within.bytes) > byteTolerance*float64(g.Budget); i++ {
 		middle := math.Sqrt(low * high)
 		if c := chooseAt(middle); c.bytes <= g.Budget {
 			within, high = c, middle
@@ -182,5 +192,5 @@ func (g *graph) getPriceRange() (low, high float64) {
 		}
 		high = max(high, saving/float64(max(g.Candidates[index].Bytes, 1)))
 	}
-	return high * 1e-9, 2 * high
+	return high * 1e-7, 2 * high
 }
