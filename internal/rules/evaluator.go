@@ -126,7 +126,7 @@ func (s *Service) assignAlertRules(watermark int64) map[string]*alertRule {
 	if set == s.assignedSet && cluster == s.assignedCluster {
 		return previous
 	}
-	owners, owned, isDefined := newAssignment(cluster), map[string]*alertRule{}, map[string]bool{}
+	owners, owned, isDefined := newAssignment(set, cluster), map[string]*alertRule{}, map[string]bool{}
 	for _, definition := range set.rules {
 		isDefined[definition.id] = true
 		if definition.IsRecording || owners.getOwner(definition) != s.config.Cluster.LocalNode() {

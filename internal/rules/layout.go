@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/rulefmt"
@@ -108,12 +109,18 @@ func (l fileLayout) locateError(path string, err error) error {
 	if match := positionPattern.FindStringSubmatch(message); match != nil {
 		message, line = message[len(match[0]):], cmp.Or(match[1], match[2])
 	}
+	if strings.HasPrefix(message, "yaml: found") {
+		line = "1" // The scanner omits the number of the first line.
+	}
 	if ruleErr, ok := errors.AsType[*rulefmt.Error](err); ok && line == "0" {
 		for _, group := range l {
 			if group.Name.Value == ruleErr.Group && ruleErr.Rule <= len(group.Rules) {
 				line = fmt.Sprint(group.Rules[ruleErr.Rule-1].Line)
 			}
 		}
+	}
+	if strings.Contains(message, "cannot start any token") {
+		message += ", such as a tab in the indentation or a backtick"
 	}
 	if line == "0" {
 		return fmt.Errorf("%s: %s", path, message)

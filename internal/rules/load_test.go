@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,6 +36,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		fileHeader + "  - alert: A\n    expr: up\n    labels: {a: '{{ $x }}'}\n": `rules.yaml:4: .*undefined variable`,
 		fileHeader + "  - alert: A\n\texpr: up\n":                                `rules.yaml:[45]: .*tab`,
 		fileHeader + "  - alert: A\n    expr: up[5m]\n":                          `rules.yaml:4: .*range vector`,
+		"```yaml\n" + fileHeader:                                                 `rules.yaml:1: .*backtick`,
 		fileHeader + "---\n" + fileHeader:                                        `rules.yaml:4: a second YAML document`,
 		fileHeader + "  - {alert: A, expr: " + strings.Repeat("1+", 5000) + "1}": `rules.yaml:4: .*nests more than`,
 		fileHeader + "  - {record: a, expr: b}\n  - {record: b, expr: up + a}\n": `rules.yaml:4: recording rules form a cycle: a \(.*:4\) reads b \(.*:5\) reads a`,
@@ -101,12 +103,17 @@ func TestOnlyTheRulesOfADeadNodeMove(t *testing.T) {
 	cluster := topology.NewStaticMap([]string{"a", "b", "c"}, 1, 1)
 	degraded := topology.NewStaticMap([]string{"a", "b", "c"}, 1, 1)
 	degraded.Nodes[2] = topology.Node{ID: 2}
-	counts := map[topology.NodeID]int{}
-	for i := range 300 {
-		assigned := &rule{shardKey: fmt.Sprint("metric_", i)}
-		before, after := newAssignment(cluster).getOwner(assigned), newAssignment(degraded).getOwner(assigned)
-		require.Equal(t, before != 2, before == after)
-		counts[before]++
+	set := &ruleSet{}
+	for metric := range 12 {
+		set.rules = append(set.rules, slices.Repeat([]*rule{{shardKey: fmt.Sprint("metric_", metric)}}, 10*(metric+1))...)
 	}
-	require.InDeltaMapValues(t, map[topology.NodeID]int{1: 100, 2: 100, 3: 100}, counts, 30)
+	before, after := newAssignment(set, cluster), newAssignment(set, degraded)
+	countsBefore, countsAfter := map[topology.NodeID]int{}, map[topology.NodeID]int{}
+	for _, assigned := range set.rules {
+		require.Equal(t, before.getOwner(assigned) != 2, before.getOwner(assigned) == after.getOwner(assigned))
+		countsBefore[before.getOwner(assigned)]++
+		countsAfter[after.getOwner(assigned)]++
+	}
+	require.InDeltaMapValues(t, map[topology.NodeID]int{1: 260, 2: 260, 3: 260}, countsBefore, 10)
+	require.InDeltaMapValues(t, map[topology.NodeID]int{1: 390, 3: 390}, countsAfter, 30)
 }

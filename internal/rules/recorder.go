@@ -58,7 +58,7 @@ func (r *recorder) assignRecordings() {
 	if set == r.set && cluster == r.cluster {
 		return
 	}
-	previous, owners := *r, newAssignment(cluster)
+	previous, owners := *r, newAssignment(set, cluster)
 	r.set, r.cluster, r.owned, r.boundaries, r.health = set, cluster, nil, map[string]int64{}, map[string]ruleHealth{}
 	for name, candidate := range set.recordings {
 		if owners.getOwner(candidate.rules[0]) != r.service.config.Cluster.LocalNode() {

@@ -11,10 +11,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/compiler"
-	"panedb/internal/topology"
 )
 
 // rule is a Definition with what follows from it. It is immutable.
@@ -177,38 +175,4 @@ func describeCycle(cycle []*rule) error {
 		fmt.Fprintf(&chain, "%s (%s:%d) reads ", member.Name, member.File, member.Line)
 	}
 	return fmt.Errorf("%s:%d: recording rules form a cycle: %s%s", cycle[0].File, cycle[0].Line, &chain, cycle[0].Name)
-}
-
-// assignment maps shard keys to evaluating nodes by rendezvous hashing, so a
-// change of membership moves only the rules of the nodes concerned.
-type assignment struct {
-	cluster *topology.Map
-	owners  map[string]topology.NodeID
-}
-
-func newAssignment(cluster *topology.Map) assignment {
-	return assignment{cluster, map[string]topology.NodeID{}}
-}
-
-// getOwner prefers live nodes, and among those the ones that are not draining.
-func (a assignment) getOwner(assigned *rule) topology.NodeID {
-	owner, found := a.owners[assigned.shardKey]
-	if found {
-		return owner
-	}
-	var bestScore uint64
-	for id, node := range a.cluster.Nodes {
-		score := xxh3.HashStringSeed(assigned.shardKey, uint64(id)) >> 2
-		if node.Alive {
-			score |= 1 << 63
-		}
-		if !node.Draining {
-			score |= 1 << 62
-		}
-		if score >= bestScore {
-			owner, bestScore = id, score
-		}
-	}
-	a.owners[assigned.shardKey] = owner
-	return owner
 }

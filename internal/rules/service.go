@@ -107,6 +107,8 @@ type Service struct {
 	incomplete       *alertRule
 	dispatchRequests chan struct{}
 	stateBatches     chan stateBatch
+	stateSaved       chan struct{}
+	isDroppingState  bool // only the evaluator uses it
 	queuedSamples    atomic.Int64
 
 	// recordingHealth holds this node's recording rules by ID. Each map is immutable.
@@ -142,7 +144,8 @@ func New(config Config) (*Service, error) {
 		config: config, externalURL: externalURL{config.ExternalURL, parsedURL}, startDefinitions: definitions,
 		httpClient: &http.Client{Transport: transport},
 		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
-		incomplete: newIncompleteRule(), dispatchRequests: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
+		incomplete: newIncompleteRule(), dispatchRequests: make(chan struct{}, 1),
+		stateSaved: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
 		viewCache:     compiler.NewCache[viewKey, []summary.Series](viewCacheBytes),
 		boundaryCache: compiler.NewCache[topology.Epoch, map[string]int64](boundaryCacheBytes),
 	}

@@ -24,7 +24,8 @@ const (
 	maxStateAge = 3600_000
 	// maxQueuedBatches and maxQueuedSamples bound the state that waits to be saved.
 	maxQueuedBatches = 64
-	maxQueuedSamples = 8 << 20
+	maxQueuedSamples = 2 << 20
+	maxQueueWait     = 15 * time.Second
 	// appendBatchSize is the number of samples in one write.
 	appendBatchSize = 10_000
 	retryInterval   = time.Second
@@ -34,19 +35,32 @@ const (
 // its samples, so a marker proves that the state at its time is complete.
 type stateBatch struct{ samples, markers []ingest.Sample }
 
+// enqueueState waits for room, which slows a catch-up to the speed of writes. If
+// writes are stuck it drops batches without waiting, so that alerts stay on time.
 func (s *Service) enqueueState(batch stateBatch) {
 	count := int64(len(batch.samples))
 	if len(batch.samples)+len(batch.markers) == 0 {
 		return
 	}
-	// The evaluator is the only sender, so the send cannot block.
-	if queued := s.queuedSamples.Load(); len(s.stateBatches) == maxQueuedBatches || queued > 0 && queued+count > maxQueuedSamples {
-		s.metrics.droppedSamples.Add(float64(count))
-		s.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", count)
-		return
+	timeout := time.After(maxQueueWait)
+	for queued := s.queuedSamples.Load(); len(s.stateBatches) == maxQueuedBatches || queued > 0 && queued+count > maxQueuedSamples; queued = s.queuedSamples.Load() {
+		if s.isDroppingState {
+			s.metrics.droppedSamples.Add(float64(count))
+			s.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", count)
+			return
+		}
+		signal(s.dispatchRequests)
+		select {
+		case <-s.stateSaved:
+		case <-s.ctx.Done():
+			return
+		case <-timeout:
+			s.isDroppingState = true
+		}
 	}
+	s.isDroppingState = false
 	s.queuedSamples.Add(count)
-	s.stateBatches <- batch
+	s.stateBatches <- batch // The evaluator is the only sender, so there is room.
 }
 
 func (s *Service) runStateWriter(ctx context.Context) {
@@ -65,6 +79,7 @@ func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 		_ = s.saveSamples(ctx, batch.markers) // It fails only when ctx ends.
 	}
 	s.queuedSamples.Add(-int64(len(batch.samples)))
+	signal(s.stateSaved)
 }
 
 // saveSamples retries until each sample is saved or refused for good, or ctx ends.

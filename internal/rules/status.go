@@ -98,9 +98,9 @@ type statusReply map[string]Evaluation
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
 // not answer has the health "unknown", and the cause as its last error.
 func (s *Service) ListRules(ctx context.Context, filter Filter) []GroupStatus {
-	cluster := s.config.Cluster.Map()
-	selected := slices.DeleteFunc(slices.Clone(s.getRuleSet().rules), func(candidate *rule) bool { return !filter.matches(candidate) })
-	owners, ids := newAssignment(cluster), map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
+	set, cluster := s.getRuleSet(), s.config.Cluster.Map()
+	selected := slices.DeleteFunc(slices.Clone(set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
+	owners, ids := newAssignment(set, cluster), map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
 	for _, definition := range selected {
 		ids[owners.getOwner(definition)] = append(ids[owners.getOwner(definition)], definition.id)
 	}

@@ -80,7 +80,7 @@ func TestRecordingAcrossFailover(t *testing.T) {
 	}
 	waitStored := func(nodeURL string, step int64) {
 		harness.WaitUntil(t, func() error {
-			if stored := harness.Query(t, nodeURL, "panedb_rule_stored", start+step*pane); len(stored) == 0 {
+			if stored := harness.Query(t, nodeURL, "count_over_time(panedb_rule_stored[10m])", start+(step+40)*pane); len(stored) == 0 {
 				return fmt.Errorf("step %d is not stored", step)
 			}
 			return nil

@@ -28,6 +28,7 @@ const (
 
 var (
 	errUnexpectedCharacter = errors.New("unexpected NUL character; the text must be UTF-8")
+	errCarriageReturn      = errors.New("a line ends with CR alone; use LF or CRLF")
 	errUnescapedNewline    = errors.New(`a quoted string continues on the next line; write a newline as \n`)
 )
 
@@ -61,6 +62,9 @@ type decoder struct {
 func decodeText(output *batch.Batch, newParser func(text []byte) textparse.Parser) error {
 	d := decoder{output: output}
 	d.normalizeLines()
+	if err := d.checkComments(); err != nil {
+		return err
+	}
 	d.parser = newParser(d.text)
 	for output.Err() == nil {
 		entry, err := d.parser.Next()
@@ -94,6 +98,15 @@ func (d *decoder) normalizeLines() {
 		}
 	}
 	d.output.Buffer = d.output.Buffer[:0]
+}
+
+// checkComments refuses a carriage return inside a first line that is a comment.
+// With such line ends the whole body would be that comment, and be lost silently.
+func (d *decoder) checkComments() error {
+	if line, _, _ := bytes.Cut(d.text, []byte("\n")); bytes.HasPrefix(line, []byte("#")) && bytes.ContainsRune(line, '\r') {
+		return d.newSyntaxError(errCarriageReturn)
+	}
+	return nil
 }
 
 // isEmptyDescription reports a HELP or UNIT line with a name and no text. It says

@@ -100,3 +100,7 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestCarriageReturnLineEndsAreRefused(t *testing.T) {
+	require.ErrorContains(t, DecodePrometheus(batchtest.NewBatch([]byte("# HELP a The help.\ra 1\r"))), "CR alone")
+}
