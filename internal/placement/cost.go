@@ -59,7 +59,7 @@ func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
 	// The window does not matter: a pane reads its ends, or block headers. The root
 	// stands for the partitions and shards, whose number grows more slowly than the series.
 	series := float64(s.seriesCount)
-	return (50e-6 + 8e-6*math.Sqrt(series) + 120e-9*series + 500e-9*float64(s.groupCount)) / (float64(paneWidth) / 1000)
+	return (50e-6 + 8e-6*math.Sqrt(series) + 120e-9*series + 2e-6*float64(s.groupCount)) / (float64(paneWidth) / 1000)
 }
 
 func modelBytes(v *vertex, s size, paneCount int) float64 {

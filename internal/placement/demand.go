@@ -108,6 +108,10 @@ func (d *demand) addUsage(usage summary.Usage, now time.Time) {
 	}
 }
 
+// isRule reports that the demand reads one step at each pane close. Its rebuild
+// is then the same work as a pane close, so a summary of its own saves nothing.
+func (d *demand) isRule() bool { return d.isRecurring && d.stepCount == 1 }
+
 // isActive reports whether more requests are expected. A read that ends near
 // the watermark is assumed to repeat; one of the past has to repeat first.
 func (d *demand) isActive(now time.Time) bool {

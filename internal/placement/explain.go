@@ -139,6 +139,8 @@ func (r *round) getNetBenefit(c *candidate) float64 {
 
 func (r *round) explainNoOption(d pricedDemand) string {
 	switch record := r.demotions[d.need.fingerprint]; {
+	case d.isRule() && r.mode == ModeAuto:
+		return "a rule is rebuilt at the cost of a pane close, and no summary of a panel can serve it"
 	case r.now.Before(record.until):
 		return fmt.Sprintf("its owner dropped it, and it is barred for %s: %s", record.until.Sub(r.now).Round(time.Second), record.reason)
 	case r.probes[d.need.shape].failure != "":

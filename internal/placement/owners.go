@@ -32,6 +32,8 @@ type ownerNode struct {
 	id            topology.NodeID
 	zone          string
 	budget, bytes int64
+	// expectedBytes counts each of the node's metrics in full, unassigned summaries included.
+	expectedBytes int64
 	// metricBytes splits bytes by metric.
 	metricBytes map[string]int64
 }
@@ -42,6 +44,9 @@ func (n *ownerNode) getLimit(fraction float64) int64 { return int64(fraction * f
 func (n *ownerNode) tryOwn(c *candidate, fraction float64) bool {
 	if n.bytes+c.bytes > n.getLimit(fraction) || slices.Contains(c.owners, n.id) {
 		return false
+	}
+	if n.metricBytes[c.metrics] == 0 {
+		n.expectedBytes += c.metricBytes
 	}
 	n.bytes, c.owners = n.bytes+c.bytes, append(c.owners, n.id)
 	n.metricBytes[c.metrics] += c.bytes
@@ -64,21 +69,35 @@ func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.N
 			budget = p.defaultBudget
 		}
 		if node.Alive && !node.Draining && budget > 0 {
-			nodes = append(nodes, &ownerNode{id: id, zone: node.Zone, budget: budget, metricBytes: map[string]int64{}})
+			nodes = append(nodes, &ownerNode{id: id, zone: node.Zone, budget: budget})
 		}
 	}
 	slices.SortFunc(nodes, func(a, b *ownerNode) int { return cmp.Or(ranks[a.id]-ranks[b.id], cmp.Compare(a.id, b.id)) })
 	return nodes[:min(len(nodes), maxOwnerNodes)]
 }
 
-// assignOwners gives owners to the chosen candidates, and returns them in the
-// order of their warm-ups. It clears r.solution.IsChosen for one that fits no node.
-func (p *planner) assignOwners(r *round, nodes []*ownerNode) []*candidate {
+// assignFirstOwners starts a new assignment. It returns the chosen and the held
+// candidates, and gives an owner to each chosen one that fits a node.
+func (r *round) assignFirstOwners() []*candidate {
+	nodes := r.nodes
+	for _, node := range nodes {
+		node.bytes, node.expectedBytes, node.metricBytes = 0, 0, map[string]int64{}
+	}
+	for _, c := range r.candidates {
+		c.owners = nil
+	}
 	benefits := r.solution.Benefits
 	chosen := slices.DeleteFunc(slices.Clone(r.candidates), func(c *candidate) bool { return !r.solution.IsChosen[c.index] && !c.isHeld })
 	slices.SortStableFunc(chosen, func(a, b *candidate) int {
 		return cmp.Compare(benefits[b.index]*float64(a.bytes), benefits[a.index]*float64(b.bytes))
 	})
+	metricBytes := map[string]int64{}
+	for _, c := range chosen {
+		metricBytes[c.metrics] += c.bytes
+	}
+	for _, c := range chosen {
+		c.metricBytes = metricBytes[c.metrics]
+	}
 	// A summary stays where it is, if its node is alive and has the memory.
 	for _, c := range chosen {
 		if r.solution.IsChosen[c.index] {
@@ -91,6 +110,13 @@ func (p *planner) assignOwners(r *round, nodes []*ownerNode) []*candidate {
 			addOwner(c, nodes, maxFraction)
 		}
 	}
+	return chosen
+}
+
+// assignOwners returns the maintained candidates in the order of their warm-ups.
+// It clears r.solution.IsChosen for one that fits no node.
+func (r *round) assignOwners() []*candidate {
+	chosen, nodes, benefits := r.assignFirstOwners(), r.nodes, r.solution.Benefits
 	for _, c := range chosen {
 		if c.isHeld && len(c.owners) == 0 && !keepOwner(c, nodes) {
 			addOwner(c, nodes, fillFraction)
@@ -98,17 +124,16 @@ func (p *planner) assignOwners(r *round, nodes []*ownerNode) []*candidate {
 		r.solution.IsChosen[c.index] = len(c.owners) > 0
 	}
 	chosen = slices.DeleteFunc(chosen, func(c *candidate) bool { return len(c.owners) == 0 })
-	if r.now.Sub(p.rebalancedAt) > rebalanceInterval {
-		p.rebalancedAt = r.now
+	if r.now.Sub(r.rebalancedAt) > rebalanceInterval {
+		r.rebalancedAt = r.now
 		moveMetric(chosen, nodes)
 	}
 	slices.SortStableFunc(chosen, func(a, b *candidate) int {
 		return cmp.Compare(benefits[b.index]*a.warmUpCPU, benefits[a.index]*b.warmUpCPU)
 	})
-	if p.mode == ModeAuto {
+	if r.mode == ModeAuto {
 		r.addSecondOwners(chosen, nodes)
 	}
-	r.nodes = nodes
 	return chosen
 }
 
@@ -131,7 +156,7 @@ func addOwner(c *candidate, nodes []*ownerNode, fraction float64) bool {
 		return 0
 	}
 	ordered := slices.SortedStableFunc(slices.Values(nodes), func(a, b *ownerNode) int {
-		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricBytes[c.metrics], a.metricBytes[c.metrics]), cmp.Compare(a.bytes, b.bytes))
+		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricBytes[c.metrics], a.metricBytes[c.metrics]), cmp.Compare(a.expectedBytes, b.expectedBytes))
 	})
 	return slices.ContainsFunc(ordered, func(n *ownerNode) bool { return n.tryOwn(c, fraction) })
 }

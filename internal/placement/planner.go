@@ -175,17 +175,16 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 // makePlan decides, and returns the maintained summaries, most beneficial first.
 func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []summary.Placement {
 	p.removeUnused(now)
-	owners := p.chooseOwnerNodes(cluster, coordinator)
-	r := p.newRound(owners, nil, now)
+	r := p.newRound(p.chooseOwnerNodes(cluster, coordinator), nil, now)
 	switch p.mode {
 	case ModeMaintainAll:
 		r.solution = solver.Evaluate(r.problem, r.chooseMostFrequent(r.problem.Budget))
 	case ModeRebuildAll:
 		r.solution = solver.Evaluate(r.problem, nil)
 	default:
-		r.solution = solver.Solve(r.problem)
+		r.solve()
 	}
-	placed, bytePrice := p.assignOwners(r, owners), r.solution.BytePrice
+	placed, bytePrice := r.assignOwners(), r.solution.BytePrice
 	r.solution = solver.Evaluate(r.problem, r.solution.IsChosen)
 	r.solution.BytePrice = bytePrice
 	p.last, p.hasNews = r, false

@@ -17,13 +17,14 @@ const (
 	fillFraction = 0.95
 	maxFraction  = 0.99
 	// warmUpHorizon, in seconds, is the time within which a change must repay its warm-up.
-	warmUpHorizon = 600.0
+	warmUpHorizon = 3600.0
 	// priceMargin and minSaving are the hysteresis; see solver.Problem.
-	priceMargin = 0.2
-	minSaving   = 0.01
+	priceMargin = 0.1
+	minSaving   = 0.02
 	// upkeepTolerance is the factor by which the formula may differ from a measured
 	// upkeep. Pricing members by their noise would replace each unlucky one.
 	upkeepTolerance = 1.5
+	maxSolveCount   = 3
 	// maxGrids bounds the grids on which one shared summary is priced.
 	maxGrids = 12
 )
@@ -56,6 +57,14 @@ type pricedDemand struct {
 	rate, cpu float64
 }
 
+// getCost returns the cost, in cores, of the demand's reads if each takes cpu.
+func (d pricedDemand) getCost(cpu float64) float64 {
+	if d.isRule() {
+		return d.rate * cpu
+	}
+	return d.rate * addLatencyPenalty(cpu)
+}
+
 // offer lists the grids that demands ask of one summary, and then its candidates.
 type offer struct {
 	size size
@@ -75,6 +84,8 @@ type candidate struct {
 	grid
 	price
 	index int
+	// metricBytes is the size of all chosen candidates with the same metrics.
+	metricBytes int64
 	// entry is nil unless the summary is maintained.
 	entry  *entry
 	owners []topology.NodeID
@@ -84,7 +95,7 @@ type candidate struct {
 
 // newRound prices the active demands and the assumed ones.
 func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time) *round {
-	r := &round{planner: p, now: now, offers: map[*vertex]*offer{}, problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
+	r := &round{planner: p, now: now, nodes: owners, offers: map[*vertex]*offer{}, problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
 	for _, owner := range owners {
 		r.problem.Budget += owner.getLimit(fillFraction)
 		r.problem.Slack += owner.getLimit(maxFraction) - owner.getLimit(fillFraction)
@@ -106,7 +117,7 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 		}
 	}
 	for _, d := range r.demands {
-		r.problem.Demands = append(r.problem.Demands, solver.Demand{RebuildCost: d.rate * addLatencyPenalty(d.cpu), Options: r.listOptions(d)})
+		r.problem.Demands = append(r.problem.Demands, solver.Demand{RebuildCost: d.getCost(d.cpu), Options: r.listOptions(d)})
 	}
 	return r
 }
@@ -195,6 +206,9 @@ func (r *round) addDemand(d *demand) {
 		priced.cpu = reconcile(priced.cpu, d.rebuildCPU.getMean(), 1+2/max(d.rebuildCPU.weight, 1))
 	}
 	r.demands = append(r.demands, priced)
+	if d.isRule() && r.mode == ModeAuto {
+		return
+	}
 	for _, from := range d.need.sources {
 		needed, ok := d.findGrid(from)
 		if !ok {
@@ -279,14 +293,14 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
 	for _, from := range d.need.sources {
 		needed, ok := d.findGrid(from)
-		if !ok {
+		o := r.offers[from.vertex]
+		if !ok || o == nil {
 			continue
 		}
-		o := r.offers[from.vertex]
 		if o.grids != nil {
 			r.addCandidates(from.vertex, o)
 		}
-		cost := d.rate * addLatencyPenalty(r.getReadCPU(d, from))
+		cost := d.getCost(r.getReadCPU(d, from))
 		for _, c := range o.candidates {
 			if c.covers(needed) && (from.derivation.Panes <= 1 || c.paneWidth == needed.paneWidth) {
 				options = append(options, solver.Option{Candidate: c.index, Cost: cost})
@@ -294,6 +308,25 @@ func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
 		}
 	}
 	return options
+}
+
+// solve sets r.solution. The solver knows only the total budget, so it runs again
+// without the summaries that fit no node, if they leave a gap worth filling.
+func (r *round) solve() {
+	problem := r.problem
+	problem.Candidates = slices.Clone(problem.Candidates)
+	for range maxSolveCount {
+		r.solution = solver.Solve(problem)
+		lostBytes := int64(0)
+		for _, c := range r.assignFirstOwners() {
+			if len(c.owners) == 0 && r.solution.IsChosen[c.index] {
+				lostBytes, problem.Candidates[c.index].Bytes = lostBytes+c.bytes, 2*(problem.Budget+problem.Slack)
+			}
+		}
+		if lostBytes <= problem.Budget/100 {
+			return
+		}
+	}
 }
 
 // chooseMostFrequent chooses each demand's own summary, by request rate, while it fits budget.

@@ -28,7 +28,8 @@ const (
 	Advance
 	// Rebuild is for expensive queries.
 	Rebuild
-	// WarmUp is for work that nothing waits for.
+	// WarmUp is for work that nothing waits for. It alternates with Rebuild, since
+	// only warm-ups can end an overload of rebuilds.
 	WarmUp
 	priorityCount
 )
@@ -48,6 +49,8 @@ type Pool struct {
 	mutex     sync.Mutex
 	freeCount int
 	waiters   [priorityCount]list.List // of chan struct{}, closed to pass a slot
+	// isWarmUpNext reports that Rebuild got a slot more recently than WarmUp.
+	isWarmUpNext bool
 }
 
 // New returns a Pool that runs at most slotCount units at a time.
@@ -98,8 +101,15 @@ func (p *Pool) release() {
 
 // passSlot gives a slot to the first waiter, or frees it. The mutex is held.
 func (p *Pool) passSlot() {
-	for priority := range p.waiters {
+	order := [...]Priority{Query, Advance, Rebuild, WarmUp}
+	if p.isWarmUpNext {
+		order[2], order[3] = WarmUp, Rebuild
+	}
+	for _, priority := range order {
 		if first := p.waiters[priority].Front(); first != nil {
+			if priority >= Rebuild {
+				p.isWarmUpNext = priority == Rebuild
+			}
 			p.waiterCount.Add(-1)
 			close(p.waiters[priority].Remove(first).(chan struct{}))
 			return

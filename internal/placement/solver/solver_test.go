@@ -125,7 +125,7 @@ func TestSharedCandidateReplacesMembers(t *testing.T) {
 
 func TestNoiseChangesFewMembers(t *testing.T) {
 	original, random := generateProblem(1, 50, 25, 4, 0.1), rand.New(rand.NewPCG(1, 1))
-	original.Margin, original.MinSaving = 0.2, 0.01
+	original.Margin, original.MinSaving = 0.1, 0.02
 	current, memberCount, flipCount := make([]bool, len(original.Candidates)), 0, 0
 	for round := range 60 {
 		problem := original
