@@ -115,12 +115,18 @@ func (i *injector) killDuringReplay() error {
 }
 
 // killDuringInstall kills an empty node, or one that sends to it, while snapshots are installed.
+// A sender that restarts waits for the lost disk (I1), until the operator declares that lost.
 func (i *injector) killDuringInstall() error {
 	members := i.shuffleMembers()
-	if err := errors.Join(i.wipeNode(members[0]), i.restartNodes(members[0])); err != nil {
+	wiped, interrupted := members[0], members[i.random.IntN(3)/2]
+	status, err := i.getStatus()
+	lost, _ := findNode(status, wiped)
+	err = errors.Join(err, i.wipeNode(wiped), i.restartNodes(wiped), i.interruptStarts(3*time.Second, interrupted))
+	if err != nil || interrupted == wiped {
 		return err
 	}
-	return i.interruptStarts(3*time.Second, members[i.random.IntN(3)/2])
+	i.recordStep("force_remove the old ID %d of %v", lost.ID, wiped)
+	return errors.Join(i.restartNodes(interrupted), i.callAdminByID("force_remove", lost.ID))
 }
 
 func (i *injector) restartEach() error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"panedb/internal/coordinator"
+	"panedb/internal/topology"
 )
 
 // minNodeCount is the replica count: a smaller cluster could not survive a lost disk.
@@ -91,14 +92,21 @@ func (i *injector) waitNode(n *node, isDone func(coordinator.NodeStatus) bool) e
 	})
 }
 
-// callAdmin repeats an admin call about n until it succeeds, or the status no longer lists n.
 func (i *injector) callAdmin(action string, n *node) error {
+	var id topology.NodeID
+	if err := i.waitNode(n, func(entry coordinator.NodeStatus) bool { id = entry.ID; return true }); err != nil {
+		return err
+	}
+	return i.callAdminByID(action, id)
+}
+
+// callAdminByID repeats an admin call until it succeeds, or the status no longer lists the node.
+func (i *injector) callAdminByID(action string, id topology.NodeID) error {
 	return i.waitUntil(func(ctx context.Context) error {
 		status, err := i.getStatus()
-		entry, found := findNode(status, n)
-		if err != nil || !found {
+		if err != nil || !slices.ContainsFunc(status.Nodes, func(entry coordinator.NodeStatus) bool { return entry.ID == id }) {
 			return err
 		}
-		return i.getClient().Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(entry.ID)}, "confirm": {"true"}}, nil)
+		return i.getClient().Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(id)}, "confirm": {"true"}}, nil)
 	})
 }
