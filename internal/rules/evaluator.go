@@ -16,9 +16,13 @@ import (
 const (
 	// maxCatchUpSteps bounds the missed steps that a rule evaluates. Older ones are skipped.
 	maxCatchUpSteps = 41
-	// maxBatchSteps bounds the steps of a rule in one batch, and so the memory of a catch-up.
-	maxBatchSteps = 7
-	// evaluationTimeout bounds the batches of one epoch.
+	// maxBatchSteps bounds the steps of one batch, and maxBatchAlertSteps their
+	// product with the active alerts. They bound the memory of a catch-up.
+	maxBatchSteps      = 7
+	maxBatchAlertSteps = 500_000
+	// maxEpochDuration is how long a catch-up reads one epoch before it continues with the newest.
+	maxEpochDuration = 15 * time.Second
+	// evaluationTimeout bounds one batch.
 	evaluationTimeout = time.Minute
 )
 
@@ -28,8 +32,6 @@ func (s *Service) runAlertEvaluator(ctx context.Context) {
 
 func (s *Service) evaluateAlerts(ctx context.Context, published query.Published) {
 	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
-	defer cancel()
 	s.progress.observeWatermark(published.Epoch.Watermark, start)
 	owned := s.assignAlertRules(published.Epoch.Watermark)
 	if published.Epoch.Watermark == 0 {
@@ -40,7 +42,7 @@ func (s *Service) evaluateAlerts(ctx context.Context, published query.Published)
 	if states = s.evaluateNextSteps(ctx, published, states, start); len(states) == 0 {
 		return
 	}
-	for len(states) > 0 {
+	for len(states) > 0 && time.Since(start) < maxEpochDuration {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool { return isTransient(state.health.err) })
 		states = s.evaluateNextSteps(ctx, published, states, start)
 	}
@@ -50,12 +52,19 @@ func (s *Service) evaluateAlerts(ctx context.Context, published query.Published)
 
 // evaluateNextSteps runs one batch, and returns the rules that had steps in it.
 func (s *Service) evaluateNextSteps(ctx context.Context, published query.Published, states []*alertRule, start time.Time) (evaluated []*alertRule) {
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	alertCount := 1
+	for _, state := range states {
+		alertCount += len(state.active)
+	}
+	stepLimit := max(1, min(maxBatchSteps, maxBatchAlertSteps/alertCount))
 	var tasks []*task
 	for _, state := range states {
 		definition := state.rule
 		through := published.Epoch.Watermark - definition.QueryOffset.Milliseconds()
 		steps := listSteps(max(state.evaluatedAt, through-maxCatchUpSteps*definition.interval, 0), through, definition.interval)
-		if steps.Count = min(steps.Count, maxBatchSteps); state.isRestored && steps.Count > 0 {
+		if steps.Count = min(steps.Count, stepLimit); state.isRestored && steps.Count > 0 {
 			evaluated, tasks = append(evaluated, state), append(tasks, &task{rule: definition, steps: steps})
 		}
 	}

@@ -182,7 +182,7 @@ func (r *recorder) savePoints(ctx context.Context, request *pointRequest) error 
 		for index, timestamp := range series.Timestamps {
 			samples = append(samples, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
 		}
-		if len(samples) >= appendBatchSize || i == len(request.series)-1 {
+		if len(samples) >= maxConcurrentWrites*appendBatchSize || i == len(request.series)-1 {
 			if err := r.service.saveSamples(ctx, samples); err != nil {
 				return err
 			}

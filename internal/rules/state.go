@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
@@ -27,8 +28,9 @@ const (
 	maxQueuedSamples = 2 << 20
 	maxQueueWait     = 15 * time.Second
 	// appendBatchSize is the number of samples in one write.
-	appendBatchSize = 10_000
-	retryInterval   = time.Second
+	appendBatchSize     = 20_000
+	maxConcurrentWrites = 4
+	retryInterval       = time.Second
 )
 
 // stateBatch is the output of one evaluation. Its markers are saved after all
@@ -84,23 +86,29 @@ func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 
 // saveSamples retries until each sample is saved or refused for good, or ctx ends.
 func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample) error {
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentWrites)
 	for chunk := range slices.Chunk(samples, appendBatchSize) {
-		for {
-			err := s.appender.Append(ctx, chunk, ingest.AppendOptions{Recorded: true})
-			if err == nil {
-				break
-			}
-			if _, kind := errid.From(err); kind == errid.Invalid {
-				s.metrics.refusedWrites.Inc()
-				s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
-				break
-			}
-			if err := sleep(ctx, retryInterval); err != nil {
-				return err
-			}
+		writes.Go(func() error { return s.saveChunk(ctx, chunk) })
+	}
+	return writes.Wait()
+}
+
+func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error {
+	for {
+		err := s.appender.Append(ctx, samples, ingest.AppendOptions{Recorded: true})
+		if err == nil {
+			return nil
+		}
+		if _, kind := errid.From(err); kind == errid.Invalid {
+			s.metrics.refusedWrites.Inc()
+			s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
+			return nil
+		}
+		if err := sleep(ctx, retryInterval); err != nil {
+			return err
 		}
 	}
-	return nil
 }
 
 // restoreAlertRules reads the saved state of the rules that are new on this
@@ -112,6 +120,8 @@ func (s *Service) restoreAlertRules(ctx context.Context, published query.Publish
 		return published
 	}
 	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
 	// This epoch holds everything that the previous evaluator saved.
 	current, err := s.config.Cluster.WaitEpoch(ctx, published.Epoch.Watermark)
 	var saved map[string]*savedState
