@@ -39,12 +39,14 @@ func (n *Node) startReadPath() error {
 	n.engine = query.NewEngine(query.Config{
 		Epochs:         epochSource{n.coordinator},
 		Summaries:      n.rules.GetCatalog(),
+		Forwarder:      n.summaries,
 		Views:          n.rules.GetViews(),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		Limits:         n.config.QueryLimits,
 		Logger:         n.config.Logger,
 		Registerer:     n.registry,
 	})
+	n.summaries.HandleForwarded(n.engine.ServeForwarded)
 	n.server.HandleQueries(n.engine)
 	return nil
 }

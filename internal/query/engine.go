@@ -68,8 +68,9 @@ type Views interface {
 type Config struct {
 	Epochs    Epochs
 	Summaries Summaries
-	// Views may be nil.
-	Views Views
+	// Views and Forwarder may be nil.
+	Views     Views
+	Forwarder Forwarder
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Limits         Limits

@@ -44,7 +44,16 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if plan.IsApproximate {
 		result.Coverage.QuantileError = sketch.RelativeError
 	}
-	err := v.readSummaries(plan.Root, steps)
+	if v.readIndexes == nil { // Otherwise RangeBatch has read the summaries.
+		if err := v.listReads(plan.Root, steps); err != nil {
+			return nil, err
+		}
+		if v.forwardQuery(plan, steps, result) {
+			return result, nil
+		}
+		v.readSummaries()
+	}
+	err := v.checkResults()
 	switch {
 	case err != nil:
 	case plan.Type == parser.ValueTypeString:
@@ -106,14 +115,15 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 	return steps
 }
 
-func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) error {
-	if v.readIndexes == nil { // Otherwise RangeBatch has read them.
-		if err := v.listReads(root, steps); err != nil || len(v.reads) == 0 || v.published.Epoch.Watermark == 0 {
-			return err
-		}
+func (v *evaluation) readSummaries() {
+	if len(v.reads) > 0 && v.published.Epoch.Watermark != 0 {
 		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil}
 		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	}
+}
+
+// checkResults reserves the memory of v.results, or returns their most useful error.
+func (v *evaluation) checkResults() error {
 	var err error
 	var bytes int64
 	for _, result := range v.results {

@@ -113,6 +113,7 @@ func TestHistory(t *testing.T) {
 		}
 		require.Zero(t, rebuilding.MaintainedSteps.Load())
 		require.Greater(t, maintaining.MaintainedSteps.Load(), 2*maintaining.RebuiltSteps.Load())
+		require.Positive(t, maintaining.ForwardedQueries.Load())
 		require.Positive(t, flipping.MaintainedSteps.Load())
 	})
 }

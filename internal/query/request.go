@@ -40,6 +40,9 @@ type Request struct {
 	Start, End, Step int64
 	// Limit, if positive, truncates the result to that many series.
 	Limit int
+
+	// isForwarded keeps a query from another node on this one.
+	isForwarded bool
 }
 
 // Coverage states what an answer covers.

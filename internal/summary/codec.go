@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -23,7 +24,8 @@ import (
 //	assignment = partitions varint(barrier timeout, ns)
 //	error      = text(ID) text(message)                  (an empty ID, and no message, for none)
 //	failures   = uvarint(n) n*( uvarint(partition) error )
-//	matrix     = false | true steps uvarint(rows) rows*labels rows*steps*float64 histograms
+//	matrix     = false | true steps uvarint(rows) rows*labels points histograms
+//	points     = per 64 points, uint64(a bit per present point) and the float64 of each
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
 const protocolVersion = 1
 
@@ -120,31 +122,68 @@ func decodeFailures(decoder *wire.Decoder) failures {
 	return result
 }
 
-// encodeMatrix appends a matrix, which may be nil.
-func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
+// EncodeMatrix appends a matrix, which may be nil.
+func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	if encoder.Bool(m != nil); m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
 		encodeList(encoder, m.Labels, (*wire.Encoder).Labels)
-		encoder.Bytes = slices.Grow(encoder.Bytes, 8*len(m.Values)+1)
-		encoder.Float64s(m.Values)
+		encodePoints(encoder, m.Values)
 		encodeHistograms(encoder, m.Histograms)
 	}
 }
 
-func decodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
+// DecodeMatrix reads what EncodeMatrix wrote.
+func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
 	if !decoder.Bool() {
 		return nil
 	}
 	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder), Labels: decodeLabelSets(decoder)}
 	pointCount := len(m.Labels) * m.Steps.Count
-	if 8*pointCount > len(decoder.Rest()) {
+	if pointCount/8 > len(decoder.Rest()) {
 		decoder.Failf("matrix has %d points in %d bytes", pointCount, len(decoder.Rest()))
 		return nil
 	}
 	m.Values = make([]float64, pointCount)
-	decoder.Float64s(m.Values)
+	decodePoints(decoder, m.Values)
 	m.Histograms = decodeHistograms(decoder, pointCount)
 	return m
+}
+
+// encodePoints leaves out absent points, which are most of a top-k result.
+func encodePoints(encoder *wire.Encoder, points []float64) {
+	encoder.Bytes = slices.Grow(encoder.Bytes, 8*(len(points)+len(points)/64+2))
+	for chunk := range slices.Chunk(points, 64) {
+		var present [64]float64
+		mask, count := uint64(0), 0
+		for i, point := range chunk {
+			if !matrix.IsAbsent(point) {
+				present[count], mask, count = point, mask|1<<i, count+1
+			}
+		}
+		encoder.Uint64(mask)
+		encoder.Float64s(present[:count])
+	}
+}
+
+func decodePoints(decoder *wire.Decoder, points []float64) {
+	for chunk := range slices.Chunk(points, 64) {
+		mask := decoder.Uint64()
+		if mask>>len(chunk) != 0 {
+			decoder.Failf("mask %#x has bits beyond its %d points", mask, len(chunk))
+			return
+		}
+		count := bits.OnesCount64(mask)
+		decoder.Float64s(chunk[:count])
+		// The first count points are not yet at their indexes.
+		for i := len(chunk) - 1; i >= count; i-- {
+			if mask>>i&1 == 0 {
+				chunk[i] = matrix.Absent
+			} else {
+				count--
+				chunk[i] = chunk[count]
+			}
+		}
+	}
 }
 
 func decodeLabelSets(decoder *wire.Decoder) []labels.Labels {

@@ -219,7 +219,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Add([]byte{1, 0, 2, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0})
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		decodeSeries(wire.NewDecoder(data))
-		decodeMatrix(wire.NewDecoder(data))
+		DecodeMatrix(wire.NewDecoder(data))
 		decodeEvaluation(wire.NewDecoder(data))
 		decodeFailures(wire.NewDecoder(data))
 		decodeCellRequest(wire.NewDecoder(data))

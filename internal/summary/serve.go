@@ -139,7 +139,7 @@ func (s *Service) readCellsRemotely(ctx context.Context, owner topology.NodeID, 
 		return cellReply{}, err
 	}
 	decoder := wire.NewDecoder(data)
-	reply := cellReply{isWarming: decoder.Bool(), isBehind: decoder.Bool(), matrix: decodeMatrix(decoder)}
+	reply := cellReply{isWarming: decoder.Bool(), isBehind: decoder.Bool(), matrix: DecodeMatrix(decoder)}
 	return reply, decoder.Finish()
 }
 
@@ -153,7 +153,7 @@ func (s *Service) handleReadCells(ctx context.Context, data []byte) ([]byte, err
 	var encoder wire.Encoder
 	encoder.Bool(reply.isWarming)
 	encoder.Bool(reply.isBehind)
-	encodeMatrix(&encoder, reply.matrix)
+	EncodeMatrix(&encoder, reply.matrix)
 	return encoder.Bytes, nil
 }
 

@@ -46,6 +46,8 @@ type Cluster struct {
 	Reference *Reference
 	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
 	MaintainedSteps, RebuiltSteps atomic.Int64
+	// ForwardedQueries counts the queries that an owner evaluated for another node.
+	ForwardedQueries atomic.Int64
 
 	published atomic.Pointer[query.Published]
 }
@@ -78,6 +80,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		t.Cleanup(service.Close)
 		c.Services = append(c.Services, service)
 		c.Engines = append(c.Engines, query.NewEngine(c.NewConfig(node)))
+		service.HandleForwarded(c.Engines[node].ServeForwarded)
 	}
 	c.published.Store(&query.Published{})
 	c.Publish(0)
@@ -90,6 +93,7 @@ func (c *Cluster) NewConfig(node int) query.Config {
 	return query.Config{
 		Epochs:    c,
 		Summaries: countingSummaries{c.Services[node], c},
+		Forwarder: countingForwarder{c.Services[node], c},
 		Now:       func() time.Time { return time.UnixMilli(c.Epoch().Watermark + 5000) },
 	}
 }
@@ -98,6 +102,7 @@ func (c *Cluster) NewConfig(node int) query.Config {
 func (c *Cluster) NewEngineAtLevel(level compiler.Level) *query.Engine {
 	config := c.NewConfig(0)
 	if err := map[compiler.Level]error{compiler.LevelSeries: operator.ErrNeedsGather, compiler.LevelRaw: operator.ErrNeedsRawSamples}[level]; err != nil {
+		config.Forwarder = nil
 		config.Summaries = &failingSummaries{Summaries: config.Summaries, err: err}
 	}
 	return query.NewEngine(config)
@@ -236,6 +241,19 @@ func (s countingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads
 		}
 	}
 	return results
+}
+
+type countingForwarder struct {
+	query.Forwarder
+	cluster *Cluster
+}
+
+func (f countingForwarder) Forward(ctx context.Context, reads []summary.Read, request []byte) []byte {
+	reply := f.Forwarder.Forward(ctx, reads, request)
+	if reply != nil {
+		f.cluster.ForwardedQueries.Add(1)
+	}
+	return reply
 }
 
 // failingSummaries fails its first call of Read with err.

@@ -1,0 +1,115 @@
+package query
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/summary"
+	"panedb/internal/wire"
+)
+
+// Final operators usually return far less than they read: the top 5 of 300
+// services' quantiles read 3,600 rows. So a query whose summaries all have one
+// remote owner is evaluated there, at the same epoch (journal/query-forwarding.md).
+//
+//	request = version text(query) varint(start) varint(end) varint(step) varint(limit) steps
+//	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers)
+//	reply   = matrix texts(warnings) texts(infos)
+//	texts   = uvarint(n) n*text
+const forwardVersion = 1
+
+// Forwarder reaches the owners of maintained summaries. *summary.Service implements it.
+type Forwarder interface {
+	// Forward returns the reply of ServeForwarded on the owner of all reads, or nil.
+	Forward(ctx context.Context, reads []summary.Read, request []byte) []byte
+}
+
+// forwardQuery reports whether an owner has evaluated v.reads and the final
+// operators into result. After any failure the query runs on this node, which
+// then finds the error itself.
+func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, result *Result) bool {
+	forwarder := v.engine.config.Forwarder
+	if forwarder == nil || v.request.isForwarded || v.request.At != nil || len(v.reads) == 0 ||
+		plan.Type != parser.ValueTypeVector || plan.Root.Kind == compiler.KindSummary || plan.ReadsRawSamples() {
+		return false
+	}
+	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(v.request, steps, v.published))
+	if reply == nil {
+		return false
+	}
+	decoder := wire.NewDecoder(reply)
+	points, warnings, infos := summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
+	if decoder.Finish() != nil || points == nil {
+		return false
+	}
+	v.engine.metrics.forwarded.Inc()
+	result.Matrix, result.Warnings, result.Infos = points, warnings, infos
+	return true
+}
+
+// ServeForwarded evaluates a query for another node. That node applies the
+// timeout, by canceling ctx, and counts the request.
+func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error) {
+	request, steps, published, err := decodeForwarded(data)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := e.getPlan(request, e.getLevel(request.Query))
+	if err != nil {
+		return nil, err
+	}
+	result, err := e.execute(ctx, request, plan, published, steps)
+	if err != nil {
+		return nil, err
+	}
+	var encoder wire.Encoder
+	summary.EncodeMatrix(&encoder, result.Matrix)
+	encodeTexts(&encoder, result.Warnings)
+	encodeTexts(&encoder, result.Infos)
+	return encoder.Bytes, nil
+}
+
+func encodeForwarded(request Request, steps matrix.Steps, published Published) []byte {
+	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
+	encoder.Text(request.Query)
+	for _, number := range []int64{request.Start, request.End, request.Step, int64(request.Limit)} {
+		encoder.Varint(number)
+	}
+	cell.EncodeSteps(&encoder, steps)
+	encoder.Uvarint(published.Epoch.Number)
+	for _, number := range []int64{published.Epoch.Watermark, int64(published.Producers), int64(published.LaggingProducers)} {
+		encoder.Varint(number)
+	}
+	return encoder.Bytes
+}
+
+func decodeForwarded(data []byte) (request Request, steps matrix.Steps, published Published, err error) {
+	decoder := wire.NewDecoder(data)
+	decoder.Version("forwarded query", forwardVersion)
+	request = Request{
+		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), Limit: int(decoder.Varint()),
+		isForwarded: true,
+	}
+	steps = cell.DecodeSteps(decoder)
+	published.Epoch.Number, published.Epoch.Watermark = decoder.Uvarint(), decoder.Varint()
+	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
+	return request, steps, published, decoder.Finish()
+}
+
+func encodeTexts(encoder *wire.Encoder, texts []string) {
+	encoder.Count(len(texts))
+	for _, text := range texts {
+		encoder.Text(text)
+	}
+}
+
+func decodeTexts(decoder *wire.Decoder) (texts []string) {
+	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+		texts = append(texts, decoder.Text())
+	}
+	return texts
+}

@@ -1,0 +1,59 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/query"
+	"panedb/internal/query/querytest"
+)
+
+func TestForwardedQuery(t *testing.T) {
+	const text, end = `topk(2, sum by (service) (rate(load[1m])))`, querytest.HistoryStart + 300_000
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	for rank, service := range []string{"api", "db", "web"} {
+		for time := querytest.HistoryStart; time <= end; time += 15_000 {
+			cluster.Append(labels.FromStrings("__name__", "load", "instance", service, "service", service), time, float64(int64(rank+1)*time/1000))
+		}
+	}
+	cluster.Publish(end)
+	request := query.Request{Query: text, Start: end - 60_000, End: end, Step: 15_000, Limit: 1}
+	expected, err := cluster.Engines[0].Range(t.Context(), request)
+	require.NoError(t, err)
+	require.InDeltaSlice(t, []float64{2, 2, 2, 2, 2}, expected.Matrix.Values, 1e-9)
+	require.NotEmpty(t, expected.Warnings)
+	require.NotEmpty(t, expected.Infos)
+
+	cluster.SetMaintained(20, querytest.ListSummaries(text)...)
+	cluster.Publish(end)
+	cluster.WaitWarm()
+	checkEveryNode := func() {
+		for _, engine := range cluster.Engines {
+			actual, err := engine.Range(t.Context(), request)
+			require.NoError(t, err)
+			expected.Coverage.Epoch = cluster.Epoch()
+			require.Equal(t, expected, actual)
+		}
+	}
+	checkEveryNode()
+	require.EqualValues(t, 2, cluster.ForwardedQueries.Load())
+
+	for _, service := range cluster.Services {
+		service.HandleForwarded(func(context.Context, []byte) ([]byte, error) { return nil, errors.New("injected failure") })
+	}
+	checkEveryNode()
+	require.EqualValues(t, 2, cluster.ForwardedQueries.Load())
+}
+
+func FuzzServeForwarded(f *testing.F) {
+	engine := querytest.NewCluster(f, querytest.Options{NodeCount: 1, PartitionCount: 1}).Engines[0]
+	f.Add([]byte("\x01\x09vector(1)\x00\x00\x02\x00\x00\x02\x01\x01\x00\x00\x00"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reply, err := engine.ServeForwarded(t.Context(), data)
+		require.NotEqual(t, reply == nil, err == nil)
+	})
+}
