@@ -66,11 +66,13 @@ type planner struct {
 	budgets       map[topology.NodeID]int64
 	startedAt     time.Time
 
-	lattice   *lattice
-	demands   map[demandKey]*demand
-	probes    map[string]probe
-	demotions map[compiler.Fingerprint]demotion
-	entries   map[entryKey]*entry
+	lattice *lattice
+	demands map[demandKey]*demand
+	// demandOrder lists the demands as they arrived, which is also their order in memory.
+	demandOrder []*demand
+	probes      map[string]probe
+	demotions   map[compiler.Fingerprint]demotion
+	entries     map[entryKey]*entry
 
 	// hasNews reports a change that should not wait for the periodic plan.
 	hasNews                 bool
@@ -136,6 +138,7 @@ func (p *planner) findDemand(usage summary.Usage, now time.Time) *demand {
 	key := demandKey{usage.Summary.Fingerprint(), needed}
 	if isAllowed && p.demands[key] == nil && len(p.demands) < maxDemands {
 		p.demands[key] = &demand{need: p.lattice.getNeed(usage.Summary, now), grid: needed}
+		p.demandOrder = append(p.demandOrder, p.demands[key])
 	}
 	d := p.demands[key]
 	if d != nil {
@@ -217,6 +220,7 @@ func (p *planner) removeUnused(now time.Time) {
 	p.cleanedAt = now
 	cutoff := now.Add(-demandMemory)
 	maps.DeleteFunc(p.demands, func(_ demandKey, d *demand) bool { return d.requestedAt.Before(cutoff) })
+	p.demandOrder = slices.DeleteFunc(p.demandOrder, func(d *demand) bool { return d.requestedAt.Before(cutoff) })
 	maps.DeleteFunc(p.probes, func(_ string, probed probe) bool { return now.Sub(probed.measuredAt) > 2*probeLifetime })
 	maps.DeleteFunc(p.demotions, func(_ compiler.Fingerprint, record demotion) bool { return record.until.Before(cutoff) })
 	for _, e := range p.entries {

@@ -50,11 +50,15 @@ type round struct {
 
 type ratio struct{ measured, modelled float64 }
 
+func (r ratio) correct(modelled float64) float64 { return modelled * r.measured / r.modelled }
+
 type pricedDemand struct {
 	*demand
 	size size
 	// rate is in requests per second, and cpu in seconds per rebuild.
 	rate, cpu float64
+	// offers is parallel to the sources of the need.
+	offers []*offer
 }
 
 // getCost returns the cost, in cores, of the demand's reads if each takes cpu.
@@ -67,15 +71,19 @@ func (d pricedDemand) getCost(cpu float64) float64 {
 
 // offer lists the grids that demands ask of one summary, and then its candidates.
 type offer struct {
-	size size
-	// grids has the request rate on each grid.
-	grids      map[grid]float64
+	size       size
+	grids      []requestedGrid
 	needCount  int
 	lastNeed   *vertex
 	isExact    bool
 	candidates []*candidate
 	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
 	potential float64
+}
+
+type requestedGrid struct {
+	grid
+	rate float64
 }
 
 // candidate is a summary on a grid.
@@ -95,7 +103,7 @@ type candidate struct {
 
 // newRound prices the active demands and the assumed ones.
 func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time) *round {
-	r := &round{planner: p, now: now, nodes: owners, offers: map[*vertex]*offer{}, problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
+	r := &round{planner: p, now: now, nodes: owners, offers: make(map[*vertex]*offer, len(p.lattice.vertices)), problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
 	for _, owner := range owners {
 		r.problem.Budget += owner.getLimit(fillFraction)
 		r.problem.Slack += owner.getLimit(maxFraction) - owner.getLimit(fillFraction)
@@ -104,18 +112,17 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 	entries := slices.SortedFunc(maps.Values(p.entries), func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.fingerprint, b.fingerprint), compareGrids(a.grid, b.grid))
 	})
-	demands := slices.SortedFunc(maps.Values(p.demands), func(a, b *demand) int {
-		return cmp.Or(cmp.Compare(a.need.fingerprint, b.need.fingerprint), compareGrids(a.grid, b.grid))
-	})
-	r.calibrate(entries, demands)
+	r.calibrate(entries, p.demandOrder)
+	r.demands = make([]pricedDemand, 0, len(p.demandOrder)+len(assumed))
 	for _, e := range entries {
 		r.addEntry(e)
 	}
-	for _, d := range slices.Concat(demands, assumed) {
+	for _, d := range slices.Concat(p.demandOrder, assumed) {
 		if d.isActive(now) {
 			r.addDemand(d)
 		}
 	}
+	r.problem.Demands = make([]solver.Demand, 0, len(r.demands))
 	for _, d := range r.demands {
 		r.problem.Demands = append(r.problem.Demands, solver.Demand{RebuildCost: d.getCost(d.cpu), Options: r.listOptions(d)})
 	}
@@ -172,14 +179,16 @@ func (r *round) modelRead(d pricedDemand, from source) float64 {
 }
 
 func (r *round) getReadCPU(d pricedDemand, from source) float64 {
-	return r.modelRead(d, from) * r.reads.measured / r.reads.modelled
+	return r.reads.correct(r.modelRead(d, from))
 }
 
 func (r *round) getOffer(v *vertex) *offer {
-	if r.offers[v] == nil {
-		r.offers[v] = &offer{size: r.getSize(v)}
+	o := r.offers[v]
+	if o == nil {
+		o = &offer{size: r.getSize(v)}
+		r.offers[v] = o
 	}
-	return r.offers[v]
+	return o
 }
 
 // addEntry makes a maintained summary a candidate.
@@ -192,14 +201,11 @@ func (r *round) addEntry(e *entry) {
 
 // addDemand prices the rebuilds of d, and notes its grid with each source.
 func (r *round) addDemand(d *demand) {
-	priced := pricedDemand{demand: d, size: r.getOffer(d.need).size, rate: d.requests.getMean()}
-	// A need that has never been rebuilt is, until it is probed, as large as its smallest maintained source.
-	for _, from := range d.need.sources {
-		if o := r.offers[from.vertex]; o != nil && len(o.candidates) > 0 && !r.offers[d.need].size.isKnown() &&
-			(!priced.size.isKnown() || o.size.seriesCount < priced.size.seriesCount) {
-			priced.size = size{seriesCount: o.size.seriesCount, groupCount: 1, measuredAt: o.size.measuredAt}
-		}
+	priced := pricedDemand{demand: d, rate: d.requests.getMean(), offers: make([]*offer, len(d.need.sources))}
+	for i, from := range d.need.sources {
+		priced.offers[i] = r.getOffer(from.vertex)
 	}
+	priced.size = priced.getSize()
 	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory()))
 	if d.rebuildCPU.isKnown() {
 		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
@@ -209,22 +215,38 @@ func (r *round) addDemand(d *demand) {
 	if d.isRule() && r.mode == ModeAuto {
 		return
 	}
-	for _, from := range d.need.sources {
-		needed, ok := d.findGrid(from)
-		if !ok {
-			continue
+	for i, o := range priced.offers {
+		if needed, ok := d.findGrid(d.need.sources[i]); ok {
+			o.addRequests(priced, needed)
+			o.isExact = o.isExact || i == 0
 		}
-		o := r.getOffer(from.vertex)
-		if o.grids == nil {
-			o.grids = map[grid]float64{}
-		}
-		if o.lastNeed != d.need {
-			o.lastNeed, o.needCount = d.need, o.needCount+1
-		}
-		o.grids[needed] += priced.rate
-		o.potential += priced.rate * priced.cpu
-		o.isExact = o.isExact || from.vertex == d.need
 	}
+}
+
+// getSize returns the size of the need. One that has never been rebuilt is, until
+// it is probed, as large as its smallest maintained source.
+func (d pricedDemand) getSize() (result size) {
+	if d.offers[0].size.isKnown() {
+		return d.offers[0].size
+	}
+	for _, o := range d.offers {
+		if len(o.candidates) > 0 && (!result.isKnown() || o.size.seriesCount < result.seriesCount) {
+			result = size{seriesCount: o.size.seriesCount, groupCount: 1, measuredAt: o.size.measuredAt}
+		}
+	}
+	return result
+}
+
+func (o *offer) addRequests(d pricedDemand, needed grid) {
+	if o.lastNeed != d.need {
+		o.lastNeed, o.needCount = d.need, o.needCount+1
+	}
+	index := slices.IndexFunc(o.grids, func(g requestedGrid) bool { return g.grid == needed })
+	if index < 0 {
+		index, o.grids = len(o.grids), append(o.grids, requestedGrid{grid: needed})
+	}
+	o.grids[index].rate += d.rate
+	o.potential += d.rate * d.cpu
 }
 
 // isUseful excludes a summary that only one other need could be derived from.
@@ -233,7 +255,8 @@ func (o *offer) isUseful() bool { return o.isExact || o.needCount > 1 }
 // addCandidates turns the grids of an offer into candidates: the most requested
 // ones, and one that covers them all.
 func (r *round) addCandidates(v *vertex, o *offer) {
-	grids := slices.SortedFunc(maps.Keys(o.grids), func(a, b grid) int { return cmp.Or(cmp.Compare(o.grids[b], o.grids[a]), compareGrids(a, b)) })
+	grids := o.grids
+	slices.SortStableFunc(grids, func(a, b requestedGrid) int { return cmp.Compare(b.rate, a.rate) })
 	if o.grids = nil; len(grids) == 0 || !o.isUseful() || !o.size.isKnown() {
 		return
 	}
@@ -243,11 +266,11 @@ func (r *round) addCandidates(v *vertex, o *offer) {
 	}
 	grids = grids[:min(len(grids), maxGrids)]
 	if all := newGrid(width, history); width >= topology.PaneWidth && all.paneCount <= maxRetainedPanes {
-		grids = append(grids, all)
+		grids = append(grids, requestedGrid{grid: all})
 	}
 	for _, g := range grids {
-		if !slices.ContainsFunc(o.candidates, func(c *candidate) bool { return c.grid == g }) {
-			r.addCandidate(v, g, nil)
+		if !slices.ContainsFunc(o.candidates, func(c *candidate) bool { return c.grid == g.grid }) {
+			r.addCandidate(v, g.grid, nil)
 		}
 	}
 }
@@ -291,16 +314,17 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 }
 
 func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
-	for _, from := range d.need.sources {
-		needed, ok := d.findGrid(from)
-		o := r.offers[from.vertex]
-		if !ok || o == nil {
-			continue
-		}
+	options = make([]solver.Option, 0, len(d.offers))
+	for i, o := range d.offers {
+		from := d.need.sources[i]
 		if o.grids != nil {
 			r.addCandidates(from.vertex, o)
 		}
-		cost := d.getCost(r.getReadCPU(d, from))
+		needed, ok := d.findGrid(from)
+		if !ok || len(o.candidates) == 0 {
+			continue
+		}
+		cost := d.getCost(r.reads.correct(modelReadCPU(from, d.size, o.size, d.stepCount)))
 		for _, c := range o.candidates {
 			if c.covers(needed) && (from.derivation.Panes <= 1 || c.paneWidth == needed.paneWidth) {
 				options = append(options, solver.Option{Candidate: c.index, Cost: cost})
@@ -335,7 +359,7 @@ func (r *round) chooseMostFrequent(budget int64) []bool {
 	var own []*candidate
 	ranks := map[*candidate]float64{}
 	for _, d := range r.demands {
-		for _, c := range r.offers[d.need].candidates {
+		for _, c := range d.offers[0].candidates {
 			if c.grid != d.grid {
 				continue
 			}

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 )
 
 // Problem is one instance. All costs have one unit, and none is negative.
@@ -89,24 +90,27 @@ const (
 // greedy choices near the byte price that meets the budget.
 func Solve(problem Problem) Solution {
 	g := newGraph(problem)
-	incremental := newChoice(g)
-	for index, candidate := range problem.Candidates {
-		if candidate.IsCurrent {
-			incremental.toggle(index)
+	var searches sync.WaitGroup
+	incremental, greedy := newChoice(g), newChoice(g)
+	searches.Go(func() {
+		for index, candidate := range problem.Candidates {
+			if candidate.IsCurrent {
+				incremental.toggle(index)
+			}
 		}
-	}
-	incremental.complete(problem.Budget + problem.Slack)
-
-	var best *choice
+		incremental.complete(problem.Budget + problem.Slack)
+		greedy.complete(problem.Budget)
+	})
 	choices, bytePrice := g.searchBytePrice()
-	for _, alternative := range append(choices, newChoice(g)) {
-		alternative.splitShared(math.MaxInt64)
-		alternative.bytePrice = 0
-		alternative.complete(problem.Budget)
-		if best == nil || alternative.getBiasedCost() < best.getBiasedCost() {
-			best = alternative
-		}
+	for _, alternative := range choices {
+		searches.Go(func() {
+			alternative.splitShared(math.MaxInt64)
+			alternative.bytePrice = 0
+			alternative.complete(problem.Budget)
+		})
 	}
+	searches.Wait()
+	best := slices.MinFunc(append(choices, greedy), func(a, b *choice) int { return cmp.Compare(a.getBiasedCost(), b.getBiasedCost()) })
 	best.splitShared(problem.Budget)
 	best.forceLargest()
 	if best.getBiasedCost() >= incremental.getBiasedCost()*(1-problem.MinSaving) {
@@ -171,8 +175,21 @@ type edge struct {
 
 func newGraph(problem Problem) *graph {
 	g := &graph{Problem: problem, options: make([][]Option, len(problem.Demands)), edges: make([][]edge, len(problem.Candidates))}
+	// All lists are parts of two arrays, in the order in which they are scanned.
+	counts, totalCount := make([]int, len(problem.Candidates)), 0
+	for _, demand := range problem.Demands {
+		for _, option := range demand.Options {
+			counts[option.Candidate]++
+		}
+		totalCount += len(demand.Options)
+	}
+	freeEdges, freeOptions := make([]edge, totalCount), make([]Option, totalCount)
+	for index, count := range counts {
+		g.edges[index], freeEdges = freeEdges[:0:count], freeEdges[count:]
+	}
 	for index, demand := range problem.Demands {
-		options := slices.DeleteFunc(slices.Clone(demand.Options), func(o Option) bool { return o.Cost >= demand.RebuildCost })
+		options := slices.DeleteFunc(append(freeOptions[:0], demand.Options...), func(o Option) bool { return o.Cost >= demand.RebuildCost })
+		freeOptions = freeOptions[len(options):]
 		slices.SortStableFunc(options, func(a, b Option) int { return cmp.Compare(a.Cost, b.Cost) })
 		for _, option := range options {
 			g.edges[option.Candidate] = append(g.edges[option.Candidate], edge{index, option.Cost})
