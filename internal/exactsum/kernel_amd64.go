@@ -12,7 +12,13 @@ const vectorLength = 4
 // useVectors is a variable so that tests can compare both implementations.
 var useVectors = cpu.X86.HasAVX2
 
+// useWideVectors selects AVX-512, with twice the length, for the addition of rows.
+var useWideVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+
 func addVectors(target *elements, terms []float64) int {
+	if useVectors && useWideVectors && len(terms) >= 2*vectorLength {
+		return addAVX512(target, terms, matrix.AbsentBits)
+	}
 	if !useVectors || len(terms) < vectorLength {
 		return 0
 	}
@@ -35,6 +41,9 @@ func roundVectors(results []float64, source *elements) int {
 
 //go:noescape
 func addAVX2(target *elements, terms []float64, absentBits uint64) int
+
+//go:noescape
+func addAVX512(target *elements, terms []float64, absentBits uint64) int
 
 //go:noescape
 func mergeAVX2(target, source *elements, count int, factor float64) int

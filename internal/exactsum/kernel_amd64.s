@@ -65,6 +65,53 @@ done:
 	MOVQ AX, ret+40(FP)
 	RET
 
+// WIDE_TWO_SUM is TWO_SUM for AVX-512 registers. It overwrites a, Z6 and Z7.
+#define WIDE_TWO_SUM(a, b, sum) \
+	VADDPD b, a, sum   \
+	VSUBPD a, sum, Z6  \
+	VSUBPD Z6, sum, Z7 \
+	VSUBPD Z7, a, a    \
+	VSUBPD Z6, b, b    \
+	VADDPD a, b, b
+
+// func addAVX512(target *elements, terms []float64, absentBits uint64) int
+// It is addAVX2 with eight elements a vector, and takes at least eight.
+TEXT ·addAVX512(SB), NOSPLIT, $0-48
+	MOVQ         target+0(FP), DX
+	LOAD_ELEMENTS(R8, R9, R10)
+	MOVQ         terms_base+8(FP), SI
+	MOVQ         terms_len+16(FP), CX
+	VBROADCASTSD absentBits+32(FP), Z14
+	ANDQ         $-8, CX
+	XORL         AX, AX
+	VPXOR        Y15, Y15, Y15
+	VPCMPEQD     Y13, Y13, Y13
+
+loop:
+	VMOVUPD   (SI)(AX*8), Z0
+	VPCMPQ    $4, Z14, Z0, K1     // K1 marks the terms that are not absent.
+	VMOVUPD   (R8)(AX*8), Z1
+	VMOVUPD   (R9)(AX*8), Z2
+	VMOVAPD.Z Z0, K1, Z0
+	WIDE_TWO_SUM(Z1, Z0, Z3)
+	WIDE_TWO_SUM(Z2, Z0, Z4)
+	VCMPPD    $4, Z15, Z0, K2
+	KORTESTB  K2, K2
+	JNZ       done
+	VMOVUPD   Z3, (R8)(AX*8)
+	VMOVUPD   Z4, (R9)(AX*8)
+	VMOVDQU   (R10)(AX*4), Y5
+	VPSUBD    Y13, Y5, K1, Y5
+	VMOVDQU   Y5, (R10)(AX*4)
+	ADDQ      $8, AX
+	CMPQ      AX, CX
+	JLT       loop
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+40(FP)
+	RET
+
 // func mergeAVX2(target, source *elements, count int, factor float64) int
 TEXT ·mergeAVX2(SB), NOSPLIT, $0-40
 	MOVQ         target+0(FP), DX

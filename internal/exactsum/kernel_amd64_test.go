@@ -39,9 +39,10 @@ func TestVectorKernelsEqualPortableKernels(t *testing.T) {
 	if !useVectors {
 		t.Skip("the CPU has no AVX2")
 	}
-	defer func() { useVectors = true }()
-	for seed := range uint64(2000) {
-		useVectors = true
+	hasWideVectors := useWideVectors
+	defer func() { useVectors, useWideVectors = true, hasWideVectors }()
+	for seed := range uint64(4000) {
+		useVectors, useWideVectors = true, hasWideVectors && seed >= 2000
 		vectorized := runKernels(seed)
 		useVectors = false
 		require.Equal(t, runKernels(seed), vectorized, "seed %d", seed)
