@@ -57,6 +57,8 @@ The goals of 3 ns, and of 100 µs for a one-host panel with cold caches, are mis
 
 - **Repair instead of branch.** The vector loop assumes no reset and no counter near zero, and returns a bit mask of the steps near zero. The exact scalar code repairs those, and the steps that hold a reset. The test `first*sampled > increase*toStart*(1+2^-30)` replaces three divisions and never changes a bit.
 - **Permutation instead of gather.** Window bounds ascend, so 8 steps usually read within 16 consecutive samples. The first version used masked loads at the end of a series ("Vectorize rate, reset search and extremes with AVX-512", 8ca0f08): 1.4 ns a step. Moving the base back instead, with a binary search to the steps with a reset, gave 0.97 (2bddb41).
+- **AVX-512 for the exact sum of rows** (after the last run above): 0.40 to 0.54 ns a point against 0.84 to 0.89 with AVX2, in three alternating runs.
+- **Label hashes shared by the groupings of a shard**, with a 256-entry cache before the dictionary: the first pane close, which is also what a node pays for each partition that it takes over, fell from 1.3 to 1.9 s to 0.64 s (one run). With both changes the first two rows of the table measured 6.3 and 4.3.
 - **Exact sliding sums.** Each value is split on two fixed grids on which no prefix sum rounds, so a window is two subtractions and one rounding. Series with a NaN, an infinity or too wide a range slide an exact accumulator.
 - **Sliding extremes** use suffix maxima and a running maximum on integer keys, with no data-dependent branch.
 

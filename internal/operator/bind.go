@@ -2,7 +2,6 @@ package operator
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -56,10 +55,11 @@ type binder struct {
 	addedBytes   int64
 	isPrefetched bool
 
-	rows   []shapeRows
-	buffer []labels.Label
-	hashes []identity
-	hasher vector.Hasher
+	rows         []shapeRows
+	buffer       []labels.Label
+	hashes       []identity
+	hasher       vector.Hasher
+	labelColumns []labelColumn
 }
 
 // shapeRows is the vector.Rows of one shape.
@@ -76,6 +76,7 @@ func (r *shapeRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 
 func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, bindings []*binding) {
 	b.program, b.reader, b.ids, b.bindings, b.addedBytes, b.isPrefetched = p, reader, ids, bindings, 0, false
+	b.labelColumns = b.labelColumns[:0]
 	for len(b.rows) < len(p.shapes) {
 		b.rows = append(b.rows, shapeRows{b, len(b.rows)})
 	}
@@ -97,26 +98,7 @@ func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels
 	case binaryShape:
 		return bound.binary.ReadLabels(buffer, row, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
 	}
-	if s.storedNames == nil {
-		return s.transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
-	}
-	return b.readStoredLabels(buffer, s, row)
-}
-
-// readStoredLabels reads only the labels of a group, directly from its series.
-func (b *binder) readStoredLabels(buffer []labels.Label, group *programShape, row int) []labels.Label {
-	selector := group.inputIndexes[0]
-	if input := &b.program.shapes[selector]; input.kind != selectShape {
-		selector = input.inputIndexes[0]
-	}
-	id := b.ids[b.getBinding(selector).getPosition(row)]
-	buffer = buffer[:0]
-	for _, name := range group.storedNames {
-		if value := b.reader.LabelValue(id, name); value != "" {
-			buffer = append(buffer, labels.Label{Name: name, Value: value})
-		}
-	}
-	return buffer
+	return s.transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
 }
 
 // copyLabels returns the labels of a row in memory of their own.
@@ -197,50 +179,4 @@ func (b *binder) bindBinary(s *programShape) *binding {
 		return &binding{err: err}
 	}
 	return &binding{rowCount: binary.RowCount(), binary: binary}
-}
-
-// dictionary numbers the groups of one shape, across all partitions of the node.
-type dictionary struct {
-	mutex   sync.Mutex
-	numbers map[identity]int32
-	groups  []labels.Labels // append-only
-	bytes   int64
-}
-
-func (d *dictionary) listGroups() []labels.Labels {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.groups
-}
-
-func (b *binder) bindGroups(shapeIndex int) *binding {
-	s := &b.program.shapes[shapeIndex]
-	rowCount := b.getBinding(s.inputIndexes[0]).rowCount
-	bound := &binding{rowCount: rowCount, indexes: make([]int32, rowCount)}
-	b.bindings[s.slot] = bound // readLabels needs it
-	if s.storedNames == nil || len(s.storedNames) > 0 {
-		b.prefetchLabels()
-	}
-	b.hashes = b.hashes[:0]
-	for row := range rowCount {
-		b.buffer = b.readLabels(b.buffer, shapeIndex, row)
-		b.hashes = append(b.hashes, b.hasher.Hash(b.buffer))
-	}
-	d := s.dictionary
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.numbers == nil {
-		d.numbers = map[identity]int32{}
-	}
-	for row, hash := range b.hashes {
-		number, found := d.numbers[hash]
-		if !found {
-			const entryBytes = 64
-			number = int32(len(d.groups))
-			d.groups, d.numbers[hash] = append(d.groups, b.copyLabels(shapeIndex, row)), number
-			d.bytes += entryBytes + int64(d.groups[number].ByteSize())
-		}
-		bound.indexes[row] = number
-	}
-	return bound
 }
