@@ -98,21 +98,14 @@ func (n *network) forwardBytes(source, destination net.Conn, isHeld func() bool)
 // findDialer returns the node that owns the other end of a connection, or -1. All nodes dial from
 // 127.0.0.1, so only the socket's inode tells them apart.
 func (n *network) findDialer(connection net.Conn) int {
-	filesystem, err := procfs.NewDefaultFS()
+	inode, err := findSocketInode(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr))
 	if err != nil {
-		return -1
+		return -1 // The dialer has closed the socket.
 	}
-	sockets, _ := filesystem.NetTCP() // After an error no socket matches.
-	dialerPort, proxyPort := connection.RemoteAddr().(*net.TCPAddr).Port, connection.LocalAddr().(*net.TCPAddr).Port
-	for _, socket := range sockets {
-		if int(socket.LocalPort) != dialerPort || int(socket.RemPort) != proxyPort {
-			continue
-		}
-		for index, pid := range n.getPids() {
-			if process, err := filesystem.Proc(pid); err == nil {
-				if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
-					return index
-				}
+	for index, pid := range n.getPids() {
+		if process, err := procfs.NewProc(pid); err == nil {
+			if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
+				return index
 			}
 		}
 	}
