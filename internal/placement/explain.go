@@ -116,7 +116,8 @@ func (r *round) explainDemand(index int, isAssumed bool, readers map[int][]*vert
 		options = append(options, r.candidates[option.Candidate])
 	}
 	slices.SortStableFunc(options, func(a, b *candidate) int {
-		return cmp.Compare(r.getNetBenefit(b)-r.solution.BytePrice*float64(b.bytes), r.getNetBenefit(a)-r.solution.BytePrice*float64(a.bytes))
+		return cmp.Or(cmp.Compare(max(a.bytes, r.maxBytes), max(b.bytes, r.maxBytes)),
+			cmp.Compare(r.getNetBenefit(b)-r.solution.BytePrice*float64(b.bytes), r.getNetBenefit(a)-r.solution.BytePrice*float64(a.bytes)))
 	})
 	if position := slices.IndexFunc(options, func(c *candidate) bool { return c.index == chosen }); position > 0 {
 		options = slices.Insert(slices.Delete(options, position, position+1), 0, r.candidates[chosen])
@@ -145,10 +146,8 @@ func (r *round) explainNoOption(d pricedDemand) string {
 		return fmt.Sprintf("its owner dropped it, and it is barred for %s: %s", record.until.Sub(r.now).Round(time.Second), record.reason)
 	case r.probes[d.need.shape].failure != "":
 		return "its size could not be measured: " + r.probes[d.need.shape].failure
-	case !r.getSize(d.need).isKnown():
-		return "its size has not been measured yet"
 	}
-	return fmt.Sprintf("it needs %d bytes, and --summary-memory allows one summary %d", r.predictPrice(d.need, d.size, d.grid).bytes, r.maxBytes)
+	return "its size has not been measured yet"
 }
 
 func (r *round) explainOption(decision Decision, best *candidate) string {
@@ -160,6 +159,8 @@ func (r *round) explainOption(decision Decision, best *candidate) string {
 		return fmt.Sprintf("the summary saves its readers %.3g millicores, latency penalties included, for an upkeep of %.3g", benefit, 1e3*best.upkeep)
 	case r.mode == ModeAuto && benefit <= charge:
 		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, overhead, warm-up and hysteresis margin", benefit, charge)
+	case best.bytes > r.maxBytes:
+		return fmt.Sprintf("a summary needs %d bytes, and --summary-memory allows one at most %d", best.bytes, r.maxBytes)
 	case r.solution.Bytes+best.bytes > r.problem.Budget || r.solution.BytePrice*float64(best.bytes) > r.getNetBenefit(best):
 		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.bytes)
 	case decision.IsAssumed:

@@ -181,7 +181,7 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	r := p.newRound(p.chooseOwnerNodes(cluster, coordinator), nil, now)
 	switch p.mode {
 	case ModeMaintainAll:
-		r.solution = solver.Evaluate(r.problem, r.chooseMostFrequent(r.problem.Budget))
+		r.solution = solver.Evaluate(r.problem, r.chooseMostFrequent(r.problem.Budget, r.maxBytes))
 	case ModeRebuildAll:
 		r.solution = solver.Evaluate(r.problem, nil)
 	default:

@@ -361,6 +361,7 @@ func TestGrownAndDemotedSummariesLeaveThePlan(t *testing.T) {
 	s.hostCount *= 2
 	s.run(1)
 	require.Empty(t, s.plan)
+	require.Contains(t, s.planner.explain([]compiler.Summary{s.panels[0].Summary}, s.now)[0].Reason, "a summary needs 103200000 bytes")
 
 	s = newSimulation(t, ModeAuto, 1, 60<<20)
 	need := s.addPanel(`sum(rate(m[5m]))`).Summary

@@ -25,6 +25,8 @@ const (
 	// upkeep. Pricing members by their noise would replace each unlucky one.
 	upkeepTolerance = 1.5
 	maxSolveCount   = 3
+	// excludedBytes is a size that no budget holds.
+	excludedBytes = 1 << 45
 	// maxGrids bounds the grids on which one shared summary is priced.
 	maxGrids = 12
 )
@@ -293,7 +295,7 @@ func (r *round) predictPrice(v *vertex, s size, g grid) price {
 	}
 }
 
-// addCandidate returns nil if the summary is barred or fits no node.
+// addCandidate returns nil if the summary is barred.
 func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	o := r.getOffer(v)
 	c := &candidate{vertex: v, grid: g, price: r.predictPrice(v, o.size, g), index: len(r.candidates), entry: e}
@@ -303,7 +305,7 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	if e != nil && e.bytes > 0 {
 		c.bytes = e.bytes
 	}
-	if c.bytes > r.maxBytes || r.now.Before(r.demotions[v.fingerprint].until) {
+	if r.now.Before(r.demotions[v.fingerprint].until) {
 		return nil
 	}
 	o.candidates, r.candidates = append(o.candidates, c), append(r.candidates, c)
@@ -334,17 +336,28 @@ func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
 	return options
 }
 
+// getFeasibleProblem returns a copy of the problem that excludes the candidates that fit no node.
+func (r *round) getFeasibleProblem() solver.Problem {
+	problem := r.problem
+	problem.Candidates = slices.Clone(problem.Candidates)
+	for index := range problem.Candidates {
+		if problem.Candidates[index].Bytes > r.maxBytes {
+			problem.Candidates[index].Bytes = excludedBytes
+		}
+	}
+	return problem
+}
+
 // solve sets r.solution. The solver knows only the total budget, so it runs again
 // without the summaries that fit no node, if they leave a gap worth filling.
 func (r *round) solve() {
-	problem := r.problem
-	problem.Candidates = slices.Clone(problem.Candidates)
+	problem := r.getFeasibleProblem()
 	for range maxSolveCount {
 		r.solution = solver.Solve(problem)
 		lostBytes := int64(0)
 		for _, c := range r.assignFirstOwners() {
 			if len(c.owners) == 0 && r.solution.IsChosen[c.index] {
-				lostBytes, problem.Candidates[c.index].Bytes = lostBytes+c.bytes, 2*(problem.Budget+problem.Slack)
+				lostBytes, problem.Candidates[c.index].Bytes = lostBytes+c.bytes, excludedBytes
 			}
 		}
 		if lostBytes <= problem.Budget/100 {
@@ -353,8 +366,9 @@ func (r *round) solve() {
 	}
 }
 
-// chooseMostFrequent chooses each demand's own summary, by request rate, while it fits budget.
-func (r *round) chooseMostFrequent(budget int64) []bool {
+// chooseMostFrequent chooses each demand's own summary, by request rate, while it
+// fits budget. It skips those above maxBytes.
+func (r *round) chooseMostFrequent(budget, maxBytes int64) []bool {
 	isChosen := make([]bool, len(r.candidates))
 	var own []*candidate
 	ranks := map[*candidate]float64{}
@@ -371,7 +385,7 @@ func (r *round) chooseMostFrequent(budget int64) []bool {
 	}
 	slices.SortStableFunc(own, func(a, b *candidate) int { return cmp.Compare(ranks[b], ranks[a]) })
 	for _, c := range own {
-		if c.bytes <= budget {
+		if c.bytes <= min(budget, maxBytes) {
 			isChosen[c.index], budget = true, budget-c.bytes
 		}
 	}

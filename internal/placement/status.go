@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"panedb/internal/placement/solver"
@@ -114,16 +115,16 @@ type curveSolutions struct {
 
 // compare reads only what is immutable once the round has ended.
 func (r *round) compare(hasCurve bool) comparison {
-	problem := r.problem
+	problem := r.getFeasibleProblem()
 	problem.Budget = max(problem.Budget, r.solution.Bytes)
 	result := comparison{
-		rebuildAll: solver.Evaluate(problem, nil), maintainAll: solver.Evaluate(problem, r.chooseMostFrequent(1<<62)),
+		rebuildAll: solver.Evaluate(problem, nil), maintainAll: solver.Evaluate(r.problem, r.chooseMostFrequent(math.MaxInt64, excludedBytes)),
 		usableBytes: problem.Budget, lowerBound: solver.ComputeLowerBound(problem, r.solution),
 	}
 	if !hasCurve {
 		return result
 	}
-	problem.Slack, problem.Candidates = 0, slices.Clone(problem.Candidates)
+	problem.Slack, problem.Candidates = 0, slices.Clone(r.problem.Candidates)
 	for index := range problem.Candidates {
 		problem.Candidates[index].IsCurrent = false
 	}
@@ -131,7 +132,7 @@ func (r *round) compare(hasCurve bool) comparison {
 		problem.Budget = int64(fraction * float64(result.maintainAll.Bytes))
 		auto := solver.Solve(problem)
 		result.curve = append(result.curve, curveSolutions{
-			problem.Budget, auto, solver.Evaluate(problem, r.chooseMostFrequent(problem.Budget)), solver.ComputeLowerBound(problem, auto),
+			problem.Budget, auto, solver.Evaluate(problem, r.chooseMostFrequent(problem.Budget, excludedBytes)), solver.ComputeLowerBound(problem, auto),
 		})
 	}
 	return result

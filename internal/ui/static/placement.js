@@ -2,7 +2,7 @@ import { callApi } from "./api.js";
 import { createCode, createElement, createFigures, createMessage, createSection, createTable, createText } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
 
-const formatMillicores = (cores) => `${formatNumber(Number((cores * 1000).toPrecision(3)))} millicores`;
+const formatCores = (cores) => cores < 1 ? `${Number((cores * 1000).toPrecision(3))}\u00a0millicores` : `${cores.toPrecision(3)}\u00a0cores`;
 const formatPercent = (fraction) => `${(fraction * 100).toFixed(1)}%`;
 const formatGrid = (candidate) => `${formatDuration(candidate.paneWidth * candidate.retainedPanes)} at ${formatDuration(candidate.paneWidth)}`;
 const sumCores = (totals) => totals.upkeepCores + totals.readCores + totals.rebuildCores;
@@ -27,8 +27,8 @@ const candidateColumns = {
     : createText("muted", "not maintained"),
   Readers: describeReaders,
   Groups: (candidate) => formatCount(candidate.groupCount),
-  Saves: (candidate) => formatMillicores(candidate.benefitCores),
-  Upkeep: (candidate) => comparePrices(candidate, "upkeepCores", formatMillicores),
+  Saves: (candidate) => formatCores(candidate.benefitCores),
+  Upkeep: (candidate) => comparePrices(candidate, "upkeepCores", formatCores),
   Memory: (candidate) => comparePrices(candidate, "bytes", formatBytes),
 };
 
@@ -46,9 +46,9 @@ export async function renderPlacement() {
     })),
     createSection("Expected cost of the present workload", createTable(plans, "", {
       Plan: ([name]) => name,
-      CPU: ([, totals]) => formatMillicores(sumCores(totals)),
-      Upkeep: ([, totals]) => formatMillicores(totals.upkeepCores),
-      Rebuilds: ([, totals]) => formatMillicores(totals.rebuildCores),
+      CPU: ([, totals]) => formatCores(sumCores(totals)),
+      Upkeep: ([, totals]) => formatCores(totals.upkeepCores),
+      Rebuilds: ([, totals]) => formatCores(totals.rebuildCores),
       "Reads rebuilt": ([, totals]) => formatPercent(totals.rebuiltShare),
       Memory: ([, totals]) => formatBytes(totals.bytes),
     })),
@@ -63,10 +63,10 @@ export async function renderPlacement() {
 
 function describeDecision(decision) {
   const reads = `${decision.isAssumed ? "Assuming " : ""}${formatNumber(decision.requestsPerSecond * 60)} reads a minute of ${decision.stepCount} steps`;
-  const maintainedPrice = decision.options ? `, ${formatMillicores(decision.maintainedCores)} maintained` : "";
+  const maintainedPrice = decision.options ? `, ${formatCores(decision.maintainedCores)} maintained` : "";
   return createElement("li", {},
     createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "Maintained" : "Rebuilt"), `: ${decision.reason}.`,
-    createMessage("muted", `${reads}: ${formatMillicores(decision.rebuiltCores)} rebuilt${maintainedPrice}.`),
+    createMessage("muted", `${reads}: ${formatCores(decision.rebuiltCores)} rebuilt${maintainedPrice}.`),
     decision.options && createTable(decision.options, "", candidateColumns));
 }
 
