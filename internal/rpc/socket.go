@@ -19,7 +19,9 @@ const (
 	userTimeout = 5 * time.Second
 )
 
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 2 * time.Second, Count: 3}
+// keepAlive also keeps the path to a quiet peer in the tables of firewalls and
+// overlay networks, which commonly expire after 30 s.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 2 * time.Second, Count: 3}
 
 func setUserTimeout(_, _ string, socket syscall.RawConn) error {
 	var optionError error

@@ -3,6 +3,7 @@
 // Peers authenticate each other with TLS 1.3 and a certificate derived from the
 // cluster key. A method is named "lane.name". Each peer and lane has one
 // multiplexed connection, so a large query reply never delays a Raft heartbeat.
+// A connection is dialed on first use and closed after IdleTimeout without one.
 // Frames queued while a write is in progress are coalesced into the next write.
 package rpc
 
@@ -97,6 +98,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.runIdleSweeper)
 	return t, nil
 }
 
@@ -167,10 +169,12 @@ func (t *Transport) getClient(address, method string) (*client, error) {
 	key := clientKey{address, lane}
 	t.mutex.RLock()
 	peer := t.clients[key]
-	t.mutex.RUnlock()
 	if peer != nil {
+		peer.markUsed()
+		t.mutex.RUnlock()
 		return peer, nil
 	}
+	t.mutex.RUnlock()
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -178,14 +182,17 @@ func (t *Transport) getClient(address, method string) (*client, error) {
 		return nil, ErrUnreachable.Errorf("cannot reach %s: this node is shutting down", address)
 	}
 	if peer = t.clients[key]; peer == nil {
-		peer = newClient(address)
+		peer = newClient(t.ctx, address)
 		t.clients[key] = peer
 		t.goroutines.Go(func() {
 			t.runClient(peer)
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			delete(t.clients, key)
+			if t.clients[key] == peer {
+				delete(t.clients, key)
+			}
 		})
 	}
+	peer.markUsed()
 	return peer, nil
 }
