@@ -63,13 +63,17 @@ func (n *testNode) OpenReader(ctx context.Context, partition topology.PartitionI
 
 // newTestCluster starts a cluster with 40 panes of samples.
 func newTestCluster(t testing.TB, configure func(*Config)) *testCluster {
+	return newSizedCluster(t, 3, 8, configure)
+}
+
+func newSizedCluster(t testing.TB, nodeCount, partitionCount int, configure func(*Config)) *testCluster {
 	c := &testCluster{t: t, epoch: topology.Epoch{Watermark: testStartTime}}
 	var addresses []string
-	for range 3 {
+	for range nodeCount {
 		node := &testNode{cluster: c, transport: rpctest.NewTransport(t)}
 		c.nodes, addresses = append(c.nodes, node), append(addresses, node.transport.Address())
 	}
-	c.layout = topology.NewStaticMap(addresses, 8, 2)
+	c.layout = topology.NewStaticMap(addresses, partitionCount, 2)
 	for range c.layout.Partitions {
 		partition, err := store.Open(t.TempDir(), nil, store.Options{})
 		require.NoError(t, err)

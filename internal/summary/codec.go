@@ -21,13 +21,13 @@ import (
 //
 //	epoch      = uvarint(number) varint(watermark)
 //	partitions = uvarint(n) n*uvarint(partition)
-//	assignment = partitions varint(barrier timeout, ns)
+//	assignment = partitions varint(barrier timeout, ns) relay level(1 byte)
 //	error      = text(ID) text(message)                  (an empty ID, and no message, for none)
 //	failures   = uvarint(n) n*( uvarint(partition) error )
 //	matrix     = false | true steps uvarint(rows) rows*labels points histograms
 //	points     = per 64 points, uint64(a bit per present point) and the float64 of each
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
-const protocolVersion = 1
+const protocolVersion = 2
 
 func newRequestEncoder() *wire.Encoder { return &wire.Encoder{Bytes: []byte{protocolVersion}} }
 
@@ -73,10 +73,15 @@ func decodePartition(decoder *wire.Decoder) topology.PartitionID {
 func (a assignment) encode(encoder *wire.Encoder) {
 	encodeList(encoder, a.partitions, encodePartition)
 	encoder.Varint(int64(a.barrierTimeout))
+	encoder.Byte(byte(a.relayLevel))
 }
 
 func decodeAssignment(decoder *wire.Decoder) assignment {
-	return assignment{partitions: decodeList(decoder, decodePartition), barrierTimeout: time.Duration(decoder.Varint())}
+	decoded := assignment{partitions: decodeList(decoder, decodePartition), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
+	if decoded.relayLevel > maxRelayLevel {
+		decoder.Failf("relay level %d", decoded.relayLevel)
+	}
+	return decoded
 }
 
 func decodeClass(decoder *wire.Decoder) class {

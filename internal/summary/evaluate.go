@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -51,8 +52,7 @@ type outcome struct {
 
 // evaluate returns the merged outcome of all partitions.
 func (s *Service) evaluate(ctx context.Context, batch evaluation) outcome {
-	merged := outcome{make([]operator.Result, len(batch.requests)), math.MinInt64}
-	missing, err := s.gatherOutcomes(ctx, batch, &merged)
+	merged, missing, err := s.gatherOutcomes(ctx, batch, assignment{partitions: batch.listPartitions()})
 	for i, request := range batch.requests {
 		total := &merged.results[i]
 		if total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError()); total.Err != nil {
@@ -68,19 +68,27 @@ func getSpec(summary compiler.Summary) cell.Spec {
 	return cell.Spec{Merge: summary.Merge, K: summary.K}
 }
 
-func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, merged *outcome) (failures, error) {
-	var partitions []topology.PartitionID
-	for _, request := range batch.requests {
+// listPartitions returns the partitions that any request reads, or nil for all.
+func (e evaluation) listPartitions() (partitions []topology.PartitionID) {
+	for _, request := range e.requests {
 		if request.Partitions == nil {
-			partitions = nil
-			break
+			return nil
 		}
 		partitions = append(partitions, request.Partitions...)
 	}
-	return runFanOut(ctx, s, batch.class, partitions, &fanOut[outcome]{
+	return partitions
+}
+
+// errAllFailed ends a fan-out early. It never leaves gatherOutcomes.
+var errAllFailed = errors.New("every request has failed")
+
+// gatherOutcomes merges the outcomes of the partitions of scope.
+func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope assignment) (outcome, failures, error) {
+	merged := outcome{make([]operator.Result, len(batch.requests)), math.MinInt64}
+	missing, err := runFanOut(ctx, s, batch.class, scope, &fanOut[outcome]{
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (outcome, failures, error) {
 			if s.peers.isLocal(node) {
-				return s.evaluateLocally(ctx, batch, assigned)
+				return s.serveEvaluation(ctx, batch, assigned)
 			}
 			return s.evaluateRemotely(ctx, node, batch, assigned)
 		},
@@ -93,31 +101,23 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, merged *
 				}
 			}
 			if failedCount == len(totals) {
-				return totals[0].Err
+				return errAllFailed
 			}
 			return nil
 		},
 	})
+	if errors.Is(err, errAllFailed) {
+		err = nil
+	}
+	return merged, missing, err
 }
 
-// runFanOut admits and runs a fan-out over partitions. nil means all partitions.
-func runFanOut[Reply any](ctx context.Context, s *Service, class class, partitions []topology.PartitionID, f *fanOut[Reply]) (failures, error) {
-	cluster := s.config.View.Map()
-	if cluster == nil {
-		return nil, errNotJoined
+// serveEvaluation answers an assignment from this node's replicas or, as a relay, from other nodes.
+func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
+	if assigned.relayLevel == 0 {
+		return s.evaluateLocally(ctx, batch, assigned)
 	}
-	f.partitions = slices.Compact(slices.Sorted(slices.Values(partitions)))
-	for partition := 0; partitions == nil && partition < len(cluster.Partitions); partition++ {
-		f.partitions = append(f.partitions, topology.PartitionID(partition))
-	}
-	release, err := s.gatherSlots.acquire(ctx, class)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	f.peers, f.outages, f.timeout, f.isSerial = s.peers, &s.outages, s.config.UnavailableTimeout, class == classLarge
-	f.preferLocal = class == classPinned && len(f.partitions) <= maxLocalPartitions
-	return f.run(ctx)
+	return s.gatherOutcomes(ctx, batch, assigned)
 }
 
 // listPartitions returns the partitions that hold the given values of the
@@ -142,7 +142,7 @@ func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
 	total.CPU += time.Since(start)
 	total.Removed, total.Added = cell.MergeTables(total.Removed, part.Removed), cell.MergeTables(total.Added, part.Added)
 	if total.Table != nil && int64(total.Table.Bytes()) > maxBytes {
-		total.Err = errOverAllowance
+		total.Table, total.Err = nil, errOverAllowance
 	}
 }
 
@@ -235,7 +235,7 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	local, failed, err := s.evaluateLocally(ctx, batch, assigned)
+	local, failed, err := s.serveEvaluation(ctx, batch, assigned)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ var errNoResponse = errors.New("no response to probes")
 type assignment struct {
 	partitions     []topology.PartitionID
 	barrierTimeout time.Duration
+	// relayLevel, unless it is 0, makes the node gather the partitions from others.
+	relayLevel int
 }
 
 // failures maps each partition that could not be read to the cause.
@@ -47,6 +49,9 @@ type fanOut[Reply any] struct {
 	preferLocal bool
 	// isSerial asks one node at a time, which bounds the memory of the replies.
 	isSerial bool
+	// relayLevel is that of the calls to relays. The root chooses it, and a relay is told.
+	relayLevel int
+	isRelay    bool
 	// timeout is how long a partition may fail before it is given up.
 	timeout time.Duration
 	// call runs concurrently. The reply excludes the partitions in its failures.
@@ -63,18 +68,18 @@ type fanOut[Reply any] struct {
 // partitionState tracks a partition with no accepted reply.
 type partitionState struct {
 	attempts []*attempt
-	// tried lists the node of every attempt so far.
+	// tried lists the node of every direct attempt so far, and relayCount counts the others.
 	tried        []topology.NodeID
+	relayCount   int
 	retryAt      time.Time
 	failingSince time.Time
 	cause        error
 }
 
 type attempt struct {
-	node       topology.NodeID
-	partitions []topology.PartitionID
-	cancel     context.CancelFunc
-	isStalled  bool
+	branch
+	cancel    context.CancelFunc
+	isStalled bool
 }
 
 // attemptEvent is the outcome of a probe, or the end of an attempt.
@@ -141,11 +146,11 @@ func (f *fanOut[Reply]) startAttempts(ctx context.Context, missing failures) (is
 			isWaiting = true
 		}
 	}
-	for node, partitions := range assigned {
+	for _, next := range f.listBranches(assigned) {
 		if f.isSerial && slices.ContainsFunc(slices.Collect(maps.Keys(f.attempts)), isResponsiveAttempt) {
 			break
 		}
-		f.startAttempt(ctx, cluster, node, partitions)
+		f.startAttempt(ctx, cluster, next)
 	}
 	return isWaiting
 }
@@ -186,15 +191,16 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 	return best
 }
 
-func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map, node topology.NodeID, partitions []topology.PartitionID) {
+func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map, next branch) {
 	ctx, cancel := context.WithCancel(ctx)
-	started := &attempt{node: node, partitions: partitions, cancel: cancel}
+	started := &attempt{branch: next, cancel: cancel}
 	f.attempts[started] = true
-	assigned := assignment{partitions: partitions, barrierTimeout: laterBarrierTimeout}
-	for _, partition := range partitions {
+	assigned := assignment{partitions: next.partitions, barrierTimeout: laterBarrierTimeout, relayLevel: next.relayLevel}
+	for _, partition := range next.partitions {
 		state := f.pending[partition]
-		state.attempts, state.tried = append(state.attempts, started), append(state.tried, node)
-		if len(state.tried) < len(cluster.Partitions[partition].Replicas) {
+		if state.attempts = append(state.attempts, started); next.relayLevel > 0 {
+			state.relayCount++
+		} else if state.tried = append(state.tried, next.node); len(state.tried) < len(cluster.Partitions[partition].Replicas) {
 			assigned.barrierTimeout = firstBarrierTimeout
 		}
 	}
@@ -204,12 +210,12 @@ func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map,
 		case <-ctx.Done():
 		}
 	}
-	f.peers.watch(ctx, node, func(isResponsive bool) {
+	f.peers.watch(ctx, next.node, func(isResponsive bool) {
 		send(attemptEvent[Reply]{attempt: started, isProbe: true, isStalled: !isResponsive})
 	})
 	f.running.Go(func() {
 		event := attemptEvent[Reply]{attempt: started}
-		event.reply, event.failures, event.err = f.call(ctx, node, assigned)
+		event.reply, event.failures, event.err = f.call(ctx, next.node, assigned)
 		send(event)
 	})
 }
@@ -245,6 +251,10 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 		}
 		state := f.pending[partition]
 		state.recordFailure(fmt.Errorf("node %d: %w", source.node, cause))
+		if event.err == nil {
+			// The replicas have failed, so another relay would not help.
+			state.relayCount = maxRelayAttempts
+		}
 		if len(state.tried) >= len(cluster.Partitions[partition].Replicas) {
 			state.retryAt = time.Now().Add(retryInterval)
 			state.failingSince = f.outages.recordFailure(partition, state.failingSince, state.cause)

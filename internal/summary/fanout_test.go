@@ -38,7 +38,7 @@ func newTestFanOut(t *testing.T, silentNode int, accepted *partitionList) *fanOu
 	t.Cleanup(tasks.stop)
 	view := topology.StaticView{Node: 1, Cluster: topology.NewStaticMap(addresses, 16, 3)}
 	f := &fanOut[partitionList]{
-		peers:   &peers{view: view, transport: transports[0], tasks: tasks, states: map[topology.NodeID]*peerState{}},
+		peers:   &peers{view: view, transport: transports[0], tasks: tasks, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}},
 		outages: &outages{}, timeout: time.Minute,
 		accept: func(reply partitionList) error {
 			*accepted = append(*accepted, reply...)

@@ -16,6 +16,11 @@ const (
 	// probeInterval is how long a call runs before, and between, probes.
 	probeInterval = 100 * time.Millisecond
 	probeTimeout  = 400 * time.Millisecond
+	// coldProbeTimeout replaces probeTimeout in a cluster that uses relays, for a
+	// peer that has not replied within coldPeerAge. Such a network may take
+	// seconds to set up a path, and hedging would only add more cold paths.
+	coldProbeTimeout = 3 * time.Second
+	coldPeerAge      = rpc.IdleTimeout
 )
 
 // peers calls other nodes and tracks which of them respond.
@@ -28,6 +33,7 @@ type peers struct {
 	view      topology.View
 	transport *rpc.Transport
 	tasks     *taskGroup
+	tree      treeShape
 
 	mutex  sync.Mutex
 	states map[topology.NodeID]*peerState
@@ -35,15 +41,15 @@ type peers struct {
 
 type peerState struct {
 	// isSuspect is set from a failed probe or call until a successful probe.
-	isSuspect bool
-	probedAt  time.Time
+	isSuspect           bool
+	probedAt, repliedAt time.Time
 	// probeDone is not nil while a probe runs.
 	probeDone chan struct{}
 }
 
 func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *peers {
 	transport.Handle(probeMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
-	return &peers{view: view, transport: transport, tasks: tasks, states: map[topology.NodeID]*peerState{}}
+	return &peers{view: view, transport: transport, tasks: tasks, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}}
 }
 
 func (p *peers) isLocal(node topology.NodeID) bool { return node == p.view.LocalNode() }
@@ -84,9 +90,12 @@ func (p *peers) startProbe(node topology.NodeID, state *peerState) {
 	if state.probeDone != nil || time.Since(state.probedAt) < probeInterval {
 		return
 	}
-	done := make(chan struct{})
+	done, timeout := make(chan struct{}), probeTimeout
+	if time.Since(state.repliedAt) > coldPeerAge && len(p.view.Map().Nodes) > p.tree.maxBranches {
+		timeout = coldProbeTimeout
+	}
 	isStarted := p.tasks.start(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		_, err := p.call(ctx, node, probeMethod, nil)
 		p.mutex.Lock()
@@ -137,10 +146,12 @@ func (p *peers) call(ctx context.Context, node topology.NodeID, method string, r
 		return nil, rpc.ErrUnreachable.Errorf("node %d is not a member of the cluster", node)
 	}
 	reply, err := p.transport.Call(ctx, address, method, request)
-	if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
-		p.mutex.Lock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		p.getState(node).repliedAt = time.Now()
+	} else if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
 		p.getState(node).isSuspect = true
-		p.mutex.Unlock()
 	}
 	return reply, err
 }

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -104,11 +105,20 @@ func findPinnedValues(sets [][]*labels.Matcher, label string) (values []string) 
 }
 
 func (q *rawQuery[Item]) runInClass(ctx context.Context, s *Service, request rawRequest, partitions []topology.PartitionID) ([]Item, error) {
+	items, missing, err := q.gatherItems(ctx, s, request, assignment{partitions: partitions})
+	if err = cmp.Or(err, missing.toError()); err != nil {
+		return nil, err
+	}
+	return items, nil
+}
+
+// gatherItems merges the items of the partitions of scope.
+func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request rawRequest, scope assignment) ([]Item, failures, error) {
 	total := collector[Item]{query: q, request: &request}
-	missing, err := runFanOut(ctx, s, request.class, partitions, &fanOut[[]Item]{
+	missing, err := runFanOut(ctx, s, request.class, scope, &fanOut[[]Item]{
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) ([]Item, failures, error) {
 			if s.peers.isLocal(node) {
-				return q.gatherLocally(ctx, s, request, assigned)
+				return q.serve(ctx, s, request, assigned)
 			}
 			return q.gatherRemotely(ctx, s, node, request, assigned)
 		},
@@ -121,14 +131,19 @@ func (q *rawQuery[Item]) runInClass(ctx context.Context, s *Service, request raw
 			return nil
 		},
 	})
-	if err == nil {
-		err = missing.toError()
-	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	total.compact()
-	return total.items, nil
+	return total.items, missing, nil
+}
+
+// serve answers an assignment from this node's replicas or, as a relay, from other nodes.
+func (q *rawQuery[Item]) serve(ctx context.Context, s *Service, request rawRequest, assigned assignment) ([]Item, failures, error) {
+	if assigned.relayLevel == 0 {
+		return q.gatherLocally(ctx, s, request, assigned)
+	}
+	return q.gatherItems(ctx, s, request, assigned)
 }
 
 func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request rawRequest, assigned assignment) ([]Item, failures, error) {
@@ -173,7 +188,7 @@ func (q *rawQuery[Item]) register(s *Service) {
 		if err := decoder.Finish(); err != nil {
 			return nil, err
 		}
-		items, failed, err := q.gatherLocally(ctx, s, request, assigned)
+		items, failed, err := q.serve(ctx, s, request, assigned)
 		if err != nil {
 			return nil, err
 		}

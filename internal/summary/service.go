@@ -15,9 +15,11 @@ type Service struct {
 	tasks   *taskGroup
 	peers   *peers
 	outages outages
-	// A node holds a gather slot while it waits for serve slots on other nodes,
-	// so the two kinds are separate to exclude a deadlock.
-	gatherSlots, serveSlots slots
+	// A node holds a gather slot while it waits for the slots of lower relays and
+	// for serve slots on other nodes, so each kind is separate to exclude a
+	// deadlock. gatherSlots is indexed by relay level, with 0 for the root.
+	gatherSlots [maxRelayLevel + 1]slots
+	serveSlots  slots
 
 	router   *router
 	rebuilds rebuildSet
@@ -36,8 +38,11 @@ func New(config Config) *Service {
 	config.UnavailableTimeout = cmp.Or(config.UnavailableTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		config: config, tasks: newTaskGroup(), gatherSlots: newSlots(), serveSlots: newSlots(), router: newRouter(),
+		config: config, tasks: newTaskGroup(), serveSlots: newSlots(), router: newRouter(),
 		rebuilds: rebuildSet{running: map[rebuildKey]*rebuild{}}, usage: usageRecorder{entries: map[usageKey]*Usage{}},
+	}
+	for level := range s.gatherSlots {
+		s.gatherSlots[level] = newSlots()
 	}
 	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
 	s.metrics = newMetrics(config.Registerer, s.owner)

@@ -1,0 +1,84 @@
+package summary
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
+)
+
+// newTreeCluster returns 12 nodes whose fan-outs have two levels of relays.
+func newTreeCluster(t *testing.T) *testCluster {
+	c := newSizedCluster(t, 12, 24, func(config *Config) { config.UnavailableTimeout = 300 * time.Millisecond })
+	for _, node := range c.nodes {
+		node.peers.tree = treeShape{radix: 2, maxBranches: 4}
+	}
+	return c
+}
+
+func TestRelaysReadEachPartitionOnce(t *testing.T) {
+	c := newTreeCluster(t)
+	summary := compileSummary(t, "sum by (zone) (load)")
+	for _, node := range c.nodes {
+		requireConstant(t, node.readLast(summary, 5), 5, 132, 144)
+		require.EqualValues(t, 24, c.countOpens())
+	}
+	values, err := c.nodes[0].ListLabelValues(t.Context(), c.epoch, "instance", Selection{
+		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "zone", "1")}}, MaxTime: c.epoch.Watermark,
+	})
+	require.NoError(t, err)
+	require.Len(t, values, testHostCount/2)
+}
+
+func TestRelaysCarryPanesAndCorrections(t *testing.T) {
+	c := newTreeCluster(t)
+	summary := compileSummary(t, "sum by (zone) (load)")
+	c.maintain(Plan{Placements: []Placement{{Summary: summary, PaneWidth: paneWidth, RetainedPanes: 20, Owners: []topology.NodeID{7}}}})
+	c.append(newHostSeries("load", 23), c.epoch.Watermark-1000, 1023)
+	c.closePanes(1)
+	result := c.nodes[0].readLast(summary, 3)
+	require.NoError(t, result.Err)
+	require.Zero(t, result.RebuiltSteps)
+	require.Equal(t, []float64{144, 1144, 144}, result.Matrix.Row(1))
+}
+
+func TestRelaysSurviveAnyClosedNodeAndNameMissingPartitions(t *testing.T) {
+	summary := compileSummary(t, "sum by (zone) (load)")
+	for closed := 1; closed < 12; closed++ {
+		c := newTreeCluster(t)
+		require.NoError(t, c.nodes[closed].transport.Close())
+		requireConstant(t, c.nodes[0].readLast(summary, 5), 5, 132, 144)
+	}
+	c := newTreeCluster(t)
+	c.setHook(func(_ context.Context, partition topology.PartitionID, _ topology.Epoch) error {
+		if partition == 9 {
+			return errReplicaDown
+		}
+		return nil
+	})
+	err := c.nodes[0].readLast(summary, 5).Err
+	require.ErrorIs(t, err, ErrIncomplete)
+	require.ErrorContains(t, err, "partitions 9;")
+}
+
+func TestTreeOfThousandNodesSpreadsItsRelays(t *testing.T) {
+	var nodes []topology.NodeID
+	for node := range topology.NodeID(999) {
+		nodes = append(nodes, node+1)
+	}
+	require.Equal(t, 0, defaultTreeShape.chooseLevel(nodes[:48]))
+	require.Equal(t, 1, defaultTreeShape.chooseLevel(nodes[:250]))
+	require.Equal(t, 2, defaultTreeShape.chooseLevel(nodes))
+	blocks, relays := defaultTreeShape.splitBlocks(nodes, 2), []topology.NodeID(nil)
+	for _, caller := range nodes[:32] {
+		for _, block := range blocks {
+			relays = append(relays, defaultTreeShape.chooseRelay(block, 2, caller))
+		}
+	}
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(relays))), 32*10)
+}
