@@ -65,12 +65,15 @@ func (s *Service) receiveDirective(payload []byte) {
 	}
 	if directive.Delta != nil {
 		if delta, err := metadata.Decode[metadata.Delta](directive.Delta); err == nil {
-			s.installCatalog(func(catalog *metadata.Catalog) *metadata.Catalog { return catalog.WithDelta(delta) })
+			s.installDelta(delta)
 		}
 	}
 	s.agent.run(func(machine *epoch.Agent, now int64) {
 		if machine.Receive(directive, now) {
 			s.setCoordinator(directive.CoordinatorAddress)
+			s.announcedVersion.update(func(version uint64) (uint64, bool) {
+				return directive.CatalogVersion, directive.CatalogVersion != version
+			})
 			if len(directive.Transfers) > 0 {
 				s.agent.transfers = directive.Transfers
 			}

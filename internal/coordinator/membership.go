@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	maxDirectiveAge = 5 * time.Second
 	// registrationTimeout bounds one attempt to register through a peer.
 	registrationTimeout = 3 * time.Second
+	// registrationSpacing, times the node count, spreads the attempts of a cluster that has lost its
+	// coordinator. Each reply is a whole catalog.
+	registrationSpacing = 200 * time.Millisecond
 )
 
 // SetDraining starts or cancels moving all replicas off a node.
@@ -54,7 +58,7 @@ func (s *Service) runRegistration() {
 	startedAt := time.Now()
 	for attempt := 0; ; attempt++ {
 		_, age := s.agent.getDirective()
-		delay := time.Second
+		delay := time.Second + rand.N(time.Duration(len(s.getCatalog().Nodes))*registrationSpacing)
 		if !s.isRegistered() || min(age, time.Since(startedAt)) > maxDirectiveAge {
 			err := s.register(attempt, age)
 			if errors.Is(err, metadata.ErrNodeRemoved) {

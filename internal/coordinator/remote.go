@@ -68,6 +68,7 @@ func (s *Service) registerHandlers() {
 	transport.HandleMessage(reportMethod, s.receiveReport)
 	transport.Handle(readEpochMethod, s.handleReadEpoch)
 	transport.Handle(waitEpochMethod, s.handleWaitEpoch)
+	transport.Handle(deltaMethod, s.handleDelta)
 	handle(s, proposeMethod, s.handleProposal)
 	handle(s, statusMethod, s.handleStatus)
 	handle(s, laggingMethod, s.handleLagging)
@@ -189,7 +190,7 @@ func (s *Service) submitCommand(ctx context.Context, command metadata.Command) e
 	request := metadata.Encode(proposal{Command: command, CatalogVersion: s.getCatalog().Version})
 	delta, err := decodeReply[metadata.Delta](s.callCoordinator(ctx, proposeMethod, request))
 	if err == nil {
-		s.installCatalog(func(catalog *metadata.Catalog) *metadata.Catalog { return catalog.WithDelta(delta) })
+		s.installDelta(delta)
 	}
 	return err
 }

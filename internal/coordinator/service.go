@@ -67,6 +67,9 @@ type Service struct {
 	state     variable[metadata.State]
 	published variable[Published]
 	documents variable[map[string]metadata.Document]
+	// announcedVersion is the catalog version of the newest directive.
+	announcedVersion variable[uint64]
+	deltas           deltaCache
 
 	coordinator  variable[*coordinatorLink]
 	agent        agentHost
@@ -108,7 +111,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.metrics = newMetrics(config.Registerer, s)
 	s.registerHandlers()
 	s.isStarted.Store(true)
-	for _, loop := range []func(){s.runAgent, s.runLeadership, s.runRegistration, s.runIdentityWriter, s.runUsageMeter} {
+	for _, loop := range []func(){s.runAgent, s.runLeadership, s.runRegistration, s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter} {
 		s.spawn(loop)
 	}
 	return s, nil

@@ -26,9 +26,12 @@ const (
 	// member must serve it.
 	JoinMethod = "admin.join"
 
-	probeTimeout        = 2 * time.Second
+	probeTimeout        = 5 * time.Second
 	joinTimeout         = 10 * time.Second
 	maxConcurrentProbes = 64
+	// maxProbedPeers is how many of the initial peers a node without an ID asks. If all of those are
+	// gone, the coordinator invites it.
+	maxProbedPeers = 8
 	// invitationWait is how long the only initial peer listens for a coordinator before it founds a
 	// cluster: the cluster that it founded before losing its disk may have grown.
 	invitationWait = 1500 * time.Millisecond
@@ -60,6 +63,8 @@ type Bootstrapper struct {
 	mutex      sync.Mutex
 	identity   Identity
 	invitation string
+	// probeReply is the encoded reply for identity, or nil.
+	probeReply []byte
 }
 
 // New loads or creates the identity file and starts answering probes.
@@ -71,14 +76,25 @@ func New(config Config) (*Bootstrapper, error) {
 	config.InitialPeers = slices.Compact(slices.Sorted(slices.Values(config.InitialPeers)))
 	b := &Bootstrapper{config: config, identity: identity, createdAt: time.Now()}
 	config.Transport.Handle(probeMethod, func(context.Context, []byte) ([]byte, error) {
-		return metadata.Encode(probeReply{Node: b.Describe(), Founding: b.getIdentity().Founding}), nil
+		return b.getProbeReply(), nil
 	})
 	return b, nil
 }
 
+// getProbeReply encodes the founding catalog once, although every other founder asks for it.
+func (b *Bootstrapper) getProbeReply() []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.probeReply == nil {
+		b.probeReply = metadata.EncodeCompressed(probeReply{Node: b.describeIdentity(b.identity), Founding: b.identity.Founding})
+	}
+	return b.probeReply
+}
+
 // Describe returns the node as a join request.
-func (b *Bootstrapper) Describe() metadata.Node {
-	identity := b.getIdentity()
+func (b *Bootstrapper) Describe() metadata.Node { return b.describeIdentity(b.getIdentity()) }
+
+func (b *Bootstrapper) describeIdentity(identity Identity) metadata.Node {
 	return metadata.Node{
 		ID: identity.Node, Token: identity.Token, PeerAddress: b.config.Transport.Address(),
 		ClientAddress: b.config.ClientAddress, Zone: b.config.Zone,
@@ -120,15 +136,20 @@ func (b *Bootstrapper) Establish(ctx context.Context) (Identity, error) {
 			logLimit.Do(func() { b.config.Logger.Warn("waiting to found or join a cluster", "reason", err) })
 		}
 		select {
-		case <-time.After(min(time.Duration(attempt+1)*20*time.Millisecond, 500*time.Millisecond)):
+		case <-time.After(b.getRetryDelay(attempt)):
 		case <-ctx.Done():
 			return Identity{}, fmt.Errorf("found or join a cluster: %w: %w", ctx.Err(), err)
 		}
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.identity = identity
+	b.identity, b.probeReply = identity, nil
 	return identity, nil
+}
+
+// getRetryDelay keeps the probes that the first peer receives near 1,000 a second.
+func (b *Bootstrapper) getRetryDelay(attempt int) time.Duration {
+	return time.Duration(min((attempt+1)*20, 500)+len(b.config.InitialPeers)) * time.Millisecond
 }
 
 var errDuplicateFounder = errors.New("the initial peers must be distinct nodes")
@@ -151,7 +172,7 @@ func (b *Bootstrapper) findCluster(ctx context.Context, attempt int) (founding, 
 	// The others probe a constant number of peers, so founding is linear in the cluster's size.
 	addresses := seeds
 	if len(peers) > 0 {
-		addresses = append(addresses, peers[0], peers[(attempt+1)%len(peers)])
+		addresses = append(addresses, peers[0], peers[(attempt+1)%min(len(peers), maxProbedPeers)])
 	}
 	replies, err := b.probeAll(ctx, addresses)
 	if len(seeds) == 0 && replies[0].Node.Token == self.Token {
@@ -183,7 +204,7 @@ func (b *Bootstrapper) probeAll(ctx context.Context, addresses []string) ([]prob
 			defer cancel()
 			data, err := b.config.Transport.Call(ctx, address, probeMethod, nil)
 			if err == nil {
-				replies[index], err = metadata.Decode[probeReply](data)
+				replies[index], err = metadata.DecodeCompressed[probeReply](data)
 			}
 			if err != nil {
 				return fmt.Errorf("probe %s: %w", address, err)

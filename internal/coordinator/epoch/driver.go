@@ -45,6 +45,9 @@ type Config struct {
 	FirstRound   uint64
 	Retention    time.Duration
 	ReplaceAfter time.Duration
+	// MaxPushedBytes, unless it is 0, bounds the deltas in the directives of one round. A node that
+	// gets none must fetch it.
+	MaxPushedBytes int
 }
 
 // Effects is the work that a Driver asks its host to do.

@@ -83,6 +83,9 @@ func (d *Driver) stepPlacement(now int64) {
 func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 	update := metadata.Update{Alive: map[topology.NodeID]bool{}, Groups: map[int]metadata.Group{}}
 	for _, member := range d.memberList {
+		if member.report.Round == 0 && now < d.startedAt+connectTimePerNode*int64(len(d.members)) {
+			continue
+		}
 		if isAlive := member.getSilence(now) < deadAfter; isAlive != d.catalog.Nodes[member.id].Alive {
 			update.Alive[member.id] = isAlive
 		}

@@ -18,6 +18,8 @@ const (
 	// as not alive after deadAfter.
 	suspectAfter = 700
 	deadAfter    = 2_000
+	// connectTimePerNode, times the node count, is how long a new coordinator may need to reach all.
+	connectTimePerNode = 15
 	// slowLatency is the average reply time from which a node is slow.
 	slowLatency = 2 * reportDelay
 	// maxReportAge is how long a report stands in for a newer one.
@@ -157,8 +159,8 @@ func (d *Driver) startRound(now int64) {
 				d.awaitedReports[member.id] = true
 			}
 			if version := member.report.CatalogVersion; member.report.Round != 0 && version < d.catalog.Version {
-				if deltas[version] == nil {
-					deltas[version] = metadata.Encode(d.catalog.GetDelta(version))
+				if _, isEncoded := deltas[version]; !isEncoded {
+					deltas[version] = d.encodeDelta(version)
 				}
 				directive.Delta = deltas[version]
 			}
@@ -168,6 +170,15 @@ func (d *Driver) startRound(now int64) {
 		}
 		d.effects.Directives = append(d.effects.Directives, directive)
 	}
+}
+
+// encodeDelta returns nil if the delta is too large to be sent to every member.
+func (d *Driver) encodeDelta(from uint64) []byte {
+	delta := d.catalog.GetDelta(from)
+	if limit := d.config.MaxPushedBytes; limit > 0 && delta.EstimateBytes() > limit/len(d.members) {
+		return nil
+	}
+	return metadata.Encode(delta)
 }
 
 // getNextRoundDelay polls at the end of the open pane, and quickly while that pane is closing.

@@ -8,6 +8,7 @@
 package metadata
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -83,11 +84,12 @@ type Delta struct {
 // GetDelta returns the changes after version from.
 func (c *Catalog) GetDelta(from uint64) Delta {
 	delta := Delta{From: from, Version: c.Version, Groups: map[int]Group{}, Documents: map[string]Document{}}
-	for _, node := range c.ListNodes() {
+	for _, node := range c.Nodes {
 		if node.Version > from {
 			delta.Nodes = append(delta.Nodes, node)
 		}
 	}
+	slices.SortFunc(delta.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 	for index, group := range c.Groups {
 		if group.Version > from {
 			delta.Groups[index] = group
@@ -99,6 +101,16 @@ func (c *Catalog) GetDelta(from uint64) Delta {
 		}
 	}
 	return delta
+}
+
+// EstimateBytes returns about the size of the encoded delta.
+func (d Delta) EstimateBytes() int {
+	const nodeBytes, groupBytes = 160, 100
+	size := nodeBytes*len(d.Nodes) + groupBytes*len(d.Groups)
+	for _, document := range d.Documents {
+		size += len(document.Value) * 4 / 3
+	}
+	return size
 }
 
 // WithDelta returns the catalog at delta.Version, or c if the delta is stale or leaves a gap.

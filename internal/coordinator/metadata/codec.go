@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/klauspost/compress/s2"
+
 	"panedb/internal/wire"
 )
 
@@ -42,4 +44,15 @@ func Decode[T any](data []byte) (T, error) {
 		}
 	}
 	return value, decoder.Err()
+}
+
+// EncodeCompressed returns the result of Encode as an S2 block, for messages that hold a catalog.
+func EncodeCompressed(value any) []byte { return s2.EncodeBetter(nil, Encode(value)) }
+
+// DecodeCompressed reads the result of EncodeCompressed.
+func DecodeCompressed[T any](data []byte) (value T, err error) {
+	if data, err = s2.Decode(nil, data); err != nil {
+		return value, fmt.Errorf("decompress %T: %w", value, err)
+	}
+	return Decode[T](data)
 }
