@@ -76,6 +76,9 @@ type alertRule struct {
 	resolved []*alert
 	health   health
 	resendAt time.Time
+	// isStepOld reports a step far behind the clock. It repeats the ALERTS sample of an
+	// unchanged alert only as often as the lookback needs, which shortens a catch-up.
+	isStepOld bool
 	// hasNews reports an alert that is firing and not sent.
 	hasNews bool
 }
@@ -170,6 +173,7 @@ func checkDistinct(observations []observation) error {
 func (r *alertRule) applyStep(stepTime int64, observations []observation, samples []ingest.Sample) []ingest.Sample {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isStepOld = time.Since(time.UnixMilli(stepTime)) > maxWatermarkAge
 	clear(r.identities)
 	if r.identities == nil && len(observations) > 0 && !isVolatile(r.rule.Labels) {
 		r.identities = make(map[serieskey.Hash]*alert, len(observations))
@@ -211,7 +215,8 @@ func (r *rule) getActiveState(activeAt, stepTime int64) string {
 
 // changeState requires the mutex. state may be the alert's current state.
 func (r *alertRule) changeState(current *alert, state string, stepTime int64, samples []ingest.Sample) []ingest.Sample {
-	if state != current.state {
+	isChanged := state != current.state
+	if isChanged {
 		if current.state != stateInactive {
 			samples = append(samples, ingest.Sample{Labels: current.series, Timestamp: stepTime, Value: matrix.Absent})
 		}
@@ -227,8 +232,11 @@ func (r *alertRule) changeState(current *alert, state string, stepTime int64, sa
 	if state == stateInactive {
 		delete(r.active, current.key)
 	} else {
-		samples = append(samples, ingest.Sample{Labels: current.series, Timestamp: stepTime, Value: 1})
-		if current.stateSavedAt != 0 && stepTime-current.stateSavedAt < stateRefreshInterval {
+		isRefreshDue := current.stateSavedAt == 0 || stepTime-current.stateSavedAt >= stateRefreshInterval
+		if isChanged || isRefreshDue || !r.isStepOld {
+			samples = append(samples, ingest.Sample{Labels: current.series, Timestamp: stepTime, Value: 1})
+		}
+		if !isRefreshDue {
 			return samples
 		}
 		activeSince, current.stateSavedAt = math.Floor(float64(current.activeAt)/1000), stepTime
