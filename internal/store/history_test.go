@@ -401,10 +401,10 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 		pods[set.Get("pod")] = true
 	}
 	delete(pods, "")
-	actualNames, err := reader.LabelNames(matchers, minTime, maxTime)
+	actualNames, err := reader.LabelNames(matchers, minTime, maxTime, map[string]bool{})
 	require.NoError(h.t, err)
 	require.Equal(h.t, slices.Sorted(maps.Keys(names)), actualNames)
-	actualPods, err := reader.LabelValues("pod", matchers, minTime, maxTime)
+	actualPods, err := reader.LabelValues("pod", matchers, minTime, maxTime, map[string]bool{})
 	require.NoError(h.t, err)
 	require.Equal(h.t, slices.Sorted(maps.Keys(pods)), actualPods)
 }

@@ -17,18 +17,21 @@ func (r *Reader) Select(matchers []*labels.Matcher, minTime, maxTime int64) []Se
 
 // SelectExact is Select without the series that have no sample in the range.
 func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64) ([]SeriesID, error) {
-	selected, err := r.selectExactRuns(matchers, minTime, maxTime)
+	selected, err := r.keepSampled(r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime), minTime, maxTime)
 	return selected.Expand(), err
 }
 
-func (r *Reader) selectExactRuns(matchers []*labels.Matcher, minTime, maxTime int64) (runs.List, error) {
-	candidates := r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime)
+// keepSampled returns the candidates that have a sample in the range.
+func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs.List, error) {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	uncertain := candidates
 	for _, block := range r.view.blocks {
 		if block.minTime >= minTime && block.maxTime <= maxTime && block.maxTag < r.epoch.Number {
 			uncertain = runs.Subtract(uncertain, block.idRuns)
 		}
+	}
+	if len(uncertain) == 0 {
+		return candidates, nil
 	}
 	ids := uncertain.Expand()
 	var confirmed runs.List

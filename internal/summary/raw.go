@@ -36,6 +36,8 @@ type rawRequest struct {
 	class     class
 	epoch     topology.Epoch
 	labelName string
+	// knownTexts holds label names or values that this node has already gathered.
+	knownTexts map[string]bool
 }
 
 // collector keeps the first Limit distinct items within a byte allowance.
@@ -152,6 +154,7 @@ func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request 
 		return nil, nil, err
 	}
 	defer readers.close()
+	request.knownTexts = map[string]bool{}
 	collected := collector[Item]{query: q, request: &request}
 	emit := func(item Item) bool { return collected.add(item) && ctx.Err() == nil }
 	for _, partition := range readers.partitions {

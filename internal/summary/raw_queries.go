@@ -51,19 +51,25 @@ var labelsQuery = rawQuery[string]{
 	compare: strings.Compare, size: func(text string) int { return 16 + len(text) },
 }
 
+// maxKnownTexts bounds the set that lets a partition skip the texts of earlier ones.
+const maxKnownTexts = 100_000
+
 func gatherLabels(reader *store.Reader, request rawRequest, emit func(string) bool) (err error) {
 	for _, matchers := range request.MatcherSets {
+		if len(request.knownTexts) > maxKnownTexts {
+			clear(request.knownTexts)
+		}
 		var texts []string
 		if request.labelName == "" {
-			texts, err = reader.LabelNames(matchers, request.MinTime, request.MaxTime)
+			texts, err = reader.LabelNames(matchers, request.MinTime, request.MaxTime, request.knownTexts)
 		} else {
-			texts, err = reader.LabelValues(request.labelName, matchers, request.MinTime, request.MaxTime)
+			texts, err = reader.LabelValues(request.labelName, matchers, request.MinTime, request.MaxTime, request.knownTexts)
 		}
 		if err != nil {
 			return err
 		}
 		for _, text := range texts {
-			if !emit(strings.Clone(text)) {
+			if !emit(text) {
 				return nil
 			}
 		}
