@@ -1,0 +1,45 @@
+# The independent fault check
+
+Written by a helper (a model) that wrote none of the product, from the contract and docs/.
+
+## Problem
+
+An answer is right if it equals a recomputation over *some* sample set that the contract allows. Under faults many writes have an unknown outcome, so the allowed sets are exponentially many. `loadgen` skips the points that uncertain samples can affect, and those are the points that faults put at risk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read the raw samples with a second query | Not built. It may get another epoch, and it bypasses maintained summaries |
+| Distinct powers of two | Not built. A sample counted twice looks like its neighbour, and there is no room for a conflicting value |
+| One octal digit per sample, 1 or 3 | Chosen. 15 samples fit in 45 bits. Double counts give 2 or 6, both variants give 4 |
+
+Rates, extrema and joins cannot be decoded. So each query is `witness or expression`: the witness gives the set, and Prometheus's engine recomputes the expression over it. This also tests that all subexpressions see one set. Sums of rates are redone with 2,200-bit floats, so the comparison needs no tolerance.
+
+The checker is one pass over the record, and runs during the test. Per sample it keeps only the last epoch without it and the first with it.
+
+## Mistakes in the test
+
+- **Colliding digits.** The first layout rotated the hosts' digits by slot. Hosts with different phases have different slots in one window, so a correct build showed 227 double counts. The order is now fixed per group, and a hash picks 1 or 3 instead.
+- **A slow proxy.** Recoveries of 41 and 70 s looked like a product bug. The proxy read `/proc/net/tcp` for each connection to find the dialing node. With 42,000 sockets on the machine and a load of 250, that competed with the 2 s connect timeout. It now asks `sock_diag` for one socket.
+- **A fault outside the automatic recovery.** Seed 12 wiped a node and restarted another before the repair, and the cluster stopped. That is the documented price of I1. The runner now runs the documented `node remove --force` there, and still requires that nothing is lost. No second helper has checked this change to the test.
+
+## Broken builds
+
+Each is one file replaced through `go build -overlay`. Counts are answers or replies in violation, in one run of about a minute of faults.
+
+| Build | Violations |
+|---|---|
+| No fsync | 7 lost-sample, 30 monotonic, 6 one-set-per-epoch, 1 write-outcome |
+| No deduplication | 33 counted-once, 306 write-outcome, 6 unsaved-sample |
+| Cached epoch | 102 monotonic |
+| No I1 | 1,670 lost-sample, 1,584 one-set-per-epoch, 720 unsaved-sample, 52 monotonic, 2 write-outcome, no convergence |
+| Delta applied twice | 99 counted-once |
+
+They are off by default: they test the checker, and their text edits would break with unrelated changes to five product files. CI runs 19 small histories against the rules instead.
+
+## Review of two changes to the coordinator's simulator
+
+**Seed 1954, nodes stay down for the whole outage: sound.** I ran the seed on the old model and printed the state each minute. All 10 groups could take writes for all 20 minutes, while the model held the producers silent. The contract requires the watermark to move then, so the refusal was right.
+
+**Seed 3040, a slow clock among two is corrected: too broad, and replaced.** The seed shows a real limit, of freshness and not of safety. But the change corrected every such clock, so it also disabled the check for seed 233: with that fix removed from the product, 400 seeds and the unit tests passed. The simulator now corrects only a clock that is not behind the watermark. With the fix removed, seed 233 fails again. Letting the producers break the tie was considered and not built: a fleet that is slightly fast could then select a clock that is an hour fast, and a watermark in the future is permanent. docs/guarantees.md states the limit.
