@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -82,6 +83,8 @@ type route struct {
 	isRetired bool
 	// cost orders routes by the work that the owner does.
 	cost int
+	// labelCount grows with the number of groups that a read merges.
+	labelCount int
 }
 
 // router finds the placements that can serve a read.
@@ -195,7 +198,7 @@ func (r *router) findRoutes(cluster *topology.Map, needed *need, steps matrix.St
 		}
 	}
 	slices.SortFunc(routes, func(a, b route) int {
-		return cmp.Or(a.cost-b.cost, b.key.retainedPanes-a.key.retainedPanes)
+		return cmp.Or(a.cost-b.cost, a.labelCount-b.labelCount, b.key.retainedPanes-a.key.retainedPanes)
 	})
 	return routes
 }
@@ -222,6 +225,10 @@ func derive(needed compiler.Summary, placement Placement) (compiler.Derivation, 
 
 func newRoute(from source, owners []topology.NodeID, isRetired bool) route {
 	result, derivation := route{key: from.entry.key, owners: owners, isRetired: isRetired}, from.derivation
+	maintained := from.entry.placement.Summary
+	if result.labelCount = len(maintained.Grouping); maintained.Without {
+		result.labelCount = math.MaxInt16 - result.labelCount
+	}
 	// Each condition outweighs all that follow it.
 	for _, isCostly := range []bool{isRetired, derivation.Regroup, derivation.Threshold != nil, derivation.Panes > 1, len(derivation.Filter) > 0} {
 		if result.cost *= 2; isCostly {
