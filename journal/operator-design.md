@@ -31,7 +31,7 @@ Putting the per-series summaries of a metric into the by-instance shards of a ru
 | `topk(5, rate(requests[5m]))` | 15.8 | 14.1 | 13.7 | 11.8 | 7.7 |
 | One host's panel, µs per call | 305 | 494 | 277 | 343 | 278 |
 
-Also in the last run: a selector 9.5, `max_over_time` 19, `avg_over_time` 26, and an unrounded `sum_over_time` 35 ns per series and step, all on metrics with few series a host; the corrections of one 3 s epoch take 5.6 ms. Pane closes are in [operator-lookahead.md](operator-lookahead.md): the first takes 1.3 to 1.9 s for 857 summaries, a later one with full scans 0.5 s, and the bindings take 24 MB.
+Also in the last run: a selector 9.5, `max_over_time` 19, `avg_over_time` 26, and an unrounded `sum_over_time` 35 ns per series and step, all on metrics with few series a host; the corrections of one 3 s epoch take 5.6 ms, and those of a partition's share of a burst of 20 million late samples 2.7 s (one run, with `lateFraction` set to 4.4). Pane closes are in [operator-lookahead.md](operator-lookahead.md): the first takes 1.3 to 1.9 s for 857 summaries, a later one with full scans 0.5 s, and the bindings take 24 MB.
 
 The kernel alone (`-bench Kernel` in `window`, three runs, ns per step):
 
@@ -69,3 +69,4 @@ The goals of 3 ns, and of 100 µs for a one-host panel with cold caches, are mis
 - Corrections of one family share a range of steps, and an error at another request's step failed the wrong request. The differential test found it; such a request is now evaluated again over its own steps.
 - The memory limit of a request counted every worker's accumulator, so it depended on the number of cores. It now counts the largest.
 - In a full-size profile (84 CPU-seconds), sorting the groups of views again after each new group took 2.2 s, and hashing labels to merge tables 2.0 s. Selections are now extended, and tables of rows appended.
+- In a full-size profile of rebuilds (80 CPU-seconds), selecting series took 4.6 s, of which 1.9 s grew slices and sorted lists that were already sorted. Intersections are now allocated at their size and alternatives merged; the gain was not measured.

@@ -152,7 +152,7 @@ func matchPart(part indexPart, matchers []*labels.Matcher, candidates runs.List)
 // applyMatcher returns the candidates that satisfy matcher. A missing label has the value "".
 func applyMatcher(part indexPart, matcher *labels.Matcher, candidates runs.List) runs.List {
 	// differing holds the candidates whose result is not that of a missing label.
-	var differing []runs.Run
+	var differing []runs.List
 	matchesMissing := matcher.Matches("")
 	values := matcher.SetMatches()
 	if matcher.Type == labels.MatchNotEqual {
@@ -163,24 +163,25 @@ func applyMatcher(part indexPart, matcher *labels.Matcher, candidates runs.List)
 	case len(values) > 0 && !slices.Contains(values, ""):
 		for _, value := range values {
 			if pair, found := part.findPair(matcher.Name, value); found {
-				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair))...)
+				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair)))
 			}
 		}
 	case candidates.Count() < pairCount:
+		differing = []runs.List{nil}
 		for id := range candidates.All {
 			if matcher.Matches(part.findLabelValue(id, matcher.Name)) != matchesMissing {
-				differing = runs.List(differing).AppendID(id)
+				differing[0] = differing[0].AppendID(id)
 			}
 		}
 	default:
 		for index := range pairCount {
 			if pair := getPair(index); matcher.Matches(part.getPairValue(pair)) != matchesMissing {
-				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair))...)
+				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair)))
 			}
 		}
 	}
 	if matchesMissing {
-		return runs.Subtract(candidates, runs.Normalize(differing))
+		return runs.Subtract(candidates, runs.Unite(differing))
 	}
-	return runs.Normalize(differing)
+	return runs.Unite(differing)
 }

@@ -99,7 +99,7 @@ func Intersect(a, b List) List {
 			b = b.skipTo(a[0].Start)
 		default:
 			if result == nil {
-				result = make(List, 0, min(len(a), len(b)))
+				result = make(List, 0, estimateIntersection(a, b))
 			}
 			end := min(a[0].End, b[0].End)
 			result = append(result, Run{max(a[0].Start, b[0].Start), end})
@@ -108,6 +108,43 @@ func Intersect(a, b List) List {
 			} else {
 				b = b[1:]
 			}
+		}
+	}
+	return result
+}
+
+// estimateIntersection returns the likely length of the intersection of two
+// lists. One long run can cover any number of runs of the other list.
+func estimateIntersection(a, b List) int {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	if len(a) == 1 {
+		return len(b) - len(b.skipTo(a[0].End)) + 1
+	}
+	return len(a)
+}
+
+// Unite returns the elements that are in any of lists. The result may be one of them.
+func Unite(lists []List) List {
+	switch len(lists) {
+	case 0:
+		return nil
+	case 1:
+		return lists[0]
+	}
+	a, b := Unite(lists[:len(lists)/2]), Unite(lists[len(lists)/2:])
+	if len(a) == 0 {
+		return b
+	} else if len(b) == 0 {
+		return a
+	}
+	result := make(List, 0, len(a)+len(b))
+	for len(a)+len(b) > 0 {
+		if len(b) == 0 || len(a) > 0 && a[0].Start <= b[0].Start {
+			result, a = result.AppendRun(a[0]), a[1:]
+		} else {
+			result, b = result.AppendRun(b[0]), b[1:]
 		}
 	}
 	return result

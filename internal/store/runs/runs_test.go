@@ -36,6 +36,7 @@ func TestOperationsMatchBooleanArrays(t *testing.T) {
 		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] && inB[id] }), Intersect(a, b))
 		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] && !inB[id] }), Subtract(a, b))
 		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] || inB[id] }), Normalize(slices.Concat(a, b)))
+		require.Equal(t, Normalize(slices.Concat(a, b)), Unite([]List{a, nil, b, a}))
 		require.Equal(t, a, filterUniverse(a.Contains))
 		ids := a.Expand()
 		require.Len(t, ids, a.Count())
