@@ -16,7 +16,7 @@ const maxLogEntries = 1 << 15
 func (g *Group) PrepareCheckpoint() (Checkpoint, bool) {
 	index := g.applied
 	if count := len(g.applies); count > 0 {
-		entries := g.applies[count-1].Entries
+		entries := g.applies[count-1].response.Entries
 		index = entries[len(entries)-1].GetIndex()
 	}
 	if g.node == nil || index == 0 {
@@ -40,7 +40,7 @@ func (g *Group) FinishCheckpoint(checkpoint Checkpoint) {
 // Retention says which segments of the write-ahead log a group uses. A segment
 // number is 0 if none is used.
 type Retention struct {
-	// RestartSegment is the oldest segment that a restart needs.
+	// RestartSegment is the oldest segment that a restart or an apply needs.
 	RestartSegment uint32
 	// FollowerSegment is the oldest that would spare a follower a snapshot.
 	FollowerSegment uint32
@@ -59,6 +59,9 @@ func (g *Group) GetRetention() Retention {
 		RestartSegment:      g.state.OldestSegment(),
 		IsCheckpointCurrent: g.applied == g.state.checkpoint.Position.Index,
 		IsLogLong:           g.applied-g.state.checkpoint.Position.Index > maxLogEntries,
+	}
+	if len(g.applies) > 0 {
+		retention.RestartSegment = min(retention.RestartSegment, g.applies[0].segment)
 	}
 	if g.isLeader() {
 		index := g.state.lastIndex()

@@ -16,8 +16,9 @@ const (
 	leaseTicks = 12
 	// A follower campaigns after leaseTicks plus 1 to electionJitterTicks.
 	electionJitterTicks = 7
-	// A pre-vote disturbs nobody, so it is repeated after preVoteRetryTicks plus jitter.
-	preVoteRetryTicks = 2
+	// A pre-vote disturbs nobody, so one that failed, or that follows a split
+	// vote, starts after only retryTicks plus jitter.
+	retryTicks = 1
 	// activeTicks is how recently a peer must have been heard to count as active.
 	activeTicks = 3 * heartbeatTicks
 	// snapshotTimeoutTicks is how long the receiver of a snapshot may be silent.
@@ -41,7 +42,7 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	g.role, g.leader = role, leader
 	g.effects.StatusChanged = true
 	g.reads.sentTicket = g.reads.confirmedTicket
-	g.resetElectionTimer()
+	g.resetElectionTimer(leaseTicks)
 	if leader != 0 {
 		g.election.eagerTicks = 0
 		g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = nil, nil, false
@@ -53,10 +54,9 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	}
 }
 
-func (g *Group) resetElectionTimer() {
-	baseTicks := leaseTicks
+func (g *Group) resetElectionTimer(baseTicks int) {
 	if g.role == raft.StatePreCandidate {
-		baseTicks = preVoteRetryTicks
+		baseTicks = retryTicks
 	}
 	g.election.elapsedTicks = 0
 	g.election.timeoutTicks = baseTicks + 1 + g.config.Random.IntN(electionJitterTicks)
@@ -73,7 +73,7 @@ func (g *Group) tickElection() {
 	isEager := election.eagerTicks > 0 && g.role != raft.StateCandidate
 	isSoleVoter := len(g.membership().Voters) == 1 && g.role == raft.StateFollower
 	if election.elapsedTicks >= election.timeoutTicks {
-		g.resetElectionTimer()
+		g.resetElectionTimer(leaseTicks)
 		_ = g.node.ForgetLeader() // cannot fail
 		g.campaign()
 	} else if isEager || isSoleVoter {

@@ -53,7 +53,7 @@ type Group struct {
 	install *Install
 	// records and applies mirror the host's queues.
 	records []pendingRecord
-	applies []*pb.Message
+	applies []pendingApply
 	applied uint64
 
 	role   raft.StateType
@@ -163,7 +163,12 @@ func (g *Group) admitRaftMessage(m *pb.Message) bool {
 	case pb.MsgReadIndex:
 		g.drain()
 		return g.hasCommittedInTerm()
-	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgVoteResp:
+		if m.GetReject() && m.GetTerm() == g.state.term && g.role == raft.StateCandidate {
+			g.resetElectionTimer(retryTicks) // a split vote must not cost a second full timeout
+		}
+		return true
+	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 		return true
 	default:
 		return false

@@ -17,6 +17,14 @@ type pendingRecord struct {
 	messages   []Message
 }
 
+// pendingApply is a batch in the host's queue.
+type pendingApply struct {
+	response *pb.Message
+	// segment is the oldest that the host may read the batch from, even if
+	// RewriteLog has moved the entries since.
+	segment uint32
+}
+
 // drain converts everything that Raft has ready into effects. Afterwards
 // g.state, g.role and g.leader agree with Raft.
 func (g *Group) drain() {
@@ -54,7 +62,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		case pb.MsgStorageApply:
 			first, last := m.Entries[0].GetIndex(), m.Entries[len(m.Entries)-1].GetIndex()
 			g.effects.Applies = append(g.effects.Applies, g.state.getEntries(first, last))
-			g.applies = append(g.applies, m.Responses[0])
+			g.applies = append(g.applies, pendingApply{m.Responses[0], g.state.findSegment(first)})
 		case pb.MsgSnap:
 			g.effects.Snapshots = append(g.effects.Snapshots, SnapshotRequest{From: g.id(), To: ReplicaID(m.GetTo()), Term: m.GetTerm()})
 		default:
@@ -146,8 +154,8 @@ func (g *Group) FinishApply() {
 	if g.drain(); g.node == nil {
 		return
 	}
-	response := g.applies[0]
-	g.applies[0] = nil
+	response := g.applies[0].response
+	g.applies[0] = pendingApply{}
 	g.applies = g.applies[1:]
 	wasCaughtUp, before := g.isCaughtUp(), g.membership()
 	for _, entry := range response.Entries {

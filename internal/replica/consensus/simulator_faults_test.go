@@ -171,13 +171,15 @@ func (s *simulator) cutPower(n *simulatedNode) {
 	})
 }
 
+func (s *simulator) isCurrent(n *simulatedNode) bool {
+	return n.process != nil && n.process.group.GetStatus().CaughtUp && n.process.machine.index+1 == uint64(len(s.applied))
+}
+
 // claimDamage reports whether n may lose data now.
 func (s *simulator) claimDamage(n *simulatedNode, kind string) bool {
 	if previous := s.damagedNode; previous != nil {
-		isRepaired := previous.process != nil && previous.process.group.GetStatus().CaughtUp &&
-			previous.process.machine.index+1 == uint64(len(s.applied))
 		isReplaced := s.membership.FindMember(previous.id) == 0 && len(s.membership.Voters) >= 3
-		if !isRepaired && !isReplaced {
+		if !s.isCurrent(previous) && !isReplaced {
 			return false
 		}
 	}
@@ -246,6 +248,9 @@ func (s *simulator) partitionNetwork(n *simulatedNode) {
 // the same period, or together they are a whole group of the past.
 func (s *simulator) rollBackDisk(n *simulatedNode) {
 	for _, other := range s.listNodes() {
+		if s.isCurrent(other) {
+			other.versionAtRollback = 0
+		}
 		isStillOld := other != n && other.disk.checkpoint.Known.Version < other.versionAtRollback
 		if isStillOld && n.backup.checkpoint.Known.Version < other.versionAtRollback {
 			return
@@ -254,6 +259,9 @@ func (s *simulator) rollBackDisk(n *simulatedNode) {
 	if s.claimDamage(n, "disk rollbacks") {
 		s.cutPower(n)
 		n.versionAtRollback = max(n.versionAtRollback, n.disk.checkpoint.Known.Version)
+		if s.membership.FindMember(n.id) != 0 {
+			n.versionAtRollback = max(s.membership.Version, 1) + 1 // it may be removed before it catches up
+		}
 		n.disk = n.backup.clone()
 	}
 }

@@ -96,7 +96,7 @@ type simulatedNode struct {
 	id     topology.NodeID
 	disk   simulatedDisk
 	backup simulatedDisk
-	// versionAtRollback is the newest membership version that a rollback erased.
+	// versionAtRollback is the membership version from which on the disk is no longer old.
 	versionAtRollback uint64
 	// process is nil while the node is down.
 	process     *simulatedProcess
