@@ -6,11 +6,25 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"panedb/internal/secretfile"
 )
+
+// lockTimeout is how long a start waits for the previous process. After kill -9,
+// that process holds its files until the kernel has freed its memory.
+const lockTimeout = 15 * time.Second
+
+func lockFile(file *os.File) error {
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(50 * time.Millisecond) {
+		err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
 
 // openDataDirectory takes the directory for this process, writes the pid file,
 // and fills in the secrets that the configuration leaves out.
@@ -24,7 +38,7 @@ func (n *Node) openDataDirectory() error {
 		return err
 	}
 	n.addCloser(lock.Close)
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := lockFile(lock); err != nil {
 		return fmt.Errorf("another process uses --data-dir %s: %w", directory, err)
 	}
 

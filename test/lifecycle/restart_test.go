@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -134,4 +136,19 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 	}
 	load.stopAndVerify(t, cluster.URLs())
 	require.Zero(t, load.failureCount.Load())
+}
+
+func TestStartWaitsForLockOfExitingProcess(t *testing.T) {
+	t.Parallel()
+	node := harness.StartCluster(t, 1, nil).Nodes[0]
+	node.Kill()
+	lock, err := os.Open(node.DataDirectory())
+	require.NoError(t, err)
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	require.NoError(t, node.Start())
+	time.Sleep(time.Second)
+	_, err = harness.Send("GET", node.URL+"/-/healthy", "")
+	require.ErrorIs(t, err, syscall.ECONNREFUSED, "the node must not start while the directory is locked")
+	require.NoError(t, lock.Close())
+	harness.WaitReady(t, node)
 }
