@@ -54,15 +54,19 @@ type fanOut[Reply any] struct {
 	isRelay    bool
 	// timeout is how long a partition may fail before it is given up.
 	timeout time.Duration
+	// hedgeDelay, unless it is 0, is the least time before a slow attempt is hedged.
+	hedgeDelay time.Duration
 	// call runs concurrently. The reply excludes the partitions in its failures.
 	call func(ctx context.Context, node topology.NodeID, assigned assignment) (Reply, failures, error)
 	// accept runs on the goroutine of run. An error ends the fan-out.
 	accept func(Reply) error
 
-	pending  map[topology.PartitionID]*partitionState
-	attempts map[*attempt]bool
-	events   chan attemptEvent[Reply]
-	running  sync.WaitGroup
+	pending      map[topology.PartitionID]*partitionState
+	attempts     map[*attempt]bool
+	events       chan attemptEvent[Reply]
+	running      sync.WaitGroup
+	replyCount   int
+	slowestReply time.Duration
 }
 
 // partitionState tracks a partition with no accepted reply.
@@ -74,12 +78,16 @@ type partitionState struct {
 	retryAt      time.Time
 	failingSince time.Time
 	cause        error
+	hedge        *hedge
+	needsHedge   bool
 }
 
 type attempt struct {
 	branch
 	cancel    context.CancelFunc
 	isStalled bool
+	startedAt time.Time
+	hedge     *hedge
 }
 
 // attemptEvent is the outcome of a probe, or the end of an attempt.
@@ -130,10 +138,19 @@ func (f *fanOut[Reply]) startAttempts(ctx context.Context, missing failures) (is
 	assigned := map[topology.NodeID][]topology.PartitionID{}
 	for _, partition := range f.partitions {
 		state := f.pending[partition]
-		if state == nil || slices.ContainsFunc(state.attempts, isResponsiveAttempt) {
+		if state == nil {
 			continue
 		}
-		replicas := cluster.Partitions[partition].Replicas
+		replicas, needsHedge := cluster.Partitions[partition].Replicas, state.needsHedge
+		if state.needsHedge = false; slices.ContainsFunc(state.attempts, isResponsiveAttempt) {
+			if !needsHedge {
+				continue
+			}
+			if node := f.chooseReplica(partition, replicas, state); node != 0 {
+				assigned[node] = append(assigned[node], partition)
+			}
+			continue
+		}
 		if len(replicas) == 0 {
 			state.recordFailure(errors.New("it has no replicas"))
 		}
@@ -178,6 +195,8 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 		}
 		if !f.peers.isResponsive(node) {
 			penalty += 4
+		} else if f.peers.isSlow(node) {
+			penalty += 2
 		}
 		for _, tried := range state.tried {
 			if tried == node {
@@ -193,7 +212,7 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 
 func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map, next branch) {
 	ctx, cancel := context.WithCancel(ctx)
-	started := &attempt{branch: next, cancel: cancel}
+	started := &attempt{branch: next, cancel: cancel, startedAt: time.Now()}
 	f.attempts[started] = true
 	assigned := assignment{partitions: next.partitions, barrierTimeout: laterBarrierTimeout, relayLevel: next.relayLevel}
 	for _, partition := range next.partitions {
@@ -230,12 +249,17 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 			for _, partition := range source.partitions {
 				f.pending[partition].recordFailure(fmt.Errorf("node %d: %w", source.node, errNoResponse))
 			}
+		} else {
+			f.considerHedge(source)
 		}
 		return nil
 	}
 	f.endAttempt(source)
 	if event.err != nil && !isRetryable(event.err) {
 		return event.err
+	}
+	if event.err == nil {
+		f.recordReply(source)
 	}
 	cluster, hasReply := f.peers.view.Map(), false
 	for _, partition := range source.partitions {
@@ -278,6 +302,9 @@ func (s *partitionState) recordFailure(cause error) {
 func (f *fanOut[Reply]) finishPartition(partition topology.PartitionID) {
 	for _, running := range slices.Clone(f.pending[partition].attempts) {
 		f.endAttempt(running)
+	}
+	if hedge := f.pending[partition].hedge; hedge != nil {
+		f.peers.finishHedgedPartition(hedge)
 	}
 	delete(f.pending, partition)
 }

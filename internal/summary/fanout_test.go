@@ -76,6 +76,9 @@ func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
 			var mutex sync.Mutex
 			random, f := rand.New(rand.NewPCG(seed, 1)), newTestFanOut(t, 3, &accepted)
 			f.isSerial = seed%4 == 0
+			if seed%4 == 1 {
+				f.hedgeDelay = time.Millisecond
+			}
 			f.call = func(ctx context.Context, node topology.NodeID, assigned assignment) (reply partitionList, failed failures, err error) {
 				mutex.Lock()
 				failedIndex, delay := random.IntN(3*len(assigned.partitions)), time.Duration(random.IntN(150))*time.Millisecond
@@ -125,4 +128,34 @@ func TestFanOutDoesNotRetryFinalErrors(t *testing.T) {
 	}
 	_, err := f.run(t.Context())
 	require.ErrorIs(t, err, errid.ErrInternal)
+}
+
+func TestFanOutHedgesAroundNodeThatAnswersOnlyProbes(t *testing.T) {
+	var accepted partitionList
+	f := newTestFanOut(t, 0, &accepted)
+	f.hedgeDelay = time.Millisecond
+	f.call = func(ctx context.Context, node topology.NodeID, assigned assignment) (partitionList, failures, error) {
+		if node == 2 {
+			<-ctx.Done()
+		}
+		return assigned.partitions, nil, ctx.Err()
+	}
+	missing, err := f.run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, missing)
+	require.ElementsMatch(t, f.partitions, accepted)
+}
+
+func TestHedgeOutcomesTellSlowNodeFromHeavyPartition(t *testing.T) {
+	f := newTestFanOut(t, 0, &partitionList{})
+	for range slowAfterHedges {
+		require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
+		f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(time.Hour), pendingCount: 1})
+	}
+	require.EqualValues(t, 3, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
+	require.True(t, f.peers.canHedge(2))
+
+	f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(-time.Second), pendingCount: 1})
+	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
+	require.False(t, f.peers.canHedge(2))
 }

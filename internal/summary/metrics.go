@@ -34,6 +34,18 @@ func newMetrics(registerer prometheus.Registerer, o *owner) *metrics {
 			Name: "panedb_summaries", Help: "Summaries that this node owns, by state.", ConstLabels: prometheus.Labels{"state": string(state)},
 		}, func() float64 { return o.countSummaries(state) })
 	}
+	for _, outcome := range []string{"won", "lost"} {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "panedb_summary_hedges_total", Help: "Slow calls repeated on other replicas, by whether those were much faster.",
+			ConstLabels: prometheus.Labels{"outcome": outcome},
+		}, func() float64 {
+			won, lost := o.service.peers.countHedges()
+			if outcome == "won" {
+				return won
+			}
+			return lost
+		})
+	}
 	return &metrics{
 		maintainedReads: reads.WithLabelValues("maintained"),
 		partialReads:    reads.WithLabelValues("mixed"),

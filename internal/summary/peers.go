@@ -28,15 +28,17 @@ const (
 // The duration of a read says little about its server: a rebuild takes from
 // microseconds to minutes, and hedging by elapsed time would double the load
 // exactly when the cluster is slow. So a call that has not returned is judged
-// by probes of its node, which all calls to that node share.
+// by probes of its node, which all calls to that node share, and by
+// comparison with the rest of its fan-out (see hedge.go).
 type peers struct {
 	view      topology.View
 	transport *rpc.Transport
 	tasks     *taskGroup
 	tree      treeShape
 
-	mutex  sync.Mutex
-	states map[topology.NodeID]*peerState
+	mutex                         sync.Mutex
+	states                        map[topology.NodeID]*peerState
+	wonHedgeCount, lostHedgeCount int
 }
 
 type peerState struct {
@@ -45,6 +47,9 @@ type peerState struct {
 	probedAt, repliedAt time.Time
 	// probeDone is not nil while a probe runs.
 	probeDone chan struct{}
+	// hedgeWinCount counts the successful hedges in a row.
+	hedgeWinCount          int
+	hedgeWonAt, hedgeAfter time.Time
 }
 
 func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *peers {
@@ -123,14 +128,11 @@ func (p *peers) probe(node topology.NodeID) bool {
 	return !state.isSuspect
 }
 
-// watch probes a remote node until ctx ends, and reports each outcome.
+// watch probes a node until ctx ends, and reports each outcome.
 func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
-	if p.isLocal(node) {
-		return
-	}
 	timer := time.AfterFunc(probeInterval, func() {
 		for isRunning := ctx.Err() == nil; isRunning; isRunning = sleep(ctx, probeInterval) {
-			report(p.probe(node))
+			report(p.isLocal(node) || p.probe(node))
 		}
 	})
 	context.AfterFunc(ctx, func() { timer.Stop() })

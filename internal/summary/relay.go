@@ -116,7 +116,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 		return nil, err
 	}
 	defer release()
-	f.peers, f.outages, f.isSerial = s.peers, &s.outages, class == classLarge
+	f.peers, f.outages, f.isSerial, f.hedgeDelay = s.peers, &s.outages, class == classLarge, hedgeDelays[class]
 	if f.isRelay = scope.relayLevel > 0; f.isRelay {
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1

@@ -1,0 +1,97 @@
+package summary
+
+import (
+	"slices"
+	"time"
+
+	"panedb/internal/topology"
+)
+
+// A node can answer probes and still evaluate slowly. It can also just hold
+// more of the data, and then a second request only wastes work. Elapsed time
+// cannot tell the two apart, but the outcome of a hedge can.
+const (
+	// stragglerFactor, times the slowest reply so far, is added to the class's hedge delay.
+	stragglerFactor = 4
+	// After slowAfterHedges successful hedges in a row, other replicas are
+	// preferred to a node for slowDuration.
+	slowAfterHedges = 3
+	slowDuration    = 30 * time.Second
+	// hedgePause is how long a node is not hedged after a hedge that did not help.
+	hedgePause = time.Minute
+)
+
+// hedgeDelays is 0 for the classes that wait behind other work by design.
+var hedgeDelays = [classCount]time.Duration{
+	classPinned: 100 * time.Millisecond, classStandard: 100 * time.Millisecond, classAdvance: 500 * time.Millisecond,
+}
+
+// hedge is the repetition of one attempt on other replicas.
+type hedge struct {
+	node topology.NodeID
+	// deadline is when the other replicas have taken half of the attempt's time.
+	deadline     time.Time
+	pendingCount int
+	// isLost is set if the attempt itself replied first.
+	isLost bool
+}
+
+// considerHedge hedges an attempt that takes far longer than at least half of its fan-out.
+func (f *fanOut[Reply]) considerHedge(source *attempt) {
+	elapsed := time.Since(source.startedAt)
+	isRetry := func(partition topology.PartitionID) bool { return len(f.pending[partition].tried) > 1 }
+	if f.hedgeDelay == 0 || source.relayLevel > 0 || source.hedge != nil || f.replyCount < len(f.attempts) ||
+		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.canHedge(source.node) {
+		return
+	}
+	source.hedge = &hedge{node: source.node, deadline: time.Now().Add(elapsed / 2), pendingCount: len(source.partitions)}
+	for _, partition := range source.partitions {
+		f.pending[partition].hedge, f.pending[partition].needsHedge = source.hedge, true
+	}
+}
+
+func (f *fanOut[Reply]) recordReply(source *attempt) {
+	f.replyCount, f.slowestReply = f.replyCount+1, max(f.slowestReply, time.Since(source.startedAt))
+	if source.hedge != nil {
+		source.hedge.isLost = true
+	}
+}
+
+func (p *peers) canHedge(node topology.NodeID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Now().After(p.getState(node).hedgeAfter)
+}
+
+func (p *peers) isSlow(node topology.NodeID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.getState(node)
+	return state.hedgeWinCount >= slowAfterHedges && time.Since(state.hedgeWonAt) < slowDuration
+}
+
+// finishHedgedPartition records the outcome of a hedge with its last partition.
+func (p *peers) finishHedgedPartition(finished *hedge) {
+	if finished.pendingCount--; finished.pendingCount > 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state, now := p.getState(finished.node), time.Now()
+	if now.Sub(state.hedgeWonAt) > 2*slowDuration {
+		state.hedgeWinCount = 0
+	}
+	if finished.isLost || now.After(finished.deadline) {
+		state.hedgeWinCount, state.hedgeAfter = 0, now.Add(hedgePause)
+		p.lostHedgeCount++
+	} else {
+		state.hedgeWinCount, state.hedgeWonAt = state.hedgeWinCount+1, now
+		p.wonHedgeCount++
+	}
+}
+
+func (p *peers) countHedges() (won, lost float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return float64(p.wonHedgeCount), float64(p.lostHedgeCount)
+}
