@@ -65,6 +65,9 @@ type Cluster struct {
 	Groups       []Group // indexed by group ID
 	ReplicaCount int
 	ReplaceAfter time.Duration
+	// IsLoadChanging suspends balancing. Loads are measured at different times, so
+	// while series are created quickly their differences are mostly noise.
+	IsLoadChanging bool
 }
 
 // Move sets the desired voters of a group.
@@ -91,7 +94,7 @@ func ComputePlan(cluster Cluster) Plan {
 	for group := range p.groups {
 		p.repairGroup(group)
 	}
-	if !p.needsRepair {
+	if !p.needsRepair && !cluster.IsLoadChanging {
 		p.balanceReplicas()
 	}
 	p.balanceLeaders()

@@ -77,7 +77,7 @@ func (p *planner) balanceLeaders() {
 		if successor == nil {
 			continue
 		}
-		isUnbalanced := index != 0 && successor.leaderLoad+group.Load+tolerance < leader.leaderLoad
+		isUnbalanced := index != 0 && !p.cluster.IsLoadChanging && successor.leaderLoad+group.Load+tolerance < leader.leaderLoad
 		if isUnbalanced || leader.Slow || !leader.isActive() {
 			leader.leaderLoad -= group.Load
 			successor.leaderLoad += group.Load

@@ -15,7 +15,12 @@ const (
 	planInterval = 5_000
 	// transferInterval is the least time between two batches of leadership transfers.
 	transferInterval = 2_000
+	// loadSettleTime is how long balancing waits after the cluster's series count has grown by a
+	// tenth, and by at least minLoadGrowth series.
+	loadSettleTime = 15_000
 )
+
+const minLoadGrowth = 100_000
 
 // groupState is the Driver's knowledge of one Raft group.
 type groupState struct {
@@ -39,6 +44,8 @@ type placementState struct {
 	comparedAt       int64
 	plannedAt        int64
 	transferredAt    int64
+	// referenceSeries is the lowest series count since the last growth, which delays balancing until settledAt.
+	referenceSeries, settledAt int64
 }
 
 func (d *Driver) receiveGroup(node topology.NodeID, report GroupReport, now int64) {
@@ -106,7 +113,7 @@ func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 }
 
 func (d *Driver) describeCluster(now int64) allocation.Cluster {
-	cluster := allocation.Cluster{ReplicaCount: d.catalog.ReplicaCount, ReplaceAfter: d.config.ReplaceAfter}
+	cluster := allocation.Cluster{ReplicaCount: d.catalog.ReplicaCount, ReplaceAfter: d.config.ReplaceAfter, IsLoadChanging: d.observeLoad(now)}
 	for _, node := range d.catalog.ListNodes() {
 		described := allocation.Node{ID: node.ID, Zone: node.Zone, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
@@ -123,6 +130,19 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 		})
 	}
 	return cluster
+}
+
+// observeLoad reports whether the series count has recently grown quickly.
+func (d *Driver) observeLoad(now int64) (isChanging bool) {
+	var series int64
+	for index := range d.groups {
+		series += d.groups[index].series
+	}
+	if series-d.referenceSeries > max(d.referenceSeries/10, minLoadGrowth) {
+		d.referenceSeries, d.settledAt = series, now+loadSettleTime
+	}
+	d.referenceSeries = min(d.referenceSeries, series)
+	return now < d.settledAt
 }
 
 func (d *Driver) applyPlan(plan allocation.Plan, update *metadata.Update, now int64) {
