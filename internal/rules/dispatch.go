@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -156,6 +157,8 @@ func drawFirstResendDelay() time.Duration {
 
 // progress is what the alert evaluator last saw of the watermark.
 type progress struct {
+	hasEpoch atomic.Bool
+
 	mutex     sync.Mutex
 	watermark int64
 	// advancedAt is when the watermark last moved, or was last seen to be 0.
@@ -163,6 +166,7 @@ type progress struct {
 }
 
 func (p *progress) observeWatermark(watermark int64, now time.Time) {
+	p.hasEpoch.Store(true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if watermark > p.watermark || watermark == 0 {
@@ -184,9 +188,9 @@ func (p *progress) describeDelay(now time.Time) string {
 
 // describeIncompleteness returns "" while this node's rules are evaluated in time.
 func (s *Service) describeIncompleteness(now time.Time) string {
-	description, failingCount := "", 0
+	description, ruleCount, failingCount := "", 0, 0
 	s.visitHealth(func(definition *rule, current health) {
-		if current.err != nil && now.Sub(current.failingSince) >= maxFailureDuration {
+		if ruleCount++; current.err != nil && now.Sub(current.failingSince) >= maxFailureDuration {
 			description = max(description, fmt.Sprintf("%s (%s:%d): %v", definition.Name, definition.File, definition.Line, current.err))
 			failingCount++
 		}
@@ -194,7 +198,8 @@ func (s *Service) describeIncompleteness(now time.Time) string {
 	if failingCount > 0 {
 		return fmt.Sprintf("%d rules are failing, such as %s", failingCount, description)
 	}
-	if len(s.getRuleSet().rules) == 0 && len(s.startDefinitions) == 0 {
+	// Before its first epoch a node cannot know whether it has rules to evaluate.
+	if ruleCount == 0 && (s.progress.hasEpoch.Load() || len(s.startDefinitions)+len(s.getRuleSet().rules) == 0) {
 		return ""
 	}
 	return s.progress.describeDelay(now)

@@ -5,14 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 )
 
 const (
-	digestFileName = "rules-digest"
-	publishTimeout = 30 * time.Second
+	digestFileName      = "rules-digest"
+	publishTimeout      = 30 * time.Second
+	publishDelayPerNode = 20 * time.Millisecond
 )
 
 // installedRuleSet is the decoded form of one version of the document.
@@ -87,6 +89,10 @@ func (s *Service) runReloads(ctx context.Context, reloads <-chan os.Signal) {
 // a new node with old files undoes a reload on another node.
 func (s *Service) publishAtStart(ctx context.Context) {
 	loaded := newDocument(s.startDefinitions, s.config.AlertmanagerURLs)
+	// Nodes that start together would each commit the same document.
+	if sleep(ctx, rand.N(time.Duration(1+len(s.config.Cluster.Map().Nodes))*publishDelayPerNode)) != nil {
+		return
+	}
 	for {
 		if s.reloadMutex.Lock(); s.hasLoaded {
 			s.reloadMutex.Unlock()
