@@ -31,8 +31,7 @@ type entryKey struct {
 type entry struct {
 	*vertex
 	grid
-	owners   []topology.NodeID
-	placedAt time.Time
+	owners []topology.NodeID
 	// predicted is the estimate at the time of the decision. It is zero if inherited.
 	predicted price
 	// reports has the newest report of each owner.
@@ -43,6 +42,18 @@ type entry struct {
 }
 
 func (e *entry) getKey() entryKey { return entryKey{e.fingerprint, e.grid} }
+
+func (e *entry) isInherited() bool { return e.predicted == price{} }
+
+// isQueued reports that no owner is known to have started the warm-up.
+func (e *entry) isQueued() bool {
+	for _, reported := range e.reports {
+		if reported.state != summary.StateQueued {
+			return false
+		}
+	}
+	return !e.isInherited()
+}
 
 // price is what one copy of a maintained summary takes.
 type price struct {
@@ -93,7 +104,7 @@ func newPlanner(mode Mode, partitionLabel string, defaultBudget int64, inherited
 	for _, placement := range inherited {
 		e := &entry{
 			vertex: p.lattice.getVertex(placement.Summary, now), grid: grid{placement.PaneWidth, placement.RetainedPanes},
-			owners: placement.Owners, placedAt: now,
+			owners: placement.Owners,
 		}
 		p.entries[e.getKey()] = e
 	}
@@ -199,7 +210,7 @@ func (p *planner) replaceEntries(placed []*candidate, now time.Time) []summary.P
 	p.entries = make(map[entryKey]*entry, len(placed))
 	for i, c := range placed {
 		if c.entry == nil {
-			c.entry = &entry{vertex: c.vertex, grid: c.grid, placedAt: now, predicted: c.price}
+			c.entry = &entry{vertex: c.vertex, grid: c.grid, predicted: c.price}
 			p.flipCount++
 		}
 		c.entry.owners, c.usedAt = c.owners, now

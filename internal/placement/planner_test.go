@@ -26,8 +26,10 @@ type simulation struct {
 	random  *rand.Rand
 	// hostCount scales every summary that does not pin a host.
 	hostCount int
-	panels    []summary.Usage
-	plan      []summary.Placement
+	// isOverloaded makes every rebuild time out.
+	isOverloaded bool
+	panels       []summary.Usage
+	plan         []summary.Placement
 	// reports holds the cumulative counters of each placement.
 	reports map[entryKey]entryReport
 }
@@ -92,7 +94,7 @@ func (s *simulation) findSource(usage summary.Usage) int {
 // reportPanels refreshes every panel once.
 func (s *simulation) reportPanels() {
 	for _, usage := range s.panels {
-		if s.findSource(usage) < 0 {
+		if !s.isOverloaded && s.findSource(usage) < 0 {
 			usage.SeriesCount, usage.GroupCount = s.getSize(usage.Summary)
 			usage.RebuildCount, usage.RebuiltSteps = 1, usage.StepCount
 			usage.RebuildCPU = s.addNoise(100e-6 + float64(usage.SeriesCount)*(1e-6+20e-9*float64(usage.StepCount)))
@@ -265,6 +267,20 @@ func TestManyServicesShareOneLiftedSummary(t *testing.T) {
 	require.Equal(t, serviceCount, decision.Options[0].ReaderCount)
 	require.Equal(t, int64(serviceCount*(200+20*248)), decision.Options[0].Measured.Bytes)
 	require.InEpsilon(t, decision.Options[0].Measured.Bytes, decision.Options[0].Predicted.Bytes, 0.25)
+}
+
+func TestOneProbeSizesAllNeedsWhoseRebuildsTimeOut(t *testing.T) {
+	s := newSimulation(t, ModeAuto, 3, 1<<30)
+	s.isOverloaded = true
+	for service := range serviceCount {
+		s.addPanel(`sum(rate(m{service="s%d"}[5m]))`, service)
+	}
+	s.reportPanels()
+	require.Empty(t, s.planner.makePlan(s.cluster, 1, s.now))
+	lifted := s.planner.listProbes(s.now)[0]
+	s.planner.addProbe(lifted, summary.Measurement{SeriesCount: 100_000, GroupCount: serviceCount}, s.now)
+	s.plan = s.planner.makePlan(s.cluster, 1, s.now)
+	require.Equal(t, []string{"sum by (service) (rate(m[5m])) 248x15s"}, s.listPlan())
 }
 
 func TestSteadyWorkloadIsStableAndNearTheBound(t *testing.T) {

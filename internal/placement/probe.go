@@ -47,13 +47,14 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	}
 	var due []*vertex
 	for v, o := range p.last.offers {
-		isWorthwhile := o.isExact || p.mode == ModeAuto && o.isUseful() && o.potential > minProbePotential
+		isWorthwhile := o.isExact || p.mode == ModeAuto && o.isUseful() && (o.potential > minProbePotential || o.unsizedCount > 1)
 		if isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime && !now.Before(p.probes[v.shape].retryAt) {
 			due = append(due, v)
 		}
 	}
 	slices.SortFunc(due, func(a, b *vertex) int {
-		return cmp.Or(cmp.Compare(p.last.offers[b].potential, p.last.offers[a].potential), cmp.Compare(a.fingerprint, b.fingerprint))
+		first, second := p.last.offers[a], p.last.offers[b]
+		return cmp.Or(cmp.Compare(second.getUrgency(), first.getUrgency()), cmp.Compare(a.fingerprint, b.fingerprint))
 	})
 	// Summaries of one metric share a scan.
 	var batch []compiler.Summary
@@ -64,6 +65,11 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 		}
 	}
 	return batch
+}
+
+// getUrgency orders probes. A read of unknown size counts as one that misses its latency target.
+func (o *offer) getUrgency() float64 {
+	return o.potential + float64(o.unsizedCount)*maxExcess/assumedInterval.Seconds()
 }
 
 func (p *planner) addProbe(probed compiler.Summary, measured summary.Measurement, now time.Time) {
@@ -77,5 +83,6 @@ func (p *planner) addProbe(probed compiler.Summary, measured summary.Measurement
 			result.retryAt = now.Add(probeRetryInterval)
 		}
 	}
+	p.hasNews = p.hasNews || result.isKnown() && !p.probes[shape].isKnown()
 	p.probes[shape] = result
 }

@@ -81,6 +81,8 @@ type offer struct {
 	candidates []*candidate
 	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
 	potential float64
+	// unsizedCount counts those of the demands whose size has no estimate.
+	unsizedCount int
 }
 
 type requestedGrid struct {
@@ -196,7 +198,7 @@ func (r *round) getOffer(v *vertex) *offer {
 // addEntry makes a maintained summary a candidate.
 func (r *round) addEntry(e *entry) {
 	c := r.addCandidate(e.vertex, e.grid, e)
-	if c != nil && e.predicted == (price{}) && r.now.Sub(r.startedAt) < takeoverTime && r.mode != ModeRebuildAll {
+	if c != nil && e.isInherited() && r.now.Sub(r.startedAt) < takeoverTime && r.mode != ModeRebuildAll {
 		c.isHeld = true
 	}
 }
@@ -207,7 +209,7 @@ func (r *round) addDemand(d *demand) {
 	for i, from := range d.need.sources {
 		priced.offers[i] = r.getOffer(from.vertex)
 	}
-	priced.size = priced.getSize()
+	priced.size = r.estimateSize(priced)
 	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory()))
 	if d.rebuildCPU.isKnown() {
 		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
@@ -225,18 +227,30 @@ func (r *round) addDemand(d *demand) {
 	}
 }
 
-// getSize returns the size of the need. One that has never been rebuilt is, until
-// it is probed, as large as its smallest maintained source.
-func (d pricedDemand) getSize() (result size) {
+// estimateSize returns the size of a need. Until a rebuild or a probe has measured
+// it, it is as large as its smallest inherited source, or else an equal part of
+// a probed one. So one probe prices many needs whose rebuilds time out.
+func (r *round) estimateSize(d pricedDemand) size {
 	if d.offers[0].size.isKnown() {
 		return d.offers[0].size
 	}
-	for _, o := range d.offers {
-		if len(o.candidates) > 0 && (!result.isKnown() || o.size.seriesCount < result.seriesCount) {
-			result = size{seriesCount: o.size.seriesCount, groupCount: 1, measuredAt: o.size.measuredAt}
+	whole, part := math.MaxInt, 0
+	for i, o := range d.offers {
+		from, needCount := d.need.sources[i], 1
+		if last := r.last.offers[from.vertex]; last != nil && len(from.derivation.Filter) > 0 {
+			needCount = max(last.needCount, 1)
+		}
+		if part = max(part, o.size.seriesCount/needCount); len(o.candidates) > 0 && o.candidates[0].entry.isInherited() {
+			whole = min(whole, o.size.seriesCount)
 		}
 	}
-	return result
+	if d.need.isPinned && whole == math.MaxInt {
+		return size{}
+	}
+	if whole < math.MaxInt {
+		part = whole
+	}
+	return size{seriesCount: part, groupCount: 1}
 }
 
 func (o *offer) addRequests(d pricedDemand, needed grid) {
@@ -248,7 +262,9 @@ func (o *offer) addRequests(d pricedDemand, needed grid) {
 		index, o.grids = len(o.grids), append(o.grids, requestedGrid{grid: needed})
 	}
 	o.grids[index].rate += d.rate
-	o.potential += d.rate * d.cpu
+	if o.potential += d.rate * d.cpu; d.size.seriesCount == 0 && !d.size.isKnown() && !d.need.isPinned {
+		o.unsizedCount++
+	}
 }
 
 // isUseful excludes a summary that only one other need could be derived from.
@@ -309,9 +325,11 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 		return nil
 	}
 	o.candidates, r.candidates = append(o.candidates, c), append(r.candidates, c)
-	r.problem.Candidates = append(r.problem.Candidates, solver.Candidate{
-		Cost: c.upkeep + placementOverhead, Bytes: c.bytes, EntryCost: c.warmUpCPU / warmUpHorizon, IsCurrent: e != nil,
-	})
+	priced := solver.Candidate{Cost: c.upkeep + placementOverhead, Bytes: c.bytes, IsCurrent: e != nil}
+	if e == nil || e.isQueued() {
+		priced.EntryCost = c.warmUpCPU / warmUpHorizon
+	}
+	r.problem.Candidates = append(r.problem.Candidates, priced)
 	return c
 }
 

@@ -34,7 +34,7 @@ func (p *Problem) GetPrice(index int, bytePrice float64) float64 {
 	candidate := &p.Candidates[index]
 	price := candidate.Cost + bytePrice*float64(candidate.Bytes)
 	if candidate.IsCurrent {
-		return price * (1 - p.Margin)
+		return price*(1-p.Margin) + candidate.EntryCost
 	}
 	return price*(1+p.Margin) + candidate.EntryCost
 }
@@ -43,7 +43,7 @@ func (p *Problem) GetPrice(index int, bytePrice float64) float64 {
 type Candidate struct {
 	Cost  float64
 	Bytes int64
-	// EntryCost is added to Cost unless IsCurrent: the amortized warm-up.
+	// EntryCost is the amortized warm-up, if that is still to come.
 	EntryCost float64
 	IsCurrent bool
 }
