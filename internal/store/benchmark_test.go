@@ -159,6 +159,7 @@ func loadBenchmarkFleet(b *testing.B, shardCount int) *benchmarkFleet {
 	for index := range benchmarkStores {
 		store, err := Open(filepath.Join(b.TempDir(), fmt.Sprint(index)), nil, Options{})
 		require.NoError(b, err)
+		store.compactionPhase = 0xaaaa // Every merge takes 4 blocks.
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
 		f.stores = append(f.stores, store)
 	}

@@ -36,13 +36,15 @@ type checkpointState struct {
 // getActiveSeries estimates the number of series that receive samples.
 func (w *writerState) getActiveSeries() int { return max(w.head.seriesCount, w.previousSeriesCount) }
 
-// exceedsLimits reports whether the head or the memtable is factor times full.
-// A head below minBytes is never full.
-func (s *Store) exceedsLimits(factor, minBytes int) bool {
-	w := &s.writer
+// isHeadFull reports whether the head is factor times full and has at least minBytes.
+func (w *writerState) isHeadFull(factor, minBytes int) bool {
 	size, seriesCount := w.head.getSize(), w.getActiveSeries()
-	return int(w.nextID-w.memtable.firstID) >= factor*maxMemtableSeries || (size >= minBytes &&
-		(8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || size >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)))
+	return size >= minBytes &&
+		(8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || size >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes))
+}
+
+func (w *writerState) isMemtableFull(factor int) bool {
+	return int(w.nextID-w.memtable.firstID) >= factor*maxMemtableSeries
 }
 
 // publishLoad updates what Stats and Overloaded read.
@@ -54,7 +56,7 @@ func (s *Store) publishLoad() {
 	if count := int64(w.getActiveSeries()); count != s.activeSeries.Load() {
 		s.activeSeries.Store(count)
 	}
-	if overloaded := s.exceedsLimits(2, 8*s.options.MinHeadBytes); overloaded != s.overloaded.Load() {
+	if overloaded := w.isHeadFull(2, 8*s.options.MinHeadBytes) || w.isMemtableFull(4); overloaded != s.overloaded.Load() {
 		s.overloaded.Store(overloaded)
 	}
 }
@@ -67,10 +69,11 @@ func (s *Store) Overloaded() bool {
 }
 
 // NeedsCheckpoint reports whether a checkpoint would free enough memory or disk.
+// It may keep reporting true while a checkpoint is being written.
 func (s *Store) NeedsCheckpoint() bool {
 	s.refreshWriterView()
 	w := &s.writer
-	if s.exceedsLimits(1, s.options.MinHeadBytes) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
+	if w.isHeadFull(1, s.options.MinHeadBytes) || w.isMemtableFull(1) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
 	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
@@ -80,8 +83,11 @@ func (s *Store) NeedsCheckpoint() bool {
 	if w.head.searchSteps > 1<<24+64*w.head.sampleCount {
 		return true
 	}
-	cutoff := s.epochs.getOldestCutoff()
-	return len(w.view.blocks) > 0 && w.view.blocks[0].maxTime < cutoff && w.view.blocks[0].maxTime >= w.checkpointCutoff
+	// A busy store releases the inputs of a compaction at its next regular checkpoint.
+	if compactedAt := s.compactedAt.Load(); compactedAt != nil && time.Since(*compactedAt) > s.options.EpochRetention {
+		return true
+	}
+	return w.view.firstBlockEnd < s.epochs.getOldestCutoff()
 }
 
 // Checkpoint freezes the current state. The returned function writes it, on any
@@ -94,7 +100,7 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 		w.staggerSamples = 0
 	}
 	w.checkpointSequence++
-	w.checkpointWatermark, w.checkpointCutoff = s.epochs.getLast().watermark, s.epochs.getOldestCutoff()
+	w.checkpointWatermark = s.epochs.getLast().watermark
 	s.freezeHead()
 	if w.nextID > w.memtable.firstID {
 		s.updateView(func(next *view) { next.memtables = append(next.memtables, newMemtable(w.nextID)) })
@@ -228,6 +234,7 @@ func (s *Store) listCheckpointFiles(limit horizon) fileNames {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.horizon = limit
+	s.compactedAt.Store(nil)
 	current, names := s.current.Load(), fileNames{retired: s.retiredFileName}
 	for _, block := range current.blocks {
 		block.listed, names.blocks = true, append(names.blocks, block.getName())

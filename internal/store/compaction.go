@@ -62,12 +62,14 @@ func (s *Store) compactOnce() bool {
 	var err error
 	if segments := planSegmentMerge(current.segments, limit.retiredIDs); len(segments) > 0 {
 		err = s.mergeSegments(segments, limit)
-	} else if blocks := planBlockMerge(current.blocks, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
+	} else if blocks := planBlockMerge(current.blocks, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
 		err = s.mergeBlocks(current, blocks, limit)
 	} else {
 		return s.stopCompaction(current)
 	}
-	if err != nil && s.lifetime.Err() == nil {
+	if err == nil {
+		s.compactedAt.CompareAndSwap(nil, new(time.Now()))
+	} else if s.lifetime.Err() == nil {
 		s.options.Logger.Warn("compaction failed and will be retried after the next checkpoint", "directory", s.directory, "error", s.recordError(err))
 	}
 	return (err == nil && s.lifetime.Err() == nil) || s.stopCompaction(nil)
@@ -91,9 +93,24 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 }
 
 // planBlockMerge returns the oldest blockFanIn neighbors of one level within the limits.
-func planBlockMerge(blocks []*block, spanLimit int64) []*block {
-	for ; len(blocks) >= blockFanIn; blocks = blocks[1:] {
-		group := blocks[:blockFanIn]
+//
+// The first merge of a level takes 2 to 5 blocks, chosen by two bits of phase.
+// Otherwise all partitions would merge in the same minutes, and the inputs, which
+// stay on disk until the next checkpoint, would double the node's disk use.
+func planBlockMerge(blocks []*block, phase uint64, spanLimit int64) []*block {
+	var topLevel uint32
+	for _, member := range blocks {
+		topLevel = max(topLevel, member.level)
+	}
+	for ; len(blocks) > 0; blocks = blocks[1:] {
+		fanIn := blockFanIn
+		if blocks[0].level == topLevel {
+			fanIn = 2 + int(phase>>(2*topLevel)%blockFanIn)
+		}
+		if len(blocks) < fanIn {
+			continue
+		}
+		group := blocks[:fanIn]
 		size, minTime, maxTime, isOneLevel := int64(0), group[0].minTime, group[0].maxTime, true
 		for _, member := range group {
 			size, minTime, maxTime = size+member.file.Size(), min(minTime, member.minTime), max(maxTime, member.maxTime)

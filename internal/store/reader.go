@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,19 @@ func (r *Reader) Epoch() topology.Epoch { return r.epoch }
 
 // RetentionCutoff returns the oldest timestamp that the epoch shows, or math.MinInt64.
 func (r *Reader) RetentionCutoff() int64 { return r.barrier.cutoff }
+
+// GetOldestTime returns a lower bound of the timestamps that the epoch shows. It
+// is math.MaxInt64 if the Store has no samples.
+func (r *Reader) GetOldestTime() int64 {
+	oldest := int64(math.MaxInt64)
+	for _, block := range r.view.blocks {
+		oldest = min(oldest, block.minTime)
+	}
+	for _, head := range r.view.heads {
+		oldest = min(oldest, head.minTime.Load())
+	}
+	return max(oldest, r.barrier.cutoff)
+}
 
 // clampRange limits a range to what the epoch shows. The result may be empty.
 func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {

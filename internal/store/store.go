@@ -11,12 +11,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"panedb/internal/topology"
 )
 
 // Store holds one partition replica.
 type Store struct {
 	directory string
 	options   Options
+	// compactionPhase is random. It staggers the merges of the partitions.
+	compactionPhase uint64
 
 	// mutex guards changes of current, and the fields in this group. It is never
 	// held during I/O.
@@ -35,6 +39,9 @@ type Store struct {
 	retiredFileName string
 
 	writer writerState
+
+	// compactedAt is the time of the first compaction since the last checkpoint, or nil.
+	compactedAt atomic.Pointer[time.Time]
 
 	activeSeries atomic.Int64
 	overloaded   atomic.Bool
@@ -62,9 +69,8 @@ type writerState struct {
 	sealedScanner scanner
 
 	checkpointSequence uint64
-	// checkpointWatermark and checkpointCutoff are the watermark and the horizon's
-	// cutoff at the last checkpoint.
-	checkpointWatermark, checkpointCutoff int64
+	// checkpointWatermark is the watermark at the last checkpoint.
+	checkpointWatermark int64
 	// previousSeriesCount is the number of series in the last frozen head.
 	previousSeriesCount int
 	// staggerSamples, if not 0, is the number of samples per series at which the
@@ -76,8 +82,8 @@ type writerState struct {
 // It returns ErrCorrupt if the manifest or a file is invalid. Large block files
 // are verified only as they are read.
 func Open(directory string, manifest []byte, options Options) (*Store, error) {
-	options.Lateness = cmp.Or(options.Lateness, 10*time.Minute)
-	options.EpochRetention = cmp.Or(options.EpochRetention, 10*time.Minute)
+	options.Lateness = cmp.Or(options.Lateness, time.Duration(topology.MaxLateness)*time.Millisecond)
+	options.EpochRetention = cmp.Or(options.EpochRetention, DefaultEpochRetention)
 	options.MinHeadBytes = cmp.Or(options.MinHeadBytes, 512<<10)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
@@ -95,7 +101,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	}
 
 	s := &Store{
-		directory: directory, options: options, epochs: state.epochs,
+		directory: directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs,
 		savedRetired: initial.retired, retiredFileName: names.retired,
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -103,8 +109,8 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	s.horizon = s.horizon.advance(state)
 	s.writer = writerState{
 		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
-		checkpointWatermark: state.epochs.getLast().watermark, checkpointCutoff: math.MinInt64,
-		staggerSamples: 3 + rand.IntN(2*chunkLength-2),
+		checkpointWatermark: state.epochs.getLast().watermark,
+		staggerSamples:      3 + rand.IntN(2*chunkLength-2),
 	}
 	if count := len(initial.blocks); count > 0 {
 		s.writer.previousSeriesCount = initial.blocks[count-1].getRowCount()

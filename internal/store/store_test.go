@@ -424,6 +424,7 @@ func TestRetentionBySize(t *testing.T) {
 		require.Less(t, s.Stats().BlockBytes+s.Stats().IndexBytes, int64(maxBytes*5/4))
 	}
 	require.Greater(t, s.Stats().BlockBytes, int64(maxBytes/4))
+	s.checkpoint() // The newest block now reaches into the lateness window.
 	require.Equal(t, s.epoch.Watermark-10*minute, s.CutoffForSize(0))
 }
 

@@ -79,6 +79,9 @@ var (
 	ErrClosed = errid.Define("store-closed", errid.Unavailable)
 )
 
+// DefaultEpochRetention is the default of Options.EpochRetention.
+const DefaultEpochRetention = 10 * time.Minute
+
 // Options configure a Store. The zero value of a field selects its default.
 type Options struct {
 	// Lateness is how far a new sample may be behind the last barrier's watermark.

@@ -43,6 +43,8 @@ type view struct {
 	lookupOrder []*segment
 	// sealedMaxTime is the newest timestamp outside the last head.
 	sealedMaxTime int64
+	// firstBlockEnd is the least maxTime of the blocks, or math.MaxInt64.
+	firstBlockEnd int64
 }
 
 // clone returns a copy to modify and activate.
@@ -55,9 +57,9 @@ func (v *view) clone() *view {
 
 // activate derives the lookup fields, retains the parts and takes the first reference.
 func (v *view) activate() *view {
-	v.sealedMaxTime = math.MinInt64
+	v.sealedMaxTime, v.firstBlockEnd = math.MinInt64, math.MaxInt64
 	for _, block := range v.blocks {
-		v.sealedMaxTime = max(v.sealedMaxTime, block.maxTime)
+		v.sealedMaxTime, v.firstBlockEnd = max(v.sealedMaxTime, block.maxTime), min(v.firstBlockEnd, block.maxTime)
 	}
 	for _, head := range v.heads[:len(v.heads)-1] {
 		v.sealedMaxTime = max(v.sealedMaxTime, head.maxTime.Load())
