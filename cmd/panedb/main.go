@@ -20,6 +20,8 @@ type commandLine struct {
 	Explain explainCommand `cmd:"" help:"Show the summaries of a query, their placement and both prices."`
 	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
+	Backup  backupCommand  `cmd:"" help:"Copy the samples of one epoch to a directory."`
+	Restore restoreCommand `cmd:"" help:"Load a backup into a cluster of any size."`
 	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`
 	Loadgen loadgenCommand `cmd:"" help:"Run a synthetic fleet and its queries against any Prometheus-compatible server."`
 	Bench   benchCommand   `cmd:"" help:"Benchmark this binary beside given Prometheus and VictoriaMetrics binaries."`

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/node"
 	"panedb/internal/query"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
@@ -30,6 +31,7 @@ type nodeOptions struct {
 	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
 	Retention      model.Duration `group:"Storage" default:"15d" help:"How long samples are kept."`
 	RetentionSize  byteSize       `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
+	EpochRetention model.Duration `group:"Storage" default:"${epochRetention}" help:"How long a superseded epoch stays readable, for backups and slow queries. Expired samples are deleted this much later."`
 	ReplaceAfter   model.Duration `group:"Storage" default:"10m" help:"How long a node is unreachable before its replicas move to other nodes."`
 
 	MemoryLimit              *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory that each node may use. Default: the cgroup limit or the machine's memory."`
@@ -59,6 +61,7 @@ func getOptionDefaults() kong.Vars {
 		"partitions":          strconv.Itoa(topology.DefaultPartitionCount),
 		"replicas":            strconv.Itoa(topology.DefaultReplicaCount),
 		"partitionLabel":      topology.DefaultPartitionLabel,
+		"epochRetention":      model.Duration(store.DefaultEpochRetention).String(),
 		"queryMaxText":        humanize.IBytes(uint64(read.MaxTextBytes)),
 		"queryMaxDepth":       strconv.Itoa(read.MaxDepth),
 		"queryMaxSteps":       strconv.Itoa(read.MaxSteps),
@@ -96,6 +99,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.Cluster.PartitionLabel = o.PartitionLabel
 	config.Cluster.Retention = time.Duration(o.Retention)
 	config.Cluster.RetentionBytes = int64(o.RetentionSize)
+	config.EpochRetention = time.Duration(o.EpochRetention)
 	config.Cluster.ReplaceAfter = time.Duration(o.ReplaceAfter)
 
 	config.QueryLimits = query.Limits{

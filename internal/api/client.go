@@ -1,9 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -11,7 +13,7 @@ import (
 	"panedb/internal/errid"
 )
 
-// Client calls the endpoints that HandleData serves. The commands use it.
+// Client calls the endpoints of a node. The commands use it.
 type Client struct {
 	// URL is the address of a node, such as http://127.0.0.1:9090.
 	URL   string
@@ -21,25 +23,37 @@ type Client struct {
 
 // Call sends form as the query string and decodes the response's `data`.
 func (c Client) Call(ctx context.Context, method, path string, form url.Values, data any) error {
-	address := strings.TrimSuffix(c.URL, "/") + path
-	request, err := http.NewRequestWithContext(ctx, method, address+"?"+form.Encode(), nil)
+	body, err := c.Send(ctx, method, path, form, nil)
 	if err != nil {
 		return err
+	}
+	if err := json.Unmarshal(body, &Response[any]{Data: data}); err != nil {
+		return fmt.Errorf("%s answered with a body that is not a panedb response: %w", path, err)
+	}
+	return nil
+}
+
+// Send sends form as the query string, with body, and returns the body of a 200 response.
+func (c Client) Send(ctx context.Context, method, path string, form url.Values, body []byte) ([]byte, error) {
+	address := strings.TrimSuffix(c.URL, "/") + path
+	request, err := http.NewRequestWithContext(ctx, method, address+"?"+form.Encode(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	if c.Token != "" {
 		request.Header.Set(TokenHeader, c.Token)
 	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	envelope := Response[any]{Data: data}
+	if response.StatusCode == http.StatusOK {
+		return io.ReadAll(response.Body)
+	}
+	var envelope Response[any]
 	if err := json.NewDecoder(response.Body).Decode(&envelope); err != nil {
-		return fmt.Errorf("%s answered %s with a body that is not a panedb response: %w", request.URL.Redacted(), response.Status, err)
+		return nil, fmt.Errorf("%s answered %s with a body that is not a panedb response: %w", request.URL.Redacted(), response.Status, err)
 	}
-	if envelope.Status != "success" {
-		return errid.ID(envelope.ErrorID).WithText(envelope.Error)
-	}
-	return nil
+	return nil, errid.ID(envelope.ErrorID).WithText(envelope.Error)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
@@ -107,8 +108,8 @@ type Sample struct {
 
 // AppendOptions modify an Append.
 type AppendOptions struct {
-	// Recorded marks the points of a recording rule. They are accepted at any age
-	// within retention, and do not count as the progress of a producer.
+	// Recorded marks the points of a recording rule, or restored samples. They are
+	// accepted at any age within retention, and do not count as a producer's progress.
 	Recorded bool
 }
 
@@ -124,8 +125,11 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	if options.Recorded {
 		request.flags = store.BypassLateness
 	}
-	for _, sample := range samples {
-		series := request.batch.BindLabels(sample.Labels)
+	var series batch.Series
+	for index, sample := range samples {
+		if index == 0 || !labels.Equal(sample.Labels, samples[index-1].Labels) {
+			series = request.batch.BindLabels(sample.Labels)
+		}
 		if sample.Histogram != nil {
 			request.batch.AddHistogram(&series, sample.Timestamp, sample.Histogram.Copy())
 		} else {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
@@ -30,6 +31,8 @@ type Config struct {
 	PeerAdvertiseAddress string
 	// Cluster holds the settings of the coordinator. Run supplies its dependencies.
 	Cluster coordinator.Config
+	// EpochRetention is how long a superseded epoch stays readable.
+	EpochRetention time.Duration
 
 	Placement     string
 	MemoryLimit   int64

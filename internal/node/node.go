@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"panedb/internal/api"
+	"panedb/internal/backup"
 	"panedb/internal/buildinfo"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
@@ -24,6 +25,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/rpc"
 	"panedb/internal/rules"
+	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/ui"
 )
@@ -96,6 +98,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.startWritePath()
 	n.startRules(hangups)
 	n.handleClusterEndpoints()
+	backup.Register(n.server, backup.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest})
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))
 	n.server.Handle(api.Read, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
@@ -116,7 +119,9 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	}
 	n.addCloser(n.transport.Close)
 
-	n.partitions = partition.NewSet(partition.Config{Logger: n.config.Logger, Registerer: n.registry})
+	n.partitions = partition.NewSet(partition.Config{
+		Store: store.Options{EpochRetention: n.config.EpochRetention}, Logger: n.config.Logger, Registerer: n.registry,
+	})
 	config := n.config.Cluster
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries

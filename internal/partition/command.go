@@ -70,7 +70,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder.Bytes = appendValues(encoder.Bytes, w.values)
 	encodeRuns(encoder, w.timestamps, 0)
 	encodeRuns(encoder, w.references, 1)
-	encodeHistograms(encoder, w.histograms)
+	EncodeHistograms(encoder, w.histograms)
 	return encoder.Bytes
 }
 
@@ -85,7 +85,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder) {
 	decodeValues(decoder, w.values)
 	decodeRuns(decoder, w.timestamps, 0)
 	decodeRuns(decoder, w.references, 1)
-	w.histograms = decodeHistograms(decoder, count)
+	w.histograms = DecodeHistograms(decoder, count)
 }
 
 // resizeSlice returns a slice of the given length and unspecified content.

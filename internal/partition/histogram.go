@@ -12,8 +12,8 @@ import (
 //	side      = count (offset:varint length)* floats       positive, then negative
 //	floats    = count values                               the last one holds the custom bounds
 
-// encodeHistograms appends the non-nil elements of samples with their indexes.
-func encodeHistograms(encoder *wire.Encoder, samples []*histogram.FloatHistogram) {
+// EncodeHistograms appends the non-nil elements of samples with their indexes.
+func EncodeHistograms(encoder *wire.Encoder, samples []*histogram.FloatHistogram) {
 	count := 0
 	for _, sample := range samples {
 		if sample != nil {
@@ -29,8 +29,8 @@ func encodeHistograms(encoder *wire.Encoder, samples []*histogram.FloatHistogram
 	}
 }
 
-// decodeHistograms returns nil, or a new slice of sampleCount elements.
-func decodeHistograms(decoder *wire.Decoder, sampleCount int) []*histogram.FloatHistogram {
+// DecodeHistograms returns nil, or a new slice of sampleCount elements.
+func DecodeHistograms(decoder *wire.Decoder, sampleCount int) []*histogram.FloatHistogram {
 	count := decoder.Count()
 	if count == 0 {
 		return nil

@@ -40,7 +40,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, hash.Lo), hash.Hi)
 	}
 	encoder.Bytes = buffer
-	encodeHistograms(encoder, s.Histograms)
+	EncodeHistograms(encoder, s.Histograms)
 	encodeKeys(encoder, s.Keys)
 }
 
@@ -56,7 +56,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 		hash := data[index*hashBytes:][:hashBytes]
 		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
 	}
-	s.Histograms = decodeHistograms(decoder, count)
+	s.Histograms = DecodeHistograms(decoder, count)
 	if s.Keys = decodeKeys(decoder); s.Keys != nil && len(s.Keys) != count {
 		decoder.Failf("%d keys for %d samples", len(s.Keys), count)
 	}

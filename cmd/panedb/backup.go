@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"panedb/internal/api"
+	"panedb/internal/backup"
+)
+
+const backupProgressInterval = 2 * time.Second
+
+type backupCommand struct {
+	Directory string        `arg:"" type:"path" help:"Output directory. It must be empty or absent."`
+	Client    clientOptions `embed:""`
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	return runBackupOperation(c.Client, "Saved", func(client api.Client, progress *backup.Progress) (backup.Manifest, error) {
+		return backup.Create(ctx, client, c.Directory, progress)
+	})
+}
+
+type restoreCommand struct {
+	Directory  string        `arg:"" type:"path" help:"Directory that panedb backup wrote."`
+	VerifyOnly bool          `help:"Check the backup's checksums and contact no cluster."`
+	Client     clientOptions `embed:""`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	if c.VerifyOnly {
+		return runBackupOperation(c.Client, "Verified", func(_ api.Client, progress *backup.Progress) (backup.Manifest, error) {
+			return backup.Verify(ctx, c.Directory, progress)
+		})
+	}
+	return runBackupOperation(c.Client, "Restored", func(client api.Client, progress *backup.Progress) (backup.Manifest, error) {
+		return backup.Restore(ctx, client, c.Directory, progress)
+	})
+}
+
+// runBackupOperation prints progress to standard error while run runs, and then its result.
+func runBackupOperation(options clientOptions, verb string, run func(api.Client, *backup.Progress) (backup.Manifest, error)) error {
+	client, err := options.newClient()
+	if err != nil {
+		return err
+	}
+	var progress backup.Progress
+	var printer sync.WaitGroup
+	start, done := time.Now(), make(chan struct{})
+	printer.Go(func() {
+		for {
+			select {
+			case <-time.After(backupProgressInterval):
+				printBackupProgress(&progress)
+			case <-done:
+				return
+			}
+		}
+	})
+	manifest, err := run(client, &progress)
+	close(done)
+	if printer.Wait(); err != nil {
+		return err
+	}
+	sampleCount, size := manifest.SumFiles()
+	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(sampleCount), humanize.IBytes(uint64(size)),
+		manifest.Epoch, time.UnixMilli(manifest.Watermark).UTC().Format(time.RFC3339), time.Since(start).Round(100*time.Millisecond))
+	return nil
+}
+
+func printBackupProgress(progress *backup.Progress) {
+	line := "waiting for an epoch"
+	if stage := progress.Stage.Load(); stage != nil {
+		line = fmt.Sprintf("%s: %d%%", *stage, 100*progress.Done.Load()/max(progress.Total.Load(), 1))
+	}
+	if cause := progress.RetryCause.Load(); cause != nil {
+		line += fmt.Sprintf(", retrying after: %v", *cause)
+	}
+	fmt.Fprintln(os.Stderr, line)
+}

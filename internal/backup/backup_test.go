@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// comparableSeries holds values as bits, so that NaNs compare equal.
+type comparableSeries struct {
+	labels     string
+	timestamps []int64
+	bits       []uint64
+	histograms map[int]string
+}
+
+func convertSeries(source series) comparableSeries {
+	converted := comparableSeries{labels: source.labels.String(), timestamps: slices.Clone(source.timestamps), histograms: map[int]string{}}
+	for index, sample := range source.values {
+		converted.bits = append(converted.bits, math.Float64bits(sample))
+		if source.histograms != nil && source.histograms[index] != nil {
+			converted.histograms[index] = source.histograms[index].TestExpression()
+		}
+	}
+	return converted
+}
+
+func generatePage(random *rand.Rand) (page []byte, expected []comparableSeries) {
+	var encoder pageEncoder
+	var timestamps []int64
+	for index := range 1 + random.IntN(10) {
+		if index == 0 || random.IntN(2) == 0 {
+			timestamps = []int64{random.Int64N(2e12) - 1e12}
+			for range random.IntN(300) {
+				timestamps = append(timestamps, timestamps[len(timestamps)-1]+1+random.Int64N(30_000))
+			}
+		}
+		added := series{labels: labels.FromStrings("__name__", "metric", "größe", strconv.Itoa(index)), timestamps: timestamps}
+		for range timestamps {
+			choices := []float64{float64(random.IntN(1000)) / 100, math.Float64frombits(value.StaleNaN), math.Float64frombits(random.Uint64())}
+			added.values = append(added.values, choices[random.IntN(1+index%3)])
+		}
+		if index%4 == 3 {
+			added.histograms = make([]*histogram.FloatHistogram, len(timestamps))
+			added.histograms[random.IntN(len(timestamps))] = &histogram.FloatHistogram{
+				Schema: 1, Count: 3, Sum: random.Float64(), PositiveSpans: []histogram.Span{{Offset: 2, Length: 2}}, PositiveBuckets: []float64{1, 2},
+			}
+		}
+		encoder.addSeries(added)
+		expected = append(expected, convertSeries(added))
+	}
+	return encoder.finish(), expected
+}
+
+func TestPagesRoundTripAndDetectCorruption(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		page, expected := generatePage(random)
+		var actual []comparableSeries
+		collect := func(decoded series) error {
+			actual = append(actual, convertSeries(decoded))
+			return nil
+		}
+		require.NoError(t, decodePage(page, collect))
+		require.Equal(t, expected, actual)
+
+		actual = nil
+		page[random.IntN(len(page))] ^= 1 << random.IntN(8)
+		if err := decodePage(page, collect); err != nil {
+			require.ErrorIs(t, err, ErrInvalid)
+			require.Empty(t, actual)
+		} else {
+			require.Equal(t, expected, actual, "only an unused bit may change unnoticed")
+		}
+	}
+}
+
+func FuzzDecodePage(f *testing.F) {
+	page, _ := generatePage(rand.New(rand.NewPCG(3, 4)))
+	body, err := getDecompressor().DecodeAll(page[1:], nil)
+	require.NoError(f, err)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_ = decodePage(getCompressor().EncodeAll(body, []byte{pageVersion}), func(decoded series) error {
+			require.Len(t, decoded.values, len(decoded.timestamps))
+			return nil
+		})
+	})
+}
+
+func TestPagesCoverEverySeriesOnceAtTheirEpoch(t *testing.T) {
+	const seriesCount, scrapeCount = 3000, 400
+	source, err := store.Open(t.TempDir(), nil, store.Options{})
+	require.NoError(t, err)
+	defer source.Close()
+	ids, values, outcomes := make([]store.SeriesID, seriesCount), make([]float64, seriesCount), make([]store.Outcome, seriesCount)
+	for index := range ids {
+		ids[index], values[index] = source.CreateSeries(serieskey.Append(nil, labels.FromStrings("index", strconv.Itoa(index)))), float64(index)
+	}
+	for scrape := range int64(scrapeCount + 1) {
+		source.Append(1000*scrape, ids, values, outcomes, 0)
+	}
+	epoch := topology.Epoch{Number: 1, Watermark: 1000 * scrapeCount}
+	source.ApplyBarrier(epoch)
+	source.Append(1500, ids, values, outcomes, 0)
+	reader, err := source.OpenReader(epoch)
+	require.NoError(t, err)
+	defer reader.Close()
+
+	nextIndex, pageCount := 0, 0
+	for request := (exportRequest{minTime: 1, maxTime: math.MaxInt64}); request.firstID != store.NoSeries; pageCount++ {
+		exported, err := exportPage(reader, request)
+		require.NoError(t, err)
+		reply, err := decodeExportReply(exported.encode())
+		require.NoError(t, err)
+		require.Equal(t, []int64{0, epoch.Watermark}, []int64{reply.oldestTime, reply.newestTime})
+		require.NoError(t, decodePage(reply.page, func(decoded series) error {
+			require.Equal(t, strconv.Itoa(nextIndex), decoded.labels.Get("index"))
+			require.True(t, slices.Equal(slices.Repeat(values[nextIndex:nextIndex+1], scrapeCount), decoded.values))
+			nextIndex++
+			return nil
+		}))
+		request.firstID = reply.nextID
+	}
+	require.Equal(t, []int{seriesCount, 3}, []int{nextIndex, pageCount})
+}
+
+func TestVerifyDetectsDamage(t *testing.T) {
+	directory := t.TempDir()
+	verify := func() error {
+		_, err := Verify(t.Context(), directory, new(Progress))
+		return err
+	}
+	writer := newFileWriter(directory, 5)
+	for range 2 {
+		require.NoError(t, writer.addPage(exportReply{page: []byte("page"), sampleCount: 1, newestTime: 7}))
+	}
+	files, err := writer.finish()
+	require.NoError(t, err)
+	require.ErrorContains(t, verify(), "did not finish")
+	require.NoError(t, writeManifest(directory, Manifest{Version: manifestVersion + 1, Files: files}))
+	require.ErrorContains(t, verify(), "has version 2")
+	require.NoError(t, writeManifest(directory, Manifest{Version: manifestVersion, Files: files}))
+	require.NoError(t, verify())
+
+	path := filepath.Join(directory, files[0].Name)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset := range content {
+		for _, damaged := range [][]byte{content[:offset], slices.Concat(content[:offset], []byte{content[offset] ^ 1}, content[offset+1:])} {
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			require.ErrorIs(t, verify(), ErrInvalid)
+		}
+	}
+	require.NoError(t, os.Remove(path))
+	require.ErrorIs(t, verify(), ErrInvalid)
+
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(`{"version": 1, "files": []}`), 0o600))
+	require.ErrorContains(t, verify(), "fails its checksum")
+}

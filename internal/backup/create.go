@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/api"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+const (
+	// sliceWidth is the time range of a file.
+	sliceWidth = int64(time.Hour / time.Millisecond)
+	// recentWidth is the range that later epochs can still add to: the lateness
+	// window, and a margin for the points of recording rules, which are stored as
+	// they leave it.
+	recentWidth = topology.MaxLateness + int64(5*time.Minute/time.Millisecond)
+)
+
+// Create writes a backup of a new epoch to directory, which must be empty or absent.
+func Create(ctx context.Context, client api.Client, directory string, progress *Progress) (Manifest, error) {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return Manifest{}, fmt.Errorf("output directory %s is not empty", directory)
+	}
+	s := &session{client, directory, progress}
+	epoch, err := s.openEpoch(ctx, 0)
+	if err != nil {
+		return Manifest{}, err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return Manifest{}, err
+	}
+	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark}
+
+	recentStart := epoch.Watermark - recentWidth + 1
+	progress.startStage("reading the newest samples", int64(epoch.PartitionCount))
+	recentFiles, oldestTime, err := s.copySlice(ctx, epoch.PartitionCount, epoch.Epoch, recentStart, epoch.Watermark)
+	if err != nil {
+		return manifest, err
+	}
+	// The oldest slice comes first, because retention removes it first.
+	sliceCount := (recentStart - min(oldestTime, recentStart) + sliceWidth - 1) / sliceWidth
+	progress.startStage("reading older samples", sliceCount*int64(epoch.PartitionCount))
+	for start := recentStart - sliceCount*sliceWidth; start < recentStart; start += sliceWidth {
+		files, _, err := s.copySlice(ctx, epoch.PartitionCount, 0, start, start+sliceWidth-1)
+		if err != nil {
+			return manifest, err
+		}
+		manifest.Files = append(manifest.Files, files...)
+	}
+	manifest.Files = append(manifest.Files, recentFiles...)
+	return manifest, writeManifest(directory, manifest)
+}
+
+// copySlice writes the samples of [minTime, maxTime] to at most one file. Epoch 0
+// stands for the published one. oldestTime is at most the cluster's oldest timestamp.
+func (s *session) copySlice(ctx context.Context, partitionCount int, epoch uint64, minTime, maxTime int64) (files []File, oldestTime int64, err error) {
+	writer, oldestTimes := newFileWriter(s.directory, minTime), make([]int64, partitionCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(clientConcurrency)
+	for partition := range partitionCount {
+		group.Go(func() error {
+			defer s.progress.Done.Add(1)
+			for firstID := store.SeriesID(0); firstID != store.NoSeries; {
+				reply, err := s.fetchPage(ctx, map[string]int64{
+					"partition": int64(partition), "epoch": int64(epoch), "first_id": int64(firstID), "min_time": minTime, "max_time": maxTime,
+				})
+				if err == nil && reply.sampleCount > 0 {
+					err = writer.addPage(reply)
+				}
+				if err != nil {
+					return err
+				}
+				firstID, oldestTimes[partition] = reply.nextID, reply.oldestTime
+			}
+			return nil
+		})
+	}
+	copyErr := group.Wait()
+	files, err = writer.finish()
+	return files, slices.Min(append(oldestTimes, minTime)), errors.Join(copyErr, err)
+}
+
+// fetchPage also decodes the page, so that a backup holds only pages that can be restored.
+func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (exportReply, error) {
+	body, err := s.send(ctx, http.MethodGet, exportPath, parameters, nil)
+	if err != nil {
+		return exportReply{}, err
+	}
+	reply, err := decodeExportReply(body)
+	if err == nil && reply.sampleCount > 0 {
+		err = decodePage(reply.page, func(series) error { return nil })
+	}
+	return reply, err
+}

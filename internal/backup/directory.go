@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// A backup is a directory with one file of pages for each time slice, and a manifest,
+// which is written last:
+//
+//	manifest.json         a Manifest
+//	samples-TIME.pages    (size:u32 page)*
+const (
+	manifestName    = "manifest.json"
+	manifestVersion = 1
+)
+
+// Manifest describes a complete backup. Times are Unix milliseconds.
+type Manifest struct {
+	Version   int    `json:"version"`
+	Epoch     uint64 `json:"epoch"`
+	Watermark int64  `json:"watermark"`
+	// Files is ordered by time.
+	Files []File `json:"files"`
+	// FilesSHA256 is the checksum of Files as compact JSON.
+	FilesSHA256 string `json:"filesSha256"`
+}
+
+// File describes the samples of one time slice.
+type File struct {
+	Name string `json:"name"`
+	// MinTime starts the slice, and NewestTime is its newest timestamp.
+	MinTime     int64  `json:"minTime"`
+	NewestTime  int64  `json:"newestTime"`
+	SampleCount int64  `json:"sampleCount"`
+	Size        int64  `json:"size"`
+	SHA256      string `json:"sha256"`
+}
+
+// SumFiles returns the number of samples and the bytes of all files.
+func (m Manifest) SumFiles() (sampleCount, size int64) {
+	for _, file := range m.Files {
+		sampleCount, size = sampleCount+file.SampleCount, size+file.Size
+	}
+	return sampleCount, size
+}
+
+func (m Manifest) hashFiles() string {
+	encoded, _ := json.Marshal(m.Files) // Strings and integers cannot fail.
+	return fmt.Sprintf("%x", sha256.Sum256(encoded))
+}
+
+// writeManifest makes the backup durable and complete.
+func writeManifest(directory string, manifest Manifest) error {
+	manifest.FilesSHA256 = manifest.hashFiles()
+	content, _ := json.MarshalIndent(manifest, "", "  ") // Strings and integers cannot fail.
+	path := filepath.Join(directory, manifestName)
+	if err := os.WriteFile(path, append(content, '\n'), 0o600); err != nil {
+		return err
+	}
+	return errors.Join(syncPath(path), syncPath(directory), syncPath(filepath.Dir(filepath.Clean(directory))))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func readManifest(directory string) (manifest Manifest, err error) {
+	path := filepath.Join(directory, manifestName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return manifest, ErrInvalid.Errorf("%s does not exist: the directory is not a backup, or the backup did not finish", path)
+	} else if err != nil {
+		return manifest, err
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &manifest); err != nil {
+		return manifest, ErrInvalid.Errorf("%s: %w", path, err)
+	}
+	if manifest.Version != manifestVersion {
+		return manifest, ErrInvalid.Errorf("%s has version %d, and this release reads version %d", path, manifest.Version, manifestVersion)
+	}
+	if manifest.FilesSHA256 != manifest.hashFiles() {
+		return manifest, ErrInvalid.Errorf("the list of files in %s fails its checksum", path)
+	}
+	for _, file := range manifest.Files {
+		if !filepath.IsLocal(file.Name) {
+			return manifest, ErrInvalid.Errorf("%s lists %q, which is outside the backup", path, file.Name)
+		}
+	}
+	return manifest, nil
+}
+
+// fileWriter writes the pages of one slice, from any goroutine. It creates its
+// file at the first page.
+type fileWriter struct {
+	directory string
+	mutex     sync.Mutex
+	info      File
+	file      *os.File
+	checksum  hash.Hash
+}
+
+func newFileWriter(directory string, minTime int64) *fileWriter {
+	info := File{Name: fmt.Sprintf("samples-%d.pages", minTime), MinTime: minTime, NewestTime: math.MinInt64}
+	return &fileWriter{directory: directory, info: info, checksum: sha256.New()}
+}
+
+func (w *fileWriter) addPage(reply exportReply) (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.file == nil {
+		if w.file, err = os.OpenFile(filepath.Join(w.directory, w.info.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return err
+		}
+	}
+	record := append(binary.LittleEndian.AppendUint32(nil, uint32(len(reply.page))), reply.page...)
+	w.info.SampleCount, w.info.Size = w.info.SampleCount+reply.sampleCount, w.info.Size+int64(len(record))
+	w.info.NewestTime = max(w.info.NewestTime, reply.newestTime)
+	_, err = io.MultiWriter(w.file, w.checksum).Write(record)
+	return err
+}
+
+// finish closes the file. It returns no element if no page was added.
+func (w *fileWriter) finish() ([]File, error) {
+	if w.file == nil {
+		return nil, nil
+	}
+	w.info.SHA256 = hex.EncodeToString(w.checksum.Sum(nil))
+	return []File{w.info}, errors.Join(w.file.Sync(), w.file.Close())
+}
+
+// readPages calls visit with each page of a file, and then compares its checksum.
+func readPages(directory string, info File, visit func(page []byte) error) error {
+	path := filepath.Join(directory, info.Name)
+	file, err := os.Open(path)
+	if err != nil {
+		return ErrInvalid.Errorf("%w", err)
+	}
+	defer file.Close()
+	checksum := sha256.New()
+	reader := bufio.NewReader(io.TeeReader(file, checksum))
+	for offset := int64(0); ; {
+		var size uint32
+		if err := binary.Read(reader, binary.LittleEndian, &size); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil || size > maxPageBytes {
+			return ErrInvalid.Errorf("%s has no valid page size at offset %d", path, offset)
+		}
+		page := make([]byte, size)
+		if _, err := io.ReadFull(reader, page); err != nil {
+			return ErrInvalid.Errorf("%s: read the page at offset %d: %w", path, offset, err)
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+		offset += 4 + int64(size)
+	}
+	if hex.EncodeToString(checksum.Sum(nil)) != info.SHA256 {
+		return ErrInvalid.Errorf("%s fails its checksum", path)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"panedb/internal/errid"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The messages of exportMethod. The reply is also the body of exportPath's response.
+//
+//	request = version:byte partition epoch watermark firstID minTime maxTime
+//	reply   = version:byte nextID oldestTime newestTime sampleCount blob(page)
+const (
+	exportMethod  = "backup.export"
+	exportVersion = 1
+)
+
+const (
+	// A page ends with the series that takes it to one of these sizes.
+	targetPageSamples = 512 << 10
+	targetPageBytes   = 4 << 20
+	seriesPerScan     = 64
+	// replicaTimeout is how long one replica may take before the next is asked.
+	replicaTimeout = 15 * time.Second
+)
+
+// ErrPartitionUnavailable reports that no replica could export a page.
+var ErrPartitionUnavailable = errid.Define("backup-partition-unavailable", errid.Unavailable)
+
+// exportRequest asks for the page that starts at firstID. Series IDs are equal on
+// all replicas and at all epochs, so consecutive pages may come from any of them.
+type exportRequest struct {
+	partition        topology.PartitionID
+	epoch            topology.Epoch
+	firstID          store.SeriesID
+	minTime, maxTime int64
+}
+
+type exportReply struct {
+	// nextID starts the next page. It is store.NoSeries after the last.
+	nextID store.SeriesID
+	// oldestTime is at most the oldest timestamp of the partition.
+	oldestTime int64
+	// newestTime is the newest timestamp of the page.
+	newestTime  int64
+	sampleCount int64
+	page        []byte
+}
+
+func (r exportReply) encode() []byte {
+	encoder := wire.Encoder{Bytes: []byte{exportVersion}}
+	encoder.Uint32(r.nextID)
+	encoder.Varint(r.oldestTime)
+	encoder.Varint(r.newestTime)
+	encoder.Varint(r.sampleCount)
+	encoder.Blob(r.page)
+	return encoder.Bytes
+}
+
+func decodeExportReply(data []byte) (exportReply, error) {
+	decoder := wire.NewDecoder(data)
+	decoder.Version(exportMethod, exportVersion)
+	reply := exportReply{decoder.Uint32(), decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Blob()}
+	return reply, decoder.Finish()
+}
+
+// exportFromAnyReplica tries the live replicas, the local one first, and then the others.
+func (s *Service) exportFromAnyReplica(ctx context.Context, request exportRequest) ([]byte, error) {
+	encoder := wire.Encoder{Bytes: []byte{exportVersion}}
+	encoder.Uint32(uint32(request.partition))
+	encoder.Uvarint(request.epoch.Number)
+	encoder.Varint(request.epoch.Watermark)
+	encoder.Uint32(request.firstID)
+	encoder.Varint(request.minTime)
+	encoder.Varint(request.maxTime)
+
+	cluster := s.config.Coordinator.Map()
+	getRank := func(node topology.NodeID) int {
+		if node == s.config.Coordinator.LocalNode() {
+			return 0
+		} else if cluster.Nodes[node].Alive {
+			return 1
+		}
+		return 2
+	}
+	replicas := slices.Clone(cluster.Partitions[request.partition].Replicas)
+	slices.SortStableFunc(replicas, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
+	err := ErrPartitionUnavailable.Errorf("partition %d has no replica", request.partition)
+	for _, node := range replicas {
+		callContext, cancel := context.WithTimeout(ctx, replicaTimeout)
+		reply, callErr := s.config.Transport.Call(callContext, cluster.Nodes[node].PeerAddress, exportMethod, encoder.Bytes)
+		if cancel(); callErr == nil {
+			return reply, nil
+		}
+		err = ErrPartitionUnavailable.Errorf("no replica can export partition %d at epoch %d; node %d: %v", request.partition, request.epoch.Number, node, callErr)
+	}
+	return nil, err
+}
+
+func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(data)
+	decoder.Version(exportMethod, exportVersion)
+	request := exportRequest{
+		partition: topology.PartitionID(decoder.Uint32()), epoch: topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()},
+		firstID: decoder.Uint32(), minTime: decoder.Varint(), maxTime: decoder.Varint(),
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	reader, err := s.config.Partitions.OpenReader(ctx, request.partition, request.epoch)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	release, err := acquireSlot(ctx, s.exportSlots)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	reply, err := exportPage(reader, request)
+	return reply.encode(), err
+}
+
+func exportPage(reader *store.Reader, request exportRequest) (exportReply, error) {
+	reply := exportReply{nextID: store.NoSeries, oldestTime: reader.GetOldestTime(), newestTime: math.MinInt64}
+	ids := reader.Select(nil, request.minTime, request.maxTime)
+	start, _ := slices.BinarySearch(ids, request.firstID)
+	encoder := new(pageEncoder)
+	for batch := range slices.Chunk(ids[start:], seriesPerScan) {
+		reader.PrefetchLabels(batch)
+		err := reader.Scan(batch, request.minTime, request.maxTime, func(index int, samples *store.Samples) {
+			if reply.sampleCount >= targetPageSamples || len(encoder.body.Bytes) >= targetPageBytes {
+				reply.nextID = min(reply.nextID, batch[index])
+				return
+			}
+			encoder.addSeries(series{reader.Labels(batch[index]), samples.Timestamps, samples.Values, samples.Histograms})
+			reply.sampleCount += int64(len(samples.Timestamps))
+			reply.newestTime = max(reply.newestTime, samples.Timestamps[len(samples.Timestamps)-1])
+		})
+		if err != nil {
+			return reply, err
+		}
+		if reply.nextID != store.NoSeries {
+			break
+		}
+	}
+	if size := len(encoder.body.Bytes); size > maxPageBytes {
+		return reply, ErrInvalid.Errorf("a page of partition %d has %d bytes, over the format's limit of %d", request.partition, size, maxPageBytes)
+	}
+	if reply.sampleCount > 0 {
+		reply.page = encoder.finish()
+	}
+	return reply, nil
+}

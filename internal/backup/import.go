@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+
+	"panedb/internal/errid"
+	"panedb/internal/ingest"
+)
+
+// samplesPerWrite bounds the memory of restoring a page.
+const samplesPerWrite = 32 << 10
+
+// ErrSamplesRefused reports samples that the cluster refused. The others are saved.
+var ErrSamplesRefused = errid.Define("restore-samples-refused", errid.Invalid)
+
+// restorePage saves the samples of page in [minTime, maxTime], at any age. With
+// isProgress they also count as their producers' progress, which moves the watermark.
+func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime int64, isProgress bool) error {
+	var refusal error
+	pending := make([]ingest.Sample, 0, samplesPerWrite)
+	flush := func() error {
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Recorded: !isProgress})
+		if isProgress && isRefusal(err) {
+			// The watermark may already be past the lateness window of these samples.
+			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Recorded: true})
+		}
+		if pending = pending[:0]; isRefusal(err) {
+			refusal, err = ErrSamplesRefused.Errorf("%v", err), nil
+		}
+		return err
+	}
+	err := decodePage(page, func(decoded series) error {
+		for index, timestamp := range decoded.timestamps {
+			if timestamp < minTime || timestamp > maxTime {
+				continue
+			}
+			sample := ingest.Sample{Labels: decoded.labels, Timestamp: timestamp, Value: decoded.values[index]}
+			if decoded.histograms != nil {
+				sample.Histogram = decoded.histograms[index]
+			}
+			if pending = append(pending, sample); len(pending) == samplesPerWrite {
+				if err := flush(); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err == nil && len(pending) > 0 {
+		err = flush()
+	}
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+func isRefusal(err error) bool {
+	if err == nil {
+		return false
+	}
+	_, kind := errid.From(err)
+	return kind == errid.Invalid
+}

@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/errid"
+	"panedb/internal/partition"
+	"panedb/internal/store/codec"
+	"panedb/internal/wire"
+)
+
+// A page holds some series of one partition over one time slice:
+//
+//	page   = version:byte zstd(series*)        the zstd frame carries a checksum
+//	series = labels blob(timestamp frames) blob(value frames) histograms
+//
+// The frames are those of package codec. Empty timestamp frames stand for the
+// timestamps of the previous series. docs/keeping-data.md describes the files.
+const pageVersion = 1
+
+const (
+	// maxPageBytes bounds a page, compressed or not.
+	maxPageBytes = 256 << 20
+	// maxSeriesSamples is the number of milliseconds in the longest time slice.
+	maxSeriesSamples = int(sliceWidth)
+)
+
+// ErrInvalid reports a backup that is incomplete, corrupt or of an unknown version.
+var ErrInvalid = errid.Define("backup-invalid", errid.Invalid)
+
+// The constructors fail only for invalid options, and start no goroutine without a stream.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(maxConcurrentPages), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))
+		return encoder
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPageBytes))
+		return decoder
+	})
+)
+
+// series holds at least one sample. histograms is nil or parallel to timestamps.
+type series struct {
+	labels     labels.Labels
+	timestamps []int64
+	values     []float64
+	histograms []*histogram.FloatHistogram
+}
+
+// pageEncoder builds one page. The zero value is an empty page.
+type pageEncoder struct {
+	body       wire.Encoder
+	codec      codec.Encoder
+	frames     []byte
+	timestamps []int64
+}
+
+func (e *pageEncoder) addSeries(added series) {
+	e.body.Labels(added.labels)
+	e.frames = e.frames[:0]
+	if !slices.Equal(added.timestamps, e.timestamps) {
+		e.timestamps = append(e.timestamps[:0], added.timestamps...)
+		e.frames = e.codec.AppendIntegers(e.frames, added.timestamps)
+	}
+	e.body.Blob(e.frames)
+	e.frames = e.codec.AppendFloats(e.frames[:0], added.values)
+	e.body.Blob(e.frames)
+	partition.EncodeHistograms(&e.body, added.histograms)
+}
+
+func (e *pageEncoder) finish() []byte {
+	return getCompressor().EncodeAll(e.body.Bytes, []byte{pageVersion})
+}
+
+// decodePage calls visit for each series. visit must not keep timestamps or values.
+func decodePage(page []byte, visit func(series) error) error {
+	header := wire.NewDecoder(page)
+	if header.Version("backup page", pageVersion); header.Err() != nil {
+		return ErrInvalid.Errorf("%w", header.Err())
+	}
+	body, err := getDecompressor().DecodeAll(header.Rest(), nil)
+	if err != nil {
+		return ErrInvalid.Errorf("decompress a backup page: %w", err)
+	}
+	var current series
+	for decoder := wire.NewDecoder(body); len(decoder.Rest()) > 0; {
+		current.labels = decoder.Labels()
+		if frames := decoder.Blob(); len(frames) > 0 {
+			current.timestamps = decodeFrames(decoder, frames, current.timestamps, codec.Frame.DecodeIntegers)
+		}
+		current.values = decodeFrames(decoder, decoder.Blob(), current.values, func(frame codec.Frame, output []float64) error {
+			_, err := frame.DecodeFloats(output)
+			return err
+		})
+		if len(current.values) != len(current.timestamps) || len(current.values) == 0 {
+			decoder.Failf("a series has %d timestamps and %d values", len(current.timestamps), len(current.values))
+		}
+		if current.histograms = partition.DecodeHistograms(decoder, len(current.values)); decoder.Err() != nil {
+			return ErrInvalid.Errorf("decode a backup page: %w", decoder.Err())
+		}
+		if err := visit(current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeFrames decodes a sequence into buffer, and leaves an error in decoder.
+func decodeFrames[T any](decoder *wire.Decoder, frames []byte, buffer []T, decode func(codec.Frame, []T) error) []T {
+	for buffer = buffer[:0]; len(frames) > 0; {
+		var frame codec.Frame
+		frame, frames = codec.NextFrame(frames)
+		start := len(buffer)
+		buffer = slices.Grow(buffer, frame.Count)[:start+frame.Count]
+		if frame.Count == 0 || len(buffer) > maxSeriesSamples || decode(frame, buffer[start:]) != nil {
+			decoder.Failf("malformed frame after %d samples", start)
+			break
+		}
+	}
+	return buffer
+}

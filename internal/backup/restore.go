@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/api"
+)
+
+// progressWidth is the range of the newest samples, which are restored last and
+// give a new cluster its first watermark. Until then no sample is late.
+const progressWidth = int64(time.Minute / time.Millisecond)
+
+// Verify checks the manifest and the checksum of every file of a backup.
+func Verify(ctx context.Context, directory string, progress *Progress) (Manifest, error) {
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return manifest, err
+	}
+	_, size := manifest.SumFiles()
+	progress.startStage("verifying", size)
+	for _, file := range manifest.Files {
+		err := readPages(directory, file, func(page []byte) error {
+			progress.Done.Add(4 + int64(len(page)))
+			return ctx.Err()
+		})
+		if err != nil {
+			return manifest, err
+		}
+	}
+	return manifest, nil
+}
+
+// Restore verifies a backup, saves its samples in a cluster, and waits until they
+// can be queried. If the cluster refuses some, it saves the others and returns
+// ErrSamplesRefused. After any other error it can be run again.
+func Restore(ctx context.Context, client api.Client, directory string, progress *Progress) (Manifest, error) {
+	s := &session{client, directory, progress}
+	if _, err := s.openEpoch(ctx, 0); err != nil {
+		return Manifest{}, err
+	}
+	manifest, err := Verify(ctx, directory, progress)
+	if err != nil || len(manifest.Files) == 0 {
+		return manifest, err
+	}
+	newestTime := manifest.Files[len(manifest.Files)-1].NewestTime
+	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, math.MinInt64, newestTime-progressWidth, 0)
+	if err != nil {
+		return manifest, err
+	}
+	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newestTime-progressWidth+1, newestTime, 1)
+	if err != nil {
+		return manifest, err
+	}
+	if refusal = cmp.Or(refusal, newestRefusal); refusal != nil {
+		return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+	}
+	progress.startStage("waiting for the watermark", 1)
+	return manifest, s.retry(ctx, func(ctx context.Context) error {
+		_, err := s.openEpoch(ctx, newestTime)
+		return err
+	})
+}
+
+// sendRange restores the samples in [minTime, maxTime]. refusal is one ErrSamplesRefused, or nil.
+func (s *session) sendRange(ctx context.Context, stage string, files []File, minTime, maxTime, isProgress int64) (refusal, err error) {
+	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.NewestTime < minTime || file.MinTime > maxTime })
+	_, size := Manifest{Files: files}.SumFiles()
+	s.progress.startStage(stage, size)
+	var lastRefusal atomic.Pointer[error]
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(clientConcurrency)
+	sendPage := func(page []byte) error {
+		group.Go(func() error {
+			_, err := s.send(groupContext, http.MethodPost, restorePath, map[string]int64{"min_time": minTime, "max_time": maxTime, "progress": isProgress}, page)
+			if s.progress.Done.Add(4 + int64(len(page))); errors.Is(err, ErrSamplesRefused) {
+				lastRefusal.Store(&err)
+				return nil
+			}
+			return err
+		})
+		return groupContext.Err()
+	}
+	for index := 0; index < len(files) && err == nil; index++ {
+		err = readPages(s.directory, files[index], sendPage)
+	}
+	err = cmp.Or(group.Wait(), err)
+	if stored := lastRefusal.Load(); stored != nil {
+		refusal = *stored
+	}
+	return refusal, err
+}

@@ -1,0 +1,168 @@
+// Package backup copies the samples of one epoch to a directory, and restores them
+// into a cluster of any node and partition count.
+//
+// The client drives both directions one page at a time, and the nodes keep no
+// state for it. So any request can be repeated, and any replica can serve it.
+//
+// An epoch stays readable for only 10 minutes, but only samples near its watermark
+// can still be added to. Create therefore reads the newest time slice at that
+// epoch first, and then the older slices, which are final, at any later epoch.
+//
+// Restore writes the samples through the ordinary replicated write path, so it is
+// idempotent. Service is the server side; Create and Restore are the client side.
+package backup
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"panedb/internal/api"
+	"panedb/internal/coordinator"
+	"panedb/internal/ingest"
+	"panedb/internal/partition"
+	"panedb/internal/rpc"
+	"panedb/internal/topology"
+)
+
+// The admin endpoints.
+const (
+	epochPath   = "/api/v1/admin/backup/epoch"
+	exportPath  = "/api/v1/admin/backup/export"
+	restorePath = "/api/v1/admin/backup/restore"
+)
+
+// maxConcurrentPages bounds the pages that a node encodes, and those that it
+// restores, at a time.
+const maxConcurrentPages = 4
+
+// Config holds the services of the node.
+type Config struct {
+	Coordinator *coordinator.Service
+	Transport   *rpc.Transport
+	Partitions  *partition.Set
+	Ingest      *ingest.Service
+}
+
+// Service exports and restores pages. No goroutine outlives a request.
+type Service struct {
+	config                    Config
+	exportSlots, restoreSlots chan struct{}
+}
+
+// epochInfo is the reply of epochPath.
+type epochInfo struct {
+	Epoch          uint64 `json:"epoch"`
+	Watermark      int64  `json:"watermark"`
+	PartitionCount int    `json:"partitionCount"`
+}
+
+// Register serves the endpoints on server and the peer method on config.Transport.
+func Register(server *api.Server, config Config) {
+	s := &Service{config, make(chan struct{}, maxConcurrentPages), make(chan struct{}, maxConcurrentPages)}
+	config.Transport.Handle(exportMethod, s.handlePeerExport)
+	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
+	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request) ([]byte, error)) {
+		server.Handle(api.Admin, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			reply, err := serve(w, r)
+			if err != nil {
+				server.WriteError(w, err)
+				return
+			}
+			w.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = w.Write(reply) // A write fails only if the client has gone.
+		}))
+	}
+	handleBytes("GET "+exportPath, s.serveExport)
+	handleBytes("POST "+restorePath, s.serveRestore)
+}
+
+// openEpoch returns an epoch that holds every sample acknowledged before the
+// request, once its watermark has reached min_watermark.
+func (s *Service) openEpoch(r *http.Request) (any, error) {
+	var minWatermark int64
+	if err := parseIntegers(r.Form, map[string]*int64{"min_watermark": &minWatermark}); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
+	defer cancel()
+	published, err := s.config.Coordinator.WaitEpoch(ctx, minWatermark)
+	if err != nil {
+		return nil, err
+	}
+	return epochInfo{published.Epoch.Number, published.Epoch.Watermark, len(s.config.Coordinator.Map().Partitions)}, nil
+}
+
+// serveExport reads at the given epoch or, if that is 0, at the published one.
+func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	var request exportRequest
+	var partitionID, epochNumber, firstID int64
+	err := parseIntegers(r.URL.Query(), map[string]*int64{
+		"partition": &partitionID, "epoch": &epochNumber, "first_id": &firstID, "min_time": &request.minTime, "max_time": &request.maxTime,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if count := len(s.config.Coordinator.Map().Partitions); partitionID < 0 || partitionID >= int64(count) {
+		return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "partition": got %d, expected 0 to %d`, partitionID, count-1)
+	}
+	if request.maxTime < request.minTime || uint64(request.maxTime-request.minTime) >= uint64(sliceWidth) {
+		return nil, api.ErrInvalidParameter.Errorf(`parameters "min_time" and "max_time" must span 1 to %d ms`, sliceWidth)
+	}
+	request.partition, request.firstID = topology.PartitionID(partitionID), uint32(firstID)
+	if request.epoch = (topology.Epoch{Number: uint64(epochNumber), Watermark: request.maxTime}); epochNumber == 0 {
+		published, err := s.config.Coordinator.ReadEpoch(r.Context())
+		if err != nil {
+			return nil, err
+		}
+		request.epoch = published.Epoch
+	}
+	return s.exportFromAnyReplica(r.Context(), request)
+}
+
+func (s *Service) serveRestore(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	var minTime, maxTime, isProgress int64
+	if err := parseIntegers(r.URL.Query(), map[string]*int64{"min_time": &minTime, "max_time": &maxTime, "progress": &isProgress}); err != nil {
+		return nil, err
+	}
+	release, err := acquireSlot(r.Context(), s.restoreSlots)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	page, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPageBytes))
+	if err != nil {
+		return nil, ErrInvalid.Errorf("read the page: %w", err)
+	}
+	return nil, s.restorePage(r.Context(), page, minTime, maxTime, isProgress != 0)
+}
+
+// parseIntegers parses required parameters into their targets.
+func parseIntegers(form url.Values, targets map[string]*int64) (err error) {
+	for name, target := range targets {
+		if *target, err = strconv.ParseInt(form.Get(name), 10, 64); err != nil {
+			return api.ErrInvalidParameter.Errorf("invalid parameter %q: got %.100q, expected an integer", name, form.Get(name))
+		}
+	}
+	return nil
+}
+
+// formatIntegers is the inverse of parseIntegers.
+func formatIntegers(values map[string]int64) url.Values {
+	form := url.Values{}
+	for name, value := range values {
+		form.Set(name, strconv.FormatInt(value, 10))
+	}
+	return form
+}
+
+func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), err error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
