@@ -51,6 +51,9 @@ type History struct {
 	versions []version
 	// index is replaced whenever groups are renumbered.
 	index *groupIndex
+	// settledEpoch is the oldest epoch since which every update has been to the next
+	// epoch, and has corrected only cells within the lateness window.
+	settledEpoch uint64
 }
 
 // version is one readable epoch.
@@ -78,6 +81,7 @@ func NewHistory(spec Spec, paneWidth int64, retainedPanes int, epoch topology.Ep
 	h := &History{
 		spec: spec, paneWidth: paneWidth, retainedPanes: retainedPanes, ringSize: retainedPanes + sparePanes,
 		groupIndexes: map[labels.Labels]int{}, cells: newStorage(spec), versions: []version{{epoch: epoch}}, index: &groupIndex{},
+		settledEpoch: epoch.Number,
 	}
 	h.start = h.getLastPane(epoch) - int64(retainedPanes-1)*paneWidth
 	return h

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -145,6 +146,11 @@ func (h *History) Commit(update *Update) {
 	defer h.mutex.Unlock()
 	if h.start = update.held.Start; update.minTime > h.start {
 		h.start = update.minTime + floorModulo(-update.minTime, h.paneWidth)
+	}
+	previous := h.getEpoch()
+	isSettled := func(run correctedRun) bool { return run.start <= GetSettledTime(previous) }
+	if update.epoch.Number != previous.Number+1 || slices.ContainsFunc(update.runs, isSettled) {
+		h.settledEpoch = update.epoch.Number
 	}
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
 	h.visitSlots(update.appendedSteps.Start, 1, update.appendedSteps.Count, func(_, slot, length int) {

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
+	"panedb/internal/topology"
 )
 
 // ErrResultTooLarge reports a View.Read whose result would exceed maxBytes.
@@ -38,6 +39,22 @@ func IsAligned(steps matrix.Steps, paneWidth int64) bool {
 	return steps.Start%paneWidth == 0 && (steps.Count <= 1 || steps.Interval%paneWidth == 0)
 }
 
+// GetSettledTime returns the latest time that is outside the lateness window of epoch.
+func GetSettledTime(epoch topology.Epoch) int64 { return epoch.Watermark - topology.MaxLateness - 1 }
+
+// IsSettled reports that the steps from start through GetSettledTime of the epoch
+// with the number since have the same values at every later epoch so far. Only
+// retention and writes that bypass the lateness limit can change them.
+func (v *View) IsSettled(since uint64, start int64) bool {
+	h := v.history
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return since >= h.settledEpoch && start >= h.start+v.getReach()
+}
+
+// getReach returns the distance from a step back to the first pane that it reads.
+func (v *View) getReach() int64 { return int64(v.projection.Panes-1) * v.history.paneWidth }
+
 // Read finalizes, at the epoch with the given number, the contiguous part of
 // steps that the History covers; the result's Steps tell which. The result is
 // nil if no step is covered. Its rows are as in Table.Finalize.
@@ -49,8 +66,7 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	if position < 0 || !IsAligned(steps, h.paneWidth) {
 		return nil, nil
 	}
-	reach := int64(v.projection.Panes-1) * h.paneWidth
-	from, to := steps.CountThrough(h.start+reach-1), steps.CountThrough(h.versions[position].epoch.Watermark)
+	from, to := steps.CountThrough(h.start+v.getReach()-1), steps.CountThrough(h.versions[position].epoch.Watermark)
 	if from >= to {
 		return nil, nil
 	}

@@ -159,3 +159,45 @@ func (m *Matrix) SortRows() *Matrix {
 	slices.SortStableFunc(rows, compare)
 	return m.SelectRows(rows)
 }
+
+// SelectSteps returns a new matrix with a copy of the steps with indexes in
+// [from, to), and only the rows that have a point there.
+func (m *Matrix) SelectSteps(from, to int) *Matrix {
+	result := &Matrix{Steps: m.Steps.Slice(from, to), Labels: m.Labels, Values: make([]float64, 0, m.RowCount()*(to-from))}
+	for row := range m.Labels {
+		result.Values = append(result.Values, m.Row(row)[from:to]...)
+		if m.Histograms != nil {
+			result.Histograms = append(result.Histograms, m.Histograms[row*m.Steps.Count:][from:to]...)
+		}
+	}
+	return result.SortRows()
+}
+
+// Concatenate joins matrices over disjoint parts of steps, each with its rows in
+// label order. A single part is returned as it is.
+func Concatenate(steps Steps, parts []*Matrix) *Matrix {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	var rows []labels.Labels
+	for _, part := range parts {
+		rows = append(rows, part.Labels...)
+	}
+	slices.SortFunc(rows, labels.Compare)
+	result := New(steps, slices.CompactFunc(rows, labels.Equal))
+	for _, part := range parts {
+		offset, row := steps.CountThrough(part.Steps.Start-1), 0
+		for partRow, set := range part.Labels {
+			for !labels.Equal(result.Labels[row], set) {
+				row++
+			}
+			copy(result.Row(row)[offset:], part.Row(partRow))
+			for step := 0; part.Histograms != nil && step < part.Steps.Count; step++ {
+				if point := part.Histogram(partRow, step); point != nil {
+					result.SetHistogram(row, offset+step, point)
+				}
+			}
+		}
+	}
+	return result
+}

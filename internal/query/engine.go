@@ -86,6 +86,7 @@ type Engine struct {
 	config  Config
 	plans   *compiler.Cache[planKey, *compiler.Plan]
 	levels  *compiler.Cache[string, rememberedLevel]
+	answers *compiler.Cache[answerKey, *cachedAnswer]
 	metrics *metrics
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
@@ -107,6 +108,7 @@ func NewEngine(config Config) *Engine {
 		config:   config,
 		plans:    compiler.NewCache[planKey, *compiler.Plan](planCacheBytes),
 		levels:   compiler.NewCache[string, rememberedLevel](levelCacheBytes),
+		answers:  compiler.NewCache[answerKey, *cachedAnswer](answerCacheBytes),
 		metrics:  newMetrics(config.Registerer),
 		fallback: newFallbackEngine(config),
 	}

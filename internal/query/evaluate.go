@@ -44,6 +44,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if plan.IsApproximate {
 		result.Coverage.QuantileError = sketch.RelativeError
 	}
+	var cache cacheUse
 	if v.readIndexes == nil { // Otherwise RangeBatch has read the summaries.
 		if err := v.listReads(plan.Root, steps); err != nil {
 			return nil, err
@@ -51,7 +52,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 		if v.forwardQuery(plan, steps, result) {
 			return result, nil
 		}
-		v.readSummaries()
+		cache = v.readSummariesWithCache(plan, steps)
 	}
 	err := v.checkResults()
 	switch {
@@ -63,7 +64,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	case v.published.Epoch.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
 		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
 	default:
-		result.Matrix, err = v.evaluate(plan.Root, steps)
+		result.Matrix, err = v.evaluateWithCache(plan.Root, steps, cache)
 	}
 	if err != nil {
 		return nil, err

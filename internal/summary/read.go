@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
@@ -42,7 +40,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		}
 		whole := gap{i, s.router.getNeed(cluster, reads[i].Summary), reads[i].Steps, reads[i].Output, getPaneWidth(reads[i].Steps)}
 		s.usage.recordRead(whole, epoch, options)
-		parts[i], gapsByRead[i] = s.readMaintained(ctx, epoch, whole, s.router.findRoutes(cluster, whole.need, whole.steps), options)
+		parts[i], gapsByRead[i] = s.readMaintained(ctx, epoch, whole, reads[i].Cached, s.router.findRoutes(cluster, whole.need, whole.steps), options)
 	})
 	if gaps := slices.Concat(gapsByRead...); len(gaps) > 0 {
 		rebuilds := s.joinRebuilds(epoch, gaps, options)
@@ -56,7 +54,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 	}
 	for i := range results {
 		if results[i].Err == nil {
-			results[i].Matrix = concatenateParts(reads[i].Steps, parts[i])
+			results[i].Matrix = matrix.Concatenate(reads[i].Steps, parts[i])
 		}
 		s.metrics.countRead(reads[i].Steps.Count, results[i].RebuiltSteps)
 	}
@@ -75,8 +73,9 @@ func (s *Service) waitRebuild(ctx context.Context, awaited *rebuild) (*matrix.Ma
 }
 
 // readMaintained reads as many steps of whole as the routes cover. Each step is
-// in exactly one of the returned parts and gaps.
-func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap) {
+// in exactly one of the returned parts and gaps, unless the only part is the steps
+// that are not cached.
+func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, cached CachedSteps, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap) {
 	// No cells lie past the watermark.
 	closedCount := whole.steps.CountThrough(epoch.Watermark)
 	if len(routes) == 0 || closedCount == 0 {
@@ -92,6 +91,9 @@ func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whol
 		summary: whole.need.summary, epoch: epoch, steps: whole.steps.Slice(0, closedCount), output: whole.output,
 		maxBytes: s.getAllowance(classStandard, options.MaxBytes),
 	}
+	if len(gaps) == 0 {
+		request.cached = cached
+	}
 	// A retired summary only stands in for a replacement that is not warm yet.
 	isReplacementPending := false
 	for _, route := range routes {
@@ -101,7 +103,11 @@ func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whol
 		request.key = route.key
 		reply := s.readRoute(ctx, route, request, whole.need.partitions != nil)
 		isReplacementPending = isReplacementPending || reply.isWarming
+		if reply.isCacheValid {
+			return []*matrix.Matrix{reply.matrix}, nil
+		}
 		if reply.matrix != nil {
+			request.cached = CachedSteps{}
 			from := request.steps.CountThrough(reply.matrix.Steps.Start - 1)
 			addGap(request.steps.Slice(from+reply.matrix.Steps.Count, request.steps.Count))
 			parts, request.steps = append(parts, reply.matrix), request.steps.Slice(0, from)
@@ -172,32 +178,4 @@ func (s *Service) readOwner(ctx context.Context, owner topology.NodeID, request 
 		return cellReply{}
 	}
 	return reply
-}
-
-// concatenateParts joins matrices over disjoint parts of steps.
-func concatenateParts(steps matrix.Steps, parts []*matrix.Matrix) *matrix.Matrix {
-	if len(parts) == 1 {
-		return parts[0]
-	}
-	var rows []labels.Labels
-	for _, part := range parts {
-		rows = append(rows, part.Labels...)
-	}
-	slices.SortFunc(rows, labels.Compare)
-	result := matrix.New(steps, slices.CompactFunc(rows, labels.Equal))
-	for _, part := range parts {
-		offset, row := steps.CountThrough(part.Steps.Start-1), 0
-		for partRow, set := range part.Labels {
-			for !labels.Equal(result.Labels[row], set) {
-				row++
-			}
-			copy(result.Row(row)[offset:], part.Row(partRow))
-			for step := 0; part.Histograms != nil && step < part.Steps.Count; step++ {
-				if point := part.Histogram(partRow, step); point != nil {
-					result.SetHistogram(row, offset+step, point)
-				}
-			}
-		}
-	}
-	return result
 }

@@ -157,12 +157,12 @@ func TestSketchRebuildFromPanesEqualsSingleWindows(t *testing.T) {
 	require.True(t, isUseful)
 	var parts []*matrix.Matrix
 	for step := range read.Steps.Count {
-		parts = append(parts, c.nodes[0].readAt(c.epoch, Read{read.Summary, read.Steps.Slice(step, step+1), read.Output}).Matrix)
+		parts = append(parts, c.nodes[0].readAt(c.epoch, Read{Summary: read.Summary, Steps: read.Steps.Slice(step, step+1), Output: read.Output}).Matrix)
 	}
 	result := c.nodes[0].readAt(c.epoch, read)
 	require.NoError(t, result.Err)
 	require.Len(t, result.Matrix.Labels, 3)
-	requireSameMatrix(t, concatenateParts(read.Steps, parts), result.Matrix, "windows")
+	requireSameMatrix(t, matrix.Concatenate(read.Steps, parts), result.Matrix, "windows")
 }
 
 func TestRawReads(t *testing.T) {

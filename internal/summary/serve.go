@@ -16,8 +16,9 @@ import (
 // filters, merges and rounds, so that only final floats travel.
 //
 //	request = version key summary epoch steps function(1 byte) float64(quantile) varint(max bytes) varint(timeout, ns)
+//	          uvarint(cached steps) uvarint(their epoch)
 //	key     = uint64(fingerprint) varint(pane width) uvarint(retained panes)
-//	reply   = bool(warming) bool(behind) matrix
+//	reply   = bool(warming) bool(behind) bool(cache valid) matrix
 const readCellsMethod = "owner.read"
 
 // viewCacheBytes bounds the cached views of one maintained summary.
@@ -33,6 +34,7 @@ type cellRequest struct {
 	maxBytes int64
 	// timeout bounds the wait for an owner that has not reached epoch.
 	timeout time.Duration
+	cached  CachedSteps
 }
 
 type cellReply struct {
@@ -43,6 +45,8 @@ type cellReply struct {
 	isWarming bool
 	// isBehind reports that the timeout passed before the owner reached the epoch.
 	isBehind bool
+	// isCacheValid reports that matrix covers exactly the steps that are not cached.
+	isCacheValid bool
 }
 
 // derivedView is the cached way to read one summary from a history.
@@ -67,7 +71,12 @@ func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
 	if request.summary.Merge == compiler.MergeCount && request.output.Function == cell.OutputValue {
 		request.output.Function = cell.OutputCount
 	}
-	result, err := derived.view.Read(request.epoch.Number, request.steps, request.output, request.maxBytes)
+	steps, cached := request.steps, request.cached
+	isCacheValid := cached.Count > 0 && cached.Count < steps.Count && derived.view.IsSettled(cached.Epoch, steps.Start)
+	if isCacheValid {
+		steps = steps.Slice(cached.Count, steps.Count)
+	}
+	result, err := derived.view.Read(request.epoch.Number, steps, request.output, request.maxBytes)
 	if err != nil || result == nil {
 		return reply
 	}
@@ -81,7 +90,7 @@ func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
 	}
 	source.readCount.Add(1)
 	source.readCPU.Add(int64(time.Since(start)))
-	return cellReply{matrix: result}
+	return cellReply{matrix: result, isCacheValid: isCacheValid && result.Steps == steps}
 }
 
 // waitReadable returns the cells of a summary once they have reached the
@@ -139,7 +148,7 @@ func (s *Service) readCellsRemotely(ctx context.Context, owner topology.NodeID, 
 		return cellReply{}, err
 	}
 	decoder := wire.NewDecoder(data)
-	reply := cellReply{isWarming: decoder.Bool(), isBehind: decoder.Bool(), matrix: DecodeMatrix(decoder)}
+	reply := cellReply{isWarming: decoder.Bool(), isBehind: decoder.Bool(), isCacheValid: decoder.Bool(), matrix: DecodeMatrix(decoder)}
 	return reply, decoder.Finish()
 }
 
@@ -153,6 +162,7 @@ func (s *Service) handleReadCells(ctx context.Context, data []byte) ([]byte, err
 	var encoder wire.Encoder
 	encoder.Bool(reply.isWarming)
 	encoder.Bool(reply.isBehind)
+	encoder.Bool(reply.isCacheValid)
 	EncodeMatrix(&encoder, reply.matrix)
 	return encoder.Bytes, nil
 }
@@ -167,6 +177,8 @@ func (r cellRequest) encode(encoder *wire.Encoder) {
 	encoder.Float64(r.output.Quantile)
 	encoder.Varint(r.maxBytes)
 	encoder.Varint(int64(r.timeout))
+	encoder.Count(r.cached.Count)
+	encoder.Uvarint(r.cached.Epoch)
 }
 
 func decodeCellRequest(decoder *wire.Decoder) cellRequest {
@@ -175,6 +187,7 @@ func decodeCellRequest(decoder *wire.Decoder) cellRequest {
 		summary: compiler.DecodeSummary(decoder), epoch: decodeEpoch(decoder), steps: cell.DecodeSteps(decoder),
 		output:   cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64()},
 		maxBytes: decoder.Varint(), timeout: time.Duration(decoder.Varint()),
+		cached: CachedSteps{Count: int(min(decoder.Uvarint(), math.MaxInt32)), Epoch: decoder.Uvarint()},
 	}
 }
 

@@ -45,7 +45,8 @@ type Cluster struct {
 	// Reference holds the saved samples.
 	Reference *Reference
 	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
-	MaintainedSteps, RebuiltSteps atomic.Int64
+	// CachedSteps counts the maintained ones that an earlier answer supplied.
+	MaintainedSteps, RebuiltSteps, CachedSteps atomic.Int64
 	// ForwardedQueries counts the queries that an owner evaluated for another node.
 	ForwardedQueries atomic.Int64
 
@@ -236,6 +237,7 @@ func (s countingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads
 	results := s.Summaries.Read(ctx, epoch, reads, options)
 	for i, result := range results {
 		if result.Err == nil {
+			s.cluster.CachedSteps.Add(int64(reads[i].Steps.Count - result.Matrix.Steps.Count))
 			s.cluster.RebuiltSteps.Add(int64(result.RebuiltSteps))
 			s.cluster.MaintainedSteps.Add(int64(reads[i].Steps.Count - result.RebuiltSteps))
 		}
