@@ -16,6 +16,9 @@ const (
 	// placementOverhead, in cores, prices the plan entry, the routing and the
 	// advance requests of one maintained summary, which no owner measures.
 	placementOverhead = 1e-3 / 15
+	// coresPerByte prices memory even within the budget, since the page cache could
+	// use it. It is under half of the ratio in common machines, 4 GiB per core.
+	coresPerByte = 0.1 / (1 << 30)
 	// latencyThreshold is the CPU time above which a read endangers the 25 ms
 	// target: the panels of a dashboard refresh together.
 	latencyThreshold = 5e-3

@@ -158,7 +158,7 @@ func (r *round) explainOption(decision Decision, best *candidate) string {
 	case decision.IsMaintained:
 		return fmt.Sprintf("the summary saves its readers %.3g millicores, latency penalties included, for an upkeep of %.3g", benefit, 1e3*best.upkeep)
 	case r.mode == ModeAuto && benefit <= charge:
-		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, overhead, warm-up and hysteresis margin", benefit, charge)
+		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, memory, overhead, warm-up and hysteresis margin", benefit, charge)
 	case best.bytes > r.maxBytes:
 		return fmt.Sprintf("a summary needs %d bytes, and --summary-memory allows one at most %d", best.bytes, r.maxBytes)
 	case r.solution.Bytes+best.bytes > r.problem.Budget || r.solution.BytePrice*float64(best.bytes) > r.getNetBenefit(best):

@@ -203,6 +203,10 @@ func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
 			spent += c.upkeep
 		}
 	}
+	// No second owner is added while first ones have a backlog of warm-ups.
+	if len(slices.DeleteFunc(slices.Clone(chosen), func(c *candidate) bool { return c.entry != nil && c.entry.bytes > 0 })) > len(chosen)/20 {
+		return
+	}
 	for _, c := range chosen {
 		// The second owner waits for the first, whose cells seed its warm-up.
 		isNeeded := len(c.owners) == 1 && worstCPU[c.index] > secondOwnerCPU && spent+c.upkeep <= allowance

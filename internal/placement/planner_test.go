@@ -203,6 +203,17 @@ func TestGridFollowsTheReads(t *testing.T) {
 	require.Equal(t, []string{"sum(rate(coarse[5m])) 248x120s", "sum(rate(instant[5m])) 4x15s"}, s.listPlan())
 }
 
+func TestLongFineGridOnlyExtendsAWarmSummary(t *testing.T) {
+	s := newSimulation(t, ModeAuto, 3, 1<<30)
+	s.addPanel(`sum(rate(m[5m]))`)
+	coarse := s.addPanel(`sum(rate(m[5m]))`)
+	coarse.PaneWidth, coarse.MaxAge = 30_000, 240*30_000
+	s.run(1)
+	require.Equal(t, []string{"sum(rate(m[5m])) 248x15s", "sum(rate(m[5m])) 248x30s"}, s.listPlan())
+	s.run(1)
+	require.True(t, slices.ContainsFunc(s.planner.last.candidates, func(c *candidate) bool { return c.grid == grid{15_000, 496} }))
+}
+
 func TestRuleReadsASummaryThatAPanelJustifies(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 3, 1<<30)
 	rule := s.addPanel(`sum(rate(m[5m]))`)

@@ -8,6 +8,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 const (
@@ -45,8 +46,16 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	if p.mode == ModeRebuildAll {
 		return nil
 	}
+	seriesCounts := map[string]int{}
+	for v, o := range p.last.offers {
+		seriesCounts[v.metrics] = max(seriesCounts[v.metrics], o.size.seriesCount)
+	}
 	var due []*vertex
 	for v, o := range p.last.offers {
+		// A summary of all instances is the most expensive to probe, and a few one-instance reads cannot pay for it.
+		if !v.isPinned && !o.hasUnpinnedNeed && o.potential < modelUpkeep(v, size{seriesCount: seriesCounts[v.metrics]}, topology.PaneWidth) {
+			continue
+		}
 		isWorthwhile := o.isExact || p.mode == ModeAuto && o.isUseful() && (o.potential > minProbePotential || o.unsizedCount > 1)
 		if isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime && !now.Before(p.probes[v.shape].retryAt) {
 			due = append(due, v)

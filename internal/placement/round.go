@@ -73,12 +73,12 @@ func (d pricedDemand) getCost(cpu float64) float64 {
 
 // offer lists the grids that demands ask of one summary, and then its candidates.
 type offer struct {
-	size       size
-	grids      []requestedGrid
-	needCount  int
-	lastNeed   *vertex
-	isExact    bool
-	candidates []*candidate
+	size                     size
+	grids                    []requestedGrid
+	needCount                int
+	lastNeed                 *vertex
+	isExact, hasUnpinnedNeed bool
+	candidates               []*candidate
 	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
 	potential float64
 	// unsizedCount counts those of the demands whose size has no estimate.
@@ -262,6 +262,7 @@ func (o *offer) addRequests(d pricedDemand, needed grid) {
 		index, o.grids = len(o.grids), append(o.grids, requestedGrid{grid: needed})
 	}
 	o.grids[index].rate += d.rate
+	o.hasUnpinnedNeed = o.hasUnpinnedNeed || !d.need.isPinned
 	if o.potential += d.rate * d.cpu; d.size.seriesCount == 0 && !d.size.isKnown() && !d.need.isPinned {
 		o.unsizedCount++
 	}
@@ -283,7 +284,9 @@ func (r *round) addCandidates(v *vertex, o *offer) {
 		width, history = getGreatestCommonDivisor(width, g.paneWidth), max(history, g.getHistory())
 	}
 	grids = grids[:min(len(grids), maxGrids)]
-	if all := newGrid(width, history); width >= topology.PaneWidth && all.paneCount <= maxRetainedPanes {
+	// That grid can take many times longer to warm up, so it only extends a warm summary.
+	isWarm := slices.ContainsFunc(o.candidates, func(c *candidate) bool { return c.paneWidth == width && c.entry.bytes > 0 })
+	if all := newGrid(width, history); isWarm && all.paneCount <= maxRetainedPanes {
 		grids = append(grids, requestedGrid{grid: all})
 	}
 	for _, g := range grids {
@@ -325,7 +328,7 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 		return nil
 	}
 	o.candidates, r.candidates = append(o.candidates, c), append(r.candidates, c)
-	priced := solver.Candidate{Cost: c.upkeep + placementOverhead, Bytes: c.bytes, IsCurrent: e != nil}
+	priced := solver.Candidate{Cost: c.upkeep + placementOverhead + coresPerByte*float64(c.bytes), Bytes: c.bytes, IsCurrent: e != nil}
 	if e == nil || e.isQueued() {
 		priced.EntryCost = c.warmUpCPU / warmUpHorizon
 	}

@@ -15,7 +15,7 @@ type Totals struct {
 	RebuiltShare float64 `json:"rebuiltShare"`
 	SlowShare    float64 `json:"slowShare"`
 	// Cost is what the planner minimizes, in cores: one copy's upkeep, reads,
-	// rebuilds, latency penalties and a fixed overhead per summary.
+	// rebuilds, latency penalties, memory and a fixed overhead per summary.
 	Cost float64 `json:"cost"`
 }
 
