@@ -2,9 +2,6 @@ package summary
 
 import (
 	"cmp"
-	"context"
-
-	"golang.org/x/sync/semaphore"
 
 	"panedb/internal/errid"
 	"panedb/internal/operator"
@@ -22,6 +19,8 @@ const (
 	// classPinned reads a few values of the partition label.
 	classPinned class = iota
 	classStandard
+	// classRecurring is for rules, which must not queue behind dashboards.
+	classRecurring
 	// classLarge runs one read at a time, with the query's whole memory limit.
 	classLarge
 	classWarmUp
@@ -33,31 +32,21 @@ const (
 var (
 	// slotCounts bounds the concurrent fan-outs of a class on the node that
 	// gathers them, and separately the concurrent requests on a node that serves them.
-	slotCounts = [classCount]int64{classPinned: 64, classStandard: 16, classLarge: 1, classWarmUp: 2, classAdvance: 1 << 20}
+	slotCounts = [classCount]int64{classPinned: 64, classStandard: 16, classRecurring: 16, classLarge: 1, classWarmUp: 2, classAdvance: 1 << 20}
 	// allowanceDivisors gives a table's allowance as a fraction of Config.RebuildMemory.
-	allowanceDivisors = [classCount]int64{classPinned: 1024, classStandard: 64, classLarge: 4, classWarmUp: 32, classAdvance: 32}
+	allowanceDivisors = [classCount]int64{classPinned: 1024, classStandard: 64, classRecurring: 64, classLarge: 4, classWarmUp: 32, classAdvance: 32}
 	priorities        = [classCount]operator.Priority{
 		classPinned: operator.PriorityQuery, classStandard: operator.PriorityQuery, classLarge: operator.PriorityRebuild,
-		classWarmUp: operator.PriorityWarmUp, classAdvance: operator.PriorityAdvance,
+		classRecurring: operator.PriorityAdvance, classWarmUp: operator.PriorityWarmUp, classAdvance: operator.PriorityAdvance,
 	}
 )
 
-// slots holds one semaphore per class.
-type slots [classCount]*semaphore.Weighted
-
-func newSlots() (result slots) {
-	for class, count := range slotCounts {
-		result[class] = semaphore.NewWeighted(count)
+// getLargerClass returns the class for a read that has outgrown c.
+func (c class) getLargerClass() class {
+	if c == classPinned {
+		return classStandard
 	}
-	return result
-}
-
-// acquire waits for a slot of a class and returns the function that frees it.
-func (s *slots) acquire(ctx context.Context, class class) (release func(), err error) {
-	if err := s[class].Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	return func() { s[class].Release(1) }, nil
+	return classLarge
 }
 
 // getAllowance returns the size limit of one table in a class. A table and the

@@ -85,7 +85,7 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 	if request.class = classPinned; partitions == nil {
 		request.class = classStandard
 	}
-	for maxBytes := request.MaxBytes; ; request.class++ {
+	for maxBytes := request.MaxBytes; ; request.class = request.class.getLargerClass() {
 		request.MaxBytes = s.getAllowance(request.class, maxBytes)
 		items, err := q.runInClass(ctx, s, request, partitions)
 		if !s.shouldEscalate(request.class, maxBytes, err) {

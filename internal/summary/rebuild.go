@@ -110,6 +110,9 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 			class = max(class, classStandard)
 		}
 	}
+	if options.Recurring {
+		class = max(class, classRecurring)
+	}
 	batch := evaluation{class: class, epoch: rebuilds[0].key.epoch}
 	for _, member := range rebuilds {
 		summary, steps := member.getSource()
@@ -127,7 +130,7 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 		}
 	}
 	for i := range escalated {
-		s.runRebuilds(ctx, class+1, escalated[i:i+1], options)
+		s.runRebuilds(ctx, class.getLargerClass(), escalated[i:i+1], options)
 	}
 }
 
