@@ -20,6 +20,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -130,7 +131,7 @@ func getPod(scrape Scrape) int { return (scrape.Slot + scrape.Host*7) / slotsPer
 // GetLabels returns the series of a sample.
 func (l Layout) GetLabels(sample Sample) labels.Labels {
 	return labels.FromStrings(
-		labels.MetricName, metricNames[sample.Metric],
+		model.MetricNameLabel, metricNames[sample.Metric],
 		"instance", "host-"+strconv.Itoa(sample.Host),
 		"job", l.Run,
 		"pod", strconv.Itoa(getPod(sample.Scrape)),

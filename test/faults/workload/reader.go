@@ -131,7 +131,10 @@ func (w *Workload) readEverything(ctx context.Context) {
 			if answer.Status == http.StatusOK {
 				break
 			}
-			if time.Now().After(deadline) || ctx.Err() != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			if time.Now().After(deadline) {
 				w.Recorder.RecordFailure("%s does not answer after the faults: status %d: %.600s", answer.URL, answer.Status, answer.Body)
 				return
 			}
