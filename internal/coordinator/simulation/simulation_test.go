@@ -56,15 +56,23 @@ func simulateFaults(seed uint64) *world {
 		n.extraLatency, n.advanceTime = 0, 50
 	}
 	w.run(150 * second)
-	// A wrong clock stays, unless only two nodes are left: then the slower clock applies.
-	if running := slices.DeleteFunc(slices.Clone(w.nodeList), func(n *node) bool { return n.isDown }); len(running) == 2 {
-		running[0].clockSkew, running[1].clockSkew = max(running[0].clockSkew, 0), max(running[1].clockSkew, 0)
-	}
+	w.correctUndetectableClock()
 	w.run(150 * second)
 	w.maxWatermarkAge, w.maxUnready = 0, 0
 	w.run(30 * second)
 	w.checkConvergence()
 	return w
+}
+
+// correctUndetectableClock corrects a slow clock among two running nodes, unless it is behind the
+// watermark: that proves it wrong, and the coordinator must then ignore it by itself.
+func (w *world) correctUndetectableClock() {
+	running := slices.DeleteFunc(slices.Clone(w.nodeList), func(n *node) bool { return n.isDown })
+	for _, n := range running {
+		if len(running) == 2 && n.clockSkew < 0 && startClock+w.now+n.clockSkew >= w.state.Opened.Watermark {
+			n.clockSkew = 0
+		}
+	}
 }
 
 func (w *world) injectFault() {
