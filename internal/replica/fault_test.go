@@ -58,6 +58,26 @@ func TestOldDiskLosesNothing(t *testing.T) {
 	c.requireCommands(testGroup, []string{"a", "b"}, 1, 2, 3)
 }
 
+func TestOldDiskWhosePeersAreAllGoneCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 5, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	c.propose(testGroup, "a")
+	c.stop(2)
+	backup := t.TempDir()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(c.getNode(2).directory)))
+	c.start(2)
+	c.reconcile(testGroup, 2, 4, 5)
+	c.stop(1, 2, 3)
+	// With a leader, nodes 4 and 5 send no probe that would tell node 2 about them.
+	c.propose(testGroup, "b")
+	c.requireCommands(testGroup, []string{"a", "b"}, 4, 5)
+
+	c.getNode(2).directory = backup
+	c.start(2)
+	c.requireCommands(testGroup, []string{"a", "b"}, 2)
+}
+
 func TestForceRecover(t *testing.T) {
 	t.Parallel()
 	for _, lost := range [][]topology.NodeID{{3}, {2, 3}} {

@@ -134,9 +134,10 @@ func (g *Group) Step(message *Message) {
 	case g.install != nil:
 	case message.Kind != KindRaft:
 		g.stepControl(message)
-	case g.node == nil || message.To != g.id():
+	case g.node == nil || message.To != g.id(), g.recovery.isSilent && !g.known.hasMember(message.From):
+		// The reply names the replica that belongs here and its peers. Those on an old disk may all be gone.
 		if message.Raft.GetType() == pb.MsgHeartbeat {
-			g.sendControl(KindProbe, message.From, 0) // the reply names the replica that belongs here
+			g.sendControl(KindProbe, message.From, 0)
 		}
 	case g.admitRaftMessage(message.Raft):
 		g.lastHeard[message.From.Node()] = g.ticks
