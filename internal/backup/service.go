@@ -92,7 +92,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return epochInfo{published.Epoch.Number, published.Epoch.Watermark, len(s.config.Coordinator.Map().Partitions)}, nil
+	return epochInfo{published.Number, published.Watermark, len(s.config.Coordinator.Map().Partitions)}, nil
 }
 
 // serveExport reads at the given epoch or, if that is 0, at the published one.
