@@ -1,0 +1,147 @@
+// Package growth tests adding and removing nodes under load.
+package growth
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator"
+	"panedb/internal/loadgen"
+	"panedb/internal/loadgen/report"
+	"panedb/internal/localcluster"
+	"panedb/internal/node"
+	"panedb/test/harness"
+)
+
+var (
+	hostCount      = flag.Int("hosts", 240, "Hosts of the generated fleet.")
+	seriesPerHost  = flag.Int("series-per-host", 60, "Series of each host.")
+	partitionCount = flag.Int("partitions", 32, "Partitions of the cluster.")
+)
+
+// maxImbalance is the greatest relative difference between a node's series and the mean.
+const maxImbalance = 0.2
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestGrowFromThreeToSixNodesAndShrinkUnderLoad(t *testing.T) {
+	founders := harness.StartCluster(t, 3, map[string]any{"partitions": *partitionCount})
+	stopLoad := startLoad(t, founders.URLs())
+	// The checker compares points strictly only once their samples must be visible.
+	time.Sleep(loadgen.DefaultConfig().Visibility)
+
+	start, added := time.Now(), addNodes(t, founders, 3)
+	status := waitBalanced(t, founders, 6)
+	t.Logf("grew in %s", time.Since(start))
+	for _, member := range status.Nodes {
+		t.Logf("node %d: %d series, %d replicas, %d leaders", member.ID, member.Series, member.Replicas, member.Leaders)
+	}
+
+	start = time.Now()
+	addedIDs := "node=4&node=5&node=6"
+	callAdmin(t, founders, node.DrainPath, addedIDs)
+	waitBalanced(t, founders, 3)
+	callAdmin(t, founders, node.RemovePath, addedIDs)
+	added.Stop()
+	t.Logf("shrank in %s", time.Since(start))
+
+	result := stopLoad()
+	counters := result.Measured.Counters
+	t.Logf("counters %v, checks %v", counters, result.Checks)
+	require.NoError(t, result.Err())
+	require.Positive(t, counters[report.Queries])
+	require.Positive(t, result.Checks["check.fleet.strict_points"]+result.Checks["check.service.strict_points"])
+	require.Zero(t, counters[report.MissedQueries]+counters[report.RefusedRequests], "%v", result.Errors)
+}
+
+// startLoad returns once the history is loaded and the queries have started.
+func startLoad(t *testing.T, targets []string) (stop func() *report.Report) {
+	config, isMeasuring := loadgen.DefaultConfig(), make(chan struct{})
+	config.Targets, config.Hosts, config.SeriesPerHost, config.Panels = targets, *hostCount, *seriesPerHost, max(20, *hostCount/15)
+	config.History, config.Warmup, config.Duration, config.Refresh = 3*time.Minute, 0, 0, 2*time.Second
+	config.OnPhase = func(name string) {
+		if name == loadgen.PhaseMeasured {
+			close(isMeasuring)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var result *report.Report
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = loadgen.Run(ctx, config)
+	}()
+	select {
+	case <-isMeasuring:
+	case <-done:
+		require.NoError(t, err)
+	}
+	return func() *report.Report {
+		cancel()
+		<-done
+		require.NoError(t, err)
+		return result
+	}
+}
+
+// addNodes starts nodes that know only one seed address and the cluster key.
+func addNodes(t *testing.T, founders *localcluster.Cluster, count int) *localcluster.Cluster {
+	added, err := localcluster.Configure(localcluster.Config{
+		Executable: harness.Executable, Directory: t.TempDir(), NodeCount: count, BasePort: harness.ReservePorts(t),
+		Options: map[string]any{
+			"initial-peers": []string{}, "join": []string{founders.Nodes[0].PeerAddress},
+			"cluster-key-file": filepath.Join(filepath.Dir(founders.Nodes[0].Directory), "cluster-key"),
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		added.Stop()
+		if content, err := os.ReadFile(added.Nodes[0].LogPath()); err == nil && t.Failed() {
+			t.Logf("log of the first added node:\n%s", content)
+		}
+	})
+	require.NoError(t, added.Start())
+	harness.WaitReady(t, added)
+	return added
+}
+
+func callAdmin(t *testing.T, cluster *localcluster.Cluster, path, query string) {
+	reply, err := harness.Send(http.MethodPost, cluster.Nodes[0].URL+path+"?"+query, "", "X-Panedb-Token", cluster.AdminToken)
+	require.NoError(t, err)
+	require.Less(t, reply.Status, 300, reply.Body)
+}
+
+// waitBalanced waits until nothing moves, and nodeCount nodes hold all series evenly.
+func waitBalanced(t *testing.T, cluster *localcluster.Cluster, nodeCount int) (status coordinator.Status) {
+	harness.WaitUntil(t, func() error {
+		status = coordinator.Status{}
+		harness.GetData(t, cluster.Nodes[0].URL, node.StatusPath, nil, &status)
+		holders := slices.DeleteFunc(slices.Clone(status.Nodes), func(member coordinator.NodeStatus) bool { return member.State == "drained" })
+		isMoving := func(group coordinator.GroupStatus) bool { return len(group.Target) > 0 }
+		if len(holders) != nodeCount || slices.ContainsFunc(status.Partitions, isMoving) {
+			return fmt.Errorf("replicas are moving: %+v", status.Nodes)
+		}
+		mean := 0.0
+		for _, holder := range holders {
+			mean += float64(holder.Series) / float64(nodeCount)
+		}
+		for _, holder := range holders {
+			if math.Abs(float64(holder.Series)-mean) >= maxImbalance*mean {
+				return fmt.Errorf("node %d has %d series, and the mean is %.0f", holder.ID, holder.Series, mean)
+			}
+		}
+		return nil
+	})
+	return status
+}
