@@ -22,7 +22,10 @@ const (
 	deltaTreeDegree = 16
 	// parentWaitTimeout is how long a parent waits to have the requested version itself.
 	parentWaitTimeout = 2 * time.Second
-	pullTimeout       = 5 * time.Second
+	// firstPullTimeout is short because the change may be the death of the parent. It doubles with
+	// each failure, up to maxPullDoublings times.
+	firstPullTimeout = time.Second
+	maxPullDoublings = 5
 	// pullDelay lets a directive bring the delta first, and separates failed pulls.
 	pullDelay = 50 * time.Millisecond
 )
@@ -91,7 +94,7 @@ func (s *Service) pullDelta(catalog *metadata.Catalog, version uint64, failureCo
 	if source := chooseDeltaSource(catalog, s.identity.Node, failureCount); source != 0 {
 		address = catalog.Nodes[source].PeerAddress
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, pullTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, firstPullTimeout<<min(failureCount, maxPullDoublings))
 	defer cancel()
 	request := deltaRequest{ClusterID: catalog.ClusterID, From: catalog.Version, MinVersion: version}
 	reply, err := s.config.Transport.Call(ctx, address, deltaMethod, metadata.Encode(request))

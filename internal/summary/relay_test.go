@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/operator"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 // newTreeCluster returns 12 nodes whose fan-outs have two levels of relays.
@@ -81,4 +84,31 @@ func TestTreeOfThousandNodesSpreadsItsRelays(t *testing.T) {
 		}
 	}
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(relays))), 32*10)
+}
+
+// BenchmarkMergeAtRoot is the root's work for one read of 480 groups by 241
+// steps, of which each reply has the share that its nodes' hosts cover.
+func BenchmarkMergeAtRoot(b *testing.B) {
+	for _, shape := range []struct{ replyCount, groupCount int }{{1000, 372}, {10, 480}} {
+		b.Run(fmt.Sprint(shape.replyCount, "-replies"), func(b *testing.B) {
+			c := newTestCluster(b, nil)
+			for group := range shape.groupCount {
+				for pane := range int64(241) {
+					c.append(labels.FromStrings("__name__", "bucket", "instance", "host", "group", fmt.Sprint(group)), c.epoch.Watermark+(pane+1)*paneWidth, 0.1)
+				}
+			}
+			c.applyBarrier(241)
+			request := operator.Request{Summary: compileSummary(b, "sum by (group) (bucket)"), Steps: c.getLastSteps(241), MaxBytes: 1 << 30}
+			var reply wire.Encoder
+			encodeResult(&reply, c.nodes[0].evaluate(b.Context(), evaluation{class: classStandard, epoch: c.epoch, requests: []operator.Request{request}}).results[0])
+			for b.Loop() {
+				var total operator.Result
+				for range shape.replyCount {
+					mergeResult(&total, decodeResult(wire.NewDecoder(reply.Bytes)), request.MaxBytes)
+				}
+				require.Equal(b, shape.groupCount, total.Table.GroupCount())
+			}
+			b.ReportMetric(float64(shape.replyCount*len(reply.Bytes))/1e6, "MB-received")
+		})
+	}
 }

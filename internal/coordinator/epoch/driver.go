@@ -37,6 +37,10 @@ const (
 	waitTick = 50
 )
 
+// maxEagerMembers is the cluster size up to which every publication has its own round. Queries do
+// not need it, and rules only if a pane has closed, so in larger clusters it can wait for the next.
+const maxEagerMembers = 100
+
 // Config configures a Driver.
 type Config struct {
 	Address string // the coordinator's peer address
@@ -94,6 +98,7 @@ type Driver struct {
 	published    metadata.Published
 	hasPublished bool
 	isDemanded   bool
+	wasDemanded  bool  // of the opened epoch
 	openedAt     int64 // when Open was proposed
 	committedAt  int64 // when it was committed
 	// awaitedPartitions (by group) and awaitedOwners are what the current phase still waits for.
@@ -133,7 +138,9 @@ func (d *Driver) Complete(command metadata.Command, now int64) {
 	case command.Open != nil:
 		d.startBarriers(*command.Open, now)
 	case command.Publish != nil:
-		d.phase, d.published, d.hasPublished, d.isRoundDue = phaseIdle, *command.Publish, true, true
+		isUrgent := !d.hasPublished || d.wasDemanded || command.Publish.Watermark != d.published.Watermark
+		d.isRoundDue = d.isRoundDue || isUrgent || len(d.members) <= maxEagerMembers
+		d.phase, d.published, d.hasPublished = phaseIdle, *command.Publish, true
 	case command.Update != nil:
 		d.isUpdating = false
 	}
@@ -220,7 +227,7 @@ func (d *Driver) openEpoch(now int64) {
 		timeCutoff := state.Watermark - max(d.config.Retention.Milliseconds(), topology.MaxLateness+topology.LookbackDelta)
 		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-minRetention))
 	}
-	d.phase, d.openedAt, d.isDemanded = phaseOpening, now, false
+	d.phase, d.openedAt, d.wasDemanded, d.isDemanded = phaseOpening, now, d.isDemanded, false
 	d.propose(metadata.Command{Open: &opened})
 }
 
