@@ -51,10 +51,22 @@ func reduceMatchers(selector *shape, partitionLabel string) []*labels.Matcher {
 // removeImplied returns the matchers that a series of the set may fail.
 func (s baseSet) removeImplied(matchers []*labels.Matcher) []*labels.Matcher {
 	return slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
-		isEqual := func(other *labels.Matcher) bool {
-			return matcher.Type == other.Type && matcher.Name == other.Name && matcher.Value == other.Value
-		}
-		return !slices.ContainsFunc(s.bases, func(base []*labels.Matcher) bool { return !slices.ContainsFunc(base, isEqual) })
+		return !slices.ContainsFunc(s.bases, func(base []*labels.Matcher) bool { return !containsMatcher(base, matcher) })
+	})
+}
+
+func containsMatcher(matchers []*labels.Matcher, expected *labels.Matcher) bool {
+	return slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+		return matcher.Type == expected.Type && matcher.Name == expected.Name && matcher.Value == expected.Value
+	})
+}
+
+// includes reports whether each base of other has all matchers of some base of s.
+func (s baseSet) includes(other baseSet) bool {
+	return !slices.ContainsFunc(other.bases, func(narrow []*labels.Matcher) bool {
+		return !slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool {
+			return !slices.ContainsFunc(wide, func(matcher *labels.Matcher) bool { return !containsMatcher(narrow, matcher) })
+		})
 	})
 }
 

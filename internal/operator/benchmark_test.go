@@ -256,6 +256,12 @@ func BenchmarkPartition(b *testing.B) {
 		panels := p.listSummaries(b, querymix.Service, querymix.Fleet)
 		p.runRepeatedly(b, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(0, 241)}))
 	})
+	requests := slices.DeleteFunc(slices.Clone(all), func(summary compiler.Summary) bool {
+		return summary.Merge != cell.Sum || !slices.Equal(summary.MetricNames(), []string{"http_requests_total"})
+	})
+	batch := newRequests(requests[len(requests)-24:], operator.Request{Steps: p.listPanes(0, 241)})
+	b.Run("warm-up/one", func(b *testing.B) { p.runRepeatedly(b, batch[:1]) })
+	b.Run("warm-up/batch", func(b *testing.B) { p.runRepeatedly(b, batch) })
 	host := p.fleet.Targets[7].Label("instance")
 	for _, rebuild := range [][2]string{
 		{"buckets", `sum by (le) (rate(http_request_duration_seconds_bucket[5m]))`},

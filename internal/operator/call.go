@@ -27,6 +27,8 @@ type call struct {
 	jobs          []*job
 	families      []*family
 	familiesByKey map[familyKey]*family
+	// widestSelectors lets a rebuild share the scan of one whose series include its own.
+	widestSelectors map[familyKey][]baseSet
 	// changes is parallel to partitions, if any request has correction steps.
 	changes     []lateChanges
 	lateChanges lateChangeCache
@@ -72,9 +74,17 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 	if err := c.readLateChanges(requests); err != nil {
 		return err
 	}
-	c.familiesByKey = map[familyKey]*family{}
+	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]baseSet{}
+	expressions := make([]*expression, len(requests))
 	for i := range requests {
-		results[i].Err = c.addRequest(&requests[i], &results[i])
+		if expressions[i], results[i].Err = c.getExpression(requests[i].Summary); results[i].Err == nil && requests[i].isRebuild() {
+			c.offerSelectors(expressions[i], requests[i].Steps)
+		}
+	}
+	for i, x := range expressions {
+		if x != nil {
+			c.addRequest(x, &requests[i], &results[i])
+		}
 	}
 	units, err := c.planUnits()
 	if err != nil {
@@ -106,17 +116,31 @@ func (c *call) releaseResources() {
 	}
 }
 
-func (c *call) addRequest(request *Request, result *Result) error {
-	x, err := c.getExpression(request.Summary)
-	if err != nil {
-		return err
+// isRebuild reports whether r has steps that neither cached shards nor Groups narrow.
+func (r *Request) isRebuild() bool {
+	return r.Steps.Count > 0 && r.Groups == nil && (!r.Recurring || r.Steps.Count > maxCachedStepCount)
+}
+
+func newSharingKey(x *expression, steps matrix.Steps) familyKey {
+	return familyKey{stateKey: stateKey{x.metrics.id, x.needsInstances}, steps: steps}
+}
+
+// offerSelectors adds the selectors of a rebuild to widestSelectors, unless others include them.
+func (c *call) offerSelectors(x *expression, steps matrix.Steps) {
+	key := newSharingKey(x, steps)
+	if widest := c.widestSelectors[key]; !slices.ContainsFunc(widest, func(other baseSet) bool { return other.includes(x.selectors) }) {
+		c.widestSelectors[key] = append(slices.DeleteFunc(widest, x.selectors.includes), x.selectors)
 	}
+}
+
+func (c *call) addRequest(x *expression, request *Request, result *Result) {
 	if request.Steps.Count > 0 {
-		mode, bases := rebuildMode, x.selectors
+		mode, bases := recurringMode, x.metrics
 		if request.Groups != nil {
-			bases = x.restrictToGroups(request.Groups, c.config.PartitionLabel)
-		} else if request.Recurring && request.Steps.Count <= maxCachedStepCount {
-			mode, bases = recurringMode, x.metrics
+			mode, bases = rebuildMode, x.restrictToGroups(request.Groups, c.config.PartitionLabel)
+		} else if request.isRebuild() {
+			widest := c.widestSelectors[newSharingKey(x, request.Steps)]
+			mode, bases = rebuildMode, widest[slices.IndexFunc(widest, func(other baseSet) bool { return other.includes(x.selectors) })]
 		}
 		c.addJob(newJob(c, x, request, result, request.Steps), bases, familyKey{mode: mode, steps: request.Steps})
 	}
@@ -126,7 +150,6 @@ func (c *call) addRequest(request *Request, result *Result) error {
 		grid := matrix.Steps{Start: steps.Start % steps.Interval, Interval: steps.Interval}
 		c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid})
 	}
-	return nil
 }
 
 func (c *call) addJob(j *job, bases baseSet, key familyKey) {
@@ -152,6 +175,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	for _, leaf := range j.leaves {
 		j.selectorIndexes = appendDistinct(j.selectorIndexes, f.program.addShape(leaf.shape))
 	}
+	j.family = f
 	f.jobs, c.jobs = append(f.jobs, j), append(c.jobs, j)
 }
 

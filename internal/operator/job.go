@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ const smallTableBytes = 4 << 20
 type job struct {
 	*expression
 	call         *call
+	family       *family
 	request      *Request
 	result       *Result
 	steps        matrix.Steps
@@ -74,13 +76,32 @@ type accumulator struct {
 type sink struct {
 	mutex sync.Mutex
 	idle  []*accumulator
+	// count includes the accumulators in use. released wakes the units that wait for one.
+	count    int
+	released sync.Cond
+}
+
+// getAccumulatorLimit keeps a family of many large tables from holding a copy of
+// each per worker. Its workers are mostly at different jobs, so they rarely wait.
+func (j *job) getAccumulatorLimit() int {
+	if workers := j.call.config.Workers; j.bytes.Load() > smallTableBytes && j.spec.Merge != cell.Sketch {
+		return max(2*workers/len(j.family.jobs), 2)
+	}
+	return math.MaxInt
 }
 
 func (s *sink) acquireAccumulator(j *job) *accumulator {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for len(s.idle) == 0 && s.count >= j.getAccumulatorLimit() {
+		if s.released.L == nil {
+			s.released.L = &s.mutex
+		}
+		s.released.Wait()
+	}
 	last := len(s.idle) - 1
 	if last < 0 {
+		s.count++
 		return &accumulator{table: cell.NewTable(j.spec, j.steps)}
 	}
 	a := s.idle[last]
@@ -94,6 +115,7 @@ func (s *sink) releaseAccumulator(j *job, a *accumulator) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idle = append(s.idle, a)
+	s.released.Signal()
 	return err
 }
 

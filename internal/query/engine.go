@@ -154,12 +154,23 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if plan.Type != parser.ValueTypeVector && plan.Type != parser.ValueTypeScalar {
 		return nil, ErrInvalidRequest.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(plan.Type))
 	}
+	request.mayWaitForWarmUps = request.At == nil
+	if result, err = e.executeRange(ctx, request, plan, steps); errors.Is(err, summary.ErrReadAgain) {
+		request.mayWaitForWarmUps = false
+		return e.executeRange(ctx, request, plan, steps)
+	}
+	return result, err
+}
+
+// executeRange reads the epoch, and evaluates the steps up to its watermark.
+func (e *Engine) executeRange(ctx context.Context, request Request, plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
 	published, err := e.readEpoch(ctx, request.Consistency)
 	if err != nil {
 		return nil, err
 	}
 	steps.Count = steps.CountThrough(published.Epoch.Watermark)
-	if result, err = e.execute(ctx, request, plan, published, steps); err != nil {
+	result, err := e.execute(ctx, request, plan, published, steps)
+	if err != nil {
 		return nil, err
 	}
 	if text := e.describeOldWatermark(published, request.End); text != "" {

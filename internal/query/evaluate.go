@@ -49,7 +49,9 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 		if err := v.listReads(plan.Root, steps); err != nil {
 			return nil, err
 		}
-		if v.forwardQuery(plan, steps, result) {
+		if isAnswered, err := v.forwardQuery(plan, steps, result); err != nil {
+			return nil, err
+		} else if isAnswered {
 			return result, nil
 		}
 		cache = v.readSummariesWithCache(plan, steps)
@@ -118,7 +120,7 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 
 func (v *evaluation) readSummaries() {
 	if len(v.reads) > 0 && v.published.Epoch.Watermark != 0 {
-		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil}
+		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil, MayWaitForWarmUps: v.request.mayWaitForWarmUps}
 		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	}
 }

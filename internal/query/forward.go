@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -17,8 +18,8 @@ import (
 // remote owner is evaluated there, at the same epoch (journal/query-forwarding.md).
 //
 //	request = version text(query) varint(start) varint(end) varint(step) varint(limit) steps
-//	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers)
-//	reply   = matrix texts(warnings) texts(infos)
+//	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers) bool(may wait)
+//	reply   = matrix texts(warnings) texts(infos)    no matrix stands for summary.ErrReadAgain
 //	texts   = uvarint(n) n*text
 const forwardVersion = 1
 
@@ -30,25 +31,27 @@ type Forwarder interface {
 
 // forwardQuery reports whether an owner has evaluated v.reads and the final
 // operators into result. After any failure the query runs on this node, which
-// then finds the error itself.
-func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, result *Result) bool {
+// then finds the error itself. The only error is summary.ErrReadAgain.
+func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, result *Result) (isAnswered bool, err error) {
 	forwarder := v.engine.config.Forwarder
 	if forwarder == nil || v.request.isForwarded || v.request.At != nil || len(v.reads) == 0 ||
 		plan.Type != parser.ValueTypeVector || plan.Root.Kind == compiler.KindSummary || plan.ReadsRawSamples() {
-		return false
+		return false, nil
 	}
 	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(v.request, steps, v.published))
 	if reply == nil {
-		return false
+		return false, nil
 	}
 	decoder := wire.NewDecoder(reply)
 	points, warnings, infos := summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
-	if decoder.Finish() != nil || points == nil {
-		return false
+	if decoder.Finish() != nil {
+		return false, nil
+	} else if points == nil {
+		return false, summary.ErrReadAgain
 	}
 	v.engine.metrics.forwarded.Inc()
 	result.Matrix, result.Warnings, result.Infos = points, warnings, infos
-	return true
+	return true, nil
 }
 
 // ServeForwarded evaluates a query for another node. That node applies the
@@ -63,7 +66,9 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 		return nil, err
 	}
 	result, err := e.execute(ctx, request, plan, published, steps)
-	if err != nil {
+	if errors.Is(err, summary.ErrReadAgain) {
+		result = &Result{}
+	} else if err != nil {
 		return nil, err
 	}
 	var encoder wire.Encoder
@@ -84,6 +89,7 @@ func encodeForwarded(request Request, steps matrix.Steps, published Published) [
 	for _, number := range []int64{published.Epoch.Watermark, int64(published.Producers), int64(published.LaggingProducers)} {
 		encoder.Varint(number)
 	}
+	encoder.Bool(request.mayWaitForWarmUps)
 	return encoder.Bytes
 }
 
@@ -97,6 +103,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	steps = cell.DecodeSteps(decoder)
 	published.Epoch.Number, published.Epoch.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
+	request.mayWaitForWarmUps = decoder.Bool()
 	return request, steps, published, decoder.Finish()
 }
 

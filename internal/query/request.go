@@ -43,6 +43,8 @@ type Request struct {
 
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
+	// mayWaitForWarmUps is summary.ReadOptions.MayWaitForWarmUps.
+	mayWaitForWarmUps bool
 }
 
 // Coverage states what an answer covers.

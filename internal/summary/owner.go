@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,10 @@ type maintained struct {
 	stateSince time.Time
 	// rank is the position in the plan.
 	rank int
+	// metricNames is equal for summaries of the same metrics.
+	metricNames string
+	// isAwaited reports that a read has waited for the warm-up.
+	isAwaited bool
 	// cells is not nil, and at epoch, in the states warm and retiring.
 	cells *warmCells
 	epoch topology.Epoch
@@ -189,7 +194,7 @@ func (o *owner) setPlan(placements []Placement, mayRetire map[instanceKey]bool) 
 		key := placement.getInstanceKey()
 		summary := o.summaries[key]
 		if summary == nil {
-			summary = &maintained{key: key}
+			summary = &maintained{key: key, metricNames: strings.Join(placement.Summary.MetricNames(), " ")}
 			o.summaries[key] = summary
 			o.setState(summary, StateQueued)
 		} else if summary.state == StateRetiring {

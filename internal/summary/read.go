@@ -21,6 +21,9 @@ const (
 	// ownerSilenceTimeout is how long the only owner of an expensive summary may
 	// fail its probes before a read rebuilds instead.
 	ownerSilenceTimeout = 1500 * time.Millisecond
+	// warmUpTimeout is how long an expensive read waits for a warm-up. It leaves
+	// half of a usual client's timeout for a rebuild.
+	warmUpTimeout = 15 * time.Second
 )
 
 // Read returns one Result per Read, at epoch.
@@ -34,14 +37,18 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		return results
 	}
 	parts, gapsByRead := make([][]*matrix.Matrix, len(reads)), make([][]gap, len(reads))
+	warmingRoutes := make([]*route, len(reads))
 	runParallel(len(reads), maxConcurrentReads, func(i int) {
 		if reads[i].Steps.Count == 0 {
 			return
 		}
 		whole := gap{i, s.router.getNeed(cluster, reads[i].Summary), reads[i].Steps, reads[i].Output, getPaneWidth(reads[i].Steps)}
 		s.usage.recordRead(whole, epoch, options)
-		parts[i], gapsByRead[i] = s.readMaintained(ctx, epoch, whole, reads[i].Cached, s.router.findRoutes(cluster, whole.need, whole.steps), options)
+		parts[i], gapsByRead[i], warmingRoutes[i] = s.readMaintained(ctx, epoch, whole, reads[i].Cached, s.router.findRoutes(cluster, whole.need, whole.steps), options)
 	})
+	if options.MayWaitForWarmUps && s.waitWarmUps(ctx, warmingRoutes) {
+		return slices.Repeat([]Result{{Err: errReadAgain}}, len(reads))
+	}
 	if gaps := slices.Concat(gapsByRead...); len(gaps) > 0 {
 		rebuilds := s.joinRebuilds(epoch, gaps, options)
 		defer s.leaveRebuilds(rebuilds)
@@ -61,6 +68,18 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 	return results
 }
 
+// waitWarmUps waits for the routes that are not nil, and reports whether there were any.
+func (s *Service) waitWarmUps(ctx context.Context, routes []*route) bool {
+	routes = slices.DeleteFunc(routes, func(r *route) bool { return r == nil })
+	deadline := time.Now().Add(warmUpTimeout)
+	runParallel(len(routes), maxConcurrentReads, func(i int) {
+		if owners := s.orderOwners(routes[i].owners, true); len(owners) > 0 {
+			s.readOwner(ctx, owners[0], cellRequest{key: routes[i].key, timeout: time.Until(deadline), waitsForWarmUp: true}, true)
+		}
+	})
+	return len(routes) > 0
+}
+
 func (s *Service) waitRebuild(ctx context.Context, awaited *rebuild) (*matrix.Matrix, error) {
 	select {
 	case <-awaited.done:
@@ -74,12 +93,13 @@ func (s *Service) waitRebuild(ctx context.Context, awaited *rebuild) (*matrix.Ma
 
 // readMaintained reads as many steps of whole as the routes cover. Each step is
 // in exactly one of the returned parts and gaps, unless the only part is the steps
-// that are not cached.
-func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, cached CachedSteps, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap) {
+// that are not cached. warming is set if they cover nothing, a rebuild is
+// expensive, and that route is not warm yet.
+func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, cached CachedSteps, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap, warming *route) {
 	// No cells lie past the watermark.
 	closedCount := whole.steps.CountThrough(epoch.Watermark)
 	if len(routes) == 0 || closedCount == 0 {
-		return nil, []gap{whole}
+		return nil, []gap{whole}, nil
 	}
 	addGap := func(steps matrix.Steps) {
 		if steps.Count > 0 {
@@ -95,16 +115,17 @@ func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whol
 		request.cached = cached
 	}
 	// A retired summary only stands in for a replacement that is not warm yet.
-	isReplacementPending := false
 	for _, route := range routes {
-		if request.steps.Count == 0 || route.isRetired && !isReplacementPending {
+		if request.steps.Count == 0 || route.isRetired && warming == nil {
 			break
 		}
 		request.key = route.key
 		reply := s.readRoute(ctx, route, request, whole.need.partitions != nil)
-		isReplacementPending = isReplacementPending || reply.isWarming
+		if reply.isWarming && warming == nil {
+			warming = &route
+		}
 		if reply.isCacheValid {
-			return []*matrix.Matrix{reply.matrix}, nil
+			return []*matrix.Matrix{reply.matrix}, nil, nil
 		}
 		if reply.matrix != nil {
 			request.cached = CachedSteps{}
@@ -114,7 +135,10 @@ func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whol
 		}
 	}
 	addGap(request.steps)
-	return parts, gaps
+	if len(parts) > 0 || !whole.need.isRebuildExpensive.Load() {
+		warming = nil
+	}
+	return parts, gaps, warming
 }
 
 // readRoute asks the owners of a route in turn, the local node first.

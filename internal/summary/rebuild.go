@@ -13,6 +13,13 @@ import (
 	"panedb/internal/topology"
 )
 
+// A rebuild is expensive if it takes more CPU time than expensiveRebuildCPU, or
+// while it has run for longer than slowRebuildTime, as all do on a saturated cluster.
+const (
+	expensiveRebuildCPU = 2 * time.Second
+	slowRebuildTime     = 3 * time.Second
+)
+
 // rebuild is the computation of some steps of a summary from raw samples.
 // Concurrent reads with the same key share it.
 type rebuild struct {
@@ -121,8 +128,15 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 			Recurring: options.Recurring, MaxBytes: s.getAllowance(class, options.MaxBytes),
 		})
 	}
+	timer := time.AfterFunc(slowRebuildTime, func() {
+		for _, member := range rebuilds {
+			member.need.isRebuildExpensive.Store(true)
+		}
+	})
+	results := s.evaluate(ctx, batch).results
+	timer.Stop()
 	var escalated []*rebuild
-	for i, result := range s.evaluate(ctx, batch).results {
+	for i, result := range results {
 		if s.shouldEscalate(class, options.MaxBytes, result.Err) {
 			escalated = append(escalated, rebuilds[i])
 		} else {
@@ -144,6 +158,7 @@ func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start
 			finished.err = operator.ErrNeedsRawSamples.Errorf("%w", finished.err)
 		}
 		result.CPU += time.Since(finalizeStart)
+		finished.need.isRebuildExpensive.Store(result.CPU > expensiveRebuildCPU || time.Since(start) > slowRebuildTime)
 		s.usage.recordRebuild(finished.gap, result, time.Since(start))
 		summary, _ := finished.getSource()
 		s.seeds.offer(summary, finished.key.epoch, result)

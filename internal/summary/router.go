@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/cell"
@@ -32,6 +33,8 @@ type need struct {
 	buckets []bucketKey
 	// panes is nil unless rebuilds should compute the summary from panes.
 	panes *paneForm
+	// isRebuildExpensive describes the last rebuild that this node gathered.
+	isRebuildExpensive atomic.Bool
 
 	mutex sync.Mutex
 	// sources holds the entries, up to scannedSequence, that the summary derives from.

@@ -16,7 +16,7 @@ import (
 // filters, merges and rounds, so that only final floats travel.
 //
 //	request = version key summary epoch steps function(1 byte) float64(quantile) varint(max bytes) varint(timeout, ns)
-//	          uvarint(cached steps) uvarint(their epoch)
+//	          uvarint(cached steps) uvarint(their epoch) bool(waits for warm-up)
 //	key     = uint64(fingerprint) varint(pane width) uvarint(retained panes)
 //	reply   = bool(warming) bool(behind) bool(cache valid) matrix
 const readCellsMethod = "owner.read"
@@ -35,6 +35,9 @@ type cellRequest struct {
 	// timeout bounds the wait for an owner that has not reached epoch.
 	timeout time.Duration
 	cached  CachedSteps
+	// waitsForWarmUp asks for no cells, only for a reply once the summary is no
+	// longer queued or warming, or timeout has passed.
+	waitsForWarmUp bool
 }
 
 type cellReply struct {
@@ -59,6 +62,10 @@ type derivedView struct {
 // readCells serves a cellRequest. It has no errors: whatever the cells cannot
 // answer, a rebuild answers or refuses.
 func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
+	if request.waitsForWarmUp {
+		o.waitWarmUp(ctx, request)
+		return cellReply{}
+	}
 	source, reply := o.waitReadable(ctx, request)
 	if source == nil {
 		return reply
@@ -91,6 +98,22 @@ func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
 	source.readCount.Add(1)
 	source.readCPU.Add(int64(time.Since(start)))
 	return cellReply{matrix: result, isCacheValid: isCacheValid && result.Steps == steps}
+}
+
+func (o *owner) waitWarmUp(ctx context.Context, request cellRequest) {
+	ctx, cancel := context.WithTimeout(ctx, request.timeout)
+	defer cancel()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for {
+		summary := o.summaries[request.key]
+		if summary == nil || summary.state != StateQueued && summary.state != StateWarming {
+			return
+		}
+		if summary.isAwaited = true; o.waitChange(ctx) != nil {
+			return
+		}
+	}
 }
 
 // waitReadable returns the cells of a summary once they have reached the
@@ -179,6 +202,7 @@ func (r cellRequest) encode(encoder *wire.Encoder) {
 	encoder.Varint(int64(r.timeout))
 	encoder.Count(r.cached.Count)
 	encoder.Uvarint(r.cached.Epoch)
+	encoder.Bool(r.waitsForWarmUp)
 }
 
 func decodeCellRequest(decoder *wire.Decoder) cellRequest {
@@ -187,7 +211,8 @@ func decodeCellRequest(decoder *wire.Decoder) cellRequest {
 		summary: compiler.DecodeSummary(decoder), epoch: decodeEpoch(decoder), steps: cell.DecodeSteps(decoder),
 		output:   cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64()},
 		maxBytes: decoder.Varint(), timeout: time.Duration(decoder.Varint()),
-		cached: CachedSteps{Count: int(min(decoder.Uvarint(), math.MaxInt32)), Epoch: decoder.Uvarint()},
+		cached:         CachedSteps{Count: int(min(decoder.Uvarint(), math.MaxInt32)), Epoch: decoder.Uvarint()},
+		waitsForWarmUp: decoder.Bool(),
 	}
 }
 

@@ -46,6 +46,11 @@ var (
 	// ErrMemoryLimit reports a read that needs more memory than it may use.
 	ErrMemoryLimit = errid.Define("read-memory-limit", errid.Limit)
 
+	// ErrReadAgain answers a read that has waited for a warm-up. The new cells begin
+	// at a later epoch, so the caller must read again, at the newest one.
+	ErrReadAgain = errid.Define("summary-read-again", errid.Unavailable)
+
+	errReadAgain = ErrReadAgain.Errorf("the read has waited for a warm-up and needs a newer epoch")
 	errNotJoined = ErrIncomplete.Errorf("this node has not joined a cluster yet")
 	errClosed    = ErrIncomplete.Errorf("this node is shutting down")
 )
@@ -102,6 +107,9 @@ type ReadOptions struct {
 	// Recurring marks reads that repeat at every pane, such as those of rules.
 	// Their rebuilds keep their series bindings cached.
 	Recurring bool
+	// MayWaitForWarmUps lets a read whose rebuild is expensive wait for a planned
+	// summary that will serve it. Every result is then ErrReadAgain.
+	MayWaitForWarmUps bool
 }
 
 // Result is the outcome of one Read.

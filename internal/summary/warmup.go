@@ -1,7 +1,9 @@
 package summary
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -14,48 +16,104 @@ import (
 )
 
 const (
-	// maxConcurrentWarmUps bounds the warm-ups of one owner.
+	// maxConcurrentWarmUps bounds the batches of warm-ups of one owner.
 	maxConcurrentWarmUps = 2
+	// maxBatchSize bounds the summaries of a batch. They divide among them
+	// batchAllowanceCount times the memory allowance of one warm-up.
+	maxBatchSize        = 24
+	batchAllowanceCount = 4
+	// minSharedChunkPanes lets the largest batch load an hour in one call.
+	minSharedChunkPanes = 384
 	// maxChunkPanes is the largest number of panes in one warm-up request.
 	maxChunkPanes = 1024
 	// maxCatchUpRounds bounds a warm-up's own advances before it joins the others.
 	maxCatchUpRounds = 2 * maxEpochLag
 )
 
-// startWarmUps starts queued summaries in plan order. It requires o.mutex.
+// warmUp is the progress of one summary of a batch.
+type warmUp struct {
+	run *warmCells
+	// ctx ends when the run is discarded.
+	ctx        context.Context
+	mayUseSeed bool
+	// missing is the steps that the history still lacks.
+	missing []matrix.Steps
+	err     error
+}
+
+// compareWarmUpOrder puts the summaries that reads wait for first, then follows the plan.
+func compareWarmUpOrder(a, b *maintained) int {
+	if a.isAwaited == b.isAwaited {
+		return a.rank - b.rank
+	} else if a.isAwaited {
+		return -1
+	}
+	return 1
+}
+
+// startWarmUps starts queued summaries, each with others that can share its scan.
+// It requires o.mutex.
 func (o *owner) startWarmUps() {
 	cluster := o.service.config.View.Map()
-	for o.warmUpCount < maxConcurrentWarmUps && len(o.epochs) > 0 && cluster != nil {
-		var next *maintained
-		for _, summary := range o.summaries {
-			if summary.state == StateQueued && (next == nil || summary.rank < next.rank) {
-				next = summary
-			}
+	if o.warmUpCount >= maxConcurrentWarmUps || len(o.epochs) == 0 || cluster == nil {
+		return
+	}
+	var queued []*maintained
+	for _, summary := range o.summaries {
+		if summary.state == StateQueued {
+			queued = append(queued, summary)
 		}
-		if next == nil || !o.startWarmUp(cluster, next) {
+	}
+	slices.SortFunc(queued, compareWarmUpOrder)
+	for o.warmUpCount < maxConcurrentWarmUps && len(queued) > 0 {
+		batch := []*maintained{queued[0]}
+		queued = slices.DeleteFunc(queued[1:], func(other *maintained) bool {
+			isMember := len(batch) < maxBatchSize && batch[0].canShareScan(other)
+			if isMember {
+				batch = append(batch, other)
+			}
+			return isMember
+		})
+		if !o.startBatch(cluster, batch) {
 			return
 		}
 	}
 }
 
-func (o *owner) startWarmUp(cluster *topology.Map, summary *maintained) bool {
-	placement := summary.status.Placement
-	run := &warmCells{
-		summary: summary, placement: placement, partitions: o.service.router.getNeed(cluster, placement.Summary).partitions,
-		maxSampleAge: getMaxSampleAge(placement.Summary), startedAt: time.Now(), views: compiler.NewCache[compiler.Fingerprint, *derivedView](viewCacheBytes),
-	}
+// canShareScan reports whether two summaries read the same metrics at similar steps.
+func (m *maintained) canShareScan(other *maintained) bool {
+	shorter, longer := min(m.key.retainedPanes, other.key.retainedPanes), max(m.key.retainedPanes, other.key.retainedPanes)
+	return m.metricNames == other.metricNames && m.key.PaneWidth == other.key.PaneWidth && 2*longer <= 3*shorter
+}
+
+func (o *owner) startBatch(cluster *topology.Map, summaries []*maintained) bool {
 	ctx, cancel := context.WithCancel(o.service.tasks.ctx)
-	epoch, mayUseSeed := o.epochs[len(o.epochs)-1], !summary.hasWarmUpFailed
-	o.setState(summary, StateWarming)
-	summary.run, summary.cancelWarmUp = run, cancel
+	batch, liveCount := make([]*warmUp, len(summaries)), len(summaries)
+	for i, summary := range summaries {
+		placement := summary.status.Placement
+		run := &warmCells{
+			summary: summary, placement: placement, partitions: o.service.router.getNeed(cluster, placement.Summary).partitions,
+			maxSampleAge: getMaxSampleAge(placement.Summary), startedAt: time.Now(), views: compiler.NewCache[compiler.Fingerprint, *derivedView](viewCacheBytes),
+		}
+		ownContext, cancelOwn := context.WithCancel(ctx)
+		batch[i] = &warmUp{run: run, ctx: ownContext, mayUseSeed: !summary.hasWarmUpFailed}
+		o.setState(summary, StateWarming)
+		summary.run, summary.cancelWarmUp = run, func() { // It is called once, with o.mutex held.
+			cancelOwn()
+			if liveCount--; liveCount == 0 {
+				cancel()
+			}
+		}
+	}
 	o.warmUpCount++
+	epoch := o.epochs[len(o.epochs)-1]
 	return o.service.tasks.start(func(context.Context) {
 		defer cancel()
-		err := o.warmUp(ctx, run, epoch, mayUseSeed)
-		if err != nil && isRetryable(err) {
+		o.warmUpBatch(ctx, batch, epoch)
+		if slices.ContainsFunc(batch, func(w *warmUp) bool { return w.err != nil && isRetryable(w.err) }) {
 			sleep(ctx, advanceRetryInterval)
 		}
-		o.finishWarmUp(run, err)
+		o.finishBatch(batch)
 	})
 }
 
@@ -80,50 +138,114 @@ func getMaxSampleAge(summary compiler.Summary) (age int64) {
 	return age
 }
 
-func (o *owner) finishWarmUp(run *warmCells, err error) {
+func (o *owner) finishBatch(batch []*warmUp) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	defer o.notifyChange()
 	o.warmUpCount--
-	switch summary := run.summary; {
-	case summary.run != run:
-	case err == nil:
-		summary.cells, summary.epoch, summary.hasWarmUpFailed = run, run.history.Epoch(), false
-		o.setState(summary, StateWarm)
-	case isRetryable(err):
-		summary.hasWarmUpFailed = true
-		o.setState(summary, StateQueued)
-	default:
-		o.demoteSummary(summary, err)
+	for _, w := range batch {
+		switch summary := w.run.summary; {
+		case summary.run != w.run:
+		case w.err == nil:
+			summary.cells, summary.epoch, summary.hasWarmUpFailed, summary.isAwaited = w.run, w.run.history.Epoch(), false, false
+			o.setState(summary, StateWarm)
+		case isRetryable(w.err):
+			summary.hasWarmUpFailed = true
+			o.setState(summary, StateQueued)
+		default:
+			o.demoteSummary(summary, w.err)
+		}
 	}
 }
 
-// warmUp builds the cells of a run at one epoch, and then advances them by
+// warmUpBatch builds the cells of each run at one epoch, and then advances them by
 // itself, at low priority, so that it never delays the warm summaries.
-func (o *owner) warmUp(ctx context.Context, run *warmCells, epoch topology.Epoch, mayUseSeed bool) error {
+func (o *owner) warmUpBatch(ctx context.Context, batch []*warmUp, epoch topology.Epoch) {
+	isSeeded := make([]bool, len(batch))
+	runParallel(len(batch), maxConcurrentCommits, func(i int) { isSeeded[i] = o.createHistory(batch[i], epoch) })
+	var unseeded []*warmUp
+	for i, w := range batch {
+		if !isSeeded[i] {
+			unseeded = append(unseeded, w)
+		}
+	}
+	// What outgrows its part of a large batch is tried in a small one, then alone.
+	for _, size := range []int{maxBatchSize, batchAllowanceCount} {
+		for members := range slices.Chunk(unseeded, size) {
+			o.loadTogether(ctx, members, epoch)
+		}
+		unseeded = slices.DeleteFunc(unseeded, (*warmUp).isLoaded)
+	}
+	for _, w := range batch {
+		for _, steps := range w.missing {
+			if w.err == nil {
+				w.err = o.loadSteps(w.ctx, w.run, steps)
+			}
+		}
+	}
+	o.catchUp(ctx, batch)
+}
+
+// createHistory starts from a seed, at its epoch, and reports whether it found one.
+func (o *owner) createHistory(w *warmUp, epoch topology.Epoch) (isSeeded bool) {
+	run := w.run
 	var initial seed
-	if mayUseSeed {
-		initial = o.service.findSeed(ctx, run.placement)
+	if w.mayUseSeed {
+		initial = o.service.findSeed(w.ctx, run.placement)
 	}
 	if initial.table != nil {
 		epoch = initial.epoch
 	}
 	run.history = cell.NewHistory(getSpec(run.placement.Summary), run.placement.PaneWidth, run.placement.RetainedPanes, epoch)
 	steps := run.history.Steps()
-	missing := []matrix.Steps{steps}
-	if initial.table != nil {
-		seeded := initial.table.Steps()
-		missing = []matrix.Steps{steps.Slice(steps.CountThrough(seeded.End()), steps.Count), steps.Slice(0, steps.CountThrough(seeded.Start-1))}
-		if err := o.loadTable(run, operator.Result{Table: initial.table}); err != nil {
-			return err
-		}
+	if w.missing = []matrix.Steps{steps}; initial.table == nil {
+		return false
 	}
-	for _, part := range missing {
-		if err := o.loadSteps(ctx, run, part); err != nil {
-			return err
+	seeded := initial.table.Steps()
+	w.missing = []matrix.Steps{steps.Slice(steps.CountThrough(seeded.End()), steps.Count), steps.Slice(0, steps.CountThrough(seeded.Start-1))}
+	w.err = o.loadTable(run, operator.Result{Table: initial.table})
+	return true
+}
+
+// loadTogether rebuilds the one missing range of each run, newest steps first, in
+// calls that they share. A run whose request fails keeps the steps that it lacks.
+func (o *owner) loadTogether(ctx context.Context, members []*warmUp, epoch topology.Epoch) {
+	shareCount := max(len(members), batchAllowanceCount)
+	allowance := o.service.getAllowance(classWarmUp, 0) * batchAllowanceCount / int64(shareCount)
+	chunkPanes := max(maxChunkPanes*batchAllowanceCount/shareCount, minSharedChunkPanes)
+	for members = slices.Clone(members); ; {
+		if members = slices.DeleteFunc(members, (*warmUp).isLoaded); len(members) < 2 {
+			return
 		}
+		// Only equal steps share a scan, so all ask for those of the longest. A history
+		// ignores the steps that it does not retain.
+		steps := slices.MaxFunc(members, func(a, b *warmUp) int {
+			return cmp.Or(cmp.Compare(a.missing[0].End(), b.missing[0].End()), a.missing[0].Count-b.missing[0].Count)
+		}).missing[0]
+		sharing := slices.DeleteFunc(slices.Clone(members), func(w *warmUp) bool { return w.missing[0].End() != steps.End() })
+		steps = steps.Slice(max(steps.Count-chunkPanes, 0), steps.Count)
+		shared := evaluation{class: classWarmUp, epoch: epoch}
+		for _, w := range sharing {
+			shared.requests = append(shared.requests, operator.Request{Summary: w.run.placement.Summary, Steps: steps, Partitions: w.run.partitions, MaxBytes: allowance})
+		}
+		results := o.service.evaluate(ctx, shared).results
+		runParallel(len(sharing), maxConcurrentCommits, func(i int) {
+			if w, err := sharing[i], results[i].Err; err == nil {
+				w.missing[0].Count, w.err = max(w.missing[0].Count-steps.Count, 0), o.loadTable(w.run, results[i])
+			} else if isRetryable(err) {
+				w.err = err
+			}
+		})
+		members = slices.DeleteFunc(members, func(w *warmUp) bool {
+			index := slices.Index(sharing, w)
+			return index >= 0 && results[index].Err != nil
+		})
 	}
-	return o.catchUp(ctx, run)
+}
+
+// isLoaded reports that a run without a seed needs no more steps, or has ended.
+func (w *warmUp) isLoaded() bool {
+	return w.missing[0].Count == 0 || w.err != nil || w.ctx.Err() != nil
 }
 
 // loadSteps rebuilds steps into the run's history, newest first, in chunks that
@@ -165,18 +287,33 @@ func (o *owner) loadTable(run *warmCells, result operator.Result) error {
 	return o.reserveBytes(run, run.history.PredictBytes())
 }
 
-func (o *owner) catchUp(ctx context.Context, run *warmCells) error {
+// catchUp advances the runs that are at the same epoch together.
+func (o *owner) catchUp(ctx context.Context, batch []*warmUp) {
 	for range maxCatchUpRounds {
-		from := run.history.Epoch()
-		o.mutex.Lock()
-		to, isBehind := o.chooseTarget(from)
-		o.mutex.Unlock()
-		if !isBehind {
-			break
+		membersByEpoch := map[topology.Epoch][]*warmUp{}
+		for _, w := range batch {
+			if w.err = cmp.Or(w.err, w.ctx.Err()); w.err == nil {
+				membersByEpoch[w.run.history.Epoch()] = append(membersByEpoch[w.run.history.Epoch()], w)
+			}
 		}
-		if err := o.advanceCells(ctx, classWarmUp, transition{from, to, []*warmCells{run}})[0]; err != nil {
-			return err
+		hasAdvanced := false
+		for from, members := range membersByEpoch {
+			o.mutex.Lock()
+			to, isBehind := o.chooseTarget(from)
+			o.mutex.Unlock()
+			if !isBehind {
+				continue
+			}
+			move := transition{from: from, to: to}
+			for _, w := range members {
+				move.runs = append(move.runs, w.run)
+			}
+			for i, err := range o.advanceCells(ctx, classWarmUp, move) {
+				members[i].err, hasAdvanced = err, true
+			}
+		}
+		if !hasAdvanced {
+			return
 		}
 	}
-	return nil
 }
