@@ -203,8 +203,7 @@ func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
 			spent += c.upkeep
 		}
 	}
-	// No second owner is added while first ones have a backlog of warm-ups.
-	if len(slices.DeleteFunc(slices.Clone(chosen), func(c *candidate) bool { return c.entry != nil && c.entry.bytes > 0 })) > len(chosen)/20 {
+	if r.hasBacklog {
 		return
 	}
 	for _, c := range chosen {

@@ -45,6 +45,9 @@ func (e *entry) getKey() entryKey { return entryKey{e.fingerprint, e.grid} }
 
 func (e *entry) isInherited() bool { return e.predicted == price{} }
 
+// isPending reports that the summary has not been warm yet.
+func (e *entry) isPending() bool { return e.bytes == 0 && !e.isInherited() }
+
 // isQueued reports that no owner is known to have started the warm-up.
 func (e *entry) isQueued() bool {
 	for _, reported := range e.reports {
@@ -174,7 +177,7 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 			p.demotions[e.fingerprint], p.hasNews = demotion{record.count + 1, now.Add(backoff), reported.demotionReason}, true
 		}
 	case summary.StateWarm:
-		e.bytes = reported.bytes
+		e.bytes = max(reported.bytes, 1)
 		e.size = size{seriesCount: cmp.Or(reported.seriesCount, e.size.seriesCount), groupCount: reported.groupCount, measuredAt: now}
 		// The first pane builds the series bindings, so it is not typical.
 		if paneCount := reported.paneCount - previous.paneCount; previous.paneCount > 0 && paneCount >= 0 {

@@ -294,6 +294,19 @@ func TestOneProbeSizesAllNeedsWhoseRebuildsTimeOut(t *testing.T) {
 	require.Equal(t, []string{"sum by (service) (rate(m[5m])) 248x15s"}, s.listPlan())
 }
 
+func TestBacklogKeepsStartedWarmUps(t *testing.T) {
+	s := newSimulation(t, ModeAuto, 1, 1<<30)
+	for service := range serviceCount {
+		s.addPanel(`sum(rate(m{service="s%d"}[5m]))`, service)
+	}
+	s.run(1)
+	require.Len(t, s.plan, serviceCount)
+	started := s.plan[0]
+	s.planner.addReport(report{node: 1, budget: 1 << 30, entries: []entryReport{{key: getPlacementKey(started), state: summary.StateWarming}}}, s.now)
+	s.plan = s.planner.makePlan(s.cluster, 1, s.now)
+	require.Equal(t, []string{"sum by (service) (rate(m[5m])) 248x15s", started.Summary.String() + " 248x15s"}, s.listPlan())
+}
+
 func TestSteadyWorkloadIsStableAndNearTheBound(t *testing.T) {
 	for _, budget := range []int64{400 << 10, 1 << 30} {
 		s := newSimulation(t, ModeAuto, 3, budget)

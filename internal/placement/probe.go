@@ -56,7 +56,7 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 		if !v.isPinned && !o.hasUnpinnedNeed && o.potential < modelUpkeep(v, size{seriesCount: seriesCounts[v.metrics]}, topology.PaneWidth) {
 			continue
 		}
-		isWorthwhile := o.isExact || p.mode == ModeAuto && o.isUseful() && (o.potential > minProbePotential || o.unsizedCount > 1)
+		isWorthwhile := o.isExact && !p.last.hasBacklog || p.mode == ModeAuto && o.needCount > 1 && (o.potential > minProbePotential || o.unsizedCount > 1)
 		if isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime && !now.Before(p.probes[v.shape].retryAt) {
 			due = append(due, v)
 		}
@@ -69,7 +69,7 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	var batch []compiler.Summary
 	isListed := map[string]bool{}
 	for _, v := range due {
-		if len(batch) < maxProbeBatch && v.metrics == due[0].metrics && !isListed[v.shape] {
+		if len(batch) < maxProbeBatch && v.metrics == due[0].metrics && v.isPinned == due[0].isPinned && !isListed[v.shape] {
 			batch, isListed[v.shape] = append(batch, v.summary), true
 		}
 	}

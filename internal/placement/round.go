@@ -27,6 +27,10 @@ const (
 	maxSolveCount   = 3
 	// excludedBytes is a size that no budget holds.
 	excludedBytes = 1 << 45
+	// Warm-ups have a backlog if over minBacklog, and a tenth of the plan, are pending.
+	// A newcomer must then save backlogOverhead more.
+	minBacklog      = 32
+	backlogOverhead = 20 * placementOverhead
 	// maxGrids bounds the grids on which one shared summary is priced.
 	maxGrids = 12
 )
@@ -44,7 +48,8 @@ type round struct {
 	// offers has the candidates of each vertex.
 	offers map[*vertex]*offer
 	// maxBytes is the size of the largest summary that fits a node.
-	maxBytes int64
+	maxBytes   int64
+	hasBacklog bool
 
 	rebuilds, upkeeps, bytes calibration
 	reads                    ratio
@@ -101,7 +106,7 @@ type candidate struct {
 	// entry is nil unless the summary is maintained.
 	entry  *entry
 	owners []topology.NodeID
-	// isHeld marks an inherited summary whose demands are not known yet.
+	// isHeld keeps a summary in the plan, memory permitting, even if it is not chosen.
 	isHeld bool
 }
 
@@ -116,6 +121,13 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 	entries := slices.SortedFunc(maps.Values(p.entries), func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.fingerprint, b.fingerprint), compareGrids(a.grid, b.grid))
 	})
+	pendingCount := 0
+	for _, e := range entries {
+		if e.isPending() {
+			pendingCount++
+		}
+	}
+	r.hasBacklog = pendingCount > max(minBacklog, len(entries)/10)
 	r.calibrate(entries, p.demandOrder)
 	r.demands = make([]pricedDemand, 0, len(p.demandOrder)+len(assumed))
 	for _, e := range entries {
@@ -331,6 +343,13 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	priced := solver.Candidate{Cost: c.upkeep + placementOverhead + coresPerByte*float64(c.bytes), Bytes: c.bytes, IsCurrent: e != nil}
 	if e == nil || e.isQueued() {
 		priced.EntryCost = c.warmUpCPU / warmUpHorizon
+	}
+	// While warm-ups have a backlog, measurements are inflated and change quickly.
+	// Work that has begun is then kept, and small gains wait.
+	if r.hasBacklog && e == nil {
+		priced.EntryCost += backlogOverhead
+	} else if r.hasBacklog && !e.isQueued() && r.mode == ModeAuto {
+		priced.Cost, c.isHeld = 0, true
 	}
 	r.problem.Candidates = append(r.problem.Candidates, priced)
 	return c

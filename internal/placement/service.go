@@ -17,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +89,8 @@ type Service struct {
 	// storedMutex guards stored, and orders the calls of SetPlan.
 	storedMutex sync.Mutex
 	stored      storedPlan
+	// hasNewPlan asks for an early report of the summaries, so that the planner knows which warm-ups have begun.
+	hasNewPlan atomic.Bool
 
 	// mutex guards planner, which is nil unless this node is the coordinator.
 	mutex   sync.Mutex
@@ -149,18 +152,21 @@ func (s *Service) applyStoredPlan() (storedPlan, <-chan struct{}) {
 	}
 	if isChanged {
 		s.config.Summaries.SetPlan(summary.Plan{Placements: s.stored.listPlacements()})
+		s.hasNewPlan.Store(true)
 	}
 	return s.stored, changed
 }
 
 func (s *Service) runReportLoop(ctx context.Context) {
-	informedAddress := ""
+	informedAddress, hasWarmUps := "", false
 	for tick := 0; sleep(ctx, tickInterval); tick++ {
 		r := report{node: s.config.Cluster.LocalNode(), budget: s.config.SummaryMemory, usages: s.config.Summaries.TakeUsage()}
 		address := s.config.Cluster.CoordinatorAddress()
-		if tick%statusTicks == 0 || address != informedAddress {
+		if tick%statusTicks == 0 || address != informedAddress || hasWarmUps || s.hasNewPlan.Swap(false) {
+			hasWarmUps = false
 			for _, status := range s.config.Summaries.ListStatuses() {
 				r.entries = append(r.entries, newEntryReport(status))
+				hasWarmUps = hasWarmUps || status.State == summary.StateWarming
 			}
 		}
 		if address == "" || len(r.usages)+len(r.entries) == 0 && address == informedAddress && tick%idleTicks != 0 {
