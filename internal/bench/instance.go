@@ -23,10 +23,11 @@ import (
 const (
 	startTimeout = 10 * time.Minute
 	stopTimeout  = 5 * time.Minute
-	// A server is idle once it uses less than idleCores over idleInterval.
 	idleCores    = 0.15
-	idleInterval = 2 * time.Second
 )
+
+// A server is idle once it uses less than idleCores over idleInterval. Tests shorten it.
+var idleInterval = 2 * time.Second
 
 // process is a child process. exited is closed once it has ended.
 type process struct {
