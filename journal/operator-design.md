@@ -70,3 +70,4 @@ The goals of 3 ns, and of 100 µs for a one-host panel with cold caches, are mis
 - The memory limit of a request counted every worker's accumulator, so it depended on the number of cores. It now counts the largest.
 - In a full-size profile (84 CPU-seconds), sorting the groups of views again after each new group took 2.2 s, and hashing labels to merge tables 2.0 s. Selections are now extended, and tables of rows appended.
 - In a full-size profile of rebuilds (80 CPU-seconds), selecting series took 4.6 s, of which 1.9 s grew slices and sorted lists that were already sorted. Intersections are now allocated at their size and alternatives merged; the gain was not measured.
+- Listing late changes through a map and a comparison sort took 13.7% of the CPU time in a profile with 500,000 active alerts, whose state samples are all late. A radix sort takes 6.2 to 6.8 ms per 100,000 series against 44 to 46 (three alternating runs of a throwaway benchmark).

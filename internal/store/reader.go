@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -170,16 +169,11 @@ func (r *Reader) LateChanges(from topology.Epoch) ([]LateChange, error) {
 		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
 	}
 	minTime, maxTime := r.clampRange(r.barrier.cutoff, from.Watermark)
-	changes := map[SeriesID]LateChange{}
+	var samples []lateSeriesSample
 	add := func(id SeriesID, sample lateSample) {
-		if sample.tag >= r.epoch.Number || sample.timestamp < minTime || sample.timestamp > maxTime {
-			return
+		if sample.tag < r.epoch.Number && sample.timestamp >= minTime && sample.timestamp <= maxTime {
+			samples = append(samples, lateSeriesSample{sample.timestamp, id})
 		}
-		change, found := changes[id]
-		if !found {
-			change = LateChange{id, sample.timestamp, sample.timestamp}
-		}
-		changes[id] = LateChange{id, min(change.MinTime, sample.timestamp), max(change.MaxTime, sample.timestamp)}
 	}
 	minTag := max(from.Number, 1)
 	for _, head := range r.view.heads {
@@ -196,5 +190,5 @@ func (r *Reader) LateChanges(from topology.Epoch) ([]LateChange, error) {
 			block.visitLateList(late.list, minTag, func(sample lateSample) { add(block.rows[late.row].id, sample) })
 		}
 	}
-	return slices.SortedFunc(maps.Values(changes), func(a, b LateChange) int { return cmp.Compare(a.ID, b.ID) }), nil
+	return combineLateSamples(samples), nil
 }
