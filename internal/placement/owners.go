@@ -13,6 +13,8 @@ const (
 	// maxOwnerNodes bounds the nodes that own summaries, because each of them sends
 	// a request to every node at every epoch.
 	maxOwnerNodes = 32
+	// A summary is large if it takes over 1/largeDivisor of a node's budget.
+	largeDivisor = 8
 	// A summary gets a second owner if one of its rebuilds takes more CPU time than
 	// secondOwnerCPU: even spread over 8 cores, it misses 100 ms.
 	secondOwnerCPU = 0.8
@@ -98,15 +100,15 @@ func (r *round) assignFirstOwners() []*candidate {
 	for _, c := range chosen {
 		c.metricBytes = metricBytes[c.metrics]
 	}
-	// A summary stays where it is, if its node is alive and has the memory.
-	for _, c := range chosen {
-		if r.solution.IsChosen[c.index] {
-			keepOwner(c, nodes)
-		}
-	}
-	// Large summaries go first, while there are large gaps.
-	for _, c := range slices.SortedStableFunc(slices.Values(chosen), func(a, b *candidate) int { return cmp.Compare(b.bytes, a.bytes) }) {
-		if r.solution.IsChosen[c.index] && len(c.owners) == 0 {
+	// Large summaries go first, so that small ones move rather than fragment the nodes.
+	for _, isLarge := range []bool{true, false} {
+		part := slices.DeleteFunc(slices.Clone(chosen), func(c *candidate) bool {
+			return !r.solution.IsChosen[c.index] || (c.bytes > r.maxBytes/largeDivisor) != isLarge
+		})
+		// A summary stays where it is, if its node is alive and has the memory.
+		part = slices.DeleteFunc(part, func(c *candidate) bool { return keepOwner(c, nodes) })
+		slices.SortStableFunc(part, func(a, b *candidate) int { return cmp.Compare(b.bytes, a.bytes) })
+		for _, c := range part {
 			addOwner(c, nodes, maxFraction)
 		}
 	}

@@ -353,6 +353,17 @@ func TestOwnersFollowMetricsAndSurviveADeath(t *testing.T) {
 	require.Len(t, subtractPlans(s.plan, before).placements, 4, "only the summaries of node 3 move")
 }
 
+func TestSmallSummariesMoveForALargeOne(t *testing.T) {
+	s := newSimulation(t, ModeAuto, 2, 700<<10)
+	for i := range 8 {
+		s.addPanel(`sum by (zone) (rate(m%d[5m]))`, i)
+	}
+	s.run(3)
+	s.addPanel(`sum by (service) (rate(large[5m]))`)
+	s.run(3)
+	require.Len(t, s.plan, 9)
+}
+
 func TestReturningNodeGetsMetricsBack(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 2, 1<<30)
 	s.cluster.Nodes[2] = topology.Node{ID: 2}
