@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
@@ -17,54 +16,20 @@ var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEnc
 // errNotConfirmed is the reply of a share whose command is still in flight.
 var errNotConfirmed = errors.New("the leader has not reached a majority of the replicas in time")
 
-// completion is the outcome of one command. The other fields are valid once isDone is set.
+// completion is the outcome of the command of shares[index].
 type completion struct {
-	isDone atomic.Bool
+	index  int
 	result any
 	err    error
-}
-
-// completionSet wakes its waiter once, when the last of its commands has completed.
-// Commands can complete after the wait has ended, so a set is never reused.
-type completionSet struct {
-	completions []completion
-	// pendingCount counts the commands in flight, and the waiter until it calls wait.
-	pendingCount atomic.Int32
-	done         chan struct{}
-}
-
-func newCompletionSet(capacity int) *completionSet {
-	set := &completionSet{completions: make([]completion, capacity), done: make(chan struct{})}
-	set.pendingCount.Store(1)
-	return set
-}
-
-// addCommand returns the function that sets completions[index]. It must be called once.
-func (c *completionSet) addCommand(index int) func(any, error) {
-	c.pendingCount.Add(1)
-	return func(result any, err error) {
-		completed := &c.completions[index]
-		completed.result, completed.err = result, err
-		if completed.isDone.Store(true); c.pendingCount.Add(-1) == 0 {
-			close(c.done)
-		}
-	}
-}
-
-func (c *completionSet) wait(ctx context.Context) {
-	if c.pendingCount.Add(-1) > 0 {
-		select {
-		case <-c.done:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // proposeShares proposes each share to the local replica, and sets its reply by
 // the time ctx ends. supplyKeys, if not nil, resolves a replyNewSeries at once.
 func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys func(*share) bool) {
-	pending := newCompletionSet(len(shares))
+	// Callbacks can run after the return, so they touch only this channel.
+	completions := make(chan completion, len(shares))
 	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
+	enqueuedCount := 0
 	for index, share := range shares {
 		command := s.prepareCommand(encoder, share)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil {
@@ -77,16 +42,22 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 		if command == nil {
 			continue
 		}
-		complete := pending.addCommand(index)
-		if err := s.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, complete); err != nil {
-			complete(nil, err)
+		err := s.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, func(result any, err error) {
+			completions <- completion{index, result, err}
+		})
+		if err != nil {
+			s.setFailure(share, err)
+			continue
 		}
+		enqueuedCount++
 	}
 	writeEncoderPool.Put(encoder)
-	pending.wait(ctx)
-	for index, share := range shares {
-		if completed := &pending.completions[index]; completed.isDone.Load() {
-			s.setCompletion(share, completed)
+	for range enqueuedCount {
+		select {
+		case completed := <-completions:
+			s.setCompletion(shares[completed.index], completed)
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -170,7 +141,7 @@ func (s *Service) setFailure(share *share, err error) {
 	share.reply = shareReply{err: err, leaderHint: s.config.Host.Leader(replica.PartitionGroup(share.partition))}
 }
 
-func (s *Service) setCompletion(share *share, completed *completion) {
+func (s *Service) setCompletion(share *share, completed completion) {
 	if completed.err != nil {
 		s.setFailure(share, completed.err)
 		return
