@@ -170,9 +170,9 @@ func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evalu
 }
 
 // listSummaries returns the distinct summaries of the full-size mix's queries of
-// some classes. Each is replaced by the most general one that can serve it, unless
-// it is a per-host alert.
-func (p *partitionBenchmark) listSummaries(b *testing.B, classes ...querymix.Class) []compiler.Summary {
+// some classes. With isShared, each is replaced by the most general one that can
+// serve it, unless it is a per-host alert.
+func (p *partitionBenchmark) listSummaries(b *testing.B, isShared bool, classes ...querymix.Class) []compiler.Summary {
 	summaries := map[string]compiler.Summary{}
 	for _, panel := range querymix.New(p.fleet, querymix.Config{Seed: 1, Panels: 4000, Alerts: 800, PooledQuantiles: true}).ListPanels() {
 		if !slices.Contains(classes, panel.Class) {
@@ -181,7 +181,7 @@ func (p *partitionBenchmark) listSummaries(b *testing.B, classes ...querymix.Cla
 		plan, err := compiler.Compile(panel.Text, compiler.Options{})
 		require.NoError(b, err)
 		for _, summary := range plan.ListSummaries() {
-			if candidates := compiler.Candidates(summary); summary.Merge != cell.Rows {
+			if candidates := compiler.Candidates(summary); isShared && summary.Merge != cell.Rows {
 				summary = candidates[len(candidates)-1]
 			}
 			summaries[summary.String()] = summary
@@ -247,13 +247,14 @@ func (p *partitionBenchmark) runRepeatedly(b *testing.B, requests []operator.Req
 // PANEDB_BENCHMARK_DIRECTORY names a directory that keeps the history between runs.
 func BenchmarkPartition(b *testing.B) {
 	p := loadPartition(b)
-	alerts, all := p.listSummaries(b, querymix.Alert), p.listSummaries(b, querymix.Alert, querymix.Service, querymix.Fleet)
+	alerts, all := p.listSummaries(b, true, querymix.Alert), p.listSummaries(b, true, querymix.Alert, querymix.Service, querymix.Fleet)
+	b.Run("pane/exact-rules", func(b *testing.B) { p.runPaneCloses(b, p.listSummaries(b, false, querymix.Alert), 0) })
 	b.Run("pane/alerts", func(b *testing.B) { p.runPaneCloses(b, alerts, 0) })
 	b.Run("pane/alerts-full-scans", func(b *testing.B) { p.runPaneCloses(b, alerts, -1) })
 	b.Run("pane/mix", func(b *testing.B) { p.runPaneCloses(b, all, 0) })
 	b.Run("pane/full-scans", func(b *testing.B) { p.runPaneCloses(b, all, -1) })
 	b.Run("correction", func(b *testing.B) {
-		panels := p.listSummaries(b, querymix.Service, querymix.Fleet)
+		panels := p.listSummaries(b, true, querymix.Service, querymix.Fleet)
 		p.runRepeatedly(b, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(0, 241)}))
 	})
 	requests := slices.DeleteFunc(slices.Clone(all), func(summary compiler.Summary) bool {

@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/operator/vector"
@@ -60,6 +58,9 @@ type binder struct {
 	hashes       []identity
 	hasher       vector.Hasher
 	labelColumns []labelColumn
+	valueIndexes map[string]int32
+	positions    []int32
+	isMatched    []bool
 }
 
 // shapeRows is the vector.Rows of one shape.
@@ -76,7 +77,6 @@ func (r *shapeRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 
 func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, bindings []*binding) {
 	b.program, b.reader, b.ids, b.bindings, b.addedBytes, b.isPrefetched = p, reader, ids, bindings, 0, false
-	b.labelColumns = b.labelColumns[:0]
 	for len(b.rows) < len(p.shapes) {
 		b.rows = append(b.rows, shapeRows{b, len(b.rows)})
 	}
@@ -86,6 +86,10 @@ func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, 
 func (b *binder) detach() {
 	b.program, b.reader, b.ids, b.bindings = nil, nil, nil, nil
 	clear(b.buffer[:cap(b.buffer)])
+	for _, column := range b.labelColumns {
+		clear(column.values)
+	}
+	b.labelColumns = b.labelColumns[:0]
 }
 
 // readLabels is vector.Rows.ReadLabels for a shape. The strings are valid only
@@ -140,26 +144,6 @@ func (b *binder) prefetchLabels() {
 		b.isPrefetched = true
 		b.reader.PrefetchLabels(b.ids)
 	}
-}
-
-func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
-	if len(filter) == 0 {
-		return &binding{rowCount: len(b.ids)}
-	}
-	b.prefetchLabels()
-	var positions []int32
-	for position, id := range b.ids {
-		if matchSeries(b.reader, id, filter) {
-			positions = append(positions, int32(position))
-		}
-	}
-	switch len(positions) {
-	case 0:
-		return emptyBinding
-	case len(b.ids):
-		return &binding{rowCount: len(b.ids)}
-	}
-	return &binding{rowCount: len(positions), indexes: slices.Clone(positions)}
 }
 
 func (b *binder) bindRelabel(s *programShape) *binding {

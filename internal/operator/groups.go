@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,25 +20,6 @@ func (d *dictionary) listGroups() []labels.Labels {
 	return d.groups
 }
 
-// labelColumn holds, by position in a shard, the hash of one label, or zero where
-// it has not been read. All groupings of the shard share it.
-type labelColumn struct {
-	name   string
-	hashes []identity
-}
-
-func (b *binder) getLabelHashes(name string) []identity {
-	index := slices.IndexFunc(b.labelColumns, func(column labelColumn) bool { return column.name == name })
-	if index < 0 {
-		index = len(b.labelColumns)
-		b.labelColumns = resize(b.labelColumns, index+1)
-		column := &b.labelColumns[index]
-		column.name, column.hashes = name, resize(column.hashes, len(b.ids))
-		clear(column.hashes)
-	}
-	return b.labelColumns[index].hashes
-}
-
 // hashStoredLabels sets b.hashes for a group whose labels are those of its series.
 // The hash of a row is the sum of the hashes of its labels.
 func (b *binder) hashStoredLabels(group *programShape) {
@@ -50,22 +30,14 @@ func (b *binder) hashStoredLabels(group *programShape) {
 	selector := b.getBinding(selectorIndex)
 	clear(b.hashes)
 	for _, name := range group.storedNames {
-		b.prefetchLabels()
-		hashes := b.getLabelHashes(name)
-		// Neighboring series mostly have the same value.
-		previous := [1]labels.Label{{Name: name}}
-		previousHash := b.hasher.Hash(previous[:])
+		column := b.getLabelColumn(name)
+		for _, value := range column.values[len(column.hashes):] {
+			column.hashes = append(column.hashes, b.hasher.Hash([]labels.Label{{Name: name, Value: value}}))
+		}
 		for row := range b.hashes {
-			position := selector.getPosition(row)
-			if hashes[position] == (identity{}) {
-				if value := b.reader.LabelValue(b.ids[position], name); value != previous[0].Value {
-					previous[0].Value = value
-					previousHash = b.hasher.Hash(previous[:])
-				}
-				hashes[position] = previousHash
-			}
-			b.hashes[row].Lo += hashes[position].Lo
-			b.hashes[row].Hi += hashes[position].Hi
+			hash := column.hashes[column.indexes[selector.getPosition(row)]]
+			b.hashes[row].Lo += hash.Lo
+			b.hashes[row].Hi += hash.Hi
 		}
 	}
 }
