@@ -58,6 +58,8 @@ type Layout struct {
 	Origin int64
 	// ShardCount is the number of series per host and metric.
 	ShardCount int
+	// RecordedSince is the time from which RuleFile has points, or 0 if the cluster lacks it.
+	RecordedSince int64
 }
 
 // Scrape names the samples of one host in one slot.
@@ -128,11 +130,16 @@ func (s Sample) GetValue(variant Variant) float64 {
 
 func getPod(scrape Scrape) int { return (scrape.Slot + scrape.Host*7) / slotsPerPod }
 
-// GetLabels returns the series of a sample.
+// GetLabels returns the series of a sample. One group has `host` in place of `instance`, so its
+// scrapes span partitions and its joins cannot finish inside one.
 func (l Layout) GetLabels(sample Sample) labels.Labels {
+	hostLabel := "instance"
+	if sample.Shard == 1 && sample.Host/HostsPerService == ServiceCount-1 {
+		hostLabel = "host"
+	}
 	return labels.FromStrings(
 		model.MetricNameLabel, metricNames[sample.Metric],
-		"instance", "host-"+strconv.Itoa(sample.Host),
+		hostLabel, "host-"+strconv.Itoa(sample.Host),
 		"job", l.Run,
 		"pod", strconv.Itoa(getPod(sample.Scrape)),
 		"service", strconv.Itoa(sample.Host/HostsPerService),

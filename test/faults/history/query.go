@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -22,7 +23,20 @@ type Expression struct {
 	// SumBy, if set, wraps Text in `sum by (SumBy)`. The checker computes that sum
 	// itself, because Prometheus's is not exact.
 	SumBy string
+	// Recorded, if set, is sent in place of Text. It reads $recorded, the series of RuleFile, and
+	// equals Text on the pane grid.
+	Recorded string
 }
+
+const recordedName = "fault:left:sum"
+
+// RuleFile has a recording rule, whose points are computed at first and stored later.
+const RuleFile = `groups:
+  - name: faults
+    rules:
+      - record: ` + recordedName + `
+        expr: sum by (job, service, shard) (sum_over_time(fault_left[15s]))
+`
 
 // Expressions are the expressions under test. Records refer to them by index. The first is empty.
 var Expressions = []Expression{
@@ -30,10 +44,10 @@ var Expressions = []Expression{
 	{Text: `sum by (service) (count_over_time($left[15s]))`, Window: 15_000},
 	{Text: `sum by (service) (sum_over_time($left[15s])) / sum by (service) (count_over_time($right[15s]))`, Window: 15_000},
 	{Text: `max by (service) (max_over_time($left[15s]))`, Window: 15_000},
-	{Text: `sum_over_time($left[15s]) > on (instance, pod, shard) sum_over_time($right[15s])`, Window: 15_000},
+	{Text: `sum_over_time($left[15s]) > on (instance, host, pod, shard) sum_over_time($right[15s])`, Window: 15_000},
 	{Text: `rate($left[1m])`, Window: 60_000, SumBy: "service"},
 	{Text: `increase($right[80s])`, Window: 80_000, SumBy: "shard"},
-	{Text: `rate($left[1m]) / on (instance, pod, shard) sum_over_time($right[1m])`, Window: 60_000, SumBy: "service"},
+	{Text: `rate($left[1m]) / on (instance, host, pod, shard) sum_over_time($right[1m])`, Window: 60_000, SumBy: "service"},
 	{Text: `min by (shard) (min_over_time($right[30s]))`, Window: 30_000},
 	{Text: `max by (service) (rate($right[45s]))`, Window: 45_000},
 	{Text: `sum by (service, shard) (sum_over_time($left[2m]))`, Window: 120_000},
@@ -42,6 +56,10 @@ var Expressions = []Expression{
 	{Text: `sum by (service) (bottomk by (service) (2, max_over_time($right[1m])))`, Window: 60_000},
 	{Text: `count by (service) ($left > 4096)`, Window: 300_000},
 	{Text: `count(count_over_time($left[15s]) unless on (instance) (count_over_time($right[15s]) == 3))`, Window: 15_000},
+	{
+		Text: `sum by (service, shard) (sum_over_time($left[15s]))`, Window: 15_000,
+		Recorded: `sum by (service, shard) (sum_over_time($recorded[15s]))`,
+	},
 }
 
 // Query is one request. Times are Unix milliseconds.
@@ -66,10 +84,12 @@ func (l Layout) formatSelector(query Query, metricName string) string {
 	return selector + "}"
 }
 
-// formatInner returns the query's expression without its SumBy.
-func (l Layout) formatInner(query Query) string {
-	return strings.NewReplacer("$left", l.formatSelector(query, metricNames[0]), "$right", l.formatSelector(query, metricNames[1])).
-		Replace(Expressions[query.Expression].Text)
+func (l Layout) expandSelectors(query Query, text string) string {
+	return strings.NewReplacer(
+		"$left", l.formatSelector(query, metricNames[0]),
+		"$right", l.formatSelector(query, metricNames[1]),
+		"$recorded", l.formatSelector(query, recordedName),
+	).Replace(text)
 }
 
 // FormatQuery returns the union of the witnesses and the query's expression.
@@ -81,8 +101,9 @@ func (l Layout) FormatQuery(query Query) string {
 	for _, name := range metricNames {
 		addPart(name, fmt.Sprintf(`sum by (service, shard) (sum_over_time(%s[15s]))`, l.formatSelector(query, name)))
 	}
-	if text, sumBy := l.formatInner(query), Expressions[query.Expression].SumBy; sumBy != "" {
-		addPart(expressionPart, fmt.Sprintf(`sum by (%s) (%s)`, sumBy, text))
+	expression := Expressions[query.Expression]
+	if text := l.expandSelectors(query, cmp.Or(expression.Recorded, expression.Text)); expression.SumBy != "" {
+		addPart(expressionPart, fmt.Sprintf(`sum by (%s) (%s)`, expression.SumBy, text))
 	} else if text != "" {
 		addPart(expressionPart, text)
 	}

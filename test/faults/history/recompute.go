@@ -21,12 +21,17 @@ var referenceEngine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1 << 30, Ti
 // checkExpression compares the expression, bit for bit, at the steps whose windows the witnesses cover.
 func (c *Checker) checkExpression(answer *parsedAnswer) {
 	expression := Expressions[answer.Query.Expression]
-	first := slices.IndexFunc(answer.steps, func(time int64) bool { return time-expression.Window >= answer.steps[0]-WitnessWidth })
+	first := slices.IndexFunc(answer.steps, func(time int64) bool {
+		if expression.Recorded != "" {
+			return c.layout.RecordedSince != 0 && time >= c.layout.RecordedSince && time%WitnessWidth == 0
+		}
+		return time-expression.Window >= answer.steps[0]-WitnessWidth
+	})
 	if expression.Text == "" || first < 0 {
 		return
 	}
 	start, end := answer.steps[first], answer.steps[len(answer.steps)-1]
-	expected, err := recompute(c.layout.buildSeries(answer.visible), c.layout.formatInner(answer.Query), expression.SumBy, start, end)
+	expected, err := recompute(c.layout.buildSeries(answer.visible), c.layout.expandSelectors(answer.Query, expression.Text), expression.SumBy, start, end)
 	if err != nil {
 		c.reportViolation(RuleRecomputation, "the reference engine failed: %v", err)
 		return

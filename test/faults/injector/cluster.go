@@ -52,9 +52,14 @@ type cluster struct {
 }
 
 func startCluster(config Config) (*cluster, error) {
+	rulePath := filepath.Join(config.Directory, "rules.yaml")
 	local, err := localcluster.Configure(localcluster.Config{
 		Executable: config.Executable, Directory: config.Directory, NodeCount: maxNodeCount, BasePort: config.BasePort,
+		Options: map[string]any{"rules": rulePath},
 	})
+	if err == nil {
+		err = os.WriteFile(rulePath, []byte(history.RuleFile), 0o644)
+	}
 	if err != nil {
 		return nil, err
 	}

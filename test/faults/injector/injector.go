@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) (history.Report, error) {
 	var report history.Report
 	if err = i.waitHealthy(); err == nil {
 		report, err = workload.Run(ctx, workload.Config{
-			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs,
+			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs, HasRules: true,
 			RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
 		}, i.injectFaults)
 	}

@@ -117,15 +117,12 @@ func (w *Workload) waitFreshWatermark(ctx context.Context) {
 }
 
 // readEverything reads every series over the whole run, with a min_watermark after the last write.
-// The nodes take turns by shard, and each reads shard 0.
+// The nodes take turns by shard, and each reads shard 0. The first queries also test an expression.
 func (w *Workload) readEverything(ctx context.Context) {
 	now, urls := time.Now().UnixMilli(), w.config.GetURLs()
 	query := history.Query{Service: history.All, Start: w.layout.Origin, End: now + history.WitnessWidth, MinWatermark: now}
 	for turn := range len(urls) + w.config.ShardCount - 1 {
-		query.Shard, query.Expression = max(0, turn-len(urls)+1), 0
-		if query.Shard == 0 {
-			query.Expression = 1 + turn%(len(history.Expressions)-1)
-		}
+		query.Shard, query.Expression = max(0, turn-len(urls)+1), max(0, len(history.Expressions)-1-turn)
 		for deadline := time.Now().Add(ConvergenceTimeout); ; Sleep(ctx, retryDelay) {
 			answer := w.sendQuery(ctx, urls[turn%len(urls)], query)
 			if answer.Status == http.StatusOK {

@@ -20,6 +20,8 @@ const (
 	// historySpan is the age of the first sample. It is over the lateness limit, so that
 	// even a short run has samples that are too late.
 	historySpan = 14 * time.Minute
+	// recordedSpan is within the 10 minutes before its loading for which a recording rule has points.
+	recordedSpan = 9*time.Minute + 30*time.Second
 	// ConvergenceTimeout bounds each wait for a cluster that has no fault.
 	ConvergenceTimeout = 3 * time.Minute
 	// requestTimeout is how long a client waits for a node that may be paused.
@@ -33,6 +35,8 @@ type Config struct {
 	ShardCount int
 	// GetURLs returns the client addresses of the current nodes.
 	GetURLs func() []string
+	// HasRules is set if the cluster has loaded history.RuleFile.
+	HasRules bool
 	// RecordPath is the file that receives the record.
 	RecordPath string
 	// Log receives notes and violations as they occur.
@@ -64,6 +68,9 @@ func Run(ctx context.Context, config Config, injectFaults func(*history.Recorder
 			ShardCount: config.ShardCount,
 		},
 		client: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
+	}
+	if config.HasRules {
+		w.layout.RecordedSince = now.Add(-recordedSpan).UnixMilli()
 	}
 	defer w.client.CloseIdleConnections()
 	var err error
