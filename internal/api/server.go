@@ -104,7 +104,7 @@ func (s *Server) HandleData(role Role, pattern string, getData func(*http.Reques
 
 // handleForm parses the form, calls serve, and writes the error that it returns.
 func (s *Server) handleForm(role Role, pattern string, serve func(http.ResponseWriter, *http.Request) error) {
-	s.Handle(role, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.Handle(role, pattern, compressResponses(func(w http.ResponseWriter, r *http.Request) {
 		err := parseForm(w, r)
 		if err == nil {
 			err = serve(w, r)

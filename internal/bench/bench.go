@@ -106,6 +106,7 @@ func (s Settings) buildLoadConfig() loadgen.Config {
 	config := loadgen.DefaultConfig()
 	config.Hosts, config.Seed, config.Sender = s.Hosts, s.Seed, s.Sender
 	config.History, config.WritesOnly, config.Warmup, config.Duration = s.History, s.WritesOnly, s.Warmup, s.Duration
+	config.Gzip = false // Over loopback, compression would only cost the peers CPU.
 	return config
 }
 

@@ -60,7 +60,7 @@ func newClient(config *Config) *client {
 		Transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 			MaxIdleConnsPerHost: config.WriteConcurrency + lateConcurrency + 512, IdleConnTimeout: time.Minute,
-			WriteBufferSize: 32 << 10, ReadBufferSize: 16 << 10, DisableCompression: true,
+			WriteBufferSize: 32 << 10, ReadBufferSize: 16 << 10, DisableCompression: !config.Gzip,
 		},
 	}
 	if config.Transport != nil {

@@ -73,6 +73,7 @@ type Config struct {
 	ReplacedPanels float64       `default:"0.02" help:"Fraction of panels that get a new text each minute."`
 	QueryTimeout   time.Duration `default:"30s" help:"Timeout of a query, from its scheduled time."`
 	AlertQueries   bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file."`
+	Gzip           bool          `default:"true" negatable:"" help:"Accept gzip-compressed answers, as Grafana does."`
 	UseRecordings  bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
 
 	CheckCores   float64       `default:"0.25" help:"Cores, at most 1, to spend on checking answers; 0 disables the checks."`

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"compress/gzip"
+	"io"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/query"
+)
+
+func TestCompression(t *testing.T) {
+	for _, test := range []struct {
+		client, accepted, expected string
+		size                       int
+	}{
+		{"192.0.2.1:1", "gzip, br", "gzip", 20_000},
+		{"192.0.2.1:1", "gzip", "gzip", 2 * flushBytes},
+		{"192.0.2.1:1", "gzip", "", 100},
+		{"192.0.2.1:1", "gzip;q=0", "", 20_000},
+		{"192.0.2.1:1", "", "", 20_000},
+		{"127.0.0.1:1", "gzip", "", 20_000},
+	} {
+		text := strings.Repeat("x", test.size)
+		request := httptest.NewRequest("GET", "/api/v1/query?query=up", nil)
+		request.RemoteAddr = test.client
+		request.Header.Set("Accept-Encoding", test.accepted)
+		response := sendRequest(newTestServer(&fakeEngine{result: query.Result{Type: parser.ValueTypeString, String: text}}, Tokens{}), request)
+		require.Equal(t, test.expected, response.Header().Get("Content-Encoding"), "%+v", test)
+		require.Equal(t, "0", response.Header().Get("X-Panedb-Epoch"))
+		var body io.Reader = response.Body
+		if test.expected != "" {
+			require.Empty(t, response.Header().Get("Content-Length"))
+			reader, err := gzip.NewReader(body)
+			require.NoError(t, err)
+			body = reader
+		}
+		decoded, err := io.ReadAll(body)
+		require.NoError(t, err)
+		require.True(t, strings.Contains(string(decoded), `"result":[0,"`+text+`"]}`), "%+v", test)
+	}
+}
