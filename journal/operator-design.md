@@ -60,6 +60,7 @@ The goals of 3 ns, and of 100 µs for a one-host panel with cold caches, are mis
 - **AVX-512 for the exact sum of rows** (after the last run above): 0.40 to 0.54 ns a point against 0.84 to 0.89 with AVX2, in three alternating runs.
 - **Label hashes shared by the groupings of a shard**, with a 256-entry cache before the dictionary: the first pane close, which is also what a node pays for each partition that it takes over, fell from 1.3 to 1.9 s to 0.64 s (one run). With both changes the first two rows of the table measured 6.3 and 4.3.
 - **Label columns with distinct values.** The benchmark had lifted the matchers of rules into groups, which hid a cost that the full-size profile showed: each of 400 per-service selectors read a label of every series. A label is now read once per shard, and a matcher is evaluated once per distinct value. The first pane close of the 800 rules as written (`pane/exact-rules`) fell from 1,669 to 392 ms; later ones take 142 and 149 ms (one run each).
+- **An open-addressing dictionary of groups** replaced the Go map and the 256-entry cache, which took 3.0 of 51 CPU-seconds in a full-size profile of batched warm-ups. In the benchmark's profile the lookups fell from 60 ms to under the 10 ms resolution; the effect at full size was not measured.
 - **Exact sliding sums.** Each value is split on two fixed grids on which no prefix sum rounds, so a window is two subtractions and one rounding. Series with a NaN, an infinity or too wide a range slide an exact accumulator.
 - **Sliding extremes** use suffix maxima and a running maximum on integer keys, with no data-dependent branch.
 

@@ -8,10 +8,39 @@ import (
 
 // dictionary numbers the groups of one shape, across all partitions of the node.
 type dictionary struct {
-	mutex   sync.Mutex
-	numbers map[identity]int32
-	groups  []labels.Labels // append-only
-	bytes   int64
+	mutex sync.Mutex
+	// slots is an open-addressing table, at most half full. A lookup is one cache
+	// miss that overlaps those of the next rows, where a Go map takes three in turn.
+	slots  []dictionarySlot
+	groups []labels.Labels // append-only
+	bytes  int64
+}
+
+type dictionarySlot struct {
+	hash   identity
+	number int32
+	isUsed bool
+}
+
+// findSlot returns the slot of hash, or the free one where it belongs.
+func (d *dictionary) findSlot(hash identity) *dictionarySlot {
+	for position := hash.Lo; ; position++ {
+		if slot := &d.slots[position&uint64(len(d.slots)-1)]; !slot.isUsed || slot.hash == hash {
+			return slot
+		}
+	}
+}
+
+// reserveSlot makes room for one more group.
+func (d *dictionary) reserveSlot() {
+	if old := d.slots; 2*len(d.groups) >= len(old) {
+		d.slots = make([]dictionarySlot, max(2*len(old), 8))
+		for _, slot := range old {
+			if slot.isUsed {
+				*d.findSlot(slot.hash) = slot
+			}
+		}
+	}
 }
 
 func (d *dictionary) listGroups() []labels.Labels {
@@ -66,24 +95,18 @@ func (b *binder) numberGroups(shapeIndex int, numbers []int32) {
 	d := b.program.shapes[shapeIndex].dictionary
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.numbers == nil {
-		d.numbers = map[identity]int32{}
-	}
-	// recentRows has an earlier row for some hashes, which saves most map lookups.
-	var recentRows [256]int32
+	d.reserveSlot()
 	for row, hash := range b.hashes {
-		recent := &recentRows[uint8(hash.Lo)]
-		if row > 0 && b.hashes[*recent] == hash {
-			numbers[row] = numbers[*recent]
+		slot := d.findSlot(hash)
+		if slot.isUsed {
+			numbers[row] = slot.number
 			continue
 		}
-		number, found := d.numbers[hash]
-		if !found {
-			const entryBytes = 64
-			number = int32(len(d.groups))
-			d.groups, d.numbers[hash] = append(d.groups, b.copyLabels(shapeIndex, row)), number
-			d.bytes += entryBytes + int64(d.groups[number].ByteSize())
-		}
-		numbers[row], *recent = number, int32(row)
+		const entryBytes = 96
+		numbers[row] = int32(len(d.groups))
+		*slot = dictionarySlot{hash, numbers[row], true}
+		d.groups = append(d.groups, b.copyLabels(shapeIndex, row))
+		d.bytes += entryBytes + int64(d.groups[numbers[row]].ByteSize())
+		d.reserveSlot()
 	}
 }
