@@ -176,7 +176,7 @@ func (s *Service) readSavedState(ctx context.Context, published query.Published,
 // readSeries returns the stored samples of a metric from minTime on.
 func (s *Service) readSeries(ctx context.Context, published query.Published, metric string, minTime int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
 	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric))
-	selection := summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Epoch.Watermark}
+	selection := summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Epoch.Watermark, IsForRules: true}
 	return s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 }
 

@@ -82,7 +82,9 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 		request.MatcherSets = [][]*labels.Matcher{nil}
 	}
 	partitions := listPartitions(cluster, findPinnedValues(request.MatcherSets, cluster.PartitionLabel))
-	if request.class = classPinned; partitions == nil {
+	if request.class = classPinned; request.IsForRules {
+		request.class = classRecurring
+	} else if partitions == nil {
 		request.class = classStandard
 	}
 	for maxBytes := request.MaxBytes; ; request.class = request.class.getLargerClass() {

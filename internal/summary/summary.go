@@ -131,6 +131,8 @@ type Selection struct {
 	Limit int
 	// MaxBytes is as in ReadOptions.
 	MaxBytes int64
+	// IsForRules admits the read ahead of dashboards.
+	IsForRules bool
 }
 
 // Series holds the raw samples of one series, stale markers included.

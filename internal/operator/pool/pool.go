@@ -28,11 +28,14 @@ const (
 	Advance
 	// Rebuild is for expensive queries.
 	Rebuild
-	// WarmUp is for work that nothing waits for. It alternates with Rebuild, since
-	// only warm-ups can end an overload of rebuilds.
+	// WarmUp is for work that nothing waits for. It alternates with Rebuild, and
+	// gets one more turn for each waiting rebuild, since only warm-ups can end an
+	// overload of rebuilds.
 	WarmUp
 	priorityCount
 )
+
+const maxWarmUpTurns = 8
 
 // QueryAllowance is the time that a Task may run at priority Query.
 const QueryAllowance = 5 * time.Millisecond
@@ -49,8 +52,8 @@ type Pool struct {
 	mutex     sync.Mutex
 	freeCount int
 	waiters   [priorityCount]list.List // of chan struct{}, closed to pass a slot
-	// isWarmUpNext reports that Rebuild got a slot more recently than WarmUp.
-	isWarmUpNext bool
+	// warmUpTurns is the number of slots that WarmUp gets before Rebuild's next one.
+	warmUpTurns int
 }
 
 // New returns a Pool that runs at most slotCount units at a time.
@@ -102,13 +105,16 @@ func (p *Pool) release() {
 // passSlot gives a slot to the first waiter, or frees it. The mutex is held.
 func (p *Pool) passSlot() {
 	order := [...]Priority{Query, Advance, Rebuild, WarmUp}
-	if p.isWarmUpNext {
+	if p.warmUpTurns > 0 {
 		order[2], order[3] = WarmUp, Rebuild
 	}
 	for _, priority := range order {
 		if first := p.waiters[priority].Front(); first != nil {
-			if priority >= Rebuild {
-				p.isWarmUpNext = priority == Rebuild
+			switch priority {
+			case Rebuild:
+				p.warmUpTurns = min(1+p.waiters[Rebuild].Len()/p.slotCount, maxWarmUpTurns)
+			case WarmUp:
+				p.warmUpTurns = max(p.warmUpTurns-1, 0)
 			}
 			p.waiterCount.Add(-1)
 			close(p.waiters[priority].Remove(first).(chan struct{}))
