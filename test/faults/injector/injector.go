@@ -153,15 +153,20 @@ func (i *injector) waitUntil(check func(context.Context) error) error {
 	}
 }
 
-// getClient returns an admin client of the first running member.
-func (i *injector) getClient() api.Client {
-	members := i.listMembers()
-	index := max(0, slices.IndexFunc(members, func(n *node) bool { return n.exited != nil }))
-	return api.Client{URL: members[index].URL, Token: i.adminToken, HTTP: &http.Client{Timeout: time.Minute}}
+// findAdminClient returns a client of the first member that gives a status, and that status. A node
+// that has not joined yet gives none.
+func (i *injector) findAdminClient() (client api.Client, status coordinator.Status, err error) {
+	for _, member := range i.listMembers() {
+		client = api.Client{URL: member.URL, Token: i.adminToken, HTTP: &http.Client{Timeout: time.Minute}}
+		if err = client.Call(i.ctx, http.MethodGet, "/api/v1/status/cluster", nil, &status); err == nil {
+			break
+		}
+	}
+	return client, status, err
 }
 
-func (i *injector) getStatus() (status coordinator.Status, err error) {
-	err = i.getClient().Call(i.ctx, http.MethodGet, "/api/v1/status/cluster", nil, &status)
+func (i *injector) getStatus() (coordinator.Status, error) {
+	_, status, err := i.findAdminClient()
 	return status, err
 }
 

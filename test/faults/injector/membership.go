@@ -103,10 +103,10 @@ func (i *injector) callAdmin(action string, n *node) error {
 // callAdminByID repeats an admin call until it succeeds, or the status no longer lists the node.
 func (i *injector) callAdminByID(action string, id topology.NodeID) error {
 	return i.waitUntil(func(ctx context.Context) error {
-		status, err := i.getStatus()
+		client, status, err := i.findAdminClient()
 		if err != nil || !slices.ContainsFunc(status.Nodes, func(entry coordinator.NodeStatus) bool { return entry.ID == id }) {
 			return err
 		}
-		return i.getClient().Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(id)}, "confirm": {"true"}}, nil)
+		return client.Call(ctx, http.MethodPost, "/api/v1/admin/nodes/"+action, url.Values{"node": {fmt.Sprint(id)}, "confirm": {"true"}}, nil)
 	})
 }
