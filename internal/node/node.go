@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,10 +56,9 @@ type Node struct {
 // Run runs a node until ctx ends or the node fails. It then lets the running
 // requests finish and hands the node's leaderships over.
 func Run(ctx context.Context, config Config) error {
-	// The rest of the limit is for memory outside the Go heap.
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), config.MemoryLimit/10*7))
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	go tuneGarbageCollector(running, config.MemoryLimit)
 	n := &Node{config: config, registry: newRegistry(), fail: fail}
 	err := n.start(running)
 	if err == nil {

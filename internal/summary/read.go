@@ -21,9 +21,9 @@ const (
 	// ownerSilenceTimeout is how long the only owner of an expensive summary may
 	// fail its probes before a read rebuilds instead.
 	ownerSilenceTimeout = 1500 * time.Millisecond
-	// warmUpTimeout is how long an expensive read waits for a warm-up. It leaves
-	// half of a usual client's timeout for a rebuild.
-	warmUpTimeout = 15 * time.Second
+	// warmUpTimeout is how long an expensive read waits for a warm-up. A
+	// warm-up that takes longer means overload, in which a rebuild is no faster.
+	warmUpTimeout = time.Minute
 )
 
 // Read returns one Result per Read, at epoch.

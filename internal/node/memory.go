@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// garbageBytes is the garbage that a large heap may hold before a collection.
+	// The heap is mostly pointer-free arrays, so collections are cheap, and the
+	// default of as much garbage as live data would evict blocks from the page cache.
+	garbageBytes = 1 << 30
+	minGCPercent = 20
+	maxGCPercent = 100
+
+	gcTuningInterval = 2 * time.Second
+)
+
+// tuneGarbageCollector keeps the Go heap within memoryLimit, and its garbage
+// near garbageBytes, until ctx ends. GOGC and a lower GOMEMLIMIT take precedence.
+func tuneGarbageCollector(ctx context.Context, memoryLimit int64) {
+	// The rest of the limit is for memory outside the Go heap.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryLimit/10*7))
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for current := maxGCPercent; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(gcTuningInterval):
+		}
+		metrics.Read(liveHeap)
+		// Steps of 10 make changes rare; each one stops the world.
+		percent := int(10 * garbageBytes / max(liveHeap[0].Value.Uint64(), 1) * 10)
+		if percent = min(max(percent, minGCPercent), maxGCPercent); percent != current {
+			debug.SetGCPercent(percent)
+			current = percent
+		}
+	}
+}
