@@ -18,11 +18,20 @@ Rates, extrema and joins cannot be decoded. So each query is `witness or express
 
 The checker is one pass over the record, and runs during the test. Per sample it keeps only the last epoch without it and the first with it.
 
+## Findings
+
+**A restarted replica could wait for ever.** Seeds 11 and 13 both stopped on it, after 33 and 18 faults. A flipped bit in the log took a replica back to the membership of its checkpoint, whose other two voters had since been replaced. Under I1 it waited for their reports and dropped the heartbeats of the real leader, who had no reason to probe it. An old backup does the same. No data was lost, but the node never became ready, and its error advised a forced removal. A silent replica now probes a leader that it does not know. `TestOldDiskWhosePeersAreAllGoneCatchesUp` fails without that.
+
+No run of an unmodified build gave a wrong answer or lost a sample.
+
+Reading the code showed one gap that is only documented: nothing scans block files, so damage to old data stays unnoticed until it is read. The runner therefore flips bits on one node per run.
+
 ## Mistakes in the test
 
 - **Colliding digits.** The first layout rotated the hosts' digits by slot. Hosts with different phases have different slots in one window, so a correct build showed 227 double counts. The order is now fixed per group, and a hash picks 1 or 3 instead.
 - **A slow proxy.** Recoveries of 41 and 70 s looked like a product bug. The proxy read `/proc/net/tcp` for each connection to find the dialing node. With 42,000 sockets on the machine and a load of 250, that competed with the 2 s connect timeout. It now asks `sock_diag` for one socket.
 - **A fault outside the automatic recovery.** Seed 12 wiped a node and restarted another before the repair, and the cluster stopped. That is the documented price of I1. The runner now runs the documented `node remove --force` there, and still requires that nothing is lost. No second helper has checked this change to the test.
+- **The command went to the wrong node.** Two runs then timed out, because the runner sent that command to the wiped node, which cannot join until it has run. Given by hand to a survivor, it recovered the cluster with nothing lost. The runner now picks a node that has joined.
 
 ## Broken builds
 
