@@ -148,7 +148,10 @@ func (s *simulator) runOperator() {
 		}
 	}
 	isStuck := func(n *simulatedNode) bool {
-		isLost := func(id topology.NodeID) bool { return slices.Contains(lost, id) }
+		// A member must find out by itself that a lost node has left the group.
+		isLost := func(id topology.NodeID) bool {
+			return slices.Contains(lost, id) && (s.membership.FindMember(id) != 0 || s.membership.FindMember(n.id) == 0)
+		}
 		return n.process != nil && slices.ContainsFunc(n.process.group.GetStatus().WaitingFor, isLost)
 	}
 	if !slices.ContainsFunc(s.listNodes(), isStuck) {
