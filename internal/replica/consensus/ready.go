@@ -46,7 +46,9 @@ func (g *Group) handleReady(ready raft.Ready) {
 			needsWrite, g.effects.StatusChanged = true, true
 			g.election.elapsedTicks = 0
 		}
-		// A new commit index alone is not written; the next record carries it.
+		// A new commit index waits for the next record, unless it commits a change:
+		// after a restart, I1 would wait for a voter that has been removed.
+		needsWrite = needsWrite || g.state.membershipAt(hard.GetCommit()).Version != g.state.membershipAt(g.state.commit).Version
 		g.state.term, g.state.vote, g.state.commit = hard.GetTerm(), ReplicaID(hard.GetVote()), hard.GetCommit()
 	}
 	if soft := ready.SoftState; soft != nil {

@@ -104,18 +104,18 @@ func (g *Group) hasCurrentQuorum(membership Membership) bool {
 	return len(voters) >= membership.quorumSize()
 }
 
-// isPrematureAck reports whether a voter acknowledges its own removal before a
-// quorum of the remaining voters has. It deletes its log once the removal
-// commits, so its acknowledgement must not be what makes entries committed.
+// isPrematureAck reports whether a voter acknowledges its own removal, or a
+// later entry, before a quorum of the remaining voters has. Raft counts it until
+// the removal is applied, but it deletes its log as soon as that commits.
 func (g *Group) isPrematureAck(m *pb.Message) bool {
 	pending := g.state.membershipAt(g.state.lastIndex())
 	index, sender := pending.Position.Index, ReplicaID(m.GetFrom())
-	if !g.isLeader() || index <= g.state.commit || m.GetIndex() < index || m.GetReject() || m.GetTerm() != g.state.term || pending.hasMember(sender) {
+	if !g.isLeader() || index <= g.applied || m.GetIndex() < index || m.GetReject() || m.GetTerm() != g.state.term || pending.hasMember(sender) {
 		return false
 	}
 	voterCount := 0
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if pending.isVoter(ReplicaID(id)) && progress.Match >= index {
+		if pending.isVoter(ReplicaID(id)) && progress.Match >= m.GetIndex() {
 			voterCount++
 		}
 	})

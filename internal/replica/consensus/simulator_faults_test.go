@@ -147,10 +147,17 @@ func (s *simulator) runOperator() {
 			surviving = append(surviving, n.id)
 		}
 	}
+	var known Membership
+	for _, id := range s.membership.Members() {
+		if p := s.nodes[id.Node()-1].process; p != nil && p.group.known.Version > known.Version {
+			known = p.group.known
+		}
+	}
 	isStuck := func(n *simulatedNode) bool {
-		// A member must find out by itself that a lost node has left the group.
+		// A member must find out by itself that a lost node has left the group, unless
+		// a power loss took that knowledge from all members.
 		isLost := func(id topology.NodeID) bool {
-			return slices.Contains(lost, id) && (s.membership.FindMember(id) != 0 || s.membership.FindMember(n.id) == 0)
+			return slices.Contains(lost, id) && (known.FindMember(id) != 0 || s.membership.FindMember(n.id) == 0)
 		}
 		return n.process != nil && slices.ContainsFunc(n.process.group.GetStatus().WaitingFor, isLost)
 	}
