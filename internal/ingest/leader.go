@@ -78,7 +78,10 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		return command
 	}
 	samples := &share.samples
-	if watermark := local.LastBarrier().Watermark; s.mustDeferLateSamples(samples, watermark) {
+	// The watermark is read before the series are resolved. A series that is then
+	// unknown has no sample from before that barrier, so none can be a duplicate.
+	watermark := local.LastBarrier().Watermark
+	if s.mustDeferLateSamples(samples, watermark) {
 		share.reply = shareReply{kind: replyLateDeferred, result: partition.WriteResult{Watermark: watermark}}
 		return nil
 	}
@@ -96,7 +99,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		return command
 	}
 	share.reply = shareReply{
-		kind: replyNewSeries, newSeriesIndexes: newSeriesIndexes,
+		kind: replyNewSeries, newSeriesIndexes: newSeriesIndexes, result: partition.WriteResult{Watermark: watermark},
 		availableSeries: availableSeries, seriesLimit: s.seriesQuota.limit,
 	}
 	return nil

@@ -18,7 +18,7 @@ import (
 //	failed       = errorID errorText leaderHint
 //	applied      = hasRefusals:byte [watermark:varint counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
-//	newSeries    = availableSeries seriesLimit count indexDelta*
+//	newSeries    = watermark:varint availableSeries seriesLimit count indexDelta*
 //	lateDeferred = watermark:varint
 const (
 	writeMethod = "ingest.write"
@@ -134,6 +134,7 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 			}
 		}
 	case replyNewSeries:
+		encoder.Varint(reply.result.Watermark)
 		encoder.Count(reply.availableSeries)
 		encoder.Count(reply.seriesLimit)
 		encoder.Count(len(reply.newSeriesIndexes))
@@ -170,6 +171,7 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 			}
 		}
 	case replyNewSeries:
+		reply.result.Watermark = decoder.Varint()
 		reply.availableSeries, reply.seriesLimit = int(decoder.Uvarint()), int(decoder.Uvarint())
 		reply.newSeriesIndexes = make([]int, decoder.Count())
 		previous := 0

@@ -4,6 +4,7 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
@@ -29,6 +30,7 @@ const (
 	replyApplied
 	// replyNewSeries means that nothing was proposed, because the samples at
 	// newSeriesIndexes lack keys or are of more than availableSeries series.
+	// result.Watermark is the leader's.
 	replyNewSeries
 	// replyLateDeferred means that nothing was proposed, because corrections are
 	// behind and some samples are at or before result.Watermark.
@@ -76,10 +78,7 @@ func (r *request) countOutcomes(share *share) {
 	if refusals.Add(batch.Conflict, result.Conflict.Total) {
 		refusals.SetExample(batch.Conflict, "%s", r.describeSample(share, result.Conflict.FirstIndex))
 	}
-	if refusals.Add(batch.TooLate, result.TooLate.Total) {
-		refusals.SetExample(batch.TooLate, "%s; the watermark is %s",
-			r.describeSample(share, result.TooLate.FirstIndex), batch.FormatTime(result.Watermark))
-	}
+	r.refuseTooLate(share, result.TooLate.FirstIndex, result.TooLate.Total)
 	histogramCount := 0
 	for _, sample := range share.samples.Histograms {
 		if sample != nil {
@@ -91,6 +90,19 @@ func (r *request) countOutcomes(share *share) {
 	r.savedFloats += len(share.rowIndexes) - result.Conflict.Total - result.TooLate.Total - savedHistograms
 }
 
+func (r *request) refuseTooLate(share *share, firstIndex, count int) {
+	if refusals := &r.batch.Refusals; refusals.Add(batch.TooLate, count) {
+		refusals.SetExample(batch.TooLate, "%s; the watermark is %s",
+			r.describeSample(share, firstIndex), batch.FormatTime(share.reply.result.Watermark))
+	}
+}
+
+// isTooLate reports whether the log will refuse a sample that is not yet saved.
+func (s *share) isTooLate(index int) bool {
+	watermark := s.reply.result.Watermark
+	return s.samples.Flags&store.BypassLateness == 0 && watermark != 0 && s.samples.Timestamps[index] < watermark-topology.MaxLateness
+}
+
 func (r *request) getKey(share *share, index int) []byte {
 	return r.batch.GetKey(&r.batch.Rows[share.rowIndexes[index]])
 }
@@ -100,7 +112,8 @@ func (r *request) describeSample(share *share, index int) string {
 }
 
 // attachKeys adds the keys that the leader asked for. It refuses the samples of
-// series that are invalid or over the leader's limit.
+// series that are invalid or over the leader's limit, and too-late samples,
+// which would create an empty series.
 func (r *request) attachKeys(share *share) {
 	reply, samples, refusals := &share.reply, &share.samples, &r.batch.Refusals
 	labelLimits := r.service.config.Limits.getLabelLimits()
@@ -110,6 +123,10 @@ func (r *request) attachKeys(share *share) {
 	admitted := make(map[serieskey.Hash]bool, len(reply.newSeriesIndexes))
 	isRefused := make([]bool, len(samples.Hashes))
 	for _, index := range reply.newSeriesIndexes {
+		if isRefused[index] = share.isTooLate(index); isRefused[index] {
+			r.refuseTooLate(share, index, 1)
+			continue
+		}
 		hash, key := samples.Hashes[index], r.getKey(share, index)
 		samples.Keys[index] = key
 		if admitted[hash] {
