@@ -15,7 +15,7 @@ import (
 )
 
 // ErrWatermarkNotReached means that a wait for a watermark timed out.
-var ErrWatermarkNotReached = errid.Define("watermark-not-reached", errid.Unavailable)
+var ErrWatermarkNotReached = errid.Define("watermark-behind", errid.Unavailable)
 
 // epochReadTimeout bounds one attempt to read the published epoch.
 const epochReadTimeout = 2 * time.Second

@@ -2,7 +2,8 @@
 //
 // An ID appears in the error text, is the label of the refusal metrics, and is
 // a heading in docs/runbook.md. Its Kind selects the HTTP status. Each package
-// defines its own IDs in package-level variables.
+// defines its own IDs in package-level variables; packages that report the same
+// cause define the same name.
 package errid
 
 import (
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Kind is the class of an error. It selects the HTTP status and the errorType.
@@ -63,10 +65,11 @@ func (id ID) Error() string { return string(id) }
 func (id ID) Kind() Kind { return kinds[id] }
 
 // Errorf returns an error whose text is the formatted message followed by
-// "(id)". The %w verb works as in fmt.Errorf.
+// one "(id)". The %w verb works as in fmt.Errorf.
 func (id ID) Errorf(format string, arguments ...any) error {
 	cause := fmt.Errorf(format, arguments...)
-	return &identifiedError{id: id, text: fmt.Sprintf("%s (%s)", cause, string(id)), cause: cause}
+	suffix := " (" + string(id) + ")"
+	return &identifiedError{id: id, text: strings.TrimSuffix(cause.Error(), suffix) + suffix, cause: cause}
 }
 
 // WithText returns an error with this ID and exactly the given text. It

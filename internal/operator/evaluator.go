@@ -47,7 +47,7 @@ var (
 	// has no operator for. The query must be compiled again, onto raw samples.
 	ErrNeedsRawSamples = errid.Define("needs-raw-samples", errid.Execution)
 	// ErrMemoryLimit reports a result that outgrew its limit or the node's.
-	ErrMemoryLimit = errid.Define("evaluation-memory-limit", errid.Limit)
+	ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
 	// ErrNotLocal reports a summary outside the grammar of local expressions.
 	ErrNotLocal = errid.Define("not-a-local-expression", errid.Internal)
 )

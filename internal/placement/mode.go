@@ -25,7 +25,7 @@ const (
 const modeDocumentKey = "placement/mode"
 
 // ErrInvalidMode reports an unknown Mode.
-var ErrInvalidMode = errid.Define("invalid-placement-mode", errid.Invalid)
+var ErrInvalidMode = errid.Define("invalid-parameter", errid.Invalid)
 
 var modes = []Mode{ModeAuto, ModeMaintainAll, ModeRebuildAll}
 

@@ -95,7 +95,7 @@ type Engine struct {
 }
 
 // ErrInvalidRequest reports parameters that contradict each other or the query.
-var ErrInvalidRequest = errid.Define("invalid-query-request", errid.Invalid)
+var ErrInvalidRequest = errid.Define("invalid-parameter", errid.Invalid)
 
 // NewEngine returns an Engine.
 func NewEngine(config Config) *Engine {
@@ -210,11 +210,13 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errQueryTimeout)
 	return ctx, func(err *error) {
 		defer cancel()
-		// An Unavailable error names what was missing, which says more than a timeout.
 		if *err != nil && errors.Is(context.Cause(ctx), errQueryTimeout) {
-			if _, errorKind := errid.From(*err); errorKind != errid.Unavailable {
-				*err = ErrQueryTimeout.Errorf("the query did not finish within %s (%s): %w", timeout, setting, *err)
+			// The ID of an Unavailable error names what was missing, which says more than a timeout.
+			id, errorKind := errid.From(*err)
+			if errorKind != errid.Unavailable {
+				id = ErrQueryTimeout
 			}
+			*err = id.Errorf("the query did not finish within %s (%s): %w", timeout, setting, *err)
 		}
 		e.metrics.observeRequest(kind, time.Since(start), *err)
 	}

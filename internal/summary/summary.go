@@ -44,7 +44,7 @@ var (
 	// ErrIncomplete reports partitions that no replica could read at the epoch.
 	ErrIncomplete = errid.Define("partitions-unavailable", errid.Unavailable)
 	// ErrMemoryLimit reports a read that needs more memory than it may use.
-	ErrMemoryLimit = errid.Define("read-memory-limit", errid.Limit)
+	ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
 
 	// ErrReadAgain answers a read that has waited for a warm-up. The new cells begin
 	// at a later epoch, so the caller must read again, at the newest one.
