@@ -29,18 +29,21 @@ type Engine interface {
 
 // Config configures a Server.
 type Config struct {
-	Tokens     Tokens
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Tokens Tokens
+	// RefuseWrite answers an unauthorized request to an endpoint of the Write role,
+	// whose protocol has its own error format. If it is nil, WriteError does.
+	RefuseWrite func(http.ResponseWriter, *http.Request, error)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Server routes client requests. Endpoints may be added while it serves.
 type Server struct {
-	mux        *http.ServeMux
-	handler    http.Handler
-	tokens     Tokens
-	logger     *slog.Logger
-	logLimiter rate.Sometimes
+	mux         *http.ServeMux
+	tokens      Tokens
+	refuseWrite func(http.ResponseWriter, *http.Request, error)
+	logger      *slog.Logger
+	logLimiter  rate.Sometimes
 
 	requestDuration *prometheus.HistogramVec
 	refusals        *prometheus.CounterVec
@@ -49,14 +52,12 @@ type Server struct {
 // NewServer returns a Server with no endpoints.
 func NewServer(config Config) *Server {
 	factory := promauto.With(config.Registerer)
-	mux := http.NewServeMux()
 	return &Server{
-		mux: mux,
-		// A web page must not be able to write to a node on the viewer's loopback.
-		handler:    http.NewCrossOriginProtection().Handler(mux),
-		tokens:     config.Tokens,
-		logger:     config.Logger,
-		logLimiter: rate.Sometimes{Interval: time.Second},
+		mux:         http.NewServeMux(),
+		refuseWrite: config.RefuseWrite,
+		tokens:      config.Tokens,
+		logger:      config.Logger,
+		logLimiter:  rate.Sometimes{Interval: time.Second},
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "panedb_http_request_duration_seconds",
 			Help:    "Duration of client requests.",
@@ -70,15 +71,25 @@ func NewServer(config Config) *Server {
 }
 
 // ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.handler.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
 // Handle serves an http.ServeMux pattern to the clients that have role.
 func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
+	// A web page must not be able to change a node on the viewer's loopback. Reads
+	// are exempt, because a proxy in front of them may forward its own Origin.
+	if role == Write || role == Admin {
+		handler = http.NewCrossOriginProtection().Handler(handler)
+	}
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
 		if err := s.tokens.authorize(role, r); err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
-			s.WriteError(w, err)
+			if role == Write && s.refuseWrite != nil {
+				s.refusals.WithLabelValues(string(errUnauthorized)).Inc()
+				s.refuseWrite(w, r, err)
+			} else {
+				s.WriteError(w, err)
+			}
 			return
 		}
 		handler.ServeHTTP(w, r)

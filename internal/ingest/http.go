@@ -79,6 +79,19 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 	writeOTLPReply(writer, s.serveWrite(httpRequest, selected), encoding, dataPointCount)
 }
 
+// RefuseWrite answers a write that is not decoded, in the error format of its endpoint.
+func RefuseWrite(writer http.ResponseWriter, httpRequest *http.Request, err error) {
+	if httpRequest.URL.Path != OTLPPath {
+		writePlainReply(writer, &writeOutcome{err: err})
+		return
+	}
+	encoding := otlp.JSON
+	if mediaType, _ := parseContentType(httpRequest.Header); otlp.Encoding(mediaType) == otlp.Protobuf {
+		encoding = otlp.Protobuf
+	}
+	writeOTLPReply(writer, &writeOutcome{err: err}, encoding, 0)
+}
+
 // parseContentType returns an empty mediaType if the header is missing or malformed.
 func parseContentType(header http.Header) (mediaType string, parameters map[string]string) {
 	contentType := header.Get("Content-Type")
@@ -174,6 +187,8 @@ func getErrorStatus(err error) int {
 	switch _, kind := errid.From(err); kind {
 	case errid.Invalid:
 		return http.StatusBadRequest
+	case errid.Denied:
+		return http.StatusUnauthorized
 	case errid.Unsupported:
 		return http.StatusUnsupportedMediaType
 	}

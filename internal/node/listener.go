@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
 
-	"panedb/internal/errid"
+	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
 )
 
-var errNotReady = errid.Define("node-not-ready", errid.Unavailable)
+var errStarting = coordinator.ErrNotReady.Errorf("the node is opening its replicas or waiting for its peers")
 
 // validateListener refuses to expose the client listener without credentials.
 func (c Config) validateListener() error {
@@ -81,22 +81,26 @@ func (n *Node) startHTTP(listener net.Listener) {
 // serveHTTP answers the health checks itself, and refuses other requests with a
 // status that clients retry until every endpoint is registered.
 func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	if path := r.URL.Path; path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath {
+	path := r.URL.Path
+	isWrite := path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath
+	if isWrite {
 		ingest.SetWrittenHeaders(w.Header(), 0, 0)
 	}
 	switch {
-	case r.URL.Path == "/-/healthy":
+	case path == "/-/healthy":
 		fmt.Fprintln(w, "panedb is healthy.")
-	case !n.started.Load():
-		n.server.WriteError(w, errNotReady.Errorf("the node is opening its replicas or waiting for its peers"))
-	default:
+	case n.started.Load():
 		n.server.ServeHTTP(w, r)
+	case isWrite:
+		ingest.RefuseWrite(w, r, errStarting)
+	default:
+		n.server.WriteError(w, errStarting)
 	}
 }
 
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
 	if err := n.coordinator.Ready(); err != nil {
-		n.server.WriteError(w, errNotReady.Errorf("%w", err))
+		n.server.WriteError(w, coordinator.ErrNotReady.Errorf("%w", err))
 		return
 	}
 	fmt.Fprintln(w, "panedb is ready.")

@@ -83,7 +83,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	n.server = api.NewServer(api.Config{Tokens: n.config.Tokens, Logger: n.config.Logger, Registerer: n.registry})
+	n.server = api.NewServer(api.Config{Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Logger: n.config.Logger, Registerer: n.registry})
 	n.startHTTP(listener)
 
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
