@@ -74,8 +74,12 @@ type alertRule struct {
 	identities map[serieskey.Hash]*alert
 	// resolved holds the alerts whose end Alertmanager has not been given.
 	resolved []*alert
-	health   health
-	resendAt time.Time
+	// sentEnds holds the alerts whose end was sent, for resolvedResendPeriod.
+	sentEnds map[serieskey.Hash]*alert
+	// resentThrough is evaluatedAt at the last resend.
+	resentThrough int64
+	health        health
+	resendAt      time.Time
 	// isStepOld reports a step far behind the clock. It repeats the ALERTS sample of an
 	// unchanged alert only as often as the lookback needs, which shortens a catch-up.
 	isStepOld bool
@@ -100,7 +104,7 @@ func (h *health) update(start time.Time, err error) {
 }
 
 func newAlertRule(definition *rule) *alertRule {
-	return &alertRule{rule: definition, resendAt: time.Now().Add(drawFirstResendDelay()), active: map[serieskey.Hash]*alert{}}
+	return &alertRule{rule: definition, resendAt: time.Now().Add(drawFirstResendDelay()), active: map[serieskey.Hash]*alert{}, sentEnds: map[serieskey.Hash]*alert{}}
 }
 
 // hashLabels uses *buffer as scratch space.

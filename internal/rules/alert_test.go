@@ -119,6 +119,30 @@ func TestNotifications(t *testing.T) {
 	require.Empty(t, node.queryInstant("ALERTS"))
 }
 
+func TestEndIsResentForFiveMinutes(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	clock := time.Now()
+	resend := func() []string {
+		clock = clock.Add(2 * resendInterval)
+		node.clock = clock
+		return describeSent(node.dispatch())
+	}
+	stepAndResend := func(index int64, load float64) []string {
+		f.write("load", "a", startTime+index*pane, load)
+		node.advance(startTime + index*pane)
+		node.dispatch()
+		return resend()
+	}
+	require.Equal(t, []string{"a from 0"}, stepAndResend(0, 2))
+	require.Equal(t, []string{"a from 0 to 1"}, stepAndResend(1, 0))
+	require.Empty(t, resend(), "a node that evaluates nothing resends no end")
+	require.Equal(t, []string{"a from 2"}, stepAndResend(2, 2), "an alert that fires again is not ended")
+	require.Equal(t, []string{"a from 2 to 3"}, stepAndResend(3, 0))
+	require.Equal(t, []string{"a from 2 to 3"}, stepAndResend(23, 0))
+	require.Empty(t, stepAndResend(24, 0))
+}
+
 func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
 	f := newFixture(t, formatAlertRule("", ""))
 	node := f.startNode()

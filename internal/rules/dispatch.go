@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/serieskey"
 )
 
 const (
@@ -24,6 +26,9 @@ const (
 	// alertValidity is how long Alertmanager keeps an alert firing without a
 	// resend. It covers the time during which no node can take a rule over.
 	alertValidity = 15 * time.Minute
+	// resolvedResendPeriod is how long the end of an alert is sent again, in milliseconds
+	// of event time, so that a restart of Alertmanager loses no resolved notification.
+	resolvedResendPeriod = 300_000
 	// dispatchInterval is how often resends and the node's health are checked.
 	dispatchInterval = 5 * time.Second
 	// maxUnsentAge is the age, in milliseconds of event time, up to which an alert
@@ -111,18 +116,20 @@ func (r *alertRule) takeChanges(now time.Time) (definition *rule, due []*alert) 
 		switch successor := r.active[ended.key]; {
 		case successor != nil && successor.state == stateFiring:
 		case ended.isSent:
-			due = append(due, ended)
+			due, r.sentEnds[ended.key] = append(due, ended), ended
 		case r.evaluatedAt-ended.resolvedAt <= maxUnsentAge:
 			// It fired and ended during a catch-up. Its end follows in the next dispatch.
 			firing := *ended
 			firing.resolvedAt, ended.isSent = 0, true
 			due, postponed = append(due, &firing), append(postponed, ended)
+			delete(r.sentEnds, ended.key)
 		}
 	}
 	if r.hasNews {
 		for _, current := range r.active {
 			if current.state == stateFiring && !current.isSent {
 				due, current.isSent = append(due, current), true
+				delete(r.sentEnds, current.key)
 			}
 		}
 	}
@@ -130,7 +137,8 @@ func (r *alertRule) takeChanges(now time.Time) (definition *rule, due []*alert) 
 	return r.rule, due
 }
 
-// takeResends returns the alerts that were sent as firing, once in each resendInterval.
+// takeResends returns the alerts that were sent as firing or have recently ended,
+// once in each resendInterval.
 func (r *alertRule) takeResends(now time.Time) (definition *rule, due []*alert) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -146,6 +154,13 @@ func (r *alertRule) takeResends(now time.Time) (definition *rule, due []*alert) 
 		if current.isSent {
 			due = append(due, current)
 		}
+	}
+	maps.DeleteFunc(r.sentEnds, func(_ serieskey.Hash, ended *alert) bool {
+		return r.evaluatedAt-ended.resolvedAt > resolvedResendPeriod
+	})
+	// A node that is cut off must not end an alert that the next evaluator has fired again.
+	if r.evaluatedAt > r.resentThrough {
+		due, r.resentThrough = slices.AppendSeq(due, maps.Values(r.sentEnds)), r.evaluatedAt
 	}
 	return r.rule, due
 }
