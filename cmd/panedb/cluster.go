@@ -21,15 +21,14 @@ type clusterCommand struct {
 }
 
 func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
-	// Only the flags of nodeOptions belong to a group.
-	options := map[string]any{}
-	for _, element := range parsed.Path {
-		if element.Flag != nil && element.Flag.Group != nil {
-			options[element.Flag.Name] = element.Flag.Target.Interface()
-		}
-	}
-	config := localcluster.Config{Directory: c.DataDir, NodeCount: c.Nodes, BasePort: c.BasePort, Options: options}
+	config := localcluster.Config{Directory: c.DataDir, NodeCount: c.Nodes, BasePort: c.BasePort, Options: getGivenNodeOptions(parsed)}
 	return runLocalCluster(ctx, config, func(cluster *localcluster.Cluster) error {
+		switch err := cluster.WaitReady(ctx); {
+		case err == nil:
+			fmt.Println("The cluster is ready at", strings.Join(cluster.URLs(), " "))
+		case errors.Is(err, localcluster.ErrNodeFailed):
+			return err
+		}
 		for _, node := range cluster.Nodes {
 			go func() {
 				if exit := node.WaitExit(); ctx.Err() == nil {
@@ -37,12 +36,21 @@ func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
 				}
 			}()
 		}
-		if cluster.WaitReady(ctx) == nil {
-			fmt.Println("The cluster is ready at", strings.Join(cluster.URLs(), " "))
-		}
 		<-ctx.Done()
 		return nil
 	})
+}
+
+// getGivenNodeOptions returns the flags of nodeOptions that are on the command line.
+func getGivenNodeOptions(parsed *kong.Context) map[string]any {
+	options := map[string]any{}
+	for _, element := range parsed.Path {
+		// Only the flags of nodeOptions belong to a group.
+		if element.Flag != nil && element.Flag.Group != nil {
+			options[element.Flag.Name] = element.Flag.Target.Interface()
+		}
+	}
+	return options
 }
 
 // runLocalCluster starts a cluster, calls use, and stops the cluster. The nodes

@@ -8,23 +8,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/secretfile"
 )
 
 // stopTimeout is how long a node has to stop after SIGTERM before it is killed.
 const stopTimeout = 30 * time.Second
+
+// ErrNodeFailed reports a node that exited with an error of its own, not by a signal.
+var ErrNodeFailed = errors.New("the node failed")
 
 // Config describes a cluster. Node I has client port BasePort+I and peer port
 // BasePort+NodeCount+I.
@@ -128,14 +134,14 @@ func (c *Cluster) Start() error {
 	return nil
 }
 
-// WaitReady waits until every node is ready.
+// WaitReady waits until every node is ready. It fails as soon as one exits,
+// because the others may be waiting for that one.
 func (c *Cluster) WaitReady(ctx context.Context) error {
+	waits, ctx := errgroup.WithContext(ctx)
 	for _, node := range c.Nodes {
-		if err := node.WaitReady(ctx); err != nil {
-			return err
-		}
+		waits.Go(func() error { return node.WaitReady(ctx) })
 	}
-	return nil
+	return waits.Wait()
 }
 
 // Stop stops every running node and waits for it.
@@ -199,7 +205,13 @@ func (n *Node) Signal(signal syscall.Signal) {
 // WaitExit waits until the started process has exited, and describes the exit.
 func (n *Node) WaitExit() error {
 	<-n.exited
-	return fmt.Errorf("%s has stopped (%s); its log is %s", filepath.Base(n.Directory), n.exitState, n.LogPath())
+	err := fmt.Errorf("%s has stopped (%s); its log is %s", filepath.Base(n.Directory), n.exitState, n.LogPath())
+	if n.exitState.ExitCode() <= 0 {
+		return err
+	}
+	log, _ := os.ReadFile(n.LogPath()) // Without the log, the message has no cause.
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return fmt.Errorf("%w\n%w: %s", err, ErrNodeFailed, strings.TrimPrefix(lines[len(lines)-1], "panedb: error: "))
 }
 
 // Kill ends the node with SIGKILL and waits for it.
@@ -232,8 +244,10 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	}
 	for {
 		if response, err := http.DefaultClient.Do(request); err == nil {
+			// A Prometheus on the same port has this endpoint too.
+			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
-			if response.StatusCode == http.StatusOK {
+			if response.StatusCode == http.StatusOK && strings.HasPrefix(string(body), "panedb") {
 				return nil
 			}
 		}
