@@ -11,7 +11,7 @@ export function formatNumber(value) {
 
 function formatInUnits(value, units) {
   const [size, name] = units.findLast(([size]) => Math.abs(value) >= size) ?? units[0];
-  return `${Number((value / size).toPrecision(3))} ${name}`;
+  return `${Number((value / size).toPrecision(3))}\u00a0${name}`;
 }
 
 export const formatBytes = (bytes) => formatInUnits(bytes, ["B", "KiB", "MiB", "GiB", "TiB"].map((name, power) => [1024 ** power, name]));

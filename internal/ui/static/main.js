@@ -29,7 +29,14 @@ async function showPage() {
   const content = await page.render(new URLSearchParams(parameters)).catch((error) => createMessage("bad", error.message));
   if (renderNumber !== renderCount) return;
   document.querySelector("main").replaceWith(createElement("main", {}, content));
-  if (page.refreshes) refreshTimer = setTimeout(showPage, refreshInterval);
+  if (page.refreshes) refreshTimer = setTimeout(refreshPage, refreshInterval);
+}
+
+// A refresh would close an expanded list and clear a selection, so it waits for both.
+function refreshPage() {
+  const isInUse = document.querySelector("details[open]") || !getSelection().isCollapsed;
+  if (isInUse) refreshTimer = setTimeout(refreshPage, refreshInterval);
+  else showPage();
 }
 
 addEventListener("hashchange", showPage);
