@@ -2,9 +2,33 @@
 package clients
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"panedb/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
+
+// startNode starts a single node and returns its URL.
+func startNode(t *testing.T) string {
+	return harness.StartCluster(t, 1, map[string]any{"partitions": 4}).Nodes[0].URL
+}
+
+// getPaneEnd returns the end of the last pane before the clock, in Unix milliseconds.
+func getPaneEnd() int64 { return time.Now().Truncate(15 * time.Second).UnixMilli() }
+
+// serveMetrics starts a scrape target with constant content.
+func serveMetrics(t *testing.T, text string) *url.URL {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, text) }))
+	t.Cleanup(server.Close)
+	address, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	return address
+}
