@@ -47,19 +47,34 @@ func (s *Service) Status(ctx context.Context) Status {
 }
 
 func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) {
-	term, result := s.leadership.term.Load(), make(chan epoch.Health, 1)
-	if term != nil && term.submit(func(driver *epoch.Driver, now int64) { result <- driver.GetHealth(now) }) {
+	health, isCoordinator := inspectDriver(ctx, s, (*epoch.Driver).GetHealth)
+	if !isCoordinator {
+		return Status{}, ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
+	}
+	state := s.state.get()
+	status := buildStatus(state.Catalog, state.Published, health)
+	status.Coordinator, status.Problems = s.identity.Node, listProblems(status, health)
+	return status, nil
+}
+
+// ListSlowNodes returns the nodes that have long answered slowly. Only the coordinator knows any.
+func (s *Service) ListSlowNodes(ctx context.Context) []topology.NodeID {
+	nodes, _ := inspectDriver(ctx, s, (*epoch.Driver).ListSlowMembers)
+	return nodes
+}
+
+// inspectDriver calls read on the goroutine of the Driver, and reports whether one runs.
+func inspectDriver[T any](ctx context.Context, s *Service, read func(*epoch.Driver, int64) T) (value T, isRunning bool) {
+	term, result := s.leadership.term.Load(), make(chan T, 1)
+	if term != nil && term.submit(func(driver *epoch.Driver, now int64) { result <- read(driver, now) }) {
 		select {
-		case health := <-result:
-			state := s.state.get()
-			status := buildStatus(state.Catalog, state.Published, health)
-			status.Coordinator, status.Problems = s.identity.Node, listProblems(status, health)
-			return status, nil
+		case value = <-result:
+			return value, true
 		case <-term.ctx.Done():
 		case <-ctx.Done():
 		}
 	}
-	return Status{}, ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
+	return value, false
 }
 
 func buildStatus(catalog *metadata.Catalog, published Published, health epoch.Health) Status {

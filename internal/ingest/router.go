@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,9 @@ func (r *request) deliverShares(ctx context.Context, shares []share, timeout tim
 			case <-ctx.Done():
 			}
 			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return ErrUnavailable.Errorf("the sender disconnected before %d partitions confirmed the write", len(pending))
 		}
 		if ctx.Err() != nil {
 			first := pending[0]

@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,7 @@ type Cluster interface {
 	LocalNode() topology.NodeID
 	Map() *topology.Map
 	IsCoordinator() bool
+	ListSlowNodes(ctx context.Context) []topology.NodeID
 	CoordinatorAddress() string
 	ReadEpoch(ctx context.Context) (coordinator.Published, error)
 	GetDocument(key string) (value []byte, changed <-chan struct{})
@@ -215,7 +217,7 @@ func (s *Service) usePlanner(use func(*planner)) error {
 func (s *Service) runPlanLoop(ctx context.Context) {
 	var mapVersion uint64
 	for pause := tickInterval; sleep(ctx, pause); {
-		start, cluster := time.Now(), s.config.Cluster.Map()
+		start, cluster := time.Now(), markDraining(s.config.Cluster.Map(), s.config.Cluster.ListSlowNodes(ctx))
 		var placements []summary.Placement
 		isPlanned := false
 		// An error means that another node plans.
@@ -232,6 +234,21 @@ func (s *Service) runPlanLoop(ctx context.Context) {
 			s.storePlan(ctx, placements)
 		}
 	}
+}
+
+// markDraining returns cluster with nodes marked as draining, so that they own no summaries.
+func markDraining(cluster *topology.Map, nodes []topology.NodeID) *topology.Map {
+	if len(nodes) == 0 {
+		return cluster
+	}
+	marked := *cluster
+	marked.Nodes = maps.Clone(cluster.Nodes)
+	for _, id := range nodes {
+		node := marked.Nodes[id]
+		node.Draining = true
+		marked.Nodes[id] = node
+	}
+	return &marked
 }
 
 // storePlan replicates placements. After a failure, the next plan writes the changes again.

@@ -36,11 +36,13 @@ type hedge struct {
 	isLost bool
 }
 
-// considerHedge hedges an attempt that takes far longer than at least half of its fan-out.
+// considerHedge hedges an attempt that takes far longer than at least half of its fan-out,
+// or that reads the only partition.
 func (f *fanOut[Reply]) considerHedge(source *attempt) {
 	elapsed := time.Since(source.startedAt)
 	isRetry := func(partition topology.PartitionID) bool { return len(f.pending[partition].tried) > 1 }
-	if f.hedgeDelay == 0 || source.relayLevel > 0 || source.hedge != nil || f.replyCount < len(f.attempts) ||
+	isStraggler := f.replyCount >= len(f.attempts) || len(f.partitions) == 1
+	if f.hedgeDelay == 0 || source.relayLevel > 0 || source.hedge != nil || !isStraggler ||
 		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.canHedge(source.node) {
 		return
 	}

@@ -30,7 +30,7 @@ type treeShape struct {
 	maxBranches int
 }
 
-var defaultTreeShape = treeShape{radix: 10, maxBranches: 48}
+var defaultTreeShape = treeShape{radix: 10, maxBranches: 64}
 
 func (t treeShape) getBlockSize(level int) int {
 	size := 1

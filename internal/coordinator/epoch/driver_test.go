@@ -159,3 +159,13 @@ func TestAgentIgnoresADeposedCoordinator(t *testing.T) {
 	require.True(t, agent.Receive(Directive{Term: 6, Round: 1, Advance: topology.Epoch{Number: 8}}, 1_200))
 	require.Equal(t, uint64(9), agent.Step(1_200).Advance.Number)
 }
+
+func TestOnlyLongSlownessIsListed(t *testing.T) {
+	s := newScenario(t)
+	s.driver.members[2].latency = deadAfter
+	s.driver.markSlowMembers(s.now)
+	require.Empty(t, s.driver.ListSlowMembers(s.now+chronicSlowTime-1))
+	require.Equal(t, []topology.NodeID{2}, s.driver.ListSlowMembers(s.now+chronicSlowTime))
+	s.wait(chronicSlowTime)
+	require.Empty(t, s.driver.ListSlowMembers(s.now))
+}

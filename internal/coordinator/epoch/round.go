@@ -22,6 +22,8 @@ const (
 	connectTimePerNode = 15
 	// slowLatency is the average reply time from which a node is slow.
 	slowLatency = 2 * reportDelay
+	// chronicSlowTime is how long a node is slow before work that is costly to move leaves it.
+	chronicSlowTime = 15_000
 	// maxReportAge is how long a report stands in for a newer one.
 	maxReportAge = 3_000
 	// localPause is the delay of a Step that means that the coordinator itself was paused.
@@ -40,6 +42,7 @@ type member struct {
 	clockOffset     int64 // the node's wall clock minus the Driver's monotonic time
 	latency         int64 // moving average of the reply time
 	isSlow          bool
+	fastAt          int64      // the last round at which the node was not slow
 	transfers       []Transfer // for the next directive
 }
 
@@ -93,7 +96,7 @@ func (d *Driver) SetCatalog(catalog *metadata.Catalog, now int64) {
 			continue
 		}
 		if d.members[node.ID] == nil {
-			d.members[node.ID] = &member{id: node.ID, unansweredSince: answered}
+			d.members[node.ID] = &member{id: node.ID, unansweredSince: answered, fastAt: now}
 			if !node.Alive {
 				d.members[node.ID].unansweredSince = now - deadAfter
 			}
@@ -286,4 +289,19 @@ func (d *Driver) markSlowMembers(now int64) {
 			member.isSlow = false
 		}
 	}
+	for _, member := range d.memberList {
+		if !member.isSlow {
+			member.fastAt = now
+		}
+	}
+}
+
+// ListSlowMembers returns the nodes that have been slow for chronicSlowTime.
+func (d *Driver) ListSlowMembers(now int64) (nodes []topology.NodeID) {
+	for _, member := range d.memberList {
+		if member.isSlow && now-member.fastAt >= chronicSlowTime {
+			nodes = append(nodes, member.id)
+		}
+	}
+	return nodes
 }
