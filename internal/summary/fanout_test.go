@@ -153,9 +153,11 @@ func TestHedgeOutcomesTellSlowNodeFromHeavyPartition(t *testing.T) {
 		f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(time.Hour), pendingCount: 1})
 	}
 	require.EqualValues(t, 3, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
-	require.True(t, f.peers.canHedge(2))
+	require.True(t, f.peers.admitHedge(2))
 
-	f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(-time.Second), pendingCount: 1})
+	for range slowAfterHedges {
+		f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(-time.Second), pendingCount: 1})
+	}
 	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
-	require.False(t, f.peers.canHedge(2))
+	require.False(t, f.peers.admitHedge(2))
 }

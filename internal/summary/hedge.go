@@ -13,12 +13,12 @@ import (
 const (
 	// stragglerFactor, times the slowest reply so far, is added to the class's hedge delay.
 	stragglerFactor = 4
-	// After slowAfterHedges successful hedges in a row, other replicas are
+	// When its successful hedges lead by slowAfterHedges, other replicas are
 	// preferred to a node for slowDuration.
 	slowAfterHedges = 3
 	slowDuration    = 30 * time.Second
-	// hedgePause is how long a node is not hedged after a hedge that did not help.
-	hedgePause = time.Minute
+	// hedgePause is how long a node is not hedged while its hedges do not help.
+	hedgePause = 10 * time.Second
 )
 
 // hedgeDelays is 0 for the classes that wait behind other work by design.
@@ -43,7 +43,7 @@ func (f *fanOut[Reply]) considerHedge(source *attempt) {
 	isRetry := func(partition topology.PartitionID) bool { return len(f.pending[partition].tried) > 1 }
 	isStraggler := f.replyCount >= len(f.attempts) || len(f.partitions) == 1
 	if f.hedgeDelay == 0 || source.relayLevel > 0 || source.hedge != nil || !isStraggler ||
-		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.canHedge(source.node) {
+		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.admitHedge(source.node) {
 		return
 	}
 	source.hedge = &hedge{node: source.node, deadline: time.Now().Add(elapsed / 2), pendingCount: len(source.partitions)}
@@ -59,10 +59,22 @@ func (f *fanOut[Reply]) recordReply(source *attempt) {
 	}
 }
 
-func (p *peers) canHedge(node topology.NodeID) bool {
+// admitHedge allows one hedge at a time until one has helped. When this node
+// itself was paused, all its calls look slow at once.
+func (p *peers) admitHedge(node topology.NodeID) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Now().After(p.getState(node).hedgeAfter)
+	state, now := p.getState(node), time.Now()
+	if now.Before(state.hedgeAfter) {
+		return false
+	}
+	if now.Sub(state.hedgeWonAt) > 2*slowDuration {
+		state.hedgeWinCount = 0
+	}
+	if state.hedgeWinCount == 0 {
+		state.hedgeAfter = now.Add(hedgePause)
+	}
+	return true
 }
 
 func (p *peers) isSlow(node topology.NodeID) bool {
@@ -80,14 +92,13 @@ func (p *peers) finishHedgedPartition(finished *hedge) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state, now := p.getState(finished.node), time.Now()
-	if now.Sub(state.hedgeWonAt) > 2*slowDuration {
-		state.hedgeWinCount = 0
-	}
 	if finished.isLost || now.After(finished.deadline) {
-		state.hedgeWinCount, state.hedgeAfter = 0, now.Add(hedgePause)
+		if state.hedgeWinCount = max(state.hedgeWinCount-1, 0); state.hedgeWinCount == 0 {
+			state.hedgeAfter = now.Add(hedgePause)
+		}
 		p.lostHedgeCount++
 	} else {
-		state.hedgeWinCount, state.hedgeWonAt = state.hedgeWinCount+1, now
+		state.hedgeWinCount, state.hedgeWonAt, state.hedgeAfter = min(state.hedgeWinCount+1, slowAfterHedges), now, now
 		p.wonHedgeCount++
 	}
 }

@@ -47,7 +47,7 @@ type peerState struct {
 	probedAt, repliedAt time.Time
 	// probeDone is not nil while a probe runs.
 	probeDone chan struct{}
-	// hedgeWinCount counts the successful hedges in a row.
+	// hedgeWinCount is the lead of successful hedges over the others.
 	hedgeWinCount          int
 	hedgeWonAt, hedgeAfter time.Time
 }

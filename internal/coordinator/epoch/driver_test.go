@@ -162,7 +162,7 @@ func TestAgentIgnoresADeposedCoordinator(t *testing.T) {
 
 func TestOnlyLongSlownessIsListed(t *testing.T) {
 	s := newScenario(t)
-	s.driver.members[2].latency = deadAfter
+	s.driver.members[2].latency = 4 * slowLatency
 	s.driver.markSlowMembers(s.now)
 	require.Empty(t, s.driver.ListSlowMembers(s.now+chronicSlowTime-1))
 	require.Equal(t, []topology.NodeID{2}, s.driver.ListSlowMembers(s.now+chronicSlowTime))

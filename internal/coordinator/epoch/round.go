@@ -20,8 +20,8 @@ const (
 	deadAfter    = 2_000
 	// connectTimePerNode, times the node count, is how long a new coordinator may need to reach all.
 	connectTimePerNode = 15
-	// slowLatency is the average reply time from which a node is slow.
-	slowLatency = 2 * reportDelay
+	// slowLatency is the average reply time, without reportDelay, from which a node is slow.
+	slowLatency = 100
 	// chronicSlowTime is how long a node is slow before work that is costly to move leaves it.
 	chronicSlowTime = 15_000
 	// maxReportAge is how long a report stands in for a newer one.
@@ -59,12 +59,18 @@ func (m *member) hasRecentReport(now int64) bool {
 	return m.report.Round != 0 && now-m.reportedAt <= maxReportAge
 }
 
+type recentRound struct {
+	startedAt int64
+	// maxDelay is how long an Agent may have held its report back.
+	maxDelay int64
+}
+
 type roundState struct {
 	members    map[topology.NodeID]*member
 	memberList []*member // sorted by ID
 
 	round          uint64
-	roundStarts    [32]int64 // by round, modulo the length
+	recentRounds   [32]recentRound // by round, modulo the length
 	request        watermark.Request
 	isCollecting   bool
 	awaitedReports map[topology.NodeID]bool
@@ -117,10 +123,14 @@ func (d *Driver) Receive(report Report, now int64) {
 	}
 	if report.Round > previous.Round {
 		latency := int64(deadAfter)
-		if d.round-report.Round < uint64(len(d.roundStarts)) {
-			latency = min(latency, now-d.roundStarts[report.Round%uint64(len(d.roundStarts))])
+		if d.round-report.Round < uint64(len(d.recentRounds)) {
+			// A report that may have been held back gives only bounds of the reply time.
+			round := d.recentRounds[report.Round%uint64(len(d.recentRounds))]
+			elapsed := now - round.startedAt
+			latency = min(latency, elapsed, max(member.latency, elapsed-round.maxDelay))
 		}
-		member.latency += (latency - member.latency) / 8
+		// The cap keeps one long pause from making a node slow.
+		member.latency += (min(latency, 4*slowLatency) - member.latency) / 8
 	}
 	// A node's first report tells its catalog version, without which it got no delta.
 	isNew := previous.Round == 0 || member.isSuspect(now)
@@ -146,7 +156,11 @@ func (d *Driver) getRoundInterval(interval int64) int64 { return max(interval, i
 
 func (d *Driver) startRound(now int64) {
 	d.round++
-	d.roundStarts[d.round%uint64(len(d.roundStarts))] = now
+	started := recentRound{startedAt: now}
+	if d.published.Number < d.opened.Number {
+		started.maxDelay = reportDelay
+	}
+	d.recentRounds[d.round%uint64(len(d.recentRounds))] = started
 	d.request = d.machine.NewRequest(now, d.getClock(now))
 	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
 	directive := Directive{
