@@ -56,7 +56,7 @@ func newStorage(spec Spec) storage {
 // countStorage holds Count cells.
 type countStorage struct{ counts []int32 }
 
-func (s *countStorage) grow(count int)         { s.counts = append(s.counts, make([]int32, count)...) }
+func (s *countStorage) grow(count int)         { s.counts = matrix.Extend(s.counts, count) }
 func (s *countStorage) clear(from, to int)     { clear(s.counts[from:to]) }
 func (s *countStorage) isEmpty(index int) bool { return s.counts[index] == 0 }
 func (s *countStorage) getBytes() int          { return 4 * cap(s.counts) }

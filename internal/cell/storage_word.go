@@ -15,8 +15,8 @@ type wordStorage struct {
 }
 
 func (s *wordStorage) grow(count int) {
-	s.words = append(s.words, make([]uint64, count)...)
-	s.counts = append(s.counts, make([]int32, count)...)
+	s.words = matrix.Extend(s.words, count)
+	s.counts = matrix.Extend(s.counts, count)
 }
 
 func (s *wordStorage) clear(from, to int) {

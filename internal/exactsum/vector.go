@@ -28,9 +28,9 @@ func (v *Vector) Len() int { return len(v.counts) }
 
 // Grow appends count empty elements.
 func (v *Vector) Grow(count int) {
-	v.high = append(v.high, make([]float64, count)...)
-	v.low = append(v.low, make([]float64, count)...)
-	v.counts = append(v.counts, make([]int32, count)...)
+	v.high = matrix.Extend(v.high, count)
+	v.low = matrix.Extend(v.low, count)
+	v.counts = matrix.Extend(v.counts, count)
 }
 
 // Bytes returns the approximate heap size.

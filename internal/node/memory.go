@@ -12,8 +12,8 @@ const (
 	// garbageBytes is the garbage that a large heap may hold before a collection.
 	// The heap is mostly pointer-free arrays, so collections are cheap, and the
 	// default of as much garbage as live data would evict blocks from the page cache.
-	garbageBytes = 1 << 30
-	minGCPercent = 20
+	garbageBytes = 2 << 30
+	minGCPercent = 30
 	maxGCPercent = 100
 
 	gcTuningInterval = 2 * time.Second

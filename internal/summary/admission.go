@@ -16,7 +16,7 @@ import (
 type class uint8
 
 const (
-	// classPinned reads a few values of the partition label.
+	// classPinned reads a few values of the partition label, or is known to be cheap.
 	classPinned class = iota
 	classStandard
 	// classRecurring is for rules, which must not queue behind dashboards.

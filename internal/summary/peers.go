@@ -14,8 +14,9 @@ const (
 	// probeMethod has its own lane, so that no large reply delays a probe.
 	probeMethod = "probe.ping"
 	// probeInterval is how long a call runs before, and between, probes.
-	probeInterval = 100 * time.Millisecond
-	probeTimeout  = 400 * time.Millisecond
+	probeInterval    = 100 * time.Millisecond
+	maxProbeInterval = time.Second
+	probeTimeout     = 400 * time.Millisecond
 	// coldProbeTimeout replaces probeTimeout in a cluster that uses relays, for a
 	// peer that has not replied within coldPeerAge. Such a network may take
 	// seconds to set up a path, and hedging would only add more cold paths.
@@ -131,7 +132,8 @@ func (p *peers) probe(node topology.NodeID) bool {
 // watch probes a node until ctx ends, and reports each outcome.
 func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
 	timer := time.AfterFunc(probeInterval, func() {
-		for isRunning := ctx.Err() == nil; isRunning; isRunning = sleep(ctx, probeInterval) {
+		// Thousands of reads can wait for a warm-up, so a long call checks less often.
+		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = sleep(ctx, min(max(probeInterval, time.Since(start)/8), maxProbeInterval)) {
 			report(p.isLocal(node) || p.probe(node))
 		}
 	})

@@ -20,6 +20,13 @@ const (
 	slowRebuildTime     = 3 * time.Second
 )
 
+// After a rebuild below both bounds, the next one of that need is admitted in
+// classPinned, so that it does not starve behind expensive ones.
+const (
+	cheapRebuildCPU   = 20 * time.Millisecond
+	cheapRebuildBytes = 256 << 10
+)
+
 // rebuild is the computation of some steps of a summary from raw samples.
 // Concurrent reads with the same key share it.
 type rebuild struct {
@@ -113,7 +120,7 @@ func (r *rebuildSet) remove(ended *rebuild) {
 func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebuild, options ReadOptions) {
 	start := time.Now()
 	for _, member := range rebuilds {
-		if member.need.partitions == nil {
+		if member.need.partitions == nil && !member.need.isRebuildCheap.Load() {
 			class = max(class, classStandard)
 		}
 	}
@@ -159,6 +166,7 @@ func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start
 		}
 		result.CPU += time.Since(finalizeStart)
 		finished.need.isRebuildExpensive.Store(result.CPU > expensiveRebuildCPU || time.Since(start) > slowRebuildTime)
+		finished.need.isRebuildCheap.Store(result.CPU < cheapRebuildCPU && result.Table.Bytes() < cheapRebuildBytes)
 		s.usage.recordRebuild(finished.gap, result, time.Since(start))
 		summary, _ := finished.getSource()
 		s.seeds.offer(summary, finished.key.epoch, result)

@@ -33,8 +33,8 @@ type need struct {
 	buckets []bucketKey
 	// panes is nil unless rebuilds should compute the summary from panes.
 	panes *paneForm
-	// isRebuildExpensive describes the last rebuild that this node gathered.
-	isRebuildExpensive atomic.Bool
+	// isRebuildExpensive and isRebuildCheap describe the last rebuild that this node gathered.
+	isRebuildExpensive, isRebuildCheap atomic.Bool
 
 	mutex sync.Mutex
 	// sources holds the entries, up to scannedSequence, that the summary derives from.
