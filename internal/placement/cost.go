@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/topology"
 )
 
 // CPU times are in seconds, and rates of CPU use in cores.
@@ -62,7 +63,9 @@ func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
 	// The window does not matter: a pane reads its ends, or block headers. The root
 	// stands for the partitions and shards, whose number grows more slowly than the series.
 	series := float64(s.seriesCount)
-	return (50e-6 + 8e-6*math.Sqrt(series) + 120e-9*series + 2e-6*float64(s.groupCount)) / (float64(paneWidth) / 1000)
+	perPane := 50e-6 + 8e-6*math.Sqrt(series) + 80e-9*series + 2e-6*float64(s.groupCount)
+	// Series churn and late samples do not depend on the pane width.
+	return perPane/(float64(paneWidth)/1000) + 40e-9*series/(float64(topology.PaneWidth)/1000)
 }
 
 func modelBytes(v *vertex, s size, paneCount int) float64 {

@@ -27,12 +27,16 @@ type vertex struct {
 	metrics string
 	// shape is equal for summaries that differ only in their windows, and so in size.
 	shape string
+	// expressionShape is equal for summaries that differ only in their windows and groupings.
+	expressionShape string
 	// window is the longest window of the local expression.
 	window   time.Duration
 	isPinned bool
 
 	// sources is nil until the summary is a need. It starts with the vertex itself.
 	sources []source
+	// lifted is the source that serves the most other needs, if wide summaries can unite its grouping.
+	lifted *vertex
 	// lastGrids has the grid of the newest request, by pane width.
 	lastGrids map[int64]grid
 	// size is from the newest rebuild or owner's report.
@@ -82,15 +86,30 @@ func (l *lattice) getVertex(summary compiler.Summary, now time.Time) *vertex {
 		shape: getShape(summary), window: findLongestWindow(summary),
 	}
 	_, v.isPinned = summary.PinnedValues(l.partitionLabel)
+	v.expressionShape = getShape(compiler.Summary{Local: summary.Local, Merge: summary.Merge, K: summary.K})
 	v.metrics = strings.Join(summary.MetricNames(), ",")
 	l.vertices[fingerprint] = v
 	if neighbors := l.getNeighborhood(v); len(neighbors.members) < maxNeighbors {
-		neighbors.members = append(neighbors.members, v)
-		for _, need := range neighbors.needs {
-			need.addSource(v)
-		}
+		neighbors.addMember(v)
 	}
 	return v
+}
+
+// getSharedVertex is getVertex for a summary that all needs of its neighborhood
+// are tested against, even if the neighborhood is full.
+func (l *lattice) getSharedVertex(summary compiler.Summary, now time.Time) *vertex {
+	v := l.getVertex(summary, now)
+	if neighbors := l.getNeighborhood(v); !slices.Contains(neighbors.members, v) {
+		neighbors.addMember(v)
+	}
+	return v
+}
+
+func (n *neighborhood) addMember(v *vertex) {
+	n.members = append(n.members, v)
+	for _, need := range n.needs {
+		need.addSource(v)
+	}
 }
 
 func findLongestWindow(summary compiler.Summary) (window time.Duration) {
@@ -123,9 +142,14 @@ func (l *lattice) getNeed(summary compiler.Summary, now time.Time) *vertex {
 		return need
 	}
 	var joined []*neighborhood
+	maxGenerality := -1
 	for _, candidate := range compiler.Candidates(summary) {
 		proposed := l.getVertex(candidate, now)
 		need.addSource(proposed)
+		derivation := need.findSource(proposed).derivation
+		if generality := len(derivation.Filter) + derivation.Panes; generality > maxGenerality && !need.isPinned && l.isUnitable(candidate) {
+			need.lifted, maxGenerality = proposed, generality
+		}
 		// A one-instance need that another grouping of the whole fleet could serve is
 		// no reason to maintain that, and such needs are the most numerous.
 		neighbors := l.getNeighborhood(proposed)
@@ -139,6 +163,10 @@ func (l *lattice) getNeed(summary compiler.Summary, now time.Time) *vertex {
 		l.addUnion(neighbors, proposed, now)
 	}
 	return need
+}
+
+func (l *lattice) isUnitable(summary compiler.Summary) bool {
+	return summary.Merge != compiler.MergeRows && !summary.Without && !slices.Contains(summary.Grouping, l.partitionLabel)
 }
 
 // addUnion proposes a grouping that rolls up to both v and a neighbor.
@@ -171,7 +199,7 @@ func (l *lattice) removeUnused(cutoff time.Time) {
 	isKept := map[*vertex]bool{}
 	for _, v := range l.vertices {
 		if v.usedAt.Before(cutoff) {
-			v.sources = nil
+			v.sources, v.lifted = nil, nil
 			continue
 		}
 		isKept[v] = true

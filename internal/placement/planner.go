@@ -39,6 +39,8 @@ type entry struct {
 	// upkeep and readCPU are in cores per owner, and in seconds per read.
 	upkeep, readCPU average
 	bytes           int64
+	// neededAt is when the summary could last serve an active demand.
+	neededAt time.Time
 }
 
 func (e *entry) getKey() entryKey { return entryKey{e.fingerprint, e.grid} }
@@ -46,7 +48,7 @@ func (e *entry) getKey() entryKey { return entryKey{e.fingerprint, e.grid} }
 func (e *entry) isInherited() bool { return e.predicted == price{} }
 
 // isPending reports that the summary has not been warm yet.
-func (e *entry) isPending() bool { return e.bytes == 0 && !e.isInherited() }
+func (e *entry) isPending() bool { return e.bytes == 0 && (!e.isInherited() || len(e.reports) > 0) }
 
 // isQueued reports that no owner is known to have started the warm-up.
 func (e *entry) isQueued() bool {
@@ -55,7 +57,7 @@ func (e *entry) isQueued() bool {
 			return false
 		}
 	}
-	return !e.isInherited()
+	return !e.isInherited() || len(e.reports) > 0
 }
 
 // price is what one copy of a maintained summary takes.
@@ -87,6 +89,8 @@ type planner struct {
 	probes      map[string]probe
 	demotions   map[compiler.Fingerprint]demotion
 	entries     map[entryKey]*entry
+	// wide has the wide summaries of the newest round.
+	wide map[*vertex]bool
 
 	// hasNews reports a change that should not wait for the periodic plan.
 	hasNews                 bool
@@ -192,6 +196,9 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 // makePlan decides, and returns the maintained summaries, most beneficial first.
 func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []summary.Placement {
 	p.removeUnused(now)
+	if p.wide = nil; p.mode == ModeAuto {
+		p.wide = p.proposeWideSummaries(now)
+	}
 	r := p.newRound(p.chooseOwnerNodes(cluster, coordinator), nil, now)
 	switch p.mode {
 	case ModeMaintainAll:

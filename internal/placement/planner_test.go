@@ -29,6 +29,8 @@ type simulation struct {
 	// isOverloaded makes every rebuild time out.
 	isOverloaded bool
 	panels       []summary.Usage
+	// sizeFunction replaces the default fleet of getSize.
+	sizeFunction func(compiler.Summary) (seriesCount, groupCount int)
 	plan         []summary.Placement
 	// reports holds the cumulative counters of each placement.
 	reports map[entryKey]entryReport
@@ -58,6 +60,9 @@ func (s *simulation) addPanel(format string, arguments ...any) *summary.Usage {
 
 // getSize describes a fleet with 10 series of each metric per host.
 func (s *simulation) getSize(of compiler.Summary) (seriesCount, groupCount int) {
+	if s.sizeFunction != nil {
+		return s.sizeFunction(of)
+	}
 	hostCount, services := s.hostCount, serviceCount
 	if strings.Contains(of.Local, "instance=") {
 		hostCount, services = 1, 1

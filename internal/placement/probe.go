@@ -57,7 +57,8 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 			continue
 		}
 		isWorthwhile := o.isExact && !p.last.hasBacklog || p.mode == ModeAuto && o.needCount > 1 && (o.potential > minProbePotential || o.unsizedCount > 1)
-		if isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime && !now.Before(p.probes[v.shape].retryAt) {
+		// Groupings are united by their probed sizes, so a wide summary is probed even if it is built.
+		if (isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime || o.isWide && o.needCount > 0) && !now.Before(p.probes[v.shape].retryAt) {
 			due = append(due, v)
 		}
 	}

@@ -18,6 +18,13 @@ const (
 	maxFraction  = 0.99
 	// warmUpHorizon, in seconds, is the time within which a change must repay its warm-up.
 	warmUpHorizon = 3600.0
+	// A warm-up of over expensiveWarmUp CPU seconds delays the others, and reads are
+	// rebuilt meanwhile. The excess must also be repaid within expensiveHorizon.
+	expensiveWarmUp  = 1.0
+	expensiveHorizon = 600.0
+	// wideCredit is the share of that excess that a wide summary is expected to save
+	// again, by serving a future read without a rebuild and a warm-up.
+	wideCredit = 0.5
 	// priceMargin and minSaving are the hysteresis; see solver.Problem.
 	priceMargin = 0.1
 	minSaving   = 0.02
@@ -83,6 +90,7 @@ type offer struct {
 	needCount                int
 	lastNeed                 *vertex
 	isExact, hasUnpinnedNeed bool
+	isWide                   bool
 	candidates               []*candidate
 	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
 	potential float64
@@ -129,6 +137,9 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 	}
 	r.hasBacklog = pendingCount > max(minBacklog, len(entries)/10)
 	r.calibrate(entries, p.demandOrder)
+	for v := range p.wide {
+		r.getOffer(v).isWide = true
+	}
 	r.demands = make([]pricedDemand, 0, len(p.demandOrder)+len(assumed))
 	for _, e := range entries {
 		r.addEntry(e)
@@ -211,7 +222,8 @@ func (r *round) getOffer(v *vertex) *offer {
 func (r *round) addEntry(e *entry) {
 	c := r.addCandidate(e.vertex, e.grid, e)
 	if c != nil && e.isInherited() && r.now.Sub(r.startedAt) < takeoverTime && r.mode != ModeRebuildAll {
-		c.isHeld = true
+		// Nothing is lost with a queued one, once each dashboard has refreshed.
+		c.isHeld = c.isHeld || !e.isQueued() || r.now.Sub(r.startedAt) < 2*assumedInterval
 	}
 }
 
@@ -281,7 +293,7 @@ func (o *offer) addRequests(d pricedDemand, needed grid) {
 }
 
 // isUseful excludes a summary that only one other need could be derived from.
-func (o *offer) isUseful() bool { return o.isExact || o.needCount > 1 }
+func (o *offer) isUseful() bool { return o.isExact || o.needCount > 1 || o.isWide && o.needCount > 0 }
 
 // addCandidates turns the grids of an offer into candidates: the most requested
 // ones, and one that covers them all.
@@ -296,9 +308,12 @@ func (r *round) addCandidates(v *vertex, o *offer) {
 		width, history = getGreatestCommonDivisor(width, g.paneWidth), max(history, g.getHistory())
 	}
 	grids = grids[:min(len(grids), maxGrids)]
-	// That grid can take many times longer to warm up, so it only extends a warm summary.
+	// That grid can take many times longer to warm up. It extends a warm summary, or
+	// one with fewer cells than series, whose warm-up has a price that counts.
 	isWarm := slices.ContainsFunc(o.candidates, func(c *candidate) bool { return c.paneWidth == width && c.entry.bytes > 0 })
-	if all := newGrid(width, history); isWarm && all.paneCount <= maxRetainedPanes {
+	all := newGrid(width, history)
+	hasFewCells := o.size.seriesCount > minWideSeries && o.size.groupCount*all.paneCount < o.size.seriesCount
+	if (isWarm || hasFewCells) && all.paneCount <= maxRetainedPanes {
 		grids = append(grids, requestedGrid{grid: all})
 	}
 	for _, g := range grids {
@@ -342,17 +357,42 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	o.candidates, r.candidates = append(o.candidates, c), append(r.candidates, c)
 	priced := solver.Candidate{Cost: c.upkeep + placementOverhead + coresPerByte*float64(c.bytes), Bytes: c.bytes, IsCurrent: e != nil}
 	if e == nil || e.isQueued() {
-		priced.EntryCost = c.warmUpCPU / warmUpHorizon
+		priced.EntryCost = getWarmUpCost(c.warmUpCPU, o.isWide)
 	}
 	// While warm-ups have a backlog, measurements are inflated and change quickly.
 	// Work that has begun is then kept, and small gains wait.
 	if r.hasBacklog && e == nil {
 		priced.EntryCost += backlogOverhead
-	} else if r.hasBacklog && !e.isQueued() && r.mode == ModeAuto {
+	} else if r.hasBacklog && !e.isQueued() && r.mode == ModeAuto && (e.isPending() || c.warmUpCPU > expensiveWarmUp) {
 		priced.Cost, c.isHeld = 0, true
 	}
 	r.problem.Candidates = append(r.problem.Candidates, priced)
 	return c
+}
+
+// getWarmUpCost returns the cores that a newcomer must save to repay a warm-up of cpu seconds.
+func getWarmUpCost(cpu float64, isWide bool) float64 {
+	excess := max(cpu-expensiveWarmUp, 0)
+	if isWide {
+		excess *= 1 - wideCredit
+	}
+	return cpu/warmUpHorizon + excess/expensiveHorizon
+}
+
+// holdIdleSummaries keeps an expensive wide summary that no read needs at present,
+// until that has cost as much as warming it up again.
+func (r *round) holdIdleSummaries() {
+	for _, c := range r.candidates {
+		o := r.offers[c.vertex]
+		if c.entry == nil || c.entry.bytes == 0 {
+			continue
+		}
+		if o.needCount > 0 {
+			c.entry.neededAt = r.now
+		} else if o.isWide && c.warmUpCPU > expensiveWarmUp && r.now.Sub(c.entry.neededAt).Seconds()*r.problem.Candidates[c.index].Cost < c.warmUpCPU {
+			c.isHeld = true
+		}
+	}
 }
 
 func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
@@ -391,6 +431,7 @@ func (r *round) getFeasibleProblem() solver.Problem {
 // solve sets r.solution. The solver knows only the total budget, so it runs again
 // without the summaries that fit no node, if they leave a gap worth filling.
 func (r *round) solve() {
+	r.holdIdleSummaries()
 	problem := r.getFeasibleProblem()
 	for range maxSolveCount {
 		r.solution = solver.Solve(problem)
