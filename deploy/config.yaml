@@ -12,5 +12,5 @@ read-token-file: /etc/panedb/read-token
 write-token-file: /etc/panedb/write-token
 
 retention: 15d
-rules: [/etc/panedb/rules/*.yaml]
+rules: [/etc/panedb/rules/*.y*ml]
 # alertmanager-url: [http://10.0.0.9:9093]

@@ -41,18 +41,24 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}}
 	return runLocalCluster(ctx, config, func(cluster *localcluster.Cluster) error {
 		if err := cluster.WaitReady(ctx); err != nil {
-			return err
+			return fmt.Errorf("%w\nThe demo needs ports %d to %d; --base-port selects others", err, c.BasePort, c.BasePort+5)
 		}
 		fmt.Printf("Loading %s of history for %d hosts, then refreshing %d panels and %d alert rules.\n", load.History, load.Hosts, load.Panels, load.Alerts)
 		fmt.Printf("Open the UI at %s/ and press Ctrl-C to stop.\n\n", cluster.Nodes[0].URL)
 		load.Targets = cluster.URLs()
 		load.OnProgress = func(interval report.Span) {
+			if ctx.Err() != nil {
+				return // Ctrl-C has reached the nodes too.
+			}
 			fmt.Println(interval.End.Format(time.TimeOnly), interval.FormatLine())
 			fmt.Println("        ", describePlacement(ctx, clientOptions{URL: cluster.Nodes[0].URL}))
 		}
 		result, err := loadgen.Run(ctx, load)
 		if err != nil {
 			return err
+		}
+		if ctx.Err() != nil && result.Err() == nil {
+			return nil // The report of an interrupted run would list the stopped nodes as failures.
 		}
 		return reportFlags{}.writeReport(result)
 	})

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/secretfile"
 )
@@ -137,11 +136,25 @@ func (c *Cluster) Start() error {
 // WaitReady waits until every node is ready. It fails as soon as one exits,
 // because the others may be waiting for that one.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	waits, ctx := errgroup.WithContext(ctx)
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	for _, node := range c.Nodes {
-		waits.Go(func() error { return node.WaitReady(ctx) })
+		watchers.Go(func() {
+			select {
+			case <-node.exited:
+				cancel(node.WaitExit())
+			case <-ctx.Done():
+			}
+		})
 	}
-	return waits.Wait()
+	for _, node := range c.Nodes {
+		if err := node.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Stop stops every running node and waits for it.
@@ -255,7 +268,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		case <-n.exited:
 			return n.WaitExit()
 		case <-ctx.Done():
-			return errors.Join(fmt.Errorf("%s is not ready; its log is %s", n.URL, n.LogPath()), ctx.Err())
+			return fmt.Errorf("%s is not ready (its log is %s): %w", n.URL, n.LogPath(), context.Cause(ctx))
 		case <-time.After(100 * time.Millisecond):
 		}
 	}

@@ -75,21 +75,21 @@ func TestClusterOutlivesDeadNodeAndStopsOnSigterm(t *testing.T) {
 	}
 }
 
-func TestClusterFailsWithTheCauseIfNoNodeCanStart(t *testing.T) {
+func TestClusterFailsWithTheCauseIfNodeCannotStart(t *testing.T) {
 	t.Parallel()
 	basePort := harness.ReservePorts(t)
 	runCluster := func(arguments ...string) string {
-		arguments = append([]string{"cluster", "--nodes=1", "--data-dir=" + t.TempDir(), fmt.Sprint("--base-port=", basePort)}, arguments...)
+		arguments = append([]string{"cluster", "--nodes=2", "--data-dir=" + t.TempDir(), fmt.Sprint("--base-port=", basePort)}, arguments...)
 		output, err := exec.Command(harness.Executable, arguments...).CombinedOutput()
 		require.Error(t, err)
 		return string(output)
 	}
 	require.Contains(t, runCluster("--rules="+harness.WriteFile(t, "bad.yaml", "groups: [{name: g, rules: [{alert: A, expr: 'sum('}]}]")), "bad.yaml:1")
 
-	// This server answers /-/ready, as a Prometheus on the same port would.
+	// This server answers /-/ready, as another panedb on the same port would.
 	listener, err := net.Listen("tcp", harness.FormatAddress(basePort))
 	require.NoError(t, err)
-	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "panedb is ready.") })}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	require.Contains(t, runCluster(), "address already in use")
