@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
+	"panedb/internal/disk"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -35,7 +36,7 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 	if err != nil {
 		return Manifest{}, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := disk.CreateDirectory(directory); err != nil {
 		return Manifest{}, err
 	}
 	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark}

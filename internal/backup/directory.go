@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"panedb/internal/disk"
 )
 
 // A backup is a directory with one file of pages for each time slice, and a manifest,
@@ -67,19 +69,7 @@ func (m Manifest) hashFiles() string {
 func writeManifest(directory string, manifest Manifest) error {
 	manifest.FilesSHA256 = manifest.hashFiles()
 	content, _ := json.MarshalIndent(manifest, "", "  ") // Strings and integers cannot fail.
-	path := filepath.Join(directory, manifestName)
-	if err := os.WriteFile(path, append(content, '\n'), 0o600); err != nil {
-		return err
-	}
-	return errors.Join(syncPath(path), syncPath(directory), syncPath(filepath.Dir(filepath.Clean(directory))))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return disk.ReplaceFile(filepath.Join(directory, manifestName), append(content, '\n'), disk.PrivateFileMode)
 }
 
 func readManifest(directory string) (manifest Manifest, err error) {
@@ -126,7 +116,7 @@ func (w *fileWriter) addPage(reply exportReply) (err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.file == nil {
-		if w.file, err = os.OpenFile(filepath.Join(w.directory, w.info.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		if w.file, err = os.OpenFile(filepath.Join(w.directory, w.info.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, disk.PrivateFileMode); err != nil {
 			return err
 		}
 	}

@@ -22,6 +22,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"panedb/internal/disk"
 	"panedb/internal/secretfile"
 )
 
@@ -68,7 +69,7 @@ func Configure(config Config) (*Cluster, error) {
 	}
 	directory, err := filepath.Abs(config.Directory)
 	if err == nil {
-		err = os.MkdirAll(directory, 0o755)
+		err = disk.CreateDirectory(directory)
 	}
 	if err != nil {
 		return nil, err
@@ -180,10 +181,10 @@ func (n *Node) writeConfig(options map[string]any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(n.Directory, 0o755); err != nil {
+	if err := disk.CreateDirectory(n.Directory); err != nil {
 		return err
 	}
-	return os.WriteFile(n.ConfigPath(), content, 0o644)
+	return disk.ReplaceFile(n.ConfigPath(), content, disk.FileMode)
 }
 
 // Start runs `panedb serve` with the node's configuration file.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"panedb/internal/disk"
 	"panedb/internal/secretfile"
 )
 
@@ -30,7 +31,7 @@ func lockFile(file *os.File) error {
 // and fills in the secrets that the configuration leaves out.
 func (n *Node) openDataDirectory() error {
 	directory := n.config.DataDirectory
-	if err := os.MkdirAll(directory, 0o750); err != nil {
+	if err := disk.CreateDirectory(directory); err != nil {
 		return err
 	}
 	lock, err := os.Open(directory)

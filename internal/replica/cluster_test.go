@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/replica/disk"
+	"panedb/internal/disk"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/topology"
@@ -69,7 +69,7 @@ func (m *listMachine) Checkpoint() func() (Snapshot, error) {
 		}
 		if len(commands) > m.savedCount {
 			name := rand.Text()
-			if err := disk.ReplaceFile(filepath.Join(m.directory, name), []byte(strings.Join(commands[m.savedCount:], "\n"))); err != nil {
+			if err := disk.ReplaceFile(filepath.Join(m.directory, name), []byte(strings.Join(commands[m.savedCount:], "\n")), disk.FileMode); err != nil {
 				return Snapshot{}, err
 			}
 			m.files, m.savedCount = append(m.files, name), len(commands)

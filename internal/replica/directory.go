@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"panedb/internal/replica/disk"
+	"panedb/internal/disk"
 )
 
 // The files of a host:
@@ -117,7 +117,7 @@ func (d *groupDirectory) verifySizes(current *descriptor) error {
 }
 
 func (d *groupDirectory) writeDescriptor(next descriptor) error {
-	if err := disk.ReplaceFile(filepath.Join(d.path, descriptorFileName), next.encode()); err != nil {
+	if err := disk.ReplaceFile(filepath.Join(d.path, descriptorFileName), next.encode(), disk.FileMode); err != nil {
 		return err
 	}
 	d.mutex.Lock()

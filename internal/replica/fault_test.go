@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/replica/disk"
+	"panedb/internal/disk"
 	"panedb/internal/topology"
 )
 

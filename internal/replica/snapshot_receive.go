@@ -11,7 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"panedb/internal/replica/disk"
+	"panedb/internal/disk"
 	"panedb/internal/wire"
 )
 

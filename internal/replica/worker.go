@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
-	"panedb/internal/replica/disk"
 	"panedb/internal/wire"
 )
 

@@ -8,8 +8,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
+
+	"panedb/internal/disk"
 )
 
 // Read returns the secret in the file at path, without surrounding white space
@@ -35,15 +36,6 @@ func ReadOrCreate(path string) (string, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return secret, err
 	}
-	// The rename makes the file appear complete or not at all after a power loss.
-	file, err := os.CreateTemp(filepath.Dir(path), ".secret")
-	if err != nil {
-		return "", err
-	}
 	secret = rand.Text()
-	_, err = file.WriteString(secret + "\n")
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return "", err
-	}
-	return secret, os.Rename(file.Name(), path)
+	return secret, disk.ReplaceFile(path, []byte(secret+"\n"), disk.PrivateFileMode)
 }

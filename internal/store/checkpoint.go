@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/disk"
 	"panedb/internal/store/arena"
 	"panedb/internal/store/mapped"
 )
@@ -158,7 +159,7 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 	}
 	names := s.listCheckpointFiles(limit)
 	if files = names.listAll(); len(files) > 0 {
-		if err := syncDirectory(s.directory); err != nil {
+		if err := disk.SyncDirectory(s.directory); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 
+	"panedb/internal/disk"
 	"panedb/internal/store/mapped"
 )
 
@@ -26,7 +26,7 @@ func (f *storedFile) getName() string { return filepath.Base(f.file.Path()) }
 // createFile starts a file under a random name, so that the files of a peer's
 // checkpoint can share the directory.
 func createFile(directory, extension string, format mapped.Format) (*mapped.Writer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := disk.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	return mapped.Create(filepath.Join(directory, fmt.Sprintf("%016x.%s", rand.Uint64(), extension)), format)
@@ -42,14 +42,6 @@ func loadFile[T any](load func(*mapped.File) (*T, error), file *mapped.File, err
 		file.Close()
 	}
 	return loaded, err
-}
-
-func syncDirectory(directory string) error {
-	descriptor, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(descriptor.Sync(), descriptor.Close())
 }
 
 // classifyError turns a validation failure into ErrCorrupt.

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/disk"
 	"panedb/internal/topology"
 )
 
@@ -60,33 +61,10 @@ func checkEmpty(directory string) error {
 	if entries, _ := os.ReadDir(ReplicaDirectory(directory)); len(entries) > 0 {
 		return fmt.Errorf("%s holds replicas but no %s file; restore the file, or empty the data directory to join as a new node", directory, identityFileName)
 	}
-	if err := os.MkdirAll(directory, 0o750); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(filepath.Clean(directory)))
+	return disk.CreateDirectory(directory)
 }
 
 // SaveIdentity replaces the identity file atomically and durably.
 func SaveIdentity(directory string, identity Identity) error {
-	path := filepath.Join(directory, identityFileName)
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(metadata.Encode(identity))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return disk.ReplaceFile(filepath.Join(directory, identityFileName), metadata.Encode(identity), disk.PrivateFileMode)
 }

@@ -8,7 +8,7 @@ import (
 	"os"
 	"slices"
 
-	"panedb/internal/replica/disk"
+	"panedb/internal/disk"
 	"panedb/internal/wire"
 )
 

@@ -21,8 +21,8 @@ import (
 	"slices"
 	"sync"
 
+	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
-	"panedb/internal/replica/disk"
 )
 
 // ErrReleased is returned for a read from a segment that Release has deleted.

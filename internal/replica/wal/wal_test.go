@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
-	"panedb/internal/replica/disk"
 	"panedb/internal/wire"
 )
 

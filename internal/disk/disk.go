@@ -10,8 +10,9 @@ import (
 
 // The permissions of created files and directories.
 const (
-	FileMode      = 0o640
-	DirectoryMode = 0o750
+	FileMode        = 0o640
+	PrivateFileMode = 0o600
+	DirectoryMode   = 0o750
 )
 
 // SyncDirectory makes the creations, renames and deletions in a directory durable.
@@ -25,6 +26,7 @@ func SyncDirectory(path string) error {
 
 // CreateDirectory durably creates a directory and its missing parents.
 func CreateDirectory(path string) error {
+	path = filepath.Clean(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -40,8 +42,8 @@ func CreateDirectory(path string) error {
 
 // ReplaceFile durably sets the contents of a file. After a crash the file has
 // either its old or its new contents.
-func ReplaceFile(path string, contents []byte) error {
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, FileMode)
+func ReplaceFile(path string, contents []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
