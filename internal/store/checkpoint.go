@@ -21,6 +21,8 @@ const (
 	maxHeadBytes = 1 << 30
 	// maxMemtableSeries bounds the part of the index that is on the Go heap.
 	maxMemtableSeries = 64 << 10
+	// maxUnsealedParts is the number of heads, or of memtables, above which the store is overloaded.
+	maxUnsealedParts = 3
 	// maxCheckpointAge is the advance of the watermark that causes a checkpoint.
 	maxCheckpointAge = int64(time.Hour / time.Millisecond)
 )
@@ -66,7 +68,7 @@ func (s *Store) publishLoad() {
 // The caller should then refuse or delay new writes before they enter the log.
 func (s *Store) Overloaded() bool {
 	current := s.current.Load()
-	return s.overloaded.Load() || len(current.heads) > 3 || len(current.memtables) > 3
+	return s.overloaded.Load() || len(current.heads) > maxUnsealedParts || len(current.memtables) > maxUnsealedParts
 }
 
 // NeedsCheckpoint reports whether a checkpoint would free enough memory or disk.
@@ -78,6 +80,10 @@ func (s *Store) NeedsCheckpoint() bool {
 		return true
 	}
 	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
+		return true
+	}
+	// Retirement freezes heads between checkpoints.
+	if len(w.view.heads) >= maxUnsealedParts {
 		return true
 	}
 	// The search for a duplicate is linear in the head and logarithmic in a block.

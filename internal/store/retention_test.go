@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,4 +38,18 @@ func TestExpiredBlockIsReleasedWhateverItsPosition(t *testing.T) {
 	require.Equal(t, 1, s.Stats().BlockCount)
 	require.False(t, s.NeedsCheckpoint())
 	s.requireSampleCount(10)
+}
+
+// Retirement freezes a head that holds an expired series. With a short retention
+// that happens more often than the checkpoints of a small store.
+func TestRetirementNeverOverloadsTheStore(t *testing.T) {
+	const minute, retention = 60_000, 15 * 60_000
+	s := openTestStore(t, Options{})
+	for watermark := int64(1000 * minute); watermark < 1200*minute; watermark += minute {
+		s.SetRetentionCutoff(watermark - retention)
+		s.advance(watermark)
+		s.appendScrape(watermark-9*minute, s.createHost(fmt.Sprint("job-", watermark), 1), Saved)
+		s.checkpointIfNeeded()
+		require.False(t, s.Overloaded(), "watermark %d", watermark)
+	}
 }
