@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"panedb/internal/disk"
@@ -28,6 +30,8 @@ const (
 // descriptor are serialized by the group's worker.
 type groupDirectory struct {
 	path string
+	// uncommittedNames holds the new files of the checkpoints since the last successful one.
+	uncommittedNames []string
 
 	mutex   sync.Mutex
 	current descriptor
@@ -127,17 +131,20 @@ func (d *groupDirectory) writeDescriptor(next descriptor) error {
 }
 
 // commitCheckpoint makes a Snapshot of the running state machine durable, and
-// deletes the files that only the previous one listed.
+// deletes the files that only earlier ones listed, committed or not.
 func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot) error {
 	previous := d.getDescriptor()
-	statePath, obsolete := d.getStatePath(previous.generation), previous.indexFiles()
+	statePath, hashed := d.getStatePath(previous.generation), previous.indexFiles()
 	next.generation, next.manifest = previous.generation, snapshot.Manifest
 	for _, name := range snapshot.Files {
 		if name = filepath.Clean(name); !filepath.IsLocal(name) {
 			return fmt.Errorf("the snapshot lists %q, which is not a relative path inside %s", name, statePath)
 		}
-		contents, isHashed := obsolete[name]
-		if delete(obsolete, name); !isHashed {
+		contents, isHashed := hashed[name]
+		if !isHashed {
+			if !slices.Contains(d.uncommittedNames, name) {
+				d.uncommittedNames = append(d.uncommittedNames, name)
+			}
 			var err error
 			if contents, err = hashFile(filepath.Join(statePath, name)); err != nil {
 				return err
@@ -151,10 +158,14 @@ func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot) er
 	if err := d.writeDescriptor(next); err != nil {
 		return err
 	}
+	listed := next.indexFiles()
 	d.pin()
-	for name := range obsolete {
-		d.markObsolete(filepath.Join(statePath, name))
+	for _, name := range slices.AppendSeq(d.uncommittedNames, maps.Keys(hashed)) {
+		if _, isListed := listed[name]; !isListed {
+			d.markObsolete(filepath.Join(statePath, name))
+		}
 	}
+	d.uncommittedNames = nil
 	d.unpin()
 	return nil
 }
