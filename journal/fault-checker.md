@@ -52,3 +52,15 @@ They are off by default: they test the checker, and their text edits would break
 **Seed 1954, nodes stay down for the whole outage: sound.** I ran the seed on the old model and printed the state each minute. All 10 groups could take writes for all 20 minutes, while the model held the producers silent. The contract requires the watermark to move then, so the refusal was right.
 
 **Seed 3040, a slow clock among two is corrected: too broad, and replaced.** The seed shows a real limit, of freshness and not of safety. But the change corrected every such clock, so it also disabled the check for seed 233: with that fix removed from the product, 400 seeds and the unit tests passed. The simulator now corrects only a clock that is not behind the watermark. With the fix removed, seed 233 fails again. Letting the producers break the tie was considered and not built: a fleet that is slightly fast could then select a clock that is an hour fast, and a watermark in the future is permanent. docs/guarantees.md states the limit.
+
+## Review of the changes to the replication simulator
+
+**Two old disks are excluded: accepted, as a stated limit.** Without the exclusion, 3 of 5,000 new seeds (from 500001) fail a safety check. In all three traces the fork is an old membership of two voters. In the two that show both restores, its disks came from that period, and the first had not learned the newer membership when the second returned. With three voters, the third reports it. No local rule can tell two such disks from a current group. The exclusion is narrow: it ends once the first disk has learned the membership. One gap remains for operators: `/-/ready` ignores replicas of groups that the node has left, so it does not show that state. docs/guarantees.md says so.
+
+**The operator forces every survivor: sound.** `ForceRemoveNodes` does the same.
+
+**The operator acts when a power loss erased a removal: sound.** That is a lost node plus a restart, for which the command is the documented remedy.
+
+**The stricter operator: sound, but it does not cover the hang that motivated it.** With that fix removed, 2,000 seeds still pass. Only the regression test guards it.
+
+With the shipped schedule, 10,000 new seeds (from 500001) pass. So do seeds 1 to 10,000 of the coordinator's simulator with its stricter clock rule.

@@ -27,7 +27,7 @@
 | 10,000, stricter operator | 28, stuck | In the three that were traced, a power loss erased the commit index of a lost voter's removal, so I1 waited for that voter | That commit index is written at once. A power loss inside that one fsync still needs the operator, and **the simulated operator acts in that case** |
 | 10,000 | 1, **diverged** | Raft counts a removed voter until the leader applies the removal. Later entries committed on it and on a disk that then rolled back | Its acknowledgements wait for the remaining majority at their own index, until the removal is applied |
 
-The changes to the test, in bold, have not been reviewed by a second party. Excluding two old disks cost 6% of the rollbacks (143,997 before, 135,951 after, in 20,000 seeds).
+fault-checker.md has a second party's review of the changes to the test, which are in bold. Excluding two old disks cost 6% of the rollbacks (143,997 before, 135,951 after, in 20,000 seeds).
 
 Two earlier runs of 20,000 seeds were clean and still missed the last bug: any change of timing draws new histories. Run at least 30,000 seeds after a change to this package; a bug rarer than that may remain.
 

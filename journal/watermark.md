@@ -21,7 +21,7 @@ All figures are from the scenarios in `internal/watermark/machine_test.go` (simu
 
 - **A fixed timeout for stragglers.** The first version abandoned backlogs 10 minutes after the median became current. After a 2-hour outage that refused 13 of 500 senders that were still catching up at 4 to 6 times the clock. It also refused the backlog of a partition that returned after 20 minutes, because the median elsewhere had been current all along. The timeout now restarts whenever the slowest sender gains a minute on the clock.
 - **Holding for the oldest recent write.** Senders can share one producer, so each producer also remembers its oldest write of the last seconds. First any write counted, for 5 to 10 s, and allowed a watermark 9.5 minutes above it. The scenarios passed, but with `loadgen --hosts 1000` the watermark reached the clock 19 s after the load ended. Two causes: the window itself is 25 minutes of event time at that speed, and loadgen's probe writes relative to the watermark, so the two held each other. My first guess, churned producers, was wrong; a log of the holding producer showed it. Now only on-time writes count, for 2 to 4 s, and the watermark stays below them. It reaches the clock about 2 s after the load. As a side effect, late writes in the history scenarios fell from 8%, 11% and 50% to none.
-- **A wrong clock among two.** Simulator seed 233 lost one of three nodes, and the lower median became the clock that was 223 s slow. A clock behind the watermark is provably wrong, so the other is used then. Seed 3040 reached the same state after a 20-minute outage, where nothing can tell which clock is right. That remains a documented limit, and the simulator now corrects a slow clock before it demands convergence of two nodes. No second person has checked that change to the test.
+- **A wrong clock among two.** Simulator seed 233 lost one of three nodes, and the lower median became the clock that was 223 s slow. A clock behind the watermark is provably wrong, so the other is used then. Seed 3040 reached the same state after a 20-minute outage, where nothing can tell which clock is right. That remains a documented limit, and the simulator now corrects a slow clock before it demands convergence of two nodes. The review in fault-checker.md narrowed that change to the test.
 
 ## Cost
 
