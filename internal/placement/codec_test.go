@@ -123,6 +123,11 @@ func FuzzDecode(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
 		}
+		if decoded, err := decodeSizes(sealDocument(data)); err == nil && len(decoded) <= maxStoredSizes {
+			again, err := decodeSizes(encodeSizes(decoded))
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
+		}
 		if decoded, err := decodeDocument(data); err == nil {
 			again, err := decodeDocument(decoded.encode())
 			require.NoError(t, err)

@@ -38,7 +38,7 @@ type document struct {
 }
 
 func (d document) encode() []byte {
-	var content, encoder wire.Encoder
+	var content wire.Encoder
 	content.Uint64(d.baseChecksum)
 	content.Count(len(d.removed))
 	for _, key := range d.removed {
@@ -53,25 +53,40 @@ func (d document) encode() []byte {
 			content.Uvarint(uint64(owner))
 		}
 	}
-	body := s2.EncodeBetter(nil, content.Bytes)
+	return sealDocument(content.Bytes)
+}
+
+// sealDocument compresses content, and adds the version and the checksum.
+func sealDocument(content []byte) []byte {
+	var encoder wire.Encoder
+	body := s2.EncodeBetter(nil, content)
 	encoder.Byte(documentVersion)
 	encoder.Uint64(xxh3.Hash(body))
 	return append(encoder.Bytes, body...)
+}
+
+// openDocument is the inverse of sealDocument.
+func openDocument(data []byte) (content []byte, checksum uint64, err error) {
+	header := wire.NewDecoder(data)
+	header.Version("placement plan", documentVersion)
+	checksum = header.Uint64()
+	if size, err := s2.DecodedLen(header.Rest()); header.Err() != nil || err != nil || size > maxDecodedBytes || xxh3.Hash(header.Rest()) != checksum {
+		return nil, 0, errors.Join(fmt.Errorf("the placement document of %d bytes is damaged", len(data)), header.Err())
+	}
+	content, err = s2.Decode(nil, header.Rest())
+	return content, checksum, err
 }
 
 func decodeDocument(data []byte) (result document, err error) {
 	if len(data) == 0 {
 		return result, nil
 	}
-	header := wire.NewDecoder(data)
-	header.Version("placement plan", documentVersion)
-	result.checksum = header.Uint64()
-	if size, err := s2.DecodedLen(header.Rest()); header.Err() != nil || err != nil || size > maxDecodedBytes || xxh3.Hash(header.Rest()) != result.checksum {
-		return document{}, errors.Join(fmt.Errorf("the placement plan of %d bytes is damaged", len(data)), header.Err())
+	content, checksum, err := openDocument(data)
+	if err != nil {
+		return document{}, err
 	}
-	content, err := s2.Decode(nil, header.Rest())
 	d := wire.NewDecoder(content)
-	result.baseChecksum = d.Uint64()
+	result.checksum, result.baseChecksum = checksum, d.Uint64()
 	for count := d.Count(); count > 0 && d.Err() == nil; count-- {
 		result.removed = append(result.removed, decodeEntryKey(d))
 	}
@@ -85,7 +100,7 @@ func decodeDocument(data []byte) (result document, err error) {
 		}
 		result.placements = append(result.placements, placement)
 	}
-	if err = errors.Join(err, d.Finish()); err != nil {
+	if err = d.Finish(); err != nil {
 		return document{}, err
 	}
 	return result, nil

@@ -5,8 +5,8 @@
 //
 // Every node runs one Service. It reports the node's reads and the state of its
 // summaries to the coordinator, and applies the replicated plan. The Service of
-// the coordinator also plans. Only the plan is durable: a new coordinator keeps
-// it, and learns the workload again from the next reports.
+// the coordinator also plans. Only the plan and the sizes of summaries are durable:
+// a new coordinator keeps them, and learns the workload again from the next reports.
 //
 // A plan changes costs, never answers (invariant I8), so a lost report or a node
 // with an old plan is harmless. docs/placement.md describes the model.
@@ -206,6 +206,12 @@ func (s *Service) usePlanner(use func(*planner)) error {
 	if s.planner == nil {
 		stored, _ := s.applyStoredPlan()
 		s.planner = newPlanner(s.config.Mode, s.config.Cluster.Map().PartitionLabel, s.config.SummaryMemory, stored.listPlacements(), time.Now())
+		data, _ := s.config.Cluster.GetDocument(sizesDocumentKey)
+		sizes, err := decodeSizes(data)
+		if err != nil {
+			s.config.Logger.Warn("Ignoring summary sizes that cannot be read", "err", err)
+		}
+		s.planner.restoreSizes(sizes)
 	}
 	if mode := s.getMode(); mode != s.planner.mode {
 		s.planner.mode, s.planner.hasNews = mode, true
@@ -216,6 +222,8 @@ func (s *Service) usePlanner(use func(*planner)) error {
 
 func (s *Service) runPlanLoop(ctx context.Context) {
 	var mapVersion uint64
+	var storedSizes map[string]size
+	sizesStoredAt := time.Now()
 	for pause := tickInterval; sleep(ctx, pause); {
 		start, cluster := time.Now(), markDraining(s.config.Cluster.Map(), s.config.Cluster.ListSlowNodes(ctx))
 		var placements []summary.Placement
@@ -232,8 +240,20 @@ func (s *Service) runPlanLoop(ctx context.Context) {
 		if pause = min(max(dutyFactor*time.Since(start), tickInterval), maxPause); isPlanned {
 			s.metrics.planDuration.Observe(time.Since(start).Seconds())
 			s.storePlan(ctx, placements)
+			if time.Since(sizesStoredAt) > sizesInterval {
+				storedSizes, sizesStoredAt = s.storeSizes(ctx, storedSizes), time.Now()
+			}
 		}
 	}
+}
+
+// storeSizes replicates the planner's sizes if they differ from stored, and returns those now stored.
+func (s *Service) storeSizes(ctx context.Context, stored map[string]size) map[string]size {
+	var sizes map[string]size
+	if s.usePlanner(func(p *planner) { sizes = p.collectSizes() }) != nil || !hasNewSizes(sizes, stored) || !s.putDocument(ctx, sizesDocumentKey, encodeSizes(sizes)) {
+		return stored
+	}
+	return sizes
 }
 
 // markDraining returns cluster with nodes marked as draining, so that they own no summaries.
@@ -254,16 +274,21 @@ func markDraining(cluster *topology.Map, nodes []topology.NodeID) *topology.Map 
 // storePlan replicates placements. After a failure, the next plan writes the changes again.
 func (s *Service) storePlan(ctx context.Context, placements []summary.Placement) {
 	stored, _ := s.applyStoredPlan()
-	key, data := stored.prepareWrite(placements)
-	if key == "" {
-		return
+	if key, data := stored.prepareWrite(placements); key != "" {
+		s.putDocument(ctx, key, data)
 	}
+}
+
+// putDocument reports whether the write succeeded.
+func (s *Service) putDocument(ctx context.Context, key string, data []byte) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	s.metrics.writtenBytes.Add(float64(len(data)))
-	if err := s.config.Cluster.PutDocument(ctx, key, data); err != nil && ctx.Err() != context.Canceled {
-		s.config.Logger.Warn("Storing the placement plan failed", "bytes", len(data), "err", err)
+	err := s.config.Cluster.PutDocument(ctx, key, data)
+	if err != nil && ctx.Err() != context.Canceled {
+		s.config.Logger.Warn("Storing a placement document failed", "key", key, "bytes", len(data), "err", err)
 	}
+	return err == nil
 }
 
 func (s *Service) runProbeLoop(ctx context.Context) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/summary"
 )
 
 // getHistogramSize describes a histogram of 8.64 million series. A cluster
@@ -73,5 +74,26 @@ func TestLargeMetricGetsFewWideSummaries(t *testing.T) {
 		}
 	}
 	s.run(10)
+	require.Equal(t, before, s.listUnfiltered())
+}
+
+func TestRestartedPlannerPricesAndKeepsQueuedSummaries(t *testing.T) {
+	s := newHistogramSimulation(t)
+	s.runColdStart()
+	s.run(10)
+	before := s.listUnfiltered()
+	sizes, err := decodeSizes(encodeSizes(s.planner.collectSizes()))
+	require.NoError(t, err)
+	require.False(t, hasNewSizes(s.planner.collectSizes(), sizes))
+	s.planner = newPlanner(ModeAuto, "instance", 4<<30, s.plan, s.now)
+	s.planner.restoreSizes(sizes)
+	for _, placement := range s.plan {
+		queued := entryReport{key: getPlacementKey(placement), state: summary.StateQueued}
+		s.planner.addReport(report{node: placement.Owners[0], budget: 4 << 30, entries: []entryReport{queued}}, s.now)
+	}
+	s.now, s.isOverloaded = s.now.Add(2*takeoverTime), true
+	s.reportPanels()
+	s.plan = s.planner.makePlan(s.cluster, 1, s.now)
+	require.True(t, s.planner.last.hasBacklog)
 	require.Equal(t, before, s.listUnfiltered())
 }
