@@ -34,6 +34,8 @@ const (
 	largeClusterSize = 9
 	// balanceTolerance is the load difference, as a fraction of the mean, that is left alone.
 	balanceTolerance = 0.08
+	// underusedLoad is the load, as a fraction of the mean, below which a node of a busy cluster receives replicas.
+	underusedLoad = 0.5
 )
 
 // Node is the state of one node.
@@ -68,6 +70,9 @@ type Cluster struct {
 	// IsLoadChanging suspends balancing. Loads are measured at different times, so
 	// while series are created quickly their differences are mostly noise.
 	IsLoadChanging bool
+	// IsBusy limits the balancing of replicas to filling underused nodes, such as new ones. Other
+	// moves would add snapshots to an overload, on loads that the overload has skewed.
+	IsBusy bool
 }
 
 // Move sets the desired voters of a group.

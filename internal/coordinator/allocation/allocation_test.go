@@ -195,3 +195,20 @@ func BenchmarkPlanFor1000Nodes(b *testing.B) {
 		ComputePlan(*cluster)
 	}
 }
+
+func TestBusyClusterOnlyFillsUnderusedNodes(t *testing.T) {
+	cluster := newCluster(40, 3, 120)
+	for index := range cluster.Groups {
+		cluster.Groups[index].Load = float64(500 + index*7919%1000)
+	}
+	require.NotEmpty(t, ComputePlan(*cluster).Moves)
+	cluster.IsBusy = true
+	require.Zero(t, converge(t, cluster))
+
+	addNodes(cluster, 1, 3)
+	moves := ComputePlan(*cluster).Moves
+	require.Len(t, moves, maxRebalancesPerNode)
+	for _, move := range moves {
+		require.Contains(t, move.Desired, topology.NodeID(41))
+	}
+}

@@ -17,9 +17,15 @@ func (p *planner) balanceReplicas() {
 	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() })
 	slices.SortStableFunc(nodes, func(a, b *nodeState) int { return cmp.Compare(a.load, b.load) })
 	var destinations []*nodeState
-	zoneCounts, tolerance := map[string]int{}, 0.0
+	meanLoad := 0.0
 	for _, node := range nodes {
-		tolerance += balanceTolerance * node.load / float64(len(nodes))
+		meanLoad += node.load / float64(len(nodes))
+	}
+	zoneCounts, tolerance := map[string]int{}, balanceTolerance*meanLoad
+	for _, node := range nodes {
+		if p.cluster.IsBusy && node.load >= underusedLoad*meanLoad {
+			break
+		}
 		if !node.Slow && node.incoming < maxRebalancesPerNode && zoneCounts[node.Zone] < maxDestinationsPerZone && len(destinations) < maxDestinations {
 			zoneCounts[node.Zone]++
 			destinations = append(destinations, node)

@@ -169,3 +169,20 @@ func TestOnlyLongSlownessIsListed(t *testing.T) {
 	s.wait(chronicSlowTime)
 	require.Empty(t, s.driver.ListSlowMembers(s.now))
 }
+
+func TestClusterIsBusyAfterASilenceOrABacklog(t *testing.T) {
+	s := newScenario(t)
+	isBusy := func() bool { return s.driver.describeCluster(s.now).IsBusy }
+	s.wait(10_000)
+	require.False(t, isBusy())
+	s.isSilent[3] = true
+	s.wait(3_000)
+	s.isSilent[3] = false
+	s.wait(busyTime / 2)
+	require.True(t, isBusy())
+	s.wait(busyTime)
+	require.False(t, isBusy())
+
+	s.driver.published.Watermark = testClock + s.now - busyWatermarkAge - 1
+	require.True(t, s.driver.isOverloadSuspected(metadata.Update{}, s.now))
+}

@@ -18,6 +18,10 @@ const (
 	// loadSettleTime is how long balancing waits after the cluster's series count has grown by a
 	// tenth, and by at least minLoadGrowth series.
 	loadSettleTime = 15_000
+	// The cluster is busy for busyTime after a node has stopped answering, or after the watermark
+	// was more than busyWatermarkAge behind the clock.
+	busyTime         = 60_000
+	busyWatermarkAge = 120_000
 )
 
 const minLoadGrowth = 100_000
@@ -46,6 +50,7 @@ type placementState struct {
 	transferredAt    int64
 	// referenceSeries is the lowest series count since the last growth, which delays balancing until settledAt.
 	referenceSeries, settledAt int64
+	busyUntil                  int64
 }
 
 func (d *Driver) receiveGroup(node topology.NodeID, report GroupReport, now int64) {
@@ -76,6 +81,9 @@ func (d *Driver) stepPlacement(now int64) {
 	d.isPlacementStale, d.comparedAt = false, now
 	update := d.compareWithCatalog(now)
 	isCurrent := len(update.Alive)+len(update.Groups) == 0
+	if d.isOverloadSuspected(update, now) {
+		d.busyUntil = now + busyTime
+	}
 	hasHeardAll := now >= d.startedAt+deadAfter
 	if isCurrent && hasHeardAll && (d.isPlanDue || now >= d.plannedAt+planInterval) {
 		d.isPlanDue, d.plannedAt = false, now
@@ -85,6 +93,16 @@ func (d *Driver) stepPlacement(now int64) {
 		d.isUpdating = true
 		d.propose(metadata.Command{Update: &update})
 	}
+}
+
+// isOverloadSuspected reports a node that stops answering, or a history load or backlog.
+func (d *Driver) isOverloadSuspected(update metadata.Update, now int64) bool {
+	for _, isAlive := range update.Alive {
+		if !isAlive {
+			return true
+		}
+	}
+	return d.published.Watermark != 0 && d.getClock(now)-d.published.Watermark > busyWatermarkAge
 }
 
 func (d *Driver) compareWithCatalog(now int64) metadata.Update {
@@ -113,7 +131,10 @@ func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 }
 
 func (d *Driver) describeCluster(now int64) allocation.Cluster {
-	cluster := allocation.Cluster{ReplicaCount: d.catalog.ReplicaCount, ReplaceAfter: d.config.ReplaceAfter, IsLoadChanging: d.observeLoad(now)}
+	cluster := allocation.Cluster{
+		ReplicaCount: d.catalog.ReplicaCount, ReplaceAfter: d.config.ReplaceAfter,
+		IsLoadChanging: d.observeLoad(now), IsBusy: now < d.busyUntil,
+	}
 	for _, node := range d.catalog.ListNodes() {
 		described := allocation.Node{ID: node.ID, Zone: node.Zone, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
