@@ -45,10 +45,21 @@ type testNode struct {
 	droppedCount  atomic.Int64
 	enqueuedCount atomic.Int64
 	enqueuedBytes atomic.Int64
+	// While isOverloaded is set, CheckCapacity fails.
+	isOverloaded atomic.Bool
+	refusedCount atomic.Int64
 }
 
 func (n *testNode) LocalNode() topology.NodeID { return n.id }
 func (n *testNode) Map() *topology.Map         { return n.cluster.layout }
+
+func (n *testNode) CheckCapacity(group replica.GroupID) error {
+	if n.isOverloaded.Load() {
+		n.refusedCount.Add(1)
+		return replica.ErrOverloaded.Errorf("%s is overloaded", group)
+	}
+	return n.Host.CheckCapacity(group)
+}
 
 func (n *testNode) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
 	if n.dropsCommands.Load() {

@@ -31,10 +31,10 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
 	enqueuedCount := 0
 	for index, share := range shares {
-		command := s.prepareCommand(encoder, share)
+		command := s.prepareCommand(ctx, encoder, share)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil {
 			if supplyKeys(share) {
-				command = s.prepareCommand(encoder, share)
+				command = s.prepareCommand(ctx, encoder, share)
 			} else {
 				share.reply = shareReply{kind: replyApplied}
 			}
@@ -63,8 +63,14 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 }
 
 // prepareCommand sets share.reply, and returns the command to propose or nil.
-func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) []byte {
+func (s *Service) prepareCommand(ctx context.Context, encoder *partition.WriteEncoder, share *share) []byte {
 	share.reply = shareReply{err: errNotConfirmed}
+	select {
+	case s.prepareSlots <- struct{}{}:
+		defer func() { <-s.prepareSlots }()
+	case <-ctx.Done():
+		return nil
+	}
 	local, err := s.getLeaderReplica(share)
 	if err != nil {
 		s.setFailure(share, err)
@@ -117,7 +123,10 @@ func (s *Service) getLeaderReplica(share *share) (*partition.Replica, error) {
 	if local.IsOverloaded() {
 		return nil, ErrOverloaded.Errorf("the checkpoints of partition %d are not keeping up with its writes", share.partition)
 	}
-	return local, local.Err()
+	if err := local.Err(); err != nil {
+		return nil, err
+	}
+	return local, s.config.Host.CheckCapacity(replica.PartitionGroup(share.partition))
 }
 
 func (s *Service) explainNotLeader(group replica.GroupID) error {

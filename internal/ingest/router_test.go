@@ -129,3 +129,18 @@ func FuzzPeerMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestOverloadedLeaderRefusesBeforeItBuildsACommand(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1, limits: Limits{Timeout: waitTimeout}})
+	leader := cluster.nodes[0]
+	cluster.transferLeadership(0, leader)
+	leader.isOverloaded.Store(true)
+	series, expected := newFleetScrape(10, 0, 1)
+	replies := make(chan *httptest.ResponseRecorder)
+	go func() { replies <- cluster.nodes[1].writeSeries(series...) }()
+	require.Eventually(t, func() bool { return leader.refusedCount.Load() > 2 }, waitTimeout, time.Millisecond)
+	require.Zero(t, leader.enqueuedCount.Load())
+	leader.isOverloaded.Store(false)
+	requireReply(t, <-replies, http.StatusNoContent, 10, 0)
+	require.Equal(t, expected, cluster.readSamples())
+}

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,7 @@ var (
 
 // Host is the part of replica.Host that a Service uses.
 type Host interface {
+	CheckCapacity(group replica.GroupID) error
 	Enqueue(group replica.GroupID, command []byte, done func(result any, err error)) error
 	ReadIndex(ctx context.Context, group replica.GroupID) (uint64, error)
 	Leader(group replica.GroupID) topology.NodeID
@@ -77,6 +79,9 @@ type Config struct {
 type Service struct {
 	config        Config
 	inFlightBytes atomic.Int64
+	// prepareSlots bounds the goroutines that resolve series. They share a lock with the
+	// creation of series, which thousands of runnable readers would starve.
+	prepareSlots  chan struct{}
 	seriesQuota   seriesQuota
 	metadataCache metadataCache
 	zstdDecoder   *zstd.Decoder
@@ -91,6 +96,7 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, zstdDecoder: newZstdDecoder(config.Limits)}
+	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = seriesQuota{limit: config.Limits.MaxActiveSeries, partitions: config.Partitions}
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.inFlightBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)

@@ -120,12 +120,8 @@ func (h *Host) enqueue(id GroupID, command []byte, done func(any, error)) (g *gr
 	q := &g.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isClosed {
-		return nil, 0, newClosedError(h.config.Node)
-	}
-	if q.pendingBytes >= maxGroupPendingBytes {
-		h.metrics.overloads.Inc()
-		return nil, 0, ErrOverloaded.Errorf("%s has %d bytes of unapplied commands, the limit is %d", id, q.pendingBytes, maxGroupPendingBytes)
+	if err := g.checkQueue(); err != nil {
+		return nil, 0, err
 	}
 	if count := len(q.batches); count == 0 || len(q.batches[count-1].payload)+len(command) > targetEntryBytes {
 		q.batches = append(q.batches, batchPool.Get().(*batch))
@@ -138,6 +134,33 @@ func (h *Host) enqueue(id GroupID, command []byte, done func(any, error)) (g *gr
 	q.pendingBytes += cost
 	h.flusher.pendingBytes.Add(cost)
 	return g, cost, nil
+}
+
+// CheckCapacity returns the error with which Enqueue would refuse any command of
+// the group now, so that a caller can refuse work before it builds the command.
+func (h *Host) CheckCapacity(id GroupID) error {
+	g := h.getGroup(id)
+	if g == nil {
+		return h.newNoReplicaError(id)
+	}
+	if err := g.checkAdmission(0); err != nil {
+		return err
+	}
+	g.queue.mutex.Lock()
+	defer g.queue.mutex.Unlock()
+	return g.checkQueue()
+}
+
+// checkQueue requires the mutex of the queue.
+func (g *group) checkQueue() error {
+	switch q := &g.queue; {
+	case q.isClosed:
+		return newClosedError(g.host.config.Node)
+	case q.pendingBytes >= maxGroupPendingBytes:
+		g.host.metrics.overloads.Inc()
+		return ErrOverloaded.Errorf("%s has %d bytes of unapplied commands, the limit is %d", g.id, q.pendingBytes, maxGroupPendingBytes)
+	}
+	return nil
 }
 
 func (g *group) checkAdmission(commandSize int) error {
