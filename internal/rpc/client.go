@@ -36,7 +36,7 @@ type client struct {
 }
 
 func newClient(ctx context.Context, address string) *client {
-	c := &client{address: address, queue: newFrameQueue(), failed: make(chan struct{}), calls: map[uint64]chan frame{}}
+	c := &client{address: address, queue: newFrameQueue(new(atomic.Int64)), failed: make(chan struct{}), calls: map[uint64]chan frame{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 )
 
 // A frame, in little-endian order:
@@ -32,8 +33,11 @@ const MaxPayloadBytes = 1 << 30
 
 const (
 	maxQueuedRequestBytes = 64 << 20
-	maxQueuedReplyBytes   = 1 << 30
-	maxPooledBufferBytes  = 4 << 20
+	// Once the connections of a node hold maxQueuedReplyBytes of replies, each may
+	// hold only reservedReplyBytes, which keeps small calls working.
+	maxQueuedReplyBytes  = 1 << 30
+	reservedReplyBytes   = 4 << 20
+	maxPooledBufferBytes = 4 << 20
 )
 
 type frame struct {
@@ -84,13 +88,30 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // frameQueue holds the encoded frames that wait for a connection's writer.
 type frameQueue struct {
 	nonEmpty chan struct{}
+	// totalBytes, which queues may share, counts the bytes that are pending or being written.
+	totalBytes *atomic.Int64
 
 	mutex   sync.Mutex
 	pending *[]byte // nil while the queue is empty
 	err     error   // set once the connection has ended
 }
 
-func newFrameQueue() *frameQueue { return &frameQueue{nonEmpty: make(chan struct{}, 1)} }
+func newFrameQueue(totalBytes *atomic.Int64) *frameQueue {
+	return &frameQueue{nonEmpty: make(chan struct{}, 1), totalBytes: totalBytes}
+}
+
+// pushReply is push under a limit that all queues with this totalBytes share.
+func (q *frameQueue) pushReply(f frame, totalLimitBytes int) error {
+	totalBytes := int(q.totalBytes.Load())
+	switch {
+	case totalBytes < totalLimitBytes:
+		return q.push(f, totalLimitBytes)
+	case len(f.payload) <= reservedReplyBytes:
+		return q.push(f, reservedReplyBytes)
+	default:
+		return ErrOverloaded.Errorf("%d bytes of replies wait to be sent to peers, the limit is %d", totalBytes, totalLimitBytes)
+	}
+}
 
 // push copies a frame into the queue, unless limitBytes are queued already.
 func (q *frameQueue) push(f frame, limitBytes int) error {
@@ -109,6 +130,7 @@ func (q *frameQueue) push(f frame, limitBytes int) error {
 		return ErrOverloaded.Errorf("%d bytes wait to be sent to the peer, the limit is %d", len(*q.pending), limitBytes)
 	}
 	*q.pending = f.appendTo(*q.pending)
+	q.totalBytes.Add(int64(frameHeaderSize + len(f.name) + len(f.payload)))
 	return nil
 }
 
@@ -116,6 +138,9 @@ func (q *frameQueue) push(f frame, limitBytes int) error {
 func (q *frameQueue) close(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.pending != nil {
+		q.totalBytes.Add(-int64(len(*q.pending)))
+	}
 	q.err, q.pending = err, nil
 }
 
@@ -130,7 +155,8 @@ func (q *frameQueue) writeTo(ctx context.Context, stream io.Writer) error {
 		buffer := q.pending
 		q.pending = nil
 		q.mutex.Unlock()
-		if _, err := stream.Write(*buffer); err != nil {
+		_, err := stream.Write(*buffer)
+		if q.totalBytes.Add(-int64(len(*buffer))); err != nil {
 			return err
 		}
 		if cap(*buffer) <= maxPooledBufferBytes {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,22 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		require.Contains(t, []error{io.EOF, io.ErrUnexpectedEOF}, err)
 		require.Equal(t, []frame{expected}, decoded)
 	})
+}
+
+func TestQueuesShareTheReplyLimit(t *testing.T) {
+	const limitBytes = 3 * reservedReplyBytes
+	var totalBytes atomic.Int64
+	first, second := newFrameQueue(&totalBytes), newFrameQueue(&totalBytes)
+	large, small := frame{payload: make([]byte, limitBytes)}, frame{payload: []byte("reply")}
+	require.NoError(t, first.pushReply(large, limitBytes))
+	require.ErrorIs(t, first.pushReply(small, limitBytes), ErrOverloaded)
+	require.ErrorIs(t, second.pushReply(large, limitBytes), ErrOverloaded)
+	require.NoError(t, second.pushReply(small, limitBytes))
+
+	first.close(io.EOF)
+	require.NoError(t, second.pushReply(large, limitBytes))
+	reader, writer := io.Pipe()
+	require.NoError(t, reader.Close())
+	require.ErrorIs(t, second.writeTo(t.Context(), writer), io.ErrClosedPipe)
+	require.Zero(t, totalBytes.Load())
 }

@@ -41,7 +41,7 @@ type server struct {
 func (t *Transport) serveConnection(connection net.Conn) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	s := &server{transport: t, ctx: ctx, queue: newFrameQueue(), calls: map[uint64]context.CancelFunc{}}
+	s := &server{transport: t, ctx: ctx, queue: newFrameQueue(&t.queuedReplyBytes), calls: map[uint64]context.CancelFunc{}}
 	err := runConnection(ctx, tls.Server(connection, t.tlsConfig), s.queue, s.receiveFrame)
 	s.queue.close(err)
 	if _, refused := errors.AsType[*handshakeError](err); refused && t.ctx.Err() == nil {
@@ -81,8 +81,11 @@ func (s *server) startCall(request frame) {
 	s.transport.goroutines.Go(func() {
 		defer s.cancelCall(request.callID)
 		reply, err := s.transport.runHandler(ctx, request.name, request.payload)
+		if err == nil && len(reply) > reservedReplyBytes {
+			err = ctx.Err() // the caller no longer waits for it
+		}
 		if err == nil {
-			err = s.queue.push(frame{kind: kindReply, callID: request.callID, payload: reply}, maxQueuedReplyBytes)
+			err = s.queue.pushReply(frame{kind: kindReply, callID: request.callID, payload: reply}, maxQueuedReplyBytes)
 		}
 		if err != nil {
 			s.sendError(request.callID, err)

@@ -16,6 +16,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -59,6 +60,8 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	queuedReplyBytes atomic.Int64
 
 	mutex           sync.RWMutex
 	handlers        map[string]Handler
