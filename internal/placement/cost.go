@@ -18,8 +18,8 @@ const (
 	// advance requests of one maintained summary, which no owner measures.
 	placementOverhead = 1e-3 / 15
 	// coresPerByte prices memory even within the budget, since the page cache could
-	// use it. It is under half of the ratio in common machines, 4 GiB per core.
-	coresPerByte = 0.1 / (1 << 30)
+	// use it. It is a little under the ratio in common machines, 4 GiB per core.
+	coresPerByte = 0.2 / (1 << 30)
 	// latencyThreshold is the CPU time above which a read endangers the 25 ms
 	// target: the panels of a dashboard refresh together.
 	latencyThreshold = 5e-3
@@ -29,6 +29,7 @@ const (
 	maxExcess     = 25e-3
 
 	assumedScrapeInterval = 20.0
+	assumedPartitionCount = 64
 )
 
 // size is the number of series that a summary reads and of groups that it has.
@@ -51,11 +52,21 @@ func getFanOutCPU(v *vertex) float64 {
 	return 400e-6
 }
 
+// estimatePartialCells returns the cells per step that all partitions send to be merged.
+// A group has one in each partition that holds any of its series.
+func estimatePartialCells(v *vertex, s size) float64 {
+	series, groups := float64(s.seriesCount), float64(s.groupCount)
+	if v.hasLocalGroups || series <= groups {
+		return groups
+	}
+	return max(groups, assumedPartitionCount*groups*series/(assumedPartitionCount*groups+series))
+}
+
 // modelRebuildCPU returns the CPU time to compute stepCount steps, spread over history milliseconds.
 func modelRebuildCPU(v *vertex, s size, stepCount int, history int64) float64 {
 	steps, window := float64(stepCount), v.window.Seconds()
 	samples := (min(float64(history)/1000, steps*max(window, assumedScrapeInterval)) + window) / assumedScrapeInterval
-	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + float64(s.groupCount)*(1e-6+20e-9*steps)
+	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s)*(1e-6+40e-9*steps)
 }
 
 // modelUpkeep returns the cores that pane closes and corrections take.
@@ -63,7 +74,7 @@ func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
 	// The window does not matter: a pane reads its ends, or block headers. The root
 	// stands for the partitions and shards, whose number grows more slowly than the series.
 	series := float64(s.seriesCount)
-	perPane := 50e-6 + 8e-6*math.Sqrt(series) + 80e-9*series + 2e-6*float64(s.groupCount)
+	perPane := 50e-6 + 8e-6*math.Sqrt(series) + 80e-9*series + 1.2e-6*estimatePartialCells(v, s)
 	// Series churn and late samples do not depend on the pane width.
 	return perPane/(float64(paneWidth)/1000) + 40e-9*series/(float64(topology.PaneWidth)/1000)
 }

@@ -32,6 +32,8 @@ type vertex struct {
 	// window is the longest window of the local expression.
 	window   time.Duration
 	isPinned bool
+	// hasLocalGroups reports that no group spans partitions.
+	hasLocalGroups bool
 
 	// sources is nil until the summary is a need. It starts with the vertex itself.
 	sources []source
@@ -87,6 +89,7 @@ func (l *lattice) getVertex(summary compiler.Summary, now time.Time) *vertex {
 	}
 	_, v.isPinned = summary.PinnedValues(l.partitionLabel)
 	v.expressionShape = getShape(compiler.Summary{Local: summary.Local, Merge: summary.Merge, K: summary.K})
+	v.hasLocalGroups = v.isPinned || summary.Merge == compiler.MergeRows || slices.Contains(summary.Grouping, l.partitionLabel) != summary.Without
 	v.metrics = strings.Join(summary.MetricNames(), ",")
 	l.vertices[fingerprint] = v
 	if neighbors := l.getNeighborhood(v); len(neighbors.members) < maxNeighbors {

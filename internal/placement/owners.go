@@ -20,7 +20,9 @@ const (
 	secondOwnerCPU = 0.8
 	// secondOwnerShare bounds the upkeep of second owners, relative to that of first ones.
 	secondOwnerShare = 0.25
-	// retentionFactor widens both limits for an existing second owner.
+	// maxSecondUpkeep, in cores, excludes the summaries that delay each epoch the most.
+	maxSecondUpkeep = 0.02
+	// retentionFactor widens these limits for an existing second owner.
 	retentionFactor = 1.5
 	// One metric moves each rebalanceInterval while a node holds maxImbalance times
 	// the bytes of another, and at least minRebalanceBytes.
@@ -200,7 +202,8 @@ func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
 	}
 	spent := 0.0
 	for _, c := range chosen {
-		isNeeded := c.isHeld || worstCPU[c.index] > secondOwnerCPU/retentionFactor && spent+c.upkeep <= retentionFactor*allowance
+		isNeeded := c.isHeld || worstCPU[c.index] > secondOwnerCPU/retentionFactor && spent+c.upkeep <= retentionFactor*allowance &&
+			c.upkeep <= retentionFactor*maxSecondUpkeep
 		if isNeeded && c.entry != nil && len(c.entry.owners) > 1 && keepOwner(c, nodes) {
 			spent += c.upkeep
 		}
@@ -210,7 +213,7 @@ func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
 	}
 	for _, c := range chosen {
 		// The second owner waits for the first, whose cells seed its warm-up.
-		isNeeded := len(c.owners) == 1 && worstCPU[c.index] > secondOwnerCPU && spent+c.upkeep <= allowance
+		isNeeded := len(c.owners) == 1 && worstCPU[c.index] > secondOwnerCPU && spent+c.upkeep <= allowance && c.upkeep <= maxSecondUpkeep
 		if isNeeded && c.entry != nil && c.entry.upkeep.isKnown() && addOwner(c, nodes, fillFraction) {
 			spent += c.upkeep
 		}

@@ -21,7 +21,7 @@ const (
 	// A warm-up of over expensiveWarmUp CPU seconds delays the others, and reads are
 	// rebuilt meanwhile. The excess must also be repaid within expensiveHorizon.
 	expensiveWarmUp  = 1.0
-	expensiveHorizon = 600.0
+	expensiveHorizon = 300.0
 	// wideCredit is the share of that excess that a wide summary is expected to save
 	// again, by serving a future read without a rebuild and a warm-up.
 	wideCredit = 0.5

@@ -73,7 +73,7 @@ func (p *planner) collectExpressionUses() map[string]*expressionUse {
 	return uses
 }
 
-// sortGroupings returns the groupings in use whose size can be estimated, the smallest first.
+// sortGroupings returns the groupings in use, the smallest first. One of unknown size has 0 groups.
 func (p *planner) sortGroupings(use *expressionUse) []string {
 	use.groupCounts = map[string]float64{}
 	for _, d := range use.demands {
@@ -82,6 +82,8 @@ func (p *planner) sortGroupings(use *expressionUse) []string {
 			use.groupCounts[key] = float64(whole.groupCount)
 		} else if part := p.getSize(d.need); part.seriesCount > 0 && use.groupCounts[key] == 0 {
 			use.groupCounts[key] = float64(part.groupCount) * float64(use.seriesCount) / float64(part.seriesCount)
+		} else if use.groupCounts[key] == 0 {
+			use.groupCounts[key] = 0
 		}
 	}
 	keys := slices.SortedFunc(maps.Keys(use.groupCounts), func(a, b string) int {
@@ -91,13 +93,18 @@ func (p *planner) sortGroupings(use *expressionUse) []string {
 }
 
 // uniteGroupings adds each grouping to the first wide one that stays small enough.
-// A union of unknown size is assumed to be, and is returned so that it is probed.
+// A union of unknown size is assumed to be. Groupings and unions of unknown size
+// are returned too, so that they are probed.
 func (p *planner) uniteGroupings(template compiler.Summary, use *expressionUse) [][]string {
 	var wide, unsized [][]string
 	maxGroupCount := use.seriesCount / minSeriesPerGroup
 	for _, key := range p.sortGroupings(use) {
 		grouping := strings.Split(key, ",")
 		if key == "" || use.groupCounts[key] > float64(maxGroupCount) || slices.ContainsFunc(wide, func(w []string) bool { return containsAll(w, grouping) }) {
+			continue
+		}
+		if use.groupCounts[key] == 0 {
+			unsized = append(unsized, grouping)
 			continue
 		}
 		isUnited := false
