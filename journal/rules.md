@@ -53,7 +53,10 @@ accepted the last change of a pane.
 - Run 1's spikes were the resends of each minute, ahead of new alerts in the queue. No later run has them.
 - In runs 2 to 4 one node was still catching up on the history load when the measurement began.
   The missed transitions occur only in those runs. I did not trace them. The likely cause is that
-  a catch-up merges the end of an alert with its next start.
+  a catch-up merges the end of an alert with its next start. A later review reproduced that, and the
+  omission of an alert that ended over 2 minutes before the newest step, in
+  `TestCatchUpSendsOnlyTheNewestStateOfAnAlert`; the runs themselves were not traced. The other suspect,
+  `maxCatchUpSteps`, is unlikely: the test loads 28 steps of history and the limit is 41.
 - Four connections showed no gain for the burst of 60,000, and fewer `ALERTS` samples showed none
   for the catch-up. The machine's load may hide both.
 - Plain rendezvous hashing by metric gave the three nodes 400, 280 and 120 rules. Balancing by

@@ -54,6 +54,8 @@ type alert struct {
 	annotatedAt int64
 	// isSent reports that Alertmanager was given the alert as firing.
 	isSent bool
+	// changeSentAt is the time of the dispatch that sent its last change, in Unix nanoseconds.
+	changeSentAt int64
 }
 
 // alertRule is the state of one alert rule on its evaluating node.
@@ -65,7 +67,7 @@ type alertRule struct {
 	// isRestored is false until the saved state has been read.
 	isRestored bool
 	// restoredAt is the time of the saved state. The steps through it only supply
-	// the values of the restored alerts, which are not saved.
+	// the values and keep_firing_for timers of the restored alerts, which are not saved.
 	restoredAt int64
 	// evaluatedAt is the time of the last step that was applied or failed for good.
 	evaluatedAt int64

@@ -35,9 +35,6 @@ func TestTransitions(t *testing.T) {
 		{"query_offset", "query_offset: 30s,", "", "0002200000", ".....FF..."},
 	} {
 		for _, failsOver := range []bool{false, true} {
-			if failsOver && test.name == "keep_firing_for" {
-				continue // Each failover starts that timer again.
-			}
 			t.Run(fmt.Sprint(test.name, " failover ", failsOver), func(t *testing.T) {
 				f := newFixture(t, formatAlertRule(test.groupFields, test.ruleFields))
 				node, states := f.startNode(), ""
@@ -61,8 +58,8 @@ func TestTransitions(t *testing.T) {
 // Skipped publications and failovers must not change the ALERTS series.
 func TestCatchUpAndFailoverGiveTheSameSeries(t *testing.T) {
 	for seed := range uint64(5) {
-		run := func(isDisturbed bool) string {
-			f := newFixture(t, formatAlertRule("", "for: 45s"))
+		run := func(isDisturbed bool, ruleFields string) string {
+			f := newFixture(t, formatAlertRule("", ruleFields))
 			node, loads, faults := f.startNode(), rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 			for step := range int64(80) {
 				for host := range 5 {
@@ -77,9 +74,11 @@ func TestCatchUpAndFailoverGiveTheSameSeries(t *testing.T) {
 			}
 			return node.queryRange(`ALERTS`) + node.queryRange(`ALERTS_FOR_STATE`)
 		}
-		expected := run(false)
-		require.Contains(t, expected, `alertstate="firing"`)
-		require.Equal(t, expected, run(true), "seed %d", seed)
+		for _, ruleFields := range []string{"for: 45s", "for: 15s, keep_firing_for: 45s"} {
+			expected := run(false, ruleFields)
+			require.Contains(t, expected, `alertstate="firing"`)
+			require.Equal(t, expected, run(true, ruleFields), "seed %d, %s", seed, ruleFields)
+		}
 	}
 }
 
@@ -198,6 +197,41 @@ func TestCatchUpIsBounded(t *testing.T) {
 	node.advance(startTime)
 	node.advance(startTime + 1000*pane)
 	require.Equal(t, float64(1000-maxCatchUpSteps), testutil.ToFloat64(node.metrics.skippedSteps))
+}
+
+func TestCatchUpSendsOnlyTheNewestStateOfAnAlert(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	f.write("load", "a", startTime, 2)
+	node.advance(startTime)
+	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+	f.write("load", "a", startTime+pane, 0)
+	f.write("load", "a", startTime+2*pane, 2)
+	f.write("load", "b", startTime+pane, 2)
+	f.write("load", "b", startTime+2*pane, 0)
+	node.advance(startTime + 3*pane + maxUnsentAge)
+	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()), "a did not end, and b ended too long ago")
+	require.Empty(t, node.dispatch())
+	require.Zero(t, testutil.ToFloat64(node.metrics.skippedSteps))
+	require.Equal(t, map[string]float64{`{}`: 1}, node.queryInstant(`count(count_over_time(ALERTS{instance="b"}[1h]))`))
+}
+
+func TestLongKeepFiringTimerSurvivesFailover(t *testing.T) {
+	const keepFiringPanes = 3 * maxBatchSteps
+	f := newFixture(t, formatAlertRule("", fmt.Sprintf(`keep_firing_for: %ds, annotations: {value: "{{ $value }}"}`, keepFiringPanes*pane/1000)))
+	f.write("load", "a", startTime, 2)
+	f.write("load", "a", startTime+pane, 0)
+	node := f.startNode()
+	node.advance(startTime)
+	node.advance(startTime + (keepFiringPanes-1)*pane)
+	node = f.startNode()
+	node.advance(startTime + keepFiringPanes*pane)
+	sent := node.dispatch()
+	require.Equal(t, []string{"a from 0"}, describeSent(sent))
+	require.Equal(t, "2", sent[0].Annotations.Get("value"))
+	node.advance(startTime + (keepFiringPanes+1)*pane)
+	require.Equal(t, []string{fmt.Sprint("a from 0 to ", keepFiringPanes+1)}, describeSent(node.dispatch()))
+	require.Zero(t, testutil.ToFloat64(node.metrics.skippedSteps))
 }
 
 func TestFailedStepsKeepTheState(t *testing.T) {

@@ -133,12 +133,15 @@ func (r *alertRule) takeChanges(now time.Time) (definition *rule, due []*alert) 
 			}
 		}
 	}
+	for _, current := range due {
+		current.changeSentAt = now.UnixNano()
+	}
 	r.resolved, r.hasNews = postponed, false
 	return r.rule, due
 }
 
 // takeResends returns the alerts that were sent as firing or have recently ended,
-// once in each resendInterval.
+// once in each resendInterval. It omits those that takeChanges has returned at now.
 func (r *alertRule) takeResends(now time.Time) (definition *rule, due []*alert) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -162,7 +165,7 @@ func (r *alertRule) takeResends(now time.Time) (definition *rule, due []*alert) 
 	if r.evaluatedAt > r.resentThrough {
 		due, r.resentThrough = slices.AppendSeq(due, maps.Values(r.sentEnds)), r.evaluatedAt
 	}
-	return r.rule, due
+	return r.rule, slices.DeleteFunc(due, func(current *alert) bool { return current.changeSentAt == now.UnixNano() })
 }
 
 // drawFirstResendDelay spreads the resends of rules that start together.

@@ -91,7 +91,7 @@ func (s *Service) applyTask(state *alertRule, evaluated *task, templates *expand
 		for step := 0; part.Err == nil && step < part.steps.Count; step++ {
 			var observations []observation
 			if observations, err = state.observe(part.Matrix, step, templates); err == nil && part.steps.Time(step) <= state.restoredAt {
-				state.restoreValues(observations)
+				state.restoreValues(part.steps.Time(step), observations)
 			} else if err == nil {
 				appliedAt = part.steps.Time(step)
 				batch.samples = state.applyStep(appliedAt, observations, batch.samples)
@@ -104,11 +104,11 @@ func (s *Service) applyTask(state *alertRule, evaluated *task, templates *expand
 		batch.markers = append(batch.markers, ingest.Sample{Labels: marker, Timestamp: appliedAt, Value: 1})
 	}
 	if state.evaluatedAt != 0 {
-		s.metrics.skippedSteps.Add(float64(max(0, evaluated.steps.Start-state.evaluatedAt-1) / evaluated.steps.Interval))
+		s.metrics.skippedSteps.Add(float64(max(0, evaluated.steps.Start-max(state.evaluatedAt, state.restoredAt)-1) / evaluated.steps.Interval))
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if state.evaluatedAt < state.restoredAt && evaluatedAt > state.evaluatedAt {
+	if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {
 		state.resendAt = time.Time{}
 	}
 	state.evaluatedAt = evaluatedAt

@@ -214,19 +214,28 @@ func (r *alertRule) restore(saved *savedState, watermark int64) {
 			}
 		}
 	}
+	if len(r.active) > 0 {
+		r.evaluatedAt -= r.rule.KeepFiringFor.Milliseconds()
+	}
 }
 
-// restoreValues gives the restored alerts their samples, for the annotations.
-func (r *alertRule) restoreValues(observations []observation) {
+// restoreValues replays a step of the previous evaluator. It gives the restored
+// alerts their samples, for the annotations, and their keep_firing_for timers.
+func (r *alertRule) restoreValues(stepTime int64, observations []observation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for _, current := range r.active {
+		if current.keepFiringSince == 0 && stepTime > current.activeAt {
+			current.keepFiringSince = stepTime
+		}
+	}
 	restored := maps.Clone(r.active)
 	for _, ended := range r.resolved {
 		restored[ended.key] = ended
 	}
 	for _, observed := range observations {
 		if current := restored[observed.alert.key]; current != nil {
-			current.sample, current.annotatedAt = observed.sample, 0
+			current.sample, current.annotatedAt, current.keepFiringSince = observed.sample, 0, 0
 		}
 	}
 }
