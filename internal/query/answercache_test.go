@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/compiler"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
-	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -53,16 +53,85 @@ func TestHistoryOfRefreshedPanels(t *testing.T) {
 	})
 }
 
+// longWindowQueries are wide enough for pane closes to use a lookahead.
+var longWindowQueries = []string{
+	`sum by (service) (rate(requests_total[9m]))`,
+	`max by (code) (increase(requests_total[11m] offset 45s))`,
+	`sum(rate(errors_total[10m])) / sum(rate(requests_total[10m]))`,
+	`rate(errors_total[9m]) / rate(requests_total[9m]) > 0.9`,
+}
+
+// TestRefreshedPanelsSurviveDisruptions is TestHistoryOfRefreshedPanels with the
+// events that invalidate cached answers, lookaheads and seeds. It compares with
+// raw samples, which bypass all three.
+func TestRefreshedPanelsSurviveDisruptions(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		const duration, length = 36 * 60_000, 14 * 60_000
+		texts := slices.Clone(longWindowQueries)
+		for all := slices.Concat(comparableQueries, panedbQueries); len(texts) < 12; {
+			texts = append(texts, all[random.IntN(len(all))])
+		}
+		summaries := querytest.ListSummaries(texts...)
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 3})
+		cluster.SetMaintained(90, summaries...)
+		step := topology.PaneWidth * (1 + random.Int64N(2))
+		writes := querytest.GenerateHistory(random, 4, duration)
+		oldWrites := slices.Clone(writes)
+		var epochs []topology.Epoch
+		lookaheadBytes := 0.0
+		for now := querytest.HistoryStart + 20*60_000; now < querytest.HistoryStart+duration; now += 3000 + random.Int64N(20_000) {
+			disruptCluster(random, cluster, summaries, oldWrites)
+			writes = cluster.Replay(writes, now)
+			if epochs = append(epochs, cluster.Epoch()); random.IntN(4) > 0 {
+				cluster.WaitWarm()
+			}
+			for _, text := range texts {
+				end := now - now%step - step*int64(max(random.IntN(12)-8, 0))
+				request := query.Request{Query: text, Start: end - length, End: end, Step: step}
+				if random.IntN(5) == 0 {
+					request.At = &query.Published{Epoch: epochs[max(len(epochs)-2-random.IntN(3), 0)]}
+				}
+				requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[random.IntN(2)])
+			}
+			lookaheadBytes += cluster.SumOperatorGauge("panedb_operator_lookahead_bytes")
+		}
+		require.Positive(t, lookaheadBytes)
+		require.Positive(t, cluster.CachedSteps.Load())
+		require.Positive(t, cluster.ForwardedQueries.Load())
+	})
+}
+
+// disruptCluster applies at most one random event between two epochs.
+func disruptCluster(random *rand.Rand, cluster *querytest.Cluster, summaries []compiler.Summary, writes []querytest.Write) {
+	watermark := cluster.Epoch().Watermark
+	switch event := random.IntN(20); {
+	case watermark == 0:
+	case event < 4: // Samples of any age, as recording rules and a restore write them.
+		for range 20 {
+			if write := writes[random.IntN(len(writes))]; write.Timestamp < watermark {
+				cluster.AppendWithFlags(write.Labels, write.Timestamp-1-random.Int64N(5000), write.Value/2, store.BypassLateness)
+			}
+		}
+	case event == 4:
+		cluster.Stores[random.IntN(len(cluster.Stores))].SetRetentionCutoff(watermark - 21*60_000 - random.Int64N(5*60_000))
+	case event == 5:
+		cluster.OpenEpoch(watermark)
+	case event == 6: // The new owners start from seeds.
+		cluster.RotateOwners()
+		cluster.SetMaintained(60+random.IntN(40), summaries...)
+	case event == 7:
+		cluster.SetMaintained(60+random.IntN(40), slices.Concat(pickCandidates(random, summaries), pickCandidates(random, summaries))...)
+	case event == 8:
+		cluster.Checkpoint()
+	}
+}
+
 func TestCachedAnswerFollowsOldChanges(t *testing.T) {
 	const text, start = `sum(load) + sum(memory)`, querytest.HistoryStart
 	const end = start + 30*60_000
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
-	partition := cluster.Stores[0]
 	writeSample := func(name, instance string, timestamp int64, flags store.Flags) {
-		id := partition.CreateSeries(serieskey.Append(nil, labels.FromStrings("__name__", name, "instance", instance)))
-		var outcomes [1]store.Outcome
-		partition.Append(timestamp, []store.SeriesID{id}, []float64{1}, outcomes[:], flags)
-		require.Equal(t, store.Saved, outcomes[0])
+		require.Equal(t, store.Saved, cluster.AppendWithFlags(labels.FromStrings("__name__", name, "instance", instance), timestamp, 1, flags))
 	}
 	for timestamp := start; timestamp <= end; timestamp += 60_000 {
 		writeSample("load", "a", timestamp, 0)
@@ -89,7 +158,7 @@ func TestCachedAnswerFollowsOldChanges(t *testing.T) {
 	checkAnswer(2, 3, 2, 2, 3, 2, 2)
 	require.EqualValues(t, 4, checkAnswer(2, 3, 2, 2, 3, 2, 2))
 
-	partition.SetRetentionCutoff(start + 1)
+	cluster.Stores[0].SetRetentionCutoff(start + 1)
 	cluster.Publish(end)
 	result, err := cluster.Engines[0].Range(t.Context(), query.Request{Query: text, Start: start, End: end, Step: 5 * 60_000})
 	require.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,10 @@ type Cluster struct {
 	ForwardedQueries atomic.Int64
 
 	published atomic.Pointer[query.Published]
+	// openedNumber is the number of the newest epoch that has barriers.
+	openedNumber uint64
+	ownerOffset  uint64
+	registries   prometheus.Gatherers
 }
 
 // NewCluster starts an empty Cluster, whose watermark is 0, until the test ends.
@@ -69,7 +74,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		c.Stores = append(c.Stores, partition)
 	}
 	for node, transport := range transports {
-		evaluator := operator.New(operator.Config{})
+		registry := prometheus.NewRegistry()
+		c.registries = append(c.registries, registry)
+		evaluator := operator.New(operator.Config{Registerer: registry})
 		t.Cleanup(evaluator.Close)
 		service := summary.New(summary.Config{
 			View:          topology.StaticView{Node: topology.NodeID(node + 1), Cluster: c.Map},
@@ -134,9 +141,14 @@ func (c *Cluster) Epoch() topology.Epoch { return c.published.Load().Epoch }
 
 // Append stores one float sample. It is visible from the next epoch on.
 func (c *Cluster) Append(set labels.Labels, timestamp int64, value float64) store.Outcome {
+	return c.AppendWithFlags(set, timestamp, value, 0)
+}
+
+// AppendWithFlags is Append with the flags of store.Store.Append.
+func (c *Cluster) AppendWithFlags(set labels.Labels, timestamp int64, value float64, flags store.Flags) store.Outcome {
 	partition, id := c.createSeries(set)
 	var outcome [1]store.Outcome
-	partition.Append(timestamp, []store.SeriesID{id}, []float64{value}, outcome[:], 0)
+	partition.Append(timestamp, []store.SeriesID{id}, []float64{value}, outcome[:], flags)
 	if outcome[0] == store.Saved {
 		c.Reference.Add(set, timestamp, value, nil)
 	}
@@ -158,13 +170,21 @@ func (c *Cluster) createSeries(set labels.Labels) (*store.Store, store.SeriesID)
 	return partition, partition.CreateSeries(serieskey.Append(nil, set))
 }
 
-// Publish does what the coordinator does: it applies a barrier, lets the owners
-// advance, and publishes the epoch.
-func (c *Cluster) Publish(watermark int64) {
-	epoch := topology.Epoch{Number: c.Epoch().Number + 1, Watermark: watermark}
+// OpenEpoch applies the barriers of the next epoch. No owner learns of it, as when
+// a coordinator fails before it publishes.
+func (c *Cluster) OpenEpoch(watermark int64) topology.Epoch {
+	c.openedNumber++
+	epoch := topology.Epoch{Number: c.openedNumber, Watermark: watermark}
 	for _, partition := range c.Stores {
 		partition.ApplyBarrier(epoch)
 	}
+	return epoch
+}
+
+// Publish does what the coordinator does: it applies a barrier, lets the owners
+// advance, and publishes the epoch.
+func (c *Cluster) Publish(watermark int64) {
+	epoch := c.OpenEpoch(watermark)
 	var group sync.WaitGroup
 	for _, service := range c.Services {
 		group.Go(func() { service.Advance(c.t.Context(), epoch) })
@@ -190,13 +210,30 @@ func (c *Cluster) SetMaintained(retainedPanes int, summaries ...compiler.Summary
 	for _, maintained := range summaries {
 		if fingerprint := maintained.Fingerprint(); !placed[fingerprint] {
 			placed[fingerprint] = true
-			owner := topology.NodeID(uint64(fingerprint)%uint64(len(c.Services)) + 1)
+			owner := topology.NodeID((uint64(fingerprint)+c.ownerOffset)%uint64(len(c.Services)) + 1)
 			plan.Placements = append(plan.Placements, summary.NewUniformPlan(owner, retainedPanes, maintained).Placements...)
 		}
 	}
 	for _, service := range c.Services {
 		service.SetPlan(plan)
 	}
+}
+
+// RotateOwners makes later calls of SetMaintained give each summary to the next node.
+func (c *Cluster) RotateOwners() { c.ownerOffset++ }
+
+// SumOperatorGauge returns the sum over the nodes of a gauge of their evaluators.
+func (c *Cluster) SumOperatorGauge(name string) (sum float64) {
+	for _, registry := range c.registries {
+		families, err := registry.Gather()
+		require.NoError(c.t, err)
+		for _, family := range families {
+			if family.GetName() == name {
+				sum += family.GetMetric()[0].GetGauge().GetValue()
+			}
+		}
+	}
+	return sum
 }
 
 // WaitWarm waits until every summary of the plan is warm or demoted.
