@@ -173,6 +173,7 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 	usage := s.usage.get()
 	report.ClusterID, report.Node, report.CatalogVersion = catalog.ClusterID, s.identity.Node, catalog.Version
 	report.CaughtUp, report.DiskBytes, report.SizeCutoff = true, usage.diskBytes, usage.sizeCutoff
+	report.Retention = s.config.Retention.Milliseconds()
 	for _, status := range statuses {
 		report.CaughtUp = report.CaughtUp && status.Err == nil && (status.CaughtUp || !slices.Contains(status.Voters, s.identity.Node))
 		if (!status.IsLeader && len(status.WaitingFor) == 0) || int(status.Group) >= len(catalog.Groups) {

@@ -53,7 +53,7 @@ type Config struct {
 	PartitionLabel string
 
 	// Retention is how long samples are kept, counted from the watermark: 15 days. RetentionBytes,
-	// if not 0, also limits the sample files of each node. The coordinator's values apply.
+	// if not 0, also limits the sample files of each node. The longest Retention of any node applies.
 	Retention      time.Duration
 	RetentionBytes int64
 	// ReplaceAfter is how long a node is unreachable before its replicas move elsewhere: 10 minutes.

@@ -223,12 +223,22 @@ func (d *Driver) openEpoch(now int64) {
 		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
 		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff,
 	}
-	if state.Watermark != 0 {
-		timeCutoff := state.Watermark - max(d.config.Retention.Milliseconds(), topology.MaxLateness+topology.LookbackDelta)
+	if state.Watermark != 0 && d.calibratedRound != 0 {
+		timeCutoff := state.Watermark - d.getLongestRetention()
 		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-minRetention))
 	}
 	d.phase, d.openedAt, d.wasDemanded, d.isDemanded = phaseOpening, now, d.isDemanded, false
 	d.propose(metadata.Command{Open: &opened})
+}
+
+// getLongestRetention returns the longest retention that any member has reported in this term,
+// because a deletion cannot be undone. The first calibrated round has collected the reports.
+func (d *Driver) getLongestRetention() int64 {
+	retention := max(d.config.Retention.Milliseconds(), topology.MaxLateness+topology.LookbackDelta)
+	for _, member := range d.memberList {
+		retention = max(retention, member.report.Retention)
+	}
+	return retention
 }
 
 // startBarriers waits for every partition but those that missed the previous barrier too.

@@ -23,6 +23,7 @@ type scenario struct {
 	log    []string
 
 	isSilent, failsBarriers, blocksAdvance [4]bool
+	retentions                             [4]int64
 }
 
 func newScenario(t *testing.T) *scenario {
@@ -95,6 +96,7 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 	if report := effects.Report; report != nil {
 		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now, s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
+		report.Retention = s.retentions[id]
 		s.driver.Receive(*report, s.now)
 	}
 	return len(effects.Barriers) > 0 || effects.Advance.Number != 0 || effects.Report != nil
@@ -185,4 +187,18 @@ func TestClusterIsBusyAfterASilenceOrABacklog(t *testing.T) {
 
 	s.driver.published.Watermark = testClock + s.now - busyWatermarkAge - 1
 	require.True(t, s.driver.isOverloadSuspected(metadata.Update{}, s.now))
+}
+
+// A node that joins without --retention must not delete history when it becomes the coordinator.
+func TestLongestRetentionApplies(t *testing.T) {
+	s := newScenario(t)
+	s.retentions[3] = 5 * time.Hour.Milliseconds()
+	s.state.Opened.Watermark = testClock
+	s.driver = NewDriver(Config{Term: 2, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock)
+	s.wait(5_000)
+	require.Equal(t, s.state.Opened.Watermark-s.retentions[3], s.state.Opened.RetentionCutoff)
+
+	s.retentions[3] = 0
+	s.wait(5_000)
+	require.Equal(t, s.state.Opened.Watermark-time.Hour.Milliseconds(), s.state.Opened.RetentionCutoff)
 }

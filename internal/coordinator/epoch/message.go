@@ -7,7 +7,7 @@ import (
 	"panedb/internal/wire"
 )
 
-const messageVersion = 1
+const messageVersion = 2
 
 // Directive is the coordinator's message to one node in one round. It states the goal, not a step,
 // so directives may be lost, repeated or reordered. Its epochs are committed in the metadata log,
@@ -48,7 +48,7 @@ type Transfer struct {
 //
 //	+---------+-----------------------------------------------------+----------+----------------+
 //	| version | cluster, node, round, sequence, clock, catalog,     | Progress | count | groups |
-//	| 1 byte  | advanced, caught up, disk bytes, size cutoff        |          |                |
+//	| 1 byte  | advanced, caught up, bytes, size cutoff, retention  |          |                |
 //	+---------+-----------------------------------------------------+----------+----------------+
 type Report struct {
 	ClusterID string
@@ -62,6 +62,8 @@ type Report struct {
 	DiskBytes             int64
 	// SizeCutoff is the retention cutoff that the node's disk limit needs, or 0.
 	SizeCutoff int64
+	// Retention is the node's configured retention, in milliseconds.
+	Retention int64
 	// Progress covers the partitions in Groups that are Serving.
 	Progress watermark.Progress
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
@@ -133,6 +135,7 @@ func (r *Report) Encode(buffer []byte) []byte {
 	encoder.Bool(r.CaughtUp)
 	encoder.Varint(r.DiskBytes)
 	encoder.Varint(r.SizeCutoff)
+	encoder.Varint(r.Retention)
 	r.Progress.Encode(encoder)
 	encoder.Count(len(r.Groups))
 	for _, group := range r.Groups {
@@ -157,7 +160,7 @@ func DecodeReport(data []byte) (Report, error) {
 		ClusterID: decoder.Text(), Node: topology.NodeID(decoder.Uvarint()),
 		Term: decoder.Uvarint(), Round: decoder.Uvarint(), Sequence: decoder.Uvarint(),
 		Clock: decoder.Varint(), CatalogVersion: decoder.Uvarint(), Advanced: decoder.Uvarint(), CaughtUp: decoder.Bool(),
-		DiskBytes: decoder.Varint(), SizeCutoff: decoder.Varint(), Progress: watermark.DecodeProgress(decoder),
+		DiskBytes: decoder.Varint(), SizeCutoff: decoder.Varint(), Retention: decoder.Varint(), Progress: watermark.DecodeProgress(decoder),
 	}
 	for range decoder.Count() {
 		r.Groups = append(r.Groups, GroupReport{

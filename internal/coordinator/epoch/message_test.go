@@ -26,7 +26,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 		}
 		report := Report{
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),
-			CatalogVersion: unsigned(), Advanced: unsigned(), CaughtUp: flag(), DiskBytes: signed(), SizeCutoff: signed(),
+			CatalogVersion: unsigned(), Advanced: unsigned(), CaughtUp: flag(), DiskBytes: signed(), SizeCutoff: signed(), Retention: signed(),
 			Groups: []GroupReport{{}, {
 				Group: int(node()), IsLeader: flag(), Serving: flag(), Term: unsigned(), Barrier: unsigned(), Voters: []topology.NodeID{node(), node()},
 				MembershipVersion: unsigned(), WaitingFor: []topology.NodeID{node()}, Series: signed(), DiskBytes: signed(),
