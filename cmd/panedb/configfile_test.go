@@ -40,16 +40,17 @@ func TestConfigFileSetsFlagsAndCommandLineOverridesIt(t *testing.T) {
 
 func TestBadConfigNamesTheCause(t *testing.T) {
 	for content, expected := range map[string]string{
-		"zone: a\nretension: 1d\n":   `config.yaml:2: unknown option "retension"`,
-		"\nretention: two days\n":    `config.yaml:2: option "retention"`,
-		"summary-memory: a lot\n":    `expected a size such as 512MiB`,
-		"zone: a\nzone: b\n":         `line 2: mapping key "zone" already defined`,
-		"zone: a\n---\nzone: b\n":    `a second YAML document`,
-		"placement: sometimes\n":     `--placement must be one of`,
-		"listen: 0.0.0.0:9090\n":     `--allow-anonymous`,
-		"peer-listen: 0.0.0.0:1\n":   `set --peer-advertise`,
-		"join: [127.0.0.1:1]\n":      `require --cluster-key-file`,
-		"read-token-file: /absent\n": `/absent: no such file`,
+		"zone: a\nretension: 1d\n":      `config.yaml:2: unknown option "retension"`,
+		"\nretention: two days\n":       `config.yaml:2: option "retention"`,
+		"summary-memory: a lot\n":       `expected a size such as 512MiB`,
+		"zone: a\nzone: b\n":            `line 2: mapping key "zone" already defined`,
+		"zone: a\n---\nzone: b\n":       `a second YAML document`,
+		"placement: sometimes\n":        `--placement must be one of`,
+		"listen: 0.0.0.0:9090\n":        `--allow-anonymous`,
+		"peer-listen: 0.0.0.0:1\n":      `set --peer-advertise`,
+		"max-label-value-length: 16MiB": `must be at most 16777215 bytes`,
+		"join: [127.0.0.1:1]\n":         `require --cluster-key-file`,
+		"read-token-file: /absent\n":    `/absent: no such file`,
 	} {
 		_, err := loadConfig(t, content)
 		require.ErrorContains(t, err, expected)

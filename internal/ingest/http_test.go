@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest/batch"
 )
 
 const remoteWrite2ContentType = "application/x-protobuf;proto=io.prometheus.write.v2.Request"
@@ -158,4 +160,19 @@ func TestMetadataIsWrittenOnceAndReadAnywhere(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[string][]metadata.Metadata{"b": {{Type: "gauge"}}}, families)
 	}
+}
+
+// The constructors of labels.Labels panic for a label above batch.MaxLabelBytes.
+func TestUnrepresentableLabelIsRefused(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 2}).nodes[0]
+	for _, size := range []int{batch.MaxLabelBytes + 1, batch.MaxLabelBytes + 2} {
+		value := strings.Repeat("x", size)
+		reply := node.writeSeries(newSeries(0, 1, "__name__", "m", "a", value), newSeries(0, 1, "__name__", "m"))
+		requireReply(t, reply, http.StatusBadRequest, 1, 0, "label-too-long: 1 refused")
+
+		reply = sendRequest(node.service.ServeTextImport, []byte("m 1\nm{a=\""+value+"\"} 1\n"))
+		requireReply(t, reply, http.StatusBadRequest, 0, 0, "line 2:", "(write-malformed)")
+	}
+	body := bytes.Replace(newOTLPGauge(0), []byte(`"b"`), []byte(`"`+strings.Repeat("x", batch.MaxLabelBytes+2)+`"`), 1)
+	requireReply(t, sendRequest(node.service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusBadRequest, 0, 0, "(write-malformed)")
 }

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/query"
 )
 
@@ -61,6 +62,8 @@ func (c Config) Validate() error {
 		return errors.New("--join and --initial-peers require --cluster-key-file, with the same secret on every node")
 	case c.Cluster.PartitionCount < 1 || c.Cluster.ReplicaCount < 1:
 		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
+	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:
+		return fmt.Errorf("%s and %s must be at most %d bytes", batch.FlagMaxLabelNameBytes, batch.FlagMaxLabelValueBytes, batch.MaxLabelBytes)
 	}
 	return errors.Join(c.validateListener(), c.validateRules())
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/wire"
 )
 
 // Cluster-wide constants and defaults. Durations are in milliseconds.
@@ -76,12 +79,25 @@ func (m *Map) PartitionOfLabels(set labels.Labels) PartitionID {
 		return m.reduce(xxh3.HashString(value))
 	}
 	var hash uint64
-	set.Range(func(label labels.Label) {
-		if label.Name != model.MetricNameLabel && label.Name != model.BucketLabel && label.Value != "" {
-			hash = xxh3.HashStringSeed(label.Value, xxh3.HashStringSeed(label.Name, hash))
-		}
-	})
+	set.Range(func(label labels.Label) { hash = addLabelToHash(hash, label.Name, label.Value) })
 	return m.reduce(hash)
+}
+
+// PartitionOfKey is PartitionOfLabels for the series key of labels without the
+// partition label. The key need not be valid.
+func (m *Map) PartitionOfKey(key []byte) PartitionID {
+	var hash uint64
+	for name, value, rest, ok := serieskey.Next(key); ok; name, value, rest, ok = serieskey.Next(rest) {
+		hash = addLabelToHash(hash, wire.BorrowString(name), wire.BorrowString(value))
+	}
+	return m.reduce(hash)
+}
+
+func addLabelToHash(hash uint64, name, value string) uint64 {
+	if name == model.MetricNameLabel || name == model.BucketLabel || value == "" {
+		return hash
+	}
+	return xxh3.HashStringSeed(value, xxh3.HashStringSeed(name, hash))
 }
 
 func (m *Map) reduce(hash uint64) PartitionID {

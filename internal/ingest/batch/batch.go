@@ -127,7 +127,7 @@ func (b *Batch) BindKey(offset, length int, instance []byte) Series {
 	if len(instance) > 0 {
 		series.Partition = b.cluster.PartitionOfInstance(instance)
 	} else {
-		series.Partition = b.cluster.PartitionOfLabels(serieskey.ToLabels(key))
+		series.Partition = b.cluster.PartitionOfKey(key)
 	}
 	return series
 }

@@ -18,6 +18,9 @@ const (
 	FlagMaxLabelValueBytes = "--max-label-value-length"
 )
 
+// MaxLabelBytes is the longest name or value that labels.Labels can represent.
+const MaxLabelBytes = 1<<24 - 1
+
 // LabelLimits bounds the labels of a new series.
 type LabelLimits struct {
 	MaxLabels          int

@@ -61,7 +61,9 @@ func (e Encoding) Decode(ctx context.Context, output *batch.Batch) (dataPointCou
 	metrics := request.Metrics()
 	dataPointCount = metrics.DataPointCount()
 	removeUntranslatable(metrics, &output.Refusals)
-	_, err = prometheusremotewrite.NewPrometheusConverter(&appender{output: output}).FromMetrics(ctx, metrics, translatorSettings)
+	if err = translateMetrics(ctx, metrics, output); errors.Is(err, batch.ErrMalformedRequest) {
+		return 0, err
+	}
 	if output.Err() != nil || ctx.Err() != nil {
 		return 0, errors.Join(output.Err(), ctx.Err())
 	}
@@ -70,6 +72,18 @@ func (e Encoding) Decode(ctx context.Context, output *batch.Batch) (dataPointCou
 		output.Refusals.SetExample(batch.Untranslatable, "%.300q", err.Error())
 	}
 	return dataPointCount, nil
+}
+
+// translateMetrics turns a panic of the translator into an error. It panics for a
+// label above batch.MaxLabelBytes, and a sender would repeat such a request forever.
+func translateMetrics(ctx context.Context, metrics pmetric.Metrics, output *batch.Batch) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = batch.ErrMalformedRequest.Errorf("the request cannot be translated: %v", cause)
+		}
+	}()
+	_, err = prometheusremotewrite.NewPrometheusConverter(&appender{output: output}).FromMetrics(ctx, metrics, translatorSettings)
+	return err
 }
 
 // unmarshalRequest bounds the nesting first, because pdata recurses without a limit.

@@ -9,6 +9,7 @@ package textformat
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -140,6 +141,9 @@ func (d *decoder) addSample() error {
 	seriesText, explicitTimestamp, value := d.parser.Series()
 	if bytes.IndexByte(seriesText, '\n') >= 0 {
 		return errUnescapedNewline
+	}
+	if len(seriesText) > batch.MaxLabelBytes {
+		return fmt.Errorf("the labels have %d bytes, the limit is %d", len(seriesText), batch.MaxLabelBytes)
 	}
 	timestamp := d.output.Now
 	if explicitTimestamp != nil {
