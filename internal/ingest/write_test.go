@@ -88,6 +88,7 @@ func TestActiveSeriesLimit(t *testing.T) {
 	runOnEachRoute(t, Limits{MaxActiveSeries: 10}, func(t *testing.T, cluster *testCluster, node *testNode) {
 		var expected []string
 		for offset := range int64(2) {
+			cluster.transferLeadership(0, cluster.nodes[0]) // The reply names the leader.
 			series, lines := newFleetScrape(25, offset, 1)
 			requireReply(t, node.writeSeries(series...), http.StatusBadRequest, 10, 0, "too-many-series: 15 refused", "--max-active-series is 10 on node 1")
 			expected = append(expected, lines[:10]...)
