@@ -1,18 +1,24 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"time"
 
 	"panedb/internal/compiler"
 	"panedb/internal/coordinator"
+	"panedb/internal/wire"
 )
 
-// Both methods run on the coordinator. Requests and replies are JSON.
+// Both methods run on the coordinator.
+//
+//	request = version:byte JSON
+//	reply   = JSON
 const (
-	statusMethod  = "placement.status"
-	explainMethod = "placement.explain"
+	statusMethod      = "placement.status"
+	explainMethod     = "placement.explain"
+	inspectionVersion = 1
 )
 
 // GetStatus returns the coordinator's newest plan.
@@ -41,7 +47,7 @@ func (s *Service) callCoordinator(ctx context.Context, method string, request, r
 	defer cancel()
 	data, err := json.Marshal(request)
 	if err == nil {
-		data, err = s.config.Transport.Call(ctx, address, method, data)
+		data, err = s.config.Transport.Call(ctx, address, method, append([]byte{inspectionVersion}, data...))
 	}
 	if err != nil {
 		return err
@@ -53,7 +59,9 @@ func (s *Service) callCoordinator(ctx context.Context, method string, request, r
 func handleInspection[Request, Reply any](s *Service, method string, serve func(context.Context, Request) (Reply, error)) {
 	s.config.Transport.Handle(method, func(ctx context.Context, data []byte) ([]byte, error) {
 		var request Request
-		if err := json.Unmarshal(data, &request); err != nil {
+		decoder := wire.NewDecoder(data)
+		decoder.Version(method, inspectionVersion)
+		if err := cmp.Or(decoder.Err(), json.Unmarshal(decoder.Rest(), &request)); err != nil {
 			return nil, err
 		}
 		if err := s.inspections.Acquire(ctx, 1); err != nil {
