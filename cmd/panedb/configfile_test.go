@@ -39,6 +39,8 @@ func TestConfigFileSetsFlagsAndCommandLineOverridesIt(t *testing.T) {
 }
 
 func TestBadConfigNamesTheCause(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("key", []byte("short\n"), 0o600))
 	for content, expected := range map[string]string{
 		"zone: a\nretension: 1d\n":      `config.yaml:2: unknown option "retension"`,
 		"\nretention: two days\n":       `config.yaml:2: option "retention"`,
@@ -50,6 +52,7 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		"peer-listen: 0.0.0.0:1\n":      `set --peer-advertise`,
 		"max-label-value-length: 16MiB": `must be at most 16777215 bytes`,
 		"join: [127.0.0.1:1]\n":         `require --cluster-key-file`,
+		"cluster-key-file: key\n":       `--cluster-key-file has 5 bytes`,
 		"read-token-file: /absent\n":    `/absent: no such file`,
 	} {
 		_, err := loadConfig(t, content)

@@ -152,6 +152,9 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	}
 	for _, node := range c.Nodes {
 		if err := node.WaitReady(ctx); err != nil {
+			if cause := context.Cause(ctx); errors.Is(cause, ErrNodeFailed) {
+				return cause
+			}
 			return err
 		}
 	}

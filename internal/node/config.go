@@ -13,6 +13,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/query"
+	"panedb/internal/rpc"
 )
 
 // Config holds the settings of a node. docs/configuration.md describes the flags
@@ -60,6 +61,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("other nodes cannot dial %s: set --peer-advertise to this node's host name and peer port", peerAddress)
 	case c.ClusterKey == "" && (len(c.Cluster.Seeds) > 0 || len(c.Cluster.InitialPeers) > 1):
 		return errors.New("--join and --initial-peers require --cluster-key-file, with the same secret on every node")
+	case c.ClusterKey != "" && len(c.ClusterKey) < rpc.MinClusterKeyLength:
+		return fmt.Errorf("the key in --cluster-key-file has %d bytes, at least %d are required", len(c.ClusterKey), rpc.MinClusterKeyLength)
 	case c.Cluster.PartitionCount < 1 || c.Cluster.ReplicaCount < 1:
 		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:

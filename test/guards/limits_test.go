@@ -1,6 +1,7 @@
 package guards
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -42,7 +43,7 @@ func TestRefusalNamesTheFlagOfItsLimit(t *testing.T) {
 		flag, value    string
 		endpoint, body string
 		status         int
-		id             string
+		expectedText   string
 	}{
 		{"max-write-size", "100KB", importEndpoint, largeText, 400, "write-too-large"},
 		{"max-write-decompressed-size", "100KB", "POST /api/v1/write", string(snappy.Encode(nil, []byte(largeText))), 400, "write-too-large"},
@@ -55,7 +56,7 @@ func TestRefusalNamesTheFlagOfItsLimit(t *testing.T) {
 		{"query-max-depth", "3", formatRange("(((((m)))))", "15"), "", 422, "query-depth-limit"},
 		{"query-max-steps", "100", formatRange("m", "15"), "", 422, "query-step-limit"},
 		{"query-max-memory", "1MiB", formatRange("last_over_time(m[2h]) or vector(1)", "0.05"), "", 422, "query-memory-limit"},
-		{"query-timeout", "1s", "GET /api/v1/query?query=m&min_watermark=" + harness.FormatTime(now+3600_000), "", 503, "watermark-behind"},
+		{"query-timeout", "1s", "GET /api/v1/query?query=m&min_watermark=" + harness.FormatTime(now+3600_000), "", 503, "did not finish within 1s"},
 	} {
 		t.Run(limit.flag, func(t *testing.T) {
 			t.Parallel()
@@ -64,7 +65,7 @@ func TestRefusalNamesTheFlagOfItsLimit(t *testing.T) {
 			reply := sendTo(t, nodeURL, limit.endpoint, limit.body)
 			assert.Equal(t, limit.status, reply.Status)
 			assert.Regexp(t, "--"+limit.flag+"[^a-z-]", reply.Body[:min(len(reply.Body), 1000)])
-			assert.Contains(t, reply.Body[:min(len(reply.Body), 1000)], limit.id)
+			assert.Contains(t, reply.Body[:min(len(reply.Body), 1000)], limit.expectedText)
 		})
 	}
 }
@@ -96,5 +97,11 @@ func TestTooLateSamplesCreateNoSeries(t *testing.T) {
 	var series []any
 	harness.GetData(t, nodeURL, "/api/v1/series", url.Values{"match[]": {"late"}}, &series)
 	require.Empty(t, series)
-	require.Contains(t, sendTo(t, nodeURL, "GET /metrics", "").Body, "\npanedb_indexed_series 50\n")
+	// The query may have read the other node's replicas.
+	harness.WaitUntil(t, func() error {
+		if !strings.Contains(sendTo(t, nodeURL, "GET /metrics", "").Body, "\npanedb_indexed_series 50\n") {
+			return errors.New("panedb_indexed_series is not 50")
+		}
+		return nil
+	})
 }
