@@ -161,7 +161,7 @@ func (r *round) explainOption(decision Decision, best *candidate) string {
 		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, memory, overhead, warm-up and hysteresis margin", benefit, charge)
 	case best.bytes > r.maxBytes:
 		return fmt.Sprintf("a summary needs %d bytes, and --summary-memory allows one at most %d", best.bytes, r.maxBytes)
-	case r.solution.Bytes+best.bytes > r.problem.Budget || r.solution.BytePrice*float64(best.bytes) > r.getNetBenefit(best):
+	case r.solution.Bytes+best.bytes > r.problem.Budget || r.mode == ModeAuto && r.solution.BytePrice*float64(best.bytes) > r.getNetBenefit(best):
 		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.bytes)
 	case decision.IsAssumed:
 		return "nobody has asked for it recently; as a dashboard panel it would be maintained"
