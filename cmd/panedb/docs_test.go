@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -104,5 +105,23 @@ func TestChangelogListsCurrentFormatVersions(t *testing.T) {
 	for _, row := range rows {
 		versions := findCaptures(`(?:Version +=|Version:|"panedb/) ?(\d+)\b`, readRepositoryFile(t, "internal/"+row[3]))
 		assert.Contains(t, versions, row[2], "the version of %q in CHANGELOG.md", row[1])
+	}
+}
+
+func TestImportsPointDownTheListOfPackages(t *testing.T) {
+	rowByPackage := map[string]int{}
+	for row, cell := range findCaptures("(?m)^\\| (`internal/[^|]+)", readRepositoryFile(t, "docs/architecture.md")) {
+		for _, name := range findCaptures("`(?:internal/)?(\\w+)`", cell) {
+			rowByPackage[name] = row
+		}
+	}
+	output, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "panedb/internal/...").Output()
+	require.NoError(t, err)
+	for line := range strings.Lines(string(output)) {
+		names := findCaptures(`panedb/internal/(\w+)`, line)
+		assert.Contains(t, rowByPackage, names[0], "docs/architecture.md lacks the package")
+		for _, imported := range names[1:] {
+			assert.LessOrEqual(t, rowByPackage[names[0]], rowByPackage[imported], "%s imports %s", names[0], imported)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -33,7 +34,7 @@ func (a *agentHost) run(action func(machine *epoch.Agent, now int64)) {
 	a.mutex.Lock()
 	action(&a.machine, watermark.MonotonicNow())
 	a.mutex.Unlock()
-	signal(a.wake)
+	syncutil.Signal(a.wake)
 }
 
 func (a *agentHost) getDirective() (directive epoch.Directive, age time.Duration) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -72,7 +73,7 @@ func (s *Service) handleDelta(ctx context.Context, data []byte) ([]byte, error) 
 func (s *Service) runCatalogPuller() {
 	for failureCount := 0; ; {
 		isAhead := func(version uint64) bool { return version > s.getCatalog().Version }
-		if _, err := s.announcedVersion.waitUntil(s.ctx, isAhead); err != nil || !sleep(s.ctx, pullDelay) {
+		if _, err := s.announcedVersion.waitUntil(s.ctx, isAhead); err != nil || !syncutil.Sleep(s.ctx, pullDelay) {
 			return
 		}
 		catalog, version := s.getCatalog(), s.announcedVersion.get()

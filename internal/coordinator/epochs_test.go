@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -82,7 +83,7 @@ func TestEpochReadsAreLinearizableThroughCoordinatorChanges(t *testing.T) {
 }
 
 func readEpochsUntilCanceled(ctx context.Context, t *testing.T, service *Service, newest *atomic.Uint64) {
-	for index := 0; sleep(ctx, time.Millisecond); index++ {
+	for index := 0; syncutil.Sleep(ctx, time.Millisecond); index++ {
 		read, floor := service.ReadEpoch, newest.Load()
 		if index%10 == 0 {
 			read, floor = func(ctx context.Context) (Published, error) { return service.WaitEpoch(ctx, 0) }, floor+1

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
+	"panedb/internal/syncutil"
 	"panedb/internal/watermark"
 )
 
@@ -69,7 +70,7 @@ func (s *Service) runLeadership() {
 	for s.ctx.Err() == nil {
 		if status, _ := s.host.Status(replica.MetadataGroup); status.IsLeader {
 			err := s.runTerm(status.Term)
-			if sleep(s.ctx, restartDelay) {
+			if syncutil.Sleep(s.ctx, restartDelay) {
 				s.logger.Info("stopped coordinating", "term", status.Term, "reason", err)
 			}
 			continue

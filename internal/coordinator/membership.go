@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -70,7 +71,7 @@ func (s *Service) runRegistration() {
 				delay = 100 * time.Millisecond
 			}
 		}
-		if !sleep(s.ctx, delay) {
+		if !syncutil.Sleep(s.ctx, delay) {
 			return
 		}
 	}
@@ -112,7 +113,7 @@ func (s *Service) runIdentityWriter() {
 		updated.Catalog = current.catalog
 		if err := bootstrap.SaveIdentity(s.config.Directory, updated); err != nil {
 			s.logger.Warn("cannot save the peer addresses", "err", err)
-			if !sleep(s.ctx, maxDirectiveAge) {
+			if !syncutil.Sleep(s.ctx, maxDirectiveAge) {
 				return
 			}
 			continue

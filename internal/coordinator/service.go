@@ -25,6 +25,7 @@ import (
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -159,9 +160,9 @@ func (s *Service) openStateMachine(group replica.GroupID, directory string, mani
 
 func (s *Service) handleReplicaChange(group replica.GroupID) {
 	s.agent.hasReplicaChange.Store(true)
-	signal(s.agent.wake)
+	syncutil.Signal(s.agent.wake)
 	if group == replica.MetadataGroup {
-		signal(s.leadership.wake)
+		syncutil.Signal(s.leadership.wake)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"panedb/internal/replica"
+	"panedb/internal/syncutil"
 )
 
 const usageInterval = 5 * time.Second
@@ -21,7 +22,7 @@ type usage struct {
 type groupUsage struct{ series, diskBytes int64 }
 
 func (s *Service) runUsageMeter() {
-	for isRunning := true; isRunning; isRunning = sleep(s.ctx, usageInterval) {
+	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
 		measured := usage{groups: map[replica.GroupID]groupUsage{}}
 		for _, status := range s.host.Statuses() {
 			if status.Group != replica.MetadataGroup {

@@ -66,14 +66,6 @@ func (v *variable[T]) waitUntil(ctx context.Context, condition func(T) bool) (T,
 	}
 }
 
-// signal wakes the receiver of a channel of capacity 1.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
 // resetTimer makes timer fire at a monotonic time in milliseconds.
 func resetTimer(timer *time.Timer, wakeAt int64) {
 	if wakeAt == epoch.NoWake {
@@ -88,13 +80,4 @@ func withCancelFrom(ctx, other context.Context) (context.Context, context.Cancel
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(other, cancel)
 	return ctx, func() { stop(); cancel() }
-}
-
-// sleep waits for a duration and reports whether ctx is still running.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

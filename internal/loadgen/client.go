@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/loadgen/report"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -135,7 +136,7 @@ func (e *environment) writeWithRetries(ctx context.Context, body []byte) (retrie
 		}
 		e.recorder.addError(report.WriteRetries, fmt.Errorf("write retried: %w", err))
 		e.recorder.record(time.Now(), func(m report.Measurements) { m.Counters[report.WriteRetries]++ })
-		sleepUntil(ctx, time.Now().Add(delay))
+		syncutil.Sleep(ctx, delay)
 	}
 }
 

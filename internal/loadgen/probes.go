@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/loadgen/report"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -62,7 +63,7 @@ func (e *environment) queryRows(ctx context.Context, request queryRequest) (prom
 // shards need no channel besides the servers. The samples also keep the producer of the late probes
 // from counting as lagging.
 func (e *environment) exchangeProgress(ctx context.Context) {
-	for sleepUntil(ctx, time.Now().Add(heartbeatInterval)) {
+	for syncutil.Sleep(ctx, heartbeatInterval) {
 		own, _ := e.ledger.getProgress()
 		err := e.writeOwnSamples(ctx, time.Now().UnixMilli(), progressMetrics, own.settled, own.refused.first, own.refused.last)
 		if err == nil && e.config.Shard.Count > 1 {
@@ -109,7 +110,7 @@ func (e *environment) probeWatermark(ctx context.Context) (queryResponse, error)
 // It returns if the servers have no watermark.
 func (e *environment) pollWatermark(ctx context.Context) {
 	var previous int64
-	for sleepUntil(ctx, time.Now().Add(watermarkInterval)) {
+	for syncutil.Sleep(ctx, watermarkInterval) {
 		response, err := e.probeWatermark(ctx)
 		if err == nil && !response.hasWatermark {
 			return
@@ -136,7 +137,7 @@ func (e *environment) pollWatermark(ctx context.Context) {
 // probeCorrections measures the correction delay of one late sample after another. The random
 // pauses keep the probes from locking on to the server's publication cycle.
 func (e *environment) probeCorrections(ctx context.Context) {
-	for sleepUntil(ctx, time.Now().Add(rand.N(lateProbeMaxPause))) {
+	for syncutil.Sleep(ctx, rand.N(lateProbeMaxPause)) {
 		delay, err := e.measureCorrection(ctx, "loadgen_late_probe")
 		if ctx.Err() != nil {
 			return
@@ -176,7 +177,7 @@ func (e *environment) measureCorrection(ctx context.Context, metric string) (tim
 				break
 			}
 		}
-		if !sleepUntil(ctx, time.Now().Add(lateProbePollInterval)) {
+		if !syncutil.Sleep(ctx, lateProbePollInterval) {
 			break
 		}
 	}

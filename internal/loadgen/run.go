@@ -19,6 +19,7 @@ import (
 	"panedb/internal/loadgen/fleet"
 	"panedb/internal/loadgen/querymix"
 	"panedb/internal/loadgen/report"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -164,14 +165,14 @@ func (r *run) waitForWatermark(ctx context.Context) {
 		if !unavailable && !behind {
 			return
 		}
-		sleepUntil(ctx, time.Now().Add(watermarkInterval))
+		syncutil.Sleep(ctx, watermarkInterval)
 	}
 }
 
 func (r *run) isCaughtUp() bool { return r.sender.getBacklog() < caughtUpBacklog }
 
 func (r *run) observeLedger(ctx context.Context) {
-	for sleepUntil(ctx, time.Now().Add(ledgerInterval)) {
+	for syncutil.Sleep(ctx, ledgerInterval) {
 		own, _ := r.ledger.getProgress()
 		r.ledger.observeProgress(r.config.Shard.Index, own, r.getObservationRetention())
 		backlog := r.sender.getBacklog().Seconds()
@@ -260,21 +261,13 @@ func (r *run) buildReport() *report.Report {
 
 // sleepUntil returns false if ctx has ended.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
-		timer := time.NewTimer(delay)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return syncutil.Sleep(ctx, time.Until(deadline))
 }
 
 // waitUntil polls condition. It returns false if ctx has ended.
 func waitUntil(ctx context.Context, condition func() bool) bool {
 	for !condition() {
-		if !sleepUntil(ctx, time.Now().Add(pollInterval)) {
+		if !syncutil.Sleep(ctx, pollInterval) {
 			return false
 		}
 	}

@@ -28,6 +28,7 @@ import (
 	"panedb/internal/coordinator"
 	"panedb/internal/rpc"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -120,16 +121,6 @@ func (s *Service) Close() {
 	s.loops.Wait()
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (s *Service) runApplyLoop(ctx context.Context) {
 	for {
 		_, changed := s.applyStoredPlan()
@@ -161,7 +152,7 @@ func (s *Service) applyStoredPlan() (storedPlan, <-chan struct{}) {
 
 func (s *Service) runReportLoop(ctx context.Context) {
 	informedAddress, hasWarmUps := "", false
-	for tick := 0; sleep(ctx, tickInterval); tick++ {
+	for tick := 0; syncutil.Sleep(ctx, tickInterval); tick++ {
 		r := report{node: s.config.Cluster.LocalNode(), budget: s.config.SummaryMemory, usages: s.config.Summaries.TakeUsage()}
 		address := s.config.Cluster.CoordinatorAddress()
 		if tick%statusTicks == 0 || address != informedAddress || hasWarmUps || s.hasNewPlan.Swap(false) {
@@ -224,7 +215,7 @@ func (s *Service) runPlanLoop(ctx context.Context) {
 	var mapVersion uint64
 	var storedSizes map[string]size
 	sizesStoredAt := time.Now()
-	for pause := tickInterval; sleep(ctx, pause); {
+	for pause := tickInterval; syncutil.Sleep(ctx, pause); {
 		start, cluster := time.Now(), markDraining(s.config.Cluster.Map(), s.config.Cluster.ListSlowNodes(ctx))
 		var placements []summary.Placement
 		isPlanned := false
@@ -292,7 +283,7 @@ func (s *Service) putDocument(ctx context.Context, key string, data []byte) bool
 }
 
 func (s *Service) runProbeLoop(ctx context.Context) {
-	for pause := tickInterval; sleep(ctx, pause); {
+	for pause := tickInterval; syncutil.Sleep(ctx, pause); {
 		var batch []compiler.Summary
 		if pause = tickInterval; s.usePlanner(func(p *planner) { batch = p.listProbes(time.Now()) }) != nil || len(batch) == 0 {
 			continue

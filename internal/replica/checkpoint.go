@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/replica/consensus"
 	"panedb/internal/replica/wal"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -85,7 +86,7 @@ func (g *group) finishCheckpoint(checkpoint consensus.Checkpoint, installCount u
 }
 
 func (h *Host) runRetention() {
-	for h.sleep(retentionTicks * h.config.TickInterval) {
+	for syncutil.Sleep(h.ctx, retentionTicks*h.config.TickInterval) {
 		var firstKept uint32
 		segments := h.log.ListSegments()
 		h.update(func() { firstKept = h.planRetention(segments) })

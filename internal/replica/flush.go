@@ -3,6 +3,8 @@ package replica
 import (
 	"sync/atomic"
 	"time"
+
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -28,7 +30,7 @@ var clockOrigin = time.Now()
 func (f *flusher) notify(cost int64) {
 	f.lastArrival.Store(int64(time.Since(clockOrigin)))
 	if total := f.queuedBytes.Add(cost); total == cost || total >= flushBytes && total-cost < flushBytes {
-		signal(f.wake)
+		syncutil.Signal(f.wake)
 	}
 }
 

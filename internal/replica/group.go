@@ -186,9 +186,11 @@ func (g *group) newNotLeaderError() error {
 	case status.Recovering:
 		return ErrNotLeader.Errorf("%w", newRecoveringError(status))
 	case status.Leader == 0 && len(status.WaitingFor) > 0:
-		return ErrNotLeader.Errorf("%w and waits for nodes %v", notLeaderError{group: g.id}, status.WaitingFor)
+		return ErrNotLeader.Errorf("%s has no leader and waits for nodes %v", g.id, status.WaitingFor)
+	case status.Leader == 0:
+		return ErrNotLeader.Errorf("%s has no leader", g.id)
 	}
-	return ErrNotLeader.Errorf("%w", notLeaderError{g.id, status.Leader})
+	return ErrNotLeader.Errorf("the leader of %s is node %d", g.id, status.Leader)
 }
 
 func newRecoveringError(status *Status) error {

@@ -236,24 +236,6 @@ func (h *Host) runTicker() {
 	}
 }
 
-// sleep waits for a duration and reports false if the host closed first.
-func (h *Host) sleep(duration time.Duration) bool {
-	select {
-	case <-h.ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
-// signal wakes the receiver of a channel of capacity 1.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
 // Close stops all replicas and closes their state machines. Call
 // TransferAllLeadership first to avoid an election timeout on the peers.
 func (h *Host) Close() error {

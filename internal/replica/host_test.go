@@ -54,7 +54,7 @@ func TestRefusals(t *testing.T) {
 
 	_, err := c.getHost(leader%3+1).Propose(t.Context(), testGroup, []byte("a"))
 	require.ErrorIs(t, err, ErrNotLeader)
-	require.Equal(t, leader, LeaderHint(err))
+	require.ErrorContains(t, err, fmt.Sprint("is node ", leader))
 	_, err = c.getHost(1).Propose(t.Context(), 9, []byte("a"))
 	require.ErrorIs(t, err, ErrNoReplica)
 	_, err = c.getHost(leader).Propose(t.Context(), testGroup, make([]byte, MaxCommandBytes+1))

@@ -11,7 +11,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
 	"panedb/internal/errid"
@@ -88,7 +87,7 @@ type Factory func(group GroupID, directory string, manifest []byte) (StateMachin
 
 // The refusals of a Host. All of them may be retried.
 var (
-	// ErrNotLeader means that the command was not appended. See LeaderHint.
+	// ErrNotLeader means that the command was not appended.
 	ErrNotLeader = errid.Define("not-leader", errid.Unavailable)
 	// ErrNoReplica means that this node holds no replica of the group.
 	ErrNoReplica = errid.Define("no-replica", errid.Unavailable)
@@ -103,26 +102,6 @@ var (
 	// ErrClosed means that the Host is shutting down.
 	ErrClosed = errid.Define("node-stopping", errid.Unavailable)
 )
-
-// notLeaderError is the cause of an ErrNotLeader.
-type notLeaderError struct {
-	group  GroupID
-	leader topology.NodeID
-}
-
-func (e notLeaderError) Error() string {
-	if e.leader == 0 {
-		return fmt.Sprintf("%s has no leader", e.group)
-	}
-	return fmt.Sprintf("the leader of %s is node %d", e.group, e.leader)
-}
-
-// LeaderHint returns the leader named by an ErrNotLeader of the local Host, or 0.
-func LeaderHint(err error) topology.NodeID {
-	var cause notLeaderError
-	errors.As(err, &cause)
-	return cause.leader
-}
 
 // Status describes the local replica of a group. Its slices are read-only.
 type Status struct {

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/replica/consensus"
+	"panedb/internal/syncutil"
 	"panedb/internal/wire"
 )
 
@@ -106,7 +107,7 @@ func (g *group) startTransfer(request consensus.SnapshotRequest) {
 		err := g.sendSnapshot(ctx, request, address)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrOverloaded) {
 			g.logger.Warn("Sending a snapshot failed", "node", request.To.Node(), "err", err)
-			h.sleep(retryInterval)
+			syncutil.Sleep(h.ctx, retryInterval)
 		}
 		h.update(func() {
 			delete(g.transfers, request)

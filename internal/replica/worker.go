@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
+	"panedb/internal/syncutil"
 	"panedb/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (w *worker) schedule(task func()) {
 	w.mutex.Lock()
 	w.tasks = append(w.tasks, task)
 	w.mutex.Unlock()
-	signal(w.wake)
+	syncutil.Signal(w.wake)
 }
 
 func (g *group) runWorker() {
@@ -202,7 +203,7 @@ func (g *group) replaceMachine(reason consensus.InstallReason, next descriptor) 
 		if attempt == 0 {
 			g.logger.Error("Writing the replica's files failed; retrying", "err", err)
 		}
-		if !g.host.sleep(retryInterval) {
+		if !syncutil.Sleep(g.host.ctx, retryInterval) {
 			return err
 		}
 	}

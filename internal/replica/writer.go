@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/replica/consensus"
 	"panedb/internal/replica/wal"
+	"panedb/internal/syncutil"
 )
 
 // targetFrameBytes bounds one write, and with it the memory of a replay.
@@ -29,7 +30,7 @@ func (w *logWriter) enqueue(id GroupID, record consensus.Record) {
 func (w *logWriter) flush() {
 	if w.isIdle && len(w.records) > 0 {
 		w.isIdle = false
-		signal(w.wake)
+		syncutil.Signal(w.wake)
 	}
 }
 
@@ -83,7 +84,7 @@ func (h *Host) writeFrame(frame []wal.Record) {
 		if (err != nil) != (h.getStorageError() != nil) {
 			h.update(func() { h.setStorageError(err) })
 		}
-		if err == nil || !h.sleep(retryInterval) {
+		if err == nil || !syncutil.Sleep(h.ctx, retryInterval) {
 			return
 		}
 	}

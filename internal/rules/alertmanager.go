@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -125,7 +126,7 @@ func (d *sender) enqueue(notifications []notification) {
 				}
 			}
 		})
-		signal(target.wake)
+		syncutil.Signal(target.wake)
 	}
 }
 
@@ -207,7 +208,7 @@ func (d *lane) run(ctx context.Context) {
 		default:
 			d.countNotifications("retried", len(batch))
 			d.requeue(batch)
-			_ = sleep(ctx, retryInterval) // The loop tests ctx.
+			syncutil.Sleep(ctx, retryInterval) // The loop tests ctx.
 		}
 	}
 }

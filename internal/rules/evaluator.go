@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/query"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -47,7 +48,7 @@ func (s *Service) evaluateAlerts(ctx context.Context, published query.Published)
 		states = s.evaluateNextSteps(ctx, published, states, start)
 	}
 	s.metrics.evaluationDelay.Observe(time.Since(start).Seconds())
-	signal(s.dispatchRequests)
+	syncutil.Signal(s.dispatchRequests)
 }
 
 // evaluateNextSteps runs one batch, and returns the rules that had steps in it.

@@ -23,6 +23,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -164,7 +165,7 @@ func (n *testNode) advance(watermark int64) {
 
 // dispatch returns what the dispatcher sends at n.clock, except the node's own alert.
 func (n *testNode) dispatch() (sent []postableAlert) {
-	signal(n.dispatchRequests)
+	syncutil.Signal(n.dispatchRequests)
 	<-n.dispatchRequests
 	n.dispatchAlerts(n.t.Context(), n.clock)
 	// A lane is ordered, so everything before its sentinel has arrived with that.

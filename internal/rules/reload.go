@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -90,7 +92,7 @@ func (s *Service) runReloads(ctx context.Context, reloads <-chan os.Signal) {
 func (s *Service) publishAtStart(ctx context.Context) {
 	loaded := newDocument(s.startDefinitions, s.config.AlertmanagerURLs)
 	// Nodes that start together would each commit the same document.
-	if sleep(ctx, rand.N(time.Duration(1+len(s.config.Cluster.Map().Nodes))*publishDelayPerNode)) != nil {
+	if !syncutil.Sleep(ctx, rand.N(time.Duration(1+len(s.config.Cluster.Map().Nodes))*publishDelayPerNode)) {
 		return
 	}
 	for {
@@ -108,7 +110,7 @@ func (s *Service) publishAtStart(ctx context.Context) {
 			return
 		}
 		s.logLimiter.Do(func() { s.config.Logger.Warn("Publishing the rules failed; retrying", "err", err) })
-		_ = sleep(ctx, retryInterval) // The next attempt tests ctx.
+		syncutil.Sleep(ctx, retryInterval) // The next attempt tests ctx.
 	}
 }
 

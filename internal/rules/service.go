@@ -205,20 +205,3 @@ func (s *Service) visitHealth(visit func(*rule, health)) {
 		visit(current.rule, current.health)
 	}
 }
-
-// signal wakes the receiver of a channel with capacity 1.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}

@@ -18,6 +18,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -51,7 +52,7 @@ func (s *Service) enqueueState(batch stateBatch) {
 			s.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", count)
 			return
 		}
-		signal(s.dispatchRequests)
+		syncutil.Signal(s.dispatchRequests)
 		select {
 		case <-s.stateSaved:
 		case <-s.ctx.Done():
@@ -81,7 +82,7 @@ func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 		_ = s.saveSamples(ctx, batch.markers) // It fails only when ctx ends.
 	}
 	s.queuedSamples.Add(-int64(len(batch.samples)))
-	signal(s.stateSaved)
+	syncutil.Signal(s.stateSaved)
 }
 
 // saveSamples retries until each sample is saved or refused for good, or ctx ends.
@@ -105,8 +106,8 @@ func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error 
 			s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
 			return nil
 		}
-		if err := sleep(ctx, retryInterval); err != nil {
-			return err
+		if !syncutil.Sleep(ctx, retryInterval) {
+			return ctx.Err()
 		}
 	}
 }

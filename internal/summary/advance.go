@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/operator"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -80,7 +81,7 @@ func (o *owner) runAdvanceLoop(ctx context.Context) {
 		})
 		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
 		if slices.Contains(isStalled, true) {
-			sleep(ctx, advanceRetryInterval)
+			syncutil.Sleep(ctx, advanceRetryInterval)
 		}
 	}
 }

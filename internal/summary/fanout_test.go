@@ -13,6 +13,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -88,7 +89,7 @@ func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
 					// The silent node replies at about the time when it is hedged.
 					delay += probeInterval + probeTimeout
 				}
-				if sleep(ctx, delay); isUnreachable {
+				if syncutil.Sleep(ctx, delay); isUnreachable {
 					return nil, nil, rpc.ErrUnreachable.Errorf("connection refused")
 				}
 				if reply = slices.Clone(assigned.partitions); failedIndex < len(reply) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/rpc"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -133,7 +134,7 @@ func (p *peers) probe(node topology.NodeID) bool {
 func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
 	timer := time.AfterFunc(probeInterval, func() {
 		// Thousands of reads can wait for a warm-up, so a long call checks less often.
-		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = sleep(ctx, min(max(probeInterval, time.Since(start)/8), maxProbeInterval)) {
+		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = syncutil.Sleep(ctx, min(max(probeInterval, time.Since(start)/8), maxProbeInterval)) {
 			report(p.isLocal(node) || p.probe(node))
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // taskGroup runs the goroutines that may outlive a call of a Service method.
@@ -38,18 +37,6 @@ func (g *taskGroup) stop() {
 	g.cancel()
 	g.mutex.Unlock()
 	g.running.Wait()
-}
-
-// sleep waits for duration. It reports false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // runParallel calls work for every index below count, on the calling goroutine

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -111,7 +112,7 @@ func (o *owner) startBatch(cluster *topology.Map, summaries []*maintained) bool 
 		defer cancel()
 		o.warmUpBatch(ctx, batch, epoch)
 		if slices.ContainsFunc(batch, func(w *warmUp) bool { return w.err != nil && isRetryable(w.err) }) {
-			sleep(ctx, advanceRetryInterval)
+			syncutil.Sleep(ctx, advanceRetryInterval)
 		}
 		o.finishBatch(batch)
 	})
