@@ -75,7 +75,7 @@ func TestResultEncoding(t *testing.T) {
 		`[{` + metric + `,"values":[[1,"0.1"],[1.040,"-0"],[1.060,"+Inf"]]},` +
 			`{"metric":{},"histograms":[[1.020,{"count":"1","sum":"2","buckets":[[0,"0.5","1","1"]]}]]}]`: {Type: parser.ValueTypeMatrix, Matrix: mixed},
 	} {
-		result.Coverage.Published = query.Published{Epoch: topology.Epoch{Number: 7, Watermark: 15000}, Producers: 3, LaggingProducers: 1}
+		result.Coverage.Published = topology.Published{Epoch: topology.Epoch{Number: 7, Watermark: 15000}, Producers: 3, LaggingProducers: 1}
 		result.Infos = []string{"note"}
 		response := sendRequest(newTestServer(&fakeEngine{result: result}, Tokens{}), httptest.NewRequest("GET", "/api/v1/query?query=up", nil))
 		require.Equal(t, `{"status":"success","data":{"resultType":"`+string(result.Type)+`","result":`+expected+`},"infos":["note"],`+

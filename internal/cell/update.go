@@ -148,7 +148,7 @@ func (h *History) Commit(update *Update) {
 		h.start = update.minTime + floorModulo(-update.minTime, h.paneWidth)
 	}
 	previous := h.getEpoch()
-	isSettled := func(run correctedRun) bool { return run.start <= GetSettledTime(previous) }
+	isSettled := func(run correctedRun) bool { return run.start <= topology.GetSettledTime(previous.Watermark) }
 	if update.epoch.Number != previous.Number+1 || slices.ContainsFunc(update.runs, isSettled) {
 		h.settledEpoch = update.epoch.Number
 	}

@@ -9,7 +9,6 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
-	"panedb/internal/topology"
 )
 
 // ErrResultTooLarge reports a View.Read whose result would exceed maxBytes.
@@ -39,10 +38,7 @@ func IsAligned(steps matrix.Steps, paneWidth int64) bool {
 	return steps.Start%paneWidth == 0 && (steps.Count <= 1 || steps.Interval%paneWidth == 0)
 }
 
-// GetSettledTime returns the latest time that is outside the lateness window of epoch.
-func GetSettledTime(epoch topology.Epoch) int64 { return epoch.Watermark - topology.MaxLateness - 1 }
-
-// IsSettled reports that the steps from start through GetSettledTime of the epoch
+// IsSettled reports that the steps from start through the settled time of the epoch
 // with the number since have the same values at every later epoch so far. Only
 // retention and writes that bypass the lateness limit can change them.
 func (v *View) IsSettled(since uint64, start int64) bool {

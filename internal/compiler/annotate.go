@@ -16,7 +16,7 @@ func listAnnotations(expression parser.Expr) []func() error {
 		if !ok || len(call.Args) == 0 {
 			return nil
 		}
-		position := unwrapParentheses(call.Args[0]).PositionRange()
+		position := UnwrapParentheses(call.Args[0]).PositionRange()
 		switch call.Func.Name {
 		case "rate", "increase":
 			if name := FindMetricName(listSelectors(call)[0].LabelMatchers); !MayBeCounter(name) {

@@ -48,7 +48,7 @@ type compilation struct {
 }
 
 func (c *compilation) compile(expression parser.Expr) *Node {
-	expression = unwrapParentheses(expression)
+	expression = UnwrapParentheses(expression)
 	if value, ok := foldConstant(expression); ok {
 		return &Node{Kind: KindNumber, Expression: expression, Value: value}
 	}
@@ -184,7 +184,7 @@ func (c *compilation) pushDownAbsent(call *parser.Call) *Node {
 	if call.Func.Name == "absent_over_time" {
 		local = "last_over_time(" + local + ")" // It keeps names, so series cannot collide.
 	}
-	count := newSummaryNode(unwrapParentheses(call.Args[0]), Summary{Local: local, Merge: MergeCount})
+	count := newSummaryNode(UnwrapParentheses(call.Args[0]), Summary{Local: local, Merge: MergeCount})
 	count.Output.Function = cell.OutputCount
 	return newOperatorNode(call, count)
 }

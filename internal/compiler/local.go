@@ -50,7 +50,7 @@ func newSet(names ...string) map[string]bool {
 
 // isLocal reports whether partitions can evaluate expression, of any type.
 func (c *compilation) isLocal(expression parser.Expr) bool {
-	expression = unwrapParentheses(expression)
+	expression = UnwrapParentheses(expression)
 	isLocal, found := c.locality[expression]
 	if !found {
 		isLocal = c.isLocalOperator(expression) && !slices.ContainsFunc(listOperands(expression), c.isNotLocal)

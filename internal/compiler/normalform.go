@@ -43,7 +43,7 @@ func (p *printer) writeExpression(expression parser.Expr) {
 		p.write(strings.TrimPrefix(strconv.FormatFloat(value, 'g', -1, 64), "+"))
 		return
 	}
-	switch node := unwrapParentheses(expression).(type) {
+	switch node := UnwrapParentheses(expression).(type) {
 	case *parser.StringLiteral:
 		p.write(strconv.Quote(node.Val))
 	case *parser.VectorSelector:
@@ -84,7 +84,7 @@ func (p *printer) writeArguments(arguments ...parser.Expr) {
 // writeOperand writes an operand so that no precedence rule can regroup it.
 func (p *printer) writeOperand(operand parser.Expr) {
 	needsParentheses := false
-	switch unwrapParentheses(operand).(type) {
+	switch UnwrapParentheses(operand).(type) {
 	case *parser.BinaryExpr, *parser.UnaryExpr:
 		needsParentheses = true
 	}

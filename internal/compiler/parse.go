@@ -122,9 +122,9 @@ func markHistogramStatistics(root parser.Expr, text string) {
 	}
 }
 
-// unwrapParentheses returns the first node under expression that is not a
+// UnwrapParentheses returns the first node under expression that is not a
 // parenthesis.
-func unwrapParentheses(expression parser.Expr) parser.Expr {
+func UnwrapParentheses(expression parser.Expr) parser.Expr {
 	for {
 		parentheses, ok := expression.(*parser.ParenExpr)
 		if !ok {
@@ -157,7 +157,7 @@ func listOperands(expression parser.Expr) []parser.Expr {
 
 // foldConstant returns the value of a number, or of + - * / over numbers.
 func foldConstant(expression parser.Expr) (float64, bool) {
-	switch node := unwrapParentheses(expression).(type) {
+	switch node := UnwrapParentheses(expression).(type) {
 	case *parser.NumberLiteral:
 		return node.Val, true
 	case *parser.UnaryExpr:
@@ -188,12 +188,12 @@ func foldConstant(expression parser.Expr) (float64, bool) {
 
 // getString returns the value of an argument of type string.
 func getString(argument parser.Expr) string {
-	return unwrapParentheses(argument).(*parser.StringLiteral).Val
+	return UnwrapParentheses(argument).(*parser.StringLiteral).Val
 }
 
 // getCall returns expression as a call of one of the named functions, or nil.
 func getCall(expression parser.Expr, names ...string) *parser.Call {
-	if call, ok := unwrapParentheses(expression).(*parser.Call); ok {
+	if call, ok := UnwrapParentheses(expression).(*parser.Call); ok {
 		for _, name := range names {
 			if call.Func.Name == name {
 				return call

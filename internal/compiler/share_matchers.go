@@ -83,10 +83,11 @@ func deriveFilter(neededTree, maintainedTree parser.Expr, maintained Summary) ([
 }
 
 func subtractMatchers(matchers, removed []*labels.Matcher) []*labels.Matcher {
-	return slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool { return containsMatcher(removed, matcher) })
+	return slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool { return ContainsMatcher(removed, matcher) })
 }
 
-func containsMatcher(matchers []*labels.Matcher, matcher *labels.Matcher) bool {
+// ContainsMatcher reports whether matchers has one that equals matcher.
+func ContainsMatcher(matchers []*labels.Matcher, matcher *labels.Matcher) bool {
 	return slices.ContainsFunc(matchers, func(other *labels.Matcher) bool {
 		return other.Name == matcher.Name && other.Type == matcher.Type && other.Value == matcher.Value
 	})
@@ -111,7 +112,7 @@ func (l lifting) getEffect(expression parser.Expr) effect {
 	keepsLiftedLabel := true
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		if containsMatcher(l.extraMatchers[node], l.matcher) {
+		if ContainsMatcher(l.extraMatchers[node], l.matcher) {
 			return effectFilter
 		}
 	case *parser.MatrixSelector:

@@ -12,7 +12,7 @@ import "github.com/prometheus/prometheus/promql/parser"
 // splitThreshold returns the operand and the threshold of "vector op number",
 // or expression and nil.
 func splitThreshold(expression parser.Expr) (parser.Expr, *Threshold) {
-	comparison, ok := unwrapParentheses(expression).(*parser.BinaryExpr)
+	comparison, ok := UnwrapParentheses(expression).(*parser.BinaryExpr)
 	if ok && comparison.Op.IsComparisonOperator() && !comparison.ReturnBool {
 		if value, isConstant := foldConstant(comparison.RHS); isConstant {
 			return comparison.LHS, &Threshold{Operator: comparison.Op, Value: value}

@@ -99,7 +99,7 @@ func collectShifted(expression parser.Expr, sources *[]parser.Expr) bool {
 func readsEvaluationTime(call *parser.Call) bool {
 	switch call.Func.Name {
 	case "timestamp":
-		_, isSelector := unwrapParentheses(call.Args[0]).(*parser.VectorSelector)
+		_, isSelector := UnwrapParentheses(call.Args[0]).(*parser.VectorSelector)
 		return !isSelector
 	case "predict_linear":
 		return true

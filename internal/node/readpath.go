@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"panedb/internal/coordinator"
 	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/summary"
@@ -37,7 +36,7 @@ func (n *Node) startReadPath() error {
 		return err
 	}
 	n.engine = query.NewEngine(query.Config{
-		Epochs:         epochSource{n.coordinator},
+		Epochs:         n.coordinator,
 		Summaries:      n.rules.GetCatalog(),
 		Forwarder:      n.summaries,
 		Views:          n.rules.GetViews(),
@@ -56,19 +55,4 @@ func (n *Node) advanceSummaries(ctx context.Context, epoch topology.Epoch) {
 	if n.started.Load() {
 		n.summaries.Advance(ctx, epoch)
 	}
-}
-
-// epochSource implements query.Epochs.
-type epochSource struct{ coordinator *coordinator.Service }
-
-func (s epochSource) ReadEpoch(ctx context.Context) (query.Published, error) {
-	return convertPublished(s.coordinator.ReadEpoch(ctx))
-}
-
-func (s epochSource) WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error) {
-	return convertPublished(s.coordinator.WaitEpoch(ctx, minWatermark))
-}
-
-func convertPublished(published coordinator.Published, err error) (query.Published, error) {
-	return query.Published{Epoch: published.Epoch, Producers: published.Producers, LaggingProducers: published.LaggingProducers}, err
 }

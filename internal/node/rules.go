@@ -1,14 +1,11 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
-	"panedb/internal/coordinator"
-	"panedb/internal/query"
 	"panedb/internal/rules"
 )
 
@@ -37,7 +34,7 @@ func (n *Node) createRules() (err error) {
 		AlertmanagerURLs: n.config.AlertmanagerURLs,
 		ExternalURL:      externalURL,
 		Directory:        n.config.DataDirectory,
-		Cluster:          ruleCluster{n.coordinator},
+		Cluster:          n.coordinator,
 		Transport:        n.transport,
 		Summaries:        n.summaries,
 		Logger:           n.config.Logger,
@@ -62,15 +59,4 @@ func (n *Node) notifyHangups() <-chan os.Signal {
 		return nil
 	})
 	return hangups
-}
-
-// ruleCluster implements rules.Cluster.
-type ruleCluster struct{ *coordinator.Service }
-
-func (c ruleCluster) WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error) {
-	return convertPublished(c.Service.WaitEpoch(ctx, minWatermark))
-}
-
-func (c ruleCluster) WaitPublished(ctx context.Context, afterNumber uint64) (query.Published, error) {
-	return convertPublished(c.Service.WaitPublished(ctx, afterNumber))
 }

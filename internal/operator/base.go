@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/compiler"
 	"panedb/internal/store"
 )
 
@@ -51,13 +52,7 @@ func reduceMatchers(selector *shape, partitionLabel string) []*labels.Matcher {
 // removeImplied returns the matchers that a series of the set may fail.
 func (s baseSet) removeImplied(matchers []*labels.Matcher) []*labels.Matcher {
 	return slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
-		return !slices.ContainsFunc(s.bases, func(base []*labels.Matcher) bool { return !containsMatcher(base, matcher) })
-	})
-}
-
-func containsMatcher(matchers []*labels.Matcher, expected *labels.Matcher) bool {
-	return slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
-		return matcher.Type == expected.Type && matcher.Name == expected.Name && matcher.Value == expected.Value
+		return !slices.ContainsFunc(s.bases, func(base []*labels.Matcher) bool { return !compiler.ContainsMatcher(base, matcher) })
 	})
 }
 
@@ -65,7 +60,7 @@ func containsMatcher(matchers []*labels.Matcher, expected *labels.Matcher) bool 
 func (s baseSet) includes(other baseSet) bool {
 	return !slices.ContainsFunc(other.bases, func(narrow []*labels.Matcher) bool {
 		return !slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool {
-			return !slices.ContainsFunc(wide, func(matcher *labels.Matcher) bool { return !containsMatcher(narrow, matcher) })
+			return !slices.ContainsFunc(wide, func(matcher *labels.Matcher) bool { return !compiler.ContainsMatcher(narrow, matcher) })
 		})
 	})
 }

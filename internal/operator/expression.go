@@ -117,19 +117,9 @@ func newNotLocalError(tree parser.Expr) error {
 	return ErrNotLocal.Errorf("%s cannot be evaluated inside a partition", tree)
 }
 
-func removeParentheses(tree parser.Expr) parser.Expr {
-	for {
-		parenthesized, found := tree.(*parser.ParenExpr)
-		if !found {
-			return tree
-		}
-		tree = parenthesized.Expr
-	}
-}
-
 // compileVector compiles an instant vector. isSummed says that its consumer is a sum.
 func (c *expressionCompiler) compileVector(tree parser.Expr, isSummed bool) (*node, error) {
-	switch tree := removeParentheses(tree).(type) {
+	switch tree := compiler.UnwrapParentheses(tree).(type) {
 	case *parser.VectorSelector:
 		return c.compileLeaf(tree, window.Spec{Function: window.Instant, Width: c.config.LookbackDelta}, false)
 	case *parser.UnaryExpr:
@@ -159,7 +149,7 @@ func (c *expressionCompiler) compileLeaf(selector *parser.VectorSelector, spec w
 }
 
 func (c *expressionCompiler) compileRange(tree parser.Expr, spec window.Spec, isUnrounded bool) (*node, error) {
-	selector, found := removeParentheses(tree).(*parser.MatrixSelector)
+	selector, found := compiler.UnwrapParentheses(tree).(*parser.MatrixSelector)
 	if !found {
 		return nil, newNotLocalError(tree)
 	}
@@ -187,7 +177,7 @@ func (c *expressionCompiler) compileCall(call *parser.Call, isSummed bool) (*nod
 	case !vector.IsElementwise(name) || len(call.Args) == 0:
 		return nil, newNotLocalError(call)
 	}
-	if selector, found := removeParentheses(call.Args[0]).(*parser.VectorSelector); found && name == "timestamp" {
+	if selector, found := compiler.UnwrapParentheses(call.Args[0]).(*parser.VectorSelector); found && name == "timestamp" {
 		leaf, err := c.compileLeaf(selector, window.Spec{Function: window.Timestamp, Width: c.config.LookbackDelta}, false)
 		if err != nil {
 			return nil, err
@@ -242,7 +232,7 @@ func (c *expressionCompiler) compileLabelRewrite(call *parser.Call) (*node, erro
 	}
 	var texts []string
 	for _, argument := range call.Args[1:] {
-		literal, found := removeParentheses(argument).(*parser.StringLiteral)
+		literal, found := compiler.UnwrapParentheses(argument).(*parser.StringLiteral)
 		if !found || len(texts) == 0 && literal.Val == c.config.PartitionLabel {
 			return nil, newNotLocalError(call)
 		}
@@ -324,7 +314,7 @@ func (c *expressionCompiler) compileAggregate(tree *parser.AggregateExpr) (*node
 func newConstant(value float64) scalar { return scalar{func(int64) float64 { return value }, true} }
 
 func compileScalar(tree parser.Expr) (scalar, error) {
-	switch tree := removeParentheses(tree).(type) {
+	switch tree := compiler.UnwrapParentheses(tree).(type) {
 	case *parser.NumberLiteral:
 		return newConstant(tree.Val), nil
 	case *parser.Call:

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/cell"
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
@@ -25,7 +26,7 @@ func (x *expression) findSummedRate(tree parser.Expr) *parser.Call {
 	if x.spec.Merge != cell.Sum || x.root.kind != relabelNode || x.root.inputs[0].kind != leafNode || !x.root.shape.isPerSeries() {
 		return nil
 	}
-	call, _ := removeParentheses(tree).(*parser.Call)
+	call, _ := compiler.UnwrapParentheses(tree).(*parser.Call)
 	if call == nil || !slices.Contains([]string{"rate", "increase", "delta"}, call.Func.Name) {
 		return nil
 	}
@@ -79,7 +80,7 @@ func visitHistogramRates(call *parser.Call, spec window.Spec, samples *store.Sam
 	}
 	// The offset is applied here, because the engine has not prepared call.
 	arguments := parser.Expressions{&parser.MatrixSelector{
-		VectorSelector: &parser.VectorSelector{}, Range: removeParentheses(call.Args[0]).(*parser.MatrixSelector).Range,
+		VectorSelector: &parser.VectorSelector{}, Range: compiler.UnwrapParentheses(call.Args[0]).(*parser.MatrixSelector).Range,
 	}}
 	function, input, helper := promql.FunctionCalls[call.Func.Name], promql.Matrix{{}}, &promql.EvalNodeHelper{}
 	from, to := 0, 0

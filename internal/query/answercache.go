@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
@@ -66,7 +65,7 @@ func isPointwise(node *compiler.Node) bool {
 // readSummariesWithCache is readSummaries, without the steps that the cache can supply.
 func (v *evaluation) readSummariesWithCache(plan *compiler.Plan, steps matrix.Steps) (use cacheUse) {
 	epoch := v.published.Epoch
-	if steps.Count < 2 || steps.Start > cell.GetSettledTime(epoch) || len(v.reads) == 0 || plan.DependsOnSteps || !isPointwise(plan.Root) {
+	if steps.Count < 2 || steps.Start > topology.GetSettledTime(epoch.Watermark) || len(v.reads) == 0 || plan.DependsOnSteps || !isPointwise(plan.Root) {
 		v.readSummaries()
 		return use
 	}
@@ -74,7 +73,7 @@ func (v *evaluation) readSummariesWithCache(plan *compiler.Plan, steps matrix.St
 	var cached summary.CachedSteps
 	previous, found := v.engine.answers.Get(use.key)
 	if found && previous.epoch.Number <= epoch.Number && previous.points.Steps.Start <= steps.Start {
-		end := min(cell.GetSettledTime(previous.epoch), previous.points.Steps.End())
+		end := min(topology.GetSettledTime(previous.epoch.Watermark), previous.points.Steps.End())
 		cached = summary.CachedSteps{Count: min(steps.CountThrough(end), steps.Count-1), Epoch: previous.epoch.Number}
 	}
 	switch confirmedCount := v.readUncachedSteps(steps, cached); confirmedCount {

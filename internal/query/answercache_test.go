@@ -89,7 +89,7 @@ func TestRefreshedPanelsSurviveDisruptions(t *testing.T) {
 				end := now - now%step - step*int64(max(random.IntN(12)-8, 0))
 				request := query.Request{Query: text, Start: end - length, End: end, Step: step}
 				if random.IntN(5) == 0 {
-					request.At = &query.Published{Epoch: epochs[max(len(epochs)-2-random.IntN(3), 0)]}
+					request.At = &topology.Published{Epoch: epochs[max(len(epochs)-2-random.IntN(3), 0)]}
 				}
 				requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[random.IntN(2)])
 			}

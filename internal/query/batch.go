@@ -9,6 +9,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // maxBatchConcurrency bounds the queries of a batch whose final operators run at once.
@@ -37,7 +38,7 @@ type batchMember struct {
 // RangeBatch evaluates queries that repeat at every pane, such as rules, at one
 // epoch. All their summaries are read in one call, so that they share scans and
 // subexpressions. Each query succeeds or fails alone.
-func (e *Engine) RangeBatch(ctx context.Context, published Published, queries []BatchQuery) []BatchResult {
+func (e *Engine) RangeBatch(ctx context.Context, published topology.Published, queries []BatchQuery) []BatchResult {
 	var batchErr error
 	ctx, finish := e.beginRequest(ctx, Consistency{}, "batch")
 	defer finish(&batchErr)
@@ -61,7 +62,7 @@ func (e *Engine) RangeBatch(ctx context.Context, published Published, queries []
 	return results
 }
 
-func (e *Engine) compileBatchMember(ctx context.Context, published Published, query BatchQuery, result *BatchResult) *batchMember {
+func (e *Engine) compileBatchMember(ctx context.Context, published topology.Published, query BatchQuery, result *BatchResult) *batchMember {
 	request := Request{Query: query.Query, Start: query.Steps.Start, End: query.Steps.End(), Step: query.Steps.Interval}
 	request.At = &published
 	member := &batchMember{steps: query.Steps, result: result}
@@ -78,7 +79,7 @@ func (e *Engine) compileBatchMember(ctx context.Context, published Published, qu
 }
 
 // readBatchSummaries sets the results of every member's reads.
-func (e *Engine) readBatchSummaries(ctx context.Context, published Published, members []*batchMember) {
+func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Published, members []*batchMember) {
 	var reads []summary.Read
 	for _, member := range members {
 		reads = append(reads, member.reads...)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"panedb/internal/errid"
+	"panedb/internal/topology"
 )
 
 // ErrWatermarkBehind reports a watermark that is too old for the request.
@@ -16,7 +17,7 @@ var ErrWatermarkBehind = errid.Define("watermark-behind", errid.Unavailable)
 const maxWatermarkAge = 2 * time.Minute
 
 // readEpoch returns the epoch that every read of one request uses.
-func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (Published, error) {
+func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (topology.Published, error) {
 	switch {
 	case consistency.At != nil:
 		return *consistency.At, nil
@@ -32,7 +33,7 @@ func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (Publis
 
 // describeOldWatermark returns "" unless the watermark is too old to cover the
 // requested time. A new cluster, whose watermark is 0, has nothing to miss.
-func (e *Engine) describeOldWatermark(published Published, requested int64) string {
+func (e *Engine) describeOldWatermark(published topology.Published, requested int64) string {
 	watermark, now := published.Epoch.Watermark, e.config.Now().UnixMilli()
 	if watermark == 0 || min(now, requested) <= watermark+maxWatermarkAge.Milliseconds() {
 		return ""

@@ -39,9 +39,9 @@ import (
 // Epochs is the source of published epochs.
 type Epochs interface {
 	// ReadEpoch returns the newest published epoch, linearizably.
-	ReadEpoch(ctx context.Context) (Published, error)
+	ReadEpoch(ctx context.Context) (topology.Published, error)
 	// WaitEpoch returns an epoch opened after the call, with at least minWatermark.
-	WaitEpoch(ctx context.Context, minWatermark int64) (Published, error)
+	WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error)
 }
 
 // Summaries is the source of data. *summary.Service implements it.
@@ -61,7 +61,7 @@ type Views interface {
 	IsView(matchers []*labels.Matcher) bool
 	// ReadSamples returns all samples of the selection, stored ones included, in
 	// label order. It may evaluate queries with Consistency.At set to published.
-	ReadSamples(ctx context.Context, published Published, selection summary.Selection) ([]summary.Series, error)
+	ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) ([]summary.Series, error)
 }
 
 // Config holds the dependencies and settings of an Engine.
@@ -224,7 +224,7 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 
 // execute evaluates plan, and compiles the query again at a later level for as
 // long as the partitions ask for one.
-func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Plan, published Published, steps matrix.Steps) (*Result, error) {
+func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
 	for {
 		result, err := e.evaluatePlan(ctx, request, plan, published, steps)
 		level := getRequiredLevel(err)
@@ -238,7 +238,7 @@ func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Pl
 	}
 }
 
-func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compiler.Plan, published Published, steps matrix.Steps) (*Result, error) {
+func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
 	run := &evaluation{engine: e, ctx: ctx, request: request, published: published}
 	defer func() { run.releaseMemory(run.usedMemory) }()
 	return run.evaluatePlan(plan, steps)

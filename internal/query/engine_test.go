@@ -17,6 +17,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 const watermark = 600_000
@@ -119,7 +120,7 @@ func TestMinWatermark(t *testing.T) {
 func TestCoverageInfos(t *testing.T) {
 	cluster := newSmallCluster(t)
 	run := func(text string, laggingProducers int) *query.Result {
-		published := query.Published{Epoch: cluster.Epoch(), Producers: 200, LaggingProducers: laggingProducers}
+		published := topology.Published{Epoch: cluster.Epoch(), Producers: 200, LaggingProducers: laggingProducers}
 		result, err := cluster.Engines[0].Instant(t.Context(), query.Request{Query: text, Consistency: query.Consistency{At: &published}})
 		require.NoError(t, err)
 		require.Equal(t, published, result.Coverage.Published)
@@ -164,7 +165,7 @@ func TestLimitsNameTheirFlags(t *testing.T) {
 // blockedViews serves "view" after the end of the request.
 type blockedViews struct{ constantViews }
 
-func (blockedViews) ReadSamples(ctx context.Context, _ query.Published, _ summary.Selection) ([]summary.Series, error) {
+func (blockedViews) ReadSamples(ctx context.Context, _ topology.Published, _ summary.Selection) ([]summary.Series, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -230,7 +231,7 @@ func (constantViews) IsView(matchers []*labels.Matcher) bool {
 	return compiler.FindMetricName(matchers) == "view"
 }
 
-func (constantViews) ReadSamples(_ context.Context, published query.Published, _ summary.Selection) ([]summary.Series, error) {
+func (constantViews) ReadSamples(_ context.Context, published topology.Published, _ summary.Selection) ([]summary.Series, error) {
 	return []summary.Series{{Labels: newLabels("view", "a"), Timestamps: []int64{published.Epoch.Watermark}, Values: []float64{3}}}, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // evaluation is one run of one plan. It first reads all summaries in one call,
@@ -23,7 +24,7 @@ type evaluation struct {
 	ctx    context.Context
 	// request has Start and End set, for an instant query too, whose Step is 0.
 	request   Request
-	published Published
+	published topology.Published
 
 	reads       []summary.Read
 	readIndexes map[*compiler.Node]int

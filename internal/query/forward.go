@@ -10,6 +10,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	return encoder.Bytes, nil
 }
 
-func encodeForwarded(request Request, steps matrix.Steps, published Published) []byte {
+func encodeForwarded(request Request, steps matrix.Steps, published topology.Published) []byte {
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
 	encoder.Text(request.Query)
 	for _, number := range []int64{request.Start, request.End, request.Step, int64(request.Limit)} {
@@ -93,7 +94,7 @@ func encodeForwarded(request Request, steps matrix.Steps, published Published) [
 	return encoder.Bytes
 }
 
-func decodeForwarded(data []byte) (request Request, steps matrix.Steps, published Published, err error) {
+func decodeForwarded(data []byte) (request Request, steps matrix.Steps, published topology.Published, err error) {
 	decoder := wire.NewDecoder(data)
 	decoder.Version("forwarded query", forwardVersion)
 	request = Request{

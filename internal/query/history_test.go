@@ -237,7 +237,7 @@ func TestGeneratedQueriesSurviveCorrections(t *testing.T) {
 			for _, index := range random.Perm(len(texts))[:4] {
 				request := generateRequest(random, texts[index], cluster.Epoch().Watermark)
 				if random.IntN(2) == 0 { // As a rule does, which caches the bindings of rebuilds.
-					request.At = &query.Published{Epoch: cluster.Epoch()}
+					request.At = &topology.Published{Epoch: cluster.Epoch()}
 				}
 				requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[random.IntN(2)])
 			}

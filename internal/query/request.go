@@ -11,13 +11,6 @@ import (
 	"panedb/internal/topology"
 )
 
-// Published is a published epoch and the state of the producers at its watermark.
-type Published struct {
-	Epoch            topology.Epoch
-	Producers        int
-	LaggingProducers int
-}
-
 // Consistency selects the epoch of a request, and bounds its duration. The zero
 // value reads the newest published epoch, with Limits.Timeout.
 type Consistency struct {
@@ -25,7 +18,7 @@ type Consistency struct {
 	// opened after it arrived and whose watermark has reached this time.
 	MinWatermark *int64
 	// At, if not nil, is the epoch to read. Rule evaluation sets it.
-	At *Published
+	At *topology.Published
 	// Timeout, if positive, shortens Limits.Timeout.
 	Timeout time.Duration
 }
@@ -49,7 +42,7 @@ type Request struct {
 
 // Coverage states what an answer covers.
 type Coverage struct {
-	Published
+	topology.Published
 	// QuantileError is the relative error of the answer; 0 when it is exact.
 	QuantileError float64
 }

@@ -116,7 +116,7 @@ func (d *document) succeed(previous document, watermark int64) {
 		if definition.IsRecording && definition.Until == 0 && !kept[definition.getPointsDigest()] {
 			definition.Until = watermark
 		}
-		if definition.Until > max(definition.Since, getFinalTime(watermark)-maxRecordingBacklog) {
+		if definition.Until > max(definition.Since, topology.GetSettledTime(watermark)-maxRecordingBacklog) {
 			d.Rules = append(d.Rules, definition)
 		}
 	}
@@ -124,9 +124,6 @@ func (d *document) succeed(previous document, watermark int64) {
 
 // maxRecordingBacklog bounds, in milliseconds, how far back missing final points are computed.
 const maxRecordingBacklog = 6 * 3600_000
-
-// getFinalTime returns the newest time whose samples can no longer change at a watermark.
-func getFinalTime(watermark int64) int64 { return watermark - topology.MaxLateness - 1 }
 
 // roundDown returns the greatest multiple of interval that is at most time.
 func roundDown(time, interval int64) int64 { return time - (time%interval+interval)%interval }

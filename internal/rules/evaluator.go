@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/ingest"
-	"panedb/internal/query"
 	"panedb/internal/syncutil"
+	"panedb/internal/topology"
 )
 
 const (
@@ -28,10 +28,10 @@ const (
 )
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
-	s.visitEpochs(ctx, func(published query.Published) { s.evaluateAlerts(ctx, published) })
+	s.visitEpochs(ctx, func(published topology.Published) { s.evaluateAlerts(ctx, published) })
 }
 
-func (s *Service) evaluateAlerts(ctx context.Context, published query.Published) {
+func (s *Service) evaluateAlerts(ctx context.Context, published topology.Published) {
 	start := time.Now()
 	s.progress.observeWatermark(published.Epoch.Watermark, start)
 	owned := s.assignAlertRules(published.Epoch.Watermark)
@@ -52,7 +52,7 @@ func (s *Service) evaluateAlerts(ctx context.Context, published query.Published)
 }
 
 // evaluateNextSteps runs one batch, and returns the rules that had steps in it.
-func (s *Service) evaluateNextSteps(ctx context.Context, published query.Published, states []*alertRule, start time.Time) (evaluated []*alertRule) {
+func (s *Service) evaluateNextSteps(ctx context.Context, published topology.Published, states []*alertRule, start time.Time) (evaluated []*alertRule) {
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
 	alertCount := 1

@@ -74,12 +74,12 @@ func (f *fixture) LocalNode() topology.NodeID                  { return 1 }
 func (f *fixture) Map() *topology.Map                          { return f.Cluster.Map }
 func (f *fixture) Leader(topology.PartitionID) topology.NodeID { return 1 }
 
-func (f *fixture) WaitEpoch(ctx context.Context, _ int64) (query.Published, error) {
+func (f *fixture) WaitEpoch(ctx context.Context, _ int64) (topology.Published, error) {
 	f.Publish(f.Epoch().Watermark)
 	return f.ReadEpoch(ctx)
 }
 
-func (f *fixture) WaitPublished(ctx context.Context, _ uint64) (query.Published, error) {
+func (f *fixture) WaitPublished(ctx context.Context, _ uint64) (topology.Published, error) {
 	return f.ReadEpoch(ctx)
 }
 
@@ -154,12 +154,12 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 func (n *testNode) advance(watermark int64) {
 	ctx := n.t.Context()
 	n.Publish(watermark)
-	n.evaluateAlerts(ctx, query.Published{Epoch: n.Epoch()})
+	n.evaluateAlerts(ctx, topology.Published{Epoch: n.Epoch()})
 	for len(n.stateBatches) > 0 {
 		n.saveState(ctx, <-n.stateBatches)
 	}
 	n.recorder.assignRecordings()
-	n.recorder.storeFinalPoints(ctx, query.Published{Epoch: n.Epoch()})
+	n.recorder.storeFinalPoints(ctx, topology.Published{Epoch: n.Epoch()})
 	n.Publish(watermark)
 }
 

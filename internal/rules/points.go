@@ -11,8 +11,8 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
-	"panedb/internal/query"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // pointRequest asks for the points of one recorded name at the times in (after, through].
@@ -46,7 +46,7 @@ func getChain(ctx context.Context) chain {
 
 // computePoints answers the requests at one epoch. The result is a function of
 // the epoch's samples, and the same however a time range is split into requests.
-func (s *Service) computePoints(ctx context.Context, published query.Published, requests []*pointRequest) {
+func (s *Service) computePoints(ctx context.Context, published topology.Published, requests []*pointRequest) {
 	batches, tasksByRequest := map[*recording][]*task{}, make([][]*task, len(requests))
 	for i, request := range requests {
 		var reader *recording

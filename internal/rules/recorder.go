@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/ingest"
-	"panedb/internal/query"
 	"panedb/internal/topology"
 )
 
@@ -46,7 +45,7 @@ type recorder struct {
 
 func (s *Service) runRecorder(ctx context.Context) {
 	r := recorder{service: s}
-	s.visitEpochs(ctx, func(published query.Published) {
+	s.visitEpochs(ctx, func(published topology.Published) {
 		if r.assignRecordings(); published.Epoch.Watermark != 0 && len(r.owned) > 0 {
 			r.storeFinalPoints(ctx, published)
 		}
@@ -81,7 +80,7 @@ func (r *recorder) assignRecordings() {
 
 func (r *recorder) publishHealth() { r.service.recordingHealth.Store(new(maps.Clone(r.health))) }
 
-func (r *recorder) storeFinalPoints(ctx context.Context, published query.Published) {
+func (r *recorder) storeFinalPoints(ctx context.Context, published topology.Published) {
 	start := time.Now()
 	evaluationCtx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
@@ -117,7 +116,7 @@ func (r *recorder) storeFinalPoints(ctx context.Context, published query.Publish
 // listRequests returns the final points to store next. A name with none, whose
 // rules have no health yet, gets a probe of its newest step instead.
 func (r *recorder) listRequests(watermark int64) (due, probes []*pointRequest) {
-	finalTime := roundDown(getFinalTime(watermark), storeInterval)
+	finalTime := roundDown(topology.GetSettledTime(watermark), storeInterval)
 	for _, owned := range r.owned {
 		since, needsProbe := int64(math.MaxInt64), false
 		for _, member := range owned.rules {
@@ -147,7 +146,7 @@ func (r *recorder) updateHealth(request *pointRequest, start time.Time) {
 	}
 }
 
-func (r *recorder) loadBoundaries(ctx context.Context, published query.Published) error {
+func (r *recorder) loadBoundaries(ctx context.Context, published topology.Published) error {
 	if len(r.boundaries) == len(r.owned) {
 		return nil
 	}
@@ -161,8 +160,8 @@ func (r *recorder) loadBoundaries(ctx context.Context, published query.Published
 
 // readBoundaries returns, by recorded name, the time through which the epoch
 // holds its points. It omits those more than maxAge before the final time.
-func (s *Service) readBoundaries(ctx context.Context, published query.Published, maxAge int64) (map[string]int64, error) {
-	markers, err := s.readSeries(ctx, published, boundaryMetric, getFinalTime(published.Epoch.Watermark)-maxAge)
+func (s *Service) readBoundaries(ctx context.Context, published topology.Published, maxAge int64) (map[string]int64, error) {
+	markers, err := s.readSeries(ctx, published, boundaryMetric, topology.GetSettledTime(published.Epoch.Watermark)-maxAge)
 	boundaries := map[string]int64{}
 	for _, series := range markers {
 		for i, epochNumber := range series.Values {

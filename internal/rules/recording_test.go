@@ -13,6 +13,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 )
 
 const recordingRules = `groups:
@@ -64,9 +65,9 @@ func TestRecordedSeriesEqualTheirExpressions(t *testing.T) {
 		}
 		require.Zero(t, f.outcomes[store.Conflict])
 		require.Zero(t, f.outcomes[store.Duplicate], "each point is written once")
-		stored, err := node.readSeries(t.Context(), query.Published{Epoch: f.Epoch()}, "chain:sum", 0)
+		stored, err := node.readSeries(t.Context(), topology.Published{Epoch: f.Epoch()}, "chain:sum", 0)
 		require.NoError(t, err)
-		require.InDelta(t, getFinalTime(f.Epoch().Watermark)-storeInterval/2, stored[0].Timestamps[len(stored[0].Timestamps)-1], storeInterval/2+float64(pane))
+		require.InDelta(t, topology.GetSettledTime(f.Epoch().Watermark)-storeInterval/2, stored[0].Timestamps[len(stored[0].Timestamps)-1], storeInterval/2+float64(pane))
 		require.Equal(t, node.queryRange(`sum(load > 4)`), node.queryRange(`chain:sum + 0`))
 	}
 }
@@ -79,7 +80,7 @@ func TestBoundaryWaitsForTheEpochOfItsPoints(t *testing.T) {
 	f.Cluster.Append(marker, startTime-pane, float64(f.Epoch().Number+2))
 	for _, expected := range []int64{0, startTime - pane} {
 		f.Publish(startTime)
-		boundaries, err := node.getRecentBoundaries(t.Context(), query.Published{Epoch: f.Epoch()})
+		boundaries, err := node.getRecentBoundaries(t.Context(), topology.Published{Epoch: f.Epoch()})
 		require.NoError(t, err)
 		require.Equal(t, expected, boundaries["shared"])
 	}
@@ -97,6 +98,36 @@ func TestReloadKeepsThePointsOfTheOldDefinition(t *testing.T) {
 		boundary := strconv.FormatInt((startTime+4*pane)/1000, 10)
 		require.Equal(t, node.queryRange(`vector(1 + (time() > bool `+boundary+`))`), node.queryRange(`sum(r)`))
 		require.Equal(t, node.queryRange(`vector(1) and vector(time()) <= `+boundary), node.queryRange(`sum(removed)`))
+	}
+}
+
+// The ended definitions of a reload must not form a cycle with each other or with the new ones.
+func TestReloadKeepsThePointsOfRulesThatReadEachOther(t *testing.T) {
+	const wildcard = `'count({__name__=~"load|first|second"})'`
+	for name, definitions := range map[string][2]string{
+		"two wildcard rules are removed": {`{record: first, expr: ` + wildcard + `}, {record: second, expr: ` + wildcard + `}`, `{record: other, expr: load}`},
+		"the reader of a wildcard rule changes": {
+			`{record: first, expr: ` + wildcard + `}, {record: second, expr: first * 2}`,
+			`{record: first, expr: ` + wildcard + `}, {record: second, expr: load}`,
+		},
+		"two rules swap": {`{record: first, expr: second + 1}, {record: second, expr: load}`, `{record: first, expr: load}, {record: second, expr: first + 1}`},
+		"a new name reads its former reader": {
+			`{record: first, expr: (second + 1) or load}`,
+			`{record: first, expr: load}, {record: second, expr: first + 1}`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `groups: [{name: a, rules: [`+definitions[0]+`]}]`)
+			f.Publish(startTime - pane)
+			node := f.startNode()
+			f.write("load", "a", startTime, 5)
+			node.advance(startTime + 4*pane)
+			expected := node.queryRange(`first`)
+			require.NotEmpty(t, expected)
+			f.writeRules(`groups: [{name: a, rules: [` + definitions[1] + `]}]`)
+			require.NoError(t, node.Reload(t.Context()))
+			require.Equal(t, expected, node.queryRange(`first`))
+		})
 	}
 }
 

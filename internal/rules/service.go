@@ -41,9 +41,9 @@ import (
 type Cluster interface {
 	topology.View
 	// WaitEpoch returns an epoch opened after the call, with at least minWatermark.
-	WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error)
+	WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error)
 	// WaitPublished returns an epoch above afterNumber. It fails only when the node stops.
-	WaitPublished(ctx context.Context, afterNumber uint64) (query.Published, error)
+	WaitPublished(ctx context.Context, afterNumber uint64) (topology.Published, error)
 	PutDocument(ctx context.Context, key string, value []byte) error
 	GetDocument(key string) (value []byte, changed <-chan struct{})
 }
@@ -51,7 +51,7 @@ type Cluster interface {
 // Engine evaluates queries. *query.Engine implements it.
 type Engine interface {
 	Instant(context.Context, query.Request) (*query.Result, error)
-	RangeBatch(context.Context, query.Published, []query.BatchQuery) []query.BatchResult
+	RangeBatch(context.Context, topology.Published, []query.BatchQuery) []query.BatchResult
 }
 
 // Appender saves samples. *ingest.Service implements it.
@@ -178,7 +178,7 @@ func (s *Service) Close() error {
 }
 
 // visitEpochs calls visit with the newest epoch after each publication, until ctx ends.
-func (s *Service) visitEpochs(ctx context.Context, visit func(query.Published)) {
+func (s *Service) visitEpochs(ctx context.Context, visit func(topology.Published)) {
 	for number := uint64(0); ; {
 		published, err := s.config.Cluster.WaitPublished(ctx, number)
 		if err != nil || ctx.Err() != nil {

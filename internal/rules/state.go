@@ -16,9 +16,9 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
-	"panedb/internal/query"
 	"panedb/internal/summary"
 	"panedb/internal/syncutil"
+	"panedb/internal/topology"
 )
 
 const (
@@ -114,7 +114,7 @@ func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error 
 
 // restoreAlertRules reads the saved state of the rules that are new on this
 // node. It returns the epoch to evaluate, which is at least published.
-func (s *Service) restoreAlertRules(ctx context.Context, published query.Published, owned map[string]*alertRule) query.Published {
+func (s *Service) restoreAlertRules(ctx context.Context, published topology.Published, owned map[string]*alertRule) topology.Published {
 	pending := maps.Clone(owned)
 	maps.DeleteFunc(pending, func(_ string, state *alertRule) bool { return state.isRestored })
 	if len(pending) == 0 {
@@ -148,7 +148,7 @@ type savedState struct {
 	alerts      []summary.Series
 }
 
-func (s *Service) readSavedState(ctx context.Context, published query.Published, states map[string]*alertRule) (map[string]*savedState, error) {
+func (s *Service) readSavedState(ctx context.Context, published topology.Published, states map[string]*alertRule) (map[string]*savedState, error) {
 	var maxDelay int64
 	for _, state := range states {
 		maxDelay = max(maxDelay, state.rule.interval+state.rule.QueryOffset.Milliseconds())
@@ -175,7 +175,7 @@ func (s *Service) readSavedState(ctx context.Context, published query.Published,
 }
 
 // readSeries returns the stored samples of a metric from minTime on.
-func (s *Service) readSeries(ctx context.Context, published query.Published, metric string, minTime int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
+func (s *Service) readSeries(ctx context.Context, published topology.Published, metric string, minTime int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
 	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric))
 	selection := summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Epoch.Watermark, IsForRules: true}
 	return s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)

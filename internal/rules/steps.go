@@ -6,6 +6,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
+	"panedb/internal/topology"
 )
 
 // errRuleResult reports a result that a rule cannot use.
@@ -42,7 +43,7 @@ func isTransient(err error) bool {
 
 // runTasks evaluates all tasks as one batch. A range that fails for good is
 // halved and evaluated again, so that an error at one step spares the others.
-func runTasks(ctx context.Context, engine Engine, published query.Published, tasks []*task) {
+func runTasks(ctx context.Context, engine Engine, published topology.Published, tasks []*task) {
 	for _, pending := range tasks {
 		if pending.parts = nil; pending.steps.Count > 0 {
 			pending.parts = []part{{steps: pending.steps}}

@@ -45,7 +45,7 @@ func (v Views) IsView(matchers []*labels.Matcher) bool {
 }
 
 // ReadSamples implements query.Views.
-func (v Views) ReadSamples(ctx context.Context, published query.Published, selection summary.Selection) ([]summary.Series, error) {
+func (v Views) ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) ([]summary.Series, error) {
 	stored, err := v.service.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	if err != nil {
 		return nil, err
@@ -66,11 +66,11 @@ func (v Views) ReadSamples(ctx context.Context, published query.Published, selec
 }
 
 // readUnstoredPoints returns the selected points after the boundaries of the recordings.
-func (s *Service) readUnstoredPoints(ctx context.Context, published query.Published, set *ruleSet, recordings []*recording, selection summary.Selection) (result []summary.Series, err error) {
+func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Published, set *ruleSet, recordings []*recording, selection summary.Selection) (result []summary.Series, err error) {
 	if getChain(ctx).length > maxChainLength {
 		return nil, errRuleResult.Errorf("recording rules read each other through more than %d levels", maxChainLength)
 	}
-	finalTime := getFinalTime(published.Epoch.Watermark)
+	finalTime := topology.GetSettledTime(published.Epoch.Watermark)
 	var boundaries map[string]int64
 	if selection.MinTime <= finalTime && len(recordings) > 0 {
 		if boundaries, err = s.getRecentBoundaries(ctx, published); err != nil {
@@ -110,7 +110,7 @@ func estimateBytes(series []summary.Series) int {
 }
 
 // getRecentBoundaries may miss an old boundary. The view then computes points that are stored too.
-func (s *Service) getRecentBoundaries(ctx context.Context, published query.Published) (map[string]int64, error) {
+func (s *Service) getRecentBoundaries(ctx context.Context, published topology.Published) (map[string]int64, error) {
 	if boundaries, found := s.boundaryCache.Get(published.Epoch); found {
 		return boundaries, nil
 	}
@@ -194,7 +194,7 @@ func (c Catalog) listUnstoredSeries(ctx context.Context, epoch topology.Epoch, s
 		}
 		return sets, nil
 	}
-	series, err := c.service.readUnstoredPoints(ctx, query.Published{Epoch: epoch}, set, set.findRecordings(selection.MatcherSets...), selection)
+	series, err := c.service.readUnstoredPoints(ctx, topology.Published{Epoch: epoch}, set, set.findRecordings(selection.MatcherSets...), selection)
 	for _, member := range series {
 		sets = append(sets, member.Labels)
 	}

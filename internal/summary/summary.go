@@ -92,7 +92,7 @@ type Read struct {
 
 // CachedSteps says that the caller holds the first Count steps of a Read, but not
 // all, from an epoch that is not newer than the read's. They end at or before its
-// cell.GetSettledTime. If an owner confirms that they are unchanged, the result
+// topology.GetSettledTime. If an owner confirms that they are unchanged, the result
 // has only the other steps.
 type CachedSteps struct {
 	Count int

@@ -38,6 +38,17 @@ type Epoch struct {
 	Watermark int64
 }
 
+// GetSettledTime returns the latest time that is outside the lateness window of a
+// watermark. No client can add a sample at or before it.
+func GetSettledTime(watermark int64) int64 { return watermark - MaxLateness - 1 }
+
+// Published is an epoch that queries may read, and the state of the producers at its watermark.
+type Published struct {
+	Epoch
+	Producers        int
+	LaggingProducers int
+}
+
 // Node is one member of the cluster.
 type Node struct {
 	ID            NodeID

@@ -34,11 +34,7 @@ type Opened struct {
 }
 
 // Published is an epoch that queries may read.
-type Published struct {
-	topology.Epoch
-	Producers        int
-	LaggingProducers int
-}
+type Published = topology.Published
 
 // State is the replicated state. Epoch numbers and watermarks never decrease, and
 // Published.Number <= Opened.Number.

@@ -51,7 +51,7 @@ type Cluster struct {
 	// ForwardedQueries counts the queries that an owner evaluated for another node.
 	ForwardedQueries atomic.Int64
 
-	published atomic.Pointer[query.Published]
+	published atomic.Pointer[topology.Published]
 	// openedNumber is the number of the newest epoch that has barriers.
 	openedNumber uint64
 	ownerOffset  uint64
@@ -90,7 +90,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		c.Engines = append(c.Engines, query.NewEngine(c.NewConfig(node)))
 		service.HandleForwarded(c.Engines[node].ServeForwarded)
 	}
-	c.published.Store(&query.Published{})
+	c.published.Store(&topology.Published{})
 	c.Publish(0)
 	return c
 }
@@ -122,16 +122,16 @@ func (c *Cluster) OpenReader(_ context.Context, partition topology.PartitionID, 
 }
 
 // ReadEpoch implements query.Epochs.
-func (c *Cluster) ReadEpoch(context.Context) (query.Published, error) {
+func (c *Cluster) ReadEpoch(context.Context) (topology.Published, error) {
 	return *c.published.Load(), nil
 }
 
 // WaitEpoch implements query.Epochs. It publishes nothing, so it waits for the
 // end of ctx unless the watermark has already reached minWatermark.
-func (c *Cluster) WaitEpoch(ctx context.Context, minWatermark int64) (query.Published, error) {
+func (c *Cluster) WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error) {
 	if c.Epoch().Watermark < minWatermark {
 		<-ctx.Done()
-		return query.Published{}, ctx.Err()
+		return topology.Published{}, ctx.Err()
 	}
 	return c.ReadEpoch(ctx)
 }
@@ -191,7 +191,7 @@ func (c *Cluster) Publish(watermark int64) {
 	}
 	group.Wait()
 	c.Reference.Publish(watermark)
-	c.published.Store(&query.Published{Epoch: epoch})
+	c.published.Store(&topology.Published{Epoch: epoch})
 }
 
 // Checkpoint moves the samples of every store from memory to block files.
