@@ -37,6 +37,10 @@ type Definition struct {
 	// current rule, and set for one that a reload changed or removed.
 	Since int64 `json:"since,omitempty"`
 	Until int64 `json:"until,omitempty"`
+	// HiddenNames holds the recorded names that the rule's wildcard selectors do not
+	// see, because they depend on the rule. A reload that changes them ends the rule,
+	// so that its earlier points stay the same.
+	HiddenNames []string `json:"hiddenNames,omitempty"`
 }
 
 // document is the cluster's rule set, as JSON in the metadata log, which checksums it.
@@ -81,13 +85,17 @@ func (d *Definition) getStepInterval() int64 {
 
 // getPointsDigest identifies everything that determines the points of a recording rule.
 func (d *Definition) getPointsDigest() string {
-	return computeDigest(d.Name, d.Expression, d.Labels, d.getStepInterval(), d.Limit)
+	return computeDigest(d.Name, d.Expression, d.Labels, d.getStepInterval(), d.Limit, d.HiddenNames)
 }
 
 // succeed prepares d to replace previous at a watermark. An unchanged recording
 // rule keeps its start. A changed or removed one ends at the watermark, and
 // stays in the document for as long as its points may still have to be stored.
-func (d *document) succeed(previous document, watermark int64) {
+func (d *document) succeed(previous *ruleSet, watermark int64) error {
+	next, err := newRuleSet(*d)
+	if err != nil {
+		return err
+	}
 	current, previousNames := map[string]Definition{}, map[string]bool{}
 	for _, definition := range previous.Rules {
 		if definition.IsRecording {
@@ -103,10 +111,12 @@ func (d *document) succeed(previous document, watermark int64) {
 		if !definition.IsRecording {
 			continue
 		}
+		definition.HiddenNames = next.listHiddenNames(next.rules[i])
 		digest := definition.getPointsDigest()
 		if unchanged, found := current[digest]; found {
 			definition.Since, kept[digest] = unchanged.Since, true
-		} else if previousNames[definition.Name] {
+		} else if previousNames[definition.Name] || previous.isReadByRecording(definition.Name) {
+			// Earlier points would change those of its readers, and could form a cycle with them.
 			definition.Since = watermark
 		} else {
 			definition.Since = max(0, watermark-topology.MaxLateness)
@@ -120,6 +130,7 @@ func (d *document) succeed(previous document, watermark int64) {
 			d.Rules = append(d.Rules, definition)
 		}
 	}
+	return nil
 }
 
 // maxRecordingBacklog bounds, in milliseconds, how far back missing final points are computed.

@@ -34,8 +34,8 @@ const maxChainLength = 100
 
 // chain is the context value of the evaluation of a recording rule.
 type chain struct {
-	// reader is nil if its rules select by metric name only.
-	reader *recording
+	// reader is nil if the rule has no HiddenNames.
+	reader *rule
 	length int
 }
 
@@ -47,13 +47,13 @@ func getChain(ctx context.Context) chain {
 // computePoints answers the requests at one epoch. The result is a function of
 // the epoch's samples, and the same however a time range is split into requests.
 func (s *Service) computePoints(ctx context.Context, published topology.Published, requests []*pointRequest) {
-	batches, tasksByRequest := map[*recording][]*task{}, make([][]*task, len(requests))
+	batches, tasksByRequest := map[*rule][]*task{}, make([][]*task, len(requests))
 	for i, request := range requests {
-		var reader *recording
-		if request.recording.hasWildcardSelector {
-			reader = request.recording
-		}
 		for _, member := range request.recording.rules {
+			var reader *rule
+			if len(member.HiddenNames) > 0 {
+				reader = member
+			}
 			// The step before the first decides its stale markers.
 			steps := listSteps(max(request.after-member.interval, member.Since), min(request.through, cmp.Or(member.Until, request.through)), member.interval)
 			added := &task{rule: member, steps: steps}

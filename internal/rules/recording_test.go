@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -110,7 +111,12 @@ func TestReloadKeepsThePointsOfRulesThatReadEachOther(t *testing.T) {
 			`{record: first, expr: ` + wildcard + `}, {record: second, expr: first * 2}`,
 			`{record: first, expr: ` + wildcard + `}, {record: second, expr: load}`,
 		},
-		"two rules swap": {`{record: first, expr: second + 1}, {record: second, expr: load}`, `{record: first, expr: load}, {record: second, expr: first + 1}`},
+		"a wildcard rule gains a reader": {
+			`{record: first, expr: ` + wildcard + `}, {record: second, expr: load}`,
+			`{record: first, expr: ` + wildcard + `}, {record: second, expr: first * 2}`,
+		},
+		"a wildcard rule gains an input": {`{record: first, expr: ` + wildcard + `}`, `{record: first, expr: ` + wildcard + `}, {record: second, expr: load}`},
+		"two rules swap":                 {`{record: first, expr: second + 1}, {record: second, expr: load}`, `{record: first, expr: load}, {record: second, expr: first + 1}`},
 		"a new name reads its former reader": {
 			`{record: first, expr: (second + 1) or load}`,
 			`{record: first, expr: load}, {record: second, expr: first + 1}`,
@@ -127,6 +133,12 @@ func TestReloadKeepsThePointsOfRulesThatReadEachOther(t *testing.T) {
 			f.writeRules(`groups: [{name: a, rules: [` + definitions[1] + `]}]`)
 			require.NoError(t, node.Reload(t.Context()))
 			require.Equal(t, expected, node.queryRange(`first`))
+			// The points are computed at first, and stored from step 45 on.
+			earlier := fmt.Sprintf(`first and on () vector(time()) <= %d`, (startTime+4*pane)/1000)
+			for step := int64(5); step < 60; step += 9 {
+				node.advance(startTime + step*pane)
+				require.Equal(t, expected, node.queryRange(earlier), "step %d", step)
+			}
 		})
 	}
 }

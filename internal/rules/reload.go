@@ -134,11 +134,13 @@ func (s *Service) publish(ctx context.Context, loaded document, shouldReplace fu
 	if err != nil {
 		return err
 	}
-	switch current := s.getRuleSet().document; {
+	switch current := s.getRuleSet(); {
 	case current.Digest == loaded.Digest:
-	case shouldReplace(current):
+	case shouldReplace(current.document):
 		ruleCount := len(loaded.Rules)
-		loaded.succeed(current, published.Epoch.Watermark)
+		if err := loaded.succeed(current, published.Epoch.Watermark); err != nil {
+			return err
+		}
 		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
 		if err := s.config.Cluster.PutDocument(ctx, documentKey, encoded); err != nil {
 			return fmt.Errorf("replicate the rule set: %w", err)

@@ -49,8 +49,6 @@ type recording struct {
 	rules []*rule
 	// inputs holds the recorded names that the current rules can select.
 	inputs []*recording
-	// hasWildcardSelector reports a selector that has no single metric name.
-	hasWildcardSelector bool
 }
 
 func newRuleSet(source document) (*ruleSet, error) {
@@ -106,9 +104,6 @@ func (s *ruleSet) addRecordingRule(added *rule) {
 	target := s.recordings[added.Name]
 	target.rules = append(target.rules, added)
 	added.shardKey = target.rules[0].shardKey
-	for _, matchers := range added.selectors {
-		target.hasWildcardSelector = target.hasWildcardSelector || compiler.FindMetricName(matchers) == ""
-	}
 }
 
 // findRecordings returns the recorded names that any of the selectors can match, sorted.
@@ -122,13 +117,43 @@ func (s *ruleSet) findRecordings(selectors ...[]*labels.Matcher) []*recording {
 			continue
 		}
 		for name, candidate := range s.recordings {
-			if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(name) }) {
+			if canSelectName(matchers, name) {
 				found = append(found, candidate)
 			}
 		}
 	}
 	slices.SortFunc(found, func(a, b *recording) int { return strings.Compare(a.name, b.name) })
 	return slices.Compact(found)
+}
+
+func canSelectName(matchers []*labels.Matcher, name string) bool {
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(name) })
+}
+
+// isReadByRecording reports whether a current or ended recording rule can select a metric name.
+func (s *ruleSet) isReadByRecording(name string) bool {
+	for _, reader := range s.recordings {
+		for _, member := range reader.rules {
+			if slices.ContainsFunc(member.selectors, func(matchers []*labels.Matcher) bool { return canSelectName(matchers, name) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isWildcard reports whether a selector has no single metric name.
+func isWildcard(matchers []*labels.Matcher) bool { return compiler.FindMetricName(matchers) == "" }
+
+// listHiddenNames returns the Definition.HiddenNames of a recording rule, sorted.
+func (s *ruleSet) listHiddenNames(reader *rule) (names []string) {
+	wildcards := slices.DeleteFunc(slices.Clone(reader.selectors), func(matchers []*labels.Matcher) bool { return !isWildcard(matchers) })
+	for _, candidate := range s.findRecordings(wildcards...) {
+		if candidate.dependsOn(reader.Name, map[*recording]bool{}) {
+			names = append(names, candidate.name)
+		}
+	}
+	return names
 }
 
 // dependsOn reports whether r is the recorded name target, or can select it through any chain.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/compiler"
 	"panedb/internal/query"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -52,14 +51,10 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 	}
 	set := v.service.getRuleSet()
 	selected := set.findRecordings(selection.MatcherSets...)
-	// In a rule, a selector without a metric name does not see what depends on that rule.
-	if reader := getChain(ctx).reader; reader != nil && compiler.FindMetricName(selection.MatcherSets[0]) == "" {
-		isExcluded := map[string]bool{}
-		for _, candidate := range selected {
-			isExcluded[candidate.name] = candidate.dependsOn(reader.name, map[*recording]bool{})
-		}
-		selected = slices.DeleteFunc(selected, func(candidate *recording) bool { return isExcluded[candidate.name] })
-		stored = slices.DeleteFunc(slices.Clone(stored), func(series summary.Series) bool { return isExcluded[series.Labels.Get(model.MetricNameLabel)] })
+	if reader := getChain(ctx).reader; reader != nil && isWildcard(selection.MatcherSets[0]) {
+		isHidden := func(name string) bool { return slices.Contains(reader.HiddenNames, name) }
+		selected = slices.DeleteFunc(selected, func(candidate *recording) bool { return isHidden(candidate.name) })
+		stored = slices.DeleteFunc(slices.Clone(stored), func(series summary.Series) bool { return isHidden(series.Labels.Get(model.MetricNameLabel)) })
 	}
 	computed, err := v.service.readUnstoredPoints(ctx, published, set, selected, selection)
 	return mergeSeries(stored, computed), err
@@ -94,7 +89,9 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 			return nil, request.err
 		}
 		key := viewKey{set.version, published.Epoch, request.recording.name, request.after, request.through}
-		s.viewCache.Put(key, request.series, estimateBytes(request.series))
+		if size := estimateBytes(request.series); size <= viewCacheBytes {
+			s.viewCache.Put(key, request.series, size)
+		}
 		result = mergeSeries(result, filterSeries(request.series, selection.MatcherSets))
 	}
 	return result, nil
