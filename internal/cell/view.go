@@ -66,14 +66,7 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	if from >= to {
 		return nil, nil
 	}
-	selected := v.selection.Load()
-	if selected == nil || selected.index != h.index {
-		selected = newSelection(&v.projection, h.index, h.groups)
-		v.selection.Store(selected)
-	} else if selected.groupCount != len(h.groups) {
-		selected = selected.extend(&v.projection, h.groups)
-		v.selection.Store(selected)
-	}
+	selected := v.getSelection()
 	if 8*int64(len(selected.labels))*int64(to-from) > maxBytes {
 		return nil, ErrResultTooLarge
 	}
@@ -82,6 +75,32 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 		return reader.readMembers(selected)
 	}
 	return reader.readValues(selected, output)
+}
+
+// getSelection returns the selection of the History's groups. It requires a read lock.
+func (v *View) getSelection() *selection {
+	h, selected := v.history, v.selection.Load()
+	if selected == nil || selected.index != h.index {
+		selected = newSelection(&v.projection, h.index, h.groups)
+		v.selection.Store(selected)
+	} else if selected.groupCount != len(h.groups) {
+		selected = selected.extend(&v.projection, h.groups)
+		v.selection.Store(selected)
+	}
+	return selected
+}
+
+// MeasureBytes returns the approximate size of the mapping that v caches.
+func (v *View) MeasureBytes() int {
+	const outputGroupBytes, sourceBytes = 20, 4
+	v.history.mutex.RLock()
+	defer v.history.mutex.RUnlock()
+	selected := v.getSelection()
+	size := outputGroupBytes*len(selected.labels) + sourceBytes*len(selected.sources)
+	for i := 0; v.projection.Regroup && i < len(selected.labels); i++ {
+		size += int(selected.labels[i].ByteSize())
+	}
+	return size
 }
 
 // rowReader computes the rows of one read. The History is locked for reading.

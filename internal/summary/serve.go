@@ -21,8 +21,12 @@ import (
 //	reply   = bool(warming) bool(behind) bool(cache valid) matrix
 const readCellsMethod = "owner.read"
 
-// viewCacheBytes bounds the cached views of one maintained summary.
-const viewCacheBytes = 4 << 20
+// viewCacheBytes bounds the cached views of one maintained summary. Each counts as
+// at least minViewBytes, which bounds their number too.
+const (
+	viewCacheBytes = 256 << 20
+	minViewBytes   = 64 << 10
+)
 
 // cellRequest asks for summary, derived from the maintained summary with key.
 type cellRequest struct {
@@ -158,8 +162,7 @@ func (c *warmCells) getView(needed compiler.Summary) *derivedView {
 		Filter: derivation.Filter, Regroup: derivation.Regroup, Grouping: needed.Grouping, Without: needed.Without,
 		K: needed.K, Panes: derivation.Panes,
 	})}
-	const viewOverheadBytes = 1024
-	c.views.Put(fingerprint, derived, len(needed.Local)+viewOverheadBytes)
+	c.views.Put(fingerprint, derived, max(len(needed.Local)+derived.view.MeasureBytes(), minViewBytes))
 	return derived
 }
 
