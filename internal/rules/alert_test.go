@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -18,11 +19,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/matrix"
+	"panedb/internal/query"
 	"panedb/internal/serieskey"
 )
 
 func formatAlertRule(groupFields, ruleFields string) string {
 	return fmt.Sprintf("groups:\n- {name: test, %s rules: [{alert: High, expr: load > 1, %s}]}\n", groupFields, ruleFields)
+}
+
+// stepCountingEngine records the step count of each query.
+type stepCountingEngine struct {
+	Engine
+	stepCounts []int
+}
+
+func (e *stepCountingEngine) RangeBatch(ctx context.Context, published query.Published, queries []query.BatchQuery) []query.BatchResult {
+	for _, batched := range queries {
+		e.stepCounts = append(e.stepCounts, batched.Steps.Count)
+	}
+	return e.Engine.RangeBatch(ctx, published, queries)
+}
+
+func TestCatchUpOfANewRuleStartsWithOneStep(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", "for: 2m"))
+	for step := range int64(10) {
+		f.write("load", "a", startTime+step*pane, 2)
+	}
+	node := f.startNode()
+	engine := &stepCountingEngine{Engine: node.engine}
+	node.engine = engine
+	node.advance(startTime + 9*pane)
+	require.Equal(t, []int{1, maxBatchSteps, 1}, engine.stepCounts)
+	require.Equal(t, stateFiring, node.listAlerts()[0].State)
 }
 
 // In a script, one character is one pane: the load of host a, and the expected state after it.

@@ -65,6 +65,9 @@ func (s *Service) evaluateNextSteps(ctx context.Context, published topology.Publ
 		definition := state.rule
 		through := published.Epoch.Watermark - definition.QueryOffset.Milliseconds()
 		steps := listSteps(max(state.evaluatedAt, through-maxCatchUpSteps*definition.interval, 0), through, definition.interval)
+		if state.restoredAt == 0 && state.health.finishedAt.IsZero() {
+			steps.Count = min(steps.Count, 1) // Its alerts are not in alertCount yet.
+		}
 		if steps.Count = min(steps.Count, stepLimit); state.isRestored && steps.Count > 0 {
 			evaluated, tasks = append(evaluated, state), append(tasks, &task{rule: definition, steps: steps})
 		}
