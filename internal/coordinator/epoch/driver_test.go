@@ -19,7 +19,7 @@ type scenario struct {
 	now    int64
 	state  metadata.State
 	driver *Driver
-	agents [4]Agent
+	agents [5]Agent
 	log    []string
 
 	isSilent, failsBarriers, blocksAdvance [4]bool
@@ -201,4 +201,14 @@ func TestLongestRetentionApplies(t *testing.T) {
 	s.retentions[3] = 0
 	s.wait(5_000)
 	require.Equal(t, s.state.Opened.Watermark-time.Hour.Milliseconds(), s.state.Opened.RetentionCutoff)
+}
+
+// A joining node answers only once it has opened its replicas, which can take seconds.
+func TestSlowStartOfANewNodeDoesNotMakeTheClusterBusy(t *testing.T) {
+	s := newScenario(t)
+	var err error
+	s.state, err = s.state.Apply(metadata.Command{Join: &metadata.Node{Token: "new", PeerAddress: "new"}})
+	require.NoError(t, err)
+	require.Contains(t, s.wait(3_000), "2000 alive map[4:false]")
+	require.False(t, s.driver.describeCluster(s.now).IsBusy)
 }

@@ -96,9 +96,10 @@ func (d *Driver) stepPlacement(now int64) {
 }
 
 // isOverloadSuspected reports a node that stops answering, or a history load or backlog.
+// A node that has never answered is still starting.
 func (d *Driver) isOverloadSuspected(update metadata.Update, now int64) bool {
-	for _, isAlive := range update.Alive {
-		if !isAlive {
+	for id, isAlive := range update.Alive {
+		if !isAlive && d.members[id].report.Round != 0 {
 			return true
 		}
 	}
