@@ -135,7 +135,7 @@ func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whol
 		}
 	}
 	addGap(request.steps)
-	if len(parts) > 0 || !whole.need.isRebuildExpensive.Load() {
+	if len(parts) > 0 || !whole.need.rebuildCost.shouldWait() {
 		warming = nil
 	}
 	return parts, gaps, warming

@@ -13,20 +13,6 @@ import (
 	"panedb/internal/topology"
 )
 
-// A rebuild is expensive if it takes more CPU time than expensiveRebuildCPU, or
-// while it has run for longer than slowRebuildTime, as all do on a saturated cluster.
-const (
-	expensiveRebuildCPU = 2 * time.Second
-	slowRebuildTime     = 3 * time.Second
-)
-
-// After a rebuild below both bounds, the next one of that need is admitted in
-// classPinned, so that it does not starve behind expensive ones.
-const (
-	cheapRebuildCPU   = 20 * time.Millisecond
-	cheapRebuildBytes = 256 << 10
-)
-
 // rebuild is the computation of some steps of a summary from raw samples.
 // Concurrent reads with the same key share it.
 type rebuild struct {
@@ -120,7 +106,7 @@ func (r *rebuildSet) remove(ended *rebuild) {
 func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebuild, options ReadOptions) {
 	start := time.Now()
 	for _, member := range rebuilds {
-		if member.need.partitions == nil && !member.need.isRebuildCheap.Load() {
+		if member.need.partitions == nil && member.need.rebuildCost.load() != costCheap {
 			class = max(class, classStandard)
 		}
 	}
@@ -137,7 +123,7 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 	}
 	timer := time.AfterFunc(slowRebuildTime, func() {
 		for _, member := range rebuilds {
-			member.need.isRebuildExpensive.Store(true)
+			member.need.rebuildCost.recordSlowRebuild()
 		}
 	})
 	results := s.evaluate(ctx, batch).results
@@ -165,8 +151,7 @@ func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start
 			finished.err = operator.ErrNeedsRawSamples.Errorf("%w", finished.err)
 		}
 		result.CPU += time.Since(finalizeStart)
-		finished.need.isRebuildExpensive.Store(result.CPU > expensiveRebuildCPU || time.Since(start) > slowRebuildTime)
-		finished.need.isRebuildCheap.Store(result.CPU < cheapRebuildCPU && result.Table.Bytes() < cheapRebuildBytes)
+		finished.need.rebuildCost.recordResult(result)
 		s.usage.recordRebuild(finished.gap, result, time.Since(start))
 		summary, _ := finished.getSource()
 		s.seeds.offer(summary, finished.key.epoch, result)

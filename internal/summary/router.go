@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"panedb/internal/cell"
@@ -32,9 +31,8 @@ type need struct {
 	// buckets are those that can hold a placement that serves the summary.
 	buckets []bucketKey
 	// panes is nil unless rebuilds should compute the summary from panes.
-	panes *paneForm
-	// isRebuildExpensive and isRebuildCheap describe the last rebuild that this node gathered.
-	isRebuildExpensive, isRebuildCheap atomic.Bool
+	panes       *paneForm
+	rebuildCost rebuildCost
 
 	mutex sync.Mutex
 	// sources holds the entries, up to scannedSequence, that the summary derives from.
