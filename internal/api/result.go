@@ -45,8 +45,8 @@ var answerWriterPool = sync.Pool{New: func() any { return new(answerWriter) }}
 func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerWriter {
 	header := response.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("X-Panedb-Watermark", strconv.FormatInt(coverage.Epoch.Watermark, 10))
-	header.Set("X-Panedb-Epoch", strconv.FormatUint(coverage.Epoch.Number, 10))
+	header.Set("X-Panedb-Watermark", strconv.FormatInt(coverage.Watermark, 10))
+	header.Set("X-Panedb-Epoch", strconv.FormatUint(coverage.Number, 10))
 	header.Set("X-Panedb-Quantile-Error", string(appendFloat(nil, coverage.QuantileError)))
 	w := answerWriterPool.Get().(*answerWriter)
 	w.response, w.body, w.streaming = response, w.body[:0], false
@@ -57,8 +57,8 @@ func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerW
 func (w *answerWriter) finishAnswer(coverage query.Coverage, warnings, infos []string) {
 	w.writeAnnotations(`,"warnings":`, warnings)
 	w.writeAnnotations(`,"infos":`, infos)
-	w.body = strconv.AppendInt(append(w.body, `,"coverage":{"watermark":`...), coverage.Epoch.Watermark, 10)
-	w.body = strconv.AppendUint(append(w.body, `,"epoch":`...), coverage.Epoch.Number, 10)
+	w.body = strconv.AppendInt(append(w.body, `,"coverage":{"watermark":`...), coverage.Watermark, 10)
+	w.body = strconv.AppendUint(append(w.body, `,"epoch":`...), coverage.Number, 10)
 	w.body = appendFloat(append(w.body, `,"quantileError":`...), coverage.QuantileError)
 	w.body = strconv.AppendInt(append(w.body, `,"producers":`...), int64(coverage.Producers), 10)
 	w.body = strconv.AppendInt(append(w.body, `,"laggingProducers":`...), int64(coverage.LaggingProducers), 10)

@@ -84,7 +84,7 @@ func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Publ
 	for _, member := range members {
 		reads = append(reads, member.reads...)
 	}
-	if len(reads) == 0 || published.Epoch.Watermark == 0 {
+	if len(reads) == 0 || published.Watermark == 0 {
 		return
 	}
 	results := e.config.Summaries.Read(ctx, published.Epoch, reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: true})

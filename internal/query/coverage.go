@@ -34,7 +34,7 @@ func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (topolo
 // describeOldWatermark returns "" unless the watermark is too old to cover the
 // requested time. A new cluster, whose watermark is 0, has nothing to miss.
 func (e *Engine) describeOldWatermark(published topology.Published, requested int64) string {
-	watermark, now := published.Epoch.Watermark, e.config.Now().UnixMilli()
+	watermark, now := published.Watermark, e.config.Now().UnixMilli()
 	if watermark == 0 || min(now, requested) <= watermark+maxWatermarkAge.Milliseconds() {
 		return ""
 	}
@@ -50,7 +50,7 @@ func (c Coverage) listInfos() []string {
 	}
 	if 100*c.LaggingProducers > c.Producers {
 		infos = append(infos, fmt.Sprintf("%d of %d producers are lagging behind the watermark %s; their late samples will correct this answer",
-			c.LaggingProducers, c.Producers, formatTime(c.Epoch.Watermark)))
+			c.LaggingProducers, c.Producers, formatTime(c.Watermark)))
 	}
 	return infos
 }

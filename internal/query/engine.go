@@ -127,7 +127,7 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 	if err != nil {
 		return nil, err
 	}
-	requested, evaluated := e.config.Now().UnixMilli(), published.Epoch.Watermark
+	requested, evaluated := e.config.Now().UnixMilli(), published.Watermark
 	if request.Time != nil {
 		requested, evaluated = *request.Time, min(*request.Time, evaluated)
 	}
@@ -168,7 +168,7 @@ func (e *Engine) executeRange(ctx context.Context, request Request, plan *compil
 	if err != nil {
 		return nil, err
 	}
-	steps.Count = steps.CountThrough(published.Epoch.Watermark)
+	steps.Count = steps.CountThrough(published.Watermark)
 	result, err := e.execute(ctx, request, plan, published, steps)
 	if err != nil {
 		return nil, err

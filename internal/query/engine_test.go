@@ -65,7 +65,7 @@ func TestWatermarkClampsEverySubexpression(t *testing.T) {
 	} {
 		for _, at := range []*int64{nil, new(int64(watermark)), new(int64(watermark + 50_000)), new(int64(math.MaxInt64))} {
 			result := requireData(t, engine, query.Request{Query: text, Time: at}, expected)
-			require.EqualValues(t, watermark, result.Coverage.Epoch.Watermark)
+			require.EqualValues(t, watermark, result.Coverage.Watermark)
 		}
 	}
 	requireData(t, engine, query.Request{Query: `max(clock)`, Start: 571_000, End: 900_000, Step: 14_500}, `{} => 570 @[571000] 585 @[585500] 600 @[600000]`)
@@ -99,7 +99,7 @@ func TestNewClusterGivesEmptyAnswers(t *testing.T) {
 	cluster.Append(newLabels("x", "a"), 0, 1)
 	engine := newEngine(cluster, func(config *query.Config) { config.Now = time.Now })
 	for _, text := range []string{`x`, `absent(y)`, `x[1m]`} {
-		require.Zero(t, requireData(t, engine, query.Request{Query: text}, ``).Coverage.Epoch.Watermark)
+		require.Zero(t, requireData(t, engine, query.Request{Query: text}, ``).Coverage.Watermark)
 	}
 	now := time.Now().UnixMilli()
 	require.Empty(t, requireData(t, engine, query.Request{Query: `x`, Start: now - 60_000, End: now, Step: 15_000}, ``).Warnings)
@@ -232,7 +232,7 @@ func (constantViews) IsView(matchers []*labels.Matcher) bool {
 }
 
 func (constantViews) ReadSamples(_ context.Context, published topology.Published, _ summary.Selection) ([]summary.Series, error) {
-	return []summary.Series{{Labels: newLabels("view", "a"), Timestamps: []int64{published.Epoch.Watermark}, Values: []float64{3}}}, nil
+	return []summary.Series{{Labels: newLabels("view", "a"), Timestamps: []int64{published.Watermark}, Values: []float64{3}}}, nil
 }
 
 func TestViewsServeTheirMetricNames(t *testing.T) {

@@ -64,7 +64,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 		result.String = plan.Root.Text
 	case plan.Type == parser.ValueTypeMatrix:
 		result.Samples, err = v.evaluateRangeVector(plan.Root, steps)
-	case v.published.Epoch.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
+	case v.published.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
 		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
 	default:
 		result.Matrix, err = v.evaluateWithCache(plan.Root, steps, cache)
@@ -120,7 +120,7 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 }
 
 func (v *evaluation) readSummaries() {
-	if len(v.reads) > 0 && v.published.Epoch.Watermark != 0 {
+	if len(v.reads) > 0 && v.published.Watermark != 0 {
 		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil, MayWaitForWarmUps: v.request.mayWaitForWarmUps}
 		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	}

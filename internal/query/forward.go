@@ -86,8 +86,8 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 		encoder.Varint(number)
 	}
 	cell.EncodeSteps(&encoder, steps)
-	encoder.Uvarint(published.Epoch.Number)
-	for _, number := range []int64{published.Epoch.Watermark, int64(published.Producers), int64(published.LaggingProducers)} {
+	encoder.Uvarint(published.Number)
+	for _, number := range []int64{published.Watermark, int64(published.Producers), int64(published.LaggingProducers)} {
 		encoder.Varint(number)
 	}
 	encoder.Bool(request.mayWaitForWarmUps)
@@ -102,7 +102,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 		isForwarded: true,
 	}
 	steps = cell.DecodeSteps(decoder)
-	published.Epoch.Number, published.Epoch.Watermark = decoder.Uvarint(), decoder.Varint()
+	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
 	request.mayWaitForWarmUps = decoder.Bool()
 	return request, steps, published, decoder.Finish()

@@ -262,7 +262,7 @@ func TestQueriesDuringWritesReadOneEpoch(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				pane = result.Coverage.Epoch.Number - firstEpoch
+				pane = result.Coverage.Number - firstEpoch
 				if expected := float64(seriesCount * (2*pane + 1)); pane > 0 && !slices.Equal(result.Matrix.Values, []float64{expected}) {
 					return fmt.Errorf("pane %d: expected %g, actual %v", pane, expected, result.Matrix.Values)
 				}

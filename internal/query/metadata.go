@@ -48,10 +48,10 @@ func (e *Engine) readMetadata(ctx context.Context, request MetadataRequest, read
 	selection := summary.Selection{
 		MatcherSets: request.Selectors,
 		MinTime:     max(request.Start, -maxTime),
-		MaxTime:     min(request.End, published.Epoch.Watermark),
+		MaxTime:     min(request.End, published.Watermark),
 		MaxBytes:    e.config.Limits.MaxMemoryBytes,
 	}
-	if published.Epoch.Watermark == 0 || selection.MaxTime < selection.MinTime {
+	if published.Watermark == 0 || selection.MaxTime < selection.MinTime {
 		return result, nil
 	}
 	if request.Limit > 0 {

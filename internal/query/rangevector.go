@@ -81,8 +81,8 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 		selection.MinTime -= topology.LookbackDelta
 		selection.MaxTime += topology.LookbackDelta
 	}
-	selection.MaxTime = min(selection.MaxTime, v.published.Epoch.Watermark)
-	if v.published.Epoch.Watermark == 0 || selection.MaxTime < selection.MinTime {
+	selection.MaxTime = min(selection.MaxTime, v.published.Watermark)
+	if v.published.Watermark == 0 || selection.MaxTime < selection.MinTime {
 		return nil, nil
 	}
 	samples, err := v.readSelection(selection)

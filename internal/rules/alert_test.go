@@ -21,6 +21,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 )
 
 func formatAlertRule(groupFields, ruleFields string) string {
@@ -33,7 +34,7 @@ type stepCountingEngine struct {
 	stepCounts []int
 }
 
-func (e *stepCountingEngine) RangeBatch(ctx context.Context, published query.Published, queries []query.BatchQuery) []query.BatchResult {
+func (e *stepCountingEngine) RangeBatch(ctx context.Context, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
 	for _, batched := range queries {
 		e.stepCounts = append(e.stepCounts, batched.Steps.Count)
 	}

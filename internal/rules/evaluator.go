@@ -33,9 +33,9 @@ func (s *Service) runAlertEvaluator(ctx context.Context) {
 
 func (s *Service) evaluateAlerts(ctx context.Context, published topology.Published) {
 	start := time.Now()
-	s.progress.observeWatermark(published.Epoch.Watermark, start)
-	owned := s.assignAlertRules(published.Epoch.Watermark)
-	if published.Epoch.Watermark == 0 {
+	s.progress.observeWatermark(published.Watermark, start)
+	owned := s.assignAlertRules(published.Watermark)
+	if published.Watermark == 0 {
 		return
 	}
 	published = s.restoreAlertRules(ctx, published, owned)
@@ -63,7 +63,7 @@ func (s *Service) evaluateNextSteps(ctx context.Context, published topology.Publ
 	var tasks []*task
 	for _, state := range states {
 		definition := state.rule
-		through := published.Epoch.Watermark - definition.QueryOffset.Milliseconds()
+		through := published.Watermark - definition.QueryOffset.Milliseconds()
 		steps := listSteps(max(state.evaluatedAt, through-maxCatchUpSteps*definition.interval, 0), through, definition.interval)
 		if state.restoredAt == 0 && state.health.finishedAt.IsZero() {
 			steps.Count = min(steps.Count, 1) // Its alerts are not in alertCount yet.

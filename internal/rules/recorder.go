@@ -46,7 +46,7 @@ type recorder struct {
 func (s *Service) runRecorder(ctx context.Context) {
 	r := recorder{service: s}
 	s.visitEpochs(ctx, func(published topology.Published) {
-		if r.assignRecordings(); published.Epoch.Watermark != 0 && len(r.owned) > 0 {
+		if r.assignRecordings(); published.Watermark != 0 && len(r.owned) > 0 {
 			r.storeFinalPoints(ctx, published)
 		}
 	})
@@ -91,7 +91,7 @@ func (r *recorder) storeFinalPoints(ctx context.Context, published topology.Publ
 		r.publishHealth()
 		return
 	}
-	due, probes := r.listRequests(published.Epoch.Watermark)
+	due, probes := r.listRequests(published.Watermark)
 	if len(due)+len(probes) == 0 {
 		return
 	}
@@ -161,11 +161,11 @@ func (r *recorder) loadBoundaries(ctx context.Context, published topology.Publis
 // readBoundaries returns, by recorded name, the time through which the epoch
 // holds its points. It omits those more than maxAge before the final time.
 func (s *Service) readBoundaries(ctx context.Context, published topology.Published, maxAge int64) (map[string]int64, error) {
-	markers, err := s.readSeries(ctx, published, boundaryMetric, topology.GetSettledTime(published.Epoch.Watermark)-maxAge)
+	markers, err := s.readSeries(ctx, published, boundaryMetric, topology.GetSettledTime(published.Watermark)-maxAge)
 	boundaries := map[string]int64{}
 	for _, series := range markers {
 		for i, epochNumber := range series.Values {
-			if epochNumber <= float64(published.Epoch.Number) {
+			if epochNumber <= float64(published.Number) {
 				boundaries[series.Labels.Get(ruleLabel)] = series.Timestamps[i]
 			}
 		}
@@ -200,7 +200,7 @@ func (r *recorder) saveMarkers(ctx context.Context, markers []ingest.Sample) {
 		return
 	}
 	for i := range markers {
-		markers[i].Value = float64(published.Epoch.Number)
+		markers[i].Value = float64(published.Number)
 	}
 	_ = r.service.saveSamples(ctx, markers)
 }

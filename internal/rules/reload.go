@@ -129,7 +129,7 @@ func (s *Service) publish(ctx context.Context, loaded document, shouldReplace fu
 	// Documents reach a node with the epochs, so its copy is current after a new one.
 	published, err := s.config.Cluster.WaitEpoch(ctx, 0)
 	if err == nil {
-		_, err = s.config.Cluster.WaitPublished(ctx, published.Epoch.Number-1)
+		_, err = s.config.Cluster.WaitPublished(ctx, published.Number-1)
 	}
 	if err != nil {
 		return err
@@ -138,7 +138,7 @@ func (s *Service) publish(ctx context.Context, loaded document, shouldReplace fu
 	case current.Digest == loaded.Digest:
 	case shouldReplace(current.document):
 		ruleCount := len(loaded.Rules)
-		if err := loaded.succeed(current, published.Epoch.Watermark); err != nil {
+		if err := loaded.succeed(current, published.Watermark); err != nil {
 			return err
 		}
 		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.

@@ -184,7 +184,7 @@ func (s *Service) visitEpochs(ctx context.Context, visit func(topology.Published
 		if err != nil || ctx.Err() != nil {
 			return
 		}
-		number = published.Epoch.Number
+		number = published.Number
 		visit(published)
 	}
 }

@@ -124,7 +124,7 @@ func (s *Service) restoreAlertRules(ctx context.Context, published topology.Publ
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
 	// This epoch holds everything that the previous evaluator saved.
-	current, err := s.config.Cluster.WaitEpoch(ctx, published.Epoch.Watermark)
+	current, err := s.config.Cluster.WaitEpoch(ctx, published.Watermark)
 	var saved map[string]*savedState
 	if err == nil {
 		published = current
@@ -135,7 +135,7 @@ func (s *Service) restoreAlertRules(ctx context.Context, published topology.Publ
 		if err != nil {
 			s.updateHealth(state.rule, &state.health, start, err)
 		} else {
-			state.restore(saved[id], published.Epoch.Watermark)
+			state.restore(saved[id], published.Watermark)
 		}
 		state.mutex.Unlock()
 	}
@@ -154,7 +154,7 @@ func (s *Service) readSavedState(ctx context.Context, published topology.Publish
 		maxDelay = max(maxDelay, state.rule.interval+state.rule.QueryOffset.Milliseconds())
 	}
 	ids := labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(slices.Sorted(maps.Keys(states)), "|"))
-	markers, err := s.readSeries(ctx, published, evaluatedMetric, published.Epoch.Watermark-maxStateAge-maxDelay, ids)
+	markers, err := s.readSeries(ctx, published, evaluatedMetric, published.Watermark-maxStateAge-maxDelay, ids)
 	if err != nil || len(markers) == 0 {
 		return nil, err
 	}
@@ -177,7 +177,7 @@ func (s *Service) readSavedState(ctx context.Context, published topology.Publish
 // readSeries returns the stored samples of a metric from minTime on.
 func (s *Service) readSeries(ctx context.Context, published topology.Published, metric string, minTime int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
 	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric))
-	selection := summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Epoch.Watermark, IsForRules: true}
+	selection := summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Watermark, IsForRules: true}
 	return s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 }
 

@@ -65,7 +65,7 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 	if getChain(ctx).length > maxChainLength {
 		return nil, errRuleResult.Errorf("recording rules read each other through more than %d levels", maxChainLength)
 	}
-	finalTime := topology.GetSettledTime(published.Epoch.Watermark)
+	finalTime := topology.GetSettledTime(published.Watermark)
 	var boundaries map[string]int64
 	if selection.MinTime <= finalTime && len(recordings) > 0 {
 		if boundaries, err = s.getRecentBoundaries(ctx, published); err != nil {
