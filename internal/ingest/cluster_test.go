@@ -123,6 +123,11 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		}
 	}
 	c.closeEpoch(0)
+	// A founder that has not heard from a stopped node would wait for it (I1).
+	isBehind := func(status replica.Status) bool { return !status.CaughtUp }
+	for _, node := range c.nodes {
+		require.Eventually(t, func() bool { return !slices.ContainsFunc(node.Statuses(), isBehind) }, waitTimeout, 5*time.Millisecond)
+	}
 	return c
 }
 
