@@ -73,7 +73,7 @@ func TestOnlyAnExpensiveReadWaitsForItsWarmUp(t *testing.T) {
 	c.setPlan(plan)
 	requireConstant(t, read(), 10, 276)
 
-	reader.router.getNeed(c.layout, summary).rebuildCost.recordSlowRebuild()
+	reader.router.getNeed(c.layout, summary).rebuildCost.cost.Store(costExpensive)
 	waiting := make(chan Result)
 	go func() { waiting <- read() }()
 	for isAwaited := false; !isAwaited; runtime.Gosched() {
