@@ -156,7 +156,7 @@ type replicaReaders struct {
 // openReaders admits a request and opens the assigned partitions at epoch and,
 // unless its number is 0, at previous.
 func (s *Service) openReaders(ctx context.Context, class class, assigned assignment, epoch, previous topology.Epoch) (*replicaReaders, error) {
-	release, err := s.serveSlots.acquire(ctx, class)
+	release, err := s.serveSlots.acquire(ctx, class, getAdmissionOrder(s.config.View.Map(), class, false))
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,14 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 	for partition := 0; scope.partitions == nil && partition < len(cluster.Partitions); partition++ {
 		f.partitions = append(f.partitions, topology.PartitionID(partition))
 	}
-	release, err := s.gatherSlots[scope.relayLevel].acquire(ctx, class)
+	isRoot := scope.relayLevel == 0
+	if isRoot && class == classStandard && scope.partitions == nil && isLargeCluster(cluster) {
+		if err := s.wideSlots.acquire(ctx, newestFirst); err != nil {
+			return nil, err
+		}
+		defer s.wideSlots.release()
+	}
+	release, err := s.gatherSlots[scope.relayLevel].acquire(ctx, class, getAdmissionOrder(cluster, class, isRoot))
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ type Service struct {
 	// deadlock. gatherSlots is indexed by relay level, with 0 for the root.
 	gatherSlots [maxRelayLevel + 1]slots
 	serveSlots  slots
+	wideSlots   orderedSemaphore
 
 	router   *router
 	rebuilds rebuildSet
@@ -41,6 +42,7 @@ func New(config Config) *Service {
 		config: config, tasks: newTaskGroup(), serveSlots: newSlots(), router: newRouter(),
 		rebuilds: rebuildSet{running: map[rebuildKey]*rebuild{}}, usage: usageRecorder{entries: map[usageKey]*Usage{}},
 	}
+	s.wideSlots.freeCount = wideSlotCount
 	for level := range s.gatherSlots {
 		s.gatherSlots[level] = newSlots()
 	}

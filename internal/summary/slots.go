@@ -4,36 +4,68 @@ import (
 	"container/list"
 	"context"
 	"sync"
+
+	"panedb/internal/topology"
 )
 
+// A fan-out to all partitions needs a slot on every node, so the fan-outs of all
+// nodes queue at each. Above maxSmallClusterSize nodes, one node therefore runs
+// only wideSlotCount standard ones, and the nodes that serve them keep their order.
+const (
+	maxSmallClusterSize = 8
+	wideSlotCount       = 2
+)
+
+// admissionOrder is the position of a new waiter among those for a slot.
+type admissionOrder uint8
+
+const (
+	// newestFirst suits reads under overload. The oldest is about to time out, so
+	// admitting it would start work that is then canceled, and no rebuild would ever
+	// finish (journal/cold-start.md).
+	newestFirst admissionOrder = iota
+	// oldestFirst suits work that has no timeout, or that other nodes have begun.
+	oldestFirst
+)
+
+func isLargeCluster(cluster *topology.Map) bool {
+	return cluster != nil && len(cluster.Nodes) > maxSmallClusterSize
+}
+
+// getAdmissionOrder returns the order at the root of a fan-out, or at a node that serves or relays it.
+func getAdmissionOrder(cluster *topology.Map, class class, isRoot bool) admissionOrder {
+	if class == classWarmUp || !isRoot && class != classPinned && isLargeCluster(cluster) {
+		return oldestFirst
+	}
+	return newestFirst
+}
+
 // slots holds one semaphore per class.
-type slots [classCount]*stackSemaphore
+type slots [classCount]*orderedSemaphore
 
 func newSlots() (result slots) {
 	for class, count := range slotCounts {
-		result[class] = &stackSemaphore{freeCount: count}
+		result[class] = &orderedSemaphore{freeCount: count}
 	}
 	return result
 }
 
 // acquire waits for a slot of a class and returns the function that frees it.
-func (s *slots) acquire(ctx context.Context, class class) (release func(), err error) {
-	if err := s[class].acquire(ctx); err != nil {
+func (s *slots) acquire(ctx context.Context, class class, order admissionOrder) (release func(), err error) {
+	if err := s[class].acquire(ctx, order); err != nil {
 		return nil, err
 	}
 	return s[class].release, nil
 }
 
-// stackSemaphore admits the newest waiter first. Under overload the oldest one
-// is about to time out, so admitting it would start work that is then canceled,
-// and no rebuild would ever finish (journal/cold-start.md).
-type stackSemaphore struct {
+// orderedSemaphore admits waiters from the front of its list.
+type orderedSemaphore struct {
 	mutex     sync.Mutex
 	freeCount int64
 	waiters   list.List // of chan struct{}, closed to pass a slot
 }
 
-func (s *stackSemaphore) acquire(ctx context.Context) error {
+func (s *orderedSemaphore) acquire(ctx context.Context, order admissionOrder) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -45,6 +77,9 @@ func (s *stackSemaphore) acquire(ctx context.Context) error {
 	}
 	granted := make(chan struct{})
 	waiter := s.waiters.PushFront(granted)
+	if order == oldestFirst {
+		s.waiters.MoveToBack(waiter)
+	}
 	s.mutex.Unlock()
 	select {
 	case <-granted:
@@ -62,11 +97,11 @@ func (s *stackSemaphore) acquire(ctx context.Context) error {
 	}
 }
 
-func (s *stackSemaphore) release() {
+func (s *orderedSemaphore) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if newest := s.waiters.Front(); newest != nil {
-		close(s.waiters.Remove(newest).(chan struct{}))
+	if next := s.waiters.Front(); next != nil {
+		close(s.waiters.Remove(next).(chan struct{}))
 	} else {
 		s.freeCount++
 	}
