@@ -177,7 +177,8 @@ func (r *round) calibrate(entries []*entry, demands []*demand) {
 		if e.upkeep.isKnown() {
 			r.upkeeps.add(listUpkeepSets(e.vertex), e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth))
 		}
-		if e.bytes > 0 {
+		// An empty summary has no bytes, and says nothing about those of a group.
+		if e.bytes > 0 && e.size.groupCount > 0 {
 			r.bytes.add(listByteSets(e.vertex), float64(e.bytes), modelBytes(e.vertex, e.size, e.paneCount))
 		}
 	}

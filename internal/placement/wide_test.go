@@ -97,3 +97,44 @@ func TestRestartedPlannerPricesAndKeepsQueuedSummaries(t *testing.T) {
 	require.True(t, s.planner.last.hasBacklog)
 	require.Equal(t, before, s.listUnfiltered())
 }
+
+func TestIdleWideSummaryStaysUntilItHasCostAWarmUp(t *testing.T) {
+	s := newHistogramSimulation(t)
+	s.runColdStart()
+	s.run(4)
+	before := s.listUnfiltered()
+	s.panels = nil
+	s.run(8)
+	require.Equal(t, before, s.listPlan())
+	s.run(80)
+	require.Empty(t, s.plan)
+}
+
+func TestWiderGroupingDoesNotReplaceAnExpensiveWarmSummary(t *testing.T) {
+	s := newSimulation(t, ModeAuto, 3, 4<<30)
+	s.sizeFunction = getHistogramSize
+	s.addPanel(`sum by (le, zone) (rate(h[5m]))`)
+	s.run(4)
+	before := s.listPlan()
+	s.addPanel(`sum by (le, zone) (rate(h[1m]))`)
+	s.addPanel(`sum by (le, cluster) (rate(h[1m]))`)
+	s.runColdStart()
+	s.run(10)
+	require.Equal(t, []string{"sum by (cluster, le, zone) (rate(h[1m])) 248x15s", before[0]}, s.listPlan())
+}
+
+func TestEmptySummaryDoesNotCalibrateBytes(t *testing.T) {
+	s := newSimulation(t, ModeAuto, 3, 1<<30)
+	s.sizeFunction = func(of compiler.Summary) (seriesCount, groupCount int) {
+		if strings.Contains(of.Local, "==") {
+			return 100_000, 0
+		}
+		return 100_000, 50
+	}
+	s.addPanel(`m == 0`)
+	s.run(3)
+	require.Len(t, s.plan, 1)
+	v := s.planner.lattice.getVertex(compileSummary(t, `m`), s.now)
+	groups := size{seriesCount: 100_000, groupCount: 50}
+	require.InEpsilon(t, 50*(200+20*248), s.planner.last.predictPrice(v, groups, grid{15_000, 248}).bytes, 0.7)
+}
