@@ -41,4 +41,34 @@ These changes were made together, and were not measured one by one.
 
 ## Packing
 
-On the corpus mix with 7.6 MiB per node, the solver was 0.4% above the bound for a pooled budget, but the running plan 21%, with 17.8 of 21.7 usable MiB filled. My explanation is that small summaries stayed on their nodes and left no gap for a large one. Large summaries are now assigned first. A unit test covers that case; the corpus run was not repeated.
+On the corpus mix with 7.6 MiB per node, the solver was 0.4% above the bound for a pooled budget, but the running plan 21%, with 17.8 of 21.7 usable MiB filled. My explanation is that small summaries stayed on their nodes and left no gap for a large one. Large summaries are now assigned first. A unit test covers that case. A later run, which also had the changes below, was 1.0% above the bound with 22.0 MiB filled.
+
+## Wide summaries
+
+At 60,000 hosts, warm-ups took over 6 minutes. A histogram of 8.7 million series had 62 summaries, of which the fleet-wide ones took 14 to 86 CPU-seconds each, because groupings were united only in pairs and within one window. A summary of 36,000 groups took about three times the warm-up and four times the upkeep of one of 500, which the formulas missed: a group has a cell in each partition.
+
+The changes are "Plan wide summaries for large metrics and price expensive warm-ups" (8a90580) and "Price groups by their partial cells and limit second owners" (90ee2ff). I compared them in a simulation that is not committed: the planner alone, the load generator's 4,000 panels with two seeds, true series and group counts, 8 cores for warm-ups, 10 minutes. **Its CPU times are the new formulas, which favors the new planner.**
+
+| Planner | Fleet-wide histogram summaries | Warm-up CPU-seconds | Of those, for summaries that were dropped | Rebuild CPU-seconds after the first minute | Upkeep, cores |
+|---|---|---|---|---|---|
+| Before | 36, 31 | 1,862, 1,491 | 592, 395 | 6,154, 2,977 | 1.81, 1.70 |
+| After | 26, 24 | 1,277, 1,131 | 169, 174 | 2,973, 2,048 | 1.37, 1.34 |
+| After, with 10 minutes instead of 5 to repay an expensive warm-up | 24, 22 | 1,283, 1,150 | 160, 180 | 3,178, 2,280 | 1.32, 1.28 |
+| After, without unions in pairs | 24, 22 | 1,372, 1,167 | 206, 160 | 4,588, 3,084 | 1.37, 1.31 |
+| After, with the covering grid only for warm summaries | 28, 25 | 1,270, 1,132 | 147, 173 | 2,742, 2,101 | 1.48, 1.41 |
+| After, with expensive warm-ups deferred up to 20 s for the probes of wide summaries (not committed) | 26, 24 | 1,300, 1,185 | 190, 208 | 3,215, 2,410 | 1.38, 1.37 |
+
+Wrong guesses:
+
+- That two summaries per window would do. Dashboards with steps of 30 s to 2 minutes keep grids of their own, since a warm-up costs in proportion to its panes.
+- That lifted summaries would replace the per-service ones. Their number rose, from 794 and 711 to 893 and 871: the panels name a fraction of the services, and a lifted summary by handler pays for 36,000 groups.
+
+## Sizes after a restart
+
+A new coordinator priced inherited summaries at zero and did not count them as a backlog. Sizes are now a third document, so the format of the plan is unchanged. A unit test covers it; it was not measured at full size.
+
+## Predicting CPU
+
+On a steady run at load averages of 38 to 123, the corrected formula was within 25% for 51% of 236 summaries. I guessed that calibrating per shape would help, and tested it on that run's figures: for the 135 summaries that had a sibling in another window, the siblings' geometric mean was within 25% for 48%, and the formula for 50%. It was not built. Summaries of equal size and shape measured from 139 to 367 microcores, so the measurement, elapsed time of a shared scan, limits any formula. Thread CPU time is the next thing to try.
+
+Empty summaries report no bytes, and skewed the calibration of their family: 2,250 bytes were predicted for a summary of 355,968. They are now excluded.
