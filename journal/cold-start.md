@@ -10,11 +10,11 @@ changes several things at once; the last column is the reason that its profile s
 
 | Build | Outcome | Cause found |
 |---|---|---|
-| Warm-ups at the lowest priority | No large summary warm after 60 s | Rebuilds never leave a slot free |
+| Warm-ups at the lowest priority | The most beneficial summary had made no progress after 60 s | Rebuilds never leave a slot free |
 | Warm-ups alternate with rebuilds | 127 of 848 warm after 2 min; half of the queries time out | Admission was first in, first out. A rebuild started after 29 s in the queue and was canceled at 30 s: 1,390 CPU-s spent, 170 in rebuilds that ended. Size probes took another 344 CPU-s, and rules waited in the same queue |
 | Newest first, slots for rules, sampled probes | 96 of 1,246 warm after 80 s | One summary per scan, two at a time per owner |
 | Warm-ups of one metric share a scan; expensive reads wait 15 s for them | 845 of 1,126 warm after 6 min, then thrashing | A live heap of 7 GB grew to 16 GB and evicted the blocks from the page cache. Restarted rule evaluators read their state in the dashboards' queue and timed out |
-| Up to 8 warm-up turns per rebuild turn; 1 GiB of garbage; reads wait 60 s | Last timeout after 7.5 min, then none for the 11.5 min that it ran | See below |
+| Up to 8 warm-up turns per rebuild turn; 1 GiB of garbage; reads wait 60 s | On the one load generator inspected, the last timeout came after 7.5 min, and none in the next 11.5 min | See below |
 
 ## Wrong guesses
 
