@@ -11,6 +11,7 @@ import (
 
 func (n *Node) startReadPath() error {
 	evaluator := operator.New(operator.Config{
+		Workers:        addSpareProcessors(),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		MemoryLimit:    n.config.RebuildMemory,
 		CacheBytes:     n.config.MemoryLimit / 16,

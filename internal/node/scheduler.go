@@ -1,0 +1,26 @@
+package node
+
+import (
+	"os"
+	"runtime"
+)
+
+// minCoresForSpareProcessors is the size from which a node gets spare processors.
+// A smaller one has too few workers to keep requests waiting for long.
+const minCoresForSpareProcessors = 4
+
+// addSpareProcessors raises GOMAXPROCS above the cores that the process may use,
+// unless the environment sets it, and returns the number of evaluation workers
+// that those cores support.
+//
+// Go polls the network from idle processors, and otherwise only every 10 ms. A
+// pane close keeps all cores busy for seconds, and a query crosses the network
+// several times. With spare processors the kernel schedules those wake-ups
+// instead (journal/tail-latency.md).
+func addSpareProcessors() (workerCount int) {
+	coreCount := runtime.GOMAXPROCS(0)
+	if coreCount >= minCoresForSpareProcessors && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(coreCount + min(coreCount*3/4, 6))
+	}
+	return max(coreCount-1, 1)
+}
