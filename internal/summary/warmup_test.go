@@ -2,7 +2,6 @@ package summary
 
 import (
 	"fmt"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,9 +75,10 @@ func TestOnlyAnExpensiveReadWaitsForItsWarmUp(t *testing.T) {
 	reader.router.getNeed(c.layout, summary).rebuildCost.cost.Store(costExpensive)
 	waiting := make(chan Result)
 	go func() { waiting <- read() }()
-	for isAwaited := false; !isAwaited; runtime.Gosched() {
+	waitUntil(t, func() (isAwaited bool) {
 		updateOwner(func() { isAwaited = owner.summaries[plan.Placements[0].getInstanceKey()].isAwaited })
-	}
+		return isAwaited
+	})
 	updateOwner(func() {
 		owner.warmUpCount = 0
 		owner.notifyChange()
