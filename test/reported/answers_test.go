@@ -2,6 +2,7 @@ package reported
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"testing"
@@ -67,15 +68,21 @@ func queryCoveredSteps(t *testing.T, nodeURL, expression string, firstSecond, la
 func TestDelayedHostNeverGivesInventedPoint(t *testing.T) {
 	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
 		const expression = `sum(sum_over_time(g[15s]))`
-		harness.Import(t, urls[0], formatSample(`g{instance="a"}`, 5, 0)+formatSample(`g{instance="b"}`, 5, 0))
-		harness.Import(t, urls[0], formatSample(`g{instance="a"}`, 7, 15))
-		for range 20 {
-			if answer := queryCoveredSteps(t, urls[1], expression, 15, 15); len(answer.Data.Result) > 0 {
-				require.EqualValues(t, 7, answer.Data.Result[0].Values[0].Value)
-				require.Equal(t, 1, answer.Coverage.LaggingProducers, "an answer without host b must say so")
-			}
-			time.Sleep(250 * time.Millisecond)
+		// A producer can lag only once two scrapes have shown its interval.
+		var text string
+		for _, second := range []int{-15, 0} {
+			text += formatSample(`g{instance="a"}`, 5, second) + formatSample(`g{instance="b"}`, 5, second)
 		}
+		harness.Import(t, urls[0], text+formatSample(`g{instance="a"}`, 7, 15))
+		var answer rangeAnswer
+		harness.WaitUntil(t, func() error {
+			if answer = queryCoveredSteps(t, urls[1], expression, 15, 15); len(answer.Data.Result) == 0 {
+				return errors.New("the watermark does not cover second 15")
+			}
+			return nil
+		})
+		require.EqualValues(t, 7, answer.Data.Result[0].Values[0].Value)
+		require.Equal(t, 1, answer.Coverage.LaggingProducers, "an answer without host b must say so")
 		harness.Import(t, urls[2], formatSample(`g{instance="b"}`, 7, 15))
 		require.Equal(t, 14.0, queryScalar(t, urls[1], expression, 15))
 	})
