@@ -60,9 +60,12 @@ type Group struct {
 	leader ReplicaID
 	// lastHeard is the tick of the last Raft message from each node.
 	lastHeard map[topology.NodeID]uint64
-	election  electionState
-	recovery  recoveryState
-	reads     readState
+	// membershipTick is the tick at which the last membership change was applied.
+	membershipTick uint64
+
+	election electionState
+	recovery recoveryState
+	reads    readState
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
 	// withheldAck is the last acknowledgement that isPrematureAck held back.

@@ -122,7 +122,24 @@ func (g *Group) isPrematureAck(m *pb.Message) bool {
 	return voterCount < pending.quorumSize()
 }
 
+// hasUnconfirmedLeavingVoter reports whether an undesired voter has not answered
+// since the last change. It may be dead and still count as active: a wiped node
+// can rejoin and catch up within activeTicks. A promotion would then raise the
+// quorum to every live voter, and under I1 one restart would stop the group.
+func (g *Group) hasUnconfirmedLeavingVoter() (isFound bool) {
+	membership := g.membership()
+	g.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id := ReplicaID(raftID)
+		hasAnswered := progress.Match >= membership.Position.Index || g.lastHeard[id.Node()] > g.membershipTick
+		isFound = isFound || id != g.id() && membership.isVoter(id) && !g.isDesired(id.Node()) && !hasAnswered
+	})
+	return isFound
+}
+
 func (g *Group) findPromotableLearner() ReplicaID {
+	if g.hasUnconfirmedLeavingVoter() {
+		return 0
+	}
 	for _, id := range g.listCurrentMembers() {
 		if !g.membership().isVoter(id) && g.isDesired(id.Node()) {
 			return id
@@ -150,6 +167,7 @@ func (g *Group) proposeMembership(membership Membership) {
 // applyMembership moves Raft from one configuration to the next. Only a forced
 // configuration differs in more than one member.
 func (g *Group) applyMembership(previous, next Membership) {
+	g.membershipTick = g.ticks
 	apply := func(changeType pb.ConfChangeType, id ReplicaID) {
 		g.node.ApplyConfChange(&pb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
 	}

@@ -343,10 +343,15 @@ func (s *simulator) runHistory() {
 	}
 }
 
-// simulate runs one history. failure is empty if it passed all checks.
-func simulate(options simulatorOptions) (result history, failure string) {
+func newSimulator(options simulatorOptions) *simulator {
 	s := &simulator{options: options, random: rand.New(rand.NewPCG(options.seed, 0)), blockedLinks: map[[2]topology.NodeID]bool{}}
 	s.history = history{applied: []simulatedMachine{{}, {index: 1}}, leaders: map[uint64]ReplicaID{}, counts: map[string]int{}}
+	return s
+}
+
+// simulate runs one history. failure is empty if it passed all checks.
+func simulate(options simulatorOptions) (result history, failure string) {
+	s := newSimulator(options)
 	defer func() {
 		if cause := recover(); cause != nil {
 			if failure = fmt.Sprint(cause); *seedCount == 1 {
