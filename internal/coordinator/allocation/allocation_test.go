@@ -212,3 +212,17 @@ func TestBusyClusterOnlyFillsUnderusedNodes(t *testing.T) {
 		require.Contains(t, move.Desired, topology.NodeID(41))
 	}
 }
+
+func TestDeadVoterIsDroppedFromAMoveInProgress(t *testing.T) {
+	for name, dead := range map[string]Node{
+		"lost":        {ID: 1, Lost: true},
+		"unreachable": {ID: 1, UnreachableFor: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newCluster(4, 1, 1)
+			cluster.Nodes[0] = dead
+			cluster.Groups[1] = Group{Replicas: []topology.NodeID{1, 2, 3}, Desired: []topology.NodeID{1, 2, 4}, Leader: 2}
+			require.Contains(t, ComputePlan(*cluster).Moves, Move{Group: 1, Desired: []topology.NodeID{2, 3, 4}})
+		})
+	}
+}

@@ -12,6 +12,8 @@ func (p *planner) repairGroup(index int) {
 	if p.isMoving(index) {
 		if slices.ContainsFunc(group.Desired, func(id topology.NodeID) bool { return p.isAbandoned(group, id) }) {
 			p.addMove(index, slices.Clone(group.Replicas))
+		} else if leaving := p.findLeavingMember(index); leaving != nil && (leaving.Lost || leaving.UnreachableFor > 0) {
+			p.dropFromMove(index, leaving.ID)
 		}
 		return
 	}
@@ -33,6 +35,21 @@ func (p *planner) repairGroup(index int) {
 func (p *planner) isAbandoned(group *Group, id topology.NodeID) bool {
 	node := p.byID[id]
 	return !slices.Contains(group.Replicas, id) && (!node.isActive() || node.UnreachableFor >= abandonMoveAfter)
+}
+
+// dropFromMove takes a dead voter out of a move in progress. The move cannot be left to finish
+// first: under I1, a destination that has restarted waits for that voter. The move's source, if it
+// is healthy, stays instead.
+func (p *planner) dropFromMove(index int, dead topology.NodeID) {
+	group := &p.groups[index]
+	desired := withoutNode(group.Desired, dead)
+	isHealthySource := func(id topology.NodeID) bool { return !slices.Contains(group.Desired, id) && p.byID[id].canReceive() }
+	if source := slices.IndexFunc(group.Replicas, isHealthySource); source >= 0 {
+		desired = append(desired, group.Replicas[source])
+	}
+	if len(desired) > 0 {
+		p.addMove(index, desired)
+	}
 }
 
 // findLeavingMember returns the member that most urgently needs a replacement, or nil.
