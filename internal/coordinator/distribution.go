@@ -97,6 +97,11 @@ func (s *Service) pullDelta(catalog *metadata.Catalog, version uint64, failureCo
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, firstPullTimeout<<min(failureCount, maxPullDoublings))
 	defer cancel()
+	return s.fetchDelta(ctx, address, catalog, version)
+}
+
+// fetchDelta installs the changes from catalog to at least version, from the node at address.
+func (s *Service) fetchDelta(ctx context.Context, address string, catalog *metadata.Catalog, version uint64) error {
 	request := deltaRequest{ClusterID: catalog.ClusterID, From: catalog.Version, MinVersion: version}
 	reply, err := s.config.Transport.Call(ctx, address, deltaMethod, metadata.Encode(request))
 	if err != nil {

@@ -96,13 +96,17 @@ func (s *Service) register(attempt int, directiveAge time.Duration) error {
 	return err
 }
 
+// hasSamePeers reports whether two catalogs have the same nodes, peer addresses and node states.
+func hasSamePeers(first, second *metadata.Catalog) bool {
+	return maps.EqualFunc(first.Nodes, second.Nodes, func(a, b metadata.Node) bool { return a.PeerAddress == b.PeerAddress && a.State == b.State })
+}
+
 // runIdentityWriter saves the catalog whenever a restart would need it to find the peers.
 func (s *Service) runIdentityWriter() {
 	identity := s.identity
 	hasNewPeers := func(current view) bool {
 		saved, catalog := identity.Catalog, current.catalog
-		return !slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) ||
-			!maps.EqualFunc(saved.Nodes, catalog.Nodes, func(a, b metadata.Node) bool { return a.PeerAddress == b.PeerAddress && a.State == b.State })
+		return !slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
 	}
 	for {
 		current, err := s.view.waitUntil(s.ctx, hasNewPeers)

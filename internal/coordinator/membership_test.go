@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
 )
@@ -149,4 +150,35 @@ func TestForcedRemovalRestartsStuckGroups(t *testing.T) {
 			c.requireWriteCount(1)
 		})
 	}
+}
+
+// A node outside the metadata group restarts with the catalog of its identity file, which is not
+// saved when a partition moves.
+func TestForcedRemovalIgnoresAnOutdatedCatalog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	c.writeToAll()
+	c.requireWriteCount(1)
+	catalog := c.findCoordinator().getCatalog()
+	voters := catalog.Groups[0].Replicas
+	caller := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !slices.Contains(voters, node.LocalNode()) })]
+	lost, identity := c.getNode(voters[0]), caller.identity
+	c.crash(c.nodes...)
+
+	// In the outdated catalog, the lost node shares every partition with two nodes removed since.
+	outdated := *identity.Founding
+	outdated.Groups = slices.Clone(outdated.Groups)
+	for index := 1; index < len(outdated.Groups); index++ {
+		outdated.Groups[index].Replicas = []topology.NodeID{voters[0], 98, 99}
+		outdated.Groups[index].MembershipVersion = 0
+	}
+	identity.Catalog = &outdated
+	require.NoError(t, bootstrap.SaveIdentity(caller.config.Directory, identity))
+	c.start(slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == lost })...)
+
+	recovery, err := caller.ForceRemoveNodes(c.ctx, voters[:1], true)
+	require.NoError(t, err)
+	require.True(t, recovery.Applied)
+	c.waitUntilReady(c.listRunning()...)
+	c.requireWriteCount(1)
 }

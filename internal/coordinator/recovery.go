@@ -23,30 +23,32 @@ type recoveryRequest struct {
 	Confirm   bool
 }
 
-// recoveryReply lists a node's replicas of the groups that include a lost node.
+// recoveryReply lists a node's replicas.
 type recoveryReply struct {
-	Node   topology.NodeID
-	Groups []affectedGroup
+	Node           topology.NodeID
+	CatalogVersion uint64
+	Groups         []surveyedGroup
 }
 
-type affectedGroup struct {
-	Group  replica.GroupID
-	Voters []topology.NodeID
-	// IsStuck is set if the replica has no leader or waits for a lost node.
+type surveyedGroup struct {
+	Group             replica.GroupID
+	Voters            []topology.NodeID
+	MembershipVersion uint64
+	// IsStuck is set if the replica waits for a lost node, or has a lost voter and no leader.
 	IsStuck bool
 }
 
 // ForceRemoveNodes declares nodes lost for good, which restarts the groups that wait for them. It
 // needs no coordinator. Unless confirm is set, it only reports what may be lost.
 func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID, confirm bool) (Recovery, error) {
-	catalog := s.getCatalog()
+	catalog, replies, err := s.surveyNodes(ctx, nodes)
+	if err != nil {
+		return Recovery{}, err
+	}
 	for _, id := range nodes {
 		if _, found := catalog.Nodes[id]; !found {
 			return Recovery{}, metadata.ErrMembership.Errorf("the cluster has no node %d", id)
 		}
-	}
-	replies := s.broadcastRecovery(ctx, catalog, recoveryRequest{Lost: nodes})
-	for _, id := range nodes {
 		if _, isRunning := replies[id]; isRunning {
 			return Recovery{}, metadata.ErrMembership.Errorf("node %d is running; stop it for good, or run `panedb node drain %d`", id, id)
 		}
@@ -69,6 +71,31 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 	}
 	recovery.Applied = true
 	return recovery, nil
+}
+
+// surveyNodes returns the newest catalog of any reachable node, and the replies of its nodes. The
+// local one may be as old as the identity file, since no coordinator updates it.
+func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*metadata.Catalog, map[topology.NodeID]recoveryReply, error) {
+	for {
+		surveyed := s.getCatalog()
+		replies := s.broadcastRecovery(ctx, surveyed, recoveryRequest{Lost: lost})
+		var newest recoveryReply
+		for _, reply := range replies {
+			if reply.CatalogVersion > newest.CatalogVersion {
+				newest = reply
+			}
+		}
+		if catalog := s.getCatalog(); newest.CatalogVersion > catalog.Version {
+			fetchCtx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+			err := s.fetchDelta(fetchCtx, s.resolveAddress(newest.Node), catalog, newest.CatalogVersion)
+			if cancel(); err != nil {
+				return nil, nil, ErrNoCoordinator.Errorf("node %d did not send its cluster map; run the command again: %v", newest.Node, err)
+			}
+		}
+		if catalog := s.getCatalog(); hasSamePeers(surveyed, catalog) {
+			return catalog, replies, ctx.Err()
+		}
+	}
 }
 
 // broadcastRecovery returns the replies of the nodes that are reachable.
@@ -95,17 +122,18 @@ func (s *Service) broadcastRecovery(ctx context.Context, catalog *metadata.Catal
 }
 
 func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (recoveryReply, error) {
-	reply := recoveryReply{Node: s.identity.Node}
+	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: s.getCatalog().Version}
 	isLost := func(id topology.NodeID) bool { return slices.Contains(request.Lost, id) }
 	var errs []error
 	for _, status := range s.host.Statuses() {
 		isWaiting := slices.ContainsFunc(status.WaitingFor, isLost)
-		if !isWaiting && !slices.ContainsFunc(status.Voters, isLost) {
-			continue
+		isAffected := isWaiting || slices.ContainsFunc(status.Voters, isLost)
+		group := surveyedGroup{
+			Group: status.Group, Voters: status.Voters, MembershipVersion: status.MembershipVersion,
+			IsStuck: isAffected && (isWaiting || status.Leader == 0 || isLost(status.Leader)),
 		}
-		group := affectedGroup{Group: status.Group, Voters: status.Voters, IsStuck: isWaiting || status.Leader == 0 || isLost(status.Leader)}
 		reply.Groups = append(reply.Groups, group)
-		if !request.Confirm {
+		if !request.Confirm || !isAffected {
 			continue
 		}
 		if status.Group == replica.MetadataGroup && (group.IsStuck || !hasMajorityWithout(group.Voters, request.Lost)) {
@@ -127,27 +155,43 @@ func hasMajorityWithout(voters, lost []topology.NodeID) bool {
 	return 2*len(listSurvivors(voters, lost)) > len(voters)
 }
 
-// assessRecovery states what removing the lost nodes may lose, or why it cannot be done.
-func assessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]recoveryReply) (Recovery, error) {
-	isStuck := map[replica.GroupID]bool{}
+// mergeReplies returns each group's newest known voters. The catalog lags behind the replicas, and
+// is all that is known of a group with no reachable replica.
+func mergeReplies(catalog *metadata.Catalog, replies map[topology.NodeID]recoveryReply) []surveyedGroup {
+	groups := make([]surveyedGroup, len(catalog.Groups))
+	for index, group := range catalog.Groups {
+		groups[index] = surveyedGroup{Group: replica.GroupID(index), Voters: group.Replicas, MembershipVersion: group.MembershipVersion}
+	}
 	for _, reply := range replies {
-		for _, group := range reply.Groups {
-			isStuck[group.Group] = isStuck[group.Group] || group.IsStuck
+		for _, reported := range reply.Groups {
+			if int(reported.Group) >= len(groups) {
+				continue
+			}
+			group := &groups[reported.Group]
+			group.IsStuck = group.IsStuck || reported.IsStuck
+			if reported.MembershipVersion > group.MembershipVersion {
+				group.Voters, group.MembershipVersion = reported.Voters, reported.MembershipVersion
+			}
 		}
 	}
+	return groups
+}
+
+// assessRecovery states what removing the lost nodes may lose, or why it cannot be done.
+func assessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies map[topology.NodeID]recoveryReply) (Recovery, error) {
 	recovery := Recovery{Groups: []string{}, Risks: []string{}}
 	var minority, restarted []int
-	for index, group := range catalog.Groups {
-		id, survivors := replica.GroupID(index), listSurvivors(group.Replicas, lost)
-		if len(survivors) == len(group.Replicas) {
+	for index, group := range mergeReplies(catalog, replies) {
+		id, survivors := group.Group, listSurvivors(group.Voters, lost)
+		if len(survivors) == len(group.Voters) {
 			continue
 		}
 		recovery.Groups = append(recovery.Groups, id.String())
 		if len(survivors) == 0 {
-			return recovery, metadata.ErrMembership.Errorf("all replicas of %s are on the nodes to remove; restore the data directory of one of nodes %s", id, formatNodes(group.Replicas, ", "))
+			return recovery, metadata.ErrMembership.Errorf("all replicas of %s are on the nodes to remove; restore the data directory of one of nodes %s", id, formatNodes(group.Voters, ", "))
 		}
-		hasMajority := hasMajorityWithout(group.Replicas, lost)
-		if hasMajority && !isStuck[id] {
+		hasMajority := hasMajorityWithout(group.Voters, lost)
+		if hasMajority && !group.IsStuck {
 			continue
 		}
 		for _, survivor := range survivors {
