@@ -1,6 +1,6 @@
 # The independent fault check
 
-Written by a helper (a model) that wrote none of the product, from the contract and docs/.
+The checker was written by a model that wrote none of the product, from the contract and docs/.
 
 ## Problem
 
