@@ -14,6 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"panedb/internal/secretfile"
 	"panedb/test/faults/history"
 	"panedb/test/faults/injector"
 	"panedb/test/faults/workload"
@@ -22,6 +23,7 @@ import (
 type commands struct {
 	Run   runCommand   `cmd:"" help:"Start a cluster on this machine, and inject faults while driving it."`
 	Drive driveCommand `cmd:"" help:"Drive a running cluster, whose faults are injected from outside."`
+	Rules rulesCommand `cmd:"" help:"Print the rule file for drive --has-rules."`
 	Check checkCommand `cmd:"" help:"Check a record again."`
 }
 
@@ -36,7 +38,7 @@ type runCommand struct {
 	Directory string            `arg:"" type:"path" help:"New directory for the nodes' files and the record."`
 	BasePort  int               `default:"19000" help:"First of 18 ports."`
 	Nodes     int               `default:"3" help:"Initial number of nodes, from 3 to 5."`
-	Option    map[string]string `help:"Flag of every node, such as placement=maintain-all."`
+	Option    map[string]string `help:"Flag of every node, such as placement=maintain-all. Without placement, the mode changes at random times."`
 	Tmpfs     bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
 	Faults    []string          `help:"Faults to run first, in order: ${faults}. Random ones follow until --duration has passed."`
 	Workload  workloadOptions   `embed:""`
@@ -54,17 +56,31 @@ func (c *runCommand) Run(ctx context.Context) error {
 }
 
 type driveCommand struct {
-	URLs     []string        `arg:"" name:"url" help:"Client address of each node."`
-	Record   string          `default:"record.jsonl.zst" help:"File that receives the record."`
-	Workload workloadOptions `embed:""`
+	URLs           []string        `arg:"" name:"url" help:"Client address of each node."`
+	HasRules       bool            `help:"The nodes have loaded the file that the command rules prints. Check its recorded points."`
+	AdminTokenFile string          `type:"existingfile" help:"File with the admin token. If set, the placement mode changes at random times."`
+	Record         string          `default:"record.jsonl.zst" help:"File that receives the record."`
+	Workload       workloadOptions `embed:""`
 }
 
 func (c *driveCommand) Run(ctx context.Context) error {
+	adminToken, err := secretfile.Read(c.AdminTokenFile)
+	if err != nil {
+		return err
+	}
 	config := workload.Config{
+		HasRules: c.HasRules, AdminToken: adminToken,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, RecordPath: c.Record, Log: os.Stdout,
 		GetURLs: func() []string { return c.URLs },
 	}
 	return printReport(workload.Run(ctx, config, func(*history.Recorder) { workload.Sleep(ctx, c.Workload.Duration) }))
+}
+
+type rulesCommand struct{}
+
+func (rulesCommand) Run() error {
+	_, err := fmt.Print(history.RuleFile)
+	return err
 }
 
 type checkCommand struct {

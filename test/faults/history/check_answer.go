@@ -28,6 +28,7 @@ type parsedAnswer struct {
 	*Answer
 	epoch, watermark int64
 	steps            []int64
+	hasWarning       bool
 	// witnesses and results hold the points of the witnesses and of the expression.
 	witnesses, results map[point]float64
 	// visible holds the decoded samples, in time order within each series.
@@ -64,7 +65,11 @@ func parseAnswer(answer *Answer) (*parsedAnswer, error) {
 				Values []model.SamplePair
 			}
 		}
-		Coverage struct{ Epoch, Watermark int64 }
+		Coverage struct {
+			Epoch, Watermark int64
+			QuantileError    float64
+		}
+		Warnings []string
 	}
 	if err := json.Unmarshal([]byte(answer.Body), &body); err != nil || answer.Status != http.StatusOK {
 		return nil, fmt.Errorf("query status %d, expected JSON with 200, or 503: %.400s", answer.Status, answer.Body)
@@ -73,9 +78,12 @@ func parseAnswer(answer *Answer) (*parsedAnswer, error) {
 	if answer.Epoch != strconv.FormatInt(coverage.Epoch, 10) || answer.Watermark != strconv.FormatInt(coverage.Watermark, 10) {
 		return nil, fmt.Errorf("coverage %+v differs from the headers", coverage)
 	}
+	if coverage.QuantileError != 0 {
+		return nil, fmt.Errorf("coverage.quantileError is %v for an exact query", coverage.QuantileError)
+	}
 	parsed := &parsedAnswer{
 		Answer: answer, epoch: coverage.Epoch, watermark: coverage.Watermark, steps: answer.Query.listSteps(coverage.Watermark),
-		witnesses: map[point]float64{}, results: map[point]float64{},
+		witnesses: map[point]float64{}, results: map[point]float64{}, hasWarning: len(body.Warnings) > 0,
 	}
 	for _, row := range body.Data.Result {
 		points := parsed.witnesses
@@ -114,8 +122,8 @@ func (c *Checker) checkCoverage(answer *parsedAnswer) {
 	if answer.Query.End != 0 {
 		requestedTime = min(requestedTime, answer.Query.End)
 	}
-	if answer.Query.Start == 0 && answer.watermark != 0 && requestedTime-answer.watermark > maxWatermarkAge {
-		c.reportViolation(RuleProtocol, "an instant query was answered with a watermark %d ms old", requestedTime-answer.watermark)
+	if age := requestedTime - answer.watermark; answer.watermark != 0 && age > maxWatermarkAge && (answer.Query.Start == 0 || !answer.hasWarning) {
+		c.reportViolation(RuleProtocol, "the watermark is %d ms old, expected a refused instant query or a range query with a warning", age)
 	}
 	c.watermarkByEpoch[answer.epoch] = answer.watermark
 	c.Report.Epochs = len(c.watermarkByEpoch)

@@ -30,12 +30,16 @@ type Expression struct {
 
 const recordedName = "fault:left:sum"
 
-// RuleFile has a recording rule, whose points are computed at first and stored later.
+// RuleFile has a recording rule, whose points are computed at first and stored later. Its alert
+// rule is only load: alerts are not checked.
 const RuleFile = `groups:
   - name: faults
     rules:
       - record: ` + recordedName + `
         expr: sum by (job, service, shard) (sum_over_time(fault_left[15s]))
+      - alert: FaultValueHigh
+        expr: max_over_time(fault_right{shard="0"}[30s]) > 1e12
+        for: 30s
 `
 
 // Expressions are the expressions under test. Records refer to them by index. The first is empty.

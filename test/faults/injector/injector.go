@@ -33,7 +33,8 @@ type Config struct {
 	BasePort int
 	// NodeCount is the initial number of members, from 3 to 5.
 	NodeCount int
-	// NodeOptions are further entries of each configuration file.
+	// NodeOptions are further entries of each configuration file. Without `placement`, the mode
+	// changes at random times.
 	NodeOptions map[string]any
 	// UseTmpfs puts each node's data on its own tmpfs, which full-disk needs. It requires root.
 	UseTmpfs bool
@@ -77,10 +78,14 @@ func Run(ctx context.Context, config Config) (history.Report, error) {
 	i.corruptible = i.pickMember()
 	var report history.Report
 	if err = i.waitHealthy(); err == nil {
-		report, err = workload.Run(ctx, workload.Config{
+		load := workload.Config{
 			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs, HasRules: true,
 			RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
-		}, i.injectFaults)
+		}
+		if config.NodeOptions["placement"] == nil {
+			load.AdminToken = i.adminToken
+		}
+		report, err = workload.Run(ctx, load, i.injectFaults)
 	}
 	return report, errors.Join(err, i.close())
 }

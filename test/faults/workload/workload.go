@@ -37,6 +37,8 @@ type Config struct {
 	GetURLs func() []string
 	// HasRules is set if the cluster has loaded history.RuleFile.
 	HasRules bool
+	// AdminToken, if set, makes the workload change the cluster's placement mode at random times.
+	AdminToken string
 	// RecordPath is the file that receives the record.
 	RecordPath string
 	// Log receives notes and violations as they occur.
@@ -91,6 +93,9 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*history.Rec
 	var clients sync.WaitGroup
 	historyLoaded := make(chan struct{})
 	clients.Go(func() { w.runWriters(load, requests, historyLoaded) })
+	if w.config.AdminToken != "" {
+		clients.Go(func() { w.flipPlacement(load) })
+	}
 	for index := range readerCount {
 		clients.Go(func() { w.runReader(load, index) })
 	}
