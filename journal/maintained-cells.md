@@ -30,7 +30,7 @@ Old and new binaries ran alternately, three times each.
 
 The losing sketch design merged and retracted sorted bucket lists pane by pane. It is in 00d1d0e ("Add the versioned history of a maintained summary") and was replaced in 5fb84d3.
 
-A remote read of 600 groups misses the 1 ms goal. It moves 1.1 MB through TLS and allocates 5 MB. Running the final operators on the owner would cut that twelvefold for a `histogram_quantile` panel. It is not done.
+A remote read of 600 groups misses the 1 ms goal. It moves 1.1 MB through TLS and allocates 5 MB. Running the final operators on the owner would cut that twelvefold for a `histogram_quantile` panel. That was done later: [query-forwarding.md](query-forwarding.md).
 
 ## Corrections of min, max and top-k
 

@@ -6,8 +6,8 @@ docs/performance.md has the method and the results. This entry has what went wro
 
 - VictoriaMetrics empties its result cache at every sample that is over 5 minutes late, which Moraine sends all the time, so that reset is turned off. Its deduplication interval is 1 ms: at the scrape interval it would drop real samples that have jitter.
 - Recording rules start with the queries. Started earlier, their CPU would count as ingest.
-- The first VictoriaMetrics run coincided with a load average of 200 to 500 from other jobs. It got 4.6 of its 8 cores and missed 7% of the queries, with a p99 of 30 s. That run was replaced.
-- The peers did far worse with generated rules than the 6.0 cores and 751 ms that 44 rules gave Prometheus on a simpler generator. This mix needs 73 rules over the whole fleet, with windows of up to an hour, and they saturate 8 cores.
+- The first VictoriaMetrics run coincided with a load average of 200 to 500 from other jobs. It got 4.6 of its 8 cores and missed 7% of the queries, with a p99 of 30 s. That run was replaced. Its live ingest, 140,000 samples per CPU-second, was the best of its three runs (the others: 69,500 and 109,000); against it panedb's 398,000 is only 2.8 times.
+- The peers did far worse with generated rules than the 6.0 cores and 751 ms that 44 rules gave Prometheus on a simpler generator. This mix needs 73 rules over the whole fleet, with windows of up to an hour, and they saturate 8 cores. Against those better figures panedb's 0.27 cores and 12 ms are 1/22 and 1/63. VictoriaMetrics has a far lower median without rules, so both set-ups are reported.
 
 ## Label APIs
 
