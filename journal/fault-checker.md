@@ -30,7 +30,7 @@ Reading the code showed one gap that is only documented: nothing scans block fil
 
 - **Colliding digits.** The first layout rotated the hosts' digits by slot. Hosts with different phases have different slots in one window, so a correct build showed 227 double counts. The order is now fixed per group, and a hash picks 1 or 3 instead.
 - **A slow proxy.** Recoveries of 41 and 70 s looked like a product bug. The proxy read `/proc/net/tcp` for each connection to find the dialing node. With 42,000 sockets on the machine and a load of 250, that competed with the 2 s connect timeout. It now asks `sock_diag` for one socket.
-- **A fault outside the automatic recovery.** Seed 12 wiped a node and restarted another before the repair, and the cluster stopped. That is the documented price of I1. The runner now runs the documented `node remove --force` there, and still requires that nothing is lost. This change to the test has had no independent review.
+- **A fault outside the automatic recovery.** Seed 12 wiped a node and restarted another before the repair, and the cluster stopped. That is the documented price of I1. The runner now runs the documented `node remove --force` there, and still requires that nothing is lost. A second review found the change as strict: the checker and its limits are the same, and the command is the one that the status names.
 - **The command went to the wrong node.** Two runs then timed out, because the runner sent that command to the wiped node, which cannot join until it has run. Given by hand to a survivor, it recovered the cluster with nothing lost. The runner now picks a node that has joined.
 
 ## Broken builds
