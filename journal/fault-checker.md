@@ -26,6 +26,18 @@ No run of an unmodified build gave a wrong answer or lost a sample.
 
 Reading the code showed one gap that is only documented: nothing scans block files, so damage to old data stays unnoticed until it is read. The runner therefore flips bits on one node per run.
 
+## Three liveness bugs in the one-hour runs
+
+Four of twelve one-hour runs of 9c6d0e8 stopped on a liveness violation. All were bugs of the product; the runner is unchanged. Each fix has a test.
+
+**A forced removal was refused for ever (seeds 115 and 116).** It looked like a hang, because the runner printed only the timeout of its last attempt and the node logged nothing. The command was judged against the receiving node's catalog. A node outside the metadata group restarts with the catalog of its identity file, which is not saved when a partition moves, and with no coordinator nothing updates it. That catalog placed partitions on a node removed earlier. Two of three local runs of the old build, with 18 membership faults each, stopped the same way; a dry run then gave "partition 14 also needs node 1012, which is unreachable" on one node and succeeded on the other two. The command now fetches the newest catalog of any reachable node, takes each group's voters from its replicas, and logs a refusal. Saving the identity file at every move was rejected: the catalog also lags behind Raft. `TestForcedRemovalIgnoresAnOutdatedCatalog` fails without the fix.
+
+**A move and I1 waited for each other (seed 119).** All nodes were killed 170 ms after partition 7 had added a learner, and one voter was then removed by force. The partition kept that voter and the learner to the end. The disks were gone, so the rest is inferred from the logs and the code: the learner did not yet know that it was a member, so the command skipped it, and it then waited under I1 for the lost voter. The leader kept that voter because the move's target included it, and the planner did not change a moving group. A wipe during a move, with a restart of the destination, does the same. The planner now drops a lost or long-unreachable voter from a move in progress (`TestDeadVoterIsDroppedFromAMoveInProgress`). The simulators missed it because neither has both the planner and I1.
+
+**A promotion overtook the removal of a dead voter (seed 124).** A wiped node rejoined and was promoted 380 ms after its kill, while its old ID still counted as active (600 ms). That made four voters with a quorum of three, one of them dead. The new node was killed too, and after its restart waited for its old ID under I1. A promotion now waits until each leaving voter has answered since the last change, or has been removed. `TestReplacementOfAWipedVoterMayRestartAfterItsPromotion` fails without that. The replication simulator had hidden it: its operator forces a recovery whenever a replica waits for a lost voter.
+
+After the fixes, 3,000 seeds of the replication simulator and 2,000 of the coordinator's pass. So do the three local runs (`--seed` 1 to 3, 4 or 5 nodes, `--shards 4`, three times `replace,force-remove,kill-during-install,membership,force-remove,kill-during-install`). The one-hour runs of these four seeds were not repeated.
+
 ## Mistakes in the test
 
 - **Colliding digits.** The first layout rotated the hosts' digits by slot. Hosts with different phases have different slots in one window, so a correct build showed 227 double counts. The order is now fixed per group, and a hash picks 1 or 3 instead.

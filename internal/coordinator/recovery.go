@@ -54,6 +54,9 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 		}
 	}
 	recovery, err := assessRecovery(catalog, nodes, replies)
+	if err != nil && confirm {
+		s.logger.Warn("refused a forced removal", "nodes", nodes, "err", err)
+	}
 	if err != nil || !confirm {
 		return recovery, err
 	}
