@@ -69,6 +69,10 @@ A new coordinator priced inherited summaries at zero and did not count them as a
 
 ## Predicting CPU
 
-On a steady run at load averages of 38 to 123, the corrected formula was within 25% for 51% of 236 summaries. I guessed that calibrating per shape would help, and tested it on that run's figures: for the 135 summaries that had a sibling in another window, the siblings' geometric mean was within 25% for 48%, and the formula for 50%. It was not built. Summaries of equal size and shape measured from 139 to 367 microcores, so the measurement, elapsed time of a shared scan, limits any formula. Thread CPU time is the next thing to try.
+On a steady run at load averages of 38 to 123, the corrected formula was within 25% for 51% of 236 summaries. I guessed that calibrating per shape would help, and tested it on that run's figures: for the 135 summaries that had a sibling in another window, the siblings' geometric mean was within 25% for 48%, and the formula for 50%. It was not built. Summaries of equal size and shape measured from 139 to 367 microcores, so the measurement, elapsed time of a shared scan, limits any formula. A run at a load average of 14 was no better (46%), so I suspect the division of the scan more than the machine.
 
-Empty summaries report no bytes, and skewed the calibration of their family: 2,250 bytes were predicted for a summary of 355,968. They are now excluded.
+Empty summaries report no bytes, and skewed the calibration of their family: 2,250 bytes were predicted for a summary of 355,968. They are now excluded. The corpus mix was within 25% for 85% before and 84% after: 45 of its 335 summaries are empty, and each is predicted to have one group.
+
+## Flips on a steady workload
+
+With `--query-seed 7` and 267 summaries, nothing flipped for 6 minutes while the plan drifted from 0.7% to 2.2% above the bound. The load average then rose from 14 to 79, and three plans flipped 80 summaries, which ended 0.2% above the bound. My explanation is that the drift crossed the 2% threshold on whole plans. A threshold of 3.5% would still be within the 5% target, but was not tried.
