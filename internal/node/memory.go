@@ -19,6 +19,15 @@ const (
 	gcTuningInterval = 2 * time.Second
 )
 
+// memoryPerWorker is the node memory that supports one evaluation worker. A worker
+// holds up to 32 MiB of buffers, and a shard's cells before the limit is checked.
+const memoryPerWorker = 256 << 20
+
+// limitWorkers keeps that memory, which no query limit counts, a small part of memoryLimit.
+func limitWorkers(workerCount int, memoryLimit int64) int {
+	return min(workerCount, max(int(memoryLimit/memoryPerWorker), 2))
+}
+
 // tuneGarbageCollector keeps the Go heap within memoryLimit, and its garbage
 // near garbageBytes, until ctx ends. GOGC and a lower GOMEMLIMIT take precedence.
 func tuneGarbageCollector(ctx context.Context, memoryLimit int64) {

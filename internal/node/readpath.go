@@ -11,7 +11,7 @@ import (
 
 func (n *Node) startReadPath() error {
 	evaluator := operator.New(operator.Config{
-		Workers:        addSpareProcessors(),
+		Workers:        limitWorkers(addSpareProcessors(), n.config.MemoryLimit),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		MemoryLimit:    n.config.RebuildMemory,
 		CacheBytes:     n.config.MemoryLimit / 16,
