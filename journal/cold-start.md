@@ -33,3 +33,10 @@ changes several things at once; the last column is the reason that its profile s
 In the last row 3,750 CPU-s had gone into warm-ups after 6 minutes, of which about 1,500 were for
 summaries still in the plan. The rest was for summaries that the planner had replaced, or that
 outgrew their share of a batch and were scanned again. One union of groupings had 326,478 groups.
+
+## Result
+
+With those changes, the planner's [wider summaries](placement-costs.md), an empty plan, and the four
+load generators starting 35 s apart, the last timeout came 3.2 minutes after the first panel. The
+staggered start makes this easier than the rows above. The next step is to answer from the newest
+panes of a summary while older ones still load, and to keep a second copy of the largest ones.

@@ -25,3 +25,17 @@ machines differ, so differences under about 5 ms mean nothing. Latencies are mil
 The second row was chosen: it is no worse anywhere, and unlike fewer workers it does not lengthen
 the pane close. This size was too small to separate the options well. The median of a one-host panel
 is 10 to 13 ms in all four, on a network with round trips of 3 ms.
+
+## At full size
+
+Two runs on different machines, and the second has other changes too, so this is evidence and not an
+isolated gain. The median p99 of 10 s intervals fell from 99, 105 and 108 ms (host, service, fleet) to
+42, 45 and 51 ms, and that of writes from 121 to 74 ms. The goal of 25 ms is still missed. Not tried:
+running workers at a lower kernel priority, and reading the epoch in parallel with the cells, which
+would take two round trips off every query.
+
+The checker reported 84 wrong answers in the second run. The generators of an aborted attempt had
+still been retrying when the new servers started, and had written one scrape of 22,154 hosts, 24
+minutes before the history that the checker knew. A raw query showed that scrape, and each of the 20
+examples in the reports read it. The other 64 are not listed, so they could not be examined. The run
+was not repeated.
