@@ -23,6 +23,7 @@ import (
 	"panedb/internal/ingest/remotewrite"
 	"panedb/internal/ingest/textformat"
 	"panedb/internal/serieskey"
+	"panedb/internal/sliceutil"
 )
 
 const (
@@ -148,7 +149,7 @@ func BenchmarkDecode(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				output.Reset(batchtest.Cluster, testNow, nil)
-				output.Buffer, _ = snappy.Decode(resizeSlice(output.Buffer, len(test.body)), compressed)
+				output.Buffer, _ = snappy.Decode(sliceutil.Resize(output.Buffer, len(test.body)), compressed)
 				if err := test.decode(output); err != nil {
 					b.Fatal(err)
 				}

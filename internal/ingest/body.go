@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/sliceutil"
 )
 
 // The values of Content-Encoding.
@@ -100,7 +101,7 @@ func (r *request) decompressBody(encoding string) error {
 	switch encoding {
 	case encodingSnappy:
 		if size, err = snappy.DecodedLen(r.body); err == nil && int64(size) <= limit && output.Charge(size) {
-			output.Buffer, err = snappy.Decode(resizeSlice(output.Buffer, size), r.body)
+			output.Buffer, err = snappy.Decode(sliceutil.Resize(output.Buffer, size), r.body)
 		}
 	case encodingZstd:
 		output.Buffer, err = r.service.zstdDecoder.DecodeAll(r.body, output.Buffer[:0])

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -92,7 +93,7 @@ func (r *request) saveSamples(ctx context.Context) error {
 // scrapes and a later segment cannot be too late because of an earlier one.
 func (r *request) orderRows() {
 	rows := r.batch.Rows
-	r.order = resizeSlice(r.order, len(rows))
+	r.order = sliceutil.Resize(r.order, len(rows))
 	if !r.batch.SeriesMajor && len(rows) <= maxSegmentRows {
 		for index := range r.order {
 			r.order[index] = uint32(index)
@@ -136,16 +137,16 @@ func (r *request) getSegmentLength(rowIndexes []uint32) int {
 // splitSegment sets r.shares to one share for each partition of the rows.
 func (r *request) splitSegment(rowIndexes []uint32) {
 	rows, count := r.batch.Rows, len(rowIndexes)
-	cursors := resizeSlice(r.partitionCursor, len(r.cluster.Partitions))
+	cursors := sliceutil.Resize(r.partitionCursor, len(r.cluster.Partitions))
 	clear(cursors)
 	for _, rowIndex := range rowIndexes {
 		cursors[rows[rowIndex].Partition]++
 	}
 	columns := &r.columns
-	r.partitionCursor, r.rowIndexes = cursors, resizeSlice(r.rowIndexes, count)
-	columns.Hashes = resizeSlice(columns.Hashes, count)
-	columns.Timestamps = resizeSlice(columns.Timestamps, count)
-	columns.Values = resizeSlice(columns.Values, count)
+	r.partitionCursor, r.rowIndexes = cursors, sliceutil.Resize(r.rowIndexes, count)
+	columns.Hashes = sliceutil.Resize(columns.Hashes, count)
+	columns.Timestamps = sliceutil.Resize(columns.Timestamps, count)
+	columns.Values = sliceutil.Resize(columns.Values, count)
 
 	clear(r.shares)
 	r.shares = r.shares[:0]
@@ -184,6 +185,3 @@ func (r *request) attachHistograms() {
 		}
 	}
 }
-
-// resizeSlice returns a slice of the given length and unspecified content.
-func resizeSlice[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
@@ -94,7 +95,7 @@ func (r *groupResolver) resolveGroup(row int) (int32, error) {
 // resolveGroups sets w.groups. It creates no group for a row without points.
 func (w *worker) resolveGroups(j *job, a *accumulator, rows value) (err error) {
 	resolver := w.newGroupResolver(j, a)
-	w.groups = resize(w.groups, len(resolver.numbers))
+	w.groups = sliceutil.Resize(w.groups, len(resolver.numbers))
 	groups, tableGroups := w.groups[:len(resolver.numbers)], a.tableGroups
 	for row, number := range resolver.numbers {
 		if groups[row] = tableGroups[number] - 1; groups[row] != -1 || vector.FindPoint(rows.Row(row)) == rows.StepCount {

@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/sliceutil"
 )
 
 // dictionary numbers the groups of one shape, across all partitions of the node.
@@ -76,7 +78,7 @@ func (b *binder) bindGroups(shapeIndex int) *binding {
 	rowCount := b.getBinding(s.inputIndexes[0]).rowCount
 	bound := &binding{rowCount: rowCount, indexes: make([]int32, rowCount)}
 	b.bindings[s.slot] = bound // readLabels needs it
-	b.hashes = resize(b.hashes, rowCount)
+	b.hashes = sliceutil.Resize(b.hashes, rowCount)
 	if s.storedNames != nil {
 		b.hashStoredLabels(s)
 	} else {

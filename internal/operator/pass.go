@@ -6,6 +6,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
@@ -38,7 +39,7 @@ type pass struct {
 func (p *pass) start(b *binder, reader *store.Reader, steps matrix.Steps, lacksPartitionLabel bool) {
 	p.binder, p.steps, p.lacksPartitionLabel = b, steps, lacksPartitionLabel
 	p.shared.Reset()
-	p.results = resize(p.results, len(b.program.nodes))
+	p.results = sliceutil.Resize(p.results, len(b.program.nodes))
 	clear(p.results)
 	p.scanner.scanSources(b, reader, steps, &p.shared)
 }

@@ -6,6 +6,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
@@ -47,14 +48,9 @@ type scanner struct {
 	lookahead lookaheadScanner
 }
 
-// resize returns a slice of the given length. It keeps the buffers that old elements hold.
-func resize[T any](buffer []T, length int) []T {
-	return slices.Grow(buffer[:cap(buffer)], max(length-cap(buffer), 0))[:length]
-}
-
 func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Steps, arena *vector.Arena) {
 	p := b.program
-	s.sources, s.columns = resize(s.sources, len(p.sources)), resize(s.columns, len(p.columns))
+	s.sources, s.columns = sliceutil.Resize(s.sources, len(p.sources)), sliceutil.Resize(s.columns, len(p.columns))
 	for i := range p.sources {
 		s.current = &s.sources[i]
 		s.current.collectRows(b, p.sources[i].selectors)
@@ -91,7 +87,7 @@ func (s *sourceScan) collectRows(b *binder, selectors []int) {
 		s.ids = b.ids
 		return
 	}
-	s.rowsByPosition = resize(s.rowsByPosition, len(b.ids))
+	s.rowsByPosition = sliceutil.Resize(s.rowsByPosition, len(b.ids))
 	clear(s.rowsByPosition)
 	selectsAll := false
 	for _, selector := range selectors {
@@ -121,7 +117,7 @@ func (c *columnScan) prepare(b *binder, spec *column, source *sourceScan, steps 
 	}
 	c.isNeeded = c.isNeeded[:0]
 	if largest < len(source.ids) {
-		c.isNeeded = resize(c.isNeeded, len(source.ids))
+		c.isNeeded = sliceutil.Resize(c.isNeeded, len(source.ids))
 		clear(c.isNeeded)
 		for _, selector := range spec.selectors {
 			for _, position := range b.getBinding(selector).indexes {
@@ -193,7 +189,7 @@ func (s *scanner) readLeaf(b *binder, leaf *programNode, stepCount int, arena *v
 	}
 	var rows []int32
 	if bound.rowCount < len(source.ids) {
-		s.indexes = resize(s.indexes, bound.rowCount)
+		s.indexes = sliceutil.Resize(s.indexes, bound.rowCount)
 		rows = s.indexes
 		for i, position := range bound.indexes {
 			rows[i] = source.rowsByPosition[position]

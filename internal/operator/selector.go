@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/sliceutil"
 )
 
 // labelColumn is one label of all series of a shard. Every selector and grouping
@@ -26,9 +28,9 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 		b.valueIndexes = map[string]int32{}
 	}
 	b.prefetchLabels()
-	b.labelColumns = resize(b.labelColumns, len(b.labelColumns)+1)
+	b.labelColumns = sliceutil.Resize(b.labelColumns, len(b.labelColumns)+1)
 	c := &b.labelColumns[len(b.labelColumns)-1]
-	c.name, c.values, c.indexes, c.hashes = name, c.values[:0], resize(c.indexes, len(b.ids)), c.hashes[:0]
+	c.name, c.values, c.indexes, c.hashes = name, c.values[:0], sliceutil.Resize(c.indexes, len(b.ids)), c.hashes[:0]
 	var index int32
 	for position, id := range b.ids {
 		// Neighboring series mostly have the same value.

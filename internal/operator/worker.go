@@ -11,6 +11,7 @@ import (
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
@@ -56,7 +57,7 @@ func (c *call) runUnit(u *unit) {
 		u.shard.mutex.Unlock()
 		c.cache.bytes.Add(w.binder.addedBytes)
 	} else {
-		w.privateBindings = resize(w.privateBindings, u.family.program.slotCount)
+		w.privateBindings = sliceutil.Resize(w.privateBindings, u.family.program.slotCount)
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, w.privateBindings)
 		w.evaluateShard(c, u, start)
 		clear(w.privateBindings)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -86,7 +87,7 @@ func (r *Replica) applyWrite(decoder *wire.Decoder) *WriteResult {
 	if len(write.keys) > 0 {
 		r.createSeries(scratch)
 	}
-	scratch.outcomes = resizeSlice(scratch.outcomes, len(write.values))
+	scratch.outcomes = sliceutil.Resize(scratch.outcomes, len(write.values))
 	r.appendSamples(write, scratch.outcomes)
 	r.appliedSamples.Add(uint64(len(write.values)))
 	// Recorded points say nothing about the progress of a producer.
@@ -136,7 +137,7 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 // observeProgress reports each run of saved samples with one producer and timestamp.
 func (r *Replica) observeProgress(scratch *applyScratch) {
 	write, runs := &scratch.command, scratch.progress[:0]
-	scratch.producers = resizeSlice(scratch.producers, len(write.references))
+	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
 	r.store.FindProducers(write.references, scratch.producers)
 	var run watermark.Write
 	for index, id := range write.references {

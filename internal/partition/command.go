@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -79,17 +80,14 @@ func (w *writeCommand) decode(decoder *wire.Decoder) {
 	w.flags = store.Flags(decoder.Byte())
 	w.keys = decodeKeys(decoder)
 	count := decodeValueCount(decoder)
-	w.values = resizeSlice(w.values, count)
-	w.timestamps = resizeSlice(w.timestamps, count)
-	w.references = resizeSlice(w.references, count)
+	w.values = sliceutil.Resize(w.values, count)
+	w.timestamps = sliceutil.Resize(w.timestamps, count)
+	w.references = sliceutil.Resize(w.references, count)
 	decodeValues(decoder, w.values)
 	decodeRuns(decoder, w.timestamps, 0)
 	decodeRuns(decoder, w.references, 1)
 	w.histograms = DecodeHistograms(decoder, count)
 }
-
-// resizeSlice returns a slice of the given length and unspecified content.
-func resizeSlice[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }
 
 // encodeRuns appends numbers as runs in which each one is the previous plus step.
 func encodeRuns[T int64 | uint32](encoder *wire.Encoder, numbers []T, step T) {

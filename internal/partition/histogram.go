@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func encodeSpans(encoder *wire.Encoder, spans []histogram.Span) {
 }
 
 func decodeSpans(decoder *wire.Decoder) []histogram.Span {
-	spans := resizeSlice[histogram.Span](nil, decoder.Count())
+	spans := sliceutil.Resize[histogram.Span](nil, decoder.Count())
 	for index := range spans {
 		spans[index] = histogram.Span{Offset: int32(decoder.Varint()), Length: uint32(decoder.Uvarint())}
 	}
@@ -95,7 +96,7 @@ func encodeFloats(encoder *wire.Encoder, values []float64) {
 }
 
 func decodeFloats(decoder *wire.Decoder) []float64 {
-	values := resizeSlice[float64](nil, decodeValueCount(decoder))
+	values := sliceutil.Resize[float64](nil, decodeValueCount(decoder))
 	decodeValues(decoder, values)
 	return values
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/wire"
 )
@@ -48,7 +49,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 func (s *Samples) Decode(decoder *wire.Decoder) {
 	s.Flags = store.Flags(decoder.Byte())
 	count := decoder.Count()
-	s.Values, s.Timestamps, s.Hashes = resizeSlice(s.Values, count), resizeSlice(s.Timestamps, count), resizeSlice(s.Hashes, count)
+	s.Values, s.Timestamps, s.Hashes = sliceutil.Resize(s.Values, count), sliceutil.Resize(s.Timestamps, count), sliceutil.Resize(s.Hashes, count)
 	decodeValues(decoder, s.Values)
 	decodeRuns(decoder, s.Timestamps, 0)
 	data := decoder.Next(hashBytes * count)
@@ -75,7 +76,7 @@ type WriteEncoder struct {
 // all replicas and never reused, so a replica that is behind can only report
 // too many.
 func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexes []int) {
-	e.ids = resizeSlice(e.ids, len(samples.Hashes))
+	e.ids = sliceutil.Resize(e.ids, len(samples.Hashes))
 	replica.store.Resolve(samples.Hashes, e.ids)
 	for index, id := range e.ids {
 		if id == store.NoSeries {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // Continuation evaluates rate and increase at one step of a Lookahead, from the
@@ -43,7 +44,7 @@ type ending struct {
 // Start selects a step of lookahead, and removes all columns.
 func (c *Continuation) Start(lookahead *Lookahead, step int) {
 	c.lookahead, c.step, c.columns = lookahead, step, c.columns[:0]
-	c.endings = resize(c.endings, len(lookahead.lastAges))
+	c.endings = sliceutil.Resize(c.endings, len(lookahead.lastAges))
 	clear(c.endings)
 }
 
@@ -51,7 +52,7 @@ func (c *Continuation) Start(lookahead *Lookahead, step int) {
 // reset to that function and the one step, and output has one element per row.
 func (c *Continuation) AddColumn(kernel *Kernel, output []float64) {
 	c.columns = append(c.columns, continuedColumn{kernel, output, slices.Index(c.lookahead.widths, kernel.spec.Width), kernel.extrapolation.divisor})
-	c.windows = resize(c.windows, len(c.endings)*len(c.columns))
+	c.windows = sliceutil.Resize(c.windows, len(c.endings)*len(c.columns))
 }
 
 // Finish drops the reference to the Lookahead.

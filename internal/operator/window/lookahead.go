@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // MaxLookaheadWidth bounds the widths of a Lookahead, which stores ages in 32 bits.
@@ -87,10 +88,10 @@ func (r *Recorder) Start(target *Lookahead, ends matrix.Steps, widths []int64, r
 	windowCount := ends.Count * len(widths)
 	target.ends, target.widths, target.resets = ends, append(target.widths[:0], widths...), target.resets[:0]
 	target.starts, target.lastAges = append(target.starts[:0], make([]windowStart, windowCount)...), append(target.lastAges[:0], 0)
-	target.rows = resize(target.rows, rowCount)
+	target.rows = sliceutil.Resize(target.rows, rowCount)
 	clear(target.rows)
-	r.target, r.token, r.firstValues = target, 0, resize(r.firstValues, windowCount*rowCount)
-	r.indexes, r.counts, r.starts = resize(r.indexes, windowCount), resize(r.counts, ends.Count), resize(r.starts, windowCount+1)
+	r.target, r.token, r.firstValues = target, 0, sliceutil.Resize(r.firstValues, windowCount*rowCount)
+	r.indexes, r.counts, r.starts = sliceutil.Resize(r.indexes, windowCount), sliceutil.Resize(r.counts, ends.Count), sliceutil.Resize(r.starts, windowCount+1)
 	if r.timelines == nil {
 		r.timelines = map[xxh3.Uint128]int32{}
 	}
@@ -158,7 +159,7 @@ func (r *Recorder) Finish() {
 
 // storeDeltas sets firstDeltas, and reports whether they give back every bit.
 func (l *Lookahead) storeDeltas(firstValues []float64) bool {
-	l.firstDeltas = resize(l.firstDeltas, len(firstValues))
+	l.firstDeltas = sliceutil.Resize(l.firstDeltas, len(firstValues))
 	widthCount, index := len(l.widths), 0
 	for range l.ends.Count {
 		for _, row := range l.rows {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // nanKey is the key of every NaN. It is below the key of every number.
@@ -49,7 +50,7 @@ func (k *Kernel) evaluateExtremes(values, output []float64) {
 		output[0] = decodeKey(findLargestKey(values[k.from[0]:k.to[0]], inversion), inversion)
 		return
 	}
-	k.scratch = resize(k.scratch, len(values))
+	k.scratch = sliceutil.Resize(k.scratch, len(values))
 	suffixes := k.scratch
 	var pivot, end int32
 	var running int64

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // laneCount is the number of steps that one vector instruction processes.
@@ -26,9 +27,9 @@ type extrapolation struct {
 }
 
 func (e *extrapolation) reset(spec Spec, stepCount int) {
-	e.sampled, e.toStart = resize(e.sampled, stepCount), resize(e.toStart, stepCount)
-	e.toEnd, e.factor = resize(e.toEnd, stepCount), resize(e.factor, stepCount)
-	e.nearZero, e.divisor = resize(e.nearZero, (stepCount+63)/64*8), 1
+	e.sampled, e.toStart = sliceutil.Resize(e.sampled, stepCount), sliceutil.Resize(e.toStart, stepCount)
+	e.toEnd, e.factor = sliceutil.Resize(e.toEnd, stepCount), sliceutil.Resize(e.factor, stepCount)
+	e.nearZero, e.divisor = sliceutil.Resize(e.nearZero, (stepCount+63)/64*8), 1
 	if spec.Function == Rate {
 		e.divisor = (time.Duration(spec.Width) * time.Millisecond).Seconds()
 	}

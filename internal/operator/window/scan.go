@@ -6,11 +6,12 @@ import (
 	"github.com/prometheus/prometheus/util/kahansum"
 
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // evaluateTransitions computes changes and resets from a running count.
 func (k *Kernel) evaluateTransitions(values, output []float64) {
-	k.scratch = resize(k.scratch, len(values))
+	k.scratch = sliceutil.Resize(k.scratch, len(values))
 	counts, countsResets := k.scratch, k.spec.Function == Resets
 	var count int64
 	for i := int(k.from[0]); i < int(k.to[len(k.to)-1]); i++ {

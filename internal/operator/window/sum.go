@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // prefixSums makes the exact sum of any window two subtractions. Each value is
@@ -31,7 +32,7 @@ func (p *prefixSums) compute(values []float64) {
 	// Adding and subtracting 1.5*2^e rounds to a multiple of 2^(e-52).
 	highGrid := math.Float64frombits(uint64(exponent+countBits)<<52 | 1<<51)
 	lowGrid := math.Float64frombits(uint64(exponent+2*countBits-53)<<52 | 1<<51)
-	p.high, p.low = resize(p.high, len(values)+1), resize(p.low, len(values)+1)
+	p.high, p.low = sliceutil.Resize(p.high, len(values)+1), sliceutil.Resize(p.low, len(values)+1)
 	p.high[0], p.low[0] = 0, 0
 	highs, lows := p.high[1:][:len(values)], p.low[1:][:len(values)]
 	var highSum, lowSum float64

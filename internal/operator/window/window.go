@@ -14,9 +14,8 @@
 package window
 
 import (
-	"slices"
-
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 // Function is a function of the samples in a window.
@@ -111,7 +110,7 @@ func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
 	if steps.Count > 1 && spec.Width%steps.Interval == 0 {
 		k.shift = int(min(spec.Width/steps.Interval, int64(steps.Count)))
 	}
-	k.from, k.to = resize(k.from, steps.Count), resize(k.to, steps.Count)
+	k.from, k.to = sliceutil.Resize(k.from, steps.Count), sliceutil.Resize(k.to, steps.Count)
 	if spec.Function.isExtrapolated() {
 		k.extrapolation.reset(spec, steps.Count)
 	}
@@ -119,14 +118,6 @@ func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
 
 // GetSpec returns the Spec of the last Reset.
 func (k *Kernel) GetSpec() Spec { return k.spec }
-
-// resize returns a slice of the given length with undefined content.
-func resize[T any](buffer []T, length int) []T {
-	if length <= cap(buffer) {
-		return buffer[:length]
-	}
-	return slices.Grow(buffer[:0], length)[:length]
-}
 
 // Evaluate sets output, which has one element per step, to the function of
 // series, or to matrix.Absent where it has no result.
