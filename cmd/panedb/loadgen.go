@@ -17,7 +17,7 @@ import (
 type loadgenCommand struct {
 	Run   loadgenRunCommand   `cmd:"" default:"withargs" help:"Send the workload and report the results (the default)."`
 	Rules loadgenRulesCommand `cmd:"" help:"Write the workload's alert rules, recording rules and queries to files."`
-	Merge loadgenMergeCommand `cmd:"" help:"Merge the JSON reports of the shards of one run."`
+	Merge loadgenMergeCommand `cmd:"" help:"Merge the JSON reports of the shards of one run, over the measured time or another range."`
 }
 
 type reportFlags struct {
@@ -43,7 +43,7 @@ type loadgenRunCommand struct {
 }
 
 func (c *loadgenRunCommand) Run(ctx context.Context) error {
-	c.Config.Logger = slog.Default()
+	c.Config.Logger, c.Config.KeepTimeline = slog.Default(), c.Report.JSON != ""
 	c.Config.OnProgress = func(interval report.Span) {
 		fmt.Fprintln(os.Stderr, interval.End.Format(time.TimeOnly), interval.FormatLine())
 	}
@@ -73,8 +73,10 @@ func (c *loadgenRulesCommand) Run() error {
 }
 
 type loadgenMergeCommand struct {
-	Files  []string    `arg:"" help:"The shards' JSON reports."`
-	Report reportFlags `embed:""`
+	Files  []string          `arg:"" help:"The shards' JSON reports."`
+	From   loadgen.Timestamp `placeholder:"TIME" help:"Report only the requests scheduled from this time on, as Unix seconds or RFC 3339. Default: the start of the measured time."`
+	Until  loadgen.Timestamp `placeholder:"TIME" help:"Report only the requests scheduled before this time. Default: the end of the measured time."`
+	Report reportFlags       `embed:""`
 }
 
 func (c *loadgenMergeCommand) Run() error {
@@ -85,6 +87,10 @@ func (c *loadgenMergeCommand) Run() error {
 		if err == nil {
 			err = json.Unmarshal(content, reports[i])
 		}
+		if err == nil && (c.From != 0 || c.Until != 0) {
+			err = reports[i].Restrict(c.From.ToTime(), c.Until.ToTime())
+		}
+		reports[i].Timeline = nil // Merge does not read it, and it is most of the report's memory.
 		if err != nil {
 			return fmt.Errorf("read report %s: %w", file, err)
 		}

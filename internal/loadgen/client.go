@@ -27,8 +27,7 @@ const (
 	// Prometheus's defaults: min_backoff and max_backoff.
 	minBackoff = 30 * time.Millisecond
 	maxBackoff = 5 * time.Second
-	// avoidDuration is how long requests avoid a server that gave no reply.
-	avoidDuration    = time.Second
+
 	maxErrorBytes    = 512
 	maxResponseBytes = 256 << 20
 )
@@ -42,17 +41,19 @@ type statusError struct {
 
 func (e *statusError) Error() string { return e.message }
 
-// client spreads requests over the servers, as a load balancer with passive health checks does.
+// client spreads requests over the servers, as a load balancer with health checks does.
 type client struct {
 	http        *http.Client
 	bearerToken string
 	urls        []string
-	avoidUntil  []atomic.Int64 // Unix nanoseconds, parallel to urls.
-	next        atomic.Uint64
+	// isUnready is parallel to urls. A failed readiness check or a request without a reply sets it,
+	// and a successful check clears it.
+	isUnready         []atomic.Bool
+	next, nextUnready atomic.Uint64
 }
 
 func newClient(config *Config) *client {
-	c := &client{bearerToken: config.BearerToken, avoidUntil: make([]atomic.Int64, len(config.Targets))}
+	c := &client{bearerToken: config.BearerToken, isUnready: make([]atomic.Bool, len(config.Targets))}
 	for _, target := range config.Targets {
 		c.urls = append(c.urls, strings.TrimRight(target, "/"))
 	}
@@ -70,16 +71,6 @@ func newClient(config *Config) *client {
 	return c
 }
 
-func (c *client) pickServer() int {
-	index, now := 0, time.Now().UnixNano()
-	for range c.urls {
-		if index = int(c.next.Add(1) % uint64(len(c.urls))); c.avoidUntil[index].Load() <= now {
-			break
-		}
-	}
-	return index
-}
-
 // sendRequest sends one request to one server and copies the body of a 2xx reply to output.
 func (c *client) sendRequest(ctx context.Context, server int, method, path string, header http.Header, body []byte, output io.Writer) (http.Header, int64, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.urls[server]+path, bytes.NewReader(body))
@@ -93,7 +84,7 @@ func (c *client) sendRequest(ctx context.Context, server int, method, path strin
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		c.avoidUntil[server].Store(time.Now().Add(avoidDuration).UnixNano())
+		c.isUnready[server].Store(true)
 		return nil, 0, err
 	}
 	defer response.Body.Close()

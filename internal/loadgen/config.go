@@ -89,6 +89,8 @@ type Config struct {
 	StartTime    Timestamp `placeholder:"TIME" help:"When loading starts, as Unix seconds or RFC 3339; the same for all shards. Default: now."`
 	HistorySpeed float64   `default:"10" help:"Seconds of history that the shards load per second, in lockstep. Without shards there is no limit."`
 
+	// KeepTimeline adds the measurements of each second to the report, for Report.Restrict.
+	KeepTimeline bool `kong:"-"`
 	// Transport, if not nil, replaces the network, for servers in the same process.
 	Transport http.RoundTripper `kong:"-"`
 	// Logger receives the first few errors of each kind. It may be nil.
@@ -141,6 +143,14 @@ func (t *Timestamp) UnmarshalText(text []byte) error {
 	}
 	*t = Timestamp(parsed.UnixMilli())
 	return nil
+}
+
+// ToTime returns the zero time for 0.
+func (t Timestamp) ToTime() time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(t))
 }
 
 func (c *Config) validate() error {

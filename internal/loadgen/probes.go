@@ -146,7 +146,7 @@ func (e *environment) probeCorrections(ctx context.Context) {
 			e.recorder.addError(report.LateCorrection, fmt.Errorf("late probe refused: %w", err))
 			continue
 		}
-		e.recorder.record(time.Now(), func(m report.Measurements) { m.GetHistogram(report.LateCorrection).Observe(delay) })
+		e.recorder.record(time.Now().Add(-delay), func(m report.Measurements) { m.GetHistogram(report.LateCorrection).Observe(delay) })
 	}
 }
 

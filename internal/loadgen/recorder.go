@@ -18,7 +18,8 @@ type recorder struct {
 
 	mutex         sync.Mutex
 	interval      report.Measurements
-	spans         []*openSpan // In time order, and never empty once the run has begun.
+	spans         []*openSpan      // In time order, and never empty once the run has begun.
+	timeline      *report.Timeline // Nil without Config.KeepTimeline.
 	checks        map[string]int64
 	examples      []string
 	exampleCounts map[string]int
@@ -45,16 +46,27 @@ func (r *recorder) beginSpan(name string) *openSpan {
 	return span
 }
 
-// record applies update to the current interval and to the span that contains scheduled.
+// record applies update to the current interval, and to the span and the second that contain scheduled.
 func (r *recorder) record(scheduled time.Time, update func(report.Measurements)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update(r.interval)
+	if r.timeline != nil {
+		update(r.timeline.GetMeasurements(scheduled))
+	}
 	index := len(r.spans) - 1
 	for index > 0 && scheduled.Before(r.spans[index].start) {
 		index--
 	}
 	update(r.spans[index].Measurements)
+}
+
+func (r *recorder) addReading(reading report.Reading) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.timeline != nil {
+		r.timeline.AddReading(reading)
+	}
 }
 
 // takeInterval returns the measurements since the last call.

@@ -88,6 +88,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		abort: func(err error) { abortOnce.Do(func() { abortErr = err; cancel() }) },
 	}
 	e.ledger = newLedger(e.schedule.historyStart, config.Shard.Count)
+	if config.KeepTimeline {
+		e.recorder.timeline = report.NewTimeline(e.client.urls)
+	}
 	r := &run{environment: e, mix: mix, sender: newSender(e), results: map[string]float64{}}
 	phases, err := r.listPhases()
 	if err != nil {
@@ -105,6 +108,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 
 func (r *run) executePhases(ctx context.Context, phases []phase) {
 	sleepUntil(ctx, time.UnixMilli(int64(r.config.StartTime)))
+	r.client.watchReadiness(ctx, &r.goroutines)
 	r.lastReading = r.takeReading(ctx, reading{})
 	r.executePhase(ctx, time.Time{}, phase{name: PhaseLoad, action: r.loadHistory})
 	end := time.Now()
@@ -216,8 +220,8 @@ func (r *run) executePhase(ctx context.Context, end time.Time, p phase) {
 		case <-time.After(time.Until(next)):
 		}
 		r.reportProgress(ctx, p.name)
-		extendUsage(&span.Usage, r.client.urls, first, r.lastReading)
-		span.End = r.lastReading.time
+		span.Extend(r.client.urls, first.Reading, r.lastReading.Reading)
+		span.End = r.lastReading.Time
 	}
 }
 
@@ -225,9 +229,9 @@ func (r *run) reportProgress(ctx context.Context, name string) {
 	interval := report.Span{Name: name, End: time.Now(), Measurements: r.recorder.takeInterval()}
 	previous := r.lastReading
 	r.lastReading = r.takeReading(ctx, previous)
-	extendUsage(&interval.Usage, r.client.urls, previous, r.lastReading)
+	interval.Extend(r.client.urls, previous.Reading, r.lastReading.Reading)
 	if r.measuredStart != nil {
-		extendUsage(&r.measuredUsage, r.client.urls, *r.measuredStart, r.lastReading)
+		r.measuredUsage.Extend(r.client.urls, r.measuredStart.Reading, r.lastReading.Reading)
 	}
 	r.trackIncident(interval)
 	if r.config.OnProgress != nil {
@@ -248,7 +252,7 @@ func (r *run) buildReport() *report.Report {
 	}
 	result, spans := report.New(workload, c.Shard.Index), r.recorder.spans
 	result.Load, result.WritesOnly, result.Warmup = spans[0].Span, spans[1].Span, spans[2].Span
-	result.Measured.Usage, result.Measured.End = r.measuredUsage, r.lastReading.time
+	result.Measured.Usage, result.Measured.End = r.measuredUsage, r.lastReading.Time
 	for _, span := range spans[3 : len(spans)-1] {
 		result.Measured.Merge(span.Measurements)
 		if c.Scenario != "steady" {
@@ -256,6 +260,7 @@ func (r *run) buildReport() *report.Report {
 		}
 	}
 	result.Checks, result.Errors, result.Scenario = r.recorder.checks, r.recorder.examples, r.results
+	result.Timeline = r.recorder.timeline
 	return result
 }
 

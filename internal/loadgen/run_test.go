@@ -127,6 +127,66 @@ func TestFailuresAreRetriedOrCountedButNotWrong(t *testing.T) {
 	})
 }
 
+func TestUnreadyServerGetsNoRequests(t *testing.T) {
+	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
+		config.Targets, config.History = append(config.Targets, "http://restarted.invalid"), time.Minute
+		readyAt, requestCounts := time.Now().Add(time.Minute), map[bool]int{}
+		server.intercept = func(request *http.Request) int {
+			isReady := request.Host != "restarted.invalid" || time.Now().After(readyAt)
+			if request.Host == "restarted.invalid" && strings.HasPrefix(request.URL.Path, "/api/") {
+				requestCounts[isReady]++
+			}
+			if !isReady && request.URL.Path != "/metrics" {
+				return http.StatusServiceUnavailable
+			}
+			return 0
+		}
+		require.Empty(t, requireRightAnswers(t, config).Errors)
+		require.Zero(t, requestCounts[false])
+		require.Greater(t, requestCounts[true], 100)
+	})
+}
+
+func TestRestrictedReportCoversOnlyItsRange(t *testing.T) {
+	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
+		config.KeepTimeline, config.History = true, time.Minute
+		failureStart := time.Now().Add(time.Minute)
+		failureEnd := failureStart.Add(30 * time.Second)
+		server.intercept = func(request *http.Request) int {
+			arrival := time.Now().Add(-3 * time.Millisecond)
+			if strings.HasPrefix(request.URL.Path, "/api/v1/query") && !arrival.Before(failureStart) && arrival.Before(failureEnd) {
+				return http.StatusServiceUnavailable
+			}
+			return 0
+		}
+		encoded, err := json.Marshal(requireRightAnswers(t, config))
+		require.NoError(t, err)
+		restrictReport := func(from, until time.Time) (report.Span, error) {
+			var decoded report.Report
+			require.NoError(t, json.Unmarshal(encoded, &decoded))
+			err := decoded.Restrict(from, until)
+			return decoded.Measured, err
+		}
+
+		failure, err := restrictReport(failureStart, failureEnd)
+		require.NoError(t, err)
+		require.EqualValues(t, 30, failure.Seconds)
+		require.EqualValues(t, 2*(10+4), failure.Counters[report.Queries])
+		require.EqualValues(t, 2*(10+4), failure.Counters[report.MissedQueries])
+		require.InDelta(t, 0.5, failure.SumServers().Cores, 0.001)
+		require.Equal(t, 1e9, failure.SumServers().AnonymousBytes)
+
+		recovery, err := restrictReport(failureEnd, time.Time{})
+		require.NoError(t, err)
+		require.EqualValues(t, 2*(10+4), recovery.Counters[report.Queries])
+		require.Zero(t, recovery.Counters[report.MissedQueries])
+
+		_, err = restrictReport(failureEnd.Add(time.Hour), time.Time{})
+		require.ErrorContains(t, err, "has no second of the run")
+		require.ErrorContains(t, report.New(report.Workload{}).Restrict(failureStart, failureEnd), "no timeline")
+	})
+}
+
 func TestUnauthorizedWriteAbortsRun(t *testing.T) {
 	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
 		server.intercept = func(*http.Request) int { return http.StatusUnauthorized }

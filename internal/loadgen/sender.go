@@ -270,21 +270,23 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 		}
 		s.burstPending.Add(-1)
 	}
-	now, liveFrom := time.Now(), s.liveFrom.Load()
+	now, scheduled := time.Now(), time.UnixMilli(request.scheduled)
 	s.recorder.record(now, func(m report.Measurements) {
 		m.Counters[report.WriteRequests]++
-		latency := now.Sub(time.UnixMilli(request.scheduled))
 		if acknowledged {
 			m.Counters[report.Samples] += int64(request.sampleCount)
 			m.Counters[report.WriteBytes] += int64(byteCount)
 		} else {
 			m.Counters[report.RefusedRequests]++
-			latency = max(latency, s.config.WriteTimeout)
-		}
-		if liveFrom != 0 && request.scheduled >= liveFrom && request.kind != burst {
-			m.GetHistogram(report.WriteLatency).Observe(latency)
 		}
 	})
+	latency := now.Sub(scheduled)
+	if !acknowledged {
+		latency = max(latency, s.config.WriteTimeout)
+	}
+	if liveFrom := s.liveFrom.Load(); liveFrom != 0 && request.scheduled >= liveFrom && request.kind != burst {
+		s.recorder.record(scheduled, func(m report.Measurements) { m.GetHistogram(report.WriteLatency).Observe(latency) })
+	}
 }
 
 // getBacklog returns how far the sender is behind the clock, beyond the time that batches wait.

@@ -63,6 +63,7 @@ func (s *fakeServer) RoundTrip(request *http.Request) (*http.Response, error) {
 		err = io.ErrUnexpectedEOF
 	case status > 0:
 		response.WriteHeader(status)
+	case request.URL.Path == "/-/ready":
 	case request.URL.Path == "/metrics":
 		fmt.Fprintf(response, "process_cpu_seconds_total %g\nprocess_resident_memory_bytes 2e+09\npanedb_process_anonymous_memory_bytes 1e+09\n", time.Since(s.start).Seconds()/2)
 	case request.URL.Path == "/api/v1/write":

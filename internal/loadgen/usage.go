@@ -17,19 +17,11 @@ import (
 
 const metricsTimeout = 2 * time.Second
 
-// serverReading is the state of one server process. A server that gave no reply uses no memory.
-type serverReading struct {
-	// cpuSeconds accumulates across restarts, from the first reply. reportedCPUSeconds is the
-	// server's own last figure, or negative before the first reply.
-	cpuSeconds, reportedCPUSeconds float64
-	residentBytes, anonymousBytes  float64
-}
-
-// reading is the cumulative resource use at one time.
+// reading is a report.Reading with what the next one needs.
 type reading struct {
-	time          time.Time
-	ownCPUSeconds float64
-	servers       []serverReading
+	report.Reading
+	// reportedCPUSeconds holds each server's own last figure, or -1 before its first reply.
+	reportedCPUSeconds []float64
 }
 
 func getOwnCPUSeconds() float64 {
@@ -42,27 +34,30 @@ func getOwnCPUSeconds() float64 {
 func (e *environment) takeReading(ctx context.Context, previous reading) reading {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), metricsTimeout)
 	defer cancel()
-	current := reading{time.Now(), getOwnCPUSeconds(), slices.Clone(previous.servers)}
-	if current.servers == nil {
-		current.servers = slices.Repeat([]serverReading{{reportedCPUSeconds: -1}}, len(e.client.urls))
-	}
+	count := len(e.client.urls)
+	current := reading{report.Reading{
+		Time: time.Now(), GeneratorCPUSeconds: getOwnCPUSeconds(),
+		CPUSeconds: make([]float64, count), ResidentBytes: make([]float64, count), AnonymousBytes: make([]float64, count),
+	}, slices.Repeat([]float64{-1}, count)}
+	copy(current.CPUSeconds, previous.CPUSeconds)
+	copy(current.reportedCPUSeconds, previous.reportedCPUSeconds)
 	var requests sync.WaitGroup
-	for index := range current.servers {
+	for server := range count {
 		requests.Go(func() {
 			var body bytes.Buffer
-			if _, _, err := e.client.sendRequest(ctx, index, http.MethodGet, "/metrics", http.Header{}, nil, &body); err != nil {
+			if _, _, err := e.client.sendRequest(ctx, server, http.MethodGet, "/metrics", http.Header{}, nil, &body); err != nil {
 				e.recorder.addError("metrics", fmt.Errorf("resource use unknown: %w", err))
-				body.Reset()
+				return
 			}
-			current.servers[index].update(body.String())
+			current.parseMetrics(server, body.String())
 		})
 	}
 	requests.Wait()
+	e.recorder.addReading(current.Reading)
 	return current
 }
 
-func (s *serverReading) update(exposition string) {
-	s.residentBytes, s.anonymousBytes = 0, 0
+func (r *reading) parseMetrics(server int, exposition string) {
 	for line := range strings.Lines(exposition) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		value, err := strconv.ParseFloat(text, 64)
@@ -71,33 +66,16 @@ func (s *serverReading) update(exposition string) {
 		}
 		switch name {
 		case "process_resident_memory_bytes":
-			s.residentBytes = value
+			r.ResidentBytes[server] = value
 		case "panedb_process_anonymous_memory_bytes", "process_resident_memory_anon_bytes":
-			s.anonymousBytes = value
+			r.AnonymousBytes[server] = value
 		case "process_cpu_seconds_total":
-			if value < s.reportedCPUSeconds { // The process has restarted.
-				s.reportedCPUSeconds = 0
+			if reported := r.reportedCPUSeconds[server]; value < reported { // The process has restarted.
+				r.CPUSeconds[server] += value
+			} else if reported >= 0 {
+				r.CPUSeconds[server] += value - reported
 			}
-			if s.reportedCPUSeconds >= 0 {
-				s.cpuSeconds += value - s.reportedCPUSeconds
-			}
-			s.reportedCPUSeconds = value
-		}
-	}
-}
-
-// extendUsage makes usage cover first to last, keeping the memory peaks that it has.
-func extendUsage(usage *report.Usage, urls []string, first, last reading) {
-	usage.Seconds = max(last.time.Sub(first.time).Seconds(), 1e-9)
-	usage.GeneratorCores = (last.ownCPUSeconds - first.ownCPUSeconds) / usage.Seconds
-	if usage.Servers == nil {
-		usage.Servers = make([]report.Server, len(urls))
-	}
-	for i, server := range last.servers {
-		usage.Servers[i] = report.Server{
-			URL: urls[i], Cores: (server.cpuSeconds - first.servers[i].cpuSeconds) / usage.Seconds,
-			ResidentBytes:  max(usage.Servers[i].ResidentBytes, server.residentBytes),
-			AnonymousBytes: max(usage.Servers[i].AnonymousBytes, server.anonymousBytes),
+			r.reportedCPUSeconds[server] = value
 		}
 	}
 }

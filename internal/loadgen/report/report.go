@@ -174,6 +174,8 @@ type Report struct {
 	Scenario map[string]float64 `json:"scenario"`
 	// Errors holds the first few examples of each kind of failure.
 	Errors []string `json:"errors"`
+	// Timeline is nil in a merged report.
+	Timeline *Timeline `json:"timeline,omitempty"`
 }
 
 // New returns an empty report.

@@ -70,7 +70,7 @@ func (r *Report) FormatText() string {
 		w.History, load.Counters[Samples], load.Seconds, divide(load.Counters[Samples], load.Seconds),
 		divide(load.Counters[Samples], load.SumServers().Cores*load.Seconds),
 		divide(load.Counters[Samples], load.GeneratorCores*load.Seconds), load.Counters[RefusedRequests])
-	fmt.Fprintf(table, "Measured: %.0f s, after a warm-up of %s\n", measured.Seconds, w.Warmup)
+	fmt.Fprintf(table, "Measured: %.0f s until %s; the warm-up took %s\n", measured.Seconds, formatTime(measured.End), w.Warmup)
 	fmt.Fprintf(table, "Writes: %.0f samples/s, %.1f bytes each, %d retries, %d requests refused, largest backlog %.1f s\n",
 		divide(measured.Counters[Samples], measured.Seconds), divide(measured.Counters[WriteBytes], float64(measured.Counters[Samples])),
 		measured.Counters[WriteRetries], measured.Counters[RefusedRequests], measured.Maxima[BacklogSeconds])

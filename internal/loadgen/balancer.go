@@ -1,0 +1,52 @@
+package loadgen
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"panedb/internal/syncutil"
+)
+
+const (
+	readinessInterval = time.Second
+	readinessTimeout  = 2 * time.Second
+)
+
+// pickServer returns the next ready server, or the next of all if none is ready.
+func (c *client) pickServer() int {
+	for range c.urls {
+		if server := int(c.next.Add(1) % uint64(len(c.urls))); !c.isUnready[server].Load() {
+			return server
+		}
+	}
+	return int(c.nextUnready.Add(1) % uint64(len(c.urls)))
+}
+
+// watchReadiness checks each server once, and then keeps checking in goroutines until ctx ends.
+func (c *client) watchReadiness(ctx context.Context, goroutines *sync.WaitGroup) {
+	if len(c.urls) == 1 {
+		return // There is no other server to pick.
+	}
+	var firstChecks sync.WaitGroup
+	firstChecks.Add(len(c.urls))
+	for server := range c.urls {
+		goroutines.Go(func() {
+			c.checkReadiness(ctx, server)
+			firstChecks.Done()
+			for syncutil.Sleep(ctx, readinessInterval) {
+				c.checkReadiness(ctx, server)
+			}
+		})
+	}
+	firstChecks.Wait()
+}
+
+func (c *client) checkReadiness(ctx context.Context, server int) {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	_, _, err := c.sendRequest(ctx, server, http.MethodGet, "/-/ready", http.Header{}, nil, io.Discard)
+	c.isUnready[server].Store(err != nil)
+}
