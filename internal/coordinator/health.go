@@ -148,8 +148,11 @@ func listProblems(status Status, health epoch.Health) []string {
 		addProblem("there is no leader in %s; a majority of the replicas must be reachable", describePartitions(leaderless))
 	}
 	problems = append(problems, listWaits(status.Partitions)...)
-	if age := time.Duration(status.Clock-status.Watermark) * time.Millisecond; status.Watermark != 0 && age > maxWatermarkAge {
-		addProblem("the watermark is %s behind the clock; producers are sending history or a backlog, or a partition cannot take writes", age.Round(time.Second))
+	switch age := time.Duration(status.Clock-status.Watermark) * time.Millisecond; {
+	case status.Watermark != 0 && age > maxWatermarkAge:
+		addProblem("the watermark is %s behind the clock; producers are sending history or a backlog, a partition cannot take writes, or no sample has confirmed a jump of the clock", age.Round(time.Second))
+	case age < -maxWatermarkAge:
+		addProblem("the watermark is %s ahead of the clock; the clock is slow now, or was fast earlier", -age.Round(time.Second))
 	}
 	return problems
 }

@@ -37,12 +37,14 @@ type delayedWrite struct {
 // fleet connects senders to four trackers and a Machine, with one round every roundTime.
 type fleet struct {
 	random   *rand.Rand
-	clock    int64
+	clock    int64 // the true time
 	senders  []*sender
 	inFlight []delayedWrite
 	trackers [4]Tracker
 	machine  *Machine
 	isDown   [4]bool
+	// clockError is the cluster clock minus the true time.
+	clockError int64
 
 	progress    Progress
 	savedCount  int
@@ -138,7 +140,7 @@ func (f *fleet) save(write Write) bool {
 	switch watermark := f.getWatermark(); {
 	case f.isDown[write.Producer%4]:
 		return false
-	case write.Timestamp < watermark-lateness || write.Timestamp > f.clock+lateness:
+	case write.Timestamp < watermark-lateness || write.Timestamp > f.clock+f.clockError+lateness:
 		f.refusedIDs[write.Producer] = true
 		return true
 	case write.Timestamp <= watermark:
@@ -150,7 +152,7 @@ func (f *fleet) save(write Write) bool {
 }
 
 func (f *fleet) runRound() {
-	request := f.machine.NewRequest(f.getNow(), f.clock)
+	request := f.machine.NewRequest(f.getNow(), f.clock+f.clockError)
 	f.progress = Progress{}
 	for i := range f.trackers {
 		if !f.isDown[i] {
@@ -158,8 +160,8 @@ func (f *fleet) runRound() {
 		}
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
-	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: f.clock, Progress: f.progress, Serving: f.isDown == [4]bool{}})
-	if state.Watermark < request.Watermark || state.Watermark > f.clock || state.Watermark%paneWidth != 0 {
+	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Serving: f.isDown == [4]bool{}})
+	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {
 		panic("the watermark decreased, passed the clock or left the pane grid")
 	}
 	if state.Watermark != request.Watermark {

@@ -23,8 +23,12 @@ type Observation struct {
 	Serving  bool     // every partition answered through its leader
 }
 
-// maxRoundGap is the time without an Observation that counts as an outage.
-const maxRoundGap = 10_000
+const (
+	// maxRoundGap is the time without an Observation that counts as an outage.
+	maxRoundGap = 10_000
+	// maxUnconfirmedDowntime is the longest downtime that a new Machine accepts from the clock alone.
+	maxUnconfirmedDowntime = 24 * 3_600_000
+)
 
 // Machine computes watermarks from observations. It is a pure state machine.
 type Machine struct {
@@ -34,6 +38,12 @@ type Machine struct {
 	isCatchingUp bool
 	newest       int64 // newest sample timestamp observed
 	holdAge      int64 // the clock minus the lowest hold, at backlogAt
+
+	// offset is the highest watermark minus the monotonic time at which it was reached, so the
+	// monotonic time plus offset is a lower bound of the true time that no wall clock affects.
+	offset int64
+	// maxClockLead is how far the clock may be ahead of that bound; see getClockJumpLimit.
+	maxClockLead int64
 
 	// Monotonic times.
 	observedAt   int64
@@ -45,7 +55,10 @@ type Machine struct {
 
 // NewMachine returns a Machine that continues from state at monotonic time now.
 func NewMachine(config Config, state State, now int64) *Machine {
-	return &Machine{config: config, state: state, observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now}
+	return &Machine{
+		config: config, state: state, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
+		observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now,
+	}
 }
 
 // State returns the current state.
@@ -85,14 +98,15 @@ func (m *Machine) Observe(observation Observation) State {
 	if m.isCatchingUp = m.isCatchingUp || m.state.Watermark < clock-catchUpAge; m.isCatchingUp {
 		target = min(target, backlogLimit)
 	}
-	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation))
+	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation), m.getClockJumpLimit(now, clock))
 	m.state.Watermark = max(m.state.Watermark, floorTo(target, m.config.PaneWidth))
+	m.offset = max(m.offset, m.state.Watermark-now)
 
 	if m.state.Watermark >= clock-catchUpAge && backlogLimit >= clock {
 		m.isCatchingUp = false
 	}
 	if !m.isCatchingUp && observation.Serving {
-		m.state.LiveWatermark = m.state.Watermark
+		m.state.LiveWatermark, m.maxClockLead = m.state.Watermark, m.config.Lateness
 	}
 	return m.state
 }
@@ -142,6 +156,17 @@ func (m *Machine) getHistoryLimit(now, clock int64) int64 {
 	}
 	idleTime := max(now-m.newestAt-maxMedianLag, 0)
 	return m.newest + m.config.PaneWidth - 1 + min(idleTime, margin)
+}
+
+// getClockJumpLimit keeps the watermark from following a clock that has jumped ahead, until a sample
+// confirms the new time: a watermark in the future is permanent, and makes every sample too late.
+// Meanwhile the watermark covers the newest sample and moves with the monotonic clock.
+func (m *Machine) getClockJumpLimit(now, clock int64) int64 {
+	confirmed := max(now+m.offset, m.newest+m.config.PaneWidth-1)
+	if m.state.LiveWatermark == 0 || clock <= confirmed+m.maxClockLead {
+		return Unbounded
+	}
+	return confirmed
 }
 
 // getOutageLimit protects the backlog of partitions that cannot take writes.

@@ -208,3 +208,43 @@ func TestSampleImportedAfterARestartBecomesVisible(t *testing.T) {
 	f.save(Write{Producer: 1, Timestamp: timestamp, Samples: 1})
 	require.Equal(t, 5*second, f.runUntil(hour, func() bool { return f.getWatermark() >= timestamp }))
 }
+
+func TestWatermarkIgnoresAClockJumpThatNoSampleConfirms(t *testing.T) {
+	for name, scenario := range map[string]struct{ clockError, downtime int64 }{
+		"15 minutes while running": {clockError: 15 * minute},
+		"a year while running":     {clockError: 365 * 24 * hour},
+		"a year during a restart":  {clockError: 365 * 24 * hour, downtime: minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLiveFleet(10)
+			if f.clockError = scenario.clockError; scenario.downtime != 0 {
+				f.stopCluster(scenario.downtime)
+			}
+			f.run(5 * minute)
+			require.InDelta(t, 0, f.getAge(), float64(30*second), "the watermark follows the producers")
+
+			for _, s := range f.senders {
+				s.resumeAt, s.next = f.clock+hour, s.next+hour
+			}
+			f.run(hour)
+			require.InDelta(t, 0, f.getAge(), float64(30*second), "the watermark follows the monotonic clock")
+
+			f.run(minute)
+			f.clockError = 0
+			f.run(minute)
+			require.Empty(t, f.refusedIDs)
+			require.Less(t, f.getAge(), 30*second)
+		})
+	}
+}
+
+func TestOneSampleConfirmsALongDowntime(t *testing.T) {
+	f := newLiveFleet(10)
+	f.senders, f.inFlight = nil, nil
+	f.stopCluster(30 * 24 * hour)
+	f.run(5 * minute)
+	require.InDelta(t, 30*24*hour, f.getAge(), float64(30*second))
+	f.save(Write{Producer: 100, Timestamp: f.clock, Samples: 1})
+	f.run(20 * second)
+	require.LessOrEqual(t, f.getAge(), paneWidth)
+}

@@ -33,6 +33,8 @@ const (
 	firstPublishTimeout = 300
 	// minRetention is the span that a size limit never deletes.
 	minRetention = 3_600_000
+	// maxRetentionStep is the longest step of the watermark that retention follows at once.
+	maxRetentionStep = 3_600_000
 	// waitTick is the resolution of timeouts while replies are outstanding.
 	waitTick = 50
 )
@@ -221,14 +223,26 @@ func (d *Driver) openEpoch(now int64) {
 	state := d.machine.State()
 	opened := metadata.Opened{
 		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
-		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff,
+		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff, RetentionLag: d.getRetentionLag(state.Watermark, now),
 	}
 	if state.Watermark != 0 && d.calibratedRound != 0 {
-		timeCutoff := state.Watermark - d.getLongestRetention()
+		timeCutoff := min(state.Watermark-opened.RetentionLag, d.getClock(now)) - d.getLongestRetention()
 		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-minRetention))
 	}
 	d.phase, d.openedAt, d.wasDemanded, d.isDemanded = phaseOpening, now, d.isDemanded, false
 	d.propose(metadata.Command{Open: &opened})
+}
+
+// getRetentionLag returns the RetentionLag of the next epoch. A long downtime and a wrong clock look
+// alike, and a deletion cannot be undone, so after a jump of the watermark the cutoff catches up at
+// twice the rate of the monotonic clock. The skipped span holds no samples, so that costs no space.
+func (d *Driver) getRetentionLag(nextWatermark, now int64) int64 {
+	elapsed := now - max(d.openedAt, d.startedAt)
+	lag := d.opened.RetentionLag + nextWatermark - d.opened.Watermark - 2*elapsed
+	if d.opened.LiveWatermark == 0 || lag <= maxRetentionStep {
+		return 0
+	}
+	return lag
 }
 
 // getLongestRetention returns the longest retention that any member has reported in this term,

@@ -24,6 +24,7 @@ type scenario struct {
 
 	isSilent, failsBarriers, blocksAdvance [4]bool
 	retentions                             [4]int64
+	clockError                             int64 // of every node
 }
 
 func newScenario(t *testing.T) *scenario {
@@ -94,7 +95,7 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 		agent.CompleteAdvance(s.now)
 	}
 	if report := effects.Report; report != nil {
-		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now, s.state.Catalog.Version
+		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError, s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
 		report.Retention = s.retentions[id]
 		s.driver.Receive(*report, s.now)
@@ -201,6 +202,29 @@ func TestLongestRetentionApplies(t *testing.T) {
 	s.retentions[3] = 0
 	s.wait(5_000)
 	require.Equal(t, s.state.Opened.Watermark-time.Hour.Milliseconds(), s.state.Opened.RetentionCutoff)
+}
+
+func TestJumpOfTheWatermarkDoesNotDeleteSamples(t *testing.T) {
+	const jump, retention = 20 * 3_600_000, 3_600_000
+	s := newScenario(t)
+	s.state.Opened.Watermark, s.state.Opened.LiveWatermark = testClock, testClock
+	restartDriver := func(term uint64) {
+		s.driver = NewDriver(Config{Term: term, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock+s.now+s.clockError)
+		s.wait(60_000)
+	}
+	s.clockError = jump
+	for term := range uint64(2) {
+		restartDriver(2 + term)
+		require.Greater(t, s.state.Opened.Watermark, int64(testClock+jump))
+		require.InDelta(t, testClock-retention+2*s.now, s.state.Opened.RetentionCutoff, 5_000)
+	}
+
+	// With the clock corrected, retention counts from it and not from the watermark.
+	s.clockError = 0
+	for term := range uint64(5) {
+		restartDriver(4 + term)
+	}
+	require.InDelta(t, testClock-retention+s.now, s.state.Opened.RetentionCutoff, 5_000)
 }
 
 // A joining node answers only once it has opened its replicas, which can take seconds.

@@ -31,6 +31,9 @@ type Opened struct {
 	LiveWatermark int64
 	// RetentionCutoff is the oldest timestamp to keep, or 0 for none.
 	RetentionCutoff int64
+	// RetentionLag is the part of a jump of the watermark that retention has not counted yet. Only
+	// the coordinator needs it, so directives omit it.
+	RetentionLag int64 `json:",omitempty"`
 }
 
 // Published is an epoch that queries may read.
