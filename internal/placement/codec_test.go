@@ -22,7 +22,7 @@ func generatePlacement(random *rand.Rand, number int) summary.Placement {
 }
 
 func generateReport(random *rand.Rand) report {
-	r := report{node: topology.NodeID(random.Uint32()), budget: random.Int64()}
+	r := report{node: topology.NodeID(random.Uint32()), resources: resources{random.Int64(), random.IntN(256)}}
 	for i := range random.IntN(4) {
 		placement := generatePlacement(random, i)
 		r.usages = append(r.usages, summary.Usage{

@@ -52,21 +52,21 @@ func getFanOutCPU(v *vertex) float64 {
 	return 400e-6
 }
 
-// estimatePartialCells returns the cells per step that all partitions send to be merged.
-// A group has one in each partition that holds any of its series.
-func estimatePartialCells(v *vertex, s size) float64 {
-	series, groups := float64(s.seriesCount), float64(s.groupCount)
+// estimatePartialCells returns the cells per step that partCount parts of the fleet send
+// to be merged. A group has one in each part that holds any of its series.
+func estimatePartialCells(v *vertex, s size, partCount int) float64 {
+	series, groups, parts := float64(s.seriesCount), float64(s.groupCount), float64(partCount)
 	if v.hasLocalGroups || series <= groups {
 		return groups
 	}
-	return max(groups, assumedPartitionCount*groups*series/(assumedPartitionCount*groups+series))
+	return max(groups, parts*groups*series/(parts*groups+series))
 }
 
 // modelRebuildCPU returns the CPU time to compute stepCount steps, spread over history milliseconds.
 func modelRebuildCPU(v *vertex, s size, stepCount int, history int64) float64 {
 	steps, window := float64(stepCount), v.window.Seconds()
 	samples := (min(float64(history)/1000, steps*max(window, assumedScrapeInterval)) + window) / assumedScrapeInterval
-	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s)*(1e-6+40e-9*steps)
+	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s, assumedPartitionCount)*(1e-6+40e-9*steps)
 }
 
 // modelUpkeep returns the cores that pane closes and corrections take.
@@ -74,7 +74,7 @@ func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
 	// The window does not matter: a pane reads its ends, or block headers. The root
 	// stands for the partitions and shards, whose number grows more slowly than the series.
 	series := float64(s.seriesCount)
-	perPane := 50e-6 + 8e-6*math.Sqrt(series) + 80e-9*series + 1.2e-6*estimatePartialCells(v, s)
+	perPane := 50e-6 + 8e-6*math.Sqrt(series) + 80e-9*series + 1.2e-6*estimatePartialCells(v, s, assumedPartitionCount)
 	// Series churn and late samples do not depend on the pane width.
 	return perPane/(float64(paneWidth)/1000) + 40e-9*series/(float64(topology.PaneWidth)/1000)
 }

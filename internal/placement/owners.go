@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,11 +23,8 @@ const (
 	maxSecondUpkeep = 0.02
 	// retentionFactor widens these limits for an existing second owner.
 	retentionFactor = 1.5
-	// One metric moves each rebalanceInterval while a node holds maxImbalance times
-	// the bytes of another, and at least minRebalanceBytes.
-	rebalanceInterval = time.Minute
-	maxImbalance      = 3
-	minRebalanceBytes = 8 << 20
+	// recoveryTime is how long a node that was dead gets only summaries that fit no other.
+	recoveryTime = time.Minute
 )
 
 // ownerNode is a node that may own summaries, and what a plan gives it.
@@ -36,10 +32,10 @@ type ownerNode struct {
 	id            topology.NodeID
 	zone          string
 	budget, bytes int64
-	// expectedBytes counts each of the node's metrics in full, unassigned summaries included.
-	expectedBytes int64
-	// metricBytes splits bytes by metric.
-	metricBytes map[string]int64
+	coreCount     int
+	nodeLoad
+	// isAvoided reports a node that is slow or that has just returned.
+	isSlow, isAvoided bool
 }
 
 func (n *ownerNode) getLimit(fraction float64) int64 { return int64(fraction * float64(n.budget)) }
@@ -49,17 +45,13 @@ func (n *ownerNode) tryOwn(c *candidate, fraction float64) bool {
 	if n.bytes+c.bytes > n.getLimit(fraction) || slices.Contains(c.owners, n.id) {
 		return false
 	}
-	if n.metricBytes[c.metrics] == 0 {
-		n.expectedBytes += c.metricBytes
-	}
 	n.bytes, c.owners = n.bytes+c.bytes, append(c.owners, n.id)
-	n.metricBytes[c.metrics] += c.bytes
 	return true
 }
 
 // chooseOwnerNodes returns up to maxOwnerNodes live nodes: present owners first,
 // and the coordinator last.
-func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.NodeID) []*ownerNode {
+func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []*ownerNode {
 	ranks := map[topology.NodeID]int{coordinator: 1}
 	for _, e := range p.entries {
 		for _, id := range e.owners {
@@ -68,12 +60,18 @@ func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.N
 	}
 	var nodes []*ownerNode
 	for id, node := range cluster.Nodes {
-		budget, isReported := p.budgets[id]
+		resources, isReported := p.resources[id]
 		if !isReported {
-			budget = p.defaultBudget
+			resources = p.defaultResources
 		}
-		if node.Alive && !node.Draining && budget > 0 {
-			nodes = append(nodes, &ownerNode{id: id, zone: node.Zone, budget: budget})
+		if !node.Alive {
+			p.deadAt[id] = now
+		} else if !node.Draining && resources.budget > 0 {
+			isSlow := slices.Contains(p.slowNodes, id)
+			nodes = append(nodes, &ownerNode{
+				id: id, zone: node.Zone, budget: resources.budget, coreCount: max(resources.coreCount, 1),
+				isSlow: isSlow, isAvoided: isSlow || now.Sub(p.deadAt[id]) < recoveryTime,
+			})
 		}
 	}
 	slices.SortFunc(nodes, func(a, b *ownerNode) int { return cmp.Or(ranks[a.id]-ranks[b.id], cmp.Compare(a.id, b.id)) })
@@ -83,9 +81,8 @@ func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.N
 // assignFirstOwners starts a new assignment. It returns the chosen and the held
 // candidates, and gives an owner to each chosen one that fits a node.
 func (r *round) assignFirstOwners() []*candidate {
-	nodes := r.nodes
-	for _, node := range nodes {
-		node.bytes, node.expectedBytes, node.metricBytes = 0, 0, map[string]int64{}
+	for _, node := range r.nodes {
+		node.bytes = 0
 	}
 	for _, c := range r.candidates {
 		c.owners = nil
@@ -95,24 +92,18 @@ func (r *round) assignFirstOwners() []*candidate {
 	slices.SortStableFunc(chosen, func(a, b *candidate) int {
 		return cmp.Compare(benefits[b.index]*float64(a.bytes), benefits[a.index]*float64(b.bytes))
 	})
-	metricBytes := map[string]int64{}
+	r.estimateLoads(chosen)
 	for _, c := range chosen {
-		metricBytes[c.metrics] += c.bytes
-	}
-	for _, c := range chosen {
-		c.metricBytes = metricBytes[c.metrics]
+		if present := r.listPresentOwners(c); len(present) > 0 {
+			present[0].addLoad(c, 1)
+		}
 	}
 	// Large summaries go first, so that small ones move rather than fragment the nodes.
 	for _, isLarge := range []bool{true, false} {
 		part := slices.DeleteFunc(slices.Clone(chosen), func(c *candidate) bool {
 			return !r.solution.IsChosen[c.index] || (c.bytes > r.maxBytes/largeDivisor) != isLarge
 		})
-		// A summary stays where it is, if its node is alive and has the memory.
-		part = slices.DeleteFunc(part, func(c *candidate) bool { return keepOwner(c, nodes) })
-		slices.SortStableFunc(part, func(a, b *candidate) int { return cmp.Compare(b.bytes, a.bytes) })
-		for _, c := range part {
-			addOwner(c, nodes, maxFraction)
-		}
+		r.addFirstOwners(slices.DeleteFunc(part, r.keepFirstOwner), maxFraction)
 	}
 	return chosen
 }
@@ -120,77 +111,81 @@ func (r *round) assignFirstOwners() []*candidate {
 // assignOwners returns the maintained candidates in the order of their warm-ups.
 // It clears r.solution.IsChosen for one that fits no node.
 func (r *round) assignOwners() []*candidate {
-	chosen, nodes, benefits := r.assignFirstOwners(), r.nodes, r.solution.Benefits
+	chosen, benefits := r.assignFirstOwners(), r.solution.Benefits
+	r.addFirstOwners(slices.DeleteFunc(slices.Clone(chosen), func(c *candidate) bool {
+		return r.solution.IsChosen[c.index] || r.keepFirstOwner(c)
+	}), fillFraction)
 	for _, c := range chosen {
-		if c.isHeld && len(c.owners) == 0 && !keepOwner(c, nodes) {
-			addOwner(c, nodes, fillFraction)
-		}
 		r.solution.IsChosen[c.index] = len(c.owners) > 0
 	}
 	chosen = slices.DeleteFunc(chosen, func(c *candidate) bool { return len(c.owners) == 0 })
-	if r.now.Sub(r.rebalancedAt) > rebalanceInterval {
-		r.rebalancedAt = r.now
-		moveMetric(chosen, nodes)
-	}
+	r.rebalance(chosen)
 	slices.SortStableFunc(chosen, func(a, b *candidate) int {
 		return cmp.Compare(benefits[b.index]*a.warmUpCPU, benefits[a.index]*b.warmUpCPU)
 	})
 	if r.mode == ModeAuto {
-		r.addSecondOwners(chosen, nodes)
+		r.addSecondOwners(chosen)
 	}
 	return chosen
 }
 
-// keepOwner gives c the first of its present owners that it does not have yet and that fits.
-func keepOwner(c *candidate, nodes []*ownerNode) bool {
-	return c.entry != nil && slices.ContainsFunc(c.entry.owners, func(id topology.NodeID) bool {
-		index := slices.IndexFunc(nodes, func(n *ownerNode) bool { return n.id == id })
-		return index >= 0 && nodes[index].tryOwn(c, maxFraction)
-	})
+// listPresentOwners returns the owners of c in the previous plan that may still own it.
+func (r *round) listPresentOwners(c *candidate) (present []*ownerNode) {
+	if c.entry == nil {
+		return nil
+	}
+	for _, id := range c.entry.owners {
+		if node := r.findNode(id); node != nil {
+			present = append(present, node)
+		}
+	}
+	return present
 }
 
-// addOwner prefers another zone than that of c's first owner, then the node with
-// most of c's metric, whose scan it shares, then the node with the fewest bytes.
-func addOwner(c *candidate, nodes []*ownerNode, fraction float64) bool {
-	first := slices.IndexFunc(nodes, func(n *ownerNode) bool { return slices.Contains(c.owners, n.id) })
+func (r *round) findNode(id topology.NodeID) *ownerNode {
+	if index := slices.IndexFunc(r.nodes, func(n *ownerNode) bool { return n.id == id }); index >= 0 {
+		return r.nodes[index]
+	}
+	return nil
+}
+
+// keepFirstOwner leaves c on the first of its present owners that has the memory.
+// The first of them already counts its load.
+func (r *round) keepFirstOwner(c *candidate) bool {
+	present := r.listPresentOwners(c)
+	index := slices.IndexFunc(present, func(n *ownerNode) bool { return n.tryOwn(c, maxFraction) })
+	if index != 0 && len(present) > 0 {
+		present[0].addLoad(c, -1)
+	}
+	if index > 0 {
+		present[index].addLoad(c, 1)
+	}
+	return index >= 0
+}
+
+// keepSecondOwner leaves c on another of its present owners that has the memory.
+func (r *round) keepSecondOwner(c *candidate) bool {
+	return slices.ContainsFunc(r.listPresentOwners(c), func(n *ownerNode) bool { return !n.isSlow && n.tryOwn(c, maxFraction) })
+}
+
+// addSecondOwner prefers another zone than that of c's first owner, then a node that
+// scans c's metric, then the node with the fewest bytes.
+func (r *round) addSecondOwner(c *candidate) bool {
+	zone := r.findNode(c.owners[0]).zone
 	getZoneRank := func(n *ownerNode) int {
-		if first >= 0 && n.zone == nodes[first].zone {
+		if n.zone == zone {
 			return 1
 		}
 		return 0
 	}
-	ordered := slices.SortedStableFunc(slices.Values(nodes), func(a, b *ownerNode) int {
-		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricBytes[c.metrics], a.metricBytes[c.metrics]), cmp.Compare(a.expectedBytes, b.expectedBytes))
+	ordered := slices.SortedStableFunc(slices.Values(r.nodes), func(a, b *ownerNode) int {
+		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricLoads[c.metrics], a.metricLoads[c.metrics]), cmp.Compare(a.bytes, b.bytes))
 	})
-	return slices.ContainsFunc(ordered, func(n *ownerNode) bool { return n.tryOwn(c, fraction) })
-}
-
-// moveMetric moves the largest metric that narrows the gap from the fullest node to the emptiest.
-func moveMetric(chosen []*candidate, nodes []*ownerNode) {
-	if len(nodes) < 2 {
-		return
-	}
-	compareBytes := func(a, b *ownerNode) int { return cmp.Compare(a.bytes, b.bytes) }
-	from, to := slices.MaxFunc(nodes, compareBytes), slices.MinFunc(nodes, compareBytes)
-	if from.bytes < max(maxImbalance*to.bytes, minRebalanceBytes) {
-		return
-	}
-	moved, movedBytes := "", int64(0)
-	for _, metric := range slices.Sorted(maps.Keys(from.metricBytes)) {
-		if bytes := from.metricBytes[metric]; bytes > movedBytes && bytes <= (from.bytes-to.bytes)/2 {
-			moved, movedBytes = metric, bytes
-		}
-	}
-	for _, c := range chosen {
-		if movedBytes > 0 && c.metrics == moved && c.owners[0] == from.id && to.tryOwn(c, fillFraction) {
-			c.owners, from.bytes = c.owners[1:], from.bytes-c.bytes
-			from.metricBytes[moved] -= c.bytes
-		}
-	}
+	return slices.ContainsFunc(ordered, func(n *ownerNode) bool { return !n.isAvoided && n.tryOwn(c, fillFraction) })
 }
 
 // addSecondOwners spends leftover memory on the summaries whose loss would hurt most.
-func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
+func (r *round) addSecondOwners(chosen []*candidate) {
 	worstCPU, allowance := make([]float64, len(r.candidates)), 0.0
 	for i, index := range r.solution.Sources {
 		if index >= 0 && r.demands[i].reportCount > 2 {
@@ -204,7 +199,7 @@ func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
 	for _, c := range chosen {
 		isNeeded := c.isHeld || worstCPU[c.index] > secondOwnerCPU/retentionFactor && spent+c.upkeep <= retentionFactor*allowance &&
 			c.upkeep <= retentionFactor*maxSecondUpkeep
-		if isNeeded && c.entry != nil && len(c.entry.owners) > 1 && keepOwner(c, nodes) {
+		if isNeeded && c.entry != nil && len(c.entry.owners) > 1 && r.keepSecondOwner(c) {
 			spent += c.upkeep
 		}
 	}
@@ -214,7 +209,7 @@ func (r *round) addSecondOwners(chosen []*candidate, nodes []*ownerNode) {
 	for _, c := range chosen {
 		// The second owner waits for the first, whose cells seed its warm-up.
 		isNeeded := len(c.owners) == 1 && worstCPU[c.index] > secondOwnerCPU && spent+c.upkeep <= allowance && c.upkeep <= maxSecondUpkeep
-		if isNeeded && c.entry != nil && c.entry.upkeep.isKnown() && addOwner(c, nodes, fillFraction) {
+		if isNeeded && c.entry != nil && c.entry.upkeep.isKnown() && r.addSecondOwner(c) {
 			spent += c.upkeep
 		}
 	}

@@ -39,6 +39,9 @@ type entry struct {
 	// upkeep and readCPU are in cores per owner, and in seconds per read.
 	upkeep, readCPU average
 	bytes           int64
+	// readCores is the first owner's work for reads, last reported at readsReportedAt.
+	readCores       average
+	readsReportedAt time.Time
 	// neededAt is when the summary could last serve an active demand.
 	neededAt time.Time
 }
@@ -77,10 +80,17 @@ type demotion struct {
 // safe for concurrent use.
 type planner struct {
 	mode Mode
-	// defaultBudget applies to a node that has not reported its own.
-	defaultBudget int64
-	budgets       map[topology.NodeID]int64
-	startedAt     time.Time
+	// defaultResources applies to a node that has not reported its own.
+	defaultResources resources
+	resources        map[topology.NodeID]resources
+	startedAt        time.Time
+
+	// nodeCount is the size of the cluster, and slowNodes lists those that have long answered slowly.
+	nodeCount int
+	slowNodes []topology.NodeID
+	sheddings map[topology.NodeID]shedding
+	// deadAt is when a plan last found each node dead.
+	deadAt map[topology.NodeID]time.Time
 
 	lattice *lattice
 	demands map[demandKey]*demand
@@ -101,9 +111,10 @@ type planner struct {
 }
 
 // newPlanner returns a planner that continues from the inherited plan.
-func newPlanner(mode Mode, partitionLabel string, defaultBudget int64, inherited []summary.Placement, now time.Time) *planner {
+func newPlanner(mode Mode, partitionLabel string, defaultResources resources, inherited []summary.Placement, now time.Time) *planner {
 	p := &planner{
-		mode: mode, defaultBudget: defaultBudget, budgets: map[topology.NodeID]int64{}, startedAt: now, rebalancedAt: now,
+		mode: mode, defaultResources: defaultResources, resources: map[topology.NodeID]resources{}, startedAt: now, rebalancedAt: now,
+		sheddings: map[topology.NodeID]shedding{}, deadAt: map[topology.NodeID]time.Time{},
 		lattice: newLattice(partitionLabel), demands: map[demandKey]*demand{}, probes: map[string]probe{},
 		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true,
 	}
@@ -119,7 +130,7 @@ func newPlanner(mode Mode, partitionLabel string, defaultBudget int64, inherited
 }
 
 func (p *planner) addReport(r report, now time.Time) {
-	p.budgets[r.node] = r.budget
+	p.resources[r.node] = r.resources
 	for _, usage := range r.usages {
 		p.addUsage(usage, now)
 	}
@@ -187,10 +198,22 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 		if paneCount := reported.paneCount - previous.paneCount; previous.paneCount > 0 && paneCount >= 0 {
 			e.upkeep.add((reported.upkeepCPU - previous.upkeepCPU).Seconds(), float64(int64(paneCount)*e.paneWidth)/1000, now)
 		}
-		if readCount := reported.readCount - previous.readCount; readCount > 0 {
-			e.readCPU.add((reported.readCPU - previous.readCPU).Seconds(), float64(readCount), now)
+		readCount, readCPU := float64(reported.readCount-previous.readCount), (reported.readCPU - previous.readCPU).Seconds()
+		if readCount > 0 {
+			e.readCPU.add(readCPU, readCount, now)
+		}
+		if node == e.owners[0] {
+			if previous.state == summary.StateWarm && readCount >= 0 && !e.readsReportedAt.IsZero() {
+				e.readCores.add(readCPU+readCount*readOverheadCPU, now.Sub(e.readsReportedAt).Seconds(), now)
+			}
+			e.readsReportedAt = now
 		}
 	}
+}
+
+// setSlowNodes records the nodes that have long answered slowly.
+func (p *planner) setSlowNodes(slow []topology.NodeID) {
+	p.slowNodes, p.hasNews = slow, p.hasNews || !slices.Equal(slow, p.slowNodes)
 }
 
 // makePlan decides, and returns the maintained summaries, most beneficial first.
@@ -199,7 +222,9 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	if p.wide = nil; p.mode == ModeAuto {
 		p.wide = p.proposeWideSummaries(now)
 	}
-	r := p.newRound(p.chooseOwnerNodes(cluster, coordinator), nil, now)
+	p.nodeCount = len(cluster.Nodes)
+	p.updateSheddings(now)
+	r := p.newRound(p.chooseOwnerNodes(cluster, coordinator, now), nil, now)
 	switch p.mode {
 	case ModeMaintainAll:
 		r.solution = solver.Evaluate(r.problem, r.chooseMostFrequent(r.problem.Budget, r.maxBytes))

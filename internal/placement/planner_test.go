@@ -39,7 +39,7 @@ type simulation struct {
 func newSimulation(t testing.TB, mode Mode, nodeCount int, budget int64) *simulation {
 	now := time.Unix(1_800_000_000, 0)
 	return &simulation{
-		TB: t, planner: newPlanner(mode, "instance", budget, nil, now), cluster: topology.NewStaticMap(make([]string, nodeCount), 4, 1),
+		TB: t, planner: newPlanner(mode, "instance", resources{budget, 8}, nil, now), cluster: topology.NewStaticMap(make([]string, nodeCount), 4, 1),
 		now: now, random: rand.New(rand.NewPCG(1, 2)), hostCount: 10_000, reports: map[entryKey]entryReport{},
 	}
 }
@@ -121,7 +121,7 @@ func (s *simulation) reportOwners() {
 		}
 		s.reports[key] = r
 		for _, owner := range placement.Owners {
-			s.planner.addReport(report{node: owner, budget: s.planner.defaultBudget, entries: []entryReport{r}}, s.now)
+			s.planner.addReport(report{node: owner, resources: s.planner.defaultResources, entries: []entryReport{r}}, s.now)
 		}
 	}
 }
@@ -307,7 +307,7 @@ func TestBacklogKeepsStartedWarmUps(t *testing.T) {
 	s.run(1)
 	require.Len(t, s.plan, serviceCount)
 	started := s.plan[0]
-	s.planner.addReport(report{node: 1, budget: 1 << 30, entries: []entryReport{{key: getPlacementKey(started), state: summary.StateWarming}}}, s.now)
+	s.planner.addReport(report{node: 1, resources: s.planner.defaultResources, entries: []entryReport{{key: getPlacementKey(started), state: summary.StateWarming}}}, s.now)
 	s.plan = s.planner.makePlan(s.cluster, 1, s.now)
 	require.Equal(t, []string{"sum by (service) (rate(m[5m])) 248x15s", started.Summary.String() + " 248x15s"}, s.listPlan())
 }
@@ -402,7 +402,7 @@ func TestNewCoordinatorKeepsThePlan(t *testing.T) {
 	s.addMix(4, 200)
 	s.run(20)
 	before := s.plan
-	s.planner = newPlanner(ModeAuto, "instance", 1<<30, before, s.now)
+	s.planner = newPlanner(ModeAuto, "instance", s.planner.defaultResources, before, s.now)
 	require.ElementsMatch(t, before, s.planner.makePlan(s.cluster, 2, s.now), "before any report")
 	s.run(20)
 	change := subtractPlans(s.plan, before)
@@ -423,7 +423,7 @@ func TestGrownAndDemotedSummariesLeaveThePlan(t *testing.T) {
 	need := s.addPanel(`sum(rate(m[5m]))`).Summary
 	s.run(1)
 	demoted := entryReport{key: getPlacementKey(s.plan[0]), state: summary.StateDemoted, demotionReason: "evaluation failed"}
-	s.planner.addReport(report{node: 1, budget: 60 << 20, entries: []entryReport{demoted}}, s.now)
+	s.planner.addReport(report{node: 1, resources: s.planner.defaultResources, entries: []entryReport{demoted}}, s.now)
 	s.run(1)
 	require.Empty(t, s.plan)
 	require.Equal(t, "its owner dropped it, and it is barred for 5s: evaluation failed", s.planner.explain([]compiler.Summary{need}, s.now)[0].Reason)

@@ -11,21 +11,27 @@ import (
 
 // reportMethod carries a node's report to the coordinator. The reply is empty.
 //
-//	report = version uvarint(node) varint(budget) uvarint(n) n*usage uvarint(m) m*entry
+//	report = version uvarint(node) varint(budget) varint(cores) uvarint(n) n*usage uvarint(m) m*entry
 //	usage  = summary bool(recurring) 10*varint, in the order of encode
 //	entry  = key text(state) text(demotion reason) 8*varint, in the order of encode
 //	key    = uint64(fingerprint) varint(pane width) varint(retained panes)
 const (
 	reportMethod  = "placement.report"
-	reportVersion = 1
+	reportVersion = 2
 )
 
 // report holds a node's reads since its last report and, at times, the state of its summaries.
 type report struct {
-	node    topology.NodeID
-	budget  int64
+	node topology.NodeID
+	resources
 	usages  []summary.Usage
 	entries []entryReport
+}
+
+// resources are the summary memory, in bytes, and the cores of a node.
+type resources struct {
+	budget    int64
+	coreCount int
 }
 
 // entryReport is the part of a summary.Status that the planner uses. Counters are cumulative.
@@ -70,7 +76,7 @@ func (r report) encode() []byte {
 	encoder := &wire.Encoder{}
 	encoder.Byte(reportVersion)
 	encoder.Uvarint(uint64(r.node))
-	encoder.Varint(r.budget)
+	encodeVarints(encoder, r.budget, int64(r.coreCount))
 	encoder.Count(len(r.usages))
 	for _, u := range r.usages {
 		u.Summary.Encode(encoder)
@@ -92,7 +98,7 @@ func (r report) encode() []byte {
 func decodeReport(data []byte) (report, error) {
 	d := wire.NewDecoder(data)
 	d.Version("placement report", reportVersion)
-	r := report{node: topology.NodeID(d.Uvarint()), budget: d.Varint()}
+	r := report{node: topology.NodeID(d.Uvarint()), resources: resources{d.Varint(), int(d.Varint())}}
 	for count := d.Count(); count > 0 && d.Err() == nil; count-- {
 		r.usages = append(r.usages, summary.Usage{
 			Summary: compiler.DecodeSummary(d), Recurring: d.Bool(), PaneWidth: d.Varint(), StepCount: int(d.Varint()), MaxAge: d.Varint(),

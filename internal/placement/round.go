@@ -109,8 +109,8 @@ type candidate struct {
 	grid
 	price
 	index int
-	// metricBytes is the size of all chosen candidates with the same metrics.
-	metricBytes int64
+	// load is set for chosen candidates; see estimateLoads.
+	load float64
 	// entry is nil unless the summary is maintained.
 	entry  *entry
 	owners []topology.NodeID

@@ -16,7 +16,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +47,9 @@ const (
 	// probeTimeout bounds one batch of probes.
 	probeTimeout = time.Minute
 )
+
+// coreCount is read before a node raises GOMAXPROCS above the cores that it may use.
+var coreCount = runtime.GOMAXPROCS(0)
 
 // Cluster is the part of *coordinator.Service that placement uses.
 type Cluster interface {
@@ -153,7 +156,7 @@ func (s *Service) applyStoredPlan() (storedPlan, <-chan struct{}) {
 func (s *Service) runReportLoop(ctx context.Context) {
 	informedAddress, hasWarmUps := "", false
 	for tick := 0; syncutil.Sleep(ctx, tickInterval); tick++ {
-		r := report{node: s.config.Cluster.LocalNode(), budget: s.config.SummaryMemory, usages: s.config.Summaries.TakeUsage()}
+		r := report{node: s.config.Cluster.LocalNode(), resources: s.getResources(), usages: s.config.Summaries.TakeUsage()}
 		address := s.config.Cluster.CoordinatorAddress()
 		if tick%statusTicks == 0 || address != informedAddress || hasWarmUps || s.hasNewPlan.Swap(false) {
 			hasWarmUps = false
@@ -173,6 +176,10 @@ func (s *Service) runReportLoop(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+func (s *Service) getResources() resources {
+	return resources{s.config.SummaryMemory, coreCount}
 }
 
 func (s *Service) handleReport(_ context.Context, request []byte) ([]byte, error) {
@@ -196,7 +203,7 @@ func (s *Service) usePlanner(use func(*planner)) error {
 	}
 	if s.planner == nil {
 		stored, _ := s.applyStoredPlan()
-		s.planner = newPlanner(s.config.Mode, s.config.Cluster.Map().PartitionLabel, s.config.SummaryMemory, stored.listPlacements(), time.Now())
+		s.planner = newPlanner(s.config.Mode, s.config.Cluster.Map().PartitionLabel, s.getResources(), stored.listPlacements(), time.Now())
 		data, _ := s.config.Cluster.GetDocument(sizesDocumentKey)
 		sizes, err := decodeSizes(data)
 		if err != nil {
@@ -216,11 +223,12 @@ func (s *Service) runPlanLoop(ctx context.Context) {
 	var storedSizes map[string]size
 	sizesStoredAt := time.Now()
 	for pause := tickInterval; syncutil.Sleep(ctx, pause); {
-		start, cluster := time.Now(), markDraining(s.config.Cluster.Map(), s.config.Cluster.ListSlowNodes(ctx))
+		start, cluster, slow := time.Now(), s.config.Cluster.Map(), s.config.Cluster.ListSlowNodes(ctx)
 		var placements []summary.Placement
 		isPlanned := false
 		// An error means that another node plans.
 		_ = s.usePlanner(func(p *planner) {
+			p.setSlowNodes(slow)
 			if isPlanned = p.hasNews || cluster.Version != mapVersion || start.Sub(p.last.now) >= planInterval; isPlanned {
 				flipCount := p.flipCount
 				placements, mapVersion = p.makePlan(cluster, s.config.Cluster.LocalNode(), start), cluster.Version
@@ -245,21 +253,6 @@ func (s *Service) storeSizes(ctx context.Context, stored map[string]size) map[st
 		return stored
 	}
 	return sizes
-}
-
-// markDraining returns cluster with nodes marked as draining, so that they own no summaries.
-func markDraining(cluster *topology.Map, nodes []topology.NodeID) *topology.Map {
-	if len(nodes) == 0 {
-		return cluster
-	}
-	marked := *cluster
-	marked.Nodes = maps.Clone(cluster.Nodes)
-	for _, id := range nodes {
-		node := marked.Nodes[id]
-		node.Draining = true
-		marked.Nodes[id] = node
-	}
-	return &marked
 }
 
 // storePlan replicates placements. After a failure, the next plan writes the changes again.

@@ -45,11 +45,14 @@ type Status struct {
 	Curve     []CurvePoint `json:"curve,omitempty"`
 }
 
-// NodeStatus is the memory of one owner.
+// NodeStatus is the memory and the load of one owner.
 type NodeStatus struct {
 	ID     topology.NodeID `json:"id"`
 	Bytes  int64           `json:"bytes"`
 	Budget int64           `json:"budget"`
+	// LoadCores covers reads, merges and priced memory. Above LoadLimitCores, new summaries go elsewhere.
+	LoadCores      float64 `json:"loadCores"`
+	LoadLimitCores float64 `json:"loadLimitCores"`
 }
 
 // CurvePoint prices the present workload under another total budget.
@@ -148,7 +151,7 @@ func (r *round) getStatus(others comparison, limit int) Status {
 		status.RequestsPerSecond += d.rate
 	}
 	for _, node := range r.nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{node.id, node.bytes, node.budget})
+		status.Nodes = append(status.Nodes, NodeStatus{node.id, node.bytes, node.budget, node.load, node.loadLimit})
 	}
 	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.ID, b.ID) })
 	for _, point := range others.curve {

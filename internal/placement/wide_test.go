@@ -85,11 +85,11 @@ func TestRestartedPlannerPricesAndKeepsQueuedSummaries(t *testing.T) {
 	sizes, err := decodeSizes(encodeSizes(s.planner.collectSizes()))
 	require.NoError(t, err)
 	require.False(t, hasNewSizes(s.planner.collectSizes(), sizes))
-	s.planner = newPlanner(ModeAuto, "instance", 4<<30, s.plan, s.now)
+	s.planner = newPlanner(ModeAuto, "instance", s.planner.defaultResources, s.plan, s.now)
 	s.planner.restoreSizes(sizes)
 	for _, placement := range s.plan {
 		queued := entryReport{key: getPlacementKey(placement), state: summary.StateQueued}
-		s.planner.addReport(report{node: placement.Owners[0], budget: 4 << 30, entries: []entryReport{queued}}, s.now)
+		s.planner.addReport(report{node: placement.Owners[0], resources: s.planner.defaultResources, entries: []entryReport{queued}}, s.now)
 	}
 	s.now, s.isOverloaded = s.now.Add(2*takeoverTime), true
 	s.reportPanels()
