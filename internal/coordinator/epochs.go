@@ -24,12 +24,16 @@ const epochReadTimeout = 2 * time.Second
 // watermark. Both replies are this version and epoch.EncodePublished.
 const epochCallVersion = 1
 
-// epochBatcher keeps one epoch read in flight. Callers that arrive meanwhile share the next one:
-// the one in flight may have read the epoch before they were called.
+// maxEpochReads bounds the epoch reads that a node has in flight. It is about the number of
+// panels of a dashboard, so that none of them waits for another's round trip.
+const maxEpochReads = 16
+
+// epochBatcher gives each caller a read that starts after its call: one that is in flight may have
+// read the epoch before. Callers that find maxEpochReads in flight share the next one.
 type epochBatcher struct {
-	mutex     sync.Mutex
-	next      *epochBatch
-	isRunning bool
+	mutex        sync.Mutex
+	next         *epochBatch
+	runningCount int
 }
 
 type epochBatch struct {
@@ -57,17 +61,17 @@ func (s *Service) readEpochBatched(ctx context.Context) (Published, error) {
 	batcher := &s.epochBatcher
 	batcher.mutex.Lock()
 	if batcher.next == nil {
+		if batcher.runningCount < maxEpochReads {
+			if !s.spawn(s.runEpochBatches) {
+				batcher.mutex.Unlock()
+				return Published{}, replica.ErrClosed
+			}
+			batcher.runningCount++
+		}
 		batcher.next = &epochBatch{done: make(chan struct{})}
 	}
 	batch := batcher.next
-	if !batcher.isRunning {
-		batcher.isRunning = s.spawn(s.runEpochBatches)
-	}
-	isRunning := batcher.isRunning
 	batcher.mutex.Unlock()
-	if !isRunning {
-		return Published{}, replica.ErrClosed
-	}
 	select {
 	case <-batch.done:
 		return batch.published, batch.err
@@ -81,16 +85,41 @@ func (s *Service) runEpochBatches() {
 	for {
 		batcher.mutex.Lock()
 		batch := batcher.next
-		batcher.next, batcher.isRunning = nil, batch != nil
+		if batcher.next = nil; batch == nil {
+			batcher.runningCount--
+		}
 		batcher.mutex.Unlock()
 		if batch == nil {
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, epochReadTimeout)
-		batch.published, batch.err = s.decodeEpochReply(s.callCoordinatorOnce(ctx, readEpochMethod, nil))
-		cancel()
+		batch.published, batch.err = s.readEpochOnce()
 		close(batch.done)
 	}
+}
+
+// readEpochOnce tries a quorum read and then a ReadIndex on the coordinator, which takes a second
+// round trip but does not need this node to know or reach the other voters.
+func (s *Service) readEpochOnce() (Published, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, epochReadTimeout)
+	defer cancel()
+	published, err := s.readEpochFromQuorum(ctx)
+	if err != nil && ctx.Err() == nil {
+		s.metrics.indexReads.Inc()
+		published, err = s.decodeEpochReply(s.callCoordinatorOnce(ctx, readEpochMethod, nil))
+	}
+	if err == nil {
+		s.installPublished(published)
+	}
+	return published, err
+}
+
+// GuessEpoch returns the epoch that ReadEpoch will probably return: the newest published one that
+// this node knows. Its number is 0 if the node has not heard from a coordinator lately.
+func (s *Service) GuessEpoch() Published {
+	if _, age := s.agent.getDirective(); age > maxDirectiveAge {
+		return Published{}
+	}
+	return s.published.get()
 }
 
 // WaitEpoch returns an epoch that was opened after the call and has at least minWatermark. So it
@@ -155,27 +184,39 @@ func (s *Service) handleWaitEpoch(ctx context.Context, request []byte) ([]byte, 
 func (s *Service) serveEpoch(ctx context.Context, getCondition func(*leaderTerm, metadata.State) func(Published) bool) ([]byte, error) {
 	term := s.leadership.term.Load()
 	if term == nil {
-		return nil, ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
+		return nil, s.newNotCoordinatorError()
 	}
 	if _, err := s.host.ReadIndex(ctx, replica.MetadataGroup); err != nil {
 		return nil, err
 	}
-	condition := getCondition(term, s.state.get())
+	published, err := s.waitFreshEpoch(ctx, term, getCondition(term, s.state.get()))
+	if err != nil {
+		return nil, err
+	}
+	reply := wire.Encoder{Bytes: append(make([]byte, 0, 32), epochCallVersion)}
+	epoch.EncodePublished(&reply, published)
+	return reply.Bytes, nil
+}
+
+// waitFreshEpoch returns the first applied epoch that is fresh and satisfies an optional condition.
+func (s *Service) waitFreshEpoch(ctx context.Context, term *leaderTerm, condition func(Published) bool) (Published, error) {
 	for {
 		state, stateChanged := s.state.watch()
 		if s.isFresh(state.Published.Number) && (condition == nil || condition(state.Published)) {
-			reply := wire.Encoder{Bytes: append(make([]byte, 0, 32), epochCallVersion)}
-			epoch.EncodePublished(&reply, state.Published)
-			return reply.Bytes, nil
+			return state.Published, nil
 		}
 		select {
 		case <-stateChanged:
 		case <-term.ctx.Done():
-			return nil, ErrNoCoordinator.Errorf("node %d is no longer the coordinator", s.identity.Node)
+			return Published{}, s.newNotCoordinatorError()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return Published{}, ctx.Err()
 		}
 	}
+}
+
+func (s *Service) newNotCoordinatorError() error {
+	return ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
 }
 
 // isFresh enforces invariant I3. Only the process that opened an epoch can bound its age without

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	publishSeconds  prometheus.Histogram
 	droppedMessages prometheus.Counter
+	indexReads      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
@@ -43,6 +44,9 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		publishSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "panedb_epoch_publish_seconds", Help: "Time from opening an epoch to proposing its publication, on the coordinator.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 12),
+		}),
+		indexReads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "panedb_epoch_slow_reads_total", Help: "Epoch reads that no quorum confirmed in one round trip, and that used a Raft ReadIndex.",
 		}),
 		droppedMessages: factory.NewCounter(prometheus.CounterOpts{
 			Name: "panedb_coordinator_dropped_reports_total", Help: "Node reports that were malformed or found the queue full.",

@@ -67,6 +67,7 @@ func (s *Service) registerHandlers() {
 	transport := s.config.Transport
 	transport.HandleMessage(reportMethod, s.receiveReport)
 	transport.Handle(readEpochMethod, s.handleReadEpoch)
+	transport.Handle(quorumReadMethod, s.handleQuorumRead)
 	transport.Handle(waitEpochMethod, s.handleWaitEpoch)
 	transport.Handle(deltaMethod, s.handleDelta)
 	handle(s, proposeMethod, s.handleProposal)

@@ -187,6 +187,7 @@ func newStatus(id GroupID, status consensus.Status, err error) *Status {
 		Voters:            consensus.ListNodes(status.Membership.Voters),
 		Learners:          consensus.ListNodes(status.Membership.Learners),
 		MembershipVersion: status.Membership.Version,
+		Leadership:        status.GetLeadership(),
 		CaughtUp:          status.CaughtUp,
 		Recovering:        status.Recovering,
 		WaitingFor:        status.WaitingFor,

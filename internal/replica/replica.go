@@ -14,6 +14,7 @@ import (
 	"fmt"
 
 	"panedb/internal/errid"
+	"panedb/internal/replica/consensus"
 	"panedb/internal/topology"
 )
 
@@ -114,6 +115,8 @@ type Status struct {
 	Voters, Learners []topology.NodeID
 	// MembershipVersion grows with every membership change of the group.
 	MembershipVersion uint64
+	// Leadership repeats Leader, Term and MembershipVersion if a read may rely on them.
+	Leadership consensus.Leadership
 
 	CommitIndex, AppliedIndex uint64
 

@@ -39,7 +39,9 @@ type simulatorOptions struct {
 type history struct {
 	// applied[i] is the state after entry i, as the first replica applied it.
 	applied []simulatedMachine
-	leaders map[uint64]ReplicaID // by term
+	// appliedTerm is the term of the last of those entries.
+	appliedTerm uint64
+	leaders     map[uint64]ReplicaID // by term
 	// membership is the newest applied configuration.
 	membership Membership
 	founders   []topology.NodeID
@@ -63,7 +65,7 @@ func (s *simulator) checkApply(n *simulatedNode, machine simulatedMachine, entry
 	}
 	machine = machine.apply(entry)
 	if entry.Index == uint64(len(s.applied)) {
-		s.applied = append(s.applied, machine)
+		s.applied, s.appliedTerm = append(s.applied, machine), entry.Term
 		s.counts["entries"]++
 		if entry.IsMembership {
 			s.membership, _ = parseMembershipEntry(entry.Position, entry.Data)
@@ -90,6 +92,7 @@ func (s *simulator) checkRead(n *simulatedNode, read Read) {
 func (s *simulator) checkStatus(n *simulatedNode) {
 	group := n.process.group
 	status := group.GetStatus()
+	n.process.publishedStatus = status
 	s.tracef("node %d: last %v, %+v", n.id, group.state.lastPosition(), status)
 	if leader := s.leaders[status.Term]; status.IsLeader && leader != 0 && leader != group.id() {
 		panic(fmt.Sprintf("safety: term %d has leaders %x and %x", status.Term, leader, group.id()))
@@ -131,6 +134,8 @@ func (s *simulator) runClients() {
 				p.group.Found(s.founders)
 			case draw < 39:
 				s.takeCheckpoint(n, p)
+			default:
+				s.startLeadershipRead(n)
 			}
 		})
 	}

@@ -115,6 +115,8 @@ type simulatedProcess struct {
 	isCheckpointing               bool
 	// reads holds, for each ticket, the index that was applied somewhere before it.
 	reads map[uint64]uint64
+	// publishedStatus is the status at the last Effects.StatusChanged, as the host serves it.
+	publishedStatus Status
 }
 
 type simulator struct {
