@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -15,21 +14,6 @@ var ErrWatermarkBehind = errid.Define("watermark-behind", errid.Unavailable)
 // maxWatermarkAge is how far the watermark may be behind both the clock and the
 // requested time before an answer counts as incomplete.
 const maxWatermarkAge = 2 * time.Minute
-
-// readEpoch returns the epoch that every read of one request uses.
-func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (topology.Published, error) {
-	switch {
-	case consistency.At != nil:
-		return *consistency.At, nil
-	case consistency.MinWatermark == nil:
-		return e.config.Epochs.ReadEpoch(ctx)
-	}
-	published, err := e.config.Epochs.WaitEpoch(ctx, *consistency.MinWatermark)
-	if _, kind := errid.From(err); err != nil && kind == errid.Timeout {
-		err = ErrWatermarkBehind.Errorf("the watermark did not reach min_watermark %s before the timeout: %w", formatTime(*consistency.MinWatermark), err)
-	}
-	return published, err
-}
 
 // describeOldWatermark returns "" unless the watermark is too old to cover the
 // requested time. A new cluster, whose watermark is 0, has nothing to miss.

@@ -40,6 +40,9 @@ import (
 type Epochs interface {
 	// ReadEpoch returns the newest published epoch, linearizably.
 	ReadEpoch(ctx context.Context) (topology.Published, error)
+	// GuessEpoch returns at once a published epoch that ReadEpoch will probably
+	// return, or one whose number is 0.
+	GuessEpoch() topology.Published
 	// WaitEpoch returns an epoch opened after the call, with at least minWatermark.
 	WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error)
 }
@@ -123,10 +126,13 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 	if err != nil {
 		return nil, err
 	}
-	published, err := e.readEpoch(ctx, request.Consistency)
-	if err != nil {
-		return nil, err
-	}
+	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+		return e.executeInstant(ctx, request, plan, published)
+	})
+}
+
+// executeInstant evaluates the requested time, or the watermark if that is earlier.
+func (e *Engine) executeInstant(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published) (*Result, error) {
 	requested, evaluated := e.config.Now().UnixMilli(), published.Watermark
 	if request.Time != nil {
 		requested, evaluated = *request.Time, min(*request.Time, evaluated)
@@ -155,19 +161,18 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 		return nil, ErrInvalidRequest.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(plan.Type))
 	}
 	request.mayWaitForWarmUps = request.At == nil
-	if result, err = e.executeRange(ctx, request, plan, steps); errors.Is(err, summary.ErrReadAgain) {
+	execute := func(ctx context.Context, published topology.Published) (*Result, error) {
+		return e.executeRange(ctx, request, plan, published, steps)
+	}
+	if result, err = runAtEpoch(ctx, e, request.Consistency, execute); errors.Is(err, summary.ErrReadAgain) {
 		request.mayWaitForWarmUps = false
-		return e.executeRange(ctx, request, plan, steps)
+		return runAtEpoch(ctx, e, request.Consistency, execute)
 	}
 	return result, err
 }
 
-// executeRange reads the epoch, and evaluates the steps up to its watermark.
-func (e *Engine) executeRange(ctx context.Context, request Request, plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
-	published, err := e.readEpoch(ctx, request.Consistency)
-	if err != nil {
-		return nil, err
-	}
+// executeRange evaluates the steps up to the watermark.
+func (e *Engine) executeRange(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
 	steps.Count = steps.CountThrough(published.Watermark)
 	result, err := e.execute(ctx, request, plan, published, steps)
 	if err != nil {

@@ -39,11 +39,13 @@ type metadataReader func(context.Context, topology.Epoch, summary.Selection, *Me
 func (e *Engine) readMetadata(ctx context.Context, request MetadataRequest, read metadataReader) (result *MetadataResult, err error) {
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "metadata")
 	defer finish(&err)
-	published, err := e.readEpoch(ctx, request.Consistency)
-	if err != nil {
-		return nil, err
-	}
-	result = &MetadataResult{Coverage: Coverage{Published: published}}
+	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*MetadataResult, error) {
+		return e.executeMetadata(ctx, request, published, read)
+	})
+}
+
+func (e *Engine) executeMetadata(ctx context.Context, request MetadataRequest, published topology.Published, read metadataReader) (*MetadataResult, error) {
+	result := &MetadataResult{Coverage: Coverage{Published: published}}
 	result.Infos = result.Coverage.listInfos()
 	selection := summary.Selection{
 		MatcherSets: request.Selectors,

@@ -126,6 +126,9 @@ func (c *Cluster) ReadEpoch(context.Context) (topology.Published, error) {
 	return *c.published.Load(), nil
 }
 
+// GuessEpoch implements query.Epochs.
+func (c *Cluster) GuessEpoch() topology.Published { return *c.published.Load() }
+
 // WaitEpoch implements query.Epochs. It publishes nothing, so it waits for the
 // end of ctx unless the watermark has already reached minWatermark.
 func (c *Cluster) WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error) {

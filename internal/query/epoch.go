@@ -1,0 +1,58 @@
+package query
+
+import (
+	"context"
+
+	"panedb/internal/errid"
+	"panedb/internal/topology"
+)
+
+// runAtEpoch returns the result of execute at the epoch that consistency selects.
+//
+// Reading the newest epoch takes a round trip, so execute starts meanwhile at the
+// epoch that this node expects. Its result, or its error, is used only if the read
+// returns that same epoch. Otherwise it is canceled and runs again
+// (journal/tail-latency.md).
+func runAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
+	var guessed, published topology.Published
+	if consistency.At == nil && consistency.MinWatermark == nil {
+		guessed = e.config.Epochs.GuessEpoch()
+	}
+	var readErr error
+	if guessed.Number == 0 {
+		published, readErr = e.readEpoch(ctx, consistency)
+	} else {
+		guessContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		isConfirmed := make(chan bool, 1)
+		go func() {
+			if published, readErr = e.readEpoch(ctx, consistency); readErr != nil || published != guessed {
+				cancel()
+			}
+			isConfirmed <- readErr == nil && published == guessed
+		}()
+		if result, err := execute(guessContext, guessed); <-isConfirmed {
+			return result, err
+		}
+		e.metrics.repeats.Inc()
+	}
+	if readErr != nil {
+		return nil, readErr
+	}
+	return execute(ctx, published)
+}
+
+// readEpoch returns the epoch that every read of one request uses.
+func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (topology.Published, error) {
+	switch {
+	case consistency.At != nil:
+		return *consistency.At, nil
+	case consistency.MinWatermark == nil:
+		return e.config.Epochs.ReadEpoch(ctx)
+	}
+	published, err := e.config.Epochs.WaitEpoch(ctx, *consistency.MinWatermark)
+	if _, kind := errid.From(err); err != nil && kind == errid.Timeout {
+		err = ErrWatermarkBehind.Errorf("the watermark did not reach min_watermark %s before the timeout: %w", formatTime(*consistency.MinWatermark), err)
+	}
+	return published, err
+}
