@@ -156,6 +156,13 @@ func (t *Table) AddSum(group, step int, sum *exactsum.Sum) {
 	t.cells.(*sumStorage).sums.AddSum(group*t.steps.Count+step, sum)
 }
 
+// AddFixed adds sums[i], which have the given scale, to step i of a group of a Sum table.
+func (t *Table) AddFixed(group int, sums []exactsum.Fixed, scale exactsum.Scale) {
+	for step, sum := range sums {
+		t.cells.(*sumStorage).sums.AddFixed(group*t.steps.Count+step, sum, scale)
+	}
+}
+
 // AddHistogram adds a native histogram to one cell of a Sum table.
 func (t *Table) AddHistogram(group, step int, value *histogram.FloatHistogram) {
 	t.cells.(*sumStorage).addHistogram(group*t.steps.Count+step, value)

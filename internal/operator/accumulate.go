@@ -24,10 +24,12 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 		return nil
 	}
 	firstStep := j.steps.CountThrough(steps.Start) - 1
-	a := s.acquireAccumulator(j)
+	a := s.acquireAccumulator(j, w)
 	var err error
 	if j.spec.Merge == cell.Rows {
 		err = w.appendSurvivors(j, a, rows, first, firstStep)
+	} else if j.usesFixedSums() && !rows.hasResiduals() {
+		err = w.addFixedSums(j, a, rows, firstStep)
 	} else if err = w.resolveGroups(j, a, rows); err == nil {
 		w.addToGroups(j, a.table, rows, firstStep)
 	}
@@ -73,9 +75,18 @@ type groupResolver struct {
 
 func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
 	numbers := w.binder.getBinding(j.groupsIndex).indexes
-	dictionary := w.binder.program.shapes[j.groupsIndex].dictionary.listGroups()
-	a.tableGroups = append(a.tableGroups, make([]int32, len(dictionary)-len(a.tableGroups))...)
+	dictionary := j.listGroups()
+	a.extendTableGroups(len(dictionary))
 	return groupResolver{j, a, numbers, dictionary}
+}
+
+// listGroups returns the dictionary of the job's grouping, as far as shards are bound.
+func (j *job) listGroups() []labels.Labels {
+	return j.family.program.shapes[j.groupsIndex].dictionary.listGroups()
+}
+
+func (a *accumulator) extendTableGroups(length int) {
+	a.tableGroups = append(a.tableGroups, make([]int32, length-len(a.tableGroups))...)
 }
 
 // resolveGroup returns the group of a row, which it creates if necessary, or a
@@ -118,14 +129,16 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 				table.OfferRange(int(w.groups[row]), firstStep, rows.Row(row), getLabels)
 			}
 		}
-	case rows.residuals != nil && slices.ContainsFunc(rows.residuals.Low, isResidual):
+	case rows.hasResiduals():
 		w.addUnrounded(table, rows, firstStep)
 	default:
 		table.AddRows(w.groups, firstStep, rows.StepCount, rows.Values)
 	}
 }
 
-func isResidual(low float64) bool { return low != 0 && !matrix.IsAbsent(low) }
+func (v value) hasResiduals() bool {
+	return v.residuals != nil && slices.ContainsFunc(v.residuals.Low, func(low float64) bool { return low != 0 && !matrix.IsAbsent(low) })
+}
 
 func (w *worker) addUnrounded(table *cell.Table, rows value, firstStep int) {
 	for row, group := range w.groups {
@@ -147,7 +160,7 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 	for row := range selector.rowCount {
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
 	}
-	a := s.acquireAccumulator(j)
+	a := s.acquireAccumulator(j, w)
 	resolver, ages := w.newGroupResolver(j, a), emptyAges.include(j.leaves)
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	w.kernel.Reset(spec, steps)

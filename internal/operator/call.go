@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -154,6 +155,9 @@ func (c *call) addRequest(x *expression, request *Request, result *Result) {
 
 func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	key.stateKey = stateKey{bases.id, j.needsInstances}
+	if key.steps.Count == 1 {
+		key.steps.Interval = 0 // Summaries with different pane widths share the step.
+	}
 	f := c.familiesByKey[key]
 	if f == nil {
 		f = &family{familyKey: key, program: newProgram(bases), allSteps: j.steps, ages: emptyAges}
@@ -189,6 +193,7 @@ func (c *call) planUnits() ([]unit, error) {
 	var selections []selection
 	now := time.Now()
 	for _, f := range c.families {
+		f.sortJobs()
 		if f.mode == recurringMode {
 			if f.state = c.cache.acquireState(f.stateKey); f.state != nil {
 				f.state.assignSlots(f.program, now)
@@ -217,6 +222,15 @@ func (c *call) planUnits() ([]unit, error) {
 		units = append(units, s.units...)
 	}
 	return units, err
+}
+
+// sortJobs makes the jobs that read one column consecutive, so that they find it in
+// the CPU cache and share its conversion to fixed point.
+func (f *family) sortJobs() {
+	slices.SortStableFunc(f.jobs, func(a, b *job) int {
+		x, y := a.leaves[0].window, b.leaves[0].window
+		return cmp.Or(cmp.Compare(x.Width, y.Width), cmp.Compare(x.Function, y.Function), cmp.Compare(a.rootIndex, b.rootIndex))
+	})
 }
 
 func (f *family) readsPartition(id topology.PartitionID) bool {

@@ -41,7 +41,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 	for row := range selector.rowCount {
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
 	}
-	a := s.acquireAccumulator(j)
+	a := s.acquireAccumulator(j, w)
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(steps.Start)-1
 	points := make([]float64, steps.Count)
 	w.kernel.Reset(spec, steps)

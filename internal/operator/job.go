@@ -7,10 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/cell"
+	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
@@ -41,6 +43,8 @@ type job struct {
 
 	err                         atomic.Pointer[error]
 	elapsed, seriesCount, bytes atomic.Int64
+	// scale is the exactsum.Scale of accumulator.sums. The first nonzero point sets it.
+	scale atomic.Int32
 }
 
 func newJob(c *call, x *expression, request *Request, result *Result, steps matrix.Steps) *job {
@@ -68,6 +72,10 @@ type accumulator struct {
 	// tableGroups maps a number in the dictionary to a group of table, plus one.
 	// 0 is a group not yet created, and -1 is one that the request excludes.
 	tableGroups []int32
+	// sums holds, by number in the dictionary and step, what table does not have yet.
+	sums []exactsum.Fixed
+	// lastWorker probably has the cells in its CPU cache.
+	lastWorker *worker
 	// measuredBytes is the part of job.bytes that belongs to this accumulator.
 	measuredBytes int64
 }
@@ -90,7 +98,7 @@ func (j *job) getAccumulatorLimit() int {
 	return math.MaxInt
 }
 
-func (s *sink) acquireAccumulator(j *job) *accumulator {
+func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.idle) == 0 && s.count >= j.getAccumulatorLimit() {
@@ -102,9 +110,14 @@ func (s *sink) acquireAccumulator(j *job) *accumulator {
 	last := len(s.idle) - 1
 	if last < 0 {
 		s.count++
-		return &accumulator{table: cell.NewTable(j.spec, j.steps)}
+		return &accumulator{table: cell.NewTable(j.spec, j.steps), lastWorker: w}
 	}
-	a := s.idle[last]
+	index := last
+	for index > 0 && s.idle[index].lastWorker != w {
+		index--
+	}
+	a := s.idle[index]
+	s.idle[index], a.lastWorker = s.idle[last], w
 	s.idle = s.idle[:last]
 	return a
 }
@@ -121,7 +134,7 @@ func (s *sink) releaseAccumulator(j *job, a *accumulator) error {
 
 // checkMemory accounts for the growth of an accumulator.
 func (j *job) checkMemory(a *accumulator) error {
-	growth := int64(a.table.Bytes()+4*len(a.tableGroups)) - a.measuredBytes
+	growth := int64(a.table.Bytes()+4*len(a.tableGroups)+int(unsafe.Sizeof(exactsum.Fixed{}))*len(a.sums)) - a.measuredBytes
 	if growth == 0 {
 		return nil
 	}
@@ -144,9 +157,17 @@ func (j *job) checkMemory(a *accumulator) error {
 // mergeAccumulators leaves one accumulator, which it creates if necessary.
 func (s *sink) mergeAccumulators(j *job) {
 	if len(s.idle) == 0 {
-		s.idle = append(s.idle, s.acquireAccumulator(j))
+		s.idle = append(s.idle, s.acquireAccumulator(j, nil))
 	}
 	slices.SortFunc(s.idle, func(a, b *accumulator) int { return cmp.Compare(b.table.GroupCount(), a.table.GroupCount()) })
+	for _, other := range s.idle[1:] {
+		s.idle[0].mergeFixedSums(other)
+	}
+	if s.idle[0].flushFixedSums(j); j.usesFixedSums() {
+		if err := j.checkMemory(s.idle[0]); err != nil {
+			j.fail(err)
+		}
+	}
 	for _, other := range s.idle[1:] {
 		s.idle[0].table = cell.MergeTables(s.idle[0].table, other.table)
 	}

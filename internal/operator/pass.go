@@ -15,6 +15,8 @@ type value struct {
 	vector.Points
 	// residuals is set only for an unrounded sum_over_time.
 	residuals *window.Residuals
+	// isShared says that the points stay unchanged for the rest of the pass.
+	isShared bool
 }
 
 type nodeResult struct {
@@ -77,6 +79,7 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 		return value{}, newGatherError()
 	}
 	if n.isShared {
+		output.isShared = true
 		*result = nodeResult{output, err, true}
 	}
 	return output, err
@@ -137,5 +140,5 @@ func mergeRows(mapping *vector.Mapping, input value, arena *vector.Arena) (value
 		return value{Points: points}, err
 	}
 	low, err := mapping.Merge(vector.Points{Values: input.residuals.Low, StepCount: input.StepCount}, arena)
-	return value{points, &window.Residuals{Low: low.Values, Terms: input.residuals.Terms}}, err
+	return value{Points: points, residuals: &window.Residuals{Low: low.Values, Terms: input.residuals.Terms}}, err
 }

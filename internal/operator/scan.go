@@ -195,7 +195,7 @@ func (s *scanner) readLeaf(b *binder, leaf *programNode, stepCount int, arena *v
 			rows[i] = source.rowsByPosition[position]
 		}
 	}
-	result := value{Points: vector.GatherRows(c.points, rows, arena)}
+	result := value{Points: vector.GatherRows(c.points, rows, arena), isShared: rows == nil}
 	if leaf.isUnrounded {
 		low := vector.GatherRows(vector.Points{Values: c.residuals.Low, StepCount: stepCount}, rows, arena)
 		result.residuals = &window.Residuals{Low: low.Values, Terms: c.residuals.Terms}

@@ -31,6 +31,7 @@ type worker struct {
 	jobs              []activeJob
 
 	groups []int32
+	fixed  fixedTerms
 	sum    exactsum.Sum
 	kernel window.Kernel
 	series window.Series
@@ -119,6 +120,7 @@ func (w *worker) evaluateShard(c *call, u *unit, start time.Time) {
 }
 
 func (w *worker) startPasses(u *unit, steps matrix.Steps) {
+	w.fixed.source = nil
 	w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel)
 	if u.family.mode == correctionMode {
 		w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel)
