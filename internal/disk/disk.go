@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 )
 
 // The permissions of created files and directories.
@@ -55,4 +56,12 @@ func ReplaceFile(path string, contents []byte, mode fs.FileMode) error {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// NewAlignedBuffer returns a buffer for a file from OpenUncached. size must be a multiple of 4096.
+func NewAlignedBuffer(size int) []byte {
+	const alignment = 4096
+	buffer := make([]byte, size+alignment)
+	padding := -uintptr(unsafe.Pointer(&buffer[0])) % alignment
+	return buffer[padding:][:size]
 }

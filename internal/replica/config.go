@@ -43,6 +43,10 @@ type Config struct {
 	MaxLogBytes int64
 	// SnapshotBytesPerSecond limits sent snapshots, and received ones: 256 MiB.
 	SnapshotBytesPerSecond int
+	// ScrubBytesPerSecond limits the verification of checkpoint files: 8 MiB.
+	// ScrubInterval is the pause between two passes over them: 1 hour.
+	ScrubBytesPerSecond int
+	ScrubInterval       time.Duration
 
 	// syncLog replaces the fdatasync of the write-ahead log in tests.
 	syncLog func(*os.File) error
@@ -54,6 +58,8 @@ func (c *Config) setDefaults() {
 	c.FlushInterval = cmp.Or(c.FlushInterval, 40*time.Millisecond)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 4<<30)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 256<<20)
+	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 8<<20)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
 	if c.OnChange == nil {
 		c.OnChange = func(GroupID) {}
 	}

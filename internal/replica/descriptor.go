@@ -3,9 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
@@ -89,24 +86,4 @@ func (d *descriptor) indexFiles() map[string]fileContents {
 		files[file.name] = file.fileContents
 	}
 	return files
-}
-
-func hashFile(path string) (fileContents, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return fileContents{}, err
-	}
-	defer file.Close()
-	hasher := xxh3.New()
-	// Hiding the file's WriteTo makes CopyBuffer use the large buffer.
-	size, err := io.CopyBuffer(hasher, struct{ io.Reader }{file}, make([]byte, 256<<10))
-	if err != nil {
-		return fileContents{}, fmt.Errorf("hash %s: %w", path, err)
-	}
-	return fileContents{size, hasher.Sum128()}, nil
-}
-
-func hasContents(path string, expected fileContents) bool {
-	actual, err := hashFile(path)
-	return err == nil && actual == expected
 }

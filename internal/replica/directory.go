@@ -54,6 +54,12 @@ func (d *groupDirectory) getDescriptor() descriptor {
 	return d.current
 }
 
+// isListed reports whether the current checkpoint still needs a file.
+func (d *groupDirectory) isListed(generation uint64, name string) bool {
+	current := d.getDescriptor()
+	return current.generation == generation && slices.ContainsFunc(current.files, func(file fileDescriptor) bool { return file.name == name })
+}
+
 // load reads the descriptor and deletes everything that it does not list.
 func (d *groupDirectory) load() error {
 	path := filepath.Join(d.path, descriptorFileName)

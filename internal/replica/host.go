@@ -90,6 +90,7 @@ func Open(config Config) (*Host, error) {
 	h.goroutines.Go(h.runFlusher)
 	h.goroutines.Go(h.runTicker)
 	h.goroutines.Go(h.runRetention)
+	h.goroutines.Go(h.runScrubber)
 	return h, nil
 }
 

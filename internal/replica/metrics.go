@@ -9,6 +9,7 @@ type metrics struct {
 	elections, overloads, corruptions    prometheus.Counter
 	proposedBytes                        prometheus.Counter
 	checkpointFailures, snapshotInstalls prometheus.Counter
+	scrubbedBytes, scrubPasses           prometheus.Counter
 	snapshotBytes                        *prometheus.CounterVec
 	syncSeconds, checkpointSeconds       prometheus.Histogram
 }
@@ -53,6 +54,8 @@ func newMetrics(h *Host) *metrics {
 		proposedBytes:      newCounter("proposed_bytes_total", "Bytes appended to the logs that this node leads."),
 		checkpointFailures: newCounter("checkpoint_failures_total", "Checkpoints that failed."),
 		snapshotInstalls:   newCounter("snapshot_installs_total", "Snapshots installed from peers."),
+		scrubbedBytes:      newCounter("scrubbed_bytes_total", "Bytes of checkpoint files that were verified in the background."),
+		scrubPasses:        newCounter("scrub_passes_total", "Completed background verifications of all checkpoint files."),
 		snapshotBytes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "panedb_replica_snapshot_bytes_total", Help: "Bytes of snapshot files that were sent, received, or reused from the local disk.",
 		}, []string{"operation"}),

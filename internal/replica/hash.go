@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/disk"
+)
+
+const hashChunkBytes = 256 << 10
+
+var errFileChecksum = errors.New("fails its checksum")
+
+// hashFile hashes a file that was just written, and so is in the page cache.
+func hashFile(path string) (fileContents, error) { return hashChunks(os.Open, path, nil) }
+
+// verifyFile compares the bytes on the disk, not their cached copy, with expected.
+// afterChunk, optional, is called with the size of each read and can abort it.
+func verifyFile(path string, expected fileContents, afterChunk func(size int) error) error {
+	actual, err := hashChunks(disk.OpenUncached, path, afterChunk)
+	if err == nil && actual != expected {
+		return fmt.Errorf("%s %w", path, errFileChecksum)
+	}
+	return err
+}
+
+func hasContents(path string, expected fileContents) bool {
+	return verifyFile(path, expected, nil) == nil
+}
+
+func hashChunks(open func(path string) (*os.File, error), path string, afterChunk func(size int) error) (fileContents, error) {
+	file, err := open(path)
+	if err != nil {
+		return fileContents{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	hasher, buffer, total := xxh3.New(), disk.NewAlignedBuffer(hashChunkBytes), int64(0)
+	// An uncached read at the end of a file may be refused as unaligned, so the size ends the loop.
+	for err == nil && total < info.Size() {
+		var size int
+		size, err = file.Read(buffer)
+		_, _ = hasher.Write(buffer[:size]) // It never fails.
+		if total += int64(size); err == nil && afterChunk != nil {
+			err = afterChunk(size)
+		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fileContents{}, fmt.Errorf("hash %s: %w", path, err)
+	}
+	return fileContents{total, hasher.Sum128()}, nil
+}
