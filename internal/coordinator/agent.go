@@ -207,6 +207,10 @@ func (s *Service) reconcileGroups(statuses []replica.Status, catalog *metadata.C
 	isNewCatalog := s.agent.reconciledVersion != catalog.Version
 	s.agent.reconciledVersion = catalog.Version
 	for _, status := range statuses {
+		if s.hasMissedRemoval(status, catalog) {
+			_ = s.host.ProbeMembership(status.Group, catalog.Groups[status.Group].Replicas) // the next round retries
+			continue
+		}
 		if !status.IsLeader || int(status.Group) >= len(catalog.Groups) {
 			continue
 		}
@@ -217,4 +221,14 @@ func (s *Service) reconcileGroups(statuses []replica.Status, catalog *metadata.C
 			}
 		}
 	}
+}
+
+// hasMissedRemoval reports whether a local replica is a voter only in a membership that the catalog
+// has superseded. Two such replicas of a group of two voters could elect a second leader.
+func (s *Service) hasMissedRemoval(status replica.Status, catalog *metadata.Catalog) bool {
+	if int(status.Group) >= len(catalog.Groups) {
+		return false
+	}
+	group, self := catalog.Groups[status.Group], s.identity.Node
+	return status.MembershipVersion < group.MembershipVersion && slices.Contains(status.Voters, self) && !slices.Contains(group.Replicas, self)
 }

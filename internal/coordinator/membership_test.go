@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -180,5 +181,30 @@ func TestForcedRemovalIgnoresAnOutdatedCatalog(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, recovery.Applied)
 	c.waitUntilReady(c.listRunning()...)
+	c.requireWriteCount(1)
+}
+
+// The former peers of the restored replicas are gone, so only the catalog shows that they are stale.
+func TestRestoredNodeDeletesTheReplicasThatItHadLeft(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.writeToAll()
+	restored, backup := c.getNode(1), t.TempDir()
+	c.crash(restored)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(restored.config.Directory)))
+	c.start(restored)
+	for range 3 {
+		c.start(c.addNode(restored.address))
+	}
+	for id := range topology.NodeID(3) {
+		c.waitUntil(func(t *assert.CollectT) { assert.NoError(t, c.getNode(6).SetDraining(c.ctx, id+1, true)) })
+	}
+	c.waitUntilPlaced(replicaCounts{1: 0, 2: 0, 3: 0, 4: 6, 5: 6, 6: 6})
+	c.crash(c.nodes[:3]...)
+
+	restored.config.Directory = backup
+	c.start(restored)
+	c.waitUntilReady(restored)
+	require.Empty(t, restored.Host().Statuses())
 	c.requireWriteCount(1)
 }

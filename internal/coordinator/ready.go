@@ -54,9 +54,10 @@ func (s *Service) checkReplicas(catalog *metadata.Catalog) error {
 	return nil
 }
 
-// checkJoined fails until, for the first time since the start, every group has a leader and this
-// node has the replicas that it joined to take over. Otherwise an operator could stop the next node
-// while a replacement is still empty. Later moves and elections do not make the node unready.
+// checkJoined fails until, for the first time since the start, every group has a leader, and this
+// node has the replicas that it joined to take over and none that it has left. Otherwise an operator
+// could stop the next node while a replacement is still empty, or restore a second old disk. Later
+// moves and elections do not make the node unready.
 func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 	if s.hasJoinedGroups.Load() {
 		return nil
@@ -65,6 +66,9 @@ func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 	for index, group := range catalog.Groups {
 		id := replica.GroupID(index)
 		status, isLocal := s.host.Status(id)
+		if isLocal && s.hasMissedRemoval(status, catalog) {
+			return ErrNotReady.Errorf("the replica of %s has not yet learned that it was removed", id)
+		}
 		if slices.Contains(group.Replicas, self.ID) {
 			if !isLocal || status.Leader == 0 {
 				return ErrNotReady.Errorf("%s has no leader", id)

@@ -136,6 +136,15 @@ func (h *Host) ForceRecover(id GroupID, lost, surviving []topology.NodeID) error
 	})
 }
 
+// ProbeMembership asks other nodes for the group's membership, and returns at
+// once. If theirs is newer and omits this node, the local replica is deleted.
+func (h *Host) ProbeMembership(id GroupID, nodes []topology.NodeID) error {
+	return h.updateReplica(id, func(g *group) error {
+		g.touch().ProbeMembership(nodes)
+		return nil
+	})
+}
+
 // ReportCorruption tells the host that a file of the group's state machine
 // failed its checksum. If the group has other voters, the host closes the state
 // machine and repairs it from a peer. It never blocks.

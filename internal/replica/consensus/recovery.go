@@ -166,6 +166,14 @@ func (g *Group) tickRecovery() {
 	}
 }
 
+// ProbeMembership asks nodes for the newest committed membership that they know. A replica that
+// missed its removal learns of it that way even if none of its former peers can tell it.
+func (g *Group) ProbeMembership(nodes []topology.NodeID) {
+	if g.drain(); g.node != nil {
+		g.sendProbes(nodes)
+	}
+}
+
 func (g *Group) handleReport(message *Message) {
 	recovery, node := &g.recovery, message.From.Node()
 	g.lastHeard[node] = g.ticks
