@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/errid"
+	"panedb/internal/panics"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -123,7 +124,11 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 		return nil, err
 	}
 	defer release()
-	reply, err := exportPage(reader, request)
+	var reply exportReply
+	err = panics.Catch(func() (err error) {
+		reply, err = exportPage(reader, request)
+		return err
+	})
 	return reply.encode(), err
 }
 

@@ -120,6 +120,8 @@ type bindingCache struct {
 	limit int64
 	// The sizes are measured by each sweep, and increased by additions in between.
 	bytes, lookaheadBytes atomic.Int64
+	// failure is the cause of the last discard, or nil.
+	failure atomic.Pointer[error]
 
 	mutex    sync.Mutex
 	states   map[stateKey]*familyState

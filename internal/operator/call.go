@@ -8,7 +8,6 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
-	"panedb/internal/operator/pool"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -21,7 +20,7 @@ const maxCachedStepCount = 16
 type call struct {
 	*Evaluator
 	ctx        context.Context
-	task       *pool.Task
+	task       guardedTask
 	priority   Priority
 	partitions []Partition
 

@@ -188,10 +188,12 @@ func (e *Evaluator) Close() { e.cache.close() }
 // Evaluate returns one Result per request. A request that fails does not affect
 // the others. The readers are not used after it returns.
 func (e *Evaluator) Evaluate(ctx context.Context, priority Priority, partitions []Partition, requests []Request) []Result {
-	c := &call{Evaluator: e, ctx: ctx, task: e.pool.NewTask(priority), priority: priority, partitions: partitions}
+	c := &call{Evaluator: e, ctx: ctx, task: e.newTask(priority), priority: priority, partitions: partitions}
 	results := make([]Result, len(requests))
 	defer c.releaseResources()
-	if err := c.evaluate(requests, results); err != nil {
+	var err error
+	c.task.catchPanic(func() { err = c.evaluate(requests, results) })
+	if err = cmp.Or(c.task.getFailure(), err); err != nil {
 		for i := range results {
 			results[i] = Result{Err: err}
 		}

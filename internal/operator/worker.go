@@ -49,13 +49,13 @@ func (c *call) runUnit(u *unit) {
 	w := c.workers.Get().(*worker)
 	start := time.Now()
 	if u.family.state != nil && u.shard.lockBindings(u.family.program, u.partition.Reader) {
+		defer u.shard.mutex.Unlock()
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
 		lookahead := &w.current.scanner.lookahead
 		lookahead.call, lookahead.shard = c, u.shard
 		w.evaluateShard(c, u, start)
 		lookahead.call, lookahead.shard = nil, nil
 		u.shard.bytes.Add(w.binder.addedBytes)
-		u.shard.mutex.Unlock()
 		c.cache.bytes.Add(w.binder.addedBytes)
 	} else {
 		w.privateBindings = sliceutil.Resize(w.privateBindings, u.family.program.slotCount)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"panedb/internal/panics"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -26,10 +27,18 @@ var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
 
 // Apply implements replica.StateMachine. If the replica has failed, the result
 // of every command is an error.
-func (r *Replica) Apply(index uint64, command []byte) any {
+func (r *Replica) Apply(index uint64, command []byte) (result any) {
 	if err := r.state.Load().err; err != nil {
 		return err
 	}
+	if err := panics.CatchFault(func() { result = r.applyCommand(index, command) }); err != nil {
+		r.publishState(r.LastBarrier(), err)
+		return err
+	}
+	return result
+}
+
+func (r *Replica) applyCommand(index uint64, command []byte) any {
 	decoder := wire.NewDecoder(command)
 	decoder.Version("the command", commandVersion)
 	switch kind := decoder.Byte(); kind {

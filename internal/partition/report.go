@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"panedb/internal/panics"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -72,9 +73,14 @@ func (s *Set) ListLagging(partition topology.PartitionID, request watermark.Requ
 	}
 	defer reader.Close()
 	lagging := local.producers.ListLagging(request, limit)
-	for index := range lagging {
-		set := reader.Labels(lagging[index].Series)
-		lagging[index].Job, lagging[index].Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
+	err = panics.CatchFault(func() {
+		for index := range lagging {
+			set := reader.Labels(lagging[index].Series)
+			lagging[index].Job, lagging[index].Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
+		}
+	})
+	if err != nil {
+		return nil
 	}
 	return lagging
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/panics"
 	"panedb/internal/serieskey"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
@@ -77,7 +78,12 @@ type WriteEncoder struct {
 // too many.
 func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexes []int) {
 	e.ids = sliceutil.Resize(e.ids, len(samples.Hashes))
-	replica.store.Resolve(samples.Hashes, e.ids)
+	if panics.CatchFault(func() { replica.store.Resolve(samples.Hashes, e.ids) }) != nil {
+		// A key is valid for a known series too, so the other replicas still apply the write.
+		for index := range e.ids {
+			e.ids[index] = store.NoSeries
+		}
+	}
 	for index, id := range e.ids {
 		if id == store.NoSeries {
 			indexes = append(indexes, index)

@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/panics"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -102,10 +103,13 @@ func evaluateBatchMembers(members []*batchMember) {
 		}
 		group.Go(func() error {
 			defer func() { member.releaseMemory(member.usedMemory) }()
-			result, err := member.evaluatePlan(member.plan, member.steps)
-			if member.result.Err = err; err == nil {
-				member.result.Matrix = result.Matrix
-			}
+			member.result.Err = panics.Catch(func() error {
+				result, err := member.evaluatePlan(member.plan, member.steps)
+				if err == nil {
+					member.result.Matrix = result.Matrix
+				}
+				return err
+			})
 			return nil
 		})
 	}

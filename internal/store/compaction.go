@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/panics"
 	"panedb/internal/store/runs"
 )
 
@@ -61,9 +62,9 @@ func (s *Store) compactOnce() bool {
 
 	var err error
 	if segments := planSegmentMerge(current.segments, limit.retiredIDs); len(segments) > 0 {
-		err = s.mergeSegments(segments, limit)
+		err = panics.Catch(func() error { return s.mergeSegments(segments, limit) })
 	} else if blocks := planBlockMerge(current.blocks, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
-		err = s.mergeBlocks(current, blocks, limit)
+		err = panics.Catch(func() error { return s.mergeBlocks(current, blocks, limit) })
 	} else {
 		return s.stopCompaction(current)
 	}

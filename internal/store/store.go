@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/panics"
 	"panedb/internal/topology"
 )
 
@@ -51,6 +52,8 @@ type Store struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+
+	removeFaultHandler func()
 }
 
 // writerState is used only by the writer methods.
@@ -95,7 +98,11 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 			return nil, err
 		}
 	}
-	initial, err := openFiles(directory, names, state)
+	var initial *view
+	err = panics.Catch(func() (err error) {
+		initial, err = openFiles(directory, names, state)
+		return err
+	})
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -117,6 +124,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	}
 	s.refreshWriterView()
 	s.publishLoad()
+	s.removeFaultHandler = panics.AddFaultHandler(s.handleFault)
 	return s, nil
 }
 
@@ -129,6 +137,7 @@ func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	s.background.Wait()
+	s.removeFaultHandler()
 	s.updateView(func(next *view) {
 		*next = view{heads: []*head{newHead(0)}, memtables: []*memtable{newMemtable(0)}, retired: &retiredSet{}}
 	})

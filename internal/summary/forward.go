@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"panedb/internal/rpc"
 	"panedb/internal/topology"
 )
 
@@ -13,7 +14,7 @@ const forwardMethod = "owner.query"
 
 // HandleForwarded sets the function that serves other nodes' calls of Forward.
 func (s *Service) HandleForwarded(serve func(ctx context.Context, request []byte) ([]byte, error)) {
-	s.config.Transport.Handle(forwardMethod, serve)
+	s.config.Transport.Handle(forwardMethod, rpc.CatchPanics(serve))
 }
 
 // Forward sends request to another node that maintains the summaries of all

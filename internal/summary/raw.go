@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/panics"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -160,7 +161,7 @@ func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request 
 	collected := collector[Item]{query: q, request: &request}
 	emit := func(item Item) bool { return collected.add(item) && ctx.Err() == nil }
 	for _, partition := range readers.partitions {
-		switch err := q.gather(partition.Reader, request, emit); {
+		switch err := panics.Catch(func() error { return q.gather(partition.Reader, request, emit) }); {
 		case err != nil:
 			return nil, nil, err
 		case ctx.Err() != nil:

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"panedb/internal/rpc"
 )
 
 // Service is one node's part of the read path. It is safe for concurrent use.
@@ -48,8 +50,8 @@ func New(config Config) *Service {
 	}
 	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
 	s.metrics = newMetrics(config.Registerer, s.owner)
-	config.Transport.Handle(evaluateMethod, s.handleEvaluate)
-	config.Transport.Handle(readCellsMethod, s.handleReadCells)
+	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(s.handleEvaluate))
+	config.Transport.Handle(readCellsMethod, rpc.CatchPanics(s.handleReadCells))
 	config.Transport.Handle(seedMethod, s.handleSeed)
 	samplesQuery.register(s)
 	seriesQuery.register(s)

@@ -130,6 +130,12 @@ func (f *File) Path() string { return f.path }
 // Size returns the size of the file in bytes.
 func (f *File) Size() int64 { return int64(len(f.data)) }
 
+// FindOffset returns the offset in the file of a memory address, if it is mapped there.
+func (f *File) FindOffset(address uintptr) (offset uintptr, isMapped bool) {
+	offset = address - uintptr(unsafe.Pointer(unsafe.SliceData(f.data)))
+	return offset, offset < uintptr(len(f.data))
+}
+
 // Close unmaps the file and invalidates its sections.
 func (f *File) Close() {
 	_ = unix.Munmap(f.data) // It fails only for a slice that Mmap did not return.
