@@ -149,25 +149,24 @@ func (b *block) findRow(id SeriesID, start, end int) int {
 	return start + low
 }
 
-// readTimelineHeader returns the length and last timestamp of a timeline, and its frames.
-func (b *block) readTimelineHeader(timeline uint32) (count int, maxTime int64, frames []byte) {
+// readTimelineHeader returns the length and last timestamp of a timeline, and the offset of its frames.
+func (b *block) readTimelineHeader(timeline uint32) (count int, maxTime int64, frames uint32) {
 	data := b.timelines[timeline:]
 	length, size := binary.Uvarint(data)
 	maxTime, timeSize := binary.Varint(data[size:])
-	return int(length), maxTime, data[size+timeSize:]
+	return int(length), maxTime, timeline + uint32(size+timeSize)
 }
 
 // readTimeline decodes a timeline into buffer, at least up to maxTime.
-func (b *block) readTimeline(buffer []int64, count int, frames []byte, maxTime int64) ([]int64, error) {
+func (b *block) readTimeline(decoder *codec.BatchDecoder, buffer []int64, count int, frames uint32, maxTime int64) (_ []int64, err error) {
 	buffer = resize(buffer, count)
 	length := 0
 	for length < count && (length == 0 || buffer[length-1] < maxTime) {
-		var frame codec.Frame
-		if frame, frames = codec.NextFrame(frames); frame.Count == 0 || length+frame.Count > count ||
-			frame.DecodeIntegers(buffer[length:length+frame.Count]) != nil {
+		end := min(length+codec.MaxFrameLength, count)
+		if frames, err = decoder.DecodeIntegers(b.timelines, frames, buffer[length:end]); err != nil {
 			return buffer[:0], b.file.Errorf("a timeline is malformed")
 		}
-		length += frame.Count
+		length = end
 	}
 	return buffer[:length], nil
 }

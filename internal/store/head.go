@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"panedb/internal/store/arena"
 	"panedb/internal/store/cpu"
@@ -145,11 +146,17 @@ func (h *head) findCell(id SeriesID) *atomic.Uint64 {
 	return &h.cellPages.Get(page)[id%cellPageLength]
 }
 
-func (h *head) loadCell(id SeriesID) cellState {
-	if cell := h.findCell(id); cell != nil {
-		return cellState(cell.Load())
+// loadCells sets states to the cells of ids. Neighboring IDs share the search for their page.
+func (h *head) loadCells(states []cellState, ids []SeriesID) {
+	var page *[cellPageLength]atomic.Uint64
+	for index, id := range ids {
+		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
+			page = (*[cellPageLength]atomic.Uint64)(unsafe.Pointer(h.findCell(id &^ (cellPageLength - 1))))
+		}
+		if states[index] = 0; page != nil {
+			states[index] = cellState(page[id%cellPageLength].Load())
+		}
 	}
-	return 0
 }
 
 // createCell adds the page of a series for which findCell returned nil.

@@ -97,6 +97,14 @@ var scanPool = sync.Pool{New: func() any { return new(readerScan) }}
 // Any IDs are allowed; ascending IDs of one metric are fastest. After an error,
 // the caller must discard what was visited.
 func (r *Reader) Scan(ids []SeriesID, minTime, maxTime int64, visit func(index int, samples *Samples)) error {
+	return r.ScanBatches(ids, minTime, maxTime, func(first int, batch *Samples) {
+		batch.split(func(index int) { visit(first+index, batch) })
+	})
+}
+
+// ScanBatches is Scan for several series at once: those from ids[first] on that have
+// the same timestamps. How series are divided into batches is unspecified.
+func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(first int, batch *Samples)) error {
 	return r.scanVisible(ids, minTime, maxTime, false, visit)
 }
 
@@ -106,7 +114,7 @@ func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues 
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	state.reset(r.view, r.view.blocks, r.view.heads, minTime, maxTime, r.epoch.Number)
 	state.skipValues = skipValues
-	return r.store.recordError(state.scan(ids, nil, func(index int, series *scannedSeries) {
+	return r.store.recordError(state.scanBatches(ids, nil, func(index int, series *scannedSeries) {
 		if len(series.late) > 0 {
 			if series = state.hideLateSamples(series); len(series.Timestamps) == 0 {
 				return
@@ -137,7 +145,7 @@ func (s *readerScan) hideLateSamples(series *scannedSeries) *scannedSeries {
 		}
 	}
 	// These tokens count down from the maximum, so they differ from the scanner's.
-	visible.Token, visible.MayHaveNaN = visible.Token-1, series.MayHaveNaN
+	visible.Token, visible.MayHaveNaN, visible.SeriesCount = visible.Token-1, series.MayHaveNaN, 1
 	return visible
 }
 

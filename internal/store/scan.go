@@ -1,12 +1,21 @@
 package store
 
-import "slices"
+import (
+	"slices"
 
-// scanBatchLength is the number of series whose cache misses are overlapped.
-const scanBatchLength = 256
+	"panedb/internal/store/codec"
+)
 
-// scannedSeries holds the samples of one series from all sources, whatever their
-// late tags. Samples.Histograms is not set.
+const (
+	// locatedLength is the number of series whose cache misses are overlapped.
+	locatedLength = 256
+	// maxBatchValueCount keeps the values of a batch of several series in the L1 cache.
+	maxBatchValueCount = 2048
+)
+
+// scannedSeries holds the samples of one batch from all sources, whatever their
+// late tags. Samples.Histograms is not set. A series with histograms or late
+// samples is a batch by itself.
 type scannedSeries struct {
 	Samples
 	// histograms is nil, or holds the encoded histograms parallel to Timestamps.
@@ -27,12 +36,14 @@ type scanner struct {
 	heads      []headCursor
 	err        error
 
-	series scannedSeries
-	// windows holds the non-empty windows of the current series, in source order.
+	batch scannedSeries
+	// windows holds the non-empty windows of the current batch, in source order.
 	windows []*timelineWindow
 	merged  mergedTimeline
-	// values holds the current series in source order.
+	// values holds each series of the batch in source order.
 	values, sortedValues []float64
+	decoder              codec.BatchDecoder
+	positions            [locatedLength]uint32
 }
 
 // timelineWindow is the part of one source's timeline that is in the scanned range.
@@ -45,10 +56,8 @@ type timelineWindow struct {
 	// skipCount is, in a block, the number of samples before the window.
 	skipCount int
 
-	// slots locates, in a head, the value of each timestamp as chunk * 8 + slot,
-	// counting chunks back from the newest. chunkCount chunks are needed.
-	slots      []uint32
-	chunkCount int
+	// spans locates, in a head, the values, newest first.
+	spans []chunkSpan
 	// histogramIndexes and late describe the special samples of a head.
 	histogramIndexes []int
 	late             []lateSample
@@ -102,73 +111,104 @@ func (s *scanner) setError(err error) {
 // scan calls visit for each ids[index] with samples in the range. metrics is nil,
 // or holds the metric hashes parallel to ids.
 func (s *scanner) scan(ids []SeriesID, metrics []uint32, visit func(index int, series *scannedSeries)) error {
-	for start := 0; start < len(ids) && s.err == nil && s.hasSources(); start += scanBatchLength {
-		batch := ids[start:min(start+scanBatchLength, len(ids))]
+	return s.scanBatches(ids, metrics, func(first int, batch *scannedSeries) {
+		batch.split(func(index int) { visit(first+index, batch) })
+	})
+}
+
+// scanBatches is scan for consecutive series with the same timestamps, from ids[first] on.
+func (s *scanner) scanBatches(ids []SeriesID, metrics []uint32, visit func(first int, batch *scannedSeries)) error {
+	for start := 0; start < len(ids) && s.err == nil && s.hasSources(); start += locatedLength {
+		located := ids[start:min(start+locatedLength, len(ids))]
 		for index := range s.blocks {
-			s.blocks[index].locate(s, batch, metrics[min(start, len(metrics)):])
+			s.blocks[index].locate(s, located, metrics[min(start, len(metrics)):])
 		}
 		for index := range s.heads {
-			s.heads[index].locate(batch)
+			s.heads[index].locate(s, located)
 		}
-		for offset := range batch {
-			if s.readSeries(offset) && s.err == nil {
-				visit(start+offset, &s.series)
+		for offset := 0; offset < len(located) && s.err == nil; offset += s.batch.SeriesCount {
+			if s.selectBatch(offset, len(located)-offset); len(s.windows) == 0 || s.err != nil {
+				continue
+			}
+			if s.readValues(offset); s.err == nil {
+				visit(start+offset, &s.batch)
 			}
 		}
 	}
 	return s.err
 }
 
-// readSeries sets s.series to the series at offset in the located batch. It
-// returns false if that series has no sample in the range.
-func (s *scanner) readSeries(offset int) bool {
-	series := &s.series
-	series.histograms, series.late, series.MayHaveNaN = nil, series.late[:0], false
-	s.windows, s.values = s.windows[:0], s.values[:0]
+// selectBatch sets the windows, timestamps and length of the batch that starts at
+// offset in the located series and has at most limit of them.
+func (s *scanner) selectBatch(offset, limit int) {
+	batch := &s.batch
+	batch.histograms, batch.late, batch.MayHaveNaN = nil, batch.late[:0], false
+	s.windows = s.windows[:0]
 	for index := range s.blocks {
-		if cursor := &s.blocks[index]; cursor.rows[offset] >= 0 {
-			cursor.read(s, int(cursor.rows[offset]))
-		}
+		s.blocks[index].selectWindow(s, offset)
 	}
 	for index := range s.heads {
-		cursor := &s.heads[index]
-		cursor.prefetch(cursor.states[offset+2*prefetchDistance], cursor.states[offset+prefetchDistance])
-		if cursor.states[offset] != 0 {
-			cursor.read(s, cursor.states[offset])
+		s.heads[index].selectWindow(s, offset)
+	}
+	if len(s.windows) > 0 {
+		if !s.merged.matches(s.windows) {
+			s.merged.rebuild(s.windows)
+		}
+		batch.Timestamps, batch.Token = s.merged.timestamps, s.merged.token
+		if limit*len(batch.Timestamps) > maxBatchValueCount {
+			limit = max(maxBatchValueCount/len(batch.Timestamps), 1)
 		}
 	}
-	if len(s.windows) == 0 {
-		return false
+	if len(batch.late) > 0 {
+		limit = 1
 	}
-	if !s.merged.matches(s.windows) {
-		s.merged.rebuild(s.windows)
+	for index := 0; index < len(s.heads) && limit > 1; index++ {
+		limit = s.heads[index].countSimilar(offset, limit)
 	}
-	series.Timestamps, series.Token, series.Values = s.merged.timestamps, s.merged.token, s.values
-	if series.histograms != nil {
-		s.extendHistograms()
+	for index := 0; index < len(s.blocks) && limit > 1; index++ {
+		limit = s.blocks[index].countSimilar(s, offset, limit)
 	}
-	if order := s.merged.order; len(order) > 0 && !s.skipValues {
+	batch.SeriesCount = limit
+}
+
+// readValues sets the values of the selected batch, one source at a time.
+func (s *scanner) readValues(offset int) {
+	batch := &s.batch
+	s.values = resize(s.values, batch.SeriesCount*len(batch.Timestamps))
+	if batch.Values = s.values; s.skipValues {
+		return
+	}
+	column := 0
+	for index := range s.blocks {
+		column += s.blocks[index].readValues(s, offset, column)
+	}
+	for index := range s.heads {
+		column += s.heads[index].readValues(s, offset, column)
+	}
+	if order := s.merged.order; len(order) > 0 {
 		s.sortedValues = permute(s.sortedValues, s.values, order)
-		series.Values = s.sortedValues
-		if series.histograms != nil {
-			series.histograms = permute(nil, series.histograms, order)
+		batch.Values = s.sortedValues
+		if batch.histograms != nil {
+			batch.histograms = permute(nil, batch.histograms, order)
 		}
 	}
-	return true
 }
 
-// addWindow adds a non-empty window to the current series and returns the buffer for its values.
-func (s *scanner) addWindow(window *timelineWindow) []float64 {
+// addWindow adds window to the batch and returns it, or returns nil if it is empty.
+func (s *scanner) addWindow(window *timelineWindow) *timelineWindow {
+	if len(window.timestamps) == 0 {
+		return nil
+	}
 	s.windows = append(s.windows, window)
-	start := len(s.values)
-	s.values = resize(s.values, start+len(window.timestamps))
-	return s.values[start:]
+	return window
 }
 
-// extendHistograms makes the histograms of the current series as long as its values.
-func (s *scanner) extendHistograms() [][]byte {
-	s.series.histograms = append(s.series.histograms, make([][]byte, len(s.values)-len(s.series.histograms))...)
-	return s.series.histograms
+// getHistograms returns the histograms of a batch of one series, in source order.
+func (s *scanner) getHistograms() [][]byte {
+	if s.batch.histograms == nil {
+		s.batch.histograms = make([][]byte, len(s.values))
+	}
+	return s.batch.histograms
 }
 
 // mergedTimeline is the union of the windows of a series.
@@ -227,10 +267,14 @@ func (m *mergedTimeline) mergeTail(start int, tail []int64) {
 	}
 }
 
+// permute applies order to each len(order) elements of input.
 func permute[T any](output, input []T, order []int32) []T {
-	output = resize(output, len(order))
-	for index, source := range order {
-		output[index] = input[source]
+	output = resize(output, len(input))
+	for start := 0; start < len(input); start += len(order) {
+		to, from := output[start:][:len(order)], input[start:]
+		for index, source := range order {
+			to[index] = from[source]
+		}
 	}
 	return output
 }

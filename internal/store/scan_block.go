@@ -8,16 +8,23 @@ import (
 	"panedb/internal/store/cpu"
 )
 
-// valuePrefetchBytes is how far a scan prefetches ahead in the values of a block.
-const valuePrefetchBytes = 1024
+const (
+	// prefetchedSeriesCount is how far a scan prefetches ahead in the values of a block.
+	prefetchedSeriesCount = 16
+	// maxValuePrefetchBytes bounds one prefetch, because a scan may skip most frames of long rows.
+	maxValuePrefetchBytes = 8 << 10
+	timelinePrefetchBytes = 128
+)
 
 // blockCursor reads one block for a scanner.
 type blockCursor struct {
 	block *block
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// rows holds the row, or -1, of each series of the located batch.
-	rows [scanBatchLength]int32
+	// rows holds the row, or -1, of each located series.
+	rows [locatedLength]int32
+	// The values of the first prefetchedCount of the locatedCount series have been prefetched.
+	locatedCount, prefetchedCount int
 	// nextRow follows the last located row.
 	nextRow int
 	// The rows [metricStart, metricEnd) are those of metric, if hasMetric.
@@ -25,6 +32,8 @@ type blockCursor struct {
 	metric                 uint32
 	metricStart, metricEnd int
 	cache                  windowCache
+	// window is that of the current batch, or nil if it has no sample here.
+	window *timelineWindow
 }
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
@@ -32,37 +41,59 @@ func (c *blockCursor) reset(source *block, keyBase uint64) {
 	c.cache.clear()
 }
 
-// locate finds the rows of ids, verifies their values and starts to prefetch them.
+// locate finds the rows of ids, verifies their values and prefetches their timelines.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
-	rows, rowCount := c.block.rows, c.block.getRowCount()
+	rows, rowCount, located := c.block.rows, c.block.getRowCount(), c.rows[:len(ids)]
 	for index, id := range ids {
 		row := c.nextRow
 		if row >= rowCount || rows[row].id != id {
 			row = c.searchRow(s.index, id, metrics[min(index, len(metrics)):])
 		}
-		if c.rows[index] = int32(row); row >= 0 {
-			c.nextRow = row + 1
+		if located[index] = int32(row); row < 0 {
+			continue
 		}
+		if index == 0 || located[index-1] < 0 || rows[row].timeline != rows[located[index-1]].timeline {
+			timeline := unsafe.Pointer(&c.block.timelines[rows[row].timeline])
+			cpu.PrefetchRange(timeline, timelinePrefetchBytes)
+		}
+		c.nextRow = row + 1
 	}
 	if s.skipValues {
 		return
 	}
-	located := c.rows[:len(ids)]
 	for index := 0; index < len(located); index++ {
-		first := located[index]
-		if first < 0 {
-			continue
-		}
-		for index+1 < len(located) && located[index+1] == located[index]+1 {
-			index++
-		}
-		start, end := int(rows[first].valuesStart), int(rows[located[index]+1].valuesStart)
-		s.setError(c.block.file.VerifyRange(blockValues, start, end))
-		// read prefetches the rest of a long run of rows.
-		for timeline := &c.block.timelines[rows[first].timeline]; start < min(end, int(rows[first].valuesStart)+valuePrefetchBytes); start += 64 {
-			cpu.Prefetch(unsafe.Pointer(&c.block.values[start]), unsafe.Pointer(timeline))
+		if first := located[index]; first >= 0 {
+			index = findRunEnd(located, index) - 1
+			s.setError(c.block.file.VerifyRange(blockValues, int(rows[first].valuesStart), int(rows[located[index]+1].valuesStart)))
 		}
 	}
+	c.locatedCount, c.prefetchedCount = len(ids), 0
+	c.prefetchValues(0)
+}
+
+// findRunEnd returns the end of the consecutive rows from index on.
+func findRunEnd(rows []int32, index int) int {
+	for index++; index < len(rows) && rows[index] == rows[index-1]+1; {
+		index++
+	}
+	return index
+}
+
+// prefetchValues starts to load the values of the located series that follow those
+// before offset. The hardware prefetcher stops at the end of a 4 KiB page.
+func (c *blockCursor) prefetchValues(offset int) {
+	rows, located := c.block.rows, c.rows[:min(offset+prefetchedSeriesCount, c.locatedCount)]
+	if c.prefetchedCount+prefetchedSeriesCount/4 > offset+prefetchedSeriesCount {
+		return
+	}
+	for index := c.prefetchedCount; index < len(located); index++ {
+		if first := located[index]; first >= 0 {
+			index = findRunEnd(located, index) - 1
+			start, end := rows[first].valuesStart, rows[located[index]+1].valuesStart
+			cpu.PrefetchRange(unsafe.Pointer(&c.block.values[start]), min(int(end-start), maxValuePrefetchBytes))
+		}
+	}
+	c.prefetchedCount = len(located)
 }
 
 // searchRow returns the row of id, or -1. knownMetric is empty or starts with its metric.
@@ -89,38 +120,94 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 	return c.block.findRow(id, c.metricStart, c.metricEnd)
 }
 
-// read adds the samples of a row to the scanner's current series.
-func (c *blockCursor) read(s *scanner, row int) {
-	b := c.block
-	timeline := b.rows[row].timeline
+// selectWindow adds the window of a located series to the scanner's batch.
+func (c *blockCursor) selectWindow(s *scanner, offset int) {
+	row := int(c.rows[offset])
+	if c.window = nil; row < 0 {
+		return
+	}
+	timeline := c.block.rows[row].timeline
 	window, found := c.cache.find(c.keyBase | uint64(timeline))
 	if !found {
 		c.loadWindow(s, window, timeline)
 	}
-	if len(window.timestamps) == 0 {
-		return
-	}
-	output := s.addWindow(window)
-	if b.maxTag >= s.minTag {
+	if c.window = s.addWindow(window); c.window != nil && c.block.maxTag >= s.minTag {
 		c.readLateSamples(s, row)
 	}
-	if s.skipValues || s.err != nil {
-		return
+}
+
+// countSimilar returns how many series from offset on, up to limit, can be one batch.
+func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
+	b, located := c.block, c.rows[offset:][:limit]
+	if located[0] < 0 {
+		for count, row := range located {
+			if row >= 0 {
+				return count
+			}
+		}
+		return limit
 	}
-	frames := b.values[b.rows[row].valuesStart:b.rows[row+1].valuesStart]
-	// The hardware prefetcher stops at the end of a 4 KiB page.
-	cpu.Prefetch(unsafe.Pointer(&b.values[min(int(b.rows[row].valuesStart)+valuePrefetchBytes, len(b.values)-1)]),
-		unsafe.Pointer(&b.values[min(int(b.rows[row+1].valuesStart)+valuePrefetchBytes-64, len(b.values)-1)]))
-	if err := s.decodeValues(frames, window.skipCount, output); err != nil {
-		s.setError(b.file.Errorf("series %d: %v", b.rows[row].id, err))
+	timeline := b.rows[located[0]].timeline
+	mayBeSpecial := c.window != nil && (b.hasHistograms || b.maxTag >= s.minTag)
+	for count, row := range located {
+		if row < 0 || b.rows[row].timeline != timeline || mayBeSpecial && c.isSpecial(s, int(row)) {
+			return max(count, 1)
+		}
 	}
+	return limit
+}
+
+// isSpecial reports whether a row has histograms, or late samples that the scanner may list.
+func (c *blockCursor) isSpecial(s *scanner, row int) bool {
+	if c.block.maxTag >= s.minTag {
+		if _, found := c.block.findLateList(row); found {
+			return true
+		}
+	}
+	return !s.skipValues && c.block.hasHistogramRow(row)
+}
+
+func (b *block) hasHistogramRow(row int) bool {
+	if !b.hasHistograms {
+		return false
+	}
+	frame, _ := codec.NextFrame(b.getFrames(row))
+	return frame.Count > 0 && frame.IsOpaque()
+}
+
+func (b *block) getFrames(row int) []byte {
+	return b.values[b.rows[row].valuesStart:b.rows[row+1].valuesStart]
+}
+
+// readValues fills the scanner's values from column on, and returns the number of columns.
+func (c *blockCursor) readValues(s *scanner, offset, column int) int {
+	if c.window == nil {
+		return 0
+	}
+	b, rows, length := c.block, c.rows[offset:][:s.batch.SeriesCount], len(c.window.timestamps)
+	c.prefetchValues(offset + len(rows))
+	var err error
+	mayHaveNaN := true
+	if len(rows) == 1 && b.hasHistogramRow(int(rows[0])) {
+		err = decodeHistogramFrames(b.getFrames(int(rows[0])), c.window.skipCount, s.values[column:][:length], s.getHistograms()[column:])
+	} else {
+		positions := s.positions[:len(rows)]
+		for index, row := range rows {
+			positions[index] = b.rows[row].valuesStart
+		}
+		mayHaveNaN, err = s.decoder.DecodeFloats(b.values, positions, c.window.skipCount, length, s.values[column:], len(s.batch.Timestamps))
+	}
+	if s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN; err != nil {
+		s.setError(b.file.Errorf("one of %d series from %d on: %v", len(rows), b.rows[rows[0]].id, err))
+	}
+	return length
 }
 
 func (c *blockCursor) readLateSamples(s *scanner, row int) {
 	if list, found := c.block.findLateList(row); found {
 		c.block.visitLateList(list, s.minTag, func(sample lateSample) {
 			if sample.timestamp >= s.minTime && sample.timestamp <= s.maxTime {
-				s.series.late = append(s.series.late, sample)
+				s.batch.late = append(s.batch.late, sample)
 			}
 		})
 	}
@@ -132,7 +219,7 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 	if maxTime < s.minTime {
 		return
 	}
-	timestamps, err := c.block.readTimeline(window.buffer, count, frames, s.maxTime)
+	timestamps, err := c.block.readTimeline(&s.decoder, window.buffer, count, frames, s.maxTime)
 	if window.buffer = timestamps; err != nil {
 		s.setError(err)
 		return
@@ -147,31 +234,20 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 	window.timestamps = timestamps[window.skipCount:]
 }
 
-// decodeValues fills output, the end of s.values, from the values after the first skipCount.
-func (s *scanner) decodeValues(frames []byte, skipCount int, output []float64) (err error) {
-	for len(output) > 0 && err == nil {
+// decodeHistogramFrames fills values and histograms from the samples after the first skipCount.
+func decodeHistogramFrames(frames []byte, skipCount int, values []float64, histograms [][]byte) (err error) {
+	for len(values) > 0 && err == nil {
 		var frame codec.Frame
-		if frame, frames = codec.NextFrame(frames); frame.Count == 0 {
+		if frame, frames = codec.NextFrame(frames); frame.Count == 0 || !frame.IsOpaque() {
 			return codec.ErrMalformed
 		}
 		if skipCount >= frame.Count {
 			skipCount -= frame.Count
 			continue
 		}
-		count, mayHaveNaN := min(frame.Count-skipCount, len(output)), true
-		switch {
-		case frame.IsOpaque():
-			histograms := s.extendHistograms()[len(s.values)-len(output):]
-			err = decodeHistogramFrame(frame.Payload(), skipCount, output[:count], histograms)
-		case skipCount == 0:
-			mayHaveNaN, err = frame.DecodeFloats(output[:count])
-		default:
-			s.sortedValues = resize(s.sortedValues, skipCount+count)
-			mayHaveNaN, err = frame.DecodeFloats(s.sortedValues)
-			copy(output, s.sortedValues[skipCount:])
-		}
-		s.series.MayHaveNaN = s.series.MayHaveNaN || mayHaveNaN
-		output, skipCount = output[count:], 0
+		count := min(frame.Count-skipCount, len(values))
+		err = decodeHistogramFrame(frame.Payload(), skipCount, values[:count], histograms)
+		values, histograms, skipCount = values[count:], histograms[count:], 0
 	}
 	return err
 }

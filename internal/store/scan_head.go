@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"unsafe"
 
@@ -13,11 +12,14 @@ type headCursor struct {
 	head *head
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// states holds the cell of each series of the located batch, followed by zeros.
-	states [scanBatchLength + 2*prefetchDistance]cellState
+	// states holds the cell of each located series.
+	states [locatedLength]cellState
 	cache  windowCache
+	// window is that of the current batch, or nil if it has no sample here.
+	window *timelineWindow
 	nodes  []*timelineNode
-	chunks []*valueChunk
+	// references is scratch space for one node or chunk per located series.
+	references [locatedLength]uint32
 }
 
 func (c *headCursor) reset(source *head, keyBase uint64) {
@@ -25,68 +27,125 @@ func (c *headCursor) reset(source *head, keyBase uint64) {
 	c.cache.clear()
 }
 
-// prefetchDistance is the number of series between a prefetch and its use.
-const prefetchDistance = 12
-
-// locate loads the cells of ids and starts the prefetches for the first of them.
-func (c *headCursor) locate(ids []SeriesID) {
-	for index, id := range ids {
-		c.states[index] = c.head.loadCell(id)
+// locate loads the cells of ids, and prefetches their nodes and chunks.
+func (c *headCursor) locate(s *scanner, ids []SeriesID) {
+	h, states, nodes := c.head, c.states[:len(ids)], c.references[:0]
+	h.loadCells(states, ids)
+	var previous uint32
+	for _, state := range states {
+		if state == 0 {
+			continue
+		}
+		cpu.Prefetch(unsafe.Pointer(h.chunks.Get(state.getChunk())), unsafe.Pointer(h.nodes.Get(state.getNode())))
+		if state.getNode() != previous {
+			previous, nodes = state.getNode(), append(nodes, state.getNode())
+		}
 	}
-	clear(c.states[len(ids):][:2*prefetchDistance])
-	for index := range min(len(ids), 2*prefetchDistance) {
-		c.prefetch(c.states[index], 0)
-	}
-	for index := range min(len(ids), prefetchDistance) {
-		c.prefetch(0, c.states[index])
-	}
-}
-
-// prefetch starts to load the newest chunk and node of far, and the chunk before
-// the newest of near, which an earlier call has passed as far.
-func (c *headCursor) prefetch(far, near cellState) {
-	h := c.head
-	if far != 0 {
-		cpu.Prefetch(unsafe.Pointer(h.chunks.Get(far.getChunk())), unsafe.Pointer(h.nodes.Get(far.getNode())))
-	}
-	if near != 0 {
-		cpu.Prefetch(unsafe.Pointer(h.chunks.Get(h.chunks.Get(near.getChunk()).previous)), unsafe.Pointer(h.nodes.Get(h.nodes.Get(near.getNode()).parent)))
+	if c.prefetchTimelines(nodes, s.minTime) > chunkLength/2 && !s.skipValues {
+		for _, state := range states {
+			if state != 0 {
+				chunk := unsafe.Pointer(h.chunks.Get(h.chunks.Get(state.getChunk()).previous))
+				cpu.Prefetch(chunk, chunk)
+			}
+		}
 	}
 }
 
-// read adds the samples of a cell to the scanner's current series.
-func (c *headCursor) read(s *scanner, state cellState) {
-	h := c.head
-	window, found := c.cache.find(c.keyBase | uint64(state.getNode()))
+// prefetchTimelines follows all sequences back to minTime together, so that their
+// cache misses overlap. It overwrites nodes and returns the greatest length.
+func (c *headCursor) prefetchTimelines(nodes []uint32, minTime int64) (length int) {
+	// Longer sequences would evict their own nodes.
+	const maxLength = 4 * chunkLength
+	for ; len(nodes) > 0 && length < maxLength; length++ {
+		parents := nodes[:0]
+		for _, reference := range nodes {
+			if node := c.head.nodes.Get(reference); node.parent != 0 && node.maxTime >= minTime {
+				parent := c.head.nodes.Get(node.parent)
+				cpu.Prefetch(unsafe.Pointer(parent), unsafe.Pointer(&parent.position))
+				parents = append(parents, node.parent)
+			}
+		}
+		nodes = parents
+	}
+	return length - 1
+}
+
+// selectWindow adds the window of a located series to the scanner's batch.
+func (c *headCursor) selectWindow(s *scanner, offset int) {
+	node := c.states[offset].getNode()
+	if c.window = nil; node == 0 {
+		return
+	}
+	window, found := c.cache.find(c.keyBase | uint64(node))
 	if !found {
-		c.loadWindow(s, window, state.getNode())
+		c.loadWindow(s, window, node)
 	}
-	if len(window.timestamps) == 0 {
-		return
+	if c.window = s.addWindow(window); len(window.late) > 0 {
+		s.batch.late = append(s.batch.late, window.late...)
 	}
-	output := s.addWindow(window)
-	if len(window.late) > 0 {
-		s.series.late = append(s.series.late, window.late...)
+}
+
+// countSimilar returns how many series from offset on, up to limit, can be one batch.
+func (c *headCursor) countSimilar(offset, limit int) int {
+	if c.window != nil && len(c.window.histogramIndexes) > 0 {
+		return 1
 	}
-	if s.skipValues {
-		return
+	states := c.states[offset:][:limit]
+	for count, state := range states {
+		if state.getNode() != states[0].getNode() {
+			return count
+		}
 	}
-	c.chunks = resize(c.chunks, window.chunkCount)
-	chunks, reference := c.chunks, state.getChunk()
-	for index := range chunks {
-		chunks[index] = h.chunks.Get(reference)
-		reference = chunks[index].previous
+	return limit
+}
+
+// readValues fills the scanner's values from column on, and returns the number of columns.
+func (c *headCursor) readValues(s *scanner, offset, column int) int {
+	window, stride := c.window, len(s.batch.Timestamps)
+	if window == nil {
+		return 0
 	}
-	for index, slot := range window.slots[:len(output)] {
-		value := chunks[slot/8].values[slot%8]
-		if output[index] = value; value != value {
-			s.series.MayHaveNaN = true
+	references, output := c.references[:s.batch.SeriesCount], s.values[column:]
+	for index := range references {
+		references[index] = c.states[offset+index].getChunk()
+	}
+	for _, span := range window.spans {
+		if c.copySpan(output[span.index:], stride, references, span) {
+			s.batch.MayHaveNaN = true
 		}
 	}
 	for _, index := range window.histogramIndexes {
-		s.extendHistograms()[len(s.values)-len(output)+index] = h.getHistogram(output[index])
+		s.getHistograms()[column+index] = c.head.getHistogram(output[index])
 		output[index] = 0
 	}
+	return len(window.timestamps)
+}
+
+// chunkSpan is values that are consecutive both in a chunk and in a window.
+type chunkSpan struct {
+	// skipCount is the number of chunks back from that of the previous span, or from the newest.
+	skipCount, slot, length uint32
+	// index is that of the first value in the window.
+	index int32
+}
+
+// copySpan moves each reference to the chunk of span, and copies the values.
+func (c *headCursor) copySpan(output []float64, stride int, references []uint32, span chunkSpan) (hasNaN bool) {
+	chunks := &c.head.chunks
+	for range span.skipCount {
+		for index, reference := range references {
+			references[index] = chunks.Get(reference).previous
+		}
+	}
+	for index, reference := range references {
+		row := output[index*stride:][:span.length]
+		for i, value := range chunks.Get(reference).values[span.slot:][:span.length] {
+			if row[i] = value; value != value {
+				hasNaN = true
+			}
+		}
+	}
+	return hasNaN
 }
 
 // loadWindow collects the samples in range from the sequence that ends at last.
@@ -103,20 +162,23 @@ func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32)
 		}
 		reference = node.parent
 	}
-	c.nodes = nodes
-	if !isSorted {
-		slices.SortFunc(nodes, func(a, b *timelineNode) int { return cmp.Compare(b.timestamp, a.timestamp) })
+	c.nodes, window.key = nodes, c.keyBase|uint64(last)
+	window.timestamps = resize(window.timestamps, len(nodes))
+	for i, node := range nodes {
+		window.timestamps[len(nodes)-1-i] = node.timestamp
 	}
-
-	window.key, window.chunkCount = c.keyBase|uint64(last), 0
-	window.timestamps, window.slots = resize(window.timestamps, len(nodes)), resize(window.slots, len(nodes))
-	window.histogramIndexes, window.late = window.histogramIndexes[:0], window.late[:0]
-	lastChunk := c.head.nodes.Get(last).position / chunkLength
-	for index := range nodes {
-		node := nodes[len(nodes)-1-index]
-		chunk := lastChunk - node.position/chunkLength
-		window.timestamps[index], window.slots[index] = node.timestamp, chunk*8+node.position%chunkLength
-		window.chunkCount = max(window.chunkCount, int(chunk)+1)
+	if !isSorted {
+		slices.Sort(window.timestamps)
+	}
+	window.spans, window.histogramIndexes, window.late = window.spans[:0], window.histogramIndexes[:0], window.late[:0]
+	chunk := c.head.nodes.Get(last).position / chunkLength
+	for i, node := range nodes {
+		index := len(nodes) - 1 - i
+		if !isSorted {
+			index, _ = slices.BinarySearch(window.timestamps, node.timestamp)
+		}
+		window.addValue(chunkSpan{chunk - node.position/chunkLength, node.position % chunkLength, 1, int32(index)})
+		chunk = node.position / chunkLength
 		if node.isHistogram() {
 			window.histogramIndexes = append(window.histogramIndexes, index)
 		}
@@ -124,4 +186,15 @@ func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32)
 			window.late = append(window.late, lateSample{node.timestamp, node.getTag()})
 		}
 	}
+}
+
+// addValue adds a span of one value, which arrived before those of the other spans.
+func (w *timelineWindow) addValue(value chunkSpan) {
+	if len(w.spans) > 0 && value.skipCount == 0 {
+		if last := &w.spans[len(w.spans)-1]; last.slot == value.slot+1 && last.index == value.index+1 {
+			last.slot, last.index, last.length = value.slot, value.index, last.length+1
+			return
+		}
+	}
+	w.spans = append(w.spans, value)
 }

@@ -35,7 +35,12 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	}
 	ids := uncertain.Expand()
 	var confirmed runs.List
-	if err := r.scanVisible(ids, minTime, maxTime, true, func(index int, _ *Samples) { confirmed = confirmed.AppendID(ids[index]) }); err != nil {
+	confirm := func(first int, batch *Samples) {
+		for _, id := range ids[first:][:batch.SeriesCount] {
+			confirmed = confirmed.AppendID(id)
+		}
+	}
+	if err := r.scanVisible(ids, minTime, maxTime, true, confirm); err != nil {
 		return nil, err
 	}
 	return runs.Subtract(candidates, runs.Subtract(uncertain, confirmed)), nil

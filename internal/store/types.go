@@ -100,13 +100,15 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Samples are the samples of one series in a scan. The slices are read-only and
-// valid until the visitor returns.
+// Samples are the samples of one series in a scan, or of a batch of series with the
+// same timestamps. The slices are read-only and valid until the visitor returns.
 type Samples struct {
+	// SeriesCount is 1 in Reader.Scan, and if Histograms is not nil.
+	SeriesCount int
 	// Timestamps is strictly ascending and never empty.
 	Timestamps []int64
-	// Values is parallel to Timestamps. It includes stale markers. A histogram
-	// sample has the value 0.
+	// Values has one value per timestamp, for each series in turn. It includes
+	// stale markers. A histogram sample has the value 0.
 	Values []float64
 	// Histograms is nil if every sample is a float. Otherwise it is parallel to
 	// Timestamps, with nil for a float sample. The visitor may keep the elements.
@@ -115,6 +117,22 @@ type Samples struct {
 	Token uint64
 	// MayHaveNaN is false only if Values holds no NaN, and so no stale marker.
 	MayHaveNaN bool
+}
+
+// GetValues returns the values of one series of a batch.
+func (s *Samples) GetValues(index int) []float64 {
+	return s.Values[index*len(s.Timestamps):][:len(s.Timestamps)]
+}
+
+// split calls visit while s holds, in turn, each single series of the batch.
+func (s *Samples) split(visit func(index int)) {
+	values, count, length := s.Values, s.SeriesCount, len(s.Timestamps)
+	s.SeriesCount = 1
+	for index := range count {
+		s.Values = values[index*length:][:length]
+		visit(index)
+	}
+	s.Values, s.SeriesCount = values, count
 }
 
 // LateChange is the time range of the late samples of one series.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -83,22 +84,27 @@ func TestFloatsRoundTripBitForBit(t *testing.T) {
 	}
 }
 
+func generateFrameIntegers(random *rand.Rand) []int64 {
+	values := make([]int64, 1+random.IntN(MaxFrameLength))
+	noiseShift, zeroBits := random.IntN(65), random.IntN(1<<random.IntN(7))
+	for index := range values {
+		values[index] = int64(random.Uint64()) >> noiseShift << zeroBits
+		if random.IntN(60) == 0 {
+			values[index] = int64(random.Uint64()) << zeroBits
+		}
+	}
+	for range random.IntN(3) {
+		for index := 1; index < len(values); index++ {
+			values[index] += values[index-1]
+		}
+	}
+	return values
+}
+
 func TestIntegersRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 50000 {
-		values := make([]int64, 1+random.IntN(MaxFrameLength))
-		noiseShift, zeroBits := random.IntN(65), random.IntN(1<<random.IntN(7))
-		for index := range values {
-			values[index] = int64(random.Uint64()) >> noiseShift << zeroBits
-			if random.IntN(60) == 0 {
-				values[index] = int64(random.Uint64()) << zeroBits
-			}
-		}
-		for range random.IntN(3) {
-			for index := 1; index < len(values); index++ {
-				values[index] += values[index-1]
-			}
-		}
+		values := generateFrameIntegers(random)
 		frame, rest := NextFrame(new(Encoder).AppendIntegers(nil, values))
 		decoded := make([]int64, frame.Count)
 		require.NoError(t, frame.DecodeIntegers(decoded))
@@ -157,16 +163,18 @@ func BenchmarkFloats(b *testing.B) {
 		for _, length := range []int{14, MaxFrameLength} {
 			values := generateValues(rand.New(rand.NewPCG(1, 1)), source, length*frameCount)
 			encoder, data := new(Encoder), []byte(nil)
+			decoder, starts, output := new(BatchDecoder), make([]uint32, frameCount), make([]float64, 16*length)
 			encodeAll := func() {
 				data = data[:0]
 				for start := 0; start < len(values); start += length {
+					starts[start/length] = uint32(len(data))
 					data = encoder.AppendFloats(data, values[start:start+length])
 				}
 			}
 			decodeAll := func() {
-				var output [MaxFrameLength]float64
-				for frame, rest := NextFrame(data); frame.Count > 0; frame, rest = NextFrame(rest) {
-					_, _ = frame.DecodeFloats(output[:length])
+				var positions [16]uint32
+				for batch := range slices.Chunk(starts, len(positions)) {
+					_, _ = decoder.DecodeFloats(data, positions[:copy(positions[:], batch)], 0, length, output, length)
 				}
 			}
 			encodeAll()

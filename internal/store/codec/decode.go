@@ -16,7 +16,7 @@ func (f Frame) DecodeIntegers(output []int64) error {
 // DecodeFloats sets output to the first len(output) elements of the frame.
 // mayHaveNaN is false only if none of them is a NaN.
 func (f Frame) DecodeFloats(output []float64) (mayHaveNaN bool, err error) {
-	return f.decode(unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(output))), len(output)), true)
+	return f.decode(castToIntegers(output), true)
 }
 
 // decode fills output with integers, or with the bits of floats.

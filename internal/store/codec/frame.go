@@ -1,7 +1,7 @@
 // Package codec compresses sequences of timestamps and sample values losslessly.
 //
-// A sequence is a concatenation of independent frames of 1 to MaxFrameLength
-// elements, so that a reader skips the frames outside its range:
+// A sequence is a concatenation of independent frames of MaxFrameLength elements,
+// except the last, so that a reader skips the frames outside its range:
 //
 //	frame: | count u8 | body size uvarint | body |
 //

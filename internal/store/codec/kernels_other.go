@@ -4,6 +4,8 @@ package codec
 
 func unpack(job *unpackJob) { unpackPortable(job) }
 
+func decodeCommonFrames(_ *batchJob, row int) int { return row }
+
 func scaleDecimals(integers []int64, values []float64, power float64) int {
 	return scaleDecimalsPortable(integers, values, power)
 }

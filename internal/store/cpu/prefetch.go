@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func Prefetch(first, second unsafe.Pointer)
+
+// PrefetchRange starts to load size bytes at start, which need not be valid.
+//
+//go:noescape
+func PrefetchRange(start unsafe.Pointer, size int)

@@ -7,3 +7,17 @@ TEXT ·Prefetch(SB), NOSPLIT, $0-16
 	PRFM (R0), PLDL1KEEP
 	PRFM (R1), PLDL1KEEP
 	RET
+
+// func PrefetchRange(start unsafe.Pointer, size int)
+TEXT ·PrefetchRange(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD size+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+loop:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  loop
+	RET

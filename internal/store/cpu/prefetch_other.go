@@ -6,3 +6,6 @@ import "unsafe"
 
 // Prefetch does nothing on this architecture.
 func Prefetch(first, second unsafe.Pointer) {}
+
+// PrefetchRange does nothing on this architecture.
+func PrefetchRange(start unsafe.Pointer, size int) {}
