@@ -61,7 +61,7 @@ func newClient(config *Config) *client {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-			MaxIdleConnsPerHost: config.WriteConcurrency + lateConcurrency + 512, IdleConnTimeout: time.Minute,
+			MaxIdleConnsPerHost: 2*config.WriteConcurrency + lateConcurrency + 512, IdleConnTimeout: time.Minute,
 			WriteBufferSize: 32 << 10, ReadBufferSize: 16 << 10, DisableCompression: !config.Gzip,
 		},
 	}

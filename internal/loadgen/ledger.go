@@ -45,7 +45,9 @@ type ledger struct {
 	// cursor is the due time up to which every delivery has begun.
 	cursor int64
 	// pending counts unanswered requests by their earliest due time. Its first count is positive.
-	pending         []pendingCount
+	pending []pendingCount
+	// burst counts the unanswered requests of the late burst, which pending leaves out.
+	burst           pendingCount
 	refused         timeRange
 	refusedByTarget map[int]timeRange
 	// observations holds, per shard, its recent progress in time order.
@@ -102,14 +104,50 @@ func (l *ledger) markRefused(f *fleet.Fleet, segments []fleet.Segment) {
 	}
 }
 
-func (l *ledger) getProgress() (current progress, cursor int64) {
+// beginBurst registers the requests of the late burst. due is past the cursor.
+func (l *ledger) beginBurst(due int64, requestCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	current = progress{l.cursor, l.refused}
+	l.burst = pendingCount{due, requestCount}
+}
+
+// endBurstRequest is endRequest for a request of the late burst.
+func (l *ledger) endBurstRequest() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.burst.count--
+}
+
+// getSettled returns the due time up to which everything but the burst is answered. It requires l.mutex.
+func (l *ledger) getSettled() int64 {
 	if len(l.pending) > 0 {
-		current.settled = min(l.cursor, l.pending[0].due-1)
+		return min(l.cursor, l.pending[0].due-1)
 	}
-	return current, l.cursor
+	return l.cursor
+}
+
+// getSendProgress ignores the late burst, whose senders are independent of the others.
+func (l *ledger) getSendProgress() (settled, cursor int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getSettled(), l.cursor
+}
+
+func (l *ledger) getProgress() progress {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := progress{l.getSettled(), l.refused}
+	if l.burst.count > 0 {
+		current.settled = min(current.settled, l.burst.due-1)
+	}
+	return current
+}
+
+// isBurstAnswered reports whether every request of the burst that is due at due has its final reply.
+func (l *ledger) isBurstAnswered(due int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.cursor >= due && l.burst.count == 0
 }
 
 // observeProgress records that a shard has reached p by now, and drops observations older than retention.

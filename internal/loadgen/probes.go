@@ -64,7 +64,7 @@ func (e *environment) queryRows(ctx context.Context, request queryRequest) (prom
 // from counting as lagging.
 func (e *environment) exchangeProgress(ctx context.Context) {
 	for syncutil.Sleep(ctx, heartbeatInterval) {
-		own, _ := e.ledger.getProgress()
+		own := e.ledger.getProgress()
 		err := e.writeOwnSamples(ctx, time.Now().UnixMilli(), progressMetrics, own.settled, own.refused.first, own.refused.last)
 		if err == nil && e.config.Shard.Count > 1 {
 			err = e.readShardProgress(ctx)

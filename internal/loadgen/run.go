@@ -177,7 +177,7 @@ func (r *run) isCaughtUp() bool { return r.sender.getBacklog() < caughtUpBacklog
 
 func (r *run) observeLedger(ctx context.Context) {
 	for syncutil.Sleep(ctx, ledgerInterval) {
-		own, _ := r.ledger.getProgress()
+		own := r.ledger.getProgress()
 		r.ledger.observeProgress(r.config.Shard.Index, own, r.getObservationRetention())
 		backlog := r.sender.getBacklog().Seconds()
 		r.recorder.record(time.Now(), func(m report.Measurements) {

@@ -55,6 +55,7 @@ func TestSteadyRunIsMeasuredAndChecked(t *testing.T) {
 				require.Positive(t, result.Measured.Latencies[report.LateCorrection].Count)
 				require.InDelta(t, 0.5, result.Measured.SumServers().Cores, 0.001)
 				require.Equal(t, 1e9, result.Measured.SumServers().AnonymousBytes)
+				require.InEpsilon(t, 1000*result.Measured.Seconds, result.Measured.SumServers().DiskBytes, 1e-6)
 				require.Positive(t, server.duplicateCount)
 				require.Greater(t, server.maxLateness, int64(60_000))
 				require.Less(t, server.maxLateness, int64(600_000))
@@ -294,4 +295,19 @@ func TestInvalidConfigNamesTheFlag(t *testing.T) {
 		_, err := Run(t.Context(), config)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestDeferredBurstDoesNotDelayOtherSenders(t *testing.T) {
+	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
+		config.Scenario, config.PhaseDuration, config.LateSamples, config.Sender = "late-burst", 40*time.Second, 1400, "per-host"
+		config.Hosts, config.History, config.Reordered, config.Resent, config.Late = 30, 0, 0, 0, 0
+		const deferral = 2 * liveLead * time.Millisecond
+		acceptFrom := time.Now().Add(config.Warmup + 2*config.PhaseDuration + burstAge*time.Millisecond + deferral)
+		server.deferSample = func(series labels.Labels, timestamp int64) bool {
+			return series.Get("job") != "loadgen" && time.Now().UnixMilli()-timestamp > burstAge/2 && time.Now().Before(acceptFrom)
+		}
+		result := requireRightAnswers(t, config)
+		require.InDelta(t, deferral.Seconds(), result.Scenario["late_burst.release_to_last_acknowledgement_seconds"], 2*maxBackoff.Seconds())
+		require.Less(t, result.Measured.Maxima[report.BacklogSeconds], 1.0)
+	})
 }

@@ -56,10 +56,7 @@ func (r *run) listPhases() ([]phase, error) {
 // after the burst's last acknowledgement holds the whole burst.
 func (r *run) measureBurst(ctx context.Context) map[string]float64 {
 	release := r.schedule.getBurstTime()
-	if !waitUntil(ctx, func() bool {
-		_, cursor := r.ledger.getProgress()
-		return cursor >= release && r.sender.burstPending.Load() == 0
-	}) {
+	if !waitUntil(ctx, func() bool { return r.ledger.isBurstAnswered(release) }) {
 		return nil
 	}
 	acknowledged := time.Now()

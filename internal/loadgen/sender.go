@@ -67,14 +67,16 @@ type sender struct {
 	// Late requests have their own workers, as they come from other senders than on-time ones.
 	onTimeRequests, lateRequests chan writeRequest
 	// liveFrom is the earliest scheduled time whose latency is recorded; 0 while history loads.
-	liveFrom                   atomic.Int64
-	burstPending, burstSamples atomic.Int64
+	liveFrom     atomic.Int64
+	burstSamples atomic.Int64
+	workers      sync.WaitGroup
 
 	// The remaining fields belong to the goroutine in dispatchDeliveries.
 	targets    []*fleet.Target // By phase.
 	nextTarget int
 	nextNumber int64
 	delayed    deliveryHeap
+	released   []writeRequest // Of the burst, until sendBurst takes them.
 	batches    [batchQueues]writeRequest
 }
 
@@ -94,15 +96,28 @@ func newSender(e *environment) *sender {
 
 // sendAll sends until ctx ends.
 func (s *sender) sendAll(ctx context.Context) {
-	var workers sync.WaitGroup
-	for range s.config.WriteConcurrency {
-		workers.Go(func() { s.sendRequests(ctx, s.onTimeRequests) })
-	}
-	for range lateConcurrency {
-		workers.Go(func() { s.sendRequests(ctx, s.lateRequests) })
-	}
+	s.startWorkers(ctx, s.config.WriteConcurrency, s.onTimeRequests)
+	s.startWorkers(ctx, lateConcurrency, s.lateRequests)
 	s.dispatchDeliveries(ctx)
-	workers.Wait()
+	s.workers.Wait()
+}
+
+func (s *sender) startWorkers(ctx context.Context, count int, queue <-chan writeRequest) {
+	for range count {
+		s.workers.Go(func() { s.sendRequests(ctx, queue) })
+	}
+}
+
+// sendBurst gives the released requests a queue and workers of their own, so that only the servers
+// can make the other senders wait for them.
+func (s *sender) sendBurst(ctx context.Context) {
+	queue := make(chan writeRequest, len(s.released))
+	for _, request := range s.released {
+		queue <- request
+	}
+	s.ledger.beginBurst(s.released[0].firstDue, len(s.released))
+	s.released = nil
+	s.startWorkers(ctx, s.config.WriteConcurrency, queue)
 }
 
 func (s *sender) getNextScrapeTime() int64 {
@@ -135,6 +150,9 @@ func (s *sender) dispatchDeliveries(ctx context.Context) {
 		for len(s.delayed) > 0 && s.delayed[0].due <= now {
 			s.dispatchDelivery(ctx, heap.Pop(&s.delayed).(delivery))
 		}
+		if len(s.released) > 0 {
+			s.sendBurst(ctx)
+		}
 		for queue := range s.batches {
 			if batch := &s.batches[queue]; len(batch.segments) > 0 && batch.firstDue+batchDeadline <= now {
 				s.flushBatch(ctx, batch, now)
@@ -146,8 +164,8 @@ func (s *sender) dispatchDeliveries(ctx context.Context) {
 // waitForLead waits until due is within the permitted lead of the oldest unanswered request.
 func (s *sender) waitForLead(ctx context.Context, due int64) bool {
 	for {
-		current, _ := s.ledger.getProgress()
-		lead := due - current.settled
+		settled, _ := s.ledger.getSendProgress()
+		lead := due - settled
 		if lead <= catchUpLead || lead <= liveLead && time.Now().UnixMilli()-due < clockSlack {
 			return true
 		}
@@ -182,7 +200,9 @@ func (s *sender) isBatched(target *fleet.Target) bool {
 
 func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 	segment := fleet.Segment{Target: d.target, Number: d.number, Queue: fleet.WholeScrape}
-	switch isLate := d.kind == late || d.kind == burst; {
+	switch isLate := d.kind == late; {
+	case d.kind == burst:
+		s.released = append(s.released, newScrapeRequest(segment, d))
 	case !isLate && s.config.BulkHistory && s.liveFrom.Load() == 0:
 		s.addToBatch(ctx, &s.batches[0], segment, d.due)
 	case !isLate && s.isBatched(d.target):
@@ -191,8 +211,12 @@ func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 		}
 	default:
 		s.ledger.beginRequest(d.due)
-		s.enqueueRequest(ctx, writeRequest{segments: []fleet.Segment{segment}, firstDue: d.due, scheduled: d.due, kind: d.kind})
+		s.enqueueRequest(ctx, newScrapeRequest(segment, d))
 	}
+}
+
+func newScrapeRequest(segment fleet.Segment, d delivery) writeRequest {
+	return writeRequest{segments: []fleet.Segment{segment}, firstDue: d.due, scheduled: d.due, kind: d.kind}
 }
 
 func (s *sender) addToBatch(ctx context.Context, batch *writeRequest, segment fleet.Segment, due int64) {
@@ -219,11 +243,8 @@ func (s *sender) flushBatch(ctx context.Context, batch *writeRequest, now int64)
 
 func (s *sender) enqueueRequest(ctx context.Context, request writeRequest) {
 	queue := s.onTimeRequests
-	if request.kind == late || request.kind == burst {
+	if request.kind == late {
 		queue = s.lateRequests
-	}
-	if request.kind == burst {
-		s.burstPending.Add(1)
 	}
 	select {
 	case queue <- request:
@@ -259,7 +280,9 @@ func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
 	} else if !retried { // After a failed attempt the transport may still be reading body.
 		encodeBuffers.Put(buffer)
 	}
-	s.ledger.endRequest(request.firstDue)
+	if request.kind != burst {
+		s.ledger.endRequest(request.firstDue)
+	}
 	s.recordRequest(request, len(body), err == nil)
 }
 
@@ -268,7 +291,7 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 		if acknowledged {
 			s.burstSamples.Add(int64(request.sampleCount))
 		}
-		s.burstPending.Add(-1)
+		s.ledger.endBurstRequest()
 	}
 	now, scheduled := time.Now(), time.UnixMilli(request.scheduled)
 	s.recorder.record(now, func(m report.Measurements) {
@@ -291,9 +314,9 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 
 // getBacklog returns how far the sender is behind the clock, beyond the time that batches wait.
 func (s *sender) getBacklog() time.Duration {
-	current, cursor := s.ledger.getProgress()
+	settled, cursor := s.ledger.getSendProgress()
 	if s.config.Sender != "per-host" || s.config.BulkHistory {
-		current.settled += batchDeadline
+		settled += batchDeadline
 	}
-	return max(0, time.Since(time.UnixMilli(min(cursor, current.settled))))
+	return max(0, time.Since(time.UnixMilli(min(cursor, settled))))
 }

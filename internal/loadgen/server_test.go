@@ -3,6 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,6 +29,8 @@ type fakeServer struct {
 	intercept func(*http.Request) (status int)
 	// keepSample, if not nil, decides whether an acknowledged sample is stored.
 	keepSample func(series labels.Labels, timestamp int64) bool
+	// deferSample, if not nil, decides whether a sample fails its request.
+	deferSample func(series labels.Labels, timestamp int64) bool
 	// adjustWatermark, if not nil, changes the watermark of an answer.
 	adjustWatermark func(int64) int64
 
@@ -41,6 +44,8 @@ type fakeServer struct {
 	// maxLateness is the largest distance of a sample from the newest one before it.
 	newest, maxLateness int64
 }
+
+var errDeferred = errors.New("the sample is deferred")
 
 func newFakeServer() *fakeServer {
 	return &fakeServer{
@@ -65,9 +70,14 @@ func (s *fakeServer) RoundTrip(request *http.Request) (*http.Response, error) {
 		response.WriteHeader(status)
 	case request.URL.Path == "/-/ready":
 	case request.URL.Path == "/metrics":
-		fmt.Fprintf(response, "process_cpu_seconds_total %g\nprocess_resident_memory_bytes 2e+09\npanedb_process_anonymous_memory_bytes 1e+09\n", time.Since(s.start).Seconds()/2)
+		seconds := time.Since(s.start).Seconds()
+		fmt.Fprintf(response, "process_cpu_seconds_total %g\nprocess_resident_memory_bytes 2e+09\npanedb_process_anonymous_memory_bytes 1e+09\n", seconds/2)
+		fmt.Fprintf(response, "panedb_process_disk_written_bytes_total %g\n", 1000*seconds)
 	case request.URL.Path == "/api/v1/write":
-		err = s.storeSamples(request)
+		if err = s.storeSamples(request); errors.Is(err, errDeferred) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+			err = nil
+		}
 	default:
 		err = s.answerQuery(response, request)
 	}
@@ -88,6 +98,9 @@ func (s *fakeServer) storeSamples(request *http.Request) error {
 	builder := labels.NewScratchBuilder(0)
 	for _, written := range message.Timeseries {
 		set, sample := written.ToLabels(&builder, nil), written.Samples[0]
+		if s.deferSample != nil && s.deferSample(set, sample.Timestamp) {
+			return errDeferred
+		}
 		if s.keepSample != nil && !s.keepSample(set, sample.Timestamp) {
 			continue
 		}

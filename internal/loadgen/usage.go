@@ -20,8 +20,8 @@ const metricsTimeout = 2 * time.Second
 // reading is a report.Reading with what the next one needs.
 type reading struct {
 	report.Reading
-	// reportedCPUSeconds holds each server's own last figure, or -1 before its first reply.
-	reportedCPUSeconds []float64
+	// These hold each server's own last figure, or -1 before its first reply.
+	reportedCPUSeconds, reportedDiskBytes []float64
 }
 
 func getOwnCPUSeconds() float64 {
@@ -38,7 +38,10 @@ func (e *environment) takeReading(ctx context.Context, previous reading) reading
 	current := reading{report.Reading{
 		Time: time.Now(), GeneratorCPUSeconds: getOwnCPUSeconds(),
 		CPUSeconds: make([]float64, count), ResidentBytes: make([]float64, count), AnonymousBytes: make([]float64, count),
-	}, slices.Repeat([]float64{-1}, count)}
+		DiskBytes: make([]float64, count),
+	}, slices.Repeat([]float64{-1}, count), slices.Repeat([]float64{-1}, count)}
+	copy(current.DiskBytes, previous.DiskBytes)
+	copy(current.reportedDiskBytes, previous.reportedDiskBytes)
 	copy(current.CPUSeconds, previous.CPUSeconds)
 	copy(current.reportedCPUSeconds, previous.reportedCPUSeconds)
 	var requests sync.WaitGroup
@@ -70,12 +73,19 @@ func (r *reading) parseMetrics(server int, exposition string) {
 		case "panedb_process_anonymous_memory_bytes", "process_resident_memory_anon_bytes":
 			r.AnonymousBytes[server] = value
 		case "process_cpu_seconds_total":
-			if reported := r.reportedCPUSeconds[server]; value < reported { // The process has restarted.
-				r.CPUSeconds[server] += value
-			} else if reported >= 0 {
-				r.CPUSeconds[server] += value - reported
-			}
-			r.reportedCPUSeconds[server] = value
+			accumulateCounter(&r.CPUSeconds[server], &r.reportedCPUSeconds[server], value)
+		case "panedb_process_disk_written_bytes_total":
+			accumulateCounter(&r.DiskBytes[server], &r.reportedDiskBytes[server], value)
 		}
 	}
+}
+
+// accumulateCounter adds to total what a server's counter has gained since it was reported last.
+func accumulateCounter(total, reported *float64, value float64) {
+	if value < *reported { // The process has restarted.
+		*total += value
+	} else if *reported >= 0 {
+		*total += value - *reported
+	}
+	*reported = value
 }

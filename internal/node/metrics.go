@@ -25,7 +25,20 @@ func newRegistry() *prometheus.Registry {
 		Name: "panedb_process_anonymous_memory_bytes",
 		Help: "Resident memory without the mapped files, which the kernel can evict.",
 	}, readAnonymousMemory)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "panedb_process_disk_written_bytes_total",
+		Help: "Bytes that the process has caused to be written to storage, or 0 if the kernel does not count them.",
+	}, readDiskWrites)
 	return registry
+}
+
+func readDiskWrites() float64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	counters, _ := process.IO() // They are 0 after an error.
+	return float64(counters.WriteBytes)
 }
 
 func readAnonymousMemory() float64 {

@@ -91,6 +91,8 @@ type Server struct {
 	// ResidentBytes and AnonymousBytes are peaks. AnonymousBytes is 0 if the server does not report it.
 	ResidentBytes  float64 `json:"resident_bytes"`
 	AnonymousBytes float64 `json:"anonymous_bytes"`
+	// DiskBytes is what the server wrote to storage, or 0 if it does not report that.
+	DiskBytes float64 `json:"disk_bytes"`
 }
 
 // Usage is the resource use of the servers and the generator over a span of time.
@@ -107,6 +109,7 @@ func (u Usage) SumServers() Server {
 		total.Cores += server.Cores
 		total.ResidentBytes += server.ResidentBytes
 		total.AnonymousBytes += server.AnonymousBytes
+		total.DiskBytes += server.DiskBytes
 	}
 	return total
 }
@@ -123,7 +126,7 @@ func (u *Usage) merge(other Usage) {
 		}
 		known := u.Servers[index]
 		u.Servers[index] = Server{server.URL, max(known.Cores, server.Cores),
-			max(known.ResidentBytes, server.ResidentBytes), max(known.AnonymousBytes, server.AnonymousBytes)}
+			max(known.ResidentBytes, server.ResidentBytes), max(known.AnonymousBytes, server.AnonymousBytes), max(known.DiskBytes, server.DiskBytes)}
 	}
 }
 

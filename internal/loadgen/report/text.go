@@ -47,6 +47,9 @@ func (s Span) FormatLine() string {
 	if total.AnonymousBytes > 0 {
 		fmt.Fprintf(&line, ", %.2f GiB anonymous", total.AnonymousBytes/gibibyte)
 	}
+	if total.DiskBytes > 0 {
+		fmt.Fprintf(&line, ", %.1f disk bytes per sample", divide(total.DiskBytes, float64(s.Counters[Samples])))
+	}
 	fmt.Fprintf(&line, " | generator %.2f cores", s.GeneratorCores)
 	for _, name := range []string{BurstSamples, WriteRetries, RefusedRequests, WrongAnswers} {
 		if count := s.Counters[name]; count > 0 {

@@ -16,8 +16,9 @@ const maxTimelineAge = 6 * time.Hour
 type Reading struct {
 	Time                time.Time `json:"time"`
 	GeneratorCPUSeconds float64   `json:"generator_cpu_seconds"`
-	// CPUSeconds accumulates across restarts, from the server's first reply.
+	// CPUSeconds and DiskBytes accumulate across restarts, from the server's first reply.
 	CPUSeconds     []float64 `json:"cpu_seconds"`
+	DiskBytes      []float64 `json:"disk_bytes"`
 	ResidentBytes  []float64 `json:"resident_bytes"`
 	AnonymousBytes []float64 `json:"anonymous_bytes"`
 }
@@ -34,6 +35,9 @@ func (u *Usage) Extend(urls []string, first, last Reading) {
 			URL: url, Cores: (last.CPUSeconds[i] - first.CPUSeconds[i]) / u.Seconds,
 			ResidentBytes:  max(u.Servers[i].ResidentBytes, last.ResidentBytes[i]),
 			AnonymousBytes: max(u.Servers[i].AnonymousBytes, last.AnonymousBytes[i]),
+		}
+		if i < min(len(first.DiskBytes), len(last.DiskBytes)) { // An older report has none.
+			u.Servers[i].DiskBytes = last.DiskBytes[i] - first.DiskBytes[i]
 		}
 	}
 }
