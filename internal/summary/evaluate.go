@@ -115,7 +115,7 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 // serveEvaluation answers an assignment from this node's replicas or, as a relay, from other nodes.
 func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
 	if assigned.relayLevel == 0 {
-		return s.evaluateLocally(ctx, batch, assigned)
+		return s.coalescer.evaluateShared(ctx, batch, assigned)
 	}
 	return s.gatherOutcomes(ctx, batch, assigned)
 }

@@ -24,11 +24,12 @@ type Service struct {
 	serveSlots  slots
 	wideSlots   orderedSemaphore
 
-	router   *router
-	rebuilds rebuildSet
-	seeds    seedCache
-	usage    usageRecorder
-	owner    *owner
+	router    *router
+	rebuilds  rebuildSet
+	seeds     seedCache
+	usage     usageRecorder
+	owner     *owner
+	coalescer *coalescer
 	// planMutex gives the router and the owner the same order of plans.
 	planMutex sync.Mutex
 
@@ -49,6 +50,7 @@ func New(config Config) *Service {
 		s.gatherSlots[level] = newSlots()
 	}
 	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
+	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, arrivals: map[string]*arrivals{}}
 	s.metrics = newMetrics(config.Registerer, s.owner)
 	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(s.handleEvaluate))
 	config.Transport.Handle(readCellsMethod, rpc.CatchPanics(s.handleReadCells))

@@ -1,0 +1,227 @@
+package summary
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator"
+)
+
+// coalesceTimeout bounds the wait for the other owners' requests for an epoch.
+const coalesceTimeout = 100 * time.Millisecond
+
+// coalescer joins the advances that several owners ask of this node into one
+// evaluation. Each metric is then scanned once however many nodes own its
+// summaries, and a summary with two owners is computed once.
+//
+// It expects as many requests as the previous epoch had for the same partitions,
+// so a single owner, a hedge and a request for other partitions do not wait.
+type coalescer struct {
+	tasks    *taskGroup
+	timeout  time.Duration
+	evaluate func(context.Context, evaluation, assignment) (outcome, failures, error)
+
+	mutex sync.Mutex
+	// arrivals is indexed by the list of partitions.
+	arrivals map[string]*arrivals
+}
+
+// arrivals counts the requests for one list of partitions at the newest epoch.
+type arrivals struct {
+	epochNumber          uint64
+	count, expectedCount int
+	// open is nil unless an evaluation waits for more requests.
+	open *sharedEvaluation
+}
+
+// sharedEvaluation is one evaluation for several callers.
+type sharedEvaluation struct {
+	assigned assignment
+	batches  []evaluation
+	// isComplete is closed when no more batches are expected, and isDone after the fields below are set.
+	isComplete, isDone chan struct{}
+	// callerCount counts the callers that still wait. The last to leave calls cancel.
+	callerCount int
+	cancel      context.CancelFunc
+
+	// outcomes is parallel to batches.
+	outcomes []outcome
+	failed   failures
+	err      error
+}
+
+// evaluateShared has the result of c.evaluate.
+func (c *coalescer) evaluateShared(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
+	shared, index := c.joinEvaluation(batch, assigned)
+	if shared == nil {
+		return c.evaluate(ctx, batch, assigned)
+	}
+	defer c.leaveEvaluation(shared)
+	select {
+	case <-shared.isDone:
+		if shared.err != nil {
+			return outcome{}, nil, shared.err
+		}
+		return shared.outcomes[index], maps.Clone(shared.failed), nil
+	case <-ctx.Done():
+		return outcome{}, nil, ctx.Err()
+	}
+}
+
+// joinEvaluation returns the evaluation that includes batch and the index of batch in it, or nil.
+func (c *coalescer) joinEvaluation(batch evaluation, assigned assignment) (*sharedEvaluation, int) {
+	if batch.class != classAdvance || batch.previous.Number == 0 {
+		return nil, 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	counted := c.countArrival(fmt.Sprint(slices.Sorted(slices.Values(assigned.partitions))), batch.epoch.Number)
+	if counted == nil {
+		return nil, 0
+	}
+	if counted.open == nil && counted.count < counted.expectedCount {
+		counted.open = c.startEvaluation(counted, assigned)
+	}
+	shared := counted.open
+	if shared != nil && counted.count >= counted.expectedCount {
+		close(shared.isComplete)
+		counted.open = nil
+	}
+	if shared == nil || len(shared.batches) > 0 && (shared.batches[0].epoch != batch.epoch || shared.batches[0].previous != batch.previous) {
+		return nil, 0
+	}
+	shared.batches, shared.callerCount = append(shared.batches, batch), shared.callerCount+1
+	return shared, len(shared.batches) - 1
+}
+
+// countArrival returns nil if epochNumber is not the newest. It requires c.mutex.
+func (c *coalescer) countArrival(key string, epochNumber uint64) *arrivals {
+	counted := c.arrivals[key]
+	if counted == nil || counted.epochNumber < epochNumber {
+		next := &arrivals{epochNumber: epochNumber}
+		if counted != nil {
+			next.expectedCount = counted.count
+		}
+		maps.DeleteFunc(c.arrivals, func(_ string, old *arrivals) bool { return old.epochNumber+maxKnownEpochs < epochNumber })
+		counted, c.arrivals[key] = next, next
+	} else if counted.epochNumber > epochNumber {
+		return nil
+	}
+	counted.count++
+	return counted
+}
+
+// startEvaluation returns nil if the Service has closed. It requires c.mutex.
+func (c *coalescer) startEvaluation(counted *arrivals, assigned assignment) *sharedEvaluation {
+	ctx, cancel := context.WithCancel(c.tasks.ctx)
+	shared := &sharedEvaluation{assigned: assigned, isComplete: make(chan struct{}), isDone: make(chan struct{}), cancel: cancel}
+	if !c.tasks.start(func(context.Context) { c.runEvaluation(ctx, counted, shared) }) {
+		cancel()
+		return nil
+	}
+	return shared
+}
+
+func (c *coalescer) leaveEvaluation(shared *sharedEvaluation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if shared.callerCount--; shared.callerCount > 0 {
+		return
+	}
+	shared.cancel()
+	for _, counted := range c.arrivals {
+		if counted.open == shared {
+			counted.open = nil
+		}
+	}
+}
+
+func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared *sharedEvaluation) {
+	defer close(shared.isDone)
+	select {
+	case <-shared.isComplete:
+	case <-time.After(c.timeout):
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	if counted.open == shared {
+		counted.open = nil
+	}
+	c.mutex.Unlock()
+	united, positions := uniteBatches(shared.batches)
+	var whole outcome
+	if whole, shared.failed, shared.err = c.evaluate(ctx, united, shared.assigned); shared.err == nil {
+		shared.outcomes = divideOutcome(whole, positions)
+	} else if c.tasks.ctx.Err() != nil {
+		shared.err = errClosed
+	}
+}
+
+// requestKey is equal for two requests of an advance that have the same result.
+type requestKey struct {
+	summary                compiler.Fingerprint
+	steps, correctionSteps matrix.Steps
+}
+
+// uniteBatches returns a batch with the distinct requests of batches, which have the
+// same epochs, and for each request of each batch its index in the result.
+func uniteBatches(batches []evaluation) (united evaluation, positions [][]int) {
+	united = batches[0]
+	united.requests = nil
+	indexes := map[requestKey]int{}
+	for _, batch := range batches {
+		united.areCorrectionsBehind = united.areCorrectionsBehind || batch.areCorrectionsBehind
+		own := make([]int, len(batch.requests))
+		for i, request := range batch.requests {
+			key := requestKey{request.Summary.Fingerprint(), request.Steps, request.CorrectionSteps}
+			index, isKnown := indexes[key]
+			if !isKnown || !isSameRequest(united.requests[index], request) {
+				index, indexes[key], united.requests = len(united.requests), len(united.requests), append(united.requests, request)
+			}
+			own[i], united.requests[index].MaxBytes = index, max(united.requests[index].MaxBytes, request.MaxBytes)
+		}
+		positions = append(positions, own)
+	}
+	return united, positions
+}
+
+// isSameRequest compares the fields that requestKey leaves out or hashes.
+func isSameRequest(a, b operator.Request) bool {
+	return a.Summary.Equal(b.Summary) && a.Groups == nil && b.Groups == nil && slices.Equal(a.Partitions, b.Partitions)
+}
+
+// divideOutcome returns one outcome per element of positions. Callers that share a
+// result get separate tables, since merging modifies them, and equal parts of its CPU time.
+func divideOutcome(whole outcome, positions [][]int) []outcome {
+	userCounts, isUsed := make([]time.Duration, len(whole.results)), make([]bool, len(whole.results))
+	for _, index := range slices.Concat(positions...) {
+		userCounts[index]++
+	}
+	outcomes := slices.Repeat([]outcome{whole}, len(positions))
+	for i, indexes := range positions {
+		outcomes[i].results = make([]operator.Result, len(indexes))
+		for position, index := range indexes {
+			result := whole.results[index]
+			result.CPU, result.CorrectionCPU = result.CPU/userCounts[index], result.CorrectionCPU/userCounts[index]
+			if isUsed[index] {
+				result.Table, result.Removed, result.Added = copyTable(result.Table), copyTable(result.Removed), copyTable(result.Added)
+			}
+			outcomes[i].results[position], isUsed[index] = result, true
+		}
+	}
+	return outcomes
+}
+
+func copyTable(table *cell.Table) *cell.Table {
+	if table == nil || table.Steps().Count == 0 {
+		return table
+	}
+	return cell.MergeTables(cell.NewTable(table.Spec(), table.Steps()), table)
+}
