@@ -53,7 +53,8 @@ func (r *request) readBody(httpRequest *http.Request, defaultEncoding string) (e
 	}
 	limit := r.service.config.Limits.MaxRequestBytes
 	destination := &r.body
-	if encoding == encodingIdentity {
+	if r.encoding = encoding; encoding == encodingIdentity {
+		r.acquireBuffer()
 		destination = &r.batch.Buffer
 	}
 	if httpRequest.ContentLength <= limit {
@@ -70,7 +71,7 @@ func (r *request) readBody(httpRequest *http.Request, defaultEncoding string) (e
 	case encoding == encodingIdentity:
 		return nil
 	}
-	return r.decompressBody(encoding)
+	return r.decompressBody()
 }
 
 // readUpTo appends up to limit bytes of source to buffer. It charges them as
@@ -94,8 +95,9 @@ func (r *request) readUpTo(buffer []byte, source io.Reader, limit int64) ([]byte
 	return buffer, nil
 }
 
-func (r *request) decompressBody(encoding string) error {
-	output, limit := &r.batch, r.service.config.Limits.MaxDecompressedBytes
+func (r *request) decompressBody() error {
+	r.acquireBuffer()
+	output, encoding, limit := &r.batch, r.encoding, r.service.config.Limits.MaxDecompressedBytes
 	var size int
 	var err error
 	switch encoding {

@@ -172,8 +172,12 @@ func (r *request) decodeAndSave(httpRequest *http.Request, selected format) erro
 	if err := r.readBody(httpRequest, selected.defaultEncoding); err != nil {
 		return err
 	}
+	bodySize := len(r.batch.Buffer)
 	if err := selected.decode(ctx, &r.batch); err != nil {
 		return err
+	}
+	if selected.protocol == protocolRemoteWrite1 {
+		r.evictBuffer(bodySize)
 	}
 	if err := r.saveSamples(ctx); err != nil {
 		return err

@@ -16,25 +16,33 @@ var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEnc
 // errNotConfirmed is the reply of a share whose command is still in flight.
 var errNotConfirmed = errors.New("the leader has not reached a majority of the replicas in time")
 
-// completion is the outcome of the command of shares[index].
-type completion struct {
-	index  int
-	result any
-	err    error
-}
-
 // proposeShares proposes each share to the local replica, and sets its reply by
 // the time ctx ends. supplyKeys, if not nil, resolves a replyNewSeries at once.
 func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys func(*share) bool) {
-	// Callbacks can run after the return, so they touch only this channel.
-	completions := make(chan completion, len(shares))
+	for _, share := range shares {
+		share.reply = shareReply{err: errNotConfirmed}
+	}
+	select {
+	case s.prepareSlots <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	completions := acquireCompletionSet(len(shares))
+	enqueuedCount := s.enqueueShares(shares, supplyKeys, completions)
+	completions.wait(ctx, enqueuedCount, func(index int, completed completion) { s.setCompletion(shares[index], completed) })
+}
+
+// enqueueShares releases the caller's prepare slot, and returns the number of
+// commands that it has enqueued.
+func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, completions *completionSet) (enqueuedCount int) {
+	defer func() { <-s.prepareSlots }()
 	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
-	enqueuedCount := 0
+	defer writeEncoderPool.Put(encoder)
 	for index, share := range shares {
-		command := s.prepareCommand(ctx, encoder, share)
+		command := s.prepareCommand(encoder, share)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil {
 			if supplyKeys(share) {
-				command = s.prepareCommand(ctx, encoder, share)
+				command = s.prepareCommand(encoder, share)
 			} else {
 				share.reply = shareReply{kind: replyApplied}
 			}
@@ -42,35 +50,18 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 		if command == nil {
 			continue
 		}
-		err := s.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, func(result any, err error) {
-			completions <- completion{index, result, err}
-		})
-		if err != nil {
+		if err := s.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, completions.callbacks[index]); err != nil {
 			s.setFailure(share, err)
 			continue
 		}
 		enqueuedCount++
 	}
-	writeEncoderPool.Put(encoder)
-	for range enqueuedCount {
-		select {
-		case completed := <-completions:
-			s.setCompletion(shares[completed.index], completed)
-		case <-ctx.Done():
-			return
-		}
-	}
+	return enqueuedCount
 }
 
 // prepareCommand sets share.reply, and returns the command to propose or nil.
-func (s *Service) prepareCommand(ctx context.Context, encoder *partition.WriteEncoder, share *share) []byte {
+func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) []byte {
 	share.reply = shareReply{err: errNotConfirmed}
-	select {
-	case s.prepareSlots <- struct{}{}:
-		defer func() { <-s.prepareSlots }()
-	case <-ctx.Done():
-		return nil
-	}
 	local, err := s.getLeaderReplica(share)
 	if err != nil {
 		s.setFailure(share, err)

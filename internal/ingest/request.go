@@ -33,7 +33,10 @@ type request struct {
 	reservation reservation
 	flags       store.Flags
 	body        []byte // as it was sent, if compressed
+	encoding    string // of body
 	batch       batch.Batch
+	// pooledBuffer is the origin of batch.Buffer, or nil while the batch has none.
+	pooledBuffer *[]byte
 
 	savedFloats, savedHistograms int
 	// deferredErr is set once a leader has refused late samples for now.
@@ -62,7 +65,8 @@ func (s *Service) startRequest() (*request, error) {
 }
 
 func (r *request) release() {
-	isReusable := r.reservation.sizeBytes <= maxPooledBytes && cap(r.batch.Buffer) <= maxPooledBytes
+	isReusable := r.reservation.sizeBytes <= maxPooledBytes
+	r.releaseBuffer()
 	r.reservation.release()
 	if isReusable {
 		clear(r.shares)
@@ -124,7 +128,7 @@ func (r *request) getSegmentLength(rowIndexes []uint32) int {
 	size := 0
 	for count, rowIndex := range rowIndexes {
 		row := &r.batch.Rows[rowIndex]
-		if size += len(r.batch.GetKey(row)); r.batch.GetHistogram(row) != nil {
+		if size += row.GetKeySize(); r.batch.GetHistogram(row) != nil {
 			size += r.batch.GetHistogram(row).Size()
 		}
 		if size > maxSegmentBytes {

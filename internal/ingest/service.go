@@ -128,6 +128,7 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		return err
 	}
 	defer request.release()
+	request.acquireBuffer()
 	if options.Recorded {
 		request.flags = store.BypassLateness
 	}

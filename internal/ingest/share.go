@@ -104,6 +104,7 @@ func (s *share) isTooLate(index int) bool {
 }
 
 func (r *request) getKey(share *share, index int) []byte {
+	r.restoreBuffer()
 	return r.batch.GetKey(&r.batch.Rows[share.rowIndexes[index]])
 }
 

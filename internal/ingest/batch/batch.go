@@ -215,6 +215,9 @@ func (b *Batch) AddMetadata(family string, description metadata.Metadata) {
 // GetKey returns the key of the series of row. It aliases Buffer.
 func (b *Batch) GetKey(row *Row) []byte { return row.key.getBytes(b.Buffer) }
 
+// GetKeySize returns the length of the row's key.
+func (r *Row) GetKeySize() int { return int(r.key.Length) }
+
 // GetHistogram returns the histogram of row, or nil for a float sample.
 func (b *Batch) GetHistogram(row *Row) *histogram.FloatHistogram {
 	if row.histogramNumber == 0 {

@@ -1,0 +1,49 @@
+package ingest
+
+import (
+	"sync"
+
+	"github.com/klauspost/compress/snappy"
+)
+
+// bufferPool holds the memory of batch.Buffer apart from the requests. A
+// decompressed body is about ten times its request, and most requests need it
+// only while they are decoded, so a few buffers serve all and stay in the CPU cache.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// acquireBuffer gives the batch an empty buffer.
+func (r *request) acquireBuffer() {
+	r.pooledBuffer = bufferPool.Get().(*[]byte)
+	r.batch.Buffer = (*r.pooledBuffer)[:0]
+}
+
+func (r *request) releaseBuffer() {
+	if r.pooledBuffer != nil && cap(r.batch.Buffer) <= maxPooledBytes {
+		*r.pooledBuffer = r.batch.Buffer
+		bufferPool.Put(r.pooledBuffer)
+	}
+	r.pooledBuffer, r.batch.Buffer = nil, nil
+}
+
+// evictBuffer releases the buffer of a decoded remote write 1.0 request if
+// restoreBuffer can reproduce it: it is still the decompressed body, of bodySize
+// bytes, and no metadata refers to it. Its memory stays reserved.
+func (r *request) evictBuffer(bodySize int) {
+	isRestorable := r.encoding == encodingSnappy || r.encoding == encodingZstd
+	if isRestorable && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0 {
+		r.releaseBuffer()
+	}
+}
+
+// restoreBuffer undoes evictBuffer, for the key of a new or refused series. The
+// body has been decompressed once, so that cannot fail.
+func (r *request) restoreBuffer() {
+	if r.pooledBuffer != nil {
+		return
+	}
+	if r.acquireBuffer(); r.encoding == encodingSnappy {
+		r.batch.Buffer, _ = snappy.Decode(r.batch.Buffer[:cap(r.batch.Buffer)], r.body)
+	} else {
+		r.batch.Buffer, _ = r.service.zstdDecoder.DecodeAll(r.body, r.batch.Buffer)
+	}
+}
