@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/placement/solver"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -21,15 +22,21 @@ const (
 	readOverheadCPU = 200e-6
 	// mergeCPU is the time to decode and merge one partial cell.
 	mergeCPU = 400e-9
+	// A warm-up merges every pane, at warmUpMergeCPU per partial cell. It counts as if
+	// it had to end within warmUpSeconds, so that the next cold start is even too.
+	warmUpMergeCPU = 20e-9
+	warmUpSeconds  = 120
 	// maxFanIn is the most replies that an owner merges; larger clusters use relays.
 	maxFanIn = 64
 	// minMeasuredSeconds is the observed time from which measured reads replace modelled ones.
 	minMeasuredSeconds = 45
 
 	// A node's load limit is loadShare of its cores, or evenLoadFactor times an
-	// even share of all load if that is more.
-	loadShare      = 0.1
-	evenLoadFactor = 1.25
+	// even share of all load if that is more. In a cluster of over maxFanIn nodes,
+	// whose scans are short next to an owner's merges, it is largeClusterLoadShare.
+	loadShare             = 0.1
+	largeClusterLoadShare = 0.01
+	evenLoadFactor        = 1.25
 	// Warm summaries leave a node whose load is overloadFactor times its limit.
 	overloadFactor = 1.5
 	// One metric moves if a node has maxImbalance times the load of another, and
@@ -40,8 +47,8 @@ const (
 	rebalanceInterval = time.Minute
 
 	// A slow node gives up half of its load each shedInterval, and keeps the lower
-	// limit for shedMemory. Below minSlowLoadShare of its cores, its summaries are
-	// not the cause, and all of them leave.
+	// limit for shedMemory. Below minSlowLoadShare of its cores, and with no warm-up,
+	// its summaries are not the cause, and all of them leave.
 	shedInterval     = 15 * time.Second
 	shedMemory       = 10 * time.Minute
 	minSlowLoadShare = loadShare / 4
@@ -100,15 +107,20 @@ func (r *round) estimateLoads(chosen []*candidate) {
 			readCores[c.index] = c.entry.readCores.getMean()
 		}
 		cellCount := estimatePartialCells(c.vertex, r.offers[c.vertex].size, min(r.nodeCount, maxFanIn))
-		c.load = readCores[c.index] + cellCount*mergeCPU/(float64(c.paneWidth)/1000) + coresPerByte*float64(max(c.bytes, 1))
+		mergeCores := cellCount * (mergeCPU/(float64(c.paneWidth)/1000) + warmUpMergeCPU*float64(c.paneCount)/warmUpSeconds)
+		c.load = readCores[c.index] + mergeCores + coresPerByte*float64(max(c.bytes, 1))
 		totalLoad += c.load
 	}
 	for _, node := range r.nodes {
 		totalCores += node.coreCount
 	}
+	share := loadShare
+	if r.nodeCount > maxFanIn {
+		share = largeClusterLoadShare
+	}
 	for _, node := range r.nodes {
 		node.nodeLoad = nodeLoad{metricLoads: map[string]float64{}, windowLoads: map[windowKey]float64{}}
-		node.loadLimit = float64(node.coreCount) * max(loadShare, evenLoadFactor*totalLoad/float64(totalCores))
+		node.loadLimit = float64(node.coreCount) * max(share, evenLoadFactor*totalLoad/float64(totalCores))
 		if shed, isShedding := r.sheddings[node.id]; isShedding {
 			node.loadLimit = min(node.loadLimit, shed.loadLimit)
 		}
@@ -121,12 +133,21 @@ func (p *planner) updateSheddings(now time.Time) {
 	for _, node := range p.last.nodes {
 		if slices.Contains(p.slowNodes, node.id) && now.Sub(p.sheddings[node.id].updatedAt) >= shedInterval {
 			shed := shedding{updatedAt: now}
-			if node.getUtilization() > minSlowLoadShare {
+			if node.getUtilization() > minSlowLoadShare || p.isWarmingOn(node.id) {
 				shed.loadLimit = node.load / 2
 			}
 			p.sheddings[node.id] = shed
 		}
 	}
+}
+
+func (p *planner) isWarmingOn(node topology.NodeID) bool {
+	for _, e := range p.entries {
+		if e.reports[node].state == summary.StateWarming {
+			return true
+		}
+	}
+	return false
 }
 
 // groupByWindow returns the summaries of each window: the metric with the most
@@ -213,7 +234,11 @@ func (r *round) rebalance(chosen []*candidate) {
 	for _, node := range r.nodes {
 		if node.isSlow || node.load > overloadFactor*node.loadLimit {
 			r.shedLoad(node, slices.DeleteFunc(slices.Clone(owned[node.id]), func(c *candidate) bool {
-				return !isDue && !node.isSlow && c.entry != nil && !c.entry.isQueued()
+				if c.entry == nil || c.entry.isQueued() || node.loadLimit == 0 {
+					return false
+				}
+				// A warm-up that moves starts again, and overloads the next node.
+				return c.entry.reports[node.id].state == summary.StateWarming || !isDue && !node.isSlow
 			}))
 		}
 	}

@@ -78,3 +78,12 @@ func TestReturningNodeGetsNothingWhileItRecovers(t *testing.T) {
 	s.run(2)
 	require.Equal(t, map[topology.NodeID]int{1: 2}, s.countByOwner())
 }
+
+func TestLargeClusterUsesEveryOwnerButNoMetadataReplica(t *testing.T) {
+	s := newHotMetricSimulation(t, 100)
+	s.cluster.MetadataReplicas = []topology.NodeID{1, 2, 3}
+	s.run(12)
+	require.GreaterOrEqual(t, len(s.listOwners("(h[")), 8)
+	require.GreaterOrEqual(t, len(s.listOwners("")), 28)
+	require.Greater(t, s.listOwners("")[0], topology.NodeID(3))
+}

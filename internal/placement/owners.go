@@ -49,15 +49,31 @@ func (n *ownerNode) tryOwn(c *candidate, fraction float64) bool {
 	return true
 }
 
-// chooseOwnerNodes returns up to maxOwnerNodes live nodes: present owners first,
-// and the coordinator last.
-func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []*ownerNode {
-	ranks := map[topology.NodeID]int{coordinator: 1}
+// rankOwnerNodes returns a rank for each node that is not an ordinary choice. Lower is better.
+func (p *planner) rankOwnerNodes(cluster *topology.Map, coordinator topology.NodeID) map[topology.NodeID]int {
+	ranks := map[topology.NodeID]int{}
+	for id := range p.sheddings {
+		ranks[id] = 1
+	}
+	for _, id := range cluster.MetadataReplicas {
+		ranks[id] = 2
+	}
+	ranks[coordinator] = 3
 	for _, e := range p.entries {
 		for _, id := range e.owners {
-			ranks[id] = -1
+			// A large cluster has nodes to spare, and its coordinator is busier.
+			if ranks[id] < 2 || len(cluster.Nodes) <= maxFanIn {
+				ranks[id] = -1
+			}
 		}
 	}
+	return ranks
+}
+
+// chooseOwnerNodes returns up to maxOwnerNodes live nodes: present owners first,
+// and slow nodes, the metadata replicas and the coordinator last.
+func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.NodeID, now time.Time) []*ownerNode {
+	ranks := p.rankOwnerNodes(cluster, coordinator)
 	var nodes []*ownerNode
 	for id, node := range cluster.Nodes {
 		resources, isReported := p.resources[id]

@@ -71,6 +71,8 @@ type Map struct {
 	PartitionLabel string
 	Nodes          map[NodeID]Node
 	Partitions     []Partition
+	// MetadataReplicas lists the nodes of which one is the coordinator.
+	MetadataReplicas []NodeID
 }
 
 // HasReplica reports whether node holds a replica of partition.

@@ -176,7 +176,7 @@ func (c *Catalog) CountActiveNodes() int {
 // partition, so that errors can name them.
 func (c *Catalog) BuildMap() *topology.Map {
 	result := &topology.Map{
-		Version: c.Version, PartitionLabel: c.PartitionLabel,
+		Version: c.Version, PartitionLabel: c.PartitionLabel, MetadataReplicas: c.Groups[0].Replicas,
 		Nodes: make(map[topology.NodeID]topology.Node, len(c.Nodes)), Partitions: make([]topology.Partition, len(c.Groups)-1),
 	}
 	addNode := func(node Node) {
