@@ -200,7 +200,7 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 		return outcome{}, nil, err
 	}
 	defer readers.close()
-	local := outcome{s.config.Evaluator.Evaluate(ctx, priorities[batch.class], readers.partitions, batch.requests), math.MinInt64}
+	local := outcome{s.config.Evaluator.Evaluate(ctx, getPriority(s.config.View.Map(), batch.class), readers.partitions, batch.requests), math.MinInt64}
 	for _, partition := range readers.partitions {
 		local.retentionCutoff = max(local.retentionCutoff, partition.Reader.RetentionCutoff())
 	}

@@ -47,6 +47,8 @@ type fanOut[Reply any] struct {
 	partitions []topology.PartitionID
 	// preferLocal picks a local replica over the leader.
 	preferLocal bool
+	// preferZone picks a replica in this node's zone over the leader.
+	preferZone bool
 	// isSerial asks one node at a time, which bounds the memory of the replies.
 	isSerial bool
 	// relayLevel is that of the calls to relays. The root chooses it, and a relay is told.
@@ -176,11 +178,7 @@ func isResponsiveAttempt(candidate *attempt) bool { return !candidate.isStalled 
 
 // chooseReplica returns the best replica with no attempt in progress, or 0.
 func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas []topology.NodeID, state *partitionState) topology.NodeID {
-	// The leader is preferred so that its series bindings stay cached.
-	preferred := f.peers.view.Leader(partition)
-	if local := f.peers.view.LocalNode(); f.preferLocal && slices.Contains(replicas, local) {
-		preferred = local
-	}
+	preferred := f.choosePreferredReplica(partition, replicas)
 	var best topology.NodeID
 	var bestPenalty int
 	for i := range replicas {
@@ -208,6 +206,22 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 		}
 	}
 	return best
+}
+
+// choosePreferredReplica returns by default the leader, whose series bindings stay cached.
+func (f *fanOut[Reply]) choosePreferredReplica(partition topology.PartitionID, replicas []topology.NodeID) topology.NodeID {
+	local, leader := f.peers.view.LocalNode(), f.peers.view.Leader(partition)
+	if f.preferLocal && slices.Contains(replicas, local) {
+		return local
+	}
+	if f.preferZone {
+		nodes := f.peers.view.Map().Nodes
+		isInZone := func(node topology.NodeID) bool { return nodes[node].Zone == nodes[local].Zone }
+		if index := slices.IndexFunc(replicas, isInZone); index >= 0 && !isInZone(leader) {
+			return replicas[index]
+		}
+	}
+	return leader
 }
 
 func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map, next branch) {

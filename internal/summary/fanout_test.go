@@ -69,6 +69,22 @@ func TestFanOutSendsOneRequestToEachLeader(t *testing.T) {
 	require.ElementsMatch(t, f.partitions, accepted)
 }
 
+func TestFanOutPrefersReplicasInItsZone(t *testing.T) {
+	f := newTestFanOut(t, 0, &partitionList{})
+	f.preferZone = true
+	nodes := f.peers.view.Map().Nodes
+	for id, zone := range map[topology.NodeID]string{1: "a", 2: "b", 3: "a", 4: "c"} {
+		node := nodes[id]
+		node.Zone = zone
+		nodes[id] = node
+	}
+	// The leader of partition p is node p+1.
+	require.EqualValues(t, 3, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
+	require.EqualValues(t, 3, f.chooseReplica(2, []topology.NodeID{1, 3, 4}, &partitionState{}), "the leader is in the zone")
+	require.EqualValues(t, 4, f.chooseReplica(3, []topology.NodeID{2, 4}, &partitionState{}), "no replica is in the zone")
+	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3}, &partitionState{tried: []topology.NodeID{3}}))
+}
+
 func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run("", func(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 const (
 	// probeMethod has its own lane, so that no large reply delays a probe.
 	probeMethod = "probe.ping"
-	// probeInterval is how long a call runs before, and between, probes.
+	// probeInterval is how long a call runs before, and between, probes in a small cluster.
 	probeInterval    = 100 * time.Millisecond
 	maxProbeInterval = time.Second
 	probeTimeout     = 400 * time.Millisecond
@@ -61,6 +61,20 @@ func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *p
 
 func (p *peers) isLocal(node topology.NodeID) bool { return node == p.view.LocalNode() }
 
+func (p *peers) countNodes() int {
+	if cluster := p.view.Map(); cluster != nil {
+		return len(cluster.Nodes)
+	}
+	return 0
+}
+
+func (p *peers) usesRelays() bool { return p.countNodes() > p.tree.maxBranches }
+
+// getProbeInterval grows with the cluster, as the number of a node's concurrent callers does.
+func (p *peers) getProbeInterval() time.Duration {
+	return min(probeInterval*time.Duration(max(1, 2*p.countNodes()/p.tree.maxBranches)), maxProbeInterval)
+}
+
 // getState requires p.mutex.
 func (p *peers) getState(node topology.NodeID) *peerState {
 	state := p.states[node]
@@ -94,11 +108,11 @@ func (p *peers) isResponsive(node topology.NodeID) bool {
 
 // startProbe requires p.mutex. It does nothing if a probe runs or is recent.
 func (p *peers) startProbe(node topology.NodeID, state *peerState) {
-	if state.probeDone != nil || time.Since(state.probedAt) < probeInterval {
+	if state.probeDone != nil || time.Since(state.probedAt) < p.getProbeInterval() {
 		return
 	}
 	done, timeout := make(chan struct{}), probeTimeout
-	if time.Since(state.repliedAt) > coldPeerAge && len(p.view.Map().Nodes) > p.tree.maxBranches {
+	if time.Since(state.repliedAt) > coldPeerAge && p.usesRelays() {
 		timeout = coldProbeTimeout
 	}
 	isStarted := p.tasks.start(func(ctx context.Context) {
@@ -132,9 +146,10 @@ func (p *peers) probe(node topology.NodeID) bool {
 
 // watch probes a node until ctx ends, and reports each outcome.
 func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
-	timer := time.AfterFunc(probeInterval, func() {
+	interval := p.getProbeInterval()
+	timer := time.AfterFunc(interval, func() {
 		// Thousands of reads can wait for a warm-up, so a long call checks less often.
-		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = syncutil.Sleep(ctx, min(max(probeInterval, time.Since(start)/8), maxProbeInterval)) {
+		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = syncutil.Sleep(ctx, min(max(interval, time.Since(start)/8), maxProbeInterval)) {
 			report(p.isLocal(node) || p.probe(node))
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"panedb/internal/operator"
 	"panedb/internal/topology"
 )
 
@@ -21,16 +22,16 @@ const (
 //
 // The nodes whose IDs have the same quotient by radix^level form a block. The
 // gathering node sends the partitions of each block to one relay in it, which
-// gathers them in the same way, one level lower, and returns one merged reply.
+// gathers them in the same way, at a lower level, and returns one merged reply.
 // The relay is the node at the caller's own offset in the block. So a node
 // always calls the same few peers, and different callers use different relays.
 type treeShape struct {
 	radix int
-	// maxBranches is the most nodes that the root calls.
+	// maxBranches is the most nodes that the root or a relay calls.
 	maxBranches int
 }
 
-var defaultTreeShape = treeShape{radix: 10, maxBranches: 64}
+var defaultTreeShape = treeShape{radix: 10, maxBranches: 40}
 
 func (t treeShape) getBlockSize(level int) int {
 	size := 1
@@ -75,8 +76,10 @@ type branch struct {
 // listBranches turns the chosen replicas into calls, through relays where there are many.
 func (f *fanOut[Reply]) listBranches(assigned map[topology.NodeID][]topology.PartitionID) (branches []branch) {
 	tree, nodes := f.peers.tree, slices.Collect(maps.Keys(assigned))
-	if !f.isRelay {
-		f.relayLevel = max(f.relayLevel, tree.chooseLevel(nodes))
+	if level := tree.chooseLevel(nodes); f.isRelay {
+		f.relayLevel = min(f.relayLevel, level)
+	} else {
+		f.relayLevel = max(f.relayLevel, level)
 	}
 	needsDirectCall := func(partition topology.PartitionID) bool { return f.pending[partition].relayCount >= maxRelayAttempts }
 	var relayable []topology.NodeID
@@ -124,6 +127,9 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 	}
 	defer release()
 	f.peers, f.outages, f.isSerial, f.hedgeDelay = s.peers, &s.outages, class == classLarge, hedgeDelays[class]
+	// One zone holds every partition on a third of the nodes, so it sends a third of the
+	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
+	f.preferZone = s.peers.usesRelays() && priorities[class] != operator.PriorityAdvance
 	if f.isRelay = scope.relayLevel > 0; f.isRelay {
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1

@@ -74,7 +74,7 @@ func TestTreeOfThousandNodesSpreadsItsRelays(t *testing.T) {
 	for node := range topology.NodeID(999) {
 		nodes = append(nodes, node+1)
 	}
-	require.Equal(t, 0, defaultTreeShape.chooseLevel(nodes[:64]))
+	require.Equal(t, 0, defaultTreeShape.chooseLevel(nodes[:40]))
 	require.Equal(t, 1, defaultTreeShape.chooseLevel(nodes[:250]))
 	require.Equal(t, 2, defaultTreeShape.chooseLevel(nodes))
 	blocks, relays := defaultTreeShape.splitBlocks(nodes, 2), []topology.NodeID(nil)

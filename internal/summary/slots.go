@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"panedb/internal/operator"
 	"panedb/internal/topology"
 )
 
@@ -38,6 +39,15 @@ func getAdmissionOrder(cluster *topology.Map, class class, isRoot bool) admissio
 		return oldestFirst
 	}
 	return newestFirst
+}
+
+// getPriority returns the priority of a class on a node that serves it. In a large cluster a
+// node's share of any rebuild is small enough to pass for a cheap query and overtake pane closes.
+func getPriority(cluster *topology.Map, class class) operator.Priority {
+	if class == classStandard && isLargeCluster(cluster) {
+		return operator.PriorityRebuild
+	}
+	return priorities[class]
 }
 
 // slots holds one semaphore per class.
