@@ -113,8 +113,9 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		t.Cleanup(node.stop)
 		node.service = New(Config{
 			View: testView{node}, Transport: node.transport, Host: node, Partitions: node.partitions,
-			Limits: options.limits, Logger: options.logger, CorrectionsBehind: c.correctionsBehind.Load,
-			Now: func() time.Time { return time.UnixMilli(testNow) },
+			Limits: options.limits, Logger: options.logger,
+			ReadCorrectionLoad: func() CorrectionLoad { return CorrectionLoad{IsBehind: c.correctionsBehind.Load()} },
+			Now:                func() time.Time { return time.UnixMilli(testNow) },
 		})
 	}
 	for _, node := range c.nodes {

@@ -74,14 +74,27 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		}
 		return command
 	}
-	samples := &share.samples
-	// The watermark is read before the series are resolved. A series that is then
+	// The barrier is read before the series are resolved. A series that is then
 	// unknown has no sample from before that barrier, so none can be a duplicate.
-	watermark := local.LastBarrier().Watermark
-	if s.mustDeferLateSamples(samples, watermark) {
-		share.reply = shareReply{kind: replyLateDeferred, result: partition.WriteResult{Watermark: watermark}}
+	barrier := local.LastBarrier()
+	var late lateCounts
+	if s.config.ReadCorrectionLoad != nil && share.samples.Flags&store.BypassLateness == 0 && barrier.Watermark != 0 {
+		late = countLateSamples(share.samples.Timestamps, barrier.Watermark)
+	}
+	if deferredThrough, hasRoom := s.lateBudget.checkSamples(late, barrier); !hasRoom {
+		share.reply = shareReply{kind: replyLateDeferred, result: partition.WriteResult{Watermark: deferredThrough}}
 		return nil
 	}
+	command := s.encodeSamples(encoder, local, share, barrier.Watermark)
+	if command != nil {
+		s.lateBudget.chargeSamples(late)
+	}
+	return command
+}
+
+// encodeSamples returns the command of a share, or nil after it has set a replyNewSeries.
+func (s *Service) encodeSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share, watermark int64) []byte {
+	samples := &share.samples
 	newSeriesIndexes := encoder.FindNewSeries(local, samples)
 	lacksKey := func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }
 	var command []byte
@@ -133,11 +146,6 @@ func (s *Service) explainNotLeader(group replica.GroupID) error {
 			"and loses the samples that only that node held", group, status.WaitingFor)
 	}
 	return replica.ErrNotLeader.Errorf("%s has no leader, which needs a majority of nodes %v", group, status.Voters)
-}
-
-func (s *Service) mustDeferLateSamples(samples *partition.Samples, watermark int64) bool {
-	return s.config.CorrectionsBehind != nil && s.config.CorrectionsBehind() && samples.Flags&store.BypassLateness == 0 &&
-		watermark != 0 && slices.ContainsFunc(samples.Timestamps, func(timestamp int64) bool { return timestamp <= watermark })
 }
 
 func (s *Service) setFailure(share *share, err error) {

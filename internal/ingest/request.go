@@ -39,8 +39,10 @@ type request struct {
 	pooledBuffer *[]byte
 
 	savedFloats, savedHistograms int
-	// deferredErr is set once a leader has refused late samples for now.
-	deferredErr error
+	// deferredRows holds the indexes of the segment's late rows that wait for
+	// admission, and deferredErr is set once the request has stopped waiting.
+	deferredRows []uint32
+	deferredErr  error
 
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
@@ -82,8 +84,7 @@ func (r *request) saveSamples(ctx context.Context) error {
 	r.orderRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
-		r.splitSegment(remaining[:length])
-		if err := r.deliverShares(ctx, r.shares, r.service.config.Limits.Timeout); err != nil {
+		if err := r.saveSegment(ctx, remaining[:length]); err != nil {
 			return err
 		}
 		remaining = remaining[length:]

@@ -62,11 +62,9 @@ type Config struct {
 	Partitions *partition.Set
 	Limits     Limits
 
-	// CorrectionsBehind, optional, reports that a late sample accepted now might
-	// not correct the answers within 30 s. While it does, the partitions that this
-	// node leads refuse samples at or before their watermark with 503, and save
-	// the others. It is called for every write, so it must be cheap.
-	CorrectionsBehind func() bool
+	// ReadCorrectionLoad, optional, makes the partitions that this node leads limit
+	// the samples at or before their watermark. It is called once per epoch.
+	ReadCorrectionLoad func() CorrectionLoad
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
 
@@ -83,6 +81,7 @@ type Service struct {
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots  chan struct{}
 	seriesQuota   seriesQuota
+	lateBudget    *lateBudget
 	metadataCache metadataCache
 	zstdDecoder   *zstd.Decoder
 	telemetry     *telemetry
@@ -98,6 +97,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, zstdDecoder: newZstdDecoder(config.Limits)}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = seriesQuota{limit: config.Limits.MaxActiveSeries, partitions: config.Partitions}
+	s.lateBudget = newLateBudget(config.ReadCorrectionLoad, runtime.GOMAXPROCS(0))
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.inFlightBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)

@@ -32,8 +32,8 @@ const (
 	// newSeriesIndexes lack keys or are of more than availableSeries series.
 	// result.Watermark is the leader's.
 	replyNewSeries
-	// replyLateDeferred means that nothing was proposed, because corrections are
-	// behind and some samples are at or before result.Watermark.
+	// replyLateDeferred means that nothing was proposed, because the late samples
+	// at or before result.Watermark must wait for a later epoch.
 	replyLateDeferred
 )
 
@@ -62,11 +62,7 @@ func (r *request) processReply(share *share) (isPending bool) {
 	case replyNewSeries:
 		r.attachKeys(share)
 	case replyLateDeferred:
-		watermark := share.reply.result.Watermark
-		r.deferredErr = ErrCorrectionsBehind.Errorf(
-			"samples at or before the watermark (%s) are not accepted until earlier corrections are done; send the request again",
-			batch.FormatTime(watermark))
-		share.removeSamples(func(index int) bool { return share.samples.Timestamps[index] <= watermark })
+		r.deferSamples(share)
 	case replyFailed:
 		return true
 	}

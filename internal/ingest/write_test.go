@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -97,21 +98,45 @@ func TestActiveSeriesLimit(t *testing.T) {
 	})
 }
 
-func TestLateSamplesWaitForCorrections(t *testing.T) {
-	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
+func TestLateSamplesAreRefusedAtTheTimeout(t *testing.T) {
+	runOnEachRoute(t, Limits{Timeout: 2 * time.Second}, func(t *testing.T, cluster *testCluster, node *testNode) {
 		cluster.closeEpoch(testNow)
 		cluster.correctionsBehind.Store(true)
-		series := []prompb.TimeSeries{newSeries(0, 1, "__name__", "m"), newSeries(1, 2, "__name__", "m")}
-		requireReply(t, node.writeSeries(series...), http.StatusServiceUnavailable, 1, 0, "corrections-behind")
-		requireReply(t, node.writeSeries(newSeries(-1, 9, "__name__", "m")), http.StatusServiceUnavailable, 0, 0, "corrections-behind")
+		series := []prompb.TimeSeries{newSeries(-60_000, 9, "__name__", "m"), newSeries(0, 1, "__name__", "m"), newSeries(1, 2, "__name__", "m")}
+		requireReply(t, node.writeSeries(series...), http.StatusServiceUnavailable, 2, 0, "corrections-behind")
 		recorded := []Sample{{Labels: labels.FromStrings("__name__", "recorded"), Timestamp: testNow - 3_600_000, Value: 3}}
 		require.NoError(t, node.service.Append(t.Context(), recorded, AppendOptions{Recorded: true}))
 
 		cluster.correctionsBehind.Store(false)
-		requireReply(t, node.writeSeries(series...), http.StatusNoContent, 2, 0)
+		cluster.closeEpoch(testNow)
+		requireReply(t, node.writeSeries(series...), http.StatusNoContent, 3, 0)
 		recorded[0].Timestamp++
 		require.ErrorIs(t, node.service.Append(t.Context(), recorded, AppendOptions{}), batch.TooLate.ID())
-		require.Equal(t, []string{`{__name__="m"} @0 1`, `{__name__="m"} @1 2`, `{__name__="recorded"} @-3600000 3`}, cluster.readSamples())
+		require.Equal(t, []string{`{__name__="m"} @-60000 9`, `{__name__="m"} @0 1`, `{__name__="m"} @1 2`, `{__name__="recorded"} @-3600000 3`}, cluster.readSamples())
+	})
+}
+
+func TestLateSamplesWaitForALaterEpoch(t *testing.T) {
+	runOnEachRoute(t, Limits{Timeout: time.Minute}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		cluster.closeEpoch(testNow)
+		cluster.correctionsBehind.Store(true)
+		series := labels.FromStrings("__name__", "m")
+		samples := []Sample{{Labels: series, Timestamp: testNow - 60_000, Value: 1}, {Labels: series, Timestamp: testNow + 1, Value: 2}}
+		result := make(chan error, 1)
+		go func() { result <- node.service.Append(t.Context(), samples, AppendOptions{}) }()
+		countApplied := func() (count uint64) {
+			for id := range cluster.layout.Partitions {
+				count += cluster.nodes[0].partitions.Load(topology.PartitionID(id)).AppliedSamples
+			}
+			return count
+		}
+		require.Eventually(t, func() bool { return countApplied() == 1 }, waitTimeout, time.Millisecond, "the on-time sample does not wait")
+		require.Empty(t, result)
+
+		cluster.correctionsBehind.Store(false)
+		cluster.closeEpoch(testNow)
+		require.NoError(t, <-result)
+		require.Equal(t, []string{`{__name__="m"} @-60000 1`, `{__name__="m"} @1 2`}, cluster.readSamples())
 	})
 }
 

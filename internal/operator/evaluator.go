@@ -135,6 +135,8 @@ type Evaluator struct {
 	cache       *bindingCache
 	workers     sync.Pool // of *worker
 	tableBytes  atomic.Int64
+	// correctionTime is the sum of every Result.CorrectionCPU.
+	correctionTime atomic.Int64
 
 	cpuSeconds  [PriorityWarmUp + 1]prometheus.Counter
 	seriesSteps prometheus.Counter
@@ -180,6 +182,11 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 	addGauge("panedb_operator_table_bytes", "Memory of the tables of running evaluations.", e.tableBytes.Load)
 	addGauge("panedb_operator_waiting_workers", "Goroutines that wait for a slot of the evaluation pool.",
 		func() int64 { return int64(e.pool.CountWaiters()) })
+}
+
+// GetCorrectionTime returns the time spent on all corrections, per worker.
+func (e *Evaluator) GetCorrectionTime() time.Duration {
+	return time.Duration(e.correctionTime.Load() / int64(e.config.Workers))
 }
 
 // Close drops the cache and stops its timer.

@@ -196,6 +196,7 @@ func (j *job) report() {
 	}
 	if j.isCorrection {
 		r.CorrectionCPU = time.Duration(j.elapsed.Load())
+		j.call.correctionTime.Add(int64(r.CorrectionCPU))
 	} else {
 		r.CPU, r.SeriesCount = time.Duration(j.elapsed.Load()), int(j.seriesCount.Load())
 	}

@@ -22,7 +22,7 @@ const (
 	// maxConcurrentCommits bounds the goroutines that apply deltas.
 	maxConcurrentCommits = 4
 	// correctionTimeout is the duration of a round, spent mostly on corrections,
-	// above which late writes are refused, for correctionSignalTime.
+	// above which ingest defers old late samples, for correctionSignalTime.
 	correctionTimeout    = 5 * time.Second
 	correctionSignalTime = 10 * time.Second
 )
@@ -255,8 +255,12 @@ func (s *Service) signalCorrectionsBehind() {
 }
 
 // AreCorrectionsBehind reports that some owner in the cluster recently needed
-// so long for corrections that ingest should refuse late samples for now.
+// so long for corrections that ingest should defer late samples for now.
 func (s *Service) AreCorrectionsBehind() bool {
 	signaledAt := s.correctionsBehindAt.Load()
 	return signaledAt != nil && time.Since(*signaledAt) < correctionSignalTime
 }
+
+// GetCorrectionTime returns the time that this node has spent evaluating corrections
+// for any owner, divided by its number of evaluation workers.
+func (s *Service) GetCorrectionTime() time.Duration { return s.config.Evaluator.GetCorrectionTime() }

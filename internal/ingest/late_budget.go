@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+
+	"panedb/internal/topology"
+)
+
+const (
+	// correctionTarget is the time for which the corrections of one epoch should
+	// occupy all evaluation workers of a node.
+	correctionTarget = time.Second
+	// initialLateSamplesPerCore is the limit of an epoch that follows few late samples.
+	// It takes correctionTarget at 50 µs per sample, four times the cost in a Moraine burst.
+	initialLateSamplesPerCore = 20_000
+	// The limit stays within these factors below and above the initial one.
+	maxLimitReduction = 32
+	maxLimitIncrease  = 16
+	// maxLimitGrowth bounds the limit by a multiple of the samples whose cost is known.
+	maxLimitGrowth = 3
+	// recentLateness is the greatest lateness of a recent sample. Those are mostly
+	// reordered scrapes of live senders, and change only a few cells.
+	recentLateness = 2 * topology.PaneWidth
+)
+
+// CorrectionLoad is the state of the corrections that late samples cause.
+type CorrectionLoad struct {
+	// BusyTime is the time that this node has spent on them since it started,
+	// divided by its number of evaluation workers.
+	BusyTime time.Duration
+	// IsBehind reports that they have recently delayed an epoch on some node.
+	IsBehind bool
+}
+
+// lateBudget limits the late samples that the leaders on a node accept in each
+// epoch, to as many as it can correct within correctionTarget.
+//
+// The samples accepted after barrier n are corrected after barrier n+1, so their
+// cost is known at barrier n+2.
+type lateBudget struct {
+	readLoad     func() CorrectionLoad
+	initialLimit int
+
+	mutex sync.Mutex
+	// epoch is the newest barrier that a late sample has followed, and load was read then.
+	epoch uint64
+	load  CorrectionLoad
+	limit int
+	// accepted counts the samples after that barrier. Recent and old ones
+	// each have the whole limit, so that a burst of old ones delays no live sender.
+	accepted lateCounts
+	// previousCount is their sum in the epoch before.
+	previousCount int
+}
+
+func newLateBudget(readLoad func() CorrectionLoad, coreCount int) *lateBudget {
+	limit := initialLateSamplesPerCore * coreCount
+	return &lateBudget{readLoad: readLoad, initialLimit: limit, limit: limit}
+}
+
+// lateCounts are numbers of late samples.
+type lateCounts struct{ recent, old int }
+
+// getOldThrough returns the newest timestamp of a sample that is late and not recent.
+func getOldThrough(watermark int64) int64 { return watermark - recentLateness - 1 }
+
+func countLateSamples(timestamps []int64, watermark int64) (counts lateCounts) {
+	for _, timestamp := range timestamps {
+		switch {
+		case timestamp > watermark:
+		case timestamp > getOldThrough(watermark):
+			counts.recent++
+		default:
+			counts.old++
+		}
+	}
+	return counts
+}
+
+// checkSamples reports whether the epoch after barrier has room for a write. If not,
+// the samples at or before deferredThrough must wait. The last write of an epoch
+// may exceed the limit, so that one of any size makes progress.
+func (b *lateBudget) checkSamples(counts lateCounts, barrier topology.Epoch) (deferredThrough int64, hasRoom bool) {
+	if counts == (lateCounts{}) {
+		return 0, true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if barrier.Number > b.epoch {
+		b.startEpoch(barrier.Number)
+	}
+	switch {
+	case counts.recent > 0 && b.accepted.recent >= b.limit:
+		return barrier.Watermark, false
+	case counts.old > 0 && (b.accepted.old >= b.limit || b.load.IsBehind):
+		return getOldThrough(barrier.Watermark), false
+	}
+	return 0, true
+}
+
+// chargeSamples records a write that has passed checkSamples and will be proposed.
+func (b *lateBudget) chargeSamples(counts lateCounts) {
+	if counts == (lateCounts{}) {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.accepted = lateCounts{b.accepted.recent + counts.recent, b.accepted.old + counts.old}
+}
+
+// startEpoch scales the limit by the time spent on corrections since the last call.
+func (b *lateBudget) startEpoch(number uint64) {
+	load := b.readLoad()
+	busyTime := (load.BusyTime - b.load.BusyTime) / time.Duration(number-b.epoch)
+	scale := min(float64(correctionTarget)/float64(max(busyTime, 1)), maxLimitGrowth)
+	if load.IsBehind {
+		scale = min(scale, 0.5)
+	}
+	// The second term returns the limit to the initial one while little of it is used.
+	limit := max(int(scale*float64(b.previousCount)), min(int(scale*float64(b.limit)), b.initialLimit))
+	b.limit = min(max(limit, b.initialLimit/maxLimitReduction), b.initialLimit*maxLimitIncrease)
+	if b.previousCount = b.accepted.recent + b.accepted.old; number > b.epoch+1 {
+		b.previousCount = 0
+	}
+	b.epoch, b.load, b.accepted = number, load, lateCounts{}
+}
