@@ -28,8 +28,8 @@ const (
 // saves the cells that it overwrites, and a read of an earlier epoch lays them
 // over the ring: copy-on-write at the granularity of cells.
 //
-// One goroutine at a time calls Load, Prepare, Commit and PredictBytes. Reads
-// are concurrent, and see each Commit entirely or not at all.
+// One goroutine at a time calls Load, Prepare and Commit. Reads are concurrent,
+// and see each Commit entirely or not at all.
 type History struct {
 	spec          Spec
 	paneWidth     int64
@@ -39,8 +39,13 @@ type History struct {
 	ringSize int
 
 	mutex sync.RWMutex
-	// start is the time of the oldest valid pane.
-	start        int64
+	// start is the time of the oldest retained pane.
+	start int64
+	// The panes before loadedStart are empty and unreadable until Backfill loads them.
+	// unloadedChangeEpoch is the last epoch that changed one of them, or the first epoch.
+	loadedStart         int64
+	unloadedChangeEpoch uint64
+
 	groups       []labels.Labels
 	groupIndexes map[labels.Labels]int
 	// lastTimes holds, per group, an upper bound of the time of its newest
@@ -81,15 +86,21 @@ func NewHistory(spec Spec, paneWidth int64, retainedPanes int, epoch topology.Ep
 	h := &History{
 		spec: spec, paneWidth: paneWidth, retainedPanes: retainedPanes, ringSize: retainedPanes + sparePanes,
 		groupIndexes: map[labels.Labels]int{}, cells: newStorage(spec), versions: []version{{epoch: epoch}}, index: &groupIndex{},
-		settledEpoch: epoch.Number,
+		settledEpoch: epoch.Number, loadedStart: math.MinInt64, unloadedChangeEpoch: epoch.Number,
 	}
-	h.start = h.getLastPane(epoch) - int64(retainedPanes-1)*paneWidth
+	h.start = GetRetainedSteps(paneWidth, retainedPanes, epoch).Start
 	return h
+}
+
+// GetRetainedSteps returns the panes of a History that is created at epoch.
+func GetRetainedSteps(paneWidth int64, retainedPanes int, epoch topology.Epoch) matrix.Steps {
+	lastPane := epoch.Watermark - floorModulo(epoch.Watermark, paneWidth)
+	return matrix.Steps{Start: lastPane - int64(retainedPanes-1)*paneWidth, Interval: paneWidth, Count: retainedPanes}
 }
 
 // getLastPane returns the time of the newest pane that is closed at epoch.
 func (h *History) getLastPane(epoch topology.Epoch) int64 {
-	return epoch.Watermark - floorModulo(epoch.Watermark, h.paneWidth)
+	return GetRetainedSteps(h.paneWidth, 1, epoch).Start
 }
 
 func floorModulo(value, modulus int64) int64 { return (value%modulus + modulus) % modulus }
@@ -108,11 +119,11 @@ func (h *History) Epoch() topology.Epoch {
 	return h.getEpoch()
 }
 
-// Steps returns the panes of the newest epoch.
+// Steps returns the readable panes of the newest epoch.
 func (h *History) Steps() matrix.Steps {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.getPanes(h.start, h.getLastPane(h.getEpoch()))
+	return h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch()))
 }
 
 // SplitSteps returns the panes of the later epoch target: those that h already
@@ -165,6 +176,8 @@ func EstimateHistoryBytes(merge Merge, groupCount, retainedPanes int) int64 {
 // PredictBytes estimates the size of the newest epoch once the groups of the
 // tables, which may be nil, have been added.
 func (h *History) PredictBytes(tables ...*Table) int64 {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
 	newGroupCount := 0
 	for _, table := range tables {
 		for group := 0; table != nil && group < len(table.groups); group++ {
@@ -193,11 +206,12 @@ func (h *History) visitSlots(start int64, stride, count int, visit func(done, sl
 func (h *History) Load(table *Table) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.addTable(table)
+	h.addTable(table, h.getEpoch().Watermark)
 }
 
-func (h *History) addTable(table *Table) {
-	first, limit := table.steps.CountThrough(h.start-1), table.steps.CountThrough(h.getEpoch().Watermark)
+// addTable adds the retained cells of table through the time end.
+func (h *History) addTable(table *Table, end int64) {
+	first, limit := table.steps.CountThrough(h.start-1), table.steps.CountThrough(end)
 	type row struct{ source, target, from, to int }
 	rows := make([]row, 0, len(table.groups))
 	groupCount := len(h.groups)
@@ -213,6 +227,15 @@ func (h *History) addTable(table *Table) {
 			h.cells.merge(row.target*h.ringSize+slot, table.cells, row.source*table.steps.Count+row.from+done, 1, length)
 		})
 	}
+}
+
+// clearPanes empties the cells of all groups at consecutive panes.
+func (h *History) clearPanes(panes matrix.Steps) {
+	h.visitSlots(panes.Start, 1, panes.Count, func(_, slot, length int) {
+		for first := slot; first < len(h.groups)*h.ringSize; first += h.ringSize {
+			h.cells.clear(first, first+length)
+		}
+	})
 }
 
 // touchGroup returns the group with the given labels, and records that it may
@@ -240,10 +263,10 @@ func (h *History) copyRing(target storage, first, group int, start int64, stride
 func (h *History) Export() (topology.Epoch, *Table) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	table := NewTable(h.spec, h.getPanes(h.start, h.getLastPane(h.getEpoch())))
+	table := NewTable(h.spec, h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch())))
 	table.AppendGroups(h.groups...)
 	for group := range h.groups {
-		h.copyRing(table.cells, group*table.steps.Count, group, h.start, 1, table.steps.Count)
+		h.copyRing(table.cells, group*table.steps.Count, group, table.steps.Start, 1, table.steps.Count)
 	}
 	return h.getEpoch(), table
 }

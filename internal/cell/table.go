@@ -48,6 +48,9 @@ const groupOverheadBytes = 160
 // Bytes returns the approximate heap size.
 func (t *Table) Bytes() int { return t.cells.getBytes() + groupOverheadBytes*len(t.groups) }
 
+// CellBytes returns the part of Bytes that is proportional to the number of steps.
+func (t *Table) CellBytes() int { return t.cells.getBytes() }
+
 // Group returns the group with the given labels, and creates it if necessary.
 // In a Rows table, create a group only for a series that has a point.
 func (t *Table) Group(set labels.Labels) int {
@@ -222,7 +225,7 @@ func MergeTables(a, b *Table) *Table {
 	case b == nil || b.steps.Count == 0:
 		return a
 	}
-	steps := unionSteps(a.steps, b.steps)
+	steps := a.steps.Unite(b.steps)
 	if a.steps != steps {
 		a, b = b, a
 	}
@@ -238,12 +241,6 @@ func MergeTables(a, b *Table) *Table {
 		a.Merge(b)
 	}
 	return a
-}
-
-// unionSteps returns the shortest steps that include a and b.
-func unionSteps(a, b matrix.Steps) matrix.Steps {
-	start := min(a.Start, b.Start)
-	return matrix.Steps{Start: start, Interval: a.Interval, Count: int((max(a.End(), b.End())-start)/a.Interval) + 1}
 }
 
 // Finalize rounds the cells. The rows of the result are non-empty and in label

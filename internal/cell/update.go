@@ -17,6 +17,9 @@ type Update struct {
 	held, appendedSteps matrix.Steps
 	appended            *Table
 	minTime             int64
+	// hasUnloadedChanges reports corrections before loadedStart, which runs leaves out.
+	loadedStart        int64
+	hasUnloadedChanges bool
 	// runs locates the corrected cells, both in before and in after.
 	runs          []correctedRun
 	before, after storage
@@ -46,8 +49,11 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 	}
 	update.before, update.after = newStorage(h.spec), newStorage(h.spec)
 	retracted, added := alignTables(h.spec, delta.Retracted, delta.Added)
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	update.loadedStart = max(h.loadedStart, update.held.Start)
 	steps := added.steps
-	first, limit := steps.CountThrough(update.held.Start-1), steps.CountThrough(update.held.End())
+	firstHeld, first, limit := steps.CountThrough(update.held.Start-1), steps.CountThrough(update.loadedStart-1), steps.CountThrough(update.held.End())
 	var sources []int
 	cellCount := 0
 	for source, set := range added.groups {
@@ -57,6 +63,7 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 		} else if otherFrom < otherTo {
 			from, to = min(from, otherFrom), max(to, otherTo)
 		}
+		update.hasUnloadedChanges = update.hasUnloadedChanges || max(from, firstHeld) < min(to, first)
 		if from, to = max(from, first), min(to, limit); from < to {
 			update.runs = append(update.runs, correctedRun{set, patchRun{start: steps.Time(from), offset: cellCount, count: to - from}})
 			sources = append(sources, source*steps.Count+from)
@@ -94,7 +101,7 @@ func alignTables(spec Spec, a, b *Table) (*Table, *Table) {
 	} else if b == nil {
 		b = NewTable(spec, a.steps)
 	}
-	steps := unionSteps(a.steps, b.steps)
+	steps := a.steps.Unite(b.steps)
 	alignedA, alignedB := NewTable(spec, steps), NewTable(spec, steps)
 	alignedA.Merge(a)
 	alignedB.AppendGroups(alignedA.groups...)
@@ -147,19 +154,18 @@ func (h *History) Commit(update *Update) {
 	if h.start = update.held.Start; update.minTime > h.start {
 		h.start = update.minTime + floorModulo(-update.minTime, h.paneWidth)
 	}
+	if update.hasUnloadedChanges {
+		h.discardBackfill(update)
+	}
 	previous := h.getEpoch()
 	isSettled := func(run correctedRun) bool { return run.start <= topology.GetSettledTime(previous.Watermark) }
 	if update.epoch.Number != previous.Number+1 || slices.ContainsFunc(update.runs, isSettled) {
 		h.settledEpoch = update.epoch.Number
 	}
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
-	h.visitSlots(update.appendedSteps.Start, 1, update.appendedSteps.Count, func(_, slot, length int) {
-		for first := slot; first < len(h.groups)*h.ringSize; first += h.ringSize {
-			h.cells.clear(first, first+length)
-		}
-	})
+	h.clearPanes(update.appendedSteps)
 	if update.appended != nil {
-		h.addTable(update.appended)
+		h.addTable(update.appended, update.epoch.Watermark)
 	}
 	h.trimVersions()
 	if update.appendedSteps.Count > 0 {

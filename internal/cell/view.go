@@ -45,7 +45,7 @@ func (v *View) IsSettled(since uint64, start int64) bool {
 	h := v.history
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return since >= h.settledEpoch && start >= h.start+v.getReach()
+	return since >= h.settledEpoch && start >= h.getReadableStart()+v.getReach()
 }
 
 // getReach returns the distance from a step back to the first pane that it reads.
@@ -62,7 +62,7 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	if position < 0 || !IsAligned(steps, h.paneWidth) {
 		return nil, nil
 	}
-	from, to := steps.CountThrough(h.start+v.getReach()-1), steps.CountThrough(h.versions[position].epoch.Watermark)
+	from, to := steps.CountThrough(h.getReadableStart()+v.getReach()-1), steps.CountThrough(h.versions[position].epoch.Watermark)
 	if from >= to {
 		return nil, nil
 	}

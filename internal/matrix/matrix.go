@@ -48,6 +48,12 @@ func (s Steps) Slice(from, to int) Steps {
 	return Steps{Start: s.Time(from), Interval: s.Interval, Count: to - from}
 }
 
+// Unite returns the shortest steps that include s and other, which lie on one grid.
+func (s Steps) Unite(other Steps) Steps {
+	start := min(s.Start, other.Start)
+	return Steps{Start: start, Interval: s.Interval, Count: int((max(s.End(), other.End())-start)/s.Interval) + 1}
+}
+
 // CountThrough returns the number of steps at or before time.
 func (s Steps) CountThrough(time int64) int {
 	switch {

@@ -126,14 +126,15 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 	if err != nil {
 		return nil, err
 	}
+	now := e.config.Now().UnixMilli()
 	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
-		return e.executeInstant(ctx, request, plan, published)
+		return e.executeInstant(ctx, request, plan, published, now)
 	})
 }
 
 // executeInstant evaluates the requested time, or the watermark if that is earlier.
-func (e *Engine) executeInstant(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published) (*Result, error) {
-	requested, evaluated := e.config.Now().UnixMilli(), published.Watermark
+func (e *Engine) executeInstant(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, now int64) (*Result, error) {
+	requested, evaluated := now, published.Watermark
 	if request.Time != nil {
 		requested, evaluated = *request.Time, min(*request.Time, evaluated)
 	}

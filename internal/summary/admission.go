@@ -16,14 +16,21 @@ import (
 type class uint8
 
 const (
-	// classPinned reads a few values of the partition label, or is known to be cheap.
+	// classPinned reads a few values of the partition label.
 	classPinned class = iota
+	// classCheap reads all partitions, but few series.
+	classCheap
 	classStandard
+	// classExpensive is for a rebuild that occupies every node for a long time; see expensiveGate.
+	classExpensive
 	// classRecurring is for rules, which must not queue behind dashboards.
 	classRecurring
 	// classLarge runs one read at a time, with the query's whole memory limit.
 	classLarge
 	classWarmUp
+	// classProbe is for the short calls around warm-ups, which must not queue behind
+	// the long ones: measurements of sizes, and catch-ups.
+	classProbe
 	// classAdvance is never queued: each owner runs one round at a time.
 	classAdvance
 	classCount
@@ -32,18 +39,24 @@ const (
 var (
 	// slotCounts bounds the concurrent fan-outs of a class on the node that
 	// gathers them, and separately the concurrent requests on a node that serves them.
-	slotCounts = [classCount]int64{classPinned: 64, classStandard: 16, classRecurring: 16, classLarge: 1, classWarmUp: 2, classAdvance: 1 << 20}
+	slotCounts = [classCount]int64{
+		classPinned: 64, classCheap: 16, classStandard: 16, classExpensive: 8, classRecurring: 16, classLarge: 1, classWarmUp: 2, classProbe: 6, classAdvance: 1 << 20,
+	}
 	// allowanceDivisors gives a table's allowance as a fraction of Config.RebuildMemory.
-	allowanceDivisors = [classCount]int64{classPinned: 1024, classStandard: 64, classRecurring: 64, classLarge: 4, classWarmUp: 32, classAdvance: 32}
-	priorities        = [classCount]operator.Priority{
-		classPinned: operator.PriorityQuery, classStandard: operator.PriorityQuery, classLarge: operator.PriorityRebuild,
-		classRecurring: operator.PriorityAdvance, classWarmUp: operator.PriorityWarmUp, classAdvance: operator.PriorityAdvance,
+	allowanceDivisors = [classCount]int64{
+		classPinned: 1024, classCheap: 1024, classStandard: 64, classExpensive: 64, classRecurring: 64, classLarge: 4, classWarmUp: 16, classProbe: 32, classAdvance: 32,
+	}
+	priorities = [classCount]operator.Priority{
+		classPinned: operator.PriorityQuery, classCheap: operator.PriorityQuery,
+		classStandard: operator.PriorityQuery, classExpensive: operator.PriorityRebuild,
+		classRecurring: operator.PriorityAdvance, classLarge: operator.PriorityRebuild,
+		classWarmUp: operator.PriorityWarmUp, classProbe: operator.PriorityWarmUp, classAdvance: operator.PriorityAdvance,
 	}
 )
 
 // getLargerClass returns the class for a read that has outgrown c.
 func (c class) getLargerClass() class {
-	if c == classPinned {
+	if c < classStandard {
 		return classStandard
 	}
 	return classLarge

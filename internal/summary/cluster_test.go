@@ -52,6 +52,9 @@ type testNode struct {
 type openHook func(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) error
 
 func (n *testNode) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
+	if ctx.Err() != nil { // countSeries neither waits nor reads samples.
+		return n.cluster.stores[partition].OpenReader(epoch)
+	}
 	n.openCount.Add(1)
 	if hook := n.beforeOpen.Load(); hook != nil {
 		if err := (*hook)(ctx, partition, epoch); err != nil {

@@ -27,7 +27,7 @@ import (
 //	matrix     = false | true steps uvarint(rows) rows*labels points histograms
 //	points     = per 64 points, uint64(a bit per present point) and the float64 of each
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
-const protocolVersion = 2
+const protocolVersion = 3
 
 func newRequestEncoder() *wire.Encoder { return &wire.Encoder{Bytes: []byte{protocolVersion}} }
 

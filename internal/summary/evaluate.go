@@ -20,7 +20,7 @@ import (
 //
 //	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) uvarint(n) n*item
 //	item    = summary steps steps(corrections) partitions bool(recurring) varint(max bytes) uvarint(n) n*labels
-//	reply   = failures varint(retention cutoff) uvarint(n) n*result
+//	reply   = failures varint(retention cutoff) varint(oldest time) uvarint(n) n*result
 //	result  = error table table(removed) table(added) varint(CPU) varint(correction CPU) uvarint(series)
 const evaluateMethod = "summary.evaluate"
 
@@ -48,6 +48,16 @@ type outcome struct {
 	results []operator.Result
 	// retentionCutoff is the latest time before which a partition hides samples.
 	retentionCutoff int64
+	// oldestTime is a lower bound of the timestamps in the partitions.
+	oldestTime int64
+}
+
+func newOutcome(results []operator.Result) outcome {
+	return outcome{results: results, retentionCutoff: math.MinInt64, oldestTime: math.MaxInt64}
+}
+
+func (o *outcome) addTimeBounds(retentionCutoff, oldestTime int64) {
+	o.retentionCutoff, o.oldestTime = max(o.retentionCutoff, retentionCutoff), min(o.oldestTime, oldestTime)
 }
 
 // evaluate returns the merged outcome of all partitions.
@@ -84,7 +94,7 @@ var errAllFailed = errors.New("every request has failed")
 
 // gatherOutcomes merges the outcomes of the partitions of scope.
 func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope assignment) (outcome, failures, error) {
-	merged := outcome{make([]operator.Result, len(batch.requests)), math.MinInt64}
+	merged := newOutcome(make([]operator.Result, len(batch.requests)))
 	missing, err := runFanOut(ctx, s, batch.class, scope, &fanOut[outcome]{
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (outcome, failures, error) {
 			if s.peers.isLocal(node) {
@@ -93,7 +103,7 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 			return s.evaluateRemotely(ctx, node, batch, assigned)
 		},
 		accept: func(part outcome) error {
-			merged.retentionCutoff = max(merged.retentionCutoff, part.retentionCutoff)
+			merged.addTimeBounds(part.retentionCutoff, part.oldestTime)
 			totals, failedCount := merged.results, 0
 			for i := range totals {
 				if mergeResult(&totals[i], part.results[i], batch.requests[i].MaxBytes); totals[i].Err != nil {
@@ -200,9 +210,9 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 		return outcome{}, nil, err
 	}
 	defer readers.close()
-	local := outcome{s.config.Evaluator.Evaluate(ctx, getPriority(s.config.View.Map(), batch.class), readers.partitions, batch.requests), math.MinInt64}
+	local := newOutcome(s.config.Evaluator.Evaluate(ctx, getPriority(s.config.View.Map(), batch.class), readers.partitions, batch.requests))
 	for _, partition := range readers.partitions {
-		local.retentionCutoff = max(local.retentionCutoff, partition.Reader.RetentionCutoff())
+		local.addTimeBounds(partition.Reader.RetentionCutoff(), partition.Reader.GetOldestTime())
 	}
 	for _, result := range local.results {
 		// A fault of this replica is not the summary's result.
@@ -222,11 +232,11 @@ func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, ba
 		return outcome{}, nil, err
 	}
 	decoder := wire.NewDecoder(reply)
-	failed, cutoff, results := decodeFailures(decoder), decoder.Varint(), decodeList(decoder, decodeResult)
+	failed, cutoff, oldestTime, results := decodeFailures(decoder), decoder.Varint(), decoder.Varint(), decodeList(decoder, decodeResult)
 	if len(results) != len(batch.requests) {
 		decoder.Failf("node %d returned %d results for %d requests", node, len(results), len(batch.requests))
 	}
-	return outcome{results, cutoff}, failed, decoder.Finish()
+	return outcome{results, cutoff, oldestTime}, failed, decoder.Finish()
 }
 
 func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, error) {
@@ -235,6 +245,9 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
+	if batch.class == classExpensive {
+		defer s.expensiveGate.addRebuild()()
+	}
 	local, failed, err := s.serveEvaluation(ctx, batch, assigned)
 	if err != nil {
 		return nil, err
@@ -242,6 +255,7 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 	var encoder wire.Encoder
 	failed.encode(&encoder)
 	encoder.Varint(local.retentionCutoff)
+	encoder.Varint(local.oldestTime)
 	encodeList(&encoder, local.results, encodeResult)
 	return encoder.Bytes, nil
 }

@@ -23,7 +23,7 @@ const (
 
 // hedgeDelays is 0 for the classes that wait behind other work by design.
 var hedgeDelays = [classCount]time.Duration{
-	classPinned: 100 * time.Millisecond, classStandard: 100 * time.Millisecond, classAdvance: 500 * time.Millisecond,
+	classPinned: 100 * time.Millisecond, classCheap: 100 * time.Millisecond, classStandard: 100 * time.Millisecond, classAdvance: 500 * time.Millisecond,
 }
 
 // hedge is the repetition of one attempt on other replicas.

@@ -26,8 +26,8 @@ const (
 	minSampleSeries = 5000
 )
 
-// Measure evaluates summaries at the watermark of epoch, with the priority and
-// the memory allowance of a warm-up. It extrapolates the size of an expensive
+// Measure evaluates summaries at the watermark of epoch, with the priority
+// of a warm-up. It extrapolates the size of an expensive
 // summary from a sample of the partitions. It records no Usage.
 func (s *Service) Measure(ctx context.Context, epoch topology.Epoch, summaries []compiler.Summary) []Measurement {
 	cluster := s.config.View.Map()
@@ -77,7 +77,7 @@ func (s *Service) measurePartitions(ctx context.Context, epoch topology.Epoch, s
 	if len(summaries) == 0 {
 		return nil
 	}
-	batch := evaluation{class: classWarmUp, epoch: epoch}
+	batch := evaluation{class: classProbe, epoch: epoch}
 	for _, summary := range summaries {
 		partitions := s.router.getNeed(s.config.View.Map(), summary).partitions
 		for partition := range sampleCount {
@@ -85,7 +85,7 @@ func (s *Service) measurePartitions(ctx context.Context, epoch topology.Epoch, s
 		}
 		batch.requests = append(batch.requests, operator.Request{
 			Summary: summary, Steps: matrix.Steps{Start: epoch.Watermark, Interval: topology.PaneWidth, Count: 1},
-			Partitions: partitions, MaxBytes: s.getAllowance(classWarmUp, 0),
+			Partitions: partitions, MaxBytes: s.getAllowance(classProbe, 0),
 		})
 	}
 	measurements := make([]Measurement, len(summaries))

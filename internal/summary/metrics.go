@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	maintainedReads, partialReads, rebuiltReads   prometheus.Counter
 	rebuildCPU, paneCPU, correctionCPU, warmUpCPU prometheus.Counter
+	sizingCPU, discardedCPU                       prometheus.Counter
 	demotions, repairs                            prometheus.Counter
 	rebuildDuration, advanceDuration              prometheus.Histogram
 }
@@ -54,6 +55,8 @@ func newMetrics(registerer prometheus.Registerer, o *owner) *metrics {
 		paneCPU:         cpu.WithLabelValues("pane"),
 		correctionCPU:   cpu.WithLabelValues("correction"),
 		warmUpCPU:       cpu.WithLabelValues("warm_up"),
+		sizingCPU:       cpu.WithLabelValues("sizing"),
+		discardedCPU:    cpu.WithLabelValues("discarded"),
 		demotions:       newCounter("panedb_summary_demotions_total", "Maintained summaries that failed or exceeded the memory budget."),
 		repairs:         newCounter("panedb_summary_repairs_total", "Corrections that had to recompute min, max or top-k cells."),
 		rebuildDuration: newDuration("panedb_summary_rebuild_duration_seconds", "Duration of rebuilds, admission included."),
@@ -82,7 +85,7 @@ func (o *owner) countSummaries(state State) (count float64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, summary := range o.summaries {
-		if summary.state == state {
+		if summary.getReportedState() == state {
 			count++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
 
@@ -32,6 +34,8 @@ type owner struct {
 	service *Service
 	// isCorrectionSlow reports that corrections made the last round too slow.
 	isCorrectionSlow atomic.Bool
+	// oldestTime is where the cluster's samples began at the last warm-up. It is only a hint.
+	oldestTime atomic.Int64
 
 	// mutex guards the fields below and those of every maintained.
 	mutex     sync.Mutex
@@ -58,10 +62,7 @@ type maintained struct {
 	stateSince time.Time
 	// rank is the position in the plan.
 	rank int
-	// metricNames is equal for summaries of the same metrics.
-	metricNames string
-	// isAwaited reports that a read has waited for the warm-up.
-	isAwaited bool
+	warmUpProgress
 	// cells is not nil, and at epoch, in the states warm and retiring.
 	cells *warmCells
 	epoch topology.Epoch
@@ -75,8 +76,6 @@ type maintained struct {
 	cancelWarmUp  context.CancelFunc
 	reservedBytes int64
 	lastReadAt    time.Time
-	// hasWarmUpFailed makes the next warm-up ignore seeds, whose epoch may have expired.
-	hasWarmUpFailed bool
 }
 
 // warmCells is the part of a maintained summary that is used without the owner's mutex.
@@ -93,7 +92,9 @@ type warmCells struct {
 }
 
 func newOwner(service *Service) *owner {
-	return &owner{service: service, summaries: map[instanceKey]*maintained{}, changed: make(chan struct{})}
+	o := &owner{service: service, summaries: map[instanceKey]*maintained{}, changed: make(chan struct{})}
+	o.oldestTime.Store(math.MinInt64)
+	return o
 }
 
 // The methods from here to the next such comment require o.mutex.
@@ -144,6 +145,7 @@ func (o *owner) setState(summary *maintained, state State) {
 	}
 	o.reservedBytes -= summary.reservedBytes
 	summary.cells, summary.run, summary.cancelWarmUp, summary.reservedBytes, summary.isStalled = nil, nil, nil, 0, false
+	summary.size, summary.unloaded, summary.isBackfilling = tableSize{}, matrix.Steps{}, false
 	summary.status = Status{Placement: summary.status.Placement}
 }
 
@@ -172,7 +174,7 @@ func (o *owner) expireSummaries(now time.Time) {
 
 func (o *owner) hasWarmUps() bool {
 	for _, summary := range o.summaries {
-		if summary.state == StateQueued || summary.state == StateWarming {
+		if summary.isPending(math.MinInt64) {
 			return true
 		}
 	}
@@ -194,7 +196,8 @@ func (o *owner) setPlan(placements []Placement, mayRetire map[instanceKey]bool) 
 		key := placement.getInstanceKey()
 		summary := o.summaries[key]
 		if summary == nil {
-			summary = &maintained{key: key, metricNames: strings.Join(placement.Summary.MetricNames(), " ")}
+			summary = &maintained{key: key}
+			summary.metricNames, summary.ages = strings.Join(placement.Summary.MetricNames(), " "), getSampleAges(placement.Summary)
 			o.summaries[key] = summary
 			o.setState(summary, StateQueued)
 		} else if summary.state == StateRetiring {
@@ -271,7 +274,7 @@ func (s *Service) ListStatuses() []Status {
 	statuses, sources := make([]Status, len(summaries)), make([]*warmCells, len(summaries))
 	for i, summary := range summaries {
 		statuses[i], sources[i] = summary.status, summary.cells
-		statuses[i].State, statuses[i].Bytes = summary.state, summary.reservedBytes
+		statuses[i].State, statuses[i].Bytes = summary.getReportedState(), summary.reservedBytes
 		if summary.cells != nil {
 			statuses[i].Epoch, statuses[i].Age = summary.epoch.Number, time.Since(summary.cells.startedAt)
 		}

@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,9 +22,6 @@ const (
 	// ownerSilenceTimeout is how long the only owner of an expensive summary may
 	// fail its probes before a read rebuilds instead.
 	ownerSilenceTimeout = 1500 * time.Millisecond
-	// warmUpTimeout is how long an expensive read waits for a warm-up. A
-	// warm-up that takes longer means overload, in which a rebuild is no faster.
-	warmUpTimeout = time.Minute
 )
 
 // Read returns one Result per Read, at epoch.
@@ -37,26 +35,24 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		return results
 	}
 	parts, gapsByRead := make([][]*matrix.Matrix, len(reads)), make([][]gap, len(reads))
-	warmingRoutes := make([]*route, len(reads))
 	runParallel(len(reads), maxConcurrentReads, func(i int) {
 		if reads[i].Steps.Count == 0 {
 			return
 		}
-		whole := gap{i, s.router.getNeed(cluster, reads[i].Summary), reads[i].Steps, reads[i].Output, getPaneWidth(reads[i].Steps)}
+		whole := gap{readIndex: i, need: s.router.getNeed(cluster, reads[i].Summary), steps: reads[i].Steps, output: reads[i].Output, paneWidth: getPaneWidth(reads[i].Steps)}
 		s.usage.recordRead(whole, epoch, options)
-		parts[i], gapsByRead[i], warmingRoutes[i] = s.readMaintained(ctx, epoch, whole, reads[i].Cached, s.router.findRoutes(cluster, whole.need, whole.steps), options)
+		parts[i], gapsByRead[i] = s.readMaintained(ctx, epoch, whole, reads[i].Cached, s.router.findRoutes(cluster, whole.need, whole.steps), options)
 	})
-	if options.MayWaitForWarmUps && s.waitWarmUps(ctx, warmingRoutes) {
-		return slices.Repeat([]Result{{Err: errReadAgain}}, len(reads))
-	}
 	if gaps := slices.Concat(gapsByRead...); len(gaps) > 0 {
-		rebuilds := s.joinRebuilds(epoch, gaps, options)
-		defer s.leaveRebuilds(rebuilds)
+		rebuilds, err := s.rebuildGaps(ctx, cluster, epoch, gaps, options)
+		if errors.Is(err, ErrReadAgain) {
+			return slices.Repeat([]Result{{Err: err}}, len(reads))
+		}
 		for i, gap := range gaps {
-			part, err := s.waitRebuild(ctx, rebuilds[i])
 			result := &results[gap.readIndex]
-			result.RebuiltSteps, result.Err = result.RebuiltSteps+gap.steps.Count, cmp.Or(result.Err, err)
-			parts[gap.readIndex] = append(parts[gap.readIndex], part)
+			if result.RebuiltSteps, result.Err = result.RebuiltSteps+gap.steps.Count, cmp.Or(result.Err, err); err == nil {
+				parts[gap.readIndex], result.Err = append(parts[gap.readIndex], rebuilds[i].result), cmp.Or(result.Err, rebuilds[i].err)
+			}
 		}
 	}
 	for i := range results {
@@ -68,64 +64,44 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 	return results
 }
 
-// waitWarmUps waits for the routes that are not nil, and reports whether there were any.
-func (s *Service) waitWarmUps(ctx context.Context, routes []*route) bool {
-	routes = slices.DeleteFunc(routes, func(r *route) bool { return r == nil })
-	deadline := time.Now().Add(warmUpTimeout)
-	runParallel(len(routes), maxConcurrentReads, func(i int) {
-		if owners := s.orderOwners(routes[i].owners, true); len(owners) > 0 {
-			s.readOwner(ctx, owners[0], cellRequest{key: routes[i].key, timeout: time.Until(deadline), waitsForWarmUp: true}, true)
-		}
-	})
-	return len(routes) > 0
-}
-
-func (s *Service) waitRebuild(ctx context.Context, awaited *rebuild) (*matrix.Matrix, error) {
-	select {
-	case <-awaited.done:
-		return awaited.result, awaited.err
-	case <-ctx.Done():
-		return nil, s.outages.explainDeadline(ctx.Err(), awaited.need.partitions)
-	case <-s.tasks.ctx.Done():
-		return nil, errClosed
-	}
-}
-
 // readMaintained reads as many steps of whole as the routes cover. Each step is
 // in exactly one of the returned parts and gaps, unless the only part is the steps
-// that are not cached. warming is set if they cover nothing, a rebuild is
-// expensive, and that route is not warm yet.
-func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, cached CachedSteps, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap, warming *route) {
+// that are not cached.
+func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, cached CachedSteps, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap) {
 	// No cells lie past the watermark.
 	closedCount := whole.steps.CountThrough(epoch.Watermark)
 	if len(routes) == 0 || closedCount == 0 {
-		return nil, []gap{whole}, nil
+		return nil, []gap{whole}
 	}
 	addGap := func(steps matrix.Steps) {
 		if steps.Count > 0 {
-			gaps = append(gaps, gap{whole.readIndex, whole.need, steps, whole.output, whole.paneWidth})
+			part := whole
+			part.steps = steps
+			gaps = append(gaps, part)
 		}
 	}
-	addGap(whole.steps.Slice(closedCount, whole.steps.Count))
 	request := cellRequest{
 		summary: whole.need.summary, epoch: epoch, steps: whole.steps.Slice(0, closedCount), output: whole.output,
 		maxBytes: s.getAllowance(classStandard, options.MaxBytes),
 	}
+	addGap(whole.steps.Slice(closedCount, whole.steps.Count))
 	if len(gaps) == 0 {
 		request.cached = cached
 	}
 	// A retired summary only stands in for a replacement that is not warm yet.
 	for _, route := range routes {
-		if request.steps.Count == 0 || route.isRetired && warming == nil {
+		if request.steps.Count == 0 || route.isRetired && !whole.routes.isWarming {
 			break
 		}
 		request.key = route.key
 		reply := s.readRoute(ctx, route, request, whole.need.partitions != nil)
-		if reply.isWarming && warming == nil {
-			warming = &route
-		}
 		if reply.isCacheValid {
-			return []*matrix.Matrix{reply.matrix}, nil, nil
+			return []*matrix.Matrix{reply.matrix}, nil
+		}
+		if reply.isWarming {
+			whole.routes.isWarming = true
+		} else if slices.ContainsFunc(route.owners, s.peers.isResponsive) {
+			whole.routes.exhausted = append(whole.routes.exhausted, route.key)
 		}
 		if reply.matrix != nil {
 			request.cached = CachedSteps{}
@@ -135,10 +111,7 @@ func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whol
 		}
 	}
 	addGap(request.steps)
-	if len(parts) > 0 || !whole.need.rebuildCost.shouldWait() {
-		warming = nil
-	}
-	return parts, gaps, warming
+	return parts, gaps
 }
 
 // readRoute asks the owners of a route in turn, the local node first.

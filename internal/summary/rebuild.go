@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/cell"
@@ -19,6 +21,8 @@ type rebuild struct {
 	gap
 	key   rebuildKey
 	batch *rebuildBatch
+	// isAdmitted reports that an expensive rebuild has passed the expensiveGate.
+	isAdmitted atomic.Bool
 	// result and err are valid once done is closed.
 	done   chan struct{}
 	result *matrix.Matrix
@@ -56,6 +60,8 @@ type gap struct {
 	output    cell.Output
 	// paneWidth is Usage.PaneWidth of the whole read.
 	paneWidth int64
+	cost      costLevel
+	routes    routeHistory
 }
 
 // joinRebuilds returns a rebuild for each gap, and starts those that are not
@@ -106,9 +112,7 @@ func (r *rebuildSet) remove(ended *rebuild) {
 func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebuild, options ReadOptions) {
 	start := time.Now()
 	for _, member := range rebuilds {
-		if member.need.partitions == nil && member.need.rebuildCost.load() != costCheap {
-			class = max(class, classStandard)
-		}
+		class = max(class, member.getClass())
 	}
 	if options.Recurring {
 		class = max(class, classRecurring)
@@ -121,15 +125,8 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 			Recurring: options.Recurring, MaxBytes: s.getAllowance(class, options.MaxBytes),
 		})
 	}
-	timer := time.AfterFunc(slowRebuildTime, func() {
-		for _, member := range rebuilds {
-			member.need.rebuildCost.recordSlowRebuild()
-		}
-	})
-	results := s.evaluate(ctx, batch).results
-	timer.Stop()
 	var escalated []*rebuild
-	for i, result := range results {
+	for i, result := range s.evaluateRebuilds(ctx, batch, rebuilds) {
 		if s.shouldEscalate(class, options.MaxBytes, result.Err) {
 			escalated = append(escalated, rebuilds[i])
 		} else {
@@ -139,6 +136,33 @@ func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebu
 	for i := range escalated {
 		s.runRebuilds(ctx, class.getLargerClass(), escalated[i:i+1], options)
 	}
+}
+
+// getClass returns the lowest class that suits the gap.
+func (g gap) getClass() class {
+	switch {
+	case g.need.partitions != nil:
+		return classPinned
+	case g.cost == costCheap:
+		return classCheap
+	case g.cost == costExpensive:
+		return classExpensive
+	}
+	return classStandard
+}
+
+func (s *Service) evaluateRebuilds(ctx context.Context, batch evaluation, rebuilds []*rebuild) []operator.Result {
+	if batch.class == classExpensive {
+		release, err := s.expensiveGate.wait(ctx, len(s.config.View.Map().Nodes))
+		if err != nil {
+			return slices.Repeat([]operator.Result{{Err: err}}, len(rebuilds))
+		}
+		defer release()
+	}
+	for _, member := range rebuilds {
+		member.isAdmitted.Store(true)
+	}
+	return s.evaluate(ctx, batch).results
 }
 
 func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start time.Time) {
@@ -151,7 +175,7 @@ func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start
 			finished.err = operator.ErrNeedsRawSamples.Errorf("%w", finished.err)
 		}
 		result.CPU += time.Since(finalizeStart)
-		finished.need.rebuildCost.recordResult(result)
+		finished.need.rebuildCost.recordResult(finished.gap, result)
 		s.usage.recordRebuild(finished.gap, result, time.Since(start))
 		summary, _ := finished.getSource()
 		s.seeds.offer(summary, finished.key.epoch, result)

@@ -129,7 +129,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 	f.peers, f.outages, f.isSerial, f.hedgeDelay = s.peers, &s.outages, class == classLarge, hedgeDelays[class]
 	// One zone holds every partition on a third of the nodes, so it sends a third of the
 	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
-	f.preferZone = s.peers.usesRelays() && priorities[class] != operator.PriorityAdvance
+	f.preferZone = s.peers.usesRelays() && priorities[class] != operator.PriorityAdvance && class != classProbe
 	if f.isRelay = scope.relayLevel > 0; f.isRelay {
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1

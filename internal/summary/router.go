@@ -32,6 +32,7 @@ type need struct {
 	buckets []bucketKey
 	// panes is nil unless rebuilds should compute the summary from panes.
 	panes       *paneForm
+	ages        sampleAges
 	rebuildCost rebuildCost
 
 	mutex sync.Mutex
@@ -166,7 +167,7 @@ func (r *router) getNeed(cluster *topology.Map, summary compiler.Summary) *need 
 		return cached
 	}
 	family := summary.Family()
-	created := &need{summary: summary, encoded: encoded, buckets: []bucketKey{{family: family}}, panes: findPaneForm(summary)}
+	created := &need{summary: summary, encoded: encoded, buckets: []bucketKey{{family: family}}, panes: findPaneForm(summary), ages: getSampleAges(summary)}
 	if values, isPinned := summary.PinnedValues(cluster.PartitionLabel); isPinned && len(values) > 0 {
 		created.partitions = listPartitions(cluster, values)
 		created.buckets = append(created.buckets, bucketKey{family, values[0]})

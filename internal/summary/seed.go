@@ -3,6 +3,7 @@ package summary
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,19 +17,21 @@ import (
 
 // seedMethod asks a node for cells that a warm-up can start from.
 //
-//	request = version summary varint(pane width)
-//	reply   = epoch table
+//	request = version summary varint(pane width) varint(max bytes)
+//	reply   = bool(pending) epoch table
 const seedMethod = "summary.seed"
 
 const (
 	// minSeedCPU is the cost above which a rebuild is kept as a seed.
 	minSeedCPU = 50 * time.Millisecond
 	maxSeedAge = time.Minute
-	// maxSeedBytes bounds one node's seeds, and one seed from another node.
+	// maxSeedBytes bounds the rebuilds that one node keeps.
 	maxSeedBytes = 64 << 20
-	// maxSeedPeers bounds the nodes that a warm-up asks, and seedTimeout the wait.
-	maxSeedPeers = 8
-	seedTimeout  = time.Second
+	// maxSeedPeers bounds the nodes that a warm-up asks, and seedTimeout the transfer.
+	maxSeedPeers = 4
+	seedTimeout  = 30 * time.Second
+	// seedRetryInterval separates a second owner's requests to a first one that is not warm.
+	seedRetryInterval = 2 * time.Second
 )
 
 // seed is a table of a summary at an epoch. table is nil if there is none.
@@ -37,6 +40,8 @@ type seed struct {
 	table     *cell.Table
 	summary   compiler.Summary
 	createdAt time.Time
+	// isPending reports that the node's own warm-up of the summary is not complete.
+	isPending bool
 }
 
 // seedCache keeps the tables of recent expensive rebuilds, so that a summary
@@ -83,11 +88,16 @@ func (c *seedCache) expire() {
 func (s *Service) findLocalSeed(summary compiler.Summary, paneWidth, maxBytes int64) seed {
 	key := Key{Fingerprint: summary.Fingerprint(), PaneWidth: paneWidth}
 	var best *warmCells
+	bestPaneCount, isPending := 0, false
 	s.owner.mutex.Lock()
 	for _, candidate := range s.owner.summaries {
-		if candidate.key.Key == key && candidate.cells != nil && !candidate.isStalled && candidate.reservedBytes <= maxBytes &&
-			(best == nil || candidate.key.retainedPanes > best.placement.RetainedPanes) {
-			best = candidate.cells
+		if candidate.key.Key != key {
+			continue
+		}
+		isPending = isPending || candidate.isPending(math.MinInt64)
+		paneCount := candidate.key.retainedPanes - candidate.unloaded.Count
+		if candidate.cells != nil && !candidate.isStalled && candidate.reservedBytes <= maxBytes && paneCount > bestPaneCount {
+			best, bestPaneCount = candidate.cells, paneCount
 		}
 	}
 	s.owner.mutex.Unlock()
@@ -100,45 +110,94 @@ func (s *Service) findLocalSeed(summary compiler.Summary, paneWidth, maxBytes in
 	if index := slices.IndexFunc(s.seeds.seeds, func(s seed) bool { return s.matches(summary, paneWidth) }); index >= 0 {
 		return s.seeds.seeds[index]
 	}
-	return seed{}
+	return seed{isPending: isPending}
 }
 
-// findSeed looks for a seed on this node, on the summary's other owners, and on
-// the first few other nodes.
+// findSeed looks for a seed on this node, on the summary's other and former owners, and
+// on the first few other nodes. The result is pending only if that of the first owner is.
 func (s *Service) findSeed(ctx context.Context, placement Placement) seed {
 	if found := s.findLocalSeed(placement.Summary, placement.PaneWidth, s.getAllowance(classLarge, 0)); found.table != nil {
 		return found
 	}
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
-	defer cancel()
-	encoder := newRequestEncoder()
-	placement.Summary.Encode(encoder)
-	encoder.Varint(placement.PaneWidth)
 	asked := map[topology.NodeID]bool{}
-	for _, node := range slices.Concat(placement.Owners, slices.Sorted(maps.Keys(s.config.View.Map().Nodes))) {
+	for _, node := range slices.Concat(placement.Owners, s.router.listHolders(placement.Key()), slices.Sorted(maps.Keys(s.config.View.Map().Nodes))) {
 		if len(asked) == maxSeedPeers || asked[node] || s.peers.isLocal(node) || !s.peers.isResponsive(node) {
 			continue
 		}
 		asked[node] = true
-		if reply, err := s.peers.call(ctx, node, seedMethod, encoder.Bytes); err == nil {
-			decoder := wire.NewDecoder(reply)
-			if found := (seed{epoch: decodeEpoch(decoder), table: cell.DecodeTable(decoder)}); found.table != nil {
-				return found
-			}
+		if found := s.requestSeed(ctx, node, placement); found.table != nil || found.isPending && node == placement.Owners[0] {
+			return found
 		}
 	}
 	return seed{}
 }
 
+// listHolders returns the present and former owners of a summary, with any number of retained panes.
+func (r *router) listHolders(key Key) (nodes []topology.NodeID) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, entry := range r.entries {
+		if entry.key.Key == key {
+			nodes = slices.Concat(nodes, entry.placement.Owners, entry.formerOwners)
+		}
+	}
+	return nodes
+}
+
+// requestSeed returns an empty seed if the call fails.
+func (s *Service) requestSeed(ctx context.Context, node topology.NodeID, placement Placement) seed {
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	s.peers.watch(ctx, node, func(isResponsive bool) {
+		if !isResponsive {
+			cancel()
+		}
+	})
+	encoder := newRequestEncoder()
+	placement.Summary.Encode(encoder)
+	encoder.Varint(placement.PaneWidth)
+	encoder.Varint(s.getAllowance(classWarmUp, 0))
+	reply, err := s.peers.call(ctx, node, seedMethod, encoder.Bytes)
+	if err != nil {
+		return seed{}
+	}
+	decoder := wire.NewDecoder(reply)
+	return seed{isPending: decoder.Bool(), epoch: decodeEpoch(decoder), table: cell.DecodeTable(decoder)}
+}
+
 func (s *Service) handleSeed(_ context.Context, request []byte) ([]byte, error) {
 	decoder := newRequestDecoder(request)
-	summary, paneWidth := compiler.DecodeSummary(decoder), decoder.Varint()
+	summary, paneWidth, maxBytes := compiler.DecodeSummary(decoder), decoder.Varint(), decoder.Varint()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	found := s.findLocalSeed(summary, paneWidth, maxSeedBytes)
+	found := s.findLocalSeed(summary, paneWidth, maxBytes)
 	var encoder wire.Encoder
+	encoder.Bool(found.isPending)
 	encodeEpoch(&encoder, found.epoch)
 	found.table.Encode(&encoder)
 	return encoder.Bytes, nil
+}
+
+// loadSeed creates the run's history from a seed, at its epoch, if there is one.
+func (o *owner) loadSeed(w *warmUp) {
+	if !w.mayUseSeed {
+		return
+	}
+	found, placement := o.service.findSeed(w.ctx, w.run.placement), w.run.placement
+	retained := cell.GetRetainedSteps(placement.PaneWidth, placement.RetainedPanes, found.epoch)
+	if w.isSeedPending = found.isPending; found.table == nil || found.table.Steps().Count == 0 || found.table.Steps().End() < retained.Start {
+		return
+	}
+	w.run.createHistory(found.epoch)
+	w.size, w.unloaded = measureTable(found.table), retained
+	for end := found.table.Steps().End(); w.err == nil && w.unloaded.End() > end; {
+		w.unloaded = w.unloaded.Slice(w.unloaded.CountThrough(end), w.unloaded.Count)
+		o.loadChunk(w.ctx, []*warmUp{w}, found.epoch)
+		w.unloaded = w.run.history.UnloadedSteps()
+	}
+	if w.err == nil {
+		w.err = o.loadTable(w, found.epoch, operator.Result{Table: found.table})
+	}
+	o.loadRecentPanes(w.ctx, []*warmUp{w}, found.epoch)
 }

@@ -18,7 +18,7 @@ import (
 //	request = version key summary epoch steps function(1 byte) float64(quantile) varint(max bytes) varint(timeout, ns)
 //	          uvarint(cached steps) uvarint(their epoch) bool(waits for warm-up)
 //	key     = uint64(fingerprint) varint(pane width) uvarint(retained panes)
-//	reply   = bool(warming) bool(behind) bool(cache valid) matrix
+//	reply   = bool(warming) bool(warm-up ended) bool(behind) bool(cache valid) matrix
 const readCellsMethod = "owner.read"
 
 // viewCacheBytes bounds the cached views of one maintained summary. Each counts as
@@ -39,8 +39,8 @@ type cellRequest struct {
 	// timeout bounds the wait for an owner that has not reached epoch.
 	timeout time.Duration
 	cached  CachedSteps
-	// waitsForWarmUp asks for no cells, only for a reply once the summary is no
-	// longer queued or warming, or timeout has passed.
+	// waitsForWarmUp asks for no cells, only for a reply once the warm-up has loaded
+	// steps, or timeout has passed.
 	waitsForWarmUp bool
 }
 
@@ -48,8 +48,10 @@ type cellReply struct {
 	// matrix covers a contiguous part of the request's steps. It is nil if the
 	// owner covers none.
 	matrix *matrix.Matrix
-	// isWarming reports that the owner may have the summary soon.
+	// isWarming reports that the owner may have the summary, or more of the steps, soon.
 	isWarming bool
+	// hasWarmUpEnded answers cellRequest.waitsForWarmUp.
+	hasWarmUpEnded bool
 	// isBehind reports that the timeout passed before the owner reached the epoch.
 	isBehind bool
 	// isCacheValid reports that matrix covers exactly the steps that are not cached.
@@ -67,8 +69,7 @@ type derivedView struct {
 // answer, a rebuild answers or refuses.
 func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
 	if request.waitsForWarmUp {
-		o.waitWarmUp(ctx, request)
-		return cellReply{}
+		return cellReply{hasWarmUpEnded: o.waitWarmUp(ctx, request)}
 	}
 	source, reply := o.waitReadable(ctx, request)
 	if source == nil {
@@ -101,23 +102,7 @@ func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
 	}
 	source.readCount.Add(1)
 	source.readCPU.Add(int64(time.Since(start)))
-	return cellReply{matrix: result, isCacheValid: isCacheValid && result.Steps == steps}
-}
-
-func (o *owner) waitWarmUp(ctx context.Context, request cellRequest) {
-	ctx, cancel := context.WithTimeout(ctx, request.timeout)
-	defer cancel()
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for {
-		summary := o.summaries[request.key]
-		if summary == nil || summary.state != StateQueued && summary.state != StateWarming {
-			return
-		}
-		if summary.isAwaited = true; o.waitChange(ctx) != nil {
-			return
-		}
-	}
+	return cellReply{isWarming: reply.isWarming, matrix: result, isCacheValid: isCacheValid && result.Steps == steps}
 }
 
 // waitReadable returns the cells of a summary once they have reached the
@@ -134,7 +119,7 @@ func (o *owner) waitReadable(ctx context.Context, request cellRequest) (*warmCel
 			return nil, cellReply{isWarming: summary == nil || summary.state != StateDemoted}
 		case summary.epoch.Number >= request.epoch.Number:
 			summary.lastReadAt = time.Now()
-			return summary.cells, cellReply{}
+			return summary.cells, cellReply{isWarming: summary.isPendingFor(request)}
 		case summary.isStalled:
 			return nil, cellReply{}
 		case isFirst:
@@ -174,7 +159,7 @@ func (s *Service) readCellsRemotely(ctx context.Context, owner topology.NodeID, 
 		return cellReply{}, err
 	}
 	decoder := wire.NewDecoder(data)
-	reply := cellReply{isWarming: decoder.Bool(), isBehind: decoder.Bool(), isCacheValid: decoder.Bool(), matrix: DecodeMatrix(decoder)}
+	reply := cellReply{isWarming: decoder.Bool(), hasWarmUpEnded: decoder.Bool(), isBehind: decoder.Bool(), isCacheValid: decoder.Bool(), matrix: DecodeMatrix(decoder)}
 	return reply, decoder.Finish()
 }
 
@@ -187,6 +172,7 @@ func (s *Service) handleReadCells(ctx context.Context, data []byte) ([]byte, err
 	reply := s.owner.readCells(ctx, request)
 	var encoder wire.Encoder
 	encoder.Bool(reply.isWarming)
+	encoder.Bool(reply.hasWarmUpEnded)
 	encoder.Bool(reply.isBehind)
 	encoder.Bool(reply.isCacheValid)
 	EncodeMatrix(&encoder, reply.matrix)

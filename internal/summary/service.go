@@ -20,9 +20,10 @@ type Service struct {
 	// A node holds a gather slot while it waits for the slots of lower relays and
 	// for serve slots on other nodes, so each kind is separate to exclude a
 	// deadlock. gatherSlots is indexed by relay level, with 0 for the root.
-	gatherSlots [maxRelayLevel + 1]slots
-	serveSlots  slots
-	wideSlots   orderedSemaphore
+	gatherSlots   [maxRelayLevel + 1]slots
+	serveSlots    slots
+	expensiveGate expensiveGate
+	wideSlots     orderedSemaphore
 
 	router    *router
 	rebuilds  rebuildSet
@@ -45,6 +46,7 @@ func New(config Config) *Service {
 		config: config, tasks: newTaskGroup(), serveSlots: newSlots(), router: newRouter(),
 		rebuilds: rebuildSet{running: map[rebuildKey]*rebuild{}}, usage: usageRecorder{entries: map[usageKey]*Usage{}},
 	}
+	s.expensiveGate.turn.freeCount = 1
 	s.wideSlots.freeCount = wideSlotCount
 	for level := range s.gatherSlots {
 		s.gatherSlots[level] = newSlots()

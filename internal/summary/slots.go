@@ -35,7 +35,7 @@ func isLargeCluster(cluster *topology.Map) bool {
 
 // getAdmissionOrder returns the order at the root of a fan-out, or at a node that serves or relays it.
 func getAdmissionOrder(cluster *topology.Map, class class, isRoot bool) admissionOrder {
-	if class == classWarmUp || !isRoot && class != classPinned && isLargeCluster(cluster) {
+	if class == classWarmUp || class == classProbe || class == classExpensive || !isRoot && class >= classStandard && isLargeCluster(cluster) {
 		return oldestFirst
 	}
 	return newestFirst

@@ -57,7 +57,8 @@ var (
 
 // Partitions gives access to this node's replicas. *partition.Set implements it.
 type Partitions interface {
-	// OpenReader waits until the replica has applied the barrier of epoch.
+	// OpenReader waits until the replica has applied the barrier of epoch. If it
+	// has, OpenReader succeeds even though ctx has ended.
 	OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error)
 }
 

@@ -3,6 +3,7 @@ package summary
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,8 +18,8 @@ func TestWarmUpsOfOneMetricShareOneFanOut(t *testing.T) {
 	}
 	c.countOpens()
 	c.maintain(plan)
-	// A hedged request may open a partition twice.
-	require.LessOrEqual(t, c.countOpens(), int64(2*len(c.stores)))
+	// One call measures the tables, and one loads them.
+	require.Equal(t, int64(2*len(c.stores)), c.countOpens())
 	c.closePanes(2)
 	for i, expected := range [][]float64{{84, 92, 100}, {22, 23}, {144}, {24}} {
 		requireConstant(t, c.nodes[0].readLast(plan.Placements[i].Summary, 20+i), 0, expected...)
@@ -72,7 +73,7 @@ func TestOnlyAnExpensiveReadWaitsForItsWarmUp(t *testing.T) {
 	c.setPlan(plan)
 	requireConstant(t, read(), 10, 276)
 
-	reader.router.getNeed(c.layout, summary).rebuildCost.cost.Store(costExpensive)
+	reader.router.getNeed(c.layout, summary).rebuildCost.estimate.Store(&costEstimate{seriesCount: 1e12, createdAt: time.Now()})
 	waiting := make(chan Result)
 	go func() { waiting <- read() }()
 	waitUntil(t, func() (isAwaited bool) {
