@@ -99,6 +99,16 @@ func addTerm(high, low, term float64) (newHigh, newLow float64, exact bool) {
 	return high, low, term == 0
 }
 
+// AddToWords adds terms to the two-word sum high+low, and reports whether the result is exact.
+func AddToWords(high, low float64, terms []float64) (newHigh, newLow float64, isExact bool) {
+	for _, term := range terms {
+		if high, low, isExact = addTerm(high, low, term); !isExact {
+			return high, low, false
+		}
+	}
+	return high, low, true
+}
+
 // DivideWords returns (high+low)/count, correctly rounded. Both words must be
 // finite, and count must be positive.
 func DivideWords(high, low float64, count int64) float64 {

@@ -98,7 +98,7 @@ func (s *familyState) sweep(now time.Time) {
 		for _, shard := range l.sharder.shards {
 			shard.removeBindings(freed)
 			for _, cached := range shard.lookaheads {
-				s.lookaheadBytes += cached.measureBytes()
+				s.lookaheadBytes += cached.bytes
 			}
 		}
 		s.bytes += l.measureBytes()

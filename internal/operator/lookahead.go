@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,25 +14,36 @@ import (
 )
 
 const (
-	// lookaheadPaneCount is the number of pane closes that one scan of the long
-	// windows serves. Memory grows with it; journal/operator-lookahead.md has the figures.
+	// lookaheadPaneCount is the number of pane closes that one scan of the whole windows
+	// serves. Memory grows with it; journal/operator-lookahead.md has the figures.
 	lookaheadPaneCount = 8
+	lookaheadSpan      = (lookaheadPaneCount - 1) * topology.PaneWidth
 	// maxShardLookaheads bounds the lookaheads of one shard.
 	maxShardLookaheads = 8
 )
 
 // cachedLookahead is a window.Lookahead over the rows of one source in one shard.
 //
-// A valid row holds the same samples at every epoch from firstEpoch to
-// checkedEpoch. A later epoch first invalidates the rows with late samples.
+// A recorded row holds the same samples at every epoch from that of its recording to
+// checkedEpoch. A later epoch first invalidates the rows with late samples, and only
+// a reader at checkedEpoch modifies the lookahead.
 type cachedLookahead struct {
-	window.Lookahead
-	ids                      []store.SeriesID
-	offset                   int64
-	firstEpoch, checkedEpoch topology.Epoch
+	*window.Lookahead
+	ids          []store.SeriesID
+	offset       int64
+	checkedEpoch topology.Epoch
+	// extensions lists the epochs that have added samples since the last restart.
+	extensions []extension
+	// lastUses maps each width to the last window end that was requested.
+	lastUses map[int64]int64
+	bytes    int64
 }
 
-func (l *cachedLookahead) measureBytes() int64 { return int64(l.Bytes() + 4*cap(l.ids)) }
+// extension says that the samples after a time were read at an epoch.
+type extension struct {
+	epoch uint64
+	after int64
+}
 
 // lateChangeCache reads each list of late changes once per call.
 type lateChangeCache struct {
@@ -58,81 +70,139 @@ func (c *lateChangeCache) listChanges(reader *store.Reader, from topology.Epoch)
 	return read()
 }
 
-// lookaheadScanner is the part of a scanner that evaluates long counter windows
-// at a pane close. It is used only while it holds the lock of a cached shard.
+// lookaheadScanner is the part of a scanner that evaluates columns at a pane close.
+// It is used only while it holds the lock of a cached shard.
 type lookaheadScanner struct {
 	call  *call
 	shard *shard // nil if the shard is not cached
 
-	// long holds the active columns that a lookahead can serve, and short the others.
-	long, short  []*columnScan
-	widths       []int64
-	recorder     window.Recorder
-	continuation window.Continuation
-	invalidRows  []int
-	invalidIDs   []store.SeriesID
+	// The remaining fields describe one evaluation. ends are the ends of the windows.
+	reader   *store.Reader
+	ends     matrix.Steps
+	columns  []window.Column
+	missing  []window.RowRange
+	recorder window.Recorder
+	replayer window.Replayer
 }
 
-// splitColumns sets long, short and widths. It reports whether the widest window is
-// much wider than what a pane close would still have to scan.
-func (l *lookaheadScanner) splitColumns(columns []*columnScan) bool {
-	recentWidth := lookaheadPaneCount * topology.PaneWidth
+// evaluateColumns evaluates columns of one kind and offset over ids, as far as a
+// lookahead can. It returns the rows that are left to scan.
+func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, ids []store.SeriesID, columns []*columnScan, steps matrix.Steps) ([]window.RowRange, error) {
+	spec := columns[0].kernel.GetSpec()
+	l.reader, l.ends, l.columns = reader, steps, l.columns[:0]
+	l.ends.Start -= spec.Offset
+	defer func() { l.reader = nil }()
 	for _, c := range columns {
-		if spec := c.kernel.GetSpec(); !spec.Function.IsCounterRate() || spec.Width > window.MaxLookaheadWidth {
-			recentWidth = max(recentWidth, spec.Width)
-		}
+		l.columns = append(l.columns, window.Column{Spec: c.kernel.GetSpec(), Points: c.points.Values, Lows: c.residuals.Low})
 	}
-	l.long, l.short, l.widths = l.long[:0], l.short[:0], l.widths[:0]
-	for _, c := range columns {
-		if width := c.kernel.GetSpec().Width; width <= recentWidth {
-			l.short = append(l.short, c)
-		} else if l.long = append(l.long, c); !slices.Contains(l.widths, width) {
-			l.widths = append(l.widths, width)
-		}
+	cached, err := l.prepareLookahead(spec.GetLookaheadKind(), spec.Offset, ids)
+	if cached == nil {
+		l.missing = append(l.missing[:0], window.RowRange{To: len(ids)})
+	} else {
+		l.missing = l.replayer.Evaluate(cached.Lookahead, reader.Epoch().Number, l.ends, l.columns, l.missing[:0])
 	}
-	return len(l.widths) > 0 && slices.Max(l.widths) > 4*recentWidth
+	return l.missing, err
 }
 
-// scanWithLookahead evaluates the active columns if a lookahead can be used or
-// recorded, and reports whether it did. samples is the range that they read.
-func (s *scanner) scanWithLookahead(reader *store.Reader, steps matrix.Steps, samples timeRange) (isDone bool, err error) {
-	l, end := &s.lookahead, samples.maxTime
-	if l.shard == nil || steps.Count != 1 || steps.Start%topology.PaneWidth != 0 ||
-		end > reader.Epoch().Watermark || samples.minTime < reader.RetentionCutoff() {
-		return false, nil
-	}
-	if !l.splitColumns(s.active) {
-		return false, nil
-	}
-	offset := steps.Start - end
-	var expired *cachedLookahead
-	for _, cached := range l.shard.lookaheads {
-		if cached.offset != offset || !slices.Equal(cached.ids, s.current.ids) {
-			continue
-		}
-		switch ends := cached.GetEnds(); {
-		case end > ends.End():
-			expired = cached
-		case slices.ContainsFunc(l.widths, func(width int64) bool { return !cached.HasWidth(width) }):
-		case end < ends.Start || reader.Epoch().Number < cached.firstEpoch.Number || !l.invalidateLateRows(cached, reader):
-			return false, nil
-		default:
-			return true, s.continueLookahead(reader, cached, steps, samples)
-		}
-	}
-	return s.recordLookahead(reader, expired, offset, samples)
+// canServe reports whether lookaheads may evaluate steps, which read samples.
+func (l *lookaheadScanner) canServe(reader *store.Reader, steps matrix.Steps, samples timeRange) bool {
+	return l.shard != nil && steps.End()-steps.Start <= lookaheadSpan &&
+		samples.maxTime <= reader.Epoch().Watermark && samples.minTime >= reader.RetentionCutoff()
 }
 
-// invalidateLateRows extends the epochs of cached to that of reader, and reports
-// whether it could.
-func (l *lookaheadScanner) invalidateLateRows(cached *cachedLookahead, reader *store.Reader) bool {
-	if reader.Epoch().Number <= cached.checkedEpoch.Number {
+// prepareLookahead returns a lookahead that covers l.ends and l.columns, or nil.
+func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, offset int64, ids []store.SeriesID) (*cachedLookahead, error) {
+	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool {
+		return cached.GetKind() == kind && cached.offset == offset && slices.Equal(cached.ids, ids)
+	})
+	if index < 0 {
+		return l.createLookahead(kind, offset, ids)
+	}
+	cached := l.shard.lookaheads[index]
+	through, lastEnd := cached.GetRange()
+	hasWidths := !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	switch epoch := l.reader.Epoch().Number; {
+	case l.ends.Start < lastEnd-2*lookaheadSpan:
+		return nil, nil
+	case epoch < cached.checkedEpoch.Number:
+		isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
+		if !hasWidths || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) {
+			return nil, nil
+		}
+		return cached, nil
+	}
+	// An update that fails, or panics, leaves the lookahead out of the shard.
+	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool { return other == cached })
+	l.markWidthsUsed(cached)
+	if l.ends.End() > lastEnd {
+		l.restartLookahead(cached, l.ends.Start+lookaheadSpan)
+	} else if !hasWidths || !l.invalidateLateRows(cached) {
+		l.restartLookahead(cached, lastEnd)
+	} else if l.ends.End() > through {
+		cached.extensions = append(cached.extensions, extension{l.reader.Epoch().Number, through})
+	}
+	return l.updateLookahead(cached)
+}
+
+// createLookahead returns nil if there is no room.
+func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, offset int64, ids []store.SeriesID) (*cachedLookahead, error) {
+	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool {
+		// One that has missed two pane closes after its last is unused.
+		_, lastEnd := other.GetRange()
+		return lastEnd+other.offset+2*topology.PaneWidth < l.ends.Start+offset
+	})
+	if len(l.shard.lookaheads) >= maxShardLookaheads || l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes {
+		return nil, nil
+	}
+	if len(ids) < len(l.shard.ids) {
+		ids = slices.Clone(ids)
+	} else {
+		ids = l.shard.ids
+	}
+	cached := &cachedLookahead{Lookahead: window.NewLookahead(kind, len(ids)), ids: ids, offset: offset, lastUses: map[int64]int64{}}
+	l.markWidthsUsed(cached)
+	// A random first length spreads the later scans evenly over the panes.
+	l.restartLookahead(cached, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
+	return l.updateLookahead(cached)
+}
+
+func (l *lookaheadScanner) markWidthsUsed(cached *cachedLookahead) {
+	for _, c := range l.columns {
+		cached.lastUses[c.Spec.Width] = l.ends.End()
+	}
+}
+
+// restartLookahead keeps the widths that any request has used lately, because
+// summaries with wide panes skip most pane closes.
+func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, lastEnd int64) {
+	maps.DeleteFunc(cached.lastUses, func(_, lastUse int64) bool { return lastUse < l.ends.Start-idleTimeout.Milliseconds() })
+	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), lastEnd)
+	cached.extensions = cached.extensions[:0]
+}
+
+// updateLookahead adds cached to the shard, unless that fails.
+func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLookahead, error) {
+	if err := l.recorder.Update(cached.Lookahead, l.reader, cached.ids, l.ends.Start, l.ends.End()); err != nil {
+		return nil, err
+	}
+	const fixedBytes = 512
+	cached.checkedEpoch, cached.bytes = l.reader.Epoch(), int64(fixedBytes+cached.Bytes()+4*len(cached.ids))
+	l.shard.lookaheads = append(l.shard.lookaheads, cached)
+	l.call.cache.lookaheadBytes.Add(cached.bytes)
+	return cached, nil
+}
+
+// invalidateLateRows marks the rows that have changed since cached.checkedEpoch, and
+// reports whether it could.
+func (l *lookaheadScanner) invalidateLateRows(cached *cachedLookahead) bool {
+	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
 		return true
 	}
-	changes, err := l.call.lateChanges.listChanges(reader, cached.checkedEpoch)
+	changes, err := l.call.lateChanges.listChanges(l.reader, cached.checkedEpoch)
 	if err != nil {
 		return false
 	}
+	through, _ := cached.GetRange()
 	// Either list may be far longer than the other, so each skips by binary search.
 	for row := 0; row < len(cached.ids); row++ {
 		skipCount, _ := slices.BinarySearchFunc(changes, cached.ids[row], func(change store.LateChange, id store.SeriesID) int {
@@ -144,44 +214,11 @@ func (l *lookaheadScanner) invalidateLateRows(cached *cachedLookahead, reader *s
 		skipCount, found := slices.BinarySearch(cached.ids[row:], changes[0].ID)
 		if row += skipCount; !found {
 			row--
-		} else if changes[0].MinTime <= cached.GetEnds().Start {
+		} else if changes[0].MinTime <= through {
 			cached.Invalidate(row)
 		}
 	}
-	cached.checkedEpoch = reader.Epoch()
 	return true
-}
-
-// recordLookahead scans the whole windows, and records them in expired or in a new
-// lookahead. It reports false, with nothing done, if there is no room for a new one.
-func (s *scanner) recordLookahead(reader *store.Reader, expired *cachedLookahead, offset int64, samples timeRange) (isDone bool, err error) {
-	l, cached := &s.lookahead, expired
-	ends := matrix.Steps{Start: samples.maxTime, Interval: topology.PaneWidth, Count: lookaheadPaneCount}
-	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool {
-		// One that has had a second pane close without being recorded again is unused.
-		return other == expired || other.GetEnds().End()+other.offset+topology.PaneWidth < samples.maxTime+offset
-	})
-	if cached == nil {
-		if len(l.shard.lookaheads) >= maxShardLookaheads || l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes {
-			return false, nil
-		}
-		// A random first length spreads the later scans evenly over the panes.
-		cached, ends.Count = &cachedLookahead{ids: slices.Clone(s.current.ids), offset: offset}, 1+rand.IntN(lookaheadPaneCount)
-	}
-	cached.firstEpoch, cached.checkedEpoch = reader.Epoch(), reader.Epoch()
-	l.recorder.Start(&cached.Lookahead, ends, l.widths, len(cached.ids))
-	err = s.scanRows(reader, samples, func(row int, series *store.Samples) {
-		if s.visitSeries(row, series); series.Histograms != nil {
-			cached.Invalidate(row)
-		} else {
-			l.recorder.Record(row, &s.series)
-		}
-	})
-	if l.recorder.Finish(); err == nil {
-		l.shard.lookaheads = append(l.shard.lookaheads, cached)
-		l.call.cache.lookaheadBytes.Add(cached.measureBytes())
-	}
-	return true, err
 }
 
 func (s *shard) removeLookaheads(cache *bindingCache, isRemoved func(*cachedLookahead) bool) {
@@ -189,71 +226,7 @@ func (s *shard) removeLookaheads(cache *bindingCache, isRemoved func(*cachedLook
 		if !isRemoved(cached) {
 			return false
 		}
-		cache.lookaheadBytes.Add(-cached.measureBytes())
+		cache.lookaheadBytes.Add(-cached.bytes)
 		return true
 	})
-}
-
-// continueLookahead scans only the short windows and the samples after the recorded ones.
-func (s *scanner) continueLookahead(reader *store.Reader, cached *cachedLookahead, steps matrix.Steps, samples timeRange) error {
-	l, ends := &s.lookahead, cached.GetEnds()
-	l.continuation.Start(&cached.Lookahead, ends.CountThrough(samples.maxTime)-1)
-	defer l.continuation.Finish()
-	for _, c := range l.long {
-		l.continuation.AddColumn(&c.kernel, c.points.Values)
-	}
-	recent := timeRange{ends.Start + 1, samples.maxTime}
-	for _, c := range l.short {
-		recent.minTime = min(recent.minTime, samples.maxTime-c.kernel.GetSpec().Width+1)
-	}
-	s.active, l.invalidRows = append(s.active[:0], l.short...), l.invalidRows[:0]
-	nextRow := 0
-	continueRow := func() {
-		if !l.continuation.Evaluate(nextRow, &s.series) {
-			l.invalidRows = append(l.invalidRows, nextRow)
-		}
-		nextRow++
-	}
-	continueEmptyRows := func(endRow int) {
-		for nextRow < endRow {
-			s.series.Reset(nil, nil, 0, false)
-			continueRow()
-		}
-	}
-	err := s.scanRows(reader, recent, func(row int, series *store.Samples) {
-		continueEmptyRows(row)
-		if s.visitSeries(row, series); series.Histograms == nil {
-			continueRow()
-		}
-	})
-	continueEmptyRows(len(cached.ids))
-	return cmp.Or(err, s.scanInvalidRows(reader, steps, samples))
-}
-
-// scanInvalidRows evaluates the long columns from all samples, where the lookahead could not.
-func (s *scanner) scanInvalidRows(reader *store.Reader, steps matrix.Steps, samples timeRange) error {
-	l, source := &s.lookahead, s.current
-	if len(l.invalidRows) == 0 {
-		return nil
-	}
-	l.invalidIDs = l.invalidIDs[:0]
-	for _, row := range l.invalidRows {
-		l.invalidIDs = append(l.invalidIDs, source.ids[row])
-	}
-	for _, c := range l.long {
-		c.kernel.Reset(c.kernel.GetSpec(), steps) // Tokens belong to one scan.
-	}
-	err := reader.Scan(l.invalidIDs, samples.minTime, samples.maxTime, func(index int, series *store.Samples) {
-		if series.Histograms != nil {
-			source.histogramIDs = append(source.histogramIDs, l.invalidIDs[index])
-			return
-		}
-		s.series.Reset(series.Timestamps, series.Values, series.Token, series.MayHaveNaN)
-		for _, c := range l.long {
-			c.points.Values[l.invalidRows[index]] = c.kernel.EvaluateStep(&s.series)
-		}
-	})
-	slices.Sort(source.histogramIDs)
-	source.histogramIDs = slices.Compact(source.histogramIDs)
-	return err
 }

@@ -18,10 +18,12 @@ import (
 )
 
 func listLongWindowSummaries() (summaries []compiler.Summary) {
-	for _, name := range []string{"requests_total", "latency_bucket", "load"} {
+	for _, name := range []string{"requests_total", "latency_bucket", "load", "wide"} {
 		for _, format := range []string{
 			"rate(%s[45s])", "rate(%s[121s])", "increase(%s[3m])", "rate(%s[9m])", "increase(%s[9m])", `rate(%s{service="api"}[21m])`,
 			"irate(%s[1m])", "rate(%s[10m] offset 37s)", "sum by (instance) (rate(%s[9m]))", "sum by (instance) (rate(%s[22m]))", "max by (instance) (%s)",
+			"avg_over_time(%s[11m])", "sum_over_time(%s[50s])", "count_over_time(%s[4m])", "sum by (instance) (sum_over_time(%s[7m]))",
+			"min_over_time(%s[13m])", "min_over_time(%s[10s])", "max_over_time(%s[6m])", "max_over_time(%s[90s] offset 1m)",
 		} {
 			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf(format, name), Merge: cell.Rows})
 		}
@@ -47,7 +49,8 @@ func TestLookaheadEqualsFullScans(t *testing.T) {
 			if random.IntN(6) == 0 {
 				subset = slices.DeleteFunc(slices.Clone(summaries), func(compiler.Summary) bool { return random.IntN(3) == 0 })
 			}
-			steps := matrix.Steps{Start: epoch.Watermark + pick(random, 0, 0, 0, 0, 0, -pane, pane, -7), Interval: pane, Count: 1}
+			steps := matrix.Steps{Interval: pick(random, pane, pane, 2*pane), Count: pick(random, 1, 1, 1, 1, 2, 3, 9)}
+			steps.Start = epoch.Watermark + pick(random, 0, 0, 0, 0, 0, -pane, pane, -7, -20*pane) - steps.End()
 			expected := f.evaluateAt(newRequests(subset, operator.Request{Steps: steps}), epoch)
 			for i, result := range f.evaluateAt(newRequests(subset, operator.Request{Steps: steps, Recurring: true}), epoch) {
 				require.NoError(t, result.Err)

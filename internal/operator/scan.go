@@ -39,11 +39,12 @@ type scanner struct {
 	sources []sourceScan
 	columns []columnScan
 
-	series  window.Series
-	active  []*columnScan
-	nextRow int
-	current *sourceScan
-	indexes []int32
+	series window.Series
+	// needed holds the columns of the current source that any job reads, and active those being evaluated.
+	needed, active []*columnScan
+	nextRow        int
+	current        *sourceScan
+	indexes        []int32
 
 	lookahead lookaheadScanner
 }
@@ -55,28 +56,58 @@ func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Step
 		s.current = &s.sources[i]
 		s.current.collectRows(b, p.sources[i].selectors)
 		samples := emptyRange
-		s.active = s.active[:0]
+		s.needed = s.needed[:0]
 		for _, index := range p.sources[i].columns {
 			if s.columns[index].prepare(b, &p.columns[index], s.current, steps, arena) {
-				minTime, maxTime := p.columns[index].spec.GetSampleRange(steps)
-				s.active, samples = append(s.active, &s.columns[index]), samples.unite(timeRange{minTime, maxTime})
+				s.needed, samples = append(s.needed, &s.columns[index]), samples.unite(s.columns[index].getSampleRange(steps))
 			}
 		}
-		if len(s.active) == 0 {
-			continue
-		}
-		var isDone bool
-		if isDone, s.current.err = s.scanWithLookahead(reader, steps, samples); !isDone {
-			s.current.err = s.scanRows(reader, samples, s.visitSeries)
+		if len(s.needed) > 0 && s.lookahead.canServe(reader, steps, samples) {
+			s.current.err = s.scanWithLookaheads(reader, steps)
+		} else if s.active = append(s.active[:0], s.needed...); len(s.active) > 0 {
+			s.current.err = s.scanRows(reader, steps, window.RowRange{To: len(s.current.ids)})
 		}
 	}
 }
 
-// scanRows scans the current source. visit must call visitSeries.
-func (s *scanner) scanRows(reader *store.Reader, samples timeRange, visit func(row int, samples *store.Samples)) error {
-	s.nextRow = 0
-	err := reader.Scan(s.current.ids, samples.minTime, samples.maxTime, visit)
-	s.skipRows(len(s.current.ids))
+func (c *columnScan) getSampleRange(steps matrix.Steps) timeRange {
+	minTime, maxTime := c.kernel.GetSpec().GetSampleRange(steps)
+	return timeRange{minTime, maxTime}
+}
+
+// scanWithLookaheads evaluates the needed columns of each kind from a lookahead,
+// and scans the columns and the rows that none serves.
+func (s *scanner) scanWithLookaheads(reader *store.Reader, steps matrix.Steps) (err error) {
+	source := s.current
+	for kind := window.NoLookahead; kind < window.LookaheadKindCount && err == nil; kind++ {
+		s.active = slices.DeleteFunc(append(s.active[:0], s.needed...), func(c *columnScan) bool { return c.kernel.GetSpec().GetLookaheadKind() != kind })
+		if len(s.active) == 0 {
+			continue
+		}
+		missing := []window.RowRange{{To: len(source.ids)}}
+		if kind != window.NoLookahead {
+			missing, err = s.lookahead.evaluateColumns(reader, source.ids, s.active, steps)
+		}
+		for i := 0; i < len(missing) && err == nil; i++ {
+			err = s.scanRows(reader, steps, missing[i])
+		}
+	}
+	slices.Sort(source.histogramIDs)
+	return err
+}
+
+// scanRows evaluates the active columns from all samples of some rows of the current source.
+func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window.RowRange) error {
+	samples := emptyRange
+	for _, c := range s.active {
+		samples = samples.unite(c.getSampleRange(steps))
+		c.kernel.ForgetTokens()
+	}
+	s.nextRow = rows.From
+	err := reader.ScanBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, func(first int, batch *store.Samples) {
+		s.visitBatch(rows.From+first, batch)
+	})
+	s.skipRows(rows.To)
 	return err
 }
 
@@ -145,16 +176,23 @@ func (s *scanner) skipRows(row int) {
 	}
 }
 
-func (s *scanner) visitSeries(row int, samples *store.Samples) {
-	if samples.Histograms != nil {
-		s.current.histogramIDs = append(s.current.histogramIDs, s.current.ids[row])
+func (s *scanner) visitBatch(firstRow int, batch *store.Samples) {
+	if batch.Histograms != nil {
+		s.current.histogramIDs = append(s.current.histogramIDs, s.current.ids[firstRow])
 		return
 	}
-	if row > s.nextRow {
-		s.skipRows(row)
+	if firstRow > s.nextRow {
+		s.skipRows(firstRow)
 	}
-	s.nextRow = row + 1
-	s.series.Reset(samples.Timestamps, samples.Values, samples.Token, samples.MayHaveNaN)
+	s.nextRow = firstRow + batch.SeriesCount
+	for index := range batch.SeriesCount {
+		s.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)
+		s.evaluateRow(firstRow + index)
+	}
+}
+
+// evaluateRow sets one row of the active columns from s.series.
+func (s *scanner) evaluateRow(row int) {
 	for _, c := range s.active {
 		switch {
 		case len(c.isNeeded) > 0 && !c.isNeeded[row]:

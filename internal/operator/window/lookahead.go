@@ -1,180 +1,157 @@
 package window
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"unsafe"
-
-	"github.com/zeebo/xxh3"
-
-	"panedb/internal/matrix"
-	"panedb/internal/sliceutil"
 )
 
-// MaxLookaheadWidth bounds the widths of a Lookahead, which stores ages in 32 bits.
-const MaxLookaheadWidth = math.MaxInt32
+// MaxLookaheadWidth bounds the widths of a Lookahead, and the time that it serves.
+// It stores their sum in 32 bits.
+const MaxLookaheadWidth = 1<<30 - 1
 
-// maxResetCount is the most counter resets that a Lookahead keeps for one series.
-const maxResetCount = 8
+// LookaheadKind is a set of functions that one Lookahead can serve.
+type LookaheadKind uint8
 
-// Lookahead holds what rate and increase, over some widths, need from the samples
-// up to a time, for that time and the next few steps. The start of a long window
-// at a future step is already in the past, so one scan of the whole window serves
-// all those steps; each then reads only the samples that came later.
+// The kinds.
+const (
+	NoLookahead LookaheadKind = iota
+	counterKind
+	sumKind
+	minimumKind
+	maximumKind
+	LookaheadKindCount
+)
+
+// GetLookaheadKind returns the kind of Lookahead that can serve s.
+func (s Spec) GetLookaheadKind() LookaheadKind {
+	if s.Width > MaxLookaheadWidth {
+		return NoLookahead
+	}
+	switch s.Function {
+	case Rate, Increase:
+		return counterKind
+	case Sum, Average, Count:
+		return sumKind
+	case Minimum:
+		return minimumKind
+	case Maximum:
+		return maximumKind
+	}
+	return NoLookahead
+}
+
+// Lookahead holds what the windows that end within the next few panes need from
+// the samples of some series, its rows. The start of a long window at a future step
+// is already in the past, so one scan of the whole window serves all those steps.
+// It keeps the samples that can be the first or the last of a window, and each later
+// step adds only its new samples.
 type Lookahead struct {
-	// ends are the ends of the windows. The samples up to ends.Start are recorded.
-	ends   matrix.Steps
+	kind   LookaheadKind
 	widths []int64
-	rows   []lookaheadRow
-	resets []recordedReset
-	// starts has, by timeline, step and width, the start of each window. Timeline 0
-	// has no samples. lastAges has the last sample of each timeline.
-	starts   []windowStart
-	lastAges []int32
-	// firstValues has, by step, row and width, the first value of each window. If
-	// they are all a small integer below lookaheadRow.lastValue, it is empty and
-	// firstDeltas has those integers.
-	firstValues []float64
-	firstDeltas []int32
+	// It has the samples up to through, and serves windows that end up to lastEnd.
+	through, lastEnd int64
+	// runs covers all rows, in order.
+	runs []run
 }
 
-type lookaheadRow struct {
-	lastValue float64
-	// timeline is negative if the row is invalid.
-	timeline               int32
-	firstReset, resetCount uint16
+type runState uint8
+
+const (
+	// staleRun must be recorded again.
+	staleRun runState = iota
+	recordedRun
+	// unsupportedRun has native histograms, or sums that do not fit two words.
+	unsupportedRun
+)
+
+// maxRunLength bounds the rows that one late sample makes stale.
+const maxRunLength = 256
+
+// run is consecutive rows with the same timestamps, such as the series of one scrape.
+type run struct {
+	firstRow, rowCount int
+	state              runState
+	// It was recorded at epoch, and serves the windows that end from firstEnd on.
+	epoch    uint64
+	firstEnd int64
+	// samples lists the kept samples. The first pastCount are at or before firstEnd.
+	// The last of those and all later ones are kept.
+	samples   []keptSample
+	pastCount int
+	// values has, by kept sample and row, the value of a counter. The other kinds
+	// have the aggregate from that sample up to firstEnd, and values only after it.
+	// A sum takes two columns, for its two words.
+	values packedValues
+	// resets is in time order within each row.
+	resets []counterReset
 }
 
-// windowStart describes the recorded samples in one window. An age is
-// Lookahead.ends.Start minus a timestamp.
-type windowStart struct{ firstAge, count int32 }
+func (r *run) getEndRow() int { return r.firstRow + r.rowCount }
 
-// recordedReset is the age of a value that is below its predecessor, and that predecessor.
-type recordedReset struct {
-	previous float64
-	age      int32
+// keptSample has Lookahead.lastEnd minus a timestamp, and the number of earlier
+// samples, kept or not.
+type keptSample struct{ age, ordinal int32 }
+
+// counterReset is a sample that is below its predecessor. row is relative to the run.
+type counterReset struct {
+	row, ordinal int32
+	previous     float64
 }
 
-// GetEnds returns the window ends that l serves.
-func (l *Lookahead) GetEnds() matrix.Steps { return l.ends }
+// NewLookahead returns a Lookahead that must be restarted before its first update.
+func NewLookahead(kind LookaheadKind, rowCount int) *Lookahead {
+	return &Lookahead{kind: kind, runs: []run{{rowCount: rowCount}}}
+}
+
+// Restart makes every row stale, and sets the widths and the last window end to serve.
+func (l *Lookahead) Restart(widths []int64, lastEnd int64) {
+	l.widths, l.through, l.lastEnd = widths, lastEnd-MaxLookaheadWidth, lastEnd
+	slices.Sort(l.widths)
+	for i := range l.runs {
+		l.runs[i].state = staleRun
+	}
+}
+
+// GetKind returns the argument of NewLookahead.
+func (l *Lookahead) GetKind() LookaheadKind { return l.kind }
+
+// GetRange returns the time up to which l has samples, and the last window end that it serves.
+func (l *Lookahead) GetRange() (through, lastEnd int64) { return l.through, l.lastEnd }
 
 // HasWidth reports whether l serves windows of a width.
 func (l *Lookahead) HasWidth(width int64) bool { return slices.Contains(l.widths, width) }
 
-// Invalidate makes Continuation.Evaluate refuse a row, whose recorded samples have changed.
-func (l *Lookahead) Invalidate(row int) { l.rows[row].timeline = -1 }
+// Invalidate marks a row whose recorded samples have changed.
+func (l *Lookahead) Invalidate(row int) { l.findRun(row).state = staleRun }
+
+func (l *Lookahead) findRun(row int) *run {
+	index, _ := slices.BinarySearchFunc(l.runs, row+1, func(r run, endRow int) int { return cmp.Compare(r.getEndRow(), endRow) })
+	return &l.runs[index]
+}
 
 // Bytes returns the size of the arrays.
 func (l *Lookahead) Bytes() int {
-	return 16*(cap(l.rows)+cap(l.resets)) + 8*(cap(l.starts)+cap(l.firstValues)) + 4*(cap(l.lastAges)+cap(l.firstDeltas))
+	total := cap(l.runs) * int(unsafe.Sizeof(run{}))
+	for i := range l.runs {
+		r := &l.runs[i]
+		total += 8*cap(r.samples) + 16*cap(r.resets) + r.values.getBytes()
+	}
+	return total
 }
 
-// Recorder fills a Lookahead. It reuses its buffers.
-type Recorder struct {
-	target      *Lookahead
-	firstValues []float64
-	timelines   map[xxh3.Uint128]int32
-
-	// The fields below describe the timestamps with this token.
-	token    uint64
-	timeline int32
-	indexes  []int32 // by step and width: the first sample of the window, or any
-	counts   []int32
-	starts   []windowStart
+// getColumnCount returns the number of columns of run.values for one row.
+func (k LookaheadKind) getColumnCount() int {
+	if k == sumKind {
+		return 2
+	}
+	return 1
 }
 
-// Start empties target and gives it rowCount rows without samples.
-func (r *Recorder) Start(target *Lookahead, ends matrix.Steps, widths []int64, rowCount int) {
-	windowCount := ends.Count * len(widths)
-	target.ends, target.widths, target.resets = ends, append(target.widths[:0], widths...), target.resets[:0]
-	target.starts, target.lastAges = append(target.starts[:0], make([]windowStart, windowCount)...), append(target.lastAges[:0], 0)
-	target.rows = sliceutil.Resize(target.rows, rowCount)
-	clear(target.rows)
-	r.target, r.token, r.firstValues = target, 0, sliceutil.Resize(r.firstValues, windowCount*rowCount)
-	r.indexes, r.counts, r.starts = sliceutil.Resize(r.indexes, windowCount), sliceutil.Resize(r.counts, ends.Count), sliceutil.Resize(r.starts, windowCount+1)
-	if r.timelines == nil {
-		r.timelines = map[xxh3.Uint128]int32{}
+// getInversion returns the argument of encodeKey for an extreme.
+func (k LookaheadKind) getInversion() int64 {
+	if k == minimumKind {
+		return -1
 	}
-	clear(r.timelines)
-}
-
-// Record sets a row from its samples, which include those of the widest window at
-// the first end, none later, and none older than MaxLookaheadWidth.
-func (r *Recorder) Record(row int, series *Series) {
-	l, values, resets := r.target, series.live.values, series.getResets()
-	if len(values) == 0 {
-		return
-	}
-	if len(resets) > maxResetCount || len(l.resets) > math.MaxUint16 {
-		l.Invalidate(row)
-		return
-	}
-	if token := series.live.token; token == 0 || token != r.token {
-		r.token = token
-		r.recordTimeline(series.live.timestamps)
-	}
-	l.rows[row] = lookaheadRow{values[len(values)-1], r.timeline, uint16(len(l.resets)), uint16(len(resets))}
-	for _, index := range resets {
-		l.resets = append(l.resets, recordedReset{values[index-1], int32(l.ends.Start - series.live.timestamps[index])})
-	}
-	widthCount := len(l.widths)
-	for step := range l.ends.Count {
-		firsts := r.firstValues[(step*len(l.rows)+row)*widthCount:][:widthCount]
-		for i, index := range r.indexes[step*widthCount:][:widthCount] {
-			firsts[i] = values[index]
-		}
-	}
-}
-
-// recordTimeline sets indexes and timeline. Equal timelines are stored once.
-func (r *Recorder) recordTimeline(timestamps []int64) {
-	l, last := r.target, int32(len(timestamps)-1)
-	for i, width := range l.widths {
-		countThrough(r.counts, timestamps, l.ends.Start-width, l.ends.Interval)
-		for step, skipCount := range r.counts {
-			index := min(skipCount, last)
-			r.indexes[step*len(l.widths)+i] = index
-			r.starts[step*len(l.widths)+i] = windowStart{int32(l.ends.Start - timestamps[index]), last + 1 - skipCount}
-		}
-	}
-	lastAge := int32(l.ends.Start - timestamps[last])
-	r.starts[len(r.indexes)] = windowStart{firstAge: lastAge}
-	hash := xxh3.Hash128(unsafe.Slice((*byte)(unsafe.Pointer(&r.starts[0])), len(r.starts)*int(unsafe.Sizeof(r.starts[0]))))
-	if r.timeline = r.timelines[hash]; r.timeline == 0 {
-		r.timeline = int32(len(l.lastAges))
-		r.timelines[hash] = r.timeline
-		l.starts, l.lastAges = append(l.starts, r.starts[:len(r.indexes)]...), append(l.lastAges, lastAge)
-	}
-}
-
-// Finish completes the Lookahead.
-func (r *Recorder) Finish() {
-	l := r.target
-	if r.target = nil; len(l.firstValues) == 0 && l.storeDeltas(r.firstValues) {
-		return
-	}
-	// A metric that has once needed 64 bits keeps them, so that it is not tried again.
-	l.firstValues, l.firstDeltas = append(l.firstValues[:0], r.firstValues...), nil
-}
-
-// storeDeltas sets firstDeltas, and reports whether they give back every bit.
-func (l *Lookahead) storeDeltas(firstValues []float64) bool {
-	l.firstDeltas = sliceutil.Resize(l.firstDeltas, len(firstValues))
-	widthCount, index := len(l.widths), 0
-	for range l.ends.Count {
-		for _, row := range l.rows {
-			if row.timeline > 0 {
-				deltas, difference := l.firstDeltas[index:][:widthCount], uint64(0)
-				for i, first := range firstValues[index:][:widthCount] {
-					deltas[i] = int32(row.lastValue - first)
-					difference |= math.Float64bits(row.lastValue-float64(deltas[i])) ^ math.Float64bits(first)
-				}
-				if difference != 0 {
-					return false
-				}
-			}
-			index += widthCount
-		}
-	}
-	return true
+	return 0
 }

@@ -29,10 +29,14 @@ type extrapolation struct {
 func (e *extrapolation) reset(spec Spec, stepCount int) {
 	e.sampled, e.toStart = sliceutil.Resize(e.sampled, stepCount), sliceutil.Resize(e.toStart, stepCount)
 	e.toEnd, e.factor = sliceutil.Resize(e.toEnd, stepCount), sliceutil.Resize(e.factor, stepCount)
-	e.nearZero, e.divisor = sliceutil.Resize(e.nearZero, (stepCount+63)/64*8), 1
-	if spec.Function == Rate {
-		e.divisor = (time.Duration(spec.Width) * time.Millisecond).Seconds()
+	e.nearZero, e.divisor = sliceutil.Resize(e.nearZero, (stepCount+63)/64*8), spec.getRateDivisor()
+}
+
+func (s *Spec) getRateDivisor() float64 {
+	if s.Function == Rate {
+		return (time.Duration(s.Width) * time.Millisecond).Seconds()
 	}
+	return 1
 }
 
 // computeFactors fills the extrapolation of the steps from firstStep on, except
@@ -97,6 +101,14 @@ func (x extension) extrapolateCounter(first, increase, divisor float64) float64 
 		if toZero := float64(x.sampled * (first / increase)); toZero < x.toStart {
 			return increase * ((x.sampled + toZero + x.toEnd) / x.sampled / divisor)
 		}
+	}
+	return increase * x.factor
+}
+
+// extrapolate is extrapolateCounter with a shorter path for a counter that is far from zero.
+func (x *extension) extrapolate(first, increase, divisor float64) float64 {
+	if isNearZero(first, increase, x.sampled, x.toStart) {
+		return x.extrapolateCounter(first, increase, divisor)
 	}
 	return increase * x.factor
 }

@@ -27,7 +27,7 @@ type Series struct {
 }
 
 // Reset sets the samples, which must stay unchanged while kernels read them.
-// Timestamps are strictly ascending. Between two calls of Kernel.Reset, equal
+// Timestamps are strictly ascending. Until Kernel.Reset or ForgetTokens, equal
 // nonzero tokens must imply equal timestamps.
 func (s *Series) Reset(timestamps []int64, values []float64, token uint64, mayHaveStaleMarkers bool) {
 	s.all.timestamps, s.all.values, s.all.token = timestamps, values, token

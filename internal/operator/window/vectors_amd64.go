@@ -54,6 +54,33 @@ func reduceKeyVectors(values []float64, inversion int64) (largest int64, done in
 	return reduceKeysAVX512(values[:done], inversion), done
 }
 
+// minRowCount is the number of rows from which a masked vector is faster than a loop.
+const minRowCount = 3
+
+// unpackVectors is the loop of packedValues.getValues.
+func unpackVectors(output, bases []float64, deltas []int32, divisor float64) int {
+	if !useVectors || len(output) < minRowCount {
+		return 0
+	}
+	unpackAVX512(output, bases, deltas, divisor)
+	return len(output)
+}
+
+// extrapolateRowVectors is extension.extrapolate for counters without resets.
+func (x *extension) extrapolateRowVectors(points, firsts, lasts []float64, divisor float64) int {
+	if !useVectors || len(points) < minRowCount {
+		return 0
+	}
+	extrapolateRowsAVX512(x, points, firsts, lasts, divisor, zeroMargin)
+	return len(points)
+}
+
+//go:noescape
+func unpackAVX512(output, bases []float64, deltas []int32, divisor float64)
+
+//go:noescape
+func extrapolateRowsAVX512(x *extension, points, firsts, lasts []float64, divisor, margin float64)
+
 //go:noescape
 func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[laneCount]int64, stride, width int64, constants *[3]float64)
 

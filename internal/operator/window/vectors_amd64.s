@@ -210,3 +210,88 @@ loop:
 	VMOVQ      X0, ret+32(FP)
 	VZEROUPPER
 	RET
+
+// SET_TAIL_MASK sets K1 to the low min(DX-CX, 8) bits. It overwrites AX and BX.
+#define SET_TAIL_MASK \
+	MOVQ    DX, BX;     \
+	SUBQ    CX, BX;     \
+	MOVL    $8, AX;     \
+	CMPQ    BX, AX;     \
+	CMOVQGT AX, BX;     \
+	MOVL    $0xff, AX;  \
+	BZHIL   BX, AX, AX; \
+	KMOVB   AX, K1
+
+// func unpackAVX512(output, bases []float64, deltas []int32, divisor float64)
+TEXT ·unpackAVX512(SB), NOSPLIT, $0-80
+	MOVQ         output_base+0(FP), DI
+	MOVQ         output_len+8(FP), DX
+	MOVQ         bases_base+24(FP), SI
+	MOVQ         deltas_base+48(FP), R8
+	VBROADCASTSD divisor+72(FP), Z16
+	MOVQ         $0x3ff0000000000000, R9 // 1.0
+	SUBQ         divisor+72(FP), R9
+	XORQ         CX, CX
+
+loop:
+	SET_TAIL_MASK
+	VCVTDQ2PD.Z (R8)(CX*4), K1, Z17
+	VADDPD      (SI)(CX*8), Z17, K1, Z17
+	TESTQ       R9, R9
+	JZ          store
+	VDIVPD      Z16, Z17, Z17
+
+store:
+	VMOVUPD Z17, K1, (DI)(CX*8)
+	ADDQ    $8, CX
+	CMPQ    CX, DX
+	JLT     loop
+	RET
+
+// func extrapolateRowsAVX512(x *extension, points, firsts, lasts []float64, divisor, margin float64)
+TEXT ·extrapolateRowsAVX512(SB), NOSPLIT, $0-96
+	MOVQ         x+0(FP), AX
+	MOVQ         points_base+8(FP), DI
+	MOVQ         points_len+16(FP), DX
+	MOVQ         firsts_base+32(FP), SI
+	MOVQ         lasts_base+56(FP), R8
+	VBROADCASTSD extension_sampled(AX), Z16
+	VBROADCASTSD extension_toStart(AX), Z17
+	VBROADCASTSD extension_toEnd(AX), Z18
+	VBROADCASTSD extension_factor(AX), Z19
+	VBROADCASTSD divisor+80(FP), Z20
+	VMULPD.BCST  margin+88(FP), Z17, Z21
+	VPXORQ       Z22, Z22, Z22
+	XORQ         CX, CX
+
+loop:
+	SET_TAIL_MASK
+	VMOVUPD.Z (SI)(CX*8), K1, Z23
+	VMOVUPD.Z (R8)(CX*8), K1, Z24
+	VSUBPD    Z23, Z24, Z24           // increase
+	VMULPD    Z19, Z24, Z25
+	VMULPD    Z16, Z23, Z26
+	VMULPD    Z21, Z24, Z27
+	VCMPPD    $0x12, Z27, Z26, K2     // first * sampled <= increase * toStart * margin
+	VCMPPD    $0x1e, Z22, Z24, K2, K2 // increase > 0
+	KORTESTB  K2, K2
+	JNE       nearZero
+
+store:
+	VMOVUPD Z25, K1, (DI)(CX*8)
+	ADDQ    $8, CX
+	CMPQ    CX, DX
+	JLT     loop
+	RET
+
+nearZero:
+	VCMPPD $0x1d, Z22, Z23, K2, K2 // first >= 0
+	VDIVPD Z24, Z23, Z26
+	VMULPD Z26, Z16, Z26           // toZero
+	VCMPPD $0x11, Z17, Z26, K2, K2 // toZero < toStart
+	VADDPD Z26, Z16, Z26
+	VADDPD Z18, Z26, Z26
+	VDIVPD Z16, Z26, Z26
+	VDIVPD Z20, Z26, Z26
+	VMULPD Z26, Z24, K2, Z25
+	JMP    store

@@ -1,8 +1,11 @@
 package window
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestVectorKernelsEqualPortableKernels(t *testing.T) {
@@ -17,6 +20,30 @@ func TestVectorKernelsEqualPortableKernels(t *testing.T) {
 		expected := c.evaluate()
 		useVectors = true
 		requireEqualPoints(t, c, expected, c.evaluate())
+	}
+}
+
+func TestRowKernelsEqualPortableKernels(t *testing.T) {
+	if !useVectors {
+		t.Skip("the CPU has no AVX-512")
+	}
+	random := rand.New(rand.NewPCG(4, 4))
+	for range 20000 {
+		count, divisor := minRowCount+random.IntN(30), packingDivisors[random.IntN(len(packingDivisors))]
+		bases, deltas, lasts, firsts := make([]float64, count), make([]int32, count), make([]float64, count), make([]float64, count)
+		for i := range count {
+			bases[i], deltas[i], lasts[i] = float64(random.IntN(50)), random.Int32N(60)-30, float64(random.IntN(1000)-100)/divisor
+		}
+		x := newExtension(0, 1+random.Int64N(30_000), 60_000, 60_000+random.Int64N(30_000), 1+random.Int32N(5), 90)
+		points := make([]float64, count+1)
+		require.Equal(t, count, unpackVectors(firsts, bases, deltas, divisor))
+		require.Equal(t, count, x.extrapolateRowVectors(points[:count], firsts, lasts, 90))
+		for i, first := range firsts {
+			if first != (bases[i]+float64(deltas[i]))/divisor || math.Float64bits(points[i]) != math.Float64bits(x.extrapolate(first, lasts[i]-first, 90)) {
+				t.Fatalf("row %d of %d: first %v, last %v, point %v", i, count, first, lasts[i], points[i])
+			}
+		}
+		require.Zero(t, points[count])
 	}
 }
 

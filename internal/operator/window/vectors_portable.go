@@ -12,3 +12,7 @@ func (k *Kernel) extrapolateVectors(_, _ []float64) int { return 0 }
 func skipNonDecreasing([]float64) int { return 1 }
 
 func reduceKeyVectors([]float64, int64) (largest int64, done int) { return nanKey, 0 }
+
+func unpackVectors(_, _ []float64, _ []int32, _ float64) int { return 0 }
+
+func (x *extension) extrapolateRowVectors(_, _, _ []float64, _ float64) int { return 0 }

@@ -116,6 +116,9 @@ func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
 	}
 }
 
+// ForgetTokens prepares k for another scan, whose tokens mean other timestamps.
+func (k *Kernel) ForgetTokens() { k.token = 0 }
+
 // GetSpec returns the Spec of the last Reset.
 func (k *Kernel) GetSpec() Spec { return k.spec }
 
@@ -176,15 +179,19 @@ func (k *Kernel) computeBounds(input *samples) {
 	}
 }
 
+// searchThrough returns the number of timestamps at or before limit. It has no
+// branch that depends on them.
+func searchThrough(timestamps []int64, limit int64) (count int) {
+	for span := len(timestamps) + 1; span > 1; span -= span / 2 {
+		count += span / 2 & int((timestamps[count+span/2-1]-limit-1)>>63)
+	}
+	return count
+}
+
 // countThrough sets counts[i] to the number of timestamps at or before
 // limit+i*interval.
 func countThrough(counts []int32, timestamps []int64, limit, interval int64) {
-	count := 0
-	for span := len(timestamps); span > 1; {
-		half := span / 2
-		count += half & int((timestamps[count+half]-limit-1)>>63)
-		span -= half
-	}
+	count := searchThrough(timestamps, limit)
 	for i := range counts {
 		for count < len(timestamps) && timestamps[count] <= limit {
 			count++

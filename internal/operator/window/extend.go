@@ -1,0 +1,108 @@
+package window
+
+import (
+	"slices"
+
+	"panedb/internal/sliceutil"
+	"panedb/internal/store"
+)
+
+// extendRuns adds the new samples up to through to the recorded runs. A run becomes
+// stale if its rows do not all get the same timestamps, or a value does not fit.
+func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, through int64) error {
+	r.runIndex, r.filledCount = 0, 0
+	err := reader.ScanBatches(ids, r.target.through+1, through, func(first int, batch *store.Samples) {
+		switch {
+		case batch.Histograms != nil:
+			r.target.findRun(first).state = unsupportedRun
+		case !batch.MayHaveNaN:
+			r.extendRows(first, batch.Timestamps, batch.Values)
+		default:
+			for index := range batch.SeriesCount {
+				r.series.Reset(batch.Timestamps, batch.GetValues(index), 0, true)
+				r.extendRows(first+index, r.series.live.timestamps, r.series.live.values)
+			}
+		}
+	})
+	r.finishRun()
+	return err
+}
+
+// finishRun ends the extension of the current run.
+func (r *Recorder) finishRun() {
+	if current := &r.target.runs[r.runIndex]; r.filledCount != 0 && r.filledCount != current.rowCount {
+		current.state = staleRun
+	}
+	r.filledCount = 0
+}
+
+// extendRows adds samples to the rows from row on. values has those of each row in turn.
+func (r *Recorder) extendRows(row int, timestamps []int64, values []float64) {
+	for len(values) > 0 {
+		for ; r.target.runs[r.runIndex].getEndRow() <= row; r.runIndex++ {
+			r.finishRun()
+		}
+		current := &r.target.runs[r.runIndex]
+		count := min(len(values)/len(timestamps), current.getEndRow()-row)
+		if current.state == recordedRun {
+			if row != current.firstRow+r.filledCount || !r.addTimestamps(current, timestamps) || !r.addValues(current, count, values) {
+				current.state = staleRun
+			}
+			r.filledCount += count
+		}
+		row, values = row+count, values[count*len(timestamps):]
+	}
+}
+
+// addTimestamps appends the samples of a run's first row, and compares those of later rows.
+func (r *Recorder) addTimestamps(current *run, timestamps []int64) bool {
+	lastEnd := r.target.lastEnd
+	if r.filledCount > 0 {
+		return slices.EqualFunc(current.samples[len(current.samples)-r.addedCount:], timestamps,
+			func(sample keptSample, timestamp int64) bool { return lastEnd-int64(sample.age) == timestamp })
+	}
+	for _, timestamp := range timestamps {
+		sample := keptSample{age: int32(lastEnd - timestamp)}
+		if count := len(current.samples); count > 0 {
+			sample.ordinal = current.samples[count-1].ordinal + 1
+		}
+		current.samples = append(current.samples, sample)
+	}
+	r.addedCount = len(timestamps)
+	current.values.addRows(r.addedCount)
+	return true
+}
+
+// addValues sets the new samples of the next rowCount rows of a run.
+func (r *Recorder) addValues(current *run, rowCount int, values []float64) bool {
+	kind := r.target.kind
+	columnCount := kind.getColumnCount()
+	for index := range r.addedCount {
+		added := values[:rowCount]
+		if r.addedCount > 1 || columnCount > 1 {
+			r.values = sliceutil.Resize(r.values, rowCount*columnCount)
+			added = r.values
+			clear(added)
+			for row := range rowCount {
+				added[row*columnCount] = values[row*r.addedCount+index]
+			}
+		}
+		sample := len(current.samples) - r.addedCount + index
+		if !current.values.setValues(sample, r.filledCount*columnCount, added) {
+			return false
+		}
+		if kind == counterKind && sample > 0 {
+			r.addResets(current, sample, added)
+		}
+	}
+	return true
+}
+
+func (r *Recorder) addResets(current *run, sample int, values []float64) {
+	r.previous = sliceutil.Resize(r.previous, len(values))
+	for row, previous := range current.values.getValues(sample-1, r.filledCount, r.previous) {
+		if values[row] < previous {
+			current.resets = append(current.resets, counterReset{int32(r.filledCount + row), current.samples[sample].ordinal, previous})
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package window
+
+import (
+	"math"
+	"slices"
+
+	"panedb/internal/sliceutil"
+)
+
+// packedValues is a row-major array of floats. It takes 32 bits for each if, at one
+// decimal scale, the values of every column are integers close to each other.
+type packedValues struct {
+	columnCount int
+	// If divisor is 0, floats has the values. Otherwise it has one base per column,
+	// and a value is (base + delta) / divisor.
+	divisor float64
+	floats  []float64
+	deltas  []int32
+}
+
+// packingDivisors are the usual resolutions of counters and gauges.
+var packingDivisors = [...]float64{1, 1e2, 1e3, 1e6}
+
+func (p *packedValues) getBytes() int { return 8*cap(p.floats) + 4*cap(p.deltas) }
+
+// reuseBuffer returns a slice of length elements with room for capacity. It is buffer,
+// unless that is too small or wastes memory.
+func reuseBuffer[T any](buffer []T, length, capacity int) []T {
+	if cap(buffer) < capacity || cap(buffer) > capacity+capacity/4+16 {
+		return slices.Grow([]T(nil), capacity)[:length]
+	}
+	return buffer[:length]
+}
+
+// assign sets p to column-major values, with room for rowCapacity rows.
+func (p *packedValues) assign(values []float64, columnCount, rowCapacity int, scratch *packedValues) {
+	rowCount := len(values) / columnCount
+	p.columnCount, p.divisor = columnCount, 0
+	for _, divisor := range packingDivisors {
+		if rowCount > 0 && scratch.packColumns(values, columnCount, divisor) {
+			p.divisor, p.floats = divisor, append(reuseBuffer(p.floats, 0, columnCount), scratch.floats...)
+			p.deltas = append(reuseBuffer(p.deltas, 0, rowCapacity*columnCount), scratch.deltas...)
+			return
+		}
+	}
+	p.floats, p.deltas = reuseBuffer(p.floats, len(values), rowCapacity*columnCount), nil
+	for row := range rowCount {
+		for column := range p.floats[row*columnCount:][:columnCount] {
+			p.floats[row*columnCount+column] = values[column*rowCount+row]
+		}
+	}
+}
+
+// packColumns sets floats and deltas, and reports whether they give back every bit.
+func (p *packedValues) packColumns(values []float64, columnCount int, divisor float64) bool {
+	rowCount := len(values) / columnCount
+	p.floats, p.deltas = sliceutil.Resize(p.floats, columnCount), sliceutil.Resize(p.deltas, len(values))
+	for column := range columnCount {
+		input, deltas := values[column*rowCount:][:rowCount], p.deltas[column:]
+		base := math.RoundToEven(input[rowCount-1] * divisor)
+		var difference uint64
+		for row, value := range input {
+			delta, changedBits := packValue(value, base, divisor)
+			deltas[row*columnCount], difference = delta, difference|changedBits
+		}
+		if p.floats[column] = base; difference != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// packValue returns the delta of value, and the bits that unpacking it gets wrong.
+func packValue(value, base, divisor float64) (delta int32, changedBits uint64) {
+	if divisor == 1 {
+		delta = int32(value - base)
+		return delta, math.Float64bits(base+float64(delta)) ^ math.Float64bits(value)
+	}
+	delta = int32(math.RoundToEven(value*divisor) - base)
+	return delta, math.Float64bits((base+float64(delta))/divisor) ^ math.Float64bits(value)
+}
+
+// addRows appends count rows with undefined values.
+func (p *packedValues) addRows(count int) {
+	if count *= p.columnCount; p.divisor == 0 {
+		p.floats = slices.Grow(p.floats, count)[:len(p.floats)+count]
+	} else {
+		p.deltas = slices.Grow(p.deltas, count)[:len(p.deltas)+count]
+	}
+}
+
+// setValues sets a row from firstColumn on, and reports whether the values fit.
+func (p *packedValues) setValues(row, firstColumn int, values []float64) bool {
+	if p.divisor == 0 {
+		copy(p.floats[row*p.columnCount+firstColumn:], values)
+		return true
+	}
+	bases, deltas := p.floats[firstColumn:][:len(values)], p.deltas[row*p.columnCount+firstColumn:][:len(values)]
+	var difference uint64
+	for i, value := range values {
+		delta, changedBits := packValue(value, bases[i], p.divisor)
+		deltas[i], difference = delta, difference|changedBits
+	}
+	return difference == 0
+}
+
+// getValues returns len(buffer) values of a row from firstColumn on. It may use buffer.
+func (p *packedValues) getValues(row, firstColumn int, buffer []float64) []float64 {
+	if p.divisor == 0 {
+		return p.floats[row*p.columnCount+firstColumn:][:len(buffer)]
+	}
+	bases, deltas := p.floats[firstColumn:][:len(buffer)], p.deltas[row*p.columnCount+firstColumn:][:len(buffer)]
+	for i := unpackVectors(buffer, bases, deltas, p.divisor); i < len(buffer); i++ {
+		buffer[i] = (bases[i] + float64(deltas[i])) / p.divisor
+	}
+	return buffer
+}

@@ -1,0 +1,216 @@
+package window
+
+import (
+	"slices"
+
+	"panedb/internal/exactsum"
+	"panedb/internal/store"
+)
+
+// Recorder updates Lookaheads. It reuses its buffers and is not safe for concurrent use.
+type Recorder struct {
+	target *Lookahead
+	series Series
+	// runs is the new list of the target. replaced holds the stale runs that are being
+	// recorded, whose buffers are reused.
+	runs, replaced []run
+
+	// open is the run that takes further rows. It has timestamps, of which those at
+	// keptIndexes are kept, and staged holds its values by column.
+	open        run
+	token       uint64
+	timestamps  []int64
+	keptIndexes []int32
+	staged      []float64
+	packed      packedValues
+
+	// runIndex is the run that an extension has reached, and filledCount the number of
+	// its rows that have received the last addedCount samples.
+	runIndex, filledCount, addedCount int
+	values, previous                  []float64
+}
+
+// Update gives l the samples up to through, which is at most its last end, and
+// records its stale rows for the windows that end from firstEnd on. ids are the
+// series of the rows. After an error, l must not be used.
+func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.SeriesID, firstEnd, through int64) error {
+	r.target = l
+	defer func() { r.target, r.replaced = nil, nil }()
+	if through > l.through && slices.ContainsFunc(l.runs, func(old run) bool { return old.state == recordedRun }) {
+		if err := r.extendRuns(reader, ids, through); err != nil {
+			return err
+		}
+	}
+	l.through = max(l.through, through)
+	isStale := func(old run) bool { return old.state == staleRun }
+	if !slices.ContainsFunc(l.runs, isStale) {
+		return nil
+	}
+	r.runs = r.runs[:0]
+	for rest := l.runs; len(rest) > 0; {
+		count := 1
+		for isStale(rest[0]) && count < len(rest) && isStale(rest[count]) {
+			count++
+		}
+		if !isStale(rest[0]) {
+			r.runs = append(r.runs, rest[0])
+		} else if err := r.recordRuns(reader, ids, rest[:count], firstEnd); err != nil {
+			return err
+		}
+		rest = rest[count:]
+	}
+	clear(l.runs)
+	l.runs = append(reuseBuffer(l.runs, 0, len(r.runs)), r.runs...)
+	clear(r.runs)
+	return nil
+}
+
+// recordRuns appends to r.runs the replacements of consecutive stale runs.
+func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale []run, firstEnd int64) error {
+	l, firstRow, endRow := r.target, stale[0].firstRow, stale[len(stale)-1].getEndRow()
+	r.replaced = stale
+	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets}
+	minTime := firstEnd - l.widths[len(l.widths)-1] + 1
+	err := reader.ScanBatches(ids[firstRow:endRow], minTime, l.through, func(first int, batch *store.Samples) {
+		r.addEmptyRows(firstRow + first)
+		for index := range batch.SeriesCount {
+			r.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)
+			if r.addRow(); batch.Histograms != nil {
+				r.open.state = unsupportedRun
+			}
+		}
+	})
+	r.addEmptyRows(endRow)
+	r.closeRun()
+	return err
+}
+
+func (r *Recorder) addEmptyRows(endRow int) {
+	for r.open.getEndRow() < endRow {
+		r.series.Reset(nil, nil, 0, false)
+		r.addRow()
+	}
+}
+
+// addRow adds r.series to the open run, or to a new one.
+func (r *Recorder) addRow() {
+	live := &r.series.live
+	if r.open.rowCount == 0 || r.open.rowCount == maxRunLength ||
+		(live.token == 0 || live.token != r.token) && !slices.Equal(live.timestamps, r.timestamps) {
+		r.closeRun()
+		r.openRun(live.timestamps)
+	}
+	r.token = live.token
+	start := len(r.staged)
+	r.staged = slices.Grow(r.staged, 2*len(r.keptIndexes))[:start+r.target.kind.getColumnCount()*len(r.keptIndexes)]
+	kept := r.staged[start:]
+	for i, index := range r.keptIndexes {
+		kept[i] = live.values[index]
+	}
+	switch r.target.kind {
+	case counterKind:
+		for _, index := range r.series.getResets() {
+			r.open.resets = append(r.open.resets, counterReset{int32(r.open.rowCount), index, live.values[index-1]})
+		}
+	case sumKind:
+		r.stageSums(live.values, kept[:len(r.keptIndexes)], kept[len(r.keptIndexes):])
+	default:
+		r.stageExtremes(live.values, kept)
+	}
+	r.open.rowCount++
+}
+
+// getSkippedRange returns the indexes from a kept sample of the past up to the next.
+func (r *Recorder) getSkippedRange(kept int) (from, to int32) {
+	if kept == r.open.pastCount-1 {
+		return r.keptIndexes[kept], r.keptIndexes[kept] + 1
+	}
+	return r.keptIndexes[kept], r.keptIndexes[kept+1]
+}
+
+func (r *Recorder) stageSums(values, highs, lows []float64) {
+	clear(lows)
+	var high, low float64
+	for kept := r.open.pastCount - 1; kept >= 0; kept-- {
+		from, to := r.getSkippedRange(kept)
+		var isExact bool
+		if high, low, isExact = exactsum.AddToWords(high, low, values[from:to]); !isExact {
+			r.open.state = unsupportedRun
+		}
+		highs[kept], lows[kept] = high, low
+	}
+}
+
+func (r *Recorder) stageExtremes(values, extremes []float64) {
+	largest, inversion := int64(nanKey), r.target.kind.getInversion()
+	for kept := r.open.pastCount - 1; kept >= 0; kept-- {
+		from, to := r.getSkippedRange(kept)
+		largest = max(largest, findLargestKey(values[from:to], inversion))
+		extremes[kept] = decodeKey(largest, inversion)
+	}
+}
+
+// openRun chooses the samples to keep: for each width, from the first of the window at
+// firstEnd to the first of that at the last end; and those from the last of the past on.
+func (r *Recorder) openRun(timestamps []int64) {
+	l, open := r.target, &r.open
+	open.state, open.samples, open.resets = recordedRun, open.samples[:0], open.resets[:0]
+	r.timestamps, r.keptIndexes, r.staged = append(r.timestamps[:0], timestamps...), r.keptIndexes[:0], r.staged[:0]
+	next := 0
+	keepNext := func() {
+		r.keptIndexes = append(r.keptIndexes, int32(next))
+		open.samples = append(open.samples, keptSample{int32(l.lastEnd - timestamps[next]), int32(next)})
+		next++
+	}
+	pastCount := searchThrough(timestamps, open.firstEnd)
+	for _, width := range slices.Backward(l.widths) {
+		next += searchThrough(timestamps[next:], open.firstEnd-width)
+		for next < pastCount && (next == 0 || timestamps[next-1] <= l.lastEnd-width) {
+			keepNext()
+		}
+	}
+	if next = pastCount; pastCount > 0 && (len(r.keptIndexes) == 0 || int(r.keptIndexes[len(r.keptIndexes)-1]) < pastCount-1) {
+		next--
+		keepNext()
+	}
+	for open.pastCount = len(open.samples); next < len(timestamps); {
+		keepNext()
+	}
+}
+
+// closeRun appends the open run to r.runs, unless it has no rows.
+func (r *Recorder) closeRun() {
+	l, closed := r.target, r.open
+	if closed.rowCount == 0 {
+		return
+	}
+	r.open.firstRow, r.open.rowCount = closed.getEndRow(), 0
+	for len(r.replaced) > 0 && r.replaced[0].firstRow < closed.firstRow {
+		r.replaced = r.replaced[1:]
+	}
+	var old run
+	if len(r.replaced) > 0 && r.replaced[0].firstRow == closed.firstRow {
+		old = r.replaced[0]
+	}
+	if closed.state == unsupportedRun {
+		closed.samples, closed.resets = nil, nil
+	} else {
+		capacity := len(closed.samples) + r.predictSampleCount()
+		closed.samples = append(reuseBuffer(old.samples, 0, capacity), closed.samples...)
+		closed.resets = append(reuseBuffer(old.resets, 0, len(closed.resets)), closed.resets...)
+		closed.values = old.values
+		closed.values.assign(r.staged, closed.rowCount*l.kind.getColumnCount(), capacity, &r.packed)
+	}
+	r.runs = append(r.runs, closed)
+}
+
+// predictSampleCount returns how many samples the open run will probably be extended by.
+func (r *Recorder) predictSampleCount() int {
+	l, count := r.target, int64(len(r.timestamps))
+	if count < 2 || r.timestamps[count-1] < l.through-(l.lastEnd-l.through) {
+		return 0
+	}
+	const maxCount = 256
+	last := r.timestamps[count-1]
+	return int(min((l.lastEnd-last)*(count-1)/(last-r.timestamps[0]), maxCount))
+}
