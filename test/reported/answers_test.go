@@ -92,9 +92,11 @@ func TestDelayedHostNeverGivesInventedPoint(t *testing.T) {
 func TestSplitScrapeGivesWholeHistogram(t *testing.T) {
 	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
 		const expression = `histogram_quantile(0.99, sum by (le) (rate(h_bucket[1m])))`
-		// Prometheus sends the parts of a scrape at most this far apart. A test
-		// machine that stalls for longer makes the remaining parts late.
-		const batchDeadline = 5 * time.Second
+		// Prometheus sends the parts of a scrape at most batchDeadline apart, and the
+		// watermark leaves history that has been idle for idleTimeout. After a longer
+		// stall of the test machine, parts are late, and only the final answers are whole.
+		const batchDeadline, idleTimeout = 5 * time.Second, 10 * time.Second
+		isTimely, previousStart := true, time.Now()
 		requireWholeHistograms := func(answer rangeAnswer) {
 			for _, series := range answer.Data.Result {
 				for _, point := range series.Values {
@@ -109,14 +111,14 @@ func TestSplitScrapeGivesWholeHistogram(t *testing.T) {
 				series := fmt.Sprintf(`h_bucket{instance="a",le=%q}`, bound)
 				harness.Import(t, urls[index], formatSample(series, float64(increase*(scrape+10)), 15*scrape))
 				time.Sleep(700 * time.Millisecond)
-				if answer := queryCoveredSteps(t, urls[0], expression, 15, 105); time.Since(start) < batchDeadline {
+				answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
+				if isTimely = isTimely && time.Since(start) < batchDeadline && time.Since(previousStart) < idleTimeout; isTimely {
 					requireWholeHistograms(answer)
 				}
 			}
-			if time.Since(start) >= batchDeadline {
-				harness.Query(t, urls[0], expression, toTime(15*scrape))
-			}
+			previousStart = start
 		}
+		t.Logf("every scrape was sent in time: %t", isTimely)
 		require.InDelta(t, 0.91, queryScalar(t, urls[0], expression, 105), 1e-9)
 		answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
 		require.Len(t, answer.Data.Result[0].Values, 7)

@@ -56,6 +56,18 @@ const probeRules = `groups:
 // workload, and compares what Alertmanager got with a recomputation.
 func TestFailover(t *testing.T) {
 	t.Parallel()
+	for margin := 5 * time.Second; ; margin *= 3 {
+		isConclusive := true // also if the subtest is skipped or fails
+		t.Run(fmt.Sprint("margin ", margin), func(t *testing.T) { isConclusive = runFailover(t, margin) })
+		if isConclusive {
+			return
+		}
+	}
+}
+
+// runFailover schedules the probes at least margin ahead. It reports false, before
+// any assertion about them, if a stalled machine loaded them later than that.
+func runFailover(t *testing.T, margin time.Duration) (isConclusive bool) {
 	manager, directory := startAlertmanager(t), t.TempDir()
 	workload := []string{"--series-per-host=60", "--exporter-series=0", fmt.Sprint("--hosts=", *hostCount), fmt.Sprint("--alerts=", *ruleCount), "--panels=0"}
 	output, err := exec.Command(harness.Executable, append([]string{"loadgen", "rules", "--output-directory=" + directory}, workload...)...).CombinedOutput()
@@ -70,8 +82,7 @@ func TestFailover(t *testing.T) {
 	}, workload...)...)
 	publications := watchPublications(t, cluster)
 	publications.wait(t, func() int64 { return time.Now().UnixMilli() - 2*pane })
-	// The probes are loaded before the clock, and so the watermark, reaches start.
-	start := (time.Now().Add(5*time.Second).UnixMilli()/pane + min(*paneCount, 4)) * pane
+	start := (time.Now().Add(margin).UnixMilli()/pane + min(*paneCount, 4)) * pane
 	killAfter := start + (*paneCount-1)*pane
 	end := killAfter + *paneCount*pane
 
@@ -79,9 +90,12 @@ func TestFailover(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "probes.yaml"), []byte(probes), 0o600))
 	cluster.Nodes[0].Signal(syscall.SIGHUP)
 	victim := findNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "EveryHost").Node)
+	if time.Now().UnixMilli() >= start { // The watermark is never ahead of the clock.
+		return false
+	}
 	survivor := cluster.Nodes[(slices.Index(cluster.Nodes, victim)+1)%3]
 	publications.wait(t, func() int64 { return start })
-	manager.waitActive(t, "EndsAfterKill", 1)
+	manager.waitActive(t, "EveryHost", *hostCount)
 	before := readUsage(t, cluster)
 	publications.wait(t, func() int64 { return killAfter })
 	logUsage(t, before, readUsage(t, cluster))
@@ -102,6 +116,7 @@ func TestFailover(t *testing.T) {
 		recomputeTransitions(t, survivor.URL, rule, start, end, expected)
 	}
 	compareTransitions(t, expected, manager.listNotifications(t), publications, start, end, killedAt)
+	return true
 }
 
 func findNode(t *testing.T, cluster *localcluster.Cluster, id topology.NodeID) *localcluster.Node {
@@ -212,6 +227,10 @@ func compareTransitions(t *testing.T, expected map[transition]bool, notification
 	for _, sent := range notifications {
 		actual := transition{sent.Name(), sent.Fingerprint(), sent.StartsAt.UnixMilli(), sent.isResolved()}
 		if actual.isResolved {
+			// After a stall, the end of an alert replaces its start in the queue.
+			if actual.time >= start && actual.time <= end {
+				received[transition{actual.name, actual.alert, actual.time, false}] = true
+			}
 			actual.time = sent.EndsAt.UnixMilli()
 		}
 		if actual.time >= start && actual.time <= end && !received[actual] && actual.name != rules.IncompleteAlertName {
