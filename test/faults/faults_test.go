@@ -54,4 +54,6 @@ func requireCleanReport(t *testing.T, report history.Report) {
 	require.Positive(t, report.TooLateSamples)
 	require.Positive(t, report.ConflictSamples)
 	require.Positive(t, report.RecomputedPoints)
+	require.Positive(t, report.BarePoints)
+	require.Positive(t, report.ComparedAnswers)
 }

@@ -1,38 +1,16 @@
 package history
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
-
-	"github.com/prometheus/common/model"
 )
 
 // sampleState is what answers have shown about one sample. Epoch 0 means never.
 type sampleState struct {
 	lastAbsentEpoch, firstPresentEpoch int64
 	variant                            Variant
-}
-
-// point identifies one value of an answer. Its labels are printed in sorted order.
-type point struct {
-	labels string
-	time   int64
-}
-
-// parsedAnswer is a successful Answer.
-type parsedAnswer struct {
-	*Answer
-	epoch, watermark int64
-	steps            []int64
-	hasWarning       bool
-	// witnesses and results hold the points of the witnesses and of the expression.
-	witnesses, results map[point]float64
-	// visible holds the decoded samples, in time order within each series.
-	visible []visibleSample
 }
 
 type visibleSample struct {
@@ -51,60 +29,34 @@ func (c *Checker) checkAnswer(answer *Answer) {
 		return
 	}
 	c.checkCoverage(parsed)
-	if c.checkWitnesses(parsed) {
-		c.checkExpression(parsed)
+	c.checkBytes(parsed)
+	switch {
+	case answer.Query.Kind == Series:
+		c.checkSeries(parsed)
+	case answer.Query.Kind == Bare:
+		c.checkBareExpression(parsed)
+	case c.checkWitnesses(parsed):
+		window := Expressions[answer.Query.Expression].Window
+		c.checkExpression(parsed, func(time int64) bool { return time-window >= parsed.steps[0]-WitnessWidth })
 	}
 }
 
-func parseAnswer(answer *Answer) (*parsedAnswer, error) {
-	var body struct {
-		Data struct {
-			Result []struct {
-				Metric model.Metric
-				Value  *model.SamplePair
-				Values []model.SamplePair
-			}
+// answerKey identifies the answers that must have the same data.
+type answerKey struct {
+	query Query
+	epoch int64
+}
+
+func (c *Checker) checkBytes(answer *parsedAnswer) {
+	key := answerKey{answer.Query, answer.epoch}
+	if known, found := c.dataHashes[key]; found {
+		if c.Report.ComparedAnswers++; known != answer.dataHash {
+			c.reportViolation(RuleSameBytes, "another answer of this query and epoch had other data")
 		}
-		Coverage struct {
-			Epoch, Watermark int64
-			QuantileError    float64
-		}
-		Warnings []string
+	} else if len(c.dataHashes) >= maxDataHashes {
+		clear(c.dataHashes)
 	}
-	if err := json.Unmarshal([]byte(answer.Body), &body); err != nil || answer.Status != http.StatusOK {
-		return nil, fmt.Errorf("query status %d, expected JSON with 200, or 503: %.400s", answer.Status, answer.Body)
-	}
-	coverage := body.Coverage
-	if answer.Epoch != strconv.FormatInt(coverage.Epoch, 10) || answer.Watermark != strconv.FormatInt(coverage.Watermark, 10) {
-		return nil, fmt.Errorf("coverage %+v differs from the headers", coverage)
-	}
-	if coverage.QuantileError != 0 {
-		return nil, fmt.Errorf("coverage.quantileError is %v for an exact query", coverage.QuantileError)
-	}
-	parsed := &parsedAnswer{
-		Answer: answer, epoch: coverage.Epoch, watermark: coverage.Watermark, steps: answer.Query.listSteps(coverage.Watermark),
-		witnesses: map[point]float64{}, results: map[point]float64{}, hasWarning: len(body.Warnings) > 0,
-	}
-	for _, row := range body.Data.Result {
-		points := parsed.witnesses
-		if row.Metric[partLabel] == expressionPart {
-			points = parsed.results
-			delete(row.Metric, partLabel)
-		}
-		if row.Value != nil {
-			row.Values = append(row.Values, *row.Value)
-		}
-		labels := row.Metric.String()
-		for _, pair := range row.Values {
-			key := point{labels, int64(pair.Timestamp)}
-			_, isRepeated := points[key]
-			if _, isStep := slices.BinarySearch(parsed.steps, key.time); isRepeated || !isStep {
-				return nil, fmt.Errorf("point %v is repeated, off the steps or past the watermark", key)
-			}
-			points[key] = float64(pair.Value)
-		}
-	}
-	return parsed, nil
+	c.dataHashes[key] = answer.dataHash
 }
 
 func (c *Checker) checkCoverage(answer *parsedAnswer) {
@@ -122,7 +74,7 @@ func (c *Checker) checkCoverage(answer *parsedAnswer) {
 	if answer.Query.End != 0 {
 		requestedTime = min(requestedTime, answer.Query.End)
 	}
-	if age := requestedTime - answer.watermark; answer.watermark != 0 && age > maxWatermarkAge && (answer.Query.Start == 0 || !answer.hasWarning) {
+	if age := requestedTime - answer.watermark; answer.watermark != 0 && answer.Query.Kind != Series && age > maxWatermarkAge && (answer.Query.Start == 0 || !answer.hasWarning) {
 		c.reportViolation(RuleProtocol, "the watermark is %d ms old, expected a refused instant query or a range query with a warning", age)
 	}
 	c.watermarkByEpoch[answer.epoch] = answer.watermark
@@ -136,7 +88,7 @@ func (c *Checker) checkCoverage(answer *parsedAnswer) {
 
 // checkWitnesses decodes the sample set of an answer, and reports whether that was possible.
 func (c *Checker) checkWitnesses(answer *parsedAnswer) bool {
-	for metric, name := range metricNames {
+	for metric, name := range answer.Query.listMetrics() {
 		for service, serviceEnd := getBounds(answer.Query.Service, ServiceCount); service < serviceEnd; service++ {
 			for shard, shardEnd := getBounds(answer.Query.Shard, c.layout.ShardCount); shard < shardEnd; shard++ {
 				labels := fmt.Sprintf(`{%s=%q, service="%d", shard="%d"}`, partLabel, name, service, shard)
@@ -164,6 +116,7 @@ func (c *Checker) checkWitness(answer *parsedAnswer, key point, first Sample) {
 	for sample := first; sample.Host < first.Host+HostsPerService; sample.Host++ {
 		lastSlot := c.layout.findLastSlot(sample.Host, key.time)
 		for sample.Slot = max(0, lastSlot-slotsPerWitness+1); sample.Slot <= lastSlot; sample.Slot++ {
+			c.Report.CheckedSamples++
 			digit := remainder >> sample.getShift() % (1 << digitBits)
 			remainder -= digit << sample.getShift()
 			digits := sample.listDigits()
@@ -182,10 +135,9 @@ func (c *Checker) checkWitness(answer *parsedAnswer, key point, first Sample) {
 }
 
 func (c *Checker) getSample(sample Sample) (*scrapeState, *sampleState) {
-	c.Report.CheckedSamples++
 	scrape := c.getScrape(sample.Scrape)
 	if scrape.samples == nil {
-		scrape.samples = make([]sampleState, c.layout.CountSamples())
+		scrape.samples = make([]sampleState, c.layout.CountSamples(sample.Scrape))
 	}
 	return scrape, &scrape.samples[sample.Metric*c.layout.ShardCount+sample.Shard]
 }
@@ -208,12 +160,8 @@ func (c *Checker) checkPresent(answer *parsedAnswer, sample Sample, variant Vari
 
 func (c *Checker) checkAbsent(answer *parsedAnswer, sample Sample) {
 	scrape, state := c.getSample(sample)
-	cutoff := answer.SentAt
-	if answer.Query.MinWatermark == 0 {
-		cutoff -= visibilityDelay * 1000
-	}
 	for _, sent := range scrape.variants {
-		if sent.savedAt != 0 && sent.savedAt < cutoff {
+		if sent.isDue(answer.Answer) {
 			c.reportViolation(RuleLost, "%+v with timestamp %d is absent, but was acknowledged at %s", sample, c.layout.GetTimestamp(sample.Scrape), formatTime(sent.savedAt))
 		}
 	}
@@ -221,4 +169,13 @@ func (c *Checker) checkAbsent(answer *parsedAnswer, sample Sample) {
 		c.reportViolation(RuleOneSet, "%+v with timestamp %d is absent, but was visible in epoch %d", sample, c.layout.GetTimestamp(sample.Scrape), state.firstPresentEpoch)
 	}
 	state.lastAbsentEpoch = max(state.lastAbsentEpoch, answer.epoch)
+}
+
+// isDue reports whether the variant was acknowledged so early that answer must hold it.
+func (v variantState) isDue(answer *Answer) bool {
+	cutoff := answer.SentAt
+	if answer.Query.MinWatermark == 0 {
+		cutoff -= visibilityDelay * 1000
+	}
+	return v.savedAt != 0 && v.savedAt < cutoff
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // scrapeState is what the record has shown about one scrape.
@@ -30,30 +31,51 @@ func (c *Checker) getScrape(scrape Scrape) *scrapeState {
 
 var refusalPattern = regexp.MustCompile(`([a-z-]+): (\d+) refused`)
 
+// IsAccepted reports whether the reply says that every sample is saved.
+func (r *Reply) IsAccepted() bool {
+	if r.Format == OTLP {
+		return r.Status == http.StatusOK && !r.HasRefusals()
+	}
+	return r.Status == http.StatusNoContent
+}
+
+// HasRefusals reports whether the reply says that some samples are refused.
+func (r *Reply) HasRefusals() bool {
+	if r.Format == OTLP {
+		return r.Status == http.StatusOK && strings.Contains(r.Body, "rejectedDataPoints")
+	}
+	return r.Status == http.StatusBadRequest
+}
+
 func (c *Checker) checkReply(reply *Reply) {
 	c.Report.Writes[reply.Status]++
-	sampleCount := len(reply.Scrapes) * c.layout.CountSamples()
-	switch reply.Status {
-	case 0:
-	case http.StatusNoContent:
+	sampleCount := 0
+	for _, scrape := range reply.Scrapes {
+		sampleCount += c.layout.CountSamples(scrape)
+	}
+	switch {
+	case reply.Status == 0:
+	case reply.IsAccepted():
 		c.checkWrittenHeader(reply, sampleCount)
 		for _, scrape := range reply.Scrapes {
 			c.checkAccepted(scrape, reply.Variant)
 		}
-	case http.StatusBadRequest:
+	case reply.HasRefusals():
 		c.checkRefusals(reply, sampleCount)
-	case http.StatusServiceUnavailable:
+	case reply.Status == http.StatusServiceUnavailable:
 		if reply.RetryAfter == "" || reply.Written == "" {
 			c.reportViolation(RuleProtocol, "a 503 lacks Retry-After or the Written header")
 		}
 	default:
-		c.reportViolation(RuleProtocol, "write status %d, expected 204, 400 or 503", reply.Status)
+		c.reportViolation(RuleProtocol, "write status %d, expected 204, 400 or 503, or 200 or 503 for OTLP", reply.Status)
 	}
 }
 
 func (c *Checker) checkWrittenHeader(reply *Reply, expected int) {
-	if reply.Written != strconv.Itoa(expected) {
-		c.reportViolation(RuleProtocol, "the Written header is %q, expected %d", reply.Written, expected)
+	floatCount, floatError := strconv.Atoi(reply.Written)
+	histogramCount, histogramError := strconv.Atoi(reply.HistogramsWritten)
+	if floatError != nil || histogramError != nil || floatCount+histogramCount != expected {
+		c.reportViolation(RuleProtocol, "the Written headers are %q and %q, expected a sum of %d", reply.Written, reply.HistogramsWritten, expected)
 	}
 }
 
@@ -64,9 +86,9 @@ func (c *Checker) checkAccepted(scrape Scrape, variant Variant) {
 		c.reportViolation(RuleWriteOutcome, "%+v was first sent %d ms behind the watermark, and accepted", scrape, lateness)
 	}
 	if state.savedAt == 0 {
-		c.Report.AcknowledgedSamples += c.layout.CountSamples()
+		c.Report.AcknowledgedSamples += c.layout.CountSamples(scrape)
 		if lateness >= 0 {
-			c.Report.LateSamples += c.layout.CountSamples()
+			c.Report.LateSamples += c.layout.CountSamples(scrape)
 		}
 	}
 	c.markSaved(scrape, variant)
@@ -110,20 +132,20 @@ func (c *Checker) checkRefusals(reply *Reply, sampleCount int) {
 		state := c.getScrape(scrape)
 		isFirstRefusal := state.variants[reply.Variant].refusedAt == 0
 		if c.event.Time/1000+maxClockSkew-c.layout.GetTimestamp(scrape) > maxLateness {
-			maxTooLateCount += c.layout.CountSamples()
+			maxTooLateCount += c.layout.CountSamples(scrape)
 		}
 		if state.variants[1-reply.Variant].sentAt != 0 {
-			maxConflictCount += c.layout.CountSamples()
+			maxConflictCount += c.layout.CountSamples(scrape)
 		}
 		switch sampleCount {
 		case tooLateCount:
 			c.markRefused(scrape, reply.Variant)
 			if isFirstRefusal {
-				c.Report.TooLateSamples += c.layout.CountSamples()
+				c.Report.TooLateSamples += c.layout.CountSamples(scrape)
 			}
 		case conflictCount:
 			c.markSaved(scrape, 1-reply.Variant)
-			c.Report.ConflictSamples += c.layout.CountSamples()
+			c.Report.ConflictSamples += c.layout.CountSamples(scrape)
 		}
 	}
 	if tooLateCount > maxTooLateCount || conflictCount > maxConflictCount {

@@ -16,6 +16,12 @@ const (
 	maxClockSkew = 2_000
 )
 
+// maxQuantileError is the relative error that the contract allows a pooled quantile.
+const maxQuantileError = 0.01
+
+// maxDataHashes bounds the answers that are remembered for RuleSameBytes.
+const maxDataHashes = 4096
+
 // maxPrintedPerRule bounds the log when one bug repeats in every answer.
 const maxPrintedPerRule = 5
 
@@ -32,6 +38,7 @@ const (
 	RuleMonotonic     Rule = "monotonic"         // P2: epoch and watermark never decrease
 	RuleOneSet        Rule = "one-set-per-epoch" // P2: an epoch has one set, which later epochs include
 	RuleRecomputation Rule = "recomputation"     // P4, P5: the expression equals a recomputation
+	RuleSameBytes     Rule = "same-bytes"        // P4: one query and epoch have one data, on any node and under any placement
 	RuleLiveness      Rule = "liveness"          // no crash, and convergence after the faults
 )
 
@@ -45,6 +52,9 @@ type Report struct {
 	AcknowledgedSamples, LateSamples, TooLateSamples, ConflictSamples int
 	// CheckedSamples counts the samples whose presence or absence an answer showed.
 	CheckedSamples, RecomputedPoints, Epochs int
+	// BarePoints are those of RecomputedPoints that had no witness. ComparedAnswers had the query
+	// and epoch of an earlier answer.
+	BarePoints, ComparedAnswers, ListedSeries int
 }
 
 // Checker checks the events of one record, in order.
@@ -62,6 +72,7 @@ type Checker struct {
 	// serviceWatermarks counts only the answers that read a service's hosts.
 	serviceWatermarks [ServiceCount]timeline
 	watermarkByEpoch  map[int64]int64
+	dataHashes        map[answerKey]uint64
 }
 
 // NewChecker returns a checker that prints notes and violations to log.
@@ -69,6 +80,7 @@ func NewChecker(log io.Writer) *Checker {
 	return &Checker{
 		Report: Report{Violations: map[Rule]int{}, Writes: map[int]int{}, Queries: map[int]int{}},
 		log:    log, flagged: map[Rule]bool{}, scrapes: map[Scrape]*scrapeState{}, watermarkByEpoch: map[int64]int64{},
+		dataHashes: map[answerKey]uint64{},
 	}
 }
 

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 )
 
@@ -22,7 +25,7 @@ const (
 
 var (
 	testLayout = Layout{Run: "test", Origin: origin, ShardCount: 1}
-	testScrape = Scrape{Host: 1, Slot: 1}
+	testScrape = Scrape{Host: HostsPerService + 1, Slot: 1}
 )
 
 // getTime returns an event time, in seconds after the watermark.
@@ -34,7 +37,7 @@ func newWrite(seconds int64, variant Variant, status int, body string) []Event {
 	if status == 204 {
 		written = "2"
 	}
-	reply := Reply{Write: write, SentAt: getTime(seconds), Status: status, Body: body, Written: written, RetryAfter: "1"}
+	reply := Reply{Write: write, SentAt: getTime(seconds), Status: status, Body: body, Written: written, HistogramsWritten: "0", RetryAfter: "1"}
 	return []Event{{Time: reply.SentAt, Write: &write}, {Time: reply.SentAt, Reply: &reply}}
 }
 
@@ -42,8 +45,8 @@ func newWrite(seconds int64, variant Variant, status int, body string) []Event {
 // expression has the value count.
 func newAnswer(seconds, epoch int64, count float64, variants ...Variant) []Event {
 	rows := model.Vector{}
-	for metric, name := range metricNames {
-		row := &model.Sample{Metric: model.Metric{partLabel: model.LabelValue(name), "service": "0", "shard": "0"}, Timestamp: watermark}
+	for metric, name := range metricNames[:histogramMetric] {
+		row := &model.Sample{Metric: model.Metric{partLabel: model.LabelValue(name), "service": "1", "shard": "0"}, Timestamp: watermark}
 		for _, variant := range variants {
 			row.Value += model.SampleValue(Sample{testScrape, metric, 0}.GetValue(variant))
 		}
@@ -52,12 +55,34 @@ func newAnswer(seconds, epoch int64, count float64, variants ...Variant) []Event
 		}
 	}
 	if count > 0 {
-		rows = append(rows, &model.Sample{Metric: model.Metric{partLabel: expressionPart, "service": "0"}, Timestamp: watermark, Value: model.SampleValue(count)})
+		rows = append(rows, &model.Sample{Metric: model.Metric{partLabel: expressionPart, "service": "1"}, Timestamp: watermark, Value: model.SampleValue(count)})
 	}
-	body, _ := json.Marshal(map[string]any{"data": map[string]any{"result": rows}, "coverage": map[string]int64{"epoch": epoch, "watermark": watermark}})
+	slices.SortFunc(rows, func(a, b *model.Sample) int { return cmp.Compare(a.Metric[partLabel], b.Metric[partLabel]) })
+	return newAnswerWithData(seconds, epoch, Query{Expression: countExpression, Service: 1, End: watermark}, map[string]any{"result": rows})
+}
+
+// newBareAnswer returns an answer without witnesses, with a row of the given value for each of services.
+func newBareAnswer(seconds, epoch int64, expression int, value float64, services ...model.LabelValue) []Event {
+	rows := model.Vector{}
+	for _, service := range services {
+		rows = append(rows, &model.Sample{Metric: model.Metric{"service": service}, Timestamp: watermark, Value: model.SampleValue(value)})
+	}
+	return newAnswerWithData(seconds, epoch, Query{Kind: Bare, Expression: expression, Service: 1, End: watermark}, map[string]any{"result": rows})
+}
+
+func newSeriesAnswer(seconds int64, series ...labels.Labels) []Event {
+	return newAnswerWithData(seconds, 1, Query{Kind: Series, Service: 1, Start: origin, End: watermark}, append([]labels.Labels{}, series...))
+}
+
+func newAnswerWithData(seconds, epoch int64, query Query, data any) []Event {
+	quantileError := 0.0
+	if Expressions[query.Expression].Quantile != 0 {
+		quantileError = maxQuantileError
+	}
+	body, _ := json.Marshal(map[string]any{"data": data, "infos": []string{"notice"}, "coverage": map[string]any{"epoch": epoch, "watermark": watermark, "quantileError": quantileError}})
 	return []Event{{Time: getTime(seconds), Answer: &Answer{
-		Query: Query{Expression: countExpression, End: watermark}, SentAt: getTime(seconds), Status: 200, Body: string(body),
-		Epoch: strconv.FormatInt(epoch, 10), Watermark: strconv.FormatInt(watermark, 10),
+		Query: query, SentAt: getTime(seconds), Status: 200, Body: string(body),
+		Epoch: strconv.FormatInt(epoch, 10), Watermark: strconv.FormatInt(watermark, 10), QuantileError: fmt.Sprint(quantileError),
 	}}}
 }
 
@@ -67,29 +92,43 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 	withMinWatermark[0].Answer.Query.MinWatermark = watermark
 	pastWatermark := newAnswer(1, 1, 1, First)
 	pastWatermark[0].Answer.Query.Start = watermark + WitnessWidth
+	otherQuery := newAnswer(2, 1, 1, First)
+	otherQuery[0].Answer.Query.MinWatermark = watermark
+	sample := Sample{Scrape: testScrape}
+	quantile := slices.IndexFunc(Expressions, func(expression Expression) bool { return expression.Quantile != 0 })
 	for name, test := range map[string]struct {
 		events   []Event
 		expected Rule
 	}{
-		"visible within 30 s":          {slices.Concat(saved, newAnswer(29, 1, 0), newAnswer(31, 2, 1, First)), ""},
-		"unknown outcome, saved":       {slices.Concat(unknown, newAnswer(40, 1, 0), newAnswer(50, 2, 1, First)), ""},
-		"absent after 30 s":            {slices.Concat(saved, newAnswer(31, 1, 0)), RuleLost},
-		"absent with min_watermark":    {slices.Concat(saved, withMinWatermark), RuleLost},
-		"counted twice":                {slices.Concat(saved, newAnswer(1, 1, 2, First, First)), RuleCountedOnce},
-		"both variants counted":        {slices.Concat(saved, newAnswer(1, 1, 2, First, Conflicting)), RuleCountedOnce},
-		"never sent":                   {newAnswer(1, 1, 1, First), RuleNotSaved},
-		"refused but visible":          {slices.Concat(newWrite(700, First, 400, "sample-too-late: 2 refused"), newAnswer(701, 1, 1, First)), RuleNotSaved},
-		"both variants acknowledged":   {slices.Concat(saved, newWrite(1, Conflicting, 204, "")), RuleWriteOutcome},
-		"resend refused":               {slices.Concat(saved, newWrite(700, First, 400, "sample-too-late: 2 refused")), RuleWriteOutcome},
-		"refused too early":            {newWrite(500, First, 400, "sample-too-late: 2 refused"), RuleWriteOutcome},
-		"conflict with nothing":        {newWrite(0, First, 400, "sample-conflict: 2 refused"), RuleWriteOutcome},
-		"epoch decreases":              {slices.Concat(newAnswer(1, 2, 0), newAnswer(2, 1, 0)), RuleMonotonic},
-		"two sets in one epoch":        {slices.Concat(saved, newAnswer(1, 1, 0), newAnswer(2, 1, 1, First)), RuleOneSet},
-		"set shrinks":                  {slices.Concat(unknown, newAnswer(1, 1, 1, First), newAnswer(2, 2, 0)), RuleOneSet},
-		"expression sees a larger set": {slices.Concat(saved, newAnswer(1, 1, 1)), RuleRecomputation},
-		"expression has a wrong value": {slices.Concat(saved, newAnswer(1, 1, 2, First)), RuleRecomputation},
-		"point past the watermark":     {slices.Concat(saved, pastWatermark), RuleProtocol},
-		"status 429":                   {newWrite(0, First, 429, ""), RuleProtocol},
+		"visible within 30 s":           {slices.Concat(saved, newAnswer(29, 1, 0), newAnswer(31, 2, 1, First)), ""},
+		"unknown outcome, saved":        {slices.Concat(unknown, newAnswer(40, 1, 0), newAnswer(50, 2, 1, First)), ""},
+		"absent after 30 s":             {slices.Concat(saved, newAnswer(31, 1, 0)), RuleLost},
+		"absent with min_watermark":     {slices.Concat(saved, withMinWatermark), RuleLost},
+		"counted twice":                 {slices.Concat(saved, newAnswer(1, 1, 2, First, First)), RuleCountedOnce},
+		"both variants counted":         {slices.Concat(saved, newAnswer(1, 1, 2, First, Conflicting)), RuleCountedOnce},
+		"never sent":                    {newAnswer(1, 1, 1, First), RuleNotSaved},
+		"refused but visible":           {slices.Concat(newWrite(700, First, 400, "sample-too-late: 2 refused"), newAnswer(701, 1, 1, First)), RuleNotSaved},
+		"both variants acknowledged":    {slices.Concat(saved, newWrite(1, Conflicting, 204, "")), RuleWriteOutcome},
+		"resend refused":                {slices.Concat(saved, newWrite(700, First, 400, "sample-too-late: 2 refused")), RuleWriteOutcome},
+		"refused too early":             {newWrite(500, First, 400, "sample-too-late: 2 refused"), RuleWriteOutcome},
+		"conflict with nothing":         {newWrite(0, First, 400, "sample-conflict: 2 refused"), RuleWriteOutcome},
+		"epoch decreases":               {slices.Concat(newAnswer(1, 2, 0), newAnswer(2, 1, 0)), RuleMonotonic},
+		"two sets in one epoch":         {slices.Concat(saved, newAnswer(1, 1, 0), otherQuery), RuleOneSet},
+		"set shrinks":                   {slices.Concat(unknown, newAnswer(1, 1, 1, First), newAnswer(2, 2, 0)), RuleOneSet},
+		"expression sees a larger set":  {slices.Concat(saved, newAnswer(1, 1, 1)), RuleRecomputation},
+		"expression has a wrong value":  {slices.Concat(saved, newAnswer(1, 1, 2, First)), RuleRecomputation},
+		"point past the watermark":      {slices.Concat(saved, pastWatermark), RuleProtocol},
+		"bare, presence unknown":        {slices.Concat(saved, newBareAnswer(1, 1, countExpression, 0), newBareAnswer(2, 2, countExpression, 1, "1")), ""},
+		"bare, absent after 30 s":       {slices.Concat(saved, newBareAnswer(31, 1, countExpression, 0)), RuleRecomputation},
+		"bare differs from the witness": {slices.Concat(saved, newAnswer(1, 1, 0), newBareAnswer(2, 1, countExpression, 1, "1")), RuleRecomputation},
+		"two results in one epoch":      {slices.Concat(saved, newBareAnswer(1, 1, countExpression, 0), newBareAnswer(2, 1, countExpression, 1, "1")), RuleSameBytes},
+		"rows out of order":             {newBareAnswer(1, 1, countExpression, 1, "1", "0"), RuleProtocol},
+		"quantile within its error":     {slices.Concat(saved, newBareAnswer(31, 1, quantile, 1.009*sample.GetValue(First), "1")), ""},
+		"quantile beyond its error":     {slices.Concat(saved, newBareAnswer(31, 1, quantile, 1.011*sample.GetValue(First), "1")), RuleRecomputation},
+		"series listed":                 {slices.Concat(saved, newSeriesAnswer(31, testLayout.GetLabels(sample))), ""},
+		"series not listed":             {slices.Concat(saved, newSeriesAnswer(31)), RuleLost},
+		"series never sent":             {newSeriesAnswer(31, testLayout.GetLabels(sample)), RuleNotSaved},
+		"status 429":                    {newWrite(0, First, 429, ""), RuleProtocol},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checker := NewChecker(t.Output())

@@ -11,9 +11,10 @@
 //
 //	0 absent   1, 3 present in that variant   2, 4, 6 counted twice
 //
-// Every query asks for these sums, the witness, beside the expression under
+// Most queries ask for these sums, the witness, beside the expression under
 // test. The checker decodes the witness, checks that set against the writes, and
-// recomputes the expression over it with Prometheus's engine.
+// recomputes the expression over it with Prometheus's engine. A query without a
+// witness is checked against the samples that other answers showed for its epoch.
 package history
 
 import (
@@ -38,7 +39,11 @@ const (
 	digitBits   = 3
 )
 
-var metricNames = [...]string{"fault_left", "fault_right"}
+var metricNames = [...]string{"fault_left", "fault_right", "fault_histogram"}
+
+// histogramMetric is the index of the native histograms, whose count holds the digit. Only shard 0
+// of service 0 has them, so most partitions hold only floats.
+const histogramMetric = 2
 
 // Variant selects one of the two values that may be sent for a sample.
 type Variant uint8
@@ -72,15 +77,24 @@ type Sample struct {
 }
 
 // CountSamples returns the number of samples in a scrape.
-func (l Layout) CountSamples() int { return len(metricNames) * l.ShardCount }
+func (l Layout) CountSamples(scrape Scrape) int {
+	if scrape.HasHistogram() {
+		return histogramMetric*l.ShardCount + 1
+	}
+	return histogramMetric * l.ShardCount
+}
+
+// HasHistogram reports whether the scrape ends with a native histogram.
+func (s Scrape) HasHistogram() bool { return s.Host < HostsPerService }
+
+// IsHistogram reports whether the sample is a native histogram.
+func (s Sample) IsHistogram() bool { return s.Metric == histogramMetric }
 
 // ListSamples returns the samples of a scrape.
 func (l Layout) ListSamples(scrape Scrape) []Sample {
-	samples := make([]Sample, 0, l.CountSamples())
-	for metric := range metricNames {
-		for shard := range l.ShardCount {
-			samples = append(samples, Sample{scrape, metric, shard})
-		}
+	samples := make([]Sample, l.CountSamples(scrape))
+	for index := range samples {
+		samples[index] = Sample{scrape, index / l.ShardCount, index % l.ShardCount}
 	}
 	return samples
 }
@@ -145,4 +159,11 @@ func (l Layout) GetLabels(sample Sample) labels.Labels {
 		"service", strconv.Itoa(sample.Host/HostsPerService),
 		"shard", strconv.Itoa(sample.Shard),
 	)
+}
+
+// seriesKey identifies the series of a sample.
+type seriesKey struct{ host, metric, shard, pod int }
+
+func (s Sample) getSeriesKey() seriesKey {
+	return seriesKey{s.Host, s.Metric, s.Shard, getPod(s.Scrape)}
 }

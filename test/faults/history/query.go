@@ -15,7 +15,8 @@ const (
 	expressionPart = "expression"
 )
 
-// Expression is PromQL under test, in which $left and $right stand for selectors.
+// Expression is PromQL under test, in which $left and $right stand for selectors, and $host for
+// the series of $left on one host.
 type Expression struct {
 	Text string
 	// Window is how far back the expression reads, in milliseconds.
@@ -23,15 +24,17 @@ type Expression struct {
 	// SumBy, if set, wraps Text in `sum by (SumBy)`. The checker computes that sum
 	// itself, because Prometheus's is not exact.
 	SumBy string
-	// Recorded, if set, is sent in place of Text. It reads $recorded, the series of RuleFile, and
-	// equals Text on the pane grid.
+	// Recorded, if set, is sent in place of Text. It reads $recorded or another series of RuleFile,
+	// and equals Text on the pane grid.
 	Recorded string
+	// Quantile, if not 0, means that Text pools the samples of $left by service, and is approximate.
+	Quantile float64
 }
 
 const recordedName = "fault:left:sum"
 
-// RuleFile has a recording rule, whose points are computed at first and stored later. Its alert
-// rule is only load: alerts are not checked.
+// RuleFile has a recording rule, whose points are computed at first and stored later, an alert whose
+// timer no failover may reset, and an alert that is only load.
 const RuleFile = `groups:
   - name: faults
     rules:
@@ -40,6 +43,9 @@ const RuleFile = `groups:
       - alert: FaultValueHigh
         expr: max_over_time(fault_right{shard="0"}[30s]) > 1e12
         for: 30s
+      - alert: FaultAlwaysActive
+        expr: vector(1)
+        for: 1m
 `
 
 // Expressions are the expressions under test. Records refer to them by index. The first is empty.
@@ -64,21 +70,62 @@ var Expressions = []Expression{
 		Text: `sum by (service, shard) (sum_over_time($left[15s]))`, Window: 15_000,
 		Recorded: `sum by (service, shard) (sum_over_time($recorded[15s]))`,
 	},
+	{Text: `rate($left[5m])`, Window: 300_000, SumBy: "service"},
+	{Text: `irate($right[1m])`, Window: 60_000, SumBy: "shard"},
+	{Text: `rate($host[5m])`, Window: 300_000},
+	{Text: `$host`, Window: 300_000},
+	{Text: `avg by (service) (sum_over_time($left[15s] offset 1m))`, Window: 75_000},
+	{Text: `quantile by (service) (0.5, max_over_time($right[30s]))`, Window: 30_000},
+	{Text: `max_over_time(sum by (service) (count_over_time($left[15s]))[2m:30s])`, Window: 135_000},
+	{Text: `quantile_over_time_by(0.9, $left[1m], "service")`, Window: 60_000, Quantile: 0.9},
+	{
+		Text:     `vector(0) > 0`,
+		Recorded: `changes(ALERTS_FOR_STATE{alertname="FaultAlwaysActive"}[10m]) > 0`,
+	},
 }
+
+// Kind selects what a Query sends.
+type Kind uint8
+
+// The kinds of query.
+const (
+	// Witnessed is the union of the witnesses and the expression.
+	Witnessed Kind = iota
+	// Bare is the expression alone, as a dashboard sends it, with any step.
+	Bare
+	// Series lists the series of $left from Start to End.
+	Series
+)
 
 // Query is one request. Times are Unix milliseconds.
 type Query struct {
+	Kind           Kind `json:",omitempty"`
 	Expression     int
 	Service, Shard int
-	// A range query has the steps Start, Start+WitnessWidth and so on up to End. If Start is 0, the
+	// HasHistograms adds the witness of the native histograms. Service and Shard must be 0.
+	HasHistograms bool `json:",omitempty"`
+	// Step is 0, which means WitnessWidth, unless the query is Bare.
+	Step int64 `json:",omitempty"`
+	// A range query has the steps Start, Start+Step and so on up to End. If Start is 0, the
 	// query is an instant query at End, or with no time if End is 0 too.
 	Start, End int64
 	// MinWatermark is the parameter min_watermark, or 0.
 	MinWatermark int64 `json:",omitempty"`
 }
 
-func (l Layout) formatSelector(query Query, metricName string) string {
-	selector := fmt.Sprintf(`%s{job=%q`, metricName, l.Run)
+// GetStep returns the step of a range query.
+func (q Query) GetStep() int64 { return cmp.Or(q.Step, WitnessWidth) }
+
+// listMetrics returns the names of the metrics that the query has witnesses of.
+func (q Query) listMetrics() []string {
+	if q.HasHistograms {
+		return metricNames[:]
+	}
+	return metricNames[:histogramMetric]
+}
+
+func (l Layout) formatSelector(query Query, metricName string, matchers ...string) string {
+	selector := metricName + "{" + strings.Join(append(matchers, fmt.Sprintf(`job=%q`, l.Run)), ",")
 	if query.Service != All {
 		selector += fmt.Sprintf(`,service="%d"`, query.Service)
 	}
@@ -92,23 +139,36 @@ func (l Layout) expandSelectors(query Query, text string) string {
 	return strings.NewReplacer(
 		"$left", l.formatSelector(query, metricNames[0]),
 		"$right", l.formatSelector(query, metricNames[1]),
+		"$host", l.formatSelector(query, metricNames[0], fmt.Sprintf(`instance="host-%d"`, max(query.Service, 0)*HostsPerService)),
 		"$recorded", l.formatSelector(query, recordedName),
 	).Replace(text)
 }
 
-// FormatQuery returns the union of the witnesses and the query's expression.
+// FormatQuery returns the PromQL of a query.
 func (l Layout) FormatQuery(query Query) string {
+	expression := Expressions[query.Expression]
+	text := l.expandSelectors(query, cmp.Or(expression.Recorded, expression.Text))
+	if expression.SumBy != "" {
+		text = fmt.Sprintf(`sum by (%s) (%s)`, expression.SumBy, text)
+	}
+	switch query.Kind {
+	case Bare:
+		return text
+	case Series:
+		return l.formatSelector(query, metricNames[0])
+	}
 	var parts []string
 	addPart := func(name, text string) {
 		parts = append(parts, fmt.Sprintf(`label_replace(%s, %q, %q, "", "")`, text, partLabel, name))
 	}
-	for _, name := range metricNames {
-		addPart(name, fmt.Sprintf(`sum by (service, shard) (sum_over_time(%s[15s]))`, l.formatSelector(query, name)))
+	for metric, name := range query.listMetrics() {
+		witness := fmt.Sprintf(`sum by (service, shard) (sum_over_time(%s[15s]))`, l.formatSelector(query, name))
+		if metric == histogramMetric {
+			witness = "histogram_count(" + witness + ")"
+		}
+		addPart(name, witness)
 	}
-	expression := Expressions[query.Expression]
-	if text := l.expandSelectors(query, cmp.Or(expression.Recorded, expression.Text)); expression.SumBy != "" {
-		addPart(expressionPart, fmt.Sprintf(`sum by (%s) (%s)`, expression.SumBy, text))
-	} else if text != "" {
+	if text != "" {
 		addPart(expressionPart, text)
 	}
 	return strings.Join(parts, " or ")
@@ -123,7 +183,7 @@ func (q Query) listSteps(watermark int64) []int64 {
 		return []int64{min(q.End, watermark)}
 	}
 	var steps []int64
-	for time := q.Start; time <= min(q.End, watermark); time += WitnessWidth {
+	for time := q.Start; time <= min(q.End, watermark); time += q.GetStep() {
 		steps = append(steps, time)
 	}
 	return steps

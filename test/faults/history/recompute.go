@@ -2,11 +2,13 @@ package history
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -18,42 +20,71 @@ const exactPrecision = 2200
 
 var referenceEngine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1 << 30, Timeout: time.Hour, LookbackDelta: 5 * time.Minute})
 
-// checkExpression compares the expression, bit for bit, at the steps whose windows the witnesses cover.
-func (c *Checker) checkExpression(answer *parsedAnswer) {
+// checkExpression compares the expression with a recomputation over answer.visible, at the steps
+// for which isCovered reports that those are all the samples of the window.
+func (c *Checker) checkExpression(answer *parsedAnswer, isCovered func(time int64) bool) {
 	expression := Expressions[answer.Query.Expression]
-	first := slices.IndexFunc(answer.steps, func(time int64) bool {
-		if expression.Recorded != "" {
-			return c.layout.RecordedSince != 0 && time >= c.layout.RecordedSince && time%WitnessWidth == 0
-		}
-		return time-expression.Window >= answer.steps[0]-WitnessWidth
+	steps := slices.DeleteFunc(slices.Clone(answer.steps), func(time int64) bool {
+		hasRecordedPoint := c.layout.RecordedSince != 0 && time >= c.layout.RecordedSince && time%WitnessWidth == 0
+		return !isCovered(time) || (expression.Recorded != "" && !hasRecordedPoint)
 	})
-	if expression.Text == "" || first < 0 {
+	if expression.Text == "" || len(steps) == 0 {
 		return
 	}
-	start, end := answer.steps[first], answer.steps[len(answer.steps)-1]
-	expected, err := recompute(c.layout.buildSeries(answer.visible), c.layout.expandSelectors(answer.Query, expression.Text), expression.SumBy, start, end)
+	expected, tolerance, err := c.layout.recomputeExpression(answer, steps)
 	if err != nil {
 		c.reportViolation(RuleRecomputation, "the reference engine failed: %v", err)
 		return
 	}
+	maps.DeleteFunc(expected, func(key point, _ float64) bool { return !slices.Contains(steps, key.time) })
 	c.Report.RecomputedPoints += len(expected)
 	for key, value := range expected {
-		if actual, found := answer.results[key]; !found || actual != value {
+		if actual, found := answer.results[key]; !found || (actual != value && !(math.Abs(actual-value) <= tolerance*value)) {
 			c.reportViolation(RuleRecomputation, "point %v is %v (present: %t), expected %v", key, actual, found, value)
 		}
 	}
 	for key, actual := range answer.results {
-		if _, found := expected[key]; !found && key.time >= start {
+		if _, found := expected[key]; !found && slices.Contains(steps, key.time) {
 			c.reportViolation(RuleRecomputation, "point %v is %v, expected none", key, actual)
 		}
 	}
 }
 
+// recomputeExpression returns the points at steps, and perhaps between them, with their relative tolerance.
+func (l Layout) recomputeExpression(answer *parsedAnswer, steps []int64) (expected map[point]float64, tolerance float64, err error) {
+	expression := Expressions[answer.Query.Expression]
+	if expression.Quantile != 0 {
+		return l.recomputeQuantiles(answer.visible, expression, steps), maxQuantileError, nil
+	}
+	text := l.expandSelectors(answer.Query, expression.Text)
+	expected, err = recompute(l.buildSeries(answer.visible), text, expression.SumBy, steps[0], steps[len(steps)-1], answer.Query.GetStep())
+	return expected, 0, err
+}
+
+// recomputeQuantiles returns the sample of rank floor(q * (n - 1)) of each service's $left.
+func (l Layout) recomputeQuantiles(samples []visibleSample, expression Expression, steps []int64) map[point]float64 {
+	points := map[point]float64{}
+	for _, time := range steps {
+		valuesByService := map[int][]float64{}
+		for _, sample := range samples {
+			if timestamp := l.GetTimestamp(sample.Scrape); sample.Metric == 0 && timestamp > time-expression.Window && timestamp <= time {
+				service := sample.Host / HostsPerService
+				valuesByService[service] = append(valuesByService[service], sample.GetValue(sample.variant))
+			}
+		}
+		for service, values := range valuesByService {
+			slices.Sort(values)
+			points[point{fmt.Sprintf(`{service="%d"}`, service), time}] = values[int(expression.Quantile*float64(len(values)-1))]
+		}
+	}
+	return points
+}
+
 func (l Layout) buildSeries(samples []visibleSample) []promql.Series {
 	var series []promql.Series
-	indexes := map[[4]int]int{}
+	indexes := map[seriesKey]int{}
 	for _, sample := range samples {
-		key := [4]int{sample.Host, sample.Metric, sample.Shard, getPod(sample.Scrape)}
+		key := sample.getSeriesKey()
 		index, found := indexes[key]
 		if !found {
 			index, indexes[key] = len(series), len(series)
@@ -65,14 +96,14 @@ func (l Layout) buildSeries(samples []visibleSample) []promql.Series {
 }
 
 // recompute evaluates text with Prometheus's engine, then sums exactly by the label sumBy if it is set.
-func recompute(series []promql.Series, text, sumBy string, start, end int64) (map[point]float64, error) {
+func recompute(series []promql.Series, text, sumBy string, start, end, step int64) (map[point]float64, error) {
 	queryable := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			return &seriesSet{remaining: series, selector: matchers}
 		},
 	}}
 	ctx := context.Background()
-	query, err := referenceEngine.NewRangeQuery(ctx, queryable, nil, text, time.UnixMilli(start), time.UnixMilli(end), WitnessWidth*time.Millisecond)
+	query, err := referenceEngine.NewRangeQuery(ctx, queryable, nil, text, time.UnixMilli(start), time.UnixMilli(end), time.Duration(step)*time.Millisecond)
 	if err != nil {
 		return nil, err
 	}
@@ -80,13 +111,10 @@ func recompute(series []promql.Series, text, sumBy string, start, end int64) (ma
 	rows, err := query.Exec(ctx).Matrix()
 	sums := map[point]*big.Float{}
 	for _, row := range rows {
-		metric := model.Metric{}
-		row.Metric.Range(func(label labels.Label) {
-			if sumBy == "" || label.Name == sumBy {
-				metric[model.LabelName(label.Name)] = model.LabelValue(label.Value)
-			}
-		})
-		printed := metric.String()
+		if sumBy != "" {
+			row.Metric = row.Metric.MatchLabels(true, sumBy)
+		}
+		printed := toMetric(row.Metric).String()
 		for _, sample := range row.Floats {
 			key := point{printed, sample.T}
 			if sums[key] == nil {

@@ -33,7 +33,20 @@ type Write struct {
 	URL     string
 	Scrapes []Scrape
 	Variant Variant
+	Format  Format `json:",omitempty"`
 }
+
+// Format is the protocol of a Write.
+type Format uint8
+
+// The formats. Only remote write carries the scrapes that have a histogram.
+const (
+	RemoteWrite1 Format = iota
+	RemoteWrite2
+	Text
+	OTLP
+	FormatCount
+)
 
 // Reply is the outcome of a Write.
 type Reply struct {
@@ -42,8 +55,8 @@ type Reply struct {
 	// Status is 0 if there was no response. Body is then the error.
 	Status int
 	Body   string `json:",omitempty"`
-	// The headers X-Prometheus-Remote-Write-Samples-Written and Retry-After.
-	Written, RetryAfter string `json:",omitempty"`
+	// The headers X-Prometheus-Remote-Write-Samples-Written, -Histograms-Written and Retry-After.
+	Written, HistogramsWritten, RetryAfter string `json:",omitempty"`
 }
 
 // Answer is a Query and its outcome.
@@ -54,8 +67,8 @@ type Answer struct {
 	// Status is 0 if there was no response. Body is then the error.
 	Status int
 	Body   string
-	// The headers X-Panedb-Watermark and X-Panedb-Epoch.
-	Watermark, Epoch string `json:",omitempty"`
+	// The headers X-Panedb-Watermark, X-Panedb-Epoch and X-Panedb-Quantile-Error.
+	Watermark, Epoch, QuantileError string `json:",omitempty"`
 }
 
 // eventQueueSize bounds the events that wait for the checker.

@@ -25,16 +25,43 @@ const (
 	rangeSteps = 48
 )
 
+// bareSteps are steps that Grafana uses, in milliseconds. Two are off the pane grid.
+var bareSteps = []int64{15_000, 15_000, 15_000, 30_000, 60_000, 20_000, 10_000}
+
 func (w *Workload) runReader(ctx context.Context, index int) {
 	random := rand.New(rand.NewPCG(w.config.Seed, uint64(1+index)))
 	for Sleep(ctx, time.Duration(random.Int64N(int64(2*queryDelay)))) {
 		urls := w.config.GetURLs()
-		answer := w.sendQuery(ctx, urls[index%len(urls)], w.drawQuery(random))
-		// A query right after an answer, on another node, is the likeliest to see an older epoch.
-		if answer.Status == http.StatusOK && random.IntN(3) == 0 {
-			w.sendQuery(ctx, w.pickURL(random), history.Query{Service: random.IntN(history.ServiceCount)})
+		if answer := w.sendQuery(ctx, urls[index%len(urls)], w.drawQuery(random)); answer.Status == http.StatusOK {
+			for _, query := range drawFollowUps(answer.Query, random) {
+				w.sendQuery(ctx, w.pickURL(random), query)
+			}
 		}
 	}
+}
+
+// drawFollowUps returns the queries that follow an answer at once, on random nodes. They are the
+// likeliest to see an older epoch, or the same one, whose samples the answer has just shown.
+func drawFollowUps(previous history.Query, random *rand.Rand) []history.Query {
+	query := history.Query{Service: previous.Service, Shard: max(previous.Shard, 0), Start: previous.Start, End: previous.End}
+	switch percentile := random.IntN(100); {
+	case percentile < 30:
+		return []history.Query{{Service: random.IntN(history.ServiceCount)}}
+	case percentile < 35:
+		query.Service, query.Shard, query.HasHistograms = 0, 0, true
+	case percentile < 38 && query.Start != 0:
+		query.Kind = history.Series
+	case percentile < 70 && previous.Expression != 0:
+		query.Kind, query.Expression = history.Bare, previous.Expression
+		if query.Start != 0 {
+			query.Step = bareSteps[random.IntN(len(bareSteps))]
+			query.Start -= query.Start % query.Step
+		}
+		return []history.Query{query, query}
+	default:
+		return nil
+	}
+	return []history.Query{query}
 }
 
 // drawQuery favors a few shards, so that automatic placement maintains their summaries.
@@ -78,11 +105,13 @@ func formatSeconds(milliseconds int64) string {
 
 func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.Query) history.Answer {
 	path, form := "/api/v1/query", url.Values{"query": {w.layout.FormatQuery(query)}, "timeout": {queryTimeout}}
-	if query.Start != 0 {
+	if query.Kind == history.Series {
+		path, form = "/api/v1/series", url.Values{"match[]": form["query"], "start": {formatSeconds(query.Start)}, "end": {formatSeconds(query.End)}}
+	} else if query.Start != 0 {
 		path = "/api/v1/query_range"
 		form.Set("start", formatSeconds(query.Start))
 		form.Set("end", formatSeconds(query.End))
-		form.Set("step", formatSeconds(history.WitnessWidth))
+		form.Set("step", formatSeconds(query.GetStep()))
 	} else if query.End != 0 {
 		form.Set("time", formatSeconds(query.End))
 	}
@@ -93,6 +122,7 @@ func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.
 	var header http.Header
 	answer.Status, header, answer.Body = w.post(ctx, nodeURL+path, "application/x-www-form-urlencoded", strings.NewReader(form.Encode()))
 	answer.Watermark, answer.Epoch = header.Get("X-Panedb-Watermark"), header.Get("X-Panedb-Epoch")
+	answer.QuantileError = header.Get("X-Panedb-Quantile-Error")
 	w.Recorder.Record(history.Event{Answer: &answer})
 	if watermark, err := strconv.ParseInt(answer.Watermark, 10, 64); err == nil {
 		w.watermark.Store(watermark)
@@ -123,18 +153,25 @@ func (w *Workload) readEverything(ctx context.Context) {
 	query := history.Query{Service: history.All, Start: w.layout.Origin, End: now + history.WitnessWidth, MinWatermark: now}
 	for turn := range len(urls) + w.config.ShardCount - 1 {
 		query.Shard, query.Expression = max(0, turn-len(urls)+1), max(0, len(history.Expressions)-1-turn)
-		for deadline := time.Now().Add(ConvergenceTimeout); ; Sleep(ctx, retryDelay) {
-			answer := w.sendQuery(ctx, urls[turn%len(urls)], query)
-			if answer.Status == http.StatusOK {
-				break
-			}
-			if ctx.Err() != nil {
-				return
-			}
-			if time.Now().After(deadline) {
-				w.Recorder.RecordFailure("%s does not answer after the faults: status %d: %.600s", answer.URL, answer.Status, answer.Body)
-				return
-			}
+		if !w.requireAnswer(ctx, urls[turn%len(urls)], query) {
+			return
 		}
 	}
+	query.Service, query.Shard, query.Expression, query.HasHistograms = 0, 0, 0, true
+	w.requireAnswer(ctx, urls[0], query)
+}
+
+// requireAnswer repeats a query until it succeeds, and reports whether it did.
+func (w *Workload) requireAnswer(ctx context.Context, nodeURL string, query history.Query) bool {
+	for deadline := time.Now().Add(ConvergenceTimeout); ctx.Err() == nil; Sleep(ctx, retryDelay) {
+		answer := w.sendQuery(ctx, nodeURL, query)
+		if answer.Status == http.StatusOK {
+			return true
+		}
+		if time.Now().After(deadline) {
+			w.Recorder.RecordFailure("%s does not answer after the faults: status %d: %.600s", answer.URL, answer.Status, answer.Body)
+			break
+		}
+	}
+	return false
 }

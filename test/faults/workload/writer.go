@@ -8,9 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/prometheus/prompb"
-
 	"panedb/test/faults/history"
 )
 
@@ -98,19 +95,21 @@ func (w *Workload) runWriters(load, requests context.Context, historyLoaded chan
 	}
 }
 
-// sendWrite retries on random nodes until the reply is final. If a batch is partly refused, its
+// sendWrite retries, on random nodes and in random formats, until the reply is final. If a batch is partly refused, its
 // scrapes are resent one by one, so that the record has an outcome for each.
 func (w *Workload) sendWrite(ctx context.Context, write history.Write, random *rand.Rand) {
-	body := w.encodeWrite(write)
 	for ctx.Err() == nil {
-		write.URL = w.pickURL(random)
+		write.URL, write.Format = w.pickURL(random), drawFormat(write, random)
+		format := formats[write.Format]
+		body := format.encode(w.listRows(write, random))
 		reply := history.Reply{Write: write, SentAt: w.Recorder.GetTime()}
 		w.Recorder.Record(history.Event{Write: &reply.Write})
 		var header http.Header
-		reply.Status, header, reply.Body = w.post(ctx, write.URL+"/api/v1/write", "application/x-protobuf", bytes.NewReader(body))
+		reply.Status, header, reply.Body = w.post(ctx, write.URL+format.path, format.contentType, bytes.NewReader(body))
 		reply.Written, reply.RetryAfter = header.Get("X-Prometheus-Remote-Write-Samples-Written"), header.Get("Retry-After")
+		reply.HistogramsWritten = header.Get("X-Prometheus-Remote-Write-Histograms-Written")
 		w.Recorder.Record(history.Event{Reply: &reply})
-		if reply.Status == http.StatusBadRequest && len(write.Scrapes) > 1 {
+		if reply.HasRefusals() && len(write.Scrapes) > 1 {
 			for _, scrape := range write.Scrapes {
 				w.sendWrite(ctx, history.Write{Scrapes: []history.Scrape{scrape}, Variant: write.Variant}, random)
 			}
@@ -120,18 +119,4 @@ func (w *Workload) sendWrite(ctx context.Context, write history.Write, random *r
 		}
 		Sleep(ctx, retryDelay)
 	}
-}
-
-func (w *Workload) encodeWrite(write history.Write) []byte {
-	var request prompb.WriteRequest
-	for _, scrape := range write.Scrapes {
-		for _, sample := range w.layout.ListSamples(scrape) {
-			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
-				Labels:  prompb.FromLabels(w.layout.GetLabels(sample), nil),
-				Samples: []prompb.Sample{{Timestamp: w.layout.GetTimestamp(scrape), Value: sample.GetValue(write.Variant)}},
-			})
-		}
-	}
-	encoded, _ := request.Marshal() // It has no failure case.
-	return snappy.Encode(nil, encoded)
 }
