@@ -208,6 +208,29 @@ func TestOfferRowSkipsLabelsOfLosingSeries(t *testing.T) {
 	})
 }
 
+func TestTablesOfManyPagesMergeFromTheirEncodings(t *testing.T) {
+	random, steps := rand.New(rand.NewPCG(5, 5)), matrix.Steps{Interval: testPaneWidth, Count: maxPageCells / 4}
+	for _, spec := range testSpecs {
+		var total *Table
+		var all []point
+		for part := range 3 {
+			var points []point
+			for series := part; series < 150; series += 3 {
+				points = append(points, point{newSeries(series), steps.Time(random.IntN(3) * 4000), generateValue(random)})
+			}
+			var encoder wire.Encoder
+			buildTable(t, spec, steps, points).Encode(&encoder)
+			decoder := wire.NewDecoder(encoder.Bytes)
+			total, all = MergeEncoded(total, decoder), append(all, points...)
+			require.NoError(t, decoder.Finish())
+		}
+		require.Greater(t, len(total.pages), 2)
+		result, err := total.Finalize(getOutput(spec))
+		require.NoError(t, err)
+		require.Equal(t, aggregatePoints(spec, steps, 1, all, "service", "zone"), formatMatrix(t, result), spec.Merge)
+	}
+}
+
 func FuzzDecodeTable(f *testing.F) {
 	for _, spec := range testSpecs {
 		table := NewTable(spec, matrix.Steps{Interval: 1, Count: 3})
@@ -217,7 +240,8 @@ func FuzzDecodeTable(f *testing.F) {
 		f.Add(encoder.Bytes)
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		if table := decodeTable(wire.NewDecoder(data), 1<<12); table != nil {
+		table := mergeEncoded(nil, wire.NewDecoder(data), 1<<12)
+		if table = mergeEncoded(table, wire.NewDecoder(data), 1<<13); table != nil {
 			_, _ = table.Finalize(getOutput(table.spec))
 		}
 	})

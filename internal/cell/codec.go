@@ -33,39 +33,64 @@ func (t *Table) Encode(encoder *wire.Encoder) {
 			encoder.Count(to - from)
 			encoder.Count(from)
 			encoder.Labels(set)
-			t.cells.encode(encoder, group*t.steps.Count+from, group*t.steps.Count+to)
+			page, first := t.locateRow(group)
+			page.encode(encoder, first+from, first+to)
 		}
 	}
 	encoder.Count(0)
 }
 
 // DecodeTable reads what Encode wrote. It returns nil if the decoder fails.
-func DecodeTable(decoder *wire.Decoder) *Table { return decodeTable(decoder, maxDecodedCells) }
+func DecodeTable(decoder *wire.Decoder) *Table { return mergeEncoded(nil, decoder, maxDecodedCells) }
 
-func decodeTable(decoder *wire.Decoder, maxCells int) *Table {
+// MergeEncoded is MergeTables(total, DecodeTable(decoder)), without an intermediate table
+// if the steps are equal. If the decoder fails, it returns nil, and total is invalid.
+func MergeEncoded(total *Table, decoder *wire.Decoder) *Table {
+	return mergeEncoded(total, decoder, maxDecodedCells)
+}
+
+func mergeEncoded(total *Table, decoder *wire.Decoder, maxCells int) *Table {
 	decoder.Version("cell table", tableFormatVersion)
-	if !decoder.Bool() {
-		return nil
-	}
-	spec := Spec{Merge: Merge(decoder.Byte()), K: int(min(decoder.Uvarint(), math.MaxInt))}
-	if !spec.Merge.IsValid() {
-		decoder.Failf("cell table has the unknown merge function %d", spec.Merge)
-	}
-	table := NewTable(spec, DecodeSteps(decoder))
-	stepCount := table.steps.Count
-	for count := decoder.Count(); count > 0; count = decoder.Count() {
-		from := decoder.Uvarint()
-		if count > stepCount || from > uint64(stepCount-count) || (len(table.groups)+1)*stepCount > maxCells {
-			decoder.Failf("row %d has %d cells from step %d in a table of %d steps", len(table.groups), count, from, stepCount)
-			break
+	if decoder.Bool() {
+		spec, steps := Spec{Merge: Merge(decoder.Byte()), K: int(min(decoder.Uvarint(), math.MaxInt))}, DecodeSteps(decoder)
+		switch {
+		case !spec.Merge.IsValid() || total != nil && total.spec.Merge != spec.Merge:
+			decoder.Failf("cell table has the unknown or unexpected merge function %d", spec.Merge)
+		case total != nil && total.steps == steps:
+			total.decodeRows(decoder, maxCells)
+		default:
+			table := NewTable(spec, steps)
+			table.decodeRows(decoder, maxCells)
+			total = MergeTables(total, table)
 		}
-		first := table.AppendGroups(decoder.Labels())*stepCount + int(from)
-		table.cells.decode(decoder, first, first+count)
 	}
 	if decoder.Err() != nil {
 		return nil
 	}
-	return table
+	return total
+}
+
+// decodeRows adds encoded rows that have the steps of t.
+func (t *Table) decodeRows(decoder *wire.Decoder, maxCells int) {
+	// Two parts of one Rows result have different rows, so no labels are hashed.
+	stepCount, isAppending := t.steps.Count, len(t.groups) == 0 || t.spec.Merge == Rows
+	var scratch storage
+	for count := decoder.Count(); count > 0; count = decoder.Count() {
+		offset := decoder.Uvarint()
+		if count > stepCount || offset > uint64(stepCount-count) || (len(t.groups)+1)*stepCount > maxCells {
+			decoder.Failf("row %d has %d cells from step %d in a table of %d steps", len(t.groups), count, offset, stepCount)
+			return
+		}
+		if isAppending {
+			page, first := t.locateRow(t.AppendGroups(decoder.Labels()))
+			page.decode(decoder, first+int(offset), first+int(offset)+count)
+			continue
+		}
+		page, first := t.locateRow(t.Group(decoder.Labels()))
+		if resetScratch(&scratch, t.spec, stepCount).decode(decoder, 0, count); decoder.Err() == nil {
+			page.merge(first+int(offset), scratch, 0, 1, count)
+		}
+	}
 }
 
 // maxStepCount bounds decoded steps. It is far above any query's step count.

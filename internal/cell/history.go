@@ -223,8 +223,9 @@ func (h *History) addTable(table *Table, end int64) {
 	}
 	h.cells.grow((len(h.groups) - groupCount) * h.ringSize)
 	for _, row := range rows {
+		page, first := table.locateRow(row.source)
 		h.visitSlots(table.steps.Time(row.from), 1, row.to-row.from, func(done, slot, length int) {
-			h.cells.merge(row.target*h.ringSize+slot, table.cells, row.source*table.steps.Count+row.from+done, 1, length)
+			h.cells.merge(row.target*h.ringSize+slot, page, first+row.from+done, 1, length)
 		})
 	}
 }
@@ -266,7 +267,8 @@ func (h *History) Export() (topology.Epoch, *Table) {
 	table := NewTable(h.spec, h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch())))
 	table.AppendGroups(h.groups...)
 	for group := range h.groups {
-		h.copyRing(table.cells, group*table.steps.Count, group, table.steps.Start, 1, table.steps.Count)
+		page, first := table.locateRow(group)
+		h.copyRing(page, first, group, table.steps.Start, 1, table.steps.Count)
 	}
 	return h.getEpoch(), table
 }

@@ -22,6 +22,8 @@ type historyModel struct {
 	history *History
 	epochs  []topology.Epoch
 	points  [][]point
+	// beforeCommit, if set, runs between Prepare and Commit.
+	beforeCommit func()
 }
 
 // drawSeries returns the index of a series that is active at time. The set
@@ -80,6 +82,9 @@ func (m *historyModel) advance() {
 	if groups, steps := update.ListDirty(); len(groups) > 0 {
 		require.Contains(m.t, []Merge{Min, Max, TopK, BottomK}, m.spec.Merge)
 		update.Repair(buildTable(m.t, m.spec, steps, points))
+	}
+	if m.beforeCommit != nil {
+		m.beforeCommit()
 	}
 	m.history.Commit(update)
 	m.epochs, m.points = append(m.epochs, target), append(m.points, points)

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -22,12 +23,30 @@ type Table struct {
 	// groupIndexes covers groups[:indexedCount]. Group extends it on demand.
 	groupIndexes map[labels.Labels]int
 	indexedCount int
-	cells        storage
+	// Each page holds the rows of 1<<pageShift groups, so that growth copies at most one.
+	pages     []storage
+	pageShift int
 }
+
+const (
+	// maxPageCells keeps a page of sums under 1 MB.
+	maxPageCells = 1 << 15
+	// A table of up to maxUnpagedSteps steps has one page, which AddColumn scatters into.
+	maxUnpagedSteps = 16
+)
 
 // NewTable returns a table with no groups.
 func NewTable(spec Spec, steps matrix.Steps) *Table {
-	return &Table{spec: spec, steps: steps, cells: newStorage(spec)}
+	t := &Table{spec: spec, steps: steps, pages: []storage{newStorage(spec)}, pageShift: bits.UintSize - 2}
+	if steps.Count > maxUnpagedSteps {
+		t.pageShift = bits.Len(uint(max(maxPageCells/steps.Count, 1))) - 1
+	}
+	return t
+}
+
+// locateRow returns the page of a group and the index in it of the group's first cell.
+func (t *Table) locateRow(group int) (page storage, first int) {
+	return t.pages[group>>t.pageShift], group & (1<<t.pageShift - 1) * t.steps.Count
 }
 
 // Spec returns the type of the cells.
@@ -46,10 +65,15 @@ func (t *Table) GroupLabels(group int) labels.Labels { return t.groups[group] }
 const groupOverheadBytes = 160
 
 // Bytes returns the approximate heap size.
-func (t *Table) Bytes() int { return t.cells.getBytes() + groupOverheadBytes*len(t.groups) }
+func (t *Table) Bytes() int { return t.CellBytes() + groupOverheadBytes*len(t.groups) }
 
 // CellBytes returns the part of Bytes that is proportional to the number of steps.
-func (t *Table) CellBytes() int { return t.cells.getBytes() }
+func (t *Table) CellBytes() (total int) {
+	for _, page := range t.pages {
+		total += page.getBytes()
+	}
+	return total
+}
 
 // Group returns the group with the given labels, and creates it if necessary.
 // In a Rows table, create a group only for a series that has a point.
@@ -71,7 +95,15 @@ func (t *Table) Group(set labels.Labels) int {
 func (t *Table) AppendGroups(sets ...labels.Labels) int {
 	first := len(t.groups)
 	t.groups = append(t.groups, sets...)
-	t.cells.grow(len(sets) * t.steps.Count)
+	pageRows := 1 << t.pageShift
+	if first < pageRows {
+		t.pages[0].grow((min(len(t.groups), pageRows) - first) * t.steps.Count)
+	}
+	for len(t.pages) <= (len(t.groups)-1)>>t.pageShift {
+		page := newStorage(t.spec)
+		page.grow(pageRows * t.steps.Count)
+		t.pages = append(t.pages, page)
+	}
 	return first
 }
 
@@ -81,13 +113,14 @@ func (t *Table) AddRow(group int, values []float64) { t.AddRange(group, 0, value
 
 // AddRange is AddRow for the steps from firstStep on.
 func (t *Table) AddRange(group, firstStep int, values []float64) {
-	t.cells.addRange(group*t.steps.Count+firstStep, values)
+	page, first := t.locateRow(group)
+	page.addRange(first+firstStep, values)
 }
 
 // AddRows adds len(groups) series of stepCount values each, in row-major order,
 // at the steps from firstStep on. It skips a series whose group is negative.
 func (t *Table) AddRows(groups []int32, firstStep, stepCount int, values []float64) {
-	if stepCount == 1 {
+	if stepCount == 1 && len(t.pages) == 1 {
 		t.AddColumn(firstStep, groups, values)
 		return
 	}
@@ -107,7 +140,11 @@ func (t *Table) Add(group, step int, value float64) {
 // value is matrix.Absent or the group is negative.
 func (t *Table) AddColumn(step int, groups []int32, values []float64) {
 	values, stride := values[:len(groups)], t.steps.Count
-	switch cells := t.cells.(type) {
+	if len(t.pages) > 1 {
+		t.AddRows(groups, step, 1, values)
+		return
+	}
+	switch cells := t.pages[0].(type) {
 	case *sumStorage:
 		cells.sums.AddScattered(step, stride, groups, values)
 	case *countStorage:
@@ -137,8 +174,9 @@ func addColumn(groups []int32, step, stride int, add func(index, i int)) {
 // no intermediate rounding. In a Sum table they count as one contribution. The
 // samples must not include stale markers.
 func (t *Table) AddSamples(group, step int, samples []float64) {
-	index := group*t.steps.Count + step
-	switch cells := t.cells.(type) {
+	page, first := t.locateRow(group)
+	index := first + step
+	switch cells := page.(type) {
 	case *sketchStorage:
 		cells.setSketch(index, cells.sketches[index].Add(samples...))
 	case *sumStorage:
@@ -156,19 +194,22 @@ func (t *Table) AddSamples(group, step int, samples []float64) {
 
 // AddSum adds an unrounded sum to one cell of a Sum table, as one contribution.
 func (t *Table) AddSum(group, step int, sum *exactsum.Sum) {
-	t.cells.(*sumStorage).sums.AddSum(group*t.steps.Count+step, sum)
+	page, first := t.locateRow(group)
+	page.(*sumStorage).sums.AddSum(first+step, sum)
 }
 
 // AddFixed adds sums[i], which have the given scale, to step i of a group of a Sum table.
 func (t *Table) AddFixed(group int, sums []exactsum.Fixed, scale exactsum.Scale) {
+	page, first := t.locateRow(group)
 	for step, sum := range sums {
-		t.cells.(*sumStorage).sums.AddFixed(group*t.steps.Count+step, sum, scale)
+		page.(*sumStorage).sums.AddFixed(first+step, sum, scale)
 	}
 }
 
 // AddHistogram adds a native histogram to one cell of a Sum table.
 func (t *Table) AddHistogram(group, step int, value *histogram.FloatHistogram) {
-	t.cells.(*sumStorage).addHistogram(group*t.steps.Count+step, value)
+	page, first := t.locateRow(group)
+	page.(*sumStorage).addHistogram(first+step, value)
 }
 
 // OfferRow is AddRow for TopK and BottomK tables. It calls getLabels, for the
@@ -179,18 +220,19 @@ func (t *Table) OfferRow(group int, values []float64, getLabels func() labels.La
 
 // OfferRange is OfferRow for the steps from firstStep on.
 func (t *Table) OfferRange(group, firstStep int, values []float64, getLabels func() labels.Labels) {
-	t.cells.(*rankStorage).offerRange(group*t.steps.Count+firstStep, values, getLabels)
+	page, first := t.locateRow(group)
+	page.(*rankStorage).offerRange(first+firstStep, values, getLabels)
 }
 
 // getOccupiedRange returns the smallest range of steps that holds all
 // non-empty cells of a group. The range is empty if there are none.
 func (t *Table) getOccupiedRange(group int) (from, to int) {
-	first := group * t.steps.Count
+	page, first := t.locateRow(group)
 	to = t.steps.Count
-	for to > 0 && t.cells.isEmpty(first+to-1) {
+	for to > 0 && page.isEmpty(first+to-1) {
 		to--
 	}
-	for from < to && t.cells.isEmpty(first+from) {
+	for from < to && page.isEmpty(first+from) {
 		from++
 	}
 	return from, to
@@ -210,10 +252,16 @@ func (t *Table) Merge(other *Table) {
 	offset := t.getStepOffset(other)
 	for group, set := range other.groups {
 		if from, to := other.getOccupiedRange(group); from < to {
-			first := t.Group(set)*t.steps.Count + offset
-			t.cells.merge(first+from, other.cells, group*other.steps.Count+from, 1, to-from)
+			t.mergeRow(t.Group(set), offset+from, other, group, from, to)
 		}
 	}
+}
+
+// mergeRow adds the steps in [from, to) of a row of source to a group, from firstStep on.
+func (t *Table) mergeRow(group, firstStep int, source *Table, sourceGroup, from, to int) {
+	page, first := t.locateRow(group)
+	sourcePage, sourceFirst := source.locateRow(sourceGroup)
+	page.merge(first+firstStep, sourcePage, sourceFirst+from, 1, to-from)
 }
 
 // MergeTables returns the merge of two tables whose steps lie on one grid.
@@ -236,7 +284,10 @@ func MergeTables(a, b *Table) *Table {
 	}
 	if a.spec.Merge == Rows && a.steps == b.steps {
 		// Two parts of one result have different rows, so no labels are hashed.
-		a.cells.merge(a.AppendGroups(b.groups...)*steps.Count, b.cells, 0, 1, len(b.groups)*steps.Count)
+		first := a.AppendGroups(b.groups...)
+		for group := range b.groups {
+			a.mergeRow(first+group, 0, b, group, 0, steps.Count)
+		}
 	} else {
 		a.Merge(b)
 	}
@@ -260,18 +311,21 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 			return distinct.Finalize(output)
 		}
 	}
-	if ranks, isRanked := t.cells.(*rankStorage); isRanked {
+	if _, isRanked := t.pages[0].(*rankStorage); isRanked {
 		rows := NewTable(Spec{Merge: Rows}, t.steps)
-		ranks.copyMembers(rows)
+		for _, page := range t.pages {
+			page.(*rankStorage).copyMembers(rows)
+		}
 		return rows.Finalize(output)
 	}
 	result := &matrix.Matrix{Steps: t.steps, Labels: make([]labels.Labels, len(order)), Values: make([]float64, len(order)*t.steps.Count)}
 	for row, group := range order {
 		result.Labels[row] = t.groups[group]
-		if !t.cells.finalize(result.Row(row), group*t.steps.Count, 1, output) {
+		page, first := t.locateRow(group)
+		if !page.finalize(result.Row(row), first, 1, output) {
 			return nil, newDuplicateError(t.groups[group])
 		}
-		if err := finalizeHistograms(result, row, t.cells, group*t.steps.Count, output); err != nil {
+		if err := finalizeHistograms(result, row, page, first, output); err != nil {
 			return nil, err
 		}
 	}

@@ -66,7 +66,7 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 		update.hasUnloadedChanges = update.hasUnloadedChanges || max(from, firstHeld) < min(to, first)
 		if from, to = max(from, first), min(to, limit); from < to {
 			update.runs = append(update.runs, correctedRun{set, patchRun{start: steps.Time(from), offset: cellCount, count: to - from}})
-			sources = append(sources, source*steps.Count+from)
+			sources = append(sources, source)
 			cellCount += to - from
 		}
 	}
@@ -77,7 +77,9 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 			h.copyRing(update.before, run.offset, group, run.start, 1, run.count)
 			update.after.merge(run.offset, update.before, run.offset, 1, run.count)
 		}
-		update.correctRun(run, retracted.cells, added.cells, sources[i])
+		retractedPage, _ := retracted.locateRow(sources[i])
+		addedPage, first := added.locateRow(sources[i])
+		update.correctRun(run, retractedPage, addedPage, first+steps.CountThrough(run.start-1))
 	}
 	return update
 }
@@ -133,9 +135,9 @@ func (u *Update) Repair(rebuilt *Table) {
 	distinct := NewTable(rebuilt.spec, rebuilt.steps)
 	distinct.Merge(rebuilt)
 	for _, dirty := range u.dirty {
-		index := distinct.Group(dirty.labels)*distinct.steps.Count + distinct.steps.CountThrough(dirty.time-1)
+		page, first := distinct.locateRow(distinct.Group(dirty.labels))
 		u.after.clear(dirty.offset, dirty.offset+1)
-		u.after.merge(dirty.offset, distinct.cells, index, 1, 1)
+		u.after.merge(dirty.offset, page, first+distinct.steps.CountThrough(dirty.time-1), 1, 1)
 	}
 	u.dirty = nil
 }

@@ -104,8 +104,12 @@ func newHostSeries(metric string, host int) labels.Labels {
 }
 
 func (c *testCluster) append(series labels.Labels, timestamp int64, value float64) {
+	c.appendWithFlags(series, timestamp, value, 0)
+}
+
+func (c *testCluster) appendWithFlags(series labels.Labels, timestamp int64, value float64, flags store.Flags) {
 	partition, outcomes := c.stores[c.layout.PartitionOfLabels(series)], make([]store.Outcome, 1)
-	partition.Append(timestamp, []store.SeriesID{partition.CreateSeries(serieskey.Append(nil, series))}, []float64{value}, outcomes, 0)
+	partition.Append(timestamp, []store.SeriesID{partition.CreateSeries(serieskey.Append(nil, series))}, []float64{value}, outcomes, flags)
 	require.Equal(c.t, store.Saved, outcomes[0])
 }
 

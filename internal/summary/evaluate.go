@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -18,14 +19,18 @@ import (
 
 // evaluateMethod evaluates summaries on one node's replicas.
 //
-//	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) uvarint(n) n*item
+//	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) varint(expected bytes) uvarint(n) n*item
 //	item    = summary steps steps(corrections) partitions bool(recurring) varint(max bytes) uvarint(n) n*labels
 //	reply   = failures varint(retention cutoff) varint(oldest time) uvarint(n) n*result
-//	result  = error table table(removed) table(added) varint(CPU) varint(correction CPU) uvarint(series)
+//	result  = error uint32(size) table table(removed) table(added) varint(CPU) varint(correction CPU) uvarint(series)
 const evaluateMethod = "summary.evaluate"
 
 // maxLocalPartitions is the largest read that prefers local replicas to leaders.
 const maxLocalPartitions = 4
+
+// largeTableBytes is the size from which a reply's table is merged straight from its bytes.
+// Smaller ones are decoded on arrival, in parallel with those of other nodes.
+const largeTableBytes = 256 << 10
 
 // errEpochExpired reports a replica that can no longer compute the changes since an epoch.
 var errEpochExpired = errid.Define("summary-epoch-expired", errid.Unavailable)
@@ -39,13 +44,18 @@ type evaluation struct {
 	previous topology.Epoch
 	// areCorrectionsBehind passes an owner's signal to the nodes that take writes.
 	areCorrectionsBehind bool
-	requests             []operator.Request
+	// expectedBytes, unless it is 0, predicts the size of all tables together.
+	expectedBytes int64
+	requests      []operator.Request
 }
 
 // outcome answers an evaluation for some or all partitions.
 type outcome struct {
 	// results has one element per request.
 	results []operator.Result
+	// encodedTables is nil or parallel to results. A large table of another node's reply stays
+	// encoded here, in place of Result.Table, until it is merged.
+	encodedTables [][]byte
 	// retentionCutoff is the latest time before which a partition hides samples.
 	retentionCutoff int64
 	// oldestTime is a lower bound of the timestamps in the partitions.
@@ -96,6 +106,7 @@ var errAllFailed = errors.New("every request has failed")
 func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope assignment) (outcome, failures, error) {
 	merged := newOutcome(make([]operator.Result, len(batch.requests)))
 	missing, err := runFanOut(ctx, s, batch.class, scope, &fanOut[outcome]{
+		replyBytes: batch.expectedBytes,
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (outcome, failures, error) {
 			if s.peers.isLocal(node) {
 				return s.serveEvaluation(ctx, batch, assigned)
@@ -104,13 +115,7 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 		},
 		accept: func(part outcome) error {
 			merged.addTimeBounds(part.retentionCutoff, part.oldestTime)
-			totals, failedCount := merged.results, 0
-			for i := range totals {
-				if mergeResult(&totals[i], part.results[i], batch.requests[i].MaxBytes); totals[i].Err != nil {
-					failedCount++
-				}
-			}
-			if failedCount == len(totals) {
+			if mergeResults(merged.results, part, batch.requests); !slices.ContainsFunc(merged.results, func(r operator.Result) bool { return r.Err == nil }) {
 				return errAllFailed
 			}
 			return nil
@@ -138,6 +143,23 @@ func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []
 	}
 	slices.Sort(partitions)
 	return slices.Compact(partitions)
+}
+
+func mergeResults(totals []operator.Result, part outcome, requests []operator.Request) {
+	if slices.ContainsFunc(part.encodedTables, func(encoded []byte) bool { return encoded != nil }) {
+		runParallel(len(totals), maxConcurrentCommits, func(i int) { mergeEncodedTable(&totals[i], part.encodedTables[i]) })
+	}
+	for i := range totals {
+		mergeResult(&totals[i], part.results[i], requests[i].MaxBytes)
+	}
+}
+
+func mergeEncodedTable(total *operator.Result, encoded []byte) {
+	if encoded != nil && total.Err == nil {
+		start, decoder := time.Now(), wire.NewDecoder(encoded)
+		total.Table = cell.MergeEncoded(total.Table, decoder)
+		total.CPU, total.Err = total.CPU+time.Since(start), decoder.Finish()
+	}
 }
 
 func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
@@ -232,11 +254,11 @@ func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, ba
 		return outcome{}, nil, err
 	}
 	decoder := wire.NewDecoder(reply)
-	failed, cutoff, oldestTime, results := decodeFailures(decoder), decoder.Varint(), decoder.Varint(), decodeList(decoder, decodeResult)
-	if len(results) != len(batch.requests) {
-		decoder.Failf("node %d returned %d results for %d requests", node, len(results), len(batch.requests))
+	failed, remote := decodeFailures(decoder), decodeOutcome(decoder)
+	if len(remote.results) != len(batch.requests) {
+		decoder.Failf("node %d returned %d results for %d requests", node, len(remote.results), len(batch.requests))
 	}
-	return outcome{results, cutoff, oldestTime}, failed, decoder.Finish()
+	return remote, failed, decoder.Finish()
 }
 
 func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, error) {
@@ -254,9 +276,7 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 	}
 	var encoder wire.Encoder
 	failed.encode(&encoder)
-	encoder.Varint(local.retentionCutoff)
-	encoder.Varint(local.oldestTime)
-	encodeList(&encoder, local.results, encodeResult)
+	local.encode(&encoder)
 	return encoder.Bytes, nil
 }
 
@@ -265,13 +285,14 @@ func (e evaluation) encode(encoder *wire.Encoder) {
 	encodeEpoch(encoder, e.epoch)
 	encodeEpoch(encoder, e.previous)
 	encoder.Bool(e.areCorrectionsBehind)
+	encoder.Varint(e.expectedBytes)
 	encodeList(encoder, e.requests, encodeRequest)
 }
 
 func decodeEvaluation(decoder *wire.Decoder) evaluation {
 	return evaluation{
 		class: decodeClass(decoder), epoch: decodeEpoch(decoder), previous: decodeEpoch(decoder),
-		areCorrectionsBehind: decoder.Bool(), requests: decodeList(decoder, decodeRequest),
+		areCorrectionsBehind: decoder.Bool(), expectedBytes: decoder.Varint(), requests: decodeList(decoder, decodeRequest),
 	}
 }
 
@@ -293,10 +314,35 @@ func decodeRequest(decoder *wire.Decoder) operator.Request {
 	}
 }
 
+func (o outcome) encode(encoder *wire.Encoder) {
+	largeBytes := 0
+	for _, result := range o.results {
+		if result.Table != nil && result.Table.Bytes() >= largeTableBytes {
+			largeBytes += result.Table.Bytes()
+		}
+	}
+	encoder.Bytes = slices.Grow(encoder.Bytes, largeBytes)
+	encoder.Varint(o.retentionCutoff)
+	encoder.Varint(o.oldestTime)
+	encodeList(encoder, o.results, encodeResult)
+}
+
+func decodeOutcome(decoder *wire.Decoder) outcome {
+	decoded := outcome{retentionCutoff: decoder.Varint(), oldestTime: decoder.Varint()}
+	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+		result, encodedTable := decodeResult(decoder)
+		decoded.results, decoded.encodedTables = append(decoded.results, result), append(decoded.encodedTables, encodedTable)
+	}
+	return decoded
+}
+
 func encodeResult(encoder *wire.Encoder, result operator.Result) {
 	start := time.Now()
 	encodeError(encoder, result.Err)
+	encoder.Uint32(0)
+	tableStart := len(encoder.Bytes)
 	result.Table.Encode(encoder)
+	binary.LittleEndian.PutUint32(encoder.Bytes[tableStart-4:], uint32(len(encoder.Bytes)-tableStart))
 	result.CPU += time.Since(start)
 	result.Removed.Encode(encoder)
 	result.Added.Encode(encoder)
@@ -305,11 +351,17 @@ func encodeResult(encoder *wire.Encoder, result operator.Result) {
 	encoder.Count(result.SeriesCount)
 }
 
-func decodeResult(decoder *wire.Decoder) operator.Result {
+func decodeResult(decoder *wire.Decoder) (result operator.Result, encodedTable []byte) {
 	start := time.Now()
-	result := operator.Result{Err: decodeError(decoder), Table: cell.DecodeTable(decoder), CPU: time.Since(start)}
+	result.Err = decodeError(decoder)
+	if size := int(decoder.Uint32()); size >= largeTableBytes {
+		encodedTable = decoder.Next(size)
+	} else {
+		result.Table = cell.DecodeTable(decoder)
+	}
+	result.CPU = time.Since(start)
 	result.Removed, result.Added = cell.DecodeTable(decoder), cell.DecodeTable(decoder)
 	result.CPU += time.Duration(decoder.Varint())
 	result.CorrectionCPU, result.SeriesCount = time.Duration(decoder.Varint()), int(decoder.Uvarint())
-	return result
+	return result, encodedTable
 }

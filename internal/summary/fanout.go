@@ -49,8 +49,10 @@ type fanOut[Reply any] struct {
 	preferLocal bool
 	// preferZone picks a replica in this node's zone over the leader.
 	preferZone bool
-	// isSerial asks one node at a time, which bounds the memory of the replies.
-	isSerial bool
+	// replyBytes, unless it is 0, predicts the size of one reply.
+	replyBytes int64
+	// maxAttempts, unless it is 0, limits the nodes asked at a time, and so the memory of the replies.
+	maxAttempts int
 	// relayLevel is that of the calls to relays. The root chooses it, and a relay is told.
 	relayLevel int
 	isRelay    bool
@@ -166,7 +168,7 @@ func (f *fanOut[Reply]) startAttempts(ctx context.Context, missing failures) (is
 		}
 	}
 	for _, next := range f.listBranches(assigned) {
-		if f.isSerial && slices.ContainsFunc(slices.Collect(maps.Keys(f.attempts)), isResponsiveAttempt) {
+		if f.maxAttempts > 0 && f.countResponsiveAttempts() >= f.maxAttempts {
 			break
 		}
 		f.startAttempt(ctx, cluster, next)
@@ -175,6 +177,15 @@ func (f *fanOut[Reply]) startAttempts(ctx context.Context, missing failures) (is
 }
 
 func isResponsiveAttempt(candidate *attempt) bool { return !candidate.isStalled }
+
+func (f *fanOut[Reply]) countResponsiveAttempts() (count int) {
+	for running := range f.attempts {
+		if isResponsiveAttempt(running) {
+			count++
+		}
+	}
+	return count
+}
 
 // chooseReplica returns the best replica with no attempt in progress, or 0.
 func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas []topology.NodeID, state *partitionState) topology.NodeID {

@@ -92,7 +92,7 @@ func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
 			var accepted partitionList
 			var mutex sync.Mutex
 			random, f := rand.New(rand.NewPCG(seed, 1)), newTestFanOut(t, 3, &accepted)
-			f.isSerial = seed%4 == 0
+			f.maxAttempts = []int{1, 0, 2, 0}[seed%4]
 			if seed%4 == 1 {
 				f.hedgeDelay = time.Millisecond
 			}

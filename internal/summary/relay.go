@@ -16,6 +16,13 @@ const (
 	// maxRelayAttempts is how many relays a partition is sent to before its
 	// replicas are asked directly.
 	maxRelayAttempts = 2
+	// Replies above minRelayedBytes use relays in a mid-sized cluster too, so that the
+	// root's network and merges do not limit the fan-out.
+	minRelayedBytes = 16 << 20
+	// The replies in flight of one fan-out fit 1/replyMemoryDivisor of Config.RebuildMemory,
+	// but there may always be minLargeAttempts.
+	replyMemoryDivisor = 3
+	minLargeAttempts   = 3
 )
 
 // treeShape turns a fan-out to many nodes into a merge tree.
@@ -126,7 +133,12 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 		return nil, err
 	}
 	defer release()
-	f.peers, f.outages, f.isSerial, f.hedgeDelay = s.peers, &s.outages, class == classLarge, hedgeDelays[class]
+	f.peers, f.outages, f.hedgeDelay = s.peers, &s.outages, hedgeDelays[class]
+	if class == classLarge {
+		f.maxAttempts = 1
+	} else if f.replyBytes > 0 {
+		f.maxAttempts = int(max(s.config.RebuildMemory/replyMemoryDivisor/f.replyBytes, minLargeAttempts))
+	}
 	// One zone holds every partition on a third of the nodes, so it sends a third of the
 	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
 	f.preferZone = s.peers.usesRelays() && priorities[class] != operator.PriorityAdvance && class != classProbe
@@ -135,6 +147,9 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 		f.relayLevel = scope.relayLevel - 1
 	} else {
 		f.timeout, f.preferLocal = s.config.UnavailableTimeout, class == classPinned && len(f.partitions) <= maxLocalPartitions
+		if f.replyBytes > minRelayedBytes && len(cluster.Nodes) > 2*s.peers.tree.radix {
+			f.relayLevel = 1
+		}
 	}
 	return f.run(ctx)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -104,11 +106,27 @@ func BenchmarkMergeAtRoot(b *testing.B) {
 			for b.Loop() {
 				var total operator.Result
 				for range shape.replyCount {
-					mergeResult(&total, decodeResult(wire.NewDecoder(reply.Bytes)), request.MaxBytes)
+					part, encodedTable := decodeResult(wire.NewDecoder(reply.Bytes))
+					mergeEncodedTable(&total, encodedTable)
+					mergeResult(&total, part, 1<<30)
 				}
 				require.Equal(b, shape.groupCount, total.Table.GroupCount())
 			}
 			b.ReportMetric(float64(shape.replyCount*len(reply.Bytes))/1e6, "MB-received")
 		})
 	}
+}
+
+func TestLargeRepliesAreMergedThroughRelays(t *testing.T) {
+	c := newSizedCluster(t, 6, 12, func(config *Config) { config.RebuildMemory = 1 << 30 })
+	for _, node := range c.nodes {
+		node.peers.tree.radix = 2
+	}
+	steps := matrix.Steps{Start: c.epoch.Watermark - 50_000, Interval: 1, Count: 50_000}
+	request := operator.Request{Summary: compileSummary(t, "sum by (zone) (load)"), Steps: steps, MaxBytes: 1 << 30}
+	result := c.nodes[0].evaluate(t.Context(), evaluation{class: classWarmUp, epoch: c.epoch, expectedBytes: 1 << 30, requests: []operator.Request{request}}).results[0]
+	require.NoError(t, result.Err)
+	finalized, err := result.Table.Finalize(cell.Output{})
+	requireConstant(t, Result{Matrix: finalized, Err: err}, 0, 132, 144)
+	require.EqualValues(t, 12, c.countOpens())
 }

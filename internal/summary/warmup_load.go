@@ -170,6 +170,7 @@ func (o *owner) loadChunk(ctx context.Context, candidates []*warmUp, epoch topol
 	members, steps := o.chooseChunk(candidates, epoch)
 	call, allowance := evaluation{class: classWarmUp, epoch: epoch}, o.service.getAllowance(classWarmUp, 0)
 	for _, w := range members {
+		call.expectedBytes += w.size.predictBytes(steps.Count)
 		call.requests = append(call.requests, operator.Request{
 			Summary: w.run.placement.Summary, Steps: steps, Partitions: w.run.partitions,
 			// The headroom keeps a small error of the prediction from discarding the work.

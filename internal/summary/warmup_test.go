@@ -1,13 +1,21 @@
 package summary
 
 import (
+	"context"
 	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/store"
+	"panedb/internal/topology"
 )
 
 func TestWarmUpsOfOneMetricShareOneFanOut(t *testing.T) {
@@ -87,4 +95,110 @@ func TestOnlyAnExpensiveReadWaitsForItsWarmUp(t *testing.T) {
 	require.ErrorIs(t, (<-waiting).Err, ErrReadAgain)
 	c.waitWarm()
 	requireConstant(t, read(), 0, 276)
+}
+
+// blockCallAfter blocks, on each node, the open that follows callCount fan-outs to all partitions.
+// It returns once those opens are waiting.
+func (c *testCluster) blockCallAfter(callCount int, start func()) (unblock func()) {
+	released, counts := make(chan struct{}), make([]atomic.Int64, len(c.stores))
+	var blocked sync.WaitGroup
+	blocked.Add(len(c.nodes))
+	for _, node := range c.nodes {
+		var hasBlocked atomic.Bool
+		hook := openHook(func(_ context.Context, partition topology.PartitionID, _ topology.Epoch) error {
+			if counts[partition].Add(1) > int64(callCount) && !hasBlocked.Swap(true) {
+				blocked.Done()
+				<-released
+			}
+			return nil
+		})
+		node.beforeOpen.Store(&hook)
+	}
+	unblock = sync.OnceFunc(func() { close(released) })
+	c.t.Cleanup(unblock)
+	start()
+	blocked.Wait()
+	return unblock
+}
+
+func TestNewestPanesServeReadsAndAdvanceDuringTheBackfill(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c.closePanes(600)
+	unblock := c.blockCallAfter(2, func() { c.setPlan(NewUniformPlan(2, 500, summary)) })
+	require.Equal(t, []State{StateWarming}, listStates(c.nodes[1]))
+	c.closePanes(2)
+	requireConstant(t, c.nodes[0].readLast(summary, firstChunkPanes+2), 0, 276)
+	requireConstant(t, c.nodes[0].readLast(summary, 500), 500-firstChunkPanes-2, 276)
+
+	// This sample changes a pane that the blocked backfill is about to read at an earlier epoch.
+	c.appendWithFlags(newHostSeries("load", 23), c.epoch.Watermark-400*paneWidth-1000, 1023, store.BypassLateness)
+	c.closePanes(0)
+	unblock()
+	c.waitWarm()
+	result := c.nodes[0].readLast(summary, 500)
+	require.Zero(t, result.RebuiltSteps)
+	require.Equal(t, []float64{276, 1276, 276}, result.Matrix.Row(0)[98:101])
+}
+
+func TestWarmUpSkipsPanesBeforeTheFirstSample(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c.countOpens()
+	c.maintain(NewUniformPlan(2, 5000, summary))
+	require.Equal(t, int64(2*len(c.stores)), c.countOpens())
+	result := c.nodes[0].readLast(summary, 5000)
+	require.Zero(t, result.RebuiltSteps)
+	require.True(t, matrix.IsAbsent(result.Matrix.Row(0)[4959]))
+	require.Equal(t, slices.Repeat([]float64{276}, 40), result.Matrix.Row(0)[4960:])
+}
+
+func TestNegativeOffsetReadsSamplesAfterItsStep(t *testing.T) {
+	steps := matrix.Steps{Start: 0, Interval: 10, Count: 10}
+	require.Equal(t, 5, sampleAges{}.countEmptySteps(steps, 50))
+	require.Equal(t, 3, sampleAges{minAge: -20}.countEmptySteps(steps, 50))
+	require.Equal(t, 10, sampleAges{}.countEmptySteps(steps, math.MaxInt64))
+	require.Zero(t, sampleAges{minAge: -20}.countEmptySteps(steps, math.MinInt64))
+}
+
+func TestSecondOwnerCopiesTheCellsOfTheFirst(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	plan := Plan{Placements: []Placement{{Summary: summary, PaneWidth: paneWidth, RetainedPanes: 20, Owners: []topology.NodeID{2, 3}}}}
+	c.countOpens()
+	c.maintain(plan)
+	require.Equal(t, int64(2*len(c.stores)), c.countOpens())
+	requireConstant(t, c.nodes[2].readLast(summary, 20), 0, 276)
+	require.Equal(t, []State{StateWarm}, listStates(c.nodes[2]))
+}
+
+func TestExpensiveRebuildAtTheGateWaitsForASummaryThatIsPlannedLater(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	reader := c.nodes[0]
+	reader.router.getNeed(c.layout, summary).rebuildCost.estimate.Store(&costEstimate{seriesCount: 1e12, createdAt: time.Now()})
+	reader.expensiveGate.runningCount.Add(maxExpensiveRebuilds)
+	waiting := make(chan Result)
+	go func() {
+		waiting <- reader.Read(t.Context(), c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(10)}}, ReadOptions{MayWaitForWarmUps: true})[0]
+	}()
+	waitUntil(t, func() bool {
+		reader.rebuilds.mutex.Lock()
+		defer reader.rebuilds.mutex.Unlock()
+		return len(reader.rebuilds.running) == 1
+	})
+	c.setPlan(NewUniformPlan(2, 10, summary))
+	require.ErrorIs(t, (<-waiting).Err, ErrReadAgain)
+	requireConstant(t, reader.readLast(summary, 10), 0, 276)
+}
+
+func TestSeriesAreCountedInLocalIndexes(t *testing.T) {
+	c := newTestCluster(t, nil)
+	// The node holds all partitions of this map, which are the first ones of the cluster.
+	layout, expected := topology.NewStaticMap([]string{"local"}, countedPartitionCount, 1), 0
+	for host := range testHostCount {
+		if c.layout.PartitionOfLabels(newHostSeries("load", host)) < countedPartitionCount {
+			expected += host % 2
+		}
+	}
+	needed := c.nodes[0].router.getNeed(layout, compileSummary(t, `sum(load{zone="1"})`))
+	count, isCounted := c.nodes[0].countSeries(t.Context(), layout, c.epoch, gap{need: needed, steps: c.getLastSteps(10)})
+	require.True(t, isCounted)
+	require.EqualValues(t, expected, count)
 }
