@@ -34,6 +34,7 @@ func (n *Node) createRules() (err error) {
 		AlertmanagerURLs: n.config.AlertmanagerURLs,
 		ExternalURL:      externalURL,
 		Directory:        n.config.DataDirectory,
+		MemoryLimit:      n.config.MemoryLimit,
 		Cluster:          n.coordinator,
 		Transport:        n.transport,
 		Summaries:        n.summaries,

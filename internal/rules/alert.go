@@ -4,64 +4,71 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/zeebo/xxh3"
 
-	"panedb/internal/ingest"
 	"panedb/internal/matrix"
 	"panedb/internal/serieskey"
 )
 
-// The states of an alert, as the API and the alertstate label print them.
+// alertState prints as in the API and the alertstate label.
+type alertState uint8
+
 const (
-	stateInactive = "inactive"
-	statePending  = "pending"
-	stateFiring   = "firing"
+	stateInactive alertState = iota
+	statePending
+	stateFiring
 )
 
-// The series that hold the state of alerts.
-const (
-	alertsMetric    = "ALERTS"
-	forStateMetric  = "ALERTS_FOR_STATE"
-	alertStateLabel = "alertstate"
-	// stateMetric is forStateMetric with ruleLabel, which tells rules of one name apart.
-	stateMetric = "panedb_alert_active_since_seconds"
-	// evaluatedMetric has a sample at a rule's last evaluation whose state is saved.
-	evaluatedMetric = "panedb_rule_evaluated"
-	ruleLabel       = "panedb_rule"
-	// stateRefreshInterval is the longest time, in milliseconds, between an
-	// evaluation and the last sample of stateMetric of each active alert.
-	stateRefreshInterval = 120_000
-)
+func (s alertState) String() string { return [...]string{"inactive", "pending", "firing"}[s] }
+
+// labelSet is interned, so a host's labels are in memory once however many rules it fires.
+type labelSet = unique.Handle[labels.Labels]
+
+// alertLabels stands for the labels of an alert, which are built only to write or send them.
+type alertLabels struct {
+	// source labels a row of the expression. added is the rule's expanded labels and its name.
+	source, added labelSet
+}
+
+// load resets builder to the labels of the alert.
+func (l alertLabels) load(builder *labels.Builder) *labels.Builder {
+	builder.Reset(l.source.Value())
+	l.added.Value().Range(func(label labels.Label) { builder.Set(label.Name, label.Value) })
+	return builder.Del(model.MetricNameLabel)
+}
 
 // alert is one label set of an alert rule. Its times are event times in Unix milliseconds.
 type alert struct {
-	key    serieskey.Hash
-	labels labels.Labels
-	// sample is the expression's last result for this alert.
-	sample promql.Sample
-	state  string
-	// series holds the labels of the alert's ALERTS series in its current state.
-	series labels.Labels
+	// key is the hash of the alert's labels.
+	key serieskey.Hash
+	alertLabels
+	// value, or histogram, is the expression's last result for this alert, at seenAt.
+	value     float64
+	histogram *histogram.FloatHistogram
+	seenAt    int64
 
-	activeAt, resolvedAt, keepFiringSince, stateSavedAt int64
+	activeAt, keepFiringSince int64
+	// resolvedAt is set in the copy that stands for the end of the alert's firing.
+	resolvedAt int64
+	state      alertState
+}
 
-	annotations labels.Labels
-	// annotatedAt is the sample time of annotations; 0 if there are none yet.
-	annotatedAt int64
-	// isSent reports that Alertmanager was given the alert as firing.
-	isSent bool
-	// changeSentAt is the time of the dispatch that sent its last change, in Unix nanoseconds.
-	changeSentAt int64
+func (a *alert) getSample() promql.Sample {
+	return promql.Sample{Metric: a.source.Value(), T: a.seenAt, F: a.value, H: a.histogram}
 }
 
 // alertRule is the state of one alert rule on its evaluating node.
 type alertRule struct {
-	// mutex guards all fields and the alerts. Only the evaluator changes rule,
-	// evaluatedAt, health, identities and the keys of active, so it reads them without it.
+	// mutex guards the fields and the alerts. Only the evaluator changes the fields
+	// before changes, so it reads them without it.
 	mutex sync.Mutex
 	rule  *rule
 	// isRestored is false until the saved state has been read.
@@ -71,22 +78,26 @@ type alertRule struct {
 	restoredAt int64
 	// evaluatedAt is the time of the last step that was applied or failed for good.
 	evaluatedAt int64
+	// deliveredThrough is a step up to which every change has left the senders' queues.
+	deliveredThrough int64
+	// refreshedAt is the step that last saved the start time of every alert; 0 if it must be saved.
+	refreshedAt int64
 	active      map[serieskey.Hash]*alert
-	// identities maps the hash of a result's labels to its active alert.
-	identities map[serieskey.Hash]*alert
-	// resolved holds the alerts whose end Alertmanager has not been given.
-	resolved []*alert
-	// sentEnds holds the alerts whose end was sent, for resolvedResendPeriod.
-	sentEnds map[serieskey.Hash]*alert
+	// bySource holds the active alerts that a step has observed, unless label templates are volatile.
+	bySource map[labelSet]*alert
+	// rowCount is the size of the last result, admitted or not; -1 before the first.
+	rowCount int
+	health   health
+
+	// changes holds the starts and ends of firing that no sender has been given, in order.
+	changes []alert
+	// recentEnds holds the ends that were given to the senders, for resolvedResendPeriod.
+	recentEnds map[serieskey.Hash]*alert
 	// resentThrough is evaluatedAt at the last resend.
 	resentThrough int64
-	health        health
 	resendAt      time.Time
-	// isStepOld reports a step far behind the clock. It repeats the ALERTS sample of an
-	// unchanged alert only as often as the lookback needs, which shortens a catch-up.
-	isStepOld bool
-	// hasNews reports an alert that is firing and not sent.
-	hasNews bool
+	// queuedChangeCount is the number of changes in the senders' queues.
+	queuedChangeCount atomic.Int64
 }
 
 // health is the outcome of a rule's last evaluation.
@@ -106,7 +117,10 @@ func (h *health) update(start time.Time, err error) {
 }
 
 func newAlertRule(definition *rule) *alertRule {
-	return &alertRule{rule: definition, resendAt: time.Now().Add(drawFirstResendDelay()), active: map[serieskey.Hash]*alert{}, sentEnds: map[serieskey.Hash]*alert{}}
+	return &alertRule{
+		rule: definition, resendAt: time.Now().Add(drawFirstResendDelay()), rowCount: -1,
+		active: map[serieskey.Hash]*alert{}, bySource: map[labelSet]*alert{}, recentEnds: map[serieskey.Hash]*alert{},
+	}
 }
 
 // hashLabels uses *buffer as scratch space.
@@ -115,93 +129,145 @@ func hashLabels(set labels.Labels, buffer *[]byte) serieskey.Hash {
 	return serieskey.Sum(*buffer)
 }
 
+// internedMatrix is a result with the interned labels of its rows. Rules share it.
+type internedMatrix struct {
+	*matrix.Matrix
+	sources []labelSet
+}
+
+func internRows(result *matrix.Matrix) internedMatrix {
+	sources := make([]labelSet, result.RowCount())
+	for row, set := range result.Labels {
+		sources[row] = unique.Make(set)
+	}
+	return internedMatrix{result, sources}
+}
+
 // observation is one element of the result of a step.
 type observation struct {
-	// alert is an active alert, or a new inactive one.
-	alert     *alert
-	sample    promql.Sample
-	sourceKey serieskey.Hash
+	// alert is an active alert, or a new inactive one. It is nil until it is identified.
+	alert *alert
+	// added is the zero value if bySource had the alert.
+	alertLabels
+	value     float64
+	histogram *histogram.FloatHistogram
 }
 
-// observe matches one step of a result with the alerts. It expands label
-// templates only for new series, unless their output can change.
-func (r *alertRule) observe(result *matrix.Matrix, step int, templates *expander) ([]observation, error) {
-	observations := make([]observation, 0, result.RowCount())
-	var unknownIndexes []int
-	var unknownSamples []promql.Sample
+func (a *alert) setObservation(observed observation, stepTime int64) {
+	if observed.added != (labelSet{}) {
+		a.alertLabels = observed.alertLabels
+	}
+	a.value, a.histogram, a.seenAt, a.keepFiringSince = observed.value, observed.histogram, stepTime, 0
+}
+
+// listObservations returns the points of one step that pass the rule's own threshold.
+func (r *alertRule) listObservations(result internedMatrix, step int) []observation {
+	observations := make([]observation, 0, min(len(result.sources), len(r.active)+16))
+	for row, source := range result.sources {
+		observed := observation{alertLabels: alertLabels{source: source}, histogram: result.Histogram(row, step)}
+		if observed.histogram == nil {
+			observed.value = result.Row(row)[step]
+		}
+		if result.HasPoint(row, step) && (r.rule.bound == nil || r.rule.bound.Passes(observed.value)) {
+			observed.alert = r.bySource[source]
+			observations = append(observations, observed)
+		}
+	}
+	return observations
+}
+
+// identifyAlerts sets the alert of each observation that has none, from its expanded labels.
+func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, templates *expander) error {
+	var unknown []*observation
+	var samples []promql.Sample
+	for i := range observations {
+		if observed := &observations[i]; observed.alert == nil {
+			unknown = append(unknown, observed)
+			samples = append(samples, promql.Sample{Metric: observed.source.Value(), T: stepTime, F: observed.value, H: observed.histogram})
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
 	var buffer []byte
-	stepTime := result.Steps.Time(step)
-	for row, set := range result.Labels {
-		if !result.HasPoint(row, step) {
-			continue
+	var added labelSet
+	builder, expanded := labels.NewBuilder(labels.EmptyLabels()), templates.expand(r.rule.Name, r.rule.alertLabelTemplates, samples, stepTime)
+	for i, observed := range unknown {
+		if i == 0 || !labels.Equal(expanded[i], expanded[i-1]) {
+			added = unique.Make(expanded[i])
 		}
-		observed := observation{sample: promql.Sample{Metric: set, T: stepTime, H: result.Histogram(row, step)}, sourceKey: hashLabels(set, &buffer)}
-		if observed.sample.H == nil {
-			observed.sample.F = result.Row(row)[step]
-		}
-		if observed.alert = r.identities[observed.sourceKey]; observed.alert == nil {
-			unknownIndexes, unknownSamples = append(unknownIndexes, len(observations)), append(unknownSamples, observed.sample)
-		}
-		observations = append(observations, observed)
-	}
-	if limit := r.rule.Limit; limit > 0 && len(observations) > limit {
-		return nil, errRuleResult.Errorf("exceeded limit of %d with %d alerts", limit, len(observations))
-	}
-	if len(unknownIndexes) == 0 {
-		return observations, nil
-	}
-	builder := labels.NewBuilder(labels.EmptyLabels())
-	for i, added := range templates.expand(r.rule.Name, r.rule.Labels, unknownSamples, stepTime) {
-		builder.Reset(unknownSamples[i].Metric)
-		added.Range(func(label labels.Label) { builder.Set(label.Name, label.Value) })
-		set := builder.Del(model.MetricNameLabel).Set(model.AlertNameLabel, r.rule.Name).Labels()
-		key, observed := hashLabels(set, &buffer), &observations[unknownIndexes[i]]
+		observed.added = added
+		key := hashLabels(observed.load(builder).Labels(), &buffer)
 		if observed.alert = r.active[key]; observed.alert == nil {
-			observed.alert = &alert{key: key, labels: set, state: stateInactive}
+			observed.alert = &alert{key: key}
 		}
 	}
-	return observations, checkDistinct(observations)
+	return checkDistinct(observations, unknown)
 }
 
-func checkDistinct(observations []observation) error {
-	seen := make(map[serieskey.Hash]bool, len(observations))
-	for _, observed := range observations {
-		if seen[observed.alert.key] {
-			return errRuleResult.Errorf("vector contains metrics with the same labelset after applying alert labels: %s", observed.alert.labels)
+// checkDistinct fails if an alert of unknown occurs twice in observations. The others are distinct.
+func checkDistinct(observations []observation, unknown []*observation) error {
+	first := make(map[serieskey.Hash]*observation, len(unknown))
+	for _, observed := range unknown {
+		first[observed.alert.key] = observed
+	}
+	for i := range observations {
+		if other := first[observations[i].alert.key]; other != nil && other != &observations[i] {
+			set := other.load(labels.NewBuilder(labels.EmptyLabels())).Labels()
+			return errRuleResult.Errorf("vector contains metrics with the same labelset after applying alert labels: %s", set)
 		}
-		seen[observed.alert.key] = true
 	}
 	return nil
 }
 
 // applyStep advances the alerts to stepTime, with Prometheus's transitions, and
-// appends the samples that save their state.
-func (r *alertRule) applyStep(stepTime int64, observations []observation, samples []ingest.Sample) []ingest.Sample {
+// appends the points that save their state.
+func (r *alertRule) applyStep(stepTime int64, observations []observation, points []statePoint) []statePoint {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isStepOld = time.Since(time.UnixMilli(stepTime)) > maxWatermarkAge
-	clear(r.identities)
-	if r.identities == nil && len(observations) > 0 && !isVolatile(r.rule.Labels) {
-		r.identities = make(map[serieskey.Hash]*alert, len(observations))
-	}
 	for _, observed := range observations {
 		current := observed.alert
 		if current.state == stateInactive {
 			current.activeAt, r.active[current.key] = stepTime, current
 		}
-		if current.sample, current.keepFiringSince = observed.sample, 0; r.identities != nil {
-			r.identities[observed.sourceKey] = current
+		if observed.added != (labelSet{}) && !r.rule.hasVolatileLabels {
+			delete(r.bySource, current.source)
+			r.bySource[observed.source] = current
+		}
+		current.setObservation(observed, stepTime)
+	}
+	// A step far behind the clock repeats the ALERTS sample of an unchanged alert only as
+	// often as the lookback needs, which shortens a catch-up.
+	isRefresh := r.takeRefresh(stepTime)
+	savesUnchanged := isRefresh || time.Since(time.UnixMilli(stepTime)) <= maxWatermarkAge
+	if savesUnchanged {
+		points = slices.Grow(points, len(r.active))
+	}
+	for _, current := range r.active {
+		previous := current.state
+		if r.changeState(current, r.getNextState(current, stepTime), stepTime); savesUnchanged || current.state != previous {
+			points = append(points, newStatePoint(current, previous, stepTime, isRefresh))
 		}
 	}
-	samples = slices.Grow(samples, len(r.active))
-	for _, current := range r.active {
-		samples = r.changeState(current, r.getNextState(current, stepTime), stepTime, samples)
-	}
-	return samples
+	return points
 }
 
-func (r *alertRule) getNextState(current *alert, stepTime int64) string {
-	if current.sample.T != stepTime {
+// takeRefresh reports whether stepTime must save the start time of every alert. Rules
+// that start together refresh at different steps.
+func (r *alertRule) takeRefresh(stepTime int64) bool {
+	switch {
+	case r.refreshedAt == 0:
+		r.refreshedAt = stepTime - int64(xxh3.HashString(r.rule.id)%stateRefreshInterval)
+	case stepTime-r.refreshedAt >= stateRefreshInterval:
+		r.refreshedAt = stepTime
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *alertRule) getNextState(current *alert, stepTime int64) alertState {
+	if current.seenAt != stepTime {
 		if current.keepFiringSince == 0 {
 			current.keepFiringSince = stepTime
 		}
@@ -212,7 +278,7 @@ func (r *alertRule) getNextState(current *alert, stepTime int64) string {
 	return r.rule.getActiveState(current.activeAt, stepTime)
 }
 
-func (r *rule) getActiveState(activeAt, stepTime int64) string {
+func (r *rule) getActiveState(activeAt, stepTime int64) alertState {
 	if stepTime-activeAt >= r.For.Milliseconds() {
 		return stateFiring
 	}
@@ -220,87 +286,50 @@ func (r *rule) getActiveState(activeAt, stepTime int64) string {
 }
 
 // changeState requires the mutex. state may be the alert's current state.
-func (r *alertRule) changeState(current *alert, state string, stepTime int64, samples []ingest.Sample) []ingest.Sample {
-	isChanged := state != current.state
-	if isChanged {
-		if current.state != stateInactive {
-			samples = append(samples, ingest.Sample{Labels: current.series, Timestamp: stepTime, Value: matrix.Absent})
-		}
-		if current.state == stateFiring {
-			ended := *current
-			ended.resolvedAt, current.isSent = stepTime, false
-			r.resolved = append(r.resolved, &ended)
-		}
-		current.setState(state)
-		r.hasNews = r.hasNews || state == stateFiring
+func (r *alertRule) changeState(current *alert, state alertState, stepTime int64) {
+	previous := current.state
+	if current.state = state; state != previous && state == stateFiring {
+		r.changes = append(r.changes, *current)
+	} else if state != previous && previous == stateFiring {
+		r.changes = append(r.changes, current.endAt(stepTime))
 	}
-	activeSince := matrix.Absent
 	if state == stateInactive {
 		delete(r.active, current.key)
-	} else {
-		isRefreshDue := current.stateSavedAt == 0 || stepTime-current.stateSavedAt >= stateRefreshInterval
-		if isChanged || isRefreshDue || !r.isStepOld {
-			samples = append(samples, ingest.Sample{Labels: current.series, Timestamp: stepTime, Value: 1})
+		if r.bySource[current.source] == current {
+			delete(r.bySource, current.source)
 		}
-		if !isRefreshDue {
-			return samples
-		}
-		activeSince, current.stateSavedAt = math.Floor(float64(current.activeAt)/1000), stepTime
 	}
-	builder := labels.NewBuilder(current.labels)
-	forState := builder.Set(model.MetricNameLabel, forStateMetric).Labels()
-	return append(samples,
-		ingest.Sample{Labels: forState, Timestamp: stepTime, Value: activeSince},
-		ingest.Sample{Labels: builder.Set(model.MetricNameLabel, stateMetric).Set(ruleLabel, r.rule.id).Labels(), Timestamp: stepTime, Value: activeSince})
 }
 
-func (a *alert) setState(state string) {
-	if a.state = state; state != stateInactive {
-		a.series = labels.NewBuilder(a.labels).Set(model.MetricNameLabel, alertsMetric).Set(alertStateLabel, state).Labels()
-	}
+func (a alert) endAt(stepTime int64) alert {
+	a.resolvedAt = stepTime
+	return a
 }
 
 // resolveAll ends the alerts of a rule that a reload removed.
-func (r *alertRule) resolveAll(samples []ingest.Sample, watermark int64) []ingest.Sample {
+func (r *alertRule) resolveAll(watermark int64) (points []statePoint) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	stepTime := max(watermark, r.evaluatedAt+1)
 	for _, current := range r.active {
-		samples = r.changeState(current, stateInactive, max(watermark, r.evaluatedAt+1), samples)
+		previous := current.state
+		r.changeState(current, stateInactive, stepTime)
+		points = append(points, newStatePoint(current, previous, stepTime, false))
 	}
-	return samples
-}
-
-// annotate expands the annotations that are missing or out of date, and returns
-// copies of the alerts. The caller must not hold the mutex.
-func (r *alertRule) annotate(alerts []*alert, templates *expander) []alert {
-	r.mutex.Lock()
-	definition, evaluatedAt, copies := r.rule, r.evaluatedAt, make([]alert, len(alerts))
-	canChange := isVolatile(definition.Annotations)
-	var outdatedIndexes []int
-	var samples []promql.Sample
-	for i, current := range alerts {
-		if copies[i] = *current; current.annotatedAt == 0 || canChange && current.annotatedAt < current.sample.T {
-			outdatedIndexes, samples = append(outdatedIndexes, i), append(samples, current.sample)
-		}
-	}
-	r.mutex.Unlock()
-	expanded := templates.expand(definition.Name, definition.Annotations, samples, evaluatedAt)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for i, index := range outdatedIndexes {
-		if copies[index].annotations = expanded[i]; r.rule == definition {
-			alerts[index].annotations, alerts[index].annotatedAt = expanded[i], samples[i].T
-		}
-	}
-	return copies
+	return points
 }
 
 // replaceRule applies a reloaded definition to the state.
 func (r *alertRule) replaceRule(definition *rule) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.rule = definition
-	for _, current := range r.active {
-		current.annotatedAt = 0
+	if definition.query != r.rule.query {
+		r.rowCount = -1
 	}
+	r.rule = definition
+}
+
+// newAlertWithLabels returns an inactive alert with no value.
+func newAlertWithLabels(set labels.Labels) *alert {
+	return &alert{key: hashLabels(set, new([]byte)), alertLabels: alertLabels{unique.Make(set), unique.Make(labels.EmptyLabels())}, value: math.NaN()}
 }

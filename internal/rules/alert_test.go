@@ -4,12 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
-	"net/url"
 	"slices"
 	"strconv"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,7 +17,6 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/query"
-	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
@@ -28,15 +24,18 @@ func formatAlertRule(groupFields, ruleFields string) string {
 	return fmt.Sprintf("groups:\n- {name: test, %s rules: [{alert: High, expr: load > 1, %s}]}\n", groupFields, ruleFields)
 }
 
-// stepCountingEngine records the step count of each query.
+// stepCountingEngine records the text and step count of each query that gathers rows.
 type stepCountingEngine struct {
 	Engine
+	queries    []string
 	stepCounts []int
 }
 
 func (e *stepCountingEngine) RangeBatch(ctx context.Context, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
 	for _, batched := range queries {
-		e.stepCounts = append(e.stepCounts, batched.Steps.Count)
+		if !strings.HasPrefix(batched.Query, "count(") {
+			e.queries, e.stepCounts = append(e.queries, batched.Query), append(e.stepCounts, batched.Steps.Count)
+		}
 	}
 	return e.Engine.RangeBatch(ctx, published, queries)
 }
@@ -51,7 +50,7 @@ func TestCatchUpOfANewRuleStartsWithOneStep(t *testing.T) {
 	node.engine = engine
 	node.advance(startTime + 9*pane)
 	require.Equal(t, []int{1, maxBatchSteps, 1}, engine.stepCounts)
-	require.Equal(t, stateFiring, node.listAlerts()[0].State)
+	require.Equal(t, "firing", node.listAlerts()[0].State)
 }
 
 // In a script, one character is one pane: the load of host a, and the expected state after it.
@@ -74,7 +73,7 @@ func TestTransitions(t *testing.T) {
 					node.advance(startTime + int64(step)*pane)
 					state := "."
 					for _, alert := range node.listAlerts() {
-						state = map[string]string{statePending: "P", stateFiring: "F"}[alert.State]
+						state = map[string]string{"pending": "P", "firing": "F"}[alert.State]
 					}
 					states += state
 				}
@@ -134,8 +133,7 @@ func TestNotifications(t *testing.T) {
 	step(4, 2)
 	step(5, 0)
 	node.advance(startTime + 6*pane)
-	require.Equal(t, []string{"a from 4"}, describeSent(node.dispatch()), "an alert inside a catch-up is not missed")
-	require.Equal(t, []string{"a from 4 to 5"}, describeSent(node.dispatch()))
+	require.Equal(t, []string{"a from 4", "a from 4 to 5"}, describeSent(node.dispatch()), "an alert inside a catch-up is not missed")
 
 	step(7, 2)
 	node.advance(startTime + 7*pane)
@@ -184,7 +182,7 @@ func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
 	node.clock = time.Now().Add(resendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 	own := node.incomplete.describe(node.newExpander(t.Context()), false)
-	require.Equal(t, stateFiring, own.State)
+	require.Equal(t, "firing", own.State)
 	require.Contains(t, own.Alerts[0].Annotations.Get("description"), "partition 3 has no replica")
 
 	f.isUnavailable.Store(false)
@@ -226,23 +224,6 @@ func TestCatchUpIsBounded(t *testing.T) {
 	node.advance(startTime)
 	node.advance(startTime + 1000*pane)
 	require.Equal(t, float64(1000-maxCatchUpSteps), testutil.ToFloat64(node.metrics.skippedSteps))
-}
-
-func TestCatchUpSendsOnlyTheNewestStateOfAnAlert(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", ""))
-	node := f.startNode()
-	f.write("load", "a", startTime, 2)
-	node.advance(startTime)
-	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
-	f.write("load", "a", startTime+pane, 0)
-	f.write("load", "a", startTime+2*pane, 2)
-	f.write("load", "b", startTime+pane, 2)
-	f.write("load", "b", startTime+2*pane, 0)
-	node.advance(startTime + 3*pane + maxUnsentAge)
-	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()), "a did not end, and b ended too long ago")
-	require.Empty(t, node.dispatch())
-	require.Zero(t, testutil.ToFloat64(node.metrics.skippedSteps))
-	require.Equal(t, map[string]float64{`{}`: 1}, node.queryInstant(`count(count_over_time(ALERTS{instance="b"}[1h]))`))
 }
 
 func TestLongKeepFiringTimerSurvivesFailover(t *testing.T) {
@@ -296,6 +277,7 @@ func TestRestoredAlertsHaveTheirValues(t *testing.T) {
 	f.write("load", "b", startTime+pane, 0)
 	first := f.startNode()
 	first.advance(startTime)
+	first.dispatch()
 	first.advance(startTime + pane)
 	node := f.startNode()
 	node.advance(startTime + pane)
@@ -338,39 +320,6 @@ func TestTemplates(t *testing.T) {
 	require.Equal(t, "5500", alerts[1].Annotations.Get("total"))
 }
 
-func TestSenderRetriesAndDropsNothing(t *testing.T) {
-	const alertCount = 60_000
-	var requestCount, byteCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if requestCount.Add(1) == 3 || r.URL.Path != "/prefix/api/v2/alerts" {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		} else {
-			byteCount.Add(r.ContentLength - 1) // Each alert is followed by one byte.
-		}
-	}))
-	defer server.Close()
-	f := newFixture(t, "")
-	f.alertmanagerURL = server.URL + "/prefix/"
-	notifications := make([]notification, alertCount)
-	for i := range notifications {
-		notifications[i] = notification{key: serieskey.Hash{Lo: uint64(i)}, payload: []byte("{}"), expiresAt: time.Now().Add(time.Hour)}
-	}
-	f.startNode().getSenders()[f.alertmanagerURL].enqueue(slices.Concat(notifications, notifications)) // The copies replace the originals.
-	require.Eventually(t, func() bool { return byteCount.Load() == 3*alertCount }, time.Minute, time.Millisecond)
-}
-
-func TestChangesOvertakeResends(t *testing.T) {
-	queue := lane{sender: &sender{service: newFixture(t, "").startNode().Service, endpoint: &url.URL{}}, queued: map[serieskey.Hash]notification{}}
-	for i, priority := range []priority{priorityResend, priorityResend, priorityChange, priorityChange} {
-		queue.put(notification{key: serieskey.Hash{Lo: uint64(i % 3)}, priority: priority, payload: []byte{byte(i)}, expiresAt: time.Now().Add(time.Hour)})
-	}
-	var order []byte
-	for _, taken := range queue.takeBatch(time.Now()) {
-		order = append(order, taken.payload...)
-	}
-	require.Equal(t, []byte{2, 3, 1}, order)
-}
-
 func listHostSamples(count int) []promql.Sample {
 	samples := make([]promql.Sample, count)
 	for i := range samples {
@@ -394,14 +343,19 @@ func BenchmarkExpand(b *testing.B) {
 
 // BenchmarkStep applies one pane to 60,000 alerts that keep firing.
 func BenchmarkStep(b *testing.B) {
-	state, result := newAlertRule(&rule{Definition: Definition{Name: "High", Labels: map[string]string{"target": "{{ $labels.instance }}"}}}), matrix.New(matrix.Steps{Interval: pane, Count: 1}, nil)
+	definition, err := newRule(Definition{Name: "High", Expression: "load > -1", Labels: map[string]string{"target": "{{ $labels.instance }}"}})
+	require.NoError(b, err)
+	state, result := newAlertRule(definition), matrix.New(matrix.Steps{Start: time.Now().UnixMilli(), Interval: pane, Count: 1}, nil)
 	for _, sample := range listHostSamples(60_000) {
 		result.AppendRow(sample.Metric)[0] = sample.F
 	}
-	for b.Loop() {
+	applyPane := func() {
 		result.Steps.Start += pane
-		observations, err := state.observe(result, 0, &expander{ctx: b.Context()})
-		require.NoError(b, err)
+		observations := state.listObservations(internRows(result), 0)
+		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context()}))
 		state.applyStep(result.Steps.Start, observations, nil)
+	}
+	for applyPane(); b.Loop(); {
+		applyPane()
 	}
 }

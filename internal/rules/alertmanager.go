@@ -3,17 +3,17 @@ package rules
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/time/rate"
 
-	"panedb/internal/serieskey"
 	"panedb/internal/syncutil"
 )
 
@@ -27,15 +27,6 @@ const (
 	laneCount = 4
 )
 
-// priority keeps a change from waiting behind the resends of a large fleet.
-type priority uint8
-
-const (
-	priorityChange priority = iota
-	priorityResend
-	priorityCount
-)
-
 // postableAlert is an alert of Alertmanager's API version 2.
 type postableAlert struct {
 	Labels       labels.Labels `json:"labels"`
@@ -43,14 +34,6 @@ type postableAlert struct {
 	StartsAt     time.Time     `json:"startsAt"`
 	EndsAt       time.Time     `json:"endsAt"`
 	GeneratorURL string        `json:"generatorURL,omitempty"`
-}
-
-// notification is an encoded postableAlert.
-type notification struct {
-	key       serieskey.Hash
-	priority  priority
-	payload   []byte
-	expiresAt time.Time
 }
 
 // ParseHTTPURL parses an absolute http or https URL.
@@ -64,24 +47,12 @@ func ParseHTTPURL(text string) (*url.URL, error) {
 
 // sender delivers notifications to one Alertmanager, and retries until they expire.
 type sender struct {
-	service  *Service
-	endpoint *url.URL
-	stop     context.CancelFunc
+	service    *Service
+	endpoint   *url.URL
+	stop       context.CancelFunc
+	logLimiter rate.Sometimes
 	// An alert always takes the same lane, so its notifications stay in order.
 	lanes [laneCount]lane
-}
-
-// lane is a queue with one request in flight. It holds only the newest
-// notification of each alert, so it is bounded by the alerts of the last
-// alertValidity, and drops none for space.
-type lane struct {
-	*sender
-	wake chan struct{}
-
-	mutex  sync.Mutex
-	queued map[serieskey.Hash]notification
-	// order holds the keys of queued, oldest first, and some that have left it.
-	order [priorityCount][]serieskey.Hash
 }
 
 // getSenders returns one running sender for each configured Alertmanager. A
@@ -105,9 +76,9 @@ func (s *Service) getSenders() map[string]*sender {
 		if base, err := ParseHTTPURL(address); err == nil && s.senders[address] == nil {
 			base.Path = strings.TrimSuffix(strings.TrimSuffix(base.Path, "/"), alertsPath) + alertsPath
 			ctx, stop := context.WithCancel(s.ctx)
-			added := &sender{service: s, endpoint: base, stop: stop}
+			added := &sender{service: s, endpoint: base, stop: stop, logLimiter: rate.Sometimes{Interval: resendInterval}}
 			for i := range added.lanes {
-				added.lanes[i] = lane{sender: added, wake: make(chan struct{}, 1), queued: map[serieskey.Hash]notification{}}
+				added.lanes[i] = lane{sender: added, wake: make(chan struct{}, 1)}
 				s.tasks.Go(func() { added.lanes[i].run(ctx) })
 			}
 			s.senders[address] = added
@@ -116,109 +87,67 @@ func (s *Service) getSenders() map[string]*sender {
 	return s.senders
 }
 
-func (d *sender) enqueue(notifications []notification) {
-	for i := range d.lanes {
-		target := &d.lanes[i]
-		target.updateQueue(func() {
-			for _, added := range notifications {
-				if added.key.Lo%laneCount == uint64(i) {
-					target.put(added)
-				}
-			}
-		})
-		syncutil.Signal(target.wake)
-	}
-}
-
-// updateQueue calls update under the mutex, and keeps the gauge current.
-func (d *lane) updateQueue(update func()) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	before := len(d.queued)
-	update()
-	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Add(float64(len(d.queued) - before))
-}
-
-func (d *lane) put(added notification) {
-	if previous, found := d.queued[added.key]; found && previous.priority <= added.priority {
-		added.priority = previous.priority
-	} else {
-		d.order[added.priority] = append(d.order[added.priority], added.key)
-	}
-	d.queued[added.key] = added
-}
-
-// requeue puts unsent notifications at the end of the queue, unless newer ones are in it.
-func (d *lane) requeue(notifications []notification) {
-	d.updateQueue(func() {
-		for _, unsent := range notifications {
-			if _, found := d.queued[unsent.key]; !found {
-				unsent.priority = priorityResend
-				d.put(unsent)
-			}
-		}
-	})
-}
-
-// takeBatch removes the notifications of one request from the queue.
-func (d *lane) takeBatch(now time.Time) (batch []notification) {
-	d.updateQueue(func() {
-		size := 0
-		for priority, keys := range d.order {
-			for ; len(keys) > 0 && len(batch) < maxRequestAlerts && size < maxRequestBytes; keys = keys[1:] {
-				next, found := d.queued[keys[0]]
-				if delete(d.queued, keys[0]); found && now.After(next.expiresAt) {
-					d.countNotifications("expired", 1)
-				} else if found {
-					batch, size = append(batch, next), size+len(next.payload)
-				}
-			}
-			d.order[priority] = keys
-		}
-	})
-	return batch
-}
-
 func (d *sender) countNotifications(outcome string, count int) {
 	d.service.metrics.notifications.WithLabelValues(d.endpoint.Redacted(), outcome).Add(float64(count))
 }
 
-func (d *lane) run(ctx context.Context) {
-	var loggedAt time.Time
-	for ctx.Err() == nil {
-		batch := d.takeBatch(time.Now())
-		if len(batch) == 0 {
-			select {
-			case <-ctx.Done():
-			case <-d.wake:
+// encodeAlerts returns the JSON of each alert, with fresh annotations.
+func (d *sender) encodeAlerts(ctx context.Context, deliveries []delivery) (payloads [][]byte) {
+	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity)
+	for _, sent := range deliveries {
+		generatorURL := strings.TrimSuffix(d.service.externalURL.text, "/") + "/#query?query=" + url.QueryEscape(sent.rule.query)
+		for i, annotations := range templates.annotate(sent.rule, sent.alerts, sent.evaluatedAt) {
+			current, endsAt := &sent.alerts[i], validUntil
+			if current.resolvedAt != 0 {
+				endsAt = time.UnixMilli(current.resolvedAt)
 			}
-			continue
+			startsAt := time.UnixMilli(min(current.activeAt+sent.rule.For.Milliseconds(), endsAt.UnixMilli()))
+			payload, _ := json.Marshal(postableAlert{ // Label sets and valid times always marshal.
+				Labels: current.load(builder).Labels(), Annotations: annotations, StartsAt: startsAt.UTC(), EndsAt: endsAt.UTC(), GeneratorURL: generatorURL,
+			})
+			payloads = append(payloads, payload)
 		}
-		status, err := d.post(ctx, batch)
-		if err != nil && ctx.Err() == nil && time.Since(loggedAt) > resendInterval {
-			loggedAt = time.Now()
-			d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.endpoint.Redacted(), "alerts", len(batch), "err", err)
+	}
+	return payloads
+}
+
+// sendDeliveries returns once each alert is accepted, refused or expired, or ctx ends.
+func (d *sender) sendDeliveries(ctx context.Context, deliveries []delivery) {
+	for payloads := d.encodeAlerts(ctx, deliveries); len(payloads) > 0; {
+		body, count := []byte{'['}, 0
+		for ; count < len(payloads) && len(body) < maxRequestBytes; count++ {
+			body = append(append(body, payloads[count]...), ',')
 		}
-		switch {
-		case err == nil:
-			d.countNotifications("sent", len(batch))
-		case status == http.StatusBadRequest:
-			// Alertmanager has taken the valid alerts of the request.
-			d.countNotifications("refused", len(batch))
-		default:
-			d.countNotifications("retried", len(batch))
-			d.requeue(batch)
-			syncutil.Sleep(ctx, retryInterval) // The loop tests ctx.
-		}
+		body[len(body)-1] = ']'
+		d.postWithRetries(ctx, body, count, deliveries[0].expiresAt)
+		payloads = payloads[count:]
 	}
 }
 
-func (d *sender) post(ctx context.Context, batch []notification) (status int, err error) {
-	body := []byte{'['}
-	for _, member := range batch {
-		body = append(append(body, member.payload...), ',')
+func (d *sender) postWithRetries(ctx context.Context, body []byte, alertCount int, expiresAt time.Time) {
+	for time.Now().Before(expiresAt) {
+		status, err := d.post(ctx, body)
+		if err == nil {
+			d.countNotifications("sent", alertCount)
+			return
+		}
+		if ctx.Err() == nil {
+			d.logLimiter.Do(func() {
+				d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.endpoint.Redacted(), "alerts", alertCount, "err", err)
+			})
+		}
+		if status == http.StatusBadRequest { // Alertmanager has taken the valid alerts of the request.
+			d.countNotifications("refused", alertCount)
+			return
+		}
+		if d.countNotifications("retried", alertCount); !syncutil.Sleep(ctx, retryInterval) {
+			return
+		}
 	}
-	body[len(body)-1] = ']'
+	d.countNotifications("expired", alertCount)
+}
+
+func (d *sender) post(ctx context.Context, body []byte) (status int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.endpoint.String(), bytes.NewReader(body))

@@ -16,36 +16,68 @@ import (
 // relative to a rule whose selectors all fix a label.
 const fleetRuleCost = 4
 
-// assignment maps shard keys to evaluating nodes. It is a function of the rule
-// set and the map, so nodes agree on it without a message.
-type assignment map[string]topology.NodeID
+// shardPart is the unit of assignment.
+type shardPart struct {
+	shardKey string
+	index    int
+}
+
+// assignment maps rules to evaluating nodes. It is a function of its first three
+// fields, which are replicated, so nodes agree on it without a message. It is immutable.
+type assignment struct {
+	set     *ruleSet
+	cluster *topology.Map
+	// partCounts has the number of parts of each shard key.
+	partCounts map[string]int
+	owners     map[shardPart]topology.NodeID
+}
+
+// getAssignment returns the same pointer for as long as its inputs are the same.
+func (s *Service) getAssignment() *assignment {
+	set, cluster, partCounts := s.getRuleSet(), s.config.Cluster.Map(), map[string]int{}
+	for shardKey := range set.shardCosts {
+		partCounts[shardKey] = s.getSplit(shardKey).PartCount
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := s.assignment; last == nil || last.set != set || last.cluster != cluster || !maps.Equal(last.partCounts, partCounts) {
+		s.assignment = newAssignment(set, cluster, partCounts)
+	}
+	return s.assignment
+}
+
+// listParts returns the first part of every shard, most costly first, and then the
+// other parts. So a split moves no first part.
+func listParts(costs, partCounts map[string]int) (parts []shardPart) {
+	keys := slices.SortedFunc(maps.Keys(costs), func(a, b string) int { return cmp.Or(costs[b]-costs[a], cmp.Compare(a, b)) })
+	for index := range maxPartCount {
+		for _, key := range keys {
+			if index == 0 || index < partCounts[key] {
+				parts = append(parts, shardPart{key, index})
+			}
+		}
+	}
+	return parts
+}
 
 // newAssignment balances the estimated cost over the members, and then moves the
-// shards of the dead ones. So a failure moves no other rule.
-func newAssignment(set *ruleSet, cluster *topology.Map) assignment {
-	costs := map[string]int{}
-	for _, member := range set.rules {
-		costs[member.shardKey] += member.estimateCost()
-	}
-	for _, recorded := range set.recordings {
-		costs[recorded.rules[0].shardKey]++ // Its rules may all have ended.
-	}
-	keys := slices.SortedFunc(maps.Keys(costs), func(a, b string) int { return cmp.Or(costs[b]-costs[a], cmp.Compare(a, b)) })
-	owners, loads := assignment{}, map[topology.NodeID]int{}
+// parts of the dead ones. So a failure moves no other rule.
+func newAssignment(set *ruleSet, cluster *topology.Map, partCounts map[string]int) *assignment {
+	parts, owners, loads := listParts(set.shardCosts, partCounts), map[shardPart]topology.NodeID{}, map[topology.NodeID]int{}
 	for _, isEligible := range []func(topology.Node) bool{
 		func(node topology.Node) bool { return !node.Draining },
 		func(node topology.Node) bool { return !node.Draining && node.Alive },
 		func(node topology.Node) bool { return node.Alive },
 	} {
 		candidates := slices.DeleteFunc(slices.Collect(maps.Values(cluster.Nodes)), func(node topology.Node) bool { return !isEligible(node) })
-		for _, key := range keys {
-			if len(candidates) > 0 && !cluster.Nodes[owners[key]].Alive {
-				owners[key] = selectLeastLoaded(candidates, loads, key)
-				loads[owners[key]] += costs[key]
+		for _, part := range parts {
+			if len(candidates) > 0 && !cluster.Nodes[owners[part]].Alive {
+				owners[part] = selectLeastLoaded(candidates, loads, part.shardKey)
+				loads[owners[part]] += set.shardCosts[part.shardKey]
 			}
 		}
 	}
-	return owners
+	return &assignment{set, cluster, partCounts, owners}
 }
 
 // selectLeastLoaded breaks ties by rendezvous hashing, which keeps a large cluster's assignment stable.
@@ -55,7 +87,27 @@ func selectLeastLoaded(candidates []topology.Node, loads map[topology.NodeID]int
 	}).ID
 }
 
-func (a assignment) getOwner(assigned *rule) topology.NodeID { return a[assigned.shardKey] }
+// getPart keeps together the rules that share an evaluation, and the recording rules.
+func (a *assignment) getPart(assigned *rule) shardPart {
+	if assigned.IsRecording {
+		return shardPart{assigned.shardKey, 0}
+	}
+	return shardPart{assigned.shardKey, int(xxh3.HashString(assigned.sharingKey) % uint64(max(1, a.partCounts[assigned.shardKey])))}
+}
+
+func (a *assignment) getOwner(assigned *rule) topology.NodeID { return a.owners[a.getPart(assigned)] }
+
+// estimateShardCosts returns the cost of each shard key.
+func (s *ruleSet) estimateShardCosts() map[string]int {
+	costs := map[string]int{}
+	for _, member := range s.rules {
+		costs[member.shardKey] += member.estimateCost()
+	}
+	for _, recorded := range s.recordings {
+		costs[recorded.rules[0].shardKey]++ // Its rules may all have ended.
+	}
+	return costs
+}
 
 func (r *rule) estimateCost() int {
 	for _, matchers := range r.selectors {

@@ -2,14 +2,11 @@ package rules
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +28,6 @@ const (
 	resolvedResendPeriod = 300_000
 	// dispatchInterval is how often resends and the node's health are checked.
 	dispatchInterval = 5 * time.Second
-	// maxUnsentAge is the age, in milliseconds of event time, up to which an alert
-	// that fired and ended between two dispatches is still sent.
-	maxUnsentAge = 120_000
 
 	// IncompleteAlertName is the alert that a node raises while it cannot evaluate its rules.
 	IncompleteAlertName = "PanedbRuleEvaluationIncomplete"
@@ -56,116 +50,104 @@ func (s *Service) runDispatcher(ctx context.Context) {
 		case <-ticker.C:
 		case <-s.dispatchRequests:
 		}
-		s.dispatchAlerts(ctx, time.Now())
+		s.dispatchAlerts(time.Now())
 	}
 }
 
-// dispatchAlerts sends changes first. Resends stop when new changes wait.
-func (s *Service) dispatchAlerts(ctx context.Context, now time.Time) {
+func (s *Service) dispatchAlerts(now time.Time) {
 	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
-	templates, states := s.newExpander(ctx), append(slices.Collect(maps.Values(*s.alertRules.Load())), s.incomplete)
-	for _, state := range states {
-		s.dispatchChanges(state, templates, now)
-	}
-	for i := 0; i < len(states) && len(s.dispatchRequests) == 0; i++ {
-		definition, due := states[i].takeResends(now)
-		s.sendAlerts(states[i], definition, due, priorityResend, templates, now)
-	}
-}
-
-func (s *Service) dispatchChanges(state *alertRule, templates *expander, now time.Time) {
-	definition, due := state.takeChanges(now)
-	s.sendAlerts(state, definition, due, priorityChange, templates, now)
-}
-
-func (s *Service) sendAlerts(state *alertRule, definition *rule, due []*alert, priority priority, templates *expander, now time.Time) {
 	senders := s.getSenders()
-	if len(due) == 0 || len(senders) == 0 {
-		return
-	}
-	generatorURL := strings.TrimSuffix(s.externalURL.text, "/") + "/#query?query=" + url.QueryEscape(definition.query)
-	notifications := make([]notification, len(due))
-	for i, current := range state.annotate(due, templates) {
-		endsAt := now.Add(alertValidity)
-		if current.resolvedAt != 0 {
-			endsAt = time.UnixMilli(current.resolvedAt)
-		}
-		startsAt := time.UnixMilli(current.activeAt).Add(definition.For)
-		if startsAt.After(endsAt) {
-			startsAt = endsAt
-		}
-		notifications[i] = notification{key: current.key, priority: priority, expiresAt: now.Add(alertValidity)}
-		notifications[i].payload, _ = json.Marshal(postableAlert{ // Label sets and valid times always marshal.
-			Labels: current.labels, Annotations: current.annotations, StartsAt: startsAt.UTC(), EndsAt: endsAt.UTC(), GeneratorURL: generatorURL,
-		})
-	}
-	for _, target := range senders {
-		target.enqueue(notifications)
+	for _, state := range append(slices.Collect(maps.Values(*s.alertRules.Load())), s.incomplete) {
+		state.dispatch(senders, now, true)
 	}
 }
 
-// takeChanges returns the alerts that have fired or ended, and marks them as sent.
-func (r *alertRule) takeChanges(now time.Time) (definition *rule, due []*alert) {
+// dispatch gives the senders the rule's changes and, if mayResend, the resends that are due.
+// It does so under the mutex, which keeps the changes of concurrent calls in order.
+func (r *alertRule) dispatch(senders map[string]*sender, now time.Time, mayResend bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.evaluatedAt < r.restoredAt && now.Before(r.resendAt) {
-		return r.rule, nil // The restored alerts have no values yet.
+		return // The restored alerts have no values yet.
 	}
-	var postponed []*alert
-	for _, ended := range r.resolved {
-		switch successor := r.active[ended.key]; {
-		case successor != nil && successor.state == stateFiring:
-		case ended.isSent:
-			due, r.sentEnds[ended.key] = append(due, ended), ended
-		case r.evaluatedAt-ended.resolvedAt <= maxUnsentAge:
-			// It fired and ended during a catch-up. Its end follows in the next dispatch.
-			firing := *ended
-			firing.resolvedAt, ended.isSent = 0, true
-			due, postponed = append(due, &firing), append(postponed, ended)
-			delete(r.sentEnds, ended.key)
-		}
+	changes := r.takeChanges()
+	var resends []serieskey.Hash
+	if mayResend && r.takeResendTurn(now) && len(senders) > 0 {
+		resends = r.listResends(changes)
 	}
-	if r.hasNews {
-		for _, current := range r.active {
-			if current.state == stateFiring && !current.isSent {
-				due, current.isSent = append(due, current), true
-				delete(r.sentEnds, current.key)
-			}
-		}
+	for _, target := range senders {
+		target.enqueue(r, changes, resends)
 	}
-	for _, current := range due {
-		current.changeSentAt = now.UnixNano()
-	}
-	r.resolved, r.hasNews = postponed, false
-	return r.rule, due
 }
 
-// takeResends returns the alerts that were sent as firing or have recently ended,
-// once in each resendInterval. It omits those that takeChanges has returned at now.
-func (r *alertRule) takeResends(now time.Time) (definition *rule, due []*alert) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// takeChanges requires the mutex.
+func (r *alertRule) takeChanges() (changes []alert) {
+	for _, change := range r.changes {
+		if delete(r.recentEnds, change.key); change.resolvedAt != 0 {
+			r.recentEnds[change.key] = new(change)
+		}
+	}
+	changes, r.changes = r.changes, nil
+	return changes
+}
+
+// takeResendTurn returns true once in each resendInterval. It requires the mutex.
+func (r *alertRule) takeResendTurn(now time.Time) bool {
 	switch {
 	case now.Before(r.resendAt):
-		return r.rule, nil
+		return false
 	case r.resendAt.IsZero():
 		r.resendAt = now.Add(drawFirstResendDelay())
 	default:
 		r.resendAt = now.Add(resendInterval)
 	}
-	for _, current := range r.active {
-		if current.isSent {
-			due = append(due, current)
-		}
-	}
-	maps.DeleteFunc(r.sentEnds, func(_ serieskey.Hash, ended *alert) bool {
+	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *alert) bool {
 		return r.evaluatedAt-ended.resolvedAt > resolvedResendPeriod
 	})
+	return true
+}
+
+// listResends returns the alerts that are firing or have recently ended, except those
+// among changes. It requires the mutex.
+func (r *alertRule) listResends(changes []alert) (keys []serieskey.Hash) {
+	for key, current := range r.active {
+		if current.state == stateFiring {
+			keys = append(keys, key)
+		}
+	}
 	// A node that is cut off must not end an alert that the next evaluator has fired again.
 	if r.evaluatedAt > r.resentThrough {
-		due, r.resentThrough = slices.AppendSeq(due, maps.Values(r.sentEnds)), r.evaluatedAt
+		keys, r.resentThrough = slices.AppendSeq(keys, maps.Keys(r.recentEnds)), r.evaluatedAt
 	}
-	return r.rule, slices.DeleteFunc(due, func(current *alert) bool { return current.changeSentAt == now.UnixNano() })
+	isChanged := make(map[serieskey.Hash]bool, len(changes))
+	for _, change := range changes {
+		isChanged[change.key] = true
+	}
+	return slices.DeleteFunc(keys, func(key serieskey.Hash) bool { return isChanged[key] })
+}
+
+// copyAlerts returns the present state of the alerts with keys that are firing or have recently ended.
+func (r *alertRule) copyAlerts(keys []serieskey.Hash) delivery {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	copied := r.newDelivery()
+	for _, key := range keys {
+		if current := r.active[key]; current != nil && current.state == stateFiring {
+			copied.alerts = append(copied.alerts, *current)
+		} else if ended := r.recentEnds[key]; ended != nil {
+			copied.alerts = append(copied.alerts, *ended)
+		}
+	}
+	return copied
+}
+
+// updateDeliveredThrough notes that nothing is undelivered, if so. The evaluator calls it between steps.
+func (r *alertRule) updateDeliveredThrough() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.changes) == 0 && r.queuedChangeCount.Load() == 0 {
+		r.deliveredThrough = max(r.evaluatedAt, r.restoredAt)
+	}
 }
 
 // drawFirstResendDelay spreads the resends of rules that start together.
@@ -223,11 +205,10 @@ func (s *Service) describeIncompleteness(now time.Time) string {
 	return s.progress.describeDelay(now)
 }
 
-func newIncompleteRule() *alertRule {
-	return newAlertRule(&rule{
-		id: IncompleteAlertName, query: "panedb_rule_evaluation_incomplete > 0",
-		Definition: Definition{Group: "panedb", Name: IncompleteAlertName, Labels: map[string]string{"severity": "critical"}},
-	})
+// incompleteRule defines the node's own alert. Its state holds a copy with the present annotations.
+var incompleteRule = &rule{
+	id: IncompleteAlertName, query: "panedb_rule_evaluation_incomplete > 0",
+	Definition: Definition{Group: "panedb", Name: IncompleteAlertName, Labels: map[string]string{"severity": "critical"}},
 }
 
 // updateIncompleteAlert fires the node's own alert, or ends it if description is empty.
@@ -238,20 +219,21 @@ func (s *Service) updateIncompleteAlert(description string, now time.Time) {
 	defer state.mutex.Unlock()
 	state.evaluatedAt = now.UnixMilli()
 	state.health.update(now, nil)
-	set := labels.NewBuilder(labels.FromMap(state.rule.Labels)).Set(model.AlertNameLabel, IncompleteAlertName).
-		Set("node", strconv.Itoa(int(s.config.Cluster.LocalNode()))).Labels()
-	key := hashLabels(set, new([]byte))
-	current := state.active[key]
+	current := newAlertWithLabels(labels.NewBuilder(labels.FromMap(state.rule.Labels)).Set(model.AlertNameLabel, IncompleteAlertName).
+		Set("node", strconv.Itoa(int(s.config.Cluster.LocalNode()))).Labels())
+	previous := state.active[current.key]
 	if description == "" {
-		if s.metrics.incomplete.Set(0); current != nil {
-			state.changeState(current, stateInactive, now.UnixMilli(), nil)
+		if s.metrics.incomplete.Set(0); previous != nil {
+			state.changeState(previous, stateInactive, now.UnixMilli())
 		}
 		return
 	}
-	if s.metrics.incomplete.Set(1); current == nil {
+	described := *state.rule
+	described.Annotations = map[string]string{"summary": "Rule evaluation is incomplete, so alerts keep their last state", "description": quoteTemplate(description)}
+	state.rule = &described
+	if s.metrics.incomplete.Set(1); previous == nil {
 		s.config.Logger.Warn("Rule evaluation is incomplete", "cause", description)
-		current = &alert{key: key, labels: set, state: stateFiring, activeAt: now.UnixMilli(), annotatedAt: now.UnixMilli()}
-		current.sample.F, state.active[key], state.hasNews = 1, current, true
+		current.value, current.activeAt, state.active[current.key] = 1, now.UnixMilli(), current
+		state.changeState(current, stateFiring, now.UnixMilli())
 	}
-	current.annotations = labels.FromStrings("summary", "Rule evaluation is incomplete, so alerts keep their last state", "description", description)
 }

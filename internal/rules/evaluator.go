@@ -3,13 +3,13 @@ package rules
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
 
-	"panedb/internal/ingest"
+	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
@@ -17,10 +17,10 @@ import (
 const (
 	// maxCatchUpSteps bounds the missed steps that a rule evaluates. Older ones are skipped.
 	maxCatchUpSteps = 41
-	// maxBatchSteps bounds the steps of one batch, and maxBatchAlertSteps their
-	// product with the active alerts. They bound the memory of a catch-up.
-	maxBatchSteps      = 7
-	maxBatchAlertSteps = 500_000
+	// maxUndeliveredSteps bounds the steps whose changes the next evaluator sends again.
+	maxUndeliveredSteps = maxCatchUpSteps - 1
+	// maxBatchSteps bounds the steps of one batch, and so the memory of a catch-up.
+	maxBatchSteps = 7
 	// maxEpochDuration is how long a catch-up reads one epoch before it continues with the newest.
 	maxEpochDuration = 15 * time.Second
 	// evaluationTimeout bounds one batch.
@@ -38,8 +38,8 @@ func (s *Service) evaluateAlerts(ctx context.Context, published topology.Publish
 	if published.Watermark == 0 {
 		return
 	}
-	published = s.restoreAlertRules(ctx, published, owned)
 	states := slices.Collect(maps.Values(owned))
+	published = s.restoreAlertRules(ctx, published, states)
 	if states = s.evaluateNextSteps(ctx, published, states, start); len(states) == 0 {
 		return
 	}
@@ -48,75 +48,58 @@ func (s *Service) evaluateAlerts(ctx context.Context, published topology.Publish
 		states = s.evaluateNextSteps(ctx, published, states, start)
 	}
 	s.metrics.evaluationDelay.Observe(time.Since(start).Seconds())
-	syncutil.Signal(s.dispatchRequests)
 }
 
-// evaluateNextSteps runs one batch, and returns the rules that had steps in it.
+// evaluateNextSteps evaluates a few steps of each rule, and returns the rules that had any.
 func (s *Service) evaluateNextSteps(ctx context.Context, published topology.Published, states []*alertRule, start time.Time) (evaluated []*alertRule) {
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	alertCount := 1
+	admitted := newAdmission(s.alertBudget, *s.alertRules.Load())
+	stepLimit := max(1, min(maxBatchSteps, 2*s.alertBudget/(1+admitted.activeCount)))
+	var due taskSet
 	for _, state := range states {
-		alertCount += len(state.active)
-	}
-	stepLimit := max(1, min(maxBatchSteps, maxBatchAlertSteps/alertCount))
-	var tasks []*task
-	for _, state := range states {
-		definition := state.rule
-		through := published.Watermark - definition.QueryOffset.Milliseconds()
-		steps := listSteps(max(state.evaluatedAt, through-maxCatchUpSteps*definition.interval, 0), through, definition.interval)
-		if state.restoredAt == 0 && state.health.finishedAt.IsZero() {
-			steps.Count = min(steps.Count, 1) // Its alerts are not in alertCount yet.
-		}
-		if steps.Count = min(steps.Count, stepLimit); state.isRestored && steps.Count > 0 {
-			evaluated, tasks = append(evaluated, state), append(tasks, &task{rule: definition, steps: steps})
+		if steps := state.listNextSteps(published.Watermark, stepLimit); state.isRestored && steps.Count > 0 {
+			due.addRule(state, sharingKey{state.rule.sharingKey, steps})
+			evaluated = append(evaluated, state)
 		}
 	}
-	runTasks(ctx, s.engine, published, tasks)
-	var batch stateBatch
-	templates := s.newExpander(ctx)
-	for i, state := range evaluated {
-		s.applyTask(state, tasks[i], templates, &batch, start)
+	for tasks := due.tasks; len(tasks) > 0; {
+		countRows(ctx, s.engine, published, tasks)
+		batch, remaining := takeBatch(tasks, admitted, s.alertBudget/batchesPerBudget)
+		finished, repeated := runBatch(ctx, s.engine, published, batch)
+		output := s.applyTasks(ctx, finished, admitted, start)
+		syncutil.Signal(s.dispatchRequests)
+		s.enqueueState(output)
+		tasks = append(remaining, repeated...)
 	}
-	s.enqueueState(batch)
 	return evaluated
 }
 
-// applyTask applies the steps of a task in order, up to the first that may
-// succeed later. A step that fails for good keeps the state and is skipped.
-func (s *Service) applyTask(state *alertRule, evaluated *task, templates *expander, batch *stateBatch, start time.Time) {
-	var err error
-	var appliedAt int64
-	evaluatedAt := state.evaluatedAt
-	for _, part := range evaluated.parts {
-		if err = part.Err; isTransient(err) {
-			break
-		}
-		for step := 0; part.Err == nil && step < part.steps.Count; step++ {
-			var observations []observation
-			if observations, err = state.observe(part.Matrix, step, templates); err == nil && part.steps.Time(step) <= state.restoredAt {
-				state.restoreValues(part.steps.Time(step), observations)
-			} else if err == nil {
-				appliedAt = part.steps.Time(step)
-				batch.samples = state.applyStep(appliedAt, observations, batch.samples)
-			}
-		}
-		evaluatedAt = part.steps.End()
+// listNextSteps returns at most limit steps that are due at watermark.
+func (r *alertRule) listNextSteps(watermark int64, limit int) matrix.Steps {
+	through := watermark - r.rule.QueryOffset.Milliseconds()
+	steps := listSteps(max(r.evaluatedAt, through-maxCatchUpSteps*r.rule.interval, 0), through, r.rule.interval)
+	if r.restoredAt == 0 && r.health.finishedAt.IsZero() {
+		limit = 1 // The limit does not reflect this rule's alerts yet.
 	}
-	if appliedAt != 0 {
-		marker := labels.FromStrings(model.MetricNameLabel, evaluatedMetric, ruleLabel, state.rule.id)
-		batch.markers = append(batch.markers, ingest.Sample{Labels: marker, Timestamp: appliedAt, Value: 1})
+	steps.Count = min(steps.Count, limit)
+	return steps
+}
+
+// applyTasks applies the results of tasks to their members, in parallel.
+func (s *Service) applyTasks(ctx context.Context, tasks []*sharedTask, admitted *admission, start time.Time) stateBatch {
+	outputs := make([]stateBatch, len(tasks))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, shared := range tasks {
+		group.Go(func() error {
+			applied := application{service: s, task: shared, admitted: admitted, templates: s.newExpander(ctx), start: start}
+			outputs[i] = applied.applyToMembers()
+			return nil
+		})
 	}
-	if state.evaluatedAt != 0 {
-		s.metrics.skippedSteps.Add(float64(max(0, evaluated.steps.Start-max(state.evaluatedAt, state.restoredAt)-1) / evaluated.steps.Interval))
-	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {
-		state.resendAt = time.Time{}
-	}
-	state.evaluatedAt = evaluatedAt
-	s.updateHealth(state.rule, &state.health, start, err)
+	_ = group.Wait() // Errors are in the health of the rules.
+	return slices.Concat(outputs...)
 }
 
 // updateHealth records the outcome of an evaluation, and logs the first of consecutive failures.
@@ -133,14 +116,15 @@ func (s *Service) updateHealth(evaluated *rule, current *health, start time.Time
 }
 
 // assignAlertRules returns the states of the alert rules that this node evaluates now.
-// It resolves the alerts of a removed rule, and forgets those of a rule that moved.
+// It resolves the alerts of a removed rule, and forgets those of a rule that moved,
+// after it has queued their changes.
 func (s *Service) assignAlertRules(watermark int64) map[string]*alertRule {
-	set, cluster, previous := s.getRuleSet(), s.config.Cluster.Map(), *s.alertRules.Load()
-	if set == s.assignedSet && cluster == s.assignedCluster {
+	owners, previous := s.getAssignment(), *s.alertRules.Load()
+	if owners == s.assigned {
 		return previous
 	}
-	owners, owned, isDefined := newAssignment(set, cluster), map[string]*alertRule{}, map[string]bool{}
-	for _, definition := range set.rules {
+	owned, isDefined := map[string]*alertRule{}, map[string]bool{}
+	for _, definition := range owners.set.rules {
 		isDefined[definition.id] = true
 		if definition.IsRecording || owners.getOwner(definition) != s.config.Cluster.LocalNode() {
 			continue
@@ -153,13 +137,15 @@ func (s *Service) assignAlertRules(watermark int64) map[string]*alertRule {
 		}
 		owned[definition.id] = state
 	}
-	s.assignedSet, s.assignedCluster = set, cluster
+	s.assigned = owners
 	s.alertRules.Store(&owned)
 	var batch stateBatch
 	for id, state := range previous {
 		if !isDefined[id] {
-			batch.samples = state.resolveAll(batch.samples, watermark)
-			s.dispatchChanges(state, s.newExpander(s.ctx), time.Now())
+			batch = append(batch, ruleOutput{ruleID: id, points: state.resolveAll(watermark)})
+		}
+		if owned[id] == nil {
+			state.dispatch(s.getSenders(), time.Now(), false)
 		}
 	}
 	s.enqueueState(batch)

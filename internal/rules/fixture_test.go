@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,7 +25,6 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/summary"
-	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -36,11 +37,12 @@ const (
 // runs the loops of each Service itself, so everything is deterministic.
 type fixture struct {
 	*querytest.Cluster
-	t        *testing.T
-	path     string
-	document atomic.Pointer[[]byte]
+	t         *testing.T
+	path      string
+	documents sync.Map
 	// isUnavailable makes every summary read fail.
 	isUnavailable atomic.Bool
+	memoryLimit   int64
 	outcomes      map[store.Outcome]int
 
 	alertmanagerURL string
@@ -49,10 +51,10 @@ type fixture struct {
 
 func newFixture(t *testing.T, ruleFile string) *fixture {
 	f := &fixture{
-		Cluster: querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
-		t:       t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, received: make(chan postableAlert, 1000),
+		Cluster:     querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
+		memoryLimit: 4 << 30,
+		t:           t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, received: make(chan postableAlert, 1000),
 	}
-	f.document.Store(new([]byte))
 	f.writeRules(ruleFile)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var alerts []postableAlert
@@ -83,12 +85,15 @@ func (f *fixture) WaitPublished(ctx context.Context, _ uint64) (topology.Publish
 	return f.ReadEpoch(ctx)
 }
 
-func (f *fixture) PutDocument(_ context.Context, _ string, value []byte) error {
-	f.document.Store(&value)
+func (f *fixture) PutDocument(_ context.Context, key string, value []byte) error {
+	f.documents.Store(key, value)
 	return nil
 }
 
-func (f *fixture) GetDocument(string) ([]byte, <-chan struct{}) { return *f.document.Load(), nil }
+func (f *fixture) GetDocument(key string) ([]byte, <-chan struct{}) {
+	value, _ := f.documents.LoadOrStore(key, []byte(nil))
+	return value.([]byte), nil
+}
 
 // Append implements Appender.
 func (f *fixture) Append(_ context.Context, samples []ingest.Sample, _ ingest.AppendOptions) error {
@@ -138,7 +143,7 @@ func (f *fixture) startNode() *testNode { return f.startNodeWith(f.t.TempDir(), 
 func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode {
 	config := f.NewConfig(0)
 	service, err := New(Config{
-		Patterns: patterns, AlertmanagerURLs: []string{f.alertmanagerURL}, ExternalURL: "http://panedb.test", Directory: directory,
+		Patterns: patterns, AlertmanagerURLs: []string{f.alertmanagerURL}, ExternalURL: "http://panedb.test", Directory: directory, MemoryLimit: f.memoryLimit,
 		Cluster: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
 	})
 	require.NoError(f.t, err)
@@ -165,24 +170,21 @@ func (n *testNode) advance(watermark int64) {
 
 // dispatch returns what the dispatcher sends at n.clock, except the node's own alert.
 func (n *testNode) dispatch() (sent []postableAlert) {
-	syncutil.Signal(n.dispatchRequests)
-	<-n.dispatchRequests
-	n.dispatchAlerts(n.t.Context(), n.clock)
-	// A lane is ordered, so everything before its sentinel has arrived with that.
-	for lane := range uint64(laneCount) {
-		n.getSenders()[n.alertmanagerURL].enqueue([]notification{{
-			key: serieskey.Hash{Lo: lane}, priority: priorityResend, payload: []byte(`{}`), expiresAt: time.Now().Add(time.Hour),
-		}})
-	}
-	for sentinelCount := 0; sentinelCount < laneCount; {
-		if alert := <-n.received; alert.Labels.IsEmpty() {
-			sentinelCount++
-		} else if alert.Labels.Get("alertname") != IncompleteAlertName {
+	n.dispatchAlerts(n.clock)
+	n.waitForEmptyQueues()
+	for len(n.received) > 0 {
+		if alert := <-n.received; alert.Labels.Get("alertname") != IncompleteAlertName {
 			sent = append(sent, alert)
 		}
 	}
-	slices.SortFunc(sent, func(a, b postableAlert) int { return labels.Compare(a.Labels, b.Labels) })
+	slices.SortStableFunc(sent, func(a, b postableAlert) int { return labels.Compare(a.Labels, b.Labels) })
 	return sent
+}
+
+func (n *testNode) waitForEmptyQueues() {
+	for testutil.ToFloat64(n.metrics.queuedNotifications.WithLabelValues(n.getSenders()[n.alertmanagerURL].endpoint.Redacted())) > 0 {
+		time.Sleep(100 * time.Microsecond)
+	}
 }
 
 // describeSent prints each alert as its instance, and its start and end in panes after startTime.

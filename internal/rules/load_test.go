@@ -107,7 +107,8 @@ func TestOnlyTheRulesOfADeadNodeMove(t *testing.T) {
 	for metric := range 12 {
 		set.rules = append(set.rules, slices.Repeat([]*rule{{shardKey: fmt.Sprint("metric_", metric)}}, 10*(metric+1))...)
 	}
-	before, after := newAssignment(set, cluster), newAssignment(set, degraded)
+	set.shardCosts = set.estimateShardCosts()
+	before, after := newAssignment(set, cluster, nil), newAssignment(set, degraded, nil)
 	countsBefore, countsAfter := map[topology.NodeID]int{}, map[topology.NodeID]int{}
 	for _, assigned := range set.rules {
 		require.Equal(t, before.getOwner(assigned) != 2, before.getOwner(assigned) == after.getOwner(assigned))

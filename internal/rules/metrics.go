@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 			Name: "panedb_rule_last_reload_successful", Help: "0 if the last reload on this node failed.",
 		}),
 		notifications: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "panedb_alert_notifications_total", Help: "Alerts for Alertmanager, by outcome: sent, retried, refused or expired.",
+			Name: "panedb_alert_notifications_total", Help: "Alerts for Alertmanager, by outcome: sent, retried, refused, expired or dropped.",
 		}, []string{"alertmanager", "outcome"}),
 		queuedNotifications: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "panedb_alert_notifications_queued", Help: "Alerts that wait to be sent.",

@@ -35,7 +35,7 @@ type ruleHealth struct {
 type recorder struct {
 	service *Service
 	set     *ruleSet
-	cluster *topology.Map
+	owners  *assignment
 	owned   []*recording
 	// boundaries holds the time through which each owned name is stored, once that is known.
 	boundaries map[string]int64
@@ -53,12 +53,12 @@ func (s *Service) runRecorder(ctx context.Context) {
 }
 
 func (r *recorder) assignRecordings() {
-	set, cluster := r.service.getRuleSet(), r.service.config.Cluster.Map()
-	if set == r.set && cluster == r.cluster {
+	owners := r.service.getAssignment()
+	if owners == r.owners {
 		return
 	}
-	previous, owners := *r, newAssignment(set, cluster)
-	r.set, r.cluster, r.owned, r.boundaries, r.health = set, cluster, nil, map[string]int64{}, map[string]ruleHealth{}
+	previous, set := *r, owners.set
+	r.set, r.owners, r.owned, r.boundaries, r.health = set, owners, nil, map[string]int64{}, map[string]ruleHealth{}
 	for name, candidate := range set.recordings {
 		if owners.getOwner(candidate.rules[0]) != r.service.config.Cluster.LocalNode() {
 			continue

@@ -30,6 +30,14 @@ type rule struct {
 	selectors [][]*labels.Matcher
 	// dependsOnRange reports @ start() or @ end(), which need one query per step.
 	dependsOnRange bool
+	resultType     parser.ValueType
+	// Rules with equal sharingKey differ at most in bound, their final comparison, which may be nil.
+	sharingKey string
+	bound      *compiler.Threshold
+	// alertLabelTemplates is Labels and the alert's name. hasVolatileLabels reports
+	// that their output can change while the labels of a row do not.
+	alertLabelTemplates map[string]string
+	hasVolatileLabels   bool
 }
 
 // ruleSet is one version of the cluster's rules. It is immutable.
@@ -41,6 +49,8 @@ type ruleSet struct {
 	rules []*rule
 	// recordings holds the current and the ended recording rules, by name.
 	recordings map[string]*recording
+	// shardCosts holds the estimated cost of each shard key.
+	shardCosts map[string]int
 }
 
 // recording is the rules that record one metric name.
@@ -78,6 +88,7 @@ func newRuleSet(source document) (*ruleSet, error) {
 			}
 		}
 	}
+	set.shardCosts = set.estimateShardCosts()
 	return set, set.checkCycles()
 }
 
@@ -91,6 +102,11 @@ func newRule(definition Definition) (*rule, error) {
 	}
 	compiled := &rule{Definition: definition, query: expression.String(), interval: definition.getStepInterval(), selectors: parser.ExtractSelectors(expression)}
 	compiled.dependsOnRange = strings.Contains(compiled.query, "start()") || strings.Contains(compiled.query, "end()")
+	compiled.resultType, compiled.hasVolatileLabels = expression.Type(), isVolatile(definition.Labels)
+	compiled.sharingKey, compiled.bound = compiler.SplitBound(expression)
+	compiled.alertLabelTemplates = map[string]string{}
+	maps.Copy(compiled.alertLabelTemplates, definition.Labels)
+	compiled.alertLabelTemplates[model.AlertNameLabel] = quoteTemplate(definition.Name)
 	for _, matchers := range compiled.selectors {
 		compiled.shardKey = cmp.Or(compiled.shardKey, compiler.FindMetricName(matchers))
 	}

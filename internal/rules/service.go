@@ -7,9 +7,10 @@
 // once while their maps differ; that repeats writes and notifications, which are
 // idempotent.
 //
-// A node evaluates its alert rules as one batch after each pane close, in event
-// time, and applies the steps in order. It saves their state as series, from
-// which the next evaluator continues. An evaluation that fails changes no state.
+// A node evaluates its alert rules together after each pane close, in event time,
+// and applies the steps in order. It saves their state as series, from which the
+// next evaluator continues. An evaluation that fails changes no state. Each start
+// and end of firing reaches Alertmanager at least once, in order for one alert.
 //
 // A recorded point is computed on demand while late samples can change it, and
 // stored when they no longer can. Both ways use one function, so they agree.
@@ -69,6 +70,9 @@ type Config struct {
 	// Directory holds the digest of the rules that this node loaded last.
 	Directory string
 
+	// MemoryLimit is the node's --memory-limit, which bounds its active alerts.
+	MemoryLimit int64
+
 	Cluster    Cluster
 	Transport  *rpc.Transport
 	Summaries  query.Summaries
@@ -79,6 +83,7 @@ type Config struct {
 // Service runs on every node. It is safe for concurrent use.
 type Service struct {
 	config      Config
+	alertBudget int // the active alerts that fit Config.MemoryLimit
 	engine      Engine
 	appender    Appender
 	externalURL externalURL
@@ -100,16 +105,15 @@ type Service struct {
 
 	// alertRules holds this node's alert rules by ID. Each map is immutable.
 	alertRules atomic.Pointer[map[string]*alertRule]
-	// assignedSet and assignedCluster, which only the evaluator uses, produced alertRules.
-	assignedSet      *ruleSet
-	assignedCluster  *topology.Map
+	// assigned, which only the evaluator uses, produced alertRules.
+	assigned         *assignment
 	progress         progress
 	incomplete       *alertRule
 	dispatchRequests chan struct{}
 	stateBatches     chan stateBatch
 	stateSaved       chan struct{}
 	isDroppingState  bool // only the evaluator uses it
-	queuedSamples    atomic.Int64
+	queuedPoints     atomic.Int64
 
 	// recordingHealth holds this node's recording rules by ID. Each map is immutable.
 	recordingHealth atomic.Pointer[map[string]ruleHealth]
@@ -120,6 +124,7 @@ type Service struct {
 	mutex      sync.Mutex
 	senders    map[string]*sender
 	sendersKey string
+	assignment *assignment
 }
 
 type externalURL struct {
@@ -142,9 +147,10 @@ func New(config Config) (*Service, error) {
 	transport.MaxIdleConnsPerHost = laneCount
 	s := &Service{
 		config: config, externalURL: externalURL{config.ExternalURL, parsedURL}, startDefinitions: definitions,
-		httpClient: &http.Client{Transport: transport},
-		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
-		incomplete: newIncompleteRule(), dispatchRequests: make(chan struct{}, 1),
+		alertBudget: int(config.MemoryLimit / memoryPerAlert),
+		httpClient:  &http.Client{Transport: transport},
+		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
+		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		stateSaved: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
 		viewCache:     compiler.NewCache[viewKey, []summary.Series](viewCacheBytes),
 		boundaryCache: compiler.NewCache[topology.Epoch, map[string]int64](boundaryCacheBytes),
@@ -164,7 +170,7 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.engine, s.appender = engine, appender
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
-	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runRecorder} {
+	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runRecorder, s.runSplitter} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
 }

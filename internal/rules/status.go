@@ -98,21 +98,21 @@ type statusReply map[string]Evaluation
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
 // not answer has the health "unknown", and the cause as its last error.
 func (s *Service) ListRules(ctx context.Context, filter Filter) []GroupStatus {
-	set, cluster := s.getRuleSet(), s.config.Cluster.Map()
-	selected := slices.DeleteFunc(slices.Clone(set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
-	owners, ids := newAssignment(set, cluster), map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
+	owners := s.getAssignment()
+	selected := slices.DeleteFunc(slices.Clone(owners.set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
+	ids := map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
 	for _, definition := range selected {
 		ids[owners.getOwner(definition)] = append(ids[owners.getOwner(definition)], definition.id)
 	}
-	replies := s.collectStatus(ctx, cluster, ids, filter.ExcludeAlerts)
+	replies := s.collectStatus(ctx, owners.cluster, ids, filter.ExcludeAlerts)
 	groups := []GroupStatus{}
 	for _, definition := range selected {
 		owner := owners.getOwner(definition)
 		groups = appendRuleStatus(groups, definition, owner, replies[owner][definition.id])
 	}
 	for _, node := range slices.Sorted(maps.Keys(replies)) {
-		if own := replies[node][IncompleteAlertName]; own.State == stateFiring && filter.matches(s.incomplete.rule) {
-			groups = appendRuleStatus(groups, s.incomplete.rule, node, own)
+		if own := replies[node][IncompleteAlertName]; own.State == stateFiring.String() && filter.matches(incompleteRule) {
+			groups = appendRuleStatus(groups, incompleteRule, node, own)
 		}
 	}
 	return groups
@@ -136,7 +136,7 @@ func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
 func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.NodeID, evaluation Evaluation) []GroupStatus {
 	status := RuleStatus{Type: "recording", Name: definition.Name, Query: definition.query, Labels: labels.FromMap(definition.Labels), Node: node, Evaluation: evaluation}
 	if status.Health = cmp.Or(status.Health, "unknown"); !definition.IsRecording {
-		status.Type, status.State = "alerting", cmp.Or(status.State, stateInactive)
+		status.Type, status.State = "alerting", cmp.Or(status.State, stateInactive.String())
 		status.Duration, status.KeepFiringFor = new(definition.For.Seconds()), new(definition.KeepFiringFor.Seconds())
 		status.Annotations, status.Alerts = map[string]string{}, append([]Alert{}, status.Alerts...)
 		maps.Copy(status.Annotations, definition.Annotations)
@@ -206,30 +206,31 @@ func (h health) describe() Evaluation {
 
 func (r *alertRule) describe(templates *expander, excludeAlerts bool) Evaluation {
 	r.mutex.Lock()
-	evaluation, alerts := r.health.describe(), slices.Collect(maps.Values(r.active))
-	for _, current := range alerts {
-		if evaluation.State != stateFiring {
-			evaluation.State = current.state
+	evaluation, definition, evaluatedAt, state := r.health.describe(), r.rule, r.evaluatedAt, stateInactive
+	var alerts []alert
+	for _, current := range r.active {
+		if state = max(state, current.state); !excludeAlerts {
+			alerts = append(alerts, *current)
+		} else if state == stateFiring {
+			break
 		}
 	}
 	if !r.isRestored && r.health.err != nil {
 		evaluation.Health = "unknown"
 	}
 	r.mutex.Unlock()
-	if excludeAlerts {
-		return evaluation
-	}
-	for _, current := range r.annotate(alerts, templates) {
+	evaluation.State = state.String()
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for i, annotations := range templates.annotate(definition, alerts, evaluatedAt) {
+		current := &alerts[i]
 		described := Alert{
-			Labels: current.labels, Annotations: current.annotations, State: current.state,
-			ActiveAt: time.UnixMilli(current.activeAt).UTC(), Value: strconv.FormatFloat(current.sample.F, 'e', -1, 64),
+			Labels: current.load(builder).Labels(), Annotations: annotations, State: current.state.String(),
+			ActiveAt: time.UnixMilli(current.activeAt).UTC(), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
 		}
 		if current.keepFiringSince != 0 {
 			described.KeepFiringSince = time.UnixMilli(current.keepFiringSince).UTC()
 		}
-		if current.state != stateInactive {
-			evaluation.Alerts = append(evaluation.Alerts, described)
-		}
+		evaluation.Alerts = append(evaluation.Alerts, described)
 	}
 	slices.SortFunc(evaluation.Alerts, func(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) })
 	return evaluation

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,6 +31,14 @@ var volatilePattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now)`)
 
 func isVolatile(templates map[string]string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(templates)), volatilePattern.MatchString)
+}
+
+// quoteTemplate returns a template whose output is text.
+func quoteTemplate(text string) string {
+	if !strings.Contains(text, "{{") {
+		return text
+	}
+	return "{{" + strconv.Quote(text) + "}}"
 }
 
 // expander expands Prometheus templates. It is not safe for concurrent use.
@@ -84,6 +93,15 @@ func (e *expander) expand(ruleName string, templates map[string]string, samples 
 		sets[i] = builder.Labels()
 	}
 	return sets
+}
+
+// annotate returns the annotations of alerts of a rule. Their queries run at time.
+func (e *expander) annotate(definition *rule, alerts []alert, time int64) []labels.Labels {
+	samples := make([]promql.Sample, len(alerts))
+	for i := range alerts {
+		samples[i] = alerts[i].getSample()
+	}
+	return e.expand(definition.Name, definition.Annotations, samples, time)
 }
 
 // expandText expands text for each element of data. Prometheus's expander
