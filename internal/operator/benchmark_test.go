@@ -266,6 +266,7 @@ func BenchmarkPartition(b *testing.B) {
 	host := p.fleet.Targets[7].Label("instance")
 	for _, rebuild := range [][2]string{
 		{"buckets", `sum by (le) (rate(http_request_duration_seconds_bucket[5m]))`},
+		{"groups", `sum by (handler, le, service) (rate(http_request_duration_seconds_bucket[80s]))`},
 		{"requests", `sum by (service) (rate(http_requests_total[1m]))`},
 		{"narrow", `sum by (service) (rate(process_cpu_seconds_total[5m]))`},
 		{"selector", `sum by (zone) (node_filesystem_avail_bytes)`},

@@ -58,7 +58,6 @@ type binder struct {
 	hashes       []identity
 	hasher       vector.Hasher
 	labelColumns []labelColumn
-	valueIndexes map[string]int32
 	positions    []int32
 	isMatched    []bool
 }
@@ -87,7 +86,7 @@ func (b *binder) detach() {
 	b.program, b.reader, b.ids, b.bindings = nil, nil, nil, nil
 	clear(b.buffer[:cap(b.buffer)])
 	for _, column := range b.labelColumns {
-		clear(column.values)
+		clear(column.Values)
 	}
 	b.labelColumns = b.labelColumns[:0]
 }

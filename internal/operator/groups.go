@@ -62,11 +62,11 @@ func (b *binder) hashStoredLabels(group *programShape) {
 	clear(b.hashes)
 	for _, name := range group.storedNames {
 		column := b.getLabelColumn(name)
-		for _, value := range column.values[len(column.hashes):] {
+		for _, value := range column.Values[len(column.hashes):] {
 			column.hashes = append(column.hashes, b.hasher.Hash([]labels.Label{{Name: name, Value: value}}))
 		}
 		for row := range b.hashes {
-			hash := column.hashes[column.indexes[selector.getPosition(row)]]
+			hash := column.hashes[column.Indexes[selector.getPosition(row)]]
 			b.hashes[row].Lo += hash.Lo
 			b.hashes[row].Hi += hash.Hi
 		}

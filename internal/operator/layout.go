@@ -77,25 +77,29 @@ type instanceSeries struct {
 }
 
 // prefetchCount is the number of series whose labels are prefetched together.
-const prefetchCount = 64
+const prefetchCount = 256
 
 // groupByInstance returns the instances in order of their first series.
 func groupByInstance(reader *store.Reader, ids []store.SeriesID, partitionLabel string) (instances []instanceSeries) {
 	indexes := map[string]int{}
-	previous, index := "", -1
+	var column store.LabelColumn
+	var valueInstances []int
 	for batch := range slices.Chunk(ids, prefetchCount) {
 		reader.PrefetchLabels(batch)
-		for _, id := range batch {
-			if value := reader.LabelValue(id, partitionLabel); index < 0 || value != previous {
-				var found bool
-				if index, found = indexes[value]; !found {
-					index = len(instances)
-					indexes[value] = index
-					instances = append(instances, instanceSeries{hash: xxh3.HashString(value), isEmpty: value == ""})
-				}
-				previous = value
+		reader.ReadLabelColumn(&column, batch, partitionLabel)
+		valueInstances = valueInstances[:0]
+		for _, value := range column.Values {
+			index, found := indexes[value]
+			if !found {
+				index = len(instances)
+				indexes[value] = index
+				instances = append(instances, instanceSeries{hash: xxh3.HashString(value), isEmpty: value == ""})
 			}
-			instances[index].ids = append(instances[index].ids, id)
+			valueInstances = append(valueInstances, index)
+		}
+		for i, id := range batch {
+			instance := &instances[valueInstances[column.Indexes[i]]]
+			instance.ids = append(instance.ids, id)
 		}
 	}
 	return instances

@@ -32,6 +32,8 @@ type columnScan struct {
 	isUnrounded bool
 	// isNeeded is empty if every row is needed. Other rows have undefined points.
 	isNeeded []bool
+	// isBatchExtrapolated says that the rows of the current batch lack only their resets.
+	isBatchExtrapolated bool
 }
 
 // scanner evaluates the leaves of a program over one shard, at one epoch.
@@ -185,9 +187,22 @@ func (s *scanner) visitBatch(firstRow int, batch *store.Samples) {
 		s.skipRows(firstRow)
 	}
 	s.nextRow = firstRow + batch.SeriesCount
+	for _, c := range s.active {
+		c.extrapolateBatch(firstRow, batch)
+	}
 	for index := range batch.SeriesCount {
 		s.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)
 		s.evaluateRow(firstRow + index)
+	}
+}
+
+// extrapolateBatch evaluates a rate over all series of a batch at once, if that pays,
+// and sets isBatchExtrapolated.
+func (c *columnScan) extrapolateBatch(firstRow int, batch *store.Samples) {
+	c.isBatchExtrapolated = c.points.StepCount > 1 && !batch.MayHaveNaN && c.kernel.GetSpec().Function.IsExtrapolated() &&
+		(len(c.isNeeded) == 0 || !slices.Contains(c.isNeeded[firstRow:][:batch.SeriesCount], false))
+	if c.isBatchExtrapolated {
+		c.kernel.ExtrapolateBatch(batch.Timestamps, batch.Values, batch.Token, c.points.Values[firstRow*c.points.StepCount:])
 	}
 }
 
@@ -195,6 +210,8 @@ func (s *scanner) visitBatch(firstRow int, batch *store.Samples) {
 func (s *scanner) evaluateRow(row int) {
 	for _, c := range s.active {
 		switch {
+		case c.isBatchExtrapolated:
+			c.kernel.RepairResets(&s.series, c.points.Row(row))
 		case len(c.isNeeded) > 0 && !c.isNeeded[row]:
 		case c.isUnrounded:
 			c.kernel.EvaluateUnrounded(&s.series, c.points.Row(row), &c.residuals, row*c.points.StepCount)

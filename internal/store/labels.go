@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -35,9 +36,69 @@ func (r *Reader) LabelValue(id SeriesID, name string) string {
 	return ""
 }
 
+// LabelColumn is one label of several series.
+type LabelColumn struct {
+	// Values is valid until the Reader is closed. Few of its elements are repeated.
+	Values []string
+	// Indexes has, for each series, an index into Values.
+	Indexes []int32
+}
+
+// ReadLabelColumn is LabelValue for ascending ids. It reuses the buffers of column.
+func (r *Reader) ReadLabelColumn(column *LabelColumn, ids []SeriesID, name string) {
+	column.Values, column.Indexes = column.Values[:0], column.Indexes[:0]
+	for _, segment := range r.view.segments {
+		if len(ids) > 0 && ids[0] < segment.endID {
+			count, _ := slices.BinarySearch(ids, segment.endID)
+			column.appendSegment(segment, ids[:count], name)
+			ids = ids[count:]
+		}
+	}
+	for _, id := range ids {
+		// Neighboring series mostly repeat one of a few values.
+		const searchLength = 16
+		value, start := r.LabelValue(id, name), max(len(column.Values)-searchLength, 0)
+		index := slices.Index(column.Values[start:], value)
+		if index < 0 {
+			index, column.Values = len(column.Values)-start, append(column.Values, value)
+		}
+		column.Indexes = append(column.Indexes, int32(start+index))
+	}
+}
+
+func (c *LabelColumn) appendSegment(source *segment, ids []SeriesID, name string) {
+	// The pairs of a name are consecutive, so up to 256 values never evict each other.
+	var cache [256]struct{ rankPlusOne, index int32 }
+	first, count := source.findNamePairs(name)
+	for _, id := range ids {
+		pair := first + uint32(count) // stands for a missing label
+		for current, data := uint32(0), source.getLabelData(id); len(data) > 0; {
+			if current, data = readPair(data, current); current >= first {
+				pair = min(pair, current)
+				break
+			}
+		}
+		rank := int32(pair - first)
+		entry := &cache[uint8(rank)]
+		if entry.rankPlusOne != rank+1 {
+			entry.rankPlusOne, entry.index, c.Values = rank+1, int32(len(c.Values)), append(c.Values, "")
+			if int(rank) < count {
+				c.Values[entry.index] = source.getPairValue(pair)
+			}
+		}
+		c.Indexes = append(c.Indexes, entry.index)
+	}
+}
+
 // PrefetchLabels loads the labels of ids into the CPU cache, overlapping the misses.
 func (r *Reader) PrefetchLabels(ids []SeriesID) {
+	if len(ids) == 0 {
+		return
+	}
+	least, greatest := slices.Min(ids), slices.Max(ids)
 	for _, segment := range r.view.segments {
-		segment.prefetchLabels(ids)
+		if least < segment.endID && greatest >= segment.firstID {
+			segment.prefetchLabels(ids)
+		}
 	}
 }

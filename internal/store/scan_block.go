@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/store/codec"
 	"panedb/internal/store/cpu"
+	"panedb/internal/store/runs"
 )
 
 const (
@@ -25,6 +26,8 @@ type blockCursor struct {
 	rows [locatedLength]int32
 	// The values of the first prefetchedCount of the locatedCount series have been prefetched.
 	locatedCount, prefetchedCount int
+	// gap holds IDs that the block is known to lack.
+	gap runs.Run
 	// nextRow follows the last located row.
 	nextRow int
 	// The rows [metricStart, metricEnd) are those of metric, if hasMetric.
@@ -37,7 +40,7 @@ type blockCursor struct {
 }
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
-	c.block, c.keyBase, c.nextRow, c.hasMetric = source, keyBase, 0, false
+	c.block, c.keyBase, c.nextRow, c.hasMetric, c.gap = source, keyBase, 0, false, runs.Run{}
 	c.cache.clear()
 }
 
@@ -98,6 +101,9 @@ func (c *blockCursor) prefetchValues(offset int) {
 
 // searchRow returns the row of id, or -1. knownMetric is empty or starts with its metric.
 func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) int {
+	if id >= c.gap.Start && id < c.gap.End {
+		return -1
+	}
 	var metric uint32
 	if len(knownMetric) > 0 {
 		metric = knownMetric[0]
@@ -107,6 +113,9 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 			if row := c.block.findRow(id, c.metricStart, c.metricEnd); row >= 0 {
 				return row
 			}
+		}
+		if c.gap = c.block.idRuns.FindGap(id); id < c.gap.End {
+			return -1
 		}
 		var found bool
 		if metric, found = index.findMetric(id); !found || (c.hasMetric && metric == c.metric) {

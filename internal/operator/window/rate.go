@@ -1,13 +1,10 @@
 package window
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"slices"
 	"time"
 
 	"panedb/internal/matrix"
-	"panedb/internal/sliceutil"
 )
 
 // laneCount is the number of steps that one vector instruction processes.
@@ -22,14 +19,12 @@ type extrapolation struct {
 	// factor is the multiplier of a series whose extension is not cut off at zero.
 	factor  []float64
 	divisor float64
-	// nearZero has one bit per step, for the series being evaluated. It is padded to 64 bits.
-	nearZero []uint8
 }
 
 func (e *extrapolation) reset(spec Spec, stepCount int) {
-	e.sampled, e.toStart = sliceutil.Resize(e.sampled, stepCount), sliceutil.Resize(e.toStart, stepCount)
-	e.toEnd, e.factor = sliceutil.Resize(e.toEnd, stepCount), sliceutil.Resize(e.factor, stepCount)
-	e.nearZero, e.divisor = sliceutil.Resize(e.nearZero, (stepCount+63)/64*8), spec.getRateDivisor()
+	e.sampled, e.toStart = resizePadded(e.sampled, stepCount), resizePadded(e.toStart, stepCount)
+	e.toEnd, e.factor = resizePadded(e.toEnd, stepCount), resizePadded(e.factor, stepCount)
+	e.divisor = spec.getRateDivisor()
 }
 
 func (s *Spec) getRateDivisor() float64 {
@@ -39,12 +34,11 @@ func (s *Spec) getRateDivisor() float64 {
 	return 1
 }
 
-// computeFactors fills the extrapolation of the steps from firstStep on, except
-// those with fewer than two samples.
-func (k *Kernel) computeFactors(timestamps []int64, firstStep int) {
+// computeFactors fills the extrapolation of the steps, except those with
+// fewer than two samples.
+func (k *Kernel) computeFactors(timestamps []int64) {
 	e := &k.extrapolation
-	for step := firstStep; step < len(k.from); step++ {
-		from := k.from[step]
+	for step, from := range k.from {
 		gapCount := k.to[step] - from - 1
 		if gapCount < 1 {
 			continue
@@ -117,14 +111,29 @@ func (e *extrapolation) extrapolateCounter(step int, first, increase float64) fl
 	return extension{e.sampled[step], e.toStart[step], e.toEnd[step], e.factor[step]}.extrapolateCounter(first, increase, e.divisor)
 }
 
-// extrapolateSteps evaluates the steps from firstStep on, a multiple of laneCount,
-// as if no counter had a reset or were near zero. It sets their bits in nearZero.
-func (k *Kernel) extrapolateSteps(values, output []float64, firstStep int) {
-	e := &k.extrapolation
+// ExtrapolateBatch is Evaluate for a function that IsExtrapolated, over several series
+// with the same timestamps and no stale markers. values and output hold each series in
+// turn. RepairResets must follow for each.
+func (k *Kernel) ExtrapolateBatch(timestamps []int64, values []float64, token uint64, output []float64) {
+	k.locateWindows(&samples{timestamps: timestamps, token: token})
+	k.extrapolateSeries(values, len(values)/len(timestamps), output)
+}
+
+// extrapolateSeries evaluates seriesCount series as if no counter had a reset.
+func (k *Kernel) extrapolateSeries(values []float64, seriesCount int, output []float64) {
+	if output = output[:seriesCount*len(k.from)]; k.extrapolateVectors(values, seriesCount, output) {
+		return
+	}
+	for index := range seriesCount {
+		k.extrapolateSteps(values[index*(len(values)/seriesCount):], output[index*len(k.from):][:len(k.from)])
+	}
+}
+
+func (k *Kernel) extrapolateSteps(values, output []float64) {
+	e, isCounter := &k.extrapolation, k.spec.Function != Delta
 	froms, tos, factors := k.from[:len(output)], k.to[:len(output)], e.factor[:len(output)]
 	sampled, toStart := e.sampled[:len(output)], e.toStart[:len(output)]
-	clear(e.nearZero[firstStep/laneCount:])
-	for step := firstStep; step < len(output); step++ {
+	for step := range output {
 		from, last := froms[step], tos[step]-1
 		if last <= from {
 			output[step] = matrix.Absent
@@ -132,28 +141,18 @@ func (k *Kernel) extrapolateSteps(values, output []float64, firstStep int) {
 		}
 		first := values[from]
 		increase := values[last] - first
-		output[step] = increase * factors[step]
-		if isNearZero(first, increase, sampled[step], toStart[step]) {
-			e.nearZero[step/laneCount] |= 1 << (step % laneCount)
+		if output[step] = increase * factors[step]; isCounter && isNearZero(first, increase, sampled[step], toStart[step]) {
+			output[step] = e.extrapolateCounter(step, first, increase)
 		}
 	}
 }
 
-// evaluateExtrapolated computes the common case for every step, then repairs the
-// steps near zero and those with a reset.
-func (k *Kernel) evaluateExtrapolated(series *Series, output []float64) {
-	e, values := &k.extrapolation, series.live.values
-	k.extrapolateSteps(values, output, k.extrapolateVectors(values, output))
+// RepairResets evaluates again the steps at which a counter has a reset.
+func (k *Kernel) RepairResets(series *Series, output []float64) {
 	if k.spec.Function == Delta {
 		return
 	}
-	for index := 0; index < len(output); index += 64 {
-		for mask := binary.LittleEndian.Uint64(e.nearZero[index/laneCount:]); mask != 0; mask &= mask - 1 {
-			step := index + bits.TrailingZeros64(mask)
-			first := values[k.from[step]]
-			output[step] = e.extrapolateCounter(step, first, values[k.to[step]-1]-first)
-		}
-	}
+	values := series.live.values
 	step, resets := 0, series.getResets()
 	for i, reset := range resets {
 		// The steps before step have been repaired, or hold none of resets[i:].

@@ -33,10 +33,22 @@ func (s *Series) Reset(timestamps []int64, values []float64, token uint64, mayHa
 	s.all.timestamps, s.all.values, s.all.token = timestamps, values, token
 	s.live.timestamps, s.live.values, s.live.token = timestamps, values, token
 	s.hasResets, s.hasPrefixSums = false, false
-	if mayHaveStaleMarkers && slices.ContainsFunc(values, matrix.IsAbsent) {
+	if !mayHaveStaleMarkers {
+		return
+	}
+	if index := slices.IndexFunc(values, matrix.IsAbsent); index >= 0 && index == len(values)-1 {
+		// The series of a scrape mostly end together, so they still share a token.
+		if s.live = (samples{timestamps[:index], values[:index], 0}); token != 0 {
+			s.live.token = token ^ endedTokenBit
+		}
+	} else if index >= 0 {
 		s.removeStaleMarkers()
 	}
 }
+
+// endedTokenBit marks a token's timestamps without the last. The tokens of a scan
+// are small, or near the maximum.
+const endedTokenBit = 1 << 62
 
 func (s *Series) removeStaleMarkers() {
 	kept := samples{timestamps: s.filtered.timestamps[:0], values: s.filtered.values[:0]}

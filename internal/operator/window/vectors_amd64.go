@@ -1,40 +1,59 @@
 package window
 
 import (
+	"math"
+	"unsafe"
+
 	"golang.org/x/sys/cpu"
 
 	"panedb/internal/matrix"
 )
 
-// These functions process a prefix of their input with AVX-512, and return where
-// the portable code continues. They round exactly as that code does.
+// These functions process their input, or a prefix of it, with AVX-512, and return
+// where the portable code continues. They round exactly as that code does.
 
 // useVectors is a variable so that tests can compare both implementations.
 var useVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
 
-// computeFactorVectors is computeFactors for whole vectors of steps.
-func (k *Kernel) computeFactorVectors(timestamps []int64) int {
-	stepCount := len(k.from) &^ (laneCount - 1)
-	if !useVectors || stepCount == 0 {
-		return 0
+// minStepCount is the number of steps from which a masked vector is faster than a loop.
+const minStepCount = 3
+
+// computeFactorVectors is computeFactors. It reports whether it ran.
+func (k *Kernel) computeFactorVectors(timestamps []int64) bool {
+	if !useVectors || len(k.from) < minStepCount {
+		return false
 	}
+	k.padBounds()
 	var ends [laneCount]int64
 	for lane := range ends {
 		ends[lane] = k.steps.Time(lane) - k.spec.Offset
 	}
 	constants := [...]float64{1000, gapTolerance, 0.5}
-	computeFactorsAVX512(k, timestamps, stepCount, &ends, laneCount*k.steps.Interval, k.spec.Width, &constants)
-	return stepCount
+	computeFactorsAVX512(k, timestamps, len(k.from), &ends, laneCount*k.steps.Interval, k.spec.Width, &constants)
+	return true
 }
 
-// extrapolateVectors is extrapolateSteps for whole vectors of steps.
-func (k *Kernel) extrapolateVectors(values, output []float64) int {
-	stepCount := len(output) &^ (laneCount - 1)
-	if !useVectors || stepCount == 0 {
-		return 0
+// padBounds repeats the last window up to a whole vector.
+func (k *Kernel) padBounds() {
+	last := len(k.from) - 1
+	from, to := k.from[last:][:laneCount], k.to[last:][:laneCount]
+	for lane := range laneCount {
+		from[lane], to[lane] = from[0], to[0]
 	}
-	extrapolateAVX512(k, values, stepCount, &output[0], zeroMargin, matrix.AbsentBits)
-	return stepCount
+}
+
+// extrapolateVectors is extrapolateSeries. It reports whether it ran.
+func (k *Kernel) extrapolateVectors(values []float64, seriesCount int, output []float64) bool {
+	if !useVectors || len(k.from) < minStepCount {
+		return false
+	}
+	// No counter is near zero if the comparison is with a NaN.
+	margin := zeroMargin
+	if k.spec.Function == Delta {
+		margin = math.NaN()
+	}
+	extrapolateAVX512(k, unsafe.SliceData(values), len(values)/seriesCount, seriesCount, &output[0], margin, matrix.AbsentBits)
+	return true
 }
 
 // skipNonDecreasing returns a positive index before which no value decreases.
@@ -85,7 +104,7 @@ func extrapolateRowsAVX512(x *extension, points, firsts, lasts []float64, diviso
 func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[laneCount]int64, stride, width int64, constants *[3]float64)
 
 //go:noescape
-func extrapolateAVX512(k *Kernel, values []float64, stepCount int, output *float64, margin float64, absentBits uint64)
+func extrapolateAVX512(k *Kernel, values *float64, sampleCount, seriesCount int, output *float64, margin float64, absentBits uint64)
 
 //go:noescape
 func findDecreaseAVX512(values []float64) int

@@ -11,40 +11,64 @@
 	VPADDD    (R9)(CX*4), Y31, Y1; \
 	VPCMPGTD  Y0, Y1, K1
 
-// LOAD_SAMPLES sets the lanes K1 of result to the elements of the array at SI
-// whose ascending indexes are in the register indexes. The indexes are also in
-// memory, at bounds, plus bias. DX is the length of the array minus 16. If 16
-// consecutive elements include them all, a permutation replaces the gather.
-#define LOAD_SAMPLES(bounds, bias, indexes, result, gather, done) \
-	MOVLQSX      (bounds)(CX*4), AX; \
+// LOCATE_SAMPLES sets base to the first of 16 consecutive samples, and offsets to the
+// ascending indexes minus base. The indexes are also in memory, at bounds, plus bias.
+// It jumps to gather if no 16 samples include them all. R14 is the sample count minus 16.
+#define LOCATE_SAMPLES(bounds, bias, indexes, base, offsets) \
+	MOVLQSX      (bounds)(CX*4), base; \
 	MOVLQSX      28(bounds)(CX*4), BX; \
-	SUBQ         $bias, AX; \
-	CMPQ         AX, DX; \
-	CMOVQGT      DX, AX; \
-	SUBQ         AX, BX; \
-	SUBQ         $(16+bias), BX; \
-	ANDNQ        BX, AX, BX; \
-	JPL          gather; \
-	VPBROADCASTD AX, Y4; \
-	VPSUBD       Y4, indexes, Y4; \
-	VPMOVZXDQ    Y4, Z4; \
-	VMOVDQU64    (SI)(AX*8), result; \
-	VPERMT2Q     64(SI)(AX*8), Z4, result; \
-done:
+	SUBQ         $bias, base;          \
+	CMPQ         base, R14;            \
+	CMOVQGT      R14, base;            \
+	SUBQ         base, BX;             \
+	SUBQ         $(16+bias), BX;       \
+	ANDNQ        BX, base, BX;         \
+	JPL          gather;               \
+	VPBROADCASTD base, Y4;             \
+	VPSUBD       Y4, indexes, Y4;      \
+	VPMOVZXDQ    Y4, offsets
 
-// GATHER_SAMPLES is the other branch of LOAD_SAMPLES.
-#define GATHER_SAMPLES(indexes, result, gather, done) \
-gather: \
-	KMOVB      K1, K2; \
-	VPXORQ     result, result, result; \
-	VPGATHERDQ (SI)(indexes*8), K2, result; \
-	JMP        done
+// SET_TAIL_MASK sets K1 to the low min(DX-CX, 8) bits. It overwrites AX and BX.
+#define SET_TAIL_MASK \
+	MOVQ    DX, BX;     \
+	SUBQ    CX, BX;     \
+	MOVL    $8, AX;     \
+	CMPQ    BX, AX;     \
+	CMOVQGT AX, BX;     \
+	MOVL    $0xff, AX;  \
+	BZHIL   BX, AX, AX; \
+	KMOVB   AX, K1
+
+// EXTRAPOLATE sets the lanes K3 of Z25 to the results for the first values Z23 and the last
+// values Z24. It jumps to nearZero if a counter may need CUT_OFF_AT_ZERO. Z16 to Z20 hold
+// sampled, toStart, toEnd, factor and the divisor, Z21 is toStart * zeroMargin, and Z22 is 0.
+#define EXTRAPOLATE(nearZero) \
+	VSUBPD   Z23, Z24, Z24;           \
+	VMULPD   Z19, Z24, K3, Z25;       \
+	VMULPD   Z16, Z23, Z26;           \
+	VMULPD   Z21, Z24, Z27;           \
+	VCMPPD   $0x1e, Z22, Z24, K3, K2; \
+	VCMPPD   $0x12, Z27, Z26, K2, K2; \
+	KORTESTB K2, K2;                  \
+	JNE      nearZero
+
+// CUT_OFF_AT_ZERO is extension.extrapolateCounter for the lanes K2.
+#define CUT_OFF_AT_ZERO \
+	VCMPPD $0x1d, Z22, Z23, K2, K2; \
+	VDIVPD Z24, Z23, Z26;           \
+	VMULPD Z26, Z16, Z26;           \
+	VCMPPD $0x11, Z17, Z26, K2, K2; \
+	VADDPD Z26, Z16, Z26;           \
+	VADDPD Z18, Z26, Z26;           \
+	VDIVPD Z16, Z26, Z26;           \
+	VDIVPD Z20, Z26, Z26;           \
+	VMULPD Z26, Z24, K2, Z25
 
 // func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[8]int64, stride, width int64, constants *[3]float64)
 TEXT ·computeFactorsAVX512(SB), NOSPLIT, $0-72
 	MOVQ         k+0(FP), DI
 	MOVQ         timestamps_base+8(FP), SI
-	MOVQ         timestamps_len+16(FP), DX
+	MOVQ         timestamps_len+16(FP), R14
 	MOVQ         Kernel_from(DI), R8
 	MOVQ         Kernel_to(DI), R9
 	MOVQ         EXTRAPOLATION(extrapolation_sampled)(DI), R10
@@ -63,13 +87,19 @@ TEXT ·computeFactorsAVX512(SB), NOSPLIT, $0-72
 	VBROADCASTSD 8(AX), Z21             // gapTolerance
 	VBROADCASTSD 16(AX), Z22            // one half
 	VPTERNLOGD   $0xff, Y31, Y31, Y31
-	SUBQ         $16, DX
+	SUBQ         $16, R14
 	XORQ         CX, CX
 
 loop:
 	LOAD_BOUNDS
-	LOAD_SAMPLES(R8, 0, Y0, Z2, gatherFirst, haveFirst)
-	LOAD_SAMPLES(R9, 1, Y1, Z3, gatherLast, haveLast)
+	LOCATE_SAMPLES(R8, 0, Y0, AX, Z5)
+	LOCATE_SAMPLES(R9, 1, Y1, DX, Z6)
+	VMOVDQU64 (SI)(AX*8), Z2
+	VPERMT2Q  64(SI)(AX*8), Z5, Z2
+	VMOVDQU64 (SI)(DX*8), Z3
+	VPERMT2Q  64(SI)(DX*8), Z6, Z3
+
+loaded:
 	VPSUBQ    Z2, Z3, Z6
 	VCVTQQ2PD Z6, Z6
 	VDIVPD    Z20, Z6, Z6       // sampled
@@ -102,51 +132,98 @@ loop:
 	JLT       loop
 	VZEROUPPER
 	RET
-	GATHER_SAMPLES(Y0, Z2, gatherFirst, haveFirst)
-	GATHER_SAMPLES(Y1, Z3, gatherLast, haveLast)
 
-// func extrapolateAVX512(k *Kernel, values []float64, stepCount int, output *float64, margin float64, absentBits uint64)
-TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-64
-	MOVQ         k+0(FP), DI
-	MOVQ         values_base+8(FP), SI
-	MOVQ         values_len+16(FP), DX
-	MOVQ         Kernel_from(DI), R8
-	MOVQ         Kernel_to(DI), R9
-	MOVQ         EXTRAPOLATION(extrapolation_sampled)(DI), R10
-	MOVQ         EXTRAPOLATION(extrapolation_toStart)(DI), R11
-	MOVQ         EXTRAPOLATION(extrapolation_nearZero)(DI), R12
-	MOVQ         EXTRAPOLATION(extrapolation_factor)(DI), R13
-	MOVQ         output+40(FP), DI
-	VBROADCASTSD margin+48(FP), Z16
-	MOVQ         absentBits+56(FP), AX
-	VPBROADCASTQ AX, Z17
-	VPXORQ       Z18, Z18, Z18
+gather:
+	KMOVB      K1, K2
+	VPXORQ     Z2, Z2, Z2
+	VPGATHERDQ (SI)(Y0*8), K2, Z2
+	VPXORQ     Z3, Z3, Z3
+	VPGATHERDQ (SI)(Y1*8), K1, Z3
+	JMP        loaded
+
+// NEXT_SERIES stores the results and jumps to loop, unless the series was the last.
+#define NEXT_SERIES(loop) \
+	VMOVUPD Z25, K4, (DI);       \
+	LEAQ    (DI)(DX*8), DI;      \
+	LEAQ    128(SI)(R14*8), SI;  \
+	DECQ    R12;                 \
+	JNZ     loop
+
+// func extrapolateAVX512(k *Kernel, values *float64, sampleCount, seriesCount int, output *float64, margin float64, absentBits uint64)
+// The outer loop is over vectors of steps, so that the series share their constants.
+TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-56
+	MOVQ         k+0(FP), R13
+	MOVQ         Kernel_from(R13), R8
+	MOVQ         Kernel_to(R13), R9
+	MOVQ         (Kernel_from+8)(R13), DX
+	MOVQ         sampleCount+16(FP), R14
+	SUBQ         $16, R14
+	VBROADCASTSD EXTRAPOLATION(extrapolation_divisor)(R13), Z20
+	VPXORQ       Z22, Z22, Z22
 	VPTERNLOGD   $0xff, Y31, Y31, Y31
-	SUBQ         $16, DX
 	XORQ         CX, CX
 
 loop:
+	SET_TAIL_MASK
+	KMOVB        K1, K4
 	LOAD_BOUNDS
-	LOAD_SAMPLES(R8, 0, Y0, Z2, gatherFirst, haveFirst)
-	LOAD_SAMPLES(R9, 1, Y1, Z3, gatherLast, haveLast)
-	VSUBPD  Z2, Z3, Z3                 // increase
-	VMOVAPD Z17, Z6
-	VMULPD  (R13)(CX*8), Z3, K1, Z6
-	VMOVUPD Z6, (DI)(CX*8)
-	VMULPD  (R10)(CX*8), Z2, Z2        // first * sampled
-	VMULPD  (R11)(CX*8), Z16, Z7
-	VMULPD  Z7, Z3, Z7                 // increase * toStart * margin
-	VCMPPD  $0x12, Z7, Z2, K1, K2      // <=
-	VCMPPD  $0x1e, Z18, Z3, K2, K2     // increase > 0
-	KMOVB   K2, (R12)
-	INCQ    R12
-	ADDQ    $8, CX
-	CMPQ    CX, stepCount+32(FP)
-	JLT     loop
+	KMOVB        K1, K3
+	MOVQ         EXTRAPOLATION(extrapolation_sampled)(R13), AX
+	VMOVUPD      (AX)(CX*8), Z16
+	MOVQ         EXTRAPOLATION(extrapolation_toStart)(R13), AX
+	VMOVUPD      (AX)(CX*8), Z17
+	MOVQ         EXTRAPOLATION(extrapolation_toEnd)(R13), AX
+	VMOVUPD      (AX)(CX*8), Z18
+	MOVQ         EXTRAPOLATION(extrapolation_factor)(R13), AX
+	VMOVUPD      (AX)(CX*8), Z19
+	VMULPD.BCST  margin+40(FP), Z17, Z21
+	VPBROADCASTQ absentBits+48(FP), Z28
+	MOVQ         values+8(FP), SI
+	MOVQ         seriesCount+24(FP), R12
+	MOVQ         output+32(FP), DI
+	LEAQ         (DI)(CX*8), DI
+	LOCATE_SAMPLES(R8, 0, Y0, R10, Z5)
+	LOCATE_SAMPLES(R9, 1, Y1, R11, Z6)
+
+permute:
+	VMOVUPD  (SI)(R10*8), Z23
+	VPERMT2Q 64(SI)(R10*8), Z5, Z23
+	VMOVUPD  (SI)(R11*8), Z24
+	VPERMT2Q 64(SI)(R11*8), Z6, Z24
+	VMOVAPD  Z28, Z25
+	EXTRAPOLATE(permutedNearZero)
+
+permuted:
+	NEXT_SERIES(permute)
+
+nextVector:
+	ADDQ $8, CX
+	CMPQ CX, DX
+	JLT  loop
 	VZEROUPPER
 	RET
-	GATHER_SAMPLES(Y0, Z2, gatherFirst, haveFirst)
-	GATHER_SAMPLES(Y1, Z3, gatherLast, haveLast)
+
+gather:
+	KMOVB      K3, K2
+	VPXORQ     Z23, Z23, Z23
+	VPGATHERDQ (SI)(Y0*8), K2, Z23
+	KMOVB      K3, K2
+	VPXORQ     Z24, Z24, Z24
+	VPGATHERDQ (SI)(Y1*8), K2, Z24
+	VMOVAPD    Z28, Z25
+	EXTRAPOLATE(gatheredNearZero)
+
+gathered:
+	NEXT_SERIES(gather)
+	JMP nextVector
+
+permutedNearZero:
+	CUT_OFF_AT_ZERO
+	JMP permuted
+
+gatheredNearZero:
+	CUT_OFF_AT_ZERO
+	JMP gathered
 
 // func findDecreaseAVX512(values []float64) int
 TEXT ·findDecreaseAVX512(SB), NOSPLIT, $0-32
@@ -211,17 +288,6 @@ loop:
 	VZEROUPPER
 	RET
 
-// SET_TAIL_MASK sets K1 to the low min(DX-CX, 8) bits. It overwrites AX and BX.
-#define SET_TAIL_MASK \
-	MOVQ    DX, BX;     \
-	SUBQ    CX, BX;     \
-	MOVL    $8, AX;     \
-	CMPQ    BX, AX;     \
-	CMOVQGT AX, BX;     \
-	MOVL    $0xff, AX;  \
-	BZHIL   BX, AX, AX; \
-	KMOVB   AX, K1
-
 // func unpackAVX512(output, bases []float64, deltas []int32, divisor float64)
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-80
 	MOVQ         output_base+0(FP), DI
@@ -268,14 +334,8 @@ loop:
 	SET_TAIL_MASK
 	VMOVUPD.Z (SI)(CX*8), K1, Z23
 	VMOVUPD.Z (R8)(CX*8), K1, Z24
-	VSUBPD    Z23, Z24, Z24           // increase
-	VMULPD    Z19, Z24, Z25
-	VMULPD    Z16, Z23, Z26
-	VMULPD    Z21, Z24, Z27
-	VCMPPD    $0x12, Z27, Z26, K2     // first * sampled <= increase * toStart * margin
-	VCMPPD    $0x1e, Z22, Z24, K2, K2 // increase > 0
-	KORTESTB  K2, K2
-	JNE       nearZero
+	KMOVB     K1, K3
+	EXTRAPOLATE(nearZero)
 
 store:
 	VMOVUPD Z25, K1, (DI)(CX*8)
@@ -285,13 +345,5 @@ store:
 	RET
 
 nearZero:
-	VCMPPD $0x1d, Z22, Z23, K2, K2 // first >= 0
-	VDIVPD Z24, Z23, Z26
-	VMULPD Z26, Z16, Z26           // toZero
-	VCMPPD $0x11, Z17, Z26, K2, K2 // toZero < toStart
-	VADDPD Z26, Z16, Z26
-	VADDPD Z18, Z26, Z26
-	VDIVPD Z16, Z26, Z26
-	VDIVPD Z20, Z26, Z26
-	VMULPD Z26, Z24, K2, Z25
-	JMP    store
+	CUT_OFF_AT_ZERO
+	JMP store

@@ -5,9 +5,9 @@ package window
 // These functions process a prefix of their input with vector instructions, and
 // return where the portable code continues. See vectors_amd64.go.
 
-func (k *Kernel) computeFactorVectors([]int64) int { return 0 }
+func (k *Kernel) computeFactorVectors([]int64) bool { return false }
 
-func (k *Kernel) extrapolateVectors(_, _ []float64) int { return 0 }
+func (k *Kernel) extrapolateVectors([]float64, int, []float64) bool { return false }
 
 func skipNonDecreasing([]float64) int { return 1 }
 

@@ -14,6 +14,9 @@
 package window
 
 import (
+	"math"
+	"math/bits"
+
 	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
 )
@@ -68,7 +71,8 @@ func (f Function) KeepsName() bool { return f == Instant || f == First || f == L
 // IsCounterRate reports whether f is Rate or Increase.
 func (f Function) IsCounterRate() bool { return f == Rate || f == Increase }
 
-func (f Function) isExtrapolated() bool { return f >= Rate && f <= Delta }
+// IsExtrapolated reports whether f is Rate, Increase or Delta.
+func (f Function) IsExtrapolated() bool { return f >= Rate && f <= Delta }
 
 // Spec is a function and its window. At time t the window is
 // (t-Offset-Width, t-Offset], in milliseconds.
@@ -110,10 +114,15 @@ func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
 	if steps.Count > 1 && spec.Width%steps.Interval == 0 {
 		k.shift = int(min(spec.Width/steps.Interval, int64(steps.Count)))
 	}
-	k.from, k.to = sliceutil.Resize(k.from, steps.Count), sliceutil.Resize(k.to, steps.Count)
-	if spec.Function.isExtrapolated() {
+	k.from, k.to = resizePadded(k.from, steps.Count), resizePadded(k.to, steps.Count)
+	if spec.Function.IsExtrapolated() {
 		k.extrapolation.reset(spec, steps.Count)
 	}
+}
+
+// resizePadded leaves room for a vector kernel to round length up.
+func resizePadded[T any](buffer []T, length int) []T {
+	return sliceutil.Resize(buffer, length+laneCount)[:length]
 }
 
 // ForgetTokens prepares k for another scan, whose tokens mean other timestamps.
@@ -135,7 +144,8 @@ func (k *Kernel) Evaluate(series *Series, output []float64) {
 	k.locateWindows(&series.live)
 	switch function {
 	case Rate, Increase, Delta:
-		k.evaluateExtrapolated(series, output)
+		k.extrapolateSeries(series.live.values, 1, output)
+		k.RepairResets(series, output)
 	case Sum, Average:
 		k.evaluateSums(series, output, nil, nil)
 	case Minimum, Maximum:
@@ -174,8 +184,8 @@ func (k *Kernel) computeBounds(input *samples) {
 	if k.shift < len(k.from) {
 		copy(k.from[k.shift:], k.to)
 	}
-	if k.spec.Function.isExtrapolated() {
-		k.computeFactors(timestamps, k.computeFactorVectors(timestamps))
+	if k.spec.Function.IsExtrapolated() && !k.computeFactorVectors(timestamps) {
+		k.computeFactors(timestamps)
 	}
 }
 
@@ -192,12 +202,34 @@ func searchThrough(timestamps []int64, limit int64) (count int) {
 // limit+i*interval.
 func countThrough(counts []int32, timestamps []int64, limit, interval int64) {
 	count := searchThrough(timestamps, limit)
+	if span := interval * int64(len(counts)-1); len(counts) >= laneCount && interval > 1 && interval < 1<<32 && span < 1<<32 {
+		countByDivision(counts, timestamps[:count+searchThrough(timestamps[count:], limit+span)], count, limit, uint64(interval))
+		return
+	}
 	for i := range counts {
 		for count < len(timestamps) && timestamps[count] <= limit {
 			count++
 		}
 		counts[i] = int32(count)
 		limit += interval
+	}
+}
+
+// countByDivision is countThrough for timestamps of which the first count are at or
+// before limit, and none is after the last step. It computes the step of each sample,
+// where a merge would mispredict a branch for most.
+func countByDivision(counts []int32, timestamps []int64, count int, limit int64, interval uint64) {
+	clear(counts)
+	// The quotients are exact, because dividends and interval are below 2^32.
+	reciprocal := math.MaxUint64/interval + 1
+	for i := count; i < len(timestamps); i++ {
+		step, _ := bits.Mul64(uint64(timestamps[i]-limit-1), reciprocal)
+		counts[step+1] = int32(i + 1)
+	}
+	running := int32(count)
+	for i, last := range counts {
+		running = max(running, last)
+		counts[i] = running
 	}
 }
 

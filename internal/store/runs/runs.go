@@ -7,6 +7,7 @@ package runs
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -70,6 +71,15 @@ func (l List) Expand() []uint32 {
 func (l List) Contains(id uint32) bool {
 	l = l.skipTo(id)
 	return len(l) > 0 && l[0].Start <= id
+}
+
+// FindGap returns the greatest interval from id on that has no element. It is empty
+// if id is an element.
+func (l List) FindGap(id uint32) Run {
+	if l = l.skipTo(id); len(l) == 0 {
+		return Run{id, math.MaxUint32}
+	}
+	return Run{id, max(id, l[0].Start)}
 }
 
 // skipTo drops the runs that end at or before id.
