@@ -2,7 +2,7 @@ package operator
 
 import (
 	"errors"
-	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -11,8 +11,6 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
-	"panedb/internal/operator/vector"
-	"panedb/internal/operator/window"
 	"panedb/internal/store"
 )
 
@@ -140,19 +138,36 @@ func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 	if steps.Count == 0 {
 		return nil
 	}
-	s := c.newSharder(f, steps.Count)
 	if !f.needsInstances { // then there is one base
-		for chunk := range slices.Chunk(changes, s.targetSize) {
-			affected := f.ages.selectAffected(steps, getChangedRange(chunk))
-			units = append(units, unit{f, partition, &shard{ids: listChangedSeries(chunk)}, affected, chunk})
+		for _, class := range f.splitByStepCount(changes, steps) {
+			classSteps := f.ages.selectAffected(steps, getChangedRange(class))
+			for chunk := range slices.Chunk(class, c.newSharder(f, max(classSteps.Count, 1)).targetSize) {
+				units = append(units, unit{f, partition, &shard{ids: listChangedSeries(chunk)}, f.ages.selectAffected(steps, getChangedRange(chunk)), chunk})
+			}
 		}
 		return units
 	}
+	s := c.newSharder(f, steps.Count)
 	s.addSeries(partition.Reader, c.selectInstances(partition.Reader, f.program.bases, changes, f.ages.getSampleRange(steps)))
 	for _, shard := range s.shards {
 		units = append(units, unit{family: f, partition: partition, shard: shard, steps: steps})
 	}
 	return units
+}
+
+// splitByStepCount groups changes by the binary logarithm of the number of steps from
+// the first that they affect, so that one old sample does not lengthen a shard of recent ones.
+func (f *family) splitByStepCount(changes []store.LateChange, steps matrix.Steps) [][]store.LateChange {
+	classes := make([][]store.LateChange, bits.Len(uint(steps.Count))+1)
+	class := 0
+	for i, change := range changes {
+		if i == 0 || change.MinTime != changes[i-1].MinTime {
+			class = bits.Len(uint(steps.Count - steps.CountThrough(change.MinTime+f.ages.minAge-1)))
+		}
+		classes[class] = append(classes[class], change)
+	}
+	// The changes of class 0 affect no step.
+	return slices.DeleteFunc(classes[1:], func(class []store.LateChange) bool { return len(class) == 0 })
 }
 
 // selectInstances returns the series of bases that share an instance with a change.
@@ -170,26 +185,4 @@ func (c *call) selectInstances(reader *store.Reader, bases baseSet, changes []st
 		ids = uniteSorted(ids, bases.selectSeries(reader, samples, labels.MustNewMatcher(labels.MatchEqual, label, strings.Clone(instance))))
 	}
 	return ids
-}
-
-// removeUnchanged returns copies of two results without the points that are equal
-// in both, and reports whether any point is left.
-func removeUnchanged(before, after value, arena *vector.Arena) (removed, added value, isChanged bool) {
-	removed, added = before, after
-	removed.Values, added.Values = arena.Allocate(len(before.Values)), arena.Allocate(len(after.Values))
-	for i, old := range before.Values {
-		current := after.Values[i]
-		if math.Float64bits(old) == math.Float64bits(current) && (matrix.IsAbsent(old) || haveEqualResiduals(before.residuals, after.residuals, i)) {
-			old, current = matrix.Absent, matrix.Absent
-		} else {
-			isChanged = true
-		}
-		removed.Values[i], added.Values[i] = old, current
-	}
-	return removed, added, isChanged
-}
-
-// haveEqualResiduals is false for residuals that are lists of terms, which are NaN.
-func haveEqualResiduals(a, b *window.Residuals, index int) bool {
-	return a == nil || a.Low[index] == b.Low[index]
 }

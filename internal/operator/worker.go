@@ -30,12 +30,13 @@ type worker struct {
 	privateBindings   []*binding
 	jobs              []activeJob
 
-	groups []int32
-	fixed  fixedTerms
-	sum    exactsum.Sum
-	kernel window.Kernel
-	series window.Series
-	ids    []store.SeriesID
+	groups     []int32
+	fixed      fixedTerms
+	difference difference
+	sum        exactsum.Sum
+	kernel     window.Kernel
+	series     window.Series
+	ids        []store.SeriesID
 }
 
 // activeJob is a job with series in the current shard.
@@ -120,7 +121,7 @@ func (w *worker) evaluateShard(c *call, u *unit, start time.Time) {
 }
 
 func (w *worker) startPasses(u *unit, steps matrix.Steps) {
-	w.fixed.source = nil
+	w.fixed.source, w.difference.node = nil, nil
 	w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel)
 	if u.family.mode == correctionMode {
 		w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel)
@@ -186,32 +187,5 @@ func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
 	if err != nil {
 		return err
 	}
-	if own != steps {
-		before, after = w.cropSteps(before, steps, own), w.cropSteps(after, steps, own)
-	}
-	removed, added, isChanged := removeUnchanged(before, after, &w.current.temporary)
-	if !isChanged {
-		return nil
-	}
-	if err := w.addRows(j, &j.removed, removed, own); err != nil {
-		return err
-	}
-	return w.addRows(j, &j.added, added, own)
-}
-
-// cropSteps returns the columns of input, which has steps, that belong to part.
-func (w *worker) cropSteps(input value, steps, part matrix.Steps) value {
-	first, rowCount := steps.CountThrough(part.Start)-1, len(input.Values)/steps.Count
-	crop := func(points []float64) []float64 {
-		result := w.current.temporary.Allocate(rowCount * part.Count)
-		for row := range rowCount {
-			copy(result[row*part.Count:][:part.Count], points[row*steps.Count+first:])
-		}
-		return result
-	}
-	input.Values, input.StepCount = crop(input.Values), part.Count
-	if input.residuals != nil {
-		input.residuals = &window.Residuals{Low: crop(input.residuals.Low), Terms: input.residuals.Terms}
-	}
-	return input
+	return w.addDifference(j, before, after, steps, own)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -86,8 +85,7 @@ func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {
 // readerScan holds the buffers of one Reader.Scan.
 type readerScan struct {
 	scanner
-	// visible is a series without the late samples that the epoch does not show.
-	visible    scannedSeries
+	lateFilter lateFilter
 	histograms []*histogram.FloatHistogram
 }
 
@@ -113,10 +111,10 @@ func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues 
 	defer scanPool.Put(state)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	state.reset(r.view, r.view.blocks, r.view.heads, minTime, maxTime, r.epoch.Number)
-	state.skipValues = skipValues
+	state.skipValues, state.lateFilter.sourceToken = skipValues, 0
 	return r.store.recordError(state.scanBatches(ids, nil, func(index int, series *scannedSeries) {
 		if len(series.late) > 0 {
-			if series = state.hideLateSamples(series); len(series.Timestamps) == 0 {
+			if series = state.lateFilter.hideLateSamples(series); len(series.Timestamps) == 0 {
 				return
 			}
 		}
@@ -127,26 +125,6 @@ func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues 
 			visit(index, &series.Samples)
 		}
 	}))
-}
-
-// hideLateSamples returns series without series.late, which is newer than the epoch.
-func (s *readerScan) hideLateSamples(series *scannedSeries) *scannedSeries {
-	hidden, visible := series.late, &s.visible
-	slices.SortFunc(hidden, func(a, b lateSample) int { return cmp.Compare(a.timestamp, b.timestamp) })
-	visible.Timestamps, visible.Values, visible.histograms = visible.Timestamps[:0], visible.Values[:0], nil
-	for index, timestamp := range series.Timestamps {
-		if len(hidden) > 0 && hidden[0].timestamp == timestamp {
-			hidden = hidden[1:]
-			continue
-		}
-		visible.Timestamps, visible.Values = append(visible.Timestamps, timestamp), append(visible.Values, series.Values[index])
-		if series.histograms != nil {
-			visible.histograms = append(visible.histograms, series.histograms[index])
-		}
-	}
-	// These tokens count down from the maximum, so they differ from the scanner's.
-	visible.Token, visible.MayHaveNaN, visible.SeriesCount = visible.Token-1, series.MayHaveNaN, 1
-	return visible
 }
 
 // decodeHistograms returns nil if every element of encoded is nil.

@@ -14,8 +14,8 @@ const (
 )
 
 // scannedSeries holds the samples of one batch from all sources, whatever their
-// late tags. Samples.Histograms is not set. A series with histograms or late
-// samples is a batch by itself.
+// late tags. Samples.Histograms is not set. A series with histograms, or with late
+// samples in a block, is a batch by itself.
 type scannedSeries struct {
 	Samples
 	// histograms is nil, or holds the encoded histograms parallel to Timestamps.
@@ -147,6 +147,10 @@ func (s *scanner) selectBatch(offset, limit int) {
 	for index := range s.blocks {
 		s.blocks[index].selectWindow(s, offset)
 	}
+	// In a head, equal timelines imply equal late samples. A block lists them by row.
+	if len(batch.late) > 0 {
+		limit = 1
+	}
 	for index := range s.heads {
 		s.heads[index].selectWindow(s, offset)
 	}
@@ -158,9 +162,6 @@ func (s *scanner) selectBatch(offset, limit int) {
 		if limit*len(batch.Timestamps) > maxBatchValueCount {
 			limit = max(maxBatchValueCount/len(batch.Timestamps), 1)
 		}
-	}
-	if len(batch.late) > 0 {
-		limit = 1
 	}
 	for index := 0; index < len(s.heads) && limit > 1; index++ {
 		limit = s.heads[index].countSimilar(offset, limit)
