@@ -21,6 +21,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Storage is failing on {{ $labels.instance }}. Check its disk and its log."
+      - alert: PanedbCorruptionFound
+        expr: increase(panedb_replica_corruptions_total[2h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} was corrupt. Check its disk and its log."
       - alert: PanedbWatermarkBehind
         expr: time() - max by (job) (panedb_watermark_timestamp_seconds > 0) > 120
         for: 2m

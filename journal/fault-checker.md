@@ -38,6 +38,20 @@ Four of twelve one-hour runs of 9c6d0e8 stopped on a liveness violation. All wer
 
 After the fixes, 3,000 seeds of the replication simulator and 2,000 of the coordinator's pass. So do the three local runs (`--seed` 1 to 3, 4 or 5 nodes, `--shards 4`, three times `replace,force-remove,kill-during-install,membership,force-remove,kill-during-install`). The one-hour runs of these four seeds were not repeated.
 
+## Gaps that a second list of the promises found
+
+| Gap | Now |
+|---|---|
+| Every query was `witness or expression` at a 15 s step, so none had the plan of a dashboard's query | Bare expressions at five steps. The checker already knew, per sample, the last epoch without it and the first with it. That gives the set of most windows with no witness; steps with an unknown sample are skipped |
+| "The same bytes on any node" was checked only as equal values | Bare queries go to two nodes, and `data` is hashed per query and epoch. Rows must be sorted |
+| One write format, floats only | Four formats, unsorted and empty labels, native histograms in one service |
+| No 5-minute rate, host query, subquery, offset, mean or quantile | Added, with the 1% bound of pooled quantiles |
+| The series API, the quantile header, the notices, alert timers | Added |
+
+Stale markers and NaN payloads remain unchecked under faults: a sum cannot show them.
+
+**Review of the rewritten `TestDelayedHostNeverGivesInventedPoint`: stricter.** The old loop asserted nothing unless the step was covered within 5 s. The new one always reaches the same assertions, on the first answer that covers the step.
+
 ## Mistakes in the test
 
 - **Colliding digits.** The first layout rotated the hosts' digits by slot. Hosts with different phases have different slots in one window, so a correct build showed 227 double counts. The order is now fixed per group, and a hash picks 1 or 3 instead.

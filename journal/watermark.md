@@ -23,6 +23,19 @@ All figures are from the scenarios in `internal/watermark/machine_test.go` (simu
 - **Holding for the oldest recent write.** Senders can share one producer, so each producer also remembers its oldest write of the last seconds. First any write counted, for 5 to 10 s, and allowed a watermark 9.5 minutes above it. The scenarios passed, but with `loadgen --hosts 1000` the watermark reached the clock 19 s after the load ended. Two causes: the window itself is 25 minutes of event time at that speed, and loadgen's probe writes relative to the watermark, so the two held each other. My first guess, churned producers, was wrong; a log of the holding producer showed it. Now only on-time writes count, for 2 to 4 s, and the watermark stays below them. It reaches the clock about 2 s after the load. As a side effect, late writes in the history scenarios fell from 8%, 11% and 50% to none.
 - **A wrong clock among two.** Simulator seed 233 lost one of three nodes, and the lower median became the clock that was 223 s slow. A clock behind the watermark is provably wrong, so the other is used then. Seed 3040 reached the same state after a 20-minute outage, where nothing can tell which clock is right. That remains a documented limit, and the simulator now corrects a slow clock before it demands convergence of two nodes. The review in fault-checker.md narrowed that change to the test.
 
+## A clock that jumps ahead
+
+On a single node the median of the clocks is no protection. With the clock a year ahead, the watermark followed the producers until the first moment without an active one, and then jumped. The next barrier's cutoff hid every sample, and every later one was too late.
+
+| Option | Verdict |
+|---|---|
+| Never follow a jump | A suspended virtual machine, a corrected slow clock and a long downtime are jumps too |
+| Always wait for a sample | A server that is restarted after an hour with no sender would refuse instant queries |
+| Wait for a sample after 10 minutes while running, and after 24 hours across a restart | Chosen. 10 minutes is the lateness window, so an accepted jump refuses no sample. 24 hours is a judgment: it covers most downtimes, and a wrong time zone heals within a day |
+| Let the watermark go back | Breaks P2, and late tags assume that it does not |
+
+A sender on the same machine confirms a wrong clock, so retention has its own rule. A cap on the cutoff's speed was rejected, because a history load and a shorter `--retention` must move it quickly. Only single steps of over an hour are deferred. Their remainder is stored with the epoch, or a restart would apply it. The field is optional JSON, so the format is unchanged.
+
 ## Cost
 
 A report over 60,000 producers takes 2.7 ms (`BenchmarkProgressOf60000Producers`), spread over the leaders, two to four times a second: about 0.01 cores in the whole cluster. An incremental histogram was not worth building.
