@@ -9,12 +9,19 @@ import (
 )
 
 const (
-	// garbageBytes is the garbage that a large heap may hold before a collection.
-	// The heap is mostly pointer-free arrays, so collections are cheap, and the
-	// default of as much garbage as live data would evict blocks from the page cache.
-	garbageBytes = 2 << 30
-	minGCPercent = 30
+	// The heap may hold the garbage of collectionPeriod, between minGarbageBytes and
+	// maxGarbageBytes. It is mostly pointer-free arrays, so collections are cheap, and
+	// the default of as much garbage as live data would evict blocks from the page cache.
+	collectionPeriod = 8 * time.Second
+	minGarbageBytes  = 128 << 20
+	maxGarbageBytes  = 2 << 30
+	// The percentages of the live heap take precedence.
+	minGCPercent = 20
 	maxGCPercent = 100
+
+	// allocationSmoothing is the number of tuning intervals, about one pane, over
+	// which the allocation rate is averaged.
+	allocationSmoothing = 8
 
 	gcTuningInterval = 2 * time.Second
 )
@@ -28,25 +35,36 @@ func limitWorkers(workerCount int, memoryLimit int64) int {
 	return min(workerCount, max(int(memoryLimit/memoryPerWorker), 2))
 }
 
-// tuneGarbageCollector keeps the Go heap within memoryLimit, and its garbage
-// near garbageBytes, until ctx ends. GOGC and a lower GOMEMLIMIT take precedence.
+// computeGCPercent takes the allocation rate in bytes per second.
+func computeGCPercent(liveBytes uint64, allocationRate float64) int {
+	garbageBytes := min(max(allocationRate*collectionPeriod.Seconds(), minGarbageBytes), maxGarbageBytes)
+	// Steps of 10 make changes rare; each one stops the world.
+	percent := 10 * int(10*garbageBytes/float64(max(liveBytes, 1<<20)))
+	return min(max(percent, minGCPercent), maxGCPercent)
+}
+
+// tuneGarbageCollector keeps the Go heap within memoryLimit, and its garbage in
+// proportion to the allocation rate, until ctx ends. So the memory of a burst is
+// returned soon after it. GOGC and a lower GOMEMLIMIT take precedence.
 func tuneGarbageCollector(ctx context.Context, memoryLimit int64) {
 	// The rest of the limit is for memory outside the Go heap.
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryLimit/10*7))
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocatedBytes, allocationRate float64
 	for current := maxGCPercent; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(gcTuningInterval):
 		}
-		metrics.Read(liveHeap)
-		// Steps of 10 make changes rare; each one stops the world.
-		percent := int(10 * garbageBytes / max(liveHeap[0].Value.Uint64(), 1) * 10)
-		if percent = min(max(percent, minGCPercent), maxGCPercent); percent != current {
+		metrics.Read(samples)
+		previousBytes := allocatedBytes
+		allocatedBytes = float64(samples[1].Value.Uint64())
+		allocationRate += ((allocatedBytes-previousBytes)/gcTuningInterval.Seconds() - allocationRate) / allocationSmoothing
+		if percent := computeGCPercent(samples[0].Value.Uint64(), allocationRate); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
