@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"panedb/internal/buildinfo"
+	"panedb/internal/node"
 )
 
 type commandLine struct {
@@ -37,6 +38,12 @@ func newParser(commands *commandLine) *kong.Kong {
 		kong.Vars{"version": buildinfo.Version},
 		getOptionDefaults(),
 	)
+}
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		node.ReexecuteWithSteadyMonitor()
+	}
 }
 
 func main() {
