@@ -28,6 +28,10 @@ const (
 	VictoriaMetrics = "victoria-metrics"
 )
 
+// noRulesSuffix ends the name of a peer that runs without recording rules. Neither
+// set-up is the better one in every row, so both results join the table.
+const noRulesSuffix = "-no-rules"
+
 // Config describes a benchmark. The struct tags are its command-line flags.
 type Config struct {
 	Prometheus      string `type:"existingfile" placeholder:"FILE" help:"Prometheus 3 binary to measure."`
@@ -52,7 +56,8 @@ type Settings struct {
 	Cores      int           `default:"8" help:"GOMAXPROCS of each server."`
 	MemoryGib  int64         `default:"32" help:"Memory by which each server sizes its heap and caches, in GiB."`
 	History    time.Duration `default:"70m" help:"Length of the history to load first."`
-	WritesOnly time.Duration `default:"1m" help:"Measured time of live writes with no queries and no rules."`
+	Settle     time.Duration `default:"1m" help:"Unmeasured time of live writes, in which the merges of the history end."`
+	WritesOnly time.Duration `default:"2m" help:"Measured time of live writes with no queries and no rules."`
 	Warmup     time.Duration `default:"1m" help:"Time under full load before measuring."`
 	Duration   time.Duration `default:"3m" help:"Measured time under full load."`
 }
@@ -82,8 +87,8 @@ type Row struct {
 // Run measures each server that config names, and returns every result in config.OutputDirectory
 // that has config.Settings. A server's failure does not stop the others.
 func Run(ctx context.Context, config Config) ([]Result, error) {
-	if min(config.Hosts, config.Cores, int(config.MemoryGib)) < 1 || min(config.History, config.WritesOnly, config.Duration) <= 0 {
-		return nil, errors.New("--hosts, --cores, --memory-gib, --history, --writes-only and --duration must be positive")
+	if min(config.Hosts, config.Cores, int(config.MemoryGib)) < 1 || min(config.History, config.WritesOnly, config.Duration) <= 0 || config.Settle < 0 {
+		return nil, errors.New("--hosts, --cores, --memory-gib, --history, --writes-only and --duration must be positive, and --settle not negative")
 	}
 	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
 		return nil, err
@@ -105,7 +110,7 @@ func Run(ctx context.Context, config Config) ([]Result, error) {
 func (s Settings) buildLoadConfig() loadgen.Config {
 	config := loadgen.DefaultConfig()
 	config.Hosts, config.Seed, config.Sender = s.Hosts, s.Seed, s.Sender
-	config.History, config.WritesOnly, config.Warmup, config.Duration = s.History, s.WritesOnly, s.Warmup, s.Duration
+	config.History, config.WritesOnly, config.Warmup, config.Duration = s.History, s.Settle+s.WritesOnly, s.Warmup, s.Duration
 	config.Gzip = false // Over loopback, compression would only cost the peers CPU.
 	return config
 }
@@ -120,7 +125,7 @@ func saveResult(directory string, result Result) error {
 
 func loadResults(directory string, settings Settings) ([]Result, error) {
 	var results []Result
-	for _, name := range []string{Prometheus, VictoriaMetrics, Panedb} {
+	for _, name := range []string{Prometheus, Prometheus + noRulesSuffix, VictoriaMetrics, VictoriaMetrics + noRulesSuffix, Panedb} {
 		path := filepath.Join(directory, name+".json")
 		encoded, err := os.ReadFile(path)
 		if errors.Is(err, fs.ErrNotExist) {

@@ -38,6 +38,10 @@ func serveStub(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "too many series", http.StatusUnprocessableEntity)
 		return
 	}
+	if r.URL.Path == "/api/v1/labels" {
+		_, _ = io.WriteString(w, `{"status":"success","data":["__name__"]}`)
+		return
+	}
 	_, _ = io.WriteString(w, `{"status":"success","data":{"resultType":"matrix","result":[]}}`)
 }
 
@@ -55,6 +59,8 @@ func TestRun(t *testing.T) {
 	table := FormatTable(results)
 	require.Contains(t, table, "| Queries missed, % | 0 |")
 	require.Contains(t, table, "| Series of one metric and service, ms | failed |")
+	require.Contains(t, table, "| Subquery, ms | failed |", "an empty answer")
+	require.Regexp(t, `\| Label names, ms \| [0-9]`, table)
 	require.NotContains(t, table, "24h")
 
 	names, err := filepath.Glob(filepath.Join(config.OutputDirectory, "*"))
@@ -72,6 +78,16 @@ func TestRun(t *testing.T) {
 	saved, err = Run(t.Context(), config)
 	require.NoError(t, err)
 	require.Empty(t, saved)
+}
+
+func TestLiveIngestSkipsTheSettlingTime(t *testing.T) {
+	start := time.Unix(1000, 0)
+	live := liveIngest{settledAt: start.Add(20 * time.Second), previous: usage{time: start, cpuSeconds: 100}}
+	for index, cpuSeconds := range []float64{150, 170, 172, 175} {
+		live.addInterval(usage{time: start.Add(time.Duration(index+1) * 10 * time.Second), cpuSeconds: cpuSeconds}, 1000)
+	}
+	require.Equal(t, 2000.0, live.sampleCount)
+	require.Equal(t, 5.0, live.cpuSeconds)
 }
 
 func TestFormatTable(t *testing.T) {

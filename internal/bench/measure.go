@@ -71,11 +71,17 @@ func (m *measurement) measureWorkload(ctx context.Context) error {
 		config.CheckCores = 0 // Recorded series and MetricsQL give other values than the checker's.
 	}
 	config.Logger = slog.New(slog.NewTextHandler(m.config.Progress, nil))
+	var live liveIngest
 	config.OnProgress = func(interval report.Span) {
+		if interval.Name == loadgen.PhaseWritesOnly {
+			live.addInterval(m.readUsage(), interval.Counters[report.Samples])
+		}
 		fmt.Fprintln(m.config.Progress, interval.End.Format(time.TimeOnly), m.server.name, interval.FormatLine())
 	}
 	config.OnPhase = func(name string) {
-		starts[name] = m.readUsage()
+		if starts[name] = m.readUsage(); name == loadgen.PhaseWritesOnly {
+			live = liveIngest{settledAt: starts[name].time.Add(m.config.Settle), previous: starts[name]}
+		}
 		peak.setEnabled(name == loadgen.PhaseWarmup || name == loadgen.PhaseMeasured)
 		if m.result.RecordingRules && (name == loadgen.PhaseWarmup || name == loadgen.PhaseDrain) {
 			if err := m.server.setRules(m.instance, name == loadgen.PhaseWarmup); err != nil {
@@ -89,7 +95,7 @@ func (m *measurement) measureWorkload(ctx context.Context) error {
 	watcher.Wait()
 	if err == nil {
 		m.result.Report, m.lastSampleTime = result, starts[loadgen.PhaseDrain].time
-		m.addWorkloadRows(starts, peak.usage)
+		m.addWorkloadRows(starts, peak.usage, live)
 	}
 	return err
 }
@@ -104,6 +110,22 @@ func (m *measurement) writeRuleFile(workload loadgen.Workload) error {
 		return err
 	}
 	return os.WriteFile(filepath.Join(m.directory, recordingFile), files[recordingFile], 0o644)
+}
+
+// liveIngest sums the progress intervals that start at or after settledAt.
+type liveIngest struct {
+	settledAt               time.Time
+	previous                usage
+	sampleCount, cpuSeconds float64
+}
+
+// addInterval takes the usage at the end of the interval.
+func (l *liveIngest) addInterval(current usage, sampleCount int64) {
+	if !l.previous.time.Before(l.settledAt) {
+		l.sampleCount += float64(sampleCount)
+		l.cpuSeconds += current.cpuSeconds - l.previous.cpuSeconds
+	}
+	l.previous = current
 }
 
 // peakMemory keeps the highest memory figures that it observes while enabled.
@@ -143,7 +165,7 @@ func (m *measurement) watchServer(ctx context.Context, peak *peakMemory) error {
 }
 
 // addWorkloadRows takes the usage at the start of each phase.
-func (m *measurement) addWorkloadRows(starts map[string]usage, peak usage) {
+func (m *measurement) addWorkloadRows(starts map[string]usage, peak usage, live liveIngest) {
 	r := m.result.Report
 	var all, repeated report.Histogram
 	for name, histogram := range r.Measured.Latencies {
@@ -154,9 +176,7 @@ func (m *measurement) addWorkloadRows(starts map[string]usage, peak usage) {
 			}
 		}
 	}
-	getSampleRate := func(span report.Span, nextPhase string) float64 {
-		return divide(float64(span.Counters[report.Samples]), starts[nextPhase].cpuSeconds-starts[span.Name].cpuSeconds)
-	}
+	historySeconds := starts[loadgen.PhaseWritesOnly].cpuSeconds - starts[loadgen.PhaseLoad].cpuSeconds
 	for _, row := range []Row{
 		{Name: "Cores at full query load", Value: starts[loadgen.PhaseDrain].getCoresSince(starts[loadgen.PhaseMeasured])},
 		{Name: "Queries missed, %", Value: 100 * divide(float64(r.Measured.Counters[report.MissedQueries]), float64(all.Count))},
@@ -164,14 +184,24 @@ func (m *measurement) addWorkloadRows(starts map[string]usage, peak usage) {
 		{Name: "Query p99, ms", Value: all.Quantile(0.99)},
 		{Name: "Repeated query p99, ms", Value: repeated.Quantile(0.99)},
 		{Name: "Write acknowledgement p99, ms", Value: r.Measured.Latencies[report.WriteLatency].Quantile(0.99)},
+		{Name: "Write requests refused", Value: m.sumCounter(report.RefusedRequests)},
 		{Name: "Peak resident memory under queries, GiB", Value: peak.residentBytes / gibibyte},
 		{Name: "Peak anonymous memory under queries, GiB", Value: peak.anonymousBytes / gibibyte},
-		{Name: "Samples per CPU-second, history", Value: getSampleRate(r.Load, loadgen.PhaseWritesOnly), HigherIsBetter: true},
-		{Name: "Samples per CPU-second, live", Value: getSampleRate(r.WritesOnly, loadgen.PhaseWarmup), HigherIsBetter: true},
+		{Name: "Samples per CPU-second, history", Value: divide(float64(r.Load.Counters[report.Samples]), historySeconds), HigherIsBetter: true},
+		{Name: "Samples per CPU-second, live", Value: divide(live.sampleCount, live.cpuSeconds), HigherIsBetter: true},
 		{Name: "History load, s", Value: r.Load.Seconds},
 	} {
 		m.addRow(row, nil)
 	}
+}
+
+// sumCounter returns the total of a counter over all phases.
+func (m *measurement) sumCounter(name string) (total float64) {
+	r := m.result.Report
+	for _, span := range []report.Span{r.Load, r.WritesOnly, r.Warmup, r.Measured} {
+		total += float64(span.Counters[name])
+	}
+	return total
 }
 
 // divide returns 0 for a denominator of 0, since JSON has no infinity.
@@ -193,12 +223,8 @@ func (m *measurement) measureRestart(ctx context.Context) error {
 }
 
 func (m *measurement) measureDisk(ctx context.Context) error {
-	r, sampleCount := m.result.Report, 0.0
-	for _, span := range []report.Span{r.Load, r.WritesOnly, r.Warmup, r.Measured} {
-		sampleCount += float64(span.Counters[report.Samples])
-	}
 	m.waitUntilIdle(ctx, time.Minute)
-	disk, err := m.server.measureDisk(ctx, m.instance, max(sampleCount, 1))
+	disk, err := m.server.measureDisk(ctx, m.instance, max(m.sumCounter(report.Samples), 1))
 	m.addRow(Row{Name: "Disk bytes per sample, compacted", Value: disk.samples}, err)
 	m.addRow(Row{Name: "Disk bytes per sample, with the index", Value: disk.samples + disk.index}, err)
 	return nil

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -18,6 +20,8 @@ const (
 	// settleTime is how long before the last write the requests end, so that every server has all
 	// samples of their range.
 	settleTime = 45 * time.Second
+	// replyPrefixBytes reach past the start of the result.
+	replyPrefixBytes = 1024
 
 	createdSeriesPerHost = 200
 	creationBatch        = 2000
@@ -81,6 +85,22 @@ func (r timedRequest) buildPath(end time.Time) string {
 	return path + "?" + form.Encode()
 }
 
+// replyPrefix is a writer that keeps the start of a reply.
+type replyPrefix struct{ text []byte }
+
+func (p *replyPrefix) Write(data []byte) (int, error) {
+	p.text = append(p.text, data[:min(len(data), replyPrefixBytes-len(p.text))]...)
+	return len(data), nil
+}
+
+// checkNotEmpty keeps a server from winning a row with an answer that has no data.
+func (p *replyPrefix) checkNotEmpty() error {
+	if bytes.Contains(p.text, []byte(`"result":[]`)) || bytes.Contains(p.text, []byte(`"data":[]`)) {
+		return errors.New("the answer is empty")
+	}
+	return nil
+}
+
 // measureRequests times single requests on the otherwise idle server. It skips a range that is
 // longer than the history.
 func (m *measurement) measureRequests(ctx context.Context) error {
@@ -95,11 +115,16 @@ func (m *measurement) measureRequests(ctx context.Context) error {
 		}
 		m.waitUntilIdle(ctx, 30*time.Second)
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		var reply replyPrefix
 		before := m.readUsage()
-		err := m.sendRequest(requestContext, http.MethodGet, request.buildPath(end), nil, nil, nil)
+		err := m.sendRequest(requestContext, http.MethodGet, request.buildPath(end), nil, nil, &reply)
 		elapsed := time.Since(before.time)
 		cancel()
+		if err == nil {
+			err = reply.checkNotEmpty()
+		}
 		if request.reportsCPU {
+			m.waitUntilIdle(ctx, 30*time.Second) // Work that the request causes after its reply counts too.
 			m.addRow(Row{Name: request.name + ", CPU-seconds", Value: m.readUsage().cpuSeconds - before.cpuSeconds}, err)
 		}
 		m.addRow(Row{Name: request.name + ", ms", Value: elapsed.Seconds() * 1000}, err)

@@ -41,6 +41,8 @@ func (c *Config) listServers() []server {
 		s := server{name: VictoriaMetrics, binary: c.VictoriaMetrics, configure: configureVictoriaMetrics, measureDisk: measureVictoriaMetricsDisk}
 		if c.RecordingRules && c.Vmalert != "" {
 			s.setRules = setVictoriaMetricsRules
+		} else {
+			s.name += noRulesSuffix
 		}
 		servers = append(servers, s)
 	}
@@ -48,6 +50,8 @@ func (c *Config) listServers() []server {
 		s := server{name: Prometheus, binary: c.Prometheus, configure: configurePrometheus, measureDisk: measurePrometheusDisk}
 		if c.RecordingRules {
 			s.setRules = setPrometheusRules
+		} else {
+			s.name += noRulesSuffix
 		}
 		servers = append(servers, s)
 	}
