@@ -26,3 +26,13 @@ func compressResponses(handler http.HandlerFunc) http.HandlerFunc {
 		}
 	}
 }
+
+// acceptsCompression reports whether compressResponses would compress what is written to w.
+// It leaves a response that has its own Content-Encoding as it is.
+func acceptsCompression(w http.ResponseWriter) bool {
+	switch w.(type) {
+	case *gzhttp.GzipResponseWriter, gzhttp.GzipResponseWriterWithCloseNotify:
+		return true
+	}
+	return false
+}

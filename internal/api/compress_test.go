@@ -4,12 +4,15 @@ import (
 	"compress/gzip"
 	"io"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/matrix"
 	"panedb/internal/query"
 )
 
@@ -42,5 +45,28 @@ func TestCompression(t *testing.T) {
 		decoded, err := io.ReadAll(body)
 		require.NoError(t, err)
 		require.True(t, strings.Contains(string(decoded), `"result":[0,"`+text+`"]}`), "%+v", test)
+	}
+}
+
+func TestCompressedMatrixEqualsThePlainOne(t *testing.T) {
+	for _, rowCount := range []int{1, minPointzipRows, 40, 400} { // The last is streamed.
+		points := matrix.New(matrix.Steps{Start: 1.8e12, Interval: 15_000, Count: 300}, make([]labels.Labels, rowCount))
+		for i := range points.Values {
+			points.Values[i] = 1 / float64(i+3)
+		}
+		server := newTestServer(&fakeEngine{result: query.Result{Type: parser.ValueTypeMatrix, Matrix: points}}, Tokens{})
+		request := httptest.NewRequest("GET", "/api/v1/query_range?query=up&start=0&end=1&step=1", nil)
+		plain := sendRequest(server, request)
+		request.Header.Set("Accept-Encoding", "gzip")
+		compressed := sendRequest(server, request)
+		require.Equal(t, "gzip", compressed.Header().Get("Content-Encoding"))
+		if rowCount >= minPointzipRows && plain.Body.Len() < flushBytes {
+			require.Equal(t, strconv.Itoa(compressed.Body.Len()), compressed.Header().Get("Content-Length"))
+		}
+		reader, err := gzip.NewReader(compressed.Body)
+		require.NoError(t, err)
+		decoded, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.True(t, plain.Body.String() == string(decoded), "%d rows", rowCount)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/api/pointzip"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 )
@@ -17,6 +18,9 @@ import (
 // flushBytes is the body size from which an answer is streamed. A smaller one
 // is sent in one write, with a Content-Length.
 const flushBytes = 1 << 20
+
+// pointzip codes a row against the one before, and labels poorly. It suits a matrix from this size.
+const minPointzipRows, minPointzipSteps = 4, 30
 
 // answerWriter encodes one successful answer.
 type answerWriter struct {
@@ -26,6 +30,10 @@ type answerWriter struct {
 	// stepTexts holds the text of each of formattedSteps. Panels that refresh together share them.
 	stepTexts      []stepText
 	formattedSteps matrix.Steps
+	// usesPointzip selects encoder, instead of the general compressor of compressResponses.
+	usesPointzip bool
+	encoder      pointzip.Encoder
+	compressed   []byte
 }
 
 // stepText opens the point of one step: `[time,"`. Its fixed size makes it cheap to copy.
@@ -49,7 +57,7 @@ func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerW
 	header.Set("X-Panedb-Epoch", strconv.FormatUint(coverage.Number, 10))
 	header.Set("X-Panedb-Quantile-Error", string(appendFloat(nil, coverage.QuantileError)))
 	w := answerWriterPool.Get().(*answerWriter)
-	w.response, w.body, w.streaming = response, w.body[:0], false
+	w.response, w.body, w.streaming, w.usesPointzip = response, w.body[:0], false, false
 	w.writeRaw(`{"status":"success","data":`)
 	return w
 }
@@ -63,16 +71,22 @@ func (w *answerWriter) finishAnswer(coverage query.Coverage, warnings, infos []s
 	w.body = strconv.AppendInt(append(w.body, `,"producers":`...), int64(coverage.Producers), 10)
 	w.body = strconv.AppendInt(append(w.body, `,"laggingProducers":`...), int64(coverage.LaggingProducers), 10)
 	w.writeRaw("}}")
-	if !w.streaming {
-		w.response.Header().Set("Content-Length", strconv.Itoa(len(w.body)))
-	}
-	w.flush()
+	w.flush(true)
 	w.response = nil
 	answerWriterPool.Put(w)
 }
 
-func (w *answerWriter) flush() {
-	_, _ = w.response.Write(w.body) // A write fails only if the client has gone.
+func (w *answerWriter) flush(isLast bool) {
+	content := w.body
+	if w.usesPointzip && (w.streaming || len(content) >= minCompressedBytes) {
+		w.response.Header().Set("Content-Encoding", "gzip")
+		w.compressed = w.encoder.Append(w.compressed[:0], content, isLast)
+		content = w.compressed
+	}
+	if isLast && !w.streaming {
+		w.response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	}
+	_, _ = w.response.Write(content) // A write fails only if the client has gone.
 	w.body, w.streaming = w.body[:0], true
 }
 
@@ -94,7 +108,7 @@ func (w *answerWriter) writeArray(count int, writeElement func(index int)) {
 		}
 		writeElement(index)
 		if len(w.body) >= flushBytes {
-			w.flush()
+			w.flush(false)
 		}
 	}
 	w.writeRaw("]")
@@ -129,6 +143,7 @@ func writeResult(response http.ResponseWriter, result *query.Result) {
 	case result.Type == parser.ValueTypeVector:
 		w.writeArray(m.RowCount(), func(row int) { w.writeVectorRow(m, row) })
 	default:
+		w.usesPointzip = m.RowCount() >= minPointzipRows && m.Steps.Count >= minPointzipSteps && m.Histograms == nil && acceptsCompression(response)
 		w.formatSteps(m.Steps)
 		w.writeArray(m.RowCount(), func(row int) { w.writeMatrixRow(m, row) })
 	}
