@@ -25,6 +25,7 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 	}
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	a := s.acquireAccumulator(j, w)
+	defer s.releaseAccumulator(a)
 	var err error
 	if j.spec.Merge == cell.Rows {
 		err = w.appendSurvivors(j, a, rows, first, firstStep)
@@ -33,7 +34,7 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 	} else if err = w.resolveGroups(j, a, rows); err == nil {
 		w.addToGroups(j, a.table, rows, firstStep)
 	}
-	return cmp.Or(err, s.releaseAccumulator(j, a))
+	return cmp.Or(err, j.checkMemory(a))
 }
 
 // createGroup returns the new group, or -1 if the request excludes it.
@@ -161,6 +162,7 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
 	}
 	a := s.acquireAccumulator(j, w)
+	defer s.releaseAccumulator(a)
 	resolver, ages := w.newGroupResolver(j, a), emptyAges.include(j.leaves)
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	w.kernel.Reset(spec, steps)
@@ -189,5 +191,5 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 			}
 		})
 	})
-	return cmp.Or(scanErr, err, s.releaseAccumulator(j, a))
+	return cmp.Or(scanErr, err, j.checkMemory(a))
 }

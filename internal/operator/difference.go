@@ -129,6 +129,7 @@ func (w *worker) addPoints(j *job, s *sink, points changedPoints) error {
 		return w.addRows(j, s, w.expandPoints(points), points.steps)
 	}
 	a := s.acquireAccumulator(j, w)
+	defer s.releaseAccumulator(a)
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(points.steps.Start)-1
 	from, to := points.starts[0], points.starts[points.steps.Count]
 	w.groups = sliceutil.Resize(w.groups, int(to))
@@ -144,7 +145,7 @@ func (w *worker) addPoints(j *job, s *sink, points changedPoints) error {
 			a.table.AddColumn(firstStep+step, w.groups[from:to], points.values[from:to])
 		}
 	}
-	return cmp.Or(err, s.releaseAccumulator(j, a))
+	return cmp.Or(err, j.checkMemory(a))
 }
 
 // expandPoints returns rows at points.steps in which every other point is absent.

@@ -42,6 +42,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
 	}
 	a := s.acquireAccumulator(j, w)
+	defer s.releaseAccumulator(a)
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(steps.Start)-1
 	points := make([]float64, steps.Count)
 	w.kernel.Reset(spec, steps)
@@ -64,7 +65,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 			})
 		}
 	})
-	return cmp.Or(scanErr, err, s.releaseAccumulator(j, a))
+	return cmp.Or(scanErr, err, j.checkMemory(a))
 }
 
 // visitHistogramRates calls visit with each point of call over one series.

@@ -122,14 +122,12 @@ func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
 	return a
 }
 
-// releaseAccumulator returns the error of checkMemory.
-func (s *sink) releaseAccumulator(j *job, a *accumulator) error {
-	err := j.checkMemory(a)
+// releaseAccumulator must be deferred: after a panic, other units still wait for a.
+func (s *sink) releaseAccumulator(a *accumulator) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idle = append(s.idle, a)
 	s.released.Signal()
-	return err
 }
 
 // checkMemory accounts for the growth of an accumulator.
