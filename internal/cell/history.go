@@ -260,11 +260,14 @@ func (h *History) copyRing(target storage, first, group int, start int64, stride
 	})
 }
 
-// Export returns a copy of the newest epoch.
-func (h *History) Export() (topology.Epoch, *Table) {
+// Export returns a copy of the newest epoch: its newest maxPanes panes, or as many as fit maxBytes.
+func (h *History) Export(maxPanes int, maxBytes int64) (topology.Epoch, *Table) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	table := NewTable(h.spec, h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch())))
+	steps := h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch()))
+	paneBytes := int64(h.getCurrentBytes()/h.ringSize + 1)
+	count := int(max(min(int64(min(steps.Count, maxPanes)), maxBytes/paneBytes), 0))
+	table := NewTable(h.spec, steps.Slice(steps.Count-count, steps.Count))
 	table.AppendGroups(h.groups...)
 	for group := range h.groups {
 		page, first := table.locateRow(group)

@@ -137,7 +137,7 @@ func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
 				}
 				require.LessOrEqual(t, m.history.GroupCount(), 60, "dead groups must leave memory")
 			}
-			_, exported := m.history.Export()
+			_, exported := m.history.Export(math.MaxInt, math.MaxInt64)
 			result, err := exported.Finalize(getOutput(spec))
 			require.NoError(t, err)
 			require.Equal(t, aggregatePoints(spec, m.history.Steps(), 1, m.points[len(m.points)-1], "service", "zone"), formatMatrix(t, result))

@@ -28,8 +28,8 @@ const (
 	// classLarge runs one read at a time, with the query's whole memory limit.
 	classLarge
 	classWarmUp
-	// classProbe is for the short calls around warm-ups, which must not queue behind
-	// the long ones: measurements of sizes, and catch-ups.
+	// classProbe is for the short calls at the priority of warm-ups, which must not queue
+	// behind the long ones: measurements of sizes, small warm-ups and catch-ups.
 	classProbe
 	// classAdvance is never queued: each owner runs one round at a time.
 	classAdvance

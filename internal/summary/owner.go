@@ -44,7 +44,8 @@ type owner struct {
 	epochs []topology.Epoch
 	// reservedBytes is the sum over summaries. It is at most Config.SummaryMemory.
 	reservedBytes int64
-	warmUpCount   int
+	// batchCounts counts the running batches of warm-ups.
+	batchCounts [classCount]int
 	// changed is closed and replaced when a summary or the newest epoch changes.
 	changed chan struct{}
 }

@@ -197,7 +197,7 @@ func TestOldSummaryServesUntilItsReplacementIsWarm(t *testing.T) {
 			addWarmUps := func(count int) {
 				replacing.mutex.Lock()
 				defer replacing.mutex.Unlock()
-				replacing.warmUpCount += count
+				replacing.batchCounts[classProbe] += count
 				replacing.notifyChange()
 			}
 			addWarmUps(maxConcurrentWarmUps)

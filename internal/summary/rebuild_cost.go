@@ -80,12 +80,18 @@ func (s *Service) predictCost(ctx context.Context, cluster *topology.Map, epoch 
 		return costCheap
 	}
 	switch cpu := estimate.seriesCount * modelSeriesCPU(missing.steps, missing.need.ages); {
-	case cpu > float64(expensiveRebuildTime)*float64(max(runtime.GOMAXPROCS(0)*len(cluster.Nodes), 4)):
+	case cpu > getExpensiveCPU(cluster):
 		return costExpensive
 	case cpu > float64(cheapRebuildCPU) || estimate.hasLargeTable:
 		return costModerate
 	}
 	return costCheap
+}
+
+// getExpensiveCPU returns the CPU time, in nanoseconds, above which a rebuild is expensive.
+func getExpensiveCPU(cluster *topology.Map) float64 {
+	const minProcessorCount = 4
+	return float64(expensiveRebuildTime) * float64(max(runtime.GOMAXPROCS(0)*len(cluster.Nodes), minProcessorCount))
 }
 
 // countSeries extrapolates the series of a gap from a few of this node's replicas.

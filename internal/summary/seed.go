@@ -17,7 +17,7 @@ import (
 
 // seedMethod asks a node for cells that a warm-up can start from.
 //
-//	request = version summary varint(pane width) varint(max bytes)
+//	request = version summary varint(pane width) varint(retained panes) varint(max bytes)
 //	reply   = bool(pending) epoch table
 const seedMethod = "summary.seed"
 
@@ -30,6 +30,8 @@ const (
 	// maxSeedPeers bounds the nodes that a warm-up asks, and seedTimeout the transfer.
 	maxSeedPeers = 4
 	seedTimeout  = 30 * time.Second
+	// seedSlotCount bounds the copies that a node makes at a time for others.
+	seedSlotCount = 2
 	// seedRetryInterval separates a second owner's requests to a first one that is not warm.
 	seedRetryInterval = 2 * time.Second
 )
@@ -85,8 +87,9 @@ func (c *seedCache) expire() {
 
 // findLocalSeed returns a copy of a summary that this node maintains, with other
 // retained panes or for another owner, or else a recent rebuild.
-func (s *Service) findLocalSeed(summary compiler.Summary, paneWidth, maxBytes int64) seed {
-	key := Key{Fingerprint: summary.Fingerprint(), PaneWidth: paneWidth}
+// A copy has only the newest panes, as far as they fit maxBytes.
+func (s *Service) findLocalSeed(placement Placement, maxBytes int64) seed {
+	summary, paneWidth, key := placement.Summary, placement.PaneWidth, placement.Key()
 	var best *warmCells
 	bestPaneCount, isPending := 0, false
 	s.owner.mutex.Lock()
@@ -96,13 +99,13 @@ func (s *Service) findLocalSeed(summary compiler.Summary, paneWidth, maxBytes in
 		}
 		isPending = isPending || candidate.isPending(math.MinInt64)
 		paneCount := candidate.key.retainedPanes - candidate.unloaded.Count
-		if candidate.cells != nil && !candidate.isStalled && candidate.reservedBytes <= maxBytes && paneCount > bestPaneCount {
+		if candidate.cells != nil && !candidate.isStalled && paneCount > bestPaneCount {
 			best, bestPaneCount = candidate.cells, paneCount
 		}
 	}
 	s.owner.mutex.Unlock()
 	if best != nil && best.placement.Summary.Equal(summary) {
-		epoch, table := best.history.Export()
+		epoch, table := best.history.Export(placement.RetainedPanes, maxBytes)
 		return seed{epoch: epoch, table: table}
 	}
 	s.seeds.mutex.Lock()
@@ -116,7 +119,7 @@ func (s *Service) findLocalSeed(summary compiler.Summary, paneWidth, maxBytes in
 // findSeed looks for a seed on this node, on the summary's other and former owners, and
 // on the first few other nodes. The result is pending only if that of the first owner is.
 func (s *Service) findSeed(ctx context.Context, placement Placement) seed {
-	if found := s.findLocalSeed(placement.Summary, placement.PaneWidth, s.getAllowance(classLarge, 0)); found.table != nil {
+	if found := s.findLocalSeed(placement, s.getAllowance(classLarge, 0)); found.table != nil {
 		return found
 	}
 	asked := map[topology.NodeID]bool{}
@@ -156,6 +159,7 @@ func (s *Service) requestSeed(ctx context.Context, node topology.NodeID, placeme
 	encoder := newRequestEncoder()
 	placement.Summary.Encode(encoder)
 	encoder.Varint(placement.PaneWidth)
+	encoder.Varint(int64(placement.RetainedPanes))
 	encoder.Varint(s.getAllowance(classWarmUp, 0))
 	reply, err := s.peers.call(ctx, node, seedMethod, encoder.Bytes)
 	if err != nil {
@@ -165,14 +169,21 @@ func (s *Service) requestSeed(ctx context.Context, node topology.NodeID, placeme
 	return seed{isPending: decoder.Bool(), epoch: decodeEpoch(decoder), table: cell.DecodeTable(decoder)}
 }
 
-func (s *Service) handleSeed(_ context.Context, request []byte) ([]byte, error) {
+func (s *Service) handleSeed(ctx context.Context, request []byte) ([]byte, error) {
 	decoder := newRequestDecoder(request)
-	summary, paneWidth, maxBytes := compiler.DecodeSummary(decoder), decoder.Varint(), decoder.Varint()
+	placement, maxBytes := Placement{Summary: compiler.DecodeSummary(decoder), PaneWidth: decoder.Varint(), RetainedPanes: int(decoder.Varint())}, decoder.Varint()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	found := s.findLocalSeed(summary, paneWidth, maxBytes)
+	if err := s.seedSlots.acquire(ctx, oldestFirst); err != nil {
+		return nil, err
+	}
+	defer s.seedSlots.release()
+	found := s.findLocalSeed(placement, maxBytes)
 	var encoder wire.Encoder
+	if found.table != nil {
+		encoder.Bytes = make([]byte, 0, found.table.Bytes())
+	}
 	encoder.Bool(found.isPending)
 	encodeEpoch(&encoder, found.epoch)
 	found.table.Encode(&encoder)
@@ -190,7 +201,7 @@ func (o *owner) loadSeed(w *warmUp) {
 		return
 	}
 	w.run.createHistory(found.epoch)
-	w.size, w.unloaded = measureTable(found.table), retained
+	w.size, w.unloaded = measureTable(operator.Result{Table: found.table}), retained
 	for end := found.table.Steps().End(); w.err == nil && w.unloaded.End() > end; {
 		w.unloaded = w.unloaded.Slice(w.unloaded.CountThrough(end), w.unloaded.Count)
 		o.loadChunk(w.ctx, []*warmUp{w}, found.epoch)

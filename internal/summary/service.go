@@ -22,6 +22,7 @@ type Service struct {
 	// deadlock. gatherSlots is indexed by relay level, with 0 for the root.
 	gatherSlots   [maxRelayLevel + 1]slots
 	serveSlots    slots
+	seedSlots     orderedSemaphore
 	expensiveGate expensiveGate
 	wideSlots     orderedSemaphore
 
@@ -46,7 +47,7 @@ func New(config Config) *Service {
 		config: config, tasks: newTaskGroup(), serveSlots: newSlots(), router: newRouter(),
 		rebuilds: rebuildSet{running: map[rebuildKey]*rebuild{}}, usage: usageRecorder{entries: map[usageKey]*Usage{}},
 	}
-	s.expensiveGate.turn.freeCount = 1
+	s.seedSlots.freeCount, s.expensiveGate.turn.freeCount = seedSlotCount, 1
 	s.wideSlots.freeCount = wideSlotCount
 	for level := range s.gatherSlots {
 		s.gatherSlots[level] = newSlots()

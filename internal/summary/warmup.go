@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxConcurrentWarmUps bounds the batches of warm-ups of one owner.
-	maxConcurrentWarmUps = 2
+	// maxConcurrentBatches bounds the long batches of one owner, and separately the short ones.
+	maxConcurrentBatches = 2
 	// maxBatchSize bounds the summaries of a batch.
 	maxBatchSize = 64
 	// maxCatchUpRounds bounds a warm-up's own advances before it joins the others.
@@ -51,6 +51,15 @@ type warmUpProgress struct {
 	hasWarmUpFailed bool
 	// retryAt postpones the warm-up of a second owner while the first one runs its own.
 	retryAt time.Time
+}
+
+// warmUpBatch is the work that holds one slot of an owner.
+type warmUpBatch struct {
+	phase warmUpPhase
+	// class is that of the first call, and selects the slot.
+	class   class
+	epoch   topology.Epoch
+	members []*warmUp
 }
 
 // warmUp is one summary of a batch.
@@ -118,7 +127,7 @@ func (m *maintained) canShareScan(other *maintained) bool {
 // startWarmUps fills the free slots with batches.
 func (o *owner) startWarmUps() {
 	cluster, now := o.service.config.View.Map(), time.Now()
-	if o.warmUpCount >= maxConcurrentWarmUps || len(o.epochs) == 0 || cluster == nil {
+	if !o.hasFreeSlot(classProbe) && !o.hasFreeSlot(classWarmUp) || len(o.epochs) == 0 || cluster == nil {
 		return
 	}
 	var due []*maintained
@@ -128,40 +137,45 @@ func (o *owner) startWarmUps() {
 		}
 	}
 	slices.SortFunc(due, compareWarmUpOrder)
-	for o.warmUpCount < maxConcurrentWarmUps && len(due) > 0 && o.startBatch(cluster, due) {
-		due = slices.DeleteFunc(due, func(m *maintained) bool { return m.getPhase() == phaseNone })
+	for i, first := range due {
+		if first.getPhase() != phaseNone && o.hasFreeSlot(o.chooseBatch(due[i:i+1]).class) && !o.startBatch(cluster, o.chooseBatch(due[i:])) {
+			return
+		}
 	}
 }
 
-// chooseBatch returns the first summary of due and others that share its next call, and the epoch of that call.
-func (o *owner) chooseBatch(due []*maintained) (batch []*warmUp, epoch topology.Epoch) {
+func (o *owner) hasFreeSlot(class class) bool { return o.batchCounts[class] < maxConcurrentBatches }
+
+// chooseBatch returns the first summary of due and others that share its next call.
+func (o *owner) chooseBatch(due []*maintained) warmUpBatch {
 	first := due[0]
-	if epoch = o.epochs[len(o.epochs)-1]; first.cells != nil {
-		epoch = first.epoch
+	batch := warmUpBatch{phase: first.getPhase(), class: classProbe, epoch: o.epochs[len(o.epochs)-1]}
+	if first.cells != nil {
+		batch.epoch = first.epoch
 	}
 	for _, summary := range due {
 		if first.canShareScan(summary) {
 			w := &warmUp{summary: summary, run: summary.run, mayUseSeed: !summary.hasWarmUpFailed, size: summary.size, unloaded: summary.unloaded}
 			if summary.cells == nil {
-				w.unloaded = cell.GetRetainedSteps(summary.key.PaneWidth, summary.key.retainedPanes, epoch)
+				w.unloaded = cell.GetRetainedSteps(summary.key.PaneWidth, summary.key.retainedPanes, batch.epoch)
 			}
-			batch = append(batch, w)
+			batch.members = append(batch.members, w)
 		}
 	}
-	if first.getPhase() == phaseSizing {
-		return batch[:min(len(batch), maxBatchSize)], epoch
+	if batch.phase == phaseSizing {
+		batch.members = batch.members[:min(len(batch.members), maxBatchSize)]
+	} else {
+		chosen := o.chooseChunk(batch.members, batch.epoch)
+		batch.members, batch.class = chosen.members, chosen.class
 	}
-	batch, _ = o.chooseChunk(batch, epoch)
-	return batch, epoch
+	return batch
 }
 
-func (o *owner) startBatch(cluster *topology.Map, due []*maintained) bool {
-	phase := due[0].getPhase()
-	batch, epoch := o.chooseBatch(due)
+func (o *owner) startBatch(cluster *topology.Map, batch warmUpBatch) bool {
 	ctx, cancel := context.WithCancel(o.service.tasks.ctx)
-	liveCount := len(batch)
-	for _, w := range batch {
-		if phase == phaseBackfill {
+	liveCount := len(batch.members)
+	for _, w := range batch.members {
+		if batch.phase == phaseBackfill {
 			w.summary.isBackfilling = true
 		} else {
 			w.run = o.startRun(cluster, w.summary)
@@ -174,10 +188,10 @@ func (o *owner) startBatch(cluster *topology.Map, due []*maintained) bool {
 			}
 		}
 	}
-	o.warmUpCount++
+	o.batchCounts[batch.class]++
 	return o.service.tasks.start(func(context.Context) {
 		defer cancel()
-		o.runBatch(ctx, phase, batch, epoch)
+		o.runBatch(ctx, batch.phase, batch.members, batch.epoch)
 		o.finishBatch(batch)
 	})
 }
@@ -220,12 +234,12 @@ func (o *owner) runBatch(ctx context.Context, phase warmUpPhase, batch []*warmUp
 	}
 }
 
-func (o *owner) finishBatch(batch []*warmUp) {
+func (o *owner) finishBatch(batch warmUpBatch) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	defer o.notifyChange()
-	o.warmUpCount--
-	for _, w := range batch {
+	o.batchCounts[batch.class]--
+	for _, w := range batch.members {
 		if w.summary.run == w.run {
 			o.finishWarmUp(w)
 		}

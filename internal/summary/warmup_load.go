@@ -23,6 +23,8 @@ const (
 	maxChunkPanes = 1024
 	// The tables of one call are expected to fit batchAllowanceCount allowances of classWarmUp.
 	batchAllowanceCount = 2
+	// A short call costs at most as much as shortCallRebuilds rebuilds that are just not expensive.
+	shortCallRebuilds = 2
 	// sizeGrowthFactor is applied to the estimate of a table that outgrew its limit.
 	sizeGrowthFactor = 4
 )
@@ -58,15 +60,28 @@ func (a sampleAges) countEmptySteps(steps matrix.Steps, oldestTime int64) int {
 	return steps.CountThrough(min(oldestTime+a.minAge-1, steps.End()))
 }
 
-// tableSize predicts the bytes of a summary's table from the last one.
+// tableSize predicts the cost of a summary's next table from the last one.
 type tableSize struct {
 	isKnown               bool
 	groupBytes, paneBytes int64
+	seriesCount           int
+	// isSeeded reports that the table was copied, so seriesCount is unknown.
+	isSeeded bool
 }
 
-func measureTable(table *cell.Table) tableSize {
-	cellBytes := table.CellBytes()
-	return tableSize{true, int64(table.Bytes() - cellBytes), int64(cellBytes/max(table.Steps().Count, 1)) + 1}
+func measureTable(result operator.Result) tableSize {
+	table, cellBytes := result.Table, result.Table.CellBytes()
+	return tableSize{
+		isKnown: true, groupBytes: int64(table.Bytes() - cellBytes), paneBytes: int64(cellBytes/max(table.Steps().Count, 1)) + 1,
+		seriesCount: result.SeriesCount, isSeeded: result.SeriesCount == 0 && table.GroupCount() > 0,
+	}
+}
+
+func (s tableSize) add(other tableSize) tableSize {
+	return tableSize{
+		groupBytes: s.groupBytes + other.groupBytes, paneBytes: s.paneBytes + other.paneBytes,
+		seriesCount: s.seriesCount + other.seriesCount, isSeeded: s.isSeeded || other.isSeeded,
+	}
 }
 
 // predictBytes allows a quarter more, for spare capacity and for groups of other panes.
@@ -101,7 +116,7 @@ func (o *owner) measureTables(ctx context.Context, batch []*warmUp, epoch topolo
 	for i, w := range members {
 		result := measured.results[i]
 		if w.err = result.Err; w.err == nil {
-			w.size = measureTable(result.Table)
+			w.size = measureTable(result)
 			o.service.metrics.sizingCPU.Add(result.CPU.Seconds())
 		}
 	}
@@ -116,8 +131,8 @@ func (o *owner) evaluateForWarmUp(ctx context.Context, call evaluation) outcome 
 	return merged
 }
 
-// getNextChunk returns the newest unloaded panes that are likely to hold samples and to fit one table.
-func (o *owner) getNextChunk(w *warmUp, epoch topology.Epoch) matrix.Steps {
+// getNextPanes returns the newest unloaded panes that are likely to hold samples and to fit one table.
+func (o *owner) getNextPanes(w *warmUp, epoch topology.Epoch) matrix.Steps {
 	steps, maxCount := w.unloaded, maxChunkPanes
 	if steps.End()+steps.Interval > epoch.Watermark {
 		maxCount = firstChunkPanes
@@ -127,27 +142,45 @@ func (o *owner) getNextChunk(w *warmUp, epoch topology.Epoch) matrix.Steps {
 	return steps.Slice(steps.Count-count, steps.Count)
 }
 
-// chooseChunk returns the first candidate, others that share a call with it, and the steps
-// of that call. Only equal steps share a scan, so all members ask for the union of their chunks.
-func (o *owner) chooseChunk(candidates []*warmUp, epoch topology.Epoch) (members []*warmUp, steps matrix.Steps) {
-	steps = o.getNextChunk(candidates[0], epoch)
+// chunk is one call that loads steps for all members.
+type chunk struct {
+	members []*warmUp
+	steps   matrix.Steps
+	// class is classProbe for a short call, and classWarmUp for a long one.
+	class class
+	size  tableSize
+}
+
+// chooseClass returns the class of a call that loads steps of tables with the given total size.
+func (o *owner) chooseClass(size tableSize, steps matrix.Steps, ages sampleAges) class {
+	s := o.service
+	cpu := float64(size.seriesCount) * modelSeriesCPU(steps, ages)
+	if size.isSeeded || cpu > shortCallRebuilds*getExpensiveCPU(s.config.View.Map()) || size.predictBytes(steps.Count) > s.getAllowance(classProbe, 0) {
+		return classWarmUp
+	}
+	return classProbe
+}
+
+// chooseChunk returns a call for the first candidate and for others that can share it. Only
+// equal steps share a scan, so all members ask for the union of their next panes.
+func (o *owner) chooseChunk(candidates []*warmUp, epoch topology.Epoch) chunk {
+	first, allowance := candidates[0], o.service.getAllowance(classWarmUp, 0)
+	ages := first.summary.ages
+	chosen := chunk{members: []*warmUp{first}, steps: o.getNextPanes(first, epoch), size: first.size}
+	chosen.class = o.chooseClass(chosen.size, chosen.steps, ages)
 	// Summaries with the same window also share its function.
-	ordered, window := slices.Clone(candidates), candidates[0].summary.ages
-	slices.SortStableFunc(ordered, func(a, b *warmUp) int { return compareTrueFirst(a.summary.ages == window, b.summary.ages == window) })
-	allowance, minCount, maxCount := o.service.getAllowance(classWarmUp, 0), steps.Count, math.MaxInt
-	var total tableSize
-	for _, w := range ordered {
-		own := o.getNextChunk(w, epoch)
-		union := own.Unite(steps)
-		sum := tableSize{groupBytes: total.groupBytes + w.size.groupBytes, paneBytes: total.paneBytes + w.size.paneBytes}
-		isSimilar := 2*union.Count <= 3*min(minCount, own.Count)
-		hasRoom := union.Count <= min(maxCount, w.size.countPanes(allowance)) && sum.predictBytes(union.Count) <= batchAllowanceCount*allowance
-		if len(members) == 0 || len(members) < maxBatchSize && isSimilar && hasRoom {
-			members, steps, total = append(members, w), union, sum
-			minCount, maxCount = min(minCount, own.Count), min(maxCount, w.size.countPanes(allowance))
+	others := slices.Clone(candidates[1:])
+	slices.SortStableFunc(others, func(a, b *warmUp) int { return compareTrueFirst(a.summary.ages == ages, b.summary.ages == ages) })
+	maxCount := min(chosen.steps.Count*3/2, first.size.countPanes(allowance))
+	for _, w := range others {
+		own := o.getNextPanes(w, epoch)
+		steps, size, ownMaxCount := own.Unite(chosen.steps), chosen.size.add(w.size), min(own.Count*3/2, w.size.countPanes(allowance))
+		hasRoom := len(chosen.members) < maxBatchSize && size.predictBytes(steps.Count) <= batchAllowanceCount*allowance
+		if hasRoom && steps.Count <= min(maxCount, ownMaxCount) && o.chooseClass(size, steps, ages) == chosen.class {
+			chosen.members, chosen.steps, chosen.size, maxCount = append(chosen.members, w), steps, size, min(maxCount, ownMaxCount)
 		}
 	}
-	return members, steps
+	return chosen
 }
 
 // loadRecentPanes loads chunks until late samples can no longer change an unloaded
@@ -167,10 +200,10 @@ func (o *owner) loadRecentPanes(ctx context.Context, members []*warmUp, epoch to
 
 // loadChunk makes one call for the first candidate and those that can share it.
 func (o *owner) loadChunk(ctx context.Context, candidates []*warmUp, epoch topology.Epoch) {
-	members, steps := o.chooseChunk(candidates, epoch)
-	call, allowance := evaluation{class: classWarmUp, epoch: epoch}, o.service.getAllowance(classWarmUp, 0)
+	chosen := o.chooseChunk(candidates, epoch)
+	members, steps, allowance := chosen.members, chosen.steps, o.service.getAllowance(chosen.class, 0)
+	call := evaluation{class: chosen.class, epoch: epoch, expectedBytes: chosen.size.predictBytes(steps.Count)}
 	for _, w := range members {
-		call.expectedBytes += w.size.predictBytes(steps.Count)
 		call.requests = append(call.requests, operator.Request{
 			Summary: w.run.placement.Summary, Steps: steps, Partitions: w.run.partitions,
 			// The headroom keeps a small error of the prediction from discarding the work.
@@ -207,7 +240,7 @@ func (o *owner) loadTable(w *warmUp, epoch topology.Epoch, result operator.Resul
 		return err
 	}
 	run.history.Backfill(epoch.Number, result.Table)
-	w.size, w.unloaded = measureTable(result.Table), run.history.UnloadedSteps()
+	w.size, w.unloaded = measureTable(result), run.history.UnloadedSteps()
 	result.CPU += time.Since(start)
 	o.service.metrics.warmUpCPU.Add(result.CPU.Seconds())
 	o.updateSummary(run, func(summary *maintained) {

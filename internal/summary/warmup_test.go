@@ -76,7 +76,7 @@ func TestOnlyAnExpensiveReadWaitsForItsWarmUp(t *testing.T) {
 		defer owner.mutex.Unlock()
 		update()
 	}
-	updateOwner(func() { owner.warmUpCount = maxConcurrentWarmUps }) // The summary stays queued.
+	updateOwner(func() { owner.batchCounts[classProbe] = maxConcurrentBatches }) // The summary stays queued.
 	plan := NewUniformPlan(2, 10, summary)
 	c.setPlan(plan)
 	requireConstant(t, read(), 10, 276)
@@ -89,7 +89,7 @@ func TestOnlyAnExpensiveReadWaitsForItsWarmUp(t *testing.T) {
 		return isAwaited
 	})
 	updateOwner(func() {
-		owner.warmUpCount = 0
+		owner.batchCounts[classProbe] = 0
 		owner.notifyChange()
 	})
 	require.ErrorIs(t, (<-waiting).Err, ErrReadAgain)
