@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -26,7 +27,10 @@ const (
 	lateProbeAge          = time.Minute
 	lateProbePollInterval = 100 * time.Millisecond
 	lateProbeTimeout      = time.Minute
-	lateProbeMaxPause     = 3 * time.Second
+	// Each of lateProbeCount probes pauses for up to lateProbeMaxPause. One probe with shorter
+	// pauses would count a long stall once, and so hide it from the quantiles.
+	lateProbeCount    = 8
+	lateProbeMaxPause = 24 * time.Second
 )
 
 // progressMetrics name the fields of a shard's progress.
@@ -126,27 +130,40 @@ func (e *environment) pollWatermark(ctx context.Context) {
 		e.recorder.record(response.ended, func(m report.Measurements) {
 			m.GetHistogram(report.WatermarkAge).Observe(response.ended.Sub(time.UnixMilli(response.watermark)))
 			m.Maxima[report.LaggingProducers] = max(m.Maxima[report.LaggingProducers], body.Coverage.LaggingProducers)
-			for paneEnd := response.watermark; previous != 0 && paneEnd > previous; paneEnd -= paneWidth {
-				m.GetHistogram(report.PanePublication).Observe(response.ended.Sub(time.UnixMilli(paneEnd)))
-			}
 		})
-		previous = response.watermark
+		e.recordPublications(previous, response.watermark, response.ended)
+		previous = max(previous, response.watermark)
+	}
+	// A pane that is overdue at the end of the run counts with its age.
+	e.recordPublications(previous, time.Now().UnixMilli()-paneWidth, time.Now())
+}
+
+// recordPublications records the panes that end in (after, through], unless after is 0.
+func (e *environment) recordPublications(after, through int64, publishedAt time.Time) {
+	for end := after + paneWidth; after != 0 && end <= through; end += paneWidth {
+		paneEnd := time.UnixMilli(end)
+		e.recorder.record(paneEnd, func(m report.Measurements) { m.GetHistogram(report.PanePublication).Observe(publishedAt.Sub(paneEnd)) })
 	}
 }
 
-// probeCorrections measures the correction delay of one late sample after another. The random
-// pauses keep the probes from locking on to the server's publication cycle.
+// probeCorrections measures the correction delay of late samples.
 func (e *environment) probeCorrections(ctx context.Context) {
+	var probes sync.WaitGroup
+	for index := range lateProbeCount {
+		probes.Go(func() { e.repeatLateProbe(ctx, fmt.Sprint("loadgen_late_probe_", index)) })
+	}
+	probes.Wait()
+}
+
+// repeatLateProbe pauses at random, which keeps it from locking on to the server's publication
+// cycle. A probe that the end of the run cuts off counts with its age.
+func (e *environment) repeatLateProbe(ctx context.Context, metric string) {
 	for syncutil.Sleep(ctx, rand.N(lateProbeMaxPause)) {
-		delay, err := e.measureCorrection(ctx, "loadgen_late_probe")
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil {
+		if delay, err := e.measureCorrection(ctx, metric); err == nil || delay > 0 {
+			e.recorder.record(time.Now().Add(-delay), func(m report.Measurements) { m.GetHistogram(report.LateCorrection).Observe(delay) })
+		} else if ctx.Err() == nil {
 			e.recorder.addError(report.LateCorrection, fmt.Errorf("late probe refused: %w", err))
-			continue
 		}
-		e.recorder.record(time.Now().Add(-delay), func(m report.Measurements) { m.GetHistogram(report.LateCorrection).Observe(delay) })
 	}
 }
 
@@ -158,7 +175,9 @@ func (e *environment) measureCorrection(ctx context.Context, metric string) (tim
 	if watermark := e.watermark.Load(); watermark != 0 {
 		timestamp = min(timestamp, watermark-1-rand.Int64N(paneWidth))
 	}
-	if err := e.writeOwnSamples(ctx, timestamp, []string{metric}, timestamp); err != nil {
+	// The value exceeds that of every earlier probe, even if the watermark has stalled.
+	value := time.Now().UnixMilli()
+	if err := e.writeOwnSamples(ctx, timestamp, []string{metric}, value); err != nil {
 		return 0, err
 	}
 	acknowledged := time.Now()
@@ -168,7 +187,7 @@ func (e *environment) measureCorrection(ctx context.Context, metric string) (tim
 	for time.Since(acknowledged) < lateProbeTimeout {
 		if response, err := e.runQuery(ctx, request, time.Now(), true); err == nil {
 			rows, _ := decodeRows(response.body) // A malformed body does not show the sample.
-			if len(rows) == 1 && len(rows[0].Floats) == 1 && int64(rows[0].Floats[0].F) >= timestamp {
+			if len(rows) == 1 && len(rows[0].Floats) == 1 && int64(rows[0].Floats[0].F) >= value {
 				break
 			}
 			covered := !response.hasWatermark || response.watermark >= paneEnd

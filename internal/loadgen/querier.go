@@ -131,10 +131,8 @@ func (q *querier) sendPanel(ctx context.Context, panel querymix.Panel, scheduled
 	}
 	q.inFlight.Add(-1)
 	latency := time.Since(scheduled)
-	if ctx.Err() != nil {
-		return
-	}
-	if err != nil {
+	isUnfinished := err != nil && ctx.Err() != nil
+	if err != nil && !isUnfinished {
 		latency = max(latency, q.config.QueryTimeout)
 		q.recorder.addError(report.MissedQueries, fmt.Errorf("query missed: %s: %w", request.text, err))
 	}
@@ -142,7 +140,9 @@ func (q *querier) sendPanel(ctx context.Context, panel querymix.Panel, scheduled
 		m.GetHistogram(report.QueryLatency(string(panel.Class), firstSeen)).Observe(latency)
 		m.Counters[report.Queries]++
 		m.Counters[report.ResponseBytes] += response.size
-		if err != nil {
+		if isUnfinished {
+			m.Counters[report.UnfinishedQueries]++
+		} else if err != nil {
 			m.Counters[report.MissedQueries]++
 		}
 	})

@@ -210,6 +210,41 @@ func TestCanceledRunReturnsReport(t *testing.T) {
 	})
 }
 
+func TestRequestsInFlightAtAnInterruptAreCounted(t *testing.T) {
+	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
+		config.Duration, config.History, config.Warmup, config.Sender = 0, time.Minute, 0, "per-host"
+		config.QueryTimeout, config.WriteTimeout = time.Hour, time.Hour
+		server.hangAt = time.Now().Add(30 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
+		defer cancel()
+		result, err := Run(ctx, config)
+		require.NoError(t, err)
+		measured := result.Measured
+		require.EqualValues(t, 3*(10+4), measured.Counters[report.UnfinishedQueries])
+		require.Zero(t, measured.Counters[report.MissedQueries])
+		require.InDelta(t, 6*45/20.0, measured.Counters[report.UnfinishedWrites], 4)
+		for _, name := range []string{report.QueryLatency("alert", false), report.WriteLatency, report.PanePublication} {
+			require.InDelta(t, 38_000, measured.Latencies[name].Max, 8000, name)
+		}
+	})
+}
+
+func TestLostProbeIsCaughtWhileTheWatermarkStalls(t *testing.T) {
+	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
+		stalled, probeCount := time.Now().Add(-time.Minute).UnixMilli()/paneWidth*paneWidth, 0
+		server.adjustWatermark = func(int64) int64 { return stalled }
+		server.keepSample = func(labels.Labels, int64) bool { probeCount++; return probeCount <= 50 }
+		e := &environment{config: &config, client: newClient(&config), recorder: newRecorder(nil)}
+		e.recorder.beginSpan(PhaseMeasured)
+		e.watermark.Store(stalled)
+		for range 60 {
+			_, err := e.measureCorrection(t.Context(), "probe")
+			require.NoError(t, err)
+		}
+		require.GreaterOrEqual(t, e.recorder.checks[report.WrongAnswers], int64(10))
+	})
+}
+
 func TestScenarios(t *testing.T) {
 	getSampleRatio := func(r *report.Report, phase int) float64 {
 		return float64(r.Phases[phase].Counters[report.Samples]) / float64(r.Phases[0].Counters[report.Samples])

@@ -261,8 +261,35 @@ func (s *sender) sendRequests(ctx context.Context, queue <-chan writeRequest) {
 		case request := <-queue:
 			s.sendRequest(ctx, request)
 		case <-ctx.Done():
+			s.recordQueued(queue)
 			return
 		}
+	}
+}
+
+// recordQueued empties queue at the end of the run.
+func (s *sender) recordQueued(queue <-chan writeRequest) {
+	for {
+		select {
+		case request := <-queue:
+			s.recordUnfinished(request)
+		default:
+			return
+		}
+	}
+}
+
+func (s *sender) recordUnfinished(request writeRequest) {
+	s.recorder.record(time.UnixMilli(request.scheduled), func(m report.Measurements) { m.Counters[report.UnfinishedWrites]++ })
+	s.recordLatency(request, 0)
+}
+
+// recordLatency records the time since a live request was scheduled, or minimum if that is more.
+func (s *sender) recordLatency(request writeRequest, minimum time.Duration) {
+	if liveFrom := s.liveFrom.Load(); liveFrom != 0 && request.scheduled >= liveFrom && request.kind != burst {
+		scheduled := time.UnixMilli(request.scheduled)
+		latency := max(time.Since(scheduled), minimum)
+		s.recorder.record(scheduled, func(m report.Measurements) { m.GetHistogram(report.WriteLatency).Observe(latency) })
 	}
 }
 
@@ -272,6 +299,7 @@ func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
 	*buffer, body, request.sampleCount = s.encoder.EncodeRequest(*buffer, request.segments)
 	retried, err := s.writeWithRetries(ctx, body)
 	if ctx.Err() != nil {
+		s.recordUnfinished(request)
 		return
 	}
 	if err != nil {
@@ -293,8 +321,7 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 		}
 		s.ledger.endBurstRequest()
 	}
-	now, scheduled := time.Now(), time.UnixMilli(request.scheduled)
-	s.recorder.record(now, func(m report.Measurements) {
+	s.recorder.record(time.Now(), func(m report.Measurements) {
 		m.Counters[report.WriteRequests]++
 		if acknowledged {
 			m.Counters[report.Samples] += int64(request.sampleCount)
@@ -303,12 +330,10 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 			m.Counters[report.RefusedRequests]++
 		}
 	})
-	latency := now.Sub(scheduled)
-	if !acknowledged {
-		latency = max(latency, s.config.WriteTimeout)
-	}
-	if liveFrom := s.liveFrom.Load(); liveFrom != 0 && request.scheduled >= liveFrom && request.kind != burst {
-		s.recorder.record(scheduled, func(m report.Measurements) { m.GetHistogram(report.WriteLatency).Observe(latency) })
+	if acknowledged {
+		s.recordLatency(request, 0)
+	} else {
+		s.recordLatency(request, s.config.WriteTimeout)
 	}
 }
 

@@ -27,6 +27,8 @@ type fakeServer struct {
 	// intercept, if not nil, may reply in place of the server. A status of 0 passes the request on,
 	// and a negative one is a network error.
 	intercept func(*http.Request) (status int)
+	// hangAt, if not zero, is the time from which API requests get no reply.
+	hangAt time.Time
 	// keepSample, if not nil, decides whether an acknowledged sample is stored.
 	keepSample func(series labels.Labels, timestamp int64) bool
 	// deferSample, if not nil, decides whether a sample fails its request.
@@ -55,6 +57,10 @@ func newFakeServer() *fakeServer {
 }
 
 func (s *fakeServer) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !s.hangAt.IsZero() && time.Now().After(s.hangAt) && request.URL.Path != "/metrics" {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
 	time.Sleep(3 * time.Millisecond)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -126,12 +127,16 @@ func (v *verifier) checkAnswer(ctx context.Context, answer sampledAnswer) bool {
 	case ctx.Err() != nil:
 	case errors.Is(err, checker.ErrTooLarge):
 		v.recorder.addChecks(map[string]int64{prefix + "skipped_too_large": 1})
-	case err != nil:
+	case errors.Is(err, checker.ErrUnsupported):
 		v.recorder.addChecks(map[string]int64{prefix + "skipped_unsupported": 1})
+	case err != nil:
+		v.recorder.addChecks(map[string]int64{prefix + "skipped_failed": 1})
+		v.recorder.addError("check", fmt.Errorf("the checker could not evaluate %s: %w", answer.request.text, err))
 	default:
 		v.recorder.addChecks(map[string]int64{
 			prefix + "answers": 1, prefix + "strict_points": result.StrictPoints, prefix + "strict_empty_points": result.StrictEmptyPoints,
 			prefix + "recent_points_matched": result.RecentMatched, prefix + "recent_points_undecided": result.RecentUndecided,
+			prefix + "recent_points_far_off": result.RecentFarOff,
 		})
 		if result.Mismatch != "" {
 			v.recorder.addWrongAnswer(answer.request, answer.response, result.Mismatch)
@@ -144,14 +149,13 @@ func (v *verifier) checkAnswer(ctx context.Context, answer sampledAnswer) bool {
 func (v *verifier) compareAnswer(ctx context.Context, sampled sampledAnswer) (checker.Result, error) {
 	request, response := sampled.request, sampled.response
 	rows, err := decodeRows(response.body)
-	if errors.Is(err, errNotSeries) {
-		return checker.Result{}, err
-	} else if err != nil {
+	isScalar := errors.Is(err, errNotSeries)
+	if err != nil && !isScalar {
 		return checker.Result{Mismatch: "malformed body: " + err.Error()}, nil
 	}
 	answer := checker.Answer{
 		Text: request.text, Start: request.start, End: request.end, Step: request.step,
-		Rows: rows, GetVisibility: v.buildVisibility(response),
+		Rows: rows, IsScalar: isScalar, GetVisibility: v.buildVisibility(response),
 	}
 	if response.hasWatermark {
 		answer.End = min(answer.End, response.watermark)

@@ -50,6 +50,8 @@ type Answer struct {
 	// Start, End and Step are in milliseconds. Step is positive, also for an instant query.
 	Start, End, Step int64
 	Rows             promql.Matrix
+	// IsScalar reports a scalar or string in place of Rows.
+	IsScalar bool
 	// GetVisibility classifies one scrape.
 	GetVisibility func(target *fleet.Target, number int64) Visibility
 }
@@ -65,6 +67,8 @@ type Result struct {
 	// RecentMatched and RecentUndecided are points that uncertain scrapes can affect, and that do
 	// or do not equal the result over the most likely set.
 	RecentMatched, RecentUndecided int64
+	// RecentFarOff counts those of RecentUndecided that are missing on one side, or off by over 10%.
+	RecentFarOff int64
 }
 
 // Checker verifies answers. It is not safe for concurrent use.

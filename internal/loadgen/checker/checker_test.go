@@ -59,6 +59,10 @@ func TestDefectsAreMismatches(t *testing.T) {
 		"NaN":           func(a *Answer) { a.Rows[1].Floats[2].F = math.NaN() },
 		"missing point": func(a *Answer) { a.Rows[0].Floats = a.Rows[0].Floats[:4] },
 		"missing row":   func(a *Answer) { a.Rows = a.Rows[1:] },
+		"scalar":        func(a *Answer) { a.IsScalar = true },
+		"row with no point": func(a *Answer) {
+			a.Rows = append(a.Rows, promql.Series{Metric: labels.FromStrings("service", "other")})
+		},
 		"no rows":       func(a *Answer) { a.Rows = nil },
 		"duplicate row": func(a *Answer) { a.Rows = append(a.Rows, a.Rows[0]) },
 		"unknown group": func(a *Answer) {
@@ -92,6 +96,15 @@ func TestUncertainScrapeExemptsOnlyItsGroupAndWindow(t *testing.T) {
 	require.Equal(t, Result{StrictPoints: 15 - affected, RecentMatched: affected}, checkAnswer(t, f, answer))
 	answer.GetVisibility = includeAll
 	require.NotEmpty(t, checkAnswer(t, f, answer).Mismatch)
+}
+
+func TestUncertainPointsThatAreFarOffAreCounted(t *testing.T) {
+	f := newTestFleet(t, 20, 60)
+	answer := computeAnswer(t, f, `sum(node_load1)`, func(*fleet.Target, int64) Visibility { return ProbablyIncluded })
+	answer.Rows[0].Floats = answer.Rows[0].Floats[:4]
+	answer.Rows[0].Floats[0].F *= 1.01
+	answer.Rows[0].Floats[1].F *= 2
+	require.Equal(t, Result{RecentMatched: 2, RecentUndecided: 3, RecentFarOff: 2}, checkAnswer(t, f, answer))
 }
 
 func TestTopKAllowsTiesOnly(t *testing.T) {

@@ -14,16 +14,23 @@ const (
 	absoluteTolerance = 1e-12
 	// pooledTolerance is the declared error of quantile_over_time_by.
 	pooledTolerance = 0.01
+	farOffTolerance = 0.1
 )
 
-// checkShape verifies what needs no samples: distinct rows, ordered points on the requested
+// checkShape verifies what needs no samples: distinct non-empty rows, ordered points on the requested
 // steps, and at most k rows per step of a topk.
 func (k *check) checkShape() string {
+	if k.answer.IsScalar {
+		return "the result is a scalar or string, expected series"
+	}
 	seen, rowCounts := map[string]bool{}, map[int64]int{}
 	for _, row := range k.answer.Rows {
 		name := row.Metric.String()
 		if seen[name] {
 			return "duplicate row " + name
+		}
+		if len(row.Floats) == 0 {
+			return "row " + name + " has no point"
 		}
 		seen[name] = true
 		earliest := k.answer.Start
@@ -147,6 +154,9 @@ func (k *check) compareRows(expectedRows promql.Matrix) Result {
 				result.RecentMatched++
 			case uncertain:
 				result.RecentUndecided++
+				if expected.present != actual.present || math.Abs(expected.value-actual.value) > farOffTolerance*math.Abs(expected.value) {
+					result.RecentFarOff++
+				}
 			default:
 				result.StrictPoints++
 				if !right && result.Mismatch == "" {

@@ -31,8 +31,11 @@ const (
 	BurstSamples    = "write.late_burst_samples"
 	Queries         = "query.requests"
 	MissedQueries   = "query.misses"
-	ResponseBytes   = "query.response_bytes"
-	WrongAnswers    = "check.wrong_answers"
+	// The unfinished requests were in flight when the run ended. They enter the latencies with their age.
+	UnfinishedQueries = "query.unfinished"
+	UnfinishedWrites  = "write.unfinished_requests"
+	ResponseBytes     = "query.response_bytes"
+	WrongAnswers      = "check.wrong_answers"
 )
 
 // Names of maxima.

@@ -74,11 +74,11 @@ func (r *Report) FormatText() string {
 		divide(load.Counters[Samples], load.SumServers().Cores*load.Seconds),
 		divide(load.Counters[Samples], load.GeneratorCores*load.Seconds), load.Counters[RefusedRequests])
 	fmt.Fprintf(table, "Measured: %.0f s until %s; the warm-up took %s\n", measured.Seconds, formatTime(measured.End), w.Warmup)
-	fmt.Fprintf(table, "Writes: %.0f samples/s, %.1f bytes each, %d retries, %d requests refused, largest backlog %.1f s\n",
+	fmt.Fprintf(table, "Writes: %.0f samples/s, %.1f bytes each, %d retries, %d requests refused, %d cut off, largest backlog %.1f s\n",
 		divide(measured.Counters[Samples], measured.Seconds), divide(measured.Counters[WriteBytes], float64(measured.Counters[Samples])),
-		measured.Counters[WriteRetries], measured.Counters[RefusedRequests], measured.Maxima[BacklogSeconds])
-	fmt.Fprintf(table, "Queries: %d, of which %d missed (%.3f%%)\n", measured.Counters[Queries], measured.Counters[MissedQueries],
-		100*divide(measured.Counters[MissedQueries], float64(measured.Counters[Queries])))
+		measured.Counters[WriteRetries], measured.Counters[RefusedRequests], measured.Counters[UnfinishedWrites], measured.Maxima[BacklogSeconds])
+	fmt.Fprintf(table, "Queries: %d, of which %d missed (%.3f%%) and %d were cut off by the end of the run\n", measured.Counters[Queries], measured.Counters[MissedQueries],
+		100*divide(measured.Counters[MissedQueries], float64(measured.Counters[Queries])), measured.Counters[UnfinishedQueries])
 
 	fmt.Fprint(table, "\nLatency\tcount\tp50 ms\tp99 ms\tmax ms\n")
 	for _, name := range slices.Sorted(maps.Keys(measured.Latencies)) {
