@@ -200,13 +200,13 @@ func TestOldSummaryServesUntilItsReplacementIsWarm(t *testing.T) {
 				replacing.batchCounts[classProbe] += count
 				replacing.notifyChange()
 			}
-			addWarmUps(maxConcurrentWarmUps)
+			addWarmUps(maxConcurrentBatches)
 			c.setPlan(replacement)
 			c.closePanes(1)
 			require.Contains(t, listStates(c.nodes[1]), StateRetiring)
 			requireConstant(t, c.nodes[0].readLast(needed, 10), 0, sumsByService...)
 
-			addWarmUps(-maxConcurrentWarmUps)
+			addWarmUps(-maxConcurrentBatches)
 			c.waitWarm()
 			former := c.nodes[1].owner
 			former.mutex.Lock()
