@@ -166,19 +166,6 @@ func (m *Matrix) SortRows() *Matrix {
 	return m.SelectRows(rows)
 }
 
-// SelectSteps returns a new matrix with a copy of the steps with indexes in
-// [from, to), and only the rows that have a point there.
-func (m *Matrix) SelectSteps(from, to int) *Matrix {
-	result := &Matrix{Steps: m.Steps.Slice(from, to), Labels: m.Labels, Values: make([]float64, 0, m.RowCount()*(to-from))}
-	for row := range m.Labels {
-		result.Values = append(result.Values, m.Row(row)[from:to]...)
-		if m.Histograms != nil {
-			result.Histograms = append(result.Histograms, m.Histograms[row*m.Steps.Count:][from:to]...)
-		}
-	}
-	return result.SortRows()
-}
-
 // Concatenate joins matrices over disjoint parts of steps, each with its rows in
 // label order. A single part is returned as it is.
 func Concatenate(steps Steps, parts []*Matrix) *Matrix {
@@ -197,13 +184,18 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 			for !labels.Equal(result.Labels[row], set) {
 				row++
 			}
-			copy(result.Row(row)[offset:], part.Row(partRow))
-			for step := 0; part.Histograms != nil && step < part.Steps.Count; step++ {
-				if point := part.Histogram(partRow, step); point != nil {
-					result.SetHistogram(row, offset+step, point)
-				}
-			}
+			result.copyRow(row, offset, part, partRow)
 		}
 	}
 	return result
+}
+
+// copyRow copies a row of source to a row of m, from the step with index offset on.
+func (m *Matrix) copyRow(row, offset int, source *Matrix, sourceRow int) {
+	copy(m.Row(row)[offset:], source.Row(sourceRow))
+	for step := 0; source.Histograms != nil && step < source.Steps.Count; step++ {
+		if point := source.Histogram(sourceRow, step); point != nil {
+			m.SetHistogram(row, offset+step, point)
+		}
+	}
 }

@@ -18,6 +18,8 @@ import (
 const (
 	answerCacheBytes     = 128 << 20
 	maxCachedAnswerBytes = 1 << 20
+	// maxScannedPoints bounds the points, absent ones included, of an answer that may be cached.
+	maxScannedPoints = 2 << 20
 )
 
 // answerKey is equal for the refreshes of one panel.
@@ -26,18 +28,19 @@ type answerKey struct {
 	step, offset, length int64
 }
 
-// cachedAnswer is an answer that had no annotations, before any limit.
+// cachedAnswer is the settled steps of an answer that had no annotations, before any limit.
 type cachedAnswer struct {
-	points *matrix.Matrix
-	epoch  topology.Epoch
+	points *matrix.Sparse
+	epoch  uint64
 }
 
 // cacheUse is the part of the cache in one evaluation. It is zero if there is none.
 type cacheUse struct {
 	key answerKey
-	// prefix, if not nil, is the answer at the first steps. The results of the
-	// summaries have only the other steps.
-	prefix *matrix.Matrix
+	// cached describes the first steps, which need not be evaluated if the owners confirm them.
+	cached summary.CachedSteps
+	// prefix covers those steps. It is nil if the node that forwarded the query has them.
+	prefix *matrix.Sparse
 }
 
 // pointwiseFunctions lists common functions whose result at a step depends only
@@ -62,30 +65,39 @@ func isPointwise(node *compiler.Node) bool {
 	return !slices.ContainsFunc(node.Inputs, func(input *compiler.Node) bool { return !isPointwise(input) })
 }
 
-// readSummariesWithCache is readSummaries, without the steps that the cache can supply.
-func (v *evaluation) readSummariesWithCache(plan *compiler.Plan, steps matrix.Steps) (use cacheUse) {
+// findCachedSteps returns what the cache, or that of the forwarding node, may supply.
+func (v *evaluation) findCachedSteps(plan *compiler.Plan, steps matrix.Steps) (use cacheUse) {
 	epoch := v.published.Epoch
 	if steps.Count < 2 || steps.Start > topology.GetSettledTime(epoch.Watermark) || len(v.reads) == 0 || plan.DependsOnSteps || !isPointwise(plan.Root) {
-		v.readSummaries()
 		return use
 	}
+	if cached := v.request.cached; cached.Count > 0 && cached.Count < steps.Count {
+		return cacheUse{cached: cached}
+	}
 	use.key = answerKey{plan.Text, steps.Interval, steps.Start % steps.Interval, v.request.End - v.request.Start}
-	var cached summary.CachedSteps
-	previous, found := v.engine.answers.Get(use.key)
-	if found && previous.epoch.Number <= epoch.Number && previous.points.Steps.Start <= steps.Start {
-		end := min(topology.GetSettledTime(previous.epoch.Watermark), previous.points.Steps.End())
-		cached = summary.CachedSteps{Count: min(steps.CountThrough(end), steps.Count-1), Epoch: previous.epoch.Number}
+	if previous, found := v.engine.answers.Get(use.key); found && previous.epoch <= epoch.Number && previous.points.Steps.Start <= steps.Start {
+		use.cached = summary.CachedSteps{Count: min(steps.CountThrough(previous.points.Steps.End()), steps.Count-1), Epoch: previous.epoch}
+		use.prefix = previous.points
+	}
+	return use
+}
+
+// readSummariesWithCache is readSummaries, without the cached steps if every owner
+// confirms them. It returns the steps of the results.
+func (v *evaluation) readSummariesWithCache(steps matrix.Steps, cached summary.CachedSteps) matrix.Steps {
+	if cached.Count == 0 {
+		v.readSummaries()
+		return steps
 	}
 	switch confirmedCount := v.readUncachedSteps(steps, cached); confirmedCount {
 	case 0:
 	case len(v.reads):
-		first := previous.points.Steps.CountThrough(steps.Start - 1)
-		use.prefix = previous.points.SelectSteps(first, first+cached.Count)
 		v.engine.metrics.cachedSteps.Add(float64(cached.Count))
+		return steps.Slice(cached.Count, steps.Count)
 	default:
 		v.readUncachedSteps(steps, summary.CachedSteps{})
 	}
-	return use
+	return steps
 }
 
 // readUncachedSteps sets v.results, and returns how many of them lack the cached steps.
@@ -102,26 +114,22 @@ func (v *evaluation) readUncachedSteps(steps matrix.Steps, cached summary.Cached
 	return confirmedCount
 }
 
-// evaluateWithCache is evaluate for the root of a plan.
-func (v *evaluation) evaluateWithCache(root *compiler.Node, steps matrix.Steps, use cacheUse) (*matrix.Matrix, error) {
-	evaluatedSteps := steps
-	if use.prefix != nil {
-		evaluatedSteps = steps.Slice(use.prefix.Steps.Count, steps.Count)
+// completeAnswer adds the cached steps that points lacks, and caches the result if mayCache.
+func (v *evaluation) completeAnswer(points *matrix.Matrix, steps matrix.Steps, use cacheUse, mayCache bool) *matrix.Matrix {
+	if use.prefix != nil && points.Steps.Count < steps.Count {
+		points = use.prefix.Extend(steps, points)
 	}
-	points, err := v.evaluate(root, evaluatedSteps)
-	if err != nil || use.key == (answerKey{}) {
-		return points, err
+	if !mayCache || use.key == (answerKey{}) || points.Histograms != nil || len(points.Values) > maxScannedPoints {
+		return points
 	}
-	if use.prefix != nil {
-		points = matrix.Concatenate(steps, []*matrix.Matrix{use.prefix, points})
+	settled := matrix.NewSparse(points, steps.CountThrough(topology.GetSettledTime(v.published.Watermark)))
+	if size := settled.MeasureBytes() + len(use.key.text) + planBaseBytes; size <= maxCachedAnswerBytes {
+		v.engine.answers.Put(use.key, &cachedAnswer{settled, v.published.Number}, size)
 	}
-	isRebuilt := slices.ContainsFunc(v.results, func(result summary.Result) bool { return result.RebuiltSteps > 0 })
-	size := 8*cap(points.Values) + len(use.key.text) + planBaseBytes
-	for _, set := range points.Labels {
-		size += 16 + int(set.ByteSize())
-	}
-	if !isRebuilt && len(v.annotations) == 0 && points.Histograms == nil && size <= maxCachedAnswerBytes {
-		v.engine.answers.Put(use.key, &cachedAnswer{points, v.published.Epoch}, size)
-	}
-	return points, nil
+	return points
+}
+
+// hasRebuiltSteps reports an answer that no owner would confirm later.
+func (v *evaluation) hasRebuiltSteps() bool {
+	return slices.ContainsFunc(v.results, func(result summary.Result) bool { return result.RebuiltSteps > 0 })
 }

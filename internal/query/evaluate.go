@@ -46,16 +46,18 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 		result.Coverage.QuantileError = sketch.RelativeError
 	}
 	var cache cacheUse
+	uncachedSteps := steps
 	if v.readIndexes == nil { // Otherwise RangeBatch has read the summaries.
 		if err := v.listReads(plan.Root, steps); err != nil {
 			return nil, err
 		}
-		if isAnswered, err := v.forwardQuery(plan, steps, result); err != nil {
+		cache = v.findCachedSteps(plan, steps)
+		if isAnswered, err := v.forwardQuery(plan, steps, cache, result); err != nil {
 			return nil, err
 		} else if isAnswered {
 			return result, nil
 		}
-		cache = v.readSummariesWithCache(plan, steps)
+		uncachedSteps = v.readSummariesWithCache(steps, cache.cached)
 	}
 	err := v.checkResults()
 	switch {
@@ -67,7 +69,9 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	case v.published.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
 		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
 	default:
-		result.Matrix, err = v.evaluateWithCache(plan.Root, steps, cache)
+		if result.Matrix, err = v.evaluate(plan.Root, uncachedSteps); err == nil {
+			result.Matrix = v.completeAnswer(result.Matrix, steps, cache, len(v.annotations) == 0 && !v.hasRebuiltSteps())
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -3,6 +3,8 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -20,9 +22,12 @@ import (
 //
 //	request = version text(query) varint(start) varint(end) varint(step) varint(limit) steps
 //	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers) bool(may wait)
+//	          uvarint(cached steps) uvarint(their epoch)
 //	reply   = matrix texts(warnings) texts(infos)    no matrix stands for summary.ErrReadAgain
 //	texts   = uvarint(n) n*text
-const forwardVersion = 1
+//
+// The matrix lacks the cached steps if they are unchanged.
+const forwardVersion = 2
 
 // Forwarder reaches the owners of maintained summaries. *summary.Service implements it.
 type Forwarder interface {
@@ -33,13 +38,17 @@ type Forwarder interface {
 // forwardQuery reports whether an owner has evaluated v.reads and the final
 // operators into result. After any failure the query runs on this node, which
 // then finds the error itself. The only error is summary.ErrReadAgain.
-func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, result *Result) (isAnswered bool, err error) {
+func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, cache cacheUse, result *Result) (isAnswered bool, err error) {
 	forwarder := v.engine.config.Forwarder
 	if forwarder == nil || v.request.isForwarded || v.request.At != nil || len(v.reads) == 0 ||
 		plan.Type != parser.ValueTypeVector || plan.Root.Kind == compiler.KindSummary || plan.ReadsRawSamples() {
 		return false, nil
 	}
-	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(v.request, steps, v.published))
+	request := v.request
+	if request.Limit == 0 { // A limit applies to the rows of all steps.
+		request.cached = cache.cached
+	}
+	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(request, steps, v.published))
 	if reply == nil {
 		return false, nil
 	}
@@ -51,7 +60,8 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, resul
 		return false, summary.ErrReadAgain
 	}
 	v.engine.metrics.forwarded.Inc()
-	result.Matrix, result.Warnings, result.Infos = points, warnings, infos
+	hasAnnotations := len(warnings) > 0 || !slices.Equal(infos, result.Coverage.listInfos())
+	result.Matrix, result.Warnings, result.Infos = v.completeAnswer(points, steps, cache, !hasAnnotations), warnings, infos
 	return true, nil
 }
 
@@ -91,6 +101,8 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 		encoder.Varint(number)
 	}
 	encoder.Bool(request.mayWaitForWarmUps)
+	encoder.Count(request.cached.Count)
+	encoder.Uvarint(request.cached.Epoch)
 	return encoder.Bytes
 }
 
@@ -105,6 +117,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
 	request.mayWaitForWarmUps = decoder.Bool()
+	request.cached = summary.CachedSteps{Count: int(min(decoder.Uvarint(), math.MaxInt32)), Epoch: decoder.Uvarint()}
 	return request, steps, published, decoder.Finish()
 }
 

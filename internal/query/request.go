@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/matrix"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -36,6 +37,8 @@ type Request struct {
 
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
+	// cached describes the steps that the other node has, and needs only if they changed.
+	cached summary.CachedSteps
 	// mayWaitForWarmUps is summary.ReadOptions.MayWaitForWarmUps.
 	mayWaitForWarmUps bool
 }

@@ -29,6 +29,9 @@ func selectRanked(aggregation *parser.AggregateExpr, ks []float64, input *matrix
 	if input.Steps.Count == 1 {
 		return input.SelectRows(rankRows(groupLabels, members, input.Values, int(ks[0]), descending)), nil
 	}
+	if input.Histograms == nil && isWithinRanks(input, members, ks) {
+		return input, nil
+	}
 	result := matrix.New(input.Steps, input.Labels)
 	for from, to := 0, 0; from < len(ks); from = to {
 		k := int(ks[from])
@@ -47,6 +50,26 @@ func selectRanked(aggregation *parser.AggregateExpr, ks []float64, input *matrix
 		}
 	}
 	return result, nil
+}
+
+// isWithinRanks reports whether no group has more than k points at any step, as
+// in the rows of a top-k summary.
+func isWithinRanks(input *matrix.Matrix, members [][]int, ks []float64) bool {
+	counts := make([]float64, len(ks))
+	for _, rows := range members {
+		clear(counts)
+		for _, row := range rows {
+			for step, point := range input.Row(row) {
+				if matrix.IsAbsent(point) {
+					continue
+				}
+				if counts[step]++; counts[step] > ks[step] {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // rankRows returns the k best rows of each group, given one value per row.
