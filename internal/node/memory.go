@@ -27,7 +27,8 @@ const (
 )
 
 // memoryPerWorker is the node memory that supports one evaluation worker. A worker
-// holds up to 32 MiB of buffers, and a shard's cells before the limit is checked.
+// holds up to 32 MiB of buffers, and a shard's cells before the limit is checked. So
+// does the one cheap query that may run beside it.
 const memoryPerWorker = 256 << 20
 
 // limitWorkers keeps that memory, which no query limit counts, a small part of memoryLimit.

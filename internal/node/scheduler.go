@@ -6,8 +6,8 @@ import (
 )
 
 // minCoresForSpareProcessors is the size from which a node gets spare processors.
-// A smaller one has too few workers to keep requests waiting for long.
-const minCoresForSpareProcessors = 4
+// On one core, the only worker yields between its units instead.
+const minCoresForSpareProcessors = 2
 
 // addSpareProcessors raises GOMAXPROCS above the cores that the process may use,
 // unless the environment sets it, and returns the number of evaluation workers
@@ -16,7 +16,7 @@ const minCoresForSpareProcessors = 4
 // Go polls the network from idle processors, and otherwise only every 10 ms. A
 // pane close keeps all cores busy for seconds, and a query crosses the network
 // several times. With spare processors the kernel schedules those wake-ups
-// instead (journal/tail-latency.md).
+// instead, ahead of the workers, whose priority is low (journal/tail-latency.md).
 func addSpareProcessors() (workerCount int) {
 	coreCount := runtime.GOMAXPROCS(0)
 	if coreCount >= minCoresForSpareProcessors && os.Getenv("GOMAXPROCS") == "" {

@@ -70,7 +70,7 @@ type Config struct {
 	PartitionLabel string
 	// LookbackDelta is in milliseconds and defaults to topology.LookbackDelta.
 	LookbackDelta int64
-	// Workers is the number of units that run at once. The default leaves one
+	// Workers is the number of threads that run units. The default leaves one
 	// core to other work.
 	Workers int
 	// CacheBytes bounds the bindings kept between calls. The default is 2 GiB.
@@ -180,7 +180,7 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 	addGauge("panedb_operator_cache_bytes", "Memory of the bindings kept between pane closes.", e.cache.bytes.Load)
 	addGauge("panedb_operator_lookahead_bytes", "Memory of the window starts kept between pane closes.", e.cache.lookaheadBytes.Load)
 	addGauge("panedb_operator_table_bytes", "Memory of the tables of running evaluations.", e.tableBytes.Load)
-	addGauge("panedb_operator_waiting_workers", "Goroutines that wait for a slot of the evaluation pool.",
+	addGauge("panedb_operator_waiting_workers", "Evaluations with work that waits for a worker.",
 		func() int64 { return int64(e.pool.CountWaiters()) })
 }
 

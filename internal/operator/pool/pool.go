@@ -1,16 +1,15 @@
 // Package pool bounds and orders the CPU work of evaluations.
 //
-// A Pool has a fixed number of slots and no goroutines of its own. Work is a
-// loop of short units; a goroutine holds a slot only for one unit at a time
-// while anyone else waits. A free slot goes to the waiter with the most urgent
-// priority, and in turn among equal ones. The queue holds at most one waiter
-// per slot for each running call, so its callers' admission control bounds it.
+// Work is a loop of short units. A cheap query runs its units itself, at once. All
+// other units run on a bounded number of workers, whose threads have a low kernel
+// priority, so that they delay neither requests nor the network. A worker takes
+// the most urgent loop, and equal ones in turn. The queue holds one entry for each
+// running call, so its callers' admission control bounds it.
 package pool
 
 import (
 	"container/list"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,8 @@ type Priority uint8
 // The priorities.
 const (
 	// Query is for work that a client waits for. It becomes Rebuild once it has
-	// used QueryAllowance, so only cheap queries overtake advances.
+	// used QueryAllowance, so only cheap queries overtake advances. It alternates
+	// with Advance, so that a flood of them cannot stop the epochs.
 	Query Priority = iota
 	// Advance is for pane closes, corrections and rules.
 	Advance
@@ -38,90 +38,95 @@ const (
 const maxWarmUpTurns = 8
 
 // QueryAllowance is the time that a Task may run at priority Query.
-const QueryAllowance = 5 * time.Millisecond
+const QueryAllowance = 25 * time.Millisecond
 
-// yieldInterval is how long a goroutine runs units before it lets the Go
-// scheduler run others, which it would otherwise do only after 10 ms.
-const yieldInterval = time.Millisecond
+// inlineAllowance is the part of QueryAllowance that runs on the caller's goroutine.
+const inlineAllowance = 2 * time.Millisecond
 
-// Pool is a semaphore with priorities.
+// turnDuration is how long a worker runs the units of one loop before it chooses again.
+const turnDuration = time.Millisecond
+
+// Pool is a queue of loops with priorities, and its workers.
 type Pool struct {
-	slotCount   int
-	waiterCount atomic.Int32
+	workerLimit int
+	// inlineSlots bounds the callers that run their own units, to workerLimit.
+	inlineSlots chan struct{}
 
-	mutex     sync.Mutex
-	freeCount int
-	waiters   [priorityCount]list.List // of chan struct{}, closed to pass a slot
-	// warmUpTurns is the number of slots that WarmUp gets before Rebuild's next one.
+	mutex       sync.Mutex
+	workerCount int
+	// idleWorkers is a stack, so that a light load keeps to a few warm threads.
+	idleWorkers []*worker
+	queues      [priorityCount]list.List // of *loop
+	// isAdvanceTurn puts Advance before Query for one turn.
+	isAdvanceTurn bool
+	// warmUpTurns is the number of turns that WarmUp gets before Rebuild's next one.
 	warmUpTurns int
+	// starvedAt is when a worker of low priority last got too little CPU time.
+	starvedAt time.Time
 }
 
-// New returns a Pool that runs at most slotCount units at a time.
-func New(slotCount int) *Pool { return &Pool{slotCount: slotCount, freeCount: slotCount} }
+// New returns a Pool with at most workerLimit workers, which it starts on demand.
+// As many cheap queries may run beside them.
+func New(workerLimit int) *Pool {
+	return &Pool{workerLimit: workerLimit, inlineSlots: make(chan struct{}, workerLimit)}
+}
 
-// CountWaiters returns the number of goroutines that wait for a slot.
-func (p *Pool) CountWaiters() int { return int(p.waiterCount.Load()) }
-
-// acquire waits for a slot and reports false if ctx ends first. With
-// holdsSlot, the caller offers its own slot after it has joined the queue.
-func (p *Pool) acquire(ctx context.Context, priority Priority, holdsSlot bool) bool {
-	p.mutex.Lock()
-	if !holdsSlot && p.freeCount > 0 {
-		p.freeCount--
-		p.mutex.Unlock()
-		return true
-	}
-	granted := make(chan struct{})
-	element := p.waiters[priority].PushBack(granted)
-	p.waiterCount.Add(1)
-	if holdsSlot {
-		p.passSlot()
-	}
-	p.mutex.Unlock()
-
-	select {
-	case <-granted:
-		return true
-	case <-ctx.Done():
-	}
+// CountWaiters returns the number of loops with units that have not started.
+func (p *Pool) CountWaiters() (count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	select {
-	case <-granted:
-		p.passSlot()
-	default:
-		p.waiters[priority].Remove(element)
-		p.waiterCount.Add(-1)
+	for priority := range p.queues {
+		count += p.queues[priority].Len()
 	}
-	return false
+	return count
 }
 
-func (p *Pool) release() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.passSlot()
+// enqueueLoop requires the mutex.
+func (p *Pool) enqueueLoop(l *loop) {
+	l.queue = &p.queues[l.getPriority()]
+	l.element = l.queue.PushBack(l)
 }
 
-// passSlot gives a slot to the first waiter, or frees it. The mutex is held.
-func (p *Pool) passSlot() {
+// dequeueLoop requires the mutex. It does nothing if l is not queued.
+func (p *Pool) dequeueLoop(l *loop) {
+	if l.queue != nil {
+		l.queue.Remove(l.element)
+		l.queue = nil
+	}
+}
+
+// takeTurn returns the loop that a worker runs next, or nil. It requires the mutex.
+func (p *Pool) takeTurn() *loop {
 	order := [...]Priority{Query, Advance, Rebuild, WarmUp}
+	if p.isAdvanceTurn {
+		order[0], order[1] = Advance, Query
+	}
 	if p.warmUpTurns > 0 {
 		order[2], order[3] = WarmUp, Rebuild
 	}
 	for _, priority := range order {
-		if first := p.waiters[priority].Front(); first != nil {
-			switch priority {
-			case Rebuild:
-				p.warmUpTurns = min(1+p.waiters[Rebuild].Len()/p.slotCount, maxWarmUpTurns)
-			case WarmUp:
-				p.warmUpTurns = max(p.warmUpTurns-1, 0)
-			}
-			p.waiterCount.Add(-1)
-			close(p.waiters[priority].Remove(first).(chan struct{}))
-			return
+		first := p.queues[priority].Front()
+		if first == nil {
+			continue
 		}
+		l := first.Value.(*loop)
+		p.dequeueLoop(l)
+		if l.finished.Err() != nil {
+			return p.takeTurn()
+		}
+		if p.enqueueLoop(l); l.getPriority() != priority {
+			return p.takeTurn()
+		}
+		switch p.isAdvanceTurn = priority == Query; priority {
+		case Rebuild:
+			p.warmUpTurns = min(p.queues[Rebuild].Len(), maxWarmUpTurns) // l is one of them.
+		case WarmUp:
+			p.warmUpTurns = max(p.warmUpTurns-1, 0)
+		}
+		l.workers.Add(1)
+		return l
 	}
-	p.freeCount++
+	return nil
 }
 
 // Task is a sequence of loops with one priority and one allowance.
@@ -144,19 +149,19 @@ func (t *Task) getPriority() Priority {
 	return t.priority
 }
 
-// parallelThreshold is how long a Task runs on its caller's goroutine alone.
-// Waking other threads for less work costs more CPU than it saves in latency.
-const parallelThreshold = 200 * time.Microsecond
-
 type loop struct {
 	*Task
 	count     int
 	unit      func(index int)
 	nextIndex atomic.Int64
-	// finished ends when no unit is left to start, which dismisses the waiters.
+	// finished ends when no unit is left to start.
 	finished context.Context
 	finish   context.CancelFunc
-	helpers  sync.WaitGroup
+	workers  sync.WaitGroup
+
+	// Pool.mutex guards the position of the loop. queue is nil if it has none.
+	queue   *list.List
+	element *list.Element
 }
 
 // Run calls unit for each index below count, in parallel, and returns when all
@@ -169,19 +174,40 @@ func (t *Task) Run(ctx context.Context, count int, unit func(index int)) error {
 	l := &loop{Task: t, count: count, unit: unit}
 	l.finished, l.finish = context.WithCancel(ctx)
 	defer l.finish()
-	l.runUnits(min(count, t.pool.slotCount) - 1)
-	l.helpers.Wait()
+	if t.priority == Query {
+		l.runInline()
+	}
+	if l.finished.Err() == nil {
+		l.runOnWorkers()
+	}
 	return ctx.Err()
 }
 
-// runUnits runs units until none is left. It starts helperCount goroutines that
-// do the same once the Task has passed parallelThreshold.
-func (l *loop) runUnits(helperCount int) {
-	if !l.pool.acquire(l.finished, l.getPriority(), false) {
-		return
+func (l *loop) runInline() {
+	select {
+	case l.pool.inlineSlots <- struct{}{}:
+		defer func() { <-l.pool.inlineSlots }()
+		l.runUnits(inlineAllowance - l.GetElapsed())
+	default:
 	}
-	var sinceYield time.Duration
-	for l.finished.Err() == nil {
+}
+
+func (l *loop) runOnWorkers() {
+	p := l.pool
+	p.mutex.Lock()
+	p.enqueueLoop(l)
+	p.wakeWorker()
+	p.mutex.Unlock()
+	<-l.finished.Done()
+	p.mutex.Lock()
+	p.dequeueLoop(l)
+	p.mutex.Unlock()
+	l.workers.Wait()
+}
+
+// runUnits runs units until none is left or they have taken limit, and returns their duration.
+func (l *loop) runUnits(limit time.Duration) (total time.Duration) {
+	for total < limit && l.finished.Err() == nil {
 		index := int(l.nextIndex.Add(1)) - 1
 		if index >= l.count-1 {
 			l.finish()
@@ -189,24 +215,11 @@ func (l *loop) runUnits(helperCount int) {
 		if index >= l.count {
 			break
 		}
-		if helperCount > 0 && l.GetElapsed() >= parallelThreshold {
-			for ; helperCount > 0; helperCount-- {
-				l.helpers.Go(func() { l.runUnits(0) })
-			}
-		}
 		start := time.Now()
 		l.unit(index)
 		duration := time.Since(start)
 		l.elapsed.Add(int64(duration))
-		if sinceYield += duration; sinceYield < yieldInterval {
-			continue
-		}
-		sinceYield = 0
-		if l.pool.CountWaiters() == 0 {
-			runtime.Gosched()
-		} else if !l.pool.acquire(l.finished, l.getPriority(), true) {
-			return
-		}
+		total += duration
 	}
-	l.pool.release()
+	return total
 }

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package pool
+
+import "time"
+
+const canLowerPriority = false
+
+func lowerThreadPriority() {}
+
+func getThreadCPUTime() time.Duration { return 0 }
