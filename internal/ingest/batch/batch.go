@@ -80,13 +80,16 @@ type Batch struct {
 	usedBytes     int64
 	reservedBytes int64
 	err           error
+	// Consecutive series mostly have one instance, which is then hashed once.
+	lastInstance  []byte
+	lastPartition topology.PartitionID
 }
 
 // Reset empties the batch and keeps its capacity. A nil reserver admits everything.
 func (b *Batch) Reset(cluster *topology.Map, now int64, reserver Reserver) {
 	clear(b.Metadata)
 	*b = Batch{
-		Buffer: b.Buffer[:0], Rows: b.Rows[:0], Metadata: b.Metadata[:0], labels: b.labels[:0],
+		Buffer: b.Buffer[:0], Rows: b.Rows[:0], Metadata: b.Metadata[:0], labels: b.labels[:0], lastInstance: b.lastInstance[:0],
 		Now: now, cluster: cluster, reserver: reserver,
 	}
 }
@@ -119,17 +122,19 @@ func (b *Batch) extendReservation() bool {
 // PartitionLabel returns the name of the label that selects the partition.
 func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 
-// BindKey returns the series whose canonical key is Buffer[offset:offset+length].
+// BindKey sets series to that whose canonical key is Buffer[offset:offset+length].
 // instance is the value of its partition label, or empty.
-func (b *Batch) BindKey(offset, length int, instance []byte) Series {
+func (b *Batch) BindKey(series *Series, offset, length int, instance []byte) {
 	key := b.Buffer[offset : offset+length]
-	series := Series{Hash: serieskey.Sum(key), key: Span{uint32(offset), uint32(length)}}
-	if len(instance) > 0 {
-		series.Partition = b.cluster.PartitionOfInstance(instance)
-	} else {
+	series.Hash, series.key = serieskey.Sum(key), Span{uint32(offset), uint32(length)}
+	if len(instance) == 0 {
 		series.Partition = b.cluster.PartitionOfKey(key)
+		return
 	}
-	return series
+	if string(instance) != string(b.lastInstance) {
+		b.lastInstance, b.lastPartition = append(b.lastInstance[:0], instance...), b.cluster.PartitionOfInstance(instance)
+	}
+	series.Partition = b.lastPartition
 }
 
 // BindLabels returns the series of a sorted label set.
@@ -189,13 +194,16 @@ func (b *Batch) addRow(series *Series, timestamp int64, value float64, histogram
 	if !b.Charge(rowBytes) {
 		return
 	}
-	if count := len(b.Rows); count > 0 && b.Rows[count-1].Hash.Lo == series.Hash.Lo {
+	count := len(b.Rows)
+	if count > 0 && b.Rows[count-1].Hash.Lo == series.Hash.Lo {
 		b.SeriesMajor = true
 	}
-	b.Rows = append(b.Rows, Row{
-		Hash: series.Hash, Timestamp: timestamp, Value: value, Partition: series.Partition,
-		key: series.key, histogramNumber: histogramNumber,
-	})
+	// The fields are set one by one: copying a Row or a Hash that was just written
+	// in smaller parts stalls the CPU's store forwarding.
+	b.Rows = append(b.Rows, Row{})
+	row := &b.Rows[count]
+	row.Hash.Hi, row.Hash.Lo, row.Timestamp, row.Value = series.Hash.Hi, series.Hash.Lo, timestamp, value
+	row.Partition, row.key.Offset, row.key.Length, row.histogramNumber = series.Partition, series.key.Offset, series.key.Length, histogramNumber
 }
 
 func (b *Batch) refuseFutureSample(series *Series, timestamp int64) {

@@ -68,7 +68,9 @@ func (b *Batch) BindAddedLabels() Series {
 		}
 	}
 	b.Buffer = buffer[:end]
-	return b.BindKey(start, end-start, instance)
+	var series Series
+	b.BindKey(&series, start, end-start, instance)
+	return series
 }
 
 func sortLabels(list []label, buffer []byte) {

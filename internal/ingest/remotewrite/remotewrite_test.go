@@ -174,9 +174,13 @@ func TestLongAndShortPartitionLabels(t *testing.T) {
 		list := []prompb.TimeSeries{{Labels: prompb.FromLabels(set, nil), Samples: []prompb.Sample{{Value: 1}}}}
 		var output batch.Batch
 		output.Reset(cluster, batchtest.Now, nil)
-		output.Buffer = marshalMessage(t, &prompb.WriteRequest{Timeseries: list})
+		// Without spare capacity, the last series takes the scanner's general path.
+		output.Buffer = slices.Clip(marshalMessage(t, &prompb.WriteRequest{Timeseries: slices.Repeat(list, 5)}))
 		require.NoError(t, DecodeV1(&output))
-		require.Equal(t, cluster.PartitionOfInstance([]byte(set.Get(partitionLabel))), output.Rows[0].Partition)
+		require.Len(t, output.Rows, 5)
+		for _, row := range output.Rows {
+			require.Equal(t, cluster.PartitionOfInstance([]byte(set.Get(partitionLabel))), row.Partition)
+		}
 	}
 }
 

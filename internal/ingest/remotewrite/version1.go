@@ -1,13 +1,10 @@
 package remotewrite
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"github.com/prometheus/prometheus/model/metadata"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/serieskey"
@@ -41,11 +38,11 @@ var errUnexpectedVersion2 = errors.New(
 // DecodeV1 decodes the prometheus.WriteRequest in output.Buffer.
 func DecodeV1(output *batch.Batch) error {
 	body := output.Buffer
-	reader := fieldReader{rest: body}
+	reader, scanner := fieldReader{rest: body}, newKeyScanner(output.PartitionLabel())
 	for reader.readField() {
 		switch reader.tag {
 		case v1SeriesTag:
-			reader.setError(addV1Series(output, reader.bytes, int(reader.getSpan(len(body)).Offset)))
+			reader.setError(addV1Series(output, &scanner, reader.bytes, int(reader.getSpan(len(body)).Offset)))
 		case v1MetadataTag:
 			reader.setError(addV1Metadata(output, reader.bytes))
 		case v2SeriesTag:
@@ -58,12 +55,12 @@ func DecodeV1(output *batch.Batch) error {
 }
 
 // addV1Series decodes the TimeSeries message that starts at output.Buffer[offset].
-func addV1Series(output *batch.Batch, message []byte, offset int) error {
-	keyLength, instance := scanCanonicalLabels(message, output.PartitionLabel())
+func addV1Series(output *batch.Batch, scanner *keyScanner, message []byte, offset int) error {
+	keyLength, instance := scanner.scanKey(message)
 	rest := message[keyLength:]
 	var series batch.Series
 	if isOneSample(rest) || !hasLabelField(rest) {
-		series = output.BindKey(offset, keyLength, instance)
+		output.BindKey(&series, offset, keyLength, instance)
 	} else {
 		var err error
 		if rest, err = addV1Labels(output, message, offset); err != nil {
@@ -105,83 +102,6 @@ func measureShortLabel(message []byte, start int) (nameEnd, end int) {
 		return 0, 0
 	}
 	return nameEnd, end
-}
-
-// scanCanonicalLabels returns the length of the longest prefix of message that
-// is a series key, and the value of partitionLabel in that prefix.
-func scanCanonicalLabels(message []byte, partitionLabel string) (keyLength int, instance []byte) {
-	var previousName []byte
-	for {
-		var lastStart, instanceStart int
-		keyLength, lastStart, instanceStart = skipPlainLabels(message, keyLength, previousName, partitionLabel)
-		if instanceStart > 0 {
-			instance = message[instanceStart:][:message[instanceStart-1]]
-		}
-		if keyLength == len(message) || message[keyLength] != serieskey.LabelTag {
-			return keyLength, instance
-		}
-		if lastStart >= 0 {
-			previousName = message[lastStart+4:][:message[lastStart+3]]
-		}
-		name, value, end := splitCanonicalLabel(message, keyLength)
-		if len(value) == 0 || bytes.Compare(name, previousName) <= 0 {
-			return keyLength, instance
-		}
-		if string(name) == partitionLabel {
-			instance = value
-		}
-		previousName, keyLength = name, end
-	}
-}
-
-// skipPlainLabels is the inner loop of scanCanonicalLabels, and makes no calls.
-// From message[start], it skips the canonical labels that are under 128 bytes and
-// whose order shows in the first 8 bytes of their names. It returns where it
-// stopped, the start of the last label skipped or -1, and the start of the value
-// of partitionLabel or 0.
-func skipPlainLabels(message []byte, start int, previousName []byte, partitionLabel string) (end, lastStart, instanceStart int) {
-	previousPrefix, partitionPrefix := getNamePrefix(previousName), getNamePrefix(partitionLabel)
-	lastStart = -1
-	for start+12 <= len(message) {
-		head := (*[12]byte)(message[start : start+12])
-		header, nameLength := binary.LittleEndian.Uint32(head[:4]), int(head[3])
-		valueStart, next := start+6+nameLength, start+2+int(head[1])
-		prefix := binary.BigEndian.Uint64(head[4:]) &^ (math.MaxUint64 >> (8 * uint(nameLength)))
-		if header&shortLabelMask != shortLabelHeader || next > len(message) || valueStart >= next || prefix <= previousPrefix ||
-			message[valueStart-2] != serieskey.ValueTag || int(message[valueStart-1]) != next-valueStart {
-			break
-		}
-		if prefix == partitionPrefix && nameLength == len(partitionLabel) {
-			if nameLength > 8 {
-				break
-			}
-			instanceStart = valueStart
-		}
-		previousPrefix, lastStart, start = prefix, start, next
-	}
-	return start, lastStart, instanceStart
-}
-
-// getNamePrefix returns the first 8 bytes of name, big-endian and padded with zeros.
-func getNamePrefix[Text string | []byte](name Text) (prefix uint64) {
-	if len(name) >= 8 {
-		return binary.BigEndian.Uint64([]byte(name[:8]))
-	}
-	for index := range len(name) {
-		prefix |= uint64(name[index]) << (56 - 8*index)
-	}
-	return prefix
-}
-
-// splitCanonicalLabel reads the label at message[start]. It returns empty
-// results unless the label has its canonical encoding.
-func splitCanonicalLabel(message []byte, start int) (name, value []byte, end int) {
-	name, value, rest, ok := serieskey.Next(message[start:])
-	end = start + 1 + protowire.SizeBytes(2+protowire.SizeBytes(len(name))+protowire.SizeBytes(len(value)))
-	if !ok || end != len(message)-len(rest) {
-		return nil, nil, 0
-	}
-	return name, value, end
 }
 
 func hasLabelField(message []byte) bool {

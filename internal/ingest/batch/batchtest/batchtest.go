@@ -2,6 +2,7 @@
 package batchtest
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -35,7 +36,8 @@ func (m *MemoryLimit) Reserve(size int64) error {
 func NewBatch(body []byte) *batch.Batch {
 	output, limit := new(batch.Batch), MemoryLimit(64<<20)
 	output.Reset(Cluster, Now, &limit)
-	output.Buffer = slices.Clone(body)
+	// As in a reused buffer, the spare capacity holds valid labels of another request.
+	output.Buffer = slices.Concat(body, bytes.Repeat(serieskey.AppendLabel(nil, "~", "stale"), 32))[:len(body)]
 	return output
 }
 

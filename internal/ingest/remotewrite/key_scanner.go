@@ -1,0 +1,115 @@
+package remotewrite
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"panedb/internal/serieskey"
+)
+
+// labelWindow is long enough for any offset that a label's one-byte lengths give,
+// so indexing it needs no bounds check.
+type labelWindow [4 + math.MaxUint8 + 2]byte
+
+// namePrefixMasks keeps the first min(index, 8) bytes of a big-endian number.
+var namePrefixMasks = func() (masks [math.MaxUint8 + 1]uint64) {
+	for length := range masks {
+		masks[length] = ^(math.MaxUint64 >> (8 * uint(length)))
+	}
+	return masks
+}()
+
+// keyScanner finds the series key at the start of a TimeSeries message.
+type keyScanner struct {
+	partitionLabel  string
+	partitionPrefix uint64
+}
+
+func newKeyScanner(partitionLabel string) keyScanner {
+	return keyScanner{partitionLabel, getNamePrefix(partitionLabel)}
+}
+
+// scanKey returns the length of the longest prefix of message that is a series
+// key, and the value of the partition label in that prefix. It may read, but
+// ignores, the capacity of message beyond its length.
+func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
+	var previousName []byte
+	for previousPrefix := uint64(0); ; previousPrefix = getNamePrefix(previousName) {
+		end, lastStart, candidateStart := skipPlainLabels(message, keyLength, previousPrefix, s.partitionPrefix)
+		if candidateStart >= 0 {
+			if name, value := splitShortLabel(message[candidateStart:]); string(name) == s.partitionLabel {
+				instance = value
+			}
+		}
+		if end == len(message) || message[end] != serieskey.LabelTag {
+			return end, instance
+		}
+		if end > keyLength {
+			previousName, _ = splitShortLabel(message[lastStart:])
+		}
+		name, value, next := splitCanonicalLabel(message, end)
+		if len(value) == 0 || bytes.Compare(name, previousName) <= 0 {
+			return end, instance
+		}
+		if string(name) == s.partitionLabel {
+			instance = value
+		}
+		previousName, keyLength = name, next
+	}
+}
+
+// skipPlainLabels is the inner loop of scanKey, and makes no calls. From
+// message[start], it skips the canonical labels that are under 128 bytes and whose
+// order shows in the first 8 bytes of their names. It returns where it stopped,
+// the start of the last label skipped, and that of the label with soughtPrefix or -1.
+func skipPlainLabels(message []byte, start int, previousPrefix, soughtPrefix uint64) (end, lastStart, soughtStart int) {
+	const windowBytes = len(labelWindow{})
+	limit := min(len(message), cap(message)-windowBytes)
+	soughtStart = -1
+	for start < limit {
+		window := (*labelWindow)(message[start : start+windowBytes : start+windowBytes])
+		size, nameLength := int(window[1]), int(window[3])
+		valueLength, next := size-4-nameLength, start+2+size
+		prefix := binary.BigEndian.Uint64(window[4:]) & namePrefixMasks[nameLength]
+		if binary.LittleEndian.Uint32(window[:])&shortLabelMask != shortLabelHeader || valueLength <= 0 || next > len(message) || prefix <= previousPrefix ||
+			window[4+nameLength] != serieskey.ValueTag || int(window[5+nameLength]) != valueLength {
+			break
+		}
+		if prefix == soughtPrefix {
+			soughtStart = start
+		}
+		previousPrefix, lastStart, start = prefix, start, next
+	}
+	return start, lastStart, soughtStart
+}
+
+// splitShortLabel reads a label that skipPlainLabels has skipped.
+func splitShortLabel(label []byte) (name, value []byte) {
+	nameEnd := 4 + int(label[3])
+	return label[4:nameEnd], label[nameEnd+2 : 2+int(label[1])]
+}
+
+// getNamePrefix returns the first 8 bytes of name, big-endian and padded with zeros.
+func getNamePrefix[Text string | []byte](name Text) (prefix uint64) {
+	if len(name) >= 8 {
+		return binary.BigEndian.Uint64([]byte(name[:8]))
+	}
+	for index := range len(name) {
+		prefix |= uint64(name[index]) << (56 - 8*index)
+	}
+	return prefix
+}
+
+// splitCanonicalLabel reads the label at message[start]. It returns empty
+// results unless the label has its canonical encoding.
+func splitCanonicalLabel(message []byte, start int) (name, value []byte, end int) {
+	name, value, rest, ok := serieskey.Next(message[start:])
+	end = start + 1 + protowire.SizeBytes(2+protowire.SizeBytes(len(name))+protowire.SizeBytes(len(value)))
+	if !ok || end != len(message)-len(rest) {
+		return nil, nil, 0
+	}
+	return name, value, end
+}
