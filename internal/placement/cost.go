@@ -28,8 +28,22 @@ const (
 	penaltyFactor = 2
 	maxExcess     = 25e-3
 
+	// A read is assumed to give way to a similar one after turnoverSeconds. Unless a
+	// shared summary covers that, it costs flipCPU and turnoverRebuilds rebuilds: the
+	// first read, weighted for its latency, and a warm-up.
+	turnoverSeconds  = 3600.0
+	flipCPU          = 0.5
+	turnoverRebuilds = 4
+
+	// The work of a pane close per series: the scan and each window function, which
+	// summaries share, and the addition to one summary's cells.
+	scanCPU       = 200e-9
+	windowCPU     = 5e-9
+	accumulateCPU = 4e-9
+	// partialCellCPU creates, sends and merges one node's cell of one group.
+	partialCellCPU = 2.5e-6
+
 	assumedScrapeInterval = 20.0
-	assumedPartitionCount = 64
 )
 
 // size is the number of series that a summary reads and of groups that it has.
@@ -63,20 +77,19 @@ func estimatePartialCells(v *vertex, s size, partCount int) float64 {
 }
 
 // modelRebuildCPU returns the CPU time to compute stepCount steps, spread over history milliseconds.
-func modelRebuildCPU(v *vertex, s size, stepCount int, history int64) float64 {
+func modelRebuildCPU(v *vertex, s size, stepCount int, history int64, nodeCount int) float64 {
 	steps, window := float64(stepCount), v.window.Seconds()
 	samples := (min(float64(history)/1000, steps*max(window, assumedScrapeInterval)) + window) / assumedScrapeInterval
-	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s, assumedPartitionCount)*(1e-6+40e-9*steps)
+	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s, nodeCount)*(partialCellCPU+100e-9*steps)
 }
 
-// modelUpkeep returns the cores that pane closes and corrections take.
-func modelUpkeep(v *vertex, s size, paneWidth int64) float64 {
-	// The window does not matter: a pane reads its ends, or block headers. The root
-	// stands for the partitions and shards, whose number grows more slowly than the series.
-	series := float64(s.seriesCount)
-	perPane := 50e-6 + 8e-6*math.Sqrt(series) + 80e-9*series + 1.2e-6*estimatePartialCells(v, s, assumedPartitionCount)
-	// Series churn and late samples do not depend on the pane width.
-	return perPane/(float64(paneWidth)/1000) + 40e-9*series/(float64(topology.PaneWidth)/1000)
+// modelUpkeep returns the cores that pane closes and corrections take, if the
+// summary's part of the shared work is sharedCPU per series and pane.
+func modelUpkeep(v *vertex, s size, paneWidth int64, sharedCPU float64, nodeCount int) float64 {
+	// The window does not matter: a pane reads its ends, or block headers.
+	perPane := 100e-6 + float64(s.seriesCount)*(accumulateCPU+sharedCPU) + partialCellCPU*estimatePartialCells(v, s, nodeCount)
+	// Series churn and late samples, a fifth of the work, do not depend on the pane width.
+	return 1000 * perPane * (0.8/float64(paneWidth) + 0.2/float64(topology.PaneWidth))
 }
 
 func modelBytes(v *vertex, s size, paneCount int) float64 {

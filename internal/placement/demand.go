@@ -85,6 +85,8 @@ type demand struct {
 	requests, intervals average
 	reportCount         int
 	requestedAt         time.Time
+	// offeredAt is when a summary could first enter the plan for the demand.
+	offeredAt time.Time
 	// rebuildCPU and rebuildLatency are in seconds per whole rebuild.
 	rebuildCPU, rebuildLatency average
 }

@@ -14,13 +14,13 @@ const (
 	maxOwnerNodes = 32
 	// A summary is large if it takes over 1/largeDivisor of a node's budget.
 	largeDivisor = 8
-	// A summary gets a second owner if one of its rebuilds takes more CPU time than
-	// secondOwnerCPU: even spread over 8 cores, it misses 100 ms.
-	secondOwnerCPU = 0.8
-	// secondOwnerShare bounds the upkeep of second owners, relative to that of first ones.
-	secondOwnerShare = 0.25
-	// maxSecondUpkeep, in cores, excludes the summaries that delay each epoch the most.
-	maxSecondUpkeep = 0.02
+	// A summary gets a second owner if its warm-up takes over secondOwnerCPU: without
+	// one, its node's death leaves its reads to rebuilds that delay all the warm-ups.
+	secondOwnerCPU = 0.25
+	// Second owners share the first owners' evaluations, so they cost mostly memory. They
+	// get secondOwnerShare of the first owners' bytes, and at least minSecondShare of all budgets.
+	secondOwnerShare = 0.4
+	minSecondShare   = 0.05
 	// retentionFactor widens these limits for an existing second owner.
 	retentionFactor = 1.5
 	// recoveryTime is how long a node that was dead gets only summaries that fit no other.
@@ -81,6 +81,9 @@ func (p *planner) chooseOwnerNodes(cluster *topology.Map, coordinator topology.N
 			resources = p.defaultResources
 		}
 		if !node.Alive {
+			if now.Sub(p.deadAt[id]) > recoveryTime {
+				p.lastDeathAt = now
+			}
 			p.deadAt[id] = now
 		} else if !node.Draining && resources.budget > 0 {
 			isSlow := slices.Contains(p.slowNodes, id)
@@ -184,8 +187,7 @@ func (r *round) keepSecondOwner(c *candidate) bool {
 	return slices.ContainsFunc(r.listPresentOwners(c), func(n *ownerNode) bool { return !n.isSlow && n.tryOwn(c, maxFraction) })
 }
 
-// addSecondOwner prefers another zone than that of c's first owner, then a node that
-// scans c's metric, then the node with the fewest bytes.
+// addSecondOwner prefers another zone than that of c's first owner, then the node with the fewest bytes.
 func (r *round) addSecondOwner(c *candidate) bool {
 	zone := r.findNode(c.owners[0]).zone
 	getZoneRank := func(n *ownerNode) int {
@@ -195,38 +197,33 @@ func (r *round) addSecondOwner(c *candidate) bool {
 		return 0
 	}
 	ordered := slices.SortedStableFunc(slices.Values(r.nodes), func(a, b *ownerNode) int {
-		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(b.metricLoads[c.metrics], a.metricLoads[c.metrics]), cmp.Compare(a.bytes, b.bytes))
+		return cmp.Or(getZoneRank(a)-getZoneRank(b), cmp.Compare(a.bytes, b.bytes))
 	})
 	return slices.ContainsFunc(ordered, func(n *ownerNode) bool { return !n.isAvoided && n.tryOwn(c, fillFraction) })
 }
 
-// addSecondOwners spends leftover memory on the summaries whose loss would hurt most.
+// addSecondOwners spends leftover memory on the summaries that take longest to warm up, per byte.
 func (r *round) addSecondOwners(chosen []*candidate) {
-	worstCPU, allowance := make([]float64, len(r.candidates)), 0.0
-	for i, index := range r.solution.Sources {
-		if index >= 0 && r.demands[i].reportCount > 2 {
-			worstCPU[index] = max(worstCPU[index], r.demands[i].cpu)
-		}
-	}
+	// New copies wait until the reads have one, and after a death until the cluster has settled.
+	firstBytes, isRecovering := int64(0), r.hasBacklog || r.discovery.isActive() || r.now.Sub(r.lastDeathAt) < recoveryTime
 	for _, c := range chosen {
-		allowance += secondOwnerShare * c.upkeep
+		firstBytes += c.bytes
 	}
-	spent := 0.0
-	for _, c := range chosen {
-		isNeeded := c.isHeld || worstCPU[c.index] > secondOwnerCPU/retentionFactor && spent+c.upkeep <= retentionFactor*allowance &&
-			c.upkeep <= retentionFactor*maxSecondUpkeep
+	allowance, spent := max(secondOwnerShare*float64(firstBytes), minSecondShare*float64(r.problem.Budget)), 0.0
+	ordered := slices.SortedStableFunc(slices.Values(chosen), func(a, b *candidate) int {
+		return cmp.Compare(b.warmUpCPU*float64(a.bytes), a.warmUpCPU*float64(b.bytes))
+	})
+	for _, c := range ordered {
+		isNeeded := c.isHeld || c.warmUpCPU > secondOwnerCPU/upkeepTolerance && spent+float64(c.bytes) <= retentionFactor*allowance
 		if isNeeded && c.entry != nil && len(c.entry.owners) > 1 && r.keepSecondOwner(c) {
-			spent += c.upkeep
+			spent += float64(c.bytes)
 		}
 	}
-	if r.hasBacklog {
-		return
-	}
-	for _, c := range chosen {
+	for _, c := range ordered {
 		// The second owner waits for the first, whose cells seed its warm-up.
-		isNeeded := len(c.owners) == 1 && worstCPU[c.index] > secondOwnerCPU && spent+c.upkeep <= allowance && c.upkeep <= maxSecondUpkeep
-		if isNeeded && c.entry != nil && c.entry.upkeep.isKnown() && r.addSecondOwner(c) {
-			spent += c.upkeep
+		isNeeded := !isRecovering && len(c.owners) == 1 && c.warmUpCPU > secondOwnerCPU && spent+float64(c.bytes) <= allowance
+		if isNeeded && c.entry != nil && c.entry.upkeep.isKnown() && !c.entry.isPending() && r.addSecondOwner(c) {
+			spent += float64(c.bytes)
 		}
 	}
 }

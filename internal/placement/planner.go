@@ -36,7 +36,7 @@ type entry struct {
 	predicted price
 	// reports has the newest report of each owner.
 	reports map[topology.NodeID]entryReport
-	// upkeep and readCPU are in cores per owner, and in seconds per read.
+	// upkeep is in cores for all owners, and readCPU in seconds per read.
 	upkeep, readCPU average
 	bytes           int64
 	// readCores is the first owner's work for reads, last reported at readsReportedAt.
@@ -50,8 +50,15 @@ func (e *entry) getKey() entryKey { return entryKey{e.fingerprint, e.grid} }
 
 func (e *entry) isInherited() bool { return e.predicted == price{} }
 
-// isPending reports that the summary has not been warm yet.
-func (e *entry) isPending() bool { return e.bytes == 0 && (!e.isInherited() || len(e.reports) > 0) }
+// isPending reports that no present owner has the summary warm.
+func (e *entry) isPending() bool {
+	for _, reported := range e.reports {
+		if reported.state == summary.StateWarm {
+			return false
+		}
+	}
+	return !e.isInherited() || len(e.reports) > 0
+}
 
 // isQueued reports that no owner is known to have started the warm-up.
 func (e *entry) isQueued() bool {
@@ -89,8 +96,9 @@ type planner struct {
 	nodeCount int
 	slowNodes []topology.NodeID
 	sheddings map[topology.NodeID]shedding
-	// deadAt is when a plan last found each node dead.
-	deadAt map[topology.NodeID]time.Time
+	// deadAt is when a plan last found each node dead, and lastDeathAt when it first found the latest.
+	deadAt      map[topology.NodeID]time.Time
+	lastDeathAt time.Time
 
 	lattice *lattice
 	demands map[demandKey]*demand
@@ -101,6 +109,10 @@ type planner struct {
 	entries     map[entryKey]*entry
 	// wide has the wide summaries of the newest round.
 	wide map[*vertex]bool
+
+	discovery discovery
+	// nearBestAt is when the solver last found no much better plan.
+	nearBestAt time.Time
 
 	// hasNews reports a change that should not wait for the periodic plan.
 	hasNews                 bool
@@ -113,7 +125,7 @@ type planner struct {
 // newPlanner returns a planner that continues from the inherited plan.
 func newPlanner(mode Mode, partitionLabel string, defaultResources resources, inherited []summary.Placement, now time.Time) *planner {
 	p := &planner{
-		mode: mode, defaultResources: defaultResources, resources: map[topology.NodeID]resources{}, startedAt: now, rebalancedAt: now,
+		mode: mode, nodeCount: 1, defaultResources: defaultResources, resources: map[topology.NodeID]resources{}, startedAt: now, rebalancedAt: now, nearBestAt: now,
 		sheddings: map[topology.NodeID]shedding{}, deadAt: map[topology.NodeID]time.Time{},
 		lattice: newLattice(partitionLabel), demands: map[demandKey]*demand{}, probes: map[string]probe{},
 		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true,
@@ -146,7 +158,14 @@ func (p *planner) addUsage(usage summary.Usage, now time.Time) {
 	if d == nil {
 		return
 	}
-	wasPlanned := d.reportCount > 0 && d.isActive(now) && d.rebuildCPU.isKnown()
+	wasActive := d.reportCount > 0 && d.isActive(now)
+	wasPlanned := wasActive && d.rebuildCPU.isKnown()
+	if !wasActive && usage.RequestCount > 0 {
+		if d.offeredAt = (time.Time{}); !d.need.isPinned && !usage.Recurring {
+			p.discovery.addArrival(now)
+			p.hasNews = p.hasNews || len(p.discovery.arrivals) > minBurstDemands
+		}
+	}
 	d.need.usedAt = now
 	d.addUsage(usage, now)
 	if !wasPlanned && d.rebuildCPU.isKnown() && (d.rebuildCPU.getMean() > latencyThreshold/2 || p.mode == ModeMaintainAll) {
@@ -196,7 +215,9 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 		e.size = size{seriesCount: cmp.Or(reported.seriesCount, e.size.seriesCount), groupCount: reported.groupCount, measuredAt: now}
 		// The first pane builds the series bindings, so it is not typical.
 		if paneCount := reported.paneCount - previous.paneCount; previous.paneCount > 0 && paneCount >= 0 {
-			e.upkeep.add((reported.upkeepCPU - previous.upkeepCPU).Seconds(), float64(int64(paneCount)*e.paneWidth)/1000, now)
+			// Two owners are each charged half of an evaluation.
+			cpu := (reported.upkeepCPU - previous.upkeepCPU).Seconds() * float64(len(e.owners))
+			e.upkeep.add(cpu, float64(int64(paneCount)*e.paneWidth)/1000, now)
 		}
 		readCount, readCPU := float64(reported.readCount-previous.readCount), (reported.readCPU - previous.readCPU).Seconds()
 		if readCount > 0 {
@@ -222,7 +243,7 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	if p.wide = nil; p.mode == ModeAuto {
 		p.wide = p.proposeWideSummaries(now)
 	}
-	p.nodeCount = len(cluster.Nodes)
+	p.nodeCount = max(len(cluster.Nodes), 1)
 	p.updateSheddings(now)
 	r := p.newRound(p.chooseOwnerNodes(cluster, coordinator, now), nil, now)
 	switch p.mode {
@@ -236,7 +257,8 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	placed, bytePrice := r.assignOwners(), r.solution.BytePrice
 	r.solution = solver.Evaluate(r.problem, r.solution.IsChosen)
 	r.solution.BytePrice = bytePrice
-	p.last, p.hasNews = r, false
+	r.priceMembers(placed)
+	p.last, p.hasNews = r, p.discovery.isActive()
 	return p.replaceEntries(placed, now)
 }
 
@@ -260,6 +282,7 @@ func (p *planner) replaceEntries(placed []*candidate, now time.Time) []summary.P
 
 // removeUnused bounds the planner's memory.
 func (p *planner) removeUnused(now time.Time) {
+	p.discovery.removeOldArrivals(now)
 	if now.Sub(p.cleanedAt) < time.Minute {
 		return
 	}

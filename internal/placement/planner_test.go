@@ -156,12 +156,11 @@ func (s *simulation) listPlan() (texts []string) {
 	return slices.Sorted(slices.Values(texts))
 }
 
+// countByOwner counts the summaries of which each node is the first owner.
 func (s *simulation) countByOwner() map[topology.NodeID]int {
 	counts := map[topology.NodeID]int{}
 	for _, placement := range s.plan {
-		for _, owner := range placement.Owners {
-			counts[owner]++
-		}
+		counts[placement.Owners[0]]++
 	}
 	return counts
 }
@@ -208,15 +207,13 @@ func TestGridFollowsTheReads(t *testing.T) {
 	require.Equal(t, []string{"sum(rate(coarse[5m])) 248x120s", "sum(rate(instant[5m])) 4x15s"}, s.listPlan())
 }
 
-func TestLongFineGridOnlyExtendsAWarmSummary(t *testing.T) {
+func TestOneGridCoversSimilarStepsFromTheStart(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 3, 1<<30)
 	s.addPanel(`sum(rate(m[5m]))`)
 	coarse := s.addPanel(`sum(rate(m[5m]))`)
 	coarse.PaneWidth, coarse.MaxAge = 30_000, 240*30_000
 	s.run(1)
-	require.Equal(t, []string{"sum(rate(m[5m])) 248x15s", "sum(rate(m[5m])) 248x30s"}, s.listPlan())
-	s.run(1)
-	require.True(t, slices.ContainsFunc(s.planner.last.candidates, func(c *candidate) bool { return c.grid == grid{15_000, 496} }))
+	require.Equal(t, []string{"sum(rate(m[5m])) 496x15s"}, s.listPlan())
 }
 
 func TestRuleReadsASummaryThatAPanelJustifies(t *testing.T) {
@@ -295,6 +292,7 @@ func TestOneProbeSizesAllNeedsWhoseRebuildsTimeOut(t *testing.T) {
 	require.Empty(t, s.planner.makePlan(s.cluster, 1, s.now))
 	lifted := s.planner.listProbes(s.now)[0]
 	s.planner.addProbe(lifted, summary.Measurement{SeriesCount: 100_000, GroupCount: serviceCount}, s.now)
+	s.now = s.now.Add(2 * burstTime)
 	s.plan = s.planner.makePlan(s.cluster, 1, s.now)
 	require.Equal(t, []string{"sum by (service) (rate(m[5m])) 248x15s"}, s.listPlan())
 }
@@ -304,7 +302,14 @@ func TestBacklogKeepsStartedWarmUps(t *testing.T) {
 	for service := range serviceCount {
 		s.addPanel(`sum(rate(m{service="s%d"}[5m]))`, service)
 	}
-	s.run(1)
+	// Too few new demands at a time for a discovery.
+	for _, usage := range s.panels {
+		s.panels = []summary.Usage{usage}
+		s.now = s.now.Add(burstTime / 10)
+		s.reportPanels()
+	}
+	s.plan = s.planner.makePlan(s.cluster, 1, s.now)
+	s.answerProbes()
 	require.Len(t, s.plan, serviceCount)
 	started := s.plan[0]
 	s.planner.addReport(report{node: 1, resources: s.planner.defaultResources, entries: []entryReport{{key: getPlacementKey(started), state: summary.StateWarming}}}, s.now)
@@ -354,8 +359,15 @@ func TestOwnersFollowMetricsAndSurviveADeath(t *testing.T) {
 	before := s.plan
 	s.cluster.Nodes[3] = topology.Node{ID: 3}
 	s.run(1)
-	require.Equal(t, map[topology.NodeID]int{1: 6, 2: 6}, s.countByOwner())
-	require.Len(t, subtractPlans(s.plan, before).placements, 4, "only the summaries of node 3 move")
+	for _, placement := range before {
+		survivors := slices.DeleteFunc(slices.Clone(placement.Owners), func(id topology.NodeID) bool { return id == 3 })
+		require.Len(t, placement.Owners, 2)
+		require.Equal(t, survivors, s.planner.entries[getPlacementKey(placement)].owners, "no warm-up starts")
+	}
+	s.run(5)
+	for _, placement := range s.plan {
+		require.ElementsMatch(t, []topology.NodeID{1, 2}, placement.Owners)
+	}
 }
 
 func TestSmallSummariesMoveForALargeOne(t *testing.T) {
@@ -388,13 +400,25 @@ func TestOwnersAreBoundedAndExpensiveSummariesGetASecond(t *testing.T) {
 		s.addPanel(`sum(rate(m%d[5m]))`, i)
 	}
 	s.run(8)
-	counts, total := s.countByOwner(), 0
-	for _, count := range counts {
-		total += count
-	}
+	counts := s.countByOwner()
 	require.Len(t, counts, maxOwnerNodes)
 	require.Zero(t, counts[1], "the coordinator owns nothing")
-	require.InDelta(t, 100*(1+secondOwnerShare), total, 5)
+	for _, placement := range s.plan {
+		require.Len(t, placement.Owners, 2)
+	}
+}
+
+func TestSecondOwnersTakeABoundedShareOfMemory(t *testing.T) {
+	s := newHotMetricSimulation(t, 3)
+	s.run(8)
+	var firstBytes, secondBytes int64
+	for _, e := range s.planner.entries {
+		firstBytes, secondBytes = firstBytes+e.bytes, secondBytes+e.bytes*int64(len(e.owners)-1)
+		if e.bytes < 10<<20 {
+			require.Len(t, e.owners, 2, e.summary.String())
+		}
+	}
+	require.InDelta(t, secondOwnerShare, float64(secondBytes)/float64(firstBytes), 0.12)
 }
 
 func TestNewCoordinatorKeepsThePlan(t *testing.T) {

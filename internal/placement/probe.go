@@ -18,7 +18,7 @@ const (
 	probeRetryInterval = 10 * time.Second
 	// minProbePotential, in cores, is the rebuild cost below which sharing is not explored.
 	minProbePotential = 10 * placementOverhead
-	maxProbeBatch     = 16
+	maxProbeBatch     = 96
 )
 
 // probe is the outcome of evaluating one step of a summary that is not built.
@@ -41,36 +41,45 @@ func (p *planner) getSize(v *vertex) size {
 	return probed.size
 }
 
-// listProbes returns the summaries of unknown or old size that could save the most.
+// listDueProbes returns the summaries of unknown or old size that are worth a probe.
+func (r *round) listDueProbes(now time.Time) (due []*vertex) {
+	for v, o := range r.offers {
+		// A summary of all instances is the most expensive to probe, and a few one-instance reads cannot pay for it.
+		whole := size{seriesCount: r.metricSeries[v.metrics]}
+		if !v.isPinned && !o.hasUnpinnedNeed && o.potential < modelUpkeep(v, whole, topology.PaneWidth, scanCPU+windowCPU, r.nodeCount) {
+			continue
+		}
+		isWorthwhile := o.isExact && (!r.hasBacklog || !v.isPinned && o.potential > minProbePotential) || r.mode == ModeAuto && o.needCount > 1 && (o.potential > minProbePotential || o.unsizedCount > 1)
+		// Groupings are united by their probed sizes, so a wide summary is probed even if it is built.
+		if (isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime || o.isWide && o.needCount > 0) && !now.Before(r.probes[v.shape].retryAt) {
+			due = append(due, v)
+		}
+	}
+	return due
+}
+
+// listProbes returns the next batch: shared summaries first, then those that could save the most.
 func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	if p.mode == ModeRebuildAll {
 		return nil
 	}
-	seriesCounts := map[string]int{}
-	for v, o := range p.last.offers {
-		seriesCounts[v.metrics] = max(seriesCounts[v.metrics], o.size.seriesCount)
-	}
-	var due []*vertex
-	for v, o := range p.last.offers {
-		// A summary of all instances is the most expensive to probe, and a few one-instance reads cannot pay for it.
-		if !v.isPinned && !o.hasUnpinnedNeed && o.potential < modelUpkeep(v, size{seriesCount: seriesCounts[v.metrics]}, topology.PaneWidth) {
-			continue
+	due, offers := p.last.listDueProbes(now), p.last.offers
+	getRank := func(v *vertex) int {
+		switch {
+		case v.isPinned:
+			return 2
+		case offers[v].isShared():
+			return 0
 		}
-		isWorthwhile := o.isExact && !p.last.hasBacklog || p.mode == ModeAuto && o.needCount > 1 && (o.potential > minProbePotential || o.unsizedCount > 1)
-		// Groupings are united by their probed sizes, so a wide summary is probed even if it is built.
-		if (isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime || o.isWide && o.needCount > 0) && !now.Before(p.probes[v.shape].retryAt) {
-			due = append(due, v)
-		}
+		return 1
 	}
 	slices.SortFunc(due, func(a, b *vertex) int {
-		first, second := p.last.offers[a], p.last.offers[b]
-		return cmp.Or(cmp.Compare(second.getUrgency(), first.getUrgency()), cmp.Compare(a.fingerprint, b.fingerprint))
+		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(offers[b].getUrgency(), offers[a].getUrgency()), cmp.Compare(a.fingerprint, b.fingerprint))
 	})
-	// Summaries of one metric share a scan.
 	var batch []compiler.Summary
 	isListed := map[string]bool{}
 	for _, v := range due {
-		if len(batch) < maxProbeBatch && v.metrics == due[0].metrics && v.isPinned == due[0].isPinned && !isListed[v.shape] {
+		if len(batch) < maxProbeBatch && getRank(v) == getRank(due[0]) && !isListed[v.shape] {
 			batch, isListed[v.shape] = append(batch, v.summary), true
 		}
 	}

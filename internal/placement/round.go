@@ -25,12 +25,9 @@ const (
 	// wideCredit is the share of that excess that a wide summary is expected to save
 	// again, by serving a future read without a rebuild and a warm-up.
 	wideCredit = 0.5
-	// priceMargin and minSaving are the hysteresis; see solver.Problem.
-	priceMargin = 0.1
-	minSaving   = 0.02
 	// upkeepTolerance is the factor by which the formula may differ from a measured
 	// upkeep. Pricing members by their noise would replace each unlucky one.
-	upkeepTolerance = 1.5
+	upkeepTolerance = 3
 	maxSolveCount   = 3
 	// excludedBytes is a size that no budget holds.
 	excludedBytes = 1 << 45
@@ -58,6 +55,11 @@ type round struct {
 	maxBytes   int64
 	hasBacklog bool
 
+	// metricSeries estimates the series count of each metric.
+	metricSeries map[string]int
+	// demandSharing prices candidates, and planSharing predicts measurements.
+	demandSharing, planSharing sharing
+
 	rebuilds, upkeeps, bytes calibration
 	reads                    ratio
 }
@@ -83,6 +85,14 @@ func (d pricedDemand) getCost(cpu float64) float64 {
 	return d.rate * addLatencyPenalty(cpu)
 }
 
+// getTurnoverCost returns the cores that a shared source saves the demand's successors.
+func (d pricedDemand) getTurnoverCost() float64 {
+	if d.isRule() || d.need.isPinned {
+		return 0
+	}
+	return (flipCPU + turnoverRebuilds*d.cpu) / turnoverSeconds
+}
+
 // offer lists the grids that demands ask of one summary, and then its candidates.
 type offer struct {
 	size                     size
@@ -90,7 +100,7 @@ type offer struct {
 	needCount                int
 	lastNeed                 *vertex
 	isExact, hasUnpinnedNeed bool
-	isWide                   bool
+	isWide, isInherited      bool
 	candidates               []*candidate
 	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
 	potential float64
@@ -120,7 +130,7 @@ type candidate struct {
 
 // newRound prices the active demands and the assumed ones.
 func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time) *round {
-	r := &round{planner: p, now: now, nodes: owners, offers: make(map[*vertex]*offer, len(p.lattice.vertices)), problem: solver.Problem{Margin: priceMargin, MinSaving: minSaving}}
+	r := &round{planner: p, now: now, nodes: owners, offers: make(map[*vertex]*offer, len(p.lattice.vertices)), problem: solver.Problem{Margin: priceMargin}}
 	for _, owner := range owners {
 		r.problem.Budget += owner.getLimit(fillFraction)
 		r.problem.Slack += owner.getLimit(maxFraction) - owner.getLimit(fillFraction)
@@ -136,22 +146,30 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 		}
 	}
 	r.hasBacklog = pendingCount > max(minBacklog, len(entries)/10)
-	r.calibrate(entries, p.demandOrder)
+	r.calibrateRebuilds()
 	for v := range p.wide {
 		r.getOffer(v).isWide = true
 	}
-	r.demands = make([]pricedDemand, 0, len(p.demandOrder)+len(assumed))
-	for _, e := range entries {
-		r.addEntry(e)
+	members := make([]*vertex, len(entries))
+	for i, e := range entries {
+		o := r.getOffer(e.vertex)
+		members[i], o.isInherited = e.vertex, o.isInherited || e.isInherited()
 	}
+	r.demands = make([]pricedDemand, 0, len(p.demandOrder)+len(assumed))
 	for _, d := range slices.Concat(p.demandOrder, assumed) {
 		if d.isActive(now) {
 			r.addDemand(d)
 		}
 	}
+	r.measureMetrics()
+	r.demandSharing, r.planSharing = r.getDemandSharing(), r.getPlanSharing(members)
+	r.calibrateEntries(entries)
+	for _, e := range entries {
+		r.addEntry(e)
+	}
 	r.problem.Demands = make([]solver.Demand, 0, len(r.demands))
 	for _, d := range r.demands {
-		r.problem.Demands = append(r.problem.Demands, solver.Demand{RebuildCost: d.getCost(d.cpu), Options: r.listOptions(d)})
+		r.problem.Demands = append(r.problem.Demands, solver.Demand{RebuildCost: d.getCost(d.cpu) + d.getTurnoverCost(), Options: r.listOptions(d)})
 	}
 	return r
 }
@@ -165,17 +183,22 @@ func compareGrids(a, b grid) int {
 	return cmp.Or(cmp.Compare(a.paneWidth, b.paneWidth), a.paneCount-b.paneCount)
 }
 
-// calibrate compares the formulas with all that has been measured.
-func (r *round) calibrate(entries []*entry, demands []*demand) {
-	r.rebuilds, r.upkeeps, r.bytes = calibration{}, calibration{}, calibration{}
-	for _, d := range demands {
+// calibrateRebuilds compares the formula with all rebuilds that have been measured.
+func (r *round) calibrateRebuilds() {
+	r.rebuilds = calibration{}
+	for _, d := range r.demandOrder {
 		if d.rebuildCPU.isKnown() {
-			r.rebuilds.add(listRebuildSets(d.need), d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory()))
+			r.rebuilds.add(listRebuildSets(d.need), d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory(), r.nodeCount))
 		}
 	}
+}
+
+// calibrateEntries compares the formulas with the owners' measurements.
+func (r *round) calibrateEntries(entries []*entry) {
+	r.upkeeps, r.bytes = calibration{}, calibration{}
 	for _, e := range entries {
 		if e.upkeep.isKnown() {
-			r.upkeeps.add(listUpkeepSets(e.vertex), e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth))
+			r.upkeeps.add(listUpkeepSets(e.vertex), e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth, r.planSharing.getCPUPerSeries(e.vertex), r.nodeCount))
 		}
 		// An empty summary has no bytes, and says nothing about those of a group.
 		if e.bytes > 0 && e.size.groupCount > 0 {
@@ -235,7 +258,7 @@ func (r *round) addDemand(d *demand) {
 		priced.offers[i] = r.getOffer(from.vertex)
 	}
 	priced.size = r.estimateSize(priced)
-	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory()))
+	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory(), r.nodeCount))
 	if d.rebuildCPU.isKnown() {
 		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
 		priced.cpu = reconcile(priced.cpu, d.rebuildCPU.getMean(), 1+2/max(d.rebuildCPU.weight, 1))
@@ -265,7 +288,7 @@ func (r *round) estimateSize(d pricedDemand) size {
 		if last := r.last.offers[from.vertex]; last != nil && len(from.derivation.Filter) > 0 {
 			needCount = max(last.needCount, 1)
 		}
-		if part = max(part, o.size.seriesCount/needCount); len(o.candidates) > 0 && o.candidates[0].entry.isInherited() {
+		if part = max(part, o.size.seriesCount/needCount); o.isInherited {
 			whole = min(whole, o.size.seriesCount)
 		}
 	}
@@ -294,7 +317,10 @@ func (o *offer) addRequests(d pricedDemand, needed grid) {
 }
 
 // isUseful excludes a summary that only one other need could be derived from.
-func (o *offer) isUseful() bool { return o.isExact || o.needCount > 1 || o.isWide && o.needCount > 0 }
+func (o *offer) isUseful() bool { return o.isExact || o.isShared() }
+
+// isShared reports a summary that serves several needs, or is likely to.
+func (o *offer) isShared() bool { return o.needCount > 1 || o.isWide && o.needCount > 0 }
 
 // addCandidates turns the grids of an offer into candidates: the most requested
 // ones, and one that covers them all.
@@ -309,12 +335,7 @@ func (r *round) addCandidates(v *vertex, o *offer) {
 		width, history = getGreatestCommonDivisor(width, g.paneWidth), max(history, g.getHistory())
 	}
 	grids = grids[:min(len(grids), maxGrids)]
-	// That grid can take many times longer to warm up. It extends a warm summary, or
-	// one with fewer cells than series, whose warm-up has a price that counts.
-	isWarm := slices.ContainsFunc(o.candidates, func(c *candidate) bool { return c.paneWidth == width && c.entry.bytes > 0 })
-	all := newGrid(width, history)
-	hasFewCells := o.size.seriesCount > minWideSeries && o.size.groupCount*all.paneCount < o.size.seriesCount
-	if (isWarm || hasFewCells) && all.paneCount <= maxRetainedPanes {
+	if all := newGrid(width, history); all.paneCount <= maxRetainedPanes {
 		grids = append(grids, requestedGrid{grid: all})
 	}
 	for _, g := range grids {
@@ -332,12 +353,12 @@ func getGreatestCommonDivisor(a, b int64) int64 {
 }
 
 // predictPrice returns the price of a summary from the calibrated formulas.
-func (r *round) predictPrice(v *vertex, s size, g grid) price {
+func (r *round) predictPrice(v *vertex, s size, g grid, shared sharing) price {
 	// Each demotion is evidence that the summary outgrows its estimate.
 	growth := math.Pow(1.5, float64(min(r.demotions[v.fingerprint].count, 10)))
 	return price{
-		upkeep:    r.upkeeps.correct(listUpkeepSets(v), modelUpkeep(v, s, g.paneWidth)),
-		warmUpCPU: r.rebuilds.correct(listRebuildSets(v), modelRebuildCPU(v, s, g.paneCount, g.getHistory())),
+		upkeep:    r.upkeeps.correct(listUpkeepSets(v), modelUpkeep(v, s, g.paneWidth, shared.getCPUPerSeries(v), r.nodeCount)),
+		warmUpCPU: r.rebuilds.correct(listRebuildSets(v), modelRebuildCPU(v, s, g.paneCount, g.getHistory(), r.nodeCount)),
 		bytes:     int64(growth * r.bytes.correct(listByteSets(v), modelBytes(v, s, g.paneCount))),
 	}
 }
@@ -345,9 +366,10 @@ func (r *round) predictPrice(v *vertex, s size, g grid) price {
 // addCandidate returns nil if the summary is barred.
 func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	o := r.getOffer(v)
-	c := &candidate{vertex: v, grid: g, price: r.predictPrice(v, o.size, g), index: len(r.candidates), entry: e}
+	c := &candidate{vertex: v, grid: g, price: r.predictPrice(v, o.size, g, r.demandSharing), index: len(r.candidates), entry: e}
 	if e != nil && e.upkeep.isKnown() {
-		c.upkeep = reconcile(c.upkeep, e.upkeep.getMean(), upkeepTolerance)
+		expected := r.predictPrice(v, o.size, g, r.planSharing).upkeep
+		c.upkeep *= reconcile(expected, e.upkeep.getMean(), upkeepTolerance) / expected
 	}
 	if e != nil && e.bytes > 0 {
 		c.bytes = e.bytes
@@ -369,6 +391,18 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	}
 	r.problem.Candidates = append(r.problem.Candidates, priced)
 	return c
+}
+
+// priceMembers replaces the upkeep of each placed candidate by the one that its owners should measure.
+func (r *round) priceMembers(placed []*candidate) {
+	members := make([]*vertex, len(placed))
+	for i, c := range placed {
+		members[i] = c.vertex
+	}
+	r.planSharing = r.getPlanSharing(members)
+	for _, c := range placed {
+		c.upkeep = r.predictPrice(c.vertex, r.offers[c.vertex].size, c.grid, r.planSharing).upkeep
+	}
 }
 
 // getWarmUpCost returns the cores that a newcomer must save to repay a warm-up of cpu seconds.
@@ -408,6 +442,9 @@ func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
 			continue
 		}
 		cost := d.getCost(r.reads.correct(modelReadCPU(from, d.size, o.size, d.stepCount)))
+		if !o.isShared() {
+			cost += d.getTurnoverCost()
+		}
 		for _, c := range o.candidates {
 			if c.covers(needed) && (from.derivation.Panes <= 1 || c.paneWidth == needed.paneWidth) {
 				options = append(options, solver.Option{Candidate: c.index, Cost: cost})
@@ -433,9 +470,13 @@ func (r *round) getFeasibleProblem() solver.Problem {
 // without the summaries that fit no node, if they leave a gap worth filling.
 func (r *round) solve() {
 	r.holdIdleSummaries()
+	unprobedMetrics := r.updateDiscovery()
+	r.setHysteresis()
 	problem := r.getFeasibleProblem()
 	for range maxSolveCount {
 		r.solution = solver.Solve(problem)
+		r.recordSaving(r.solution)
+		r.deferNewcomers(unprobedMetrics)
 		lostBytes := int64(0)
 		for _, c := range r.assignFirstOwners() {
 			if len(c.owners) == 0 && r.solution.IsChosen[c.index] {

@@ -41,9 +41,11 @@ const (
 	// planInterval separates plans when nothing urgent has happened.
 	planInterval = 10 * time.Second
 	// The pause after a plan or a probe is dutyFactor times its CPU time, up to maxPause.
-	dutyFactor  = 10
-	maxPause    = 4 * time.Second
-	callTimeout = 5 * time.Second
+	dutyFactor = 10
+	maxPause   = 4 * time.Second
+	// discoveryPause separates probes during a discovery, and plans then use up to half of the time.
+	discoveryPause = 200 * time.Millisecond
+	callTimeout    = 5 * time.Second
 	// probeTimeout bounds one batch of probes.
 	probeTimeout = time.Minute
 )
@@ -225,7 +227,7 @@ func (s *Service) runPlanLoop(ctx context.Context) {
 	for pause := tickInterval; syncutil.Sleep(ctx, pause); {
 		start, cluster, slow := time.Now(), s.config.Cluster.Map(), s.config.Cluster.ListSlowNodes(ctx)
 		var placements []summary.Placement
-		isPlanned := false
+		isPlanned, pauseFactor := false, time.Duration(dutyFactor)
 		// An error means that another node plans.
 		_ = s.usePlanner(func(p *planner) {
 			p.setSlowNodes(slow)
@@ -235,8 +237,11 @@ func (s *Service) runPlanLoop(ctx context.Context) {
 				s.metrics.flips.Add(float64(p.flipCount - flipCount))
 				s.metrics.setTotals(p.last.getTotals())
 			}
+			if p.discovery.isActive() {
+				pauseFactor = 1
+			}
 		})
-		if pause = min(max(dutyFactor*time.Since(start), tickInterval), maxPause); isPlanned {
+		if pause = min(max(pauseFactor*time.Since(start), tickInterval), maxPause); isPlanned {
 			s.metrics.planDuration.Observe(time.Since(start).Seconds())
 			s.storePlan(ctx, placements)
 			if time.Since(sizesStoredAt) > sizesInterval {
@@ -278,10 +283,15 @@ func (s *Service) putDocument(ctx context.Context, key string, data []byte) bool
 func (s *Service) runProbeLoop(ctx context.Context) {
 	for pause := tickInterval; syncutil.Sleep(ctx, pause); {
 		var batch []compiler.Summary
-		if pause = tickInterval; s.usePlanner(func(p *planner) { batch = p.listProbes(time.Now()) }) != nil || len(batch) == 0 {
+		isUrgent := false
+		err := s.usePlanner(func(p *planner) { batch, isUrgent = p.listProbes(time.Now()), p.discovery.isActive() })
+		if pause = tickInterval; isUrgent {
+			pause = discoveryPause
+		}
+		if err != nil || len(batch) == 0 {
 			continue
 		}
-		if cpu, err := s.probeSummaries(ctx, batch); err == nil {
+		if cpu, err := s.probeSummaries(ctx, batch); err == nil && !isUrgent {
 			pause = min(dutyFactor*cpu, maxPause)
 		}
 	}

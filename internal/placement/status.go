@@ -184,7 +184,7 @@ func (r *round) describeCandidate(c *candidate, readers []*vertex) Candidate {
 	described := Candidate{
 		Fingerprint: c.fingerprint.String(), Summary: c.summary.String(), PaneWidth: c.paneWidth, RetainedPanes: c.paneCount,
 		Owners: c.owners, SeriesCount: s.seriesCount, GroupCount: s.groupCount, Predicted: c.export(),
-		Modelled: r.predictPrice(c.vertex, s, c.grid).export(), BenefitCores: r.solution.Benefits[c.index], ReaderCount: len(readers),
+		Modelled: r.predictPrice(c.vertex, s, c.grid, r.planSharing).export(), BenefitCores: r.solution.Benefits[c.index], ReaderCount: len(readers),
 	}
 	for _, reader := range readers[:min(len(readers), maxListedReaders)] {
 		described.Readers = append(described.Readers, reader.summary.String())

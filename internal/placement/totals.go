@@ -5,7 +5,7 @@ import "panedb/internal/placement/solver"
 // Totals are the expected costs of a plan.
 type Totals struct {
 	SummaryCount int `json:"summaryCount"`
-	// Bytes and UpkeepCores include second owners.
+	// Bytes includes second owners, which share the evaluations of the first.
 	Bytes        int64   `json:"bytes"`
 	UpkeepCores  float64 `json:"upkeepCores"`
 	ReadCores    float64 `json:"readCores"`
@@ -24,7 +24,7 @@ func (r *round) getTotals() Totals {
 	totals := r.sumSolution(r.solution)
 	for _, c := range r.candidates {
 		if len(c.owners) > 1 {
-			totals.Bytes, totals.UpkeepCores = totals.Bytes+c.bytes, totals.UpkeepCores+c.upkeep
+			totals.Bytes += c.bytes
 		}
 	}
 	return totals

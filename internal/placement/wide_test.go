@@ -136,5 +136,5 @@ func TestEmptySummaryDoesNotCalibrateBytes(t *testing.T) {
 	require.Len(t, s.plan, 1)
 	v := s.planner.lattice.getVertex(compileSummary(t, `m`), s.now)
 	groups := size{seriesCount: 100_000, groupCount: 50}
-	require.InEpsilon(t, 50*(200+20*248), s.planner.last.predictPrice(v, groups, grid{15_000, 248}).bytes, 0.7)
+	require.InEpsilon(t, 50*(200+20*248), s.planner.last.predictPrice(v, groups, grid{15_000, 248}, nil).bytes, 0.7)
 }

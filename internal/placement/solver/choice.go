@@ -10,6 +10,8 @@ const (
 	// maxFillPasses bounds the greedy passes of complete.
 	maxFillPasses       = 4
 	maxForcedCandidates = 6
+	// minPriceShare of its price is the least benefit with which a member stays.
+	minPriceShare = 0.05
 	// tolerance is the gain, relative to the cost of all demands, below which a move is rounding error.
 	tolerance = 1e-12
 )
@@ -19,6 +21,8 @@ const (
 type choice struct {
 	*graph
 	bytePrice float64
+	// prices, unless it is nil, replaces Problem.GetPrice.
+	prices []float64
 
 	isChosen []bool
 	// losses has, for each chosen candidate, the cost that its removal adds to the demands.
@@ -53,7 +57,44 @@ func newChoice(g *graph) *choice {
 	return c
 }
 
-func (c *choice) getPrice(index int) float64 { return c.GetPrice(index, c.bytePrice) }
+func (c *choice) getPrice(index int) float64 {
+	if c.prices != nil {
+		return c.prices[index]
+	}
+	return c.GetPrice(index, c.bytePrice)
+}
+
+// updateCurrent makes an empty choice the current one, with the moves that Problem.FlipShare allows.
+func (c *choice) updateCurrent() {
+	for index, candidate := range c.Candidates {
+		if candidate.IsCurrent {
+			c.toggle(index)
+		}
+	}
+	flipCost, prices := c.FlipShare*c.getSettledCost(), make([]float64, len(c.Candidates))
+	for index, candidate := range c.Candidates {
+		prices[index] = c.getPrice(index)
+		if candidate.IsCurrent {
+			prices[index] = max(prices[index]-flipCost, minPriceShare*prices[index])
+		} else if !slices.ContainsFunc(c.edges[index], func(e edge) bool { return c.Demands[e.demand].IsNew }) {
+			prices[index] += flipCost
+		}
+	}
+	c.prices = prices
+	c.complete(c.Budget + c.Slack)
+	c.prices = nil
+}
+
+// getSettledCost is getBiasedCost without the new demands, which may not have their candidates yet.
+func (c *choice) getSettledCost() float64 {
+	total := c.getBiasedCost()
+	for index, demand := range c.Demands {
+		if demand.IsNew {
+			total -= c.assignments[index].cost
+		}
+	}
+	return max(total, 0)
+}
 
 func (c *choice) getBiasedCost() float64 {
 	total := c.demandCost

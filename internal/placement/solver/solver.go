@@ -26,6 +26,9 @@ type Problem struct {
 	// MinSaving is the fraction of the total cost that a new choice must save over
 	// an incremental update of the current one.
 	MinSaving float64
+	// FlipShare is the fraction of the total cost that one move of that update must
+	// save, unless it adds an option of a new demand or drops a member with no benefit.
+	FlipShare float64
 }
 
 // GetPrice returns what a candidate must save the demands to be worth choosing,
@@ -52,6 +55,7 @@ type Candidate struct {
 type Demand struct {
 	RebuildCost float64
 	Options     []Option
+	IsNew       bool
 }
 
 // Option is the cost of serving a demand from one candidate. A demand has at
@@ -77,6 +81,8 @@ type Solution struct {
 	Bytes int64
 	// BytePrice is the cost per byte at which the budget is just met; 0 if it does not bind.
 	BytePrice float64
+	// ForgoneSaving is the fraction of the cost that a choice rejected by Problem.MinSaving would save.
+	ForgoneSaving float64
 }
 
 // The logarithm of the byte price is bisected priceIterations times, or until the
@@ -93,12 +99,7 @@ func Solve(problem Problem) Solution {
 	var searches sync.WaitGroup
 	incremental, greedy := newChoice(g), newChoice(g)
 	searches.Go(func() {
-		for index, candidate := range problem.Candidates {
-			if candidate.IsCurrent {
-				incremental.toggle(index)
-			}
-		}
-		incremental.complete(problem.Budget + problem.Slack)
+		incremental.updateCurrent()
 		greedy.complete(problem.Budget)
 	})
 	choices, bytePrice := g.searchBytePrice()
@@ -113,11 +114,14 @@ func Solve(problem Problem) Solution {
 	best := slices.MinFunc(append(choices, greedy), func(a, b *choice) int { return cmp.Compare(a.getBiasedCost(), b.getBiasedCost()) })
 	best.splitShared(problem.Budget)
 	best.forceLargest()
-	if best.getBiasedCost() >= incremental.getBiasedCost()*(1-problem.MinSaving) {
+	saving := 1 - best.getBiasedCost()/max(incremental.getBiasedCost(), math.SmallestNonzeroFloat64)
+	if saving > problem.MinSaving {
+		saving = 0
+	} else {
 		best = incremental
 	}
 	solution := best.toSolution()
-	solution.BytePrice = bytePrice
+	solution.BytePrice, solution.ForgoneSaving = bytePrice, max(saving, 0)
 	return solution
 }
 
