@@ -102,6 +102,9 @@ func (d *demand) addUsage(usage summary.Usage, now time.Time) {
 		d.intervals.add(interval.Seconds()*interval.Seconds(), interval.Seconds(), now)
 		d.stepCount, d.isRecurring, d.requestedAt = usage.StepCount, usage.Recurring, now
 	}
+	if usage.RebuildCount == 0 && usage.SeriesCount > 0 {
+		d.need.countedSeries = usage.SeriesCount
+	}
 	// The cost of a few uncovered steps says little about a whole rebuild.
 	if usage.RebuildCount > 0 && 2*usage.RebuiltSteps > usage.RebuildCount*d.stepCount {
 		d.rebuildCPU.add(usage.RebuildCPU.Seconds(), float64(usage.RebuildCount), now)

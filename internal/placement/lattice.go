@@ -42,8 +42,10 @@ type vertex struct {
 	// lastGrids has the grid of the newest request, by pane width.
 	lastGrids map[int64]grid
 	// size is from the newest rebuild or owner's report.
-	size   size
-	usedAt time.Time
+	size size
+	// countedSeries is a reading node's estimate from its index, or 0.
+	countedSeries int
+	usedAt        time.Time
 }
 
 // source is a summary from which a need can be derived.

@@ -214,6 +214,9 @@ func (m *moraine) readPanel(panel querymix.Panel) {
 		if m.isServed(d) {
 			continue
 		}
+		if !d.need.isPinned {
+			m.planner.addUsage(summary.Usage{Summary: need, PaneWidth: usage.PaneWidth, SeriesCount: m.sizes.getSize(d.need).seriesCount}, m.getTime())
+		}
 		cpu := m.getRebuildCPU(d.need, usage.StepCount, usage.MaxAge)
 		if usage.Recurring {
 			cpu /= 30 // Rules share their scans and keep their bindings.
@@ -378,4 +381,18 @@ func BenchmarkMoraine(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestColdStartChoosesTheFinalPlanAndLoadDoesNotChangeIt(t *testing.T) {
+	m := newMoraine(t, moraineConfig{hostCount: 20_000, nodeCount: 3, coreCount: 2, panelCount: 1000})
+	m.runUntil(180)
+	figures := m.describePlan()
+	t.Log(figures)
+	require.Less(t, figures["flips"], 1.15*figures["summaries"])
+	require.Greater(t, figures["kept-warm-up-CPU-s"], 0.95*figures["warm-up-CPU-s"])
+	require.Less(t, figures["%-over-bound"], 5.0)
+
+	m.slowdown = 3
+	m.runUntil(700)
+	require.LessOrEqual(t, float64(m.planner.flipCount)-figures["flips"], 0.01*figures["summaries"])
 }

@@ -91,6 +91,7 @@ type planner struct {
 	defaultResources resources
 	resources        map[topology.NodeID]resources
 	startedAt        time.Time
+	hasInheritedPlan bool
 
 	// nodeCount is the size of the cluster, and slowNodes lists those that have long answered slowly.
 	nodeCount int
@@ -128,7 +129,7 @@ func newPlanner(mode Mode, partitionLabel string, defaultResources resources, in
 		mode: mode, nodeCount: 1, defaultResources: defaultResources, resources: map[topology.NodeID]resources{}, startedAt: now, rebalancedAt: now, nearBestAt: now,
 		sheddings: map[topology.NodeID]shedding{}, deadAt: map[topology.NodeID]time.Time{},
 		lattice: newLattice(partitionLabel), demands: map[demandKey]*demand{}, probes: map[string]probe{},
-		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true,
+		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true, hasInheritedPlan: len(inherited) > 0,
 	}
 	p.last = &round{planner: p, now: now}
 	for _, placement := range inherited {

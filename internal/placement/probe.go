@@ -49,7 +49,7 @@ func (r *round) listDueProbes(now time.Time) (due []*vertex) {
 		if !v.isPinned && !o.hasUnpinnedNeed && o.potential < modelUpkeep(v, whole, topology.PaneWidth, scanCPU+windowCPU, r.nodeCount) {
 			continue
 		}
-		isWorthwhile := o.isExact && (!r.hasBacklog || !v.isPinned && o.potential > minProbePotential) || r.mode == ModeAuto && o.needCount > 1 && (o.potential > minProbePotential || o.unsizedCount > 1)
+		isWorthwhile := o.isAwaited || o.isExact && (!r.hasBacklog || !v.isPinned && o.potential > minProbePotential) || r.mode == ModeAuto && o.needCount > 1 && (o.potential > minProbePotential || o.unsizedCount > 1)
 		// Groupings are united by their probed sizes, so a wide summary is probed even if it is built.
 		if (isWorthwhile && now.Sub(v.size.measuredAt) > probeLifetime || o.isWide && o.needCount > 0) && !now.Before(r.probes[v.shape].retryAt) {
 			due = append(due, v)
@@ -58,7 +58,7 @@ func (r *round) listDueProbes(now time.Time) (due []*vertex) {
 	return due
 }
 
-// listProbes returns the next batch: shared summaries first, then those that could save the most.
+// listProbes returns the next batch: shared summaries, then awaited ones, then those that could save the most.
 func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	if p.mode == ModeRebuildAll {
 		return nil
@@ -67,11 +67,13 @@ func (p *planner) listProbes(now time.Time) []compiler.Summary {
 	getRank := func(v *vertex) int {
 		switch {
 		case v.isPinned:
-			return 2
+			return 3
 		case offers[v].isShared():
 			return 0
+		case offers[v].isAwaited:
+			return 1
 		}
-		return 1
+		return 2
 	}
 	slices.SortFunc(due, func(a, b *vertex) int {
 		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(offers[b].getUrgency(), offers[a].getUrgency()), cmp.Compare(a.fingerprint, b.fingerprint))

@@ -32,9 +32,9 @@ const (
 	// excludedBytes is a size that no budget holds.
 	excludedBytes = 1 << 45
 	// Warm-ups have a backlog if over minBacklog, and a tenth of the plan, are pending.
-	// A newcomer must then save backlogOverhead more.
-	minBacklog      = 32
-	backlogOverhead = 20 * placementOverhead
+	minBacklog = 32
+	// assumedGroupCount applies to a need of which only the series are counted.
+	assumedGroupCount = 20
 	// maxGrids bounds the grids on which one shared summary is priced.
 	maxGrids = 12
 )
@@ -60,6 +60,10 @@ type round struct {
 	// demandSharing prices candidates, and planSharing predicts measurements.
 	demandSharing, planSharing sharing
 
+	// slowdown, at least 1, is the ratio of all measured upkeep to the formula's. It scales
+	// the prices that are not measured, so that a busy machine changes no decision.
+	slowdown float64
+
 	rebuilds, upkeeps, bytes calibration
 	reads                    ratio
 }
@@ -73,6 +77,8 @@ type pricedDemand struct {
 	size size
 	// rate is in requests per second, and cpu in seconds per rebuild.
 	rate, cpu float64
+	// slowdown is that of the round.
+	slowdown float64
 	// offers is parallel to the sources of the need.
 	offers []*offer
 }
@@ -82,7 +88,7 @@ func (d pricedDemand) getCost(cpu float64) float64 {
 	if d.isRule() {
 		return d.rate * cpu
 	}
-	return d.rate * addLatencyPenalty(cpu)
+	return d.rate * d.slowdown * addLatencyPenalty(cpu/d.slowdown)
 }
 
 // getTurnoverCost returns the cores that a shared source saves the demand's successors.
@@ -90,7 +96,7 @@ func (d pricedDemand) getTurnoverCost() float64 {
 	if d.isRule() || d.need.isPinned {
 		return 0
 	}
-	return (flipCPU + turnoverRebuilds*d.cpu) / turnoverSeconds
+	return (d.slowdown*flipCPU + turnoverRebuilds*d.cpu) / turnoverSeconds
 }
 
 // offer lists the grids that demands ask of one summary, and then its candidates.
@@ -101,7 +107,12 @@ type offer struct {
 	lastNeed                 *vertex
 	isExact, hasUnpinnedNeed bool
 	isWide, isInherited      bool
-	candidates               []*candidate
+	// isProvisional reports an estimated size. Its candidates keep the solver from
+	// choosing a larger source for lack of an alternative, but wait for their probe.
+	isProvisional bool
+	// isAwaited reports that the solver chose a candidate that has to wait.
+	isAwaited  bool
+	candidates []*candidate
 	// potential is the rebuild cost, in cores, of all demands that the summary can serve.
 	potential float64
 	// unsizedCount counts those of the demands whose size has no estimate.
@@ -206,6 +217,10 @@ func (r *round) calibrateEntries(entries []*entry) {
 		}
 	}
 	r.reads = r.last.compareReads()
+	r.slowdown = max(r.upkeeps.correct([]calibrationKey{{}}, 1), 1)
+	for i := range r.demands {
+		r.demands[i].slowdown = r.slowdown
+	}
 }
 
 // compareReads returns the measured and the modelled cores of the round's reads from cells.
@@ -258,6 +273,9 @@ func (r *round) addDemand(d *demand) {
 		priced.offers[i] = r.getOffer(from.vertex)
 	}
 	priced.size = r.estimateSize(priced)
+	if own := priced.offers[0]; !own.size.isKnown() && d.need.countedSeries > 0 && r.mode == ModeAuto && r.probes[d.need.shape].failure == "" {
+		own.size, own.isProvisional = priced.size, true
+	}
 	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory(), r.nodeCount))
 	if d.rebuildCPU.isKnown() {
 		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
@@ -276,11 +294,14 @@ func (r *round) addDemand(d *demand) {
 }
 
 // estimateSize returns the size of a need. Until a rebuild or a probe has measured
-// it, it is as large as its smallest inherited source, or else an equal part of
-// a probed one. So one probe prices many needs whose rebuilds time out.
+// it, it has the series that its reader counted. Failing that, it is as large as its
+// smallest inherited source, or else an equal part of a probed one.
 func (r *round) estimateSize(d pricedDemand) size {
 	if d.offers[0].size.isKnown() {
 		return d.offers[0].size
+	}
+	if d.need.countedSeries > 0 {
+		return size{seriesCount: d.need.countedSeries, groupCount: min(d.need.countedSeries, assumedGroupCount)}
 	}
 	whole, part := math.MaxInt, 0
 	for i, o := range d.offers {
@@ -327,7 +348,7 @@ func (o *offer) isShared() bool { return o.needCount > 1 || o.isWide && o.needCo
 func (r *round) addCandidates(v *vertex, o *offer) {
 	grids := o.grids
 	slices.SortStableFunc(grids, func(a, b requestedGrid) int { return cmp.Compare(b.rate, a.rate) })
-	if o.grids = nil; len(grids) == 0 || !o.isUseful() || !o.size.isKnown() {
+	if o.grids = nil; len(grids) == 0 || !o.isUseful() || !o.size.isKnown() && !o.isProvisional {
 		return
 	}
 	width, history := grids[0].paneWidth, int64(0)
@@ -378,15 +399,13 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 		return nil
 	}
 	o.candidates, r.candidates = append(o.candidates, c), append(r.candidates, c)
-	priced := solver.Candidate{Cost: c.upkeep + placementOverhead + coresPerByte*float64(c.bytes), Bytes: c.bytes, IsCurrent: e != nil}
+	priced := solver.Candidate{Cost: c.upkeep + r.slowdown*(placementOverhead+coresPerByte*float64(c.bytes)), Bytes: c.bytes, IsCurrent: e != nil}
 	if e == nil || e.isQueued() {
-		priced.EntryCost = getWarmUpCost(c.warmUpCPU, o.isWide)
+		priced.EntryCost = r.slowdown * getWarmUpCost(c.warmUpCPU/r.slowdown, o.isWide)
 	}
 	// While warm-ups have a backlog, measurements are inflated and change quickly.
-	// Work that has begun is then kept, and small gains wait.
-	if r.hasBacklog && e == nil {
-		priced.EntryCost += backlogOverhead
-	} else if r.hasBacklog && !e.isQueued() && r.mode == ModeAuto && (e.isPending() || c.warmUpCPU > expensiveWarmUp) {
+	// Work that has begun is then kept.
+	if r.hasBacklog && e != nil && !e.isQueued() && r.mode == ModeAuto && (e.isPending() || c.warmUpCPU > expensiveWarmUp) {
 		priced.Cost, c.isHeld = 0, true
 	}
 	r.problem.Candidates = append(r.problem.Candidates, priced)

@@ -22,7 +22,7 @@ const (
 	urgentSaving  = 0.15
 	lastingSaving = 0.025
 	lastingTime   = 6 * time.Minute
-	// freshSaving applies while most of the plan is being chosen for the first time.
+	// freshSaving applies during a discovery.
 	freshSaving = 0.002
 )
 
@@ -85,17 +85,14 @@ func (r *round) updateDiscovery() (unprobedMetrics map[string]bool) {
 	return unprobedMetrics
 }
 
-// deferNewcomers removes from the solution the newcomers that must wait for the end of a discovery.
+// deferNewcomers removes from the solution the newcomers that must wait for a probe or for the end of a discovery.
 func (r *round) deferNewcomers(unprobedMetrics map[string]bool) {
-	if !r.discovery.isActive() {
-		return
-	}
-	admitsWide := r.now.Sub(r.discovery.startedAt) >= wideDiscoveryTime
+	isDiscovering, admitsWide := r.discovery.isActive(), r.now.Sub(r.discovery.startedAt) >= wideDiscoveryTime
 	for _, c := range r.candidates {
 		if o := r.offers[c.vertex]; c.entry != nil {
-			c.isHeld = c.isHeld || o.needCount > 0
-		} else if !admitsWide || !o.isWide || unprobedMetrics[c.metrics] {
-			r.solution.IsChosen[c.index] = false
+			c.isHeld = c.isHeld || isDiscovering && o.needCount > 0
+		} else if o.isProvisional || isDiscovering && (!admitsWide || !o.isWide || unprobedMetrics[c.metrics]) {
+			o.isAwaited, r.solution.IsChosen[c.index] = o.isAwaited || r.solution.IsChosen[c.index], false
 		}
 	}
 }
@@ -105,7 +102,7 @@ func (r *round) setHysteresis() {
 	for i, d := range r.demands {
 		isNew := d.offeredAt.IsZero() || r.now.Sub(d.offeredAt) < settleTime
 		// A demand stays new for as long as its summary has to wait.
-		if len(r.problem.Demands[i].Options) == 0 || isNew && (r.hasBacklog || r.discovery.isActive()) {
+		if len(r.problem.Demands[i].Options) == 0 || isNew && (r.discovery.isActive() || d.offers[0].isProvisional) {
 			d.offeredAt = time.Time{}
 		} else if d.offeredAt.IsZero() {
 			d.offeredAt = r.now
@@ -115,7 +112,9 @@ func (r *round) setHysteresis() {
 		}
 	}
 	r.problem.FlipShare, r.problem.MinSaving = flipShare, urgentSaving
-	if r.discovery.isActive() || r.discovery.endedAt.Equal(r.now) {
+	// The demands that a new coordinator discovers are those that its plan was made for.
+	isTakeover := r.hasInheritedPlan && r.now.Sub(r.startedAt) < takeoverTime
+	if !isTakeover && (r.discovery.isActive() || r.discovery.endedAt.Equal(r.now)) {
 		r.problem.MinSaving = freshSaving
 	} else if r.now.Sub(r.nearBestAt) > lastingTime {
 		r.problem.MinSaving = lastingSaving

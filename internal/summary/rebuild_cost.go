@@ -75,6 +75,7 @@ func (s *Service) predictCost(ctx context.Context, cluster *topology.Map, epoch 
 		}
 		estimate = &costEstimate{seriesCount: seriesCount, createdAt: time.Now()}
 		missing.need.rebuildCost.estimate.Store(estimate)
+		s.usage.recordSeriesCount(missing, int(seriesCount))
 	}
 	if estimate == nil {
 		return costCheap

@@ -31,7 +31,8 @@ type Usage struct {
 	RebuiltSteps   int
 	RebuildCPU     time.Duration
 	RebuildLatency time.Duration
-	// SeriesCount and GroupCount are those of the largest rebuild.
+	// SeriesCount and GroupCount are those of the largest rebuild. Without a
+	// rebuild, SeriesCount may be an estimate from the index.
 	SeriesCount, GroupCount int
 }
 
@@ -136,11 +137,22 @@ func (r *usageRecorder) recordRead(read gap, epoch topology.Epoch, options ReadO
 
 func (r *usageRecorder) recordRebuild(rebuilt gap, result operator.Result, latency time.Duration) {
 	r.update(rebuilt.need, rebuilt.paneWidth, func(usage *Usage) {
-		usage.RebuildCount++
+		if usage.RebuildCount++; usage.RebuildCount == 1 {
+			usage.SeriesCount = 0
+		}
 		usage.RebuiltSteps += rebuilt.steps.Count
 		usage.RebuildCPU += result.CPU
 		usage.RebuildLatency += latency
 		usage.SeriesCount, usage.GroupCount = max(usage.SeriesCount, result.SeriesCount), max(usage.GroupCount, result.Table.GroupCount())
+	})
+}
+
+// recordSeriesCount lets the planner price a read whose rebuild may never end.
+func (r *usageRecorder) recordSeriesCount(missing gap, seriesCount int) {
+	r.update(missing.need, missing.paneWidth, func(usage *Usage) {
+		if usage.RebuildCount == 0 {
+			usage.SeriesCount = seriesCount
+		}
 	})
 }
 
