@@ -131,6 +131,12 @@ func (t *Table) AddRows(groups []int32, firstStep, stepCount int, values []float
 	}
 }
 
+// AddGroupRows is AddRows for some rows of values, all of one group of a Sum table.
+func (t *Table) AddGroupRows(group int, rows []int32, firstStep, stepCount int, values []float64) {
+	page, first := t.locateRow(group)
+	page.(*sumStorage).sums.AddRows(first+firstStep, values, stepCount, rows)
+}
+
 // Add is AddRow for a single step.
 func (t *Table) Add(group, step int, value float64) {
 	t.AddColumn(step, []int32{int32(group)}, []float64{value})

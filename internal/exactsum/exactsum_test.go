@@ -247,3 +247,14 @@ func BenchmarkVector(b *testing.B) {
 		})
 	}
 }
+
+func TestAddRowsSurvivesAnIntermediateOverflow(t *testing.T) {
+	var v Vector
+	v.Grow(9)
+	terms := slices.Concat(slices.Repeat([]float64{math.MaxFloat64}, 9), slices.Repeat([]float64{-math.MaxFloat64}, 9))
+	v.AddRows(0, terms, 9, []int32{0, 0})
+	v.AddRows(0, terms, 9, []int32{1})
+	results := make([]float64, 9)
+	v.Round(results, 0, 1)
+	require.Equal(t, terms[:9], results)
+}

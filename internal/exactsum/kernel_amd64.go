@@ -13,11 +13,25 @@ const vectorLength = 4
 var useVectors = cpu.X86.HasAVX2
 
 // useWideVectors selects AVX-512, with twice the length, for the addition of rows.
-var useWideVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+var useWideVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
+
+// addRowVectors adds the given rows of terms to a prefix of target, and returns its
+// length. isSupported is false if the CPU cannot.
+func addRowVectors(target *elements, terms []float64, stride int, rows []int32) (count int, isSupported bool) {
+	if !useVectors || !useWideVectors {
+		return 0, false
+	}
+	for _, row := range rows {
+		_ = terms[int(row)*stride:][len(target.counts)-1]
+	}
+	return addRowsAVX512(target, &terms[0], stride, rows, matrix.AbsentBits), true
+}
 
 func addVectors(target *elements, terms []float64) int {
-	if useVectors && useWideVectors && len(terms) >= 2*vectorLength {
-		return addAVX512(target, terms, matrix.AbsentBits)
+	if len(terms) >= 2*vectorLength {
+		if count, isSupported := addRowVectors(target, terms, 0, []int32{0}); isSupported {
+			return count
+		}
 	}
 	if !useVectors || len(terms) < vectorLength {
 		return 0
@@ -43,7 +57,7 @@ func roundVectors(results []float64, source *elements) int {
 func addAVX2(target *elements, terms []float64, absentBits uint64) int
 
 //go:noescape
-func addAVX512(target *elements, terms []float64, absentBits uint64) int
+func addRowsAVX512(target *elements, terms *float64, stride int, rows []int32, absentBits uint64) int
 
 //go:noescape
 func mergeAVX2(target, source *elements, count int, factor float64) int

@@ -1,7 +1,7 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// Every kernel takes at least four elements. AX is the index of the current
+// Every AVX2 kernel takes at least four elements. AX is the index of the current
 // vector, and CX the element count rounded down to a multiple of four.
 
 // TWO_SUM sets sum to a+b and b to the rounding error. It overwrites a, Y6 and Y7.
@@ -65,51 +65,72 @@ done:
 	MOVQ AX, ret+40(FP)
 	RET
 
-// WIDE_TWO_SUM is TWO_SUM for AVX-512 registers. It overwrites a, Z6 and Z7.
-#define WIDE_TWO_SUM(a, b, sum) \
-	VADDPD b, a, sum   \
-	VSUBPD a, sum, Z6  \
-	VSUBPD Z6, sum, Z7 \
-	VSUBPD Z7, a, a    \
-	VSUBPD Z6, b, b    \
-	VADDPD a, b, b
-
-// func addAVX512(target *elements, terms []float64, absentBits uint64) int
-// It is addAVX2 with eight elements a vector, and takes at least eight.
-TEXT ·addAVX512(SB), NOSPLIT, $0-48
+// func addRowsAVX512(target *elements, terms *float64, stride int, rows []int32, absentBits uint64) int
+// It holds eight sums in registers while it adds every row. The last vector is masked.
+TEXT ·addRowsAVX512(SB), NOSPLIT, $0-64
 	MOVQ         target+0(FP), DX
 	LOAD_ELEMENTS(R8, R9, R10)
-	MOVQ         terms_base+8(FP), SI
-	MOVQ         terms_len+16(FP), CX
-	VBROADCASTSD absentBits+32(FP), Z14
-	ANDQ         $-8, CX
-	XORL         AX, AX
-	VPXOR        Y15, Y15, Y15
+	MOVQ         (elements_counts+8)(DX), CX
+	MOVQ         terms+8(FP), SI
+	MOVQ         stride+16(FP), R11
+	MOVQ         rows_base+24(FP), R12
+	MOVQ         rows_len+32(FP), R13
+	LEAQ         (R12)(R13*4), R13
+	VPBROADCASTQ absentBits+48(FP), Z14
 	VPCMPEQD     Y13, Y13, Y13
+	KXNORB       K3, K3, K3             // K3 marks the elements of the vector.
+	XORL         AX, AX
 
-loop:
-	VMOVUPD   (SI)(AX*8), Z0
-	VPCMPQ    $4, Z14, Z0, K1     // K1 marks the terms that are not absent.
-	VMOVUPD   (R8)(AX*8), Z1
-	VMOVUPD   (R9)(AX*8), Z2
-	VMOVAPD.Z Z0, K1, Z0
-	WIDE_TWO_SUM(Z1, Z0, Z3)
-	WIDE_TWO_SUM(Z2, Z0, Z4)
-	VCMPPD    $4, Z15, Z0, K2
-	KORTESTB  K2, K2
-	JNZ       done
-	VMOVUPD   Z3, (R8)(AX*8)
-	VMOVUPD   Z4, (R9)(AX*8)
-	VMOVDQU   (R10)(AX*4), Y5
-	VPSUBD    Y13, Y5, K1, Y5
-	VMOVDQU   Y5, (R10)(AX*4)
-	ADDQ      $8, AX
-	CMPQ      AX, CX
-	JLT       loop
+nextVector:
+	MOVQ  CX, BX
+	SUBQ  AX, BX
+	CMPQ  BX, $8
+	JGE   load
+	MOVL  $0xff, DX
+	BZHIL BX, DX, DX
+	KMOVB DX, K3
+
+load:
+	VMOVUPD.Z   (R8)(AX*8), K3, Z1
+	VMOVUPD.Z   (R9)(AX*8), K3, Z2
+	VMOVDQU32.Z (R10)(AX*4), K3, Y5
+	KMOVB       K3, K2                // K2 marks the sums that are still exact.
+	MOVQ        R12, BX
+
+nextRow:
+	MOVLQSX       (BX), DX
+	IMULQ         R11, DX
+	VMOVUPD.Z     (SI)(DX*8), K3, Z0
+	VPCMPQ        $4, Z14, Z0, K1     // K1 marks the terms that are not absent.
+	VRANGEPD      $7, Z0, Z1, Z3      // the greater magnitude
+	VRANGEPD      $6, Z0, Z1, Z4      // the smaller
+	VADDPD        Z0, Z1, K1, Z1
+	VSUBPD        Z3, Z1, Z3
+	VSUBPD.Z      Z3, Z4, K1, Z4      // the rounding error
+	VADDPD.RD_SAE Z4, Z2, Z3
+	VADDPD.RU_SAE Z4, Z2, Z2
+	VCMPPD        $0, Z3, Z2, K2, K2  // A sum is exact if it rounds up and down alike.
+	VPSUBD        Y13, Y5, K1, Y5
+	ADDQ          $4, BX
+	CMPQ          BX, R13
+	JNE           nextRow
+
+	VFPCLASSPDZ $0x99, Z1, K1         // NaN or infinite
+	KXORB       K2, K3, K2
+	KORTESTB    K1, K2
+	JNE         done
+	VMOVUPD     Z1, K3, (R8)(AX*8)
+	VMOVUPD     Z2, K3, (R9)(AX*8)
+	VMOVDQU32   Y5, K3, (R10)(AX*4)
+	ADDQ        $64, SI
+	ADDQ        $8, AX
+	CMPQ        AX, CX
+	JLT         nextVector
+	MOVQ        CX, AX
 
 done:
 	VZEROUPPER
-	MOVQ AX, ret+40(FP)
+	MOVQ AX, ret+56(FP)
 	RET
 
 // func mergeAVX2(target, source *elements, count int, factor float64) int

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
 
@@ -27,6 +28,15 @@ func runKernels(seed uint64) []byte {
 		}
 		total.combine(0, buildVector(random, columns), 0, 1, len(columns), sign)
 	}
+	terms, rows := make([]float64, 4*len(columns)), []int32{3, 0, 1, 3}[random.IntN(4):]
+	for i := range terms {
+		if terms[i] = random.NormFloat64(); random.IntN(10) == 0 {
+			terms[i] = matrix.Absent
+		} else if special := generateTerms(random); random.IntN(30) == 0 && len(special) > 0 {
+			terms[i] = special[0]
+		}
+	}
+	total.AddRows(0, terms, len(columns), rows)
 	var encoder wire.Encoder
 	total.Encode(&encoder, 0, total.Len())
 	results := make([]float64, total.Len())

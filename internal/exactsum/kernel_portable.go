@@ -2,6 +2,8 @@
 
 package exactsum
 
+func addRowVectors(*elements, []float64, int, []int32) (count int, isSupported bool) { return 0, false }
+
 func addVectors(*elements, []float64) int { return 0 }
 
 func mergeVectors(_, _ *elements, _ float64) int { return 0 }

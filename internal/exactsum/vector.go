@@ -78,6 +78,24 @@ func (v *Vector) AddRange(first int, terms []float64) {
 	}
 }
 
+// AddRows is AddRange for the given rows of terms, which is row-major with width columns.
+func (v *Vector) AddRows(first int, terms []float64, width int, rows []int32) {
+	// A few elements that need more than two words leave the others to the kernel.
+	const scalarLength = 8
+	for done := 0; done < width && len(rows) > 0; {
+		target := v.slice(first+done, first+width)
+		count, isSupported := addRowVectors(&target, terms[done:], width, rows)
+		end := width
+		if done += count; isSupported {
+			end = min(done+scalarLength, width)
+		}
+		for i := 0; i < len(rows) && done < end; i++ {
+			v.AddRange(first+done, terms[int(rows[i])*width:][done:end])
+		}
+		done = end
+	}
+}
+
 // AddScattered adds terms[i] to the element first+rows[i]*stride, except where
 // the term is matrix.Absent or the row is negative.
 func (v *Vector) AddScattered(first, stride int, rows []int32, terms []float64) {

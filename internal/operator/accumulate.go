@@ -132,8 +132,32 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 		}
 	case rows.hasResiduals():
 		w.addUnrounded(table, rows, firstStep)
+	case j.spec.Merge == cell.Sum && rows.StepCount > maxFixedStepCount:
+		w.addGroupRows(table, rows, firstStep)
 	default:
 		table.AddRows(w.groups, firstStep, rows.StepCount, rows.Values)
+	}
+}
+
+// addGroupRows adds the rows of each group together, so that its sums stay in registers.
+func (w *worker) addGroupRows(table *cell.Table, rows value, firstStep int) {
+	// Between calls every element of w.firstRows is 0. Both lists hold rows plus one.
+	w.firstRows, w.nextRows = sliceutil.Resize(w.firstRows, table.GroupCount()), sliceutil.Resize(w.nextRows, len(w.groups))
+	for row, group := range slices.Backward(w.groups) {
+		if group >= 0 {
+			w.nextRows[row], w.firstRows[group] = w.firstRows[group], int32(row+1)
+		}
+	}
+	for _, group := range w.groups {
+		if group < 0 || w.firstRows[group] == 0 {
+			continue
+		}
+		w.groupRows = w.groupRows[:0]
+		for next := w.firstRows[group]; next != 0; next = w.nextRows[next-1] {
+			w.groupRows = append(w.groupRows, next-1)
+		}
+		w.firstRows[group] = 0
+		table.AddGroupRows(int(group), w.groupRows, firstStep, rows.StepCount, rows.Values)
 	}
 }
 

@@ -37,6 +37,8 @@ type worker struct {
 	kernel     window.Kernel
 	series     window.Series
 	ids        []store.SeriesID
+	// These are the lists of addGroupRows.
+	firstRows, nextRows, groupRows []int32
 }
 
 // activeJob is a job with series in the current shard.

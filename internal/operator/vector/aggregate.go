@@ -55,9 +55,7 @@ func (m *Mapping) sumRows(result, input Points, isMean bool) {
 	var sums exactsum.Vector
 	sums.Grow(input.StepCount)
 	for output := range m.OutputCount {
-		for _, row := range m.listInputs(output, &single) {
-			sums.AddRange(0, input.Row(int(row)))
-		}
+		sums.AddRows(0, input.Values, input.StepCount, m.listInputs(output, &single))
 		if isMean {
 			sums.Mean(result.Row(output), 0, 1)
 		} else {

@@ -121,7 +121,7 @@ func (k *Kernel) ExtrapolateBatch(timestamps []int64, values []float64, token ui
 
 // extrapolateSeries evaluates seriesCount series as if no counter had a reset.
 func (k *Kernel) extrapolateSeries(values []float64, seriesCount int, output []float64) {
-	if output = output[:seriesCount*len(k.from)]; k.extrapolateVectors(values, seriesCount, output) {
+	if output = output[:seriesCount*len(k.from)]; k.extrapolateVectors(values, seriesCount, nil, 0, len(k.from), output) {
 		return
 	}
 	for index := range seriesCount {
@@ -152,8 +152,19 @@ func (k *Kernel) RepairResets(series *Series, output []float64) {
 	if k.spec.Function == Delta {
 		return
 	}
-	values := series.live.values
-	step, resets := 0, series.getResets()
+	step, values, resets := 0, series.live.values, series.getResets()
+	if len(resets) == 0 {
+		return
+	}
+	// The vector kernel visits every reset at every step between the first and the last.
+	const maxVectorResetCount = 8
+	if len(resets) <= maxVectorResetCount {
+		firstStep, _ := slices.BinarySearch(k.to, resets[0]+1)
+		endStep, _ := slices.BinarySearch(k.from, resets[len(resets)-1])
+		if firstStep >= endStep || k.extrapolateVectors(values, 1, resets, firstStep, endStep, output) {
+			return
+		}
+	}
 	for i, reset := range resets {
 		// The steps before step have been repaired, or hold none of resets[i:].
 		skipCount, _ := slices.BinarySearch(k.to[step:], reset+1)

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"math"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -42,17 +41,33 @@ func (k *Kernel) padBounds() {
 	}
 }
 
-// extrapolateVectors is extrapolateSeries. It reports whether it ran.
-func (k *Kernel) extrapolateVectors(values []float64, seriesCount int, output []float64) bool {
+// extrapolationJob describes the evaluation of the steps [firstStep, endStep), rounded
+// up to whole vectors, for series whose samples and points follow each other.
+type extrapolationJob struct {
+	values, output           *float64
+	sampleCount, seriesCount int
+	firstStep, endStep       int
+	// resets is empty unless there is one series. It includes those of the steps.
+	resets []int32
+	// cutOffBit is the sign bit for counters, and 0 for Delta.
+	cutOffBit, absentBits uint64
+	margin                float64
+}
+
+// extrapolateVectors evaluates at least the steps [firstStep, endStep) of some series.
+// It reports whether it ran.
+func (k *Kernel) extrapolateVectors(values []float64, seriesCount int, resets []int32, firstStep, endStep int, output []float64) bool {
 	if !useVectors || len(k.from) < minStepCount {
 		return false
 	}
-	// No counter is near zero if the comparison is with a NaN.
-	margin := zeroMargin
-	if k.spec.Function == Delta {
-		margin = math.NaN()
+	job := extrapolationJob{
+		values: unsafe.SliceData(values), output: &output[0], sampleCount: len(values) / seriesCount, seriesCount: seriesCount,
+		firstStep: firstStep &^ (laneCount - 1), endStep: endStep, resets: resets, absentBits: matrix.AbsentBits, margin: zeroMargin,
 	}
-	extrapolateAVX512(k, unsafe.SliceData(values), len(values)/seriesCount, seriesCount, &output[0], margin, matrix.AbsentBits)
+	if k.spec.Function != Delta {
+		job.cutOffBit = 1 << 63
+	}
+	extrapolateAVX512(k, &job)
 	return true
 }
 
@@ -104,7 +119,7 @@ func extrapolateRowsAVX512(x *extension, points, firsts, lasts []float64, diviso
 func computeFactorsAVX512(k *Kernel, timestamps []int64, stepCount int, ends *[laneCount]int64, stride, width int64, constants *[3]float64)
 
 //go:noescape
-func extrapolateAVX512(k *Kernel, values *float64, sampleCount, seriesCount int, output *float64, margin float64, absentBits uint64)
+func extrapolateAVX512(k *Kernel, job *extrapolationJob)
 
 //go:noescape
 func findDecreaseAVX512(values []float64) int

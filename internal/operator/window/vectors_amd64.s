@@ -39,21 +39,21 @@
 	BZHIL   BX, AX, AX; \
 	KMOVB   AX, K1
 
-// EXTRAPOLATE sets the lanes K3 of Z25 to the results for the first values Z23 and the last
-// values Z24. It jumps to nearZero if a counter may need CUT_OFF_AT_ZERO. Z16 to Z20 hold
-// sampled, toStart, toEnd, factor and the divisor, Z21 is toStart * zeroMargin, and Z22 is 0.
+// EXTRAPOLATE sets the lanes K3 of Z25 to the results for the first values Z23 and the
+// increases Z24. It jumps to nearZero if a counter may need CUT_OFF_AT_ZERO: if
+// first - increase * Z21, which is rounded once, has the bit of Z29. Z16 to Z20 hold sampled,
+// toStart, toEnd, factor and the divisor, Z21 is toStart * zeroMargin / sampled, and Z22 is 0.
 #define EXTRAPOLATE(nearZero) \
-	VSUBPD   Z23, Z24, Z24;           \
-	VMULPD   Z19, Z24, K3, Z25;       \
-	VMULPD   Z16, Z23, Z26;           \
-	VMULPD   Z21, Z24, Z27;           \
-	VCMPPD   $0x1e, Z22, Z24, K3, K2; \
-	VCMPPD   $0x12, Z27, Z26, K2, K2; \
-	KORTESTB K2, K2;                  \
-	JNE      nearZero
+	VMULPD       Z19, Z24, K3, Z25; \
+	VMOVAPD      Z23, Z26;          \
+	VFNMADD231PD Z21, Z24, Z26;     \
+	VPTESTMQ     Z29, Z26, K3, K2;  \
+	KORTESTB     K2, K2;            \
+	JNE          nearZero
 
 // CUT_OFF_AT_ZERO is extension.extrapolateCounter for the lanes K2.
 #define CUT_OFF_AT_ZERO \
+	VCMPPD $0x1e, Z22, Z24, K2, K2; \
 	VCMPPD $0x1d, Z22, Z23, K2, K2; \
 	VDIVPD Z24, Z23, Z26;           \
 	VMULPD Z26, Z16, Z26;           \
@@ -141,29 +141,39 @@ gather:
 	VPGATHERDQ (SI)(Y1*8), K1, Z3
 	JMP        loaded
 
+// PERMUTE_SAMPLES sets Z23 to the first values and Z24 to the increases.
+#define PERMUTE_SAMPLES \
+	VMOVUPD  (SI)(R10*8), Z23;       \
+	VPERMT2Q 64(SI)(R10*8), Z5, Z23; \
+	VMOVUPD  (SI)(R11*8), Z24;       \
+	VPERMT2Q 64(SI)(R11*8), Z6, Z24; \
+	VSUBPD   Z23, Z24, Z24
+
 // NEXT_SERIES stores the results and jumps to loop, unless the series was the last.
 #define NEXT_SERIES(loop) \
-	VMOVUPD Z25, K4, (DI);       \
-	LEAQ    (DI)(DX*8), DI;      \
-	LEAQ    128(SI)(R14*8), SI;  \
-	DECQ    R12;                 \
+	VMOVUPD Z25, K4, (DI);      \
+	LEAQ    (DI)(DX*8), DI;     \
+	LEAQ    128(SI)(R14*8), SI; \
+	DECQ    R12;                \
 	JNZ     loop
 
-// func extrapolateAVX512(k *Kernel, values *float64, sampleCount, seriesCount int, output *float64, margin float64, absentBits uint64)
+// func extrapolateAVX512(k *Kernel, job *extrapolationJob)
 // The outer loop is over vectors of steps, so that the series share their constants.
-TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-56
+TEXT ·extrapolateAVX512(SB), NOSPLIT, $0-16
 	MOVQ         k+0(FP), R13
+	MOVQ         job+8(FP), R15
 	MOVQ         Kernel_from(R13), R8
 	MOVQ         Kernel_to(R13), R9
 	MOVQ         (Kernel_from+8)(R13), DX
-	MOVQ         sampleCount+16(FP), R14
+	MOVQ         extrapolationJob_sampleCount(R15), R14
 	SUBQ         $16, R14
 	VBROADCASTSD EXTRAPOLATION(extrapolation_divisor)(R13), Z20
+	VPBROADCASTQ extrapolationJob_cutOffBit(R15), Z29
 	VPXORQ       Z22, Z22, Z22
 	VPTERNLOGD   $0xff, Y31, Y31, Y31
-	XORQ         CX, CX
+	MOVQ         extrapolationJob_firstStep(R15), CX
 
-loop:
+nextVector:
 	SET_TAIL_MASK
 	KMOVB        K1, K4
 	LOAD_BOUNDS
@@ -176,30 +186,34 @@ loop:
 	VMOVUPD      (AX)(CX*8), Z18
 	MOVQ         EXTRAPOLATION(extrapolation_factor)(R13), AX
 	VMOVUPD      (AX)(CX*8), Z19
-	VMULPD.BCST  margin+40(FP), Z17, Z21
-	VPBROADCASTQ absentBits+48(FP), Z28
-	MOVQ         values+8(FP), SI
-	MOVQ         seriesCount+24(FP), R12
-	MOVQ         output+32(FP), DI
+	VMULPD.BCST  extrapolationJob_margin(R15), Z17, Z21
+	VDIVPD       Z16, Z21, Z21
+	VPBROADCASTQ extrapolationJob_absentBits(R15), Z25
+	MOVQ         extrapolationJob_values(R15), SI
+	MOVQ         extrapolationJob_seriesCount(R15), R12
+	MOVQ         extrapolationJob_output(R15), DI
 	LEAQ         (DI)(CX*8), DI
 	LOCATE_SAMPLES(R8, 0, Y0, R10, Z5)
 	LOCATE_SAMPLES(R9, 1, Y1, R11, Z6)
+	MOVQ         (extrapolationJob_resets+8)(R15), BX
+	TESTQ        BX, BX
+	JZ           permute
+	PERMUTE_SAMPLES
+	JMP          addResets
+
+	PCALIGN $32
 
 permute:
-	VMOVUPD  (SI)(R10*8), Z23
-	VPERMT2Q 64(SI)(R10*8), Z5, Z23
-	VMOVUPD  (SI)(R11*8), Z24
-	VPERMT2Q 64(SI)(R11*8), Z6, Z24
-	VMOVAPD  Z28, Z25
+	PERMUTE_SAMPLES
 	EXTRAPOLATE(permutedNearZero)
 
 permuted:
 	NEXT_SERIES(permute)
 
-nextVector:
+finishVector:
 	ADDQ $8, CX
-	CMPQ CX, DX
-	JLT  loop
+	CMPQ CX, extrapolationJob_endStep(R15)
+	JLT  nextVector
 	VZEROUPPER
 	RET
 
@@ -210,12 +224,30 @@ gather:
 	KMOVB      K3, K2
 	VPXORQ     Z24, Z24, Z24
 	VPGATHERDQ (SI)(Y1*8), K2, Z24
-	VMOVAPD    Z28, Z25
+	VSUBPD     Z23, Z24, Z24
+	MOVQ       (extrapolationJob_resets+8)(R15), BX
+	TESTQ      BX, BX
+	JZ         extrapolate
+
+addResets:
+	MOVQ extrapolationJob_resets(R15), R10
+
+nextReset:
+	MOVLQSX      (R10), AX
+	VPBROADCASTD AX, Y4
+	VPCMPD       $1, Y4, Y0, K2     // first index < reset
+	VPCMPD       $5, Y4, Y1, K2, K2 // last index >= reset
+	VADDPD.BCST  -8(SI)(AX*8), Z24, K2, Z24
+	ADDQ         $4, R10
+	DECQ         BX
+	JNZ          nextReset
+
+extrapolate:
 	EXTRAPOLATE(gatheredNearZero)
 
 gathered:
 	NEXT_SERIES(gather)
-	JMP nextVector
+	JMP finishVector
 
 permutedNearZero:
 	CUT_OFF_AT_ZERO
@@ -230,6 +262,33 @@ TEXT ·findDecreaseAVX512(SB), NOSPLIT, $0-32
 	MOVQ values_base+0(FP), SI
 	MOVQ values_len+8(FP), DX
 	MOVQ $1, CX
+	LEAQ -32(DX), DI
+
+	// One branch covers four vectors, which overlap by a value, until one has a decrease.
+skip:
+	CMPQ      CX, DI
+	JGT       search
+	VMOVUPD   -8(SI)(CX*8), Z0
+	VMOVUPD   56(SI)(CX*8), Z1
+	VMOVUPD   120(SI)(CX*8), Z2
+	VMOVUPD   184(SI)(CX*8), Z3
+	VMOVSD    248(SI)(CX*8), X4
+	VALIGNQ   $1, Z0, Z1, Z5
+	VALIGNQ   $1, Z1, Z2, Z6
+	VALIGNQ   $1, Z2, Z3, Z7
+	VALIGNQ   $1, Z3, Z4, Z8
+	VCMPPD    $0x11, Z0, Z5, K1
+	VCMPPD    $0x11, Z1, Z6, K2
+	VCMPPD    $0x11, Z2, Z7, K3
+	VCMPPD    $0x11, Z3, Z8, K4
+	KORB      K1, K2, K1
+	KORB      K3, K4, K3
+	KORTESTB  K1, K3
+	JNE       search
+	ADDQ      $32, CX
+	JMP       skip
+
+search:
 	LEAQ -8(DX), DI
 
 loop:
@@ -327,6 +386,9 @@ TEXT ·extrapolateRowsAVX512(SB), NOSPLIT, $0-96
 	VBROADCASTSD extension_factor(AX), Z19
 	VBROADCASTSD divisor+80(FP), Z20
 	VMULPD.BCST  margin+88(FP), Z17, Z21
+	VDIVPD       Z16, Z21, Z21
+	MOVQ         $0x8000000000000000, AX
+	VPBROADCASTQ AX, Z29
 	VPXORQ       Z22, Z22, Z22
 	XORQ         CX, CX
 
@@ -334,6 +396,7 @@ loop:
 	SET_TAIL_MASK
 	VMOVUPD.Z (SI)(CX*8), K1, Z23
 	VMOVUPD.Z (R8)(CX*8), K1, Z24
+	VSUBPD    Z23, Z24, Z24
 	KMOVB     K1, K3
 	EXTRAPOLATE(nearZero)
 

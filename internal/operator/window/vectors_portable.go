@@ -7,7 +7,9 @@ package window
 
 func (k *Kernel) computeFactorVectors([]int64) bool { return false }
 
-func (k *Kernel) extrapolateVectors([]float64, int, []float64) bool { return false }
+func (k *Kernel) extrapolateVectors(_ []float64, _ int, _ []int32, _, _ int, _ []float64) bool {
+	return false
+}
 
 func skipNonDecreasing([]float64) int { return 1 }
 
