@@ -47,8 +47,9 @@ type collector[Item any] struct {
 	request *rawRequest
 	items   []Item
 	bytes   int64
-	// compactAt is the length at which duplicates and excess items are dropped.
-	compactAt int
+	// sortedCount is the length after the last compaction, which drops duplicates
+	// and excess items. compactAt is the length that starts the next.
+	sortedCount, compactAt int
 }
 
 // add reports false if the items exceed the allowance.
@@ -61,13 +62,32 @@ func (c *collector[Item]) add(item Item) bool {
 	return c.bytes <= c.request.MaxBytes
 }
 
+// compact sorts each item only once, since sorting is most of the cost of a large result.
 func (c *collector[Item]) compact() {
-	slices.SortFunc(c.items, c.query.compare)
-	c.items = slices.CompactFunc(c.items, func(a, b Item) bool { return c.query.compare(a, b) == 0 })
+	added := c.items[c.sortedCount:]
+	slices.SortFunc(added, c.query.compare)
+	added = slices.CompactFunc(added, func(a, b Item) bool { return c.query.compare(a, b) == 0 })
+	c.merge(c.items[:c.sortedCount], added)
+}
+
+// merge sets the items to the union of two sorted sets.
+func (c *collector[Item]) merge(left, right []Item) {
+	c.items = make([]Item, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		switch order := c.query.compare(left[0], right[0]); {
+		case order < 0:
+			c.items, left = append(c.items, left[0]), left[1:]
+		case order > 0:
+			c.items, right = append(c.items, right[0]), right[1:]
+		default:
+			right = right[1:]
+		}
+	}
+	c.items = append(append(c.items, left...), right...)
 	if limit := c.request.Limit; limit > 0 && len(c.items) > limit {
 		c.items = slices.Delete(c.items, limit, len(c.items))
 	}
-	c.bytes, c.compactAt = 0, 4*len(c.items)+1024
+	c.bytes, c.sortedCount, c.compactAt = 0, len(c.items), 4*len(c.items)+1024
 	for _, item := range c.items {
 		c.bytes += int64(c.query.size(item))
 	}
@@ -128,10 +148,8 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 			return q.gatherRemotely(ctx, s, node, request, assigned)
 		},
 		accept: func(items []Item) error {
-			for _, item := range items {
-				if !total.add(item) {
-					return errOverAllowance
-				}
+			if total.merge(total.items, items); total.bytes > request.MaxBytes {
+				return errOverAllowance
 			}
 			return nil
 		},
@@ -139,7 +157,6 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 	if err != nil {
 		return nil, nil, err
 	}
-	total.compact()
 	return total.items, missing, nil
 }
 
