@@ -41,7 +41,10 @@ const (
 	windowCPU     = 5e-9
 	accumulateCPU = 4e-9
 	// partialCellCPU creates, sends and merges one node's cell of one group.
-	partialCellCPU = 2.5e-6
+	partialCellCPU = 1.5e-6
+	// requestCPU is the fixed work for one summary on one node, and callCPU that for one call.
+	requestCPU = 25e-6
+	callCPU    = 130e-6
 
 	assumedScrapeInterval = 20.0
 )
@@ -59,11 +62,11 @@ func addLatencyPenalty(cpu float64) float64 {
 	return cpu + penaltyFactor*min(max(cpu-latencyThreshold, 0), maxExcess)
 }
 
-func getFanOutCPU(v *vertex) float64 {
+func countAskedNodes(v *vertex, nodeCount int) int {
 	if v.isPinned {
-		return 30e-6
+		return 1
 	}
-	return 400e-6
+	return nodeCount
 }
 
 // estimatePartialCells returns the cells per step that partCount parts of the fleet send
@@ -80,14 +83,26 @@ func estimatePartialCells(v *vertex, s size, partCount int) float64 {
 func modelRebuildCPU(v *vertex, s size, stepCount int, history int64, nodeCount int) float64 {
 	steps, window := float64(stepCount), v.window.Seconds()
 	samples := (min(float64(history)/1000, steps*max(window, assumedScrapeInterval)) + window) / assumedScrapeInterval
-	return getFanOutCPU(v) + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s, nodeCount)*(partialCellCPU+100e-9*steps)
+	fanOutCPU := requestCPU
+	if !v.isPinned {
+		fanOutCPU = callCPU * float64(nodeCount)
+	}
+	return fanOutCPU + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s, nodeCount)*(partialCellCPU+100e-9*steps)
+}
+
+// countMembers returns the series in a cell of top-k or bottom-k, and otherwise 0.
+func countMembers(v *vertex, s size) float64 {
+	return min(float64(v.summary.K), float64(s.seriesCount)/float64(max(s.groupCount, 1)))
 }
 
 // modelUpkeep returns the cores that pane closes and corrections take, if the
 // summary's part of the shared work is sharedCPU per series and pane.
 func modelUpkeep(v *vertex, s size, paneWidth int64, sharedCPU float64, nodeCount int) float64 {
 	// The window does not matter: a pane reads its ends, or block headers.
-	perPane := 100e-6 + float64(s.seriesCount)*(accumulateCPU+sharedCPU) + partialCellCPU*estimatePartialCells(v, s, nodeCount)
+	// The root stands for the shards, whose number grows more slowly than the series.
+	series := float64(s.seriesCount)
+	perPane := requestCPU*float64(countAskedNodes(v, nodeCount)) + 4e-6*math.Sqrt(series) + series*(accumulateCPU+sharedCPU) +
+		partialCellCPU*estimatePartialCells(v, s, nodeCount)*(1+countMembers(v, s))
 	// Series churn and late samples, a fifth of the work, do not depend on the pane width.
 	return 1000 * perPane * (0.8/float64(paneWidth) + 0.2/float64(topology.PaneWidth))
 }
@@ -96,7 +111,7 @@ func modelBytes(v *vertex, s size, paneCount int) float64 {
 	bytes := float64(cell.EstimateHistoryBytes(v.summary.Merge, max(s.groupCount, 1), paneCount))
 	switch cellCount := float64(s.groupCount * paneCount); v.summary.Merge {
 	case compiler.MergeTopK, compiler.MergeBottomK:
-		bytes += cellCount * 16 * min(float64(v.summary.K), float64(s.seriesCount)/float64(max(s.groupCount, 1)))
+		bytes += cellCount * 16 * countMembers(v, s)
 	case compiler.MergeSketch:
 		samples := float64(s.seriesCount) / float64(max(s.groupCount, 1)) * v.window.Seconds() / assumedScrapeInterval
 		bytes += cellCount * 8 * min(samples, 300)
@@ -131,6 +146,7 @@ type calibration map[calibrationKey]logRatio
 type calibrationKey struct {
 	family   compiler.Fingerprint
 	metrics  string
+	merge    string
 	isPinned bool
 }
 
@@ -144,7 +160,9 @@ func listRebuildSets(v *vertex) []calibrationKey {
 }
 
 // The summaries of a metric divide one scan, which dominates their upkeep.
-func listUpkeepSets(v *vertex) []calibrationKey { return listRebuildSets(v)[1:] }
+func listUpkeepSets(v *vertex) []calibrationKey {
+	return append([]calibrationKey{{metrics: v.metrics, merge: v.summary.Merge.String(), isPinned: v.isPinned}}, listRebuildSets(v)[1:]...)
+}
 
 // Bytes are exact for most merge functions, so one family says nothing about another.
 func listByteSets(v *vertex) []calibrationKey { return listRebuildSets(v)[:1] }

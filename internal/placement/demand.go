@@ -3,6 +3,7 @@ package placement
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"panedb/internal/compiler"
@@ -39,6 +40,31 @@ func (a *average) add(total, weight float64, now time.Time) {
 
 func (a *average) isKnown() bool    { return a.weight > 0 }
 func (a *average) getMean() float64 { return a.total / a.weight }
+
+// trimmedMean is the mean of the newest samples, without those above outlierFactor
+// times their median. Elapsed time includes preemption, which is not the work's cost.
+type trimmedMean struct {
+	samples []float64
+	mean    float64
+}
+
+const (
+	maxTrimmedSamples = 24
+	outlierFactor     = 2.5
+)
+
+func (t *trimmedMean) add(sample float64) {
+	t.samples = append(slices.Delete(t.samples, 0, max(len(t.samples)+1-maxTrimmedSamples, 0)), sample)
+	sorted := slices.Sorted(slices.Values(t.samples))
+	total, count := 0.0, 0
+	for ; count < len(sorted) && sorted[count] <= outlierFactor*sorted[(len(sorted)-1)/2]; count++ {
+		total += sorted[count]
+	}
+	t.mean = total / float64(count)
+}
+
+func (t *trimmedMean) isKnown() bool    { return len(t.samples) > 0 }
+func (t *trimmedMean) getMean() float64 { return t.mean }
 
 // grid is a pane width in milliseconds and a number of panes.
 type grid struct {

@@ -269,7 +269,7 @@ func (m *moraine) runWarmUps() {
 func (m *moraine) reportSummaries() {
 	for _, s := range m.order {
 		if s.report.state == summary.StateWarm && int64(m.seconds)*1000%s.paneWidth == 0 {
-			s.report.paneCount, s.report.upkeepCPU = s.report.paneCount+1, s.report.upkeepCPU+m.addNoise(s.upkeep*float64(s.paneWidth)/1000)
+			s.report.paneCount, s.report.upkeepCPU = s.report.paneCount+1, s.report.upkeepCPU+m.addNoise(s.upkeep*float64(s.paneWidth)/1000)/time.Duration(len(s.owners))
 		}
 		for i := 0; i < len(s.owners) && (m.seconds%statusTicks == 0 || m.hasBacklog); i++ {
 			m.planner.addReport(report{node: s.owners[i], resources: m.planner.defaultResources, entries: []entryReport{s.report}}, m.getTime())
@@ -327,7 +327,7 @@ func (m *moraine) divideScans() {
 	for _, s := range m.order {
 		series, total := float64(s.report.seriesCount), max(metricSeries[s.metrics], 1)
 		shared := (sharedCPU[s.metrics] + 150e-9*min(total, wholeSeries[s.metrics])) * series / total
-		s.upkeep = shared/15 + (150e-6+3e-9*series+3e-6*m.countPartialCells(s.vertex))/(float64(s.paneWidth)/1000)
+		s.upkeep = shared/15 + (40e-6*float64(countAskedNodes(s.vertex, len(m.cluster.Nodes)))+10e-9*series+2e-6*m.countPartialCells(s.vertex))/(float64(s.paneWidth)/1000)
 	}
 }
 

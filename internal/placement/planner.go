@@ -37,8 +37,11 @@ type entry struct {
 	// reports has the newest report of each owner.
 	reports map[topology.NodeID]entryReport
 	// upkeep is in cores for all owners, and readCPU in seconds per read.
-	upkeep, readCPU average
-	bytes           int64
+	upkeep  trimmedMean
+	readCPU average
+	// sampled is the first owner's report at the end of the last sample of upkeep.
+	sampled entryReport
+	bytes   int64
 	// readCores is the first owner's work for reads, last reported at readsReportedAt.
 	readCores       average
 	readsReportedAt time.Time
@@ -214,23 +217,32 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 	case summary.StateWarm:
 		e.bytes = max(reported.bytes, 1)
 		e.size = size{seriesCount: cmp.Or(reported.seriesCount, e.size.seriesCount), groupCount: reported.groupCount, measuredAt: now}
-		// The first pane builds the series bindings, so it is not typical.
-		if paneCount := reported.paneCount - previous.paneCount; previous.paneCount > 0 && paneCount >= 0 {
-			// Two owners are each charged half of an evaluation.
-			cpu := (reported.upkeepCPU - previous.upkeepCPU).Seconds() * float64(len(e.owners))
-			e.upkeep.add(cpu, float64(int64(paneCount)*e.paneWidth)/1000, now)
-		}
 		readCount, readCPU := float64(reported.readCount-previous.readCount), (reported.readCPU - previous.readCPU).Seconds()
 		if readCount > 0 {
 			e.readCPU.add(readCPU, readCount, now)
 		}
 		if node == e.owners[0] {
+			e.sampleUpkeep(reported)
 			if previous.state == summary.StateWarm && readCount >= 0 && !e.readsReportedAt.IsZero() {
 				e.readCores.add(readCPU+readCount*readOverheadCPU, now.Sub(e.readsReportedAt).Seconds(), now)
 			}
 			e.readsReportedAt = now
 		}
 	}
+}
+
+// sampleUpkeep measures the panes since the last sample, and the corrections between them.
+func (e *entry) sampleUpkeep(reported entryReport) {
+	paneCount, cpu := reported.paneCount-e.sampled.paneCount, (reported.upkeepCPU - e.sampled.upkeepCPU).Seconds()
+	if paneCount == 0 {
+		return
+	}
+	// The first pane builds the series bindings, so it is not typical.
+	if e.sampled.paneCount > 0 && paneCount > 0 && cpu > 0 {
+		// Two owners are each charged half of an evaluation.
+		e.upkeep.add(cpu * float64(len(e.owners)) * 1000 / float64(int64(paneCount)*e.paneWidth))
+	}
+	e.sampled = reported
 }
 
 // setSlowNodes records the nodes that have long answered slowly.
@@ -270,6 +282,9 @@ func (p *planner) replaceEntries(placed []*candidate, now time.Time) []summary.P
 		if c.entry == nil {
 			c.entry = &entry{vertex: c.vertex, grid: c.grid, predicted: c.price}
 			p.flipCount++
+		}
+		if len(c.entry.owners) > 0 && c.entry.owners[0] != c.owners[0] {
+			c.entry.sampled = entryReport{}
 		}
 		c.entry.owners, c.usedAt = c.owners, now
 		maps.DeleteFunc(c.entry.reports, func(node topology.NodeID, _ entryReport) bool { return !slices.Contains(c.owners, node) })

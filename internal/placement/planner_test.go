@@ -117,7 +117,7 @@ func (s *simulation) reportOwners() {
 		r.seriesCount, r.groupCount = s.getSize(placement.Summary)
 		r.bytes = int64(r.groupCount) * int64(200+20*placement.RetainedPanes)
 		if s.now.UnixMilli()%placement.PaneWidth == 0 {
-			r.paneCount, r.upkeepCPU = r.paneCount+1, r.upkeepCPU+s.addNoise(200e-6+150e-9*float64(r.seriesCount))
+			r.paneCount, r.upkeepCPU = r.paneCount+1, r.upkeepCPU+s.addNoise(200e-6+150e-9*float64(r.seriesCount))/time.Duration(len(placement.Owners))
 		}
 		s.reports[key] = r
 		for _, owner := range placement.Owners {
