@@ -36,13 +36,16 @@ const (
 	recentScrapes     = 13
 	measuredPaneCount = 17
 	lateFraction      = 0.001
+	// The series of this many hosts are created in interleaved parts, one per queue.
+	interleavedHostCount, sendQueueCount = 6, 8
 )
 
 // partitionBenchmark is one loaded partition, and its last epochs.
 type partitionBenchmark struct {
-	fleet  *fleet.Fleet
-	store  *store.Store
-	epochs []topology.Epoch
+	fleet    *fleet.Fleet
+	selector *fleet.Selector
+	store    *store.Store
+	epochs   []topology.Epoch
 	// evicting is written before each measured call, to empty the CPU caches.
 	evicting []byte
 }
@@ -66,17 +69,36 @@ func (p *partitionBenchmark) applyBatch(batch sampleBatch, watermark int64) {
 	p.store.ApplyBarrier(p.epochs[len(p.epochs)-1])
 }
 
-// generateScrapes returns count scrapes of every host, by scrape.
-func (p *partitionBenchmark) generateScrapes(first int64, count int, isLate func(timestamp int64) bool, late *sampleBatch) []sampleBatch {
-	batches, selector := make([]sampleBatch, count), p.fleet.NewSelector(nil)
-	var timestamps []int64
-	var values []float64
-	for i := range p.fleet.Targets {
-		target, scrapes := &p.fleet.Targets[i], make([]fleet.Scrape, count)
+type hostSeries struct {
+	fleet.Series
+	target *fleet.Target
+	queue  uint64
+}
+
+// listSeries returns the series of targets in order of arrival. Every second host has a
+// sender that, like Prometheus, hashes series over queues.
+func (p *partitionBenchmark) listSeries(targets []fleet.Target, first int64, count int) (list []hostSeries) {
+	for i := range targets {
+		target, scrapes := &targets[i], make([]fleet.Scrape, count)
 		for round := range scrapes {
 			scrapes[round] = p.fleet.GetScrape(target, first+int64(round))
 		}
-		for _, series := range selector.AppendSeries(nil, scrapes) {
+		for _, series := range p.selector.AppendSeries(nil, scrapes) {
+			list = append(list, hostSeries{series, target, uint64(i%2) * (series.Labels.Hash() % sendQueueCount)})
+		}
+	}
+	slices.SortStableFunc(list, func(a, b hostSeries) int { return cmp.Compare(a.queue, b.queue) })
+	return list
+}
+
+// generateScrapes returns count scrapes of every host, by scrape.
+func (p *partitionBenchmark) generateScrapes(first int64, count int, isLate func(timestamp int64) bool, late *sampleBatch) []sampleBatch {
+	batches := make([]sampleBatch, count)
+	var timestamps []int64
+	var values []float64
+	for targets := range slices.Chunk(p.fleet.Targets, interleavedHostCount) {
+		for _, series := range p.listSeries(targets, first, count) {
+			target := series.target
 			id := p.store.CreateSeries(serieskey.Append(nil, series.Labels))
 			timestamps, values = series.AppendSamples(timestamps[:0], values[:0])
 			for index, timestamp := range timestamps {
@@ -94,7 +116,7 @@ func (p *partitionBenchmark) generateScrapes(first int64, count int, isLate func
 func loadPartition(b *testing.B) *partitionBenchmark {
 	source, err := fleet.New(fleet.Config{Seed: 1, Hosts: benchmarkHosts, SeriesPerHost: 500, Interval: scrapeInterval})
 	require.NoError(b, err)
-	p := &partitionBenchmark{fleet: source, evicting: make([]byte, 128<<20)}
+	p := &partitionBenchmark{fleet: source, selector: source.NewSelector(nil), evicting: make([]byte, 128<<20)}
 	directory := cmp.Or(os.Getenv("PANEDB_BENCHMARK_DIRECTORY"), b.TempDir())
 	manifestPath := filepath.Join(directory, "manifest")
 	manifest, _ := os.ReadFile(manifestPath)

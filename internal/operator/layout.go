@@ -28,7 +28,7 @@ const (
 
 // shard is a set of series that can be evaluated by itself. Its series never change.
 type shard struct {
-	ids []store.SeriesID // ascending
+	ids []store.SeriesID // in the order of Reader.GroupByProducer
 	// lacksPartitionLabel marks the shard of the series without the partition label.
 	lacksPartitionLabel bool
 
@@ -62,9 +62,9 @@ func (s *sharder) addSeries(reader *store.Reader, ids []store.SeriesID) {
 		return
 	}
 	if last := len(s.shards) - 1; last >= 0 && len(s.shards[last].ids) < tailShardSeries {
-		ids, s.shards = uniteSorted(s.shards[last].ids, ids), s.shards[:last]
+		ids, s.shards = uniteSorted(slices.Sorted(slices.Values(s.shards[last].ids)), ids), s.shards[:last]
 	}
-	for chunk := range slices.Chunk(ids, s.targetSize) {
+	for chunk := range slices.Chunk(reader.GroupByProducer(ids), s.targetSize) {
 		s.shards = append(s.shards, &shard{ids: chunk})
 	}
 }
@@ -123,6 +123,7 @@ func (s *sharder) addInstances(reader *store.Reader, ids []store.SeriesID) {
 	}
 	for index := range replaced {
 		slices.Sort(s.shards[index].ids)
+		s.shards[index].ids = reader.GroupByProducer(s.shards[index].ids)
 	}
 }
 

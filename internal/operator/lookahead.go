@@ -203,19 +203,21 @@ func (l *lookaheadScanner) invalidateLateRows(cached *cachedLookahead) bool {
 		return false
 	}
 	through, _ := cached.GetRange()
-	// Either list may be far longer than the other, so each skips by binary search.
-	for row := 0; row < len(cached.ids); row++ {
-		skipCount, _ := slices.BinarySearchFunc(changes, cached.ids[row], func(change store.LateChange, id store.SeriesID) int {
-			return cmp.Compare(change.ID, id)
-		})
-		if changes = changes[skipCount:]; len(changes) == 0 {
-			break
+	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
+	var unchangedFrom, unchangedTo store.SeriesID
+	for row, id := range cached.ids {
+		if id >= unchangedFrom && id < unchangedTo {
+			continue
 		}
-		skipCount, found := slices.BinarySearch(cached.ids[row:], changes[0].ID)
-		if row += skipCount; !found {
-			row--
-		} else if changes[0].MinTime <= through {
+		index, found := slices.BinarySearchFunc(changes, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
+		if found && changes[index].MinTime <= through {
 			cached.Invalidate(row)
+		}
+		if unchangedFrom, unchangedTo = 0, store.NoSeries; index > 0 {
+			unchangedFrom = changes[index-1].ID + 1
+		}
+		if index < len(changes) {
+			unchangedTo = changes[index].ID
 		}
 	}
 	return true

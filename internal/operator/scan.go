@@ -69,6 +69,7 @@ func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Step
 		} else if s.active = append(s.active[:0], s.needed...); len(s.active) > 0 {
 			s.current.err = s.scanRows(reader, steps, window.RowRange{To: len(s.current.ids)})
 		}
+		slices.Sort(s.current.histogramIDs)
 	}
 }
 
@@ -94,7 +95,6 @@ func (s *scanner) scanWithLookaheads(reader *store.Reader, steps matrix.Steps) (
 			err = s.scanRows(reader, steps, missing[i])
 		}
 	}
-	slices.Sort(source.histogramIDs)
 	return err
 }
 

@@ -78,7 +78,7 @@ func (c *call) runUnit(u *unit) {
 // series: it would bind that series without labels.
 func (s *shard) lockBindings(p *program, reader *store.Reader) bool {
 	var buffer [32]labels.Label
-	if len(reader.AppendLabels(buffer[:0], s.ids[len(s.ids)-1])) == 0 {
+	if len(reader.AppendLabels(buffer[:0], slices.Max(s.ids))) == 0 {
 		return false
 	}
 	s.mutex.Lock()

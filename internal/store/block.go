@@ -121,14 +121,18 @@ func (b *block) findMetricRows(metric uint32) (start, end int) {
 }
 
 // findRow returns the row of id among the rows [start, end) of one metric, or -1.
-// IDs are spread about evenly, so it interpolates and then searches outward,
-// which touches fewer cache lines than a binary search.
-func (b *block) findRow(id SeriesID, start, end int) int {
+// IDs are spread about evenly, so it extrapolates from the row near, and then searches
+// outward, which touches fewer cache lines than a binary search.
+func (b *block) findRow(id SeriesID, start, end, near int) int {
 	rows := b.rows[start:end]
 	if len(rows) == 0 || id < rows[0].id || id > rows[len(rows)-1].id {
 		return -1
 	}
-	low := int(uint64(id-rows[0].id) * uint64(len(rows)) / (uint64(rows[len(rows)-1].id-rows[0].id) + 1))
+	if near -= start; near < 0 || near >= len(rows) {
+		near = 0
+	}
+	density := float64(len(rows)) / (float64(rows[len(rows)-1].id-rows[0].id) + 1)
+	low := min(max(near+int((float64(id)-float64(rows[near].id))*density), 0), len(rows)-1)
 	high := low
 	for step := 4; rows[low].id > id; step *= 4 {
 		low, high = max(low-step, 0), low

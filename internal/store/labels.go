@@ -44,33 +44,39 @@ type LabelColumn struct {
 	Indexes []int32
 }
 
-// ReadLabelColumn is LabelValue for ascending ids. It reuses the buffers of column.
+// ReadLabelColumn is LabelValue for several series. It reuses the buffers of column.
 func (r *Reader) ReadLabelColumn(column *LabelColumn, ids []SeriesID, name string) {
 	column.Values, column.Indexes = column.Values[:0], column.Indexes[:0]
-	for _, segment := range r.view.segments {
-		if len(ids) > 0 && ids[0] < segment.endID {
-			count, _ := slices.BinarySearch(ids, segment.endID)
-			column.appendSegment(segment, ids[:count], name)
-			ids = ids[count:]
+	for len(column.Indexes) < len(ids) {
+		rest := ids[len(column.Indexes):]
+		if source, found := r.view.findIndexPart(rest[0]).(*segment); found && rest[0] >= source.firstID {
+			column.appendSegment(source, rest, name)
+		} else {
+			column.appendValue(r.LabelValue(rest[0], name))
 		}
-	}
-	for _, id := range ids {
-		// Neighboring series mostly repeat one of a few values.
-		const searchLength = 16
-		value, start := r.LabelValue(id, name), max(len(column.Values)-searchLength, 0)
-		index := slices.Index(column.Values[start:], value)
-		if index < 0 {
-			index, column.Values = len(column.Values)-start, append(column.Values, value)
-		}
-		column.Indexes = append(column.Indexes, int32(start+index))
 	}
 }
 
+func (c *LabelColumn) appendValue(value string) {
+	// Neighboring series mostly repeat one of a few values.
+	const searchLength = 16
+	start := max(len(c.Values)-searchLength, 0)
+	index := slices.Index(c.Values[start:], value)
+	if index < 0 {
+		index, c.Values = len(c.Values)-start, append(c.Values, value)
+	}
+	c.Indexes = append(c.Indexes, int32(start+index))
+}
+
+// appendSegment appends the values of the first ids, as far as they are in the range of source.
 func (c *LabelColumn) appendSegment(source *segment, ids []SeriesID, name string) {
 	// The pairs of a name are consecutive, so up to 256 values never evict each other.
 	var cache [256]struct{ rankPlusOne, index int32 }
 	first, count := source.findNamePairs(name)
 	for _, id := range ids {
+		if id < source.firstID || id >= source.endID {
+			return
+		}
 		pair := first + uint32(count) // stands for a missing label
 		for current, data := uint32(0), source.getLabelData(id); len(data) > 0; {
 			if current, data = readPair(data, current); current >= first {

@@ -92,8 +92,8 @@ type readerScan struct {
 var scanPool = sync.Pool{New: func() any { return new(readerScan) }}
 
 // Scan calls visit, in order, for each ids[index] that has samples in the range.
-// Any IDs are allowed; ascending IDs of one metric are fastest. After an error,
-// the caller must discard what was visited.
+// Any IDs are allowed; those of one metric, in the order of GroupByProducer, are
+// fastest. After an error, the caller must discard what was visited.
 func (r *Reader) Scan(ids []SeriesID, minTime, maxTime int64, visit func(index int, samples *Samples)) error {
 	return r.ScanBatches(ids, minTime, maxTime, func(first int, batch *Samples) {
 		batch.split(func(index int) { visit(first+index, batch) })

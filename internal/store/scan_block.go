@@ -110,7 +110,7 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 	} else {
 		// A scan mostly stays within one metric, so the index is read only after a miss.
 		if c.hasMetric {
-			if row := c.block.findRow(id, c.metricStart, c.metricEnd); row >= 0 {
+			if row := c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow); row >= 0 {
 				return row
 			}
 		}
@@ -126,7 +126,7 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 		c.hasMetric, c.metric = true, metric
 		c.metricStart, c.metricEnd = c.block.findMetricRows(metric)
 	}
-	return c.block.findRow(id, c.metricStart, c.metricEnd)
+	return c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow)
 }
 
 // selectWindow adds the window of a located series to the scanner's batch.

@@ -11,6 +11,9 @@ import (
 // stale if its rows do not all get the same timestamps, or a value does not fit.
 func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, through int64) error {
 	r.runIndex, r.filledCount = 0, 0
+	for i := range prefetchedRunCount {
+		r.prefetchRun(i)
+	}
 	err := reader.ScanBatches(ids, r.target.through+1, through, func(first int, batch *store.Samples) {
 		switch {
 		case batch.Histograms != nil:
@@ -28,6 +31,18 @@ func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, throug
 	return err
 }
 
+// prefetchRun starts to load the last sample of a run, and the memory for the next.
+func (r *Recorder) prefetchRun(index int) {
+	if index < len(r.target.runs) {
+		next := &r.target.runs[index]
+		last := len(next.samples) - 1
+		prefetchSlice(next.samples[max(last, 0):])
+		next.values.prefetchBases()
+		next.values.prefetchRow(last)
+		next.values.prefetchRow(last + 1)
+	}
+}
+
 // finishRun ends the extension of the current run.
 func (r *Recorder) finishRun() {
 	if current := &r.target.runs[r.runIndex]; r.filledCount != 0 && r.filledCount != current.rowCount {
@@ -41,6 +56,7 @@ func (r *Recorder) extendRows(row int, timestamps []int64, values []float64) {
 	for len(values) > 0 {
 		for ; r.target.runs[r.runIndex].getEndRow() <= row; r.runIndex++ {
 			r.finishRun()
+			r.prefetchRun(r.runIndex + prefetchedRunCount)
 		}
 		current := &r.target.runs[r.runIndex]
 		count := min(len(values)/len(timestamps), current.getEndRow()-row)

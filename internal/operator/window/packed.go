@@ -3,8 +3,10 @@ package window
 import (
 	"math"
 	"slices"
+	"unsafe"
 
 	"panedb/internal/sliceutil"
+	"panedb/internal/store/cpu"
 )
 
 // packedValues is a row-major array of floats. It takes 32 bits for each if, at one
@@ -78,6 +80,29 @@ func packValue(value, base, divisor float64) (delta int32, changedBits uint64) {
 	}
 	delta = int32(math.RoundToEven(value*divisor) - base)
 	return delta, math.Float64bits((base+float64(delta))/divisor) ^ math.Float64bits(value)
+}
+
+func prefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		cpu.PrefetchRange(unsafe.Pointer(&elements[0]), len(elements)*int(unsafe.Sizeof(elements[0])))
+	}
+}
+
+func (p *packedValues) prefetchBases() {
+	if p.divisor != 0 {
+		prefetchSlice(p.floats)
+	}
+}
+
+// prefetchRow does nothing for a row outside the capacity.
+func (p *packedValues) prefetchRow(row int) {
+	switch from, to := row*p.columnCount, (row+1)*p.columnCount; {
+	case row < 0:
+	case p.divisor == 0 && to <= cap(p.floats):
+		prefetchSlice(p.floats[from:to])
+	case to <= cap(p.deltas):
+		prefetchSlice(p.deltas[from:to])
+	}
 }
 
 // addRows appends count rows with undefined values.

@@ -25,6 +25,9 @@ type Replayer struct {
 	end  int64
 	last int
 
+	// bounds has, by run and step, the last kept sample and then the first of each column.
+	bounds []int
+
 	buffers      [3][]float64
 	lastValues   []float64
 	points, lows []float64
@@ -34,9 +37,13 @@ type Replayer struct {
 // it covers. It skips the rows that l cannot serve at epoch, and appends them to missing.
 func (p *Replayer) Evaluate(l *Lookahead, epoch uint64, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
 	p.lookahead = l
+	boundCount := ends.Count * (1 + len(columns))
 	for i := range l.runs {
-		r := &l.runs[i]
-		if r.state == recordedRun && r.epoch <= epoch && r.firstEnd <= ends.Start && p.evaluateRun(r, ends, columns) {
+		if i%prefetchedRunCount == 0 {
+			p.locateWindows(l.runs[i:min(i+prefetchedRunCount, len(l.runs))], ends, columns)
+		}
+		r, bounds := &l.runs[i], p.bounds[i%prefetchedRunCount*boundCount:]
+		if r.state == recordedRun && r.epoch <= epoch && r.firstEnd <= ends.Start && p.evaluateRun(r, bounds, ends, columns) {
 			continue
 		}
 		if last := len(missing) - 1; last >= 0 && missing[last].To == r.firstRow {
@@ -49,14 +56,40 @@ func (p *Replayer) Evaluate(l *Lookahead, epoch uint64, ends matrix.Steps, colum
 	return missing
 }
 
-func (p *Replayer) evaluateRun(r *run, ends matrix.Steps, columns []Column) bool {
+// prefetchedRunCount is the number of runs whose cache misses are overlapped.
+const prefetchedRunCount = 8
+
+// locateWindows sets p.bounds for runs, and prefetches the values there.
+func (p *Replayer) locateWindows(runs []run, ends matrix.Steps, columns []Column) {
+	for i := range runs {
+		prefetchSlice(runs[i].samples)
+	}
+	p.bounds = p.bounds[:0]
+	for i := range runs {
+		r := &runs[i]
+		r.values.prefetchBases()
+		for step := range ends.Count {
+			age := p.lookahead.lastEnd - ends.Time(step)
+			p.bounds = append(p.bounds, r.countOlderSamples(age)-1)
+			for j := range columns {
+				p.bounds = append(p.bounds, r.countOlderSamples(age+columns[j].Spec.Width))
+			}
+			for _, sample := range p.bounds[len(p.bounds)-1-len(columns):] {
+				r.values.prefetchRow(sample)
+			}
+		}
+	}
+}
+
+func (p *Replayer) evaluateRun(r *run, bounds []int, ends matrix.Steps, columns []Column) bool {
 	p.run, p.points, p.lows = r, sliceutil.Resize(p.points, r.rowCount), sliceutil.Resize(p.lows, r.rowCount)
 	for i := range p.buffers {
 		p.buffers[i] = sliceutil.Resize(p.buffers[i], r.values.columnCount)
 	}
 	for step := range ends.Count {
-		p.end = ends.Time(step)
-		if p.last = p.countThrough(p.end) - 1; p.last >= 0 && p.lookahead.kind == counterKind {
+		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]
+		firsts := bounds[step*(1+len(columns))+1:]
+		if p.last >= 0 && p.lookahead.kind == counterKind {
 			p.lastValues = r.values.getValues(p.last, 0, p.buffers[0])
 		}
 		for i := range columns {
@@ -64,7 +97,7 @@ func (p *Replayer) evaluateRun(r *run, ends matrix.Steps, columns []Column) bool
 			if ends.Count == 1 {
 				points = column.Points[r.firstRow:r.getEndRow()]
 			}
-			if !p.evaluateWindow(&column.Spec, points) {
+			if !p.evaluateWindow(&column.Spec, firsts[i], points) {
 				return false
 			}
 			if ends.Count > 1 {
@@ -84,9 +117,9 @@ func scatterPoints(output []float64, stride int, points []float64) {
 	}
 }
 
-// countThrough returns the number of kept samples at or before time.
-func (p *Replayer) countThrough(time int64) int {
-	samples, age, count := p.run.samples, p.lookahead.lastEnd-time, 0
+// countOlderSamples returns the number of kept samples with at least the given age.
+func (r *run) countOlderSamples(age int64) (count int) {
+	samples := r.samples
 	for span := len(samples) + 1; span > 1; span -= span / 2 {
 		count += span / 2 & int((age-int64(samples[count+span/2-1].age)-1)>>63)
 	}
@@ -94,8 +127,8 @@ func (p *Replayer) countThrough(time int64) int {
 }
 
 // evaluateWindow sets points, and p.lows for a Sum. It reports false if a sum needs more than two words.
-func (p *Replayer) evaluateWindow(spec *Spec, points []float64) bool {
-	first, kind := p.countThrough(p.end-spec.Width), p.lookahead.kind
+func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool {
+	kind := p.lookahead.kind
 	if first > p.last || first == p.last && kind == counterKind {
 		matrix.FillAbsent(points)
 		matrix.FillAbsent(p.lows)
