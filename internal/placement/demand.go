@@ -22,6 +22,8 @@ const (
 	halfLife = 5 * time.Minute
 	// maxDemands bounds the planner's memory. Further reads are rebuilt.
 	maxDemands = 250_000
+	// maxRuleSteps is more than a rule's catch-up reads at once.
+	maxRuleSteps = 16
 	// minRetainedPanes lets a summary serve instant queries at recent epochs.
 	minRetainedPanes = 4
 	maxRetainedPanes = 1 << 16
@@ -139,9 +141,9 @@ func (d *demand) addUsage(usage summary.Usage, now time.Time) {
 	}
 }
 
-// isRule reports that the demand reads one step at each pane close. Its rebuild
-// is then the same work as a pane close, so a summary of its own saves nothing.
-func (d *demand) isRule() bool { return d.isRecurring && d.stepCount == 1 }
+// isRule reports that the demand reads one step at each pane close, or a few to catch up.
+// Its rebuild is then the same work as a pane close, so a summary of its own saves nothing.
+func (d *demand) isRule() bool { return d.isRecurring && d.stepCount <= maxRuleSteps }
 
 // isActive reports whether more requests are expected. A read that ends near
 // the watermark is assumed to repeat; one of the past has to repeat first.

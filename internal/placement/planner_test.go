@@ -220,6 +220,8 @@ func TestRuleReadsASummaryThatAPanelJustifies(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 3, 1<<30)
 	rule := s.addPanel(`sum(rate(m[5m]))`)
 	rule.StepCount, rule.MaxAge, rule.Recurring = 1, 0, true
+	catchUp := s.addPanel(`sum(rate(m[5m]))`)
+	catchUp.StepCount, catchUp.MaxAge, catchUp.Recurring = 7, 6*topology.PaneWidth, true
 	s.run(2)
 	require.Empty(t, s.plan)
 	s.addPanel(`sum by (zone) (rate(m[5m]))`)
