@@ -173,6 +173,32 @@ func TestOnlyLongSlownessIsListed(t *testing.T) {
 	require.Empty(t, s.driver.ListSlowMembers(s.now))
 }
 
+func TestNodeThatWasSlowLeadsOnlyAfterItsRecoveryTime(t *testing.T) {
+	s := newScenario(t)
+	s.wait(1_000)
+	member := s.driver.members[2]
+	canLead := func() bool {
+		member.report.CaughtUp = true
+		return s.driver.describeCluster(s.now).Nodes[1].CanLead
+	}
+	require.True(t, canLead())
+	member.latency = 4 * slowLatency
+	s.driver.markSlowMembers(s.now)
+	s.wait(slowRecoveryTime / 2)
+	require.False(t, member.isSlow)
+	require.False(t, canLead())
+	s.wait(slowRecoveryTime)
+	require.True(t, canLead())
+}
+
+func TestFirstSeriesSuspendBalancing(t *testing.T) {
+	s := newScenario(t)
+	require.False(t, s.driver.observeLoad(s.now))
+	s.driver.groups[1].series = 500
+	require.True(t, s.driver.observeLoad(s.now))
+	require.False(t, s.driver.observeLoad(s.now+loadSettleTime))
+}
+
 func TestClusterIsBusyAfterASilenceOrABacklog(t *testing.T) {
 	s := newScenario(t)
 	isBusy := func() bool { return s.driver.describeCluster(s.now).IsBusy }

@@ -139,7 +139,7 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 	for _, node := range d.catalog.ListNodes() {
 		described := allocation.Node{ID: node.ID, Zone: node.Zone, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
-			described.Slow, described.CanLead = member.isSlow, member.report.CaughtUp && !member.isSlow && !member.isSuspect(now)
+			described.Slow, described.CanLead = member.isSlow, member.report.CaughtUp && now >= member.leadsAfter && !member.isSuspect(now)
 			if !node.Alive {
 				described.UnreachableFor = time.Duration(member.getSilence(now)) * time.Millisecond
 			}
@@ -160,7 +160,9 @@ func (d *Driver) observeLoad(now int64) (isChanging bool) {
 	for index := range d.groups {
 		series += d.groups[index].series
 	}
-	if series-d.referenceSeries > max(d.referenceSeries/10, minLoadGrowth) {
+	// The first reports with series cover only some partitions, however few series they count.
+	isFirstLoad := d.referenceSeries == 0 && series > 0
+	if isFirstLoad || series-d.referenceSeries > max(d.referenceSeries/10, minLoadGrowth) {
 		d.referenceSeries, d.settledAt = series, now+loadSettleTime
 	}
 	d.referenceSeries = min(d.referenceSeries, series)

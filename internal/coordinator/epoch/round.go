@@ -24,6 +24,9 @@ const (
 	slowLatency = 100
 	// chronicSlowTime is how long a node is slow before work that is costly to move leaves it.
 	chronicSlowTime = 15_000
+	// slowRecoveryTime is how long a node that was slow receives no leadership. Without it, the
+	// leaders of an overloaded cluster move back and forth, and each move pauses writes.
+	slowRecoveryTime = 30_000
 	// maxReportAge is how long a report stands in for a newer one.
 	maxReportAge = 3_000
 	// localPause is the delay of a Step that means that the coordinator itself was paused.
@@ -42,6 +45,7 @@ type member struct {
 	clockOffset     int64 // the node's wall clock minus the Driver's monotonic time
 	latency         int64 // moving average of the reply time
 	isSlow          bool
+	leadsAfter      int64      // the end of slowRecoveryTime
 	fastAt          int64      // the last round at which the node was not slow
 	transfers       []Transfer // for the next directive
 }
@@ -304,7 +308,9 @@ func (d *Driver) markSlowMembers(now int64) {
 		}
 	}
 	for _, member := range d.memberList {
-		if !member.isSlow {
+		if member.isSlow {
+			member.leadsAfter = now + slowRecoveryTime
+		} else {
 			member.fastAt = now
 		}
 	}
