@@ -2,14 +2,11 @@ package operator_test
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -163,7 +160,7 @@ func (p *partitionBenchmark) loadRecentScrapes() {
 	p.applyBatch(late, recentStart+4*minute)
 }
 
-// measureCall returns the CPU time of one call at the last epoch, with cold CPU
+// measureCall returns the process's CPU time for one call at the last epoch, with cold CPU
 // caches, and the number of series that it read.
 func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evaluator, requests []operator.Request) (cpu time.Duration, seriesCount int) {
 	reader, err := p.store.OpenReader(p.epochs[1])
@@ -175,15 +172,10 @@ func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evalu
 	for i := 0; i < len(p.evicting); i += 64 {
 		p.evicting[i]++
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	var before, after unix.Timespec
-	var results []operator.Result
-	pprof.Do(b.Context(), pprof.Labels("stage", b.Name()), func(ctx context.Context) {
-		require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before))
-		results = evaluator.Evaluate(ctx, operator.PriorityAdvance, []operator.Partition{{Reader: reader, Previous: previous}}, requests)
-		require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after))
-	})
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &before))
+	results := evaluator.Evaluate(b.Context(), operator.PriorityAdvance, []operator.Partition{{Reader: reader, Previous: previous}}, requests)
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
 	for _, result := range results {
 		require.NoError(b, result.Err)
 		seriesCount += result.SeriesCount

@@ -48,6 +48,30 @@ func TestBatchDecodesEveryRangeBitForBit(t *testing.T) {
 	}
 }
 
+// The kernel sums differences in 32 bits if their magnitudes allow it.
+func TestBatchDecodesDifferencesOfEveryMagnitude(t *testing.T) {
+	random, decoder := rand.New(rand.NewPCG(19, 20)), new(BatchDecoder)
+	draw := func(maxBitCount int) float64 {
+		return float64(int64(1)<<random.IntN(maxBitCount)-1) * float64(1-2*random.IntN(2))
+	}
+	for range 50000 {
+		expected, actual := make([]float64, MaxFrameLength), make([]float64, MaxFrameLength)
+		value, difference, base, noise, order := draw(55), draw(26), draw(26), draw(26), 1+random.IntN(2)
+		for i := range expected {
+			if order == 1 {
+				difference = 0
+			}
+			expected[i], difference = value, difference+base+noise*float64(min(random.IntN(4), 1))
+			value += difference
+		}
+		data := append(new(Encoder).AppendFloats(make([]byte, 16), expected), make([]byte, 128)...)
+		_, err := decoder.DecodeFloats(data, []uint32{16}, 0, len(actual), actual, 0)
+		if err != nil || !slices.Equal(castToIntegers(expected), castToIntegers(actual)) {
+			t.Fatalf("%v decoded as %v, error %v", expected, actual, err)
+		}
+	}
+}
+
 func TestBatchDecodesIntegers(t *testing.T) {
 	random, decoder := rand.New(rand.NewPCG(15, 16)), new(BatchDecoder)
 	for range 20000 {
