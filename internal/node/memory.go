@@ -10,8 +10,9 @@ import (
 
 const (
 	// The heap may hold the garbage of collectionPeriod, between minGarbageBytes and
-	// maxGarbageBytes. It is mostly pointer-free arrays, so collections are cheap, and
-	// the default of as much garbage as live data would evict blocks from the page cache.
+	// the lesser of maxGarbageBytes and half the live heap. It is mostly pointer-free
+	// arrays, so collections are cheap, and the default of as much garbage as live
+	// data would evict blocks from the page cache.
 	collectionPeriod = 8 * time.Second
 	minGarbageBytes  = 128 << 20
 	maxGarbageBytes  = 2 << 30
@@ -38,7 +39,7 @@ func limitWorkers(workerCount int, memoryLimit int64) int {
 
 // computeGCPercent takes the allocation rate in bytes per second.
 func computeGCPercent(liveBytes uint64, allocationRate float64) int {
-	garbageBytes := min(max(allocationRate*collectionPeriod.Seconds(), minGarbageBytes), maxGarbageBytes)
+	garbageBytes := max(min(allocationRate*collectionPeriod.Seconds(), maxGarbageBytes, float64(liveBytes/2)), minGarbageBytes)
 	// Steps of 10 make changes rare; each one stops the world.
 	percent := 10 * int(10*garbageBytes/float64(max(liveBytes, 1<<20)))
 	return min(max(percent, minGCPercent), maxGCPercent)
