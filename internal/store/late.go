@@ -46,50 +46,75 @@ func appendExcept[T any](output, input []T, indexes []int) []T {
 	return append(output, input[start:]...)
 }
 
-type lateSeriesSample struct {
-	timestamp int64
-	id        SeriesID
+// lateRun is one late sample in each of the series from start up to end, as a late scrape gives.
+type lateRun struct {
+	timestamp  int64
+	start, end SeriesID
 }
 
-// combineLateSamples returns one change per series, ascending by ID. It overwrites samples.
-func combineLateSamples(samples []lateSeriesSample) []LateChange {
-	if len(samples) == 0 {
+// appendLateSample adds a sample to runs. It extends the last run at either end if it can.
+func appendLateSample(runs []lateRun, id SeriesID, timestamp int64) []lateRun {
+	if len(runs) > 0 && runs[len(runs)-1].timestamp == timestamp {
+		switch last := &runs[len(runs)-1]; id {
+		case last.start - 1:
+			last.start--
+			return runs
+		case last.end:
+			last.end++
+			return runs
+		}
+	}
+	return append(reserve(runs, 1), lateRun{timestamp, id, id + 1})
+}
+
+// combineLateRuns returns one change per series, ascending by ID. It overwrites runs.
+func combineLateRuns(runs []lateRun) []LateChange {
+	if len(runs) == 0 {
 		return nil
 	}
-	changes := make([]LateChange, 0, len(samples))
-	for _, sample := range sortByID(samples) {
-		if last := len(changes) - 1; last >= 0 && changes[last].ID == sample.id {
-			changes[last].MinTime, changes[last].MaxTime = min(changes[last].MinTime, sample.timestamp), max(changes[last].MaxTime, sample.timestamp)
-		} else {
-			changes = append(changes, LateChange{sample.id, sample.timestamp, sample.timestamp})
+	runs = sortByStart(runs)
+	var count int
+	var end SeriesID
+	for _, run := range runs {
+		count, end = count+int(max(run.end, end)-max(run.start, end)), max(run.end, end)
+	}
+	changes, end := make([]LateChange, 0, count), 0
+	for _, run := range runs {
+		// The series from run.start up to end are the last of changes.
+		for id := run.start; id < min(run.end, end); id++ {
+			change := &changes[len(changes)-int(end-id)]
+			change.MinTime, change.MaxTime = min(change.MinTime, run.timestamp), max(change.MaxTime, run.timestamp)
+		}
+		for end = max(end, run.start); end < run.end; end++ {
+			changes = append(changes, LateChange{end, run.timestamp, run.timestamp})
 		}
 	}
 	return changes
 }
 
-// sortByID is a radix sort, because every pane close of a burst sorts hundreds of
-// thousands of samples. The result is samples or a new slice.
-func sortByID(samples []lateSeriesSample) []lateSeriesSample {
+// sortByStart is a radix sort, because a burst from senders that mix series has
+// hundreds of thousands of runs. The result is runs or a new slice.
+func sortByStart(runs []lateRun) []lateRun {
 	var usedBits SeriesID
-	for _, sample := range samples {
-		usedBits |= sample.id
+	for _, run := range runs {
+		usedBits |= run.start
 	}
-	sorted := make([]lateSeriesSample, len(samples))
+	sorted := make([]lateRun, len(runs))
 	for shift := 0; usedBits>>shift != 0; shift += 8 {
 		var offsets [256]int
-		for _, sample := range samples {
-			offsets[uint8(sample.id>>shift)]++
+		for _, run := range runs {
+			offsets[uint8(run.start>>shift)]++
 		}
 		total := 0
 		for digit, count := range offsets {
 			offsets[digit], total = total, total+count
 		}
-		for _, sample := range samples {
-			digit := uint8(sample.id >> shift)
-			sorted[offsets[digit]] = sample
+		for _, run := range runs {
+			digit := uint8(run.start >> shift)
+			sorted[offsets[digit]] = run
 			offsets[digit]++
 		}
-		samples, sorted = sorted, samples
+		runs, sorted = sorted, runs
 	}
-	return samples
+	return runs
 }

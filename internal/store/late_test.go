@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,14 +10,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSortByIDEqualsAStableSort(t *testing.T) {
+func TestLateRunsCombineIntoOneChangePerSeries(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for idBits := range 33 {
-		samples := make([]lateSeriesSample, 500)
-		for i := range samples {
-			samples[i] = lateSeriesSample{int64(i), random.Uint32() >> (32 - idBits)}
+	for idBits := range 32 {
+		var runs []lateRun
+		expected := map[SeriesID]LateChange{}
+		for range 100 {
+			first, timestamp, ids := random.Uint32()>>(32-idBits), random.Int64N(4), make([]SeriesID, 1+random.IntN(20))
+			for i := range ids {
+				ids[i] = first + SeriesID(i)
+			}
+			if random.IntN(2) == 0 {
+				slices.Reverse(ids)
+			}
+			for _, id := range ids {
+				runs = appendLateSample(runs, id, timestamp)
+				if change, found := expected[id]; found {
+					expected[id] = LateChange{id, min(change.MinTime, timestamp), max(change.MaxTime, timestamp)}
+				} else {
+					expected[id] = LateChange{id, timestamp, timestamp}
+				}
+			}
 		}
-		expected := slices.SortedStableFunc(slices.Values(samples), func(a, b lateSeriesSample) int { return cmp.Compare(a.id, b.id) })
-		require.Equal(t, expected, sortByID(samples))
+		require.LessOrEqual(t, len(runs), 200)
+		require.Equal(t, slices.SortedFunc(maps.Values(expected), func(a, b LateChange) int { return cmp.Compare(a.ID, b.ID) }), combineLateRuns(runs))
 	}
 }

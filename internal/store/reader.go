@@ -155,10 +155,10 @@ func (r *Reader) LateChanges(from topology.Epoch) ([]LateChange, error) {
 		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
 	}
 	minTime, maxTime := r.clampRange(r.barrier.cutoff, from.Watermark)
-	var samples []lateSeriesSample
+	var runs []lateRun
 	add := func(id SeriesID, sample lateSample) {
 		if sample.tag < r.epoch.Number && sample.timestamp >= minTime && sample.timestamp <= maxTime {
-			samples = append(samples, lateSeriesSample{sample.timestamp, id})
+			runs = appendLateSample(runs, id, sample.timestamp)
 		}
 	}
 	minTag := max(from.Number, 1)
@@ -176,5 +176,5 @@ func (r *Reader) LateChanges(from topology.Epoch) ([]LateChange, error) {
 			block.visitLateList(late.list, minTag, func(sample lateSample) { add(block.rows[late.row].id, sample) })
 		}
 	}
-	return combineLateSamples(samples), nil
+	return combineLateRuns(runs), nil
 }
