@@ -2,13 +2,30 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"panedb/internal/store"
 	"panedb/internal/syncutil"
 )
 
 // lateRetryInterval separates the attempts of late samples that a leader has deferred.
 const lateRetryInterval = 250 * time.Millisecond
+
+// classifyLateSamples counts the limited samples of one of the shares of a message.
+func (s *Service) classifyLateSamples(own *share, message []*share, watermark int64) lateCounts {
+	if s.config.ReadCorrectionLoad == nil || own.samples.Flags&store.BypassLateness != 0 || watermark == 0 {
+		return lateCounts{}
+	}
+	counts := countLateSamples(own.samples.Timestamps, watermark)
+	hasOnTimeSamples := func(other *share) bool {
+		return slices.ContainsFunc(other.samples.Timestamps, func(timestamp int64) bool { return timestamp > watermark })
+	}
+	if total := counts.recent + counts.old; total > 0 && slices.ContainsFunc(message, hasOnTimeSamples) {
+		return lateCounts{mixed: total}
+	}
+	return counts
+}
 
 // saveSegment saves rows. Late ones that a leader defers are sent again after the
 // others are saved, until the write timeout.

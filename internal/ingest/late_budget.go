@@ -11,9 +11,12 @@ const (
 	// correctionTarget is the time for which the corrections of one epoch should
 	// occupy all evaluation workers of a node.
 	correctionTarget = time.Second
-	// initialLateSamplesPerCore is the limit of an epoch that follows few late samples.
-	// It takes correctionTarget at 50 µs per sample, four times the cost in a Moraine burst.
-	initialLateSamplesPerCore = 20_000
+	// initialLateSamplesPerWorker is the limit of an epoch that follows few late samples.
+	// It takes correctionTarget at 40 µs per sample, six times the cost in a Moraine burst.
+	initialLateSamplesPerWorker = 25_000
+	// pacingPeriod, the usual time between epochs, is the time over which the limit of
+	// old samples is spread. Accepting them all at once would fill every core with writes.
+	pacingPeriod = 2 * time.Second
 	// The limit stays within these factors below and above the initial one.
 	maxLimitReduction = 32
 	maxLimitIncrease  = 16
@@ -21,7 +24,7 @@ const (
 	maxLimitGrowth = 3
 	// recentLateness is the greatest lateness of a recent sample. Those are mostly
 	// reordered scrapes of live senders, and change only a few cells.
-	recentLateness = 2 * topology.PaneWidth
+	recentLateness = topology.PaneWidth
 )
 
 // CorrectionLoad is the state of the corrections that late samples cause.
@@ -41,34 +44,39 @@ type CorrectionLoad struct {
 type lateBudget struct {
 	readLoad     func() CorrectionLoad
 	initialLimit int
+	now          func() time.Time
 
 	mutex sync.Mutex
 	// epoch is the newest barrier that a late sample has followed, and load was read then.
 	epoch uint64
 	load  CorrectionLoad
 	limit int
-	// accepted counts the samples after that barrier. Recent and old ones
-	// each have the whole limit, so that a burst of old ones delays no live sender.
+	// accepted counts the samples after that barrier. Each class has the whole
+	// limit, so that a burst of old ones delays no live sender.
 	accepted lateCounts
 	// previousCount is their sum in the epoch before.
 	previousCount int
+	// pacedUntil is when the old samples so far are due, at one limit per pacingPeriod.
+	pacedUntil time.Time
 }
 
-func newLateBudget(readLoad func() CorrectionLoad, coreCount int) *lateBudget {
-	limit := initialLateSamplesPerCore * coreCount
-	return &lateBudget{readLoad: readLoad, initialLimit: limit, limit: limit}
+func newLateBudget(readLoad func() CorrectionLoad, workerCount int) *lateBudget {
+	limit := initialLateSamplesPerWorker * workerCount
+	return &lateBudget{readLoad: readLoad, initialLimit: limit, now: time.Now, limit: limit}
 }
 
-// lateCounts are numbers of late samples.
-type lateCounts struct{ recent, old int }
+// lateCounts are numbers of late samples by class. The mixed ones, of any age, are
+// in a write that has on-time samples too.
+type lateCounts struct{ mixed, recent, old int }
 
 // getOldThrough returns the newest timestamp of a sample that is late and not recent.
 func getOldThrough(watermark int64) int64 { return watermark - recentLateness - 1 }
 
+// countLateSamples leaves out the samples that are too late to change an answer.
 func countLateSamples(timestamps []int64, watermark int64) (counts lateCounts) {
 	for _, timestamp := range timestamps {
 		switch {
-		case timestamp > watermark:
+		case timestamp > watermark || timestamp < watermark-topology.MaxLateness:
 		case timestamp > getOldThrough(watermark):
 			counts.recent++
 		default:
@@ -91,9 +99,9 @@ func (b *lateBudget) checkSamples(counts lateCounts, barrier topology.Epoch) (de
 		b.startEpoch(barrier.Number)
 	}
 	switch {
-	case counts.recent > 0 && b.accepted.recent >= b.limit:
+	case counts.mixed > 0 && b.accepted.mixed >= b.limit, counts.recent > 0 && b.accepted.recent >= b.limit:
 		return barrier.Watermark, false
-	case counts.old > 0 && (b.accepted.old >= b.limit || b.load.IsBehind):
+	case counts.old > 0 && (b.accepted.old >= b.limit || b.load.IsBehind || b.pacedUntil.Sub(b.now()) > lateRetryInterval):
 		return getOldThrough(barrier.Watermark), false
 	}
 	return 0, true
@@ -106,7 +114,11 @@ func (b *lateBudget) chargeSamples(counts lateCounts) {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.accepted = lateCounts{b.accepted.recent + counts.recent, b.accepted.old + counts.old}
+	b.accepted = lateCounts{b.accepted.mixed + counts.mixed, b.accepted.recent + counts.recent, b.accepted.old + counts.old}
+	if now := b.now(); b.pacedUntil.Before(now) {
+		b.pacedUntil = now
+	}
+	b.pacedUntil = b.pacedUntil.Add(pacingPeriod * time.Duration(min(counts.old, b.limit)) / time.Duration(b.limit))
 }
 
 // startEpoch scales the limit by the time spent on corrections since the last call.
@@ -120,7 +132,7 @@ func (b *lateBudget) startEpoch(number uint64) {
 	// The second term returns the limit to the initial one while little of it is used.
 	limit := max(int(scale*float64(b.previousCount)), min(int(scale*float64(b.limit)), b.initialLimit))
 	b.limit = min(max(limit, b.initialLimit/maxLimitReduction), b.initialLimit*maxLimitIncrease)
-	if b.previousCount = b.accepted.recent + b.accepted.old; number > b.epoch+1 {
+	if b.previousCount = b.accepted.mixed + b.accepted.recent + b.accepted.old; number > b.epoch+1 {
 		b.previousCount = 0
 	}
 	b.epoch, b.load, b.accepted = number, load, lateCounts{}

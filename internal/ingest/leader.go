@@ -8,7 +8,6 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
-	"panedb/internal/store"
 )
 
 var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEncoder) }}
@@ -39,10 +38,10 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
 	defer writeEncoderPool.Put(encoder)
 	for index, share := range shares {
-		command := s.prepareCommand(encoder, share)
+		command := s.prepareCommand(encoder, share, shares)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil {
 			if supplyKeys(share) {
-				command = s.prepareCommand(encoder, share)
+				command = s.prepareCommand(encoder, share, shares)
 			} else {
 				share.reply = shareReply{kind: replyApplied}
 			}
@@ -59,8 +58,9 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 	return enqueuedCount
 }
 
-// prepareCommand sets share.reply, and returns the command to propose or nil.
-func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) []byte {
+// prepareCommand sets share.reply, and returns the command to propose or nil. message
+// holds the shares that arrived together.
+func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share, message []*share) []byte {
 	share.reply = shareReply{err: errNotConfirmed}
 	local, err := s.getLeaderReplica(share)
 	if err != nil {
@@ -77,10 +77,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 	// The barrier is read before the series are resolved. A series that is then
 	// unknown has no sample from before that barrier, so none can be a duplicate.
 	barrier := local.LastBarrier()
-	var late lateCounts
-	if s.config.ReadCorrectionLoad != nil && share.samples.Flags&store.BypassLateness == 0 && barrier.Watermark != 0 {
-		late = countLateSamples(share.samples.Timestamps, barrier.Watermark)
-	}
+	late := s.classifyLateSamples(share, message, barrier.Watermark)
 	if deferredThrough, hasRoom := s.lateBudget.checkSamples(late, barrier); !hasRoom {
 		share.reply = shareReply{kind: replyLateDeferred, result: partition.WriteResult{Watermark: deferredThrough}}
 		return nil

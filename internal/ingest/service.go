@@ -65,6 +65,8 @@ type Config struct {
 	// ReadCorrectionLoad, optional, makes the partitions that this node leads limit
 	// the samples at or before their watermark. It is called once per epoch.
 	ReadCorrectionLoad func() CorrectionLoad
+	// CorrectionWorkers is the number of threads that evaluate corrections on this node.
+	CorrectionWorkers int
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
 
@@ -97,7 +99,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, zstdDecoder: newZstdDecoder(config.Limits)}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = seriesQuota{limit: config.Limits.MaxActiveSeries, partitions: config.Partitions}
-	s.lateBudget = newLateBudget(config.ReadCorrectionLoad, runtime.GOMAXPROCS(0))
+	s.lateBudget = newLateBudget(config.ReadCorrectionLoad, max(config.CorrectionWorkers, 1))
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.inFlightBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)

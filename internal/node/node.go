@@ -48,6 +48,7 @@ type Node struct {
 	partitions  *partition.Set
 	coordinator *coordinator.Service
 	summaries   *summary.Service
+	workerCount int // of the evaluation pool
 	engine      *query.Engine
 	ingest      *ingest.Service
 	rules       *rules.Service

@@ -10,8 +10,9 @@ import (
 )
 
 func (n *Node) startReadPath() error {
+	n.workerCount = limitWorkers(addSpareProcessors(), n.config.MemoryLimit)
 	evaluator := operator.New(operator.Config{
-		Workers:        limitWorkers(addSpareProcessors(), n.config.MemoryLimit),
+		Workers:        n.workerCount,
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		MemoryLimit:    n.config.RebuildMemory,
 		CacheBytes:     n.config.MemoryLimit / 16,
