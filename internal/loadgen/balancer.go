@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -15,14 +16,23 @@ const (
 	readinessTimeout  = 2 * time.Second
 )
 
-// pickServer returns the next ready server, or the next of all if none is ready.
+// pickServer returns the servers in turn. The turn of one that is not ready goes to a
+// random ready one, if there is any.
 func (c *client) pickServer() int {
-	for range c.urls {
-		if server := int(c.next.Add(1) % uint64(len(c.urls))); !c.isUnready[server].Load() {
-			return server
+	next := int(c.next.Add(1) % uint64(len(c.urls)))
+	if !c.isUnready[next].Load() {
+		return next
+	}
+	var ready []int
+	for server := range c.urls {
+		if !c.isUnready[server].Load() {
+			ready = append(ready, server)
 		}
 	}
-	return int(c.nextUnready.Add(1) % uint64(len(c.urls)))
+	if len(ready) == 0 {
+		return next
+	}
+	return ready[rand.IntN(len(ready))]
 }
 
 // watchReadiness checks each server once, and then keeps checking in goroutines until ctx ends.

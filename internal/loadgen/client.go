@@ -48,8 +48,8 @@ type client struct {
 	urls        []string
 	// isUnready is parallel to urls. A failed readiness check or a request without a reply sets it,
 	// and a successful check clears it.
-	isUnready         []atomic.Bool
-	next, nextUnready atomic.Uint64
+	isUnready []atomic.Bool
+	next      atomic.Uint64
 }
 
 func newClient(config *Config) *client {

@@ -145,7 +145,9 @@ func TestChangeOvertakesResendWhichThenHasTheNewState(t *testing.T) {
 	change := state.newDelivery()
 	change.alerts, change.changed = state.takeChanges(), state
 	queue.addChanges(change)
-	require.True(t, queue.sendNextRequest(t.Context()) && queue.sendNextRequest(t.Context()))
+	for range 2 {
+		require.True(t, queue.sendNextRequest(t.Context()))
+	}
 	require.False(t, queue.sendNextRequest(t.Context()))
 	require.Equal(t, []string{"1 from 0 to 1", "0 from 0", "1 from 0 to 1"}, describeSent([]postableAlert{<-node.received, <-node.received, <-node.received}))
 }
