@@ -46,10 +46,11 @@ const (
 	// rebalanceInterval separates moves of warm summaries for either reason.
 	rebalanceInterval = time.Minute
 
-	// A slow node gives up half of its load each shedInterval, and keeps the lower
+	// A slow node keeps keptLoadShare of its load each shedInterval, and keeps the lower
 	// limit for shedMemory. Below minSlowLoadShare of its cores, and with no warm-up,
 	// its summaries are not the cause, and all of them leave.
 	shedInterval     = 15 * time.Second
+	keptLoadShare    = 0.6
 	shedMemory       = 10 * time.Minute
 	minSlowLoadShare = loadShare / 4
 )
@@ -134,7 +135,7 @@ func (p *planner) updateSheddings(now time.Time) {
 		if slices.Contains(p.slowNodes, node.id) && now.Sub(p.sheddings[node.id].updatedAt) >= shedInterval {
 			shed := shedding{updatedAt: now}
 			if node.getUtilization() > minSlowLoadShare || p.isWarmingOn(node.id) {
-				shed.loadLimit = node.load / 2
+				shed.loadLimit = keptLoadShare * node.load
 			}
 			p.sheddings[node.id] = shed
 		}
@@ -254,7 +255,7 @@ func (r *round) shedLoad(from *ownerNode, movable []*candidate) {
 	others := slices.DeleteFunc(slices.Clone(r.nodes), func(n *ownerNode) bool { return n == from || n.isAvoided })
 	groups := groupByWindow(movable)
 	slices.Reverse(groups)
-	for _, c := range slices.Concat(groups...) {
+	for _, c := range slices.SortedStableFunc(slices.Values(movable), func(a, b *candidate) int { return cmp.Compare(a.load, b.load) }) {
 		groups = append(groups, []*candidate{c})
 	}
 	for _, group := range groups {
@@ -262,6 +263,9 @@ func (r *round) shedLoad(from *ownerNode, movable []*candidate) {
 			return
 		}
 		load := sumLoads(group)
+		if len(group) > 1 && from.load-load < from.loadLimit/2 {
+			continue
+		}
 		to := rankNodes(others, group[0], load)[0]
 		if group[0].owners[0] != from.id || !from.isSlow && to.load+load > max(to.loadLimit, (from.load+to.load)/2) {
 			continue

@@ -53,19 +53,19 @@ func TestHotMetricIsSplitBetweenWindows(t *testing.T) {
 	require.Empty(t, subtractPlans(s.plan, before).placements)
 }
 
-func TestSlowNodeShedsHalfOfALargeLoadAndAllOfASmallOne(t *testing.T) {
+func TestSlowNodeShedsPartOfALargeLoadAndAllOfASmallOne(t *testing.T) {
 	s := newHotMetricSimulation(t, 40)
 	s.run(2)
 	busy, idle := s.listOwners("(h[8m]")[0], s.listOwners("(m0[")[0]
 	load := s.planner.last.findNode(busy).load
 	s.planner.setSlowNodes([]topology.NodeID{busy, idle})
 	s.run(1)
-	require.InDelta(t, 0.4*load, s.planner.last.findNode(busy).load, 0.1*load)
+	require.InDelta(t, 0.45*load, s.planner.last.findNode(busy).load, 0.15*load)
 	require.Zero(t, s.countByOwner()[idle])
 
 	s.planner.setSlowNodes(nil)
 	s.run(12)
-	require.LessOrEqual(t, s.planner.last.findNode(busy).load, 0.5*load)
+	require.LessOrEqual(t, s.planner.last.findNode(busy).load, keptLoadShare*load)
 }
 
 func TestReturningNodeGetsNothingWhileItRecovers(t *testing.T) {

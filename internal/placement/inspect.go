@@ -92,7 +92,7 @@ func (s *Service) serveExplain(ctx context.Context, needs []compiler.Summary) (d
 		return nil, err
 	}
 	if len(unknown) > 0 {
-		if _, err := s.probeSummaries(ctx, unknown[:min(len(unknown), maxProbeBatch)]); err != nil {
+		if _, err := s.probeSummaries(ctx, unknown[:min(len(unknown), maxProbeBatch)], false); err != nil {
 			return nil, err
 		}
 	}

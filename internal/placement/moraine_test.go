@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -131,12 +132,14 @@ type simulatedSummary struct {
 type moraineConfig struct {
 	hostCount, nodeCount, coreCount, panelCount int
 	querySeed                                   uint64
+	// budget defaults to 400 MiB per core.
+	budget int64
 }
 
 func newMoraine(t testing.TB, config moraineConfig) *moraine {
 	start, sizes := time.Unix(1_800_000_000, 0), newFleetSizes(t, config.hostCount)
 	return &moraine{
-		TB: t, planner: newPlanner(ModeAuto, "instance", resources{int64(config.coreCount) * 400 << 20, config.coreCount}, nil, start),
+		TB: t, planner: newPlanner(ModeAuto, "instance", resources{cmp.Or(config.budget, int64(config.coreCount)*400<<20), config.coreCount}, nil, start),
 		cluster: topology.NewStaticMap(make([]string, config.nodeCount), 4, 1), sizes: sizes, random: rand.New(rand.NewPCG(1, 2)),
 		mix: querymix.New(sizes.Fleet, querymix.Config{
 			Seed: max(config.querySeed, 1), ShufflePopularity: config.querySeed > 0, Panels: config.panelCount, Alerts: config.panelCount / 5,
@@ -343,16 +346,18 @@ func (m *moraine) describePlan() map[string]float64 {
 	}
 	last := m.planner.last
 	figures["settled-s"], figures["rebuild-cores"] = float64(m.lastMissSeconds), last.getTotals().RebuildCores
-	figures["%-over-bound"] = 100 * (last.solution.Cost/last.compare(false).lowerBound - 1)
+	others := last.compare(false)
+	figures["%-over-bound"], figures["maintain-all-MB"] = 100*(last.solution.Cost/others.lowerBound-1), float64(others.maintainAll.Bytes)/1e6
 	return figures
 }
 
 var moraineConfigs = map[string]moraineConfig{
-	"slice":      {6000, 3, 2, 4000, 0},
-	"full":       {60_000, 3, 8, 4000, 0},
-	"other-mix":  {60_000, 3, 8, 4000, 7},
-	"1000-nodes": {60_000, 1000, 1, 4000, 0},
-	"ten-times":  {600_000, 40, 8, 40_000, 0},
+	"slice":        {hostCount: 6000, nodeCount: 3, coreCount: 2, panelCount: 4000},
+	"small-budget": {hostCount: 6000, nodeCount: 3, coreCount: 2, panelCount: 4000, budget: 32 << 20},
+	"full":         {hostCount: 60_000, nodeCount: 3, coreCount: 8, panelCount: 4000},
+	"other-mix":    {hostCount: 60_000, nodeCount: 3, coreCount: 8, panelCount: 4000, querySeed: 7},
+	"1000-nodes":   {hostCount: 60_000, nodeCount: 1000, coreCount: 1, panelCount: 4000},
+	"ten-times":    {hostCount: 600_000, nodeCount: 40, coreCount: 8, panelCount: 40_000},
 }
 
 // BenchmarkMoraine reports the plan after a cold start of 5 minutes, the flips of 10

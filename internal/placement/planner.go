@@ -39,9 +39,11 @@ type entry struct {
 	// upkeep is in cores for all owners, and readCPU in seconds per read.
 	upkeep  trimmedMean
 	readCPU average
-	// sampled is the first owner's report at the end of the last sample of upkeep.
-	sampled entryReport
-	bytes   int64
+	// lastUpkeep is the newest sample, not divided by the slowdown. sampled is the report that ended it.
+	lastUpkeep float64
+	sampled    entryReport
+	sampledAt  time.Time
+	bytes      int64
 	// readCores is the first owner's work for reads, last reported at readsReportedAt.
 	readCores       average
 	readsReportedAt time.Time
@@ -114,9 +116,13 @@ type planner struct {
 	// wide has the wide summaries of the newest round.
 	wide map[*vertex]bool
 
+	// slowdown is the ratio of the newest measured upkeep to the formula's. Measurements
+	// are stored divided by it, so that those of a busy and of a quiet time compare.
+	slowdown float64
+
 	discovery discovery
-	// nearBestAt is when the solver last found no much better plan.
-	nearBestAt time.Time
+	// searchedAt is when the solver last searched for another plan, and nearBestAt when it found no much better one.
+	searchedAt, nearBestAt time.Time
 
 	// hasNews reports a change that should not wait for the periodic plan.
 	hasNews                 bool
@@ -129,7 +135,7 @@ type planner struct {
 // newPlanner returns a planner that continues from the inherited plan.
 func newPlanner(mode Mode, partitionLabel string, defaultResources resources, inherited []summary.Placement, now time.Time) *planner {
 	p := &planner{
-		mode: mode, nodeCount: 1, defaultResources: defaultResources, resources: map[topology.NodeID]resources{}, startedAt: now, rebalancedAt: now, nearBestAt: now,
+		mode: mode, nodeCount: 1, slowdown: 1, defaultResources: defaultResources, resources: map[topology.NodeID]resources{}, startedAt: now, rebalancedAt: now, nearBestAt: now,
 		sheddings: map[topology.NodeID]shedding{}, deadAt: map[topology.NodeID]time.Time{},
 		lattice: newLattice(partitionLabel), demands: map[demandKey]*demand{}, probes: map[string]probe{},
 		demotions: map[compiler.Fingerprint]demotion{}, entries: map[entryKey]*entry{}, hasNews: true, hasInheritedPlan: len(inherited) > 0,
@@ -171,6 +177,7 @@ func (p *planner) addUsage(usage summary.Usage, now time.Time) {
 		}
 	}
 	d.need.usedAt = now
+	usage.RebuildCPU = time.Duration(float64(usage.RebuildCPU) / p.slowdown)
 	d.addUsage(usage, now)
 	if !wasPlanned && d.rebuildCPU.isKnown() && (d.rebuildCPU.getMean() > latencyThreshold/2 || p.mode == ModeMaintainAll) {
 		p.hasNews = true
@@ -219,10 +226,10 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 		e.size = size{seriesCount: cmp.Or(reported.seriesCount, e.size.seriesCount), groupCount: reported.groupCount, measuredAt: now}
 		readCount, readCPU := float64(reported.readCount-previous.readCount), (reported.readCPU - previous.readCPU).Seconds()
 		if readCount > 0 {
-			e.readCPU.add(readCPU, readCount, now)
+			e.readCPU.add(readCPU/p.slowdown, readCount, now)
 		}
 		if node == e.owners[0] {
-			e.sampleUpkeep(reported)
+			e.sampleUpkeep(reported, p.slowdown, now)
 			if previous.state == summary.StateWarm && readCount >= 0 && !e.readsReportedAt.IsZero() {
 				e.readCores.add(readCPU+readCount*readOverheadCPU, now.Sub(e.readsReportedAt).Seconds(), now)
 			}
@@ -232,7 +239,7 @@ func (p *planner) addEntryReport(e *entry, node topology.NodeID, reported entryR
 }
 
 // sampleUpkeep measures the panes since the last sample, and the corrections between them.
-func (e *entry) sampleUpkeep(reported entryReport) {
+func (e *entry) sampleUpkeep(reported entryReport, slowdown float64, now time.Time) {
 	paneCount, cpu := reported.paneCount-e.sampled.paneCount, (reported.upkeepCPU - e.sampled.upkeepCPU).Seconds()
 	if paneCount == 0 {
 		return
@@ -240,7 +247,8 @@ func (e *entry) sampleUpkeep(reported entryReport) {
 	// The first pane builds the series bindings, so it is not typical.
 	if e.sampled.paneCount > 0 && paneCount > 0 && cpu > 0 {
 		// Two owners are each charged half of an evaluation.
-		e.upkeep.add(cpu * float64(len(e.owners)) * 1000 / float64(int64(paneCount)*e.paneWidth))
+		e.lastUpkeep, e.sampledAt = cpu*float64(len(e.owners))*1000/float64(int64(paneCount)*e.paneWidth), now
+		e.upkeep.add(e.lastUpkeep / slowdown)
 	}
 	e.sampled = reported
 }
@@ -271,6 +279,7 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	r.solution = solver.Evaluate(r.problem, r.solution.IsChosen)
 	r.solution.BytePrice = bytePrice
 	r.priceMembers(placed)
+	p.slowdown = r.slowdown
 	p.last, p.hasNews = r, p.discovery.isActive()
 	return p.replaceEntries(placed, now)
 }

@@ -21,7 +21,7 @@ const (
 	// A warm-up of over expensiveWarmUp CPU seconds delays the others, and reads are
 	// rebuilt meanwhile. The excess must also be repaid within expensiveHorizon.
 	expensiveWarmUp  = 1.0
-	expensiveHorizon = 300.0
+	expensiveHorizon = 900.0
 	// wideCredit is the share of that excess that a wide summary is expected to save
 	// again, by serving a future read without a rebuild and a warm-up.
 	wideCredit = 0.5
@@ -60,17 +60,13 @@ type round struct {
 	// demandSharing prices candidates, and planSharing predicts measurements.
 	demandSharing, planSharing sharing
 
-	// slowdown, at least 1, is the ratio of all measured upkeep to the formula's. It scales
-	// the prices that are not measured, so that a busy machine changes no decision.
+	// slowdown updates the planner's. It also scales the prices that are not measured,
+	// so that a busy machine changes no decision.
 	slowdown float64
 
 	rebuilds, upkeeps, bytes calibration
 	reads                    ratio
 }
-
-type ratio struct{ measured, modelled float64 }
-
-func (r ratio) correct(modelled float64) float64 { return modelled * r.measured / r.modelled }
 
 type pricedDemand struct {
 	*demand
@@ -157,6 +153,7 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 		}
 	}
 	r.hasBacklog = pendingCount > max(minBacklog, len(entries)/10)
+	r.slowdown = p.measureSlowdown(entries, now)
 	r.calibrateRebuilds()
 	for v := range p.wide {
 		r.getOffer(v).isWide = true
@@ -185,59 +182,8 @@ func (p *planner) newRound(owners []*ownerNode, assumed []*demand, now time.Time
 	return r
 }
 
-// reconcile returns the value nearest to modelled that is within a factor of measured.
-func reconcile(modelled, measured, factor float64) float64 {
-	return min(max(modelled, measured/factor), measured*factor)
-}
-
 func compareGrids(a, b grid) int {
 	return cmp.Or(cmp.Compare(a.paneWidth, b.paneWidth), a.paneCount-b.paneCount)
-}
-
-// calibrateRebuilds compares the formula with all rebuilds that have been measured.
-func (r *round) calibrateRebuilds() {
-	r.rebuilds = calibration{}
-	for _, d := range r.demandOrder {
-		if d.rebuildCPU.isKnown() {
-			r.rebuilds.add(listRebuildSets(d.need), d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory(), r.nodeCount))
-		}
-	}
-}
-
-// calibrateEntries compares the formulas with the owners' measurements.
-func (r *round) calibrateEntries(entries []*entry) {
-	r.upkeeps, r.bytes = calibration{}, calibration{}
-	for _, e := range entries {
-		if e.upkeep.isKnown() {
-			r.upkeeps.add(listUpkeepSets(e.vertex), e.upkeep.getMean(), modelUpkeep(e.vertex, e.size, e.paneWidth, r.planSharing.getCPUPerSeries(e.vertex), r.nodeCount))
-		}
-		// An empty summary has no bytes, and says nothing about those of a group.
-		if e.bytes > 0 && e.size.groupCount > 0 {
-			r.bytes.add(listByteSets(e.vertex), float64(e.bytes), modelBytes(e.vertex, e.size, e.paneCount))
-		}
-	}
-	r.reads = r.last.compareReads()
-	r.slowdown = max(r.upkeeps.correct([]calibrationKey{{}}, 1), 1)
-	for i := range r.demands {
-		r.demands[i].slowdown = r.slowdown
-	}
-}
-
-// compareReads returns the measured and the modelled cores of the round's reads from cells.
-func (r *round) compareReads() ratio {
-	const prior = 1e-4
-	result := ratio{prior, prior}
-	for i, d := range r.demands {
-		index := r.solution.Sources[i]
-		if index == solver.Rebuild {
-			continue
-		}
-		if e := r.candidates[index].entry; e != nil && e.readCPU.isKnown() {
-			result.measured += d.rate * e.readCPU.getMean()
-			result.modelled += d.rate * r.modelRead(d, d.need.findSource(e.vertex))
-		}
-	}
-	return result
 }
 
 func (r *round) modelRead(d pricedDemand, from source) float64 {
@@ -245,7 +191,7 @@ func (r *round) modelRead(d pricedDemand, from source) float64 {
 }
 
 func (r *round) getReadCPU(d pricedDemand, from source) float64 {
-	return r.reads.correct(r.modelRead(d, from))
+	return r.slowdown * r.reads.correct(r.modelRead(d, from))
 }
 
 func (r *round) getOffer(v *vertex) *offer {
@@ -268,7 +214,7 @@ func (r *round) addEntry(e *entry) {
 
 // addDemand prices the rebuilds of d, and notes its grid with each source.
 func (r *round) addDemand(d *demand) {
-	priced := pricedDemand{demand: d, rate: d.requests.getMean(), offers: make([]*offer, len(d.need.sources))}
+	priced := pricedDemand{demand: d, rate: d.requests.getMean(), slowdown: r.slowdown, offers: make([]*offer, len(d.need.sources))}
 	for i, from := range d.need.sources {
 		priced.offers[i] = r.getOffer(from.vertex)
 	}
@@ -276,11 +222,12 @@ func (r *round) addDemand(d *demand) {
 	if own := priced.offers[0]; !own.size.isKnown() && d.need.countedSeries > 0 && r.mode == ModeAuto && r.probes[d.need.shape].failure == "" {
 		own.size, own.isProvisional = priced.size, true
 	}
-	priced.cpu = r.rebuilds.correct(listRebuildSets(d.need), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory(), r.nodeCount))
+	priced.cpu = r.rebuilds.correct(listDemandSets(d), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory(), r.nodeCount))
 	if d.rebuildCPU.isKnown() {
 		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
 		priced.cpu = reconcile(priced.cpu, d.rebuildCPU.getMean(), 1+2/max(d.rebuildCPU.weight, 1))
 	}
+	priced.cpu *= r.slowdown
 	r.demands = append(r.demands, priced)
 	if d.isRule() && r.mode == ModeAuto {
 		return
@@ -378,8 +325,8 @@ func (r *round) predictPrice(v *vertex, s size, g grid, shared sharing) price {
 	// Each demotion is evidence that the summary outgrows its estimate.
 	growth := math.Pow(1.5, float64(min(r.demotions[v.fingerprint].count, 10)))
 	return price{
-		upkeep:    r.upkeeps.correct(listUpkeepSets(v), modelUpkeep(v, s, g.paneWidth, shared.getCPUPerSeries(v), r.nodeCount)),
-		warmUpCPU: r.rebuilds.correct(listRebuildSets(v), modelRebuildCPU(v, s, g.paneCount, g.getHistory(), r.nodeCount)),
+		upkeep:    r.slowdown * r.upkeeps.correct(listUpkeepSets(v), modelUpkeep(v, s, g.paneWidth, shared.getCPUPerSeries(v), r.nodeCount)),
+		warmUpCPU: r.slowdown * r.rebuilds.correct(listRebuildSets(v), modelRebuildCPU(v, s, g.paneCount, g.getHistory(), r.nodeCount)),
 		bytes:     int64(growth * r.bytes.correct(listByteSets(v), modelBytes(v, s, g.paneCount))),
 	}
 }
@@ -390,7 +337,7 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	c := &candidate{vertex: v, grid: g, price: r.predictPrice(v, o.size, g, r.demandSharing), index: len(r.candidates), entry: e}
 	if e != nil && e.upkeep.isKnown() {
 		expected := r.predictPrice(v, o.size, g, r.planSharing).upkeep
-		c.upkeep *= reconcile(expected, e.upkeep.getMean(), upkeepTolerance) / expected
+		c.upkeep *= reconcile(expected, r.slowdown*e.upkeep.getMean(), upkeepTolerance) / expected
 	}
 	if e != nil && e.bytes > 0 {
 		c.bytes = e.bytes
@@ -433,7 +380,7 @@ func getWarmUpCost(cpu float64, isWide bool) float64 {
 	return cpu/warmUpHorizon + excess/expensiveHorizon
 }
 
-// holdIdleSummaries keeps an expensive wide summary that no read needs at present,
+// holdIdleSummaries keeps an expensive summary that no read needs at present,
 // until that has cost as much as warming it up again.
 func (r *round) holdIdleSummaries() {
 	for _, c := range r.candidates {
@@ -443,7 +390,7 @@ func (r *round) holdIdleSummaries() {
 		}
 		if o.needCount > 0 {
 			c.entry.neededAt = r.now
-		} else if o.isWide && c.warmUpCPU > expensiveWarmUp && r.now.Sub(c.entry.neededAt).Seconds()*r.problem.Candidates[c.index].Cost < c.warmUpCPU {
+		} else if c.warmUpCPU > expensiveWarmUp && r.now.Sub(c.entry.neededAt).Seconds()*r.problem.Candidates[c.index].Cost < c.warmUpCPU {
 			c.isHeld = true
 		}
 	}
@@ -460,7 +407,7 @@ func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
 		if !ok || len(o.candidates) == 0 {
 			continue
 		}
-		cost := d.getCost(r.reads.correct(modelReadCPU(from, d.size, o.size, d.stepCount)))
+		cost := d.getCost(r.slowdown * r.reads.correct(modelReadCPU(from, d.size, o.size, d.stepCount)))
 		if !o.isShared() {
 			cost += d.getTurnoverCost()
 		}
@@ -493,8 +440,7 @@ func (r *round) solve() {
 	r.setHysteresis()
 	problem := r.getFeasibleProblem()
 	for range maxSolveCount {
-		r.solution = solver.Solve(problem)
-		r.recordSaving(r.solution)
+		r.solution = r.solveProblem(problem)
 		r.deferNewcomers(unprobedMetrics)
 		lostBytes := int64(0)
 		for _, c := range r.assignFirstOwners() {

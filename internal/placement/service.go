@@ -70,7 +70,7 @@ type Summaries interface {
 	SetPlan(summary.Plan)
 	TakeUsage() []summary.Usage
 	ListStatuses() []summary.Status
-	Measure(ctx context.Context, epoch topology.Epoch, summaries []compiler.Summary) []summary.Measurement
+	Measure(ctx context.Context, epoch topology.Epoch, summaries []compiler.Summary, isUrgent bool) []summary.Measurement
 }
 
 // Config holds the dependencies and settings of a Service.
@@ -291,21 +291,21 @@ func (s *Service) runProbeLoop(ctx context.Context) {
 		if err != nil || len(batch) == 0 {
 			continue
 		}
-		if cpu, err := s.probeSummaries(ctx, batch); err == nil && !isUrgent {
+		if cpu, err := s.probeSummaries(ctx, batch, isUrgent); err == nil && !isUrgent {
 			pause = min(dutyFactor*cpu, maxPause)
 		}
 	}
 }
 
 // probeSummaries measures the sizes of summaries for the planner, and returns the CPU time.
-func (s *Service) probeSummaries(ctx context.Context, batch []compiler.Summary) (cpu time.Duration, err error) {
+func (s *Service) probeSummaries(ctx context.Context, batch []compiler.Summary, isUrgent bool) (cpu time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	published, err := s.config.Cluster.ReadEpoch(ctx)
 	if err != nil {
 		return 0, err
 	}
-	measurements := s.config.Summaries.Measure(ctx, published.Epoch, batch)
+	measurements := s.config.Summaries.Measure(ctx, published.Epoch, batch, isUrgent)
 	err = s.usePlanner(func(p *planner) {
 		for i, measured := range measurements {
 			p.addProbe(batch[i], measured, time.Now())

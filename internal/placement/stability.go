@@ -18,10 +18,12 @@ const (
 	// flipShare of the total cost is what a single change that serves no new demand must save.
 	flipShare = 0.01
 	// Another plan replaces the updated one if it saves urgentSaving of the total
-	// cost, or has saved lastingSaving in every round for lastingTime.
+	// cost, or has saved lastingSaving in every search for lastingTime.
 	urgentSaving  = 0.15
 	lastingSaving = 0.025
 	lastingTime   = 6 * time.Minute
+	// searchInterval separates those searches while memory is ample.
+	searchInterval = 15 * time.Second
 	// freshSaving applies during a discovery.
 	freshSaving = 0.002
 )
@@ -121,9 +123,15 @@ func (r *round) setHysteresis() {
 	}
 }
 
-// recordSaving notes whether the plan is near the best one that the solver found.
-func (r *round) recordSaving(solution solver.Solution) {
-	if solution.ForgoneSaving < lastingSaving {
+// solveProblem searches for another plan if that is due, and otherwise only updates the present one.
+func (r *round) solveProblem(problem solver.Problem) solver.Solution {
+	// Within a binding budget, only a search can make room for a newcomer.
+	if r.now.Sub(r.searchedAt) < searchInterval && problem.MinSaving == urgentSaving && r.last.solution.BytePrice == 0 {
+		return solver.Update(problem)
+	}
+	solution := solver.Solve(problem)
+	if r.searchedAt = r.now; solution.ForgoneSaving < lastingSaving {
 		r.nearBestAt = r.now
 	}
+	return solution
 }

@@ -194,7 +194,7 @@ func (r *round) describeCandidate(c *candidate, readers []*vertex) Candidate {
 		described.State, described.Predicted = cmp.Or(reported.state, summary.StateQueued), c.entry.predicted.export()
 		described.Measured = Price{WarmUpCPU: reported.warmUpCPU.Seconds(), Bytes: c.entry.bytes}
 		if c.entry.upkeep.isKnown() {
-			described.Measured.UpkeepCores = c.entry.upkeep.getMean()
+			described.Measured.UpkeepCores = r.slowdown * c.entry.upkeep.getMean()
 		}
 	}
 	return described

@@ -27,16 +27,20 @@ const (
 )
 
 // Measure evaluates summaries at the watermark of epoch, with the priority
-// of a warm-up. It extrapolates the size of an expensive
+// of a warm-up or, if isUrgent, of a rule. It extrapolates the size of an expensive
 // summary from a sample of the partitions. It records no Usage.
-func (s *Service) Measure(ctx context.Context, epoch topology.Epoch, summaries []compiler.Summary) []Measurement {
+func (s *Service) Measure(ctx context.Context, epoch topology.Epoch, summaries []compiler.Summary, isUrgent bool) []Measurement {
+	call := evaluation{class: classProbe, epoch: epoch}
+	if isUrgent {
+		call.class = classRecurring
+	}
 	cluster := s.config.View.Map()
 	sampleCount := len(cluster.Partitions) / sampleDivisor
 	isPinned := func(summary compiler.Summary) bool { return s.router.getNeed(cluster, summary).partitions != nil }
 	if sampleCount < 2 || slices.ContainsFunc(summaries, isPinned) {
-		return s.measurePartitions(ctx, epoch, summaries, 0)
+		return s.measurePartitions(ctx, call, summaries, 0)
 	}
-	measurements := s.measurePartitions(ctx, epoch, summaries, sampleCount)
+	measurements := s.measurePartitions(ctx, call, summaries, sampleCount)
 	var cheap, expensive []int
 	for i, sample := range measurements {
 		if sample.Err == nil && sample.SeriesCount < minSampleSeries {
@@ -50,7 +54,7 @@ func (s *Service) Measure(ctx context.Context, epoch topology.Epoch, summaries [
 		for _, i := range indexes {
 			selected = append(selected, summaries[i])
 		}
-		for position, second := range s.measurePartitions(ctx, epoch, selected, sampleCount) {
+		for position, second := range s.measurePartitions(ctx, call, selected, sampleCount) {
 			sample := &measurements[indexes[position]]
 			second.CPU += sample.CPU
 			*sample = combine(*sample, second)
@@ -73,19 +77,19 @@ func extrapolateSample(sample, half Measurement, factor float64) Measurement {
 }
 
 // measurePartitions reads the first sampleCount partitions or, with 0, all that a summary can be in.
-func (s *Service) measurePartitions(ctx context.Context, epoch topology.Epoch, summaries []compiler.Summary, sampleCount int) []Measurement {
+// It adds the requests to its copy of batch.
+func (s *Service) measurePartitions(ctx context.Context, batch evaluation, summaries []compiler.Summary, sampleCount int) []Measurement {
 	if len(summaries) == 0 {
 		return nil
 	}
-	batch := evaluation{class: classProbe, epoch: epoch}
 	for _, summary := range summaries {
 		partitions := s.router.getNeed(s.config.View.Map(), summary).partitions
 		for partition := range sampleCount {
 			partitions = append(slices.Clip(partitions), topology.PartitionID(partition))
 		}
 		batch.requests = append(batch.requests, operator.Request{
-			Summary: summary, Steps: matrix.Steps{Start: epoch.Watermark, Interval: topology.PaneWidth, Count: 1},
-			Partitions: partitions, MaxBytes: s.getAllowance(classProbe, 0),
+			Summary: summary, Steps: matrix.Steps{Start: batch.epoch.Watermark, Interval: topology.PaneWidth, Count: 1},
+			Partitions: partitions, MaxBytes: s.getAllowance(batch.class, 0),
 		})
 	}
 	measurements := make([]Measurement, len(summaries))

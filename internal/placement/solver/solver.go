@@ -125,6 +125,13 @@ func Solve(problem Problem) Solution {
 	return solution
 }
 
+// Update returns only the incremental update of the current choice, in a fraction of the time of Solve.
+func Update(problem Problem) Solution {
+	c := newChoice(newGraph(problem))
+	c.updateCurrent()
+	return c.toSolution()
+}
+
 // Evaluate returns the Solution of a given choice, feasible or not.
 func Evaluate(problem Problem, isChosen []bool) Solution {
 	c := newChoice(newGraph(problem))
