@@ -49,6 +49,10 @@ func (t *Table) locateRow(group int) (page storage, first int) {
 	return t.pages[group>>t.pageShift], group & (1<<t.pageShift - 1) * t.steps.Count
 }
 
+// FindPage returns the number of the page that holds a group. While no group is
+// created, cells of different pages can be added to concurrently.
+func (t *Table) FindPage(group int) int { return group >> t.pageShift }
+
 // Spec returns the type of the cells.
 func (t *Table) Spec() Spec { return t.spec }
 

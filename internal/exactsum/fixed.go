@@ -50,27 +50,33 @@ func (s Scale) Convert(output []Fixed, terms []float64, rejected []int32) []int3
 	if s == 0 {
 		least = 1 << 11
 	}
-	for i, term := range terms {
-		pattern := math.Float64bits(term)
-		mantissa, shift := pattern&(1<<mantissaBits-1)|1<<mantissaBits, pattern<<1>>(mantissaBits+1)-least
-		// These are conditional moves: zeros and other terms alternate unpredictably.
-		if pattern<<1 == 0 {
-			mantissa = 0
-		}
-		if pattern<<1 == 0 {
-			shift = 0
-		}
-		if shift >= 64 {
-			if output[i] = (Fixed{}); !matrix.IsAbsent(term) {
+	for i := 0; i < len(terms); {
+		const scalarLength = 8
+		i += convertVectors(output[i:], terms[i:], least)
+		for end := min(i+scalarLength, len(terms)); i < end; i++ {
+			if !output[i].convert(terms[i], least) && !matrix.IsAbsent(terms[i]) {
 				rejected = append(rejected, int32(i))
 			}
-			continue
 		}
-		sign := int64(pattern) >> 63
-		signed := (int64(mantissa) ^ sign) - sign
-		output[i] = Fixed{uint64(signed) << shift, uint64(signed >> 1 >> (63 - shift)), 1<<countShift + uint64(signed>>63)}
 	}
 	return rejected
+}
+
+// convert sets f to one term, or empties it and reports false.
+func (f *Fixed) convert(term float64, leastExponent uint64) bool {
+	pattern := math.Float64bits(term)
+	mantissa, shift := pattern&(1<<mantissaBits-1)|1<<mantissaBits, pattern<<1>>(mantissaBits+1)-leastExponent
+	if pattern<<1 == 0 {
+		mantissa, shift = 0, 0
+	}
+	if shift >= 64 {
+		*f = Fixed{}
+		return false
+	}
+	sign := int64(pattern) >> 63
+	signed := (int64(mantissa) ^ sign) - sign
+	*f = Fixed{uint64(signed) << shift, uint64(signed >> 1 >> (63 - shift)), 1<<countShift + uint64(signed>>63)}
+	return true
 }
 
 // Count returns the number of terms.

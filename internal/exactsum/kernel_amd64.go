@@ -39,6 +39,13 @@ func addVectors(target *elements, terms []float64) int {
 	return addAVX2(target, terms, matrix.AbsentBits)
 }
 
+func convertVectors(output []Fixed, terms []float64, leastExponent uint64) int {
+	if !useVectors || !useWideVectors || len(terms) < 2*vectorLength {
+		return 0
+	}
+	return convertAVX512(&output[:len(terms)][0], terms, leastExponent, matrix.AbsentBits)
+}
+
 func mergeVectors(target, source *elements, factor float64) int {
 	if !useVectors || len(target.counts) < vectorLength {
 		return 0
@@ -52,6 +59,9 @@ func roundVectors(results []float64, source *elements) int {
 	}
 	return roundAVX2(results, source, matrix.AbsentBits)
 }
+
+//go:noescape
+func convertAVX512(output *Fixed, terms []float64, least, absentBits uint64) int
 
 //go:noescape
 func addAVX2(target *elements, terms []float64, absentBits uint64) int

@@ -1,6 +1,7 @@
 package exactsum
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -38,6 +39,8 @@ func runKernels(seed uint64) []byte {
 	}
 	total.AddRows(0, terms, len(columns), rows)
 	var encoder wire.Encoder
+	converted := make([]Fixed, len(terms))
+	encoder.Bytes = fmt.Append(nil, ChooseScale(terms[:1]).Convert(converted, terms, nil), converted)
 	total.Encode(&encoder, 0, total.Len())
 	results := make([]float64, total.Len())
 	total.Round(results, 0, 1)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,6 +25,9 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 		return nil
 	}
 	firstStep := j.steps.CountThrough(steps.Start) - 1
+	if w.usesSharedTable(j, rows) {
+		return s.shared.addRows(w, j, rows, firstStep)
+	}
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
 	var err error
@@ -104,20 +108,35 @@ func (r *groupResolver) resolveGroup(row int) (int32, error) {
 	return int32(group), err
 }
 
-// resolveGroups sets w.groups. It creates no group for a row without points.
-func (w *worker) resolveGroups(j *job, a *accumulator, rows value) (err error) {
-	resolver := w.newGroupResolver(j, a)
-	w.groups = sliceutil.Resize(w.groups, len(resolver.numbers))
-	groups, tableGroups := w.groups[:len(resolver.numbers)], a.tableGroups
-	for row, number := range resolver.numbers {
-		if groups[row] = tableGroups[number] - 1; groups[row] != -1 || vector.FindPoint(rows.Row(row)) == rows.StepCount {
-			continue
+// lookUpGroups sets w.groups, to -1 for a group that is not yet created. It reports
+// whether no such row has a point.
+func (w *worker) lookUpGroups(j *job, a *accumulator, rows value) (isComplete bool) {
+	numbers := w.binder.getBinding(j.groupsIndex).indexes
+	w.groups, isComplete = sliceutil.Resize(w.groups, len(numbers)), true
+	groups, tableGroups := w.groups[:len(numbers)], a.tableGroups
+	for row, number := range numbers {
+		if groups[row] = -1; int(number) < len(tableGroups) {
+			groups[row] = tableGroups[number] - 1
 		}
-		if groups[row], err = resolver.resolveGroup(row); err != nil {
-			return err
+		if groups[row] == -1 && isComplete {
+			isComplete = vector.FindPoint(rows.Row(row)) == rows.StepCount
 		}
 	}
-	return nil
+	return isComplete
+}
+
+// resolveGroups sets w.groups. It creates no group for a row without points.
+func (w *worker) resolveGroups(j *job, a *accumulator, rows value) (err error) {
+	if w.lookUpGroups(j, a, rows) {
+		return nil
+	}
+	resolver := w.newGroupResolver(j, a)
+	for row := 0; row < len(w.groups) && err == nil; row++ {
+		if w.groups[row] == -1 && vector.FindPoint(rows.Row(row)) < rows.StepCount {
+			w.groups[row], err = resolver.resolveGroup(row)
+		}
+	}
+	return err
 }
 
 func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep int) {
@@ -133,31 +152,37 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 	case rows.hasResiduals():
 		w.addUnrounded(table, rows, firstStep)
 	case j.spec.Merge == cell.Sum && rows.StepCount > maxFixedStepCount:
-		w.addGroupRows(table, rows, firstStep)
+		for group, groupRows := range w.listGroupRows(table.GroupCount()) {
+			table.AddGroupRows(group, groupRows, firstStep, rows.StepCount, rows.Values)
+		}
 	default:
 		table.AddRows(w.groups, firstStep, rows.StepCount, rows.Values)
 	}
 }
 
-// addGroupRows adds the rows of each group together, so that its sums stay in registers.
-func (w *worker) addGroupRows(table *cell.Table, rows value, firstStep int) {
+// listGroupRows iterates over the groups in w.groups, each with all its rows, so that
+// its sums can stay in registers. It must be run to its end.
+func (w *worker) listGroupRows(groupCount int) iter.Seq2[int, []int32] {
 	// Between calls every element of w.firstRows is 0. Both lists hold rows plus one.
-	w.firstRows, w.nextRows = sliceutil.Resize(w.firstRows, table.GroupCount()), sliceutil.Resize(w.nextRows, len(w.groups))
+	w.firstRows, w.nextRows = sliceutil.Resize(w.firstRows, groupCount), sliceutil.Resize(w.nextRows, len(w.groups))
 	for row, group := range slices.Backward(w.groups) {
 		if group >= 0 {
 			w.nextRows[row], w.firstRows[group] = w.firstRows[group], int32(row+1)
 		}
 	}
-	for _, group := range w.groups {
-		if group < 0 || w.firstRows[group] == 0 {
-			continue
+	return func(yield func(int, []int32) bool) {
+		for _, group := range w.groups {
+			if group < 0 || w.firstRows[group] == 0 {
+				continue
+			}
+			w.groupRows = w.groupRows[:0]
+			for next := w.firstRows[group]; next != 0; next = w.nextRows[next-1] {
+				w.groupRows = append(w.groupRows, next-1)
+			}
+			if w.firstRows[group] = 0; !yield(int(group), w.groupRows) {
+				return
+			}
 		}
-		w.groupRows = w.groupRows[:0]
-		for next := w.firstRows[group]; next != 0; next = w.nextRows[next-1] {
-			w.groupRows = append(w.groupRows, next-1)
-		}
-		w.firstRows[group] = 0
-		table.AddGroupRows(int(group), w.groupRows, firstStep, rows.StepCount, rows.Values)
 	}
 }
 

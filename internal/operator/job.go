@@ -80,13 +80,14 @@ type accumulator struct {
 	measuredBytes int64
 }
 
-// sink holds as many accumulators as units have added to it at the same time.
+// sink holds the accumulators of a job: about one per worker while they are small.
 type sink struct {
 	mutex sync.Mutex
 	idle  []*accumulator
 	// count includes the accumulators in use. released wakes the units that wait for one.
 	count    int
 	released sync.Cond
+	shared   sharedTable
 }
 
 // getAccumulatorLimit keeps a family of many large tables from holding a copy of
@@ -108,13 +109,14 @@ func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
 		s.released.Wait()
 	}
 	last := len(s.idle) - 1
-	if last < 0 {
+	index := slices.IndexFunc(s.idle, func(a *accumulator) bool { return a.lastWorker == w })
+	// Moving the cells between CPU caches for each shard would cost more than one merge.
+	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.bytes.Load() <= smallTableBytes && j.spec.Merge == cell.Sum {
 		s.count++
 		return &accumulator{table: cell.NewTable(j.spec, j.steps), lastWorker: w}
 	}
-	index := last
-	for index > 0 && s.idle[index].lastWorker != w {
-		index--
+	if index < 0 {
+		index = last
 	}
 	a := s.idle[index]
 	s.idle[index], a.lastWorker = s.idle[last], w
@@ -154,6 +156,9 @@ func (j *job) checkMemory(a *accumulator) error {
 
 // mergeAccumulators leaves one accumulator, which it creates if necessary.
 func (s *sink) mergeAccumulators(j *job) {
+	if s.shared.accumulator != nil {
+		s.idle, s.shared.accumulator = append(s.idle, s.shared.accumulator), nil
+	}
 	if len(s.idle) == 0 {
 		s.idle = append(s.idle, s.acquireAccumulator(j, nil))
 	}

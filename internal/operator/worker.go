@@ -37,7 +37,7 @@ type worker struct {
 	kernel     window.Kernel
 	series     window.Series
 	ids        []store.SeriesID
-	// These are the lists of addGroupRows.
+	// These are the lists of listGroupRows.
 	firstRows, nextRows, groupRows []int32
 }
 

@@ -47,10 +47,16 @@ func (c *blockCursor) reset(source *block, keyBase uint64) {
 // locate finds the rows of ids, verifies their values and prefetches their timelines.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
 	rows, rowCount, located := c.block.rows, c.block.getRowCount(), c.rows[:len(ids)]
+	isPrefetched := false
 	for index, id := range ids {
 		row := c.nextRow
 		if row >= rowCount || rows[row].id != id {
 			row = c.searchRow(s.index, id, metrics[min(index, len(metrics)):])
+		}
+		if row >= 0 && !isPrefetched {
+			// The other rows are probably near, but not in an order that the hardware would follow.
+			isPrefetched = true
+			cpu.PrefetchRange(unsafe.Pointer(&rows[row]), (len(ids)-index)*int(unsafe.Sizeof(blockRow{}))*3/2)
 		}
 		if located[index] = int32(row); row < 0 {
 			continue

@@ -72,9 +72,7 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) b
 		selection.matched, selection.matchedEnd, selection.retiredEpoch = nil, 0, r.retired.epoch
 	}
 	if selection.matchedEnd < r.barrier.seriesCount {
-		for _, run := range r.matchSeries(selection.matchers, selection.matchedEnd) {
-			selection.matched = selection.matched.AppendRun(run)
-		}
+		selection.matched = selection.matched.Concat(r.matchSeries(selection.matchers, selection.matchedEnd))
 		selection.matchedEnd = r.barrier.seriesCount
 	}
 	selected := r.filterByTime(runs.Intersect(selection.matched, runs.FromRange(0, r.barrier.seriesCount)), minTime, maxTime)
@@ -112,9 +110,7 @@ func (r *Reader) matchSeries(matchers []*labels.Matcher, firstID SeriesID) runs.
 	var matched runs.List
 	for _, part := range r.view.indexParts {
 		bounds := part.getRange()
-		for _, run := range matchPart(part, matchers, runs.FromRange(max(bounds.Start, firstID), min(bounds.End, r.barrier.seriesCount))) {
-			matched = matched.AppendRun(run)
-		}
+		matched = matched.Concat(matchPart(part, matchers, runs.FromRange(max(bounds.Start, firstID), min(bounds.End, r.barrier.seriesCount))))
 	}
 	if len(r.retired.ids) > 0 {
 		return runs.Subtract(matched, r.retired.ids)

@@ -35,6 +35,17 @@ func (l List) AppendRun(run Run) List {
 	return append(l, run)
 }
 
+// Concat adds the elements of later, which all follow those of l. It may modify or
+// return either list.
+func (l List) Concat(later List) List {
+	if len(l) == 0 {
+		return later
+	} else if len(later) == 0 {
+		return l
+	}
+	return append(l.AppendRun(later[0]), later[1:]...)
+}
+
 // AppendID is AppendRun for one element.
 func (l List) AppendID(id uint32) List { return l.AppendRun(Run{id, id + 1}) }
 
@@ -111,13 +122,16 @@ func Intersect(a, b List) List {
 			if result == nil {
 				result = make(List, 0, estimateIntersection(a, b))
 			}
-			end := min(a[0].End, b[0].End)
-			result = append(result, Run{max(a[0].Start, b[0].Start), end})
-			if a[0].End == end {
-				a = a[1:]
-			} else {
-				b = b[1:]
+			if a[0].End < b[0].End {
+				a, b = b, a
 			}
+			if b[0].Start >= a[0].Start {
+				// The runs of b within the first of a are copied together.
+				rest := b.skipTo(a[0].End)
+				result, b = append(result, b[:len(b)-len(rest)]...), rest
+				continue
+			}
+			result, b = append(result, Run{a[0].Start, b[0].End}), b[1:]
 		}
 	}
 	return result
@@ -163,8 +177,21 @@ func Unite(lists []List) List {
 // Subtract returns a new List of the elements of a that are not in b.
 func Subtract(a, b List) List {
 	var result List
-	for _, run := range a {
-		for b = b.skipTo(run.Start); len(b) > 0 && b[0].Start < run.End; b = b[1:] {
+	for len(a) > 0 {
+		// Whole runs of a before, and within, the next run of b are copied or skipped together.
+		if b = b.skipTo(a[0].Start); len(b) == 0 {
+			return append(result, a...)
+		}
+		if rest := a.skipTo(b[0].Start); len(rest) < len(a) {
+			result, a = append(result, a[:len(a)-len(rest)]...), rest
+			continue
+		}
+		if a[0].Start >= b[0].Start && a[0].End <= b[0].End {
+			a = a.skipTo(b[0].End)
+			continue
+		}
+		run := a[0]
+		for a = a[1:]; len(b) > 0 && b[0].Start < run.End; b = b[1:] {
 			if run.Start < b[0].Start {
 				result = append(result, Run{run.Start, b[0].Start})
 			}
