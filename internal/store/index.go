@@ -1,8 +1,6 @@
 package store
 
 import (
-	"math/bits"
-
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
@@ -20,6 +18,10 @@ type indexPart interface {
 	findProducer(id SeriesID) ProducerID
 	findLabelValue(id SeriesID, name string) string
 	appendLabels(buffer []labels.Label, id SeriesID) []labels.Label
+
+	// getDenseProducers returns the producers of the IDs from firstID on, or none if
+	// the IDs have gaps. Only the writer may call it.
+	getDenseProducers() (producers []ProducerID, firstID SeriesID)
 
 	listNames() []string
 	// listPairs returns the number of pairs with name, and a function that maps 0..count-1 to them.
@@ -69,7 +71,7 @@ func (s *Store) ProducerOf(id SeriesID) ProducerID {
 
 // FindProducers sets producers[i] to ProducerOf(ids[i]), overlapping the cache misses.
 func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
-	// dense holds the producers from firstID on, of the last segment without gaps.
+	// dense holds the producers from firstID on, of the last part.
 	var dense []ProducerID
 	var firstID SeriesID
 	for index, id := range ids {
@@ -78,8 +80,8 @@ func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
 			continue
 		}
 		producers[index] = s.ProducerOf(id)
-		if part, isSegment := s.writer.view.findIndexPart(id).(*segment); isSegment && part.ranks == nil {
-			dense, firstID = part.producers, part.firstID
+		if part := s.writer.view.findIndexPart(id); part != nil {
+			dense, firstID = part.getDenseProducers()
 		}
 	}
 }
@@ -127,19 +129,18 @@ func (v *view) resolveBatch(hashes []serieskey.Hash, ids []SeriesID, pending []i
 		if len(pending) == 0 {
 			return
 		}
-		segment.prefetchHashes(hashes, pending)
-		remaining := pending[:0]
-		for _, index := range pending {
-			if row, found := segment.findHash(hashes[index], v.retired); found {
-				ids[index] = segment.getID(row)
-			} else {
-				remaining = append(remaining, index)
-			}
+		pending = segment.resolvePending(hashes, ids, pending, v.retired)
+	}
+	for _, memtable := range v.memtables {
+		if len(pending) == 0 {
+			return
 		}
-		pending = remaining
+		memtable.mutex.RLock()
+		pending = memtable.resolvePending(hashes, ids, pending, v.retired)
+		memtable.mutex.RUnlock()
 	}
 	for _, index := range pending {
-		ids[index] = v.findInMemtables(hashes[index])
+		ids[index] = NoSeries
 	}
 }
 
@@ -150,49 +151,10 @@ func (v *view) findSeries(hash serieskey.Hash) (id SeriesID, part *segment, row 
 			return segment.getID(row), segment, row
 		}
 	}
-	return v.findInMemtables(hash), nil, 0
-}
-
-func (v *view) findInMemtables(hash serieskey.Hash) SeriesID {
 	for _, memtable := range v.memtables {
-		if id, found := memtable.findHash(hash); found && !v.retired.contains(id) {
-			return id
+		if id, found := memtable.findSeries(hash, v.retired); found {
+			return id, nil, 0
 		}
 	}
-	return NoSeries
-}
-
-// hashTable is an open-addressing table with linear probing. A slot is 0, or
-// holds row + 1 in the bits of rowMask and a fingerprint of the hash in the rest.
-type hashTable struct {
-	slots   []uint32
-	rowMask uint32
-}
-
-func newHashTable(slots []uint32, rowCount int) hashTable {
-	return hashTable{slots, 1<<bits.Len(uint(rowCount)) - 1}
-}
-
-func buildHashTable(hashes []serieskey.Hash) hashTable {
-	table := newHashTable(make([]uint32, 2*len(hashes)+1), len(hashes))
-	for row, hash := range hashes {
-		slot, fingerprint := table.locate(hash)
-		for table.slots[slot] != 0 {
-			slot = table.getNextSlot(slot)
-		}
-		table.slots[slot] = fingerprint | uint32(row+1)
-	}
-	return table
-}
-
-func (t hashTable) locate(hash serieskey.Hash) (slot int, fingerprint uint32) {
-	high, _ := bits.Mul64(hash.Lo, uint64(len(t.slots)))
-	return int(high), uint32(hash.Hi) &^ t.rowMask
-}
-
-func (t hashTable) getNextSlot(slot int) int {
-	if slot+1 == len(t.slots) {
-		return 0
-	}
-	return slot + 1
+	return NoSeries, nil, 0
 }

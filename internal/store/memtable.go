@@ -18,11 +18,11 @@ const metricNameLabel = "__name__"
 // memtable indexes the series created since the last checkpoint. Readers hold its
 // lock for one lookup at a time.
 type memtable struct {
-	firstID SeriesID
-
-	mutex    sync.RWMutex
-	idByHash map[serieskey.Hash]SeriesID
-	rows     []memtableRow
+	mutex sync.RWMutex
+	hashIndex
+	// producers and rows are parallel to hashes.
+	producers []ProducerID
+	rows      []memtableRow
 	// rowPairs holds the pairs of all rows, in row order.
 	rowPairs []uint32
 	pairs    []memtablePair
@@ -32,8 +32,6 @@ type memtable struct {
 }
 
 type memtableRow struct {
-	hash     serieskey.Hash
-	producer ProducerID
 	metric   uint32
 	pairsEnd uint32
 }
@@ -46,7 +44,10 @@ type memtablePair struct {
 }
 
 func newMemtable(firstID SeriesID) *memtable {
-	return &memtable{firstID: firstID, idByHash: map[serieskey.Hash]SeriesID{}, pairByEncoding: map[string]uint32{}, pairsByName: map[string][]uint32{}}
+	return &memtable{
+		hashIndex:      hashIndex{firstID: firstID, table: buildHashTable(nil, 0)},
+		pairByEncoding: map[string]uint32{}, pairsByName: map[string][]uint32{},
+	}
 }
 
 // addSeries adds a series under the next ID. It returns false if key is malformed.
@@ -59,7 +60,7 @@ func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	id, row := m.firstID+SeriesID(len(m.rows)), memtableRow{hash: hash}
+	id, row, producer := m.firstID+SeriesID(len(m.rows)), memtableRow{}, ProducerID(0)
 	previousPairs := m.getRowPairs(id - 1)
 	for position := 0; len(key) > 0; position++ {
 		name, value, rest, _ := serieskey.Next(key)
@@ -77,14 +78,15 @@ func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
 		case metricNameLabel:
 			row.metric = uint32(pair.valueHash)
 		case "instance":
-			row.producer += pair.valueHash
+			producer += pair.valueHash
 		case "job":
-			row.producer += pair.valueHash * hashMultiplier
+			producer += pair.valueHash * hashMultiplier
 		}
 		m.rowPairs, key = append(m.rowPairs, index), rest
 	}
 	row.pairsEnd = uint32(len(m.rowPairs))
-	m.rows, m.idByHash[hash] = append(m.rows, row), id
+	m.rows, m.producers = append(m.rows, row), append(m.producers, producer)
+	m.addHash(hash)
 	return true
 }
 
@@ -112,20 +114,11 @@ func (m *memtable) getRowPairs(id SeriesID) []uint32 {
 	return m.rowPairs[start:m.rows[row].pairsEnd]
 }
 
-func (m *memtable) findRow(id SeriesID) (row memtableRow, found bool) {
+func (m *memtable) findSeries(hash serieskey.Hash, retired *retiredSet) (SeriesID, bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if index := int(id - m.firstID); index < len(m.rows) {
-		return m.rows[index], true
-	}
-	return memtableRow{}, false
-}
-
-func (m *memtable) findHash(hash serieskey.Hash) (SeriesID, bool) {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	id, found := m.idByHash[hash]
-	return id, found
+	row, found := m.findHash(hash, retired)
+	return m.getID(row), found
 }
 
 func (m *memtable) getRange() runs.Run {
@@ -135,14 +128,24 @@ func (m *memtable) getRange() runs.Run {
 }
 
 func (m *memtable) findMetric(id SeriesID) (uint32, bool) {
-	row, found := m.findRow(id)
-	return row.metric, found
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if row := int(id - m.firstID); row < len(m.rows) {
+		return m.rows[row].metric, true
+	}
+	return 0, false
 }
 
 func (m *memtable) findProducer(id SeriesID) ProducerID {
-	row, _ := m.findRow(id)
-	return row.producer
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if row := int(id - m.firstID); row < len(m.producers) {
+		return m.producers[row]
+	}
+	return 0
 }
+
+func (m *memtable) getDenseProducers() ([]ProducerID, SeriesID) { return m.producers, m.firstID }
 
 func (m *memtable) findLabelValue(id SeriesID, name string) string {
 	m.mutex.RLock()
@@ -203,7 +206,7 @@ func (m *memtable) visitSeries(visit func(*seriesRecord)) {
 	var record seriesRecord
 	for index, row := range m.rows {
 		id := m.firstID + SeriesID(index)
-		record = seriesRecord{id: id, hash: row.hash, producer: row.producer, metric: row.metric, pairs: m.getRowPairs(id)}
+		record = seriesRecord{id: id, hash: m.hashes[index], producer: m.producers[index], metric: row.metric, pairs: m.getRowPairs(id)}
 		visit(&record)
 	}
 }

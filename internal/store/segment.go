@@ -46,13 +46,11 @@ type pairEntry struct{ name, valueStart, postingsStart uint32 }
 // segment is an immutable indexPart in a mapped file.
 type segment struct {
 	storedFile
-	firstID, endID SeriesID
+	hashIndex
+	endID SeriesID
 
 	idRuns       runs.List
-	ids          []SeriesID
 	ranks        []rankEntry
-	hashes       []serieskey.Hash
-	table        hashTable
 	producers    []ProducerID
 	metrics      []uint32
 	labelOffsets []uint32
@@ -70,9 +68,8 @@ func loadSegment(file *mapped.File) (*segment, error) {
 	}
 	g := &segment{
 		idRuns:       mapped.Section[runs.Run](file, segmentIDRuns),
-		ids:          mapped.Section[SeriesID](file, segmentIDs),
+		hashIndex:    hashIndex{ids: mapped.Section[SeriesID](file, segmentIDs), hashes: mapped.Section[serieskey.Hash](file, segmentHashes)},
 		ranks:        mapped.Section[rankEntry](file, segmentRanks),
-		hashes:       mapped.Section[serieskey.Hash](file, segmentHashes),
 		producers:    mapped.Section[ProducerID](file, segmentProducers),
 		metrics:      mapped.Section[uint32](file, segmentMetrics),
 		labelOffsets: mapped.Section[uint32](file, segmentLabelOffsets),
@@ -92,13 +89,6 @@ func loadSegment(file *mapped.File) (*segment, error) {
 	return g, nil
 }
 
-func (g *segment) getID(row int) SeriesID {
-	if g.ids == nil {
-		return g.firstID + SeriesID(row)
-	}
-	return g.ids[row]
-}
-
 func (g *segment) findRow(id SeriesID) (row int, found bool) {
 	offset := id - g.firstID
 	if offset >= g.endID-g.firstID {
@@ -109,44 +99,6 @@ func (g *segment) findRow(id SeriesID) (row int, found bool) {
 	}
 	entry, bit := g.ranks[offset/64], uint64(1)<<(offset%64)
 	return int(entry.firstRow) + bits.OnesCount64(entry.present&(bit-1)), entry.present&bit != 0
-}
-
-// findHash returns the row with hash whose series is not retired.
-func (g *segment) findHash(hash serieskey.Hash, retired *retiredSet) (row int, found bool) {
-	table := g.table
-	for slot, fingerprint := table.locate(hash); table.slots[slot] != 0; slot = table.getNextSlot(slot) {
-		if entry := table.slots[slot]; entry&^table.rowMask == fingerprint {
-			if row := int(entry&table.rowMask) - 1; g.hashes[row] == hash && !retired.contains(g.getID(row)) {
-				return row, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// prefetchHashes loads what findHash reads for hashes[pending[i]] into the CPU cache.
-func (g *segment) prefetchHashes(hashes []serieskey.Hash, pending []int32) {
-	table := g.table
-	var sum uint64
-	for _, index := range pending {
-		slot, _ := table.locate(hashes[index])
-		sum += uint64(table.slots[slot])
-	}
-	var rows [resolveBatchLength]uint32
-	rowCount := 0
-	for _, index := range pending {
-		for slot, fingerprint := table.locate(hashes[index]); table.slots[slot] != 0; slot = table.getNextSlot(slot) {
-			if entry := table.slots[slot]; entry&^table.rowMask == fingerprint {
-				rows[rowCount] = entry&table.rowMask - 1
-				rowCount++
-				break
-			}
-		}
-	}
-	for _, row := range rows[:rowCount] {
-		sum += g.hashes[row].Lo
-	}
-	runtime.KeepAlive(sum)
 }
 
 // prefetchLabels loads the labels of those ids that are in the segment into the CPU cache.
@@ -174,6 +126,13 @@ func (g *segment) findProducer(id SeriesID) ProducerID {
 		return g.producers[row]
 	}
 	return 0
+}
+
+func (g *segment) getDenseProducers() ([]ProducerID, SeriesID) {
+	if g.ranks != nil {
+		return nil, 0
+	}
+	return g.producers, g.firstID
 }
 
 func (g *segment) getLabelData(id SeriesID) []byte {

@@ -45,7 +45,7 @@ func writeSegment(directory string, parts []indexPart, dropped runs.List) (*segm
 		segmentIDs:          mapped.AsBytes(builder.ids),
 		segmentRanks:        mapped.AsBytes(builder.ranks),
 		segmentHashes:       mapped.AsBytes(builder.hashes),
-		segmentHashSlots:    mapped.AsBytes(buildHashTable(builder.hashes).slots),
+		segmentHashSlots:    mapped.AsBytes(buildHashTable(builder.hashes, len(builder.hashes)).slots),
 		segmentProducers:    mapped.AsBytes(builder.producers),
 		segmentMetrics:      mapped.AsBytes(builder.metrics),
 		segmentLabelOffsets: mapped.AsBytes(builder.labelOffsets),
