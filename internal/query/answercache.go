@@ -20,6 +20,7 @@ const (
 	maxCachedAnswerBytes = 1 << 20
 	// maxScannedPoints bounds the points, absent ones included, of an answer that may be cached.
 	maxScannedPoints = 2 << 20
+	maxCachedRepairs = 4096
 )
 
 // answerKey is equal for the refreshes of one panel.
@@ -28,10 +29,13 @@ type answerKey struct {
 	step, offset, length int64
 }
 
-// cachedAnswer is the settled steps of an answer that had no annotations, before any limit.
+// cachedAnswer is the settled steps of an answer, before any limit.
 type cachedAnswer struct {
 	points *matrix.Sparse
 	epoch  uint64
+	// repairs are the causes of its only annotation, if it had one. Among hundreds of
+	// histograms, one is often not monotonic at some step.
+	repairs []bucketRepair
 }
 
 // cacheUse is the part of the cache in one evaluation. It is zero if there is none.
@@ -40,7 +44,7 @@ type cacheUse struct {
 	// cached describes the first steps, which need not be evaluated if the owners confirm them.
 	cached summary.CachedSteps
 	// prefix covers those steps. It is nil if the node that forwarded the query has them.
-	prefix *matrix.Sparse
+	prefix *cachedAnswer
 }
 
 // pointwiseFunctions lists common functions whose result at a step depends only
@@ -75,9 +79,9 @@ func (v *evaluation) findCachedSteps(plan *compiler.Plan, steps matrix.Steps) (u
 		return cacheUse{cached: cached}
 	}
 	use.key = answerKey{plan.Text, steps.Interval, steps.Start % steps.Interval, v.request.End - v.request.Start}
-	if previous, found := v.engine.answers.Get(use.key); found && previous.epoch <= epoch.Number && previous.points.Steps.Start <= steps.Start {
+	if previous, _ := v.engine.answers.Get(use.key); previous != nil && previous.epoch <= epoch.Number && previous.points.Steps.Start <= steps.Start {
 		use.cached = summary.CachedSteps{Count: min(steps.CountThrough(previous.points.Steps.End()), steps.Count-1), Epoch: previous.epoch}
-		use.prefix = previous.points
+		use.prefix = previous
 	}
 	return use
 }
@@ -114,22 +118,63 @@ func (v *evaluation) readUncachedSteps(steps matrix.Steps, cached summary.Cached
 	return confirmedCount
 }
 
-// completeAnswer adds the cached steps that points lacks, and caches the result if mayCache.
-func (v *evaluation) completeAnswer(points *matrix.Matrix, steps matrix.Steps, use cacheUse, mayCache bool) *matrix.Matrix {
-	if use.prefix != nil && points.Steps.Count < steps.Count {
-		points = use.prefix.Extend(steps, points)
-	}
-	if !mayCache || use.key == (answerKey{}) || points.Histograms != nil || len(points.Values) > maxScannedPoints {
+// completeLocalAnswer adds the cached steps that points lacks, with their annotation,
+// and caches the result.
+func (v *evaluation) completeLocalAnswer(root *compiler.Node, points *matrix.Matrix, steps matrix.Steps, use cacheUse) *matrix.Matrix {
+	if use.key == (answerKey{}) {
 		return points
 	}
-	settled := matrix.NewSparse(points, steps.CountThrough(topology.GetSettledTime(v.published.Watermark)))
-	if size := settled.MeasureBytes() + len(use.key.text) + planBaseBytes; size <= maxCachedAnswerBytes {
-		v.engine.answers.Put(use.key, &cachedAnswer{settled, v.published.Number}, size)
+	calls := listQuantileCalls(root)
+	if points.Steps.Count < steps.Count {
+		for _, repair := range use.prefix.repairs {
+			if repair.time >= steps.Start && repair.time < points.Steps.Start {
+				v.addRepair(calls[0], repair)
+			}
+		}
+		points = use.prefix.points.Extend(steps, points)
+	}
+	// No owner would confirm a rebuilt step.
+	isRebuilt := slices.ContainsFunc(v.results, func(result summary.Result) bool { return result.RebuiltSteps > 0 })
+	hasOnlyRepairs := len(v.annotations) == 1 && len(calls) == 1 && len(v.repairs) > 0 && len(v.repairs) <= maxCachedRepairs
+	if !isRebuilt && (len(v.annotations) == 0 || hasOnlyRepairs) {
+		v.cacheAnswer(use.key, points)
 	}
 	return points
 }
 
-// hasRebuiltSteps reports an answer that no owner would confirm later.
-func (v *evaluation) hasRebuiltSteps() bool {
-	return slices.ContainsFunc(v.results, func(result summary.Result) bool { return result.RebuiltSteps > 0 })
+// completeForwardedAnswer is completeLocalAnswer for the reply of an owner.
+func (v *evaluation) completeForwardedAnswer(points *matrix.Matrix, steps matrix.Steps, use cacheUse, hasAnnotations bool) *matrix.Matrix {
+	if use.prefix != nil && points.Steps.Count < steps.Count {
+		points = use.prefix.points.Extend(steps, points)
+	}
+	switch {
+	case use.key == (answerKey{}):
+	case hasAnnotations: // From now on the owner's own cache serves the query.
+		v.engine.answers.Put(use.key, nil, len(use.key.text)+planBaseBytes)
+	default:
+		v.cacheAnswer(use.key, points)
+	}
+	return points
+}
+
+func (v *evaluation) cacheAnswer(key answerKey, points *matrix.Matrix) {
+	if points.Histograms != nil || len(points.Values) > maxScannedPoints {
+		return
+	}
+	const repairBytes = 32
+	settled := matrix.NewSparse(points, points.Steps.CountThrough(topology.GetSettledTime(v.published.Watermark)))
+	if size := settled.MeasureBytes() + repairBytes*cap(v.repairs) + len(key.text) + planBaseBytes; size <= maxCachedAnswerBytes {
+		v.engine.answers.Put(key, &cachedAnswer{settled, v.published.Number, v.repairs}, size)
+	}
+}
+
+// listQuantileCalls returns the calls of histogram_quantile in the tree of node.
+func listQuantileCalls(node *compiler.Node) (calls []*compiler.Node) {
+	if call, isCall := node.Expression.(*parser.Call); isCall && node.Kind == compiler.KindOperator && call.Func.Name == "histogram_quantile" {
+		calls = append(calls, node)
+	}
+	for _, input := range node.Inputs {
+		calls = append(calls, listQuantileCalls(input)...)
+	}
+	return calls
 }

@@ -164,3 +164,31 @@ func TestCachedAnswerFollowsOldChanges(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, result.Matrix.HasPoint(0, 0))
 }
+
+func TestCachedAnswerKeepsItsMonotonicityInfo(t *testing.T) {
+	const text, start = `histogram_quantile(0.5, sum by (le) (latency_bucket))`, querytest.HistoryStart
+	const minute, end = 60_000, start + 45*60_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 1})
+	for timestamp := start; timestamp <= end; timestamp += minute {
+		lowerCount := map[int64]float64{2: 12, 9: 13, 25: 11}[(timestamp-start)/minute]
+		cluster.Append(labels.FromStrings("__name__", "latency_bucket", "instance", "a", "le", "1"), timestamp, max(lowerCount, 5))
+		cluster.Append(labels.FromStrings("__name__", "latency_bucket", "instance", "a", "le", "+Inf"), timestamp, 10)
+	}
+	cluster.SetMaintained(200, querytest.ListSummaries(text)...)
+	for now := start + 20*minute; now <= end; now += 2 * minute {
+		cluster.Publish(now)
+		cluster.WaitWarm()
+		request := query.Request{Query: text, Start: now - 16*minute, End: now, Step: minute}
+		expected, err := cluster.NewEngineAtLevel(compiler.LevelRaw).Range(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, now <= start+41*minute, len(expected.Infos) == 1)
+		for _, engine := range cluster.Engines {
+			cluster.CachedSteps.Store(0)
+			actual, err := engine.Range(t.Context(), request)
+			require.NoError(t, err)
+			requireSameData(t, expected, actual, text)
+			require.Equal(t, expected.Infos, actual.Infos)
+			require.True(t, now == start+20*minute || cluster.CachedSteps.Load() > 0, "no cached step at %d", now)
+		}
+	}
+}

@@ -32,7 +32,9 @@ type evaluation struct {
 	results     []summary.Result
 
 	annotations annotations.Annotations
-	usedMemory  int64
+	// repairs holds the first causes of one kind of annotation, for the answer cache.
+	repairs    []bucketRepair
+	usedMemory int64
 }
 
 func (v *evaluation) isInstant() bool { return v.request.Step == 0 }
@@ -70,7 +72,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
 	default:
 		if result.Matrix, err = v.evaluate(plan.Root, uncachedSteps); err == nil {
-			result.Matrix = v.completeAnswer(result.Matrix, steps, cache, len(v.annotations) == 0 && !v.hasRebuiltSteps())
+			result.Matrix = v.completeLocalAnswer(plan.Root, result.Matrix, steps, cache)
 		}
 	}
 	if err != nil {

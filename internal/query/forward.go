@@ -45,7 +45,8 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, cache
 		return false, nil
 	}
 	request := v.request
-	if request.Limit == 0 { // A limit applies to the rows of all steps.
+	// A limit and an annotation apply to all steps.
+	if request.Limit == 0 && cache.prefix != nil && len(cache.prefix.repairs) == 0 {
 		request.cached = cache.cached
 	}
 	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(request, steps, v.published))
@@ -61,7 +62,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, cache
 	}
 	v.engine.metrics.forwarded.Inc()
 	hasAnnotations := len(warnings) > 0 || !slices.Equal(infos, result.Coverage.listInfos())
-	result.Matrix, result.Warnings, result.Infos = v.completeAnswer(points, steps, cache, !hasAnnotations), warnings, infos
+	result.Matrix, result.Warnings, result.Infos = v.completeForwardedAnswer(points, steps, cache, hasAnnotations), warnings, infos
 	return true, nil
 }
 

@@ -46,11 +46,26 @@ func (v *evaluation) applyHistogramQuantile(node *compiler.Node, quantiles []flo
 			}
 			point, wasForced, _, minBucket, maxBucket, maxDiff := promql.BucketQuantile(quantile, scratch)
 			if points[step] = point; wasForced {
-				v.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", position, input.Steps.Time(step), minBucket, maxBucket, maxDiff))
+				v.addRepair(node, bucketRepair{input.Steps.Time(step), minBucket, maxBucket, maxDiff})
 			}
 		}
 	}
 	return vector.Relabel(result, vector.DropName)
+}
+
+// bucketRepair describes a histogram whose counts were made monotonic at one step.
+type bucketRepair struct {
+	time                          int64
+	minBucket, maxBucket, maxDiff float64
+}
+
+// addRepair annotates a call of histogram_quantile.
+func (v *evaluation) addRepair(call *compiler.Node, repair bucketRepair) {
+	position := call.Inputs[1].Expression.PositionRange()
+	v.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", position, repair.time, repair.minBucket, repair.maxBucket, repair.maxDiff))
+	if len(v.repairs) <= maxCachedRepairs {
+		v.repairs = append(v.repairs, repair)
+	}
 }
 
 // groupBuckets returns the labels of each histogram, and its sorted buckets.

@@ -178,7 +178,8 @@ func (r *router) getNeed(cluster *topology.Map, summary compiler.Summary) *need 
 }
 
 // findRoutes returns the routes whose panes include steps: those of the current
-// plan first, each part in order of cost.
+// plan first. In each part, those that retain all steps come first, because a read
+// of one route can use cached steps, and then the cheapest.
 func (r *router) findRoutes(cluster *topology.Map, needed *need, steps matrix.Steps) (routes []route) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
@@ -194,13 +195,13 @@ func (r *router) findRoutes(cluster *topology.Map, needed *need, steps matrix.St
 		if !cell.IsAligned(steps, entry.key.PaneWidth) {
 			continue
 		}
-		routes = append(routes, newRoute(source, entry.placement.Owners, !entry.retiredAt.IsZero()))
+		routes = append(routes, newRoute(source, steps, entry.placement.Owners, !entry.retiredAt.IsZero()))
 		if len(entry.formerOwners) > 0 {
-			routes = append(routes, newRoute(source, entry.formerOwners, true))
+			routes = append(routes, newRoute(source, steps, entry.formerOwners, true))
 		}
 	}
 	slices.SortFunc(routes, func(a, b route) int {
-		return cmp.Or(a.cost-b.cost, a.labelCount-b.labelCount, b.key.retainedPanes-a.key.retainedPanes)
+		return cmp.Or(a.cost-b.cost, a.labelCount-b.labelCount, cmp.Compare(b.key.PaneWidth, a.key.PaneWidth), b.key.retainedPanes-a.key.retainedPanes)
 	})
 	return routes
 }
@@ -225,14 +226,16 @@ func derive(needed compiler.Summary, placement Placement) (compiler.Derivation, 
 	return derivation, isDerivable && (derivation.Panes <= 1 || derivation.PaneWidth == placement.PaneWidth)
 }
 
-func newRoute(from source, owners []topology.NodeID, isRetired bool) route {
+func newRoute(from source, steps matrix.Steps, owners []topology.NodeID, isRetired bool) route {
 	result, derivation := route{key: from.entry.key, owners: owners, isRetired: isRetired}, from.derivation
 	maintained := from.entry.placement.Summary
 	if result.labelCount = len(maintained.Grouping); maintained.Without {
 		result.labelCount = math.MaxInt16 - result.labelCount
 	}
+	// This assumes that the steps end at the watermark, as those of a refreshed panel do.
+	isPartial := int64(result.key.retainedPanes-max(derivation.Panes, 1))*result.key.PaneWidth < steps.End()-steps.Start
 	// Each condition outweighs all that follow it.
-	for _, isCostly := range []bool{isRetired, derivation.Regroup, derivation.Threshold != nil, derivation.Panes > 1, len(derivation.Filter) > 0} {
+	for _, isCostly := range []bool{isRetired, isPartial, derivation.Regroup, derivation.Threshold != nil, derivation.Panes > 1, len(derivation.Filter) > 0} {
 		if result.cost *= 2; isCostly {
 			result.cost++
 		}
