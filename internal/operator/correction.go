@@ -53,23 +53,42 @@ func (c *call) indexLateChanges(partition *Partition) (lateChanges, error) {
 		return nil, err
 	}
 	index := lateChanges{"": {changes: changes}}
-	for batch := range slices.Chunk(changes, prefetchCount) {
-		partition.Reader.PrefetchLabels(listChangedSeries(batch))
-		for _, change := range batch {
-			if name := partition.Reader.LabelValue(change.ID, model.MetricNameLabel); name != "" {
-				list := index[name]
-				if list == nil {
-					list = &changeList{}
-					index[strings.Clone(name)] = list
-				}
-				list.changes = append(list.changes, change)
-			}
+	getList := func(name string) *changeList {
+		if name == "" {
+			return nil
+		} else if index[name] == nil {
+			index[strings.Clone(name)] = &changeList{}
 		}
+		return index[name]
 	}
+	visitLabelValues(partition.Reader, listChangedSeries(changes), model.MetricNameLabel, getList, func(position int, list *changeList) {
+		if list != nil {
+			list.changes = append(list.changes, changes[position])
+		}
+	})
 	for _, list := range index {
 		list.samples = getChangedRange(list.changes)
 	}
 	return index, nil
+}
+
+// visitLabelValues calls visit with convert of one label of each of the ascending ids.
+// It converts a value that neighboring series repeat only once.
+func visitLabelValues[T any](reader *store.Reader, ids []store.SeriesID, name string, convert func(value string) T, visit func(position int, converted T)) {
+	var column store.LabelColumn
+	var converted []T
+	for start := 0; start < len(ids); start += maxShardSeries {
+		batch := ids[start:min(start+maxShardSeries, len(ids))]
+		reader.PrefetchLabels(batch)
+		reader.ReadLabelColumn(&column, batch, name)
+		converted = converted[:0]
+		for _, value := range column.Values {
+			converted = append(converted, convert(value))
+		}
+		for offset, index := range column.Indexes {
+			visit(start+offset, converted[index])
+		}
+	}
 }
 
 func listChangedSeries(changes []store.LateChange) []store.SeriesID {
@@ -177,9 +196,13 @@ func (c *call) selectInstances(reader *store.Reader, bases baseSet, changes []st
 		instances[reader.LabelValue(change.ID, label)] = true
 	}
 	if len(instances) > maxInstanceLookups {
-		return slices.DeleteFunc(slices.Clone(bases.selectSeries(reader, samples)), func(id store.SeriesID) bool {
-			return !instances[reader.LabelValue(id, label)]
+		selected := bases.selectSeries(reader, samples)
+		visitLabelValues(reader, selected, label, func(instance string) bool { return instances[instance] }, func(position int, isChanged bool) {
+			if isChanged {
+				ids = append(ids, selected[position])
+			}
 		})
+		return ids
 	}
 	for instance := range instances {
 		ids = uniteSorted(ids, bases.selectSeries(reader, samples, labels.MustNewMatcher(labels.MatchEqual, label, strings.Clone(instance))))

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,10 +47,13 @@ func BenchmarkCorrection(b *testing.B) {
 			scrape.add(timestamp, withheld.ids[i], withheld.values[i])
 		}
 	}
+	// The first is the newest, as a reordered scrape is.
+	newest := slices.Index(timestamps, slices.Max(timestamps))
+	timestamps[0], timestamps[newest] = timestamps[newest], timestamps[0]
 	for _, size := range []struct {
 		name        string
 		scrapeCount int
-	}{{"none", 0}, {"2", 2}, {"50", 50}, {"625", 625}} {
+	}{{"none", 0}, {"reordered", 1}, {"2", 2}, {"50", 50}, {"625", 625}} {
 		var late sampleBatch
 		for _, timestamp := range timestamps[:size.scrapeCount] {
 			for i, id := range scrapes[timestamp].ids {
