@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -136,7 +137,10 @@ func (g *group) publishStatus() {
 
 func (g *group) logChange(previous, status *Status) {
 	if status == nil {
-		g.logger.Info("The replica was removed from its group")
+		// An invited replica also has no status while it installs its first snapshot.
+		if slices.Contains(slices.Concat(previous.Voters, previous.Learners), g.host.config.Node) {
+			g.logger.Info("The replica was removed from its group")
+		}
 		return
 	}
 	if status.IsLeader && !previous.IsLeader {
