@@ -219,12 +219,15 @@ func (o *owner) commitUpdate(run *warmCells, update *cell.Update, result operato
 	if result.CPU += time.Since(start); paneCount == 0 {
 		result.CPU, result.CorrectionCPU = 0, result.CPU+result.CorrectionCPU
 	}
+	// A correction can undo a backfill that has just ended.
+	unloaded := run.history.UnloadedSteps()
 	o.updateSummary(run, func(summary *maintained) {
 		status := &summary.status
 		if summary.state == StateWarming {
 			status.WarmUpCPU += result.CPU + result.CorrectionCPU
 			return
 		}
+		summary.unloaded = unloaded
 		status.PaneCount, status.PaneCPU = status.PaneCount+paneCount, status.PaneCPU+result.CPU
 		status.CorrectionCPU += result.CorrectionCPU
 		if paneCount > 0 {
