@@ -224,7 +224,7 @@ func TestTablesOfManyPagesMergeFromTheirEncodings(t *testing.T) {
 			total, all = MergeEncoded(total, decoder), append(all, points...)
 			require.NoError(t, decoder.Finish())
 		}
-		require.Greater(t, len(total.pages), 2)
+		require.Greater(t, len(total.cells.pages), 2)
 		result, err := total.Finalize(getOutput(spec))
 		require.NoError(t, err)
 		require.Equal(t, aggregatePoints(spec, steps, 1, all, "service", "zone"), formatMatrix(t, result), spec.Merge)

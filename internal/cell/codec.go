@@ -33,7 +33,7 @@ func (t *Table) Encode(encoder *wire.Encoder) {
 			encoder.Count(to - from)
 			encoder.Count(from)
 			encoder.Labels(set)
-			page, first := t.locateRow(group)
+			page, first := t.cells.locate(group)
 			page.encode(encoder, first+from, first+to)
 		}
 	}
@@ -82,11 +82,11 @@ func (t *Table) decodeRows(decoder *wire.Decoder, maxCells int) {
 			return
 		}
 		if isAppending {
-			page, first := t.locateRow(t.AppendGroups(decoder.Labels()))
+			page, first := t.cells.locate(t.AppendGroups(decoder.Labels()))
 			page.decode(decoder, first+int(offset), first+int(offset)+count)
 			continue
 		}
-		page, first := t.locateRow(t.Group(decoder.Labels()))
+		page, first := t.cells.locate(t.Group(decoder.Labels()))
 		if resetScratch(&scratch, t.spec, stepCount).decode(decoder, 0, count); decoder.Err() == nil {
 			page.merge(first+int(offset), scratch, 0, 1, count)
 		}

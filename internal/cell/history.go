@@ -51,7 +51,9 @@ type History struct {
 	// lastTimes holds, per group, an upper bound of the time of its newest
 	// non-empty cell in any readable epoch.
 	lastTimes []int64
-	cells     storage
+	cells     pagedRows
+	// hasHistograms reports that a cell may hold a native histogram.
+	hasHistograms bool
 	// versions is ascending by epoch and never empty.
 	versions []version
 	// index is replaced whenever groups are renumbered.
@@ -85,7 +87,7 @@ type patchRun struct {
 func NewHistory(spec Spec, paneWidth int64, retainedPanes int, epoch topology.Epoch) *History {
 	h := &History{
 		spec: spec, paneWidth: paneWidth, retainedPanes: retainedPanes, ringSize: retainedPanes + sparePanes,
-		groupIndexes: map[labels.Labels]int{}, cells: newStorage(spec), versions: []version{{epoch: epoch}}, index: &groupIndex{},
+		groupIndexes: map[labels.Labels]int{}, cells: newPagedRows(spec, retainedPanes+sparePanes), versions: []version{{epoch: epoch}}, index: &groupIndex{},
 		settledEpoch: epoch.Number, loadedStart: math.MinInt64, unloadedChangeEpoch: epoch.Number,
 	}
 	h.start = GetRetainedSteps(paneWidth, retainedPanes, epoch).Start
@@ -214,18 +216,19 @@ func (h *History) addTable(table *Table, end int64) {
 	first, limit := table.steps.CountThrough(h.start-1), table.steps.CountThrough(end)
 	type row struct{ source, target, from, to int }
 	rows := make([]row, 0, len(table.groups))
-	groupCount := len(h.groups)
 	for source, set := range table.groups {
 		from, to := table.getOccupiedRange(source)
 		if from, to = max(from, first), min(to, limit); from < to {
 			rows = append(rows, row{source, h.touchGroup(set, table.steps.Time(to-1)), from, to})
 		}
 	}
-	h.cells.grow((len(h.groups) - groupCount) * h.ringSize)
+	h.cells.growTo(len(h.groups))
+	h.hasHistograms = h.hasHistograms || slices.ContainsFunc(table.cells.pages, hasHistograms)
 	for _, row := range rows {
-		page, first := table.locateRow(row.source)
+		page, first := table.cells.locate(row.source)
+		ringPage, ring := h.cells.locate(row.target)
 		h.visitSlots(table.steps.Time(row.from), 1, row.to-row.from, func(done, slot, length int) {
-			h.cells.merge(row.target*h.ringSize+slot, page, first+row.from+done, 1, length)
+			ringPage.merge(ring+slot, page, first+row.from+done, 1, length)
 		})
 	}
 }
@@ -233,8 +236,9 @@ func (h *History) addTable(table *Table, end int64) {
 // clearPanes empties the cells of all groups at consecutive panes.
 func (h *History) clearPanes(panes matrix.Steps) {
 	h.visitSlots(panes.Start, 1, panes.Count, func(_, slot, length int) {
-		for first := slot; first < len(h.groups)*h.ringSize; first += h.ringSize {
-			h.cells.clear(first, first+length)
+		for group := range h.groups {
+			page, ring := h.cells.locate(group)
+			page.clear(ring+slot, ring+slot+length)
 		}
 	})
 }
@@ -255,8 +259,9 @@ func (h *History) touchGroup(set labels.Labels, time int64) int {
 // copyRing adds count panes of a group, stride panes apart from the time start,
 // to the cells of target from first on.
 func (h *History) copyRing(target storage, first, group int, start int64, stride, count int) {
+	page, ring := h.cells.locate(group)
 	h.visitSlots(start, stride, count, func(done, slot, length int) {
-		target.merge(first+done, h.cells, group*h.ringSize+slot, stride, length)
+		target.merge(first+done, page, ring+slot, stride, length)
 	})
 }
 
@@ -270,7 +275,7 @@ func (h *History) Export(maxPanes int, maxBytes int64) (topology.Epoch, *Table) 
 	table := NewTable(h.spec, steps.Slice(steps.Count-count, steps.Count))
 	table.AppendGroups(h.groups...)
 	for group := range h.groups {
-		page, first := table.locateRow(group)
+		page, first := table.cells.locate(group)
 		h.copyRing(page, first, group, table.steps.Start, 1, table.steps.Count)
 	}
 	return h.getEpoch(), table
@@ -297,12 +302,14 @@ func (h *History) removeDeadGroups() {
 		return
 	}
 	groups, lastTimes, cells := h.groups, h.lastTimes, h.cells
-	h.groups, h.lastTimes, h.cells = nil, nil, newStorage(h.spec)
+	h.groups, h.lastTimes, h.cells = nil, nil, cells.cloneEmpty()
 	h.groupIndexes, h.index = make(map[labels.Labels]int, liveCount), &groupIndex{}
-	h.cells.grow(liveCount * h.ringSize)
+	h.cells.growTo(liveCount)
 	for group, set := range groups {
 		if lastTimes[group] >= h.start {
-			h.cells.merge(h.touchGroup(set, lastTimes[group])*h.ringSize, cells, group*h.ringSize, 1, h.ringSize)
+			page, ring := h.cells.locate(h.touchGroup(set, lastTimes[group]))
+			oldPage, oldRing := cells.locate(group)
+			page.merge(ring, oldPage, oldRing, 1, h.ringSize)
 		}
 	}
 	for _, version := range h.versions {

@@ -145,6 +145,22 @@ func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
 	}
 }
 
+func TestHistoryOfManyPagesMatchesReference(t *testing.T) {
+	for _, spec := range testSpecs {
+		epoch := topology.Epoch{Number: 1, Watermark: 3 * testPaneWidth}
+		m := &historyModel{t: t, random: rand.New(rand.NewPCG(3, uint64(spec.Merge))), spec: spec, epochs: []topology.Epoch{epoch}}
+		m.history = NewHistory(spec, testPaneWidth, 12, epoch)
+		m.history.cells.pageShift = 1
+		m.points = [][]point{m.generatePanes(m.history.Steps())}
+		m.history.Load(buildTable(t, spec, m.history.Steps(), m.points[0]))
+		for range 40 {
+			m.advance()
+			m.checkRead()
+		}
+		require.Greater(t, len(m.history.cells.pages), 2)
+	}
+}
+
 func TestCorrectionIsDirtyOnlyIfTheExtremeIsUnknown(t *testing.T) {
 	epoch := topology.Epoch{Number: 1, Watermark: testPaneWidth}
 	values := []float64{1, 5, 9}

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -23,35 +22,17 @@ type Table struct {
 	// groupIndexes covers groups[:indexedCount]. Group extends it on demand.
 	groupIndexes map[labels.Labels]int
 	indexedCount int
-	// Each page holds the rows of 1<<pageShift groups, so that growth copies at most one.
-	pages     []storage
-	pageShift int
+	cells        pagedRows
 }
-
-const (
-	// maxPageCells keeps a page of sums under 1 MB.
-	maxPageCells = 1 << 15
-	// A table of up to maxUnpagedSteps steps has one page, which AddColumn scatters into.
-	maxUnpagedSteps = 16
-)
 
 // NewTable returns a table with no groups.
 func NewTable(spec Spec, steps matrix.Steps) *Table {
-	t := &Table{spec: spec, steps: steps, pages: []storage{newStorage(spec)}, pageShift: bits.UintSize - 2}
-	if steps.Count > maxUnpagedSteps {
-		t.pageShift = bits.Len(uint(max(maxPageCells/steps.Count, 1))) - 1
-	}
-	return t
-}
-
-// locateRow returns the page of a group and the index in it of the group's first cell.
-func (t *Table) locateRow(group int) (page storage, first int) {
-	return t.pages[group>>t.pageShift], group & (1<<t.pageShift - 1) * t.steps.Count
+	return &Table{spec: spec, steps: steps, cells: newPagedRows(spec, steps.Count)}
 }
 
 // FindPage returns the number of the page that holds a group. While no group is
 // created, cells of different pages can be added to concurrently.
-func (t *Table) FindPage(group int) int { return group >> t.pageShift }
+func (t *Table) FindPage(group int) int { return group >> t.cells.pageShift }
 
 // Spec returns the type of the cells.
 func (t *Table) Spec() Spec { return t.spec }
@@ -72,12 +53,7 @@ const groupOverheadBytes = 160
 func (t *Table) Bytes() int { return t.CellBytes() + groupOverheadBytes*len(t.groups) }
 
 // CellBytes returns the part of Bytes that is proportional to the number of steps.
-func (t *Table) CellBytes() (total int) {
-	for _, page := range t.pages {
-		total += page.getBytes()
-	}
-	return total
-}
+func (t *Table) CellBytes() int { return t.cells.getBytes() }
 
 // Group returns the group with the given labels, and creates it if necessary.
 // In a Rows table, create a group only for a series that has a point.
@@ -99,15 +75,7 @@ func (t *Table) Group(set labels.Labels) int {
 func (t *Table) AppendGroups(sets ...labels.Labels) int {
 	first := len(t.groups)
 	t.groups = append(t.groups, sets...)
-	pageRows := 1 << t.pageShift
-	if first < pageRows {
-		t.pages[0].grow((min(len(t.groups), pageRows) - first) * t.steps.Count)
-	}
-	for len(t.pages) <= (len(t.groups)-1)>>t.pageShift {
-		page := newStorage(t.spec)
-		page.grow(pageRows * t.steps.Count)
-		t.pages = append(t.pages, page)
-	}
+	t.cells.growByPages(len(t.groups))
 	return first
 }
 
@@ -117,14 +85,14 @@ func (t *Table) AddRow(group int, values []float64) { t.AddRange(group, 0, value
 
 // AddRange is AddRow for the steps from firstStep on.
 func (t *Table) AddRange(group, firstStep int, values []float64) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	page.addRange(first+firstStep, values)
 }
 
 // AddRows adds len(groups) series of stepCount values each, in row-major order,
 // at the steps from firstStep on. It skips a series whose group is negative.
 func (t *Table) AddRows(groups []int32, firstStep, stepCount int, values []float64) {
-	if stepCount == 1 && len(t.pages) == 1 {
+	if stepCount == 1 && len(t.cells.pages) == 1 {
 		t.AddColumn(firstStep, groups, values)
 		return
 	}
@@ -137,7 +105,7 @@ func (t *Table) AddRows(groups []int32, firstStep, stepCount int, values []float
 
 // AddGroupRows is AddRows for some rows of values, all of one group of a Sum table.
 func (t *Table) AddGroupRows(group int, rows []int32, firstStep, stepCount int, values []float64) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	page.(*sumStorage).sums.AddRows(first+firstStep, values, stepCount, rows)
 }
 
@@ -150,11 +118,11 @@ func (t *Table) Add(group, step int, value float64) {
 // value is matrix.Absent or the group is negative.
 func (t *Table) AddColumn(step int, groups []int32, values []float64) {
 	values, stride := values[:len(groups)], t.steps.Count
-	if len(t.pages) > 1 {
+	if len(t.cells.pages) > 1 {
 		t.AddRows(groups, step, 1, values)
 		return
 	}
-	switch cells := t.pages[0].(type) {
+	switch cells := t.cells.pages[0].(type) {
 	case *sumStorage:
 		cells.sums.AddScattered(step, stride, groups, values)
 	case *countStorage:
@@ -184,7 +152,7 @@ func addColumn(groups []int32, step, stride int, add func(index, i int)) {
 // no intermediate rounding. In a Sum table they count as one contribution. The
 // samples must not include stale markers.
 func (t *Table) AddSamples(group, step int, samples []float64) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	index := first + step
 	switch cells := page.(type) {
 	case *sketchStorage:
@@ -204,13 +172,13 @@ func (t *Table) AddSamples(group, step int, samples []float64) {
 
 // AddSum adds an unrounded sum to one cell of a Sum table, as one contribution.
 func (t *Table) AddSum(group, step int, sum *exactsum.Sum) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	page.(*sumStorage).sums.AddSum(first+step, sum)
 }
 
 // AddFixed adds sums[i], which have the given scale, to step i of a group of a Sum table.
 func (t *Table) AddFixed(group int, sums []exactsum.Fixed, scale exactsum.Scale) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	for step, sum := range sums {
 		page.(*sumStorage).sums.AddFixed(first+step, sum, scale)
 	}
@@ -218,7 +186,7 @@ func (t *Table) AddFixed(group int, sums []exactsum.Fixed, scale exactsum.Scale)
 
 // AddHistogram adds a native histogram to one cell of a Sum table.
 func (t *Table) AddHistogram(group, step int, value *histogram.FloatHistogram) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	page.(*sumStorage).addHistogram(first+step, value)
 }
 
@@ -230,14 +198,14 @@ func (t *Table) OfferRow(group int, values []float64, getLabels func() labels.La
 
 // OfferRange is OfferRow for the steps from firstStep on.
 func (t *Table) OfferRange(group, firstStep int, values []float64, getLabels func() labels.Labels) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	page.(*rankStorage).offerRange(first+firstStep, values, getLabels)
 }
 
 // getOccupiedRange returns the smallest range of steps that holds all
 // non-empty cells of a group. The range is empty if there are none.
 func (t *Table) getOccupiedRange(group int) (from, to int) {
-	page, first := t.locateRow(group)
+	page, first := t.cells.locate(group)
 	to = t.steps.Count
 	for to > 0 && page.isEmpty(first+to-1) {
 		to--
@@ -269,8 +237,8 @@ func (t *Table) Merge(other *Table) {
 
 // mergeRow adds the steps in [from, to) of a row of source to a group, from firstStep on.
 func (t *Table) mergeRow(group, firstStep int, source *Table, sourceGroup, from, to int) {
-	page, first := t.locateRow(group)
-	sourcePage, sourceFirst := source.locateRow(sourceGroup)
+	page, first := t.cells.locate(group)
+	sourcePage, sourceFirst := source.cells.locate(sourceGroup)
 	page.merge(first+firstStep, sourcePage, sourceFirst+from, 1, to-from)
 }
 
@@ -321,9 +289,9 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 			return distinct.Finalize(output)
 		}
 	}
-	if _, isRanked := t.pages[0].(*rankStorage); isRanked {
+	if _, isRanked := t.cells.pages[0].(*rankStorage); isRanked {
 		rows := NewTable(Spec{Merge: Rows}, t.steps)
-		for _, page := range t.pages {
+		for _, page := range t.cells.pages {
 			page.(*rankStorage).copyMembers(rows)
 		}
 		return rows.Finalize(output)
@@ -331,7 +299,7 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 	result := &matrix.Matrix{Steps: t.steps, Labels: make([]labels.Labels, len(order)), Values: make([]float64, len(order)*t.steps.Count)}
 	for row, group := range order {
 		result.Labels[row] = t.groups[group]
-		page, first := t.locateRow(group)
+		page, first := t.cells.locate(group)
 		if !page.finalize(result.Row(row), first, 1, output) {
 			return nil, newDuplicateError(t.groups[group])
 		}

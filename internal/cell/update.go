@@ -77,8 +77,8 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 			h.copyRing(update.before, run.offset, group, run.start, 1, run.count)
 			update.after.merge(run.offset, update.before, run.offset, 1, run.count)
 		}
-		retractedPage, _ := retracted.locateRow(sources[i])
-		addedPage, first := added.locateRow(sources[i])
+		retractedPage, _ := retracted.cells.locate(sources[i])
+		addedPage, first := added.cells.locate(sources[i])
 		update.correctRun(run, retractedPage, addedPage, first+steps.CountThrough(run.start-1))
 	}
 	return update
@@ -135,7 +135,7 @@ func (u *Update) Repair(rebuilt *Table) {
 	distinct := NewTable(rebuilt.spec, rebuilt.steps)
 	distinct.Merge(rebuilt)
 	for _, dirty := range u.dirty {
-		page, first := distinct.locateRow(distinct.Group(dirty.labels))
+		page, first := distinct.cells.locate(distinct.Group(dirty.labels))
 		u.after.clear(dirty.offset, dirty.offset+1)
 		u.after.merge(dirty.offset, page, first+distinct.steps.CountThrough(dirty.time-1), 1, 1)
 	}
@@ -182,16 +182,16 @@ func (h *History) writeCorrections(update *Update) *patch {
 		return nil
 	}
 	undo := &patch{runs: make(map[int]patchRun, len(update.runs)), cells: update.before}
-	groupCount := len(h.groups)
 	for _, run := range update.runs {
 		undo.runs[h.touchGroup(run.labels, run.start+int64(run.count-1)*h.paneWidth)] = run.patchRun
 	}
-	h.cells.grow((len(h.groups) - groupCount) * h.ringSize)
+	h.cells.growTo(len(h.groups))
+	h.hasHistograms = h.hasHistograms || hasHistograms(update.after)
 	for group, run := range undo.runs {
+		page, ring := h.cells.locate(group)
 		h.visitSlots(run.start, 1, run.count, func(done, slot, length int) {
-			first := group*h.ringSize + slot
-			h.cells.clear(first, first+length)
-			h.cells.merge(first, update.after, run.offset+done, 1, length)
+			page.clear(ring+slot, ring+slot+length)
+			page.merge(ring+slot, update.after, run.offset+done, 1, length)
 		})
 	}
 	return undo

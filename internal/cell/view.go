@@ -123,7 +123,7 @@ type rowReader struct {
 
 func newRowReader(view *View, laterVersions []version, steps matrix.Steps) *rowReader {
 	h := view.history
-	r := &rowReader{View: view, steps: steps, stepStride: 1, hasHistograms: hasHistograms(h.cells)}
+	r := &rowReader{View: view, steps: steps, stepStride: 1, hasHistograms: h.hasHistograms}
 	for _, version := range slices.Backward(laterVersions) {
 		if version.undo != nil {
 			r.undos = append(r.undos, version.undo)
@@ -188,9 +188,10 @@ func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
 func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) bool {
 	h, panes := r.history, r.projection.Panes
 	if group := int(sources[0]); len(sources) == 1 && panes == 1 && !r.hasHistograms && !r.hasUndo(group) {
+		page, ring := h.cells.locate(group)
 		isValid := true
 		h.visitSlots(r.steps.Start, r.stepStride, len(row), func(done, slot, length int) {
-			isValid = h.cells.finalize(row[done:done+length], group*h.ringSize+slot, r.stepStride, output) && isValid
+			isValid = page.finalize(row[done:done+length], ring+slot, r.stepStride, output) && isValid
 		})
 		return isValid
 	}
@@ -211,9 +212,10 @@ func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) b
 // previous group. A row is too short for the hardware prefetcher.
 func (r *rowReader) prefetchRow(group int32) {
 	h := r.history
-	if cells, isSum := h.cells.(*sumStorage); isSum && r.sourceStride == 1 {
+	page, ring := h.cells.locate(int(group))
+	if cells, isSum := page.(*sumStorage); isSum && r.sourceStride == 1 {
 		h.visitSlots(r.sourceSteps.Start, 1, r.sourceSteps.Count, func(_, slot, length int) {
-			cells.sums.Prefetch(int(group)*h.ringSize+slot, length)
+			cells.sums.Prefetch(ring+slot, length)
 		})
 	}
 }
@@ -251,7 +253,8 @@ func (r *rowReader) listSketches(sources []int32) [][]sketch.Sketch {
 	rows := make([][]sketch.Sketch, len(sources))
 	for i, source := range sources {
 		rows[i] = make([]sketch.Sketch, steps.Count)
-		ring := h.cells.(*sketchStorage).sketches[int(source)*h.ringSize:]
+		page, first := h.cells.locate(int(source))
+		ring := page.(*sketchStorage).sketches[first:]
 		h.visitSlots(steps.Start, r.sourceStride, steps.Count, func(done, slot, length int) {
 			for pane := range length {
 				rows[i][done+pane] = ring[slot+pane*r.sourceStride]

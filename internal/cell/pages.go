@@ -1,0 +1,65 @@
+package cell
+
+import "math/bits"
+
+const (
+	// maxPageCells keeps a page of sums under 1 MB.
+	maxPageCells = 1 << 15
+	// Rows of up to maxUnpagedLength cells are all in one page, which Table.AddColumn scatters into.
+	maxUnpagedLength = 16
+)
+
+// pagedRows is an array of rows of cells. It grows without copying more than one page.
+type pagedRows struct {
+	spec                Spec
+	rowLength, rowCount int
+	// Each page but the last holds 1<<pageShift rows.
+	pages     []storage
+	pageShift int
+}
+
+func newPagedRows(spec Spec, rowLength int) pagedRows {
+	r := pagedRows{spec: spec, rowLength: rowLength, pages: []storage{newStorage(spec)}, pageShift: bits.UintSize - 2}
+	if rowLength > maxUnpagedLength {
+		r.pageShift = bits.Len(uint(max(maxPageCells/rowLength, 1))) - 1
+	}
+	return r
+}
+
+// cloneEmpty returns an array with the layout of r and no rows.
+func (r *pagedRows) cloneEmpty() pagedRows {
+	return pagedRows{spec: r.spec, rowLength: r.rowLength, pages: []storage{newStorage(r.spec)}, pageShift: r.pageShift}
+}
+
+// locate returns the page of a row and the index in it of the row's first cell.
+func (r *pagedRows) locate(row int) (page storage, first int) {
+	return r.pages[row>>r.pageShift], row & (1<<r.pageShift - 1) * r.rowLength
+}
+
+// growTo appends empty rows until there are at least rowCount.
+func (r *pagedRows) growTo(rowCount int) {
+	for r.rowCount < rowCount {
+		index := r.rowCount >> r.pageShift
+		if index == len(r.pages) {
+			r.pages = append(r.pages, newStorage(r.spec))
+		}
+		end := min(rowCount, (index+1)<<r.pageShift)
+		r.pages[index].grow((end - r.rowCount) * r.rowLength)
+		r.rowCount = end
+	}
+}
+
+// growByPages is growTo for rows that come one at a time: after the first page it adds whole ones.
+func (r *pagedRows) growByPages(rowCount int) {
+	if pageRows := 1 << r.pageShift; rowCount > pageRows {
+		rowCount = (rowCount + pageRows - 1) &^ (pageRows - 1)
+	}
+	r.growTo(rowCount)
+}
+
+func (r *pagedRows) getBytes() (total int) {
+	for _, page := range r.pages {
+		total += page.getBytes()
+	}
+	return total
+}
