@@ -14,8 +14,8 @@ import (
 
 const (
 	// shardPointCount is the target for series times steps of a shard: one
-	// intermediate result then takes 256 KiB, and a few fit the L2 cache.
-	shardPointCount = 32 << 10
+	// intermediate result then takes 512 KiB, and fits the L2 cache.
+	shardPointCount = 64 << 10
 	// maxShardSeries bounds a shard with few steps.
 	maxShardSeries = 2048
 	// maxInstanceShardSeries is the same for a shard of whole instances, which is

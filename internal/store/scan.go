@@ -10,7 +10,7 @@ const (
 	// locatedLength is the number of series whose cache misses are overlapped.
 	locatedLength = 256
 	// maxBatchValueCount keeps the values of a batch of several series in the L1 cache.
-	maxBatchValueCount = 2048
+	maxBatchValueCount = 4096
 )
 
 // scannedSeries holds the samples of one batch from all sources, whatever their
