@@ -232,7 +232,7 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 		return outcome{}, nil, err
 	}
 	defer readers.close()
-	local := newOutcome(s.config.Evaluator.Evaluate(ctx, getPriority(s.config.View.Map(), batch.class), readers.partitions, batch.requests))
+	local := newOutcome(s.config.Evaluator.Evaluate(ctx, s.choosePriority(batch.class), readers.partitions, batch.requests))
 	for _, partition := range readers.partitions {
 		local.addTimeBounds(partition.Reader.RetentionCutoff(), partition.Reader.GetOldestTime())
 	}

@@ -50,6 +50,15 @@ func getPriority(cluster *topology.Map, class class) operator.Priority {
 	return priorities[class]
 }
 
+// choosePriority is getPriority, unless rebuilds have filled the slots of their class while
+// warm-ups run. Their first milliseconds would then starve the work that ends the overload.
+func (s *Service) choosePriority(class class) operator.Priority {
+	if (class == classCheap || class == classStandard) && s.serveSlots[class].countFree() == 0 && (s.serveSlots.isUsed(classWarmUp) || s.serveSlots.isUsed(classProbe)) {
+		return operator.PriorityRebuild
+	}
+	return getPriority(s.config.View.Map(), class)
+}
+
 // slots holds one semaphore per class.
 type slots [classCount]*orderedSemaphore
 
@@ -67,6 +76,8 @@ func (s *slots) acquire(ctx context.Context, class class, order admissionOrder) 
 	}
 	return s[class].release, nil
 }
+
+func (s *slots) isUsed(class class) bool { return s[class].countFree() < slotCounts[class] }
 
 // orderedSemaphore admits waiters from the front of its list.
 type orderedSemaphore struct {
@@ -105,6 +116,12 @@ func (s *orderedSemaphore) acquire(ctx context.Context, order admissionOrder) er
 		s.waiters.Remove(waiter)
 		return ctx.Err()
 	}
+}
+
+func (s *orderedSemaphore) countFree() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.freeCount
 }
 
 func (s *orderedSemaphore) release() {

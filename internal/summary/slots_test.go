@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/operator"
 	"panedb/internal/topology"
 )
 
@@ -62,4 +63,15 @@ func TestAdmissionOrderDependsOnClassAndClusterSize(t *testing.T) {
 	require.Equal(t, oldestFirst, getAdmissionOrder(large, classStandard, false))
 	require.Equal(t, newestFirst, getAdmissionOrder(large, classStandard, true))
 	require.Equal(t, newestFirst, getAdmissionOrder(large, classPinned, false))
+}
+
+func TestRebuildsThatFillTheirClassYieldToWarmUps(t *testing.T) {
+	s := &Service{serveSlots: newSlots(), config: Config{View: topology.StaticView{}}}
+	occupy := func(class class, count int64) { s.serveSlots[class].freeCount -= count }
+	occupy(classCheap, slotCounts[classCheap])
+	occupy(classStandard, 1)
+	require.Equal(t, operator.PriorityQuery, s.choosePriority(classCheap))
+	occupy(classWarmUp, 1)
+	require.Equal(t, operator.PriorityRebuild, s.choosePriority(classCheap))
+	require.Equal(t, operator.PriorityQuery, s.choosePriority(classStandard))
 }
