@@ -234,7 +234,7 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 	defer readers.close()
 	local := newOutcome(s.config.Evaluator.Evaluate(ctx, s.choosePriority(batch.class), readers.partitions, batch.requests))
 	for _, partition := range readers.partitions {
-		local.addTimeBounds(partition.Reader.RetentionCutoff(), partition.Reader.GetOldestTime())
+		local.addTimeBounds(getEffectiveCutoff(partition), partition.Reader.GetOldestTime())
 	}
 	for _, result := range local.results {
 		// A fault of this replica is not the summary's result.
@@ -243,6 +243,16 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 		}
 	}
 	return local, readers.failures, nil
+}
+
+// getEffectiveCutoff returns the retention cutoff of a partition, or math.MinInt64 if
+// that is before every sample of the previous epoch, and so has changed no cell.
+func getEffectiveCutoff(partition operator.Partition) int64 {
+	cutoff := partition.Reader.RetentionCutoff()
+	if partition.Previous != nil && partition.Previous.GetOldestTime() > cutoff {
+		return math.MinInt64
+	}
+	return cutoff
 }
 
 func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) (outcome, failures, error) {

@@ -309,3 +309,14 @@ func TestCellsThatReadExpiredSamplesAreNotServed(t *testing.T) {
 	require.Equal(t, 2, result.RebuiltSteps)
 	require.Equal(t, []float64{48, 72, 96, 96}, result.Matrix.Values)
 }
+
+func TestRetentionCutoffBeforeTheFirstSampleDropsNoPane(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(max_over_time(load[5m]))`)
+	c.maintain(NewUniformPlan(2, 100, summary))
+	for _, partition := range c.stores {
+		partition.SetRetentionCutoff(testStartTime)
+	}
+	c.closePanes(1)
+	requireConstant(t, c.nodes[0].readLast(summary, 41), 0, 276)
+	require.Zero(t, c.nodes[0].readLast(summary, 100).RebuiltSteps)
+}
