@@ -128,6 +128,9 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 func (v *evaluation) readSummaries() {
 	if len(v.reads) > 0 && v.published.Watermark != 0 {
 		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil, MayWaitForWarmUps: v.request.mayWaitForWarmUps}
+		if v.request.Step > 0 && v.request.At == nil {
+			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
+		}
 		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	}
 }

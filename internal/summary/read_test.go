@@ -116,6 +116,15 @@ func TestConcurrentRebuildsAreSharedAndSurviveTheirStarter(t *testing.T) {
 	require.Empty(t, node.TakeUsage())
 }
 
+func TestUsageIncludesTheStepsThatTheWatermarkCutOff(t *testing.T) {
+	c := newTestCluster(t, nil)
+	read := Read{Summary: compileSummary(t, `sum(load)`), Steps: c.getLastSteps(5)}
+	require.NoError(t, c.nodes[0].Read(t.Context(), c.epoch, []Read{read}, ReadOptions{PendingTime: 3 * paneWidth})[0].Err)
+	usage := c.nodes[0].TakeUsage()[0]
+	require.Equal(t, 8, usage.StepCount)
+	require.Equal(t, 7*paneWidth, usage.MaxAge)
+}
+
 func TestLargeReadsEscalateOrNameTheirLimit(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.RebuildMemory = 4 << 20 })
 	read := Read{Summary: compileSummary(t, `load`), Steps: matrix.Steps{Start: c.epoch.Watermark - 999*100, Interval: 100, Count: 1000}}

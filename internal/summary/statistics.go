@@ -130,7 +130,8 @@ func (r *usageRecorder) update(needed *need, paneWidth int64, change func(*Usage
 func (r *usageRecorder) recordRead(read gap, epoch topology.Epoch, options ReadOptions) {
 	r.update(read.need, read.paneWidth, func(usage *Usage) {
 		usage.RequestCount++
-		usage.StepCount, usage.MaxAge = max(usage.StepCount, read.steps.Count), max(usage.MaxAge, epoch.Watermark-read.steps.Start)
+		usage.StepCount = max(usage.StepCount, read.steps.Count+int(options.PendingTime/max(read.steps.Interval, 1)))
+		usage.MaxAge = max(usage.MaxAge, epoch.Watermark+options.PendingTime-read.steps.Start)
 		usage.Recurring = usage.Recurring || options.Recurring
 	})
 }

@@ -111,6 +111,9 @@ type ReadOptions struct {
 	// MayWaitForWarmUps lets a read whose rebuild is expensive wait for a planned
 	// summary that will serve it. Every result is then ErrReadAgain.
 	MayWaitForWarmUps bool
+	// PendingTime is how far, in milliseconds, the query's range reaches past the watermark.
+	// Usage includes it, so that the plan does not follow the lag of the watermark.
+	PendingTime int64
 }
 
 // Result is the outcome of one Read.
