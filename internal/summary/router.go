@@ -59,6 +59,8 @@ type routeEntry struct {
 	placement Placement
 	key       instanceKey
 	family    compiler.Fingerprint
+	// bucketValues outlives a plan, because finding them parses the summary while reads wait.
+	bucketValues []string
 	// sequence increases with each new entry.
 	sequence uint64
 	// retiredAt is zero while the placement is in the plan.
@@ -145,11 +147,13 @@ func (r *router) getBuckets(partitionLabel string) map[bucketKey][]*routeEntry {
 	r.bucketsOnce.Do(func() {
 		r.buckets = map[bucketKey][]*routeEntry{}
 		for _, entry := range r.entries {
-			values, isPinned := entry.placement.Summary.PinnedValues(partitionLabel)
-			if !isPinned {
-				values = []string{""}
+			if entry.bucketValues == nil {
+				values, isPinned := entry.placement.Summary.PinnedValues(partitionLabel)
+				if entry.bucketValues = values; !isPinned {
+					entry.bucketValues = []string{""}
+				}
 			}
-			for _, value := range values {
+			for _, value := range entry.bucketValues {
 				key := bucketKey{entry.family, value}
 				r.buckets[key] = append(r.buckets[key], entry)
 			}
