@@ -50,7 +50,8 @@ const turnDuration = time.Millisecond
 type Pool struct {
 	workerLimit int
 	// inlineSlots bounds the callers that run their own units, to workerLimit.
-	inlineSlots chan struct{}
+	inlineSlots      chan struct{}
+	readRunQueueTime func() (time.Duration, error)
 
 	mutex       sync.Mutex
 	workerCount int
@@ -68,7 +69,7 @@ type Pool struct {
 // New returns a Pool with at most workerLimit workers, which it starts on demand.
 // As many cheap queries may run beside them.
 func New(workerLimit int) *Pool {
-	return &Pool{workerLimit: workerLimit, inlineSlots: make(chan struct{}, workerLimit)}
+	return &Pool{workerLimit: workerLimit, inlineSlots: make(chan struct{}, workerLimit), readRunQueueTime: readRunQueueTime}
 }
 
 // CountWaiters returns the number of loops with units that have not started.
@@ -110,13 +111,13 @@ func (p *Pool) takeTurn() *loop {
 			continue
 		}
 		l := first.Value.(*loop)
-		p.dequeueLoop(l)
-		if l.finished.Err() != nil {
+		if isFinished := l.finished.Err() != nil; isFinished || l.getPriority() != priority {
+			if p.dequeueLoop(l); !isFinished {
+				p.enqueueLoop(l)
+			}
 			return p.takeTurn()
 		}
-		if p.enqueueLoop(l); l.getPriority() != priority {
-			return p.takeTurn()
-		}
+		l.queue.MoveToBack(first) // An allocation could wait for the garbage collector.
 		switch p.isAdvanceTurn = priority == Query; priority {
 		case Rebuild:
 			p.warmUpTurns = min(p.queues[Rebuild].Len(), maxWarmUpTurns) // l is one of them.

@@ -1,13 +1,19 @@
 package pool
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const canLowerPriority = true
+// canLowerPriority requires the statistic that reveals starvation.
+var canLowerPriority = func() bool {
+	_, err := readRunQueueTime()
+	return err == nil
+}()
 
 // A worker gets a ninth of a core that another thread wants too. A lower priority
 // would let other processes delay the garbage collector's pauses, which wait for
@@ -28,8 +34,11 @@ func lowerThreadPriority() {
 	}
 }
 
-func getThreadCPUTime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // This clock always exists.
-	return time.Duration(now.Nano())
+// readRunQueueTime returns how long the calling thread has waited for a core.
+func readRunQueueTime() (waited time.Duration, err error) {
+	content, err := os.ReadFile("/proc/thread-self/schedstat")
+	if err == nil {
+		_, err = fmt.Sscan(string(content), new(int64), &waited)
+	}
+	return waited, err
 }

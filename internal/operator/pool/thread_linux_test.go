@@ -13,17 +13,22 @@ import (
 func TestWorkersHaveALowPriorityUntilTheyAreStarved(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1 + minSpareProcessors))
 	normal, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		t.Skipf("the system refuses sched_getattr: %v", err)
+	if err != nil || !canLowerPriority {
+		t.Skip("the system has no sched_getattr or no /proc/thread-self/schedstat")
 	}
 	var niceValues []int32
-	require.NoError(t, New(1).NewTask(Advance).Run(t.Context(), 2, func(index int) {
+	var runQueueTime time.Duration
+	p := New(1)
+	p.readRunQueueTime = func() (time.Duration, error) { return runQueueTime, nil }
+	require.NoError(t, p.NewTask(Advance).Run(t.Context(), 3, func(index int) {
 		if current, err := unix.SchedGetAttr(0, 0); assert.NoError(t, err) {
 			niceValues = append(niceValues, current.Nice)
 		}
-		if index == 0 {
-			time.Sleep(starvationWindow) // A unit that gets no CPU time.
+		if index < 2 {
+			time.Sleep(starvationWindow)
+			runQueueTime += time.Duration(index) * time.Hour // The first unit is only blocked.
 		}
 	}))
-	require.Equal(t, []int32{min(normal.Nice+niceIncrement, maxNice), normal.Nice}, niceValues)
+	lowered := min(normal.Nice+niceIncrement, maxNice)
+	require.Equal(t, []int32{lowered, lowered, normal.Nice}, niceValues)
 }

@@ -8,4 +8,4 @@ const canLowerPriority = false
 
 func lowerThreadPriority() {}
 
-func getThreadCPUTime() time.Duration { return 0 }
+func readRunQueueTime() (time.Duration, error) { return 0, nil }

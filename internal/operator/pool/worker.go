@@ -10,12 +10,12 @@ const (
 	// idleTimeout is how long a worker waits for a loop before it ends.
 	idleTimeout        = 20 * time.Second
 	minSpareProcessors = 2
-	// A worker of low priority is starved if it gets less than 1/starvationDivisor of
-	// a core during starvationWindow of work: other threads, perhaps of another
-	// process, want every core. Workers then have the normal priority for starvationPause.
-	starvationWindow  = time.Second
-	starvationDivisor = 4
-	starvationPause   = 30 * time.Second
+	// A worker of low priority is starved if it waits for a core during starvationShare
+	// of starvationWindow of work: other threads, perhaps of another process, want
+	// every core. Workers then have the normal priority for starvationPause.
+	starvationWindow = time.Second
+	starvationShare  = 0.8
+	starvationPause  = 10 * time.Second
 )
 
 // worker is a goroutine that runs units. An unprivileged thread cannot raise its
@@ -24,8 +24,8 @@ type worker struct {
 	pool          *Pool
 	wake          chan struct{}
 	isLowPriority bool
-	// busyTime is the duration of the units since the thread had used windowCPUTime.
-	busyTime, windowCPUTime time.Duration
+	// busyTime is the duration of the units since the thread had waited for runQueueTime in all.
+	busyTime, runQueueTime time.Duration
 }
 
 // wakeWorker makes one more worker look for a loop, if the limit allows. It requires the mutex.
@@ -48,7 +48,7 @@ func (p *Pool) shouldLowerPriority() bool {
 func (w *worker) run() {
 	if w.isLowPriority {
 		lowerThreadPriority()
-		w.windowCPUTime = getThreadCPUTime()
+		w.runQueueTime, _ = w.pool.readRunQueueTime()
 	}
 	for l := w.waitTurn(); l != nil; l = w.waitTurn() {
 		w.busyTime += l.runUnits(turnDuration)
@@ -64,8 +64,9 @@ func (w *worker) waitTurn() *loop {
 	p := w.pool
 	isReviewDue, isStarved := w.busyTime >= starvationWindow, false
 	if isReviewDue && w.isLowPriority {
-		cpuTime := getThreadCPUTime()
-		isStarved, w.windowCPUTime = (cpuTime-w.windowCPUTime)*starvationDivisor < w.busyTime, cpuTime
+		if total, err := p.readRunQueueTime(); err == nil {
+			isStarved, w.runQueueTime = float64(total-w.runQueueTime) > starvationShare*float64(w.busyTime), total
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
