@@ -11,6 +11,8 @@ import (
 // Its purpose is a side effect: the monitor thread (sysmon) then never parks.
 const steadyMonitorSetting = "schedtrace=2147483647"
 
+const minCoresForSteadyMonitor = 2
+
 // ReexecuteWithSteadyMonitor replaces the process by a copy of itself whose
 // runtime monitor polls every 10 ms. It returns if that is not needed or not
 // possible. GODEBUG=schedtrace=0 turns it off. Call it from an init function, which
@@ -23,7 +25,7 @@ const steadyMonitorSetting = "schedtrace=2147483647"
 // holds its processor for up to 20 ms, as it does in any busy Go program.
 func ReexecuteWithSteadyMonitor() {
 	environment, isChanged := addSteadyMonitorSetting(os.Environ())
-	if !isChanged || runtime.GOOS != "linux" || runtime.GOMAXPROCS(0) < minCoresForSpareProcessors {
+	if !isChanged || runtime.GOOS != "linux" || runtime.GOMAXPROCS(0) < minCoresForSteadyMonitor {
 		return
 	}
 	if path, err := os.Executable(); err == nil {

@@ -5,9 +5,8 @@ import (
 	"runtime"
 )
 
-// minCoresForSpareProcessors is the size from which a node gets spare processors.
-// On one core, the only worker yields between its units instead.
-const minCoresForSpareProcessors = 2
+// The bounds of the processors that a node has beyond its cores.
+const minAddedProcessors, maxAddedProcessors = 2, 6
 
 // addSpareProcessors raises GOMAXPROCS above the cores that the process may use,
 // unless the environment sets it, and returns the number of evaluation workers
@@ -19,8 +18,8 @@ const minCoresForSpareProcessors = 2
 // instead, ahead of the workers, whose priority is low (journal/tail-latency.md).
 func addSpareProcessors() (workerCount int) {
 	coreCount := runtime.GOMAXPROCS(0)
-	if coreCount >= minCoresForSpareProcessors && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(coreCount + min(coreCount*3/4, 6))
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(coreCount + min(max(coreCount*3/4, minAddedProcessors), maxAddedProcessors))
 	}
 	return max(coreCount-1, 1)
 }
