@@ -91,7 +91,7 @@ func (f *Fixed) Merge(other *Fixed) {
 }
 
 // MergeScattered adds terms[i*width+j] to sums[rows[i]*stride+j], for each j below width.
-func MergeScattered(sums []Fixed, stride int, rows []int32, terms []Fixed, width int) {
+func MergeScattered[Row int32 | uint16](sums []Fixed, stride int, rows []Row, terms []Fixed, width int) {
 	if stride == 1 {
 		terms = terms[:len(rows)]
 		for i, row := range rows {

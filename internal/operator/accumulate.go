@@ -79,7 +79,7 @@ type groupResolver struct {
 }
 
 func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
-	numbers := w.binder.getBinding(j.groupsIndex).indexes
+	numbers := w.binder.getGroupNumbers(j.groupsIndex)
 	dictionary := j.listGroups()
 	a.extendTableGroups(len(dictionary))
 	return groupResolver{j, a, numbers, dictionary}
@@ -111,7 +111,7 @@ func (r *groupResolver) resolveGroup(row int) (int32, error) {
 // lookUpGroups sets w.groups, to -1 for a group that is not yet created. It reports
 // whether no such row has a point.
 func (w *worker) lookUpGroups(j *job, a *accumulator, rows value) (isComplete bool) {
-	numbers := w.binder.getBinding(j.groupsIndex).indexes
+	numbers := w.binder.getGroupNumbers(j.groupsIndex)
 	w.groups, isComplete = sliceutil.Resize(w.groups, len(numbers)), true
 	groups, tableGroups := w.groups[:len(numbers)], a.tableGroups
 	for row, number := range numbers {

@@ -12,22 +12,23 @@ type binding struct {
 	rowCount int
 	// indexes has, for a selector, the position in the shard of each row, or nil
 	// if the rows are the whole shard. For a group it has each row's number in
-	// the dictionary.
-	indexes []int32
-	mapping vector.Mapping
-	binary  vector.Binding
-	err     error
+	// the dictionary, unless narrowNumbers can hold them.
+	indexes       []int32
+	narrowNumbers []uint16
+	mapping       vector.Mapping
+	binary        vector.Binding
+	err           error
 }
 
 // emptyBinding stands for every shape without rows.
 var emptyBinding = &binding{}
 
 func (b *binding) measureBytes() int64 {
-	const bindingBytes = 128
+	const bindingBytes = 160
 	if b == emptyBinding {
 		return 0
 	}
-	total := bindingBytes + 4*len(b.indexes) + b.mapping.Bytes()
+	total := bindingBytes + 4*len(b.indexes) + 2*len(b.narrowNumbers) + b.mapping.Bytes()
 	if b.binary != nil {
 		total += bindingBytes + b.binary.Bytes()
 	}
@@ -53,13 +54,14 @@ type binder struct {
 	addedBytes   int64
 	isPrefetched bool
 
-	rows         []shapeRows
-	buffer       []labels.Label
-	hashes       []identity
-	hasher       vector.Hasher
-	labelColumns []labelColumn
-	positions    []int32
-	isMatched    []bool
+	rows               []shapeRows
+	buffer             []labels.Label
+	hashes             []identity
+	hasher             vector.Hasher
+	labelTable         store.LabelTable
+	labelColumns       []labelColumn
+	positions, numbers []int32
+	isMatched          []bool
 }
 
 // shapeRows is the vector.Rows of one shape.
@@ -89,6 +91,7 @@ func (b *binder) detach() {
 		clear(column.Values)
 	}
 	b.labelColumns = b.labelColumns[:0]
+	b.labelTable.Clear()
 }
 
 // readLabels is vector.Rows.ReadLabels for a shape. The strings are valid only

@@ -97,6 +97,7 @@ func (s *familyState) sweep(now time.Time) {
 		}
 		for _, shard := range l.sharder.shards {
 			shard.removeBindings(freed)
+			shard.lookaheads = slices.DeleteFunc(shard.lookaheads, func(cached *cachedLookahead) bool { return now.Sub(cached.lastUsed) > lookaheadIdleTimeout })
 			for _, cached := range shard.lookaheads {
 				s.lookaheadBytes += cached.bytes
 			}

@@ -68,6 +68,8 @@ type unit struct {
 	steps     matrix.Steps
 	// changes is parallel to shard.ids in a per-series correction, else nil.
 	changes []store.LateChange
+	// isRepeated says that a recent pane close of the family read the partition on this node too.
+	isRepeated bool
 }
 
 func (c *call) evaluate(requests []Request, results []Result) error {
@@ -239,7 +241,12 @@ func (f *family) readsPartition(id topology.PartitionID) bool {
 // newSharder returns an empty sharder for evaluating stepCount steps.
 func (c *call) newSharder(f *family, stepCount int) sharder {
 	const minShardSeries = 8
-	s := sharder{targetSize: min(max(shardPointCount/stepCount, minShardSeries), maxShardSeries)}
+	pointCount := shardPointCount
+	if f.mode == rebuildMode {
+		// All columns are computed before any is read.
+		pointCount = max(2*shardPointCount/(1+max(len(f.program.columns), 1)), shardPointCount/4)
+	}
+	s := sharder{targetSize: min(max(pointCount/stepCount, minShardSeries), maxShardSeries)}
 	if f.needsInstances {
 		s.partitionLabel, s.targetSize = c.config.PartitionLabel, min(s.targetSize, maxInstanceShardSeries)
 	}
@@ -248,14 +255,16 @@ func (c *call) newSharder(f *family, stepCount int) sharder {
 
 func (c *call) planPartition(f *family, partition *Partition) []unit {
 	samples, s := f.ages.getSampleRange(f.allSteps), c.newSharder(f, f.allSteps.Count)
+	isRepeated := false
 	if f.state != nil {
-		s.shards = f.state.getLayout(partition.ID).updateShards(partition.Reader, f.program.bases, s, samples)
+		cached := f.state.getLayout(partition.ID)
+		s.shards, isRepeated = cached.updateShards(partition.Reader, f.program.bases, s, samples), cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark))
 	} else {
 		s.addSeries(partition.Reader, f.program.bases.selectSeries(partition.Reader, samples))
 	}
 	units := make([]unit, len(s.shards))
 	for i, shard := range s.shards {
-		units[i] = unit{family: f, partition: partition, shard: shard, steps: f.allSteps}
+		units[i] = unit{family: f, partition: partition, shard: shard, steps: f.allSteps, isRepeated: isRepeated}
 	}
 	return units
 }

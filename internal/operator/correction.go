@@ -75,12 +75,13 @@ func (c *call) indexLateChanges(partition *Partition) (lateChanges, error) {
 // visitLabelValues calls visit with convert of one label of each of the ascending ids.
 // It converts a value that neighboring series repeat only once.
 func visitLabelValues[T any](reader *store.Reader, ids []store.SeriesID, name string, convert func(value string) T, visit func(position int, converted T)) {
+	var table store.LabelTable
 	var column store.LabelColumn
 	var converted []T
 	for start := 0; start < len(ids); start += maxShardSeries {
 		batch := ids[start:min(start+maxShardSeries, len(ids))]
-		reader.PrefetchLabels(batch)
-		reader.ReadLabelColumn(&column, batch, name)
+		table.Load(reader, batch)
+		table.ReadColumn(&column, name)
 		converted = converted[:0]
 		for _, value := range column.Values {
 			converted = append(converted, convert(value))
@@ -161,7 +162,8 @@ func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 		for _, class := range f.splitByStepCount(changes, steps) {
 			classSteps := f.ages.selectAffected(steps, getChangedRange(class))
 			for chunk := range slices.Chunk(class, c.newSharder(f, max(classSteps.Count, 1)).targetSize) {
-				units = append(units, unit{f, partition, &shard{ids: listChangedSeries(chunk)}, f.ages.selectAffected(steps, getChangedRange(chunk)), chunk})
+				affected := f.ages.selectAffected(steps, getChangedRange(chunk))
+				units = append(units, unit{family: f, partition: partition, shard: &shard{ids: listChangedSeries(chunk)}, steps: affected, changes: chunk})
 			}
 		}
 		return units

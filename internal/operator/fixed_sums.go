@@ -47,11 +47,13 @@ func (f *fixedTerms) convert(j *job, rows value) {
 // addFixedSums adds rows to a.sums, and the points that do not fit to a.table.
 func (w *worker) addFixedSums(j *job, a *accumulator, rows value, firstStep int) error {
 	w.fixed.convert(j, rows)
-	numbers := w.binder.getBinding(j.groupsIndex).indexes
+	bound := w.binder.getBinding(j.groupsIndex)
 	if length := len(j.listGroups()) * j.steps.Count; length > len(a.sums) {
 		a.sums = append(a.sums, make([]exactsum.Fixed, length-len(a.sums))...)
 	}
-	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, numbers, w.fixed.terms, rows.StepCount)
+	// One of the two lists is empty.
+	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, bound.narrowNumbers, w.fixed.terms, rows.StepCount)
+	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, bound.indexes, w.fixed.terms, rows.StepCount)
 	if len(w.fixed.rejected) == 0 {
 		return nil
 	}

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -76,7 +78,7 @@ func (b *binder) hashStoredLabels(group *programShape) {
 func (b *binder) bindGroups(shapeIndex int) *binding {
 	s := &b.program.shapes[shapeIndex]
 	rowCount := b.getBinding(s.inputIndexes[0]).rowCount
-	bound := &binding{rowCount: rowCount, indexes: make([]int32, rowCount)}
+	bound := &binding{rowCount: rowCount}
 	b.bindings[s.slot] = bound // readLabels needs it
 	b.hashes = sliceutil.Resize(b.hashes, rowCount)
 	if s.storedNames != nil {
@@ -88,8 +90,31 @@ func (b *binder) bindGroups(shapeIndex int) *binding {
 			b.hashes[row] = b.hasher.Hash(b.buffer)
 		}
 	}
-	b.numberGroups(shapeIndex, bound.indexes)
+	b.numbers = sliceutil.Resize(b.numbers, rowCount)
+	b.numberGroups(shapeIndex, b.numbers)
+	if rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
+		bound.indexes = slices.Clone(b.numbers)
+		return bound
+	}
+	bound.narrowNumbers = make([]uint16, rowCount)
+	for row, number := range b.numbers {
+		bound.narrowNumbers[row] = uint16(number)
+	}
 	return bound
+}
+
+// getGroupNumbers returns each row's number in the dictionary of a group shape. The
+// result is valid until the next call, or the next group is bound.
+func (b *binder) getGroupNumbers(shapeIndex int) []int32 {
+	bound := b.getBinding(shapeIndex)
+	if bound.narrowNumbers == nil {
+		return bound.indexes
+	}
+	b.numbers = sliceutil.Resize(b.numbers, bound.rowCount)
+	for row, number := range bound.narrowNumbers {
+		b.numbers[row] = int32(number)
+	}
+	return b.numbers
 }
 
 // numberGroups looks up b.hashes in the dictionary of a shape, and adds the new groups.

@@ -76,32 +76,20 @@ type instanceSeries struct {
 	ids     []store.SeriesID
 }
 
-// prefetchCount is the number of series whose labels are prefetched together.
-const prefetchCount = 256
-
 // groupByInstance returns the instances in order of their first series.
 func groupByInstance(reader *store.Reader, ids []store.SeriesID, partitionLabel string) (instances []instanceSeries) {
 	indexes := map[string]int{}
-	var column store.LabelColumn
-	var valueInstances []int
-	for batch := range slices.Chunk(ids, prefetchCount) {
-		reader.PrefetchLabels(batch)
-		reader.ReadLabelColumn(&column, batch, partitionLabel)
-		valueInstances = valueInstances[:0]
-		for _, value := range column.Values {
-			index, found := indexes[value]
-			if !found {
-				index = len(instances)
-				indexes[value] = index
-				instances = append(instances, instanceSeries{hash: xxh3.HashString(value), isEmpty: value == ""})
-			}
-			valueInstances = append(valueInstances, index)
+	findInstance := func(value string) int {
+		index, found := indexes[value]
+		if !found {
+			index, indexes[value] = len(instances), len(instances)
+			instances = append(instances, instanceSeries{hash: xxh3.HashString(value), isEmpty: value == ""})
 		}
-		for i, id := range batch {
-			instance := &instances[valueInstances[column.Indexes[i]]]
-			instance.ids = append(instance.ids, id)
-		}
+		return index
 	}
+	visitLabelValues(reader, ids, partitionLabel, findInstance, func(position, index int) {
+		instances[index].ids = append(instances[index].ids, ids[position])
+	})
 	return instances
 }
 
@@ -154,6 +142,19 @@ type layout struct {
 	// changeBudget is the number of series that may begin or end before the
 	// shards are built anew. It is random, so that layouts do not all do so at once.
 	changeBudget int
+	// lastSteps holds the two latest distinct times that were evaluated, the latest first.
+	lastSteps [2]int64
+}
+
+// recordStep reports whether a slightly earlier step was evaluated before. That is not
+// so for a hedged request, or for summaries whose panes outlast a lookahead.
+func (l *layout) recordStep(step int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if step > l.lastSteps[0] {
+		l.lastSteps = [2]int64{step, l.lastSteps[0]}
+	}
+	return l.lastSteps[0]-l.lastSteps[1] <= lookaheadIdleTimeout.Milliseconds()
 }
 
 // updateShards returns shards that hold every series of bases in the time range.

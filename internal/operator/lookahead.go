@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
@@ -20,6 +21,9 @@ const (
 	lookaheadSpan      = (lookaheadPaneCount - 1) * topology.PaneWidth
 	// maxShardLookaheads bounds the lookaheads of one shard.
 	maxShardLookaheads = 8
+	// lookaheadIdleTimeout is how long an unused lookahead is kept. Its partition has
+	// probably moved to another node, or its selectors have changed.
+	lookaheadIdleTimeout = 3 * time.Duration(topology.PaneWidth) * time.Millisecond
 )
 
 // cachedLookahead is a window.Lookahead over the rows of one source in one shard.
@@ -36,6 +40,7 @@ type cachedLookahead struct {
 	extensions []extension
 	// lastUses maps each width to the last window end that was requested.
 	lastUses map[int64]int64
+	lastUsed time.Time
 	bytes    int64
 }
 
@@ -75,6 +80,8 @@ func (c *lateChangeCache) listChanges(reader *store.Reader, from topology.Epoch)
 type lookaheadScanner struct {
 	call  *call
 	shard *shard // nil if the shard is not cached
+	// mayCreate is unit.isRepeated.
+	mayCreate bool
 
 	// The remaining fields describe one evaluation. ends are the ends of the windows.
 	reader   *store.Reader
@@ -99,6 +106,7 @@ func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, ids []store.Ser
 	if cached == nil {
 		l.missing = append(l.missing[:0], window.RowRange{To: len(ids)})
 	} else {
+		cached.lastUsed = time.Now()
 		l.missing = l.replayer.Evaluate(cached.Lookahead, reader.Epoch().Number, l.ends, l.columns, l.missing[:0])
 	}
 	return l.missing, err
@@ -144,14 +152,14 @@ func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, offset in
 	return l.updateLookahead(cached)
 }
 
-// createLookahead returns nil if there is no room.
+// createLookahead returns nil if there is no room, or if it would probably not be used again.
 func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, offset int64, ids []store.SeriesID) (*cachedLookahead, error) {
 	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool {
 		// One that has missed two pane closes after its last is unused.
 		_, lastEnd := other.GetRange()
 		return lastEnd+other.offset+2*topology.PaneWidth < l.ends.Start+offset
 	})
-	if len(l.shard.lookaheads) >= maxShardLookaheads || l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes {
+	if !l.mayCreate || len(l.shard.lookaheads) >= maxShardLookaheads || l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes {
 		return nil, nil
 	}
 	if len(ids) < len(l.shard.ids) {

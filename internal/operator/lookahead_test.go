@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
@@ -90,9 +91,16 @@ func TestLookaheadHidesLateSamplesFromAnOlderEpoch(t *testing.T) {
 	f.Append(series, start-2*minute, 99)
 	f.Publish(start)
 	request := operator.Request{Summary: compiler.Summary{Local: "increase(m[10m])", Merge: cell.Max}, Steps: f.listLastPanes(1), Recurring: true}
+	earlier := request
+	earlier.Steps.Start -= pane
+	require.NoError(t, f.evaluate(earlier).Err)
+	require.Zero(t, f.evaluator.GetLookaheadBytes(), "one pane close may be a hedged request")
 	require.Equal(t, []float64{76.25}, f.evaluateValues(request))
 	require.Positive(t, f.evaluator.GetLookaheadBytes())
 	result, err := finalizeResult(f.evaluateAt([]operator.Request{request}, older)[0])
 	require.NoError(t, err)
 	require.Equal(t, []float64{90}, result.Matrix.Values)
+	familyCount, _ := f.evaluator.SweepCache(time.Minute)
+	require.Equal(t, 1, familyCount)
+	require.Zero(t, f.evaluator.GetLookaheadBytes())
 }

@@ -23,11 +23,14 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 	if index := slices.IndexFunc(b.labelColumns, func(column labelColumn) bool { return column.name == name }); index >= 0 {
 		return &b.labelColumns[index]
 	}
-	b.prefetchLabels()
+	if len(b.labelColumns) == 0 {
+		b.labelTable.Load(b.reader, b.ids)
+		b.isPrefetched = true
+	}
 	b.labelColumns = sliceutil.Resize(b.labelColumns, len(b.labelColumns)+1)
 	c := &b.labelColumns[len(b.labelColumns)-1]
 	c.name, c.hashes = name, c.hashes[:0]
-	b.reader.ReadLabelColumn(&c.LabelColumn, b.ids, name)
+	b.labelTable.ReadColumn(&c.LabelColumn, name)
 	return c
 }
 

@@ -55,7 +55,7 @@ func (c *call) runUnit(u *unit) {
 		defer u.shard.mutex.Unlock()
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
 		lookahead := &w.current.scanner.lookahead
-		lookahead.call, lookahead.shard = c, u.shard
+		lookahead.call, lookahead.shard, lookahead.mayCreate = c, u.shard, u.isRepeated
 		w.evaluateShard(c, u, start)
 		lookahead.call, lookahead.shard = nil, nil
 		u.shard.bytes.Add(w.binder.addedBytes)

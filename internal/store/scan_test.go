@@ -55,8 +55,10 @@ func TestInterleavedSeriesFormBatches(t *testing.T) {
 	ids = slices.Concat(hosts[0], added, hosts[2], []SeriesID{NoSeries - 1})
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(ids)/2, func(i, j int) { ids[2*i], ids[2*j] = ids[2*j], ids[2*i] })
 	var column LabelColumn
+	var table LabelTable
+	table.Load(reader, ids)
 	for _, name := range []string{"__name__", "index", "instance", "missing"} {
-		reader.ReadLabelColumn(&column, ids, name)
+		table.ReadColumn(&column, name)
 		require.Len(t, column.Indexes, len(ids))
 		for i, id := range ids {
 			require.Equal(t, reader.LabelValue(id, name), column.Values[column.Indexes[i]])

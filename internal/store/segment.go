@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sort"
 
@@ -101,17 +100,6 @@ func (g *segment) findRow(id SeriesID) (row int, found bool) {
 	return int(entry.firstRow) + bits.OnesCount64(entry.present&(bit-1)), entry.present&bit != 0
 }
 
-// prefetchLabels loads the labels of those ids that are in the segment into the CPU cache.
-func (g *segment) prefetchLabels(ids []SeriesID) {
-	var sum byte
-	for _, id := range ids {
-		if data := g.getLabelData(id); len(data) > 0 {
-			sum += data[0]
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
 func (g *segment) getRange() runs.Run { return runs.Run{Start: g.firstID, End: g.endID} }
 
 func (g *segment) findMetric(id SeriesID) (uint32, bool) {
@@ -200,10 +188,7 @@ func (g *segment) visitSeries(visit func(*seriesRecord)) {
 	var record seriesRecord
 	for row, hash := range g.hashes {
 		record = seriesRecord{id: g.getID(row), hash: hash, producer: g.producers[row], metric: g.metrics[row], pairs: record.pairs[:0]}
-		for pair, data := uint32(0), g.getLabelData(record.id); len(data) > 0; {
-			pair, data = readPair(data, pair)
-			record.pairs = append(record.pairs, pair)
-		}
+		record.pairs = g.appendPairs(record.pairs, record.id)
 		visit(&record)
 	}
 }

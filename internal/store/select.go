@@ -58,8 +58,6 @@ type Selection struct {
 	matched      runs.List
 	matchedEnd   SeriesID
 	retiredEpoch uint64
-	// selected is IDs as runs.
-	selected runs.List
 }
 
 // NewSelection returns an empty Selection for matchers.
@@ -76,10 +74,10 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) b
 		selection.matchedEnd = r.barrier.seriesCount
 	}
 	selected := r.filterByTime(runs.Intersect(selection.matched, runs.FromRange(0, r.barrier.seriesCount)), minTime, maxTime)
-	if slices.Equal(selected, selection.selected) {
+	if selected.HasElements(selection.IDs) {
 		return false
 	}
-	selection.selected, selection.IDs = selected, selected.Expand()
+	selection.IDs = selected.Expand()
 	return true
 }
 
