@@ -3,7 +3,6 @@ package summary
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"panedb/internal/syncutil"
@@ -30,31 +29,40 @@ type routeHistory struct {
 // allow it, it returns errReadAgain instead once summaries are warm that make the costly ones
 // unnecessary.
 func (s *Service) rebuildGaps(ctx context.Context, cluster *topology.Map, epoch topology.Epoch, gaps []gap, options ReadOptions) ([]*rebuild, error) {
-	var costly, expensive []gap
-	for i := range gaps {
-		if !options.Recurring {
-			gaps[i].cost = s.predictCost(ctx, cluster, epoch, gaps[i])
+	var costly, warming []gap
+	for i := 0; i < len(gaps) && !options.Recurring; i++ {
+		missing := &gaps[i]
+		missing.cost = s.predictCost(ctx, cluster, epoch, *missing)
+		if !options.MayWaitForWarmUps || missing.cost == costCheap || missing.steps.Start > epoch.Watermark {
+			continue
 		}
-		if options.MayWaitForWarmUps && gaps[i].cost > costCheap && gaps[i].steps.Start <= epoch.Watermark {
-			costly = append(costly, gaps[i])
-			if gaps[i].cost == costExpensive && gaps[i].routes.isWarming && len(s.listPendingRoutes(epoch, gaps[i])) > 0 {
-				expensive = append(expensive, gaps[i])
-			}
+		if costly = append(costly, *missing); missing.routes.isWarming && s.shouldWait(epoch, *missing) {
+			warming = append(warming, *missing)
 		}
 	}
-	if len(expensive) > 0 {
-		return nil, s.waitWarmUps(ctx, epoch, expensive)
+	if len(warming) > 0 {
+		return nil, s.waitWarmUps(ctx, epoch, warming)
 	}
 	rebuilds := s.joinRebuilds(epoch, gaps, options)
-	leave := sync.OnceFunc(func() { s.leaveRebuilds(rebuilds) })
-	defer leave()
+	planned, err := s.waitRebuilds(ctx, epoch, gaps, rebuilds, costly)
+	if s.leaveRebuilds(rebuilds); len(planned) > 0 {
+		return nil, s.waitWarmUps(ctx, epoch, planned)
+	}
+	return rebuilds, err
+}
+
+func (s *Service) shouldWait(epoch topology.Epoch, missing gap) bool {
+	return missing.cost == costExpensive && len(s.listPendingRoutes(epoch, missing)) > 0
+}
+
+// waitRebuilds waits for the rebuilds of gaps. If there are costly gaps, it ends early with
+// errReadAgain once they are all warm, or with the gaps that should wait for a warm-up instead.
+func (s *Service) waitRebuilds(ctx context.Context, epoch topology.Epoch, gaps []gap, rebuilds []*rebuild, costly []gap) (planned []gap, err error) {
 	var poll <-chan time.Time
 	if len(costly) > 0 {
-		ticker := time.NewTicker(warmUpPollInterval)
-		defer ticker.Stop()
-		poll = ticker.C
+		poll = time.Tick(warmUpPollInterval)
 	}
-	for index := 0; index < len(rebuilds); {
+	for index := 0; index < len(rebuilds) && len(planned) == 0; {
 		select {
 		case <-rebuilds[index].done:
 			index++
@@ -63,21 +71,19 @@ func (s *Service) rebuildGaps(ctx context.Context, cluster *topology.Map, epoch 
 		case <-s.tasks.ctx.Done():
 			return nil, errClosed
 		case <-poll:
-			if planned := s.listPlannedGaps(epoch, gaps, rebuilds); len(planned) > 0 {
-				leave()
-				return nil, s.waitWarmUps(ctx, epoch, planned)
-			} else if !slices.ContainsFunc(costly, func(g gap) bool { return !s.pollRoutes(ctx, epoch, g, 0) }) {
+			if !slices.ContainsFunc(costly, func(g gap) bool { return !s.pollRoutes(ctx, epoch, g, 0) }) {
 				return nil, errReadAgain
 			}
+			planned = s.listPlannedGaps(epoch, gaps, rebuilds)
 		}
 	}
-	return rebuilds, nil
+	return planned, nil
 }
 
 // listPlannedGaps returns the expensive gaps whose rebuilds have not begun, and that the plan now covers.
 func (s *Service) listPlannedGaps(epoch topology.Epoch, gaps []gap, rebuilds []*rebuild) (planned []gap) {
 	for i, missing := range gaps {
-		if missing.cost == costExpensive && !rebuilds[i].isAdmitted.Load() && len(s.listPendingRoutes(epoch, missing)) > 0 {
+		if !rebuilds[i].isAdmitted.Load() && s.shouldWait(epoch, missing) {
 			planned = append(planned, missing)
 		}
 	}
