@@ -245,11 +245,11 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 	return local, readers.failures, nil
 }
 
-// getEffectiveCutoff returns the retention cutoff of a partition, or math.MinInt64 if
-// that is before every sample of the previous epoch, and so has changed no cell.
+// getEffectiveCutoff returns the retention cutoff of a partition, or math.MinInt64 if it
+// hides no sample of the previous epoch, and so has changed no cell. It never decreases.
 func getEffectiveCutoff(partition operator.Partition) int64 {
 	cutoff := partition.Reader.RetentionCutoff()
-	if partition.Previous != nil && partition.Previous.GetOldestTime() > cutoff {
+	if partition.Previous != nil && partition.Previous.GetOldestTime() >= cutoff {
 		return math.MinInt64
 	}
 	return cutoff

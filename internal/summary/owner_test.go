@@ -310,7 +310,7 @@ func TestCellsThatReadExpiredSamplesAreNotServed(t *testing.T) {
 	require.Equal(t, []float64{48, 72, 96, 96}, result.Matrix.Values)
 }
 
-func TestRetentionCutoffBeforeTheFirstSampleDropsNoPane(t *testing.T) {
+func TestRetentionCutoffThatHidesNothingNewDropsNoPane(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(max_over_time(load[5m]))`)
 	c.maintain(NewUniformPlan(2, 100, summary))
 	for _, partition := range c.stores {
@@ -319,4 +319,15 @@ func TestRetentionCutoffBeforeTheFirstSampleDropsNoPane(t *testing.T) {
 	c.closePanes(1)
 	requireConstant(t, c.nodes[0].readLast(summary, 41), 0, 276)
 	require.Zero(t, c.nodes[0].readLast(summary, 100).RebuiltSteps)
+
+	// A cutoff that no longer moves, as after a raise of --retention, changes no cell either.
+	for _, partition := range c.stores {
+		partition.SetRetentionCutoff(testStartTime + 10*paneWidth)
+	}
+	c.closePanes(1)
+	later := compileSummary(t, `sum(min_over_time(load[5m]))`)
+	c.maintain(NewUniformPlan(2, 100, later))
+	c.closePanes(1)
+	require.Zero(t, c.nodes[0].readLast(later, 100).RebuiltSteps)
+	requireConstant(t, c.nodes[0].readLast(later, 33), 0, 276)
 }
