@@ -91,6 +91,10 @@ nextVector:
 	KMOVB DX, K3
 
 load:
+	// A large table is not in the cache, and the next group mostly follows this one.
+	PREFETCHT0  1024(R8)(AX*8)
+	PREFETCHT0  1024(R9)(AX*8)
+	PREFETCHT0  512(R10)(AX*4)
 	VMOVUPD.Z   (R8)(AX*8), K3, Z1
 	VMOVUPD.Z   (R9)(AX*8), K3, Z2
 	VMOVDQU32.Z (R10)(AX*4), K3, Y5

@@ -142,7 +142,9 @@ func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, offset in
 	// An update that fails, or panics, leaves the lookahead out of the shard.
 	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool { return other == cached })
 	l.markWidthsUsed(cached)
-	if l.ends.End() > lastEnd {
+	if (l.ends.End() > lastEnd || !hasWidths) && l.isCacheFull() {
+		return nil, nil
+	} else if l.ends.End() > lastEnd {
 		l.restartLookahead(cached, l.ends.Start+lookaheadSpan)
 	} else if !hasWidths || !l.invalidateLateRows(cached) {
 		l.restartLookahead(cached, lastEnd)
@@ -159,7 +161,7 @@ func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, offset int
 		_, lastEnd := other.GetRange()
 		return lastEnd+other.offset+2*topology.PaneWidth < l.ends.Start+offset
 	})
-	if !l.mayCreate || len(l.shard.lookaheads) >= maxShardLookaheads || l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes {
+	if !l.mayCreate || len(l.shard.lookaheads) >= maxShardLookaheads || l.isCacheFull() {
 		return nil, nil
 	}
 	if len(ids) < len(l.shard.ids) {
@@ -172,6 +174,10 @@ func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, offset int
 	// A random first length spreads the later scans evenly over the panes.
 	l.restartLookahead(cached, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
 	return l.updateLookahead(cached)
+}
+
+func (l *lookaheadScanner) isCacheFull() bool {
+	return l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes
 }
 
 func (l *lookaheadScanner) markWidthsUsed(cached *cachedLookahead) {
