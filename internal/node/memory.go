@@ -13,7 +13,7 @@ const (
 	// the lesser of maxGarbageBytes and half the live heap. It is mostly pointer-free
 	// arrays, so collections are cheap, and the default of as much garbage as live
 	// data would evict blocks from the page cache.
-	collectionPeriod = 8 * time.Second
+	collectionPeriod = 20 * time.Second
 	minGarbageBytes  = 128 << 20
 	maxGarbageBytes  = 2 << 30
 	// The percentages of the live heap take precedence.

@@ -17,7 +17,7 @@ func TestComputeGCPercent(t *testing.T) {
 		"small heap":                  {40 * mebibyte, mebibyte, 100},
 		"quiet after a burst":         {400 * mebibyte, mebibyte, 30},
 		"during the burst":            {400 * mebibyte, 200 * mebibyte, 50},
-		"large heap":                  {4 * gibibyte, 160 * mebibyte, 30},
+		"large heap":                  {4 * gibibyte, 64 * mebibyte, 30},
 		"large heap under rebuilds":   {4 * gibibyte, gibibyte, 50},
 		"large and quiet heap":        {8 * gibibyte, mebibyte, 20},
 	} {
