@@ -109,10 +109,8 @@ func (r *Replica) applyWrite(decoder *wire.Decoder) *WriteResult {
 // createSeries creates the series of the keys, and turns references into IDs.
 func (r *Replica) createSeries(scratch *applyScratch) {
 	write := &scratch.command
-	scratch.newIDs = scratch.newIDs[:0]
-	for _, key := range write.keys {
-		scratch.newIDs = append(scratch.newIDs, r.store.CreateSeries(key))
-	}
+	scratch.newIDs = sliceutil.Resize(scratch.newIDs, len(write.keys))
+	r.store.CreateSeriesBatch(write.keys, scratch.newIDs)
 	keyCount := uint32(len(write.keys))
 	for index, reference := range write.references {
 		if reference < keyCount {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
@@ -49,10 +51,35 @@ type seriesRecord struct {
 // CreateSeries returns the ID of the series with the canonical key, creating it
 // if needed. It returns NoSeries if key is malformed or all IDs have been used.
 func (s *Store) CreateSeries(key []byte) SeriesID {
+	var ids [1]SeriesID
+	s.CreateSeriesBatch([][]byte{key}, ids[:])
+	return ids[0]
+}
+
+// CreateSeriesBatch sets ids[i] to CreateSeries(keys[i]), in order. It overlaps the
+// cache misses of the searches for existing series.
+func (s *Store) CreateSeriesBatch(keys [][]byte, ids []SeriesID) {
 	s.refreshWriterView()
-	w, hash := &s.writer, serieskey.Sum(key)
-	if id, _, _ := w.view.findSeries(hash); id != NoSeries {
-		return id
+	var hashes [resolveBatchLength]serieskey.Hash
+	var pending [resolveBatchLength]int32
+	for batch := range slices.Chunk(keys, resolveBatchLength) {
+		for index, key := range batch {
+			hashes[index], pending[index] = serieskey.Sum(key), int32(index)
+		}
+		s.writer.view.resolveBatch(hashes[:], ids, pending[:len(batch)])
+		for index, key := range batch {
+			if ids[index] == NoSeries {
+				ids[index] = s.writer.addSeries(key, hashes[index])
+			}
+		}
+		ids = ids[len(batch):]
+	}
+}
+
+// addSeries creates a series that was unknown at the start of its batch.
+func (w *writerState) addSeries(key []byte, hash serieskey.Hash) SeriesID {
+	if row, found := w.memtable.findHash(hash, w.view.retired); found {
+		return w.memtable.getID(row)
 	}
 	if w.nextID == NoSeries || !w.memtable.addSeries(key, hash) {
 		return NoSeries

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,6 +13,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store/runs"
+	"panedb/internal/wire"
 )
 
 const metricNameLabel = "__name__"
@@ -29,6 +32,9 @@ type memtable struct {
 	// pairByEncoding is keyed by the bytes of the label in a series key.
 	pairByEncoding map[string]uint32
 	pairsByName    map[string][]uint32
+
+	// matchedLabels is the writer's scratch space.
+	matchedLabels []matchedLabel
 }
 
 type memtableRow struct {
@@ -50,30 +56,59 @@ func newMemtable(firstID SeriesID) *memtable {
 	}
 }
 
-// addSeries adds a series under the next ID. It returns false if key is malformed.
-func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
-	for rest := key; len(rest) > 0; {
-		var ok bool
-		if _, _, rest, ok = serieskey.Next(rest); !ok {
+// unknownPair stands for a label that is not the previous series' label of its name.
+const unknownPair = math.MaxUint32
+
+// matchedLabel is one label of a key.
+type matchedLabel struct {
+	pair uint32 // or unknownPair
+	size int
+}
+
+// matchLabels splits key into m.matchedLabels, and returns false if it is malformed.
+// Consecutive series share most of their labels, which are compared and not parsed.
+func (m *memtable) matchLabels(key []byte) bool {
+	previousPairs, matches := m.getRowPairs(m.firstID+SeriesID(len(m.rows))-1), m.matchedLabels[:0]
+	for len(key) > 0 {
+		if len(previousPairs) > 0 {
+			if encoding := m.pairs[previousPairs[0]].encoding; strings.HasPrefix(wire.BorrowString(key), encoding) {
+				matches, key, previousPairs = append(matches, matchedLabel{previousPairs[0], len(encoding)}), key[len(encoding):], previousPairs[1:]
+				continue
+			}
+		}
+		name, _, rest, ok := serieskey.Next(key)
+		if !ok {
 			return false
 		}
+		for len(previousPairs) > 0 && m.pairs[previousPairs[0]].name <= string(name) {
+			previousPairs = previousPairs[1:]
+		}
+		matches, key = append(matches, matchedLabel{unknownPair, len(key) - len(rest)}), rest
+	}
+	m.matchedLabels = matches
+	return true
+}
+
+// addSeries adds a series under the next ID. It returns false if key is malformed.
+func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
+	if !m.matchLabels(key) {
+		return false
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	id, row, producer := m.firstID+SeriesID(len(m.rows)), memtableRow{}, ProducerID(0)
-	previousPairs := m.getRowPairs(id - 1)
-	for position := 0; len(key) > 0; position++ {
-		name, value, rest, _ := serieskey.Next(key)
-		encoding := key[:len(key)-len(rest)]
-		// Consecutive series share most of their labels.
-		var index uint32
-		if position < len(previousPairs) && m.pairs[previousPairs[position]].encoding == string(encoding) {
-			index = previousPairs[position]
-		} else {
-			index = m.internPair(encoding, name, value)
+	m.rowPairs = reserve(m.rowPairs, len(m.matchedLabels))
+	for _, label := range m.matchedLabels {
+		if label.pair == unknownPair {
+			label.pair = m.internPair(key[:label.size])
 		}
-		pair := &m.pairs[index]
-		pair.postings = pair.postings.AppendID(id)
+		pair := &m.pairs[label.pair]
+		// Extending a run in place avoids the write barrier of a slice assignment.
+		if last := len(pair.postings) - 1; last >= 0 && pair.postings[last].End == id {
+			pair.postings[last].End++
+		} else {
+			pair.postings = pair.postings.AppendID(id)
+		}
 		switch pair.name {
 		case metricNameLabel:
 			row.metric = uint32(pair.valueHash)
@@ -82,18 +117,21 @@ func (m *memtable) addSeries(key []byte, hash serieskey.Hash) bool {
 		case "job":
 			producer += pair.valueHash * hashMultiplier
 		}
-		m.rowPairs, key = append(m.rowPairs, index), rest
+		m.rowPairs = append(m.rowPairs, label.pair)
+		key = key[label.size:]
 	}
 	row.pairsEnd = uint32(len(m.rowPairs))
-	m.rows, m.producers = append(m.rows, row), append(m.producers, producer)
+	m.rows = append(m.rows, row)
+	m.producers = append(m.producers, producer)
 	m.addHash(hash)
 	return true
 }
 
-func (m *memtable) internPair(encoding, name, value []byte) uint32 {
+func (m *memtable) internPair(encoding []byte) uint32 {
 	if index, found := m.pairByEncoding[string(encoding)]; found {
 		return index
 	}
+	name, value, _, _ := serieskey.Next(encoding)
 	index, pair := uint32(len(m.pairs)), memtablePair{encoding: string(encoding), valueHash: xxh3.Hash(value)}
 	pair.name = pair.encoding[bytes.Index(encoding, name):][:len(name)]
 	pair.value = pair.encoding[len(encoding)-len(value):]
@@ -102,7 +140,7 @@ func (m *memtable) internPair(encoding, name, value []byte) uint32 {
 	return index
 }
 
-// getRowPairs returns the pairs of a series, or nil. The caller holds the lock.
+// getRowPairs returns the pairs of a series, or nil. The caller is the writer or holds the lock.
 func (m *memtable) getRowPairs(id SeriesID) []uint32 {
 	row, start := int(id)-int(m.firstID), uint32(0)
 	if row < 0 || row >= len(m.rows) {

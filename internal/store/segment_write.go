@@ -136,14 +136,22 @@ func (b *segmentBuilder) mergeRows(parts []indexPart, dropped runs.List) {
 			if dropped.Contains(record.id) {
 				return
 			}
+			// Each field is appended to by itself, which the compiler does in place,
+			// with no write barrier.
 			var previous uint32
 			for _, pair := range record.pairs {
-				b.labelData = binary.AppendUvarint(b.labelData, uint64(newPairs[pair]-previous))
+				if difference := newPairs[pair] - previous; difference < 0x80 {
+					b.labelData = append(b.labelData, byte(difference))
+				} else {
+					b.labelData = binary.AppendUvarint(b.labelData, uint64(difference))
+				}
 				previous = newPairs[pair]
 			}
 			b.labelOffsets = append(b.labelOffsets, uint32(len(b.labelData)))
-			b.idRuns, b.hashes = b.idRuns.AppendID(record.id), append(b.hashes, record.hash)
-			b.producers, b.metrics = append(b.producers, record.producer), append(b.metrics, record.metric)
+			b.hashes = append(b.hashes, record.hash)
+			b.producers = append(b.producers, record.producer)
+			b.metrics = append(b.metrics, record.metric)
+			b.idRuns = b.idRuns.AppendID(record.id)
 		})
 	}
 }

@@ -2,7 +2,7 @@
 //
 // # Contract
 //
-// One goroutine at a time calls the writer methods: CreateSeries, the Append
+// One goroutine at a time calls the writer methods: the CreateSeries and Append
 // methods, ProducerOf, FindProducers, SetRetentionCutoff, ApplyBarrier,
 // NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent
 // use and does not block the writer for longer than an index lookup.

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -35,9 +36,13 @@ var errNoMetricName = errors.New("the series has no __name__ label")
 func (l LabelLimits) ValidateKey(key []byte) (Reason, error) {
 	var previousName []byte
 	labelCount, hasMetricName := 0, false
+	isKnownUTF8 := isASCII(key)
 	for name, value, rest, ok := serieskey.Next(key); ok; name, value, rest, ok = serieskey.Next(rest) {
 		if reason, err := l.validateLabel(previousName, name, value); err != nil {
 			return reason, err
+		}
+		if !isKnownUTF8 && (!utf8.Valid(name) || !utf8.Valid(value)) {
+			return InvalidLabels, fmt.Errorf("label %.64q is not valid UTF-8", name)
 		}
 		hasMetricName = hasMetricName || string(name) == model.MetricNameLabel
 		previousName = name
@@ -64,8 +69,17 @@ func (l LabelLimits) validateLabel(previousName, name, value []byte) (Reason, er
 			name, len(value), FlagMaxLabelValueBytes, l.MaxLabelValueBytes)
 	case bytes.Equal(name, previousName):
 		return InvalidLabels, fmt.Errorf("label %.64q occurs twice", name)
-	case !utf8.Valid(name) || !utf8.Valid(value):
-		return InvalidLabels, fmt.Errorf("label %.64q is not valid UTF-8", name)
 	}
 	return 0, nil
+}
+
+func isASCII(text []byte) bool {
+	var bits uint64
+	for ; len(text) >= 8; text = text[8:] {
+		bits |= binary.LittleEndian.Uint64(text)
+	}
+	for _, character := range text {
+		bits |= uint64(character)
+	}
+	return bits&0x8080808080808080 == 0
 }
