@@ -30,3 +30,17 @@ One node, 3,000 hosts, each query of the mix once, summed per class. The load av
 On a quiet machine, in three alternating runs of cc1a11c and aeb9684, the repeated fleet p99 fell from 17.2, 22.2 and 16.7 ms to 9.3, 10.8 and 7.3 ms. Those commits also differ in the float printer, the planner and the operators.
 
 Rebuilt queries are not cached, because no owner can vouch for them.
+
+## Refreshes that still missed
+
+Per-query timers on three machines (60,000 hosts of 250 series, 4,000 panels) showed that most of the slowest percent of fleet panels were full evaluations of `topk(k, histogram_quantile(...))` over 3,600 rows: 25 to 50 ms, against 3 to 6 ms with cached steps.
+
+| Cause | Fix |
+|---|---|
+| At a step of 30 s or more, the read took the last hour from the summary with 15 s panes and the rest from a wider one. Only a read of one summary is confirmed | A summary that retains the whole range comes first |
+| One of 300 histograms was not monotonic at some step, which is an annotation | The cache keeps each such repair, and replays those in the range |
+| A top-k by instance is a dense matrix of hundreds of rows, nearly all absent, and could exceed the 1 MiB of an entry | Entries hold runs of present points |
+
+I first suspected the annotation for all of them, and then the planner. Repeating one query by hand showed a slow answer with no annotation, and no rebuilt step.
+
+Not built: confirming the settled steps of a rebuild. A rebuilt one-host panel takes 0.3 ms, and only 2% of service panels were rebuilt.

@@ -32,3 +32,21 @@ Ten rows of 241 full-precision points, two runs each:
 | 5 | 84, 84 | 2.93 |
 
 By calculation, level 1 takes 12 ms per MB on a 50 MB/s link against 20 ms without it, and breaks even near 1 Gbit/s. Loopback clients therefore get plain text. The gain on a real link was not measured by itself.
+
+## An encoder for points
+
+Once the epoch read took one round trip, gzip was half of the CPU time of serving the panel mix (0.37 of 0.76 s in a profile), three times as much as printing. A point is 16 bytes that repeat an earlier row and 17 digits that repeat nothing, and a general encoder hashes the digits and then builds Huffman codes that are always about the same.
+
+`internal/api/pointzip` writes the same format. It searches only outside numbers, has fixed codes, and writes eight digits at a time. `go test -bench . ./internal/api/pointzip`, quiet machine, three runs:
+
+| Answer | gzip level 1: µs; bytes per point | pointzip | Used |
+|---|---|---|---|
+| 40 rows of rates | 1,783 to 2,011; 12.1 | 627 to 700; 10.4 | pointzip |
+| Top-k, 400 rows of 6 points | 474 to 543; 13.5 | 215 to 253; 13.3 | pointzip |
+| 40 rows of small integers | 502 to 592; 4.4 | 577 to 752; 5.1 | gzip |
+| 40 constant rows | 382 to 454; 3.2 | 394 to 421; 4.3 | gzip |
+| One row of rates | 33 to 45; 12.6 | 26 to 46; 15.7 | gzip |
+
+A sample of eight rows chooses between the two. The floor is 7 bytes per point, the entropy of the digits; DEFLATE needs about 19 bits more to name the time. Its effect on latency was not measured by itself.
+
+Wrong guess: I expected 30 ns per point, and got 65 to 73. The first version took about 1.5 times that, because the test of a stale table entry was an unpredictable branch. Half of its time was the two searches per point.

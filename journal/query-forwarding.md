@@ -19,3 +19,7 @@ Only the last two were built (ef2f0da). The sizes are calculated for that query;
 An answer is a function of the query and the epoch, so forwarding needs no new invariant, and every failure has one remedy: evaluate locally. The price is that a query that fails on the owner runs twice.
 
 A query is not forwarded if its summaries have no common owner, if it pins `instance`, if it has no final operator, or if it reads raw samples. Its usage is recorded on the owner, which the planner adds up like any other node's.
+
+## Refreshes
+
+A ratio by cluster has 9,640 points, so its forwarded answer was 77 KB at every refresh, although the owner had computed only the last 41 steps. The receiving node now caches the answer too, and names its cached steps in the request. The owner confirms them as it would its own, and returns the rest: 13 KB, by calculation. If the answer has an annotation or a limit, the receiving node names none, and the owner's cache serves as before. The change was not timed by itself.

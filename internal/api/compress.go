@@ -1,11 +1,14 @@
 package api
 
 import (
+	"math"
 	"net/http"
 	"net/netip"
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/klauspost/compress/gzip"
+
+	"panedb/internal/matrix"
 )
 
 // minCompressedBytes is about what a connection sends without waiting for an acknowledgement.
@@ -35,4 +38,33 @@ func acceptsCompression(w http.ResponseWriter) bool {
 		return true
 	}
 	return false
+}
+
+// minPointzipRows is needed because pointzip codes the times of a row against an earlier row.
+const minPointzipRows = 4
+
+// suitsPointzip reports whether a sample of the rows is mostly the digits of changing
+// fractions. The general compressor is better at integers, constants and labels.
+func suitsPointzip(m *matrix.Matrix) bool {
+	const sampledRowCount, pointBytes = 8, 16
+	if m.RowCount() < minPointzipRows || m.Histograms != nil {
+		return false
+	}
+	excessBytes := 0
+	for row := 0; row < m.RowCount(); row += max(m.RowCount()/sampledRowCount, 1) {
+		excessBytes -= int(m.Labels[row].ByteSize())
+		previous := 0.0
+		for _, point := range m.Row(row) {
+			switch {
+			case matrix.IsAbsent(point):
+				continue
+			case point != previous && point != math.Trunc(point):
+				excessBytes += pointBytes
+			default:
+				excessBytes -= pointBytes
+			}
+			previous = point
+		}
+	}
+	return excessBytes > 0
 }

@@ -4,6 +4,7 @@ import (
 	"compress/gzip"
 	"io"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -68,5 +69,25 @@ func TestCompressedMatrixEqualsThePlainOne(t *testing.T) {
 		decoded, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, plain.Body.String() == string(decoded), "%d rows", rowCount)
+	}
+}
+
+func TestPointzipIsOnlyForChangingFractions(t *testing.T) {
+	for name, test := range map[string]struct {
+		labelLength int
+		getValue    func(index int) float64
+		expected    bool
+	}{
+		"rates":       {50, func(index int) float64 { return 1 / float64(index+3) }, true},
+		"integers":    {50, func(index int) float64 { return float64(index) }, false},
+		"constant":    {50, func(int) float64 { return 0.3 }, false},
+		"long labels": {500, func(index int) float64 { return 1 / float64(index+3) }, false},
+	} {
+		rows := slices.Repeat([]labels.Labels{labels.FromStrings("pod", strings.Repeat("x", test.labelLength))}, 20)
+		points := matrix.New(matrix.Steps{Interval: 15_000, Count: 10}, rows)
+		for i := range points.Values {
+			points.Values[i] = test.getValue(i)
+		}
+		require.Equal(t, test.expected, suitsPointzip(points), name)
 	}
 }

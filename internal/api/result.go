@@ -19,9 +19,6 @@ import (
 // is sent in one write, with a Content-Length.
 const flushBytes = 1 << 20
 
-// pointzip codes a row against the one before, and labels poorly. It suits a matrix from this size.
-const minPointzipRows, minPointzipSteps = 4, 30
-
 // answerWriter encodes one successful answer.
 type answerWriter struct {
 	response  http.ResponseWriter
@@ -143,7 +140,7 @@ func writeResult(response http.ResponseWriter, result *query.Result) {
 	case result.Type == parser.ValueTypeVector:
 		w.writeArray(m.RowCount(), func(row int) { w.writeVectorRow(m, row) })
 	default:
-		w.usesPointzip = m.RowCount() >= minPointzipRows && m.Steps.Count >= minPointzipSteps && m.Histograms == nil && acceptsCompression(response)
+		w.usesPointzip = acceptsCompression(response) && suitsPointzip(m)
 		w.formatSteps(m.Steps)
 		w.writeArray(m.RowCount(), func(row int) { w.writeMatrixRow(m, row) })
 	}
