@@ -26,3 +26,20 @@ A record of send and acknowledgement times per scrape grows with the run and is 
 Enumerating subsets of the uncertain scrapes was rejected: a batched scrape is split over 8 requests, and a fleet-wide window holds about 90,000 recent scrapes. Points that they can affect are only counted. That leaves instant queries with no strict point, so a few are repeated at older times. With one rate limit per class, a 55 s run had no strict point in a firing alert, since most alert answers are empty; answers with rows now have their own limit.
 
 Against Prometheus 3.14 the checker reported no mismatch. Against Prometheus 2.42, with the same fleet and equal `sum_over_time`, it reported `rate` differences of 0.03% to 0.8% at one step next to a pod replacement.
+
+## Review against the workload table
+
+The fleet, senders and query mix match the table. Two known differences remain: late samples stop at 9.5 minutes, and the default steps leave out Grafana's 20 s. Query and write latency did count from the scheduled time. These gaps were found by reading:
+
+| Gap | Effect | Fix |
+|---|---|---|
+| Requests in flight at an interrupt were dropped, as were writes and unpublished panes at any end | A server that hung at the end looked healthy | They enter the latencies with their age |
+| A write's latency went to the span of its acknowledgement | A stall was charged to the next phase | By scheduled time |
+| A probe's value was its timestamp, which does not increase while the watermark stalls | An earlier probe stood in for a lost one | The value is the clock |
+| A scalar in place of series counted as an unsupported query; a row with no point passed | A wrong answer was missed | Both are wrong answers |
+
+One closed-loop late probe counted a 20 s stall once, where arrivals at its rate would count it 13 times; there are now 8 probes with the same total rate. And a failure of the checker's engine, which passed as an unsupported query, has its own counter.
+
+What the checker still cannot prove: at full size 3 late scrapes fall due each second, so nearly every step of the last 10 minutes of a fleet-wide group is uncertain. Those cells are checked strictly once they are older. Bounding a point by the smallest and largest possible set of scrapes is unsound, because rates and ratios are not monotonic in the set. `recent_points_far_off` counts gross differences instead.
+
+Wrong guess: that skipping an unready target by advancing a shared counter is enough. Concurrent requests advance it too, so one request could see the same target at every attempt. The race detector's slower scheduling exposed it.

@@ -17,6 +17,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/query"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -268,6 +269,33 @@ func TestRulesOfOneNameKeepTheirOwnState(t *testing.T) {
 	node := f.startNode()
 	node.advance(startTime + pane)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+}
+
+// smallReadSummaries refuses a read of over maxSeries series that sets its own memory limit.
+type smallReadSummaries struct {
+	query.Summaries
+	maxSeries, refusalCount int
+}
+
+func (s *smallReadSummaries) ReadSamples(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]summary.Series, error) {
+	series, err := s.Summaries.ReadSamples(ctx, epoch, selection)
+	if selection.MaxBytes > 0 && len(series) > s.maxSeries {
+		s.refusalCount++
+		return nil, summary.ErrMemoryLimit.Errorf("%d series", len(series))
+	}
+	return series, err
+}
+
+func TestLargeSavedStateIsRestoredInParts(t *testing.T) {
+	f := newFixture(t, formatAlertRules(slices.Repeat([]string{"load > 1"}, 20)...))
+	f.write("load", "a", startTime, 2)
+	f.startNode().advance(startTime)
+	node := f.startNode()
+	summaries := &smallReadSummaries{Summaries: node.config.Summaries, maxSeries: 3}
+	node.config.Summaries = summaries
+	node.advance(startTime + pane)
+	require.Equal(t, 2, summaries.refusalCount)
+	require.Equal(t, slices.Repeat([]string{"a from 0"}, 20), describeSent(node.dispatch()))
 }
 
 func TestRestoredAlertsHaveTheirValues(t *testing.T) {
