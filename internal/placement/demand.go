@@ -119,7 +119,8 @@ type demand struct {
 	rebuildCPU, rebuildLatency average
 }
 
-func (d *demand) addUsage(usage summary.Usage, now time.Time) {
+// addUsage ignores the times of the rebuilds unless isReliable.
+func (d *demand) addUsage(usage summary.Usage, isReliable bool, now time.Time) {
 	if usage.RequestCount > 0 {
 		interval := assumedInterval
 		if d.reportCount++; d.reportCount > 1 {
@@ -135,8 +136,10 @@ func (d *demand) addUsage(usage summary.Usage, now time.Time) {
 	}
 	// The cost of a few uncovered steps says little about a whole rebuild.
 	if usage.RebuildCount > 0 && 2*usage.RebuiltSteps > usage.RebuildCount*d.stepCount {
-		d.rebuildCPU.add(usage.RebuildCPU.Seconds(), float64(usage.RebuildCount), now)
-		d.rebuildLatency.add(usage.RebuildLatency.Seconds(), float64(usage.RebuildCount), now)
+		if isReliable {
+			d.rebuildCPU.add(usage.RebuildCPU.Seconds(), float64(usage.RebuildCount), now)
+			d.rebuildLatency.add(usage.RebuildLatency.Seconds(), float64(usage.RebuildCount), now)
+		}
 		d.need.size = size{seriesCount: usage.SeriesCount, groupCount: usage.GroupCount, measuredAt: now}
 	}
 }

@@ -79,7 +79,7 @@ func (p *planner) explain(needs []compiler.Summary, now time.Time) (decisions []
 		if isExplained[v] = true; !isRequested[v] {
 			d := &demand{need: v}
 			d.grid, _ = findUsageGrid(assumedUsage)
-			d.addUsage(assumedUsage, now)
+			d.addUsage(assumedUsage, false, now)
 			assumed = append(assumed, d)
 		}
 	}

@@ -178,7 +178,9 @@ func (p *planner) addUsage(usage summary.Usage, now time.Time) {
 	}
 	d.need.usedAt = now
 	usage.RebuildCPU = time.Duration(float64(usage.RebuildCPU) / p.slowdown)
-	d.addUsage(usage, now)
+	// A short rebuild on saturated nodes is mostly waiting, and the slowdown is not known yet.
+	isReliable := !d.need.isPinned || !p.last.hasBacklog && !p.discovery.isActive()
+	d.addUsage(usage, isReliable, now)
 	if !wasPlanned && d.rebuildCPU.isKnown() && (d.rebuildCPU.getMean() > latencyThreshold/2 || p.mode == ModeMaintainAll) {
 		p.hasNews = true
 	}

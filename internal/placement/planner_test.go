@@ -229,6 +229,10 @@ func TestRuleReadsASummaryThatAPanelJustifies(t *testing.T) {
 	decision := s.planner.explain([]compiler.Summary{s.panels[0].Summary}, s.now)[0]
 	require.True(t, decision.IsRule && decision.IsMaintained)
 	require.Equal(t, "sum by (zone) (rate(m[5m]))", decision.Options[0].Summary)
+
+	s.panels = s.panels[:2]
+	s.run(4)
+	require.Empty(t, s.plan)
 }
 
 func TestReadOfThePastMustRepeatFirst(t *testing.T) {

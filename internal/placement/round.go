@@ -404,7 +404,8 @@ func (r *round) listOptions(d pricedDemand) (options []solver.Option) {
 			r.addCandidates(from.vertex, o)
 		}
 		needed, ok := d.findGrid(from)
-		if !ok || len(o.candidates) == 0 {
+		// A rule keeps no summary that the panels have left.
+		if !ok || len(o.candidates) == 0 || d.isRule() && r.mode == ModeAuto && o.needCount == 0 {
 			continue
 		}
 		cost := d.getCost(r.slowdown * r.reads.correct(modelReadCPU(from, d.size, o.size, d.stepCount)))

@@ -214,7 +214,7 @@ func (s *Service) usePlanner(use func(*planner)) error {
 		s.planner.restoreSizes(sizes)
 	}
 	if mode := s.getMode(); mode != s.planner.mode {
-		s.planner.mode, s.planner.hasNews = mode, true
+		s.planner.mode, s.planner.hasNews, s.planner.searchedAt = mode, true, time.Time{}
 	}
 	use(s.planner)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/cell"
@@ -27,6 +28,9 @@ type coalescer struct {
 	tasks    *taskGroup
 	timeout  time.Duration
 	evaluate func(context.Context, evaluation, assignment) (outcome, failures, error)
+
+	// joinedCount counts the requests that joined an evaluation of another.
+	joinedCount atomic.Int64
 
 	mutex sync.Mutex
 	// arrivals is indexed by the list of partitions.
@@ -155,6 +159,7 @@ func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared
 		counted.open = nil
 	}
 	c.mutex.Unlock()
+	c.joinedCount.Add(int64(len(shared.batches) - 1))
 	united, positions := uniteBatches(shared.batches)
 	var whole outcome
 	if whole, shared.failed, shared.err = c.evaluate(ctx, united, shared.assigned); shared.err == nil {

@@ -35,6 +35,9 @@ func newMetrics(registerer prometheus.Registerer, o *owner) *metrics {
 			Name: "panedb_summaries", Help: "Summaries that this node owns, by state.", ConstLabels: prometheus.Labels{"state": string(state)},
 		}, func() float64 { return o.countSummaries(state) })
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "panedb_summary_joined_advances_total", Help: "Owners' requests to this node that shared the evaluation of another owner's.",
+	}, func() float64 { return float64(o.service.coalescer.joinedCount.Load()) })
 	for _, outcome := range []string{"won", "lost"} {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "panedb_summary_hedges_total", Help: "Slow calls repeated on other replicas, by whether those were much faster.",
