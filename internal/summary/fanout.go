@@ -49,6 +49,8 @@ type fanOut[Reply any] struct {
 	preferLocal bool
 	// preferZone picks a replica in this node's zone over the leader.
 	preferZone bool
+	// isRecurring marks advances and rules, for which a replica keeps caches.
+	isRecurring bool
 	// replyBytes, unless it is 0, predicts the size of one reply.
 	replyBytes int64
 	// maxAttempts, unless it is 0, limits the nodes asked at a time, and so the memory of the replies.
@@ -204,7 +206,7 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 		}
 		if !f.peers.isResponsive(node) {
 			penalty += 4
-		} else if f.peers.isSlow(node) {
+		} else if f.peers.isSlow(node, f.isRecurring) {
 			penalty += 2
 		}
 		for _, tried := range state.tried {

@@ -170,11 +170,12 @@ func TestHedgeOutcomesTellSlowNodeFromHeavyPartition(t *testing.T) {
 		f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(time.Hour), pendingCount: 1})
 	}
 	require.EqualValues(t, 3, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
-	require.True(t, f.peers.admitHedge(2))
+	require.True(t, f.peers.admitHedge(2, false))
+	require.False(t, f.peers.isSlow(2, true), "hedges of reads must not move recurring work")
 
 	for range slowAfterHedges {
 		f.peers.finishHedgedPartition(&hedge{node: 2, deadline: time.Now().Add(-time.Second), pendingCount: 1})
 	}
 	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
-	require.False(t, f.peers.admitHedge(2))
+	require.False(t, f.peers.admitHedge(2, false))
 }

@@ -28,12 +28,28 @@ var hedgeDelays = [classCount]time.Duration{
 
 // hedge is the repetition of one attempt on other replicas.
 type hedge struct {
-	node topology.NodeID
+	node        topology.NodeID
+	isRecurring bool
 	// deadline is when the other replicas have taken half of the attempt's time.
 	deadline     time.Time
 	pendingCount int
 	// isLost is set if the attempt itself replied first.
 	isLost bool
+}
+
+// hedgeRecord holds the outcomes of the hedges of one node's calls.
+type hedgeRecord struct {
+	// winCount is the lead of successful hedges over the others.
+	winCount          int
+	wonAt, hedgeAfter time.Time
+}
+
+// getHedgeRecord requires p.mutex.
+func (p *peers) getHedgeRecord(node topology.NodeID, isRecurring bool) *hedgeRecord {
+	if isRecurring {
+		return &p.getState(node).recurringHedges
+	}
+	return &p.getState(node).readHedges
 }
 
 // considerHedge hedges an attempt that takes far longer than at least half of its fan-out,
@@ -43,10 +59,10 @@ func (f *fanOut[Reply]) considerHedge(source *attempt) {
 	isRetry := func(partition topology.PartitionID) bool { return len(f.pending[partition].tried) > 1 }
 	isStraggler := f.replyCount >= len(f.attempts) || len(f.partitions) == 1
 	if f.hedgeDelay == 0 || source.relayLevel > 0 || source.hedge != nil || !isStraggler ||
-		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.admitHedge(source.node) {
+		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.admitHedge(source.node, f.isRecurring) {
 		return
 	}
-	source.hedge = &hedge{node: source.node, deadline: time.Now().Add(elapsed / 2), pendingCount: len(source.partitions)}
+	source.hedge = &hedge{node: source.node, isRecurring: f.isRecurring, deadline: time.Now().Add(elapsed / 2), pendingCount: len(source.partitions)}
 	for _, partition := range source.partitions {
 		f.pending[partition].hedge, f.pending[partition].needsHedge = source.hedge, true
 	}
@@ -61,27 +77,27 @@ func (f *fanOut[Reply]) recordReply(source *attempt) {
 
 // admitHedge allows one hedge at a time until one has helped. When this node
 // itself was paused, all its calls look slow at once.
-func (p *peers) admitHedge(node topology.NodeID) bool {
+func (p *peers) admitHedge(node topology.NodeID, isRecurring bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	state, now := p.getState(node), time.Now()
-	if now.Before(state.hedgeAfter) {
+	record, now := p.getHedgeRecord(node, isRecurring), time.Now()
+	if now.Before(record.hedgeAfter) {
 		return false
 	}
-	if now.Sub(state.hedgeWonAt) > 2*slowDuration {
-		state.hedgeWinCount = 0
+	if now.Sub(record.wonAt) > 2*slowDuration {
+		record.winCount = 0
 	}
-	if state.hedgeWinCount == 0 {
-		state.hedgeAfter = now.Add(hedgePause)
+	if record.winCount == 0 {
+		record.hedgeAfter = now.Add(hedgePause)
 	}
 	return true
 }
 
-func (p *peers) isSlow(node topology.NodeID) bool {
+func (p *peers) isSlow(node topology.NodeID, isRecurring bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	state := p.getState(node)
-	return state.hedgeWinCount >= slowAfterHedges && time.Since(state.hedgeWonAt) < slowDuration
+	record := p.getHedgeRecord(node, isRecurring)
+	return record.winCount >= slowAfterHedges && time.Since(record.wonAt) < slowDuration
 }
 
 // finishHedgedPartition records the outcome of a hedge with its last partition.
@@ -91,14 +107,14 @@ func (p *peers) finishHedgedPartition(finished *hedge) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	state, now := p.getState(finished.node), time.Now()
+	record, now := p.getHedgeRecord(finished.node, finished.isRecurring), time.Now()
 	if finished.isLost || now.After(finished.deadline) {
-		if state.hedgeWinCount = max(state.hedgeWinCount-1, 0); state.hedgeWinCount == 0 {
-			state.hedgeAfter = now.Add(hedgePause)
+		if record.winCount = max(record.winCount-1, 0); record.winCount == 0 {
+			record.hedgeAfter = now.Add(hedgePause)
 		}
 		p.lostHedgeCount++
 	} else {
-		state.hedgeWinCount, state.hedgeWonAt, state.hedgeAfter = min(state.hedgeWinCount+1, slowAfterHedges), now, now
+		record.winCount, record.wonAt, record.hedgeAfter = min(record.winCount+1, slowAfterHedges), now, now
 		p.wonHedgeCount++
 	}
 }

@@ -49,9 +49,8 @@ type peerState struct {
 	probedAt, repliedAt time.Time
 	// probeDone is not nil while a probe runs.
 	probeDone chan struct{}
-	// hedgeWinCount is the lead of successful hedges over the others.
-	hedgeWinCount          int
-	hedgeWonAt, hedgeAfter time.Time
+	// Recurring work has its own record, since moving it discards its caches.
+	readHedges, recurringHedges hedgeRecord
 }
 
 func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *peers {

@@ -133,7 +133,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 		return nil, err
 	}
 	defer release()
-	f.peers, f.outages, f.hedgeDelay = s.peers, &s.outages, hedgeDelays[class]
+	f.peers, f.outages, f.hedgeDelay, f.isRecurring = s.peers, &s.outages, hedgeDelays[class], priorities[class] == operator.PriorityAdvance
 	if class == classLarge {
 		f.maxAttempts = 1
 	} else if f.replyBytes > 0 {
@@ -141,7 +141,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 	}
 	// One zone holds every partition on a third of the nodes, so it sends a third of the
 	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
-	f.preferZone = s.peers.usesRelays() && priorities[class] != operator.PriorityAdvance && class != classProbe
+	f.preferZone = s.peers.usesRelays() && !f.isRecurring && class != classProbe
 	if f.isRelay = scope.relayLevel > 0; f.isRelay {
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1
