@@ -111,7 +111,7 @@ func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
 	last := len(s.idle) - 1
 	index := slices.IndexFunc(s.idle, func(a *accumulator) bool { return a.lastWorker == w })
 	// Moving the cells between CPU caches for each shard would cost more than one merge.
-	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.bytes.Load() <= smallTableBytes && j.spec.Merge == cell.Sum {
+	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.bytes.Load() <= smallTableBytes && j.spec.Merge == cell.Sum && !j.isCorrection {
 		s.count++
 		return &accumulator{table: cell.NewTable(j.spec, j.steps), lastWorker: w}
 	}

@@ -21,20 +21,25 @@ const (
 	lookaheadSpan      = (lookaheadPaneCount - 1) * topology.PaneWidth
 	// maxShardLookaheads bounds the lookaheads of one shard.
 	maxShardLookaheads = 8
+	// maxIdleRestarts is the number of scans after which a series that no request selects is dropped.
+	maxIdleRestarts = 3
 	// lookaheadIdleTimeout is how long an unused lookahead is kept. Its partition has
-	// probably moved to another node, or its selectors have changed.
+	// probably moved to another node, or its summaries have been dropped.
 	lookaheadIdleTimeout = 3 * time.Duration(topology.PaneWidth) * time.Millisecond
 )
 
-// cachedLookahead is a window.Lookahead over the rows of one source in one shard.
+// cachedLookahead is a window.Lookahead over the series of one source in one shard that
+// any request has selected lately.
 //
 // A recorded row holds the same samples at every epoch from that of its recording to
 // checkedEpoch. A later epoch first invalidates the rows with late samples, and only
 // a reader at checkedEpoch modifies the lookahead.
 type cachedLookahead struct {
 	*window.Lookahead
+	source sourceKey
+	// ids is in the order of the shard. idleRestarts counts, for each, the restarts since it was requested.
 	ids          []store.SeriesID
-	offset       int64
+	idleRestarts []uint8
 	checkedEpoch topology.Epoch
 	// extensions lists the epochs that have added samples since the last restart.
 	extensions []extension
@@ -84,17 +89,19 @@ type lookaheadScanner struct {
 	mayCreate bool
 
 	// The remaining fields describe one evaluation. ends are the ends of the windows.
-	reader   *store.Reader
-	ends     matrix.Steps
-	columns  []window.Column
+	reader  *store.Reader
+	ends    matrix.Steps
+	columns []window.Column
+	// rows has the row in the lookahead of each requested series.
+	rows     []int32
 	missing  []window.RowRange
 	recorder window.Recorder
 	replayer window.Replayer
 }
 
-// evaluateColumns evaluates columns of one kind and offset over ids, as far as a
+// evaluateColumns evaluates columns of one kind over ids, as far as a
 // lookahead can. It returns the rows that are left to scan.
-func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, ids []store.SeriesID, columns []*columnScan, steps matrix.Steps) ([]window.RowRange, error) {
+func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKey, ids []store.SeriesID, columns []*columnScan, steps matrix.Steps) ([]window.RowRange, error) {
 	spec := columns[0].kernel.GetSpec()
 	l.reader, l.ends, l.columns = reader, steps, l.columns[:0]
 	l.ends.Start -= spec.Offset
@@ -102,12 +109,12 @@ func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, ids []store.Ser
 	for _, c := range columns {
 		l.columns = append(l.columns, window.Column{Spec: c.kernel.GetSpec(), Points: c.points.Values, Lows: c.residuals.Low})
 	}
-	cached, err := l.prepareLookahead(spec.GetLookaheadKind(), spec.Offset, ids)
+	cached, err := l.prepareLookahead(spec.GetLookaheadKind(), source, ids)
 	if cached == nil {
 		l.missing = append(l.missing[:0], window.RowRange{To: len(ids)})
 	} else {
 		cached.lastUsed = time.Now()
-		l.missing = l.replayer.Evaluate(cached.Lookahead, reader.Epoch().Number, l.ends, l.columns, l.missing[:0])
+		l.missing = l.replayer.Evaluate(cached.Lookahead, l.rows, reader.Epoch().Number, l.ends, l.columns, l.missing[:0])
 	}
 	return l.missing, err
 }
@@ -118,62 +125,88 @@ func (l *lookaheadScanner) canServe(reader *store.Reader, steps matrix.Steps, sa
 		samples.maxTime <= reader.Epoch().Watermark && samples.minTime >= reader.RetentionCutoff()
 }
 
-// prepareLookahead returns a lookahead that covers l.ends and l.columns, or nil.
-func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, offset int64, ids []store.SeriesID) (*cachedLookahead, error) {
-	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool {
-		return cached.GetKind() == kind && cached.offset == offset && slices.Equal(cached.ids, ids)
-	})
+// prepareLookahead returns a lookahead that covers ids, l.ends and l.columns, or nil. It sets l.rows.
+func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
+	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool { return cached.GetKind() == kind && cached.source == source })
 	if index < 0 {
-		return l.createLookahead(kind, offset, ids)
+		return l.createLookahead(kind, source, ids)
 	}
 	cached := l.shard.lookaheads[index]
 	through, lastEnd := cached.GetRange()
-	hasWidths := !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	isCovered := l.findRows(cached, ids) && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
 	switch epoch := l.reader.Epoch().Number; {
 	case l.ends.Start < lastEnd-2*lookaheadSpan:
 		return nil, nil
 	case epoch < cached.checkedEpoch.Number:
 		isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
-		if !hasWidths || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) {
+		if !isCovered || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) {
 			return nil, nil
 		}
 		return cached, nil
 	}
 	// An update that fails, or panics, leaves the lookahead out of the shard.
-	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool { return other == cached })
+	l.shard.lookaheads = slices.Delete(l.shard.lookaheads, index, index+1)
+	l.call.cache.lookaheadBytes.Add(-cached.bytes)
 	l.markWidthsUsed(cached)
-	if (l.ends.End() > lastEnd || !hasWidths) && l.isCacheFull() {
+	switch isExpired := l.ends.End() > lastEnd; {
+	case (isExpired || !isCovered) && l.isCacheFull():
 		return nil, nil
-	} else if l.ends.End() > lastEnd {
-		l.restartLookahead(cached, l.ends.Start+lookaheadSpan)
-	} else if !hasWidths || !l.invalidateLateRows(cached) {
-		l.restartLookahead(cached, lastEnd)
-	} else if l.ends.End() > through {
+	case isExpired:
+		for row := range cached.idleRestarts {
+			cached.idleRestarts[row]++
+		}
+		l.restartLookahead(cached, ids, l.ends.Start+lookaheadSpan)
+	case !isCovered || !l.invalidateLateRows(cached):
+		l.restartLookahead(cached, ids, lastEnd)
+	case l.ends.End() > through:
 		cached.extensions = append(cached.extensions, extension{l.reader.Epoch().Number, through})
 	}
 	return l.updateLookahead(cached)
 }
 
+// findRows sets l.rows and marks them as used. It reports whether cached has all of ids.
+func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesID) bool {
+	l.rows = l.rows[:0]
+	for row, id := range cached.ids {
+		if len(l.rows) < len(ids) && id == ids[len(l.rows)] {
+			l.rows, cached.idleRestarts[row] = append(l.rows, int32(row)), 0
+		}
+	}
+	return len(l.rows) == len(ids)
+}
+
 // createLookahead returns nil if there is no room, or if it would probably not be used again.
-func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, offset int64, ids []store.SeriesID) (*cachedLookahead, error) {
-	l.shard.removeLookaheads(l.call.cache, func(other *cachedLookahead) bool {
-		// One that has missed two pane closes after its last is unused.
-		_, lastEnd := other.GetRange()
-		return lastEnd+other.offset+2*topology.PaneWidth < l.ends.Start+offset
-	})
+func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
 	if !l.mayCreate || len(l.shard.lookaheads) >= maxShardLookaheads || l.isCacheFull() {
 		return nil, nil
 	}
-	if len(ids) < len(l.shard.ids) {
-		ids = slices.Clone(ids)
-	} else {
-		ids = l.shard.ids
-	}
-	cached := &cachedLookahead{Lookahead: window.NewLookahead(kind, len(ids)), ids: ids, offset: offset, lastUses: map[int64]int64{}}
+	cached := &cachedLookahead{Lookahead: window.NewLookahead(kind, 0), source: source, lastUses: map[int64]int64{}}
 	l.markWidthsUsed(cached)
 	// A random first length spreads the later scans evenly over the panes.
-	l.restartLookahead(cached, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
+	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
 	return l.updateLookahead(cached)
+}
+
+// replaceSeries adds ids to the series of cached, and removes those that have been idle.
+func (l *lookaheadScanner) replaceSeries(cached *cachedLookahead, ids []store.SeriesID) {
+	oldIDs, oldCounts := cached.ids, cached.idleRestarts
+	cached.ids, cached.idleRestarts = nil, nil
+	for _, id := range l.shard.ids {
+		idleCount := uint8(maxIdleRestarts)
+		if len(oldIDs) > 0 && oldIDs[0] == id {
+			idleCount, oldIDs, oldCounts = oldCounts[0], oldIDs[1:], oldCounts[1:]
+		}
+		if len(ids) > 0 && ids[0] == id {
+			idleCount, ids = 0, ids[1:]
+		}
+		if idleCount < maxIdleRestarts {
+			cached.ids, cached.idleRestarts = append(cached.ids, id), append(cached.idleRestarts, idleCount)
+		}
+	}
+	if len(cached.ids) == len(l.shard.ids) {
+		cached.ids = l.shard.ids
+	}
+	cached.Lookahead = window.NewLookahead(cached.GetKind(), len(cached.ids))
 }
 
 func (l *lookaheadScanner) isCacheFull() bool {
@@ -186,9 +219,13 @@ func (l *lookaheadScanner) markWidthsUsed(cached *cachedLookahead) {
 	}
 }
 
-// restartLookahead keeps the widths that any request has used lately, because
+// restartLookahead keeps the series and widths that any request has used lately, because
 // summaries with wide panes skip most pane closes.
-func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, lastEnd int64) {
+func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store.SeriesID, lastEnd int64) {
+	if !l.findRows(cached, ids) || slices.Max(cached.idleRestarts) >= maxIdleRestarts {
+		l.replaceSeries(cached, ids)
+		l.findRows(cached, ids)
+	}
 	maps.DeleteFunc(cached.lastUses, func(_, lastUse int64) bool { return lastUse < l.ends.Start-idleTimeout.Milliseconds() })
 	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), lastEnd)
 	cached.extensions = cached.extensions[:0]
@@ -200,7 +237,7 @@ func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLook
 		return nil, err
 	}
 	const fixedBytes = 512
-	cached.checkedEpoch, cached.bytes = l.reader.Epoch(), int64(fixedBytes+cached.Bytes()+4*len(cached.ids))
+	cached.checkedEpoch, cached.bytes = l.reader.Epoch(), int64(fixedBytes+cached.Bytes()+5*len(cached.ids))
 	l.shard.lookaheads = append(l.shard.lookaheads, cached)
 	l.call.cache.lookaheadBytes.Add(cached.bytes)
 	return cached, nil
@@ -235,14 +272,4 @@ func (l *lookaheadScanner) invalidateLateRows(cached *cachedLookahead) bool {
 		}
 	}
 	return true
-}
-
-func (s *shard) removeLookaheads(cache *bindingCache, isRemoved func(*cachedLookahead) bool) {
-	s.lookaheads = slices.DeleteFunc(s.lookaheads, func(cached *cachedLookahead) bool {
-		if !isRemoved(cached) {
-			return false
-		}
-		cache.lookaheadBytes.Add(-cached.bytes)
-		return true
-	})
 }

@@ -23,6 +23,7 @@ func listLongWindowSummaries() (summaries []compiler.Summary) {
 		for _, format := range []string{
 			"rate(%s[45s])", "rate(%s[121s])", "increase(%s[3m])", "rate(%s[9m])", "increase(%s[9m])", `rate(%s{service="api"}[21m])`,
 			"irate(%s[1m])", "rate(%s[10m] offset 37s)", "sum by (instance) (rate(%s[9m]))", "sum by (instance) (rate(%s[22m]))", "max by (instance) (%s)",
+			`rate(%s{service="db",code!="404",le!="2"}[4m] offset 5s)`, `rate(%s{le!="0.5",code!="200"}[1m] offset 5s)`, `sum_over_time(%s{service="web"}[3m] offset 5s)`,
 			"avg_over_time(%s[11m])", "sum_over_time(%s[50s])", "count_over_time(%s[4m])", "sum by (instance) (sum_over_time(%s[7m]))",
 			"min_over_time(%s[13m])", "min_over_time(%s[10s])", "max_over_time(%s[6m])", "max_over_time(%s[90s] offset 1m)",
 		} {
@@ -47,7 +48,7 @@ func TestLookaheadEqualsFullScans(t *testing.T) {
 			epochs = append(epochs, f.Epoch())
 			epoch := epochs[max(len(epochs)-pick(random, 1, 1, 1, 1, 2, 9), 0)]
 			subset := summaries
-			if random.IntN(6) == 0 {
+			if random.IntN(3) == 0 {
 				subset = slices.DeleteFunc(slices.Clone(summaries), func(compiler.Summary) bool { return random.IntN(3) == 0 })
 			}
 			steps := matrix.Steps{Interval: pick(random, pane, pane, 2*pane), Count: pick(random, 1, 1, 1, 1, 2, 3, 9)}
@@ -103,4 +104,36 @@ func TestLookaheadHidesLateSamplesFromAnOlderEpoch(t *testing.T) {
 	familyCount, _ := f.evaluator.SweepCache(time.Minute)
 	require.Equal(t, 1, familyCount)
 	require.Zero(t, f.evaluator.GetLookaheadBytes())
+}
+
+// Rules and summaries that select different series of a metric share one lookahead,
+// which shrinks again once one of them has stopped.
+func TestLookaheadIsSharedBetweenSelectors(t *testing.T) {
+	const seriesCount = 200
+	separate, shared := newFixture(t, 1, operator.Config{}), newFixture(t, 1, operator.Config{})
+	evaluate := func(f *fixture, selector string) float64 {
+		summary := compiler.Summary{Local: "increase(m" + selector + "[1m])", Merge: cell.Sum}
+		return f.evaluateValues(operator.Request{Summary: summary, Steps: f.listLastPanes(1), Recurring: true})[0]
+	}
+	for index := range int64(80) {
+		for _, f := range []*fixture{separate, shared} {
+			for i := range seriesCount {
+				f.Append(newLabels("m", "instance", "a", "index", fmt.Sprint(i), "class", fmt.Sprint(i%10)), start+index*pane, float64(1000+3*index))
+			}
+			f.Publish(start + index*pane)
+		}
+		if index < 4 {
+			continue
+		}
+		require.Equal(t, 12.0*seriesCount, evaluate(separate, ""))
+		require.Equal(t, 1.2*seriesCount, evaluate(shared, `{class="3"}`))
+		if index <= 30 {
+			require.Equal(t, 12.0*seriesCount*9/10, evaluate(shared, `{class!="0"}`))
+			require.Equal(t, 12.0*seriesCount*9/10, evaluate(shared, `{class!="1"}`))
+		}
+		if index == 30 {
+			require.InEpsilon(t, separate.evaluator.GetLookaheadBytes(), shared.evaluator.GetLookaheadBytes(), 0.2)
+		}
+	}
+	require.Less(t, shared.evaluator.GetLookaheadBytes(), separate.evaluator.GetLookaheadBytes()/4)
 }

@@ -65,7 +65,7 @@ func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Step
 			}
 		}
 		if len(s.needed) > 0 && s.lookahead.canServe(reader, steps, samples) {
-			s.current.err = s.scanWithLookaheads(reader, steps)
+			s.current.err = s.scanWithLookaheads(reader, p.sources[i].key, steps)
 		} else if s.active = append(s.active[:0], s.needed...); len(s.active) > 0 {
 			s.current.err = s.scanRows(reader, steps, window.RowRange{To: len(s.current.ids)})
 		}
@@ -80,7 +80,7 @@ func (c *columnScan) getSampleRange(steps matrix.Steps) timeRange {
 
 // scanWithLookaheads evaluates the needed columns of each kind from a lookahead,
 // and scans the columns and the rows that none serves.
-func (s *scanner) scanWithLookaheads(reader *store.Reader, steps matrix.Steps) (err error) {
+func (s *scanner) scanWithLookaheads(reader *store.Reader, key sourceKey, steps matrix.Steps) (err error) {
 	source := s.current
 	for kind := window.NoLookahead; kind < window.LookaheadKindCount && err == nil; kind++ {
 		s.active = slices.DeleteFunc(append(s.active[:0], s.needed...), func(c *columnScan) bool { return c.kernel.GetSpec().GetLookaheadKind() != kind })
@@ -89,7 +89,7 @@ func (s *scanner) scanWithLookaheads(reader *store.Reader, steps matrix.Steps) (
 		}
 		missing := []window.RowRange{{To: len(source.ids)}}
 		if kind != window.NoLookahead {
-			missing, err = s.lookahead.evaluateColumns(reader, source.ids, s.active, steps)
+			missing, err = s.lookahead.evaluateColumns(reader, key, source.ids, s.active, steps)
 		}
 		for i := 0; i < len(missing) && err == nil; i++ {
 			err = s.scanRows(reader, steps, missing[i])

@@ -20,9 +20,10 @@ func TestWorkersAgreeOnLargeSums(t *testing.T) {
 	for group := range groupCount {
 		for host := range hostCount {
 			value := float64(host*(group+1)) * 0x1p60
-			if host == 0 {
+			switch host {
+			case 0:
 				value = 1
-			} else if host == hostCount-1 {
+			case hostCount - 1:
 				value = -10 * float64(group+1) * 0x1p60
 			}
 			f.Append(newLabels("m", "instance", fmt.Sprint(host), "group", fmt.Sprint(group)), start, value)

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"slices"
+
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
@@ -20,6 +22,7 @@ type RowRange struct{ From, To int }
 // kernels over all samples, bit for bit. It reuses its buffers.
 type Replayer struct {
 	lookahead *Lookahead
+	selected  []selectedRun
 	run       *run
 	// The windows end at end, and last is the last kept sample up to then.
 	end  int64
@@ -33,25 +36,43 @@ type Replayer struct {
 	points, lows []float64
 }
 
-// Evaluate sets columns, whose widths l has, for the windows with the given ends, which
-// it covers. It skips the rows that l cannot serve at epoch, and appends them to missing.
-func (p *Replayer) Evaluate(l *Lookahead, epoch uint64, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
-	p.lookahead = l
-	boundCount := ends.Count * (1 + len(columns))
-	for i := range l.runs {
-		if i%prefetchedRunCount == 0 {
-			p.locateWindows(l.runs[i:min(i+prefetchedRunCount, len(l.runs))], ends, columns)
+// selectedRun is a run and the requested rows in it.
+type selectedRun struct {
+	*run
+	// rows are those of the Lookahead. They go to the columns from outputRow on.
+	rows      []int32
+	outputRow int
+}
+
+// Evaluate sets row i of columns, whose widths l has, from rows[i] of l, for the windows
+// with the given ends, which it covers. rows is ascending. Evaluate skips the rows of
+// columns that l cannot serve at epoch, and appends them to missing.
+func (p *Replayer) Evaluate(l *Lookahead, rows []int32, epoch uint64, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
+	p.lookahead, p.selected = l, p.selected[:0]
+	for i, done := 0, 0; done < len(rows); i++ {
+		r := &l.runs[i]
+		count := min(r.rowCount, len(rows)-done)
+		if int(rows[done+count-1]) >= r.getEndRow() {
+			count, _ = slices.BinarySearch(rows[done:][:count], int32(r.getEndRow()))
 		}
-		r, bounds := &l.runs[i], p.bounds[i%prefetchedRunCount*boundCount:]
-		if r.state == recordedRun && r.epoch <= epoch && r.firstEnd <= ends.Start && p.evaluateRun(r, bounds, ends, columns) {
-			continue
-		}
-		if last := len(missing) - 1; last >= 0 && missing[last].To == r.firstRow {
-			missing[last].To = r.getEndRow()
-		} else {
-			missing = append(missing, RowRange{r.firstRow, r.getEndRow()})
+		if count > 0 {
+			p.selected, done = append(p.selected, selectedRun{r, rows[done:][:count], done}), done+count
 		}
 	}
+	for runs := range slices.Chunk(p.selected, prefetchedRunCount) {
+		p.locateWindows(runs, ends, columns)
+		for i, r := range runs {
+			if r.state == recordedRun && r.epoch <= epoch && r.firstEnd <= ends.Start && p.evaluateRun(r, p.bounds[i*ends.Count*(1+len(columns)):], ends, columns) {
+				continue
+			}
+			if last := len(missing) - 1; last >= 0 && missing[last].To == r.outputRow {
+				missing[last].To += len(r.rows)
+			} else {
+				missing = append(missing, RowRange{r.outputRow, r.outputRow + len(r.rows)})
+			}
+		}
+	}
+	clear(p.selected)
 	p.lookahead, p.run, p.lastValues = nil, nil, nil
 	return missing
 }
@@ -60,13 +81,12 @@ func (p *Replayer) Evaluate(l *Lookahead, epoch uint64, ends matrix.Steps, colum
 const prefetchedRunCount = 8
 
 // locateWindows sets p.bounds for runs, and prefetches the values there.
-func (p *Replayer) locateWindows(runs []run, ends matrix.Steps, columns []Column) {
-	for i := range runs {
-		prefetchSlice(runs[i].samples)
+func (p *Replayer) locateWindows(runs []selectedRun, ends matrix.Steps, columns []Column) {
+	for _, r := range runs {
+		prefetchSlice(r.samples)
 	}
 	p.bounds = p.bounds[:0]
-	for i := range runs {
-		r := &runs[i]
+	for _, r := range runs {
 		r.values.prefetchBases()
 		for step := range ends.Count {
 			age := p.lookahead.lastEnd - ends.Time(step)
@@ -81,11 +101,12 @@ func (p *Replayer) locateWindows(runs []run, ends matrix.Steps, columns []Column
 	}
 }
 
-func (p *Replayer) evaluateRun(r *run, bounds []int, ends matrix.Steps, columns []Column) bool {
-	p.run, p.points, p.lows = r, sliceutil.Resize(p.points, r.rowCount), sliceutil.Resize(p.lows, r.rowCount)
+func (p *Replayer) evaluateRun(r selectedRun, bounds []int, ends matrix.Steps, columns []Column) bool {
+	p.run, p.points, p.lows = r.run, sliceutil.Resize(p.points, r.rowCount), sliceutil.Resize(p.lows, r.rowCount)
 	for i := range p.buffers {
 		p.buffers[i] = sliceutil.Resize(p.buffers[i], r.values.columnCount)
 	}
+	isInPlace := ends.Count == 1 && len(r.rows) == r.rowCount
 	for step := range ends.Count {
 		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]
 		firsts := bounds[step*(1+len(columns))+1:]
@@ -94,26 +115,27 @@ func (p *Replayer) evaluateRun(r *run, bounds []int, ends matrix.Steps, columns 
 		}
 		for i := range columns {
 			column, points := &columns[i], p.points
-			if ends.Count == 1 {
-				points = column.Points[r.firstRow:r.getEndRow()]
+			if isInPlace {
+				points = column.Points[r.outputRow:][:r.rowCount]
 			}
 			if !p.evaluateWindow(&column.Spec, firsts[i], points) {
 				return false
 			}
-			if ends.Count > 1 {
-				scatterPoints(column.Points[r.firstRow*ends.Count+step:], ends.Count, points)
+			if !isInPlace {
+				r.copyPoints(column.Points[step:], ends.Count, points)
 			}
 			if column.Lows != nil {
-				scatterPoints(column.Lows[r.firstRow*ends.Count+step:], ends.Count, p.lows)
+				r.copyPoints(column.Lows[step:], ends.Count, p.lows)
 			}
 		}
 	}
 	return true
 }
 
-func scatterPoints(output []float64, stride int, points []float64) {
-	for i, point := range points {
-		output[i*stride] = point
+// copyPoints copies the requested ones of a run's points to a column.
+func (r selectedRun) copyPoints(column []float64, stride int, points []float64) {
+	for i, row := range r.rows {
+		column[(r.outputRow+i)*stride] = points[int(row)-r.firstRow]
 	}
 }
 

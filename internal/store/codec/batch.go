@@ -23,7 +23,7 @@ type batchJob struct {
 	// The remaining fields are for the vector kernel. mask has the bits [from, to).
 	mask [2]uint64
 	// patches has room for any index byte plus the order.
-	patches [256 + 8]int64
+	patches [256 + 8]int64 //nolint:unused // The assembly uses it.
 }
 
 // DecodeFloats sets output[i*stride:][:length] to the elements after the first

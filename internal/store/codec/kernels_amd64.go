@@ -14,7 +14,7 @@ func unpack(job *unpackJob) {
 }
 
 // scaleCount is the number of decimal scales.
-const scaleCount = len(powersOfTen)
+const scaleCount = len(powersOfTen) //nolint:unused // The assembly reads it.
 
 // noPatches stands for batchJob.patches in a frame that has none.
 var noPatches [MaxFrameLength]int64 //nolint:unused // The assembly reads it.
