@@ -119,7 +119,7 @@ All figures are from one node on 3 shared cores (load average 50 to 100), with t
 - Not built: a label dictionary on the wire. A row's labels still cross the network at each pane, but once per
   operand and not per rule: 1.1 million rows at ten times Moraine and not 7.2 million.
 - Splitting a metric by rule count was rejected, because each part is another fan-out to all nodes, which on
-  1,000 nodes is the main cost. Parts follow the measured alerts, so Moraine has none. The split is tested
-  only in one process.
+  1,000 nodes is the main cost. Parts follow the measured alerts, so Moraine has none. On four processes with
+  `--memory-limit 1GiB`, 16 rules with 28,800 alerts spread 5, 5, 3 and 3, and kept their start times.
 - A catch-up reads up to 7 steps, and the planner took such reads for panels: loading the 8,000 rules with no
   panels made it warm 745 summaries. It now treats short recurring reads as rules.
