@@ -122,15 +122,6 @@ func (p *Projection) getGroupLabels(source labels.Labels, builder *labels.Builde
 type Delta struct {
 	// Appended holds the steps after the earlier epoch's watermark, evaluated
 	// at the later epoch.
-	Appended *Table
-	// Retracted and Added hold the points that late samples changed, at the
-	// earlier and at the later epoch. None is after the earlier watermark.
-	Retracted, Added *Table
-}
-
-// Merge adds the tables of other, which the caller must not use afterwards.
-func (d *Delta) Merge(other Delta) {
-	d.Appended = MergeTables(d.Appended, other.Appended)
-	d.Retracted = MergeTables(d.Retracted, other.Retracted)
-	d.Added = MergeTables(d.Added, other.Added)
+	Appended    *Table
+	Corrections Corrections
 }

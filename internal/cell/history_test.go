@@ -72,11 +72,13 @@ func (m *historyModel) advance() {
 	points, retracted, added := m.correctPoints(m.points[len(m.points)-1], held)
 	points = append(points, m.generatePanes(appended)...)
 	delta := Delta{Appended: buildTable(m.t, m.spec, appended, points)}
-	if len(retracted) > 0 {
-		delta.Retracted = buildTable(m.t, m.spec, held, retracted)
-	}
-	if len(added) > 0 {
-		delta.Added = buildTable(m.t, m.spec, held, added)
+	for i, steps := range SplitCorrectionSteps(held) {
+		if len(retracted) > 0 && steps.Count > 0 {
+			delta.Corrections[i].Removed = buildTable(m.t, m.spec, steps, retracted)
+		}
+		if len(added) > 0 && steps.Count > 0 {
+			delta.Corrections[i].Added = buildTable(m.t, m.spec, steps, added)
+		}
 	}
 	update := m.history.Prepare(target, delta)
 	if groups, steps := update.ListDirty(); len(groups) > 0 {
@@ -188,7 +190,7 @@ func TestCorrectionIsDirtyOnlyIfTheExtremeIsUnknown(t *testing.T) {
 			for series, value := range values {
 				history.Load(build(series, value))
 			}
-			delta := Delta{Retracted: build(test.series, values[test.series]), Added: build(test.series, test.replacement)}
+			delta := Delta{Corrections: Corrections{{build(test.series, values[test.series]), build(test.series, test.replacement)}}}
 			groups, _ := history.Prepare(topology.Epoch{Number: 2, Watermark: epoch.Watermark}, delta).ListDirty()
 			require.Equal(t, test.isDirty, len(groups) > 0)
 		})

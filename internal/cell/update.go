@@ -44,72 +44,97 @@ type dirtyCell struct {
 func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 	update := &Update{epoch: target, appended: delta.Appended, minTime: math.MinInt64}
 	update.held, update.appendedSteps = h.SplitSteps(target)
-	if delta.Retracted == nil && delta.Added == nil {
+	if delta.Corrections == (Corrections{}) {
 		return update
 	}
-	update.before, update.after = newStorage(h.spec), newStorage(h.spec)
-	retracted, added := alignTables(h.spec, delta.Retracted, delta.Added)
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	update.loadedStart = max(h.loadedStart, update.held.Start)
-	steps := added.steps
-	firstHeld, first, limit := steps.CountThrough(update.held.Start-1), steps.CountThrough(update.loadedStart-1), steps.CountThrough(update.held.End())
-	var sources []int
+	rows := update.planRuns(delta.Corrections)
 	cellCount := 0
-	for source, set := range added.groups {
-		from, to := added.getOccupiedRange(source)
-		if otherFrom, otherTo := retracted.getOccupiedRange(source); from == to {
-			from, to = otherFrom, otherTo
-		} else if otherFrom < otherTo {
-			from, to = min(from, otherFrom), max(to, otherTo)
-		}
-		update.hasUnloadedChanges = update.hasUnloadedChanges || max(from, firstHeld) < min(to, first)
-		if from, to = max(from, first), min(to, limit); from < to {
-			update.runs = append(update.runs, correctedRun{set, patchRun{start: steps.Time(from), offset: cellCount, count: to - from}})
-			sources = append(sources, source)
-			cellCount += to - from
-		}
+	for i := range update.runs {
+		update.runs[i].offset, cellCount = cellCount, cellCount+update.runs[i].count
 	}
-	update.before.grow(cellCount)
-	update.after.grow(cellCount)
-	for i, run := range update.runs {
+	// These two have the layout of before and after.
+	removed, added := newStorage(h.spec), newStorage(h.spec)
+	update.before, update.after = newStorage(h.spec), newStorage(h.spec)
+	for _, cells := range []storage{removed, added, update.before, update.after} {
+		cells.grow(cellCount)
+	}
+	for _, row := range rows {
+		target, run := added, update.runs[row.run]
+		if row.isRemoved {
+			target = removed
+		}
+		page, first := row.table.cells.locate(row.group)
+		target.merge(run.offset+int((row.table.steps.Time(row.from)-run.start)/h.paneWidth), page, first+row.from, 1, row.to-row.from)
+	}
+	for _, run := range update.runs {
 		if group, found := h.groupIndexes[run.labels]; found {
 			h.copyRing(update.before, run.offset, group, run.start, 1, run.count)
 			update.after.merge(run.offset, update.before, run.offset, 1, run.count)
 		}
-		retractedPage, _ := retracted.cells.locate(sources[i])
-		addedPage, first := added.cells.locate(sources[i])
-		update.correctRun(run, retractedPage, addedPage, first+steps.CountThrough(run.start-1))
+		update.correctRun(run, removed, added)
 	}
 	return update
 }
 
-func (u *Update) correctRun(run correctedRun, retracted, added storage, from int) {
-	for pane := range run.count {
-		if retracted.isEmpty(from+pane) && added.isEmpty(from+pane) {
-			continue
-		}
-		if !u.after.correct(run.offset+pane, retracted, added, from+pane) {
-			u.dirty = append(u.dirty, dirtyCell{run.labels, run.start + int64(pane)*u.held.Interval, run.offset + pane})
-		}
-	}
+// correctionRow is the steps in [from, to) of one group of a table of a Correction.
+type correctionRow struct {
+	table           *Table
+	isRemoved       bool
+	group, from, to int
+	// run is the index in Update.runs.
+	run int
 }
 
-// alignTables returns copies of two tables, one of which may be nil, with the
-// same steps and the same distinct groups.
-func alignTables(spec Spec, a, b *Table) (*Table, *Table) {
-	if a == nil {
-		a = NewTable(spec, b.steps)
-	} else if b == nil {
-		b = NewTable(spec, a.steps)
+// planRuns sets u.runs, except their offsets, to cover the loaded cells of corrections.
+func (u *Update) planRuns(corrections Corrections) (rows []correctionRow) {
+	runIndexes := map[labels.Labels]int{}
+	addTable := func(table *Table, isRemoved bool) {
+		if table == nil {
+			return
+		}
+		steps := table.steps
+		firstHeld, first, limit := steps.CountThrough(u.held.Start-1), steps.CountThrough(u.loadedStart-1), steps.CountThrough(u.held.End())
+		for group, set := range table.groups {
+			from, to := table.getOccupiedRange(group)
+			u.hasUnloadedChanges = u.hasUnloadedChanges || max(from, firstHeld) < min(to, first)
+			if from, to = max(from, first), min(to, limit); from < to {
+				rows = append(rows, correctionRow{table, isRemoved, group, from, to, u.extendRun(runIndexes, set, steps.Slice(from, to))})
+			}
+		}
 	}
-	steps := a.steps.Unite(b.steps)
-	alignedA, alignedB := NewTable(spec, steps), NewTable(spec, steps)
-	alignedA.Merge(a)
-	alignedB.AppendGroups(alignedA.groups...)
-	alignedB.Merge(b)
-	alignedA.AppendGroups(alignedB.groups[len(alignedA.groups):]...)
-	return alignedA, alignedB
+	for _, part := range corrections {
+		addTable(part.Removed, true)
+		addTable(part.Added, false)
+	}
+	return rows
+}
+
+// extendRun makes the run of a group include steps, and returns its index.
+func (u *Update) extendRun(runIndexes map[labels.Labels]int, set labels.Labels, steps matrix.Steps) int {
+	index, found := runIndexes[set]
+	if found {
+		steps = steps.Unite(matrix.Steps{Start: u.runs[index].start, Interval: steps.Interval, Count: u.runs[index].count})
+	} else {
+		index, u.runs = len(u.runs), append(u.runs, correctedRun{labels: set})
+		runIndexes[set] = index
+	}
+	u.runs[index].start, u.runs[index].count = steps.Start, steps.Count
+	return index
+}
+
+func (u *Update) correctRun(run correctedRun, removed, added storage) {
+	for pane := range run.count {
+		index := run.offset + pane
+		if removed.isEmpty(index) && added.isEmpty(index) {
+			continue
+		}
+		if !u.after.correct(index, removed, added, index) {
+			u.dirty = append(u.dirty, dirtyCell{run.labels, run.start + int64(pane)*u.held.Interval, index})
+		}
+	}
 }
 
 // ListDirty returns the groups and the range of panes that must be rebuilt at

@@ -146,11 +146,17 @@ func (c *call) addRequest(x *expression, request *Request, result *Result) {
 		}
 		c.addJob(newJob(c, x, request, result, request.Steps), bases, familyKey{mode: mode, steps: request.Steps})
 	}
-	if steps := c.findCorrectionSteps(x, request); steps.Count > 0 {
-		j := newJob(c, x, request, result, steps)
-		j.isCorrection = true
-		grid := matrix.Steps{Start: steps.Start % steps.Interval, Interval: steps.Interval}
-		c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid})
+	affected := c.findCorrectionSteps(x, request)
+	if affected.Count == 0 {
+		return
+	}
+	for i, part := range cell.SplitCorrectionSteps(request.CorrectionSteps) {
+		if steps := getStepRange(affected).selectSteps(part); steps.Count > 0 {
+			j := newJob(c, x, request, result, steps)
+			j.isCorrection, j.correctionIndex = true, i
+			grid := matrix.Steps{Start: steps.Start % steps.Interval, Interval: steps.Interval}
+			c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid})
+		}
 	}
 }
 

@@ -133,7 +133,11 @@ func finalizePoints(t *testing.T, table *cell.Table) map[string]uint64 {
 }
 
 // requireCorrection checks that before - Removed + Added = after.
-func requireCorrection(t *testing.T, summary compiler.Summary, before, after *cell.Table, correction operator.Result) {
+func requireCorrection(t *testing.T, summary compiler.Summary, before, after *cell.Table, result operator.Result) {
+	var correction cell.Correction
+	for _, part := range result.Corrections {
+		correction = cell.Correction{Removed: cell.MergeTables(correction.Removed, part.Removed), Added: cell.MergeTables(correction.Added, part.Added)}
+	}
 	if summary.Merge != cell.Rows || correction.Added == nil {
 		left, right := cell.MergeTables(before, correction.Added), cell.MergeTables(after, correction.Removed)
 		requireEqualResults(t, summary, operator.Result{Table: right}, operator.Result{Table: left})
@@ -170,7 +174,7 @@ func TestCorrectionsEqualTheDifferenceOfRebuilds(t *testing.T) {
 					continue
 				}
 				require.Equal(t, after[i].Err != nil, correction.Err != nil, "%s: %v", summaries[i], correction.Err)
-				if correction.Added != nil {
+				if correction.Corrections != (cell.Corrections{}) {
 					correctedCount++
 				}
 				if correction.Err == nil {

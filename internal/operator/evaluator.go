@@ -114,13 +114,12 @@ type Request struct {
 type Result struct {
 	// Table has the cells of Request.Steps. It is nil if there are no steps.
 	Table *cell.Table
-	// Removed and Added are the contributions that late samples changed, at the
-	// earlier and at the later epoch, over a part of Request.CorrectionSteps.
-	// Both are nil if nothing changed.
-	Removed, Added *cell.Table
+	// Corrections has the contributions that late samples changed, within
+	// Request.CorrectionSteps. Its tables are nil where nothing changed.
+	Corrections cell.Corrections
 	// Err is set in place of the tables.
 	Err error
-	// CPU is the time spent on Table, and CorrectionCPU on the other two. Work
+	// CPU is the time spent on Table, and CorrectionCPU on Corrections. Work
 	// shared by several requests is divided among them.
 	CPU, CorrectionCPU time.Duration
 	// SeriesCount is the number of series read for Table, once per selector.

@@ -21,7 +21,7 @@ import (
 // Config.MemoryLimit, so that one large query does not fail the small ones.
 const smallTableBytes = 4 << 20
 
-// job is the new steps, or the corrections, of one request.
+// job is the new steps, or one part of the corrections, of one request.
 type job struct {
 	*expression
 	call         *call
@@ -30,6 +30,8 @@ type job struct {
 	result       *Result
 	steps        matrix.Steps
 	isCorrection bool
+	// correctionIndex is the element of Result.Corrections that a correction fills.
+	correctionIndex int
 	// selectedGroups is nil unless the request is restricted to some groups.
 	selectedGroups map[labels.Labels]bool
 
@@ -198,17 +200,17 @@ func (j *job) report() {
 		r.Err = *err
 	}
 	if j.isCorrection {
-		r.CorrectionCPU = time.Duration(j.elapsed.Load())
-		j.call.correctionTime.Add(int64(r.CorrectionCPU))
+		r.CorrectionCPU += time.Duration(j.elapsed.Load())
+		j.call.correctionTime.Add(j.elapsed.Load())
 	} else {
 		r.CPU, r.SeriesCount = time.Duration(j.elapsed.Load()), int(j.seriesCount.Load())
 	}
 	switch {
 	case r.Err != nil:
-		r.Table, r.Removed, r.Added = nil, nil, nil
+		r.Table, r.Corrections = nil, cell.Corrections{}
 	case !j.isCorrection:
 		r.Table = j.added.idle[0].table
 	case len(j.added.idle) > 0:
-		r.Removed, r.Added = j.removed.idle[0].table, j.added.idle[0].table
+		r.Corrections[j.correctionIndex] = cell.Correction{Removed: j.removed.idle[0].table, Added: j.added.idle[0].table}
 	}
 }

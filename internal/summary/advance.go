@@ -174,12 +174,12 @@ func (o *owner) prepareUpdate(run *warmCells, target topology.Epoch, result *ope
 		return nil, result.Err
 	}
 	start := time.Now()
-	if err := o.reserveBytes(run, run.history.PredictBytes(result.Table, result.Added)); err != nil {
+	if err := o.reserveBytes(run, run.history.PredictBytes(result.Table, result.Corrections[0].Added, result.Corrections[1].Added)); err != nil {
 		return nil, err
 	}
 	result.CPU += time.Since(start)
 	start = time.Now()
-	update := run.history.Prepare(target, cell.Delta{Appended: result.Table, Retracted: result.Removed, Added: result.Added})
+	update := run.history.Prepare(target, cell.Delta{Appended: result.Table, Corrections: result.Corrections})
 	result.CorrectionCPU += time.Since(start)
 	return update, nil
 }

@@ -216,7 +216,10 @@ func divideOutcome(whole outcome, positions [][]int) []outcome {
 			result := whole.results[index]
 			result.CPU, result.CorrectionCPU = result.CPU/userCounts[index], result.CorrectionCPU/userCounts[index]
 			if isUsed[index] {
-				result.Table, result.Removed, result.Added = copyTable(result.Table), copyTable(result.Removed), copyTable(result.Added)
+				result.Table = copyTable(result.Table)
+				for part, shared := range result.Corrections {
+					result.Corrections[part] = cell.Correction{Removed: copyTable(shared.Removed), Added: copyTable(shared.Added)}
+				}
 			}
 			outcomes[i].results[position], isUsed[index] = result, true
 		}

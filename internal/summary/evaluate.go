@@ -22,7 +22,7 @@ import (
 //	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) varint(expected bytes) uvarint(n) n*item
 //	item    = summary steps steps(corrections) partitions bool(recurring) varint(max bytes) uvarint(n) n*labels
 //	reply   = failures varint(retention cutoff) varint(oldest time) uvarint(n) n*result
-//	result  = error uint32(size) table table(removed) table(added) varint(CPU) varint(correction CPU) uvarint(series)
+//	result  = error uint32(size) table 2*( table(removed) table(added) ) varint(CPU) varint(correction CPU) uvarint(series)
 const evaluateMethod = "summary.evaluate"
 
 // maxLocalPartitions is the largest read that prefers local replicas to leaders.
@@ -76,7 +76,7 @@ func (s *Service) evaluate(ctx context.Context, batch evaluation) outcome {
 	for i, request := range batch.requests {
 		total := &merged.results[i]
 		if total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError()); total.Err != nil {
-			total.Table, total.Removed, total.Added = nil, nil, nil
+			total.Table, total.Corrections = nil, cell.Corrections{}
 		} else if total.Table == nil {
 			total.Table = cell.NewTable(getSpec(request.Summary), request.Steps)
 		}
@@ -172,7 +172,7 @@ func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
 	start := time.Now()
 	total.Table = cell.MergeTables(total.Table, part.Table)
 	total.CPU += time.Since(start)
-	total.Removed, total.Added = cell.MergeTables(total.Removed, part.Removed), cell.MergeTables(total.Added, part.Added)
+	total.Corrections.Merge(part.Corrections)
 	if total.Table != nil && int64(total.Table.Bytes()) > maxBytes {
 		total.Table, total.Err = nil, errOverAllowance
 	}
@@ -354,8 +354,7 @@ func encodeResult(encoder *wire.Encoder, result operator.Result) {
 	result.Table.Encode(encoder)
 	binary.LittleEndian.PutUint32(encoder.Bytes[tableStart-4:], uint32(len(encoder.Bytes)-tableStart))
 	result.CPU += time.Since(start)
-	result.Removed.Encode(encoder)
-	result.Added.Encode(encoder)
+	result.Corrections.Encode(encoder)
 	encoder.Varint(int64(result.CPU))
 	encoder.Varint(int64(result.CorrectionCPU))
 	encoder.Count(result.SeriesCount)
@@ -370,7 +369,7 @@ func decodeResult(decoder *wire.Decoder) (result operator.Result, encodedTable [
 		result.Table = cell.DecodeTable(decoder)
 	}
 	result.CPU = time.Since(start)
-	result.Removed, result.Added = cell.DecodeTable(decoder), cell.DecodeTable(decoder)
+	result.Corrections = cell.DecodeCorrections(decoder)
 	result.CPU += time.Duration(decoder.Varint())
 	result.CorrectionCPU, result.SeriesCount = time.Duration(decoder.Varint()), int(decoder.Uvarint())
 	return result, encodedTable
