@@ -34,7 +34,7 @@ func verifyContent(t testing.TB, path string, content []byte) error {
 }
 
 func TestSectionsRoundTrip(t *testing.T) {
-	numbers := make([]uint64, 50000)
+	numbers := make([]uint64, syncBytes/4+1) // It spans two syncs.
 	for index := range numbers {
 		numbers[index] = uint64(index) * 77
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+
+	"panedb/internal/disk"
 )
 
 // Writer writes the sections of a new file in order. Finish reports any write error.
@@ -19,23 +21,39 @@ type Writer struct {
 	sections     []extent
 }
 
-// pageChecksummer writes to a file and checksums each page.
+// syncBytes is the most that a Writer leaves unsynced. The log's fsyncs wait behind
+// that writeback: 50 to 70 ms behind 128 MiB (journal/write-path.md).
+const syncBytes = 4 << 20
+
+// pageChecksummer writes to a file, checksums each page, and syncs every syncBytes.
 type pageChecksummer struct {
 	file      *os.File
 	size      int
 	checksums []uint32
 }
 
-func (p *pageChecksummer) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
+func (p *pageChecksummer) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		part := data[writtenCount:][:min(len(data)-writtenCount, syncBytes-p.size%syncBytes)]
+		p.addChecksums(part)
+		var count int
+		if count, err = p.file.Write(part); err == nil && p.size%syncBytes == 0 {
+			err = disk.SyncData(p.file)
+		}
+		writtenCount += count
+	}
+	return writtenCount, err
+}
+
+func (p *pageChecksummer) addChecksums(data []byte) {
+	for len(data) > 0 {
 		if p.size%pageSize == 0 {
 			p.checksums = append(p.checksums, 0)
 		}
-		count, checksum := min(len(rest), pageSize-p.size%pageSize), &p.checksums[len(p.checksums)-1]
-		*checksum = crc32.Update(*checksum, castagnoli, rest[:count])
-		p.size, rest = p.size+count, rest[count:]
+		count, checksum := min(len(data), pageSize-p.size%pageSize), &p.checksums[len(p.checksums)-1]
+		*checksum = crc32.Update(*checksum, castagnoli, data[:count])
+		p.size, data = p.size+count, data[count:]
 	}
-	return p.file.Write(data)
 }
 
 // Create starts the file at path, which must not exist. The caller must call
