@@ -21,7 +21,7 @@ All figures: `internal/replica` benchmarks (three hosts, 64 groups, one process,
 
 The first guess was 20 ms. At that interval an entry held about one command, so nothing was coalesced. 40 ms leaves half of the 100 ms target. A sender that waits for each reply gains nothing from a delay, so a delay during which nothing arrives is followed by a doubling number of immediate flushes.
 
-With real nodes and no queries (40 ms, one run): three nodes at 160,000 samples/s take 0.83 cores, one node at 78,000 takes 0.15. In the three-node profile the log writer is 13%, the scheduler 16%, the Raft logic under 14%. A shared apply pool in place of one goroutine per group could save only part of the scheduler's share, and was not built.
+With real nodes and no queries (40 ms, one run): three nodes at 160,000 samples/s take 0.83 cores, one node at 78,000 takes 0.15. In the three-node profile the log writer is 13%, the scheduler 16%, the Raft logic under 14%. Sharing goroutines between the groups' applies later [gained nothing measurable](write-path.md#live-ingest).
 
 ## Writing the log
 

@@ -66,10 +66,6 @@ The profiles cover 61 scrapes, series creation included. In ns per sample:
 | Apply | 100 | 125 |
 | Write blocks | 64 | 88 |
 
-Not tried yet: half or more of the resolve time is Go map lookups in the store's memtable, which
-holds series until their first checkpoint; apply calls `ProducerOf` for each sample instead of each
-run; and a mixed request allocates a closure and takes the host's lock for each of its 64 partitions.
-
 ## Keys on a real network
 
 The first run of full Moraine on three separate machines (links of 30 to 50 MB/s between two nodes)
@@ -84,3 +80,51 @@ with S2 was the only change to this path between these two runs:
 | S2 | 1.0 to 1.3 million | about 28 s | none |
 
 Compressing every peer message was not tried: after creation two thirds of a message are hashes.
+
+## Live ingest
+
+**Problem.** At 78,000 samples/s a sample cost three times what it does in a backlog, and the profile
+was flat. Each comparison below ran its variants at the same time on four cores of a shared machine
+(load average 50), one node and one generator each, `GOMAXPROCS=8`, 3,000 hosts. CPU is from
+`/proc/PID/task/*/schedstat`. Equal binaries differ by about 5%.
+
+Both profilers misled. `pprof` does not see the runtime's monitor thread (sysmon), and `perf` gave it
+5 to 8%. Its `schedstat` showed 19%: 1,100 wake-ups a second at 30 µs each. The monitor parks when the
+process is idle, the next system call wakes it, and it then polls every 20 µs.
+
+| Change | ns per sample: control, variant | Outcome |
+|---|---|---|
+| One goroutine for the small applies of a flush; one wake-up and one slot per request; [evicted bodies](memory.md) | 1,915, 2,082; again 2,205, 2,205 | No gain in CPU. Kept for its memory, and for 64 fewer goroutines |
+| Timer slack of 2 ms; 10 ms on the monitor thread | 1,823; 1,508 and 1,435 | Needs `CAP_SYS_NICE`, and threads that the monitor starts inherit it |
+| Timer slack of 1 ms on every thread | 1,823, 1,473 | It would also delay work stealing by 1 ms |
+| **`GODEBUG=schedtrace`**, under which the monitor never parks and settles at 10 ms | 1,844, 1,538 | Chosen |
+| The same with 2 processors; with 1 | 1,423; 1,216 | A bound on what the scheduler still costs |
+| Flushes every 70 ms instead of 40 | 1,643, 1,529 | Write p99 rises from 48 to 75 ms. Not adopted |
+| `O_DIRECT` and `O_DSYNC` into zero-filled segments: 2 waits per flush instead of 5 | 1,643, 1,581 | Within the noise, and it doubles the log's disk writes. A throwaway patch |
+
+The runtime reads `schedtrace` only at its start, so `panedb serve` executes itself once more. With
+three nodes, that setting alone took 1.14 cores to 1.01 at the request rate of full Moraine (60,000
+hosts of 60 series), and 0.78 to 0.69 with 10,000 whole hosts. An idle node pays 0.002 cores for it.
+
+Wrong guess: the goroutine per group looked like the source of the context switches. There were 2,100
+a second with it and without it. A `runtime.Gosched` before each peer write, to batch replies, saved
+11% of the write calls and no CPU (1.07 and 1.06 cores), and was not committed.
+
+What remains, in percent of the live profile: `net/http` and its system calls 18, the scheduler 13,
+decoding 11, routing and lookup 11, apply 9, Raft 10, the log 7, snappy 5, blocks 4. No item is over
+twice its share of a backlog except those paid per request and per flush. Removing the largest would
+take an HTTP server of our own.
+
+## Labels, series and syncs
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Scan labels through a fixed window with no bounds checks; hash an instance once per run | Decoding time over snappy's in one profile, two runs | 2.4, 2.2 | 2.0, 1.6 |
+| The same with `unsafe` pointers | | | 2.0, 2.0: not kept |
+| The segments' hash table in the memtable, instead of a Go map, with the changes above | CPU-seconds for 3.9 million series and their first two scrapes | 31.1 | 28.4 |
+| Search for new series in batches; compare unchanged labels instead of parsing them; no write barriers in the loops | The same | 28.4 | 21.3 |
+| Sync a block every 2 MiB; every 8 MiB (4 was chosen) | Slowest fsync of a log beside a 128 MiB file, five runs of a script | 51 to 70 ms | 2 to 3 ms; 5 to 37 ms |
+
+A backlog on three machines is bound by their links: a sample crosses them as 14 bytes to its leader
+and 10 to the followers. A receiving node with a replica could send series IDs instead of hashes, and
+save two fifths. That was not built: after a forced recovery a stale replica's IDs can name other series.

@@ -1,0 +1,41 @@
+# Process memory
+
+## Problem
+
+Beside the peers, resident memory peaked at 1.8 GiB for 1.55 million series, 1/3.6 of the best peer's
+against a goal of 1/4. The peak followed the history load by minutes. A heap profile taken after the
+load had 574 MB live, of which 323 were the decompressed bodies of 512 pooled requests. With as much
+garbage again, and a collection only every two minutes at the live rate, the heap stayed at 1.1 GB.
+
+## Changes
+
+One run each on a shared machine, 3,000 hosts.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Release a body once it is decoded; decompress it again if a key is needed | Anonymous memory 45 s after a load | 1,330 to 1,400 MB | 310 to 730 MB |
+| Garbage in proportion to the allocation rate, at least 128 MiB | The same | 600 to 730 MB | 300 to 480 MB |
+
+With both, the resident peak under queries was 1.46 GiB, in the cold start. Half of its heap was
+garbage, so garbage is now also at most half the live heap.
+
+Only remote write 1.0 with sorted labels releases its body. The other formats build their keys, which
+would take a second decoding.
+
+Wrong guess: the first version collected every 8 s, because the heap is mostly large arrays. At full
+size it also has 5 million small objects, a collection takes over a CPU-second, and collecting and
+sweeping reached 13% of a profile. The period is now 20 s.
+
+Not done: dropping the mapped pages of blocks after a read would take 0.4 GiB off the resident figure.
+It frees nothing, since they stay in the page cache, and the next read would fault them in again.
+
+## Budget
+
+| Part | 3,000 hosts under queries, MB | Full Moraine in its cold start, bytes per series copy |
+|---|---|---|
+| Heads | 145 | 92 |
+| Window starts kept between pane closes | 110 | 94 |
+| Other live heap: bindings, cells, requests | 173 | 76 |
+| Garbage, heap fragmentation, idle slabs | 217 | 96 |
+| **Anonymous** | **645** | **358** |
+| Mapped blocks and index | 518 | As far as the page cache allows |
