@@ -20,12 +20,28 @@ type binding struct {
 	err           error
 }
 
+// identityBindings holds, by row count, the binding of every shape whose rows are those
+// of its input, or of the shard. Sharing them spares the garbage collector millions of objects.
+var identityBindings = func() (bindings [maxShardSeries + 1]binding) {
+	for rowCount := range bindings {
+		bindings[rowCount] = binding{rowCount: rowCount, mapping: vector.Mapping{OutputCount: rowCount}}
+	}
+	return bindings
+}()
+
 // emptyBinding stands for every shape without rows.
-var emptyBinding = &binding{}
+var emptyBinding = &identityBindings[0]
+
+func getIdentityBinding(rowCount int) *binding {
+	if rowCount < len(identityBindings) {
+		return &identityBindings[rowCount]
+	}
+	return &binding{rowCount: rowCount, mapping: vector.Mapping{OutputCount: rowCount}}
+}
 
 func (b *binding) measureBytes() int64 {
 	const bindingBytes = 160
-	if b == emptyBinding {
+	if b.rowCount < len(identityBindings) && b == &identityBindings[b.rowCount] {
 		return 0
 	}
 	total := bindingBytes + 4*len(b.indexes) + 2*len(b.narrowNumbers) + b.mapping.Bytes()
@@ -150,11 +166,11 @@ func (b *binder) prefetchLabels() {
 
 func (b *binder) bindRelabel(s *programShape) *binding {
 	input := &b.rows[s.inputIndexes[0]]
-	mapping := vector.Mapping{OutputCount: input.RowCount()}
-	if !s.isOneToOne() && mapping.OutputCount > 1 {
-		b.prefetchLabels()
-		mapping = vector.BindMapping(input, s.transform)
+	if s.isOneToOne() || input.RowCount() <= 1 {
+		return getIdentityBinding(input.RowCount())
 	}
+	b.prefetchLabels()
+	mapping := vector.BindMapping(input, s.transform)
 	return &binding{rowCount: mapping.OutputCount, mapping: mapping}
 }
 

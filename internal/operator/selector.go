@@ -60,7 +60,7 @@ func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
 		}
 	}
 	if selectsAll {
-		return &binding{rowCount: len(b.ids)}
+		return getIdentityBinding(len(b.ids))
 	}
 	return &binding{rowCount: len(positions), indexes: slices.Clone(positions)}
 }

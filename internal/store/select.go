@@ -73,7 +73,11 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) b
 		selection.matched = selection.matched.Concat(r.matchSeries(selection.matchers, selection.matchedEnd))
 		selection.matchedEnd = r.barrier.seriesCount
 	}
-	selected := r.filterByTime(runs.Intersect(selection.matched, runs.FromRange(0, r.barrier.seriesCount)), minTime, maxTime)
+	selected := selection.matched
+	if selection.matchedEnd > r.barrier.seriesCount {
+		selected = runs.Intersect(selected, runs.FromRange(0, r.barrier.seriesCount))
+	}
+	selected = r.filterByTime(selected, minTime, maxTime)
 	if selected.HasElements(selection.IDs) {
 		return false
 	}

@@ -52,7 +52,8 @@ type Lookahead struct {
 	// It has the samples up to through, and serves windows that end up to lastEnd.
 	through, lastEnd int64
 	// runs covers all rows, in order.
-	runs []run
+	runs   []run
+	memory slab
 }
 
 type runState uint8
@@ -108,6 +109,7 @@ func NewLookahead(kind LookaheadKind, rowCount int) *Lookahead {
 func (l *Lookahead) Restart(widths []int64, lastEnd int64) {
 	l.widths, l.through, l.lastEnd = widths, lastEnd-MaxLookaheadWidth, lastEnd
 	slices.Sort(l.widths)
+	l.memory.reset()
 	for i := range l.runs {
 		l.runs[i].state = staleRun
 	}
@@ -132,10 +134,11 @@ func (l *Lookahead) findRun(row int) *run {
 
 // Bytes returns the size of the arrays.
 func (l *Lookahead) Bytes() int {
-	total := cap(l.runs) * int(unsafe.Sizeof(run{}))
+	total := 8*len(l.memory.words) + cap(l.runs)*int(unsafe.Sizeof(run{}))
 	for i := range l.runs {
 		r := &l.runs[i]
-		total += 8*cap(r.samples) + 16*cap(r.resets) + r.values.getBytes()
+		total += measureOutside(&l.memory, r.samples) + measureOutside(&l.memory, r.resets) +
+			measureOutside(&l.memory, r.values.floats) + measureOutside(&l.memory, r.values.deltas)
 	}
 	return total
 }

@@ -23,34 +23,23 @@ type packedValues struct {
 // packingDivisors are the usual resolutions of counters and gauges.
 var packingDivisors = [...]float64{1, 1e2, 1e3, 1e6}
 
-func (p *packedValues) getBytes() int { return 8*cap(p.floats) + 4*cap(p.deltas) }
-
-// reuseBuffer returns a slice of length elements with room for capacity. It is buffer,
-// unless that is too small or wastes memory.
-func reuseBuffer[T any](buffer []T, length, capacity int) []T {
-	if cap(buffer) < capacity || cap(buffer) > capacity+capacity/4+16 {
-		return slices.Grow([]T(nil), capacity)[:length]
-	}
-	return buffer[:length]
-}
-
-// assign sets p to column-major values, with room for rowCapacity rows.
-func (p *packedValues) assign(values []float64, columnCount, rowCapacity int, scratch *packedValues) {
-	rowCount := len(values) / columnCount
-	p.columnCount, p.divisor = columnCount, 0
+// packValues returns column-major values in memory, with room for rowCapacity rows.
+func packValues(values []float64, columnCount, rowCapacity int, memory *slab, scratch *packedValues) packedValues {
+	p, rowCount := packedValues{columnCount: columnCount}, len(values)/columnCount
 	for _, divisor := range packingDivisors {
 		if rowCount > 0 && scratch.packColumns(values, columnCount, divisor) {
-			p.divisor, p.floats = divisor, append(reuseBuffer(p.floats, 0, columnCount), scratch.floats...)
-			p.deltas = append(reuseBuffer(p.deltas, 0, rowCapacity*columnCount), scratch.deltas...)
-			return
+			p.divisor, p.floats = divisor, append(allocate[float64](memory, columnCount), scratch.floats...)
+			p.deltas = append(allocate[int32](memory, rowCapacity*columnCount), scratch.deltas...)
+			return p
 		}
 	}
-	p.floats, p.deltas = reuseBuffer(p.floats, len(values), rowCapacity*columnCount), nil
+	p.floats = allocate[float64](memory, rowCapacity*columnCount)[:len(values)]
 	for row := range rowCount {
-		for column := range p.floats[row*columnCount:][:columnCount] {
+		for column := range columnCount {
 			p.floats[row*columnCount+column] = values[column*rowCount+row]
 		}
 	}
+	return p
 }
 
 // packColumns sets floats and deltas, and reports whether they give back every bit.

@@ -11,9 +11,8 @@ import (
 type Recorder struct {
 	target *Lookahead
 	series Series
-	// runs is the new list of the target. replaced holds the stale runs that are being
-	// recorded, whose buffers are reused.
-	runs, replaced []run
+	// runs is the new list of the target.
+	runs []run
 
 	// open is the run that takes further rows. It has timestamps, of which those at
 	// keptIndexes are kept, and staged holds its values by column.
@@ -35,7 +34,7 @@ type Recorder struct {
 // series of the rows. After an error, l must not be used.
 func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.SeriesID, firstEnd, through int64) error {
 	r.target = l
-	defer func() { r.target, r.replaced = nil, nil }()
+	defer func() { r.target = nil }()
 	if through > l.through && slices.ContainsFunc(l.runs, func(old run) bool { return old.state == recordedRun }) {
 		if err := r.extendRuns(reader, ids, through); err != nil {
 			return err
@@ -60,7 +59,10 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 		rest = rest[count:]
 	}
 	clear(l.runs)
-	l.runs = append(reuseBuffer(l.runs, 0, len(r.runs)), r.runs...)
+	if len(r.runs) > cap(l.runs) {
+		l.runs = nil // Appending to nothing leaves no spare capacity.
+	}
+	l.runs, l.memory.isSealed = append(l.runs[:0], r.runs...), true
 	clear(r.runs)
 	return nil
 }
@@ -68,7 +70,6 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 // recordRuns appends to r.runs the replacements of consecutive stale runs.
 func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale []run, firstEnd int64) error {
 	l, firstRow, endRow := r.target, stale[0].firstRow, stale[len(stale)-1].getEndRow()
-	r.replaced = stale
 	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets}
 	minTime := firstEnd - l.widths[len(l.widths)-1] + 1
 	err := reader.ScanBatches(ids[firstRow:endRow], minTime, l.through, func(first int, batch *store.Samples) {
@@ -185,21 +186,13 @@ func (r *Recorder) closeRun() {
 		return
 	}
 	r.open.firstRow, r.open.rowCount = closed.getEndRow(), 0
-	for len(r.replaced) > 0 && r.replaced[0].firstRow < closed.firstRow {
-		r.replaced = r.replaced[1:]
-	}
-	var old run
-	if len(r.replaced) > 0 && r.replaced[0].firstRow == closed.firstRow {
-		old = r.replaced[0]
-	}
 	if closed.state == unsupportedRun {
 		closed.samples, closed.resets = nil, nil
 	} else {
 		capacity := len(closed.samples) + r.predictSampleCount()
-		closed.samples = append(reuseBuffer(old.samples, 0, capacity), closed.samples...)
-		closed.resets = append(reuseBuffer(old.resets, 0, len(closed.resets)), closed.resets...)
-		closed.values = old.values
-		closed.values.assign(r.staged, closed.rowCount*l.kind.getColumnCount(), capacity, &r.packed)
+		closed.samples = append(allocate[keptSample](&l.memory, capacity), closed.samples...)
+		closed.resets = append(allocate[counterReset](&l.memory, len(closed.resets)), closed.resets...)
+		closed.values = packValues(r.staged, closed.rowCount*l.kind.getColumnCount(), capacity, &l.memory, &r.packed)
 	}
 	r.runs = append(r.runs, closed)
 }
