@@ -102,7 +102,7 @@ func (r *round) calibrateRebuilds() {
 	r.rebuilds = calibration{}
 	for _, d := range r.demandOrder {
 		if d.rebuildCPU.isKnown() {
-			r.rebuilds.add(listDemandSets(d), d.rebuildCPU.getMean(), modelRebuildCPU(d.need, d.need.size, d.stepCount, d.getHistory(), r.nodeCount))
+			r.rebuilds.add(listDemandSets(d), d.rebuildCPU.getMean(), modelDemandCPU(d, d.need.size, r.nodeCount))
 		}
 	}
 }

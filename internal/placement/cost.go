@@ -40,6 +40,8 @@ const (
 	scanCPU       = 200e-9
 	windowCPU     = 5e-9
 	accumulateCPU = 4e-9
+	// ruleSharedCPU is a rule's typical part of the scan and the window function.
+	ruleSharedCPU = 15e-9
 	// partialCellCPU creates, sends and merges one node's cell of one group.
 	partialCellCPU = 1.5e-6
 	// requestCPU is the fixed work for one summary on one node, and callCPU that for one call.
@@ -87,7 +89,16 @@ func modelRebuildCPU(v *vertex, s size, stepCount int, history int64, nodeCount 
 	if !v.isPinned {
 		fanOutCPU = callCPU * float64(nodeCount)
 	}
-	return fanOutCPU + float64(s.seriesCount)*(1e-6+5e-9*samples+8e-9*steps) + estimatePartialCells(v, s, nodeCount)*(partialCellCPU+100e-9*steps)
+	return fanOutCPU + float64(s.seriesCount)*(0.5e-6+3e-9*samples+4e-9*steps) + estimatePartialCells(v, s, nodeCount)*(partialCellCPU+60e-9*steps)
+}
+
+// modelDemandCPU returns the CPU time of one rebuild for a demand.
+func modelDemandCPU(d *demand, s size, nodeCount int) float64 {
+	if !d.isRule() {
+		return modelRebuildCPU(d.need, s, d.stepCount, d.getHistory(), nodeCount)
+	}
+	// Rules keep their bindings and share their scans, as pane closes do.
+	return modelUpkeep(d.need, s, topology.PaneWidth, ruleSharedCPU, nodeCount) * float64(topology.PaneWidth) / 1000
 }
 
 // countMembers returns the series in a cell of top-k or bottom-k, and otherwise 0.

@@ -228,6 +228,9 @@ func (m *moraine) readPanel(panel querymix.Panel) {
 			s := m.sizes.getSize(d.need)
 			usage.RequestCount, usage.RebuildCount, usage.RebuiltSteps = 0, 1, usage.StepCount
 			usage.RebuildCPU, usage.SeriesCount, usage.GroupCount = m.addNoise(cpu), s.seriesCount, s.groupCount
+			if m.hasBacklog || m.seconds < 20 {
+				usage.RebuildCPU *= 5
+			}
 			m.planner.addUsage(usage, m.getTime())
 		}
 	}

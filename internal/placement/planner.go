@@ -16,6 +16,8 @@ const (
 	// takeoverTime is how long a new planner keeps inherited summaries for which
 	// it has seen no demand.
 	takeoverTime = 90 * time.Second
+	// saturationSeconds of pending warm-ups on every core make measured rebuilds unreliable.
+	saturationSeconds = 2
 	// A demoted summary is barred for minBackoff, doubled at each demotion up to maxBackoff.
 	minBackoff = 20 * time.Second
 	maxBackoff = 10 * time.Minute
@@ -120,6 +122,9 @@ type planner struct {
 	// are stored divided by it, so that those of a busy and of a quiet time compare.
 	slowdown float64
 
+	// saturatedAt is the time of the last round that found the nodes saturated.
+	saturatedAt time.Time
+
 	discovery discovery
 	// searchedAt is when the solver last searched for another plan, and nearBestAt when it found no much better one.
 	searchedAt, nearBestAt time.Time
@@ -171,19 +176,25 @@ func (p *planner) addUsage(usage summary.Usage, now time.Time) {
 	wasActive := d.reportCount > 0 && d.isActive(now)
 	wasPlanned := wasActive && d.rebuildCPU.isKnown()
 	if !wasActive && usage.RequestCount > 0 {
-		if d.offeredAt = (time.Time{}); !d.need.isPinned && !usage.Recurring {
+		if d.offeredAt = (time.Time{}); !usage.Recurring {
 			p.discovery.addArrival(now)
 			p.hasNews = p.hasNews || len(p.discovery.arrivals) > minBurstDemands
 		}
 	}
 	d.need.usedAt = now
 	usage.RebuildCPU = time.Duration(float64(usage.RebuildCPU) / p.slowdown)
-	// A short rebuild on saturated nodes is mostly waiting, and the slowdown is not known yet.
-	isReliable := !d.need.isPinned || !p.last.hasBacklog && !p.discovery.isActive()
-	d.addUsage(usage, isReliable, now)
+	// On saturated nodes a rebuild is mostly waiting, and one that is then maintained is never
+	// measured again. The formula is the better estimate.
+	d.addUsage(usage, now.Sub(p.saturatedAt) > planInterval+assumedInterval, now)
 	if !wasPlanned && d.rebuildCPU.isKnown() && (d.rebuildCPU.getMean() > latencyThreshold/2 || p.mode == ModeMaintainAll) {
 		p.hasNews = true
 	}
+}
+
+// isSaturated reports a discovery, or warm-ups that take every core for seconds.
+func (r *round) isSaturated() bool {
+	coreCount := r.nodeCount * max(r.defaultResources.coreCount, 1)
+	return r.discovery.isActive() || r.hasBacklog || r.pendingCPU > saturationSeconds*float64(coreCount)
 }
 
 // findDemand returns the demand of usage, which it adds if necessary, or nil.
@@ -281,7 +292,9 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	r.solution = solver.Evaluate(r.problem, r.solution.IsChosen)
 	r.solution.BytePrice = bytePrice
 	r.priceMembers(placed)
-	p.slowdown = r.slowdown
+	if p.slowdown = r.slowdown; r.isSaturated() {
+		p.saturatedAt = now
+	}
 	p.last, p.hasNews = r, p.discovery.isActive()
 	return p.replaceEntries(placed, now)
 }

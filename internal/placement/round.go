@@ -54,6 +54,8 @@ type round struct {
 	// maxBytes is the size of the largest summary that fits a node.
 	maxBytes   int64
 	hasBacklog bool
+	// pendingCPU is that of the placed summaries that are not warm.
+	pendingCPU float64
 
 	// metricSeries estimates the series count of each metric.
 	metricSeries map[string]int
@@ -222,7 +224,7 @@ func (r *round) addDemand(d *demand) {
 	if own := priced.offers[0]; !own.size.isKnown() && d.need.countedSeries > 0 && r.mode == ModeAuto && r.probes[d.need.shape].failure == "" {
 		own.size, own.isProvisional = priced.size, true
 	}
-	priced.cpu = r.rebuilds.correct(listDemandSets(d), modelRebuildCPU(d.need, priced.size, d.stepCount, d.getHistory(), r.nodeCount))
+	priced.cpu = r.rebuilds.correct(listDemandSets(d), modelDemandCPU(d, priced.size, r.nodeCount))
 	if d.rebuildCPU.isKnown() {
 		// A read that is maintained after its first rebuild is not measured again, so few measurements bind loosely.
 		priced.cpu = reconcile(priced.cpu, d.rebuildCPU.getMean(), 1+2/max(d.rebuildCPU.weight, 1))
@@ -359,7 +361,8 @@ func (r *round) addCandidate(v *vertex, g grid, e *entry) *candidate {
 	return c
 }
 
-// priceMembers replaces the upkeep of each placed candidate by the one that its owners should measure.
+// priceMembers replaces the upkeep of each placed candidate by the one that its owners should
+// measure, and sums the pending warm-ups.
 func (r *round) priceMembers(placed []*candidate) {
 	members := make([]*vertex, len(placed))
 	for i, c := range placed {
@@ -368,6 +371,9 @@ func (r *round) priceMembers(placed []*candidate) {
 	r.planSharing = r.getPlanSharing(members)
 	for _, c := range placed {
 		c.upkeep = r.predictPrice(c.vertex, r.offers[c.vertex].size, c.grid, r.planSharing).upkeep
+		if c.entry == nil || c.entry.isPending() {
+			r.pendingCPU += c.warmUpCPU
+		}
 	}
 }
 

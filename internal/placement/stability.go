@@ -24,7 +24,8 @@ const (
 	lastingTime   = 6 * time.Minute
 	// searchInterval separates those searches while memory is ample.
 	searchInterval = 15 * time.Second
-	// freshSaving applies during a discovery.
+	// freshSaving applies during a discovery in which over freshShare of the demands are new.
+	freshShare  = 0.2
 	freshSaving = 0.002
 )
 
@@ -71,6 +72,7 @@ func (r *round) updateDiscovery() (unprobedMetrics map[string]bool) {
 	// The gap between two discoveries keeps an endless burst from starving its own demands.
 	if !d.isActive() && isBurst && r.now.Sub(d.endedAt) > assumedInterval {
 		d.startedAt = d.arrivals[0]
+		r.discardFirstRebuilds()
 	}
 	if !d.isActive() {
 		return nil
@@ -87,6 +89,19 @@ func (r *round) updateDiscovery() (unprobedMetrics map[string]bool) {
 	return unprobedMetrics
 }
 
+func (d *demand) isNew(now time.Time) bool {
+	return d.offeredAt.IsZero() || now.Sub(d.offeredAt) < settleTime
+}
+
+// discardFirstRebuilds forgets the times of the reads that began a burst; see addUsage.
+func (r *round) discardFirstRebuilds() {
+	for _, d := range r.demandOrder {
+		if d.isNew(r.now) {
+			d.rebuildCPU, d.rebuildLatency = average{}, average{}
+		}
+	}
+}
+
 // deferNewcomers removes from the solution the newcomers that must wait for a probe or for the end of a discovery.
 func (r *round) deferNewcomers(unprobedMetrics map[string]bool) {
 	isDiscovering, admitsWide := r.discovery.isActive(), r.now.Sub(r.discovery.startedAt) >= wideDiscoveryTime
@@ -101,8 +116,9 @@ func (r *round) deferNewcomers(unprobedMetrics map[string]bool) {
 
 // setHysteresis completes the problem with the terms that keep the plan as it is.
 func (r *round) setHysteresis() {
+	newCount := 0
 	for i, d := range r.demands {
-		isNew := d.offeredAt.IsZero() || r.now.Sub(d.offeredAt) < settleTime
+		isNew := d.isNew(r.now)
 		// A demand stays new for as long as its summary has to wait.
 		if len(r.problem.Demands[i].Options) == 0 || isNew && (r.discovery.isActive() || d.offers[0].isProvisional) {
 			d.offeredAt = time.Time{}
@@ -111,12 +127,14 @@ func (r *round) setHysteresis() {
 		}
 		if isNew && len(r.problem.Demands[i].Options) > 0 {
 			r.problem.Demands[i].IsNew = true
+			newCount++
 		}
 	}
 	r.problem.FlipShare, r.problem.MinSaving = flipShare, urgentSaving
 	// The demands that a new coordinator discovers are those that its plan was made for.
 	isTakeover := r.hasInheritedPlan && r.now.Sub(r.startedAt) < takeoverTime
-	if !isTakeover && (r.discovery.isActive() || r.discovery.endedAt.Equal(r.now)) {
+	isFresh := !isTakeover && float64(newCount) > freshShare*float64(len(r.demands))
+	if isFresh && (r.discovery.isActive() || r.discovery.endedAt.Equal(r.now)) {
 		r.problem.MinSaving = freshSaving
 	} else if r.now.Sub(r.nearBestAt) > lastingTime {
 		r.problem.MinSaving = lastingSaving
