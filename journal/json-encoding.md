@@ -35,7 +35,7 @@ By calculation, level 1 takes 12 ms per MB on a 50 MB/s link against 20 ms witho
 
 ## An encoder for points
 
-Once the epoch read took one round trip, gzip was half of the CPU time of serving the panel mix (0.37 of 0.76 s in a profile), three times as much as printing. A point is 16 bytes that repeat an earlier row and 17 digits that repeat nothing, and a general encoder hashes the digits and then builds Huffman codes that are always about the same.
+Once the epoch read took one round trip, gzip was half of the CPU time of serving the panel mix (0.37 of 0.68 s in a profile), three times as much as printing. A point is 16 bytes that repeat an earlier row and 17 digits that repeat nothing, and a general encoder hashes the digits and then builds Huffman codes that are always about the same.
 
 `internal/api/pointzip` writes the same format. It searches only outside numbers, has fixed codes, and writes eight digits at a time. `go test -bench . ./internal/api/pointzip`, quiet machine, three runs:
 
