@@ -127,7 +127,7 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 		return nil, err
 	}
 	now := e.config.Now().UnixMilli()
-	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+	return e.runWithWarmUps(ctx, request, func(ctx context.Context, request Request, published topology.Published) (*Result, error) {
 		return e.executeInstant(ctx, request, plan, published, now)
 	})
 }
@@ -161,13 +161,21 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if plan.Type != parser.ValueTypeVector && plan.Type != parser.ValueTypeScalar {
 		return nil, ErrInvalidRequest.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(plan.Type))
 	}
-	request.mayWaitForWarmUps = request.At == nil
-	execute := func(ctx context.Context, published topology.Published) (*Result, error) {
+	return e.runWithWarmUps(ctx, request, func(ctx context.Context, request Request, published topology.Published) (*Result, error) {
 		return e.executeRange(ctx, request, plan, published, steps)
+	})
+}
+
+// runWithWarmUps is runAtEpoch, repeated once at a newer epoch if the query has waited for a warm-up.
+func (e *Engine) runWithWarmUps(ctx context.Context, request Request, execute func(context.Context, Request, topology.Published) (*Result, error)) (*Result, error) {
+	executeRequest := func(ctx context.Context, published topology.Published) (*Result, error) {
+		return execute(ctx, request, published)
 	}
-	if result, err = runAtEpoch(ctx, e, request.Consistency, execute); errors.Is(err, summary.ErrReadAgain) {
+	request.mayWaitForWarmUps = request.At == nil
+	result, err := runAtEpoch(ctx, e, request.Consistency, executeRequest)
+	if errors.Is(err, summary.ErrReadAgain) {
 		request.mayWaitForWarmUps = false
-		return runAtEpoch(ctx, e, request.Consistency, execute)
+		return runAtEpoch(ctx, e, request.Consistency, executeRequest)
 	}
 	return result, err
 }

@@ -36,7 +36,7 @@ func (f forwarder) Forward(ctx context.Context, _ []summary.Read, request []byte
 	return reply
 }
 
-func TestRangeQueryRunsAtANewerEpochAfterAWarmUp(t *testing.T) {
+func TestQueryRunsAtANewerEpochAfterAWarmUp(t *testing.T) {
 	const start = querytest.HistoryStart
 	for _, isForwarded := range []bool{false, true} {
 		c := querytest.NewCluster(t, querytest.Options{})
@@ -51,5 +51,11 @@ func TestRangeQueryRunsAtANewerEpochAfterAWarmUp(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, c.Epoch(), result.Coverage.Epoch)
 		require.Equal(t, []float64{6, 6}, result.Matrix.Values)
+
+		previous := c.Epoch()
+		result, err = query.NewEngine(config).Instant(t.Context(), query.Request{Query: "sum(m) * 2"})
+		require.NoError(t, err)
+		require.Greater(t, result.Coverage.Number, previous.Number)
+		require.Equal(t, []float64{6}, result.Matrix.Values)
 	}
 }

@@ -20,7 +20,6 @@ type costLevel uint8
 const (
 	// costCheap is admitted in classCheap, so that it does not starve behind larger ones.
 	costCheap costLevel = iota
-	// costModerate is rebuilt, unless a summary that serves it gets warm first.
 	costModerate
 	// costExpensive waits for a planned summary instead of rebuilding.
 	costExpensive

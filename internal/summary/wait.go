@@ -26,25 +26,29 @@ type routeHistory struct {
 }
 
 // rebuildGaps returns the rebuild of each gap once all have ended, or ctx has. If the options
-// allow it, it returns errReadAgain instead once summaries are warm that make the costly ones
+// allow it, it returns errReadAgain instead once summaries are warm that make them
 // unnecessary.
 func (s *Service) rebuildGaps(ctx context.Context, cluster *topology.Map, epoch topology.Epoch, gaps []gap, options ReadOptions) ([]*rebuild, error) {
-	var costly, warming []gap
+	var awaited, warming []gap
 	for i := 0; i < len(gaps) && !options.Recurring; i++ {
 		missing := &gaps[i]
 		missing.cost = s.predictCost(ctx, cluster, epoch, *missing)
-		if !options.MayWaitForWarmUps || missing.cost == costCheap || missing.steps.Start > epoch.Watermark {
+		if !options.MayWaitForWarmUps || missing.steps.Start > epoch.Watermark {
 			continue
 		}
-		if costly = append(costly, *missing); missing.routes.isWarming && s.shouldWait(epoch, *missing) {
+		if awaited = append(awaited, *missing); missing.routes.isWarming && s.shouldWait(epoch, *missing) {
 			warming = append(warming, *missing)
 		}
+	}
+	// A cheap gap may never get a summary, so it counts only if all are cheap.
+	if slices.ContainsFunc(awaited, func(g gap) bool { return g.cost > costCheap }) {
+		awaited = slices.DeleteFunc(awaited, func(g gap) bool { return g.cost == costCheap })
 	}
 	if len(warming) > 0 {
 		return nil, s.waitWarmUps(ctx, epoch, warming)
 	}
 	rebuilds := s.joinRebuilds(epoch, gaps, options)
-	planned, err := s.waitRebuilds(ctx, epoch, gaps, rebuilds, costly)
+	planned, err := s.waitRebuilds(ctx, epoch, gaps, rebuilds, awaited)
 	if s.leaveRebuilds(rebuilds); len(planned) > 0 {
 		return nil, s.waitWarmUps(ctx, epoch, planned)
 	}
@@ -55,11 +59,11 @@ func (s *Service) shouldWait(epoch topology.Epoch, missing gap) bool {
 	return missing.cost == costExpensive && len(s.listPendingRoutes(epoch, missing)) > 0
 }
 
-// waitRebuilds waits for the rebuilds of gaps. If there are costly gaps, it ends early with
-// errReadAgain once they are all warm, or with the gaps that should wait for a warm-up instead.
-func (s *Service) waitRebuilds(ctx context.Context, epoch topology.Epoch, gaps []gap, rebuilds []*rebuild, costly []gap) (planned []gap, err error) {
+// waitRebuilds waits for the rebuilds of gaps. If any are awaited, it ends early with
+// errReadAgain once those are all warm, or with the gaps that should wait for a warm-up instead.
+func (s *Service) waitRebuilds(ctx context.Context, epoch topology.Epoch, gaps []gap, rebuilds []*rebuild, awaited []gap) (planned []gap, err error) {
 	var poll <-chan time.Time
-	if len(costly) > 0 {
+	if len(awaited) > 0 {
 		poll = time.Tick(warmUpPollInterval)
 	}
 	for index := 0; index < len(rebuilds) && len(planned) == 0; {
@@ -71,7 +75,7 @@ func (s *Service) waitRebuilds(ctx context.Context, epoch topology.Epoch, gaps [
 		case <-s.tasks.ctx.Done():
 			return nil, errClosed
 		case <-poll:
-			if !slices.ContainsFunc(costly, func(g gap) bool { return !s.pollRoutes(ctx, epoch, g, 0) }) {
+			if !slices.ContainsFunc(awaited, func(g gap) bool { return !s.pollRoutes(ctx, epoch, g, 0) }) {
 				return nil, errReadAgain
 			}
 			planned = s.listPlannedGaps(epoch, gaps, rebuilds)

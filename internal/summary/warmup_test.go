@@ -174,15 +174,7 @@ func TestExpensiveRebuildAtTheGateWaitsForASummaryThatIsPlannedLater(t *testing.
 	reader := c.nodes[0]
 	reader.router.getNeed(c.layout, summary).rebuildCost.estimate.Store(&costEstimate{seriesCount: 1e12, createdAt: time.Now()})
 	reader.expensiveGate.runningCount.Add(maxExpensiveRebuilds)
-	waiting := make(chan Result)
-	go func() {
-		waiting <- reader.Read(t.Context(), c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(10)}}, ReadOptions{MayWaitForWarmUps: true})[0]
-	}()
-	waitUntil(t, func() bool {
-		reader.rebuilds.mutex.Lock()
-		defer reader.rebuilds.mutex.Unlock()
-		return len(reader.rebuilds.running) == 1
-	})
+	waiting := reader.startRead(summary)
 	c.setPlan(NewUniformPlan(2, 10, summary))
 	require.ErrorIs(t, (<-waiting).Err, ErrReadAgain)
 	requireConstant(t, reader.readLast(summary, 10), 0, 276)
@@ -201,4 +193,30 @@ func TestSeriesAreCountedInLocalIndexes(t *testing.T) {
 	count, isCounted := c.nodes[0].countSeries(t.Context(), layout, c.epoch, gap{need: needed, steps: c.getLastSteps(10)})
 	require.True(t, isCounted)
 	require.EqualValues(t, expected, count)
+}
+
+func TestQueuedRebuildSwitchesToASummaryThatIsWarmFirst(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	reader := c.nodes[0]
+	for range slotCounts[classCheap] {
+		require.NoError(t, reader.gatherSlots[0][classCheap].acquire(t.Context(), newestFirst))
+	}
+	waiting := reader.startRead(summary)
+	c.setPlan(NewUniformPlan(2, 10, summary))
+	require.ErrorIs(t, (<-waiting).Err, ErrReadAgain)
+	requireConstant(t, reader.readLast(summary, 10), 0, 276)
+}
+
+// startRead returns once a read of 10 panes, which may wait for warm-ups, has started its rebuild.
+func (n *testNode) startRead(summary compiler.Summary) <-chan Result {
+	c, results := n.cluster, make(chan Result, 1)
+	go func() {
+		results <- n.Read(c.t.Context(), c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(10)}}, ReadOptions{MayWaitForWarmUps: true})[0]
+	}()
+	waitUntil(c.t, func() bool {
+		n.rebuilds.mutex.Lock()
+		defer n.rebuilds.mutex.Unlock()
+		return len(n.rebuilds.running) == 1
+	})
+	return results
 }
