@@ -130,7 +130,7 @@ func (r *round) explainDemand(index int, isAssumed bool, readers map[int][]*vert
 		return decision
 	}
 	decision.MaintainedCores = options[0].upkeep + d.rate*decision.Options[0].ReadCPU
-	decision.Reason = r.explainOption(decision, options[0])
+	decision.Reason = r.explainOption(decision, options[0], d.isNew(r.now))
 	return decision
 }
 
@@ -150,7 +150,7 @@ func (r *round) explainNoOption(d pricedDemand) string {
 	return "its size has not been measured yet"
 }
 
-func (r *round) explainOption(decision Decision, best *candidate) string {
+func (r *round) explainOption(decision Decision, best *candidate, isNew bool) string {
 	benefit, charge := 1e3*r.solution.Benefits[best.index], 1e3*r.problem.GetPrice(best.index, 0)
 	switch {
 	case r.mode == ModeRebuildAll || r.mode == ModeMaintainAll && decision.IsMaintained:
@@ -165,6 +165,8 @@ func (r *round) explainOption(decision Decision, best *candidate) string {
 		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.bytes)
 	case decision.IsAssumed:
 		return "nobody has asked for it recently; as a dashboard panel it would be maintained"
+	case r.mode == ModeAuto && !isNew:
+		return fmt.Sprintf("a summary would save a net %.3g millicores, too little to change a settled plan", benefit-charge)
 	}
 	return "a summary would pay, and waits for the next plan or for a node with enough free --summary-memory"
 }

@@ -276,6 +276,8 @@ func (p *planner) makePlan(cluster *topology.Map, coordinator topology.NodeID, n
 	p.removeUnused(now)
 	if p.wide = nil; p.mode == ModeAuto {
 		p.wide = p.proposeWideSummaries(now)
+	} else {
+		p.discovery = discovery{}
 	}
 	p.nodeCount = max(len(cluster.Nodes), 1)
 	p.updateSheddings(now)

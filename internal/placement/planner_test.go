@@ -275,9 +275,7 @@ func TestSharing(t *testing.T) {
 
 func TestManyServicesShareOneLiftedSummary(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 3, 1<<30)
-	for service := range serviceCount {
-		s.addPanel(`sum(rate(m{service="s%d"}[5m]))`, service)
-	}
+	s.addServicePanels()
 	s.run(5)
 	require.Equal(t, []string{"sum by (service) (rate(m[5m])) 248x15s"}, s.listPlan())
 
@@ -291,9 +289,7 @@ func TestManyServicesShareOneLiftedSummary(t *testing.T) {
 func TestOneProbeSizesAllNeedsWhoseRebuildsTimeOut(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 3, 1<<30)
 	s.isOverloaded = true
-	for service := range serviceCount {
-		s.addPanel(`sum(rate(m{service="s%d"}[5m]))`, service)
-	}
+	s.addServicePanels()
 	s.reportPanels()
 	require.Empty(t, s.planner.makePlan(s.cluster, 1, s.now))
 	lifted := s.planner.listProbes(s.now)[0]
@@ -305,9 +301,7 @@ func TestOneProbeSizesAllNeedsWhoseRebuildsTimeOut(t *testing.T) {
 
 func TestBacklogKeepsStartedWarmUps(t *testing.T) {
 	s := newSimulation(t, ModeAuto, 1, 1<<30)
-	for service := range serviceCount {
-		s.addPanel(`sum(rate(m{service="s%d"}[5m]))`, service)
-	}
+	s.addServicePanels()
 	// Too few new demands at a time for a discovery.
 	for _, usage := range s.panels {
 		s.panels = []summary.Usage{usage}

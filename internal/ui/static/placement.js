@@ -56,6 +56,7 @@ export async function renderPlacement() {
       Node: (node) => node.id,
       Memory: (node) => formatBytes(node.bytes),
       Budget: (node) => formatBytes(node.budget),
+      Load: (node) => formatCores(node.loadCores),
     })),
     createSection("Maintained summaries that save the most", createTable(status.summaries, "No summary is maintained.", candidateColumns)),
   ];
