@@ -128,6 +128,8 @@ type planner struct {
 	discovery discovery
 	// searchedAt is when the solver last searched for another plan, and nearBestAt when it found no much better one.
 	searchedAt, nearBestAt time.Time
+	// freshAt is when a discovery last chose the plan anew.
+	freshAt time.Time
 
 	// hasNews reports a change that should not wait for the periodic plan.
 	hasNews                 bool

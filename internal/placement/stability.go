@@ -22,6 +22,9 @@ const (
 	urgentSaving  = 0.15
 	lastingSaving = 0.025
 	lastingTime   = 6 * time.Minute
+	// The plan of a discovery rests on formulas. For revisionTime after it, revisionLastingTime replaces lastingTime.
+	revisionTime        = 4 * time.Minute
+	revisionLastingTime = time.Minute
 	// searchInterval separates those searches while memory is ample.
 	searchInterval = 15 * time.Second
 	// freshSaving applies during a discovery in which over freshShare of the demands are new.
@@ -135,8 +138,8 @@ func (r *round) setHysteresis() {
 	isTakeover := r.hasInheritedPlan && r.now.Sub(r.startedAt) < takeoverTime
 	isFresh := !isTakeover && float64(newCount) > freshShare*float64(len(r.demands))
 	if isFresh && (r.discovery.isActive() || r.discovery.endedAt.Equal(r.now)) {
-		r.problem.MinSaving = freshSaving
-	} else if r.now.Sub(r.nearBestAt) > lastingTime {
+		r.problem.MinSaving, r.freshAt = freshSaving, r.now
+	} else if age := r.now.Sub(r.nearBestAt); age > lastingTime || age > revisionLastingTime && r.now.Sub(r.freshAt) < revisionTime && !r.hasBacklog {
 		r.problem.MinSaving = lastingSaving
 	}
 }
