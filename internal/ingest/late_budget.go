@@ -9,11 +9,15 @@ import (
 
 const (
 	// correctionTarget is the time for which the corrections of one epoch should
-	// occupy all evaluation workers of a node.
-	correctionTarget = time.Second
+	// occupy all evaluation workers of a node. A longer one admits a burst sooner
+	// and slows queries meanwhile; journal/late-samples.md has the figures.
+	correctionTarget = 300 * time.Millisecond
 	// initialLateSamplesPerWorker is the limit of an epoch that follows few late samples.
-	// It takes correctionTarget at 40 µs per sample, six times the cost in a Moraine burst.
-	initialLateSamplesPerWorker = 25_000
+	// It takes correctionTarget at 15 µs per sample, twice the cost in a Moraine burst.
+	initialLateSamplesPerWorker = 20_000
+	// liveLimitFactor is the multiple of the limit that the mixed and the recent
+	// samples each have. Their senders' on-time samples would queue behind them.
+	liveLimitFactor = 4
 	// pacingPeriod, the usual time between epochs, is the time over which the limit of
 	// old samples is spread. Accepting them all at once would fill every core with writes.
 	pacingPeriod = 2 * time.Second
@@ -51,8 +55,8 @@ type lateBudget struct {
 	epoch uint64
 	load  CorrectionLoad
 	limit int
-	// accepted counts the samples after that barrier. Each class has the whole
-	// limit, so that a burst of old ones delays no live sender.
+	// accepted counts the samples after that barrier. Each class has a limit of
+	// its own, so that a burst of old ones delays no live sender.
 	accepted lateCounts
 	// previousCount is their sum in the epoch before.
 	previousCount int
@@ -98,8 +102,8 @@ func (b *lateBudget) checkSamples(counts lateCounts, barrier topology.Epoch) (de
 	if barrier.Number > b.epoch {
 		b.startEpoch(barrier.Number)
 	}
-	switch {
-	case counts.mixed > 0 && b.accepted.mixed >= b.limit, counts.recent > 0 && b.accepted.recent >= b.limit:
+	switch liveLimit := liveLimitFactor * b.limit; {
+	case counts.mixed > 0 && b.accepted.mixed >= liveLimit, counts.recent > 0 && b.accepted.recent >= liveLimit:
 		return barrier.Watermark, false
 	case counts.old > 0 && (b.accepted.old >= b.limit || b.load.IsBehind || b.pacedUntil.Sub(b.now()) > lateRetryInterval):
 		return getOldThrough(barrier.Watermark), false

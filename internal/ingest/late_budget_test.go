@@ -56,15 +56,15 @@ func (m *budgetModel) runEpochs(epochCount, offeredCount int, cost time.Duration
 func TestLateLimitFollowsTheCostOfCorrections(t *testing.T) {
 	const unlimited = 1 << 30
 	m := newBudgetModel()
-	require.Equal(t, []int{25_000, 25_000, 75_000, 75_000, 100_000, 100_000, 100_000}, m.runEpochs(7, unlimited, 10*time.Microsecond))
-	require.Equal(t, []int{100_000, 100_000, 5000, 5000, 5000}, m.runEpochs(5, unlimited, 200*time.Microsecond))
-	require.Equal(t, []int{5000, 5000, 875, 875}, m.runEpochs(4, unlimited, time.Second))
-	require.Equal(t, 400_000, slices.Max(m.runEpochs(20, unlimited, 0)))
+	require.Equal(t, []int{20_000, 20_000, 60_000, 60_000, 100_000, 100_000, 100_000}, m.runEpochs(7, unlimited, 3*time.Microsecond))
+	require.Equal(t, []int{100_000, 100_000, 5000, 5000, 5000}, m.runEpochs(5, unlimited, 60*time.Microsecond))
+	require.Equal(t, []int{5000, 5000, 625, 625}, m.runEpochs(4, unlimited, time.Second))
+	require.Equal(t, 320_000, slices.Max(m.runEpochs(20, unlimited, 0)))
 
 	m.runEpochs(2, 125, 0)
-	require.Equal(t, []int{25_000}, m.runEpochs(1, unlimited, 0), "a new burst starts at the initial limit")
+	require.Equal(t, []int{20_000}, m.runEpochs(1, unlimited, 0), "a new burst starts at the initial limit")
 	m.barrier.Number += 100
-	require.Equal(t, []int{25_000, 25_000}, m.runEpochs(2, unlimited, 0), "also after epochs with no late sample")
+	require.Equal(t, []int{20_000, 20_000}, m.runEpochs(2, unlimited, 0), "also after epochs with no late sample")
 	m.load.IsBehind = true
 	require.Equal(t, []int{0, 0}, m.runEpochs(2, unlimited, 0))
 }
@@ -79,15 +79,15 @@ func TestEachClassOfLateSamplesHasItsOwnLimit(t *testing.T) {
 		require.Equal(t, expectedThrough, deferredThrough)
 	}
 	requireDeferred(m.oldTimestamp, testNow+1, testNow, m.oldTimestamp)
-	requireDeferred(0, slices.Repeat([]int64{m.oldTimestamp + 1}, 24_999)...)
+	requireDeferred(0, slices.Repeat([]int64{m.oldTimestamp + 1}, 79_999)...)
 	requireDeferred(0, testNow, testNow)
 	requireDeferred(testNow, testNow+1, testNow)
 	requireDeferred(0, testNow+1, testNow-topology.MaxLateness-1)
 
 	for _, expected := range []bool{true, false} {
-		_, hasRoom := m.budget.checkSamples(lateCounts{mixed: 25_000}, m.barrier)
+		_, hasRoom := m.budget.checkSamples(lateCounts{mixed: 80_000}, m.barrier)
 		require.Equal(t, expected, hasRoom)
-		m.budget.chargeSamples(lateCounts{mixed: 25_000})
+		m.budget.chargeSamples(lateCounts{mixed: 80_000})
 	}
 }
 
@@ -102,9 +102,9 @@ func TestOldSamplesAreSpreadOverTheEpoch(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, 25_000/8+125, countAdmitted())
+	require.Equal(t, 20_000/8+125, countAdmitted())
 	m.clock = m.clock.Add(pacingPeriod / 10)
-	require.Equal(t, 25_000/10, countAdmitted())
+	require.Equal(t, 20_000/10, countAdmitted())
 	_, isAdmitted := m.admitSamples([]int64{testNow})
 	require.True(t, isAdmitted, "a recent sample is not paced")
 }
