@@ -19,6 +19,13 @@
 	MOVQ elements_lows(DX), lows   \
 	MOVQ elements_counts(DX), counts
 
+// PREFETCH_ELEMENTS loads ahead of the element AX. A large table is not in the cache,
+// and the next group mostly follows this one.
+#define PREFETCH_ELEMENTS \
+	PREFETCHT0 1024(R8)(AX*8) \
+	PREFETCHT0 1024(R9)(AX*8) \
+	PREFETCHT0 512(R10)(AX*4)
+
 // JUMP_IF_NONZERO jumps if a lane of residual is not zero, or is NaN. Y15 is zero.
 #define JUMP_IF_NONZERO(residual, label) \
 	VCMPPD    $4, Y15, residual, residual \
@@ -39,6 +46,7 @@ TEXT ·addAVX2(SB), NOSPLIT, $0-48
 	VPCMPEQD     X13, X13, X13
 
 loop:
+	PREFETCH_ELEMENTS
 	VMOVUPD  (SI)(AX*8), Y0
 	VPCMPEQQ Y14, Y0, Y5      // Y5 marks the absent terms, which become zero.
 	VPANDN   Y0, Y5, Y0
@@ -91,10 +99,7 @@ nextVector:
 	KMOVB DX, K3
 
 load:
-	// A large table is not in the cache, and the next group mostly follows this one.
-	PREFETCHT0  1024(R8)(AX*8)
-	PREFETCHT0  1024(R9)(AX*8)
-	PREFETCHT0  512(R10)(AX*4)
+	PREFETCH_ELEMENTS
 	VMOVUPD.Z   (R8)(AX*8), K3, Z1
 	VMOVUPD.Z   (R9)(AX*8), K3, Z2
 	VMOVDQU32.Z (R10)(AX*4), K3, Y5

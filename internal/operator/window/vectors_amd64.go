@@ -8,14 +8,17 @@ import (
 	"panedb/internal/matrix"
 )
 
-// These functions process their input, or a prefix of it, with AVX-512, and return
+// These functions process their input, or a prefix of it, with vectors, and return
 // where the portable code continues. They round exactly as that code does.
 
 // useVectors is a variable so that tests can compare both implementations.
 var useVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasBMI2
 
+// useAVX2 selects the kernels for rebuilds of counters where useVectors is false.
+var useAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+
 // minStepCount is the number of steps from which a masked vector is faster than a loop.
-const minStepCount = 3
+const minStepCount = 4
 
 // computeFactorVectors is computeFactors. It reports whether it ran.
 func (k *Kernel) computeFactorVectors(timestamps []int64) bool {
@@ -57,7 +60,7 @@ type extrapolationJob struct {
 // extrapolateVectors evaluates at least the steps [firstStep, endStep) of some series.
 // It reports whether it ran.
 func (k *Kernel) extrapolateVectors(values []float64, seriesCount int, resets []int32, firstStep, endStep int, output []float64) bool {
-	if !useVectors || len(k.from) < minStepCount {
+	if len(k.from) < minStepCount || !useVectors && (!useAVX2 || len(resets) > 0 || len(values) == 0) {
 		return false
 	}
 	job := extrapolationJob{
@@ -67,16 +70,24 @@ func (k *Kernel) extrapolateVectors(values []float64, seriesCount int, resets []
 	if k.spec.Function != Delta {
 		job.cutOffBit = 1 << 63
 	}
-	extrapolateAVX512(k, &job)
+	if useVectors {
+		extrapolateAVX512(k, &job)
+	} else {
+		extrapolateAVX2(k, &job)
+	}
 	return true
 }
 
 // skipNonDecreasing returns a positive index before which no value decreases.
 func skipNonDecreasing(values []float64) int {
-	if !useVectors || len(values) < 2 {
-		return 1
+	switch {
+	case len(values) < 2:
+	case useVectors:
+		return findDecreaseAVX512(values)
+	case useAVX2:
+		return skipNonDecreasingAVX2(values)
 	}
-	return findDecreaseAVX512(values)
+	return 1
 }
 
 // reduceKeyVectors returns the largest key of the first done values.
@@ -108,6 +119,12 @@ func (x *extension) extrapolateRowVectors(points, firsts, lasts []float64, divis
 	extrapolateRowsAVX512(x, points, firsts, lasts, divisor, zeroMargin)
 	return len(points)
 }
+
+//go:noescape
+func extrapolateAVX2(k *Kernel, job *extrapolationJob)
+
+//go:noescape
+func skipNonDecreasingAVX2(values []float64) int
 
 //go:noescape
 func unpackAVX512(output, bases []float64, deltas []int32, divisor float64)

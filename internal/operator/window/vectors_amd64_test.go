@@ -9,16 +9,19 @@ import (
 )
 
 func TestVectorKernelsEqualPortableKernels(t *testing.T) {
-	if !useVectors {
-		t.Skip("the CPU has no AVX-512")
+	if !useAVX2 {
+		t.Skip("the CPU has no AVX2")
 	}
-	defer func() { useVectors = true }()
+	hasAVX512 := useVectors
+	defer func() { useVectors, useAVX2 = hasAVX512, true }()
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 20000 {
 		c := generateCase(random, Rate, Rate, Increase, Delta, Minimum, Maximum)
-		useVectors = false
+		useVectors, useAVX2 = false, false
 		expected := c.evaluate()
-		useVectors = true
+		useAVX2 = true
+		requireEqualPoints(t, c, expected, c.evaluate())
+		useVectors = hasAVX512
 		requireEqualPoints(t, c, expected, c.evaluate())
 	}
 }
@@ -48,7 +51,7 @@ func TestRowKernelsEqualPortableKernels(t *testing.T) {
 }
 
 func BenchmarkPortableKernel(b *testing.B) {
-	defer func(previous bool) { useVectors = previous }(useVectors)
-	useVectors = false
+	defer func(hasAVX512, hasAVX2 bool) { useVectors, useAVX2 = hasAVX512, hasAVX2 }(useVectors, useAVX2)
+	useVectors, useAVX2 = false, false
 	BenchmarkKernel(b)
 }

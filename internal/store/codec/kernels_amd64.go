@@ -8,7 +8,7 @@ var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
 func unpack(job *unpackJob) {
 	if hasAVX512 {
 		unpackAVX512(job)
-	} else {
+	} else if !unpackNarrow(job) {
 		unpackPortable(job)
 	}
 }
