@@ -94,7 +94,7 @@ process is idle, the next system call wakes it, and it then polls every 20 µs.
 
 | Change | ns per sample: control, variant | Outcome |
 |---|---|---|
-| One goroutine for the small applies of a flush; one wake-up and one slot per request; [evicted bodies](memory.md) | 1,915, 2,082; again 2,205, 2,205 | No gain in CPU. Kept for its memory, and for 64 fewer goroutines |
+| One goroutine for the small applies of a flush; one wake-up and one slot per request; [evicted bodies](memory.md) | 1,915, 2,082; again 2,205, 2,205 | No gain in CPU. The eviction is kept for its memory |
 | Timer slack of 2 ms; 10 ms on the monitor thread | 1,823; 1,508 and 1,435 | Needs `CAP_SYS_NICE`, and threads that the monitor starts inherit it |
 | Timer slack of 1 ms on every thread | 1,823, 1,473 | It would also delay work stealing by 1 ms |
 | **`GODEBUG=schedtrace`**, under which the monitor never parks and settles at 10 ms | 1,844, 1,538 | Chosen |
@@ -107,7 +107,9 @@ three nodes, that setting alone took 1.14 cores to 1.01 at the request rate of f
 hosts of 60 series), and 0.78 to 0.69 with 10,000 whole hosts. An idle node pays 0.002 cores for it.
 
 Wrong guess: the goroutine per group looked like the source of the context switches. There were 2,100
-a second with it and without it. A `runtime.Gosched` before each peer write, to batch replies, saved
+a second with it and without it. By itself, sharing gave 1,883 ns against 1,935 on one node and 0.77
+cores against 0.71 on three, so "Apply the small entries of many groups on one goroutine" was removed
+by "Give each group its own apply goroutine again". A `runtime.Gosched` before each peer write, to batch replies, saved
 11% of the write calls and no CPU (1.07 and 1.06 cores), and was not committed.
 
 What remains, in percent of the live profile: `net/http` and its system calls 18, the scheduler 13,

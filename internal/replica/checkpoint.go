@@ -46,7 +46,7 @@ func (g *group) startCheckpoint() {
 	state.isRunning = true
 	h.checkpointCount++
 	installCount := g.installCount
-	g.scheduleTask(func() {
+	g.worker.schedule(func() {
 		if !g.worker.isUsable() || h.ctx.Err() != nil {
 			g.finishCheckpoint(checkpoint, installCount, errors.New("the state machine is unusable"))
 			return

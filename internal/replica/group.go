@@ -54,6 +54,7 @@ type group struct {
 func newGroup(h *Host, id GroupID) *group {
 	g := &group{host: h, id: id, logger: h.config.Logger.With("group", id.String())}
 	g.directory.path = filepath.Join(h.config.Directory, groupsDirectoryName, strconv.Itoa(int(id)))
+	g.worker.wake = make(chan struct{}, 1)
 	g.transfers = map[consensus.SnapshotRequest]context.CancelFunc{}
 	return g
 }

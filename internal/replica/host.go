@@ -52,7 +52,6 @@ type Host struct {
 	tickCount       uint64
 	touchedGroups   []*group
 	effects         consensus.Effects
-	sharedApplies   sharedApplies
 	writer          logWriter
 	network         network
 	checkpointCount int
@@ -178,6 +177,7 @@ func (h *Host) startGroup(restored *restoredGroup) {
 	groups := maps.Clone(*h.groups.Load())
 	groups[g.id] = g
 	h.groups.Store(&groups)
+	h.goroutines.Go(g.runWorker)
 	g.updateEligibility()
 	if restored.openError != nil {
 		// The fault may be transient, so the log is kept for the next start.
@@ -213,7 +213,6 @@ func (h *Host) update(change func()) bool {
 	h.touchedGroups = h.touchedGroups[:0]
 	h.network.flush()
 	h.writer.flush()
-	h.startSharedApplies()
 	return true
 }
 

@@ -8,20 +8,20 @@ import (
 	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
 	"panedb/internal/syncutil"
+	"panedb/internal/wire"
 )
 
 // retryInterval is the pause before a failed disk operation is repeated.
 const retryInterval = 250 * time.Millisecond
 
-// worker runs a group's applies, checkpoint freezes and installs in order, on
-// whichever goroutine has claimed it. Its queue is bounded by Raft's limit on the
-// bytes being applied.
+// worker runs a group's applies, checkpoint freezes and installs in order. Its
+// queue is bounded by Raft's limit on the bytes being applied.
 type worker struct {
-	mutex     sync.Mutex
-	isClaimed bool
-	tasks     []func() // empty unless isClaimed
+	wake  chan struct{}
+	mutex sync.Mutex
+	tasks []func()
 
-	// The remaining fields belong to the goroutine that holds the claim.
+	// The remaining fields belong to the worker's goroutine.
 	machine StateMachine
 	// isBroken is set once the machine has missed an entry.
 	isBroken bool
@@ -29,47 +29,29 @@ type worker struct {
 	checkpointWriter sync.WaitGroup
 }
 
-// claim succeeds if the worker is idle. The caller then calls releaseWorker.
-func (w *worker) claim() bool {
+func (w *worker) schedule(task func()) {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	wasIdle := !w.isClaimed
-	w.isClaimed = true
-	return wasIdle
-}
-
-// takeTasks empties the queue. If it was empty, it ends the claim.
-func (w *worker) takeTasks() []func() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	tasks := w.tasks
-	w.tasks, w.isClaimed = nil, len(tasks) > 0
-	return tasks
-}
-
-// scheduleTask runs task after the group's earlier tasks, even if the host
-// closes first, because applies answer their proposers.
-func (g *group) scheduleTask(task func()) {
-	w := &g.worker
-	w.mutex.Lock()
-	wasIdle := !w.isClaimed
-	w.tasks, w.isClaimed = append(w.tasks, task), true
+	w.tasks = append(w.tasks, task)
 	w.mutex.Unlock()
-	if wasIdle {
-		g.releaseWorker()
-	}
+	syncutil.Signal(w.wake)
 }
 
-// releaseWorker ends a claim, or passes it to a goroutine that runs the queued tasks.
-func (g *group) releaseWorker() {
-	if first := g.worker.takeTasks(); len(first) > 0 {
-		g.host.goroutines.Go(func() {
-			for tasks := first; len(tasks) > 0; tasks = g.worker.takeTasks() {
-				for _, task := range tasks {
-					task()
-				}
-			}
-		})
+func (g *group) runWorker() {
+	w := &g.worker
+	var tasks []func()
+	for isOpen := true; isOpen; {
+		select {
+		case <-g.host.ctx.Done():
+			isOpen = false // the remaining tasks answer their proposers
+		case <-w.wake:
+		}
+		w.mutex.Lock()
+		tasks, w.tasks = w.tasks, tasks[:0]
+		w.mutex.Unlock()
+		for _, task := range tasks {
+			task()
+		}
+		clear(tasks)
 	}
 }
 
@@ -104,6 +86,78 @@ func (g *group) closeMachine() error {
 
 func (w *worker) isUsable() bool { return w.machine != nil && !w.isBroken }
 
+func (g *group) scheduleApply(entries []consensus.Entry) {
+	batches, installCount := g.matchProposals(entries), g.installCount
+	g.worker.schedule(func() {
+		wasUsable := g.worker.isUsable()
+		err := g.applyEntries(entries, batches)
+		if !wasUsable {
+			return
+		}
+		needsCheckpoint := err == nil && g.worker.machine.NeedsCheckpoint()
+		g.host.update(func() {
+			switch {
+			case installCount != g.installCount:
+			case err != nil:
+				g.repair(err, true)
+			default:
+				g.touch().FinishApply()
+				g.checkpoint.request(needsCheckpoint)
+			}
+		})
+	})
+}
+
+// applyEntries applies committed entries and finishes their batches. After an
+// error the state machine is broken.
+func (g *group) applyEntries(entries []consensus.Entry, batches []*batch) (err error) {
+	if g.id != MetadataGroup {
+		g.host.applySlots <- struct{}{}
+		defer func() { <-g.host.applySlots }()
+	}
+	if !g.worker.isUsable() {
+		err = fmt.Errorf("the state machine of %s is unusable", g.id)
+	}
+	var buffer []byte
+	for i, entry := range entries {
+		var b *batch
+		if batches != nil {
+			b = batches[i]
+		}
+		appliedCount := 0
+		if err == nil && !entry.IsMembership && entry.Size > 0 {
+			if entry.Data == nil {
+				buffer, err = g.host.log.ReadEntry(entry, buffer)
+				entry.Data = buffer
+			}
+			if err == nil {
+				appliedCount, err = g.applyCommands(entry, b)
+			}
+		}
+		if b != nil && err != nil {
+			g.finishBatch(b, appliedCount, g.newOutcomeUnknownError(err))
+		} else if b != nil {
+			g.finishBatch(b, appliedCount, nil)
+		}
+	}
+	g.worker.isBroken = err != nil
+	return err
+}
+
+func (g *group) applyCommands(entry consensus.Entry, b *batch) (appliedCount int, err error) {
+	for d := wire.NewDecoder(entry.Data); len(d.Rest()) > 0; appliedCount++ {
+		command := d.Blob()
+		if d.Err() != nil {
+			return appliedCount, fmt.Errorf("log entry %d: %w", entry.Index, d.Err())
+		}
+		result := g.worker.machine.Apply(entry.Index, command)
+		if b != nil {
+			b.callbacks[appliedCount](result, nil)
+		}
+	}
+	return appliedCount, nil
+}
+
 func (g *group) scheduleInstall(install consensus.Install) {
 	g.installCount++
 	g.failProposals(fmt.Errorf("the log of node %d was replaced", g.host.config.Node))
@@ -112,7 +166,7 @@ func (g *group) scheduleInstall(install consensus.Install) {
 		next = incoming.descriptor
 	}
 	next.Checkpoint = install.Checkpoint
-	g.scheduleTask(func() {
+	g.worker.schedule(func() {
 		err := g.replaceMachine(install.Reason, next)
 		g.host.update(func() {
 			g.touch().FinishInstall()
