@@ -17,14 +17,16 @@ One run each on a shared machine, 3,000 hosts.
 | Garbage in proportion to the allocation rate, at least 128 MiB | The same | 600 to 730 MB | 300 to 480 MB |
 
 With both, the resident peak under queries was 1.46 GiB, in the cold start. Half of its heap was
-garbage, so garbage is now also at most half the live heap.
+garbage, so the first GiB of the live heap now allows only half as much garbage.
 
 Only remote write 1.0 with sorted labels releases its body. The other formats build their keys, which
 would take a second decoding.
 
 Wrong guess: the first version collected every 8 s, because the heap is mostly large arrays. At full
 size it also has 5 million small objects, a collection takes over a CPU-second, and collecting and
-sweeping reached 13% of a profile. The period is now 20 s.
+sweeping reached 13% of a profile. The period is now 20 s. In the steady state, with garbage at half of
+a live heap of about 3 GB, the two still took 0.7 of 7.4 cores while a node used 250 of its 400 bytes
+per series. So the heap may now grow to a fifth of the memory limit.
 
 Not done: dropping the mapped pages of blocks after a read would take 0.4 GiB off the resident figure.
 It frees nothing, since they stay in the page cache, and the next read would fault them in again.

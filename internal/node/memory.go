@@ -9,15 +9,17 @@ import (
 )
 
 const (
-	// The heap may hold the garbage of collectionPeriod, between minGarbageBytes and
-	// the lesser of maxGarbageBytes and half the live heap. It is mostly pointer-free
-	// arrays, so collections are cheap, and the default of as much garbage as live
-	// data would evict blocks from the page cache.
+	// The heap may hold the garbage of collectionPeriod, and always minGarbageBytes.
 	collectionPeriod = 20 * time.Second
 	minGarbageBytes  = 128 << 20
-	maxGarbageBytes  = 2 << 30
+	// The first cheapHeapBytes of the live heap justify only half as much garbage,
+	// because a small heap is quickly collected.
+	cheapHeapBytes = 1 << 30
+	// Garbage grows the heap only up to the memory limit over heapShareDivisor.
+	// More would evict blocks from the page cache.
+	heapShareDivisor = 5
 	// The percentages of the live heap take precedence.
-	minGCPercent = 20
+	minGCPercent = 30
 	maxGCPercent = 100
 
 	// allocationSmoothing is the number of tuning intervals, about one pane, over
@@ -38,10 +40,14 @@ func limitWorkers(workerCount int, memoryLimit int64) int {
 }
 
 // computeGCPercent takes the allocation rate in bytes per second.
-func computeGCPercent(liveBytes uint64, allocationRate float64) int {
-	garbageBytes := max(min(allocationRate*collectionPeriod.Seconds(), maxGarbageBytes, float64(liveBytes/2)), minGarbageBytes)
+func computeGCPercent(liveBytes, allocationRate float64, memoryLimit int64) int {
+	garbageBytes := min(
+		allocationRate*collectionPeriod.Seconds(),
+		liveBytes-min(liveBytes, cheapHeapBytes)/2,
+		float64(memoryLimit/heapShareDivisor)-liveBytes,
+	)
 	// Steps of 10 make changes rare; each one stops the world.
-	percent := 10 * int(10*garbageBytes/float64(max(liveBytes, 1<<20)))
+	percent := 10 * int(10*max(garbageBytes, minGarbageBytes)/max(liveBytes, 1<<20))
 	return min(max(percent, minGCPercent), maxGCPercent)
 }
 
@@ -66,7 +72,7 @@ func tuneGarbageCollector(ctx context.Context, memoryLimit int64) {
 		previousBytes := allocatedBytes
 		allocatedBytes = float64(samples[1].Value.Uint64())
 		allocationRate += ((allocatedBytes-previousBytes)/gcTuningInterval.Seconds() - allocationRate) / allocationSmoothing
-		if percent := computeGCPercent(samples[0].Value.Uint64(), allocationRate); percent != current {
+		if percent := computeGCPercent(float64(samples[0].Value.Uint64()), allocationRate, memoryLimit); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
