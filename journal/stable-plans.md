@@ -63,6 +63,7 @@ slowdown, and keeping rules out of the calibration of panels, removed those.
 | Full size | 2,439, 699 | 3,989, 699 | 82%, 100% | 124, 0 | 1,638, 572 | 13.8%, 4.3% |
 | Another query seed | 2,131, 730 | 3,573, 734 | 77%, 100% | 97, 0 | 1,532, 648 | 8.6%, 3.7% |
 | 1,000 nodes | 2,104, 826 | 5,762, 862 | 41%, 100% | 4,388, 0 | 5,097, 582 | 8.1%, 7.2% |
+| Ten times | 17,678, 3,146 | 28,132, 3,356 | 92%, 100% | 628, 0 | 10,789, 3,937 | 2.7%, 2.1% |
 | 6,000 hosts, 18% of maintain-all's memory | 622, 347 | 3,308, 563 | 59%, 87% | 397, 0 | 844, 410 | 1.3%, 4.2% |
 
 The simulation multiplies rebuild times by 5 during a cold start, as a full-size run had shown. The

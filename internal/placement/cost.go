@@ -101,6 +101,20 @@ func modelDemandCPU(d *demand, s size, nodeCount int) float64 {
 	return modelUpkeep(d.need, s, topology.PaneWidth, ruleSharedCPU, nodeCount) * float64(topology.PaneWidth) / 1000
 }
 
+// modelSketchCPU returns the time per series and step that a maintained sketch adds.
+// It inserts every sample of its window at every step, whereas a rebuild merges panes.
+func modelSketchCPU(v *vertex) float64 {
+	if v.summary.Merge != compiler.MergeSketch {
+		return 0
+	}
+	return 100e-9 + 30e-9*v.window.Seconds()/assumedScrapeInterval
+}
+
+// modelWarmUpCPU returns the CPU time to build a summary on a grid.
+func modelWarmUpCPU(v *vertex, s size, g grid, nodeCount int) float64 {
+	return modelRebuildCPU(v, s, g.paneCount, g.getHistory(), nodeCount) + float64(s.seriesCount*g.paneCount)*modelSketchCPU(v)
+}
+
 // countMembers returns the series in a cell of top-k or bottom-k, and otherwise 0.
 func countMembers(v *vertex, s size) float64 {
 	return min(float64(v.summary.K), float64(s.seriesCount)/float64(max(s.groupCount, 1)))
@@ -112,7 +126,7 @@ func modelUpkeep(v *vertex, s size, paneWidth int64, sharedCPU float64, nodeCoun
 	// The window does not matter: a pane reads its ends, or block headers.
 	// The root stands for the shards, whose number grows more slowly than the series.
 	series := float64(s.seriesCount)
-	perPane := requestCPU*float64(countAskedNodes(v, nodeCount)) + 4e-6*math.Sqrt(series) + series*(accumulateCPU+sharedCPU) +
+	perPane := requestCPU*float64(countAskedNodes(v, nodeCount)) + 4e-6*math.Sqrt(series) + series*(accumulateCPU+sharedCPU+modelSketchCPU(v)) +
 		partialCellCPU*estimatePartialCells(v, s, nodeCount)*(1+countMembers(v, s))
 	// Series churn and late samples, a fifth of the work, do not depend on the pane width.
 	return 1000 * perPane * (0.8/float64(paneWidth) + 0.2/float64(topology.PaneWidth))

@@ -254,6 +254,7 @@ func TestSharing(t *testing.T) {
 			[]string{`sum(rate(m{service="a"}[5m])) 248x15s`, `sum(rate(m{service="b"}[5m])) 248x15s`}},
 		"roll-ups":          {`sum by (%v) (rate(m[5m]))`, []any{"", "code", "zone"}, []string{"sum by (code, zone) (rate(m[5m])) 248x15s"}},
 		"panes serve all":   {`max(max_over_time(m[%v]))`, []any{"1m", "5m", "10m"}, []string{"max(max_over_time(m[15s])) 288x15s"}},
+		"sketches of panes": {`quantile_over_time_by(0.5, m[%v], "zone")`, []any{"30m"}, []string{"sketch by (zone) (m[15s]) 368x15s"}},
 		"loosest threshold": {`sum by (instance) (rate(m[5m])) > %v`, []any{3, 1, 2}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

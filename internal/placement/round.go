@@ -328,7 +328,7 @@ func (r *round) predictPrice(v *vertex, s size, g grid, shared sharing) price {
 	growth := math.Pow(1.5, float64(min(r.demotions[v.fingerprint].count, 10)))
 	return price{
 		upkeep:    r.slowdown * r.upkeeps.correct(listUpkeepSets(v), modelUpkeep(v, s, g.paneWidth, shared.getCPUPerSeries(v), r.nodeCount)),
-		warmUpCPU: r.slowdown * r.rebuilds.correct(listRebuildSets(v), modelRebuildCPU(v, s, g.paneCount, g.getHistory(), r.nodeCount)),
+		warmUpCPU: r.slowdown * r.rebuilds.correct(listRebuildSets(v), modelWarmUpCPU(v, s, g, r.nodeCount)),
 		bytes:     int64(growth * r.bytes.correct(listByteSets(v), modelBytes(v, s, g.paneCount))),
 	}
 }
