@@ -41,3 +41,10 @@ It frees nothing, since they stay in the page cache, and the next read would fau
 | Garbage, heap fragmentation, idle slabs | 217 | 96 |
 | **Anonymous** | **645** | **358** |
 | Mapped blocks and index | 518 | As far as the page cache allows |
+
+## Garbage
+
+A full-size node allocated 310 MB/s, half of it for tables of cells that grow one group at a time.
+`append` grows a large slice by a quarter, and so allocates five times its final size. Doubling the
+first page instead, with 3,000 hosts and 1,000 panels side by side for 60 s: 1.95 GB allocated before
+and 1.48 after, in 17.1 and 15.1 CPU-seconds. Next are block writing (8%) and received frames (7%).

@@ -49,10 +49,13 @@ func (r *pagedRows) growTo(rowCount int) {
 	}
 }
 
-// growByPages is growTo for rows that come one at a time: after the first page it adds whole ones.
+// growByPages is growTo for rows that come one at a time. It doubles the first page,
+// since append's growth by a quarter would allocate five times its size, and then adds whole ones.
 func (r *pagedRows) growByPages(rowCount int) {
 	if pageRows := 1 << r.pageShift; rowCount > pageRows {
 		rowCount = (rowCount + pageRows - 1) &^ (pageRows - 1)
+	} else if rowCount == r.rowCount+1 && 2*r.rowCount*r.rowLength <= maxPageCells {
+		rowCount = 1 << bits.Len(uint(r.rowCount))
 	}
 	r.growTo(rowCount)
 }
