@@ -75,6 +75,9 @@ func (s *Service) receiveDirective(payload []byte) {
 			s.announcedVersion.update(func(version uint64) (uint64, bool) {
 				return directive.CatalogVersion, directive.CatalogVersion != version
 			})
+			s.announcedEpoch.update(func(number uint64) (uint64, bool) {
+				return directive.Opened.Number, directive.Opened.Number > number
+			})
 			if len(directive.Transfers) > 0 {
 				s.agent.transfers = directive.Transfers
 			}

@@ -30,6 +30,32 @@ func (s *Service) GetDocument(key string) (value []byte, changed <-chan struct{}
 	return documents[key].Value, changed
 }
 
+// SyncDocuments returns once GetDocument reflects every PutDocument that had succeeded, on any node,
+// before the call. Its result is an epoch that was opened after the call.
+func (s *Service) SyncDocuments(ctx context.Context) (Published, error) {
+	published, err := s.WaitEpoch(ctx, 0)
+	if err != nil {
+		return published, err
+	}
+	return published, s.waitDocuments(ctx, published.Number)
+}
+
+// waitDocuments waits until the local documents are at least those at the opening of an epoch. The
+// epoch alone does not imply that: a directive may only announce a catalog, which is then pulled.
+func (s *Service) waitDocuments(ctx context.Context, epochNumber uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	_, err := s.announcedEpoch.waitUntil(ctx, func(number uint64) bool { return number >= epochNumber })
+	if version := s.announcedVersion.get(); err == nil {
+		_, err = s.view.waitUntil(ctx, func(current view) bool { return current.catalog.Version >= version })
+	}
+	if err != nil {
+		return ErrNotReady.Errorf("node %d has not received the rules and the cluster map of epoch %d: %w", s.identity.Node, epochNumber, err)
+	}
+	s.hasCurrentDocuments.Store(true)
+	return nil
+}
+
 func (s *Service) installDocuments(documents map[string]metadata.Document) {
 	s.documents.update(func(current map[string]metadata.Document) (map[string]metadata.Document, bool) {
 		return documents, !maps.EqualFunc(current, documents, func(a, b metadata.Document) bool { return a.Version == b.Version })

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
+	"panedb/internal/syncutil"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
 )
@@ -45,7 +46,7 @@ type epochBatch struct {
 // ReadEpoch returns the newest published epoch, linearizably. It was opened at most 25 s before.
 func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 	published, err := s.readEpochBatched(ctx)
-	if err == nil {
+	if err == nil && s.hasCurrentDocuments.Load() {
 		return published, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
@@ -54,6 +55,9 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 		published, err = s.readEpochBatched(ctx)
 		return err
 	})
+	if err == nil && !s.hasCurrentDocuments.Load() {
+		err = s.waitDocuments(ctx, published.Number)
+	}
 	return published, err
 }
 
@@ -114,9 +118,10 @@ func (s *Service) readEpochOnce() (Published, error) {
 }
 
 // GuessEpoch returns the epoch that ReadEpoch will probably return: the newest published one that
-// this node knows. Its number is 0 if the node has not heard from a coordinator lately.
+// this node knows. Its number is 0 if the node has not heard from a coordinator lately, or still
+// has the documents of its previous run.
 func (s *Service) GuessEpoch() Published {
-	if _, age := s.agent.getDirective(); age > maxDirectiveAge {
+	if _, age := s.agent.getDirective(); age > maxDirectiveAge || !s.hasCurrentDocuments.Load() {
 		return Published{}
 	}
 	return s.published.get()
@@ -136,6 +141,9 @@ func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published 
 			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", formatTime(current), formatTime(minWatermark))
 		}
 	}
+	if err == nil && !s.hasCurrentDocuments.Load() {
+		err = s.waitDocuments(ctx, published.Number)
+	}
 	return published, err
 }
 
@@ -148,6 +156,11 @@ func formatTime(milliseconds int64) string {
 func (s *Service) WaitPublished(ctx context.Context, afterNumber uint64) (Published, error) {
 	ctx, cancel := withCancelFrom(ctx, s.ctx)
 	defer cancel()
+	for !s.hasCurrentDocuments.Load() {
+		if _, err := s.ReadEpoch(ctx); err != nil && !syncutil.Sleep(ctx, retryDelay) {
+			return Published{}, ctx.Err()
+		}
+	}
 	return s.published.waitUntil(ctx, func(published Published) bool { return published.Number > afterNumber })
 }
 

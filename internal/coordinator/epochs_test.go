@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -137,6 +139,30 @@ func TestDocumentsReachEveryNode(t *testing.T) {
 		})
 	}
 	require.ErrorIs(t, c.nodes[0].PutDocument(c.ctx, "plan", make([]byte, MaxDocumentBytes+1)), ErrDocumentTooLarge)
+}
+
+// A node outside the metadata group restarts without documents, and pulls them only after a directive.
+func TestRestartedNodeReturnsNoEpochBeforeItHasTheDocuments(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	voters := c.findCoordinator().getCatalog().Groups[0].Replicas
+	node := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !slices.Contains(voters, node.LocalNode()) })]
+	for name, readEpoch := range map[string]func() (Published, error){
+		"ReadEpoch":     func() (Published, error) { return node.ReadEpoch(c.ctx) },
+		"WaitEpoch":     func() (Published, error) { return node.WaitEpoch(c.ctx, 0) },
+		"WaitPublished": func() (Published, error) { return node.WaitPublished(c.ctx, 0) },
+		"SyncDocuments": func() (Published, error) { return node.SyncDocuments(c.ctx) },
+	} {
+		c.crash(node)
+		// A value that is too large for a directive is always pulled.
+		expected := append([]byte(name), make([]byte, maxPushedBytes)...)
+		require.NoError(t, c.getNode(voters[0]).PutDocument(c.ctx, "rules", expected))
+		c.start(node)
+		_, err := readEpoch()
+		require.NoError(t, err)
+		actual, _ := node.GetDocument("rules")
+		require.True(t, bytes.Equal(expected, actual), name)
+	}
 }
 
 func BenchmarkReadEpoch(b *testing.B) {

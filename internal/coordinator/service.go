@@ -68,9 +68,14 @@ type Service struct {
 	state     variable[metadata.State]
 	published variable[Published]
 	documents variable[map[string]metadata.Document]
-	// announcedVersion is the catalog version of the newest directive.
+	// announcedVersion and announcedEpoch are the catalog version and the opened epoch of the newest
+	// directive. They are set in that order.
 	announcedVersion variable[uint64]
-	deltas           deltaCache
+	announcedEpoch   variable[uint64]
+	// A node starts with old documents, or none. It returns no epoch until they have been current,
+	// because answers depend on the recording rules among them.
+	hasCurrentDocuments atomic.Bool
+	deltas              deltaCache
 
 	coordinator  variable[*coordinatorLink]
 	agent        agentHost

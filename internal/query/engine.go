@@ -122,6 +122,7 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "instant")
 	defer finish(&err)
 	request.Start, request.End, request.Step = 0, 0, 0
+	request.viewsVersion = e.getViewsVersion()
 	plan, err := e.getPlan(request, e.getLevel(request.Query))
 	if err != nil {
 		return nil, err
@@ -154,6 +155,7 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if err != nil {
 		return nil, err
 	}
+	request.viewsVersion = e.getViewsVersion()
 	plan, err := e.getPlan(request, e.getLevel(request.Query))
 	if err != nil {
 		return nil, err
@@ -238,9 +240,15 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 
 // execute evaluates plan, and compiles the query again at a later level for as
 // long as the partitions ask for one.
-func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
+func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (result *Result, err error) {
+	// A node that has just started receives the recording rules while it reads its first epoch.
+	if request.viewsVersion != e.getViewsVersion() {
+		if plan, err = e.getPlan(request, plan.Level); err != nil {
+			return nil, err
+		}
+	}
 	for {
-		result, err := e.evaluatePlan(ctx, request, plan, published, steps)
+		result, err = e.evaluatePlan(ctx, request, plan, published, steps)
 		level := getRequiredLevel(err)
 		if level <= plan.Level {
 			return result, err

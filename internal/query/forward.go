@@ -73,6 +73,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
+	request.viewsVersion = e.getViewsVersion()
 	plan, err := e.getPlan(request, e.getLevel(request.Query))
 	if err != nil {
 		return nil, err

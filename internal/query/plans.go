@@ -36,11 +36,15 @@ func (e *Engine) Compile(text string) (*compiler.Plan, error) {
 	return e.getPlan(Request{Query: text}, e.getLevel(text))
 }
 
-func (e *Engine) getPlan(request Request, level compiler.Level) (*compiler.Plan, error) {
-	key := planKey{text: request.Query, level: level}
-	if e.config.Views != nil {
-		key.viewsVersion = e.config.Views.Version()
+func (e *Engine) getViewsVersion() uint64 {
+	if e.config.Views == nil {
+		return 0
 	}
+	return e.config.Views.Version()
+}
+
+func (e *Engine) getPlan(request Request, level compiler.Level) (*compiler.Plan, error) {
+	key := planKey{text: request.Query, level: level, viewsVersion: e.getViewsVersion()}
 	if plan, found := e.plans.Get(key); found {
 		return plan, nil
 	}

@@ -35,6 +35,8 @@ type Request struct {
 	// Limit, if positive, truncates the result to that many series.
 	Limit int
 
+	// viewsVersion is the Views.Version from before the query was first compiled.
+	viewsVersion uint64
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
 	// cached describes the steps that the other node has, and needs only if they changed.

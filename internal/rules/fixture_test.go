@@ -85,6 +85,10 @@ func (f *fixture) WaitPublished(ctx context.Context, _ uint64) (topology.Publish
 	return f.ReadEpoch(ctx)
 }
 
+func (f *fixture) SyncDocuments(ctx context.Context) (topology.Published, error) {
+	return f.WaitEpoch(ctx, 0)
+}
+
 func (f *fixture) PutDocument(_ context.Context, key string, value []byte) error {
 	f.documents.Store(key, value)
 	return nil

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -204,4 +205,32 @@ func TestLabelAPIsListUnstoredSeries(t *testing.T) {
 	names, err = node.queries.LabelNames(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, []string{"__name__", "instance"}, names.Values)
+}
+
+// firstEpochRead is the query.Epochs of a node that receives its documents during that read.
+type firstEpochRead struct {
+	*fixture
+	document []byte
+}
+
+func (firstEpochRead) GuessEpoch() topology.Published { return topology.Published{} }
+
+func (r firstEpochRead) ReadEpoch(ctx context.Context) (topology.Published, error) {
+	r.documents.Store(documentKey, r.document)
+	return r.fixture.ReadEpoch(ctx)
+}
+
+func TestQueryUsesTheRulesThatArriveWithItsEpoch(t *testing.T) {
+	f := newFixture(t, recordingRules)
+	node := f.startNode()
+	f.write("load", "a", startTime, 5)
+	f.Publish(startTime)
+	expected := node.queryRange(`sum(load)`)
+
+	config := f.NewConfig(0)
+	document, _ := f.GetDocument(documentKey)
+	config.Summaries, config.Views, config.Epochs = node.GetCatalog(), node.GetViews(), firstEpochRead{f, document}
+	node.queries = query.NewEngine(config)
+	f.documents.Delete(documentKey)
+	require.Equal(t, expected, node.queryRange(`sum(host:high)`))
 }

@@ -126,11 +126,7 @@ func (s *Service) getFilesDigest(loaded document) string {
 func (s *Service) publish(ctx context.Context, loaded document, shouldReplace func(current document) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	// Documents reach a node with the epochs, so its copy is current after a new one.
-	published, err := s.config.Cluster.WaitEpoch(ctx, 0)
-	if err == nil {
-		_, err = s.config.Cluster.WaitPublished(ctx, published.Number-1)
-	}
+	published, err := s.config.Cluster.SyncDocuments(ctx)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Cluster interface {
 	WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error)
 	// WaitPublished returns an epoch above afterNumber. It fails only when the node stops.
 	WaitPublished(ctx context.Context, afterNumber uint64) (topology.Published, error)
+	// SyncDocuments makes the local documents current, and returns an epoch opened after the call.
+	SyncDocuments(ctx context.Context) (topology.Published, error)
 	PutDocument(ctx context.Context, key string, value []byte) error
 	GetDocument(key string) (value []byte, changed <-chan struct{})
 }
