@@ -23,6 +23,8 @@ The first guess was 20 ms. At that interval an entry held about one command, so 
 
 With real nodes and no queries (40 ms, one run): three nodes at 160,000 samples/s take 0.83 cores, one node at 78,000 takes 0.15. In the three-node profile the log writer is 13%, the scheduler 16%, the Raft logic under 14%. Sharing goroutines between the groups' applies later [gained nothing measurable](write-path.md#live-ingest).
 
+At full Moraine on three machines the write p99 of 10 s intervals was 70 to 150 ms, around its goal. Side by side at that request rate, 25 ms instead of 40 took the p99 from 55 to 39 ms and 1.08 cores to 1.21. That price is fixed per flush and peer, so only a node with 1 MiB/s of commands for each peer pays it. A single node, a small fleet and a wide cluster stay at 40 ms.
+
 ## Writing the log
 
 CPU per 200 KiB write and fdatasync, three runs of a throwaway script:

@@ -12,6 +12,12 @@ const (
 	flushBytes = 512 << 10
 	// maxImmediateFlushes bounds the flushes between two delayed ones.
 	maxImmediateFlushes = 64
+	// From busyBytesPerSecond of commands for each peer, flushes take 5/8 of their
+	// interval. Frames are then large enough to bear the cost, and a busy cluster
+	// needs the rest of the time to commit them (journal/replication-speed.md).
+	busyBytesPerSecond = 1 << 20
+	// rateWindow is the time over which that rate is measured.
+	rateWindow = time.Second
 )
 
 // flusher is the state that Enqueue shares with the flushing goroutine.
@@ -44,6 +50,19 @@ type pacer struct {
 	lastFlush time.Duration
 	// immediateCount flushes remain before the next delayed one.
 	immediateCount, burstSize int
+
+	windowStart time.Duration
+	windowBytes int64
+	isBusy      bool // in the last window
+}
+
+// recordLoad notes that a flush at now took sizeBytes of commands.
+func (p *pacer) recordLoad(now time.Duration, sizeBytes int64, peerCount int) {
+	p.windowBytes += sizeBytes
+	if elapsed := now - p.windowStart; elapsed >= rateWindow {
+		p.isBusy = peerCount > 0 && float64(p.windowBytes) >= busyBytesPerSecond*float64(peerCount)*elapsed.Seconds()
+		p.windowStart, p.windowBytes = now, 0
+	}
 }
 
 // getDelay returns the delay for a first command that arrives at now.
@@ -51,6 +70,9 @@ func (p *pacer) getDelay(now time.Duration) time.Duration {
 	if p.immediateCount > 0 {
 		p.immediateCount--
 		return 0
+	}
+	if p.isBusy {
+		return max(0, p.lastFlush+p.interval*5/8-now)
 	}
 	return max(0, p.lastFlush+p.interval-now)
 }
@@ -92,8 +114,10 @@ func (h *Host) runFlusher() {
 				timer.Stop()
 			}
 		}
-		pacer.recordFlush(time.Since(clockOrigin), delay, time.Duration(f.lastArrival.Load()))
-		h.flush(false)
+		now := time.Since(clockOrigin)
+		pacer.recordFlush(now, delay, time.Duration(f.lastArrival.Load()))
+		sizeBytes, peerCount := h.flush(false)
+		pacer.recordLoad(now, sizeBytes, peerCount)
 	}
 }
 
@@ -102,9 +126,10 @@ func (h *Host) Flush() {
 	h.flush(true)
 }
 
-func (h *Host) flush(isUrgent bool) {
+// flush returns the cost of the commands since the last flush, and the number of peers.
+func (h *Host) flush(isUrgent bool) (sizeBytes int64, peerCount int) {
 	h.update(func() {
-		h.flusher.queuedBytes.Store(0)
+		sizeBytes, peerCount = h.flusher.queuedBytes.Swap(0), len(h.network.peers)
 		for _, g := range *h.groups.Load() {
 			// The flusher may have taken some of the caller's commands already.
 			if g.proposeQueued(); isUrgent && len(g.proposals) > 0 {
@@ -112,4 +137,5 @@ func (h *Host) flush(isUrgent bool) {
 			}
 		}
 	})
+	return sizeBytes, peerCount
 }

@@ -276,3 +276,18 @@ func TestPacer(t *testing.T) {
 	}
 	require.Equal(t, 20, delayedCount)
 }
+
+func TestPacerShortensTheIntervalOfABusyCluster(t *testing.T) {
+	const interval = 40 * time.Millisecond
+	p, now := pacer{interval: interval}, time.Duration(0)
+	for _, test := range []struct {
+		bytesPerSecond int64
+		peerCount      int
+		expectedDelay  time.Duration
+	}{{1 << 20, 2, interval}, {4 << 20, 2, 25 * time.Millisecond}, {4 << 20, 30, interval}, {4 << 20, 0, interval}} {
+		now += time.Second
+		p.recordFlush(now, 0, now)
+		p.recordLoad(now, test.bytesPerSecond, test.peerCount)
+		require.Equal(t, test.expectedDelay, p.getDelay(now), test)
+	}
+}
