@@ -27,12 +27,13 @@ import (
 
 const (
 	// One partition of the Moraine workload, with 130 minutes of history.
-	benchmarkHosts    = 940
-	scrapeInterval    = 20_000
-	recentStart       = start + 130*minute
-	recentScrapes     = 13
-	measuredPaneCount = 17
-	lateFraction      = 0.001
+	benchmarkHosts     = 940
+	scrapeInterval     = 20_000
+	recentStart        = start + 130*minute
+	recentScrapes      = 13
+	measuredPaneCount  = 17
+	lookaheadPaneCount = 8
+	lateFraction       = 0.001
 	// The series of this many hosts are created in interleaved parts, one per queue.
 	interleavedHostCount, sendQueueCount = 6, 8
 )
@@ -231,11 +232,13 @@ func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Su
 		cpu, seriesCount = p.measureCall(b, evaluator, newRequests(summaries, operator.Request{Steps: p.listPanes(age, 1), Recurring: true}))
 		durations = append(durations, cpu)
 	}
+	// The last panes are one cycle of the lookaheads, after the allocation of their memory.
+	steady := getMean(durations[len(durations)-lookaheadPaneCount:])
 	_, cacheBytes := evaluator.SweepCache(0)
 	b.ReportMetric(float64(len(summaries)), "summaries")
 	b.ReportMetric(float64(durations[0])/1e6, "first-ms")
-	b.ReportMetric(getMean(durations[1:])/1e6, "ms/pane")
-	b.ReportMetric(getMean(durations[1:])/float64(seriesCount), "ns/series-evaluation")
+	b.ReportMetric(steady/1e6, "ms/pane")
+	b.ReportMetric(steady/float64(seriesCount), "ns/series-evaluation")
 	b.ReportMetric(float64(evaluator.GetLookaheadBytes())/1e6, "lookahead-MB")
 	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")
 }
