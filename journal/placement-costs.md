@@ -1,5 +1,7 @@
 # Pricing and changing placement
 
+[stable-plans.md](stable-plans.md) continues this entry, and replaces its hysteresis and its limits on second owners.
+
 Runs are three local nodes with 1,500 hosts and 1,000 panels, on a machine shared with other work.
 
 ## Upkeep depends on the metric, not on the window

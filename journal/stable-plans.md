@@ -95,4 +95,6 @@ them is some percent above it even with ample memory.
   a minute that is about 35 flips a minute. Covering all per-service panels by handler would take 180 MB
   for each window.
 - Most summaries take under 1 ms a pane, and equal ones differ by a factor of two. Trimming outliers
-  and a term for the shards raised the share within 25% from 35% to 56% or more, not to 90%.
+  and a term for the shards raised the share within 25% from 35% to between 56% and 70%, not to 90%.
+- Under a tight budget the formulas choose the first plan, and measurements revise it: 432 more flips in
+  the first four minutes, then none in eleven.
