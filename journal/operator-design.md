@@ -20,6 +20,8 @@ Putting the per-series summaries of a metric into the by-instance shards of a ru
 
 ## Measurements
 
+These are of the first version. [operator-batches.md](operator-batches.md) has the later work.
+
 `go test ./internal/operator -run '^$' -bench Partition -benchtime 1x`: one partition (940 hosts, 470,000 series, 130 minutes), one thread, thread CPU time, CPU caches emptied before each call, no churn between the measured panes. The machine is a 32-thread EPYC (Zen 5) VM shared with other jobs, at load averages of 10 to 185. Equal code varied by up to 45% between runs, so each column is a single run and only large differences mean anything.
 
 | Rebuild, 241 steps, ns per series and step | Scalar | AVX-512 rate | Unmasked loads, row-wise sums | Store decodes with AVX-512 | Last run |

@@ -33,6 +33,8 @@ Scalar decoding was 75% of a 60-minute scan. Eight residuals always fill a whole
 
 A short frame costs about 45 ns whatever it holds, mostly for its header. That is why blocks are merged 4 to 1 as soon as possible: a 60-minute window then reads about 5 blocks instead of 13.
 
+Scans now decode the series of one scrape together: see [operator-batches.md](operator-batches.md).
+
 ## Not built: summaries in block headers
 
 The starting design kept first, last, sum and a reset flag per series and block, so that a long window could skip decoding. A window of 180 samples still has to decode its two edges, which are most of it, and the timestamps. The estimated gain was under a factor of 2, for a second code path in every window function. The cost of that choice: one step over 60 minutes takes 340 to 650 ns a series for a wide metric and 700 to 1,500 for a narrow one, against a goal of 100. In a profile of one node with 3,000 hosts and their queries, `Reader.Scan` with its visitors was 14% of the CPU time. Headers are the next step if long windows come to dominate.
