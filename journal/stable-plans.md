@@ -98,3 +98,6 @@ them is some percent above it even with ample memory.
   and a term for the shards raised the share within 25% from 35% to between 56% and 70%, not to 90%.
 - Under a tight budget the formulas choose the first plan, and measurements revise it: 432 more flips in
   the first four minutes, then none in eleven.
+- With 25 other templates (joins, subqueries, `without`, sketches), `--query-seed 7` and 2,000 hosts, the
+  cold start missed no query and ended 4.3% over the bound, but took 741 flips in 145 s for about 390
+  summaries. Most came after the warm-ups, and cost 4 more CPU-seconds.
