@@ -22,9 +22,7 @@ The checker is one pass over the record, and runs during the test. Per sample it
 
 **A restarted replica could wait for ever.** Seeds 11 and 13 both stopped on it, after 33 and 18 faults. A flipped bit in the log took a replica back to the membership of its checkpoint, whose other two voters had since been replaced. Under I1 it waited for their reports and dropped the heartbeats of the real leader, who had no reason to probe it. An old backup does the same. No data was lost, but the node never became ready, and its error advised a forced removal. A silent replica now probes a leader that it does not know. `TestOldDiskWhosePeersAreAllGoneCatchesUp` fails without that.
 
-No run of an unmodified build gave a wrong answer or lost a sample.
-
-Reading the code showed one gap that is only documented: nothing scans block files, so damage to old data stays unnoticed until it is read. The runner therefore flips bits on one node per run.
+Reading the code showed that nothing scanned block files ([since added](damage-and-panics.md)). A pass takes longer to start than a fault, so the runner flips bits on one node per run.
 
 ## Three liveness bugs in the one-hour runs
 
@@ -36,7 +34,15 @@ Four of twelve one-hour runs of 9c6d0e8 stopped on a liveness violation. All wer
 
 **A promotion overtook the removal of a dead voter (seed 124).** A wiped node rejoined and was promoted 380 ms after its kill, while its old ID still counted as active (600 ms). That made four voters with a quorum of three, one of them dead. The new node was killed too, and after its restart waited for its old ID under I1. A promotion now waits until each leaving voter has answered since the last change, or has been removed. `TestReplacementOfAWipedVoterMayRestartAfterItsPromotion` fails without that. The replication simulator had hidden it: its operator forces a recovery whenever a replica waits for a lost voter.
 
-After the fixes, 3,000 seeds of the replication simulator and 2,000 of the coordinator's pass. So do the three local runs (`--seed` 1 to 3, 4 or 5 nodes, `--shards 4`, three times `replace,force-remove,kill-during-install,membership,force-remove,kill-during-install`). The one-hour runs of these four seeds were not repeated.
+After the fixes, 3,000 seeds of the replication simulator and 2,000 of the coordinator's pass. So do the three local runs (`--seed` 1 to 3, 4 or 5 nodes, `--shards 4`, three times `replace,force-remove,kill-during-install,membership,force-remove,kill-during-install`). One-hour runs of 3bc5fac with these four seeds, and with seed 114, then had no violation.
+
+## Recorded points lost after a restart
+
+Seed 222 on bcb1685, five nodes: after two `kill-all` faults, 68 answers lacked the same two steps of the recording rule. One node had logged "Loaded the cluster's rules" 0.6 s after its restart.
+
+The node was outside the metadata group, so it started with the catalog of its identity file, which had no rule set. Before it decides whether to publish its files, a node waited for a new epoch, on the assumption that documents arrive with epochs. They do not: a node's first directive only announces the catalog, which is pulled 50 ms later. So it published the rules again, as new ones, and the points that were not yet stored and over 10 minutes old had no definition any more. With other files it would have undone a reload. By the code, 3bc5fac has the same race. It probably became likelier when the one-round-trip epoch read began to deliver epochs before any directive.
+
+Reading that code showed two more effects of stale documents, which no run had met: a query could treat a recorded name as raw series, and the recorder could use an old definition. So the fix is in the coordinator: a process returns no epoch until its documents have been current once, and a query is compiled again if the rules changed while it read the epoch. Making every read wait for the documents was rejected, because plans change often and large clusters pull them through a tree. A reload therefore still reaches the other nodes up to a round later. `TestRestartedNodeReturnsNoEpochBeforeItHasTheDocuments` and `TestQueryUsesTheRulesThatArriveWithItsEpoch` cover it.
 
 ## Gaps that a second list of the promises found
 
@@ -71,7 +77,7 @@ Each is one file replaced through `go build -overlay`. Counts are answers or rep
 | No I1 | 1,670 lost-sample, 1,584 one-set-per-epoch, 720 unsaved-sample, 52 monotonic, 2 write-outcome, no convergence |
 | Delta applied twice | 99 counted-once |
 
-They are off by default: they test the checker, and their text edits would break with unrelated changes to five product files. CI runs 19 small histories against the rules instead.
+They are off by default: they test the checker, and their text edits would break with unrelated changes to five product files. With the wider checker, all five are still caught. CI runs 29 small histories against the rules instead.
 
 ## Review of two changes to the coordinator's simulator
 
@@ -81,7 +87,7 @@ They are off by default: they test the checker, and their text edits would break
 
 ## Review of the changes to the replication simulator
 
-**Two old disks are excluded: accepted, as a stated limit.** Without the exclusion, 3 of 5,000 new seeds (from 500001) fail a safety check. In all three traces the fork is an old membership of two voters. In the two that show both restores, its disks came from that period, and the first had not learned the newer membership when the second returned. With three voters, the third reports it. No local rule can tell two such disks from a current group. The exclusion is narrow: it ends once the first disk has learned the membership. One gap remains for operators: `/-/ready` ignores replicas of groups that the node has left, so it does not show that state. docs/guarantees.md says so.
+**Two old disks are excluded: accepted, as a stated limit.** Without the exclusion, 3 of 5,000 new seeds (from 500001) fail a safety check. In all three traces the fork is an old membership of two voters. In the two that show both restores, its disks came from that period, and the first had not learned the newer membership when the second returned. With three voters, the third reports it. No local rule can tell two such disks from a current group. The exclusion is narrow: it ends once the first disk has learned the membership. `/-/ready` did not show that state, and [now does](replication-recovery.md#two-old-disks-again).
 
 **The operator forces every survivor: sound.** `ForceRemoveNodes` does the same.
 

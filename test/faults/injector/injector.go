@@ -52,8 +52,8 @@ type injector struct {
 	*cluster
 	ctx    context.Context
 	random *rand.Rand
-	// corruptible is the only node whose files get bit flips. A flip is found only when the file is
-	// read, so flips on several nodes could accumulate until no intact copy is left.
+	// corruptible is the only node whose files get bit flips. A flip is found only by a read or a
+	// scrub, so flips on several nodes could accumulate until no intact copy is left.
 	corruptible *node
 }
 
