@@ -40,3 +40,5 @@ With those changes, the planner's [wider summaries](placement-costs.md), an empt
 load generators starting 35 s apart, the last timeout came 3.2 minutes after the first panel. The
 staggered start makes this easier than the rows above. The next step is to answer from the newest
 panes of a summary while older ones still load, and to keep a second copy of the largest ones.
+
+[warm-up-phases.md](warm-up-phases.md) continues from here.

@@ -44,3 +44,15 @@ Only the dirty groups are rebuilt, before the update becomes visible.
 ## A wrong answer found by reading the store's contract
 
 Retention hides samples with no late change, so a maintained cell could outlive its samples and differ from a rebuild. Replies now carry the retention cutoff, and the owner drops the panes whose windows reach behind it.
+
+## Pages
+
+Tables and rings were single arrays that grew by a quarter, with a copy. On 128 one-core nodes that was 30% of the CPU of a cold start. Both are now pages of up to 32,768 cells.
+
+| Change | Before | After |
+|---|---|---|
+| Paged tables, and replies merged from their bytes (`BenchmarkMergeAtRoot`, 1,000 replies, two runs each on a loaded machine; not measured apart) | 7.7 and 9.1 s, 10 GB allocated | 1.5 and 1.6 s, 16 MB |
+| Paged rings, read of 600 groups (`BenchmarkHistory`, three runs each on a quiet machine) | 0.51 to 0.56 ms | 0.44 to 0.65 ms |
+| The same, roll-up | 0.45 to 0.48 ms | 0.47 to 0.49 ms |
+
+Paged rings are no faster. They are there so that a new group does not copy all rings under the write lock.

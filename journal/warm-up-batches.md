@@ -20,3 +20,5 @@ A batch gains a factor of 2.3, not 24: once the scan is shared, the exact sums i
 - Not every read waits. A one-service panel rebuilds in milliseconds, while the fleet-wide summary that will serve it may be queued for a minute. A read waits only if its last rebuild was expensive, or slow, which on a saturated cluster all are.
 - Waiting inside `Read` and then reading was the first idea. It cannot work: the new cells begin at a later epoch than the read's. So the query starts again at the newest epoch, once.
 - A table above 4 MiB in a family of many jobs gets as few as two accumulators, not one per worker, to bound the memory of a batch.
+
+The fixed shares of a batch and the rule for waiting were replaced later: [warm-up-phases.md](warm-up-phases.md).
