@@ -64,6 +64,7 @@ Stale markers and NaN payloads remain unchecked under faults: a sum cannot show 
 - **A slow proxy.** Recoveries of 41 and 70 s looked like a product bug. The proxy read `/proc/net/tcp` for each connection to find the dialing node. With 42,000 sockets on the machine and a load of 250, that competed with the 2 s connect timeout. It now asks `sock_diag` for one socket.
 - **A fault outside the automatic recovery.** Seed 12 wiped a node and restarted another before the repair, and the cluster stopped. That is the documented price of I1. The runner now runs the documented `node remove --force` there, and still requires that nothing is lost. A second review found the change as strict: the checker and its limits are the same, and the command is the one that the status names.
 - **The command went to the wrong node.** Two runs then timed out, because the runner sent that command to the wiped node, which cannot join until it has run. Given by hand to a survivor, it recovered the cluster with nothing lost. The runner now picks a node that has joined.
+- **A torn log on a node without one.** Seed 301 on 125e5e3 stopped after 11 minutes with "has no log segment". The node had been added 47 s before, and no log shows it as a learner: a new coordinator now waits before it balances, and three faults in a row had replaced the coordinator. The fault now picks a member that holds replicas, and still fails if that one has no log.
 
 ## Broken builds
 

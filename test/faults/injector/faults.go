@@ -3,6 +3,7 @@ package injector
 import (
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -269,8 +270,18 @@ func (i *injector) rollBackIntoStaleMajority() error {
 	return err
 }
 
+// tearLogOfOne picks a member that holds replicas. One that was just added may have none, and no log.
 func (i *injector) tearLogOfOne() error {
 	members := i.shuffleMembers()
+	status, err := i.getStatus()
+	index := slices.IndexFunc(members, func(member *node) bool {
+		entry, _ := findNode(status, member)
+		return entry.Replicas > 0
+	})
+	if index < 0 {
+		return errors.Join(err, errors.New("no member holds a replica"))
+	}
+	members[0], members[index] = members[index], members[0]
 	i.killNodes(members[:1+i.random.IntN(len(members))]...)
 	i.recordStep("tear the log of %v", members[0])
 	return members[0].tearLog(i.random)
