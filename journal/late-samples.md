@@ -66,7 +66,7 @@ most of an allocation that was 3% of a burst's profile; it was not timed by itse
 by column made no measurable difference (172 and 173 ms for 50 scrapes).
 
 I did not build "recompute the affected panes once when most series are touched". With admission
-paced, an epoch touches a few percent of the series, so it would never apply.
+paced, an epoch touches a few percent of the series at full size, and a third at 60 series per host.
 
 ### The steady cost
 
@@ -78,7 +78,9 @@ long, although nine in ten rows change one or two.
 With separate tables for the newest two panes, and no aligned copies on the owner, the nodes
 allocate 194 MB/s instead of 362. In 30 s profiles the collector fell from 5.8 to 4.5 CPU-seconds, and
 merging, decoding and preparing from 5.3 to 3.9. The total did not fall in that pair of runs: the
-machine was busier in the second, in which the unchanged pane closes cost 55% more.
+machine was busier in the second, in which the unchanged pane closes cost 55% more. On an otherwise
+idle 32-core machine, alternating, the three nodes used 1.73, 1.64 and 1.81 cores before that commit
+and 1.35, 1.64 and 1.53 after it.
 
 ## Stalls and memory
 
