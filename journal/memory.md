@@ -33,6 +33,8 @@ It frees nothing, since they stay in the page cache, and the next read would fau
 
 ## Budget
 
+Each column is from one heap profile and the metrics of that moment.
+
 | Part | 3,000 hosts under queries, MB | Full Moraine in its cold start, bytes per series copy |
 |---|---|---|
 | Heads | 145 | 92 |
