@@ -44,6 +44,12 @@ On three machines of 8 cores, the 1 s design took the 20 million in 38.6 s with 
 58 ms. The generator's connections were the limit there: corrections took about 0.4 s per epoch.
 That is why the target became 0.3 s.
 
+The 0.3 s was checked at 60,000 producers only on three local processes of 5 cores: 127 s, 152
+retries, and a p99 of 17, 35 and 57 ms. The fleet's miss lies in the first 5 s, when all 512
+connections open at once, and was not traced. Admission slowed from 220,000 to 100,000 samples/s
+during the burst, also not traced. The two runs differ in hardware, so they do not show what the
+lower target gained, and it may be too low: a slow burst risks ageing out. Compare both on the same machines next.
+
 Deferred samples wait on the receiving node and poll. Waiting on the leader would be fair, but would
 hold its peer calls, and an immediate 503 would fail a `curl` import that only needs a few seconds.
 Samples are charged only when a command is proposed: charging the round that asks for the labels of
