@@ -105,6 +105,7 @@ func (w *world) injectFault() {
 	case 7:
 		w.stopCluster()
 	case 8:
+		w.sequence++ // Two faults may have no event between them, and two running nodes never share an address.
 		w.join(fmt.Sprint("new-address-", w.sequence), fmt.Sprint(w.random.IntN(3)))
 	case 9:
 		if w.canWrite(w.groups[0]) {
