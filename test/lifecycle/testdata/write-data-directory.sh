@@ -1,0 +1,54 @@
+#!/usr/bin/env bash
+# Writes a data directory with a given binary and archives it, for upgrade_test.go.
+# data-0.1.0.tar.gz is the output of the binary built from commit 3bc5fac. Never regenerate
+# the archive of a release with a later binary.
+# The admin token and the cluster key are left out; a node creates them when it starts.
+#
+# Usage: write-data-directory.sh BINARY PORT ARCHIVE
+set -euo pipefail
+binary=$(realpath "$1") url=http://127.0.0.1:$2 archive=$(realpath "$3")
+start=1704067200 # 2024-01-01T00:00:00Z
+cd "$(mktemp -d)"
+"$binary" serve --listen "127.0.0.1:$2" --partitions 4 --retention 100y 2> log &
+pid=$!
+trap 'kill -9 $pid 2> /dev/null; rm -r "$PWD"' EXIT
+
+send_request() { curl --silent --show-error --fail --retry 30 --retry-delay 1 --retry-connrefused --output /dev/null "$@"; }
+import_text() { send_request --data-binary @- "$url/api/v1/import/prometheus"; }
+wait_for_watermark() { send_request "$url/api/v1/query?query=1&time=$1&min_watermark=$1"; }
+
+# Writes the scrapes from $1 through $2 of 6 hosts, 30 s apart, except one sample of host 0.
+write_scrapes() {
+  awk -v first="$1" -v last="$2" -v start=$start 'BEGIN {
+    for (scrape = first; scrape <= last; scrape++) for (host = 0; host < 6; host++) {
+      time = sprintf("%d000", start + 30 * scrape)
+      printf "requests_total{instance=\"h%d\"} %d %s\n", host, (host + 1) * scrape, time
+      if (host != 0 || scrape != 965) printf "temperature{instance=\"h%d\"} %.2f %s\n", host, host + scrape % 7 / 4, time
+    }
+  }' | import_text
+  wait_for_watermark $((start + 30 * $2))
+}
+
+# Writes a native histogram at scrape $1, with $2 observations in (1, 2] and 3 in (2, 4].
+write_histogram() {
+  send_request -H 'Content-Type: application/json' "$url/api/v1/otlp/v1/metrics" --data-binary '{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{
+    "name": "latency", "description": "Request latency.", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [{
+      "timeUnixNano": "'$((start + 30 * $1))'000000000", "count": '$(($2 + 3))', "sum": 12.5, "scale": 0,
+      "positive": {"offset": 0, "bucketCounts": ['"$2"', 3]}}]}}]}]}]}'
+}
+
+# Each 80 minutes seal a block in every partition, and the blocks are compacted.
+write_histogram 0 1
+write_scrapes 0 0
+for first in 1 161 321 481 641 801; do write_scrapes $first $((first + 159)); done
+sleep 5
+
+# The rest stays in the write-ahead log, because the process is killed.
+write_histogram 970 2
+write_scrapes 961 970
+echo "temperature{instance=\"h0\"} 1000 $((start + 30 * 965))000" | import_text
+wait_for_watermark $((start + 30 * 970))
+kill -9 $pid
+wait $pid || true
+trap 'rm -r "$PWD"' EXIT
+tar --create --gzip --file "$archive" --owner 0 --group 0 --numeric-owner --exclude admin-token --exclude cluster-key --directory data .

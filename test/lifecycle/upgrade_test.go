@@ -1,0 +1,91 @@
+package lifecycle
+
+import (
+	"fmt"
+	"net/http"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/test/harness"
+)
+
+// The samples of testdata/write-data-directory.sh.
+const (
+	fixtureHostCount  = 6
+	fixtureLastScrape = 970
+	fixtureLateScrape = 965
+	fixtureLateValue  = 1000
+)
+
+func getFixtureScrapeTime(scrape int) int64 { return 1_704_067_200_000 + 30_000*int64(scrape) }
+
+// startOnArchive starts a node on an archived data directory and returns its URL.
+func startOnArchive(t *testing.T, archivePath string) string {
+	dataDirectory := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "tar", "-xzf", archivePath, "-C", dataDirectory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	address := harness.FormatAddress(harness.ReservePorts(t))
+	harness.StartProgram(t, harness.Executable, "serve", "--data-dir", dataDirectory, "--listen", address, "--partitions", "4", "--retention", "100y")
+	return "http://" + address
+}
+
+// verifyFixtureFloats compares every host's series with the formulas that generated them.
+func verifyFixtureFloats(t *testing.T, nodeURL string) {
+	counts, requestSums, temperatureSums := map[string]float64{}, map[string]float64{}, map[string]float64{}
+	for host := range fixtureHostCount {
+		key := fmt.Sprintf(`{instance="h%d"}`, host)
+		for scrape := range fixtureLastScrape + 1 {
+			temperature := float64(host) + float64(scrape%7)/4
+			if host == 0 && scrape == fixtureLateScrape {
+				temperature = fixtureLateValue
+			}
+			counts[key]++
+			requestSums[key] += float64((host + 1) * scrape)
+			temperatureSums[key] += temperature
+		}
+	}
+	for expression, expected := range map[string]map[string]float64{
+		`count_over_time(requests_total[1d])`:           counts,
+		`count_over_time(temperature[1d])`:              counts,
+		`sum_over_time(requests_total[1d])`:             requestSums,
+		`sum_over_time(temperature[1d])`:                temperatureSums,
+		`sum(increase(requests_total[10m] offset 3h))`:  {"{}": 20 * (1 + 2 + 3 + 4 + 5 + 6)},
+		`sum(requests_total{instance="h2"} offset 65m)`: {"{}": 3 * (fixtureLastScrape - 130)},
+	} {
+		require.Equal(t, expected, harness.Query(t, nodeURL, expression, getFixtureScrapeTime(fixtureLastScrape)), expression)
+	}
+}
+
+func TestDataDirectoryOfFirstReleaseGivesExactAnswers(t *testing.T) {
+	t.Parallel()
+	nodeURL := startOnArchive(t, "testdata/data-0.1.0.tar.gz")
+	verifyFixtureFloats(t, nodeURL)
+
+	// The first histogram is in a block, and the second in the write-ahead log.
+	for scrape, lowerBucketCount := range map[int]float64{0: 1, fixtureLastScrape: 2} {
+		for expression, expected := range map[string]float64{
+			`histogram_count(latency)`:          lowerBucketCount + 3,
+			`histogram_sum(latency)`:            12.5,
+			`histogram_fraction(1, 2, latency)`: lowerBucketCount / (lowerBucketCount + 3),
+		} {
+			require.Equal(t, map[string]float64{"{}": expected}, harness.Query(t, nodeURL, expression, getFixtureScrapeTime(scrape)), expression)
+		}
+	}
+
+	var metadata map[string][]struct{ Type, Help string }
+	harness.GetData(t, nodeURL, "/api/v1/metadata", nil, &metadata)
+	require.Equal(t, []struct{ Type, Help string }{{"histogram", "Request latency."}}, metadata["latency"])
+
+	// A write finds its series in the stored hash table, and its earlier sample in a block.
+	harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h1"} 200 %d`, getFixtureScrapeTime(100)))
+	reply := harness.TryImport(t, nodeURL, fmt.Sprintf(`requests_total{instance="h1"} 201 %d`, getFixtureScrapeTime(100)))
+	require.Equal(t, http.StatusBadRequest, reply.Status)
+	require.Contains(t, reply.Body, "sample-conflict")
+
+	nextTime := getFixtureScrapeTime(fixtureLastScrape + 1)
+	harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h1"} 5000 %d`, nextTime))
+	require.Equal(t, map[string]float64{`{instance="h1"}`: fixtureLastScrape + 2},
+		harness.Query(t, nodeURL, `count_over_time(requests_total{instance="h1"}[1d])`, nextTime))
+}
