@@ -31,9 +31,9 @@ const (
 // cachedLookahead is a window.Lookahead over the series of one source in one shard that
 // any request has selected lately.
 //
-// A recorded row holds the same samples at every epoch from that of its recording to
-// checkedEpoch. A later epoch first invalidates the rows with late samples, and only
-// a reader at checkedEpoch modifies the lookahead.
+// From checkedCutoff on, a recorded row holds the same samples at every epoch from that
+// of its recording to checkedEpoch. A later epoch first invalidates the rows with late
+// samples, and only a reader at checkedEpoch modifies the lookahead.
 type cachedLookahead struct {
 	*window.Lookahead
 	source sourceKey
@@ -41,6 +41,8 @@ type cachedLookahead struct {
 	ids          []store.SeriesID
 	idleRestarts []uint8
 	checkedEpoch topology.Epoch
+	// checkedCutoff is the retention cutoff of checkedEpoch. LateChanges omits older samples.
+	checkedCutoff int64
 	// extensions lists the epochs that have added samples since the last restart.
 	extensions []extension
 	// lastUses maps each width to the last window end that was requested.
@@ -139,7 +141,8 @@ func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, source so
 		return nil, nil
 	case epoch < cached.checkedEpoch.Number:
 		isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
-		if !isCovered || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) {
+		readsExpired := func(c window.Column) bool { return l.ends.Start-c.Spec.Width+1 < cached.checkedCutoff }
+		if !isCovered || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) || slices.ContainsFunc(l.columns, readsExpired) {
 			return nil, nil
 		}
 		return cached, nil
@@ -237,7 +240,8 @@ func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLook
 		return nil, err
 	}
 	const fixedBytes = 512
-	cached.checkedEpoch, cached.bytes = l.reader.Epoch(), int64(fixedBytes+cached.Bytes()+5*len(cached.ids))
+	cached.checkedEpoch, cached.checkedCutoff = l.reader.Epoch(), l.reader.RetentionCutoff()
+	cached.bytes = int64(fixedBytes+cached.Bytes()+5*len(cached.ids))
 	l.shard.lookaheads = append(l.shard.lookaheads, cached)
 	l.call.cache.lookaheadBytes.Add(cached.bytes)
 	return cached, nil

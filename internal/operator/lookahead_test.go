@@ -137,3 +137,27 @@ func TestLookaheadIsSharedBetweenSelectors(t *testing.T) {
 	}
 	require.Less(t, shared.evaluator.GetLookaheadBytes(), separate.evaluator.GetLookaheadBytes()/4)
 }
+
+// LateChanges omits the samples before the retention cutoff, which an older epoch still shows.
+func TestLookaheadShowsExpiredLateSamplesToAnOlderEpoch(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	series := newLabels("m", "instance", "a")
+	f.Append(series, start-2*pane, 1)
+	f.Publish(start)
+	wide := operator.Request{Summary: compiler.Summary{Local: "count_over_time(m[10m])", Merge: cell.Max}, Steps: f.listLastPanes(1), Recurring: true}
+	narrow, earlier := wide, wide
+	narrow.Summary.Local = "count_over_time(m[1m])"
+	earlier.Steps.Start -= pane
+	require.NoError(t, f.evaluate(earlier).Err)
+	require.Equal(t, []float64{1}, f.evaluateValues(narrow))
+	require.Equal(t, []float64{1}, f.evaluateValues(wide))
+	f.Append(series, start-5*minute, 1)
+	f.Publish(start)
+	older := f.Epoch()
+	f.Stores[0].SetRetentionCutoff(start - 2*minute)
+	f.Publish(start)
+	require.Equal(t, []float64{1}, f.evaluateValues(narrow))
+	result, err := finalizeResult(f.evaluateAt([]operator.Request{wide}, older)[0])
+	require.NoError(t, err)
+	require.Equal(t, []float64{2}, result.Matrix.Values)
+}
