@@ -241,7 +241,7 @@ func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLook
 	}
 	const fixedBytes = 512
 	cached.checkedEpoch, cached.checkedCutoff = l.reader.Epoch(), l.reader.RetentionCutoff()
-	cached.bytes = int64(fixedBytes+cached.Bytes()+5*len(cached.ids))
+	cached.bytes = int64(fixedBytes + cached.Bytes() + 5*len(cached.ids))
 	l.shard.lookaheads = append(l.shard.lookaheads, cached)
 	l.call.cache.lookaheadBytes.Add(cached.bytes)
 	return cached, nil
