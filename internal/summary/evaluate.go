@@ -246,7 +246,7 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 }
 
 // getEffectiveCutoff returns the retention cutoff of a partition, or math.MinInt64 if it
-// hides no sample of the previous epoch, and so has changed no cell. It never decreases.
+// hides no sample of the previous epoch. A cutoff never decreases, so it has then changed no cell.
 func getEffectiveCutoff(partition operator.Partition) int64 {
 	cutoff := partition.Reader.RetentionCutoff()
 	if partition.Previous != nil && partition.Previous.GetOldestTime() >= cutoff {
