@@ -65,7 +65,11 @@ Stale markers and NaN payloads remain unchecked under faults: a sum cannot show 
 - **A fault outside the automatic recovery.** Seed 12 wiped a node and restarted another before the repair, and the cluster stopped. That is the documented price of I1. The runner now runs the documented `node remove --force` there, and still requires that nothing is lost. A second review found the change as strict: the checker and its limits are the same, and the command is the one that the status names.
 - **The command went to the wrong node.** Two runs then timed out, because the runner sent that command to the wiped node, which cannot join until it has run. Given by hand to a survivor, it recovered the cluster with nothing lost. The runner now picks a node that has joined.
 - **A torn log on a node without one.** Seed 301 on 125e5e3 stopped after 11 minutes with "has no log segment". The node had been added 47 s before, and no log shows it as a learner: a new coordinator now waits before it balances, and three faults in a row had replaced the coordinator. The fault now picks a member that holds replicas, and still fails if that one has no log.
-- **Two simulated nodes at one address.** Seed 4584 of the coordinator's simulator, the only one of 10,000 on e91f44f, ended with a running node marked as lost. Two joins with no event between them had derived the same address from the event counter, and the catalog rightly replaced the first. Each join now advances the counter. No check and no random draw changed.
+- **Two simulated nodes at one address.** Seed 4584 of the coordinator's simulator, the only one of 10,000 on e91f44f, ended with a running node marked as lost. Two joins with no event between them had derived the same address from the event counter, and the catalog rightly replaced the first. Each join now advances the counter. No check and no random draw changed, and all 10,000 seeds then passed.
+
+A second model reviewed the last two changes and found them as strict: no check, limit or random draw changed, and a failed status call still fails the run. Seed 301 then ran for 48 minutes on cbceb99 with no violation.
+
+Shorter runs during the work on speed had no violation either: two of 18 minutes on db58689, two of 15 on 9b8df9b (one with `--shards 40` and 8 MiB of summary memory), and one of 12 on bcb1685 built with `-race`, which reported no data race. Single recoveries of 20 to 39 s, against a median of 1 s, were not traced; 3bc5fac has some of 20 s too.
 
 ## Broken builds
 
