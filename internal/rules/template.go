@@ -27,7 +27,8 @@ const (
 )
 
 // volatilePattern matches the templates whose output can change while the labels do not.
-var volatilePattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now)`)
+// A bare "." or "$" is the whole template data, which includes the value.
+var volatilePattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now|[.$][\s|)}])`)
 
 func isVolatile(templates map[string]string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(templates)), volatilePattern.MatchString)

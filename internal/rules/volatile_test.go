@@ -1,0 +1,22 @@
+package rules
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTemplatesThatCanPrintTheValueAreVolatile(t *testing.T) {
+	for text, expected := range map[string]bool{
+		`page`:                   false,
+		`{{ $labels.instance }}`: false,
+		`{{ .Labels.job }}`:      false,
+		`{{ $value }}`:           true,
+		`{{ . }}`:                true,
+		`{{$}}`:                  true,
+		`{{ (print .) }}`:        true,
+		`{{ .|printf "%v" }}`:    true,
+	} {
+		require.Equal(t, expected, isVolatile(map[string]string{"label": text}), text)
+	}
+}
