@@ -30,3 +30,24 @@ other work was 13 to 20:
 
 In the warm-up, 33 instant queries were refused with `watermark-behind`: the generator began to query
 in the 2 s before the watermark had caught up with the history.
+
+## The first full-size runs
+
+Commit `2436c42` on three separate 8-core machines with round trips of 3 ms, one run per column. Bold
+marks a missed goal. At full size, pane closes took 3.0 cores, rules and rebuilds 0.7, corrections
+0.65 and warm-ups 0.3. On `07718eb`, a killed node's panels took up to 24 s, and 281 queries were missed
+around its restart.
+
+| Measure | Goal | 60,000 hosts, 30 min | 30,000 hosts, 12 min | 15,000 hosts, 12 min |
+|---|---|---|---|---|
+| Series; samples/s; panels | | 31 million; 1.57 million; 4,000 | 15.5 million; 783,000; 2,000 | 7.75 million; 391,000; 1,000 |
+| Cores, of 24 | 8 | **8.3** | 3.9 | 2.5 |
+| Peak anonymous bytes per series copy | 400 | 379 | **459** | 372 |
+| Repeated p50: host, service, fleet, ms | | 22, 24, 26 | 13, 15, 18 | 15, 17, 19 |
+| Repeated p99, ms | 25 | **130, 146, 168** | **52, 63, 60** | **39, 35, 39** |
+| First-seen p99, ms | 1,000; fleet 5,000 | 137, **3,319**, 2,887 | 42, 347, 958 | 56, 43, 1,068 |
+| Pane end to publication, p99, s | 10 | **11.1** | 7.3 | 6.6 |
+| Late sample to correction, p99, s | 5 | **5.9**, at most 9.8 | 2.0 | 2.1 |
+| Write acknowledgement, p99, ms | 100 | **130** | 68 | 60 |
+| Missed queries | 0.01% | 0 of 480,000 | 0 of 95,980 | 0 of 48,000 |
+| Wrong answers | 0 | 0 of 7,067 | 0 of 2,072 | 0 of 948 |
