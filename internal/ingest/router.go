@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -46,10 +47,7 @@ func (r *request) deliverShares(ctx context.Context, shares []share, timeout tim
 			return nil
 		}
 		if r.recordFailures(ctx, pending) {
-			select {
-			case <-time.After(retryDelay):
-			case <-ctx.Done():
-			}
+			syncutil.Sleep(ctx, retryDelay)
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 		if errors.Is(ctx.Err(), context.Canceled) {

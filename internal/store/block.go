@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/codec"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
@@ -163,7 +164,7 @@ func (b *block) readTimelineHeader(timeline uint32) (count int, maxTime int64, f
 
 // readTimeline decodes a timeline into buffer, at least up to maxTime.
 func (b *block) readTimeline(decoder *codec.BatchDecoder, buffer []int64, count int, frames uint32, maxTime int64) (_ []int64, err error) {
-	buffer = resize(buffer, count)
+	buffer = sliceutil.Resize(buffer, count)
 	length := 0
 	for length < count && (length == 0 || buffer[length-1] < maxTime) {
 		end := min(length+codec.MaxFrameLength, count)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/topology"
 )
 
@@ -129,7 +130,7 @@ func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues 
 
 // decodeHistograms returns nil if every element of encoded is nil.
 func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.FloatHistogram) {
-	s.histograms = resize(s.histograms, len(encoded))
+	s.histograms = sliceutil.Resize(s.histograms, len(encoded))
 	clear(s.histograms)
 	for index, data := range encoded {
 		if data != nil {

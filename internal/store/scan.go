@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/codec"
 )
 
@@ -175,7 +176,7 @@ func (s *scanner) selectBatch(offset, limit int) {
 // readValues sets the values of the selected batch, one source at a time.
 func (s *scanner) readValues(offset int) {
 	batch := &s.batch
-	s.values = resize(s.values, batch.SeriesCount*len(batch.Timestamps))
+	s.values = sliceutil.Resize(s.values, batch.SeriesCount*len(batch.Timestamps))
 	if batch.Values = s.values; s.skipValues {
 		return
 	}
@@ -270,7 +271,7 @@ func (m *mergedTimeline) mergeTail(start int, tail []int64) {
 
 // permute applies order to each len(order) elements of input.
 func permute[T any](output, input []T, order []int32) []T {
-	output = resize(output, len(input))
+	output = sliceutil.Resize(output, len(input))
 	for start := 0; start < len(input); start += len(order) {
 		to, from := output[start:][:len(order)], input[start:]
 		for index, source := range order {
@@ -278,13 +279,4 @@ func permute[T any](output, input []T, order []int32) []T {
 		}
 	}
 	return output
-}
-
-// resize returns buffer with the given length. It keeps the existing elements and
-// does not clear the others.
-func resize[T any](buffer []T, length int) []T {
-	if length > cap(buffer) {
-		buffer = append(buffer, make([]T, length-len(buffer))...)
-	}
-	return buffer[:length]
 }

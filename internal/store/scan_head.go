@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/cpu"
 )
 
@@ -163,7 +164,7 @@ func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32)
 		reference = node.parent
 	}
 	c.nodes, window.key = nodes, c.keyBase|uint64(last)
-	window.timestamps = resize(window.timestamps, len(nodes))
+	window.timestamps = sliceutil.Resize(window.timestamps, len(nodes))
 	for i, node := range nodes {
 		window.timestamps[len(nodes)-1-i] = node.timestamp
 	}
