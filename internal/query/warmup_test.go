@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -43,7 +44,14 @@ func TestQueryRunsAtANewerEpochAfterAWarmUp(t *testing.T) {
 		c.Append(labels.FromStrings("__name__", "m", "instance", "a"), start, 3)
 		c.Publish(start)
 		config := c.NewConfig(0)
-		config.Summaries, config.Forwarder = waitingSummaries{config.Summaries, func() { c.Publish(c.Epoch().Watermark + topology.PaneWidth) }}, nil
+		// One pane closes per query, although a query runs again if its epoch is not confirmed.
+		var hasClosedPane atomic.Bool
+		closePane := func() {
+			if !hasClosedPane.Swap(true) {
+				c.Publish(c.Epoch().Watermark + topology.PaneWidth)
+			}
+		}
+		config.Summaries, config.Forwarder = waitingSummaries{config.Summaries, closePane}, nil
 		if isForwarded {
 			config.Forwarder = forwarder{query.NewEngine(config)}
 		}
@@ -52,6 +60,7 @@ func TestQueryRunsAtANewerEpochAfterAWarmUp(t *testing.T) {
 		require.Equal(t, c.Epoch(), result.Coverage.Epoch)
 		require.Equal(t, []float64{6, 6}, result.Matrix.Values)
 
+		hasClosedPane.Store(false)
 		previous := c.Epoch()
 		result, err = query.NewEngine(config).Instant(t.Context(), query.Request{Query: "sum(m) * 2"})
 		require.NoError(t, err)
