@@ -3,9 +3,13 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"panedb/internal/budget"
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -51,30 +55,58 @@ func computeGCPercent(liveBytes, allocationRate float64, memoryLimit int64) int 
 	return min(max(percent, minGCPercent), maxGCPercent)
 }
 
-// tuneGarbageCollector keeps the Go heap within memoryLimit, and its garbage in
-// proportion to the allocation rate, until ctx ends. So the memory of a burst is
-// returned soon after it. GOGC and a lower GOMEMLIMIT take precedence.
-func tuneGarbageCollector(ctx context.Context, memoryLimit int64) {
-	// The rest of the limit is for memory outside the Go heap.
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryLimit/10*7))
-	if os.Getenv("GOGC") != "" {
-		return
+// newBudget leaves three tenths of memoryLimit to garbage and to the runtime.
+func newBudget(memoryLimit int64) *budget.Budget { return budget.New(memoryLimit / 10 * 7) }
+
+// memoryUsage is one reading of the process's memory.
+type memoryUsage struct {
+	// liveBytes is the Go heap that the last of collectionCount collections kept.
+	liveBytes, collectionCount int64
+	allocatedBytes             int64
+	// offHeapBytes is the anonymous memory that the Go runtime does not manage.
+	offHeapBytes int64
+}
+
+func readMemoryUsage() memoryUsage {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	var allocatedBytes, allocationRate float64
-	for current := maxGCPercent; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(gcTuningInterval):
+	metrics.Read(samples)
+	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	usage := memoryUsage{liveBytes: getValue(0), collectionCount: getValue(1), allocatedBytes: getValue(2)}
+	if offHeapBytes := readAnonymousMemory() - float64(getValue(3)-getValue(4)); offHeapBytes > 0 {
+		usage.offHeapBytes = int64(offHeapBytes)
+	}
+	return usage
+}
+
+// controlMemory keeps the process within memoryLimit until ctx ends. It charges the
+// budget for the live memory that no account has reserved, and keeps the garbage in
+// proportion to the allocation rate, so the memory of a burst is returned soon after
+// it. GOGC and a lower GOMEMLIMIT take precedence.
+func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget) {
+	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
+	unreserved := memory.NewAccount("other", budget.ClassWrite)
+	var previous memoryUsage
+	var allocationRate float64
+	gcPercent := maxGCPercent
+	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, gcTuningInterval) {
+		usage := readMemoryUsage()
+		// A limit below the live heap would only make the collector run without pause.
+		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/20*17-usage.offHeapBytes, usage.liveBytes/10*11)))
+		if usage.collectionCount != previous.collectionCount {
+			reservedBytes := memory.TakePeakBytes() - unreserved.GetUsedBytes()
+			unreserved.Set(max(usage.liveBytes+usage.offHeapBytes-reservedBytes, 0))
+		} else if memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 {
+			// Refused requests allocate little, so nothing else would renew the reading.
+			runtime.GC()
 		}
-		metrics.Read(samples)
-		previousBytes := allocatedBytes
-		allocatedBytes = float64(samples[1].Value.Uint64())
-		allocationRate += ((allocatedBytes-previousBytes)/gcTuningInterval.Seconds() - allocationRate) / allocationSmoothing
-		if percent := computeGCPercent(float64(samples[0].Value.Uint64()), allocationRate, memoryLimit); percent != current {
+		allocationRate += (float64(usage.allocatedBytes-previous.allocatedBytes)/gcTuningInterval.Seconds() - allocationRate) / allocationSmoothing
+		if percent := computeGCPercent(float64(usage.liveBytes), allocationRate, memoryLimit); setsGCPercent && percent != gcPercent {
 			debug.SetGCPercent(percent)
-			current = percent
+			gcPercent = percent
 		}
+		previous = usage
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/backup"
+	"panedb/internal/budget"
 	"panedb/internal/buildinfo"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
@@ -27,6 +28,7 @@ import (
 	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/ui"
+	"panedb/internal/work"
 )
 
 // drainTimeout is how long running client requests may take after a stop signal.
@@ -34,8 +36,11 @@ const drainTimeout = 10 * time.Second
 
 // Node holds the services of a running node.
 type Node struct {
-	config   Config
-	registry *prometheus.Registry
+	config      Config
+	registry    *prometheus.Registry
+	memory      *budget.Budget
+	queue       *work.Queue
+	workerCount int // of the evaluation pool
 	// fail stops the node with an error.
 	fail    context.CancelCauseFunc
 	closers []func() error
@@ -48,7 +53,6 @@ type Node struct {
 	partitions  *partition.Set
 	coordinator *coordinator.Service
 	summaries   *summary.Service
-	workerCount int // of the evaluation pool
 	engine      *query.Engine
 	ingest      *ingest.Service
 	rules       *rules.Service
@@ -59,8 +63,11 @@ type Node struct {
 func Run(ctx context.Context, config Config) error {
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	go tuneGarbageCollector(running, config.MemoryLimit)
-	n := &Node{config: config, registry: newRegistry(), fail: fail}
+	n := &Node{config: config, registry: newRegistry(), fail: fail, memory: newBudget(config.MemoryLimit)}
+	n.workerCount = limitWorkers(addSpareProcessors(), config.MemoryLimit)
+	n.queue = work.NewQueue(n.workerCount)
+	n.registry.MustRegister(n.memory, n.queue)
+	go controlMemory(running, config.MemoryLimit, n.memory)
 	err := n.start(running)
 	if err == nil {
 		<-running.Done()

@@ -10,7 +10,6 @@ import (
 )
 
 func (n *Node) startReadPath() error {
-	n.workerCount = limitWorkers(addSpareProcessors(), n.config.MemoryLimit)
 	evaluator := operator.New(operator.Config{
 		Workers:        n.workerCount,
 		PartitionLabel: n.coordinator.Map().PartitionLabel,

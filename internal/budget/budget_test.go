@@ -1,0 +1,59 @@
+package budget
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadsLeaveMemoryToWrites(t *testing.T) {
+	memory := New(1000)
+	reads, writes := memory.NewAccount("queries", ClassRead), memory.NewAccount("writes", ClassWrite)
+	require.NoError(t, reads.Reserve(900))
+	require.ErrorIs(t, reads.Reserve(1), ErrExhausted)
+	require.NoError(t, writes.Reserve(100))
+	require.ErrorContains(t, writes.Reserve(1), "--memory-limit")
+	reads.Release(900)
+	require.EqualValues(t, 900, writes.GetFreeBytes())
+	require.EqualValues(t, 1000, memory.TakePeakBytes())
+	require.EqualValues(t, 100, memory.TakePeakBytes())
+}
+
+func TestLargeRequestsDoNotExcludeSmallOnes(t *testing.T) {
+	writes := New(1000).NewAccount("writes", ClassWrite)
+	grantedCount := 0
+	for writes.NewReservation().Grow(200) == nil {
+		grantedCount++
+	}
+	require.Equal(t, 4, grantedCount)
+	small := writes.NewReservation()
+	require.NoError(t, small.Grow(100))
+	require.ErrorIs(t, small.Grow(1), ErrExhausted)
+	small.Close()
+	small.Close()
+	require.EqualValues(t, 800, writes.GetUsedBytes())
+}
+
+func TestCachesGiveWayLeastRecentlyUsedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := New(10_000)
+		cache := NewCache[int, int](memory, "squares", 1<<20)
+		for key := range 9 {
+			require.True(t, cache.Put(key, key*key, 1000-entryOverheadBytes))
+		}
+		require.False(t, cache.Put(9, 81, 9000))
+		value, _ := cache.Get(2)
+		require.Equal(t, 4, value)
+		require.Equal(t, []int{1, 3, 4, 5, 6, 7, 8, 2}, cache.entries.Keys())
+
+		require.NoError(t, memory.NewAccount("queries", ClassRead).Reserve(6000))
+		synctest.Wait()
+		require.Equal(t, []int{8, 2}, cache.entries.Keys())
+	})
+}
+
+func TestNilBudgetHasNoLimit(t *testing.T) {
+	var memory *Budget
+	require.NoError(t, memory.NewAccount("queries", ClassRead).NewReservation().Grow(1<<50))
+}

@@ -1,0 +1,84 @@
+// Package work counts the work of reads, and admits it to the cores of one node.
+//
+// # Contract
+//
+// Work is counted, not timed, so its cost does not change with load. Admission,
+// placement, explain and the query log all use that one cost.
+//
+// A context carries the Origin of a request, which orders its jobs in the Queue of
+// every node, and a Meter, which adds up the work done for it.
+//
+// A job holds a Ticket only while it computes, never while it waits for another
+// job or node. Queues therefore cannot deadlock.
+package work
+
+import (
+	"context"
+	"sync"
+
+	"panedb/internal/wire"
+)
+
+// Origin says for whom a job runs.
+type Origin struct {
+	// Shape is equal for queries that differ only in label values and numbers.
+	// Shapes share the cores equally.
+	Shape uint64
+	// IsReserved marks pane closes, corrections and rules, which never wait in the
+	// Queue and are never refused.
+	IsReserved bool
+}
+
+// Encode appends o to a message.
+func (o Origin) Encode(encoder *wire.Encoder) {
+	encoder.Uvarint(o.Shape)
+	encoder.Bool(o.IsReserved)
+}
+
+// DecodeOrigin reads the result of Origin.Encode.
+func DecodeOrigin(decoder *wire.Decoder) Origin {
+	return Origin{Shape: decoder.Uvarint(), IsReserved: decoder.Bool()}
+}
+
+type (
+	originKey struct{}
+	meterKey  struct{}
+)
+
+// WithOrigin returns a context whose jobs have that origin.
+func WithOrigin(ctx context.Context, origin Origin) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
+// GetOrigin returns the Origin of ctx, or the zero value.
+func GetOrigin(ctx context.Context) Origin {
+	origin, _ := ctx.Value(originKey{}).(Origin)
+	return origin
+}
+
+// Meter adds up the work of one request. It is safe for concurrent use.
+type Meter struct {
+	mutex  sync.Mutex
+	counts Counts
+}
+
+// WithMeter returns a context whose work is added to meter.
+func WithMeter(ctx context.Context, meter *Meter) context.Context {
+	return context.WithValue(ctx, meterKey{}, meter)
+}
+
+// Record adds counts to the Meter of ctx, if it has one.
+func Record(ctx context.Context, counts Counts) {
+	if meter, found := ctx.Value(meterKey{}).(*Meter); found {
+		meter.mutex.Lock()
+		defer meter.mutex.Unlock()
+		meter.counts.Add(counts)
+	}
+}
+
+// GetCounts returns the work that has been recorded.
+func (m *Meter) GetCounts() Counts {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.counts
+}

@@ -1,0 +1,95 @@
+package work
+
+import (
+	"time"
+
+	"panedb/internal/wire"
+)
+
+// Kind is one unit of work.
+type Kind uint8
+
+// The kinds of work.
+const (
+	// SeriesBound counts series whose labels were matched, grouped or joined.
+	SeriesBound Kind = iota
+	// SeriesScanned counts series whose samples were located.
+	SeriesScanned
+	// SamplesDecoded counts samples read from heads and blocks.
+	SamplesDecoded
+	// SeriesSteps counts points that an operator computed.
+	SeriesSteps
+	// CellsMerged counts cells that were merged, copied or finalized.
+	CellsMerged
+	// BytesSent counts bytes encoded for a peer or a client.
+	BytesSent
+	// Calls counts requests to peers.
+	Calls
+	kindCount
+)
+
+// kinds has the name of each Kind, and the CPU time of one unit on the reference machine.
+var kinds = [kindCount]struct {
+	name        string
+	nanoseconds float64
+}{
+	SeriesBound:    {"seriesBound", 300},
+	SeriesScanned:  {"seriesScanned", 40},
+	SamplesDecoded: {"samplesDecoded", 1},
+	SeriesSteps:    {"seriesSteps", 1.5},
+	CellsMerged:    {"cellsMerged", 4},
+	BytesSent:      {"bytesSent", 2},
+	Calls:          {"calls", 40_000},
+}
+
+// Counts is an amount of work, indexed by Kind.
+type Counts [kindCount]int64
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	for kind, count := range other {
+		c[kind] += count
+	}
+}
+
+// Scale returns c times factor, such as one request's share of a common scan.
+func (c Counts) Scale(factor float64) Counts {
+	for kind, count := range c {
+		c[kind] = int64(float64(count) * factor)
+	}
+	return c
+}
+
+// GetCost returns the CPU time of the work on the reference machine. It does not
+// depend on load.
+func (c Counts) GetCost() time.Duration {
+	var nanoseconds float64
+	for kind, count := range c {
+		nanoseconds += float64(count) * kinds[kind].nanoseconds
+	}
+	return time.Duration(nanoseconds)
+}
+
+// ToMap returns the counts by the names of their kinds.
+func (c Counts) ToMap() map[string]int64 {
+	byName := make(map[string]int64, len(c))
+	for kind, count := range c {
+		byName[kinds[kind].name] = count
+	}
+	return byName
+}
+
+// Encode appends c to a message.
+func (c Counts) Encode(encoder *wire.Encoder) {
+	for _, count := range c {
+		encoder.Varint(count)
+	}
+}
+
+// DecodeCounts reads the result of Counts.Encode.
+func DecodeCounts(decoder *wire.Decoder) (c Counts) {
+	for kind := range c {
+		c[kind] = decoder.Varint()
+	}
+	return c
+}
