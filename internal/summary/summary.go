@@ -89,6 +89,14 @@ type Read struct {
 	Steps   matrix.Steps
 	Output  cell.Output
 	Cached  CachedSteps
+	Held    HeldSteps
+}
+
+// HeldSteps says that the caller has the first Count steps of a Read, which may be
+// all, as of epochs from the number Epoch through that of the read.
+type HeldSteps struct {
+	Count int
+	Epoch uint64
 }
 
 // CachedSteps says that the caller holds the first Count steps of a Read, but not
@@ -119,8 +127,16 @@ type ReadOptions struct {
 // Result is the outcome of one Read.
 type Result struct {
 	// Matrix has non-empty rows in label order. It may be shared with other
-	// reads, so the caller must not modify it.
+	// reads, so the caller must not modify it. It covers a suffix of the steps, which
+	// may be empty: at least those after Read.Held.
 	Matrix *matrix.Matrix
+	// Changed, unless it is nil, has the rows that may have changed since Read.Held.Epoch,
+	// empty ones included, at the changed steps before those of Matrix.
+	Changed *matrix.Matrix
+	// If two results of one summary have the same Generation, and it is not 0, its steps
+	// from the later MinTime through the earlier settled time are equal at both epochs.
+	Generation uint64
+	MinTime    int64
 	// RebuiltSteps is the number of steps that no maintained summary covered.
 	RebuiltSteps int
 	Err          error
@@ -146,4 +162,10 @@ type Series struct {
 	Values     []float64
 	// Histograms is nil, or parallel to Timestamps with nil for a float sample.
 	Histograms []*histogram.FloatHistogram
+}
+
+// ShareMemory records the bytes of the node's upper graph nodes. It returns how many
+// they may take, and the CPU cores that each byte must save.
+func (s *Service) ShareMemory(int64) (limit int64, coresPerByte float64) {
+	return s.config.SummaryMemory / 2, 0
 }
