@@ -16,7 +16,8 @@ const appendBatchLength = 64
 type appendStep struct {
 	key sampleKey
 	// isExpired refuses every sample; isTooLate refuses only new ones.
-	isExpired, isTooLate bool
+	isExpired, isTooLate      bool
+	changesHistory, isSettled bool
 	// mayBeSealed is true if writerState.sealedScanner has sources for the timestamp.
 	mayBeSealed bool
 
@@ -114,10 +115,12 @@ func (s *Store) prepareStep(timestamp int64, flags Flags) appendStep {
 	step := appendStep{key: sampleKey{timestamp: timestamp}, isExpired: timestamp < last.cutoff}
 	if last.number > 0 && timestamp <= last.watermark {
 		step.key.attributes = last.number << 1
-		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.options.Lateness.Milliseconds())
+		step.changesHistory = flags&Imported != 0
+		step.isSettled = uint64(last.watermark-timestamp) > uint64(SettledAge)
+		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.lateness.Load())
 	}
 	if timestamp <= w.view.sealedMaxTime {
-		w.sealedScanner.reset(w.view, w.view.blocks, w.view.heads[:len(w.view.heads)-1], timestamp, timestamp, math.MaxUint64)
+		w.sealedScanner.reset(sources{w.view, w.view.blocks, w.view.heads[:len(w.view.heads)-1], w.view.deletions}, timestamp, timestamp, math.MaxUint64)
 		step.mayBeSealed = w.sealedScanner.hasSources()
 	}
 	return step
@@ -176,6 +179,13 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	head.sampleCount++
 	if step.key.getTag() != 0 {
 		head.addLateEntry(id, step.child)
+	}
+	if timestamp := step.key.timestamp; step.changesHistory {
+		w.pendingChange.extend(timestamp, timestamp)
+		head.maxImportedTime = max(head.maxImportedTime, timestamp)
+	} else if step.isSettled {
+		metric, _ := w.view.findMetric(id)
+		w.settledMetrics[metric] = true
 	}
 	return Saved
 }

@@ -64,8 +64,10 @@ type lateSample struct {
 type block struct {
 	storedFile
 	blockHeader
-	idRuns runs.List
-	filter timestampFilter
+	// deletionCount is the number of deletions that the block does not need. It is in the manifest.
+	deletionCount uint64
+	idRuns        runs.List
+	filter        timestampFilter
 
 	// verifyDirectory must succeed before the following sections are read, except
 	// values, which is verified range by range.

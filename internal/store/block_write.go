@@ -47,9 +47,9 @@ type metricGroup struct {
 	values   []byte
 }
 
-// writeBlock merges blocks, or else frozen heads, of source into one block, without
-// what limit has expired. It returns nil if no sample remains.
-func writeBlock(ctx context.Context, directory string, source *view, blocks []*block, heads []*head, limit horizon) (*block, error) {
+// writeBlock merges the samples in [minTime, maxTime] of blocks, or else of frozen heads,
+// into one block, without the late tags below minTag. It returns nil if no sample remains.
+func writeBlock(ctx context.Context, directory string, inputs sources, minTime, maxTime int64, minTag uint64) (*block, error) {
 	writer, err := createFile(directory, "block", blockFormat)
 	if err != nil {
 		return nil, err
@@ -58,18 +58,18 @@ func writeBlock(ctx context.Context, directory string, source *view, blocks []*b
 	builder.minTime, builder.maxTime = math.MaxInt64, math.MinInt64
 	var idRuns []runs.Run
 	var sampleCount int64
-	for _, input := range blocks {
+	for _, input := range inputs.blocks {
 		idRuns, sampleCount = append(idRuns, input.idRuns...), sampleCount+input.sampleCount
-		builder.level = max(builder.level, input.level+1)
+		builder.level = max(builder.level, input.level+uint32(min(len(inputs.blocks)-1, 1)))
 	}
-	for _, input := range heads {
+	for _, input := range inputs.heads {
 		idRuns, sampleCount = append(idRuns, input.listSeries(math.MinInt64)...), sampleCount+int64(input.sampleCount)
 	}
 	ids := runs.Normalize(idRuns)
 	builder.rows = make([]blockRow, 0, ids.Count()+1)
 	builder.filter = make(timestampFilter, min(8+sampleCount/1024, 1<<17))
-	builder.inputs.reset(source, blocks, heads, limit.cutoff, math.MaxInt64, limit.minTag)
-	if err := builder.addSeries(ctx, source, ids, len(heads) > 0); err != nil || len(builder.rows) == 0 {
+	builder.inputs.reset(inputs, minTime, maxTime, minTag)
+	if err := builder.addSeries(ctx, inputs.index, ids, len(inputs.heads) > 0); err != nil || len(builder.rows) == 0 {
 		writer.Abort()
 		return nil, err
 	}

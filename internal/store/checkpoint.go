@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -34,6 +36,10 @@ type checkpointState struct {
 	epochs                          epochHistory
 	pendingCutoff, retirementCutoff int64
 	retired                         *retiredSet
+	settled                         settledChanges
+	deletions                       deletionList
+	deletionCount                   uint64
+	pendingChange                   historyChange
 }
 
 // getActiveSeries estimates the number of series that receive samples.
@@ -82,7 +88,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
 		return true
 	}
-	// Retirement freezes heads between checkpoints.
+	// Retirement and deletion freeze heads between checkpoints.
 	if len(w.view.heads) >= maxUnsealedParts {
 		return true
 	}
@@ -117,7 +123,11 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 	state := checkpointState{
 		sequence: w.checkpointSequence, nextID: w.nextID, epochs: s.epochs,
 		pendingCutoff: w.pendingCutoff, retirementCutoff: w.retirementCutoff, retired: w.view.retired,
+		deletions: w.view.deletions, deletionCount: w.deletionCount, pendingChange: w.pendingChange,
 	}
+	state.settled = s.settled
+	state.settled.epochByMetric = maps.Clone(s.settled.epochByMetric)
+	state.settled.add(w.settledMetrics, s.epochs.getLast().number+1)
 	return func() ([]byte, []string, error) {
 		manifest, files, err := s.writeCheckpoint(state)
 		return manifest, files, s.recordError(err)
@@ -131,7 +141,7 @@ func (s *Store) freezeHead() {
 	// A head that was frozen early may not have seen every active series.
 	w.previousSeriesCount = frozen.seriesCount + max(w.previousSeriesCount-frozen.sampleCount, 0)/2
 	frozen.branches = nil
-	started := newHead(w.checkpointSequence)
+	started := newHead(w.checkpointSequence, w.deletionCount)
 	started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
 	started.chunks.StartsHuge = frozen.chunks.Size() >= arena.HugeThreshold
 	s.updateView(func(next *view) {
@@ -163,6 +173,7 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 	if err := s.saveRetiredSet(state.retired); err != nil {
 		return nil, nil, fmt.Errorf("write the retired series: %w", err)
 	}
+	s.dropAppliedDeletions(limit.deletionCount)
 	names := s.listCheckpointFiles(limit)
 	if files = names.listAll(); len(files) > 0 {
 		if err := disk.SyncDirectory(s.directory); err != nil {
@@ -194,25 +205,49 @@ func (s *Store) flushMemtables(state checkpointState) error {
 	return nil
 }
 
-// sealHeads replaces the heads of a checkpoint by one block, and drops expired blocks.
+// sealHeads replaces the heads of a checkpoint by blocks, and drops expired blocks.
 func (s *Store) sealHeads(state checkpointState, limit horizon) error {
-	current := s.acquireView()
-	defer current.release()
-	count := slices.IndexFunc(current.heads, func(h *head) bool { return h.sequence >= state.sequence })
-	var sealed *block
-	if count > 0 {
-		var err error
-		if sealed, err = writeBlock(s.lifetime, s.directory, current, nil, current.heads[:count], limit); err != nil {
+	for s.current.Load().heads[0].sequence < state.sequence {
+		if err := s.sealOldestHeads(state, limit); err != nil {
 			return err
 		}
 	}
 	s.updateView(func(next *view) {
-		next.heads = slices.Delete(next.heads, 0, count)
 		next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return b.maxTime < limit.cutoff })
-		if sealed != nil {
-			next.blocks = append(next.blocks, sealed)
-		}
 	})
+	return nil
+}
+
+// sealOldestHeads seals the leading heads that no deletion separates. Imported samples
+// get a block of their own, so that no block spans from their time to the present.
+func (s *Store) sealOldestHeads(state checkpointState, limit horizon) error {
+	current := s.acquireView()
+	defer current.release()
+	deletionCount := current.heads[0].deletionCount
+	count := slices.IndexFunc(current.heads, func(h *head) bool { return h.sequence >= state.sequence || h.deletionCount != deletionCount })
+	ends := []int64{math.MinInt64, math.MaxInt64}
+	for _, frozen := range current.heads[:count] {
+		ends[0] = max(ends[0], frozen.maxImportedTime)
+	}
+	var sealed []*block
+	start := limit.cutoff
+	for _, end := range ends {
+		if end <= start {
+			continue
+		}
+		written, err := writeBlock(s.lifetime, s.directory, sources{index: current, heads: current.heads[:count]}, start, end, limit.minTag)
+		if err != nil {
+			for _, unused := range sealed {
+				unused.discard()
+			}
+			return err
+		}
+		if written != nil {
+			written.deletionCount, sealed = deletionCount, append(sealed, written)
+		}
+		start = end + 1
+	}
+	s.updateView(func(next *view) { next.heads, next.blocks = next.heads[count:], append(next.blocks, sealed...) })
 	return nil
 }
 
@@ -245,6 +280,7 @@ func (s *Store) listCheckpointFiles(limit horizon) fileNames {
 	current, names := s.current.Load(), fileNames{retired: s.retiredFileName}
 	for _, block := range current.blocks {
 		block.listed, names.blocks = true, append(names.blocks, block.getName())
+		names.deletionCounts = append(names.deletionCounts, block.deletionCount)
 	}
 	for _, segment := range current.segments {
 		segment.listed, names.segments = true, append(names.segments, segment.getName())

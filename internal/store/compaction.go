@@ -63,7 +63,7 @@ func (s *Store) compactOnce() bool {
 	var err error
 	if segments := planSegmentMerge(current.segments, limit.retiredIDs); len(segments) > 0 {
 		err = panics.Catch(func() error { return s.mergeSegments(segments, limit) })
-	} else if blocks := planBlockMerge(current.blocks, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
+	} else if blocks := planBlockMerge(current.blocks, limit, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
 		err = panics.Catch(func() error { return s.mergeBlocks(current, blocks, limit) })
 	} else {
 		return s.stopCompaction(current)
@@ -93,35 +93,49 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 	return min(max((watermark-cutoff)/4, maxCheckpointAge), maxBlockSpan)
 }
 
-// planBlockMerge returns the oldest blockFanIn neighbors of one level within the limits.
+// planBlockMerge returns the oldest blockFanIn neighbors in time of one level within the
+// limits, or else one block with deleted samples that no epoch shows.
 //
 // The first merge of a level takes 2 to 5 blocks, chosen by two bits of phase.
 // Otherwise all partitions would merge in the same minutes, and the inputs, which
 // stay on disk until the next checkpoint, would double the node's disk use.
-func planBlockMerge(blocks []*block, phase uint64, spanLimit int64) []*block {
+func planBlockMerge(blocks []*block, limit horizon, phase uint64, spanLimit int64) []*block {
 	var topLevel uint32
 	for _, member := range blocks {
 		topLevel = max(topLevel, member.level)
 	}
-	for ; len(blocks) > 0; blocks = blocks[1:] {
-		fanIn := blockFanIn
-		if blocks[0].level == topLevel {
+	// Only blocks that need the same deletions can merge.
+	type class struct {
+		level         uint32
+		deletionCount uint64
+	}
+	groups := map[class][]*block{}
+	for _, member := range blocks {
+		fanIn, key := blockFanIn, class{member.level, max(member.deletionCount, limit.deletionCount)}
+		if member.level == topLevel {
 			fanIn = 2 + int(phase>>(2*topLevel)%blockFanIn)
 		}
-		if len(blocks) < fanIn {
-			continue
+		group := append(groups[key], member)
+		if len(group) == fanIn {
+			if canMergeBlocks(group, spanLimit) {
+				return group
+			}
+			group = group[1:]
 		}
-		group := blocks[:fanIn]
-		size, minTime, maxTime, isOneLevel := int64(0), group[0].minTime, group[0].maxTime, true
-		for _, member := range group {
-			size, minTime, maxTime = size+member.file.Size(), min(minTime, member.minTime), max(maxTime, member.maxTime)
-			isOneLevel = isOneLevel && member.level == group[0].level
-		}
-		if isOneLevel && size <= maxMergedBytes && (uint64(maxTime-minTime) <= uint64(spanLimit) || size <= smallBlockBytes) {
-			return group
-		}
+		groups[key] = group
+	}
+	if index := slices.IndexFunc(blocks, limit.deletions.affectsBlock); index >= 0 {
+		return blocks[index : index+1]
 	}
 	return nil
+}
+
+func canMergeBlocks(group []*block, spanLimit int64) bool {
+	size, minTime, maxTime := int64(0), group[0].minTime, group[0].maxTime
+	for _, member := range group {
+		size, minTime, maxTime = size+member.file.Size(), min(minTime, member.minTime), max(maxTime, member.maxTime)
+	}
+	return size <= maxMergedBytes && (uint64(maxTime-minTime) <= uint64(spanLimit) || size <= smallBlockBytes)
 }
 
 // planSegmentMerge returns neighbors of similar size, or else one segment of which
@@ -163,7 +177,10 @@ func (s *Store) mergeSegments(inputs []*segment, limit horizon) error {
 }
 
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {
-	merged, err := writeBlock(s.lifetime, s.directory, source, inputs, nil, limit)
+	merged, err := writeBlock(s.lifetime, s.directory, sources{source, inputs, nil, limit.deletions}, limit.cutoff, math.MaxInt64, limit.minTag)
+	if merged != nil {
+		merged.deletionCount = max(inputs[0].deletionCount, limit.deletionCount)
+	}
 	if err == nil {
 		s.updateView(func(next *view) { next.blocks = replaceInputs(next.blocks, inputs, merged) })
 	}

@@ -30,6 +30,7 @@ type epochHistory struct {
 	barriers []barrier
 	// expiredNumber is the number of the newest barrier that was dropped.
 	expiredNumber uint64
+	changes       historyChanges
 }
 
 // noBarrier stands for the start of the log.
@@ -44,7 +45,8 @@ func (h *epochHistory) getLast() *barrier {
 
 // getOldestCutoff returns the oldest timestamp that any readable epoch shows.
 func (h *epochHistory) getOldestCutoff() int64 {
-	if len(h.barriers) == 0 {
+	// The epochs before the first barrier of the log are readable, and their cutoff is unknown.
+	if len(h.barriers) == 0 || (h.expiredNumber == 0 && h.barriers[0].number > 1) {
 		return math.MinInt64
 	}
 	return h.barriers[0].cutoff
@@ -58,24 +60,31 @@ func (h *epochHistory) add(next barrier, retention time.Duration) {
 	}
 }
 
-// find returns the barrier that ends epoch: the first with at least its number.
-func (h *epochHistory) find(epoch topology.Epoch) (barrier, error) {
+// find returns the barrier that ends epoch: the first with at least its number. The
+// epoch's retention cutoff is between minCutoff and that barrier's. The two differ only
+// if the log lacks the epoch's own barrier.
+func (h *epochHistory) find(epoch topology.Epoch) (found barrier, minCutoff int64, err error) {
 	if epoch.Number == 0 && h.expiredNumber == 0 {
-		return noBarrier, nil
+		return noBarrier, math.MinInt64, nil
 	}
-	if epoch.Number <= h.expiredNumber {
-		return barrier{}, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", epoch.Number, h.expiredNumber+1)
+	if h.expiredNumber > 0 && epoch.Number < h.barriers[0].number {
+		return found, 0, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", epoch.Number, h.barriers[0].number)
 	}
 	index := sort.Search(len(h.barriers), func(index int) bool { return h.barriers[index].number >= epoch.Number })
 	if index == len(h.barriers) {
-		return barrier{}, ErrEpochUnavailable.Errorf("epoch %d is newer than the last barrier %d", epoch.Number, h.getLast().number)
+		return found, 0, ErrEpochUnavailable.Errorf("epoch %d is newer than the last barrier %d", epoch.Number, h.getLast().number)
 	}
-	found := h.barriers[index]
-	if epoch.Watermark > found.watermark {
-		return barrier{}, ErrEpochUnavailable.Errorf("watermark %d of epoch %d is after watermark %d of barrier %d",
+	found = h.barriers[index]
+	switch {
+	case epoch.Watermark > found.watermark:
+		return found, 0, ErrEpochUnavailable.Errorf("watermark %d of epoch %d is after watermark %d of barrier %d",
 			epoch.Watermark, epoch.Number, found.watermark, found.number)
+	case found.number == epoch.Number:
+		return found, found.cutoff, nil
+	case index == 0:
+		return found, math.MinInt64, nil
 	}
-	return found, nil
+	return found, h.barriers[index-1].cutoff, nil
 }
 
 // ApplyBarrier ends an epoch. It ignores an epoch that is not newer than the last.
@@ -91,6 +100,10 @@ func (s *Store) ApplyBarrier(epoch topology.Epoch) {
 	}
 	s.retireExpiredSeries(next)
 	s.mutex.Lock()
+	s.epochs.changes = s.epochs.changes.add(s.writer.pendingChange, last.number)
+	s.writer.pendingChange = noHistoryChange
+	s.settled.add(s.writer.settledMetrics, last.number+1)
+	clear(s.writer.settledMetrics)
 	s.epochs.add(next, s.options.EpochRetention)
 	s.mutex.Unlock()
 	s.publishLoad()

@@ -1,7 +1,76 @@
 package store
 
-// handleFault is the panics.FaultHandler of the Store. A page that the kernel
-// cannot read counts as corruption, so a peer replaces the replica.
+import (
+	"errors"
+	"runtime"
+	"runtime/debug"
+
+	"panedb/internal/store/mapped"
+)
+
+// faultGuard turns damage in the files of a view into Store.Err, so that a peer replaces
+// the replica. Every entry point that reads mapped memory starts with
+//
+//	defer s.guardFaults(v).finish(&err)
+//
+// and no mapped memory leaves the package.
+type faultGuard struct {
+	store *Store
+	// view is nil for the current view.
+	view            *view
+	wasPanicOnFault bool
+}
+
+func (s *Store) guardFaults(v *view) faultGuard {
+	return faultGuard{s, v, debug.SetPanicOnFault(true)}
+}
+
+func (r *Reader) guardFaults() faultGuard { return r.store.guardFaults(r.view) }
+
+// finish recovers from a panic that a damaged file caused, and sets *result, unless
+// result is nil. Any other panic continues.
+func (g faultGuard) finish(result *error) {
+	debug.SetPanicOnFault(g.wasPanicOnFault)
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if g.view == nil {
+		g.view = g.store.acquireView()
+		defer g.view.release()
+	}
+	err := g.store.recordError(g.view.findDamage(cause))
+	if err == nil {
+		panic(cause)
+	}
+	if result != nil {
+		*result = err
+	}
+}
+
+// memoryFault is the panic value of a memory fault; see debug.SetPanicOnFault.
+type memoryFault interface {
+	runtime.Error
+	Addr() uintptr
+}
+
+// findDamage returns the mapped.ErrInvalid that explains a panic, or nil.
+func (v *view) findDamage(cause any) error {
+	err, _ := cause.(error)
+	if errors.Is(err, mapped.ErrInvalid) {
+		return err
+	}
+	if fault, isFault := errors.AsType[memoryFault](err); isFault {
+		for _, stored := range v.listFiles() {
+			if offset, isMapped := stored.file.FindOffset(fault.Addr()); isMapped {
+				return stored.file.Errorf("the page at offset %d cannot be read", offset)
+			}
+		}
+	}
+	return nil
+}
+
+// handleFault is the panics.FaultHandler of the Store.
 func (s *Store) handleFault(address uintptr) error {
 	current := s.acquireView()
 	defer current.release()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 
 	"panedb/internal/disk"
@@ -22,6 +23,12 @@ type storedFile struct {
 func (f *storedFile) setFile(file *mapped.File) { f.file, f.free = file, file.Close }
 
 func (f *storedFile) getName() string { return filepath.Base(f.file.Path()) }
+
+// discard deletes a file that no view has used.
+func (f *storedFile) discard() {
+	f.file.Close()
+	_ = os.Remove(f.file.Path()) // The replica deletes unlisted files when it restarts.
+}
 
 // createFile starts a file under a random name, so that the files of a peer's
 // checkpoint can share the directory.

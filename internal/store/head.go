@@ -33,6 +33,8 @@ type head struct {
 	resource
 	// sequence orders the head among checkpoints: checkpoint n writes the heads below n.
 	sequence uint64
+	// deletionCount is the number of deletions before the first sample.
+	deletionCount uint64
 
 	groups    atomic.Pointer[[]*pageGroup]
 	cellPages arena.Arena[[cellPageLength]atomic.Uint64]
@@ -59,6 +61,8 @@ type head struct {
 	seriesCount, sampleCount int
 	// searchSteps counts the nodes visited to find duplicates.
 	searchSteps int
+	// maxImportedTime is the newest timestamp that changed history, or math.MinInt64.
+	maxImportedTime int64
 }
 
 // pageGroup holds references into head.cellPages.
@@ -109,8 +113,8 @@ type lateEntry struct {
 	node uint32
 }
 
-func newHead(sequence uint64) *head {
-	h := &head{sequence: sequence}
+func newHead(sequence, deletionCount uint64) *head {
+	h := &head{sequence: sequence, deletionCount: deletionCount, maxImportedTime: math.MinInt64}
 	h.groups.Store(new([]*pageGroup))
 	h.minTime.Store(math.MaxInt64)
 	h.maxTime.Store(math.MinInt64)

@@ -70,6 +70,7 @@ type history struct {
 	hostGenerations []int
 	epochs          []topology.Epoch
 	sent            []sentSample
+	hasDeletions    bool
 
 	// log holds the writer calls since the durable checkpoint, with their checks.
 	log          []func()
@@ -118,6 +119,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 		options:         Options{Lateness: 5 * time.Minute, MinHeadBytes: 1 << (10 + random.IntN(8))},
 		model:           &model{lateness: 5 * minute, idByLabels: map[string]SeriesID{}, retirementCutoff: math.MinInt64},
 		interval:        []int64{2, 15_000, 60_000}[seed%3],
+		hasDeletions:    seed%5 >= 2,
 		hostGenerations: make([]int, 1+random.IntN(4)),
 	}
 	if seed%4 >= 2 {
@@ -137,6 +139,8 @@ func newHistory(t *testing.T, seed uint64) *history {
 func (h *history) run(operationCount int) {
 	for range operationCount {
 		switch choice := h.random.IntN(100); {
+		case choice < 2 && h.hasDeletions:
+			h.deleteSeries()
 		case choice < 45:
 			h.appendScrape()
 		case choice < 60:
@@ -281,7 +285,15 @@ func (h *history) appendScattered() {
 		}
 		batch = append(batch, sample)
 	}
-	h.appendSamples(batch, Flags(h.random.IntN(4)/3))
+	h.appendSamples(batch, []Flags{0, 0, 0, BypassLateness, BypassLateness | Imported}[h.random.IntN(5)])
+}
+
+func (h *history) deleteSeries() {
+	matchers := testSelectors[h.random.IntN(len(testSelectors))]
+	minTime := h.now - h.random.Int64N(h.interval<<h.random.IntN(8))
+	maxTime := minTime + h.random.Int64N(h.interval<<h.random.IntN(8))
+	h.model.deleteSeries(matchers, minTime, maxTime)
+	h.applyAndLog(func() { h.store.DeleteSeries([][]*labels.Matcher{matchers}, minTime, maxTime) })
 }
 
 func (h *history) appendSamples(batch []sentSample, flags Flags) {
@@ -363,8 +375,13 @@ func (h *history) checkRead() {
 	h.checkSelector(reader, selector, minTime, maxTime)
 
 	from := h.epochs[max(len(h.epochs)-1-age-h.random.IntN(4), 0)]
+	expected, generation := h.model.sumChanges(from.Number, epoch.Number)
+	changeStart, changeEnd, hasChanged := reader.FindHistoryChange(from.Number)
+	require.Equal(h.t, expected, historyChange{minTime: changeStart, maxTime: changeEnd})
+	require.Equal(h.t, generation, reader.HistoryGeneration())
+	require.Equal(h.t, generation > from.Number, hasChanged)
 	changes, err := reader.LateChanges(from)
-	if h.options.EpochRetention == 0 || !errors.Is(err, ErrEpochUnavailable) {
+	if !hasChanged && (h.options.EpochRetention == 0 || !errors.Is(err, ErrEpochUnavailable)) {
 		require.NoError(h.t, err)
 		require.Equal(h.t, h.model.listLateChanges(from, epoch), changes)
 	}
@@ -375,6 +392,12 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	expected := h.model.readSamples(reader.Epoch(), matchers, minTime, maxTime)
 	ids := reader.Select(matchers, minTime, maxTime)
 	reader.UpdateSelection(h.selections[selector], minTime, maxTime)
+	_, _, maxCutoff := h.model.findBarrier(reader.Epoch())
+	if slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(samples []testSample) bool { return samples[0].timestamp < maxCutoff }) {
+		_, err := scanSamples(reader, ids, minTime, maxTime)
+		require.ErrorIs(h.t, err, ErrEpochUnavailable, "the result depends on the cutoff of a skipped barrier")
+		return
+	}
 	for _, scanned := range [][]SeriesID{ids, h.selections[selector].IDs} {
 		require.True(h.t, slices.IsSorted(scanned))
 		if scanned = slices.Clone(scanned); h.random.IntN(3) == 0 {

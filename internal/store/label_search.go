@@ -62,7 +62,8 @@ type labelCandidate struct {
 }
 
 // searchParts calls search for each index part, with its series that may have samples.
-func (s *labelSearch) searchParts(matchers []*labels.Matcher, search func(part indexPart, selected runs.List)) ([]string, error) {
+func (s *labelSearch) searchParts(matchers []*labels.Matcher, search func(part indexPart, selected runs.List)) (_ []string, err error) {
+	defer s.reader.guardFaults().finish(&err)
 	selected := s.reader.filterByTime(s.reader.matchSeries(matchers, 0), s.minTime, s.maxTime)
 	for _, part := range s.reader.view.indexParts {
 		if inPart := runs.Intersect(selected, runs.FromRange(part.getRange().Start, part.getRange().End)); len(inPart) > 0 {

@@ -22,6 +22,7 @@ func (r *Reader) Labels(id SeriesID) labels.Labels {
 // AppendLabels appends the labels of a series, sorted by name. The strings point
 // into mapped files: using one after Close crashes the process.
 func (r *Reader) AppendLabels(buffer []labels.Label, id SeriesID) []labels.Label {
+	defer r.guardFaults().finish(nil)
 	if part := r.view.findIndexPart(id); part != nil {
 		return part.appendLabels(buffer, id)
 	}
@@ -30,6 +31,7 @@ func (r *Reader) AppendLabels(buffer []labels.Label, id SeriesID) []labels.Label
 
 // LabelValue returns one label of a series, or "". The string is valid until Close.
 func (r *Reader) LabelValue(id SeriesID, name string) string {
+	defer r.guardFaults().finish(nil)
 	if part := r.view.findIndexPart(id); part != nil {
 		return part.findLabelValue(id, name)
 	}
@@ -38,6 +40,7 @@ func (r *Reader) LabelValue(id SeriesID, name string) string {
 
 // PrefetchLabels loads the labels of ids into the CPU cache, overlapping the misses.
 func (r *Reader) PrefetchLabels(ids []SeriesID) {
+	defer r.guardFaults().finish(nil)
 	if len(ids) == 0 {
 		return
 	}

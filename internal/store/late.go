@@ -26,15 +26,20 @@ func (f *lateFilter) hideLateSamples(batch *scannedSeries) *scannedSeries {
 		// These tokens count down from the maximum, so they differ from the scanner's.
 		visible.Timestamps, visible.Token = appendExcept(visible.Timestamps[:0], batch.Timestamps, f.hiddenIndexes), visible.Token-1
 	}
-	visible.Values, visible.histograms = visible.Values[:0], nil
+	visible.copyValuesExcept(batch, f.hiddenIndexes)
+	return visible
+}
+
+// copyValuesExcept copies the series of batch without the samples at the ascending indexes.
+func (s *scannedSeries) copyValuesExcept(batch *scannedSeries, indexes []int) {
+	s.Values, s.histograms = s.Values[:0], nil
 	for index := range batch.SeriesCount {
-		visible.Values = appendExcept(visible.Values, batch.GetValues(index), f.hiddenIndexes)
+		s.Values = appendExcept(s.Values, batch.GetValues(index), indexes)
 	}
 	if batch.histograms != nil {
-		visible.histograms = appendExcept(nil, batch.histograms, f.hiddenIndexes)
+		s.histograms = appendExcept(nil, batch.histograms, indexes)
 	}
-	visible.MayHaveNaN, visible.SeriesCount = batch.MayHaveNaN, batch.SeriesCount
-	return visible
+	s.MayHaveNaN, s.SeriesCount = batch.MayHaveNaN, batch.SeriesCount
 }
 
 // appendExcept appends the elements of input that are not at the ascending indexes.

@@ -18,10 +18,14 @@ import (
 //
 //	| version u8 | next ID | pending cutoff | retirement cutoff | retired epoch |
 //	| expired barrier number | barrier count | barrier ... |
-//	| block names | segment names | retired file name | XXH3 of all before, u64 |
+//	| block names | segment names | retired file name | history | XXH3 of all before, u64 |
 //
 //	barrier: | number | watermark | cutoff | series count |, each minus that of the previous barrier
-const manifestVersion = 1
+//	history: | deletion count of each block | deletion count | list of deletions | list of changes | pending change |
+//	         | other settled epoch | last settled epoch | list of (metric hash, settled epoch) |
+//
+// Version 1 has no history.
+const manifestVersion = 2
 
 // retiredFormat is that of a file with one section: the retired IDs as []runs.Run.
 var retiredFormat = mapped.Format{Magic: "PANERET", Version: 1, SectionCount: 1}
@@ -33,6 +37,8 @@ const eagerVerificationBytes = 32 << 20
 type fileNames struct {
 	blocks, segments []string
 	retired          string
+	// deletionCounts is parallel to blocks.
+	deletionCounts []uint64
 }
 
 func (n fileNames) listAll() []string {
@@ -63,6 +69,7 @@ func encodeManifest(state checkpointState, names fileNames) []byte {
 	encoder.Texts(names.blocks)
 	encoder.Texts(names.segments)
 	encoder.Text(names.retired)
+	encodeHistory(&encoder, state, names)
 	encoder.Uint64(xxh3.Hash(encoder.Bytes))
 	return encoder.Bytes
 }
@@ -74,7 +81,11 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		return state, names, ErrCorrupt.Errorf("the store manifest of %d bytes fails its checksum", len(manifest))
 	}
 	decoder := wire.NewDecoder(manifest[:size])
-	decoder.Version("store manifest", manifestVersion)
+	version := byte(manifestVersion)
+	if manifest[0] == 1 {
+		version = 1
+	}
+	decoder.Version("store manifest", version)
 	state.nextID = decoder.Uint32()
 	state.pendingCutoff, state.retirementCutoff = decoder.Varint(), decoder.Varint()
 	state.retired = &retiredSet{epoch: decoder.Uvarint()}
@@ -88,6 +99,10 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		state.epochs.barriers = append(state.epochs.barriers, next)
 	}
 	names = fileNames{blocks: decoder.Texts(), segments: decoder.Texts(), retired: decoder.Text()}
+	names.deletionCounts, state.pendingChange = make([]uint64, len(names.blocks)), noHistoryChange
+	if version > 1 {
+		decodeHistory(decoder, &state, names)
+	}
 	for _, name := range names.listAll() {
 		if !filepath.IsLocal(name) {
 			decoder.Failf("file name %q is outside the store directory", name)
@@ -99,9 +114,62 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 	return state, names, nil
 }
 
+func encodeHistory(encoder *wire.Encoder, state checkpointState, names fileNames) {
+	for _, count := range names.deletionCounts {
+		encoder.Uvarint(count)
+	}
+	encoder.Uvarint(state.deletionCount)
+	encoder.Count(len(state.deletions))
+	for _, d := range state.deletions {
+		encoder.Uvarint(d.sequence)
+		encoder.Uvarint(d.tag)
+		encoder.Varint(d.minTime)
+		encoder.Varint(d.maxTime)
+		encoder.Blob(d.ids.AppendEncoded(nil))
+	}
+	encoder.Count(len(state.epochs.changes))
+	for _, change := range append(slices.Clone(state.epochs.changes), state.pendingChange) {
+		encoder.Uvarint(change.firstTag)
+		encoder.Uvarint(change.lastTag)
+		encoder.Varint(change.minTime)
+		encoder.Varint(change.maxTime)
+	}
+	encoder.Uvarint(state.settled.otherEpoch)
+	encoder.Uvarint(state.settled.lastEpoch)
+	encoder.Count(len(state.settled.epochByMetric))
+	for metric, number := range state.settled.epochByMetric {
+		encoder.Uint32(metric)
+		encoder.Uvarint(number)
+	}
+}
+
+func decodeHistory(decoder *wire.Decoder, state *checkpointState, names fileNames) {
+	for index := range names.deletionCounts {
+		names.deletionCounts[index] = decoder.Uvarint()
+	}
+	state.deletionCount = decoder.Uvarint()
+	for range decoder.Count() {
+		state.deletions = append(state.deletions, &deletion{
+			sequence: decoder.Uvarint(), tag: decoder.Uvarint(), minTime: decoder.Varint(), maxTime: decoder.Varint(), ids: runs.Decode(decoder.Blob()),
+		})
+	}
+	decodeChange := func() historyChange {
+		return historyChange{decoder.Uvarint(), decoder.Uvarint(), decoder.Varint(), decoder.Varint()}
+	}
+	for range decoder.Count() {
+		state.epochs.changes = append(state.epochs.changes, decodeChange())
+	}
+	state.pendingChange = decodeChange()
+	state.settled = settledChanges{map[uint32]uint64{}, decoder.Uvarint(), decoder.Uvarint()}
+	for range decoder.Count() {
+		metric := decoder.Uint32()
+		state.settled.epochByMetric[metric] = decoder.Uvarint()
+	}
+}
+
 // openFiles returns the active view of a checkpoint and fills state.retired.ids.
 func openFiles(directory string, names fileNames, state checkpointState) (*view, error) {
-	opened := &view{heads: []*head{newHead(0)}, memtables: []*memtable{newMemtable(state.nextID)}, retired: state.retired}
+	opened := &view{heads: []*head{newHead(0, state.deletionCount)}, memtables: []*memtable{newMemtable(state.nextID)}, retired: state.retired, deletions: state.deletions}
 	err := opened.loadFiles(directory, names)
 	for _, file := range opened.listFiles() {
 		file.listed = true
@@ -122,12 +190,13 @@ func (v *view) loadFiles(directory string, names fileNames) error {
 		}
 		v.segments = append(v.segments, loaded)
 	}
-	for _, name := range names.blocks {
+	for index, name := range names.blocks {
 		file, err := mapped.Open(filepath.Join(directory, name), blockFormat)
 		loaded, err := loadFile(loadBlock, file, err)
 		if err != nil {
 			return err
 		}
+		loaded.deletionCount = names.deletionCounts[index]
 		v.blocks = append(v.blocks, loaded)
 	}
 	budget := int64(eagerVerificationBytes)

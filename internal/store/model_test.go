@@ -30,11 +30,14 @@ type modelSample struct {
 	testSample
 	// barrierCount is the number of barriers before the append.
 	barrierCount int
+	// deletedAt is the number of barriers before the deletion, in modelSeries.deleted.
+	deletedAt int
 }
 
 type modelSeries struct {
 	labels    labels.Labels
 	samples   map[int64]modelSample
+	deleted   []modelSample
 	isRetired bool
 }
 
@@ -50,6 +53,8 @@ type model struct {
 	idByLabels       map[string]SeriesID
 	barriers         []modelBarrier
 	retirementCutoff int64
+	// changes has one element for each imported sample and each deletion.
+	changes []historyChange
 }
 
 func (m *model) createSeries(set labels.Labels) SeriesID {
@@ -82,8 +87,65 @@ func (m *model) appendSample(id SeriesID, sample testSample, flags Flags) Outcom
 	if flags&BypassLateness == 0 && last.epoch.Watermark-sample.timestamp > m.lateness {
 		return TooLate
 	}
-	m.series[id].samples[sample.timestamp] = modelSample{sample, len(m.barriers)}
+	m.series[id].samples[sample.timestamp] = modelSample{testSample: sample, barrierCount: len(m.barriers)}
+	if flags&Imported != 0 && sample.timestamp <= last.epoch.Watermark {
+		m.addChange(sample.timestamp, sample.timestamp)
+	}
 	return Saved
+}
+
+func (m *model) addChange(minTime, maxTime int64) {
+	var tag uint64
+	if len(m.barriers) > 0 {
+		tag = m.barriers[len(m.barriers)-1].epoch.Number
+	}
+	m.changes = append(m.changes, historyChange{tag, tag, minTime, maxTime})
+}
+
+// sumChanges returns the range of the changes between two epochs, and the generation of the later one.
+func (m *model) sumChanges(fromNumber, toNumber uint64) (total historyChange, generation uint64) {
+	total = noHistoryChange
+	for _, change := range m.changes {
+		if change.lastTag < toNumber {
+			generation = change.lastTag + 1
+			if change.lastTag >= fromNumber {
+				total.extend(change.minTime, change.maxTime)
+			}
+		}
+	}
+	return total, generation
+}
+
+func (s *modelSeries) matches(matchers []*labels.Matcher) bool {
+	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(s.labels.Get(matcher.Name)) })
+}
+
+func (m *model) deleteSeries(matchers []*labels.Matcher, minTime, maxTime int64) {
+	for _, series := range m.series {
+		if series.isRetired || !series.matches(matchers) {
+			continue
+		}
+		m.addChange(minTime, maxTime)
+		for timestamp, sample := range series.samples {
+			if timestamp >= minTime && timestamp <= maxTime {
+				sample.deletedAt = len(m.barriers)
+				series.deleted = append(series.deleted, sample)
+				delete(series.samples, timestamp)
+			}
+		}
+	}
+}
+
+// findBarrier returns the index of the barrier that ends epoch, and the bounds of its cutoff.
+func (m *model) findBarrier(epoch topology.Epoch) (index int, minCutoff, maxCutoff int64) {
+	index = slices.IndexFunc(m.barriers, func(b modelBarrier) bool { return b.epoch.Number >= epoch.Number })
+	minCutoff = math.MinInt64
+	for _, b := range m.barriers[:index+1] {
+		if b.epoch.Number <= epoch.Number {
+			minCutoff = b.cutoff
+		}
+	}
+	return index, minCutoff, m.barriers[index].cutoff
 }
 
 func (m *model) applyBarrier(epoch topology.Epoch, cutoff int64) {
@@ -103,18 +165,23 @@ func (m *model) applyBarrier(epoch topology.Epoch, cutoff int64) {
 	}
 }
 
-// readSamples returns the samples of the matching series that epoch shows in the range.
+// readSamples returns the samples of the matching series that epoch may show in the range.
 func (m *model) readSamples(epoch topology.Epoch, matchers []*labels.Matcher, minTime, maxTime int64) map[SeriesID][]testSample {
-	barrierIndex := slices.IndexFunc(m.barriers, func(b modelBarrier) bool { return b.epoch.Number >= epoch.Number })
-	minTime, maxTime = max(minTime, m.barriers[barrierIndex].cutoff), min(maxTime, epoch.Watermark)
+	barrierIndex, minCutoff, _ := m.findBarrier(epoch)
+	minTime, maxTime = max(minTime, minCutoff), min(maxTime, epoch.Watermark)
 	result := map[SeriesID][]testSample{}
 	for index, series := range m.series {
-		if slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(series.labels.Get(matcher.Name)) }) {
+		if !series.matches(matchers) {
 			continue
 		}
 		id := SeriesID(index)
 		for timestamp, sample := range series.samples {
 			if sample.barrierCount <= barrierIndex && timestamp >= minTime && timestamp <= maxTime {
+				result[id] = append(result[id], sample.testSample)
+			}
+		}
+		for _, sample := range series.deleted {
+			if sample.barrierCount <= barrierIndex && sample.deletedAt > barrierIndex && sample.timestamp >= minTime && sample.timestamp <= maxTime {
 				result[id] = append(result[id], sample.testSample)
 			}
 		}
@@ -124,7 +191,8 @@ func (m *model) readSamples(epoch topology.Epoch, matchers []*labels.Matcher, mi
 }
 
 func (m *model) listLateChanges(from, to topology.Epoch) (changes []LateChange) {
-	before, after := m.readSamples(from, nil, math.MinInt64, math.MaxInt64), m.readSamples(to, nil, math.MinInt64, from.Watermark)
+	_, _, cutoff := m.findBarrier(to)
+	before, after := m.readSamples(from, nil, math.MinInt64, math.MaxInt64), m.readSamples(to, nil, cutoff, from.Watermark)
 	for _, id := range slices.Sorted(maps.Keys(after)) {
 		added := slices.DeleteFunc(after[id], func(sample testSample) bool { return slices.Contains(before[id], sample) })
 		if len(added) > 0 {

@@ -9,7 +9,9 @@ const maxProducerIDGap = 1 << 16
 // GroupByProducer returns ascending ids in the order that scans fastest, which may be
 // ids itself. A sender that hashes series over several queues creates those of one
 // scrape in interleaved parts; this makes them consecutive, and so one batch.
-func (r *Reader) GroupByProducer(ids []SeriesID) []SeriesID {
+func (r *Reader) GroupByProducer(ids []SeriesID) (grouped []SeriesID) {
+	grouped = ids
+	defer r.guardFaults().finish(nil)
 	// A part is consecutive ids of one producer. next links the parts of a producer.
 	type part struct {
 		start, next int32
@@ -39,7 +41,7 @@ func (r *Reader) GroupByProducer(ids []SeriesID) []SeriesID {
 	if !isInterleaved {
 		return ids
 	}
-	grouped := make([]SeriesID, 0, len(ids))
+	grouped = make([]SeriesID, 0, len(ids))
 	parts = append(parts, part{start: int32(len(ids))})
 	for first := range parts {
 		for index, isValid := int32(first), parts[first].isFirst; isValid; index, isValid = parts[index].next, parts[index].next > 0 {

@@ -14,10 +14,18 @@ import (
 
 // Reader reads one epoch. It is safe for concurrent use. Time ranges are inclusive.
 // It keeps heads and files alive that the Store has replaced, so close it soon.
+//
+// A method that has no error result returns an empty result if it meets a damaged
+// file. Call Err before trusting such results.
 type Reader struct {
 	store *Store
 	view  *view
-	epoch topology.Epoch
+	// sources holds the parts of view that the epoch can show.
+	sources sources
+	changes historyChanges
+	// The epoch's retention cutoff is between minCutoff and barrier.cutoff.
+	minCutoff int64
+	epoch     topology.Epoch
 	// barrier ended the epoch. Late tags up to expiredNumber may have been dropped.
 	barrier       barrier
 	expiredNumber uint64
@@ -35,18 +43,36 @@ func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
 	if err := s.checkUsable(); err != nil {
 		return nil, err
 	}
-	found, err := s.epochs.find(epoch)
+	found, minCutoff, err := s.epochs.find(epoch)
 	if err != nil {
 		return nil, err
 	}
 	current := s.current.Load()
 	current.retain()
-	reader := &Reader{store: s, view: current, epoch: epoch, barrier: found, expiredNumber: s.epochs.expiredNumber, retired: current.retired}
-	if found.number < current.retired.epoch {
+	reader := &Reader{
+		store: s, view: current, sources: current.selectSources(epoch.Number), changes: s.epochs.changes, minCutoff: minCutoff,
+		epoch: epoch, barrier: found, expiredNumber: s.epochs.expiredNumber, retired: current.retired,
+	}
+	if epoch.Number < current.retired.epoch {
 		reader.retired = &retiredSet{}
 	}
 	return reader, nil
 }
+
+// selectSources returns the sources of an epoch. Those that follow a later deletion are
+// left out: the epoch shows none of their samples, which may repeat deleted timestamps.
+func (v *view) selectSources(epochNumber uint64) sources {
+	visible, later := v.deletions.split(epochNumber)
+	selected := sources{v, v.blocks, v.heads, visible}
+	if len(later) > 0 {
+		selected.blocks = slices.DeleteFunc(slices.Clone(v.blocks), func(b *block) bool { return b.deletionCount >= later[0].sequence })
+		selected.heads = slices.DeleteFunc(slices.Clone(v.heads), func(h *head) bool { return h.deletionCount >= later[0].sequence })
+	}
+	return selected
+}
+
+// Err returns ErrCorrupt if any result of the Reader may be incomplete. It is valid after Close.
+func (r *Reader) Err() error { return r.store.Err() }
 
 // Close releases the Reader. No other method may be running or be called afterwards.
 func (r *Reader) Close() {
@@ -59,7 +85,8 @@ func (r *Reader) Close() {
 // Epoch returns the epoch of the Reader.
 func (r *Reader) Epoch() topology.Epoch { return r.epoch }
 
-// RetentionCutoff returns the oldest timestamp that the epoch shows, or math.MinInt64.
+// RetentionCutoff returns the oldest timestamp that the epoch shows, or math.MinInt64. If the
+// log lacks the epoch's barrier this is an upper bound, and a scan that depends on it fails.
 func (r *Reader) RetentionCutoff() int64 { return r.barrier.cutoff }
 
 // GetOldestTime returns a lower bound of the timestamps that the epoch shows. It
@@ -72,7 +99,7 @@ func (r *Reader) GetOldestTime() int64 {
 	for _, head := range r.view.heads {
 		oldest = min(oldest, head.minTime.Load())
 	}
-	return max(oldest, r.barrier.cutoff)
+	return max(oldest, r.minCutoff)
 }
 
 // clampRange limits a range to what the epoch shows. The result may be empty.
@@ -80,7 +107,7 @@ func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {
 	if r.epoch.Number == 0 {
 		return 1, 0
 	}
-	return max(minTime, r.barrier.cutoff), min(maxTime, r.epoch.Watermark)
+	return max(minTime, r.minCutoff), min(maxTime, r.epoch.Watermark)
 }
 
 // readerScan holds the buffers of one Reader.Scan.
@@ -107,19 +134,26 @@ func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(
 	return r.scanVisible(ids, minTime, maxTime, false, visit)
 }
 
-func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) error {
+func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) (err error) {
+	defer r.guardFaults().finish(&err)
 	state := scanPool.Get().(*readerScan)
 	defer scanPool.Put(state)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
-	state.reset(r.view, r.view.blocks, r.view.heads, minTime, maxTime, r.epoch.Number)
+	state.reset(r.sources, minTime, maxTime, r.epoch.Number)
 	state.skipValues, state.lateFilter.sourceToken = skipValues, 0
+	state.setError(r.Err())
 	return r.store.recordError(state.scanBatches(ids, nil, func(index int, series *scannedSeries) {
 		if len(series.late) > 0 {
 			if series = state.lateFilter.hideLateSamples(series); len(series.Timestamps) == 0 {
 				return
 			}
 		}
-		if series.Histograms = nil; series.histograms != nil {
+		if series.Timestamps[0] < r.barrier.cutoff {
+			state.setError(ErrEpochUnavailable.Errorf("the log has no barrier for epoch %d, so it is unknown whether the sample at %d has expired",
+				r.epoch.Number, series.Timestamps[0]))
+		}
+		series.Histograms = nil
+		if series.histograms != nil {
 			series.Histograms = state.decodeHistograms(series.histograms)
 		}
 		if state.err == nil {
@@ -151,7 +185,8 @@ func (r *Reader) MayHaveHistograms(minTime, maxTime int64) bool {
 
 // LateChanges returns, ascending by ID, the series with samples at or before
 // from.Watermark that are visible to this Reader and not at from.
-func (r *Reader) LateChanges(from topology.Epoch) ([]LateChange, error) {
+func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
+	defer r.guardFaults().finish(&err)
 	if r.expiredNumber > 0 && from.Number <= r.expiredNumber {
 		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
 	}

@@ -22,11 +22,16 @@ type horizon struct {
 	minTag uint64
 	// retiredIDs holds the series that the index may drop.
 	retiredIDs runs.List
+	// deletions are visible at every readable epoch. deletionCount is the sequence of the last such one.
+	deletions     deletionList
+	deletionCount uint64
 }
 
 // advance returns the horizon at a checkpoint.
 func (h horizon) advance(state checkpointState) horizon {
 	h.cutoff, h.minTag = state.epochs.getOldestCutoff(), state.epochs.expiredNumber+1
+	settled, later := state.deletions.split(h.minTag)
+	h.deletions, h.deletionCount = settled, state.deletionCount-uint64(len(later))
 	if len(state.epochs.barriers) > 0 && state.retired.epoch <= state.epochs.barriers[0].number {
 		h.retiredIDs = state.retired.ids
 	}
@@ -54,7 +59,7 @@ func (s *Store) CutoffForSize(maxBytes int64) int64 {
 	for ; size > maxBytes && len(byAge) > 0; byAge = byAge[1:] {
 		size, cutoff = size-byAge[0].file.Size(), byAge[0].maxTime+1
 	}
-	return min(cutoff, s.LastBarrier().Watermark-s.options.Lateness.Milliseconds())
+	return min(cutoff, s.LastBarrier().Watermark-s.lateness.Load())
 }
 
 // retireExpiredSeries removes the series without a sample at or after the cutoff
@@ -80,6 +85,17 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		}
 		expired = runs.Subtract(expired, live)
 	}
+	// Replicas apply a deletion to their files at different times, so its series are scanned.
+	deleted := w.view.deletions.listSeries(0, next.cutoff, math.MaxInt64)
+	w.sealedScanner.reset(w.view.selectSources(math.MaxUint64), next.cutoff, math.MaxInt64, math.MaxUint64)
+	w.sealedScanner.skipValues = true
+	var remaining runs.List
+	ids := deleted.Expand()
+	err := w.sealedScanner.scan(ids, nil, func(index int, _ *scannedSeries) { remaining = remaining.AppendID(ids[index]) })
+	if s.recordError(err) != nil {
+		return
+	}
+	expired = runs.Unite([]runs.List{expired, runs.Subtract(deleted, remaining)})
 	if slices.Equal(expired, w.view.retired.ids) {
 		return
 	}

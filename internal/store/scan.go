@@ -25,6 +25,14 @@ type scannedSeries struct {
 	late []lateSample
 }
 
+// sources are the inputs of a scan, and the deletions to apply to them. index resolves metrics.
+type sources struct {
+	index     *view
+	blocks    []*block
+	heads     []*head
+	deletions deletionList
+}
+
 // scanner reads series from blocks and heads and merges them. Queries, duplicate
 // checks, sealing and compaction all read through it. The zero value is ready for reset.
 type scanner struct {
@@ -35,6 +43,7 @@ type scanner struct {
 	skipValues bool
 	blocks     []blockCursor
 	heads      []headCursor
+	deletions  deletionFilter
 	err        error
 
 	batch scannedSeries
@@ -53,6 +62,8 @@ type timelineWindow struct {
 	key        uint64
 	timestamps []int64
 	buffer     []int64
+	// deletionCount is that of the source.
+	deletionCount uint64
 
 	// skipCount is, in a block, the number of samples before the window.
 	skipCount int
@@ -80,20 +91,25 @@ func (c *windowCache) find(key uint64) (window *timelineWindow, found bool) {
 	return window, window.key == key
 }
 
-func (c *windowCache) clear() { c.entries[0].key, c.entries[1].key = 0, 0 }
+func (c *windowCache) reset(deletionCount uint64) {
+	for index := range c.entries {
+		c.entries[index].key, c.entries[index].deletionCount = 0, deletionCount
+	}
+}
 
-// reset selects the sources that overlap [minTime, maxTime]. index resolves metrics.
-func (s *scanner) reset(index *view, blocks []*block, heads []*head, minTime, maxTime int64, minTag uint64) {
-	s.index, s.minTime, s.maxTime, s.minTag, s.skipValues, s.err = index, minTime, maxTime, minTag, false, nil
+// reset selects the sources that overlap [minTime, maxTime].
+func (s *scanner) reset(inputs sources, minTime, maxTime int64, minTag uint64) {
+	s.index, s.minTime, s.maxTime, s.minTag, s.skipValues, s.err = inputs.index, minTime, maxTime, minTag, false, nil
+	s.deletions.reset(inputs.deletions, minTime, maxTime)
 	s.blocks, s.heads, s.merged.keys = s.blocks[:0], s.heads[:0], s.merged.keys[:0]
-	for _, source := range blocks {
+	for _, source := range inputs.blocks {
 		if minTime <= maxTime && source.overlaps(minTime, maxTime) {
 			s.blocks = slices.Grow(s.blocks, 1)[:len(s.blocks)+1]
 			s.blocks[len(s.blocks)-1].reset(source, uint64(len(s.blocks))<<32)
 			s.setError(source.verifyDirectory())
 		}
 	}
-	for _, source := range heads {
+	for _, source := range inputs.heads {
 		if minTime <= maxTime && source.overlaps(minTime, maxTime) {
 			s.heads = slices.Grow(s.heads, 1)[:len(s.heads)+1]
 			s.heads[len(s.heads)-1].reset(source, uint64(len(s.blocks)+len(s.heads))<<32)
@@ -128,15 +144,28 @@ func (s *scanner) scanBatches(ids []SeriesID, metrics []uint32, visit func(first
 			s.heads[index].locate(s, located)
 		}
 		for offset := 0; offset < len(located) && s.err == nil; offset += s.batch.SeriesCount {
-			if s.selectBatch(offset, len(located)-offset); len(s.windows) == 0 || s.err != nil {
-				continue
-			}
-			if s.readValues(offset); s.err == nil {
-				visit(start+offset, &s.batch)
+			if batch := s.readBatch(located, offset); batch != nil && len(batch.Timestamps) > 0 && s.err == nil {
+				visit(start+offset, batch)
 			}
 		}
 	}
 	return s.err
+}
+
+// readBatch returns the batch that starts at located[offset], or nil if no source has it.
+func (s *scanner) readBatch(located []SeriesID, offset int) *scannedSeries {
+	s.selectBatch(offset, len(located)-offset)
+	if len(s.windows) == 0 || s.err != nil {
+		return nil
+	}
+	if len(s.deletions.candidates) > 0 {
+		s.batch.SeriesCount = s.deletions.selectDeletions(located[offset:][:s.batch.SeriesCount])
+	}
+	s.readValues(offset)
+	if len(s.deletions.matching) > 0 {
+		return s.hideDeletedSamples()
+	}
+	return &s.batch
 }
 
 // selectBatch sets the windows, timestamps and length of the batch that starts at
@@ -221,8 +250,8 @@ type mergedTimeline struct {
 	// timestamp, its index in the concatenation of the windows.
 	order []int32
 	// token changes whenever timestamps does.
-	token    uint64
-	previous []int64
+	token, lastToken uint64
+	previous         []int64
 }
 
 func (m *mergedTimeline) matches(windows []*timelineWindow) bool {
@@ -248,7 +277,8 @@ func (m *mergedTimeline) rebuild(windows []*timelineWindow) {
 		}
 	}
 	if !slices.Equal(m.timestamps, m.previous) {
-		m.token++
+		m.lastToken++
+		m.token = m.lastToken
 	}
 }
 

@@ -41,7 +41,7 @@ type blockCursor struct {
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
 	c.block, c.keyBase, c.nextRow, c.hasMetric, c.gap = source, keyBase, 0, false, runs.Run{}
-	c.cache.clear()
+	c.cache.reset(source.deletionCount)
 }
 
 // locate finds the rows of ids, verifies their values and prefetches their timelines.

@@ -25,7 +25,7 @@ type headCursor struct {
 
 func (c *headCursor) reset(source *head, keyBase uint64) {
 	c.head, c.keyBase = source, keyBase
-	c.cache.clear()
+	c.cache.reset(source.deletionCount)
 }
 
 // locate loads the cells of ids, and prefetches their nodes and chunks.

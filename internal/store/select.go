@@ -12,11 +12,13 @@ import (
 // Select returns, ascending, the matching series that may have samples in the
 // range. It can include series that have none.
 func (r *Reader) Select(matchers []*labels.Matcher, minTime, maxTime int64) []SeriesID {
+	defer r.guardFaults().finish(nil)
 	return r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime).Expand()
 }
 
 // SelectExact is Select without the series that have no sample in the range.
-func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64) ([]SeriesID, error) {
+func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64) (_ []SeriesID, err error) {
+	defer r.guardFaults().finish(&err)
 	selected, err := r.keepSampled(r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime), minTime, maxTime)
 	return selected.Expand(), err
 }
@@ -25,8 +27,8 @@ func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64)
 func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs.List, error) {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	uncertain := candidates
-	for _, block := range r.view.blocks {
-		if block.minTime >= minTime && block.maxTime <= maxTime && block.maxTag < r.epoch.Number {
+	for _, block := range r.sources.blocks {
+		if block.minTime >= max(minTime, r.barrier.cutoff) && block.maxTime <= maxTime && block.maxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(block) {
 			uncertain = runs.Subtract(uncertain, block.idRuns)
 		}
 	}
@@ -51,6 +53,8 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 type Selection struct {
 	// IDs is the result of the last UpdateSelection. A change allocates a new slice.
 	IDs []SeriesID
+	// Runs is IDs as runs. It is immutable, and replaced by a change.
+	Runs runs.List
 
 	matchers []*labels.Matcher
 	// matched holds the matching series below matchedEnd, whatever their time
@@ -66,6 +70,7 @@ func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{mat
 // UpdateSelection sets selection.IDs as Select would and reports whether it
 // changed. It evaluates the matchers only on series that are new since the last call.
 func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) bool {
+	defer r.guardFaults().finish(nil)
 	if selection.retiredEpoch != r.retired.epoch {
 		selection.matched, selection.matchedEnd, selection.retiredEpoch = nil, 0, r.retired.epoch
 	}
@@ -81,7 +86,7 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) b
 	if selected.HasElements(selection.IDs) {
 		return false
 	}
-	selection.IDs = selected.Expand()
+	selection.IDs, selection.Runs = selected.Expand(), slices.Clone(selected)
 	return true
 }
 
@@ -109,13 +114,17 @@ func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs
 
 // matchSeries returns the matching series of the epoch from firstID on.
 func (r *Reader) matchSeries(matchers []*labels.Matcher, firstID SeriesID) runs.List {
-	var matched runs.List
-	for _, part := range r.view.indexParts {
-		bounds := part.getRange()
-		matched = matched.Concat(matchPart(part, matchers, runs.FromRange(max(bounds.Start, firstID), min(bounds.End, r.barrier.seriesCount))))
-	}
+	matched := r.view.matchSeries(matchers, runs.Run{Start: firstID, End: r.barrier.seriesCount})
 	if len(r.retired.ids) > 0 {
 		return runs.Subtract(matched, r.retired.ids)
+	}
+	return matched
+}
+
+func (v *view) matchSeries(matchers []*labels.Matcher, ids runs.Run) (matched runs.List) {
+	for _, part := range v.indexParts {
+		bounds := part.getRange()
+		matched = matched.Concat(matchPart(part, matchers, runs.FromRange(max(bounds.Start, ids.Start), min(bounds.End, ids.End))))
 	}
 	return matched
 }

@@ -27,8 +27,9 @@ type Store struct {
 	// held during I/O.
 	mutex   sync.Mutex
 	current atomic.Pointer[view]
-	// epochs is changed only by the writer, which may read it without the mutex.
-	epochs epochHistory
+	// epochs and settled are changed only by the writer, which may read them without the mutex.
+	epochs  epochHistory
+	settled settledChanges
 	// horizon is what compaction may discard, as of the last checkpoint.
 	horizon      horizon
 	isCompacting bool
@@ -44,6 +45,8 @@ type Store struct {
 	// compactedAt is the time of the first compaction since the last checkpoint, or nil.
 	compactedAt atomic.Pointer[time.Time]
 
+	// lateness is in milliseconds.
+	lateness     atomic.Int64
 	activeSeries atomic.Int64
 	overloaded   atomic.Bool
 	corruption   atomic.Pointer[error]
@@ -68,6 +71,11 @@ type writerState struct {
 	pendingCutoff int64
 	// retirementCutoff is the cutoff at which expired series were last retired.
 	retirementCutoff int64
+	deletionCount    uint64
+	// pendingChange covers the imports and deletions since the last barrier.
+	pendingChange historyChange
+	// settledMetrics holds the metrics with a sample over SettledAge late since the last barrier.
+	settledMetrics map[uint32]bool
 	// sealedScanner looks for duplicates in blocks and frozen heads.
 	sealedScanner scanner
 
@@ -90,7 +98,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	options.MinHeadBytes = cmp.Or(options.MinHeadBytes, 512<<10)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
-	state := checkpointState{pendingCutoff: math.MinInt64, retirementCutoff: math.MinInt64, retired: &retiredSet{}}
+	state := checkpointState{pendingCutoff: math.MinInt64, retirementCutoff: math.MinInt64, retired: &retiredSet{}, pendingChange: noHistoryChange}
 	var names fileNames
 	var err error
 	if len(manifest) > 0 {
@@ -108,14 +116,16 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	}
 
 	s := &Store{
-		directory: directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs,
+		directory: directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
 		savedRetired: initial.retired, retiredFileName: names.retired,
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.current.Store(initial)
+	s.SetLateness(options.Lateness.Milliseconds())
 	s.horizon = s.horizon.advance(state)
 	s.writer = writerState{
 		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
+		deletionCount: state.deletionCount, pendingChange: state.pendingChange, settledMetrics: map[uint32]bool{},
 		checkpointWatermark: state.epochs.getLast().watermark,
 		staggerSamples:      3 + rand.IntN(2*chunkLength-2),
 	}
@@ -139,12 +149,16 @@ func (s *Store) Close() error {
 	s.background.Wait()
 	s.removeFaultHandler()
 	s.updateView(func(next *view) {
-		*next = view{heads: []*head{newHead(0)}, memtables: []*memtable{newMemtable(0)}, retired: &retiredSet{}}
+		*next = view{heads: []*head{newHead(0, 0)}, memtables: []*memtable{newMemtable(0)}, retired: &retiredSet{}}
 	})
 	s.writer.nextID = 0
 	s.refreshWriterView()
 	return nil
 }
+
+// SetLateness replaces Options.Lateness from the next append on. It is a writer method.
+// The manifest does not hold the value, so call it again after Open.
+func (s *Store) SetLateness(milliseconds int64) { s.lateness.Store(milliseconds) }
 
 // Err returns the ErrCorrupt that the Store has met, or nil. After it, outcomes
 // may differ from those of other replicas, and Checkpoint and OpenReader fail.

@@ -3,7 +3,7 @@
 // # Contract
 //
 // One goroutine at a time calls the writer methods: the CreateSeries and Append
-// methods, ProducerOf, FindProducers, SetRetentionCutoff, ApplyBarrier,
+// methods, DeleteSeries, ProducerOf, FindProducers, SetRetentionCutoff, ApplyBarrier,
 // NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent
 // use and does not block the writer for longer than an index lookup.
 //
@@ -65,8 +65,13 @@ const (
 // Flags modify an append.
 type Flags uint8
 
-// BypassLateness accepts a sample of any age within retention.
-const BypassLateness Flags = 1
+const (
+	// BypassLateness accepts a sample of any age within retention.
+	BypassLateness Flags = 1 << iota
+	// Imported makes a saved sample at or before the watermark a change of history:
+	// see Reader.HistoryGeneration. Set it together with BypassLateness.
+	Imported
+)
 
 var (
 	// ErrCorrupt reports a missing file, or a file or manifest that fails

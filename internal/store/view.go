@@ -28,14 +28,15 @@ func (r *resource) release() {
 type view struct {
 	resource
 
-	// blocks and heads are in creation order. They may overlap in time, but no two
-	// of them hold a sample of one series at one timestamp.
+	// blocks ascend by maxTime, and heads are in creation order. They may overlap in time,
+	// but no two of them hold an undeleted sample of one series at one timestamp.
 	blocks []*block
 	heads  []*head
 	// segments, then memtables, cover disjoint ascending ranges of series IDs.
 	segments  []*segment
 	memtables []*memtable
 	retired   *retiredSet
+	deletions deletionList
 
 	// The remaining fields are derived by activate.
 	indexParts []indexPart
@@ -51,12 +52,13 @@ type view struct {
 func (v *view) clone() *view {
 	return &view{
 		blocks: slices.Clone(v.blocks), heads: slices.Clone(v.heads),
-		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired,
+		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions,
 	}
 }
 
 // activate derives the lookup fields, retains the parts and takes the first reference.
 func (v *view) activate() *view {
+	slices.SortStableFunc(v.blocks, func(a, b *block) int { return cmp.Compare(a.maxTime, b.maxTime) })
 	v.sealedMaxTime, v.firstBlockEnd = math.MinInt64, math.MaxInt64
 	for _, block := range v.blocks {
 		v.sealedMaxTime, v.firstBlockEnd = max(v.sealedMaxTime, block.maxTime), min(v.firstBlockEnd, block.maxTime)

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/store/runs"
+)
+
+// deletion is a tombstone. It hides samples in the blocks and heads that are older than
+// it, so a sample that is appended afterwards stays, whatever its timestamp.
+type deletion struct {
+	// sequence counts the deletions of a Store from 1. A deletion applies to the blocks
+	// and heads whose deletionCount is below it.
+	sequence uint64
+	// tag is the number of the last barrier before it. It is visible at later epochs.
+	tag              uint64
+	ids              runs.List
+	minTime, maxTime int64
+}
+
+// deletionList is immutable and ascends by sequence.
+type deletionList []*deletion
+
+// split separates the deletions that are visible at an epoch from the later ones.
+func (l deletionList) split(epochNumber uint64) (visible, later deletionList) {
+	count := 0
+	for count < len(l) && l[count].tag < epochNumber {
+		count++
+	}
+	return l[:count], l[count:]
+}
+
+// listSeries returns the series that l may hide in a source with deletionCount.
+func (l deletionList) listSeries(deletionCount uint64, minTime, maxTime int64) runs.List {
+	var lists []runs.List
+	for _, d := range l {
+		if d.sequence > deletionCount && d.minTime <= maxTime && d.maxTime >= minTime {
+			lists = append(lists, d.ids)
+		}
+	}
+	return runs.Unite(lists)
+}
+
+// affectsBlock is false only if l hides no sample of b.
+func (l deletionList) affectsBlock(b *block) bool {
+	ids := l.listSeries(b.deletionCount, b.minTime, b.maxTime)
+	return len(ids) > 0 && len(runs.Intersect(ids, b.idRuns)) > 0
+}
+
+// DeleteSeries removes the stored samples in [minTime, maxTime] of the series that match
+// any of matcherSets, from the epoch of the next barrier on. It is a writer method.
+// Compaction frees their disk space once no readable epoch shows them.
+func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) {
+	s.refreshWriterView()
+	w := &s.writer
+	var matched []runs.List
+	for _, matchers := range matcherSets {
+		matched = append(matched, w.view.matchSeries(matchers, runs.Run{End: w.nextID}))
+	}
+	ids := runs.Subtract(runs.Unite(matched), w.view.retired.ids)
+	// The bounds leave room for callers to add a window or an offset without overflow.
+	minTime, maxTime = max(minTime, math.MinInt64/2), min(maxTime, math.MaxInt64/2)
+	if len(ids) == 0 || minTime > maxTime {
+		return
+	}
+	w.deletionCount++
+	w.pendingChange.extend(minTime, maxTime)
+	added := &deletion{w.deletionCount, s.epochs.getLast().number, ids, minTime, maxTime}
+	s.updateView(func(next *view) { next.deletions = append(slices.Clone(next.deletions), added) })
+	s.freezeHead()
+}
+
+// dropAppliedDeletions removes the deletions up to settledCount that no source needs.
+func (s *Store) dropAppliedDeletions(settledCount uint64) {
+	current := s.acquireView()
+	defer current.release()
+	applied := slices.DeleteFunc(slices.Clone(current.deletions), func(d *deletion) bool {
+		return d.sequence > min(settledCount, current.heads[0].deletionCount) || slices.ContainsFunc(current.blocks, deletionList{d}.affectsBlock)
+	})
+	if len(applied) > 0 {
+		s.updateView(func(next *view) {
+			next.deletions = slices.DeleteFunc(slices.Clone(next.deletions), func(d *deletion) bool { return slices.Contains(applied, d) })
+		})
+	}
+}
+
+// deletionFilter removes the deleted samples from the batches of a scanner.
+type deletionFilter struct {
+	// candidates overlap the scanned range. matching are those that hold the current batch.
+	candidates, matching deletionList
+	hiddenIndexes        []int
+	isHidden             []bool
+	visible              scannedSeries
+}
+
+func (f *deletionFilter) reset(deletions deletionList, minTime, maxTime int64) {
+	f.candidates, f.matching = f.candidates[:0], f.matching[:0]
+	for _, d := range deletions {
+		if d.minTime <= maxTime && d.maxTime >= minTime {
+			f.candidates = append(f.candidates, d)
+		}
+	}
+}
+
+// selectDeletions finds the deletions of ids[0], and returns how many of the leading ids have the same.
+func (f *deletionFilter) selectDeletions(ids []SeriesID) int {
+	f.matching = f.matching[:0]
+	for _, d := range f.candidates {
+		isMember := d.ids.Contains(ids[0])
+		if isMember {
+			f.matching = append(f.matching, d)
+		}
+		if end := slices.IndexFunc(ids, func(id SeriesID) bool { return d.ids.Contains(id) != isMember }); end >= 0 {
+			ids = ids[:end]
+		}
+	}
+	return len(ids)
+}
+
+// hideDeletedSamples returns the current batch without the samples of its deletions.
+func (s *scanner) hideDeletedSamples() *scannedSeries {
+	f := &s.deletions
+	f.isHidden, f.hiddenIndexes = f.isHidden[:0], f.hiddenIndexes[:0]
+	for _, window := range s.windows {
+		for _, timestamp := range window.timestamps {
+			f.isHidden = append(f.isHidden, slices.ContainsFunc(f.matching, func(d *deletion) bool {
+				return d.sequence > window.deletionCount && timestamp >= d.minTime && timestamp <= d.maxTime
+			}))
+		}
+	}
+	for index := range f.isHidden {
+		sourceIndex := index
+		if len(s.merged.order) > 0 {
+			sourceIndex = int(s.merged.order[index])
+		}
+		if f.isHidden[sourceIndex] {
+			f.hiddenIndexes = append(f.hiddenIndexes, index)
+		}
+	}
+	s.merged.lastToken++
+	f.visible.Timestamps, f.visible.Token = appendExcept(f.visible.Timestamps[:0], s.batch.Timestamps, f.hiddenIndexes), s.merged.lastToken
+	f.visible.copyValuesExcept(&s.batch, f.hiddenIndexes)
+	// A deleted sample is older than its deletion, so its tag is below scanner.minTag.
+	f.visible.late = s.batch.late
+	return &f.visible
+}

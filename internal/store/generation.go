@@ -1,0 +1,110 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// maxHistoryChanges bounds historyChanges, and so the manifest.
+const maxHistoryChanges = 1024
+
+// historyChange is the time range of the imports and deletions that followed the
+// barriers firstTag to lastTag. Each is visible at the epochs after its tag.
+type historyChange struct {
+	firstTag, lastTag uint64
+	minTime, maxTime  int64
+}
+
+// noHistoryChange has an empty time range.
+var noHistoryChange = historyChange{minTime: math.MaxInt64, maxTime: math.MinInt64}
+
+func (c *historyChange) extend(minTime, maxTime int64) {
+	c.minTime, c.maxTime = min(c.minTime, minTime), max(c.maxTime, maxTime)
+}
+
+// historyChanges is immutable and ascends by tag.
+type historyChanges []historyChange
+
+// add returns the list with change under tag, unless its range is empty. A full list
+// merges its two oldest elements, which can only widen what a reader reports.
+func (h historyChanges) add(change historyChange, tag uint64) historyChanges {
+	if change.minTime > change.maxTime {
+		return h
+	}
+	change.firstTag, change.lastTag = tag, tag
+	h = append(slices.Clone(h), change)
+	if len(h) > maxHistoryChanges {
+		h[1].firstTag = h[0].firstTag
+		h[1].extend(h[0].minTime, h[0].maxTime)
+		return h[1:]
+	}
+	return h
+}
+
+// HistoryGeneration returns the number of the first epoch that shows every import and
+// deletion that this Reader shows, or 0 if there is none. It is equal on all replicas.
+// A result from an epoch with at least that number needs only LateChanges and retention.
+func (r *Reader) HistoryGeneration() uint64 {
+	for _, change := range slices.Backward(r.changes) {
+		if change.firstTag < r.epoch.Number {
+			return min(change.lastTag+1, r.epoch.Number)
+		}
+	}
+	return 0
+}
+
+// FindHistoryChange returns a time range that covers every import and deletion that this
+// Reader shows and the earlier epoch fromNumber does not. That epoch may be of any age.
+func (r *Reader) FindHistoryChange(fromNumber uint64) (minTime, maxTime int64, found bool) {
+	total := noHistoryChange
+	for _, change := range slices.Backward(r.changes) {
+		if change.lastTag < fromNumber {
+			break
+		}
+		if change.firstTag < r.epoch.Number {
+			total.extend(change.minTime, change.maxTime)
+		}
+	}
+	return total.minTime, total.maxTime, total.minTime <= total.maxTime
+}
+
+// SettledAge is the lateness, in milliseconds, above which a sample counts in Reader.GetSettledChangeEpoch.
+const SettledAge = int64(10 * time.Minute / time.Millisecond)
+
+// maxSettledMetrics bounds settledChanges, and so the manifest.
+const maxSettledMetrics = 4096
+
+// settledChanges holds, by metric hash, the first epoch that shows the last sample that
+// arrived over SettledAge late. otherEpoch stands for the metrics that are not listed.
+type settledChanges struct {
+	epochByMetric         map[uint32]uint64
+	otherEpoch, lastEpoch uint64
+}
+
+func (c *settledChanges) add(metrics map[uint32]bool, epochNumber uint64) {
+	for metric := range metrics {
+		if len(c.epochByMetric) >= maxSettledMetrics || c.epochByMetric == nil {
+			c.epochByMetric, c.otherEpoch = map[uint32]uint64{}, c.lastEpoch
+		}
+		c.epochByMetric[metric], c.lastEpoch = epochNumber, epochNumber
+	}
+}
+
+func hashMetricName(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
+// GetSettledChangeEpoch is HistoryGeneration, but also counts the samples of a metric that
+// arrived over SettledAge late; "" stands for every metric. The result is at most the
+// Reader's epoch number, and may be higher than necessary on a replica that is past it.
+func (r *Reader) GetSettledChangeEpoch(metricName string) uint64 {
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	changes := &r.store.settled
+	number := changes.lastEpoch
+	if metricName != "" {
+		number = max(changes.epochByMetric[hashMetricName(metricName)], changes.otherEpoch)
+	}
+	return max(min(number, r.epoch.Number), r.HistoryGeneration())
+}
