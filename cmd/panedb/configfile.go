@@ -69,6 +69,13 @@ func convertEntry(entry *yaml.Node, flag *kong.Flag) (any, error) {
 	if entry.Kind == yaml.SequenceNode && flag.IsSlice() {
 		var elements []string
 		err = entry.Decode(&elements)
+		if flag.Tag.Sep < 0 { // The flag has no text for several values.
+			values := make([]any, len(elements))
+			for index, element := range elements {
+				values[index] = element
+			}
+			return values, err
+		}
 		text = kong.JoinEscaped(elements, flag.Tag.Sep)
 	} else {
 		err = entry.Decode(&text)
