@@ -13,6 +13,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/node"
 	"panedb/internal/query"
+	"panedb/internal/querylog"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -24,6 +25,7 @@ type nodeOptions struct {
 
 	Rules           []string `group:"Rules" type:"path" placeholder:"GLOB" help:"Prometheus rule files. May be repeated."`
 	AlertmanagerURL []string `group:"Rules" placeholder:"URL" help:"Alertmanager that receives the alerts. May be repeated."`
+	ExternalLabel   []string `group:"Rules" sep:"none" placeholder:"NAME=VALUE" help:"Label that is added to alerts, and that templates read as $$externalLabels. May be repeated."`
 	ExternalURL     string   `group:"Rules" placeholder:"URL" help:"Base of the links in alerts. Default: the address of the evaluating node."`
 
 	Partitions     int            `group:"Storage" default:"${partitions}" help:"Number of partitions. Fixed when the cluster is created."`
@@ -50,8 +52,9 @@ type nodeOptions struct {
 	MaxActiveSeries          int            `group:"Limits" default:"${maxActiveSeries}" help:"Active series in the replicas of one node."`
 	WriteTimeout             model.Duration `group:"Limits" default:"${writeTimeout}" help:"How long a write waits for a quorum."`
 
-	LogLevel  slog.Level `group:"Logging" default:"info" help:"debug, info, warn or error."`
-	LogFormat string     `group:"Logging" enum:"text,json" default:"text" help:"text or json."`
+	LogLevel           slog.Level     `group:"Logging" default:"info" help:"debug, info, warn or error."`
+	SlowQueryThreshold model.Duration `group:"Logging" default:"${slowQueryThreshold}" help:"A query that takes this long is logged. 0 logs none."`
+	LogFormat          string         `group:"Logging" enum:"text,json" default:"text" help:"text or json."`
 }
 
 // getOptionDefaults returns the defaults that other packages define.
@@ -66,6 +69,7 @@ func getOptionDefaults() kong.Vars {
 		"queryMaxDepth":       strconv.Itoa(read.MaxDepth),
 		"queryMaxSteps":       strconv.Itoa(read.MaxSteps),
 		"queryTimeout":        model.Duration(read.Timeout).String(),
+		"slowQueryThreshold":  model.Duration(querylog.DefaultSlowThreshold).String(),
 		"maxWriteSize":        humanize.IBytes(uint64(write.MaxRequestBytes)),
 		"maxDecompressedSize": humanize.IBytes(uint64(write.MaxDecompressedBytes)),
 		"maxLabels":           strconv.Itoa(write.MaxLabels),
@@ -93,6 +97,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.RebuildMemory = o.RebuildMemory.getOr(config.MemoryLimit / 5)
 
 	config.RulePatterns, config.AlertmanagerURLs, config.ExternalURL = o.Rules, o.AlertmanagerURL, o.ExternalURL
+	config.ExternalLabels = o.ExternalLabel
 
 	config.Cluster.PartitionCount = o.Partitions
 	config.Cluster.ReplicaCount = o.Replicas
@@ -102,6 +107,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.EpochRetention = time.Duration(o.EpochRetention)
 	config.Cluster.ReplaceAfter = time.Duration(o.ReplaceAfter)
 
+	config.SlowQueryThreshold = time.Duration(o.SlowQueryThreshold)
 	config.QueryLimits = query.Limits{
 		MaxTextBytes:   int(o.QueryMaxTextBytes),
 		MaxDepth:       o.QueryMaxDepth,

@@ -52,17 +52,12 @@ func (c *serveCommand) buildConfig() (node.Config, error) {
 		Logger:               c.newLogger(),
 	}
 	config.Cluster.InitialPeers, config.Cluster.Seeds, config.Cluster.Zone = c.InitialPeers, c.Join, c.Zone
-	errs := []error{c.Options.applyTo(&config)}
-	readSecret := func(path string) string {
-		secret, err := secretfile.Read(path)
-		errs = append(errs, err)
-		return secret
-	}
-	config.Tokens.Read = readSecret(c.ReadTokenFile)
-	config.Tokens.Write = readSecret(c.WriteTokenFile)
-	config.Tokens.Admin = readSecret(c.AdminTokenFile)
-	config.ClusterKey = readSecret(c.ClusterKeyFile)
-	if err := errors.Join(errs...); err != nil {
+	var readError, writeError, adminError, keyError error
+	config.Tokens.Read, readError = secretfile.Open(c.ReadTokenFile)
+	config.Tokens.Write, writeError = secretfile.Open(c.WriteTokenFile)
+	config.Tokens.Admin, adminError = secretfile.Open(c.AdminTokenFile)
+	config.ClusterKey, keyError = secretfile.Read(c.ClusterKeyFile)
+	if err := errors.Join(c.Options.applyTo(&config), readError, writeError, adminError, keyError); err != nil {
 		return config, err
 	}
 	return config, config.Validate()

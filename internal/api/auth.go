@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"panedb/internal/errid"
+	"panedb/internal/secretfile"
 )
 
 // TokenHeader carries a token where Authorization is in use for basic
@@ -25,22 +26,22 @@ const (
 	Admin  Role = "admin"
 )
 
-// Tokens holds the secret of each role. An empty Read or Write token opens that
-// role to every client. An empty Admin token matches nothing.
-type Tokens struct{ Read, Write, Admin string }
+// Tokens holds the secret of each role. A nil Read or Write token opens that
+// role to every client. A nil Admin token matches nothing.
+type Tokens struct{ Read, Write, Admin *secretfile.Secret }
 
 func (t Tokens) authorize(role Role, r *http.Request) error {
 	var expected string
 	switch role {
 	case Read:
-		expected = t.Read
+		expected = t.Read.GetValue()
 	case Write:
-		expected = t.Write
+		expected = t.Write.GetValue()
 	}
 	if expected == "" && role != Admin {
 		return nil
 	}
-	if token := getToken(r); matchToken(token, expected) || matchToken(token, t.Admin) {
+	if token := getToken(r); matchToken(token, expected) || matchToken(token, t.Admin.GetValue()) {
 		return nil
 	}
 	return errUnauthorized.Errorf("this endpoint requires the %s token (--%[1]s-token-file), as a bearer token or a basic authentication password", role)

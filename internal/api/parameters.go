@@ -1,9 +1,7 @@
 package api
 
 import (
-	"errors"
 	"math"
-	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -18,12 +16,9 @@ import (
 	"panedb/internal/topology"
 )
 
-const (
-	maxFormBytes = 16 << 20
-	// maxTime bounds every time and duration, in milliseconds, so that sums of a
-	// few of them cannot overflow. It is over 30 million years.
-	maxTime = 1 << 60
-)
+// maxTime bounds every time and duration, in milliseconds, so that sums of a
+// few of them cannot overflow. It is over 30 million years.
+const maxTime = 1 << 60
 
 // ErrInvalidParameter refuses a malformed request parameter.
 var ErrInvalidParameter = errid.Define("invalid-parameter", errid.Invalid)
@@ -33,18 +28,6 @@ var ErrInvalidParameter = errid.Define("invalid-parameter", errid.Invalid)
 var unboundedTimes = map[string]int64{
 	"-292273086-05-16T16:47:06Z":          -maxTime,
 	"292277025-08-18T07:12:54.999999999Z": maxTime,
-}
-
-func parseForm(w http.ResponseWriter, r *http.Request) error {
-	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
-	err := r.ParseForm()
-	if err == nil {
-		err = r.ParseMultipartForm(maxFormBytes)
-	}
-	if err != nil && !errors.Is(err, http.ErrNotMultipart) {
-		return ErrInvalidParameter.Errorf("cannot parse the form (the limit is %d bytes): %w", maxFormBytes, err)
-	}
-	return nil
 }
 
 // parameters reads the values of a form and keeps the first error.
@@ -131,6 +114,14 @@ func (p *parameters) getLimit(name string) int {
 		p.fail(name, "a non-negative integer")
 	}
 	return limit
+}
+
+func (p *parameters) requireID(name string) uint32 {
+	id, err := strconv.ParseUint(p.getText(name), 10, 32)
+	if err != nil {
+		p.fail(name, "a numeric ID")
+	}
+	return uint32(id)
 }
 
 func (p *parameters) getConsistency() query.Consistency {

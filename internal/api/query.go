@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"runtime"
 	"strings"
@@ -14,13 +15,18 @@ import (
 
 // HandleQueries adds the read endpoints of the Prometheus API.
 func (s *Server) HandleQueries(engine Engine) {
+	handleQuery := func(pattern string, serve func(context.Context, exchange) error) {
+		s.handleForm(Read, pattern, func(e exchange) error {
+			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(ctx, e) })
+		})
+	}
 	endpoints := queryEndpoints{engine}
 	for _, method := range []string{"GET", "POST"} {
-		s.handleForm(Read, method+" /api/v1/query", endpoints.serveInstant)
-		s.handleForm(Read, method+" /api/v1/query_range", endpoints.serveRange)
-		s.handleForm(Read, method+" /api/v1/series", endpoints.serveSeries)
-		s.handleForm(Read, method+" /api/v1/labels", endpoints.serveLabelNames)
-		s.handleForm(Read, method+" /api/v1/label/{name}/values", endpoints.serveLabelValues)
+		handleQuery(method+" /api/v1/query", endpoints.serveInstant)
+		handleQuery(method+" /api/v1/query_range", endpoints.serveRange)
+		handleQuery(method+" /api/v1/series", endpoints.serveSeries)
+		handleQuery(method+" /api/v1/labels", endpoints.serveLabelNames)
+		handleQuery(method+" /api/v1/label/{name}/values", endpoints.serveLabelValues)
 		s.HandleData(Read, method+" /api/v1/format_query", formatQuery)
 		// Exemplars are not stored, so every search finds none.
 		s.HandleData(Read, method+" /api/v1/query_exemplars", func(*http.Request) (any, error) { return []struct{}{}, nil })
@@ -30,22 +36,18 @@ func (s *Server) HandleQueries(engine Engine) {
 
 type queryEndpoints struct{ engine Engine }
 
-func (e queryEndpoints) serveInstant(w http.ResponseWriter, r *http.Request) error {
-	p := parameters{form: r.Form}
+func (q queryEndpoints) serveInstant(ctx context.Context, e exchange) error {
+	p := parameters{form: e.request.Form}
 	request := p.getQuery()
 	request.Time = p.getTime("time")
 	if p.err != nil {
 		return p.err
 	}
-	result, err := e.engine.Instant(r.Context(), request)
-	if err == nil {
-		writeResult(w, result)
-	}
-	return err
+	return serveResult(ctx, e, request, q.engine.Instant)
 }
 
-func (e queryEndpoints) serveRange(w http.ResponseWriter, r *http.Request) error {
-	p := parameters{form: r.Form}
+func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
+	p := parameters{form: e.request.Form}
 	request := p.getQuery()
 	request.Start, request.End, request.Step = p.requireTime("start"), p.requireTime("end"), p.getDuration("step")
 	if request.Step <= 0 {
@@ -57,49 +59,63 @@ func (e queryEndpoints) serveRange(w http.ResponseWriter, r *http.Request) error
 	if p.err != nil {
 		return p.err
 	}
-	result, err := e.engine.Range(r.Context(), request)
+	return serveResult(ctx, e, request, q.engine.Range)
+}
+
+func serveResult(ctx context.Context, e exchange, request query.Request, evaluate func(context.Context, query.Request) (*query.Result, error)) error {
+	result, err := evaluate(ctx, request)
 	if err == nil {
-		writeResult(w, result)
+		err = e.reserveAnswer(measureResult(result))
+	}
+	if err == nil {
+		writeResult(ctx, e.response, result)
 	}
 	return err
 }
 
-func (e queryEndpoints) serveSeries(w http.ResponseWriter, r *http.Request) error {
-	if len(r.Form["match[]"]) == 0 {
+func (q queryEndpoints) serveSeries(ctx context.Context, e exchange) error {
+	if !e.request.Form.Has("match[]") {
 		return ErrInvalidParameter.Errorf(`parameter "match[]" is required`)
 	}
-	return serveMetadata(w, r, func(request query.MetadataRequest) (*query.MetadataResult, error) {
-		return e.engine.Series(r.Context(), request)
-	})
+	return serveMetadata(ctx, e, q.engine.Series)
 }
 
-func (e queryEndpoints) serveLabelNames(w http.ResponseWriter, r *http.Request) error {
-	return serveMetadata(w, r, func(request query.MetadataRequest) (*query.MetadataResult, error) {
-		return e.engine.LabelNames(r.Context(), request)
-	})
+func (q queryEndpoints) serveLabelNames(ctx context.Context, e exchange) error {
+	return serveMetadata(ctx, e, q.engine.LabelNames)
 }
 
-func (e queryEndpoints) serveLabelValues(w http.ResponseWriter, r *http.Request) error {
-	name := r.PathValue("name")
+func (q queryEndpoints) serveLabelValues(ctx context.Context, e exchange) error {
+	name := e.request.PathValue("name")
 	if strings.HasPrefix(name, "U__") {
 		name = model.UnescapeName(name, model.ValueEncodingEscaping)
 	}
-	return serveMetadata(w, r, func(request query.MetadataRequest) (*query.MetadataResult, error) {
-		return e.engine.LabelValues(r.Context(), name, request)
+	return serveMetadata(ctx, e, func(ctx context.Context, request query.MetadataRequest) (*query.MetadataResult, error) {
+		return q.engine.LabelValues(ctx, name, request)
 	})
 }
 
-func serveMetadata(w http.ResponseWriter, r *http.Request, read func(query.MetadataRequest) (*query.MetadataResult, error)) error {
-	p := parameters{form: r.Form}
+func serveMetadata(ctx context.Context, e exchange, read func(context.Context, query.MetadataRequest) (*query.MetadataResult, error)) error {
+	p := parameters{form: e.request.Form}
 	request := p.getMetadataRequest()
 	if p.err != nil {
 		return p.err
 	}
-	result, err := read(request)
+	result, err := read(ctx, request)
 	if err == nil {
-		writeMetadata(w, result)
+		err = e.reserveAnswer(measureMetadata(result))
+	}
+	if err == nil {
+		writeMetadata(ctx, e.response, result)
 	}
 	return err
+}
+
+// describeRequest returns the text under which the query log lists a request.
+func describeRequest(r *http.Request) string {
+	if r.Form.Has("query") {
+		return r.Form.Get("query")
+	}
+	return strings.Join(append([]string{r.URL.Path}, r.Form["match[]"]...), " ")
 }
 
 func formatQuery(r *http.Request) (any, error) {

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,6 +22,8 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/query"
+	"panedb/internal/querylog"
+	"panedb/internal/secretfile"
 	"panedb/internal/topology"
 )
 
@@ -44,7 +48,7 @@ func (e *fakeEngine) LabelValues(_ context.Context, name string, _ query.Metadat
 }
 
 func newTestServer(engine Engine, tokens Tokens) *Server {
-	server := NewServer(Config{Tokens: tokens, Logger: slog.New(slog.DiscardHandler)})
+	server := NewServer(Config{Tokens: tokens, QueryLog: querylog.NewLog(0, nil), Logger: slog.New(slog.DiscardHandler)})
 	server.HandleQueries(engine)
 	return server
 }
@@ -136,9 +140,16 @@ func TestEscapedLabelName(t *testing.T) {
 }
 
 func TestTokensGrantOnlyTheirRole(t *testing.T) {
+	openToken := func(value string) *secretfile.Secret {
+		path := filepath.Join(t.TempDir(), "token")
+		require.NoError(t, os.WriteFile(path, []byte(value), 0o600))
+		secret, err := secretfile.Open(path)
+		require.NoError(t, err)
+		return secret
+	}
 	for tokens, expected := range map[Tokens]map[string]string{
-		{}:                                  {"": "public read write"},
-		{Read: "r", Write: "w", Admin: "a"}: {"": "public", "x": "public", "r": "public read", "w": "public write", "a": "public read write admin"},
+		{}: {"": "public read write"},
+		{openToken("r"), openToken("w"), openToken("a")}: {"": "public", "x": "public", "r": "public read", "w": "public write", "a": "public read write admin"},
 	} {
 		server := newTestServer(nil, tokens)
 		roles := []Role{Public, Read, Write, Admin}
@@ -173,7 +184,7 @@ func BenchmarkWritePanel(b *testing.B) {
 		m.Values[i] = rand.ExpFloat64()
 	}
 	for b.Loop() {
-		writeResult(discardResponse{io.Discard, http.Header{}}, &query.Result{Type: parser.ValueTypeMatrix, Matrix: m})
+		writeResult(b.Context(), discardResponse{io.Discard, http.Header{}}, &query.Result{Type: parser.ValueTypeMatrix, Matrix: m})
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(m.Values)), "ns/point")
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"panedb/internal/api/pointzip"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
+	"panedb/internal/work"
 )
 
 // flushBytes is the body size from which an answer is streamed. A smaller one
@@ -24,6 +26,9 @@ type answerWriter struct {
 	response  http.ResponseWriter
 	body      []byte
 	streaming bool
+	// printedBytes counts the flushed bytes before compression. err is that of the last flush.
+	printedBytes int64
+	err          error
 	// stepTexts holds the text of each of formattedSteps. Panels that refresh together share them.
 	stepTexts      []stepText
 	formattedSteps matrix.Steps
@@ -55,11 +60,12 @@ func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerW
 	header.Set("X-Panedb-Quantile-Error", string(appendFloat(nil, coverage.QuantileError)))
 	w := answerWriterPool.Get().(*answerWriter)
 	w.response, w.body, w.streaming, w.usesPointzip = response, w.body[:0], false, false
+	w.printedBytes, w.err = 0, nil
 	w.writeRaw(`{"status":"success","data":`)
 	return w
 }
 
-func (w *answerWriter) finishAnswer(coverage query.Coverage, warnings, infos []string) {
+func (w *answerWriter) finishAnswer(ctx context.Context, coverage query.Coverage, warnings, infos []string) {
 	w.writeAnnotations(`,"warnings":`, warnings)
 	w.writeAnnotations(`,"infos":`, infos)
 	w.body = strconv.AppendInt(append(w.body, `,"coverage":{"watermark":`...), coverage.Watermark, 10)
@@ -69,6 +75,7 @@ func (w *answerWriter) finishAnswer(coverage query.Coverage, warnings, infos []s
 	w.body = strconv.AppendInt(append(w.body, `,"laggingProducers":`...), int64(coverage.LaggingProducers), 10)
 	w.writeRaw("}}")
 	w.flush(true)
+	work.Record(ctx, work.Counts{work.BytesSent: w.printedBytes})
 	w.response = nil
 	answerWriterPool.Put(w)
 }
@@ -83,7 +90,8 @@ func (w *answerWriter) flush(isLast bool) {
 	if isLast && !w.streaming {
 		w.response.Header().Set("Content-Length", strconv.Itoa(len(content)))
 	}
-	_, _ = w.response.Write(content) // A write fails only if the client has gone.
+	w.err = writeBody(w.response, content)
+	w.printedBytes += int64(len(w.body))
 	w.body, w.streaming = w.body[:0], true
 }
 
@@ -99,7 +107,7 @@ func (w *answerWriter) writeAnnotations(key string, texts []string) {
 // writeArray writes a JSON array of count elements.
 func (w *answerWriter) writeArray(count int, writeElement func(index int)) {
 	w.writeRaw("[")
-	for index := range count {
+	for index := 0; index < count && w.err == nil; index++ {
 		if index > 0 {
 			w.writeRaw(",")
 		}
@@ -115,17 +123,17 @@ func (w *answerWriter) writeStrings(texts []string) {
 	w.writeArray(len(texts), func(i int) { w.body = appendString(w.body, texts[i]) })
 }
 
-func writeMetadata(response http.ResponseWriter, result *query.MetadataResult) {
+func writeMetadata(ctx context.Context, response http.ResponseWriter, result *query.MetadataResult) {
 	w := startAnswer(response, result.Coverage)
 	if len(result.Series) > 0 {
 		w.writeArray(len(result.Series), func(i int) { w.body = appendLabels(w.body, result.Series[i]) })
 	} else {
 		w.writeStrings(result.Values)
 	}
-	w.finishAnswer(result.Coverage, result.Warnings, result.Infos)
+	w.finishAnswer(ctx, result.Coverage, result.Warnings, result.Infos)
 }
 
-func writeResult(response http.ResponseWriter, result *query.Result) {
+func writeResult(ctx context.Context, response http.ResponseWriter, result *query.Result) {
 	w := startAnswer(response, result.Coverage)
 	w.writeRaw(`{"resultType":"` + string(result.Type) + `","result":`)
 	m := result.Matrix
@@ -145,7 +153,7 @@ func writeResult(response http.ResponseWriter, result *query.Result) {
 		w.writeArray(m.RowCount(), func(row int) { w.writeMatrixRow(m, row) })
 	}
 	w.writeRaw("}")
-	w.finishAnswer(result.Coverage, result.Warnings, result.Infos)
+	w.finishAnswer(ctx, result.Coverage, result.Warnings, result.Infos)
 }
 
 func (w *answerWriter) startSeries(set labels.Labels) {

@@ -14,8 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/query"
+	"panedb/internal/querylog"
 )
 
 // Engine answers queries. *query.Engine implements it.
@@ -33,6 +35,8 @@ type Config struct {
 	// RefuseWrite answers an unauthorized request to an endpoint of the Write role,
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
+	Budget      *budget.Budget
+	QueryLog    *querylog.Log
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 }
@@ -41,6 +45,8 @@ type Config struct {
 type Server struct {
 	mux         *http.ServeMux
 	tokens      Tokens
+	memory      *budget.Account
+	queryLog    *querylog.Log
 	refuseWrite func(http.ResponseWriter, *http.Request, error)
 	logger      *slog.Logger
 	logLimiter  rate.Sometimes
@@ -56,6 +62,8 @@ func NewServer(config Config) *Server {
 		mux:         http.NewServeMux(),
 		refuseWrite: config.RefuseWrite,
 		tokens:      config.Tokens,
+		queryLog:    config.QueryLog,
+		memory:      config.Budget.NewAccount("responses", budget.ClassRead),
 		logger:      config.Logger,
 		logLimiter:  rate.Sometimes{Interval: time.Second},
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -100,25 +108,30 @@ func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
 // HandleData serves the result of getData as the `data` of a Prometheus API
 // response. The request's form is parsed before the call.
 func (s *Server) HandleData(role Role, pattern string, getData func(*http.Request) (any, error)) {
-	s.handleForm(role, pattern, func(w http.ResponseWriter, r *http.Request) error {
-		data, err := getData(r)
+	s.handleForm(role, pattern, func(e exchange) error {
+		data, err := getData(e.request)
 		if err != nil {
 			return err
 		}
 		body, err := json.Marshal(Response[any]{Status: "success", Data: data})
 		if err == nil {
-			writeJSON(w, http.StatusOK, body)
+			err = e.memory.Grow(int64(len(body)))
+		}
+		if err == nil {
+			writeJSON(e.response, http.StatusOK, body)
 		}
 		return err
 	})
 }
 
 // handleForm parses the form, calls serve, and writes the error that it returns.
-func (s *Server) handleForm(role Role, pattern string, serve func(http.ResponseWriter, *http.Request) error) {
+func (s *Server) handleForm(role Role, pattern string, serve func(exchange) error) {
 	s.Handle(role, pattern, compressResponses(func(w http.ResponseWriter, r *http.Request) {
-		err := parseForm(w, r)
+		e := exchange{w, r, s.memory.NewReservation()}
+		defer e.memory.Close()
+		err := e.parseForm()
 		if err == nil {
-			err = serve(w, r)
+			err = serve(e)
 		}
 		if err != nil {
 			s.WriteError(w, err)
@@ -171,5 +184,5 @@ func (s *Server) WriteError(w http.ResponseWriter, err error) {
 func writeJSON(w http.ResponseWriter, status int, body []byte) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // A write fails only if the client has gone.
+	_ = writeBody(w, body)
 }

@@ -75,10 +75,17 @@ type Reservation struct {
 // NewReservation returns an empty Reservation. The caller must Close it.
 func (a *Account) NewReservation() *Reservation { return &Reservation{account: a} }
 
+// guaranteedBytes is about the memory of a connection. It is never refused, so that
+// a node without free memory still reports its status.
+const guaranteedBytes = 64 << 10
+
 // Grow adds bytes, or fails with ErrExhausted if the Reservation would then hold
 // more than it leaves free.
 func (r *Reservation) Grow(bytes int64) error {
-	if err := r.account.reserve(bytes, r.bytes.Load()+bytes); err != nil {
+	totalBytes := r.bytes.Load() + bytes
+	if totalBytes <= min(guaranteedBytes, r.account.budget.limit/1024) {
+		r.account.Add(bytes)
+	} else if err := r.account.reserve(bytes, totalBytes); err != nil {
 		return err
 	}
 	r.bytes.Add(bytes)

@@ -25,7 +25,7 @@ type Config struct {
 	ListenAddress  string
 	WebConfigFile  string
 	AllowAnonymous bool
-	// An empty Tokens.Admin or ClusterKey is read from DataDirectory, or created there.
+	// A nil Tokens.Admin or an empty ClusterKey is read from DataDirectory, or created there.
 	Tokens     api.Tokens
 	ClusterKey string
 
@@ -36,15 +36,17 @@ type Config struct {
 	// EpochRetention is how long a superseded epoch stays readable.
 	EpochRetention time.Duration
 
-	Placement     string
-	MemoryLimit   int64
-	SummaryMemory int64
-	RebuildMemory int64
-	QueryLimits   query.Limits
-	WriteLimits   ingest.Limits
+	Placement          string
+	MemoryLimit        int64
+	SummaryMemory      int64
+	RebuildMemory      int64
+	QueryLimits        query.Limits
+	SlowQueryThreshold time.Duration
+	WriteLimits        ingest.Limits
 
 	RulePatterns     []string
 	AlertmanagerURLs []string
+	ExternalLabels   []string
 	ExternalURL      string
 
 	Logger *slog.Logger

@@ -47,8 +47,8 @@ func (n *Node) openDataDirectory() error {
 	if n.config.PidFile != "" {
 		pidError = os.WriteFile(n.config.PidFile, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644)
 	}
-	if n.config.Tokens.Admin == "" {
-		n.config.Tokens.Admin, tokenError = secretfile.ReadOrCreate(filepath.Join(directory, "admin-token"))
+	if n.config.Tokens.Admin == nil {
+		n.config.Tokens.Admin, tokenError = secretfile.OpenOrCreate(filepath.Join(directory, "admin-token"))
 	}
 	if n.config.ClusterKey == "" {
 		n.config.ClusterKey, keyError = secretfile.ReadOrCreate(filepath.Join(directory, "cluster-key"))

@@ -38,7 +38,7 @@ func (c Config) validateListener() error {
 
 // hasCredentials reports whether every read and write must be authenticated.
 func (c Config) hasCredentials() bool {
-	if c.Tokens.Read != "" && c.Tokens.Write != "" {
+	if c.Tokens.Read != nil && c.Tokens.Write != nil {
 		return true
 	}
 	var webConfig struct {

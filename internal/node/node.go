@@ -23,6 +23,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
 	"panedb/internal/query"
+	"panedb/internal/querylog"
 	"panedb/internal/rpc"
 	"panedb/internal/rules"
 	"panedb/internal/store"
@@ -91,7 +92,10 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	n.server = api.NewServer(api.Config{Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Logger: n.config.Logger, Registerer: n.registry})
+	queryLog := querylog.NewLog(n.config.SlowQueryThreshold, n.config.Logger)
+	n.server = api.NewServer(api.Config{
+		Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Budget: n.memory, QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
+	})
 	n.startHTTP(listener)
 
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
@@ -105,6 +109,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.startRules(hangups)
 	n.handleClusterEndpoints()
 	backup.Register(n.server, backup.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest})
+	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))
 	n.server.Handle(api.Read, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -31,4 +33,17 @@ func TestReadTrimsEditorBytesAndRefusesEmptyFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("\n"), 0o600))
 	_, err = Read(path)
 	require.ErrorContains(t, err, "is empty")
+}
+
+func TestSecretKeepsItsLastValueWhileItsFileIsUnusable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "token")
+		secret, err := OpenOrCreate(path)
+		require.NoError(t, err)
+		for _, content := range []string{"rotated", ""} {
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+			time.Sleep(reloadInterval)
+			require.Equal(t, "rotated", secret.GetValue())
+		}
+	})
 }

@@ -28,13 +28,13 @@ var endpointsByRole = map[string][]string{
 		"GET /", "GET /static/main.js", "GET /metrics", "GET /api/v1/query?query=1", "POST /api/v1/query_range", "GET /api/v1/labels",
 		"GET /api/v1/series", "GET /api/v1/label/job/values", "GET /api/v1/metadata", "GET /api/v1/rules", "GET /api/v1/alerts",
 		"GET /api/v1/explain?query=up", "GET /api/v1/status/buildinfo", "GET /api/v1/status/cluster",
-		"GET /api/v1/status/placement", "GET /api/v1/status/lagging_producers",
+		"GET /api/v1/status/placement", "GET /api/v1/status/queries", "GET /api/v1/status/lagging_producers",
 	},
 	"write": {"POST /api/v1/write", "POST /api/v1/otlp/v1/metrics", "POST /api/v1/import/prometheus"},
 	"admin": {
 		"POST /-/reload", "POST /api/v1/admin/placement", "POST /api/v1/admin/nodes/drain", "POST /api/v1/admin/nodes/remove",
 		"POST /api/v1/admin/nodes/force_remove", "POST /api/v1/admin/backup/epoch?min_watermark=x", "GET /api/v1/admin/backup/export?partition=x",
-		"POST /api/v1/admin/backup/restore", "GET /debug/pprof/", "GET /debug/pprof/cmdline",
+		"POST /api/v1/admin/backup/restore", "POST /api/v1/admin/queries/cancel", "GET /debug/pprof/", "GET /debug/pprof/cmdline",
 	},
 }
 
@@ -117,4 +117,22 @@ func TestNodeWithoutTokensRefusesAdminCallsAndCrossOriginWrites(t *testing.T) {
 	for _, endpoint := range endpointsByRole["write"] {
 		require.Equal(t, http.StatusForbidden, sendTo(t, nodeURL, endpoint, "up 1", "Sec-Fetch-Site", "cross-site").Status, endpoint)
 	}
+}
+
+func TestReplacedTokenAppliesWithoutRestart(t *testing.T) {
+	t.Parallel()
+	path := harness.WriteFile(t, "read", readToken)
+	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "read-token-file": path}).Nodes[0].URL
+	getStatus := func(token string) int {
+		return sendTo(t, nodeURL, "GET /api/v1/status/buildinfo", "", "X-Panedb-Token", token).Status
+	}
+	require.Equal(t, http.StatusOK, getStatus(readToken))
+	require.NoError(t, os.WriteFile(path, []byte("rotated\n"), 0o600))
+	harness.WaitUntil(t, func() error {
+		if status := getStatus("rotated"); status != http.StatusOK {
+			return fmt.Errorf("the new token gets status %d", status)
+		}
+		return nil
+	})
+	require.Equal(t, http.StatusUnauthorized, getStatus(readToken))
 }

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"panedb/internal/budget"
+	"panedb/internal/query"
+)
+
+const (
+	maxFormBytes = 16 << 20
+	// formCopyCount is the memory of a parsed form over its size.
+	formCopyCount = 4
+	// transferTimeout is how long a client may take to send a form, and to read each
+	// flushBytes of an answer.
+	transferTimeout = 30 * time.Second
+)
+
+// exchange is one request with a form, and its response.
+type exchange struct {
+	response http.ResponseWriter
+	request  *http.Request
+	// memory holds the form, and the answer until the client has read it.
+	memory *budget.Reservation
+}
+
+// reservingReader reserves memory for the bytes that have arrived, so a stalled
+// upload holds none for the rest.
+type reservingReader struct {
+	io.ReadCloser
+	memory *budget.Reservation
+}
+
+func (r reservingReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadCloser.Read(buffer)
+	if refusal := r.memory.Grow(formCopyCount * int64(count)); refusal != nil {
+		return 0, refusal
+	}
+	return count, err
+}
+
+func (e exchange) parseForm() error {
+	r, connection := e.request, http.NewResponseController(e.response)
+	if r.ContentLength != 0 {
+		r.Body = reservingReader{http.MaxBytesReader(e.response, r.Body, maxFormBytes), e.memory}
+		_ = connection.SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only if there is no connection.
+	}
+	err := r.ParseForm()
+	if err == nil {
+		err = r.ParseMultipartForm(maxFormBytes)
+	}
+	switch {
+	case errors.Is(err, budget.ErrExhausted):
+		return err
+	case err != nil && !errors.Is(err, http.ErrNotMultipart):
+		return ErrInvalidParameter.Errorf("cannot parse the form (the limit is %d bytes): %w", maxFormBytes, err)
+	}
+	_ = connection.SetReadDeadline(time.Time{}) // An expired deadline would cancel the query.
+	return nil
+}
+
+// writeBody sends a part of a response. A write fails only if the client has gone or
+// has stopped reading.
+func writeBody(response http.ResponseWriter, content []byte) error {
+	timeout := transferTimeout * time.Duration(1+len(content)/(2*flushBytes))
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout)) // net/http clears it after the request.
+	_, err := response.Write(content)
+	return err
+}
+
+// reserveAnswer reserves a result, and the buffers that print and compress it.
+func (e exchange) reserveAnswer(resultBytes int64) error {
+	const printedBytesPerByte = 4
+	return e.memory.Grow(resultBytes + 2*min(printedBytesPerByte*resultBytes, 2*flushBytes))
+}
+
+const rowOverheadBytes = 16
+
+func measureResult(result *query.Result) (bytes int64) {
+	if m := result.Matrix; m != nil {
+		bytes += 8 * int64(len(m.Values))
+		for _, set := range m.Labels {
+			bytes += int64(set.ByteSize()) + rowOverheadBytes
+		}
+		for _, point := range m.Histograms {
+			if point != nil {
+				bytes += int64(point.Size())
+			}
+		}
+	}
+	for _, series := range result.Samples {
+		bytes += int64(series.Metric.ByteSize()) + rowOverheadBytes + 16*int64(len(series.Floats))
+		for _, point := range series.Histograms {
+			bytes += int64(point.H.Size())
+		}
+	}
+	return bytes
+}
+
+func measureMetadata(result *query.MetadataResult) (bytes int64) {
+	for _, set := range result.Series {
+		bytes += int64(set.ByteSize()) + rowOverheadBytes
+	}
+	for _, value := range result.Values {
+		bytes += int64(len(value)) + rowOverheadBytes
+	}
+	return bytes
+}
