@@ -123,7 +123,7 @@ func (s *Service) stepAgent() (wakeAt int64) {
 	agent.transfers = nil
 	agent.mutex.Unlock()
 
-	s.proposeBarriers(effects.Barriers, effects.Opened)
+	s.proposeBarriers(effects.Barriers, effects.Opened, directive.Request)
 	if effects.Advance.Number != 0 {
 		s.startAdvance(effects.Advance)
 	}
@@ -141,7 +141,7 @@ func (s *Service) stepAgent() (wakeAt int64) {
 	return effects.WakeAt
 }
 
-func (s *Service) proposeBarriers(groups []int, opened metadata.Opened) {
+func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request watermark.Request) {
 	if len(groups) == 0 {
 		return
 	}
@@ -149,7 +149,7 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened) {
 	if cutoff == 0 {
 		cutoff = math.MinInt64
 	}
-	command := s.config.Partitions.EncodeBarrier(opened.Epoch, cutoff)
+	command := s.config.Partitions.EncodeEpochBarrier(opened.Epoch, cutoff, request)
 	for _, group := range groups {
 		done := func(result any, err error) {
 			_, isRefused := result.(error)

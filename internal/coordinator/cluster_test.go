@@ -94,7 +94,7 @@ func (f *fakePartitions) Open(group replica.GroupID, _ string, manifest []byte) 
 	return opened, nil
 }
 
-func (f *fakePartitions) EncodeBarrier(epoch topology.Epoch, cutoff int64) []byte {
+func (f *fakePartitions) EncodeEpochBarrier(epoch topology.Epoch, cutoff int64, _ watermark.Request) []byte {
 	return metadata.Encode(fakeCommand{Barrier: epoch, Cutoff: cutoff})
 }
 

@@ -17,9 +17,9 @@ import (
 type Partitions interface {
 	// Open is the replica.Factory of every group but the metadata group.
 	Open(group replica.GroupID, directory string, manifest []byte) (replica.StateMachine, error)
-	// EncodeBarrier returns the command that ends an epoch. retentionCutoff is the oldest
+	// EncodeEpochBarrier returns the command that ends an epoch. retentionCutoff is the oldest
 	// timestamp to keep; it can be math.MinInt64, and lower than an earlier one.
-	EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte
+	EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
 	// Progress returns the report of the local replica's Tracker, or the zero value.
 	Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress
 	// ListLagging returns up to limit lagging producers of the local replica, with their labels.

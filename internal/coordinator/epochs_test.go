@@ -30,6 +30,7 @@ func TestSingleNodePublishesHistoryAndRestartsAtANewAddress(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, published.Watermark)
 
+	c.write(0, watermark.Write{Producer: 1, Series: 7, Timestamp: end - 100_000, Samples: 1})
 	c.write(0, watermark.Write{Producer: 1, Series: 7, Timestamp: end - 90_000, Samples: 1})
 	c.write(0, watermark.Write{Producer: 1, Series: 7, Timestamp: end - 80_000, Samples: 1})
 	c.write(1, watermark.Write{Producer: 2, Timestamp: end - 1, Samples: 1})

@@ -88,11 +88,10 @@ type clusterOptions struct {
 }
 
 type testCluster struct {
-	t                 testing.TB
-	layout            *topology.Map
-	nodes             []*testNode
-	epoch             topology.Epoch
-	correctionsBehind atomic.Bool
+	t      testing.TB
+	layout *topology.Map
+	nodes  []*testNode
+	epoch  topology.Epoch
 }
 
 func startCluster(t testing.TB, options clusterOptions) *testCluster {
@@ -114,8 +113,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		node.service = New(Config{
 			View: testView{node}, Transport: node.transport, Host: node, Partitions: node.partitions,
 			Limits: options.limits, Logger: options.logger,
-			ReadCorrectionLoad: func() CorrectionLoad { return CorrectionLoad{IsBehind: c.correctionsBehind.Load()} },
-			Now:                func() time.Time { return time.UnixMilli(testNow) },
+			Now: func() time.Time { return time.UnixMilli(testNow) },
 		})
 	}
 	for _, node := range c.nodes {

@@ -38,10 +38,10 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
 	defer writeEncoderPool.Put(encoder)
 	for index, share := range shares {
-		command := s.prepareCommand(encoder, share, shares)
+		command := s.prepareCommand(encoder, share)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil {
 			if supplyKeys(share) {
-				command = s.prepareCommand(encoder, share, shares)
+				command = s.prepareCommand(encoder, share)
 			} else {
 				share.reply = shareReply{kind: replyApplied}
 			}
@@ -58,9 +58,8 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 	return enqueuedCount
 }
 
-// prepareCommand sets share.reply, and returns the command to propose or nil. message
-// holds the shares that arrived together.
-func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share, message []*share) []byte {
+// prepareCommand sets share.reply, and returns the command to propose or nil.
+func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) []byte {
 	share.reply = shareReply{err: errNotConfirmed}
 	local, err := s.getLeaderReplica(share)
 	if err != nil {
@@ -76,17 +75,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share, 
 	}
 	// The barrier is read before the series are resolved. A series that is then
 	// unknown has no sample from before that barrier, so none can be a duplicate.
-	barrier := local.LastBarrier()
-	late := s.classifyLateSamples(share, message, barrier.Watermark)
-	if deferredThrough, hasRoom := s.lateBudget.checkSamples(late, barrier); !hasRoom {
-		share.reply = shareReply{kind: replyLateDeferred, result: partition.WriteResult{Watermark: deferredThrough}}
-		return nil
-	}
-	command := s.encodeSamples(encoder, local, share, barrier.Watermark)
-	if command != nil {
-		s.lateBudget.chargeSamples(late)
-	}
-	return command
+	return s.encodeSamples(encoder, local, share, local.LastBarrier().Watermark)
 }
 
 // encodeSamples returns the command of a share, or nil after it has set a replyNewSeries.

@@ -19,7 +19,6 @@ import (
 //	applied      = hasRefusals:byte [watermark:varint counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
 //	newSeries    = watermark:varint availableSeries seriesLimit count indexDelta*
-//	lateDeferred = watermark:varint
 const (
 	writeMethod = "ingest.write"
 	peerVersion = 1
@@ -143,8 +142,6 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 			encoder.Count(index - previous)
 			previous = index
 		}
-	case replyLateDeferred:
-		encoder.Varint(reply.result.Watermark)
 	}
 }
 
@@ -179,8 +176,6 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 			previous = decodeIndex(previous)
 			reply.newSeriesIndexes[position] = previous
 		}
-	case replyLateDeferred:
-		reply.result.Watermark = decoder.Varint()
 	default:
 		decoder.Failf("unknown reply kind %d", reply.kind)
 	}

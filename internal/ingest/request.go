@@ -39,10 +39,6 @@ type request struct {
 	pooledBuffer *[]byte
 
 	savedFloats, savedHistograms int
-	// deferredRows holds the indexes of the segment's late rows that wait for
-	// admission, and deferredErr is set once the request has stopped waiting.
-	deferredRows []uint32
-	deferredErr  error
 
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
@@ -61,7 +57,7 @@ func (s *Service) startRequest() (*request, error) {
 	}
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{service: s}
-	r.flags, r.savedFloats, r.savedHistograms, r.deferredErr = 0, 0, 0, nil
+	r.flags, r.savedFloats, r.savedHistograms = 0, 0, 0
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	return r, nil
 }
@@ -84,12 +80,13 @@ func (r *request) saveSamples(ctx context.Context) error {
 	r.orderRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
-		if err := r.saveSegment(ctx, remaining[:length]); err != nil {
+		r.splitSegment(remaining[:length])
+		if err := r.deliverShares(ctx, r.shares, r.service.config.Limits.Timeout); err != nil {
 			return err
 		}
 		remaining = remaining[length:]
 	}
-	return r.deferredErr
+	return nil
 }
 
 // orderRows keeps the order of the request, which is usually scrape after

@@ -79,7 +79,7 @@ func TestWriteWithoutAQuorumIsUnavailable(t *testing.T) {
 
 func drawReply(t *rapid.T) shareReply {
 	indexes := rapid.IntRange(0, 99)
-	reply := shareReply{kind: replyKind(rapid.IntRange(0, 3).Draw(t, "kind"))}
+	reply := shareReply{kind: replyKind(rapid.IntRange(0, 2).Draw(t, "kind"))}
 	switch reply.kind {
 	case replyFailed:
 		reply.err = replica.ErrNotLeader.WithText(rapid.String().Draw(t, "text"))
@@ -88,8 +88,6 @@ func drawReply(t *rapid.T) shareReply {
 		for _, count := range listSampleCounts(&reply.result) {
 			*count = partition.SampleCount{Total: indexes.Draw(t, "total"), Histograms: indexes.Draw(t, "histograms"), FirstIndex: indexes.Draw(t, "first")}
 		}
-		fallthrough
-	case replyLateDeferred:
 		reply.result.Watermark = rapid.Int64().Draw(t, "watermark")
 	case replyNewSeries:
 		reply.availableSeries, reply.seriesLimit = rapid.IntMin(0).Draw(t, "available"), rapid.IntMin(0).Draw(t, "limit")

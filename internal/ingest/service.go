@@ -41,8 +41,6 @@ var (
 	ErrOverloaded = errid.Define("write-overloaded", errid.Unavailable)
 	// ErrUnavailable reports samples that were not confirmed within the timeout.
 	ErrUnavailable = errid.Define("write-unavailable", errid.Unavailable)
-	// ErrCorrectionsBehind reports late samples that are not accepted now.
-	ErrCorrectionsBehind = errid.Define("corrections-behind", errid.Unavailable)
 )
 
 // Host is the part of replica.Host that a Service uses.
@@ -62,11 +60,6 @@ type Config struct {
 	Partitions *partition.Set
 	Limits     Limits
 
-	// ReadCorrectionLoad, optional, makes the partitions that this node leads limit
-	// the samples at or before their watermark. It is called once per epoch.
-	ReadCorrectionLoad func() CorrectionLoad
-	// CorrectionWorkers is the number of threads that evaluate corrections on this node.
-	CorrectionWorkers int
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
 
@@ -83,7 +76,6 @@ type Service struct {
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots  chan struct{}
 	seriesQuota   seriesQuota
-	lateBudget    *lateBudget
 	metadataCache metadataCache
 	zstdDecoder   *zstd.Decoder
 	telemetry     *telemetry
@@ -99,7 +91,6 @@ func New(config Config) *Service {
 	s := &Service{config: config, zstdDecoder: newZstdDecoder(config.Limits)}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = seriesQuota{limit: config.Limits.MaxActiveSeries, partitions: config.Partitions}
-	s.lateBudget = newLateBudget(config.ReadCorrectionLoad, max(config.CorrectionWorkers, 1))
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.inFlightBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)

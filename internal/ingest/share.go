@@ -32,9 +32,6 @@ const (
 	// newSeriesIndexes lack keys or are of more than availableSeries series.
 	// result.Watermark is the leader's.
 	replyNewSeries
-	// replyLateDeferred means that nothing was proposed, because the late samples
-	// at or before result.Watermark must wait for a later epoch.
-	replyLateDeferred
 )
 
 // shareReply is what the presumed leader answers to one share.
@@ -61,8 +58,6 @@ func (r *request) processReply(share *share) (isPending bool) {
 		return true
 	case replyNewSeries:
 		r.attachKeys(share)
-	case replyLateDeferred:
-		r.deferSamples(share)
 	case replyFailed:
 		return true
 	}

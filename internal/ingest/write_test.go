@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -98,46 +97,27 @@ func TestActiveSeriesLimit(t *testing.T) {
 	})
 }
 
-func TestLateSamplesAreRefusedAtTheTimeout(t *testing.T) {
-	runOnEachRoute(t, Limits{Timeout: 2 * time.Second}, func(t *testing.T, cluster *testCluster, node *testNode) {
-		cluster.closeEpoch(testNow)
-		cluster.correctionsBehind.Store(true)
-		series := []prompb.TimeSeries{newSeries(-60_000, 9, "__name__", "m"), newSeries(0, 1, "__name__", "m")}
-		requireReply(t, node.writeSeries(series...), http.StatusServiceUnavailable, 1, 0, "corrections-behind")
-		requireReply(t, node.writeSeries(newSeries(-50_000, 8, "__name__", "m"), newSeries(1, 2, "__name__", "m")), http.StatusNoContent, 2, 0)
-		recorded := []Sample{{Labels: labels.FromStrings("__name__", "recorded"), Timestamp: testNow - 3_600_000, Value: 3}}
-		require.NoError(t, node.service.Append(t.Context(), recorded, AppendOptions{Recorded: true}))
-
-		cluster.correctionsBehind.Store(false)
-		cluster.closeEpoch(testNow)
-		requireReply(t, node.writeSeries(series...), http.StatusNoContent, 2, 0)
-		recorded[0].Timestamp++
-		require.ErrorIs(t, node.service.Append(t.Context(), recorded, AppendOptions{}), batch.TooLate.ID())
-		require.Equal(t, []string{`{__name__="m"} @-50000 8`, `{__name__="m"} @-60000 9`, `{__name__="m"} @0 1`, `{__name__="m"} @1 2`, `{__name__="recorded"} @-3600000 3`}, cluster.readSamples())
-	})
+func TestBacklogIsAcceptedWithinOneEpoch(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 4})
+	cluster.closeEpoch(testNow)
+	for block := range int64(10) {
+		var backlog []prompb.TimeSeries
+		for scrape := range int64(20) {
+			series, _ := newFleetScrape(1000, (20*block+scrape)*1000-500_000, 1)
+			backlog = append(backlog, series...)
+		}
+		requireReply(t, cluster.nodes[0].writeSeries(backlog...), http.StatusNoContent, len(backlog), 0)
+	}
 }
 
-func TestLateSamplesWaitForALaterEpoch(t *testing.T) {
-	runOnEachRoute(t, Limits{Timeout: time.Minute}, func(t *testing.T, cluster *testCluster, node *testNode) {
+func TestOnlyRecordedSamplesBypassTheLatenessWindow(t *testing.T) {
+	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
 		cluster.closeEpoch(testNow)
-		cluster.correctionsBehind.Store(true)
-		series := labels.FromStrings("__name__", "m")
-		samples := []Sample{{Labels: series, Timestamp: testNow - 60_000, Value: 1}, {Labels: series, Timestamp: testNow, Value: 2}}
-		result := make(chan error, 1)
-		go func() { result <- node.service.Append(t.Context(), samples, AppendOptions{}) }()
-		countApplied := func() (count uint64) {
-			for id := range cluster.layout.Partitions {
-				count += cluster.nodes[0].partitions.Load(topology.PartitionID(id)).AppliedSamples
-			}
-			return count
-		}
-		require.Eventually(t, func() bool { return countApplied() == 1 }, waitTimeout, time.Millisecond, "the recent sample does not wait")
-		require.Empty(t, result)
-
-		cluster.correctionsBehind.Store(false)
-		cluster.closeEpoch(testNow)
-		require.NoError(t, <-result)
-		require.Equal(t, []string{`{__name__="m"} @-60000 1`, `{__name__="m"} @0 2`}, cluster.readSamples())
+		recorded := []Sample{{Labels: labels.FromStrings("__name__", "recorded"), Timestamp: testNow - 3_600_000, Value: 3}}
+		require.NoError(t, node.service.Append(t.Context(), recorded, AppendOptions{Recorded: true}))
+		recorded[0].Timestamp++
+		require.ErrorIs(t, node.service.Append(t.Context(), recorded, AppendOptions{}), batch.TooLate.ID())
+		require.Equal(t, []string{`{__name__="recorded"} @-3600000 3`}, cluster.readSamples())
 	})
 }
 

@@ -9,22 +9,16 @@ import (
 
 func (n *Node) startWritePath() {
 	n.ingest = ingest.New(ingest.Config{
-		View:               n.coordinator,
-		Transport:          n.transport,
-		Host:               n.coordinator.Host(),
-		Partitions:         n.partitions,
-		Limits:             n.config.WriteLimits,
-		CorrectionWorkers:  n.workerCount,
-		ReadCorrectionLoad: n.readCorrectionLoad,
-		Logger:             n.config.Logger,
-		Registerer:         n.registry,
+		View:       n.coordinator,
+		Transport:  n.transport,
+		Host:       n.coordinator.Host(),
+		Partitions: n.partitions,
+		Limits:     n.config.WriteLimits,
+		Logger:     n.config.Logger,
+		Registerer: n.registry,
 	})
 	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, http.HandlerFunc(n.ingest.ServeRemoteWrite))
 	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, http.HandlerFunc(n.ingest.ServeOTLP))
 	n.server.Handle(api.Write, "POST "+ingest.TextImportPath, http.HandlerFunc(n.ingest.ServeTextImport))
 	n.server.HandleMetricMetadata(n.ingest.ReadMetadata)
-}
-
-func (n *Node) readCorrectionLoad() ingest.CorrectionLoad {
-	return ingest.CorrectionLoad{BusyTime: n.summaries.GetCorrectionTime(), IsBehind: n.summaries.AreCorrectionsBehind()}
 }

@@ -8,7 +8,6 @@ import (
 	"panedb/internal/panics"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
-	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
 )
@@ -46,8 +45,10 @@ func (r *Replica) applyCommand(index uint64, command []byte) any {
 		if result := r.applyWrite(decoder); result != nil {
 			return result
 		}
-	case kindBarrier:
-		r.applyBarrier(decoder)
+	case kindBarrier, kindOldBarrier:
+		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
+			r.applyBarrier(decoded)
+		}
 	case kindMetadata:
 		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
 			r.metadata.addEntries(entries)
@@ -63,21 +64,6 @@ func (r *Replica) applyCommand(index uint64, command []byte) any {
 	r.logger.Error("The replica stops applying its log", "err", err)
 	r.publishState(r.LastBarrier(), err)
 	return err
-}
-
-func (r *Replica) applyBarrier(decoder *wire.Decoder) {
-	epoch := topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
-	retentionCutoff := decoder.Varint()
-	previous := r.LastBarrier()
-	if decoder.Finish() != nil || epoch.Number <= previous.Number {
-		return
-	}
-	r.store.SetRetentionCutoff(retentionCutoff)
-	r.store.ApplyBarrier(epoch)
-	if epoch.Watermark != previous.Watermark {
-		r.producers.Expire(epoch.Watermark - topology.MaxLateness)
-	}
-	r.publishState(r.store.LastBarrier(), nil)
 }
 
 // applyWrite returns nil if every sample is saved or the command is malformed.
@@ -141,21 +127,23 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 	appendFloats(len(outcomes))
 }
 
-// observeProgress reports each run of saved samples with one producer and timestamp.
+// observeProgress reports each run of saved or too-late samples with one producer and timestamp.
 func (r *Replica) observeProgress(scratch *applyScratch) {
 	write, runs := &scratch.command, scratch.progress[:0]
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
 	r.store.FindProducers(write.references, scratch.producers)
 	var run watermark.Write
 	for index, id := range write.references {
-		if scratch.outcomes[index] != store.Saved {
+		isRefused := scratch.outcomes[index] == store.TooLate
+		if scratch.outcomes[index] != store.Saved && !isRefused {
 			continue
 		}
-		if producer, timestamp := scratch.producers[index], write.timestamps[index]; run.Samples == 0 || producer != run.Producer || timestamp != run.Timestamp {
+		producer, timestamp := scratch.producers[index], write.timestamps[index]
+		if run.Samples == 0 || producer != run.Producer || timestamp != run.Timestamp || isRefused != run.IsRefused {
 			if run.Samples > 0 {
 				runs = append(runs, run)
 			}
-			run = watermark.Write{Producer: producer, Series: id, Timestamp: timestamp}
+			run = watermark.Write{Producer: producer, Series: id, Timestamp: timestamp, IsRefused: isRefused}
 		}
 		run.Samples++
 		if write.isStaleMarker(index) {
@@ -169,7 +157,7 @@ func (r *Replica) observeProgress(scratch *applyScratch) {
 	r.producers.Observe(watermark.MonotonicNow(), scratch.progress)
 	currentWatermark := r.LastBarrier().Watermark
 	for _, run := range scratch.progress {
-		if run.Timestamp <= currentWatermark {
+		if run.Timestamp <= currentWatermark && !run.IsRefused {
 			r.lateSamples.Add(uint64(run.Samples))
 		}
 	}

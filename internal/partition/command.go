@@ -10,14 +10,14 @@ import (
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
-	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
 // The log holds commands in this format. Unmarked integers are uvarints.
 //
-//	command    = version:byte kind:byte (write | barrier | metadata)
-//	barrier    = epochNumber watermark:varint retentionCutoff:varint
+//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier)
+//	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
+//	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
 //	metadata   = count (family type help unit)*            each a length and bytes
 //	write      = flags:byte keys sampleCount values timestamps references histograms
 //	keys       = length s2(keyCount (length key)*)         length 0 if there are none
@@ -31,24 +31,14 @@ import (
 const commandVersion = 1
 
 const (
-	kindWrite byte = iota + 1
-	kindBarrier
+	kindWrite      byte = iota + 1
+	kindOldBarrier      // only in logs of release 0.1
 	kindMetadata
+	kindBarrier
 )
 
 func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
 	return &wire.Encoder{Bytes: append(buffer, commandVersion, kind)}
-}
-
-// EncodeBarrier returns the command that ends an epoch. From that epoch on,
-// samples before retentionCutoff are hidden; math.MinInt64 hides none. The
-// result of the command is nil.
-func EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte {
-	encoder := appendCommandHeader(nil, kindBarrier)
-	encoder.Uvarint(epoch.Number)
-	encoder.Varint(epoch.Watermark)
-	encoder.Varint(retentionCutoff)
-	return encoder.Bytes
 }
 
 // writeCommand is the content of a write. Its slices are reused.

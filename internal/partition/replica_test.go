@@ -110,7 +110,7 @@ func TestCheckpointRestoresEverything(t *testing.T) {
 	entries := []MetricMetadata{{Family: "m", Metadata: metadata.Metadata{Type: "gauge", Help: "Help."}}}
 	require.Nil(t, local.Apply(1, local.EncodeNewMetadata(entries)))
 	require.Nil(t, applySamples(local, testSample{"a", 0, 1}, testSample{"a", 15_000, 2}))
-	epoch := applyBarrier(t, local, 7, 45_000)
+	epoch := applyBarrier(t, local, 7, 30_000)
 	writeCheckpoint := local.Checkpoint()
 	require.Nil(t, applySamples(local, testSample{"a", 30_000, 3}, testSample{"after", 30_000, 4}))
 	snapshot, err := writeCheckpoint()
@@ -135,6 +135,7 @@ func newProgressRequest(epoch topology.Epoch) watermark.Request {
 
 func TestProgressCountsOnlyLiveProducers(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
+	require.Nil(t, applySamples(local, testSample{"stalled", -15_000, 1}))
 	require.Nil(t, applySamples(local, testSample{"live", 0, 1}, testSample{"stalled", 0, 1}, testSample{"gone", 0, 1}))
 	require.Nil(t, applySamples(local, testSample{"live", 45_000, 1}, testSample{"stalled", 15_000, 1},
 		testSample{"gone", 15_000, math.Float64frombits(value.StaleNaN)}))
@@ -142,6 +143,21 @@ func TestProgressCountsOnlyLiveProducers(t *testing.T) {
 	progress := local.set.Progress(testPartition, newProgressRequest(applyBarrier(t, local, 1, 45_000)))
 	require.Equal(t, 2, progress.Producers)
 	require.Equal(t, 1, progress.Lagging)
+	behind, err := local.set.ListBehind(t.Context(), testPartition, local.LastBarrier())
+	require.NoError(t, err)
+	require.Equal(t, []watermark.BehindProducer{
+		{Producer: local.store.ProducerOf(0), CompleteThrough: startTime + 29_999, FirstSeen: startTime - 15_000},
+	}, behind)
+}
+
+func TestBarrierOfTheFirstReleaseApplies(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	require.Nil(t, local.Apply(1, []byte{1, 2, 9, 60, 20}))
+	require.Equal(t, topology.Epoch{Number: 9, Watermark: 30}, local.LastBarrier())
+	reader, err := local.set.OpenReader(t.Context(), testPartition, local.LastBarrier())
+	require.NoError(t, err)
+	defer reader.Close()
+	require.EqualValues(t, 10, reader.RetentionCutoff())
 }
 
 func TestWaitBarrier(t *testing.T) {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"math"
 
 	"github.com/prometheus/common/model"
@@ -14,9 +15,27 @@ import (
 // This file holds what the coordinator and the planner ask of a Set. For a
 // partition with no local replica, each method reports an empty one.
 
-// EncodeBarrier calls the function of the same name.
-func (*Set) EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte {
-	return EncodeBarrier(epoch, retentionCutoff)
+// EncodeEpochBarrier calls the function of the same name.
+func (*Set) EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
+	return EncodeEpochBarrier(epoch, retentionCutoff, request)
+}
+
+// ListBehind waits for the barrier of epoch, and returns the producers of which
+// that epoch lacks expected samples, sorted by ID. The result is read-only. Only
+// recent epochs are recorded; an older one gives store.ErrEpochUnavailable.
+func (s *Set) ListBehind(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) ([]watermark.BehindProducer, error) {
+	local, err := s.Get(partition)
+	if err != nil {
+		return nil, err
+	}
+	if err := local.WaitBarrier(ctx, epoch.Number); err != nil {
+		return nil, err
+	}
+	behind, isRecorded := local.producers.ListBehind(epoch.Number)
+	if !isRecorded {
+		return nil, store.ErrEpochUnavailable.Errorf("partition %d no longer has the producer progress of epoch %d", partition, epoch.Number)
+	}
+	return behind, nil
 }
 
 // Load holds the sizes of a replica, and counters that start at 0 when it is opened.

@@ -1,31 +1,48 @@
 package watermark
 
-import "panedb/internal/wire"
+import (
+	"maps"
+	"slices"
 
-// The checkpoint format of a Tracker. The enclosing checkpoint provides the checksum.
+	"panedb/internal/wire"
+)
+
+// The checkpoint format of a Tracker. IDs take 8 bytes, flags 1, and the other fields are varints.
+// The enclosing checkpoint provides the checksum.
 //
-//	+---------+-------+------------------------------------------------------------------+
-//	| version | count | per producer: id (8 bytes), series, newest, interval, lastGap,   |
-//	| 1 byte  |       | samples, staleMarkers, expectedSamples (varints)                 |
-//	+---------+-------+------------------------------------------------------------------+
+//	tracker  = version:byte clock watermark servingTime outageLength
+//	           count (floor endsAt)* count producer* count silent*
+//	producer = id series interval lastGap expectedSamples arrivalCount isInterrupted isRefused
+//	           lastHeard heardAt backlogEnd retryTimeout steppedTo steppedAt recoveryEnd firstSeen step*8
+//	           scrape scrape count scrape*                       newest, settled, unsettled
+//	scrape   = timestamp heardAt samples staleMarkers
+//	silent   = id series interval newest lastHeard isRefused
+//
+// Version 1 is: version count (id series newest interval lastGap samples staleMarkers expectedSamples)*.
 //
 // Monotonic times do not survive a process, so restored producers count as never heard.
-const trackerVersion = 1
+const trackerVersion = 2
 
 // Encode appends the tracker's checkpoint.
 func (t *Tracker) Encode(encoder *wire.Encoder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	encoder.Byte(trackerVersion)
+	encodeVarints(encoder, t.clock, t.watermark, t.servingTime, t.outageLength)
+	encoder.Count(len(t.outageHolds))
+	for _, hold := range t.outageHolds {
+		encodeVarints(encoder, hold.floor, hold.endsAt)
+	}
 	encoder.Count(len(t.producers))
-	for i := range t.producers {
-		p := &t.producers[i]
-		encoder.Uint64(p.id)
-		encoder.Uvarint(uint64(p.series))
-		encoder.Varint(p.newest)
-		for _, value := range [...]uint32{uint32(p.interval), uint32(p.lastGap), p.samples, p.staleMarkers, p.expectedSamples} {
-			encoder.Uvarint(uint64(value))
-		}
+	for index := range t.producers {
+		t.producers[index].encode(encoder)
+	}
+	encoder.Count(len(t.silent))
+	for _, id := range slices.Sorted(maps.Keys(t.silent)) {
+		entry := t.silent[id]
+		encoder.Uint64(id)
+		encodeVarints(encoder, int64(entry.series), int64(entry.interval), entry.newest, entry.lastHeard)
+		encoder.Bool(entry.isRefused)
 	}
 }
 
@@ -33,12 +50,32 @@ func (t *Tracker) Encode(encoder *wire.Encoder) {
 func (t *Tracker) Decode(decoder *wire.Decoder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.producers, t.indexes = nil, nil
+	t.trackerState = trackerState{}
+	if rest := decoder.Rest(); len(rest) > 0 && rest[0] == 1 {
+		decoder.Byte()
+		t.decodeProducers(decoder, decodeProducerVersion1)
+		for index := range t.producers {
+			t.clock = max(t.clock, t.producers[index].lastHeard)
+		}
+		return
+	}
 	decoder.Version("producer tracker", trackerVersion)
+	t.clock, t.watermark, t.servingTime, t.outageLength = decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()
 	for range decoder.Count() {
-		p := newProducer(neverHeard, Write{Producer: decoder.Uint64(), Series: uint32(decoder.Uvarint()), Timestamp: decoder.Varint()})
-		p.interval, p.lastGap = int32(min(decoder.Uvarint(), maxInterval)), int32(min(decoder.Uvarint(), maxInterval))
-		p.samples, p.staleMarkers, p.expectedSamples = uint32(decoder.Uvarint()), uint32(decoder.Uvarint()), uint32(decoder.Uvarint())
+		t.outageHolds = append(t.outageHolds, outageHold{floor: decoder.Varint(), endsAt: decoder.Varint()})
+	}
+	t.decodeProducers(decoder, decodeProducer)
+	for range decoder.Count() {
+		t.silent.add(decoder.Uint64(), silentProducer{
+			series: uint32(decoder.Varint()), interval: int32(decoder.Varint()),
+			newest: decoder.Varint(), lastHeard: decoder.Varint(), isRefused: decoder.Bool(),
+		})
+	}
+}
+
+func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decoder) producer) {
+	for range decoder.Count() {
+		p := decode(decoder)
 		if _, isDuplicate := t.indexes[p.id]; isDuplicate {
 			decoder.Failf("producer %#x appears twice", p.id)
 			return
@@ -47,11 +84,66 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 	}
 }
 
+func (p *producer) encode(encoder *wire.Encoder) {
+	encoder.Uint64(p.id)
+	encodeVarints(encoder, int64(p.series), int64(p.interval), int64(p.lastGap), int64(p.expectedSamples), int64(p.arrivalCount))
+	encoder.Bool(p.isInterrupted)
+	encoder.Bool(p.isRefused)
+	encodeVarints(encoder, p.lastHeard, p.heardAt, p.backlogEnd, int64(p.retryTimeout), p.steppedTo, p.steppedAt, p.recoveryEnd, p.firstSeen)
+	encodeVarints(encoder, p.steps[:]...)
+	p.newest.encode(encoder)
+	p.settled.encode(encoder)
+	encoder.Count(len(p.unsettled))
+	for _, unsettled := range p.unsettled {
+		unsettled.encode(encoder)
+	}
+}
+
+func decodeProducer(decoder *wire.Decoder) producer {
+	p := producer{
+		id: decoder.Uint64(), series: uint32(decoder.Varint()), interval: int32(decoder.Varint()), lastGap: int32(decoder.Varint()),
+		expectedSamples: uint32(decoder.Varint()), arrivalCount: uint8(decoder.Varint()),
+		isInterrupted: decoder.Bool(), isRefused: decoder.Bool(),
+		lastHeard: decoder.Varint(), heardAt: decoder.Varint(), backlogEnd: decoder.Varint(), retryTimeout: int32(decoder.Varint()),
+		steppedTo: decoder.Varint(), steppedAt: decoder.Varint(), recoveryEnd: decoder.Varint(), firstSeen: decoder.Varint(),
+	}
+	for index := range p.steps {
+		p.steps[index] = int32(decoder.Varint())
+	}
+	p.newest, p.settled = decodeScrape(decoder), decodeScrape(decoder)
+	for range decoder.Count() {
+		p.unsettled = append(p.unsettled, decodeScrape(decoder))
+	}
+	p.updateLongStep()
+	p.resetArrivals(neverHeard)
+	return p
+}
+
+func decodeProducerVersion1(decoder *wire.Decoder) producer {
+	p := newProducer(Write{Producer: decoder.Uint64(), Series: uint32(decoder.Uvarint()), Timestamp: decoder.Varint()}, neverHeard, 0)
+	p.interval, p.lastGap = int32(min(decoder.Uvarint(), maxInterval)), int32(min(decoder.Uvarint(), maxInterval))
+	p.newest.samples, p.newest.staleMarkers, p.expectedSamples = uint32(decoder.Uvarint()), uint32(decoder.Uvarint()), uint32(decoder.Uvarint())
+	p.arrivalCount, p.lastHeard, p.firstSeen = periodicArrivalCount, p.newest.timestamp, 0
+	return p
+}
+
+func (s scrape) encode(encoder *wire.Encoder) {
+	encodeVarints(encoder, s.timestamp, s.heardAt, int64(s.samples), int64(s.staleMarkers))
+}
+
+func decodeScrape(decoder *wire.Decoder) scrape {
+	return scrape{timestamp: decoder.Varint(), heardAt: decoder.Varint(), samples: uint32(decoder.Varint()), staleMarkers: uint32(decoder.Varint())}
+}
+
+func encodeVarints[T int32 | int64](encoder *wire.Encoder, values ...T) {
+	for _, value := range values {
+		encoder.Varint(int64(value))
+	}
+}
+
 // Encode appends the request as five varints. The enclosing message has the version.
 func (r Request) Encode(encoder *wire.Encoder) {
-	for _, value := range [...]int64{r.Clock, r.Watermark, r.LiveWatermark, r.Lateness, r.ServingFor} {
-		encoder.Varint(value)
-	}
+	encodeVarints(encoder, r.Clock, r.Watermark, r.LiveWatermark, r.Lateness, r.ServingFor)
 }
 
 // DecodeRequest reads a Request.
@@ -64,16 +156,15 @@ func DecodeRequest(decoder *wire.Decoder) Request {
 
 // Encode appends the report. The enclosing message has the version.
 //
-//	+------------+-------------------------------------------+-------+---------------------------+
-//	| hasSamples | Producers, Lagging, newest, backlog, hold | count | key, minimum delta, count |
-//	+------------+-------------------------------------------+-------+---------------------------+
+//	progress = Silent isStalled hasSamples [Producers Lagging newest backlog hold count (key minimumDelta count)*]
 func (p *Progress) Encode(encoder *wire.Encoder) {
-	if encoder.Bool(p.hasSamples); !p.hasSamples {
+	encoder.Varint(int64(p.Silent))
+	encoder.Bool(p.isStalled)
+	encoder.Bool(p.hasSamples)
+	if !p.hasSamples {
 		return
 	}
-	for _, value := range [...]int64{int64(p.Producers), int64(p.Lagging), p.newest, p.backlog, p.hold} {
-		encoder.Varint(value)
-	}
+	encodeVarints(encoder, int64(p.Producers), int64(p.Lagging), p.newest, p.backlog, p.hold)
 	encoder.Count(len(p.buckets))
 	previous := p.newest
 	for _, b := range p.buckets {
@@ -86,13 +177,12 @@ func (p *Progress) Encode(encoder *wire.Encoder) {
 
 // DecodeProgress reads a Progress.
 func DecodeProgress(decoder *wire.Decoder) Progress {
-	if !decoder.Bool() {
-		return Progress{}
+	p := Progress{Silent: int(decoder.Varint()), isStalled: decoder.Bool(), hasSamples: decoder.Bool()}
+	if !p.hasSamples {
+		return p
 	}
-	p := Progress{
-		hasSamples: true, Producers: int(decoder.Varint()), Lagging: int(decoder.Varint()),
-		newest: decoder.Varint(), backlog: decoder.Varint(), hold: decoder.Varint(),
-	}
+	p.Producers, p.Lagging = int(decoder.Varint()), int(decoder.Varint())
+	p.newest, p.backlog, p.hold = decoder.Varint(), decoder.Varint(), decoder.Varint()
 	previous := p.newest
 	for range decoder.Count() {
 		b := bucket{key: decoder.Varint(), minimum: previous + decoder.Varint(), count: int(decoder.Varint())}

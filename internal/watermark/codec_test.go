@@ -34,7 +34,6 @@ func TestReportsMergeAndRoundTrip(t *testing.T) {
 		for _, index := range rapid.Permutation([]int{0, 1, 2}).Draw(t, "order") {
 			var encoder wire.Encoder
 			request.Encode(&encoder)
-			parts[index].Expire(request.Watermark - lateness)
 			progress := parts[index].Progress(request, now)
 			progress.Encode(&encoder)
 			decoder := wire.NewDecoder(encoder.Bytes)
@@ -62,7 +61,7 @@ func FuzzDecode(f *testing.F) {
 		decoded.Decode(wire.NewDecoder(data))
 		progress := decoded.Progress(Request{Clock: startClock, Lateness: lateness}, 0)
 		progress.Merge(DecodeProgress(wire.NewDecoder(data)))
-		decoded.Expire(startClock)
+		decoded.ApplyBarrier(1, Request{Clock: startClock, Watermark: startClock, LiveWatermark: startClock, Lateness: lateness})
 		NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness}, State{}, 0).Observe(Observation{Clock: startClock, Progress: progress, Serving: true})
 	})
 }

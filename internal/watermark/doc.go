@@ -1,15 +1,17 @@
-// Package watermark decides when panes close.
+// Package watermark decides when panes close, and which producers an epoch lacks samples of.
 //
-// Each partition replica feeds a [Tracker] with the samples that it saves. Once a round, the
+// Each partition replica feeds a [Tracker] with its saved samples and barriers. Once a round, the
 // coordinator sends a [Request]; each partition leader answers with a [Progress]; the reports are
 // merged and given to the [Machine], which returns the next watermark.
 //
 // Nothing here affects the correctness of an answer: a pane that closes early turns samples into
 // late ones, and a pane that closes late costs freshness. The package performs no I/O and reads no
-// clock except in [MonotonicNow]. Two kinds of time appear, both in milliseconds:
+// clock except in [MonotonicNow]. Three kinds of time appear, all in milliseconds:
 //
 //   - event time: sample timestamps, watermarks and the cluster clock (Unix time);
-//   - monotonic time: local to one process, used only for differences.
+//   - monotonic time: local to one process, used only for differences;
+//   - serving time: the cluster clock without its outages. It is derived from the barriers, so it is
+//     equal on all replicas of a partition and survives restarts.
 //
 // docs/epochs.md states the rules and their constants.
 package watermark
@@ -37,10 +39,17 @@ const (
 	// steadyMaxDrift for steadyAfter: it is sending live data, whatever the offset of its clock.
 	steadyAfter    = 30_000
 	steadyMaxDrift = 8_000
-	// minHoldTimeout and maxHoldTimeout bound how long a silent producer's backlog is protected.
-	// The maximum applies after an outage, when senders are in exponential backoff.
+	// silenceTimeout is the serving time after which overdue samples are no longer expected. It
+	// exceeds the longest default backoff of a sender, vmagent's 60 s.
+	silenceTimeout = 90_000
+	// minHoldTimeout and maxHoldTimeout bound how long a silent producer's backlog is protected. The
+	// maximum allows for nodes that become ready after the last partition takes writes.
 	minHoldTimeout = 20_000
-	maxHoldTimeout = 90_000
+	maxHoldTimeout = silenceTimeout + 10_000
+	// maxBarrierGap is the time without a barrier that counts as an outage of a partition.
+	maxBarrierGap = 15_000
+	// laggingWindow is how far behind the watermark a silent producer still counts as lagging.
+	laggingWindow = 600_000
 	// lowWindow is the width of the two windows in which a producer's oldest write is remembered.
 	lowWindow = 2_000
 	// discoveryTime is how long a new cluster that receives history waits for its other senders.

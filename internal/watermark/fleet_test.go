@@ -43,6 +43,8 @@ type fleet struct {
 	trackers [4]Tracker
 	machine  *Machine
 	isDown   [4]bool
+	// hidesOutage makes the leader of a partition that is down report it as serving.
+	hidesOutage bool
 	// clockError is the cluster clock minus the true time.
 	clockError int64
 
@@ -155,19 +157,24 @@ func (f *fleet) runRound() {
 	request := f.machine.NewRequest(f.getNow(), f.clock+f.clockError)
 	f.progress = Progress{}
 	for i := range f.trackers {
-		if !f.isDown[i] {
+		if !f.isDown[i] || f.hidesOutage {
 			f.progress.Merge(f.trackers[i].Progress(request, f.getNow()))
 		}
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
-	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Serving: f.isDown == [4]bool{}})
+	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Serving: f.hidesOutage || f.isDown == [4]bool{}})
 	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {
 		panic("the watermark decreased, passed the clock or left the pane grid")
 	}
 	if state.Watermark != request.Watermark {
 		f.closeDelays = append(f.closeDelays, f.getAge())
+	}
+	if state.Watermark != request.Watermark || f.clock%(2*second) == 0 {
+		request.Watermark = state.Watermark
 		for i := range f.trackers {
-			f.trackers[i].Expire(state.Watermark - lateness)
+			if !f.isDown[i] {
+				f.trackers[i].ApplyBarrier(uint64(f.clock), request)
+			}
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	maxRoundGap = 10_000
 	// maxUnconfirmedDowntime is the longest downtime that a new Machine accepts from the clock alone.
 	maxUnconfirmedDowntime = 24 * 3_600_000
+	// maxUnconfirmedJump is the same for a jump of the clock while the cluster is current.
+	maxUnconfirmedJump = 600_000
 )
 
 // Machine computes watermarks from observations. It is a pure state machine.
@@ -58,8 +60,12 @@ func NewMachine(config Config, state State, now int64) *Machine {
 	return &Machine{
 		config: config, state: state, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
 		observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now,
+		isCatchingUp: state.LiveWatermark != state.Watermark,
 	}
 }
+
+// SetLateness changes the width of the lateness window, in milliseconds.
+func (m *Machine) SetLateness(lateness int64) { m.config.Lateness = lateness }
 
 // State returns the current state.
 func (m *Machine) State() State { return m.state }
@@ -79,6 +85,7 @@ func (m *Machine) NewRequest(now, clock int64) Request {
 func (m *Machine) Observe(observation Observation) State {
 	now, clock, progress := observation.Now, observation.Clock, &observation.Progress
 	m.observedAt = now
+	observation.Serving = observation.Serving && !progress.isStalled
 	if !observation.Serving {
 		m.servingSince = now
 	}
@@ -95,21 +102,26 @@ func (m *Machine) Observe(observation Observation) State {
 	target, median := getFleetTarget(progress, clock)
 	m.trackBacklog(observation, median)
 	backlogLimit := m.getBacklogLimit(observation, median)
-	if m.isCatchingUp = m.isCatchingUp || m.state.Watermark < clock-catchUpAge; m.isCatchingUp {
+	m.isCatchingUp = m.isCatchingUp || !m.isCurrent(clock)
+	if m.isCatchingUp {
 		target = min(target, backlogLimit)
 	}
 	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation), m.getClockJumpLimit(now, clock))
 	m.state.Watermark = max(m.state.Watermark, floorTo(target, m.config.PaneWidth))
 	m.offset = max(m.offset, m.state.Watermark-now)
 
-	if m.state.Watermark >= clock-catchUpAge && backlogLimit >= clock {
+	// Holds apply only during a catch-up, so it lasts while a backlog is about to need one.
+	isBacklogSafe := backlogLimit >= clock+m.config.Lateness/2 || (m.state.LiveWatermark == 0 && backlogLimit >= clock)
+	if observation.Serving && m.isCurrent(clock) && isBacklogSafe {
 		m.isCatchingUp = false
 	}
 	if !m.isCatchingUp && observation.Serving {
-		m.state.LiveWatermark, m.maxClockLead = m.state.Watermark, m.config.Lateness
+		m.state.LiveWatermark, m.maxClockLead = m.state.Watermark, maxUnconfirmedJump
 	}
 	return m.state
 }
+
+func (m *Machine) isCurrent(clock int64) bool { return m.state.Watermark >= clock-catchUpAge }
 
 // getFleetTarget returns the timestamp that 99.9% of the active producers have finished, leaving
 // out those over maxMedianLag behind the median, and that median. With no active producer, both
@@ -174,7 +186,7 @@ func (m *Machine) getOutageLimit(observation Observation) int64 {
 	switch {
 	case observation.Serving:
 		return Unbounded
-	case m.isCatchingUp || len(observation.Progress.buckets) == 0:
+	case !m.isCurrent(observation.Clock) || len(observation.Progress.buckets) == 0:
 		return m.state.Watermark
 	default:
 		return m.state.LiveWatermark + m.config.Lateness/2

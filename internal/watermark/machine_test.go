@@ -43,7 +43,7 @@ func TestStalledProducersDoNotHoldTheWatermark(t *testing.T) {
 	}
 }
 
-func TestLaggingProducersAreListedForTheLatenessWindow(t *testing.T) {
+func TestLaggingProducersAreCountedForTenMinutes(t *testing.T) {
 	f := newLiveFleet(8)
 	f.senders[0].end = f.senders[0].next - 1
 	f.senders[4].end = f.senders[4].next - 1
@@ -51,8 +51,9 @@ func TestLaggingProducersAreListedForTheLatenessWindow(t *testing.T) {
 	f.save(Write{Producer: 4, Timestamp: f.senders[4].next, Samples: scrapeSize, StaleMarkers: scrapeSize})
 	f.run(9 * minute)
 	request := f.machine.NewRequest(f.getNow(), f.clock)
-	expected := []LaggingProducer{{Series: 0, Newest: f.senders[0].next - 20*second, Interval: 20 * second}}
-	require.Equal(t, expected, f.trackers[0].ListLagging(request, 10))
+	lagging, newest := f.trackers[0].ListLagging(request, 10), f.senders[0].next-20*second
+	require.Equal(t, []LaggingProducer{{Series: 0, Newest: newest, Interval: 20 * second, LastHeard: lagging[0].LastHeard}}, lagging)
+	require.InDelta(t, newest, lagging[0].LastHeard, float64(5*second))
 	require.Equal(t, [2]int{7, 1}, [2]int{f.progress.Producers, f.progress.Lagging})
 	f.run(2 * minute)
 	require.Equal(t, [2]int{6, 0}, [2]int{f.progress.Producers, f.progress.Lagging})
@@ -106,15 +107,60 @@ func TestBacklogOfAClusterOutageIsAccepted(t *testing.T) {
 }
 
 func TestBacklogOfAnUnavailablePartitionIsAccepted(t *testing.T) {
-	f := newLiveFleet(100)
-	f.isDown[1] = true
-	f.run(4 * minute)
-	require.LessOrEqual(t, f.maxAge, 27*second, "the other partitions go on at first")
-	f.run(16 * minute)
-	f.isDown[1] = false
-	f.run(2 * minute)
-	require.Empty(t, f.refusedIDs)
-	require.Less(t, f.getAge(), 22*second)
+	for _, hidesOutage := range []bool{false, true} {
+		f := newLiveFleet(100)
+		f.isDown[1], f.hidesOutage = true, hidesOutage
+		f.run(4 * minute)
+		require.LessOrEqual(t, f.maxAge, 27*second, "the other partitions go on at first")
+		f.run(16 * minute)
+		f.isDown[1] = false
+		f.run(2 * minute)
+		require.Empty(t, f.refusedIDs)
+		require.Less(t, f.getAge(), 22*second)
+	}
+}
+
+func TestSendersHave90SecondsToReturnAfterAnyOutage(t *testing.T) {
+	for outage := 7 * minute; outage <= 12*minute; outage += 10 * second {
+		f := newLiveFleet(8)
+		f.stopCluster(outage)
+		f.senders[0].resumeAt = f.clock + 90*second
+		f.run(20 * second)
+		f.machine = NewMachine(f.machine.config, f.machine.State(), f.getNow())
+		f.run(3 * minute)
+		require.Empty(t, f.refusedIDs, "outage of %d s", outage/second)
+		require.Less(t, f.getAge(), 30*second)
+	}
+}
+
+func TestBacklogIsAcceptedNewestFirst(t *testing.T) {
+	for _, outage := range []int64{8 * minute, 12 * minute, hour} {
+		f := newLiveFleet(8)
+		f.stopCluster(outage)
+		reversed := f.senders[0]
+		oldest := reversed.next
+		reversed.next += outage
+		for timestamp := reversed.next - reversed.interval; timestamp >= oldest; timestamp -= reversed.interval {
+			f.run(3 * second)
+			if timestamp == oldest {
+				f.run(minute) // the last block is in backoff
+			}
+			f.save(Write{Timestamp: timestamp, Samples: scrapeSize})
+		}
+		f.run(5 * second)
+		require.Empty(t, f.refusedIDs, "outage of %d s", outage/second)
+		require.Less(t, f.getAge(), 30*second)
+	}
+}
+
+func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
+	f := newLiveFleet(20)
+	f.senders[0].end = f.clock
+	for range 40 {
+		f.stopCluster(3 * second)
+		f.run(30 * second)
+	}
+	require.LessOrEqual(t, f.maxAge, 30*second)
 }
 
 func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
@@ -131,7 +177,8 @@ func TestWatermarkFollowsTheClockWhenTheFleetIsGoneAfterAnOutage(t *testing.T) {
 	f := newLiveFleet(10)
 	f.senders, f.inFlight = nil, nil
 	f.stopCluster(hour)
-	require.InDelta(t, maxHoldTimeout, f.runUntil(hour, func() bool { return f.getAge() <= paneWidth }), float64(second))
+	// The outage ends with the first barrier, 2 s after the restart.
+	require.InDelta(t, maxHoldTimeout+2*second, f.runUntil(hour, func() bool { return f.getAge() <= paneWidth }), float64(second))
 }
 
 func TestHistoryFromParallelSendersIsNeverRefused(t *testing.T) {

@@ -15,12 +15,21 @@ type Request struct {
 	ServingFor    int64 // time for which every partition has been able to take writes
 }
 
+// getRefusalLimit returns the highest watermark that accepts the samples after timestamp, with a
+// margin for exporters whose timestamps precede their scrape.
+func (r Request) getRefusalLimit(timestamp int64) int64 {
+	return timestamp + r.Lateness - r.Lateness/20
+}
+
 // Progress summarizes a set of producers. The zero value is the summary of none, and Merge is
 // commutative and associative, so reports can be combined in any order.
 type Progress struct {
 	Producers int // with a sample in the lateness window, and not signed off
 	Lagging   int // those of Producers that are behind the watermark
+	Silent    int // no longer in Producers, and last heard within a day
 
+	// isStalled is set if a partition has committed no barrier for maxBarrierGap.
+	isStalled bool
 	// buckets is a histogram of the frontiers of active producers (neither overdue nor behind the
 	// watermark), sorted by key.
 	buckets []bucket
@@ -48,6 +57,8 @@ func getBucketKey(distance int64) int64 {
 
 // Merge adds the producers of other, which must answer the same Request, to p.
 func (p *Progress) Merge(other Progress) {
+	p.Silent += other.Silent
+	p.isStalled = p.isStalled || other.isStalled
 	if !other.hasSamples {
 		return
 	}
@@ -109,28 +120,21 @@ func (p *Progress) getFrontierAtRank(rank int) int64 {
 	return Unbounded
 }
 
-type progressBuilder struct {
-	request  Request
-	progress Progress
-}
-
-func newProgressBuilder(request Request) *progressBuilder { return &progressBuilder{request: request} }
-
-func (b *progressBuilder) addProducer(p *producer, now int64) {
-	request, backlog := b.request, int64(Unbounded)
-	if !p.isSignedOff() {
-		b.progress.Producers++
-		if p.isLagging(request.Watermark) {
-			b.progress.Lagging++
+func (p *Progress) addProducer(added *producer, request Request, now, servingTime int64) {
+	backlog := int64(Unbounded)
+	if !added.isSignedOff() {
+		p.Producers++
+		if added.isLagging(request.Watermark) {
+			p.Lagging++
 		}
-		if frontier := min(p.getFrontier(now), request.Clock); isActive(p, frontier, request, now) {
-			b.progress.addBucket(bucket{key: getBucketKey(frontier - request.Watermark), minimum: frontier, count: 1})
-			if !p.isSteady(now) {
+		if frontier := min(added.getFrontier(now), request.Clock); isActive(added, frontier, request, now) {
+			p.addBucket(bucket{key: getBucketKey(frontier - request.Watermark), minimum: frontier, count: 1})
+			if !added.isSteady(now) {
 				backlog = frontier
 			}
 		}
 	}
-	b.progress.includeBounds(p.newest, backlog, p.getHold(request, now))
+	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime))
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind

@@ -84,12 +84,13 @@ func (w *world) applyDelta(n *node, encoded []byte) {
 func (w *world) stepAgent(n *node) {
 	n.agent.SetLedGroups(slices.DeleteFunc(slices.Sorted(maps.Keys(n.ledGroups)), func(index int) bool { return index == 0 }), w.now)
 	effects := n.agent.Step(w.now)
+	directive, _ := n.agent.Directive()
 	for _, index := range effects.Barriers {
 		w.runOn(n, w.drawLatency(), func() {
 			g := w.groups[index]
 			isApplied := g.leader == n && w.hasQuorum(g)
 			if isApplied {
-				w.applyBarrier(g, effects.Opened.Epoch)
+				w.applyBarrier(g, effects.Opened.Epoch, directive.Request)
 			}
 			n.agent.CompleteBarrier(index, effects.Opened.Number, isApplied && w.random.Float64() >= w.lossRate, w.now)
 			w.stepAgent(n)
@@ -320,7 +321,7 @@ func (w *world) reconcile(g *group, desired []topology.NodeID) {
 	})
 }
 
-func (w *world) applyBarrier(g *group, barrier topology.Epoch) {
+func (w *world) applyBarrier(g *group, barrier topology.Epoch, request watermark.Request) {
 	if expected, isOpen := w.openedWatermarks[barrier.Number]; !isOpen || expected != barrier.Watermark {
 		w.failf("group %d got barrier %+v, which was not committed", g.index, barrier)
 	}
@@ -331,7 +332,8 @@ func (w *world) applyBarrier(g *group, barrier topology.Epoch) {
 		w.failf("group %d got barrier %+v after %+v", g.index, barrier, g.barrier)
 	}
 	g.barrier, g.barrierAt = barrier, w.now
-	g.tracker.Expire(barrier.Watermark - topology.MaxLateness)
+	request.Watermark = barrier.Watermark
+	g.tracker.ApplyBarrier(barrier.Number, request)
 }
 
 // producer scrapes every 20 s. It retries a write until its partition takes it.

@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"math"
+
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+	"panedb/internal/wire"
+)
+
+// barrier is the command that ends an epoch. The watermark of request is the epoch's.
+type barrier struct {
+	number          uint64
+	retentionCutoff int64
+	request         watermark.Request
+}
+
+// EncodeEpochBarrier returns the command that ends an epoch. From that epoch on,
+// samples before retentionCutoff are hidden; math.MinInt64 hides none. request is
+// that of the coordinator's round. Its Lateness applies to the writes that follow.
+// The result of the command is nil.
+func EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
+	encoder := appendCommandHeader(nil, kindBarrier)
+	encoder.Uvarint(epoch.Number)
+	encoder.Varint(retentionCutoff)
+	request.Watermark = epoch.Watermark
+	request.Encode(encoder)
+	return encoder.Bytes
+}
+
+// EncodeBarrier is EncodeEpochBarrier for a cluster with no outage and the default
+// lateness window, whose clock is the watermark.
+func EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte {
+	return EncodeEpochBarrier(epoch, retentionCutoff, newDefaultRequest(epoch.Watermark))
+}
+
+func newDefaultRequest(epochWatermark int64) watermark.Request {
+	return watermark.Request{Clock: epochWatermark, Watermark: epochWatermark, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64}
+}
+
+func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
+	if kind == kindOldBarrier {
+		return barrier{number: decoder.Uvarint(), request: newDefaultRequest(decoder.Varint()), retentionCutoff: decoder.Varint()}
+	}
+	return barrier{number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
+}
+
+func (r *Replica) applyBarrier(applied barrier) {
+	if applied.number <= r.LastBarrier().Number {
+		return
+	}
+	r.store.SetRetentionCutoff(applied.retentionCutoff)
+	r.store.ApplyBarrier(topology.Epoch{Number: applied.number, Watermark: applied.request.Watermark})
+	r.producers.ApplyBarrier(applied.number, applied.request)
+	r.publishState(r.store.LastBarrier(), nil)
+}

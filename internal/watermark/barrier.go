@@ -1,0 +1,159 @@
+package watermark
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxRecordedEpochs is the number of barriers for which ListBehind answers.
+const maxRecordedEpochs = 16
+
+// BehindProducer is a producer of which an epoch lacks expected samples at or before its watermark.
+type BehindProducer struct {
+	Producer uint64
+	// CompleteThrough is the timestamp up to which the epoch holds all its samples.
+	CompleteThrough int64
+	// FirstSeen is the timestamp of its first sample since it was last untracked, or 0 if unknown.
+	FirstSeen int64
+	Series    uint32 // any one of its series
+	// IsSilent is set once the producer is overdue by 90 s of serving time.
+	IsSilent bool
+	// IsRecovering is set if it was current when an outage began, and has not caught up since.
+	IsRecovering bool
+}
+
+// epochRecord describes the epochs numbered from firstNumber to lastNumber, which one barrier ends.
+type epochRecord struct {
+	firstNumber, lastNumber uint64
+	behind                  []BehindProducer
+}
+
+// outageHold keeps the samples after floor acceptable until the serving time endsAt. It does not
+// rely on finding gaps, which a series or producer that began during the outage does not leave.
+type outageHold struct{ floor, endsAt int64 }
+
+// ApplyBarrier ends the epoch with the given number. request is that of the round that appended the
+// barrier, with the epoch's watermark.
+func (t *Tracker) ApplyBarrier(number uint64, request Request) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.advanceServingTime(request)
+	if request.Watermark != t.watermark {
+		t.expireProducers(request)
+	}
+	t.clock, t.watermark = request.Clock, request.Watermark
+
+	record := epochRecord{firstNumber: number, lastNumber: number, behind: t.updateProducers(request)}
+	if count := len(t.epochs); count > 0 {
+		last := t.epochs[count-1]
+		record.firstNumber = last.lastNumber + 1
+		if slices.Equal(record.behind, last.behind) {
+			record.behind = last.behind
+		}
+	}
+	t.epochs = append(slices.Delete(t.epochs, 0, max(len(t.epochs)+1-maxRecordedEpochs, 0)), record)
+}
+
+// ListBehind returns the producers that are behind at an epoch, sorted by ID. The result is
+// read-only. isRecorded is false for all but the last 16 barriers since the Tracker was decoded.
+func (t *Tracker) ListBehind(epochNumber uint64) (behind []BehindProducer, isRecorded bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, record := range t.epochs {
+		if record.firstNumber <= epochNumber && epochNumber <= record.lastNumber {
+			return record.behind, true
+		}
+	}
+	return nil, false
+}
+
+func (t *Tracker) advanceServingTime(request Request) {
+	elapsed := max(request.Clock-t.clock, 0)
+	served := min(elapsed, request.ServingFor)
+	if elapsed > maxBarrierGap {
+		served = 0
+	}
+	t.servingTime += served
+	switch {
+	case served < elapsed && request.LiveWatermark != 0:
+		t.recordOutage(request, elapsed-served)
+	case elapsed > 0:
+		t.outageLength = 0
+	}
+	t.outageHolds = slices.DeleteFunc(t.outageHolds, func(hold outageHold) bool { return hold.endsAt <= t.servingTime })
+}
+
+// recordOutage gives each producer that was sending the whole silenceTimeout to return. It does so
+// once per silence, so that repeated outages do not keep a dead producer expected.
+func (t *Tracker) recordOutage(request Request, length int64) {
+	t.outageLength += length
+	floor, lastWatermark := int64(Unbounded), cmp.Or(t.watermark, request.LiveWatermark)
+	for index := range t.producers {
+		p := &t.producers[index]
+		if !p.isExpected() || p.getSilence(t.servingTime) >= silenceTimeout {
+			continue
+		}
+		p.extendBacklog(request.Clock, t.outageLength)
+		if p.isInterrupted {
+			continue
+		}
+		p.isInterrupted, p.heardAt = true, max(p.heardAt-length, t.servingTime-p.getPeriod())
+		completeTime := p.getCompleteTime()
+		if completeTime >= lastWatermark-catchUpAge {
+			floor = min(floor, completeTime, lastWatermark)
+		}
+		// One pane can close between the start of an outage and its detection.
+		if completeTime >= lastWatermark-maxBarrierGap || p.recoveryEnd != 0 {
+			p.recoveryEnd = t.servingTime + max(t.outageLength, laggingWindow)
+		}
+	}
+	if floor == Unbounded {
+		return
+	}
+	added := outageHold{floor: floor, endsAt: t.servingTime + maxHoldTimeout}
+	if last := len(t.outageHolds) - 1; last >= 0 && t.outageHolds[last].endsAt == added.endsAt {
+		t.outageHolds[last].floor = min(t.outageHolds[last].floor, floor)
+	} else {
+		t.outageHolds = append(t.outageHolds, added)
+	}
+}
+
+// updateProducers returns the producers that are behind the watermark of request.
+func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
+	for index := range t.producers {
+		p := &t.producers[index]
+		p.recordStep(t.servingTime)
+		if p.isPeriodic() && p.isLagging(request.Watermark) {
+			p.extendBacklog(request.Clock, request.Clock-p.getDueTime())
+		}
+		p.settleScrapes(t.servingTime)
+		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
+			p.recoveryEnd = 0
+		}
+		if completeTime := p.getCompleteTime(); completeTime < request.Watermark && (p.isPeriodic() || p.hasBacklog()) {
+			behind = append(behind, BehindProducer{
+				Producer: p.id, Series: p.series, CompleteThrough: completeTime, FirstSeen: p.firstSeen,
+				IsSilent: p.getSilence(t.servingTime) >= silenceTimeout, IsRecovering: p.recoveryEnd != 0,
+			})
+		}
+	}
+	slices.SortFunc(behind, func(a, b BehindProducer) int { return cmp.Compare(a.Producer, b.Producer) })
+	return behind
+}
+
+// expireProducers removes the producers that have left the lagging window, except those that still
+// send within a wider lateness window.
+func (t *Tracker) expireProducers(request Request) {
+	t.silent.expire(request.Clock)
+	for index := len(t.producers) - 1; index >= 0; index-- {
+		p := &t.producers[index]
+		isSending := !p.isSignedOff() && p.getSilence(t.servingTime) < maxHoldTimeout
+		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0)) {
+			continue
+		}
+		if p.isExpected() && p.isPeriodic() {
+			t.silent.add(p.id, p.summarize())
+		}
+		t.removeProducer(index)
+	}
+}

@@ -1,0 +1,232 @@
+package watermark
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// neverHeard is the arrival time of producers restored from a checkpoint.
+	neverHeard = math.MinInt64 / 4
+	// periodicArrivalCount is the number of log entries with a new scrape from which a producer is
+	// expected to continue. Before that it may be a one-off push, which lags only for oneOffLagSpan.
+	periodicArrivalCount = 3
+	oneOffLagSpan        = 15_000
+)
+
+// producer is the progress of one (job, instance). Every field but the monotonic times and their
+// event times is a function of the log.
+type producer struct {
+	id     uint64
+	series uint32
+
+	newest scrape
+	// settled is the last scrape up to which nothing more is expected, and unsettled holds the scrapes
+	// between it and newest, ascending. See backlog.go.
+	settled   scrape
+	unsettled []scrape
+	// Samples up to backlogEnd were delayed, so a gap among them stays open for retryTimeout.
+	backlogEnd   int64
+	retryTimeout int32
+	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
+	recoveryEnd int64
+	firstSeen   int64 // event time
+
+	interval        int32  // between scrapes; 0 until learned
+	lastGap         int32  // newest - previous, or 0 if over maxInterval
+	expectedSamples uint32 // in the previous scrape
+	lastEntry       uint32 // the call of Observe that last started a scrape
+	arrivalCount    uint8  // of such calls, up to periodicArrivalCount
+	isInterrupted   bool   // an outage has begun since the last write
+	isRefused       bool   // the last write was too late
+
+	lastHeard int64 // cluster clock
+	heardAt   int64 // serving time
+
+	// steps holds the last advances of newest from one barrier to the next, and longStep the second
+	// largest. They exceed interval if several scrape paths share the producer.
+	longStep  int32
+	steppedTo int64 // event time
+	steppedAt int64 // serving time
+	steps     [8]int32
+
+	// Event times.
+	previous      int64 // timestamp of the scrape before newest
+	anchor        int64 // the scrape from which drift is measured
+	low, priorLow int64 // oldest timestamps saved in the current and the prior window
+
+	// Monotonic times.
+	scrapeArrival int64 // first write of the newest scrape
+	lastArrival   int64
+	anchorArrival int64
+	lowArrival    int64 // start of the current window of low
+	arrivalGap    int32 // between the first writes of the last two scrapes
+}
+
+// newProducer returns a producer whose first scrape, at write.Timestamp, is still empty.
+func newProducer(write Write, now, servingTime int64) producer {
+	first := scrape{timestamp: write.Timestamp}
+	p := producer{
+		id: write.Producer, series: write.Series, newest: first, settled: first, firstSeen: write.Timestamp,
+		arrivalCount: 1, steppedTo: write.Timestamp, steppedAt: servingTime,
+	}
+	p.resetArrivals(now)
+	return p
+}
+
+func (p *producer) resetArrivals(now int64) {
+	timestamp := p.newest.timestamp
+	p.previous, p.anchor, p.low, p.priorLow = timestamp, timestamp, timestamp, timestamp
+	p.scrapeArrival, p.lastArrival, p.anchorArrival, p.lowArrival = now, now, now, now
+}
+
+func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
+	timestamp := write.Timestamp
+	if timestamp >= p.newest.timestamp+sameScrapeSpan {
+		p.startScrape(write, entry, now, servingTime)
+	}
+	if timestamp > p.newest.timestamp-sameScrapeSpan {
+		p.newest.add(write, servingTime)
+	} else {
+		p.addToOlderScrape(write, servingTime)
+		if timestamp >= p.previous && timestamp < p.previous+sameScrapeSpan {
+			p.expectedSamples += write.Samples
+		}
+	}
+	if now-p.lowArrival >= lowWindow {
+		p.priorLow, p.low, p.lowArrival = p.low, timestamp, now
+		if now-p.lastArrival >= lowWindow {
+			p.priorLow = timestamp
+		}
+	}
+	p.low = min(p.low, timestamp)
+	p.lastArrival, p.heardAt, p.isInterrupted = now, servingTime, false
+}
+
+func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
+	p.retireNewest()
+	p.learnInterval(write.Timestamp-p.newest.timestamp, servingTime-p.newest.heardAt)
+	if drift := (write.Timestamp - p.anchor) - (now - p.anchorArrival); max(drift, -drift) > steadyMaxDrift {
+		p.anchor, p.anchorArrival = write.Timestamp, now
+	}
+	if entry != p.lastEntry {
+		p.lastEntry, p.arrivalCount = entry, min(p.arrivalCount+1, periodicArrivalCount)
+	}
+	p.arrivalGap = int32(min(now-p.scrapeArrival, maxInterval))
+	p.series, p.scrapeArrival = write.Series, now
+	p.previous, p.expectedSamples = p.newest.timestamp, p.newest.samples
+	p.newest = scrape{timestamp: write.Timestamp}
+}
+
+// learnInterval takes the event time and the serving time between two scrapes.
+func (p *producer) learnInterval(gap, elapsed int64) {
+	if gap > maxInterval {
+		p.lastGap = 0
+		return
+	}
+	// The smaller of the last two gaps, so that one missed scrape does not double the interval.
+	interval := int32(gap)
+	if p.lastGap != 0 {
+		interval = min(interval, p.lastGap)
+	}
+	// The gaps of a backlog may still be filled, so only live scrapes lengthen the interval.
+	if p.interval == 0 || interval < p.interval || (!p.hasBacklog() && gap < elapsed+batchDeadline) {
+		p.interval = interval
+	}
+	p.lastGap = int32(gap)
+}
+
+// recordStep is called at each barrier. It ignores a step that outran the clock, as in a catch-up.
+func (p *producer) recordStep(servingTime int64) {
+	step := p.newest.timestamp - p.steppedTo
+	if step == 0 {
+		return
+	}
+	if step <= min(servingTime-p.steppedAt+steadyMaxDrift, maxInterval) {
+		copy(p.steps[1:], p.steps[:])
+		p.steps[0] = int32(step)
+		p.updateLongStep()
+	}
+	p.steppedTo, p.steppedAt = p.newest.timestamp, servingTime
+}
+
+func (p *producer) updateLongStep() {
+	sorted := p.steps
+	slices.Sort(sorted[:])
+	p.longStep = sorted[len(sorted)-2]
+}
+
+// getPeriod returns the longest time that usually passes without a newer scrape.
+func (p *producer) getPeriod() int64 { return int64(max(p.interval, p.longStep)) }
+
+// getDueTime returns the latest expected timestamp of the next scrape.
+func (p *producer) getDueTime() int64 { return p.newest.timestamp + p.getPeriod() }
+
+// isTracked reports whether the producer has a sample within the lateness window.
+func (p *producer) isTracked(request Request) bool {
+	return request.Watermark == 0 || p.newest.timestamp >= request.Watermark-request.Lateness
+}
+
+// isSignedOff reports whether the newest scrape holds only stale markers.
+func (p *producer) isSignedOff() bool { return p.newest.staleMarkers == p.newest.samples }
+
+// isExpected reports whether another scrape may follow.
+func (p *producer) isExpected() bool { return p.interval != 0 && !p.isSignedOff() }
+
+func (p *producer) isPeriodic() bool { return p.arrivalCount >= periodicArrivalCount }
+
+func (p *producer) isSteady(now int64) bool {
+	return p.scrapeArrival-p.anchorArrival >= steadyAfter && now-p.scrapeArrival <= p.getPeriod()+steadyMaxDrift
+}
+
+func (p *producer) isLagging(watermark int64) bool {
+	lag := watermark - p.getDueTime()
+	return lag >= 0 && p.isExpected() && (p.isPeriodic() || lag < oneOffLagSpan)
+}
+
+// getSilence returns the serving time since the next write was due. It can be negative.
+func (p *producer) getSilence(servingTime int64) int64 {
+	return servingTime - p.heardAt - p.getPeriod()
+}
+
+// getFrontier returns the timestamp up to which no pane waits for the producer. A scrape is complete
+// once it is as large as the previous one, or after batchDeadline.
+func (p *producer) getFrontier(now int64) int64 {
+	isComplete := (p.expectedSamples != 0 && p.newest.samples >= p.expectedSamples) || now-p.scrapeArrival >= batchDeadline
+	if !isComplete {
+		return p.newest.timestamp - 1
+	}
+	return p.newest.timestamp + max(int64(p.interval)-1, 0)
+}
+
+// isOverdue reports whether the next write should have arrived. A producer that sends faster than
+// the clock is expected back sooner than its interval.
+func (p *producer) isOverdue(now int64) bool {
+	if p.interval == 0 {
+		return now-p.lastArrival >= batchDeadline
+	}
+	return now-p.scrapeArrival >= min(int64(p.interval), 2*int64(p.arrivalGap))+overdueAfter
+}
+
+// getHold returns the highest watermark that protects the producer's backlog, or Unbounded if it
+// is not sending one.
+func (p *producer) getHold(request Request, now, servingTime int64) int64 {
+	mayRetry := request.LiveWatermark != 0 && p.hasBacklog() && p.getSilence(servingTime) < maxHoldTimeout
+	if mayRetry && p.hasGap() {
+		return request.getRefusalLimit(p.settled.timestamp)
+	}
+	if p.isSteady(now) {
+		return Unbounded
+	}
+	// Several senders can share one producer, so the watermark stays below the oldest recent write.
+	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
+	silence := now - p.lastArrival
+	if low := min(p.low, p.priorLow); silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
+		return low - 1
+	}
+	isSending := silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout)
+	if p.isSignedOff() || !isSending && !mayRetry {
+		return Unbounded
+	}
+	return request.getRefusalLimit(p.newest.timestamp)
+}
