@@ -115,7 +115,7 @@ func (v *Vector) AddFixed(index int, sum Fixed, scale Scale) {
 	for i, part := range parts {
 		if part != 0 {
 			unit := math.Float64frombits(uint64(int(scale)-mantissaBits+(len(parts)-1-i)*partBits) << mantissaBits)
-			v.addUncounted(index, float64(part)*unit)
+			v.addUncounted(index, float64(float64(part)*unit))
 		}
 	}
 }

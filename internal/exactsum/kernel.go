@@ -50,9 +50,9 @@ func mergeRange(target, source *elements, stride int, sign int32) int {
 		i = mergeVectors(target, source, factor)
 	}
 	for ; i < len(counts); i++ {
-		high, carry := twoSum(highs[i], factor*source.highs[i*stride])
+		high, carry := twoSum(highs[i], float64(factor*source.highs[i*stride]))
 		low, firstResidual := twoSum(lows[i], carry)
-		low, secondResidual := twoSum(low, factor*source.lows[i*stride])
+		low, secondResidual := twoSum(low, float64(factor*source.lows[i*stride]))
 		if firstResidual != 0 || secondResidual != 0 {
 			return i
 		}

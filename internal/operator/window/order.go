@@ -114,12 +114,12 @@ func interpolateQuantile(quantile float64, sorted []int64) float64 {
 	case quantile > 1:
 		return math.Inf(1)
 	}
-	rank := quantile * (float64(len(sorted)) - 1)
+	rank := float64(quantile * (float64(len(sorted)) - 1))
 	index := int(rank)
 	lower, upper := decodeKey(sorted[index], 0), decodeKey(sorted[min(index+1, len(sorted)-1)], 0)
 	weight := rank - math.Floor(rank)
 	if weight == 0 {
 		return lower
 	}
-	return lower*(1-weight) + upper*weight
+	return float64(lower*(1-weight)) + float64(upper*weight)
 }

@@ -63,7 +63,7 @@ func (k *Kernel) evaluateEachWindow(input *samples, output []float64) {
 			point, _ = fitLine(timestamps[from:to], values[from:to], timestamps[from])
 		case PredictLinear:
 			slope, intercept := fitLine(timestamps[from:to], values[from:to], k.steps.Time(step))
-			point = slope*k.spec.Parameter + intercept
+			point = float64(slope*k.spec.Parameter) + intercept
 		case StandardVariance:
 			point = computeVariance(values[from:to])
 		case StandardDeviation:
@@ -104,7 +104,7 @@ func fitLine(timestamps []int64, values []float64, origin int64) (slope, interce
 	var xs, ys, products, squares compensatedSum
 	for i, y := range values {
 		x := float64(timestamps[i]-origin) / 1000
-		xs, ys, products, squares = xs.add(x), ys.add(y), products.add(x*y), squares.add(x*x)
+		xs, ys, products, squares = xs.add(x), ys.add(y), products.add(float64(x*y)), squares.add(float64(x*x))
 	}
 	count, x, y := float64(len(values)), xs.round(), ys.round()
 	slope = (products.round() - x*y/count) / (squares.round() - x*x/count)
@@ -117,7 +117,7 @@ func computeVariance(values []float64) float64 {
 	for i, value := range values {
 		deviation := value - mean.round()
 		mean = mean.add(deviation / float64(i+1))
-		squares = squares.add(deviation * (value - mean.round()))
+		squares = squares.add(float64(deviation * (value - mean.round())))
 	}
 	return squares.round() / float64(len(values))
 }

@@ -8,9 +8,9 @@
 //
 // Results equal those of Prometheus's engine bit for bit, with two exceptions:
 // sum_over_time and avg_over_time are exact and rounded once, and min_over_time,
-// max_over_time and quantile_over_time order -0 before +0. Expressions of the
-// form a*b+c keep the shape that they have in Prometheus, so that arm64 fuses
-// the same operations. A result never depends on the other steps evaluated.
+// max_over_time and quantile_over_time order -0 before +0. Every product is
+// converted to float64 before it is added, so that arm64 cannot fuse the two and
+// gives the bits of amd64. A result never depends on the other steps evaluated.
 package window
 
 import (
