@@ -10,6 +10,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
+	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
@@ -20,6 +21,7 @@ const memoryCheckInterval = 256
 
 // addRows adds the rows of a job, which have the given steps, to a sink.
 func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error {
+	w.binder.work.addPoints(len(rows.Values), getMergeWeight(j.spec.Merge, steps.Count))
 	first := vector.FindPoint(rows.Values)
 	if first == len(rows.Values) {
 		return nil
@@ -216,8 +218,7 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	w.kernel.Reset(spec, steps)
 	var err error
-	minTime, maxTime := spec.GetSampleRange(steps)
-	scanErr := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
+	scanErr := w.scanSeries(reader, spec, sketchCost, steps, func(row int, samples *store.Samples) {
 		if samples.Histograms != nil && err == nil {
 			err = newHistogramError()
 		}
@@ -241,4 +242,23 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 		})
 	})
 	return cmp.Or(scanErr, err, j.checkMemory(a))
+}
+
+// scanSeries visits each of w.ids in the windows of steps, and counts that at the given cost.
+func (w *worker) scanSeries(reader *store.Reader, spec window.Spec, cost window.Cost, steps matrix.Steps, visit func(row int, samples *store.Samples)) error {
+	var size window.ScanSize
+	var token uint64
+	minTime, maxTime := spec.GetSampleRange(steps)
+	err := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
+		if samples.Token != token {
+			size.AddBatch(samples)
+		} else {
+			size.SeriesCount, size.SampleCount = size.SeriesCount+1, size.SampleCount+len(samples.Values)
+		}
+		token = samples.Token
+		visit(row, samples)
+	})
+	w.binder.work.addScan(size)
+	w.binder.work.addKernel(cost, spec.Width, steps.Count, size, getStoredRange(reader, timeRange{minTime, maxTime}), 1)
+	return err
 }

@@ -23,6 +23,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -46,6 +47,8 @@ type partitionBenchmark struct {
 	epochs   []topology.Epoch
 	// evicting is written before each measured call, to empty the CPU caches.
 	evicting []byte
+	// lastWork is the counted work of the last measured call.
+	lastWork work.Counts
 }
 
 type sampleBatch struct {
@@ -175,9 +178,12 @@ func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evalu
 	}
 	var before, after unix.Timespec
 	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &before))
-	results := evaluator.Evaluate(b.Context(), operator.PriorityAdvance, []operator.Partition{{Reader: reader, Previous: previous}}, requests)
+	results := evaluator.EvaluateRequests(b.Context(), []operator.Partition{{Reader: reader, Previous: previous}}, requests)
 	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
+	p.lastWork = work.Counts{}
 	for _, result := range results {
+		p.lastWork.Add(result.Work)
+		p.lastWork.Add(result.CorrectionWork)
 		require.NoError(b, result.Err)
 		seriesCount += result.SeriesCount
 	}
@@ -225,12 +231,12 @@ func getMedian(durations []time.Duration) float64 {
 func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Summary, lookaheadBytes int64) {
 	evaluator := operator.New(operator.Config{Workers: 1, LookaheadBytes: lookaheadBytes})
 	defer evaluator.Close()
-	var durations []time.Duration
+	var durations, costs []time.Duration
 	var seriesCount int
 	for age := measuredPaneCount - 1; age >= 0; age-- {
 		var cpu time.Duration
 		cpu, seriesCount = p.measureCall(b, evaluator, newRequests(summaries, operator.Request{Steps: p.listPanes(age, 1), Recurring: true}))
-		durations = append(durations, cpu)
+		durations, costs = append(durations, cpu), append(costs, p.lastWork.GetCost())
 	}
 	// The last panes are one cycle of the lookaheads, after the allocation of their memory.
 	steady := getMean(durations[len(durations)-lookaheadPaneCount:])
@@ -238,6 +244,7 @@ func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Su
 	b.ReportMetric(float64(len(summaries)), "summaries")
 	b.ReportMetric(float64(durations[0])/1e6, "first-ms")
 	b.ReportMetric(steady/1e6, "ms/pane")
+	b.ReportMetric(getMean(costs[len(costs)-lookaheadPaneCount:])/steady, "cost/CPU")
 	b.ReportMetric(steady/float64(seriesCount), "ns/series-evaluation")
 	b.ReportMetric(float64(evaluator.GetLookaheadBytes())/1e6, "lookahead-MB")
 	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")
@@ -254,6 +261,7 @@ func (p *partitionBenchmark) runRepeatedly(b *testing.B, requests []operator.Req
 		durations = append(durations, cpu)
 	}
 	b.ReportMetric(getMedian(durations)/1e3, "us/call")
+	b.ReportMetric(float64(p.lastWork.GetCost())/getMedian(durations), "cost/CPU")
 	if seriesCount > 0 {
 		b.ReportMetric(getMedian(durations)/float64(seriesCount*requests[0].Steps.Count), "ns/series-step")
 	}

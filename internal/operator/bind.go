@@ -69,6 +69,9 @@ type binder struct {
 	// labels of ids have been requested.
 	addedBytes   int64
 	isPrefetched bool
+	// work counts for the job that is being evaluated. Between jobs it is sharedWork.
+	work       *workCounter
+	sharedWork workCounter
 
 	rows               []shapeRows
 	buffer             []labels.Label
@@ -94,6 +97,7 @@ func (r *shapeRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 
 func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, bindings []*binding) {
 	b.program, b.reader, b.ids, b.bindings, b.addedBytes, b.isPrefetched = p, reader, ids, bindings, 0, false
+	b.work, b.sharedWork = &b.sharedWork, workCounter{}
 	for len(b.rows) < len(p.shapes) {
 		b.rows = append(b.rows, shapeRows{b, len(b.rows)})
 	}
@@ -116,6 +120,7 @@ func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels
 	s, bound := &b.program.shapes[shapeIndex], b.getBinding(shapeIndex)
 	switch s.kind {
 	case selectShape:
+		b.work.addLabelWork(1, labelSetWeight)
 		return b.reader.AppendLabels(buffer[:0], b.ids[bound.getPosition(row)])
 	case binaryShape:
 		return bound.binary.ReadLabels(buffer, row, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/store"
@@ -16,13 +16,13 @@ import (
 // for one step, are used.
 const maxCachedStepCount = 16
 
-// call is the state of one Evaluate.
+// call is the state of one EvaluateRequests.
 type call struct {
 	*Evaluator
-	ctx        context.Context
-	task       guardedTask
-	priority   Priority
-	partitions []Partition
+	ctx          context.Context
+	task         guardedTask
+	tableAccount *budget.Account
+	partitions   []Partition
 
 	jobs          []*job
 	families      []*family
@@ -47,6 +47,8 @@ type familyKey struct {
 	mode familyMode
 	// steps is only the grid for corrections: an offset and an interval.
 	steps matrix.Steps
+	// mayReportStale is Request.MayReportStale of a correction.
+	mayReportStale bool
 }
 
 // family is the jobs that are evaluated together, shard by shard.
@@ -58,6 +60,10 @@ type family struct {
 	allSteps matrix.Steps
 	ages     ageRange
 	state    *familyState // nil unless mode is recurringMode and the cache has room
+	// seriesCount is the number of selected series in all partitions.
+	seriesCount int
+	// isStale says that the jobs of a correction report their steps instead of running.
+	isStale bool
 }
 
 // unit is the evaluation of one shard.
@@ -88,7 +94,19 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 			c.addRequest(x, &requests[i], &results[i])
 		}
 	}
-	units, err := c.planUnits()
+	plans, err := c.selectSeries()
+	if err != nil {
+		return err
+	}
+	plans = c.dropExpensiveCorrections(plans)
+	cost := c.estimateCost(plans)
+	ticket, err := c.config.Queue.Admit(c.ctx, cost)
+	if err != nil {
+		return err
+	}
+	defer ticket.Release()
+	c.task.SetTag(ticket.GetTag(), cost)
+	units, err := c.listUnits(plans)
 	if err != nil {
 		return err
 	}
@@ -98,10 +116,13 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 	if err := c.task.Run(c.ctx, len(c.jobs), func(index int) { c.jobs[index].mergeTables() }); err != nil {
 		return err
 	}
+	for _, partition := range c.partitions {
+		c.cache.checkReader(partition.Reader)
+	}
 	for _, j := range c.jobs {
 		j.report()
 		if !j.isCorrection {
-			c.seriesSteps.Add(float64(j.seriesCount.Load() * int64(j.steps.Count)))
+			c.seriesSteps.Add(float64(j.seriesCount * j.steps.Count))
 		}
 	}
 	return nil
@@ -114,7 +135,7 @@ func (c *call) releaseResources() {
 		}
 	}
 	for _, j := range c.jobs {
-		c.tableBytes.Add(-j.bytes.Load())
+		j.memory.Close()
 	}
 }
 
@@ -155,7 +176,7 @@ func (c *call) addRequest(x *expression, request *Request, result *Result) {
 			j := newJob(c, x, request, result, steps)
 			j.isCorrection, j.correctionIndex = true, i
 			grid := matrix.Steps{Start: steps.Start % steps.Interval, Interval: steps.Interval}
-			c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid})
+			c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid, mayReportStale: request.MayReportStale})
 		}
 	}
 }
@@ -171,8 +192,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 		c.families, c.familiesByKey[key] = append(c.families, f), f
 	}
 	if f.allSteps != j.steps {
-		all := getStepRange(f.allSteps).unite(getStepRange(j.steps))
-		f.allSteps.Start, f.allSteps.Count = all.minTime, int((all.maxTime-all.minTime)/f.allSteps.Interval)+1
+		f.allSteps = f.allSteps.Unite(j.steps)
 	}
 	f.ages = f.ages.include(j.leaves)
 	// A sketch reads raw samples in a scan of its own, so it has no node.
@@ -186,49 +206,10 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	for _, leaf := range j.leaves {
 		j.selectorIndexes = appendDistinct(j.selectorIndexes, f.program.addShape(leaf.shape))
 	}
-	j.family = f
+	const sampledSeriesCount = 100
+	leaves := j.predictLeaves(j.steps, sampledSeriesCount, key.mode == recurringMode, unboundedRange)
+	j.family, j.scanWeight = f, float64(leaves.toCounts().GetCost())/float64(len(j.selectorIndexes))
 	f.jobs, c.jobs = append(f.jobs, j), append(c.jobs, j)
-}
-
-// planUnits selects the series of every family in every partition that it reads.
-func (c *call) planUnits() ([]unit, error) {
-	type selection struct {
-		family    *family
-		partition int
-		units     []unit
-	}
-	var selections []selection
-	now := time.Now()
-	for _, f := range c.families {
-		f.sortJobs()
-		if f.mode == recurringMode {
-			if f.state = c.cache.acquireState(f.stateKey); f.state != nil {
-				f.state.assignSlots(f.program, now)
-			}
-		}
-		for i := range c.partitions {
-			if f.readsPartition(c.partitions[i].ID) && (f.mode != correctionMode || c.changes[i].affects(f.program.bases)) {
-				selections = append(selections, selection{family: f, partition: i})
-			}
-		}
-	}
-	err := c.task.Run(c.ctx, len(selections), func(index int) {
-		s, start := &selections[index], time.Now()
-		if s.family.mode == correctionMode {
-			s.units = c.planCorrections(s.family, s.partition)
-		} else {
-			s.units = c.planPartition(s.family, &c.partitions[s.partition])
-		}
-		share := time.Since(start) / time.Duration(len(s.family.jobs))
-		for _, j := range s.family.jobs {
-			j.elapsed.Add(int64(share))
-		}
-	})
-	var units []unit
-	for _, s := range selections {
-		units = append(units, s.units...)
-	}
-	return units, err
 }
 
 // sortJobs makes the jobs that read one column consecutive, so that they find it in
@@ -257,20 +238,4 @@ func (c *call) newSharder(f *family, stepCount int) sharder {
 		s.partitionLabel, s.targetSize = c.config.PartitionLabel, min(s.targetSize, maxInstanceShardSeries)
 	}
 	return s
-}
-
-func (c *call) planPartition(f *family, partition *Partition) []unit {
-	samples, s := f.ages.getSampleRange(f.allSteps), c.newSharder(f, f.allSteps.Count)
-	isRepeated := false
-	if f.state != nil {
-		cached := f.state.getLayout(partition.ID)
-		s.shards, isRepeated = cached.updateShards(partition.Reader, f.program.bases, s, samples), cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark))
-	} else {
-		s.addSeries(partition.Reader, f.program.bases.selectSeries(partition.Reader, samples))
-	}
-	units := make([]unit, len(s.shards))
-	for i, shard := range s.shards {
-		units[i] = unit{family: f, partition: partition, shard: shard, steps: f.allSteps, isRepeated: isRepeated}
-	}
-	return units
 }

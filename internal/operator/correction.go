@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -210,4 +211,31 @@ func (c *call) selectInstances(reader *store.Reader, bases baseSet, changes []st
 		ids = uniteSorted(ids, bases.selectSeries(reader, samples, labels.MustNewMatcher(labels.MatchEqual, label, strings.Clone(instance))))
 	}
 	return ids
+}
+
+// dropExpensiveCorrections marks as stale the families whose steps cost less to compute
+// again than to correct, and returns the plans of the others. A correction evaluates
+// its series at two epochs, so that is from about half of the series on.
+func (c *call) dropExpensiveCorrections(plans []partitionPlan) []partitionPlan {
+	// A cheaper correction is not worth counting the series of its family.
+	const minCost = time.Millisecond
+	costs := map[*family]time.Duration{}
+	for _, plan := range plans {
+		for i := 0; i < len(plan.units) && plan.family.mayReportStale; i++ {
+			costs[plan.family] += 2 * plan.family.predictCost(plan.units[i].steps, len(plan.units[i].shard.ids), unboundedRange)
+		}
+	}
+	for f, cost := range costs {
+		if cost < minCost {
+			continue
+		}
+		seriesCount := 0
+		for _, partition := range c.partitions {
+			if f.readsPartition(partition.ID) {
+				seriesCount += len(f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps)))
+			}
+		}
+		f.isStale = cost > f.predictCost(f.allSteps, seriesCount, unboundedRange)
+	}
+	return slices.DeleteFunc(plans, func(plan partitionPlan) bool { return plan.family.isStale })
 }

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
+	"panedb/internal/work"
 )
 
 // difference lists the points of one node that late samples have changed in a shard.
@@ -110,6 +111,7 @@ func (w *worker) addDifference(j *job, before, after value, steps, own matrix.St
 	d := &w.difference
 	if node := &j.family.program.nodes[j.rootIndex]; d.node != node {
 		d.compareResults(before, after)
+		w.binder.work.addPoints(len(after.Values), comparisonWeight)
 		d.node = node
 	}
 	first := steps.CountThrough(own.Start) - 1
@@ -133,6 +135,7 @@ func (w *worker) addPoints(j *job, s *sink, points changedPoints) error {
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(points.steps.Start)-1
 	from, to := points.starts[0], points.starts[points.steps.Count]
 	w.groups = sliceutil.Resize(w.groups, int(to))
+	w.binder.work[work.CellsMerged] += float64(to - from)
 	var err error
 	for point := from; point < to && err == nil; point++ {
 		row := int(points.rows[point])

@@ -1,6 +1,6 @@
 // Package operator evaluates summaries over the partitions of one node.
 //
-// One call of Evaluator.Evaluate computes many summaries. Requests that read the
+// One call of Evaluator.EvaluateRequests computes many summaries. Requests that read the
 // same metrics form a family, which has one program: a graph in which equal
 // subexpressions are one node and each metric is scanned once. The series of a
 // family are split into shards, small enough for the CPU cache. A shard holds
@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
@@ -36,6 +38,7 @@ import (
 	"panedb/internal/operator/pool"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 var (
@@ -52,18 +55,6 @@ var (
 	ErrNotLocal = errid.Define("not-a-local-expression", errid.Internal)
 )
 
-// Priority orders the work of concurrent calls.
-type Priority = pool.Priority
-
-// The priorities, most urgent first. PriorityQuery drops below PriorityAdvance
-// after 5 ms of CPU time, so callers need not know whether a query is cheap.
-const (
-	PriorityQuery   = pool.Query
-	PriorityAdvance = pool.Advance
-	PriorityRebuild = pool.Rebuild
-	PriorityWarmUp  = pool.WarmUp
-)
-
 // Config configures an Evaluator. The zero value of a field selects its default.
 type Config struct {
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
@@ -78,9 +69,13 @@ type Config struct {
 	// LookaheadBytes bounds the window starts kept between pane closes, without
 	// which every pane close decodes its long windows again. The default is 2 GiB.
 	LookaheadBytes int64
-	// MemoryLimit bounds the tables of all running calls. The default is 4 GiB.
+	// MemoryLimit is the size of a private budget, if Budget is nil.
 	MemoryLimit int64
-	Registerer  prometheus.Registerer
+	// Budget holds the tables of running calls, and the caches. nil has no limit.
+	Budget *budget.Budget
+	// Queue admits the calls that are not reserved. nil admits all at once.
+	Queue      *work.Queue
+	Registerer prometheus.Registerer
 }
 
 // Partition is one partition at the epoch to evaluate.
@@ -99,6 +94,8 @@ type Request struct {
 	// CorrectionSteps are the cells that the caller holds from the epoch of
 	// Partition.Previous, none after its watermark. Count may be 0.
 	CorrectionSteps matrix.Steps
+	// MayReportStale allows Result.StaleSteps in place of corrections.
+	MayReportStale bool
 	// Partitions restricts the request to some of the call's partitions; nil means all.
 	Partitions []topology.PartitionID
 	// Groups restricts the result to these groups; nil means all.
@@ -117,10 +114,15 @@ type Result struct {
 	// Corrections has the contributions that late samples changed, within
 	// Request.CorrectionSteps. Its tables are nil where nothing changed.
 	Corrections cell.Corrections
+	// StaleSteps are the steps that late samples may have changed, if correcting them
+	// would cost more than computing them again. Corrections is then empty.
+	StaleSteps matrix.Steps
 	// Err is set in place of the tables.
 	Err error
-	// CPU is the time spent on Table, and CorrectionCPU on Corrections. Work
-	// shared by several requests is divided among them.
+	// Work was done for Table, and CorrectionWork for Corrections. Work that
+	// several requests share is divided among them.
+	Work, CorrectionWork work.Counts
+	// CPU and CorrectionCPU are their costs. Only Evaluate sets them.
 	CPU, CorrectionCPU time.Duration
 	// SeriesCount is the number of series read for Table, once per selector.
 	SeriesCount int
@@ -130,15 +132,16 @@ type Result struct {
 type Evaluator struct {
 	config      Config
 	pool        *pool.Pool
-	expressions *compiler.Cache[compiler.Fingerprint, *expression]
+	expressions *budget.Cache[compiler.Fingerprint, *expression]
 	cache       *bindingCache
 	workers     sync.Pool // of *worker
-	tableBytes  atomic.Int64
-	// correctionTime is the sum of every Result.CorrectionCPU.
+	// The tables of queries and of reserved calls are reserved from different accounts.
+	queryTables, reservedTables *budget.Account
+	// correctionTime is the cost of every Result.CorrectionWork.
 	correctionTime atomic.Int64
 
-	cpuSeconds  [PriorityWarmUp + 1]prometheus.Counter
-	seriesSteps prometheus.Counter
+	elapsedSeconds, costSeconds *prometheus.CounterVec
+	seriesSteps                 prometheus.Counter
 }
 
 // expressionCacheBytes bounds the compiled expressions that are kept.
@@ -151,12 +154,16 @@ func New(config Config) *Evaluator {
 	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
 	config.CacheBytes = cmp.Or(config.CacheBytes, 2<<30)
 	config.LookaheadBytes = cmp.Or(config.LookaheadBytes, 2<<30)
-	config.MemoryLimit = cmp.Or(config.MemoryLimit, 4<<30)
+	if config.Budget == nil && config.MemoryLimit > 0 {
+		config.Budget = budget.New(2 * config.MemoryLimit)
+	}
 	e := &Evaluator{
-		config:      config,
-		pool:        pool.New(config.Workers),
-		expressions: compiler.NewCache[compiler.Fingerprint, *expression](expressionCacheBytes),
-		cache:       newBindingCache(config.CacheBytes),
+		config:         config,
+		pool:           pool.New(config.Workers),
+		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "local expressions", expressionCacheBytes),
+		queryTables:    config.Budget.NewAccount("evaluation tables", budget.ClassRead),
+		reservedTables: config.Budget.NewAccount("evaluation tables", budget.ClassWrite),
+		cache:          newBindingCache(config.CacheBytes),
 	}
 	e.workers.New = func() any { return new(worker) }
 	e.registerMetrics(promauto.With(config.Registerer))
@@ -164,12 +171,12 @@ func New(config Config) *Evaluator {
 }
 
 func (e *Evaluator) registerMetrics(factory promauto.Factory) {
-	seconds := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "panedb_operator_seconds_total", Help: "Time spent evaluating summaries, by the priority of the call.",
-	}, []string{"priority"})
-	for priority, name := range [...]string{"query", "advance", "rebuild", "warm_up"} {
-		e.cpuSeconds[priority] = seconds.WithLabelValues(name)
-	}
+	e.elapsedSeconds = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_operator_seconds_total", Help: "Time spent evaluating summaries. Pane closes, corrections and rules are reserved.",
+	}, []string{"reserved"})
+	e.costSeconds = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_operator_cost_seconds_total", Help: "Cost of the counted work of the same evaluations.",
+	}, []string{"reserved"})
 	e.seriesSteps = factory.NewCounter(prometheus.CounterOpts{
 		Name: "panedb_operator_series_steps_total", Help: "Series times steps evaluated, once per summary and selector.",
 	})
@@ -178,7 +185,6 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 	}
 	addGauge("panedb_operator_cache_bytes", "Memory of the bindings kept between pane closes.", e.cache.bytes.Load)
 	addGauge("panedb_operator_lookahead_bytes", "Memory of the window starts kept between pane closes.", e.cache.lookaheadBytes.Load)
-	addGauge("panedb_operator_table_bytes", "Memory of the tables of running evaluations.", e.tableBytes.Load)
 	addGauge("panedb_operator_waiting_workers", "Evaluations with work that waits for a worker.",
 		func() int64 { return int64(e.pool.CountWaiters()) })
 }
@@ -191,19 +197,31 @@ func (e *Evaluator) GetCorrectionTime() time.Duration {
 // Close drops the cache and stops its timer.
 func (e *Evaluator) Close() { e.cache.close() }
 
-// Evaluate returns one Result per request. A request that fails does not affect
-// the others. The readers are not used after it returns.
-func (e *Evaluator) Evaluate(ctx context.Context, priority Priority, partitions []Partition, requests []Request) []Result {
-	c := &call{Evaluator: e, ctx: ctx, task: e.newTask(priority), priority: priority, partitions: partitions}
+// EvaluateRequests returns one Result per request. A request that fails does not
+// affect the others. The readers are not used after it returns.
+//
+// Unless the work.Origin of ctx is reserved, the call selects its series and then waits
+// in Config.Queue, which may fail every request with work.ErrOverloaded. It does not
+// call work.Record.
+func (e *Evaluator) EvaluateRequests(ctx context.Context, partitions []Partition, requests []Request) []Result {
+	isReserved := work.GetOrigin(ctx).IsReserved
+	c := &call{Evaluator: e, ctx: ctx, task: e.newTask(isReserved), tableAccount: e.queryTables, partitions: partitions}
+	if isReserved {
+		c.tableAccount = e.reservedTables
+	}
 	results := make([]Result, len(requests))
 	defer c.releaseResources()
 	var err error
 	c.task.catchPanic(func() { err = c.evaluate(requests, results) })
-	if err = cmp.Or(c.task.getFailure(), err); err != nil {
-		for i := range results {
+	err = cmp.Or(c.task.getFailure(), err)
+	var cost time.Duration
+	for i, result := range results {
+		cost += result.Work.GetCost() + result.CorrectionWork.GetCost()
+		if err != nil {
 			results[i] = Result{Err: err}
 		}
 	}
-	e.cpuSeconds[priority].Add(c.task.GetElapsed().Seconds())
+	e.elapsedSeconds.WithLabelValues(strconv.FormatBool(isReserved)).Add(c.task.GetElapsed().Seconds())
+	e.costSeconds.WithLabelValues(strconv.FormatBool(isReserved)).Add(cost.Seconds())
 	return results
 }

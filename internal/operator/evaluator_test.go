@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
@@ -113,7 +114,7 @@ func TestErrorsAffectOnlyTheirRequest(t *testing.T) {
 }
 
 func TestMemoryLimits(t *testing.T) {
-	f := newFixture(t, 2, operator.Config{MemoryLimit: 1 << 20})
+	f := newFixture(t, 2, operator.Config{Budget: budget.New(1 << 20)})
 	f.appendHosts(start, 0, 1000)
 	steps := matrix.Steps{Start: start - 999, Interval: 1, Count: 1000}
 	results := f.evaluateAt([]operator.Request{
@@ -126,7 +127,7 @@ func TestMemoryLimits(t *testing.T) {
 	require.ErrorContains(t, results[1].Err, "1000 bytes")
 	require.NoError(t, results[2].Err)
 	require.Equal(t, 1000, results[2].SeriesCount)
-	require.Positive(t, results[2].CPU)
+	require.Positive(t, results[2].Work.GetCost())
 	require.Zero(t, f.evaluator.GetTableBytes())
 }
 
@@ -135,7 +136,7 @@ func TestCancellation(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	request := operator.Request{Summary: compiler.Summary{Local: "m"}, Steps: f.listLastPanes(1)}
-	require.ErrorIs(t, f.evaluator.Evaluate(ctx, operator.PriorityQuery, nil, []operator.Request{request})[0].Err, context.Canceled)
+	require.ErrorIs(t, f.evaluator.EvaluateRequests(ctx, nil, []operator.Request{request})[0].Err, context.Canceled)
 }
 
 // An instance that is too large for one pass is evaluated in several.

@@ -14,7 +14,9 @@ func (e *Evaluator) SweepCache(elapsed time.Duration) (familyCount int, bytes in
 func (e *Evaluator) GetCacheBytes() int64 { return e.cache.bytes.Load() }
 
 // GetTableBytes returns the memory that running calls hold.
-func (e *Evaluator) GetTableBytes() int64 { return e.tableBytes.Load() }
+func (e *Evaluator) GetTableBytes() int64 {
+	return e.queryTables.GetUsedBytes() + e.reservedTables.GetUsedBytes()
+}
 
 // GetLookaheadBytes returns the size of the lookaheads.
 func (e *Evaluator) GetLookaheadBytes() int64 { return e.cache.lookaheadBytes.Load() }

@@ -41,6 +41,13 @@ type node struct {
 	scalarOnLeft bool
 }
 
+func (n *node) visitNodes(visit func(*node)) {
+	visit(n)
+	for _, input := range n.inputs {
+		input.visitNodes(visit)
+	}
+}
+
 // scalar is a scalar expression: a function of the time of the step.
 type scalar struct {
 	evaluate   func(time int64) float64
@@ -75,7 +82,7 @@ func (e *Evaluator) getExpression(summary compiler.Summary) (*expression, error)
 	result, err := compileExpression(summary, &e.config)
 	if err == nil {
 		const bytesPerExpression, bytesPerCharacter = 2048, 32
-		e.expressions.Put(fingerprint, result, bytesPerExpression+bytesPerCharacter*len(summary.Local))
+		e.expressions.Put(fingerprint, result, int64(bytesPerExpression+bytesPerCharacter*len(summary.Local)))
 	}
 	return result, err
 }

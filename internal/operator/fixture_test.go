@@ -50,7 +50,7 @@ func (f *fixture) evaluateAt(requests []operator.Request, epoch topology.Epoch, 
 			defer partitions[i].Previous.Close()
 		}
 	}
-	return f.evaluator.Evaluate(f.t.Context(), operator.PriorityQuery, partitions, requests)
+	return f.evaluator.EvaluateRequests(f.t.Context(), partitions, requests)
 }
 
 func (f *fixture) evaluate(request operator.Request) operator.Result {

@@ -92,6 +92,7 @@ func (b *binder) bindGroups(shapeIndex int) *binding {
 	}
 	b.numbers = sliceutil.Resize(b.numbers, rowCount)
 	b.numberGroups(shapeIndex, b.numbers)
+	b.work.addLabelWork(rowCount, labelColumnWeight)
 	if rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
 		bound.indexes = slices.Clone(b.numbers)
 		return bound

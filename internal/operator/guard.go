@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/operator/pool"
 	"panedb/internal/panics"
+	"panedb/internal/store"
 )
 
 // guardedTask is the pool.Task of one call. A panic in it, or a fault under a
@@ -18,8 +19,8 @@ type guardedTask struct {
 	priorFailure *error
 }
 
-func (e *Evaluator) newTask(priority Priority) guardedTask {
-	return guardedTask{Task: e.pool.NewTask(priority), cache: e.cache, priorFailure: e.cache.failure.Load()}
+func (e *Evaluator) newTask(isReserved bool) guardedTask {
+	return guardedTask{Task: e.pool.NewTask(isReserved), cache: e.cache, priorFailure: e.cache.failure.Load()}
 }
 
 // Run is pool.Task.Run. It skips the units that remain after a panic.
@@ -44,6 +45,14 @@ func (t guardedTask) getFailure() error {
 		return *failure
 	}
 	return nil
+}
+
+// checkReader fails the running calls if a fault has emptied some result of reader. It
+// must precede the release of each lock that guards what was built from those results.
+func (c *bindingCache) checkReader(reader *store.Reader) {
+	if err := reader.Err(); err != nil {
+		c.discard(err)
+	}
 }
 
 // discard drops every state. A call that starts after failure is set finds none of them.

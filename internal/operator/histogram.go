@@ -47,8 +47,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 	points := make([]float64, steps.Count)
 	w.kernel.Reset(spec, steps)
 	var err error
-	minTime, maxTime := spec.GetSampleRange(steps)
-	scanErr := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
+	scanErr := w.scanSeries(reader, spec, histogramRateCost, steps, func(row int, samples *store.Samples) {
 		var group int32
 		if err == nil {
 			group, err = resolver.resolveGroup(row)

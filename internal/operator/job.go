@@ -6,19 +6,18 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
 
-// smallTableBytes is the size up to which a job may grow while the node is over
-// Config.MemoryLimit, so that one large query does not fail the small ones.
+// smallTableBytes is the size up to which each worker has a table of its own.
 const smallTableBytes = 4 << 20
 
 // job is the new steps, or one part of the corrections, of one request.
@@ -43,14 +42,21 @@ type job struct {
 	// a correction at the previous epoch.
 	added, removed sink
 
-	err                         atomic.Pointer[error]
-	elapsed, seriesCount, bytes atomic.Int64
+	err atomic.Pointer[error]
+	// memory holds the bytes of all accumulators.
+	memory *budget.Reservation
+	// scanWeight is the cost of one of its series in a scan of its own. It sets the job's share of a common scan.
+	scanWeight float64
+	// countMutex guards work and seriesCount while units run.
+	countMutex  sync.Mutex
+	work        workCounter
+	seriesCount int
 	// scale is the exactsum.Scale of accumulator.sums. The first nonzero point sets it.
 	scale atomic.Int32
 }
 
 func newJob(c *call, x *expression, request *Request, result *Result, steps matrix.Steps) *job {
-	j := &job{expression: x, call: c, request: request, result: result, steps: steps}
+	j := &job{expression: x, call: c, request: request, result: result, steps: steps, memory: c.tableAccount.NewReservation()}
 	if request.Groups != nil {
 		j.selectedGroups = make(map[labels.Labels]bool, len(request.Groups))
 		for _, group := range request.Groups {
@@ -78,7 +84,7 @@ type accumulator struct {
 	sums []exactsum.Fixed
 	// lastWorker probably has the cells in its CPU cache.
 	lastWorker *worker
-	// measuredBytes is the part of job.bytes that belongs to this accumulator.
+	// measuredBytes is the part of job.memory that belongs to this accumulator.
 	measuredBytes int64
 }
 
@@ -95,7 +101,7 @@ type sink struct {
 // getAccumulatorLimit keeps a family of many large tables from holding a copy of
 // each per worker. Its workers are mostly at different jobs, so they rarely wait.
 func (j *job) getAccumulatorLimit() int {
-	if workers := j.call.config.Workers; j.bytes.Load() > smallTableBytes && j.spec.Merge != cell.Sketch {
+	if workers := j.call.config.Workers; j.memory.GetBytes() > smallTableBytes && j.spec.Merge != cell.Sketch {
 		return max(2*workers/len(j.family.jobs), 2)
 	}
 	return math.MaxInt
@@ -113,7 +119,7 @@ func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
 	last := len(s.idle) - 1
 	index := slices.IndexFunc(s.idle, func(a *accumulator) bool { return a.lastWorker == w })
 	// Moving the cells between CPU caches for each shard would cost more than one merge.
-	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.bytes.Load() <= smallTableBytes && j.spec.Merge == cell.Sum && !j.isCorrection {
+	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.memory.GetBytes() <= smallTableBytes && j.spec.Merge == cell.Sum && !j.isCorrection {
 		s.count++
 		return &accumulator{table: cell.NewTable(j.spec, j.steps), lastWorker: w}
 	}
@@ -137,23 +143,24 @@ func (s *sink) releaseAccumulator(a *accumulator) {
 // checkMemory accounts for the growth of an accumulator.
 func (j *job) checkMemory(a *accumulator) error {
 	growth := int64(a.table.Bytes()+4*len(a.tableGroups)+int(unsafe.Sizeof(exactsum.Fixed{}))*len(a.sums)) - a.measuredBytes
-	if growth == 0 {
+	if growth <= 0 {
 		return nil
 	}
 	a.measuredBytes += growth
-	own, total, nodeLimit := j.bytes.Add(growth), j.call.tableBytes.Add(growth), j.call.config.MemoryLimit
 	// Accumulators may hold the same groups, but never the same rows.
-	resultBytes := a.measuredBytes
+	resultBytes, jobBytes := a.measuredBytes, j.memory.GetBytes()+growth
 	if j.spec.Merge == cell.Rows {
-		resultBytes = own
+		resultBytes = jobBytes
 	}
 	if limit := j.request.MaxBytes; limit > 0 && resultBytes > limit {
 		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.summary, limit)
 	}
-	if own > nodeLimit || total > nodeLimit && own > smallTableBytes && j.call.priority != PriorityAdvance {
-		return ErrMemoryLimit.Errorf("the evaluations running on a node need more than its limit of %d bytes (--rebuild-memory); retry, or select fewer series or steps", nodeLimit)
+	err := j.memory.Grow(growth)
+	// A retry cannot help a job that would not fit a mostly idle node.
+	if limit := j.call.config.Budget.GetLimit(); err != nil && jobBytes > limit/4 {
+		return ErrMemoryLimit.Errorf("the result of %s does not fit the node's memory budget of %d bytes (--memory-limit); select fewer series or steps, or aggregate them", j.summary, limit)
 	}
-	return nil
+	return err
 }
 
 // mergeAccumulators leaves one accumulator, which it creates if necessary.
@@ -168,7 +175,10 @@ func (s *sink) mergeAccumulators(j *job) {
 	for _, other := range s.idle[1:] {
 		s.idle[0].mergeFixedSums(other)
 	}
-	if s.idle[0].flushFixedSums(j); j.usesFixedSums() {
+	s.idle[0].flushFixedSums(j)
+	// The number of accumulators depends on the load, so only the largest counts.
+	j.work.addTable(s.idle[0].table)
+	if j.usesFixedSums() {
 		if err := j.checkMemory(s.idle[0]); err != nil {
 			j.fail(err)
 		}
@@ -185,12 +195,10 @@ func (j *job) mergeTables() {
 	if j.hasFailed() || j.isCorrection && len(j.added.idle)+len(j.removed.idle) == 0 {
 		return
 	}
-	start := time.Now()
 	j.added.mergeAccumulators(j)
 	if j.isCorrection {
 		j.removed.mergeAccumulators(j)
 	}
-	j.elapsed.Add(int64(time.Since(start)))
 }
 
 // report fills the job's part of its Result.
@@ -200,16 +208,21 @@ func (j *job) report() {
 		r.Err = *err
 	}
 	if j.isCorrection {
-		r.CorrectionCPU += time.Duration(j.elapsed.Load())
-		j.call.correctionTime.Add(j.elapsed.Load())
+		counts := j.work.toCounts()
+		r.CorrectionWork.Add(counts)
+		j.call.correctionTime.Add(int64(counts.GetCost()))
 	} else {
-		r.CPU, r.SeriesCount = time.Duration(j.elapsed.Load()), int(j.seriesCount.Load())
+		r.Work, r.SeriesCount = j.work.toCounts(), j.seriesCount
 	}
 	switch {
 	case r.Err != nil:
 		r.Table, r.Corrections = nil, cell.Corrections{}
 	case !j.isCorrection:
 		r.Table = j.added.idle[0].table
+	case j.family.isStale && r.StaleSteps.Count == 0:
+		r.StaleSteps = j.steps
+	case j.family.isStale:
+		r.StaleSteps = r.StaleSteps.Unite(j.steps)
 	case len(j.added.idle) > 0:
 		r.Corrections[j.correctionIndex] = cell.Correction{Removed: j.removed.idle[0].table, Added: j.added.idle[0].table}
 	}

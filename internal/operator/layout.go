@@ -149,8 +149,6 @@ type layout struct {
 // recordStep reports whether a slightly earlier step was evaluated before. That is not
 // so for a hedged request, or for summaries whose panes outlast a lookahead.
 func (l *layout) recordStep(step int64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if step > l.lastSteps[0] {
 		l.lastSteps = [2]int64{step, l.lastSteps[0]}
 	}
@@ -159,8 +157,6 @@ func (l *layout) recordStep(step int64) bool {
 
 // updateShards returns shards that hold every series of bases in the time range.
 func (l *layout) updateShards(reader *store.Reader, bases baseSet, empty sharder, samples timeRange) []*shard {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.lastUsed, l.lookback = time.Now(), max(l.lookback, samples.maxTime-samples.minTime)
 	isChanged := false
 	for i, base := range bases.bases {

@@ -43,6 +43,8 @@ type cachedLookahead struct {
 	checkedEpoch topology.Epoch
 	// checkedCutoff is the retention cutoff of checkedEpoch. LateChanges omits older samples.
 	checkedCutoff int64
+	// generation is its Reader.HistoryGeneration. LateChanges omits imports and deletions.
+	generation uint64
 	// extensions lists the epochs that have added samples since the last restart.
 	extensions []extension
 	// lastUses maps each width to the last window end that was requested.
@@ -89,6 +91,7 @@ type lookaheadScanner struct {
 	shard *shard // nil if the shard is not cached
 	// mayCreate is unit.isRepeated.
 	mayCreate bool
+	work      *workCounter
 
 	// The remaining fields describe one evaluation. ends are the ends of the windows.
 	reader  *store.Reader
@@ -117,7 +120,9 @@ func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKe
 	} else {
 		cached.lastUsed = time.Now()
 		l.missing = l.replayer.Evaluate(cached.Lookahead, l.rows, reader.Epoch().Number, l.ends, l.columns, l.missing[:0])
+		l.work.addPoints(len(columns)*steps.Count, float64(len(ids)*replayWeight+min(cached.CountRuns(), len(ids))*replayRunWeight))
 	}
+	l.work.addScan(l.recorder.TakeScanSize())
 	return l.missing, err
 }
 
@@ -142,7 +147,7 @@ func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, source so
 	case epoch < cached.checkedEpoch.Number:
 		isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
 		readsExpired := func(c window.Column) bool { return l.ends.Start-c.Spec.Width+1 < cached.checkedCutoff }
-		if !isCovered || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) || slices.ContainsFunc(l.columns, readsExpired) {
+		if !isCovered || cached.generation != l.reader.HistoryGeneration() || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) || slices.ContainsFunc(l.columns, readsExpired) {
 			return nil, nil
 		}
 		return cached, nil
@@ -159,7 +164,7 @@ func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, source so
 			cached.idleRestarts[row]++
 		}
 		l.restartLookahead(cached, ids, l.ends.Start+lookaheadSpan)
-	case !isCovered || !l.invalidateLateRows(cached):
+	case !isCovered || cached.generation != l.reader.HistoryGeneration() || !l.invalidateLateRows(cached):
 		l.restartLookahead(cached, ids, lastEnd)
 	case l.ends.End() > through:
 		cached.extensions = append(cached.extensions, extension{l.reader.Epoch().Number, through})
@@ -240,7 +245,7 @@ func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLook
 		return nil, err
 	}
 	const fixedBytes = 512
-	cached.checkedEpoch, cached.checkedCutoff = l.reader.Epoch(), l.reader.RetentionCutoff()
+	cached.checkedEpoch, cached.checkedCutoff, cached.generation = l.reader.Epoch(), l.reader.RetentionCutoff(), l.reader.HistoryGeneration()
 	cached.bytes = int64(fixedBytes + cached.Bytes() + 5*len(cached.ids))
 	l.shard.lookaheads = append(l.shard.lookaheads, cached)
 	l.call.cache.lookaheadBytes.Add(cached.bytes)

@@ -74,6 +74,7 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 	if n.isShared {
 		arena = &p.shared
 	}
+	p.work.addPoints(len(inputs[0].Values), nodeWeights[n.kind])
 	output, err := p.applyOperator(n, inputs[0], inputs[1], arena)
 	if err == nil && mustBeEmpty && vector.FindPoint(output.Values) < len(output.Values) {
 		return value{}, newGatherError()

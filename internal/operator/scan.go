@@ -32,6 +32,8 @@ type columnScan struct {
 	isUnrounded bool
 	// isNeeded is empty if every row is needed. Other rows have undefined points.
 	isNeeded []bool
+	// neededShare is about the fraction of the rows that are needed.
+	neededShare float64
 	// isBatchExtrapolated says that the rows of the current batch lack only their resets.
 	isBatchExtrapolated bool
 }
@@ -48,11 +50,13 @@ type scanner struct {
 	current        *sourceScan
 	indexes        []int32
 
+	work      *workCounter
 	lookahead lookaheadScanner
 }
 
 func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Steps, arena *vector.Arena) {
 	p := b.program
+	s.work, s.lookahead.work = b.work, b.work
 	s.sources, s.columns = sliceutil.Resize(s.sources, len(p.sources)), sliceutil.Resize(s.columns, len(p.columns))
 	for i := range p.sources {
 		s.current = &s.sources[i]
@@ -106,9 +110,17 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 		c.kernel.ForgetTokens()
 	}
 	s.nextRow = rows.From
+	var size window.ScanSize
 	err := reader.ScanBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, func(first int, batch *store.Samples) {
+		size.AddBatch(batch)
 		s.visitBatch(rows.From+first, batch)
 	})
+	s.work.addScan(size)
+	samples = getStoredRange(reader, samples)
+	for _, c := range s.active {
+		spec := c.kernel.GetSpec()
+		s.work.addKernel(spec.Function.GetCost(), spec.Width, steps.Count, size, samples, c.neededShare)
+	}
 	s.skipRows(rows.To)
 	return err
 }
@@ -141,14 +153,15 @@ func (s *sourceScan) collectRows(b *binder, selectors []int) {
 
 // prepare allocates the points of a column, and reports whether any row is needed.
 func (c *columnScan) prepare(b *binder, spec *column, source *sourceScan, steps matrix.Steps, arena *vector.Arena) bool {
-	largest := 0
+	largest, total := 0, 0
 	for _, selector := range spec.selectors {
-		largest = max(largest, b.getBinding(selector).rowCount)
+		rowCount := b.getBinding(selector).rowCount
+		largest, total = max(largest, rowCount), total+rowCount
 	}
 	if largest == 0 {
 		return false
 	}
-	c.isNeeded = c.isNeeded[:0]
+	c.isNeeded, c.neededShare = c.isNeeded[:0], min(float64(total)/float64(len(source.ids)), 1)
 	if largest < len(source.ids) {
 		c.isNeeded = sliceutil.Resize(c.isNeeded, len(source.ids))
 		clear(c.isNeeded)

@@ -26,10 +26,12 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 	if len(b.labelColumns) == 0 {
 		b.labelTable.Load(b.reader, b.ids)
 		b.isPrefetched = true
+		b.work.addLabelWork(len(b.ids), labelTableWeight)
 	}
 	b.labelColumns = sliceutil.Resize(b.labelColumns, len(b.labelColumns)+1)
 	c := &b.labelColumns[len(b.labelColumns)-1]
 	c.name, c.hashes = name, c.hashes[:0]
+	b.work.addLabelWork(len(b.ids), labelColumnWeight)
 	b.labelTable.ReadColumn(&c.LabelColumn, name)
 	return c
 }

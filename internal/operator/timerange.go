@@ -4,12 +4,25 @@ import (
 	"math"
 
 	"panedb/internal/matrix"
+	"panedb/internal/store"
 )
 
 // timeRange is an inclusive range of timestamps.
 type timeRange struct{ minTime, maxTime int64 }
 
-var emptyRange = timeRange{math.MaxInt64, math.MinInt64}
+var emptyRange, unboundedRange = timeRange{math.MaxInt64, math.MinInt64}, timeRange{math.MinInt64, math.MaxInt64}
+
+// getLength returns the number of milliseconds, and at least 1.
+func (r timeRange) getLength() int64 {
+	if r.isEmpty() {
+		return 1
+	}
+	return r.maxTime - r.minTime + 1
+}
+
+func (r timeRange) intersect(other timeRange) timeRange {
+	return timeRange{max(r.minTime, other.minTime), min(r.maxTime, other.maxTime)}
+}
 
 func (r timeRange) isEmpty() bool { return r.minTime > r.maxTime }
 
@@ -45,4 +58,9 @@ func (a ageRange) getSampleRange(steps matrix.Steps) timeRange {
 // selectAffected returns the steps that read any timestamp in samples.
 func (a ageRange) selectAffected(steps matrix.Steps, samples timeRange) matrix.Steps {
 	return timeRange{samples.minTime + a.minAge, samples.maxTime + a.maxAge}.selectSteps(steps)
+}
+
+// getStoredRange returns the part of samples in which reader can have any.
+func getStoredRange(reader *store.Reader, samples timeRange) timeRange {
+	return samples.intersect(timeRange{reader.GetOldestTime(), reader.Epoch().Watermark})
 }

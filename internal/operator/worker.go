@@ -3,7 +3,6 @@ package operator
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -45,27 +44,28 @@ type worker struct {
 type activeJob struct {
 	*job
 	seriesCount int
-	elapsed     time.Duration
+	work        workCounter
 }
 
 func (c *call) runUnit(u *unit) {
 	w := c.workers.Get().(*worker)
-	start := time.Now()
 	if u.family.state != nil && u.shard.lockBindings(u.family.program, u.partition.Reader) {
 		defer u.shard.mutex.Unlock()
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
 		lookahead := &w.current.scanner.lookahead
 		lookahead.call, lookahead.shard, lookahead.mayCreate = c, u.shard, u.isRepeated
-		w.evaluateShard(c, u, start)
+		w.evaluateShard(c, u)
 		lookahead.call, lookahead.shard = nil, nil
 		u.shard.bytes.Add(w.binder.addedBytes)
 		c.cache.bytes.Add(w.binder.addedBytes)
 	} else {
 		w.privateBindings = sliceutil.Resize(w.privateBindings, u.family.program.slotCount)
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, w.privateBindings)
-		w.evaluateShard(c, u, start)
+		w.binder.work.addLabelWork(len(u.shard.ids), selectionWeight)
+		w.evaluateShard(c, u)
 		clear(w.privateBindings)
 	}
+	c.cache.checkReader(u.partition.Reader)
 	clear(w.jobs)
 	w.binder.detach()
 	if w.current.shared.Bytes()+w.current.temporary.Bytes() <= maxRetainedBytes {
@@ -88,8 +88,8 @@ func (s *shard) lockBindings(p *program, reader *store.Reader) bool {
 	return true
 }
 
-// listActiveJobs sets w.jobs and returns the sum of their series counts.
-func (w *worker) listActiveJobs(u *unit) (total int) {
+// listActiveJobs sets w.jobs and returns the sum of their weights in the scans.
+func (w *worker) listActiveJobs(u *unit) (total float64) {
 	w.jobs = w.jobs[:0]
 	for _, j := range u.family.jobs {
 		seriesCount := 0
@@ -97,28 +97,29 @@ func (w *worker) listActiveJobs(u *unit) (total int) {
 			seriesCount += w.binder.getBinding(selector).rowCount
 		}
 		if seriesCount > 0 && j.request.readsPartition(u.partition.ID) && !j.hasFailed() {
-			w.jobs, total = append(w.jobs, activeJob{job: j, seriesCount: seriesCount}), total+seriesCount
+			w.jobs, total = append(w.jobs, activeJob{job: j, seriesCount: seriesCount}), total+float64(seriesCount)*j.scanWeight
 		}
 	}
 	return total
 }
 
-// evaluateShard charges each job its own time, and a part of the rest in
-// proportion to its series.
-func (w *worker) evaluateShard(c *call, u *unit, start time.Time) {
-	totalSeries := w.listActiveJobs(u)
-	if totalSeries == 0 {
+// evaluateShard charges each job its own work, and its share of the selectors and scans.
+func (w *worker) evaluateShard(c *call, u *unit) {
+	totalWeight := w.listActiveJobs(u)
+	if len(w.jobs) == 0 {
 		return
 	}
-	var attributed time.Duration
 	passStepCount := max(maxPassPointCount/len(u.shard.ids), 1)
 	for from := 0; from < u.steps.Count && c.ctx.Err() == nil; from += passStepCount {
-		attributed += w.evaluateJobs(u, u.steps.Slice(from, min(from+passStepCount, u.steps.Count)), start)
+		w.evaluateJobs(u, u.steps.Slice(from, min(from+passStepCount, u.steps.Count)))
 	}
-	timePerSeries := float64(time.Since(start)-attributed) / float64(totalSeries)
-	for _, j := range w.jobs {
-		j.job.elapsed.Add(int64(j.elapsed) + int64(timePerSeries*float64(j.seriesCount)))
-		j.job.seriesCount.Add(int64(j.seriesCount))
+	for i := range w.jobs {
+		active, j := &w.jobs[i], w.jobs[i].job
+		j.countMutex.Lock()
+		j.work.addScaled(&active.work, 1)
+		j.work.addScaled(&w.binder.sharedWork, float64(active.seriesCount)*j.scanWeight/totalWeight)
+		j.seriesCount += active.seriesCount
+		j.countMutex.Unlock()
 	}
 }
 
@@ -130,22 +131,20 @@ func (w *worker) startPasses(u *unit, steps matrix.Steps) {
 	}
 }
 
-// evaluateJobs runs one pass and returns the time that it charged to jobs.
-func (w *worker) evaluateJobs(u *unit, steps matrix.Steps, start time.Time) time.Duration {
+// evaluateJobs runs one pass.
+func (w *worker) evaluateJobs(u *unit, steps matrix.Steps) {
 	w.startPasses(u, steps)
 	var suspects []*job
-	first := time.Since(start)
-	last := first
 	for i := range w.jobs {
 		j := &w.jobs[i]
+		w.binder.work = &j.work
 		if err := w.evaluateJob(j.job, u, steps); err != nil && j.isCorrection && !errors.Is(err, ErrMemoryLimit) {
 			suspects = append(suspects, j.job)
 		} else if err != nil {
 			j.fail(err)
 		}
-		now := time.Since(start)
-		j.elapsed, last = j.elapsed+now-last, now
 	}
+	w.binder.work = &w.binder.sharedWork
 	// The error of a correction may be at a step that only other jobs asked for.
 	for _, j := range suspects {
 		own := getStepRange(j.steps).selectSteps(steps)
@@ -154,7 +153,6 @@ func (w *worker) evaluateJobs(u *unit, steps matrix.Steps, start time.Time) time
 			j.fail(err)
 		}
 	}
-	return last - first
 }
 
 // evaluateJob adds the contributions of the shard at steps to the tables of j.

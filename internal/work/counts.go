@@ -15,10 +15,16 @@ const (
 	SeriesBound Kind = iota
 	// SeriesScanned counts series whose samples were located.
 	SeriesScanned
-	// SamplesDecoded counts samples read from heads and blocks.
+	// BatchesScanned counts the sets of scanned series that share their timestamps.
+	BatchesScanned
+	// SamplesDecoded counts values and timestamps read from heads and blocks.
 	SamplesDecoded
-	// SeriesSteps counts points that an operator computed.
+	// SamplesAggregated counts the samples that window functions read, weighted by function.
+	SamplesAggregated
+	// SeriesSteps counts points that an operator computed, weighted by operator.
 	SeriesSteps
+	// GroupsCreated counts rows of tables, each with its labels.
+	GroupsCreated
 	// CellsMerged counts cells that were merged, copied or finalized.
 	CellsMerged
 	// BytesSent counts bytes encoded for a peer or a client.
@@ -33,13 +39,16 @@ var kinds = [kindCount]struct {
 	name        string
 	nanoseconds float64
 }{
-	SeriesBound:    {"seriesBound", 300},
-	SeriesScanned:  {"seriesScanned", 40},
-	SamplesDecoded: {"samplesDecoded", 1},
-	SeriesSteps:    {"seriesSteps", 1.5},
-	CellsMerged:    {"cellsMerged", 4},
-	BytesSent:      {"bytesSent", 2},
-	Calls:          {"calls", 40_000},
+	SeriesBound:       {"seriesBound", 200},
+	SeriesScanned:     {"seriesScanned", 40},
+	BatchesScanned:    {"batchesScanned", 400},
+	SamplesDecoded:    {"samplesDecoded", 0.8},
+	SamplesAggregated: {"samplesAggregated", 1},
+	SeriesSteps:       {"seriesSteps", 1},
+	GroupsCreated:     {"groupsCreated", 60},
+	CellsMerged:       {"cellsMerged", 4},
+	BytesSent:         {"bytesSent", 2},
+	Calls:             {"calls", 40_000},
 }
 
 // Counts is an amount of work, indexed by Kind.

@@ -1,52 +1,31 @@
 // Package pool bounds and orders the CPU work of evaluations.
 //
-// Work is a loop of short units. A cheap query runs its units itself, at once. All
+// Work is a loop of short units. A query runs its first units itself, at once. All
 // other units run on a bounded number of workers, whose threads have a low kernel
-// priority, so that they delay neither requests nor the network. A worker takes
-// the most urgent loop, and equal ones in turn. The queue holds one entry for each
-// running call, so its callers' admission control bounds it.
+// priority, so that they delay neither requests nor the network. After each turn a
+// worker takes the next reserved loop, or the query with the lowest tag of work.Queue.
+// The pool holds one entry for each running call, so work.Queue bounds it.
 package pool
 
 import (
-	"container/list"
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// Priority orders work. A lower value is more urgent.
-type Priority uint8
-
-// The priorities.
 const (
-	// Query is for work that a client waits for. It becomes Rebuild once it has
-	// used QueryAllowance, so only cheap queries overtake advances. It alternates
-	// with Advance, so that a flood of them cannot stop the epochs.
-	Query Priority = iota
-	// Advance is for pane closes, corrections and rules.
-	Advance
-	// Rebuild is for expensive queries.
-	Rebuild
-	// WarmUp is for work that nothing waits for. It alternates with Rebuild, and
-	// gets one more turn for each waiting rebuild, since only warm-ups can end an
-	// overload of rebuilds.
-	WarmUp
-	priorityCount
+	// inlineDuration is the time for which a query runs units on its own goroutine.
+	inlineDuration = 2 * time.Millisecond
+	// turnDuration is how long a worker runs the units of one loop before it chooses again.
+	turnDuration = time.Millisecond
+	// reservedTurnCount is the number of turns of reserved loops for each turn of a query.
+	reservedTurnCount = 3
 )
 
-const maxWarmUpTurns = 8
-
-// QueryAllowance is the time that a Task may run at priority Query.
-const QueryAllowance = 25 * time.Millisecond
-
-// inlineAllowance is the part of QueryAllowance that runs on the caller's goroutine.
-const inlineAllowance = 2 * time.Millisecond
-
-// turnDuration is how long a worker runs the units of one loop before it chooses again.
-const turnDuration = time.Millisecond
-
-// Pool is a queue of loops with priorities, and its workers.
+// Pool is the loops that have units left, and the workers that run them.
 type Pool struct {
 	workerLimit int
 	// inlineSlots bounds the callers that run their own units, to workerLimit.
@@ -57,97 +36,78 @@ type Pool struct {
 	workerCount int
 	// idleWorkers is a stack, so that a light load keeps to a few warm threads.
 	idleWorkers []*worker
-	queues      [priorityCount]list.List // of *loop
-	// isAdvanceTurn puts Advance before Query for one turn.
-	isAdvanceTurn bool
-	// warmUpTurns is the number of turns that WarmUp gets before Rebuild's next one.
-	warmUpTurns int
+	// Both lists begin with the loop whose last turn is oldest.
+	reservedLoops, queryLoops []*loop
+	// turnsSinceQuery counts the turns of reserved loops since the last turn of a query.
+	turnsSinceQuery int
 	// starvedAt is when a worker of low priority last got too little CPU time.
 	starvedAt time.Time
 }
 
 // New returns a Pool with at most workerLimit workers, which it starts on demand.
-// As many cheap queries may run beside them.
+// As many queries may run their first units beside them.
 func New(workerLimit int) *Pool {
 	return &Pool{workerLimit: workerLimit, inlineSlots: make(chan struct{}, workerLimit), readRunQueueTime: readRunQueueTime}
 }
 
 // CountWaiters returns the number of loops with units that have not started.
-func (p *Pool) CountWaiters() (count int) {
+func (p *Pool) CountWaiters() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for priority := range p.queues {
-		count += p.queues[priority].Len()
-	}
-	return count
+	return len(p.reservedLoops) + len(p.queryLoops)
 }
 
-// enqueueLoop requires the mutex.
-func (p *Pool) enqueueLoop(l *loop) {
-	l.queue = &p.queues[l.getPriority()]
-	l.element = l.queue.PushBack(l)
+// removeFinishedLoops requires the mutex.
+func (p *Pool) removeFinishedLoops() {
+	isFinished := func(l *loop) bool { return l.finished.Err() != nil }
+	p.reservedLoops, p.queryLoops = slices.DeleteFunc(p.reservedLoops, isFinished), slices.DeleteFunc(p.queryLoops, isFinished)
 }
 
-// dequeueLoop requires the mutex. It does nothing if l is not queued.
-func (p *Pool) dequeueLoop(l *loop) {
-	if l.queue != nil {
-		l.queue.Remove(l.element)
-		l.queue = nil
-	}
-}
-
-// takeTurn returns the loop that a worker runs next, or nil. It requires the mutex.
+// takeTurn returns the loop that a worker runs next, or nil. It requires the mutex,
+// and does not allocate, since that could wait for the garbage collector.
 func (p *Pool) takeTurn() *loop {
-	order := [...]Priority{Query, Advance, Rebuild, WarmUp}
-	if p.isAdvanceTurn {
-		order[0], order[1] = Advance, Query
+	p.removeFinishedLoops()
+	loops := p.reservedLoops
+	p.turnsSinceQuery++
+	if len(p.queryLoops) > 0 && (len(loops) == 0 || p.turnsSinceQuery > reservedTurnCount) {
+		loops, p.turnsSinceQuery = p.queryLoops, 0
 	}
-	if p.warmUpTurns > 0 {
-		order[2], order[3] = WarmUp, Rebuild
+	if len(loops) == 0 {
+		return nil
 	}
-	for _, priority := range order {
-		first := p.queues[priority].Front()
-		if first == nil {
-			continue
-		}
-		l := first.Value.(*loop)
-		if isFinished := l.finished.Err() != nil; isFinished || l.getPriority() != priority {
-			if p.dequeueLoop(l); !isFinished {
-				p.enqueueLoop(l)
-			}
-			return p.takeTurn()
-		}
-		l.queue.MoveToBack(first) // An allocation could wait for the garbage collector.
-		switch p.isAdvanceTurn = priority == Query; priority {
-		case Rebuild:
-			p.warmUpTurns = min(p.queues[Rebuild].Len(), maxWarmUpTurns) // l is one of them.
-		case WarmUp:
-			p.warmUpTurns = max(p.warmUpTurns-1, 0)
-		}
-		l.workers.Add(1)
-		return l
-	}
-	return nil
+	next := slices.MinFunc(loops, func(a, b *loop) int { return cmp.Compare(a.getTag(), b.getTag()) })
+	index := slices.Index(loops, next)
+	copy(loops[index:], loops[index+1:])
+	loops[len(loops)-1] = next
+	next.workers.Add(1)
+	return next
 }
 
-// Task is a sequence of loops with one priority and one allowance.
+// Task is the sequence of loops of one call.
 type Task struct {
-	pool     *Pool
-	priority Priority
-	elapsed  atomic.Int64
+	pool       *Pool
+	isReserved bool
+	tag, cost  time.Duration
+	elapsed    atomic.Int64
 }
 
-// NewTask returns a Task.
-func (p *Pool) NewTask(priority Priority) *Task { return &Task{pool: p, priority: priority} }
+// NewTask returns the Task of a query or, with isReserved, of a pane close or of rules.
+func (p *Pool) NewTask(isReserved bool) *Task { return &Task{pool: p, isReserved: isReserved} }
+
+// SetTag gives a query the tag of its work.Ticket, which includes the estimated cost.
+// No loop of t may be running.
+func (t *Task) SetTag(tag, cost time.Duration) { t.tag, t.cost = tag, cost }
 
 // GetElapsed returns the total duration of the units that have run.
 func (t *Task) GetElapsed() time.Duration { return time.Duration(t.elapsed.Load()) }
 
-func (t *Task) getPriority() Priority {
-	if t.priority == Query && t.GetElapsed() > QueryAllowance {
-		return Rebuild
+// getTag adds the time by which a query has exceeded its estimate, so that a wrong
+// estimate cannot block the others. Reserved loops have equal tags, and so alternate.
+func (t *Task) getTag() time.Duration {
+	if t.isReserved {
+		return 0
 	}
-	return t.priority
+	return t.tag + max(t.GetElapsed()-t.cost, 0)
 }
 
 type loop struct {
@@ -159,10 +119,6 @@ type loop struct {
 	finished context.Context
 	finish   context.CancelFunc
 	workers  sync.WaitGroup
-
-	// Pool.mutex guards the position of the loop. queue is nil if it has none.
-	queue   *list.List
-	element *list.Element
 }
 
 // Run calls unit for each index below count, in parallel, and returns when all
@@ -175,7 +131,7 @@ func (t *Task) Run(ctx context.Context, count int, unit func(index int)) error {
 	l := &loop{Task: t, count: count, unit: unit}
 	l.finished, l.finish = context.WithCancel(ctx)
 	defer l.finish()
-	if t.priority == Query {
+	if !t.isReserved {
 		l.runInline()
 	}
 	if l.finished.Err() == nil {
@@ -188,7 +144,7 @@ func (l *loop) runInline() {
 	select {
 	case l.pool.inlineSlots <- struct{}{}:
 		defer func() { <-l.pool.inlineSlots }()
-		l.runUnits(inlineAllowance - l.GetElapsed())
+		l.runUnits(inlineDuration - l.GetElapsed())
 	default:
 	}
 }
@@ -196,12 +152,16 @@ func (l *loop) runInline() {
 func (l *loop) runOnWorkers() {
 	p := l.pool
 	p.mutex.Lock()
-	p.enqueueLoop(l)
+	if l.isReserved {
+		p.reservedLoops = append(p.reservedLoops, l)
+	} else {
+		p.queryLoops = append(p.queryLoops, l)
+	}
 	p.wakeWorker()
 	p.mutex.Unlock()
 	<-l.finished.Done()
 	p.mutex.Lock()
-	p.dequeueLoop(l)
+	p.removeFinishedLoops()
 	p.mutex.Unlock()
 	l.workers.Wait()
 }

@@ -22,10 +22,10 @@ func TestRunCallsEachUnitOnceWithinTheBound(t *testing.T) {
 	p := New(3)
 	var running atomic.Int32
 	var group sync.WaitGroup
-	for priority := range priorityCount {
+	for task := range 4 {
 		group.Go(func() {
 			counts := make([]int, 100)
-			assert.NoError(t, p.NewTask(priority).Run(t.Context(), len(counts), func(index int) {
+			assert.NoError(t, p.NewTask(task > 0).Run(t.Context(), len(counts), func(index int) {
 				assert.LessOrEqual(t, running.Add(1), int32(3+1)) // The query begins inline.
 				time.Sleep(100 * time.Microsecond)
 				counts[index]++
@@ -43,46 +43,46 @@ func TestRunCallsEachUnitOnceWithinTheBound(t *testing.T) {
 func TestLoopUsesEveryWorker(t *testing.T) {
 	var started sync.WaitGroup
 	started.Add(4)
-	require.NoError(t, New(4).NewTask(Advance).Run(t.Context(), 4, func(int) {
+	require.NoError(t, New(4).NewTask(true).Run(t.Context(), 4, func(int) {
 		started.Done()
 		started.Wait()
 	}))
 }
 
-// newQuery returns a Task that has already run for elapsed.
-func newQuery(p *Pool, elapsed time.Duration) *Task {
-	task := p.NewTask(Query)
-	task.elapsed.Store(int64(elapsed))
-	return task
+func TestReservedLoopsShareTurnsWithTheQueryOfTheLowestTag(t *testing.T) {
+	p := New(1)
+	names := map[*loop]string{}
+	newLoop := func(name string, isReserved bool, tag time.Duration) *loop {
+		l := &loop{Task: p.NewTask(isReserved)}
+		l.finished, l.finish = context.WithCancel(t.Context())
+		l.SetTag(tag, tag)
+		names[l] = name
+		return l
+	}
+	listTurns := func(count int) (order []string) {
+		for range count {
+			order = append(order, names[p.takeTurn()])
+		}
+		return order
+	}
+	paneClose, rules := newLoop("pane close", true, 0), newLoop("rules", true, 0)
+	expensive, cheap := newLoop("expensive", false, time.Minute), newLoop("cheap", false, time.Second)
+	p.reservedLoops, p.queryLoops = []*loop{paneClose, rules}, []*loop{expensive, cheap}
+	require.Equal(t, []string{"pane close", "rules", "pane close", "cheap", "rules", "pane close", "rules", "cheap"}, listTurns(8))
+	paneClose.finish()
+	rules.finish()
+	require.Equal(t, []string{"cheap", "cheap"}, listTurns(2))
+	cheap.elapsed.Store(int64(2 * time.Minute))
+	require.Equal(t, []string{"expensive"}, listTurns(1), "a query that exceeds its estimate loses its position")
 }
 
-func TestUrgentTasksRunBetweenTheUnitsOfOthers(t *testing.T) {
+func TestQueryStartsWhileEveryWorkerIsBusy(t *testing.T) {
 	p := New(1)
-	var order []string
-	var group sync.WaitGroup
-	require.NoError(t, p.NewTask(WarmUp).Run(t.Context(), 2, func(index int) {
-		if order = append(order, "warm-up"); index > 0 {
-			return
-		}
-		assert.NoError(t, newQuery(p, 0).Run(t.Context(), 1, func(int) { order = append(order, "cheap query") }))
-		for waiterCount, waiter := range []struct {
-			name string
-			task *Task
-		}{
-			{"expensive query", newQuery(p, 2*QueryAllowance)},
-			{"advance", p.NewTask(Advance)},
-			{"query", newQuery(p, inlineAllowance)},
-			{"second query", newQuery(p, inlineAllowance)},
-		} {
-			group.Go(func() {
-				assert.NoError(t, waiter.task.Run(t.Context(), 1, func(int) { order = append(order, waiter.name) }))
-			})
-			waitForWaiters(p, waiterCount+2)
-		}
-		time.Sleep(turnDuration)
+	hasRun := false
+	require.NoError(t, p.NewTask(true).Run(t.Context(), 1, func(int) {
+		assert.NoError(t, p.NewTask(false).Run(t.Context(), 1, func(int) { hasRun = true }))
 	}))
-	group.Wait()
-	require.Equal(t, []string{"warm-up", "cheap query", "query", "advance", "second query", "expensive query", "warm-up"}, order)
+	require.True(t, hasRun)
 }
 
 func TestCancellationSkipsUnitsAndLeavesTheQueue(t *testing.T) {
@@ -90,10 +90,10 @@ func TestCancellationSkipsUnitsAndLeavesTheQueue(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	callCount := 0
-	err := p.NewTask(Advance).Run(ctx, 100, func(int) {
+	err := p.NewTask(true).Run(ctx, 100, func(int) {
 		callCount++
 		waiting := make(chan error)
-		go func() { waiting <- p.NewTask(Rebuild).Run(ctx, 1, func(int) { t.Error("a canceled unit ran") }) }()
+		go func() { waiting <- p.NewTask(true).Run(ctx, 1, func(int) { t.Error("a canceled unit ran") }) }()
 		waitForWaiters(p, 2)
 		cancel()
 		assert.ErrorIs(t, <-waiting, context.Canceled)

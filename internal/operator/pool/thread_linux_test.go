@@ -20,7 +20,7 @@ func TestWorkersHaveALowPriorityUntilTheyAreStarved(t *testing.T) {
 	var runQueueTime time.Duration
 	p := New(1)
 	p.readRunQueueTime = func() (time.Duration, error) { return runQueueTime, nil }
-	require.NoError(t, p.NewTask(Advance).Run(t.Context(), 3, func(index int) {
+	require.NoError(t, p.NewTask(true).Run(t.Context(), 3, func(index int) {
 		if current, err := unix.SchedGetAttr(0, 0); assert.NoError(t, err) {
 			niceValues = append(niceValues, current.Nice)
 		}

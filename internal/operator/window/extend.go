@@ -15,6 +15,7 @@ func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, throug
 		r.prefetchRun(i)
 	}
 	err := reader.ScanBatches(ids, r.target.through+1, through, func(first int, batch *store.Samples) {
+		r.scanned.AddBatch(batch)
 		switch {
 		case batch.Histograms != nil:
 			r.target.findRun(first).state = unsupportedRun

@@ -121,6 +121,9 @@ func (l *Lookahead) GetKind() LookaheadKind { return l.kind }
 // GetRange returns the time up to which l has samples, and the last window end that it serves.
 func (l *Lookahead) GetRange() (through, lastEnd int64) { return l.through, l.lastEnd }
 
+// CountRuns returns the number of sets of consecutive rows with equal timestamps.
+func (l *Lookahead) CountRuns() int { return len(l.runs) }
+
 // HasWidth reports whether l serves windows of a width.
 func (l *Lookahead) HasWidth(width int64) bool { return slices.Contains(l.widths, width) }
 

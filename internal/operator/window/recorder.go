@@ -9,8 +9,9 @@ import (
 
 // Recorder updates Lookaheads. It reuses its buffers and is not safe for concurrent use.
 type Recorder struct {
-	target *Lookahead
-	series Series
+	target  *Lookahead
+	series  Series
+	scanned ScanSize
 	// runs is the new list of the target.
 	runs []run
 
@@ -27,6 +28,12 @@ type Recorder struct {
 	// its rows that have received the last addedCount samples.
 	runIndex, filledCount, addedCount int
 	values, previous                  []float64
+}
+
+// TakeScanSize returns what r has read since the previous call.
+func (r *Recorder) TakeScanSize() (size ScanSize) {
+	size, r.scanned = r.scanned, ScanSize{}
+	return size
 }
 
 // Update gives l the samples up to through, which is at most its last end, and
@@ -73,6 +80,7 @@ func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale 
 	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets}
 	minTime := firstEnd - l.widths[len(l.widths)-1] + 1
 	err := reader.ScanBatches(ids[firstRow:endRow], minTime, l.through, func(first int, batch *store.Samples) {
+		r.scanned.AddBatch(batch)
 		r.addEmptyRows(firstRow + first)
 		for index := range batch.SeriesCount {
 			r.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)

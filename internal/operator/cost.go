@@ -1,0 +1,171 @@
+package operator
+
+import (
+	"math"
+
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/window"
+	"panedb/internal/panics"
+	"panedb/internal/store"
+	"panedb/internal/work"
+)
+
+// This file is the cost model. An evaluation applies it to what it has read, and an
+// estimate to a number of series. BenchmarkWork compares both with the CPU time.
+
+// The weights of label work, in work.SeriesBound per series or row.
+const (
+	selectionWeight   = 0.05 // listing a series and assigning it to a shard
+	labelTableWeight  = 0.1  // decoding its label numbers
+	labelColumnWeight = 0.03 // matching or hashing one label, by its number
+	labelSetWeight    = 0.7  // reading, transforming and hashing all its labels
+)
+
+// The weights of points, in work.SeriesSteps.
+const (
+	// boundsWeight is for locating one window of a batch.
+	boundsWeight = 4
+	// A lookahead takes replayWeight for a point, and replayRunWeight for each window of a run.
+	replayWeight, replayRunWeight = 1, 40
+	// comparisonWeight is for comparing a point at two epochs.
+	comparisonWeight = 1
+)
+
+var nodeWeights = [...]float64{leafNode: 0, relabelNode: 0, functionNode: 5, scalarNode: 1, binaryNode: 2, aggregateNode: 1.5}
+
+// getMergeWeight returns the weight of adding a point to the cells of a summary.
+func getMergeWeight(merge cell.Merge, stepCount int) float64 {
+	switch {
+	case merge == cell.Rows:
+		return 0.5
+	case merge == cell.Sum && stepCount > maxFixedStepCount:
+		return 0.5
+	case merge == cell.Sum:
+		return 2
+	}
+	return 1.5 + 8/float64(stepCount)
+}
+
+// The work of adding windows to sketches, and of rates of native histograms.
+var (
+	sketchCost        = window.Cost{PerStep: 10, PerWindowSample: 8}
+	histogramRateCost = window.Cost{PerStep: 1000, PerSample: 500, PerWindowSample: 50}
+)
+
+// workCounter is work.Counts with fractions, since shared work is divided among jobs.
+type workCounter [len(work.Counts{})]float64
+
+func (c *workCounter) addScaled(other *workCounter, factor float64) {
+	for kind := range c {
+		c[kind] += other[kind] * factor
+	}
+}
+
+func (c *workCounter) toCounts() (counts work.Counts) {
+	for kind, count := range c {
+		counts[kind] = int64(math.Round(count))
+	}
+	return counts
+}
+
+func (c *workCounter) addLabelWork(rowCount int, weight float64) {
+	c[work.SeriesBound] += float64(rowCount) * weight
+}
+
+func (c *workCounter) addPoints(pointCount int, weight float64) {
+	c[work.SeriesSteps] += float64(pointCount) * weight
+}
+
+func (c *workCounter) addScan(size window.ScanSize) {
+	c[work.SeriesScanned] += float64(size.SeriesCount)
+	c[work.BatchesScanned] += float64(size.BatchCount)
+	c[work.SamplesDecoded] += float64(size.SampleCount + 2*size.TimestampCount)
+}
+
+// addKernel counts a function over a share of the series of a scan of the range samples.
+func (c *workCounter) addKernel(cost window.Cost, width int64, stepCount int, size window.ScanSize, samples timeRange, share float64) {
+	windowsPerSample := float64(stepCount) * min(float64(width)/float64(samples.getLength()), 1)
+	c.addPoints(size.BatchCount*stepCount, boundsWeight*share)
+	c.addPoints(size.SeriesCount*stepCount, cost.PerStep*share)
+	c[work.SamplesAggregated] += float64(size.SampleCount) * (cost.PerSample + cost.PerWindowSample*windowsPerSample) * share
+}
+
+func (c *workCounter) addTable(table *cell.Table) {
+	c[work.GroupsCreated] += float64(table.GroupCount())
+	c[work.CellsMerged] += float64(table.GroupCount() * table.Steps().Count)
+}
+
+// An estimate assumes this interval between samples, in milliseconds, and this many series in a batch.
+const assumedScrapeInterval, assumedBatchLength = 20_000, 6
+
+// predictScan returns the size of a scan of seriesCount series over a time range.
+func predictScan(seriesCount int, samples timeRange) window.ScanSize {
+	length, batchCount := int(samples.getLength()/assumedScrapeInterval)+1, (seriesCount+assumedBatchLength-1)/assumedBatchLength
+	return window.ScanSize{SeriesCount: seriesCount, SampleCount: seriesCount * length, BatchCount: batchCount, TimestampCount: batchCount * length}
+}
+
+// predictLeaves returns the work of the scans and window functions of x, with
+// seriesCount series in each leaf. stored bounds the timestamps that exist.
+func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached bool, stored timeRange) (c workCounter) {
+	for _, leaf := range x.leaves {
+		samples, cost := emptyAges.include([]*node{leaf}).getSampleRange(steps).intersect(stored), leaf.window.Function.GetCost()
+		if x.spec.Merge == cell.Sketch {
+			cost = sketchCost
+		} else if isCached && leaf.window.GetLookaheadKind() != window.NoLookahead {
+			c.addScan(predictScan(seriesCount, getStepRange(steps)))
+			c.addPoints(seriesCount*steps.Count, replayWeight+float64(replayRunWeight)/assumedBatchLength)
+			continue
+		}
+		size := predictScan(seriesCount, samples)
+		c.addScan(size)
+		c.addKernel(cost, leaf.window.Width, steps.Count, size, samples, 1)
+	}
+	return c
+}
+
+// predictWork returns the work of x over seriesCount series, counted as in
+// Result.SeriesCount. It cannot know the number of groups, and leaves them out.
+func (x *expression) predictWork(steps matrix.Steps, seriesCount int, isCached bool, stored timeRange) workCounter {
+	rowCount := (seriesCount + len(x.selectors.bases) - 1) / len(x.selectors.bases)
+	c := x.predictLeaves(steps, rowCount, isCached, stored)
+	x.root.visitNodes(func(n *node) {
+		c.addPoints(rowCount*steps.Count, nodeWeights[n.kind])
+		if !isCached && !n.shape.isPerSeries() && !n.shape.isOneToOne() && n.shape != n.inputs[0].shape {
+			c.addLabelWork(rowCount*len(n.inputs), labelSetWeight)
+		}
+	})
+	c.addPoints(rowCount*steps.Count, getMergeWeight(x.spec.Merge, steps.Count))
+	if !isCached {
+		c.addLabelWork(seriesCount, selectionWeight+labelTableWeight+labelColumnWeight*float64(len(x.summary.Grouping)))
+	}
+	return c
+}
+
+// EstimateWork predicts Result.Work of a request that is evaluated alone, from its
+// Result.SeriesCount. For a Recurring request it predicts a later call, not the first.
+// oldestTime bounds the timestamps that exist. It reads nothing.
+func (e *Evaluator) EstimateWork(request Request, seriesCount int, oldestTime int64) (work.Counts, error) {
+	x, err := e.getExpression(request.Summary)
+	if err != nil || request.Steps.Count == 0 {
+		return work.Counts{}, err
+	}
+	counter := x.predictWork(request.Steps, seriesCount, request.Recurring && !request.isRebuild(), timeRange{oldestTime, math.MaxInt64})
+	return counter.toCounts(), nil
+}
+
+// CountSeries predicts Result.SeriesCount of a request in one partition. It reads only the index.
+func (e *Evaluator) CountSeries(reader *store.Reader, request Request) (seriesCount int, err error) {
+	x, err := e.getExpression(request.Summary)
+	if err != nil || request.Steps.Count == 0 {
+		return 0, err
+	}
+	samples := emptyAges.include(x.leaves).getSampleRange(request.Steps)
+	err = panics.Catch(func() error {
+		for _, base := range x.selectors.bases {
+			seriesCount += len(reader.Select(base, samples.minTime, samples.maxTime))
+		}
+		return nil
+	})
+	return seriesCount, err
+}

@@ -1,0 +1,41 @@
+package window
+
+import "panedb/internal/store"
+
+// ScanSize counts what scans have read. A batch is series with equal timestamps,
+// which are decoded once for all of them.
+type ScanSize struct{ SeriesCount, SampleCount, BatchCount, TimestampCount int }
+
+// AddBatch counts one batch.
+func (s *ScanSize) AddBatch(batch *store.Samples) {
+	s.SeriesCount += batch.SeriesCount
+	s.SampleCount += len(batch.Values)
+	s.BatchCount++
+	s.TimestampCount += len(batch.Timestamps)
+}
+
+// Cost is the work of a Kernel for one series, in multiples of one step of rate.
+type Cost struct {
+	PerStep float64
+	// PerSample counts each scanned sample once, and PerWindowSample once for each window that holds it.
+	PerSample, PerWindowSample float64
+}
+
+// GetCost returns the Cost of f. BenchmarkWork in package operator checks the figures.
+func (f Function) GetCost() Cost {
+	switch f {
+	case Rate, Increase, Delta:
+		return Cost{PerStep: 0.7, PerSample: 0.1}
+	case Sum:
+		return Cost{PerStep: 3, PerSample: 2}
+	case Average:
+		return Cost{PerStep: 7, PerSample: 2}
+	case Minimum, Maximum, Changes, Resets:
+		return Cost{PerStep: 3, PerSample: 2}
+	case Quantile:
+		return Cost{PerStep: 10, PerSample: 60}
+	case Derivative, PredictLinear, StandardDeviation, StandardVariance:
+		return Cost{PerStep: 10, PerWindowSample: 7}
+	}
+	return Cost{PerStep: 1.5}
+}
