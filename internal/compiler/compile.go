@@ -15,8 +15,11 @@ import (
 // ErrInvalidQuery reports text that is not valid PromQL.
 var ErrInvalidQuery = errid.Define("invalid-query", errid.Invalid)
 
+// ErrQueryTooComplex reports valid text that could take unbounded time or memory.
+var ErrQueryTooComplex = errid.Define("query-too-complex", errid.Limit)
+
 // Compile cuts a query into summaries and final operators. Check untrusted text
-// with MeasureDepth first.
+// with MeasureText first.
 func Compile(text string, options Options) (*Plan, error) {
 	root, err := promQLParser.ParseExpr(text)
 	if err != nil {
@@ -25,6 +28,9 @@ func Compile(text string, options Options) (*Plan, error) {
 	durations := durationResolver{step: options.Step, queryRange: options.Range}
 	if err := durations.resolveTree(root); err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", err)
+	}
+	if err := checkRelabelings(root); err != nil {
+		return nil, err
 	}
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, locality: map[parser.Expr]bool{}}

@@ -74,11 +74,17 @@ func getShortString(expression parser.Expr) string {
 
 // String returns the tree with one node on each line.
 func (e Explanation) String() string {
-	text := e.Kind + " " + e.Description + "\n"
+	var builder strings.Builder
+	e.writeLines(&builder, 0)
+	return builder.String()
+}
+
+// maxIndentation keeps the text of a deep tree linear in its number of nodes.
+const maxIndentation = 40
+
+func (e Explanation) writeLines(builder *strings.Builder, depth int) {
+	builder.WriteString(strings.Repeat("  ", min(depth, maxIndentation)) + e.Kind + " " + e.Description + "\n")
 	for _, input := range e.Inputs {
-		for line := range strings.Lines(input.String()) {
-			text += "  " + line
-		}
+		input.writeLines(builder, depth+1)
 	}
-	return text
 }

@@ -79,9 +79,9 @@ func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 	case *parser.UnaryExpr:
 		return node.Op == parser.SUB
 	case *parser.VectorSelector:
-		return c.isLocalSelector(node)
+		return !c.options.HasCustomLookback && c.isLocalSelector(node)
 	case *parser.MatrixSelector:
-		return node.Range > 0 && node.Range%time.Millisecond == 0 && c.isLocal(node.VectorSelector)
+		return node.Range > 0 && node.Range%time.Millisecond == 0 && c.isLocalSelector(node.VectorSelector.(*parser.VectorSelector))
 	case *parser.BinaryExpr:
 		return !IsTrimOperator(node.Op) &&
 			(!isJoin(node) || combinesSeries && matchesOn(node.VectorMatching, c.options.PartitionLabel))

@@ -29,38 +29,6 @@ func newParser() parser.Parser {
 // PooledQuantileFunction.
 func Parser() parser.Parser { return promQLParser }
 
-// MeasureDepth returns an upper bound on the depth of the syntax tree of text:
-// each parenthesis and each operator of a chain counts as one level. It takes
-// linear time, so it can guard the parser, whose type checks are quadratic.
-func MeasureDepth(text string) int {
-	type level struct{ operatorCount, childDepth int }
-	levels := []level{{}}
-	closeLevel := func() {
-		closed := levels[len(levels)-1]
-		levels = levels[:len(levels)-1]
-		parent := &levels[len(levels)-1]
-		parent.childDepth = max(parent.childDepth, closed.operatorCount+closed.childDepth+1)
-	}
-	lexer, inBraces := parser.Lex(text), false
-	var item parser.Item
-	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
-		switch {
-		case item.Typ == parser.LEFT_BRACE || item.Typ == parser.RIGHT_BRACE:
-			inBraces = item.Typ == parser.LEFT_BRACE
-		case item.Typ == parser.LEFT_PAREN:
-			levels = append(levels, level{})
-		case item.Typ == parser.RIGHT_PAREN && len(levels) > 1:
-			closeLevel()
-		case item.Typ == parser.LEFT_BRACKET || item.Typ.IsOperator() && !inBraces:
-			levels[len(levels)-1].operatorCount++
-		}
-	}
-	for len(levels) > 1 {
-		closeLevel()
-	}
-	return levels[0].operatorCount + levels[0].childDepth
-}
-
 // durationResolver replaces duration expressions, such as [2 * step()], by
 // their values.
 type durationResolver struct {

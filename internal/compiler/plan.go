@@ -32,6 +32,9 @@ type Options struct {
 	Level          Level
 	// Step and Range are the values of step() and range() in durations.
 	Step, Range time.Duration
+	// HasCustomLookback makes instant selectors KindSelector nodes, because
+	// partitions know only the default lookback delta.
+	HasCustomLookback bool
 	// IsView, if not nil, reports the selectors that partitions must not evaluate.
 	// They become KindSelector and KindRangeSelector nodes.
 	IsView func(matchers []*labels.Matcher) bool
@@ -103,6 +106,16 @@ func (n *Node) Walk(visit func(*Node)) {
 	for _, input := range n.Inputs {
 		input.Walk(visit)
 	}
+}
+
+// ListTexts returns the string arguments of n.
+func (n *Node) ListTexts() (texts []string) {
+	for _, input := range n.Inputs {
+		if input.Kind == KindString {
+			texts = append(texts, input.Text)
+		}
+	}
+	return texts
 }
 
 // ListSummaries returns the distinct summaries that the plan reads.

@@ -21,8 +21,11 @@ import (
 // isLiftable excludes the labels that functions drop.
 func isLiftable(matcher *labels.Matcher) bool { return !schema.IsMetadataLabel(matcher.Name) }
 
-// maxSinglyLiftedLabels bounds the number of candidates of one summary.
-const maxSinglyLiftedLabels = 4
+// These bound the labels that are tried, and the number of candidates of one summary.
+const (
+	maxLiftedLabels       = 16
+	maxSinglyLiftedLabels = 4
+)
 
 // liftMatchers proposes summaries with all liftable labels lifted, and with each
 // one lifted alone.
@@ -37,7 +40,8 @@ func liftMatchers(needed Summary, tree parser.Expr) []Summary {
 	}
 	var candidates []Summary
 	var liftable []string
-	for _, name := range sortDistinct(names) {
+	names = sortDistinct(names)
+	for _, name := range names[:min(len(names), maxLiftedLabels)] {
 		candidate := liftLabels(needed, tree, name)
 		if _, ok := Derive(needed, candidate); ok {
 			candidates, liftable = append(candidates, candidate), append(liftable, name)

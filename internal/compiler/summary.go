@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/wire"
 )
@@ -122,19 +124,26 @@ const maxK = 1 << 30
 // ParseLocal returns the syntax tree of Local. The tree is cached and shared:
 // the caller must not modify it. It may hold parser.ParenExpr nodes.
 func (s Summary) ParseLocal() (parser.Expr, error) {
-	if expression, found := localTrees.Get(s.Local); found {
+	if expression, found := localTrees.Load().Get(s.Local); found {
 		return expression, nil
 	}
 	expression, err := promQLParser.ParseExpr(s.Local)
 	if err != nil {
 		return nil, fmt.Errorf("parse local expression %q: %w", s.Local, err)
 	}
-	localTrees.Put(s.Local, expression, len(s.Local))
+	localTrees.Load().Put(s.Local, expression, MeasureText(s.Local).EstimateBytes())
 	return expression, nil
 }
 
-// localTrees is bounded by the total length of the cached texts.
-var localTrees = NewCache[string, parser.Expr](8 << 20)
+// localTrees is the cache of ParseLocal, for the whole process.
+var localTrees atomic.Pointer[budget.Cache[string, parser.Expr]]
+
+func init() { SetMemoryBudget(nil) }
+
+// SetMemoryBudget replaces the cache of ParseLocal by one that counts against memory.
+func SetMemoryBudget(memory *budget.Budget) {
+	localTrees.Store(budget.NewCache[string, parser.Expr](memory, "local-expressions", min(memory.GetLimit()/32, 256<<20)))
+}
 
 // Selectors returns the selectors of Local, which the caller must not modify,
 // or nil if Local does not parse.

@@ -86,6 +86,15 @@ func New(steps Steps, rows []labels.Labels) *Matrix {
 // RowCount returns the number of series.
 func (m *Matrix) RowCount() int { return len(m.Labels) }
 
+// MeasureBytes returns the size of the labels and the float points.
+func (m *Matrix) MeasureBytes() int64 {
+	bytes := 8*int64(len(m.Values)) + 16*int64(len(m.Labels))
+	for _, set := range m.Labels {
+		bytes += int64(set.ByteSize())
+	}
+	return bytes
+}
+
 // Row returns the float points of one series. The result aliases Values.
 func (m *Matrix) Row(row int) []float64 {
 	return m.Values[row*m.Steps.Count : (row+1)*m.Steps.Count : (row+1)*m.Steps.Count]

@@ -52,7 +52,14 @@ func (v *evaluation) applyAggregation(node *compiler.Node, inputs []*matrix.Matr
 	case parser.QUANTILE:
 		quantiles := inputs[1].Values
 		v.checkQuantiles(quantiles, node.Inputs[1].Expression)
-		return reduceGroups(aggregation, input, func(step int, values []float64) float64 { return computeQuantile(quantiles[step], values) }), nil
+		var keys []vector.OrderKey
+		return reduceGroups(aggregation, input, func(step int, values []float64) float64 {
+			keys = keys[:0]
+			for _, value := range values {
+				keys = append(keys, vector.NewOrderKey(value))
+			}
+			return vector.ComputeQuantile(quantiles[step], keys)
+		}), nil
 	case parser.STDVAR:
 		return reduceGroups(aggregation, input, func(_ int, values []float64) float64 { return computeVariance(values) }), nil
 	case parser.STDDEV:
@@ -175,19 +182,6 @@ func reduceGroups(aggregation *parser.AggregateExpr, input *matrix.Matrix, reduc
 		}
 	}
 	return result
-}
-
-// computeQuantile interpolates between the two nearest ranks. It sorts values.
-func computeQuantile(quantile float64, values []float64) float64 {
-	if !compiler.IsValidQuantile(quantile) {
-		return quantile * math.Inf(1)
-	}
-	slices.Sort(values)
-	rank, weight := math.Modf(float64(quantile * float64(len(values)-1)))
-	if weight == 0 {
-		return values[int(rank)]
-	}
-	return float64(values[int(rank)]*(1-weight)) + float64(values[int(rank)+1]*weight)
 }
 
 // computeVariance is Welford's algorithm for the population variance.

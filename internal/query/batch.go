@@ -20,6 +20,8 @@ const maxBatchConcurrency = 4
 type BatchQuery struct {
 	Query string
 	Steps matrix.Steps
+	// ignoresViews is as in Request.
+	ignoresViews bool
 }
 
 // BatchResult is the outcome of one BatchQuery. The caller must not modify Matrix.
@@ -30,16 +32,20 @@ type BatchResult struct {
 
 // batchMember is one query of a batch, compiled at its current level.
 type batchMember struct {
-	evaluation
+	*evaluation
 	plan   *compiler.Plan
 	steps  matrix.Steps
 	result *BatchResult
 }
 
 // RangeBatch evaluates queries that repeat at every pane, such as rules, at one
-// epoch. All their summaries are read in one call, so that they share scans and
-// subexpressions. Each query succeeds or fails alone.
+// epoch. Each query succeeds or fails alone.
 func (e *Engine) RangeBatch(ctx context.Context, published topology.Published, queries []BatchQuery) []BatchResult {
+	return e.executeBatch(ctx, published, queries)
+}
+
+// executeBatch evaluates queries with one read of all their summaries.
+func (e *Engine) executeBatch(ctx context.Context, published topology.Published, queries []BatchQuery) []BatchResult {
 	var batchErr error
 	ctx, finish := e.beginRequest(ctx, Consistency{}, "batch")
 	defer finish(&batchErr)
@@ -65,10 +71,10 @@ func (e *Engine) RangeBatch(ctx context.Context, published topology.Published, q
 
 func (e *Engine) compileBatchMember(ctx context.Context, published topology.Published, query BatchQuery, result *BatchResult) *batchMember {
 	request := Request{Query: query.Query, Start: query.Steps.Start, End: query.Steps.End(), Step: query.Steps.Interval}
-	request.At = &published
-	member := &batchMember{steps: query.Steps, result: result}
-	member.evaluation = evaluation{engine: e, ctx: ctx, request: request, published: published}
-	member.plan, result.Err = e.getPlan(request, e.getLevel(query.Query))
+	request.At, request.ignoresViews = &published, query.ignoresViews
+	plan, err := e.getPlan(request, e.getLevel(query.Query))
+	member := &batchMember{evaluation: e.newEvaluation(ctx, request, published), plan: plan.Plan, steps: query.Steps, result: result}
+	result.Err = err
 	switch {
 	case result.Err != nil:
 	case member.plan.Type != parser.ValueTypeVector && member.plan.Type != parser.ValueTypeScalar:
@@ -102,7 +108,7 @@ func evaluateBatchMembers(members []*batchMember) {
 			continue
 		}
 		group.Go(func() error {
-			defer func() { member.releaseMemory(member.usedMemory) }()
+			defer member.memory.Close()
 			member.result.Err = panics.Catch(func() error {
 				result, err := member.evaluatePlan(member.plan, member.steps)
 				if err == nil {

@@ -19,9 +19,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,11 +27,13 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // Epochs is the source of published epochs.
@@ -77,6 +77,9 @@ type Config struct {
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Limits         Limits
+	// Budget and Queue are those of the node. Either may be nil, for no limit.
+	Budget *budget.Budget
+	Queue  *work.Queue
 	// Now defaults to time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -87,14 +90,13 @@ type Config struct {
 // goroutine that outlives a call.
 type Engine struct {
 	config  Config
-	plans   *compiler.Cache[planKey, *compiler.Plan]
-	levels  *compiler.Cache[string, rememberedLevel]
-	answers *compiler.Cache[answerKey, *cachedAnswer]
+	plans   *budget.Cache[planKey, preparedPlan]
+	levels  *budget.Cache[string, rememberedLevel]
 	metrics *metrics
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
-	// usedMemory is the memory that all running evaluations have reserved.
-	usedMemory atomic.Int64
+	// memory holds the reservations of running evaluations, and ruleMemory those of reserved work.
+	memory, ruleMemory *budget.Account
 }
 
 // ErrInvalidRequest reports parameters that contradict each other or the query.
@@ -107,13 +109,18 @@ func NewEngine(config Config) *Engine {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.Budget != nil {
+		compiler.SetMemoryBudget(config.Budget)
+	}
+	maxCacheBytes := config.Budget.GetLimit() / cacheShareDivisor
 	return &Engine{
-		config:   config,
-		plans:    compiler.NewCache[planKey, *compiler.Plan](planCacheBytes),
-		levels:   compiler.NewCache[string, rememberedLevel](levelCacheBytes),
-		answers:  compiler.NewCache[answerKey, *cachedAnswer](answerCacheBytes),
-		metrics:  newMetrics(config.Registerer),
-		fallback: newFallbackEngine(config),
+		config:     config,
+		plans:      budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", min(planCacheBytes, maxCacheBytes)),
+		levels:     budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", min(levelCacheBytes, maxCacheBytes)),
+		memory:     config.Budget.NewAccount("queries", budget.ClassRead),
+		ruleMemory: config.Budget.NewAccount("rule-queries", budget.ClassWrite),
+		metrics:    newMetrics(config.Registerer),
+		fallback:   newFallbackEngine(config),
 	}
 }
 
@@ -122,19 +129,17 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "instant")
 	defer finish(&err)
 	request.Start, request.End, request.Step = 0, 0, 0
-	request.viewsVersion = e.getViewsVersion()
-	plan, err := e.getPlan(request, e.getLevel(request.Query))
-	if err != nil {
+	if _, err := e.getPlan(request, e.getLevel(request.Query)); err != nil {
 		return nil, err
 	}
 	now := e.config.Now().UnixMilli()
-	return e.runWithWarmUps(ctx, request, func(ctx context.Context, request Request, published topology.Published) (*Result, error) {
-		return e.executeInstant(ctx, request, plan, published, now)
+	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+		return e.executeInstant(ctx, request, published, now)
 	})
 }
 
 // executeInstant evaluates the requested time, or the watermark if that is earlier.
-func (e *Engine) executeInstant(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, now int64) (*Result, error) {
+func (e *Engine) executeInstant(ctx context.Context, request Request, published topology.Published, now int64) (*Result, error) {
 	requested, evaluated := now, published.Watermark
 	if request.Time != nil {
 		requested, evaluated = *request.Time, min(*request.Time, evaluated)
@@ -144,7 +149,7 @@ func (e *Engine) executeInstant(ctx context.Context, request Request, plan *comp
 	}
 	request.Start = max(evaluated, -maxTime)
 	request.End = request.Start
-	return e.execute(ctx, request, plan, published, matrix.Steps{Start: request.Start, Interval: topology.PaneWidth, Count: 1})
+	return e.executeAndTruncate(ctx, request, published, matrix.Steps{Start: request.Start, Interval: topology.PaneWidth, Count: 1})
 }
 
 // Range evaluates a range query.
@@ -155,7 +160,6 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if err != nil {
 		return nil, err
 	}
-	request.viewsVersion = e.getViewsVersion()
 	plan, err := e.getPlan(request, e.getLevel(request.Query))
 	if err != nil {
 		return nil, err
@@ -163,29 +167,15 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if plan.Type != parser.ValueTypeVector && plan.Type != parser.ValueTypeScalar {
 		return nil, ErrInvalidRequest.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(plan.Type))
 	}
-	return e.runWithWarmUps(ctx, request, func(ctx context.Context, request Request, published topology.Published) (*Result, error) {
-		return e.executeRange(ctx, request, plan, published, steps)
+	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+		return e.executeRange(ctx, request, published, steps)
 	})
 }
 
-// runWithWarmUps is runAtEpoch, repeated once at a newer epoch if the query has waited for a warm-up.
-func (e *Engine) runWithWarmUps(ctx context.Context, request Request, execute func(context.Context, Request, topology.Published) (*Result, error)) (*Result, error) {
-	executeRequest := func(ctx context.Context, published topology.Published) (*Result, error) {
-		return execute(ctx, request, published)
-	}
-	request.mayWaitForWarmUps = request.At == nil
-	result, err := runAtEpoch(ctx, e, request.Consistency, executeRequest)
-	if errors.Is(err, summary.ErrReadAgain) {
-		request.mayWaitForWarmUps = false
-		return runAtEpoch(ctx, e, request.Consistency, executeRequest)
-	}
-	return result, err
-}
-
 // executeRange evaluates the steps up to the watermark.
-func (e *Engine) executeRange(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
+func (e *Engine) executeRange(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
 	steps.Count = steps.CountThrough(published.Watermark)
-	result, err := e.execute(ctx, request, plan, published, steps)
+	result, err := e.executeAndTruncate(ctx, request, published, steps)
 	if err != nil {
 		return nil, err
 	}
@@ -238,30 +228,46 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 	}
 }
 
-// execute evaluates plan, and compiles the query again at a later level for as
-// long as the partitions ask for one.
-func (e *Engine) execute(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (result *Result, err error) {
-	// A node that has just started receives the recording rules while it reads its first epoch.
-	if request.viewsVersion != e.getViewsVersion() {
-		if plan, err = e.getPlan(request, plan.Level); err != nil {
+// executeAndTruncate applies request.Limit to the result of all segments.
+func (e *Engine) executeAndTruncate(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
+	result, err := e.executeText(ctx, request, published, steps)
+	if err != nil {
+		return nil, err
+	}
+	result.Samples = truncate(result.Samples, request.Limit, &result.Warnings)
+	if result.Matrix != nil && request.Limit > 0 {
+		result.Matrix = result.Matrix.SelectRows(truncate(listIndexes(result.Matrix.RowCount()), request.Limit, &result.Warnings))
+	}
+	return result, nil
+}
+
+// executeText evaluates request.Query, and compiles it again at a later level for
+// as long as the partitions ask for one.
+func (e *Engine) executeText(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
+	for level := e.getLevel(request.Query); ; e.rememberLevel(request.Query, level) {
+		plan, err := e.getPlan(request, level)
+		if err != nil {
 			return nil, err
 		}
-	}
-	for {
-		result, err = e.evaluatePlan(ctx, request, plan, published, steps)
-		level := getRequiredLevel(err)
+		result, err := e.evaluatePlan(withShape(ctx, plan.shape), request, plan.Plan, published, steps)
+		level = getRequiredLevel(err)
 		if level <= plan.Level {
 			return result, err
-		}
-		e.rememberLevel(request.Query, level)
-		if plan, err = e.getPlan(request, level); err != nil {
-			return nil, fmt.Errorf("compile at level %d: %w", level, err)
 		}
 	}
 }
 
 func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
-	run := &evaluation{engine: e, ctx: ctx, request: request, published: published}
-	defer func() { run.releaseMemory(run.usedMemory) }()
+	run := e.newEvaluation(ctx, request, published)
+	defer run.memory.Close()
 	return run.evaluatePlan(plan, steps)
+}
+
+// newEvaluation returns an evaluation whose memory the caller must close.
+func (e *Engine) newEvaluation(ctx context.Context, request Request, published topology.Published) *evaluation {
+	account := e.memory
+	if work.GetOrigin(ctx).IsReserved {
+		account = e.ruleMemory
+	}
+	return &evaluation{engine: e, ctx: ctx, request: request, published: published, memory: account.NewReservation()}
 }

@@ -9,12 +9,14 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // evaluation is one run of one plan. It first reads all summaries in one call,
@@ -32,9 +34,7 @@ type evaluation struct {
 	results     []summary.Result
 
 	annotations annotations.Annotations
-	// repairs holds the first causes of one kind of annotation, for the answer cache.
-	repairs    []bucketRepair
-	usedMemory int64
+	memory      *budget.Reservation
 }
 
 func (v *evaluation) isInstant() bool { return v.request.Step == 0 }
@@ -47,19 +47,16 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if plan.IsApproximate {
 		result.Coverage.QuantileError = sketch.RelativeError
 	}
-	var cache cacheUse
-	uncachedSteps := steps
 	if v.readIndexes == nil { // Otherwise RangeBatch has read the summaries.
 		if err := v.listReads(plan.Root, steps); err != nil {
 			return nil, err
 		}
-		cache = v.findCachedSteps(plan, steps)
-		if isAnswered, err := v.forwardQuery(plan, steps, cache, result); err != nil {
+		if isAnswered, err := v.forwardQuery(plan, steps, result); err != nil {
 			return nil, err
 		} else if isAnswered {
 			return result, nil
 		}
-		uncachedSteps = v.readSummariesWithCache(steps, cache.cached)
+		v.readSummaries()
 	}
 	err := v.checkResults()
 	switch {
@@ -71,19 +68,13 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	case v.published.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
 		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
 	default:
-		if result.Matrix, err = v.evaluate(plan.Root, uncachedSteps); err == nil {
-			result.Matrix = v.completeLocalAnswer(plan.Root, result.Matrix, steps, cache)
-		}
+		result.Matrix, err = v.evaluate(plan.Root, steps)
 	}
 	if err != nil {
 		return nil, err
 	}
 	result.Warnings, result.Infos = v.formatAnnotations()
 	result.Infos = append(result.Infos, result.Coverage.listInfos()...)
-	result.Samples = truncate(result.Samples, v.request.Limit, &result.Warnings)
-	if limit := v.request.Limit; result.Matrix != nil && limit > 0 {
-		result.Matrix = result.Matrix.SelectRows(truncate(listIndexes(result.Matrix.RowCount()), limit, &result.Warnings))
-	}
 	return result, nil
 }
 
@@ -127,7 +118,7 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 
 func (v *evaluation) readSummaries() {
 	if len(v.reads) > 0 && v.published.Watermark != 0 {
-		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: v.request.At != nil, MayWaitForWarmUps: v.request.mayWaitForWarmUps}
+		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved}
 		if v.request.Step > 0 && v.request.At == nil {
 			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
 		}
@@ -205,7 +196,7 @@ func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.
 	if node.Kind == compiler.KindSummary {
 		return v.getSummaryResult(node, steps), nil
 	}
-	usedBefore := v.usedMemory
+	usedBefore := v.memory.GetBytes()
 	result, err := v.computeNode(node, steps)
 	if err != nil {
 		return nil, err
@@ -215,8 +206,8 @@ func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.
 	} else {
 		result = result.SortRows()
 	}
-	v.releaseMemory(v.usedMemory - usedBefore) // The inputs are garbage now.
-	return result, v.reserveMemory(getMatrixBytes(result.RowCount(), steps.Count))
+	v.memory.Shrink(v.memory.GetBytes() - usedBefore) // The inputs are garbage now.
+	return result, v.reserveMemory(result.MeasureBytes())
 }
 
 func (v *evaluation) getSummaryResult(node *compiler.Node, steps matrix.Steps) *matrix.Matrix {

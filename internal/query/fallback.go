@@ -16,7 +16,6 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
-	"panedb/internal/topology"
 )
 
 // The fallback runs one operator on Prometheus's engine. Each operand is replaced
@@ -53,7 +52,7 @@ func (v *evaluation) applyFallback(node *compiler.Node, inputs []*matrix.Matrix,
 			operands[i] = &parser.StringLiteral{Val: input.Text, PosRange: position}
 		case isRangeVector(input):
 			// The other operands are scalars, which have a point at every step.
-			operands[i], lookback = v.newSelectorInput(input, samples, source), topology.LookbackDelta
+			operands[i], lookback = v.newSelectorInput(input, samples, source), v.request.getLookbackDelta()
 		default:
 			if err := v.reserveMemory(pointBytes * int64(len(inputs[i].Values))); err != nil {
 				return nil, err
@@ -103,7 +102,7 @@ func (v *evaluation) newSelectorInput(node *compiler.Node, samples []summary.Ser
 	if node.Kind == compiler.KindSubquery {
 		clearResetHints(converted)
 	}
-	original, window := getSelector(node)
+	original, window := v.getSelector(node)
 	selector := &parser.VectorSelector{
 		LabelMatchers:  source.add(converted),
 		OriginalOffset: original.OriginalOffset,

@@ -2,9 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
-	"math"
-	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -20,14 +17,11 @@ import (
 // services' quantiles read 3,600 rows. So a query whose summaries all have one
 // remote owner is evaluated there, at the same epoch (journal/query-forwarding.md).
 //
-//	request = version text(query) varint(start) varint(end) varint(step) varint(limit) steps
-//	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers) bool(may wait)
-//	          uvarint(cached steps) uvarint(their epoch)
-//	reply   = matrix texts(warnings) texts(infos)    no matrix stands for summary.ErrReadAgain
+//	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta) steps
+//	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers) bool(ignores views)
+//	reply   = matrix texts(warnings) texts(infos)
 //	texts   = uvarint(n) n*text
-//
-// The matrix lacks the cached steps if they are unchanged.
-const forwardVersion = 2
+const forwardVersion = 3
 
 // Forwarder reaches the owners of maintained summaries. *summary.Service implements it.
 type Forwarder interface {
@@ -37,32 +31,24 @@ type Forwarder interface {
 
 // forwardQuery reports whether an owner has evaluated v.reads and the final
 // operators into result. After any failure the query runs on this node, which
-// then finds the error itself. The only error is summary.ErrReadAgain.
-func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, cache cacheUse, result *Result) (isAnswered bool, err error) {
+// then finds the error itself.
+func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, result *Result) (isAnswered bool, err error) {
 	forwarder := v.engine.config.Forwarder
 	if forwarder == nil || v.request.isForwarded || v.request.At != nil || len(v.reads) == 0 ||
 		plan.Type != parser.ValueTypeVector || plan.Root.Kind == compiler.KindSummary || plan.ReadsRawSamples() {
 		return false, nil
 	}
-	request := v.request
-	// A limit and an annotation apply to all steps.
-	if request.Limit == 0 && cache.prefix != nil && len(cache.prefix.repairs) == 0 {
-		request.cached = cache.cached
-	}
-	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(request, steps, v.published))
+	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(v.request, steps, v.published))
 	if reply == nil {
 		return false, nil
 	}
 	decoder := wire.NewDecoder(reply)
 	points, warnings, infos := summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
-	if decoder.Finish() != nil {
+	if decoder.Finish() != nil || points == nil {
 		return false, nil
-	} else if points == nil {
-		return false, summary.ErrReadAgain
 	}
 	v.engine.metrics.forwarded.Inc()
-	hasAnnotations := len(warnings) > 0 || !slices.Equal(infos, result.Coverage.listInfos())
-	result.Matrix, result.Warnings, result.Infos = v.completeForwardedAnswer(points, steps, cache, hasAnnotations), warnings, infos
+	result.Matrix, result.Warnings, result.Infos = points, warnings, infos
 	return true, nil
 }
 
@@ -73,15 +59,8 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	request.viewsVersion = e.getViewsVersion()
-	plan, err := e.getPlan(request, e.getLevel(request.Query))
+	result, err := e.executeText(ctx, request, published, steps)
 	if err != nil {
-		return nil, err
-	}
-	result, err := e.execute(ctx, request, plan, published, steps)
-	if errors.Is(err, summary.ErrReadAgain) {
-		result = &Result{}
-	} else if err != nil {
 		return nil, err
 	}
 	var encoder wire.Encoder
@@ -94,7 +73,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 func encodeForwarded(request Request, steps matrix.Steps, published topology.Published) []byte {
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
 	encoder.Text(request.Query)
-	for _, number := range []int64{request.Start, request.End, request.Step, int64(request.Limit)} {
+	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta} {
 		encoder.Varint(number)
 	}
 	cell.EncodeSteps(&encoder, steps)
@@ -102,9 +81,7 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 	for _, number := range []int64{published.Watermark, int64(published.Producers), int64(published.LaggingProducers)} {
 		encoder.Varint(number)
 	}
-	encoder.Bool(request.mayWaitForWarmUps)
-	encoder.Count(request.cached.Count)
-	encoder.Uvarint(request.cached.Epoch)
+	encoder.Bool(request.ignoresViews)
 	return encoder.Bytes
 }
 
@@ -112,14 +89,13 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	decoder := wire.NewDecoder(data)
 	decoder.Version("forwarded query", forwardVersion)
 	request = Request{
-		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), Limit: int(decoder.Varint()),
+		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), LookbackDelta: decoder.Varint(),
 		isForwarded: true,
 	}
 	steps = cell.DecodeSteps(decoder)
 	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
-	request.mayWaitForWarmUps = decoder.Bool()
-	request.cached = summary.CachedSteps{Count: int(min(decoder.Uvarint(), math.MaxInt32)), Epoch: decoder.Uvarint()}
+	request.ignoresViews = decoder.Bool()
 	return request, steps, published, decoder.Finish()
 }
 

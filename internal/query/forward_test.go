@@ -10,7 +10,6 @@ import (
 
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
-	"panedb/internal/store"
 )
 
 func TestForwardedQuery(t *testing.T) {
@@ -50,43 +49,9 @@ func TestForwardedQuery(t *testing.T) {
 	require.EqualValues(t, 2, cluster.ForwardedQueries.Load())
 }
 
-func TestForwardedRefreshCarriesOnlyUnsettledSteps(t *testing.T) {
-	const text, start = `2 * sum(load)`, querytest.HistoryStart
-	const end = start + 30*60_000
-	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 1})
-	for time := start; time <= end; time += 60_000 {
-		cluster.Append(labels.FromStrings("__name__", "load", "instance", "a"), time, 1)
-	}
-	cluster.SetMaintained(200, querytest.ListSummaries(text)...)
-	cluster.Publish(end)
-	cluster.WaitWarm()
-	var replySizes []int
-	for node, service := range cluster.Services {
-		service.HandleForwarded(func(ctx context.Context, request []byte) ([]byte, error) {
-			reply, err := cluster.Engines[node].ServeForwarded(ctx, request)
-			replySizes = append(replySizes, len(reply))
-			return reply, err
-		})
-	}
-	checkEveryNode := func(expected ...float64) {
-		cluster.Publish(end)
-		for _, engine := range cluster.Engines {
-			result, err := engine.Range(t.Context(), query.Request{Query: text, Start: start, End: end, Step: 5 * 60_000})
-			require.NoError(t, err)
-			require.Equal(t, expected, result.Matrix.Values)
-		}
-	}
-	checkEveryNode(2, 2, 2, 2, 2, 2, 2)
-	checkEveryNode(2, 2, 2, 2, 2, 2, 2)
-	cluster.AppendWithFlags(labels.FromStrings("__name__", "load", "instance", "b"), start+5*60_000, 1, store.BypassLateness)
-	checkEveryNode(2, 4, 2, 2, 2, 2, 2)
-	require.Len(t, replySizes, 3)
-	require.Equal(t, []int{4 * 8, 0}, []int{replySizes[0] - replySizes[1], replySizes[0] - replySizes[2]})
-}
-
 func FuzzServeForwarded(f *testing.F) {
 	engine := querytest.NewCluster(f, querytest.Options{NodeCount: 1, PartitionCount: 1}).Engines[0]
-	f.Add([]byte("\x02\x09vector(1)\x00\x00\x02\x00\x00\x02\x01\x01\x00\x00\x00\x00\x00\x00"))
+	f.Add([]byte("\x03\x09vector(1)\x00\x00\x02\x00\x00\x02\x01\x01\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reply, err := engine.ServeForwarded(t.Context(), data)
 		require.NotEqual(t, reply == nil, err == nil)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -25,14 +24,14 @@ type bucketRow struct {
 
 // applyHistogramQuantile is histogram_quantile over classic buckets. Steps at
 // which a histogram needs no repair are computed here; the others go to
-// promql.BucketQuantile. Both give Prometheus's bits.
+// vector.ComputeBucketQuantile. Both give Prometheus's bits.
 func (v *evaluation) applyHistogramQuantile(node *compiler.Node, quantiles []float64, input *matrix.Matrix) (*matrix.Matrix, error) {
 	v.checkQuantiles(quantiles, node.Inputs[0].Expression)
 	position := node.Inputs[1].Expression.PositionRange()
 	histogramLabels, histograms := v.groupBuckets(input, position)
 	result := matrix.New(input.Steps, histogramLabels)
 	scan := newBucketScan(input.Steps.Count)
-	var scratch promql.Buckets
+	var scratch []vector.Bucket
 	for row, buckets := range histograms {
 		scan.run(buckets, quantiles)
 		points, isRegular := result.Row(row), hasRegularBounds(buckets)
@@ -44,28 +43,20 @@ func (v *evaluation) applyHistogramQuantile(node *compiler.Node, quantiles []flo
 			if scratch = appendPresentBuckets(scratch[:0], buckets, step); len(scratch) == 0 {
 				continue
 			}
-			point, wasForced, _, minBucket, maxBucket, maxDiff := promql.BucketQuantile(quantile, scratch)
-			if points[step] = point; wasForced {
-				v.addRepair(node, bucketRepair{input.Steps.Time(step), minBucket, maxBucket, maxDiff})
+			var repair vector.BucketRepair
+			points[step], repair = vector.ComputeBucketQuantile(quantile, scratch)
+			if repair != (vector.BucketRepair{}) {
+				v.addRepair(node, input.Steps.Time(step), repair)
 			}
 		}
 	}
 	return vector.Relabel(result, vector.DropName)
 }
 
-// bucketRepair describes a histogram whose counts were made monotonic at one step.
-type bucketRepair struct {
-	time                          int64
-	minBucket, maxBucket, maxDiff float64
-}
-
 // addRepair annotates a call of histogram_quantile.
-func (v *evaluation) addRepair(call *compiler.Node, repair bucketRepair) {
+func (v *evaluation) addRepair(call *compiler.Node, time int64, repair vector.BucketRepair) {
 	position := call.Inputs[1].Expression.PositionRange()
-	v.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", position, repair.time, repair.minBucket, repair.maxBucket, repair.maxDiff))
-	if len(v.repairs) <= maxCachedRepairs {
-		v.repairs = append(v.repairs, repair)
-	}
+	v.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", position, time, repair.MinBound, repair.MaxBound, repair.MaxDeficit))
 }
 
 // groupBuckets returns the labels of each histogram, and its sorted buckets.
@@ -98,10 +89,10 @@ func (v *evaluation) groupBuckets(input *matrix.Matrix, position posrange.Positi
 	return histogramLabels, histograms
 }
 
-func appendPresentBuckets(present promql.Buckets, buckets []bucketRow, step int) promql.Buckets {
+func appendPresentBuckets(present []vector.Bucket, buckets []bucketRow, step int) []vector.Bucket {
 	for _, bucket := range buckets {
 		if count := bucket.counts[step]; !matrix.IsAbsent(count) {
-			present = append(present, promql.Bucket{UpperBound: bucket.upperBound, Count: count})
+			present = append(present, vector.Bucket{UpperBound: bucket.upperBound, Count: count})
 		}
 	}
 	return present
@@ -130,5 +121,5 @@ func interpolateQuantile(buckets []bucketRow, index, step int, rank float64) flo
 	if index == len(buckets)-1 {
 		return lowerBound
 	}
-	return lowerBound + (upper.upperBound-lowerBound)*((rank-lowerCount)/(upper.counts[step]-lowerCount))
+	return vector.InterpolateBuckets(vector.Bucket{UpperBound: lowerBound, Count: lowerCount}, vector.Bucket{UpperBound: upper.upperBound, Count: upper.counts[step]}, rank)
 }

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/topology"
 )
 
 func compileHistogramQuantile(t testing.TB) *compiler.Node {
@@ -90,10 +91,10 @@ func BenchmarkHistogramQuantile(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				v := &evaluation{engine: engine, ctx: context.Background()}
+				v := engine.newEvaluation(context.Background(), Request{}, topology.Published{})
 				_, err := apply(v)
 				require.NoError(b, err)
-				v.releaseMemory(v.usedMemory)
+				v.memory.Close()
 			}
 		})
 	}

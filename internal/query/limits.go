@@ -14,7 +14,7 @@ type Limits struct {
 	MaxTextBytes   int           // --query-max-text-bytes
 	MaxDepth       int           // --query-max-depth
 	MaxSteps       int           // --query-max-steps; also of each subquery
-	MaxMemoryBytes int64         // --query-max-memory; all running queries together get twice this
+	MaxMemoryBytes int64         // --query-max-memory
 	Timeout        time.Duration // --query-timeout
 }
 
@@ -33,7 +33,6 @@ var (
 	ErrDepthLimit   = errid.Define("query-depth-limit", errid.Limit)
 	ErrStepLimit    = errid.Define("query-step-limit", errid.Limit)
 	ErrMemoryLimit  = errid.Define("query-memory-limit", errid.Limit)
-	ErrMemoryInUse  = errid.Define("query-memory-in-use", errid.Unavailable)
 	ErrQueryTimeout = errid.Define("query-timeout", errid.Timeout)
 )
 
@@ -47,14 +46,25 @@ func (l Limits) withDefaults() Limits {
 	}
 }
 
-func (l Limits) checkText(text string) error {
+// maxParseWork bounds the tokens of a query times its depth. The parser cannot be
+// interrupted, and takes a few nanoseconds for each.
+const maxParseWork = 1 << 25
+
+// checkText returns the size of a text that is safe to parse.
+func (l Limits) checkText(text string) (compiler.TextSize, error) {
 	if len(text) > l.MaxTextBytes {
-		return ErrTextLimit.Errorf("the query text has %d bytes, over the limit of %d; shorten it or raise --query-max-text-bytes", len(text), l.MaxTextBytes)
+		return compiler.TextSize{}, ErrTextLimit.Errorf("the query text has %d bytes, over the limit of %d; shorten it or raise --query-max-text-bytes", len(text), l.MaxTextBytes)
 	}
-	if depth := compiler.MeasureDepth(text); depth > l.MaxDepth {
-		return ErrDepthLimit.Errorf("the query nests %d levels of operators and parentheses, over the limit of %d; simplify it or raise --query-max-depth", depth, l.MaxDepth)
+	size := compiler.MeasureText(text)
+	switch {
+	case size.Depth > l.MaxDepth:
+		return size, ErrDepthLimit.Errorf("the query nests %d levels of operators and parentheses, over the limit of %d; simplify it or raise --query-max-depth", size.Depth, l.MaxDepth)
+	case size.TokenCount*size.Depth > maxParseWork:
+		return size, compiler.ErrQueryTooComplex.Errorf("the query has %d tokens and %d levels, whose product is over the limit of %d; split it", size.TokenCount, size.Depth, maxParseWork)
+	case size.PatternSize > compiler.MaxPatternSize:
+		return size, compiler.ErrQueryTooComplex.Errorf("the regular expressions of the query have over %d instructions; use fewer or smaller repetitions", compiler.MaxPatternSize)
 	}
-	return nil
+	return size, nil
 }
 
 func (l Limits) checkSteps(subject string, count int64) error {
@@ -67,35 +77,3 @@ func (l Limits) checkSteps(subject string, count int64) error {
 func (l Limits) newMemoryError() error {
 	return ErrMemoryLimit.Errorf("the query needs more memory than the limit of %d bytes; select fewer series or steps, or raise --query-max-memory", l.MaxMemoryBytes)
 }
-
-// smallQueryDivisor defines the queries that large ones cannot crowd out: those
-// under MaxMemoryBytes/smallQueryDivisor.
-const smallQueryDivisor = 128
-
-// checkMemory fails if the evaluation may not allocate that many more bytes.
-func (v *evaluation) checkMemory(bytes int64) error {
-	limits := v.engine.config.Limits
-	switch total := v.engine.usedMemory.Load(); {
-	case v.usedMemory+bytes > limits.MaxMemoryBytes:
-		return limits.newMemoryError()
-	case (total+bytes)/2 > limits.MaxMemoryBytes && v.usedMemory+bytes > limits.MaxMemoryBytes/smallQueryDivisor:
-		return ErrMemoryInUse.Errorf("running queries hold %d bytes, and may hold twice --query-max-memory (%d bytes); retry later", total, limits.MaxMemoryBytes)
-	}
-	return nil
-}
-
-func (v *evaluation) reserveMemory(bytes int64) error {
-	if err := v.checkMemory(bytes); err != nil {
-		return err
-	}
-	v.releaseMemory(-bytes)
-	return nil
-}
-
-func (v *evaluation) releaseMemory(bytes int64) {
-	v.usedMemory -= bytes
-	v.engine.usedMemory.Add(-bytes)
-}
-
-// getMatrixBytes returns the size of the points of a matrix.
-func getMatrixBytes(rowCount, stepCount int) int64 { return 8 * int64(rowCount) * int64(stepCount) }

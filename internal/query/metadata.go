@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -47,11 +48,15 @@ func (e *Engine) readMetadata(ctx context.Context, request MetadataRequest, read
 func (e *Engine) executeMetadata(ctx context.Context, request MetadataRequest, published topology.Published, read metadataReader) (*MetadataResult, error) {
 	result := &MetadataResult{Coverage: Coverage{Published: published}}
 	result.Infos = result.Coverage.listInfos()
+	minTime, maxTime := e.getMetadataRange(request, published.Watermark)
 	selection := summary.Selection{
 		MatcherSets: request.Selectors,
-		MinTime:     max(request.Start, -maxTime),
-		MaxTime:     min(request.End, published.Watermark),
+		MinTime:     minTime,
+		MaxTime:     maxTime,
 		MaxBytes:    e.config.Limits.MaxMemoryBytes,
+	}
+	if text := e.describeOldWatermark(published, request.End); text != "" && request.End != math.MaxInt64 {
+		result.Warnings = append(result.Warnings, "the answer is incomplete: "+text+", and later series are missing")
 	}
 	if published.Watermark == 0 || selection.MaxTime < selection.MinTime {
 		return result, nil
@@ -65,6 +70,17 @@ func (e *Engine) executeMetadata(ctx context.Context, request MetadataRequest, p
 	result.Series = truncate(result.Series, request.Limit, &result.Warnings)
 	result.Values = truncate(result.Values, request.Limit, &result.Warnings)
 	return result, nil
+}
+
+// getMetadataRange returns the inclusive range that a request reads. The part of the
+// requested range that has elapsed keeps its length: if it ends after the watermark,
+// both ends move back, as an instant query's time does.
+func (e *Engine) getMetadataRange(request MetadataRequest, watermark int64) (start, end int64) {
+	start, end = max(request.Start, -maxTime), min(request.End, max(e.config.Now().UnixMilli(), watermark))
+	if end > watermark {
+		return start - (end - watermark), watermark
+	}
+	return start, end
 }
 
 // truncate applies a positive limit to values, with a warning if it removes any.

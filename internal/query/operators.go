@@ -29,6 +29,11 @@ func (v *evaluation) evaluateOperator(node *compiler.Node, steps matrix.Steps) (
 	if err != nil {
 		return nil, err
 	}
+	ticket, err := v.admitOperator(inputs)
+	if err != nil {
+		return nil, err
+	}
+	defer ticket.Release()
 	switch expression := node.Expression.(type) {
 	case *parser.AggregateExpr:
 		return v.applyAggregation(node, inputs)
@@ -116,12 +121,8 @@ func (v *evaluation) applyFunction(node *compiler.Node, inputs []*matrix.Matrix,
 	case hasHistograms(inputs...):
 	case name == "histogram_quantile":
 		return v.applyHistogramQuantile(node, inputs[0].Values, inputs[1])
-	case name == "label_replace":
-		texts := listTexts(node)
-		return vector.LabelReplace(inputs[0], texts[0], texts[1], texts[2], texts[3])
-	case name == "label_join":
-		texts := listTexts(node)
-		return vector.LabelJoin(inputs[0], texts[0], texts[1], texts[2:])
+	case name == "label_replace" || name == "label_join":
+		return v.applyRelabeling(name, node.ListTexts(), inputs[0])
 	case vector.IsElementwise(name) && len(inputs) > 0:
 		var scalars [][]float64
 		for _, input := range inputs[1:] {
@@ -132,15 +133,22 @@ func (v *evaluation) applyFunction(node *compiler.Node, inputs []*matrix.Matrix,
 	return v.applyFallback(node, inputs, nil, steps)
 }
 
-// listTexts returns the string arguments of a node.
-func listTexts(node *compiler.Node) []string {
-	var texts []string
-	for _, input := range node.Inputs {
-		if input.Kind == compiler.KindString {
-			texts = append(texts, input.Text)
-		}
+// applyRelabeling is label_replace and label_join. It reserves the memory of the new
+// values as it builds them, and stops at the first refusal or at the timeout.
+func (v *evaluation) applyRelabeling(function string, texts []string, input *matrix.Matrix) (*matrix.Matrix, error) {
+	transform, err := vector.NewRelabeling(function, texts)
+	if err != nil {
+		return nil, err
 	}
-	return texts
+	var stopErr error
+	result, err := vector.Relabel(input, func(set []labels.Label) []labels.Label {
+		if stopErr == nil {
+			set = transform(set)
+			stopErr = cmp.Or(v.ctx.Err(), v.reserveMemory(int64(len(vector.GetLabel(set, texts[0])))))
+		}
+		return set
+	})
+	return result, cmp.Or(stopErr, err)
 }
 
 // replaceHistograms returns input with 0 in place of each histogram, for the

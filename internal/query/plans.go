@@ -2,27 +2,43 @@ package query
 
 import (
 	"errors"
+	"math"
+	"strings"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
+	"panedb/internal/topology"
 )
 
 const (
-	planCacheBytes  = 128 << 20
-	levelCacheBytes = 8 << 20
-	// A plan takes about planBytesPerTextByte times its text, plus planBaseBytes.
-	planBytesPerTextByte = 16
-	planBaseBytes        = 1024
+	// The caches hold at most these bytes, and 1/cacheShareDivisor of the node's budget each.
+	planCacheBytes    = 256 << 20
+	levelCacheBytes   = 8 << 20
+	cacheShareDivisor = 32
+	// parseMemoryFactor is the peak memory of parsing, over that of its result.
+	parseMemoryFactor = 3
+	// maxFormatWork bounds the bytes that the parser's printer copies: the length of
+	// the text times the square of its depth.
+	maxFormatWork = 1 << 29
 	// levelLifetime is how long a query skips the levels that failed. The series
 	// that made them fail may be gone afterwards.
 	levelLifetime = 5 * time.Minute
 )
 
 type planKey struct {
-	text         string
-	level        compiler.Level
-	viewsVersion uint64
+	text                            string
+	level                           compiler.Level
+	viewsVersion                    uint64
+	ignoresViews, hasCustomLookback bool
+}
+
+// preparedPlan is a plan and the shape of its text.
+type preparedPlan struct {
+	*compiler.Plan
+	shape uint64
 }
 
 type rememberedLevel struct {
@@ -33,7 +49,51 @@ type rememberedLevel struct {
 // Compile returns the plan that an instant query with this text would run now.
 // Its Explain method describes it.
 func (e *Engine) Compile(text string) (*compiler.Plan, error) {
-	return e.getPlan(Request{Query: text}, e.getLevel(text))
+	plan, err := e.getPlan(Request{Query: text}, e.getLevel(text))
+	return plan.Plan, err
+}
+
+// FormatQuery returns text in Prometheus's canonical layout.
+func (e *Engine) FormatQuery(text string) (formatted string, err error) {
+	err = e.guardParser(e.config.Limits, text, func(size compiler.TextSize) error {
+		if size.Length*size.Depth*size.Depth > maxFormatWork {
+			return compiler.ErrQueryTooComplex.Errorf("a query of %d bytes and %d levels is too large to format; format its parts", size.Length, size.Depth)
+		}
+		expression, err := compiler.Parser().ParseExpr(text)
+		if err != nil {
+			return ErrInvalidRequest.Errorf(`invalid parameter "query": %w`, err)
+		}
+		formatted = expression.Pretty(0)
+		return nil
+	})
+	return formatted, err
+}
+
+// ParseSelectors parses the values of match[], within the limits of one query.
+func (e *Engine) ParseSelectors(texts []string) (selectors [][]*labels.Matcher, err error) {
+	// A line break ends a comment. The parser reports a lexical error before any later text.
+	err = e.guardParser(e.config.Limits, strings.Join(texts, "\n"), func(compiler.TextSize) error {
+		selectors, err = compiler.Parser().ParseMetricSelectors(texts)
+		if err != nil {
+			return ErrInvalidRequest.Errorf(`invalid parameter "match[]": %w`, err)
+		}
+		return nil
+	})
+	return selectors, err
+}
+
+// guardParser calls parse if text is within limits, with its memory reserved.
+func (e *Engine) guardParser(limits Limits, text string, parse func(compiler.TextSize) error) error {
+	size, err := limits.checkText(text)
+	if err != nil {
+		return err
+	}
+	memory := e.memory.NewReservation()
+	defer memory.Close()
+	if err := e.growReservation(memory, parseMemoryFactor*size.EstimateBytes()); err != nil {
+		return err
+	}
+	return parse(size)
 }
 
 func (e *Engine) getViewsVersion() uint64 {
@@ -43,28 +103,36 @@ func (e *Engine) getViewsVersion() uint64 {
 	return e.config.Views.Version()
 }
 
-func (e *Engine) getPlan(request Request, level compiler.Level) (*compiler.Plan, error) {
-	key := planKey{text: request.Query, level: level, viewsVersion: e.getViewsVersion()}
-	if plan, found := e.plans.Get(key); found {
-		return plan, nil
+func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPlan, err error) {
+	key := planKey{text: request.Query, level: level, ignoresViews: request.ignoresViews, hasCustomLookback: request.getLookbackDelta() != topology.LookbackDelta}
+	limits := e.config.Limits
+	if request.ignoresViews { // The client's own text was within these two.
+		limits.MaxTextBytes, limits.MaxDepth = math.MaxInt, math.MaxInt
+	} else {
+		key.viewsVersion = e.getViewsVersion()
 	}
-	if err := e.config.Limits.checkText(request.Query); err != nil {
-		return nil, err
+	if cached, found := e.plans.Get(key); found {
+		return cached, nil
 	}
 	options := compiler.Options{
-		PartitionLabel: e.config.PartitionLabel,
-		Level:          level,
-		Step:           time.Duration(request.Step) * time.Millisecond,
-		Range:          time.Duration(request.End-request.Start) * time.Millisecond,
+		PartitionLabel:    e.config.PartitionLabel,
+		Level:             level,
+		HasCustomLookback: key.hasCustomLookback,
+		Step:              time.Duration(request.Step) * time.Millisecond,
+		Range:             time.Duration(request.End-request.Start) * time.Millisecond,
 	}
-	if e.config.Views != nil {
+	if e.config.Views != nil && !request.ignoresViews {
 		options.IsView = e.config.Views.IsView
 	}
-	e.metrics.compilations.Inc()
-	plan, err := compiler.Compile(request.Query, options)
-	if err == nil && !plan.DependsOnSteps {
-		e.plans.Put(key, plan, planBaseBytes+planBytesPerTextByte*len(request.Query))
-	}
+	err = e.guardParser(limits, request.Query, func(size compiler.TextSize) error {
+		e.metrics.compilations.Inc()
+		compiled, err := compiler.Compile(request.Query, options)
+		plan = preparedPlan{compiled, size.Shape}
+		if err == nil && !plan.DependsOnSteps {
+			e.plans.Put(key, plan, size.EstimateBytes())
+		}
+		return err
+	})
 	return plan, err
 }
 
@@ -88,5 +156,5 @@ func (e *Engine) getLevel(text string) compiler.Level {
 
 func (e *Engine) rememberLevel(text string, level compiler.Level) {
 	e.metrics.levelChanges.Inc()
-	e.levels.Put(text, rememberedLevel{level, e.config.Now().Add(levelLifetime)}, len(text)+64)
+	e.levels.Put(text, rememberedLevel{level, e.config.Now().Add(levelLifetime)}, int64(len(text)))
 }

@@ -15,7 +15,6 @@ import (
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/summary"
-	"panedb/internal/topology"
 )
 
 // This file evaluates the selectors and range-vector functions that are not
@@ -29,7 +28,12 @@ func (v *evaluation) evaluateSelector(node, selectorNode *compiler.Node, steps m
 	if err != nil {
 		return nil, err
 	}
-	spec, isNative := getWindowSpec(selectorNode, window.Instant)
+	ticket, err := v.admitWindows(selectorNode, samples, steps)
+	if err != nil {
+		return nil, err
+	}
+	defer ticket.Release()
+	spec, isNative := v.getWindowSpec(selectorNode, window.Instant)
 	if node != selectorNode {
 		spec.Function = window.Timestamp
 	}
@@ -41,13 +45,13 @@ func (v *evaluation) evaluateSelector(node, selectorNode *compiler.Node, steps m
 	if node != selectorNode {
 		expression = replaceOperands(node.Expression, []parser.Expr{expression})
 	}
-	return v.runFallbackToMatrix(expression, source, steps, topology.LookbackDelta)
+	return v.runFallbackToMatrix(expression, source, steps, v.request.getLookbackDelta())
 }
 
 // getWindowSpec returns the window of a selector or subquery node, and whether
 // it has no modifier that the kernels lack.
-func getWindowSpec(node *compiler.Node, function window.Function) (spec window.Spec, isNative bool) {
-	selector, width := getSelector(node)
+func (v *evaluation) getWindowSpec(node *compiler.Node, function window.Function) (spec window.Spec, isNative bool) {
+	selector, width := v.getSelector(node)
 	isNative = node.Shift == compiler.Shift{} && !selector.Anchored && !selector.Smoothed && width%time.Millisecond == 0
 	return window.Spec{Function: function, Width: width.Milliseconds(), Offset: selector.OriginalOffset.Milliseconds()}, isNative
 }
@@ -73,13 +77,18 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, samples []summary.S
 	if err != nil {
 		return nil, err
 	}
+	ticket, err := v.admitWindows(getRangeInput(node), samples, steps)
+	if err != nil {
+		return nil, err
+	}
+	defer ticket.Release()
 	if isCallOf(node, compiler.PooledQuantileFunction) {
 		v.checkQuantiles(inputs[0].Values, node.Inputs[0].Expression)
 		output := cell.Output{Function: cell.OutputQuantile, Quantile: inputs[0].Values[0]}
-		return v.poolWindows(cell.Sketch, output, newGrouper(listTexts(node), false), node.Inputs[1], samples, steps)
+		return v.poolWindows(cell.Sketch, output, newGrouper(node.ListTexts(), false), node.Inputs[1], samples, steps)
 	}
 	function, hasKernel := window.LookUpFunction(node.Expression.(*parser.Call).Func.Name)
-	spec, isNative := getWindowSpec(getRangeInput(node), function)
+	spec, isNative := v.getWindowSpec(getRangeInput(node), function)
 	for _, parameter := range inputs {
 		if parameter != nil {
 			spec.Parameter = parameter.Values[0]
@@ -157,7 +166,7 @@ func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup 
 			return nil, err
 		}
 	}
-	spec, _ := getWindowSpec(rangeNode, window.Sum) // The compiler has hoisted any shift.
+	spec, _ := v.getWindowSpec(rangeNode, window.Sum) // The compiler has hoisted any shift.
 	err := v.visitSeries(spec, samples, steps, func(row int, kernel *window.Kernel, series *window.Series) {
 		kernel.VisitWindows(series, func(step int, values []float64) { table.AddSamples(groups[row], step, values) })
 	})

@@ -13,7 +13,6 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
-	"panedb/internal/topology"
 )
 
 // defaultSubqueryStep is Prometheus's default evaluation interval.
@@ -28,20 +27,20 @@ func isRangeVector(node *compiler.Node) bool {
 
 // getSelector returns the selector of a selector node, or one that has the
 // modifiers of a subquery node, and the node's range.
-func getSelector(node *compiler.Node) (*parser.VectorSelector, time.Duration) {
+func (v *evaluation) getSelector(node *compiler.Node) (*parser.VectorSelector, time.Duration) {
 	switch expression := node.Expression.(type) {
 	case *parser.MatrixSelector:
 		return expression.VectorSelector.(*parser.VectorSelector), expression.Range
 	case *parser.SubqueryExpr:
 		return &parser.VectorSelector{OriginalOffset: expression.OriginalOffset}, expression.Range
 	}
-	return node.Expression.(*parser.VectorSelector), time.Duration(topology.LookbackDelta) * time.Millisecond
+	return node.Expression.(*parser.VectorSelector), time.Duration(v.request.getLookbackDelta()) * time.Millisecond
 }
 
 // getWindows returns the end of the window of a selector or subquery node at
 // each step, and its length. An @ modifier gives one end for all steps.
 func (v *evaluation) getWindows(node *compiler.Node, steps matrix.Steps) (ends matrix.Steps, length int64) {
-	selector, window := getSelector(node)
+	selector, window := v.getSelector(node)
 	ends = v.applyFixedTime(node.Shift, steps)
 	ends.Start -= selector.OriginalOffset.Milliseconds()
 	return ends, window.Milliseconds()
@@ -70,16 +69,16 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 		return v.evaluateSubquery(node, steps)
 	}
 	ends, length := v.getWindows(node, steps)
-	selector, _ := getSelector(node)
+	selector, _ := v.getSelector(node)
 	selection := summary.Selection{
 		MatcherSets: [][]*labels.Matcher{selector.LabelMatchers},
 		MinTime:     ends.Start - length + 1,
 		MaxTime:     ends.End(),
-		MaxBytes:    max(1, (v.engine.config.Limits.MaxMemoryBytes-v.usedMemory)/2),
+		MaxBytes:    max(1, (v.engine.config.Limits.MaxMemoryBytes-v.memory.GetBytes())/2),
 	}
 	if selector.Anchored || selector.Smoothed {
-		selection.MinTime -= topology.LookbackDelta
-		selection.MaxTime += topology.LookbackDelta
+		selection.MinTime -= v.request.getLookbackDelta()
+		selection.MaxTime += v.request.getLookbackDelta()
 	}
 	selection.MaxTime = min(selection.MaxTime, v.published.Watermark)
 	if v.published.Watermark == 0 || selection.MaxTime < selection.MinTime {
@@ -133,11 +132,11 @@ func (v *evaluation) evaluateRangeVector(node *compiler.Node, steps matrix.Steps
 	if err != nil {
 		return nil, err
 	}
-	if selector, _ := getSelector(node); !selector.Anchored && !selector.Smoothed {
+	if selector, _ := v.getSelector(node); !selector.Anchored && !selector.Smoothed {
 		return slices.DeleteFunc(convertSamples(samples, isPoint), func(series promql.Series) bool { return len(series.Floats)+len(series.Histograms) == 0 }), nil
 	}
 	source := &fallbackSource{}
-	result, err := v.runFallback(v.newSelectorInput(node, samples, source), source, steps, topology.LookbackDelta)
+	result, err := v.runFallback(v.newSelectorInput(node, samples, source), source, steps, v.request.getLookbackDelta())
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/matrix"
-	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -34,15 +33,21 @@ type Request struct {
 	Start, End, Step int64
 	// Limit, if positive, truncates the result to that many series.
 	Limit int
+	// LookbackDelta, if positive, replaces topology.LookbackDelta.
+	LookbackDelta int64
 
-	// viewsVersion is the Views.Version from before the query was first compiled.
-	viewsVersion uint64
+	// ignoresViews marks a text that Views has rewritten: all its selectors read stored samples.
+	ignoresViews bool
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
-	// cached describes the steps that the other node has, and needs only if they changed.
-	cached summary.CachedSteps
-	// mayWaitForWarmUps is summary.ReadOptions.MayWaitForWarmUps.
-	mayWaitForWarmUps bool
+}
+
+func (r Request) getLookbackDelta() int64 {
+	const maxLookbackDelta = 100 * 365 * 24 * time.Hour // It keeps a time.Duration from overflowing.
+	if r.LookbackDelta <= 0 {
+		return topology.LookbackDelta
+	}
+	return min(r.LookbackDelta, maxLookbackDelta.Milliseconds())
 }
 
 // Coverage states what an answer covers.

@@ -57,8 +57,7 @@ var stepFunctions = map[string]stepFunction{
 		if len(scalars) > 0 {
 			inverse /= scalars[0][step]
 		}
-		// No conversion around the product: on arm64 it is fused, as in Prometheus.
-		return math.Floor(point*inverse+0.5) / inverse, true
+		return math.Floor(float64(point*inverse)+0.5) / inverse, true
 	},
 	"clamp": func(point float64, _ matrix.Steps, step int, scalars [][]float64) (float64, bool) {
 		return clampPoint(point, scalars[0][step], scalars[1][step])

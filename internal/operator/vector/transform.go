@@ -43,6 +43,14 @@ func filterNames(set []labels.Label, names []string, keep bool) []labels.Label {
 	return result
 }
 
+// NewRelabeling returns the Transform of label_replace or label_join, given its string arguments.
+func NewRelabeling(function string, texts []string) (Transform, error) {
+	if function == "label_join" {
+		return NewLabelJoin(texts[0], texts[1], texts[2:])
+	}
+	return NewLabelReplace(texts[0], texts[1], texts[2], texts[3])
+}
+
 // NewLabelReplace returns the Transform of label_replace.
 func NewLabelReplace(destination, replacement, source, pattern string) (Transform, error) {
 	expression, err := regexp.Compile("^(?s:" + pattern + ")$")

@@ -48,8 +48,6 @@ func TestHistoryOfRefreshedPanels(t *testing.T) {
 				require.Equal(t, expected.Infos, actual.Infos, text)
 			}
 		}
-		require.Zero(t, rebuilding.CachedSteps.Load())
-		require.Positive(t, maintaining.CachedSteps.Load())
 	})
 }
 
@@ -96,7 +94,6 @@ func TestRefreshedPanelsSurviveDisruptions(t *testing.T) {
 			lookaheadBytes += cluster.SumOperatorGauge("panedb_operator_lookahead_bytes")
 		}
 		require.Positive(t, lookaheadBytes)
-		require.Positive(t, cluster.CachedSteps.Load())
 		require.Positive(t, cluster.ForwardedQueries.Load())
 	})
 }
@@ -126,7 +123,7 @@ func disruptCluster(random *rand.Rand, cluster *querytest.Cluster, summaries []c
 	}
 }
 
-func TestCachedAnswerFollowsOldChanges(t *testing.T) {
+func TestRefreshedAnswerFollowsOldChanges(t *testing.T) {
 	const text, start = `sum(load) + sum(memory)`, querytest.HistoryStart
 	const end = start + 30*60_000
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
@@ -140,23 +137,21 @@ func TestCachedAnswerFollowsOldChanges(t *testing.T) {
 	cluster.SetMaintained(200, querytest.ListSummaries(text)...)
 	cluster.Publish(end)
 	cluster.WaitWarm()
-	// checkAnswer returns the number of steps that came from the cache, per summary.
-	checkAnswer := func(expected ...float64) int64 {
+	checkAnswer := func(expected ...float64) {
 		cluster.Publish(end)
 		result, err := cluster.Engines[0].Range(t.Context(), query.Request{Query: text, Start: start, End: end, Step: 5 * 60_000})
 		require.NoError(t, err)
 		require.Equal(t, expected, result.Matrix.Values)
-		return cluster.CachedSteps.Swap(0) / 2
 	}
-	require.Zero(t, checkAnswer(2, 2, 2, 2, 2, 2, 2))
-	require.EqualValues(t, 4, checkAnswer(2, 2, 2, 2, 2, 2, 2))
+	checkAnswer(2, 2, 2, 2, 2, 2, 2)
+	checkAnswer(2, 2, 2, 2, 2, 2, 2)
 
 	writeSample("load", "b", end-topology.MaxLateness, 0)
-	require.EqualValues(t, 4, checkAnswer(2, 2, 2, 2, 3, 2, 2))
+	checkAnswer(2, 2, 2, 2, 3, 2, 2)
 
 	writeSample("memory", "b", start+5*60_000, store.BypassLateness)
 	checkAnswer(2, 3, 2, 2, 3, 2, 2)
-	require.EqualValues(t, 4, checkAnswer(2, 3, 2, 2, 3, 2, 2))
+	checkAnswer(2, 3, 2, 2, 3, 2, 2)
 
 	cluster.Stores[0].SetRetentionCutoff(start + 1)
 	cluster.Publish(end)
@@ -165,7 +160,7 @@ func TestCachedAnswerFollowsOldChanges(t *testing.T) {
 	require.False(t, result.Matrix.HasPoint(0, 0))
 }
 
-func TestCachedAnswerKeepsItsMonotonicityInfo(t *testing.T) {
+func TestRefreshedAnswerKeepsItsMonotonicityInfo(t *testing.T) {
 	const text, start = `histogram_quantile(0.5, sum by (le) (latency_bucket))`, querytest.HistoryStart
 	const minute, end = 60_000, start + 45*60_000
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 1})
@@ -183,12 +178,10 @@ func TestCachedAnswerKeepsItsMonotonicityInfo(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, now <= start+41*minute, len(expected.Infos) == 1)
 		for _, engine := range cluster.Engines {
-			cluster.CachedSteps.Store(0)
 			actual, err := engine.Range(t.Context(), request)
 			require.NoError(t, err)
 			requireSameData(t, expected, actual, text)
 			require.Equal(t, expected.Infos, actual.Infos)
-			require.True(t, now == start+20*minute || cluster.CachedSteps.Load() > 0, "no cached step at %d", now)
 		}
 	}
 }

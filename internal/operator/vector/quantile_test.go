@@ -1,0 +1,65 @@
+package vector
+
+import (
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSortRangeEqualsFullSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		keys, distinctCount := make([]OrderKey, 1+random.IntN(600)), 1<<random.IntN(12)
+		for i := range keys {
+			keys[i] = NewOrderKey(float64(random.IntN(distinctCount) - 5))
+		}
+		from := random.IntN(len(keys))
+		to, expected := from+1+random.IntN(min(len(keys)-from, 100)), slices.Sorted(slices.Values(keys))
+		SortRange(keys, from, to)
+		require.Equal(t, expected[from:to], keys[from:to])
+	}
+}
+
+func TestOrderKeys(t *testing.T) {
+	values := []float64{math.NaN(), math.Inf(-1), -1, math.Copysign(0, -1), 0, 5e-324, 1, math.Inf(1)}
+	for i, value := range values {
+		require.Equal(t, math.Float64bits(value), math.Float64bits(NewOrderKey(value).getValue()))
+		require.True(t, i == 0 || NewOrderKey(values[i-1]) < NewOrderKey(value))
+	}
+}
+
+func TestBucketQuantileEqualsPrometheus(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 20_000 {
+		var buckets []Bucket
+		var reference promql.Buckets
+		for i, bound := range []float64{-1, 0, 0.1, 0.1, 0.7, 30, math.Inf(1)} {
+			count := []float64{float64(i) + 2*random.Float64(), float64(i), 3, 3 + 1e-13, 0, math.NaN(), math.Inf(1)}[max(random.IntN(14)-7, 0)]
+			if random.IntN(6) > 0 || i == 4 {
+				buckets, reference = append(buckets, Bucket{bound, count}), append(reference, promql.Bucket{UpperBound: bound, Count: count})
+			}
+		}
+		quantile := 1.2*random.Float64() - 0.1
+		expected, isRepaired, _, minBound, maxBound, maxDeficit := promql.BucketQuantile(quantile, reference)
+		actual, repair := ComputeBucketQuantile(quantile, buckets)
+		if NewOrderKey(expected) != NewOrderKey(actual) {
+			require.NotEqual(t, "amd64", runtime.GOARCH, "expected %v, actual %v", expected, actual)
+			require.InDelta(t, expected, actual, 1e-12)
+		}
+		if isRepaired {
+			require.Equal(t, BucketRepair{minBound, maxBound, maxDeficit}, repair)
+		} else {
+			require.Zero(t, repair)
+		}
+	}
+}
+
+func TestInterpolationIsNotFused(t *testing.T) {
+	require.NotZero(t, math.FMA(3, 1.0/3, -1))
+	require.Zero(t, InterpolateBuckets(Bucket{-1, 0}, Bucket{2, 3}, 1))
+}
