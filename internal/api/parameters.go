@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"math"
 	"net/url"
 	"strconv"
@@ -13,7 +14,6 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/query"
-	"panedb/internal/topology"
 )
 
 // maxTime bounds every time and duration, in milliseconds, so that sums of a
@@ -130,16 +130,17 @@ func (p *parameters) getConsistency() query.Consistency {
 }
 
 func (p *parameters) getQuery() query.Request {
-	if lookback := p.getDuration("lookback_delta"); lookback != 0 && lookback != topology.LookbackDelta {
-		p.fail("lookback_delta", "5m, the only supported value")
-	}
-	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit("limit")}
+	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit("limit"), LookbackDelta: p.getDuration("lookback_delta")}
 }
 
 func (p *parameters) getSelectors() [][]*labels.Matcher {
-	selectors, err := compiler.Parser().ParseMetricSelectors(p.form["match[]"])
+	return p.parseSelectors(compiler.Parser().ParseMetricSelectors)
+}
+
+func (p *parameters) parseSelectors(parse func(texts []string) ([][]*labels.Matcher, error)) [][]*labels.Matcher {
+	selectors, err := parse(p.form["match[]"])
 	if err != nil && p.err == nil {
-		p.err = ErrInvalidParameter.Errorf(`invalid parameter "match[]": %w`, err)
+		p.err = fmt.Errorf(`invalid parameter "match[]": %w`, err)
 	}
 	return selectors
 }
@@ -147,7 +148,6 @@ func (p *parameters) getSelectors() [][]*labels.Matcher {
 func (p *parameters) getMetadataRequest() query.MetadataRequest {
 	return query.MetadataRequest{
 		Consistency: p.getConsistency(),
-		Selectors:   p.getSelectors(),
 		Start:       p.getTimeOr("start", math.MinInt64),
 		End:         p.getTimeOr("end", math.MaxInt64),
 		Limit:       p.getLimit("limit"),

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"runtime"
 	"strings"
@@ -9,8 +10,8 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/buildinfo"
-	"panedb/internal/compiler"
 	"panedb/internal/query"
+	"panedb/internal/work"
 )
 
 // HandleQueries adds the read endpoints of the Prometheus API.
@@ -27,7 +28,7 @@ func (s *Server) HandleQueries(engine Engine) {
 		handleQuery(method+" /api/v1/series", endpoints.serveSeries)
 		handleQuery(method+" /api/v1/labels", endpoints.serveLabelNames)
 		handleQuery(method+" /api/v1/label/{name}/values", endpoints.serveLabelValues)
-		s.HandleData(Read, method+" /api/v1/format_query", formatQuery)
+		s.HandleData(Read, method+" /api/v1/format_query", func(r *http.Request) (any, error) { return engine.FormatQuery(r.Form.Get("query")) })
 		// Exemplars are not stored, so every search finds none.
 		s.HandleData(Read, method+" /api/v1/query_exemplars", func(*http.Request) (any, error) { return []struct{}{}, nil })
 	}
@@ -67,21 +68,26 @@ func serveResult(ctx context.Context, e exchange, request query.Request, evaluat
 	if err == nil {
 		err = e.reserveAnswer(measureResult(result))
 	}
-	if err == nil {
-		writeResult(ctx, e.response, result)
+	if err != nil {
+		return err
 	}
-	return err
+	if e.request.Form.Get("stats") != "" {
+		counts, _ := json.Marshal(work.GetRecorded(ctx).ToMap()) // Marshaling integers cannot fail.
+		e.response.Header().Set("X-Panedb-Work", string(counts))
+	}
+	writeResult(ctx, e.response, result)
+	return nil
 }
 
 func (q queryEndpoints) serveSeries(ctx context.Context, e exchange) error {
 	if !e.request.Form.Has("match[]") {
 		return ErrInvalidParameter.Errorf(`parameter "match[]" is required`)
 	}
-	return serveMetadata(ctx, e, q.engine.Series)
+	return q.serveMetadata(ctx, e, q.engine.Series)
 }
 
 func (q queryEndpoints) serveLabelNames(ctx context.Context, e exchange) error {
-	return serveMetadata(ctx, e, q.engine.LabelNames)
+	return q.serveMetadata(ctx, e, q.engine.LabelNames)
 }
 
 func (q queryEndpoints) serveLabelValues(ctx context.Context, e exchange) error {
@@ -89,14 +95,15 @@ func (q queryEndpoints) serveLabelValues(ctx context.Context, e exchange) error 
 	if strings.HasPrefix(name, "U__") {
 		name = model.UnescapeName(name, model.ValueEncodingEscaping)
 	}
-	return serveMetadata(ctx, e, func(ctx context.Context, request query.MetadataRequest) (*query.MetadataResult, error) {
+	return q.serveMetadata(ctx, e, func(ctx context.Context, request query.MetadataRequest) (*query.MetadataResult, error) {
 		return q.engine.LabelValues(ctx, name, request)
 	})
 }
 
-func serveMetadata(ctx context.Context, e exchange, read func(context.Context, query.MetadataRequest) (*query.MetadataResult, error)) error {
+func (q queryEndpoints) serveMetadata(ctx context.Context, e exchange, read func(context.Context, query.MetadataRequest) (*query.MetadataResult, error)) error {
 	p := parameters{form: e.request.Form}
 	request := p.getMetadataRequest()
+	request.Selectors = p.parseSelectors(q.engine.ParseSelectors)
 	if p.err != nil {
 		return p.err
 	}
@@ -116,14 +123,6 @@ func describeRequest(r *http.Request) string {
 		return r.Form.Get("query")
 	}
 	return strings.Join(append([]string{r.URL.Path}, r.Form["match[]"]...), " ")
-}
-
-func formatQuery(r *http.Request) (any, error) {
-	expression, err := compiler.Parser().ParseExpr(r.Form.Get("query"))
-	if err != nil {
-		return nil, ErrInvalidParameter.Errorf(`invalid parameter "query": %w`, err)
-	}
-	return expression.Pretty(0), nil
 }
 
 // getBuildInfo reports the Prometheus version as `version`, because Grafana

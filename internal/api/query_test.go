@@ -188,3 +188,11 @@ func BenchmarkWritePanel(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(m.Values)), "ns/point")
 }
+
+func (*fakeEngine) FormatQuery(text string) (string, error) {
+	return query.NewEngine(query.Config{}).FormatQuery(text)
+}
+
+func (*fakeEngine) ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
+	return query.NewEngine(query.Config{}).ParseSelectors(texts)
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/time/rate"
 
 	"panedb/internal/budget"
@@ -22,6 +23,8 @@ import (
 
 // Engine answers queries. *query.Engine implements it.
 type Engine interface {
+	FormatQuery(text string) (string, error)
+	ParseSelectors(texts []string) ([][]*labels.Matcher, error)
 	Instant(context.Context, query.Request) (*query.Result, error)
 	Range(context.Context, query.Request) (*query.Result, error)
 	Series(context.Context, query.MetadataRequest) (*query.MetadataResult, error)

@@ -76,6 +76,14 @@ func Record(ctx context.Context, counts Counts) {
 	}
 }
 
+// GetRecorded returns the work in the Meter of ctx.
+func GetRecorded(ctx context.Context) Counts {
+	if meter, found := ctx.Value(meterKey{}).(*Meter); found {
+		return meter.GetCounts()
+	}
+	return Counts{}
+}
+
 // GetCounts returns the work that has been recorded.
 func (m *Meter) GetCounts() Counts {
 	m.mutex.Lock()
