@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"panedb/test/harness"
 )
 
@@ -45,45 +43,35 @@ func TestPagesShowClusterAndKeepLabelValuesAsText(t *testing.T) {
 	page := startBrowser(t)
 	options := map[string]any{"partitions": 4, "placement": "maintain-all", "rules": harness.WriteFile(t, "rules.yaml", ruleFile)}
 	nodeURL := harness.StartCluster(t, 3, options).Nodes[0].URL
-	requirePage := func(name string, expected ...string) {
-		t.Helper()
-		page.waitForText(expected...)
-		page.saveScreenshot(name)
-		require.Equal(t, "0", page.evaluate(`document.querySelectorAll("#markup").length`), name)
-		require.NotRegexp(t, `undefined|NaN|\bnull\b|\[object|Invalid Date`, page.evaluate(`document.body.innerText`), name)
-		require.Empty(t, page.problems, name)
-	}
-	clickLink := func(name string) {
-		page.evaluate(fmt.Sprintf(`document.querySelector("nav a[href='#%s']").click()`, name))
-	}
-	submitQuery := func(query, timeRange string) {
-		page.evaluate(fmt.Sprintf(`{ const form = document.forms[0]; form.query.value = %q; form.range.value = %q; form.querySelector("button").click() }`, query, timeRange))
-	}
 
 	page.navigate(nodeURL + "/#cluster")
-	requirePage("empty-cluster", "no sample yet")
+	page.requirePage("empty-cluster", "no sample yet")
 	importFleet(t, nodeURL)
 
-	clickLink("query")
+	page.clickLink("query")
 	page.waitForText("Run")
-	submitQuery(`sum by (instance) (queue_length)`, "15m")
-	requirePage("query", markup, "1234", "Summary graph")
-	require.Equal(t, "3 1", page.evaluate(`[".series", ".watermark"].map((name) => document.querySelectorAll(name).length).join(" ")`))
-	submitQuery(`max(queue_length) * 2`, "instant")
-	requirePage("instant", "2468", "Summary graph")
-	submitQuery(`sum(`, "1h")
-	requirePage("error", "invalid-query")
+	page.submitQuery(`sum by (instance) (queue_length)`, "15m")
+	page.requirePage("query", markup, "1,234", "Summary graph")
+	page.waitForValue(graphLabel, "Graph of 3 series")
+	page.waitForValue(`document.querySelector(".watermark").hidden`, "false")
+	page.submitQuery(`max(queue_length) * 2`, "instant")
+	page.requirePage("instant", "2,468", "Summary graph")
+	page.submitQuery(`sum(`, "1h")
+	page.requirePage("error", "invalid-query")
 
 	// The link in a notification has this form.
 	page.navigate(nodeURL + "/#query?query=" + url.QueryEscape(fmt.Sprintf(`queue_length{instance=%q} + 1`, markup)))
-	requirePage("link", "1235", "Summary graph")
+	page.requirePage("link", "1,235", "Summary graph")
 
-	clickLink("placement")
-	requirePage("placement", "Expected cost", "warm")
-	clickLink("alerts")
-	requirePage("alerts", "firing", "The queue of "+markup+" is long", "job:queue_length:sum")
-	clickLink("producers")
-	requirePage("producers", "Producers behind the watermark", markup)
-	clickLink("cluster")
-	requirePage("cluster", "healthy", "(coordinator)", strings.TrimPrefix(nodeURL, "http://"))
+	page.clickLink("placement")
+	page.requirePage("placement", "Expected cost", "warm")
+	page.clickLink("alerts")
+	page.clickText("1 alert")
+	page.requirePage("alerts", "firing", "The queue of "+markup+" is long", "job:queue_length:sum")
+	page.clickLink("costs")
+	page.requirePage("costs", "max(queue_length) * 2", "bytes sent")
+	page.clickLink("producers")
+	page.requirePage("producers", "Producers behind the watermark", markup)
+	page.clickLink("cluster")
+	page.requirePage("cluster", "healthy", "(coordinator)", strings.TrimPrefix(nodeURL, "http://"))
 }

@@ -1,36 +1,51 @@
 import { callApi } from "./api.js";
-import { createCode, createFigures, createMessage, createQueryLink, createSection, createTable, createText } from "./dom.js";
-import { formatCount, formatDuration, formatLabels, formatNumber, formatTime } from "./format.js";
+import { createCode, createDetails, createFigures, createMessage, createQueryLink, createSection, createText } from "./dom.js";
+import { formatCount, formatDuration, formatLabels, formatTime, formatValue } from "./format.js";
+import { createTable } from "./table.js";
 
-const stateClasses = { firing: "bad", pending: "warning", inactive: "good" };
-const createState = (state) => createText(stateClasses[state] ?? "muted", state);
+// The rules are listed in this order of states.
+const stateClasses = { firing: "bad", failing: "bad", unknown: "warning", pending: "warning", inactive: "good", recording: "muted" };
+const createState = (state) => createText(stateClasses[state], state);
+const compareStates = (a, b) => Object.keys(stateClasses).indexOf(a.state) - Object.keys(stateClasses).indexOf(b.state);
+
+// A rule that fails, waits, or whose node does not answer is never shown as inactive.
+function getState(rule) {
+  if (rule.state === "firing" || rule.health === "ok") return rule.state ?? "recording";
+  return rule.health === "err" ? "failing" : "unknown";
+}
+
+const describeAlert = (alert) => [alert.state, formatLabels(alert.labels), ...Object.values(alert.annotations ?? {})].join(" ");
+
+function createAlerts(rule) {
+  const count = rule.alerts.length;
+  return createDetails(`expanded ${rule.key}`, `${formatCount(count)} ${count === 1 ? "alert" : "alerts"}`, () =>
+    createTable(`alerts of ${rule.key}`, rule.alerts.sort(compareStates), "", {
+      State: (alert) => createState(alert.state),
+      Labels: ({ labels: { alertname, ...labels }, annotations }) =>
+        [createCode(formatLabels(labels)), Object.entries(annotations ?? {}).map(([name, text]) => createMessage("muted", `${name}: ${text}`))],
+      "Active since": (alert) => formatTime(alert.activeAt),
+      Value: (alert) => formatValue(alert.value),
+    }, describeAlert));
+}
 
 export async function renderAlerts() {
   const { data: { groups } } = await callApi("rules");
-  const rules = groups.flatMap((group) => group.rules.map((rule) => ({ ...rule, group: group.name })));
-  const alerts = rules.flatMap((rule) => rule.alerts ?? []).sort((a, b) => a.state.localeCompare(b.state));
-  const countAlerts = (state) => formatCount(alerts.filter((alert) => alert.state === state).length);
+  const rules = groups.flatMap((group) => group.rules.map((rule, index) =>
+    ({ ...rule, alerts: rule.alerts ?? [], group: group.name, state: getState(rule), key: `${group.file} ${group.name} ${index}` }))).sort(compareStates);
+  const alerts = rules.flatMap((rule) => rule.alerts);
+  const countMatches = (items, field, value) => formatCount(items.filter((item) => item[field] === value).length);
   return [
     createSection(null, createFigures({
-      Firing: countAlerts("firing"),
-      Pending: countAlerts("pending"),
+      Firing: countMatches(alerts, "state", "firing"),
+      Pending: countMatches(alerts, "state", "pending"),
       Rules: formatCount(rules.length),
-      "Failing rules": formatCount(rules.filter((rule) => rule.lastError).length),
-    })),
-    createSection("Alerts", createTable(alerts, "No alert is pending or firing.", {
-      State: (alert) => createState(alert.state),
-      Alert: (alert) => alert.labels.alertname,
-      Labels: ({ labels: { alertname, ...labels }, annotations }) =>
-        [createCode(formatLabels(labels)), annotations?.summary && createMessage("muted", annotations.summary)],
-      "Active since": (alert) => formatTime(alert.activeAt),
-      Value: (alert) => formatNumber(Number(alert.value)),
-    })),
-    createSection("Rules", createTable(rules, "No rule is loaded. Start the nodes with --rules.", {
-      State: (rule) => createState(rule.state ?? rule.type),
-      Group: (rule) => rule.group,
-      Rule: (rule) => rule.name,
-      Expression: (rule) => [createQueryLink(rule.query), rule.lastError && createMessage("bad", rule.lastError)],
-      For: (rule) => rule.duration > 0 && formatDuration(rule.duration * 1000),
-    })),
+      "Failing rules": countMatches(rules, "health", "err"),
+      "Rules of unknown state": countMatches(rules, "health", "unknown"),
+    }), rules.some((rule) => rule.health !== "ok") && createMessage("warning", "Some rules are not evaluated, so more alerts may be firing.")),
+    createSection("Rules", createTable("rules", rules, "No rule is loaded. Start the nodes with --rules.", {
+      State: (rule) => createState(rule.state),
+      Rule: (rule) => [rule.name, createMessage("muted", rule.group, rule.duration > 0 && `, for ${formatDuration(rule.duration * 1000)}`)],
+      "Expression and alerts": (rule) => [createQueryLink(rule.query), rule.lastError && createMessage("bad", rule.lastError), rule.alerts.length > 0 && createAlerts(rule)],
+    }, (rule) => [rule.state, rule.group, rule.name, rule.query, ...rule.alerts.map(describeAlert)].join(" "))),
   ];
 }

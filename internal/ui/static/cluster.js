@@ -1,6 +1,7 @@
 import { callApi } from "./api.js";
-import { createCode, createFigures, createMessage, createSection, createTable, createText } from "./dom.js";
+import { createCode, createFigures, createMessage, createSection, createText } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
+import { createTable } from "./table.js";
 
 function describeWatermark(status) {
   return {
@@ -18,7 +19,7 @@ export async function renderCluster() {
   return [
     createSection(null, createFigures({ Health: health, Epoch: formatCount(status.epoch), ...describeWatermark(status) }),
       problems.map((problem) => createMessage("bad", problem))),
-    createSection("Nodes", createTable(status.nodes, "No node is known.", {
+    createSection("Nodes", createTable("nodes", status.nodes, "No node is known.", {
       Node: (node) => node.id === status.coordinator ? `${node.id} (coordinator)` : node.id,
       State: (node) => node.alive ? createText("good", node.state) : createText("bad", `${node.state}, unreachable`),
       "Client address": (node) => node.clientAddress,
@@ -29,8 +30,8 @@ export async function renderCluster() {
       Series: (node) => formatCount(node.series),
       Disk: (node) => formatBytes(node.diskBytes),
     })),
-    createSection("Partitions", createTable(status.partitions, "No partition is known.", {
-      Partition: (_, index) => index,
+    createSection("Partitions", createTable("partitions", status.partitions?.map((group, index) => ({ ...group, index })), "No partition is known.", {
+      Partition: (group) => group.index,
       Leader: (group) => group.leader || createText("bad", "none"),
       Replicas: (group) => group.replicas?.join(", "),
       "Moving to": (group) => group.target?.join(", "),
@@ -45,7 +46,7 @@ export async function renderProducers() {
   const [{ data: status }, { data: producers }] = await Promise.all([callApi("status/cluster"), callApi("status/lagging_producers")]);
   return [
     createSection(null, createFigures(describeWatermark(status))),
-    createSection("Producers behind the watermark", createTable(producers, "Every producer has reached the watermark.", {
+    createSection("Producers behind the watermark", createTable("producers", producers, "Every producer has reached the watermark.", {
       Job: (producer) => createCode(producer.job),
       Instance: (producer) => createCode(producer.instance),
       "Newest sample": (producer) => formatTime(producer.newestTimestamp),

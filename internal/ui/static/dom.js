@@ -1,23 +1,28 @@
 // Builds the document. A string child always becomes a text node.
 
-function fillElement(element, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
-  return element;
-}
-
+// An attribute whose value is a function is the listener of that event.
 export function createElement(tag, attributes = {}, ...children) {
-  return fillElement(document.createElement(tag), attributes, children);
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else if (value !== false) element.setAttribute(name, value);
+  }
+  return replaceChildren(element, children);
 }
 
-export function createSvgElement(tag, attributes = {}, ...children) {
-  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+export function replaceChildren(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  return element;
 }
 
 export const createCode = (text) => createElement("code", {}, text);
 export const createText = (className, text) => createElement("span", { class: className }, text);
-export const createMessage = (className, text) => createElement("p", { class: className }, text);
-export const createQueryLink = (query) => createElement("a", { href: "#query?" + new URLSearchParams({ query }) }, createCode(query));
+export const createMessage = (className, ...children) => createElement("p", { class: className }, children);
+export const createButton = (text, click, disabled = false) => createElement("button", { type: "button", click, disabled }, text);
+
+export function createQueryLink(query, text = createCode(query)) {
+  return createElement("a", { href: "#query?" + new URLSearchParams({ query }) }, text);
+}
 
 export function createSection(title, ...children) {
   return createElement("section", {}, title && createElement("h2", {}, title), children);
@@ -30,16 +35,15 @@ export function createFigures(figures) {
   return createElement("dl", { class: "figures" }, entries);
 }
 
-const maxRowCount = 500;
+// viewStates keeps searches, page numbers and expanded lists across the refreshes of a page.
+export const viewStates = new Map();
 
-// columns maps a heading to a function of a row and its index.
-export function createTable(rows, emptyText, columns) {
-  if (!rows?.length) return createMessage("muted", emptyText);
-  const head = createElement("tr", {}, Object.keys(columns).map((heading) => createElement("th", {}, heading)));
-  const body = rows.slice(0, maxRowCount).map((row, index) =>
-    createElement("tr", {}, Object.values(columns).map((getCell) => createElement("td", {}, getCell(row, index)))));
-  return [
-    createElement("table", {}, head, body),
-    rows.length > maxRowCount && createMessage("muted", `The first ${maxRowCount} of ${rows.length} rows.`),
-  ];
+// createContent runs when the list is expanded.
+export function createDetails(key, summary, createContent) {
+  const content = createElement("div", {}, viewStates.get(key) && createContent());
+  const toggle = ({ target }) => {
+    viewStates.set(key, target.open);
+    if (target.open && !content.hasChildNodes()) replaceChildren(content, createContent());
+  };
+  return createElement("details", { open: viewStates.get(key) ?? false, toggle }, createElement("summary", {}, summary), content);
 }

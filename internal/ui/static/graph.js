@@ -1,51 +1,100 @@
-import { createSvgElement } from "./dom.js";
-import { formatClock, formatLabels, formatNumber, formatTime } from "./format.js";
+import { createButton, createCode, createElement, createMessage, createText, replaceChildren } from "./dom.js";
+import { formatCount, formatLabels, formatNumber, formatTime, formatValue } from "./format.js";
+import { uPlot } from "./third_party/libraries.js";
 
-const width = 1200, height = 340, left = 64, right = width - 8, top = 24, bottom = height - 24;
-const maxLineCount = 200;
+const height = 360;
+const initialLineCount = 500;
 
 const getColor = (index) => `hsl(${(215 + index * 137.5) % 360} 65% 50%)`;
 
 export function createSwatch(index) {
-  return index < maxLineCount && createSvgElement("svg", { width: 16, height: 10 }, createSvgElement("rect", { width: 10, height: 10, fill: getColor(index) }));
+  const swatch = createText("swatch");
+  swatch.style.background = getColor(index);
+  return swatch;
 }
 
-// Returns round values, equally spaced, that span all finite points.
-function chooseValueTicks(lines) {
-  const values = lines.flatMap((line) => line.values.map(([, value]) => Number(value))).filter(Number.isFinite);
-  const low = values.reduce((a, b) => Math.min(a, b), values[0] ?? 0), high = values.reduce((a, b) => Math.max(a, b), low);
-  const rawSpacing = (Math.max(high - low, Math.abs(high) * 1e-3) || 1) / 5;
-  const decade = 10 ** Math.floor(Math.log10(rawSpacing));
-  const spacing = decade * [1, 2, 5, 10].find((factor) => factor * decade >= rawSpacing);
-  const first = Math.floor(low / spacing), last = Math.max(Math.ceil(high / spacing), first + 1);
-  return Array.from({ length: last - first + 1 }, (_, index) => (first + index) * spacing);
+// Returns the times in seconds, and then each line's values, with null where it has no finite point.
+function alignPoints(lines, { start, end, step }) {
+  const times = Array.from({ length: Math.floor((end - start) / step) + 1 }, (_, index) => (start + index * step) / 1000);
+  return [times, ...lines.map((line) => {
+    const values = times.map(() => null);
+    for (const [seconds, text] of line.values ?? []) {
+      if (Number.isFinite(Number(text))) values[Math.round((seconds * 1000 - start) / step)] = Number(text);
+    }
+    return values;
+  })];
 }
 
-// Draws a range result. start, end, step and watermark are milliseconds.
-export function createGraph(result, { start, end, step, watermark }) {
-  const lines = result.slice(0, maxLineCount).map((series) => ({ values: [], ...series }));
-  const ticks = chooseValueTicks(lines);
-  const toX = (time) => left + (right - left) * Math.max(0, time - start) / (end - start);
-  const toY = (value) => bottom - (bottom - top) * (value - ticks[0]) / (ticks.at(-1) - ticks[0]);
+// Returns the fewest digits that tell the ticks apart.
+function formatTicks(_, ticks) {
+  for (let digitCount = 4; ; digitCount++) {
+    const texts = ticks.map((tick) => formatNumber(tick, digitCount));
+    if (new Set(texts).size === ticks.length || digitCount === 17) return texts;
+  }
+}
 
-  const valueAxis = ticks.map((value) => [
-    createSvgElement("line", { class: "grid", x1: left, x2: right, y1: toY(value), y2: toY(value) }),
-    createSvgElement("text", { x: left - 8, y: toY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
-  ]);
-  const timeAxis = [0, 1, 2, 3, 4, 5].map((index) => start + index * (end - start) / 6).map((time) =>
-    createSvgElement("text", { x: toX(time), y: height - 4, "text-anchor": "middle" }, (end - start < 864e5 ? formatClock : formatTime)(time)));
-  const paths = lines.map((line, index) => {
-    const commands = line.values.filter(([, value]) => Number.isFinite(Number(value))).map(([seconds, value], i, points) => {
-      const followsGap = i === 0 || (seconds - points[i - 1][0]) * 1000 > 1.5 * step;
-      return `${followsGap ? "M" : "L"}${toX(seconds * 1000).toFixed(1)} ${toY(value).toFixed(1)}${followsGap ? "h0" : ""}`;
-    });
-    return createSvgElement("path", { class: "series", stroke: getColor(index), d: commands.join("") }, createSvgElement("title", {}, formatLabels(line.metric)));
+// Shows the point that is nearest to the cursor.
+function updateTooltip(plot, tooltip, lines) {
+  const { idx: step, left, top } = plot.cursor;
+  const points = lines.map((line, index) => ({ line, index, value: plot.data[index + 1][step] })).filter(({ value }) => value != null);
+  tooltip.hidden = points.length === 0;
+  if (tooltip.hidden) return;
+  const getDistance = ({ value }) => Math.abs(value - plot.posToVal(top, "y"));
+  const { line, index, value } = points.reduce((nearest, point) => getDistance(point) < getDistance(nearest) ? point : nearest);
+  replaceChildren(tooltip, createText("muted", formatTime(plot.data[0][step] * 1000)),
+    createElement("div", {}, createSwatch(index), createElement("strong", {}, formatValue(value))), createCode(formatLabels(line.metric)));
+  const offset = left > plot.over.clientWidth / 2 ? -12 - tooltip.offsetWidth : 12;
+  tooltip.style.translate = `${Math.max(left + offset, 0)}px ${top + 12}px`;
+}
+
+function createPlot(container, lines, { steps, watermark, zoom }) {
+  const tooltip = createElement("div", { class: "tooltip", hidden: "" });
+  const uncovered = createElement("div", { class: "watermark", hidden: watermark >= steps.end }, createText("muted", "watermark"));
+  const axis = { stroke: getComputedStyle(container).color, grid: { stroke: "#8883", width: 1 }, ticks: { show: false } };
+  const plot = new uPlot({
+    width: container.clientWidth, height, legend: { show: false }, cursor: { points: { show: false }, drag: { setScale: false, dist: 4 } },
+    axes: [{ ...axis, space: 80 }, { ...axis, values: formatTicks, size: (_, texts) => 16 + 8 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
+    series: [{}, ...lines.map((_, index) => ({
+      stroke: getColor(index), width: lines.length > 50 ? 1 : 1.6,
+      // A point between two gaps has no line.
+      points: { show: false, size: 4, filter: ({ data }) => data[index + 1].flatMap((value, step, all) => value != null && all[step - 1] == null && all[step + 1] == null ? [step] : []) },
+    }))],
+    hooks: {
+      setCursor: [(plot) => updateTooltip(plot, tooltip, lines)],
+      setSelect: [(plot) => zoom(...[0, plot.select.width].map((offset) => plot.posToVal(plot.select.left + offset, "x") * 1000))],
+    },
+  }, alignPoints(lines, steps), container);
+  uncovered.style.left = `${100 * Math.max(watermark - steps.start, 0) / (steps.end - steps.start)}%`;
+  plot.over.append(uncovered, tooltip);
+  return plot;
+}
+
+// Draws a range result until signal aborts. options has steps and watermark, in milliseconds, and
+// zoom, which takes the start and the end of a dragged range.
+export function createGraph(result, options, signal) {
+  const container = createElement("div", { class: "graph", role: "img" });
+  let plot;
+  const drawLines = (lines) => {
+    plot?.destroy();
+    plot = createPlot(container, lines, options);
+    container.ariaLabel = `Graph of ${lines.length} series`;
+  };
+  const observer = new ResizeObserver(() => plot ? plot.setSize({ width: container.clientWidth, height }) : drawLines(result.slice(0, initialLineCount)));
+  observer.observe(container);
+  signal.addEventListener("abort", () => {
+    observer.disconnect();
+    plot?.destroy();
   });
-  const x = toX(watermark);
-  const marker = watermark < end && [
-    createSvgElement("rect", { class: "uncovered", x, y: top, width: right - x, height: bottom - top }),
-    createSvgElement("line", { class: "watermark", x1: x, x2: x, y1: 4, y2: bottom }),
-    createSvgElement("text", x > width / 2 ? { x: x - 6, y: 14, "text-anchor": "end" } : { x: x + 6, y: 14 }, "watermark"),
+
+  const drawAll = ({ target }) => {
+    target.parentElement.remove();
+    drawLines(result);
+  };
+  const undrawnCount = result.filter((line) => line.histograms || line.values.some(([, text]) => !Number.isFinite(Number(text)))).length;
+  return [
+    result.length > initialLineCount &&
+      createMessage("warning", `The graph shows ${initialLineCount} of ${formatCount(result.length)} series. `, createButton("Draw all", drawAll)),
+    undrawnCount > 0 && createMessage("warning", `NaN, infinite or histogram points of ${formatCount(undrawnCount)} series are not drawn.`),
+    container,
   ];
-  return createSvgElement("svg", { class: "graph", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Query result" }, valueAxis, timeAxis, paths, marker);
 }

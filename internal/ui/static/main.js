@@ -1,43 +1,75 @@
 import { renderAlerts } from "./alerts.js";
+import { renderCardinality } from "./cardinality.js";
 import { renderCluster, renderProducers } from "./cluster.js";
-import { createElement, createMessage } from "./dom.js";
+import { renderCosts } from "./costs.js";
+import { createElement, createMessage, createSection, replaceChildren, viewStates } from "./dom.js";
+import { formatClock, formatDuration } from "./format.js";
 import { renderPlacement } from "./placement.js";
 import { renderQuery } from "./query.js";
 
-const refreshInterval = 5000;
-
-// render takes the URL parameters of the page and resolves to its content.
+// render takes the URL parameters of the page, and a signal that aborts when the page is left. It
+// resolves to the content.
 const pages = {
   query: { title: "Query", render: renderQuery },
-  placement: { title: "Placement", render: renderPlacement, refreshes: true },
-  alerts: { title: "Alerts", render: renderAlerts, refreshes: true },
-  producers: { title: "Lagging producers", render: renderProducers, refreshes: true },
-  cluster: { title: "Cluster", render: renderCluster, refreshes: true },
+  alerts: { title: "Alerts", render: renderAlerts, refreshInterval: 5000 },
+  costs: { title: "Query costs", render: renderCosts, refreshInterval: 2000 },
+  placement: { title: "Placement", render: renderPlacement, refreshInterval: 5000 },
+  cardinality: { title: "Cardinality", render: renderCardinality, refreshInterval: 60_000 },
+  producers: { title: "Producers", render: renderProducers, refreshInterval: 5000 },
+  cluster: { title: "Cluster", render: renderCluster, refreshInterval: 5000 },
 };
 
-let renderCount = 0;
-let refreshTimer;
+// Content is out of date once its refresh is overdue by maxRefreshDelay.
+const maxRefreshDelay = 5000;
 
-async function showPage() {
-  clearTimeout(refreshTimer);
-  const renderNumber = ++renderCount;
-  const [name, parameters] = location.hash.slice(1).split("?");
-  const page = Object.hasOwn(pages, name) ? pages[name] : pages.query;
-  document.querySelector("nav").replaceChildren(...Object.entries(pages).map(([name, entry]) =>
-    createElement("a", { href: "#" + name, "aria-current": entry === page && "page" }, entry.title)));
+const main = document.querySelector("main"), age = document.querySelector("#age");
+let visit;
 
-  const content = await page.render(new URLSearchParams(parameters)).catch((error) => createMessage("bad", error.message));
-  if (renderNumber !== renderCount) return;
-  document.querySelector("main").replaceWith(createElement("main", {}, content));
-  if (page.refreshes) refreshTimer = setTimeout(refreshPage, refreshInterval);
+function showAge() {
+  const { page, updatedAt } = visit, elapsed = Date.now() - updatedAt;
+  const isStale = elapsed > page.refreshInterval + maxRefreshDelay;
+  const cause = getSelection().isCollapsed ? "" : " Refreshes pause while text is selected.";
+  document.body.classList.toggle("stale", isStale);
+  if (!page.refreshInterval || !updatedAt) age.textContent = "";
+  else age.textContent = isStale ? `Out of date: updated ${formatDuration(Math.round(elapsed / 1000) * 1000)} ago.${cause}` : `Updated ${formatClock(updatedAt)}`;
 }
 
-// A refresh would close an expanded list and clear a selection, so it waits for both.
-function refreshPage() {
-  const isInUse = document.querySelector("details[open]") || !getSelection().isCollapsed;
-  if (isInUse) refreshTimer = setTimeout(refreshPage, refreshInterval);
-  else showPage();
+// Keeps the cursor in the field that had it.
+function showContent(content) {
+  const { name, selectionStart, selectionEnd } = document.activeElement;
+  replaceChildren(main, content);
+  const field = name && document.getElementsByName(name)[0];
+  if (!field) return;
+  field.focus({ preventScroll: true });
+  field.setSelectionRange?.(selectionStart, selectionEnd);
+}
+
+async function refreshPage(current) {
+  const { page, parameters, controller: { signal } } = current;
+  if (signal.aborted) return;
+  const content = await page.render(parameters, signal).catch((error) => createSection(null, createMessage("bad", error.message)));
+  if (signal.aborted) return;
+  if (!current.updatedAt || getSelection().isCollapsed) {
+    showContent(content);
+    current.updatedAt = Date.now();
+  }
+  showAge();
+  if (page.refreshInterval) setTimeout(refreshPage, page.refreshInterval, current);
+}
+
+function showPage() {
+  const [name, parameters] = location.hash.slice(1).split(/\?(.*)/s);
+  const page = Object.hasOwn(pages, name) ? pages[name] : pages.query;
+  visit?.controller.abort();
+  visit = { page, parameters: new URLSearchParams(parameters), controller: new AbortController() };
+  viewStates.clear();
+  replaceChildren(document.querySelector("nav"), Object.entries(pages).map(([name, entry]) =>
+    createElement("a", { href: "#" + name, "aria-current": entry === page && "page" }, entry.title)));
+  replaceChildren(main, createMessage("muted", "Loading…"));
+  showAge();
+  refreshPage(visit);
 }
 
 addEventListener("hashchange", showPage);
 showPage();
+setInterval(showAge, 1000);

@@ -1,6 +1,7 @@
 import { callApi } from "./api.js";
-import { createCode, createElement, createFigures, createMessage, createSection, createTable, createText } from "./dom.js";
+import { createCode, createElement, createFigures, createMessage, createSection, createText } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
+import { createTable } from "./table.js";
 
 const formatCores = (cores) => cores < 1 ? `${Number((cores * 1000).toPrecision(3))}\u00a0millicores` : `${cores.toPrecision(3)}\u00a0cores`;
 const formatPercent = (fraction) => `${(fraction * 100).toFixed(1)}%`;
@@ -44,7 +45,7 @@ export async function renderPlacement() {
       "Cost over the lower bound": status.lowerBound > 0 ? formatPercent(Math.max(status.plan.cost / status.lowerBound - 1, 0)) : "-",
       Flips: formatCount(status.flipCount),
     })),
-    createSection("Expected cost of the present workload", createTable(plans, "", {
+    createSection("Expected cost of the present workload", createTable("plans", plans, "", {
       Plan: ([name]) => name,
       CPU: ([, totals]) => formatCores(sumCores(totals)),
       Upkeep: ([, totals]) => formatCores(totals.upkeepCores),
@@ -52,13 +53,13 @@ export async function renderPlacement() {
       "Reads rebuilt": ([, totals]) => formatPercent(totals.rebuiltShare),
       Memory: ([, totals]) => formatBytes(totals.bytes),
     })),
-    createSection("Owners", createTable(status.nodes, "No node has memory for summaries.", {
+    createSection("Owners", createTable("nodes", status.nodes, "No node has memory for summaries.", {
       Node: (node) => node.id,
       Memory: (node) => formatBytes(node.bytes),
       Budget: (node) => formatBytes(node.budget),
       Load: (node) => formatCores(node.loadCores),
     })),
-    createSection("Maintained summaries that save the most", createTable(status.summaries, "No summary is maintained.", candidateColumns)),
+    createSection("Maintained summaries that save the most", createTable("summaries", status.summaries, "No summary is maintained.", candidateColumns)),
   ];
 }
 
@@ -68,7 +69,7 @@ function describeDecision(decision) {
   return createElement("li", {},
     createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "Maintained" : "Rebuilt"), `: ${decision.reason}.`,
     createMessage("muted", `${reads}: ${formatCores(decision.rebuiltCores)} rebuilt${maintainedPrice}.`),
-    decision.options && createTable(decision.options, "", candidateColumns));
+    decision.options && createTable("options", decision.options, "", candidateColumns));
 }
 
 function createTreeNode(node, decisions) {
@@ -79,7 +80,7 @@ function createTreeNode(node, decisions) {
   return createElement("li", {}, createText("muted", node.kind + " "), createCode(node.description), children.length > 0 && createElement("ul", {}, children));
 }
 
-export async function renderSummaryGraph(query) {
-  const { data } = await callApi("explain", { query });
-  return createSection("Summary graph", createElement("ul", { class: "tree" }, createTreeNode(data.graph, data.decisions ?? [])));
+export async function renderSummaryGraph(query, signal) {
+  const { data } = await callApi("explain", { query }, { signal });
+  return createElement("ul", { class: "tree" }, createTreeNode(data.graph, data.decisions ?? []));
 }

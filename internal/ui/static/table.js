@@ -1,0 +1,40 @@
+import { createButton, createElement, createMessage, createText, replaceChildren, viewStates } from "./dom.js";
+import { formatCount } from "./format.js";
+
+const pageSize = 100;
+const minSearchedRowCount = 10;
+
+function createPage(rows, columns) {
+  const head = createElement("tr", {}, Object.keys(columns).map((heading) => createElement("th", {}, heading)));
+  const body = rows.map((row) => createElement("tr", {}, Object.values(columns).map((getCell) => createElement("td", {}, getCell(row)))));
+  return createElement("table", {}, head, body);
+}
+
+// name is unique within the page. columns maps a heading to a function of a row. A search keeps the
+// rows whose getText has all of its words.
+export function createTable(name, rows, emptyText, columns, getText = JSON.stringify) {
+  if (!rows?.length) return createMessage("muted", emptyText);
+  const page = createElement("div", { class: "scrolling" }), pager = createElement("span", { class: "controls" });
+  if (rows.length < minSearchedRowCount) return replaceChildren(page, createPage(rows, columns));
+
+  let texts;
+  const showRows = (search, offset) => {
+    viewStates.set(name, { search, offset });
+    const words = search.toLowerCase().split(/\s+/).filter(Boolean);
+    if (words.length) texts ??= rows.map((row) => getText(row).toLowerCase());
+    const matches = rows.filter((_, index) => words.every((word) => texts[index].includes(word)));
+    const start = offset < matches.length ? offset : 0, end = Math.min(start + pageSize, matches.length);
+    replaceChildren(page, createPage(matches.slice(start, end), columns));
+    replaceChildren(pager,
+      createText("muted", matches.length ? `${formatCount(start + 1)} to ${formatCount(end)} of ${formatCount(matches.length)}` : "No row matches."),
+      matches.length > pageSize && [
+        createButton("Previous", () => showRows(search, start - pageSize), start === 0),
+        createButton("Next", () => showRows(search, end), end === matches.length),
+      ]);
+  };
+  const { search = "", offset = 0 } = viewStates.get(name) ?? {};
+  showRows(search, offset);
+  const input = ({ target }) => showRows(target.value, 0);
+  const field = createElement("input", { type: "search", name, value: search, placeholder: "Search", "aria-label": `Search ${name}`, input });
+  return [createElement("div", { class: "controls" }, field, pager), page];
+}

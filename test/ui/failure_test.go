@@ -1,0 +1,31 @@
+package ui
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/test/harness"
+)
+
+func TestPagesDoNotShowFailedNodesAsHealthy(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	nodes := harness.StartCluster(t, 3, map[string]any{"partitions": 4}).Nodes
+	page.navigate(nodes[0].URL + "/#cluster")
+	page.waitForText("healthy", "Updated")
+	page.evaluate(`getSelection().selectAllChildren(document.querySelector("main"))`)
+	nodes[2].Kill()
+	page.requirePage("selected", "Out of date", "text is selected")
+	page.evaluate(`getSelection().empty()`)
+	page.requirePage("dead-node", "degraded", "unreachable")
+
+	nodes[0].Signal(syscall.SIGSTOP)
+	defer nodes[0].Kill()
+	page.requirePage("hung-node", "This node does not answer")
+	require.NotContains(t, page.evaluate(`document.body.innerText`), "Health")
+	page.navigate(nodes[0].URL + "/#query?query=up")
+	page.clickText("Cancel")
+	page.waitForText("The request was canceled.")
+}
