@@ -1,0 +1,2 @@
+# Prometheus alert and recording rules.
+groups: []
