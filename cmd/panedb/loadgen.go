@@ -60,7 +60,7 @@ type loadgenRulesCommand struct {
 }
 
 func (c *loadgenRulesCommand) Run() error {
-	_, mix, err := c.Workload.Build()
+	_, mix, err := c.Workload.Build(time.Now())
 	if err != nil {
 		return err
 	}

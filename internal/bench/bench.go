@@ -39,7 +39,7 @@ type Config struct {
 	Vmalert         string `type:"existingfile" placeholder:"FILE" help:"vmalert binary. Without it VictoriaMetrics has no recording rules."`
 	Panedb          string `type:"existingfile" placeholder:"FILE" help:"panedb binary to measure. Default: this one."`
 	SkipPanedb      bool   `help:"Do not measure panedb."`
-	RecordingRules  bool   `default:"true" negatable:"" help:"Give the other servers recording rules, and rewrite their queries to read them."`
+	RecordingRules  bool   `default:"true" negatable:"" help:"Give the other servers recording rules, and rewrite their queries to read them. With Kubernetes, every server evaluates the workload's own rules instead."`
 	OutputDirectory string `default:"bench-results" type:"path" placeholder:"DIR" help:"Directory for results, logs and, during a run, data. Results of the same settings in it join the table."`
 
 	Settings `embed:""`
@@ -50,9 +50,11 @@ type Config struct {
 
 // Settings must be equal for two results to be comparable.
 type Settings struct {
+	Workload   string        `default:"moraine-real-clients" enum:"moraine-real-clients,moraine,kubernetes" help:"The fleet and its queries (${enum})."`
+	PodChurn   float64       `default:"0.3" help:"Fraction of the Kubernetes pods replaced per hour."`
 	Hosts      int           `default:"3000" help:"Number of hosts. Panels and alert queries scale with it."`
 	Seed       uint64        `default:"1" help:"Seed of the fleet and the query mix."`
-	Sender     string        `default:"mixed" enum:"per-host,batched,mixed" help:"Sender style, as in loadgen (${enum})."`
+	Sender     string        `default:"auto" enum:"auto,per-host,batched,mixed" help:"Sender style, as in loadgen (${enum})."`
 	Cores      int           `default:"8" help:"GOMAXPROCS of each server."`
 	MemoryGib  int64         `default:"32" help:"Memory by which each server sizes its heap and caches, in GiB."`
 	History    time.Duration `default:"70m" help:"Length of the history to load first."`
@@ -90,6 +92,9 @@ func Run(ctx context.Context, config Config) ([]Result, error) {
 	if min(config.Hosts, config.Cores, int(config.MemoryGib)) < 1 || min(config.History, config.WritesOnly, config.Duration) <= 0 || config.Settle < 0 {
 		return nil, errors.New("--hosts, --cores, --memory-gib, --history, --writes-only and --duration must be positive, and --settle not negative")
 	}
+	if config.hasOwnRules() && (!config.RecordingRules || config.VictoriaMetrics != "" && config.Vmalert == "") {
+		return nil, errors.New("the panels of --workload kubernetes read recording rules: omit --no-recording-rules, and give --vmalert with --victoria-metrics")
+	}
 	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
 		return nil, err
 	}
@@ -107,8 +112,12 @@ func Run(ctx context.Context, config Config) ([]Result, error) {
 	return results, errors.Join(append(errs, err)...)
 }
 
+// hasOwnRules reports whether every server evaluates the workload's rule file.
+func (s Settings) hasOwnRules() bool { return s.Workload == loadgen.Kubernetes }
+
 func (s Settings) buildLoadConfig() loadgen.Config {
 	config := loadgen.DefaultConfig()
+	config.Name, config.PodChurn = s.Workload, s.PodChurn
 	config.Hosts, config.Seed, config.Sender = s.Hosts, s.Seed, s.Sender
 	config.History, config.WritesOnly, config.Warmup, config.Duration = s.History, s.Settle+s.WritesOnly, s.Warmup, s.Duration
 	config.Gzip = false // Over loopback, compression would only cost the peers CPU.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/loadgen/fleet"
 )
 
 // TestMain acts as a stub of Prometheus if it is given Prometheus's flags, and
@@ -105,7 +107,9 @@ func TestFormatTable(t *testing.T) {
 
 func TestRequestsAreDistinctAndValid(t *testing.T) {
 	var paths []string
-	for _, request := range listRequests("api") {
+	f, err := fleet.New(fleet.Config{Hosts: 12, IsKubernetes: true})
+	require.NoError(t, err)
+	for _, request := range listRequests(f) {
 		if request.text != "" {
 			_, err := parser.NewParser(parser.Options{}).ParseExpr(request.text)
 			require.NoError(t, err, request.name)

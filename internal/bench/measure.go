@@ -66,7 +66,7 @@ func (m *measurement) measureWorkload(ctx context.Context) error {
 	watcher.Go(func() { fail(m.watchServer(ctx, &peak)) })
 
 	starts := map[string]usage{}
-	config.Targets, config.UseRecordings = []string{m.getURL()}, m.result.RecordingRules
+	config.Targets, config.UseRecordings = []string{m.getURL()}, m.result.RecordingRules && !m.config.hasOwnRules()
 	if m.server.name != Panedb {
 		config.CheckCores = 0 // Recorded series and MetricsQL give other values than the checker's.
 	}
@@ -101,7 +101,7 @@ func (m *measurement) measureWorkload(ctx context.Context) error {
 }
 
 func (m *measurement) writeRuleFile(workload loadgen.Workload) error {
-	_, mix, err := workload.Build()
+	_, mix, err := workload.Build(time.Now())
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,11 @@ func (m *measurement) writeRuleFile(workload loadgen.Workload) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(m.directory, recordingFile), files[recordingFile], 0o644)
+	content := files["recording.yaml"]
+	if m.config.hasOwnRules() {
+		content = files["alerts.yaml"]
+	}
+	return os.WriteFile(filepath.Join(m.directory, ruleFile), content, 0o644)
 }
 
 // liveIngest sums the progress intervals that start at or after settledAt.

@@ -13,6 +13,8 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
 	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/loadgen/fleet"
 )
 
 const (
@@ -39,24 +41,29 @@ type timedRequest struct {
 
 // listRequests uses windows that are not in the query mix and differ between requests, so that no
 // cache, recording rule or summary holds an answer.
-func listRequests(service string) []timedRequest {
-	const host = `instance="host-000000.moraine.internal:9100"`
-	formatQuantile := func(matchers, window string) string {
-		return fmt.Sprintf(`histogram_quantile(0.99, sum by (le, region) (rate(http_request_duration_seconds_bucket{%s}[%s])))`, matchers, window)
+func listRequests(f *fleet.Fleet) []timedRequest {
+	host, service := fmt.Sprintf("instance=%q", f.Targets[0].Label("instance")), fmt.Sprintf("service=%q", f.Services[0])
+	application, region, zone := host, "region", "zone"
+	if f.IsKubernetes {
+		pod := f.DescribePod(0, 0)
+		host, service = fmt.Sprintf("instance=%q", pod.Node), fmt.Sprintf("namespace=%q", f.Services[0])
+		application, region, zone = fmt.Sprintf("cluster=%q,namespace=%q,job=%q", pod.Cluster, pod.Namespace, pod.Deployment), "cluster", "cluster"
 	}
-	service = fmt.Sprintf("service=%q", service)
+	formatQuantile := func(matchers, window string) string {
+		return fmt.Sprintf(`histogram_quantile(0.99, sum by (le, %s) (rate(http_request_duration_seconds_bucket{%s}[%s])))`, region, matchers, window)
+	}
 	hour, pane := time.Hour, 15*time.Second
 	return []timedRequest{
 		{name: "First-seen fleet p99 panel", text: formatQuantile("", "6m"), length: hour, step: pane, reportsCPU: true},
 		{name: "First-seen service p99 panel", text: formatQuantile(service, "7m"), length: hour, step: pane},
-		{name: "First-seen host p99 panel", text: formatQuantile(host, "8m"), length: hour, step: pane},
+		{name: "First-seen host p99 panel", text: formatQuantile(application, "8m"), length: hour, step: pane},
 		{name: "Instant fleet p99", text: formatQuantile("", "9m")},
 		{name: "Instant fleet sum, 55m window", text: `sum by (code) (increase(http_requests_total[55m]))`},
 		{name: "Fleet p99 panel, 20s step", text: formatQuantile("", "11m"), length: hour, step: 20 * time.Second},
 		{name: "Fleet rate, 6h at 1m", text: `sum by (code) (rate(http_requests_total[12m]))`, length: 6 * hour, step: time.Minute},
 		{name: "Fleet rate, 24h at 5m", text: `sum by (code) (rate(http_requests_total[13m]))`, length: 24 * hour, step: 5 * time.Minute},
 		{name: "Host rate, 24h at 1m", text: `rate(node_cpu_seconds_total{` + host + `}[14m])`, length: 24 * hour, step: time.Minute},
-		{name: "Subquery", text: `max_over_time(sum by (zone) (rate(http_requests_total[16m]))[20m:1m])`, length: hour / 2, step: pane},
+		{name: "Subquery", text: `max_over_time(sum by (` + zone + `) (rate(http_requests_total[16m]))[20m:1m])`, length: hour / 2, step: pane},
 		{name: "Large range result, a line per host", text: `rate(node_context_switches_total[17m])`, length: hour, step: pane},
 		{name: "Large instant result, every request counter", text: `http_requests_total`},
 		{name: "Series count by metric name", text: `count by (__name__) ({` + service + `})`},
@@ -104,12 +111,12 @@ func (p *replyPrefix) checkNotEmpty() error {
 // measureRequests times single requests on the otherwise idle server. It skips a range that is
 // longer than the history.
 func (m *measurement) measureRequests(ctx context.Context) error {
-	fleet, _, err := m.config.buildLoadConfig().Build()
+	f, _, err := m.config.buildLoadConfig().Build(m.lastSampleTime)
 	if err != nil {
 		return err
 	}
 	end := m.lastSampleTime.Add(-settleTime).Truncate(time.Minute)
-	for _, request := range listRequests(fleet.Services[0]) {
+	for _, request := range listRequests(f) {
 		if request.length > max(m.config.History, time.Hour) {
 			continue
 		}

@@ -15,8 +15,12 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// recordingFile is the name under which the query mix returns its recording rules.
-const recordingFile = "recording.yaml"
+const (
+	// ruleFile holds the rules that a server evaluates while it is queried.
+	ruleFile = "rules.yaml"
+	// panedbRuleFile is the file that panedb reloads. It is empty or a copy of ruleFile.
+	panedbRuleFile = "panedb-rules.yaml"
+)
 
 // server is how to run one kind of server. Its functions run in the instance's directory.
 type server struct {
@@ -35,7 +39,11 @@ type diskUsage struct{ samples, index float64 }
 func (c *Config) listServers() []server {
 	var servers []server
 	if !c.SkipPanedb {
-		servers = append(servers, server{name: Panedb, binary: c.Panedb, configure: configurePanedb, measureDisk: measurePanedbDisk})
+		s := server{name: Panedb, binary: c.Panedb, configure: configurePanedb, measureDisk: measurePanedbDisk}
+		if c.hasOwnRules() {
+			s.setRules = setPanedbRules
+		}
+		servers = append(servers, s)
 	}
 	if c.VictoriaMetrics != "" {
 		s := server{name: VictoriaMetrics, binary: c.VictoriaMetrics, configure: configureVictoriaMetrics, measureDisk: measureVictoriaMetricsDisk}
@@ -59,7 +67,23 @@ func (c *Config) listServers() []server {
 }
 
 func configurePanedb(i *instance) ([]string, error) {
-	return []string{"serve", "--data-dir=data", "--listen=" + i.address, fmt.Sprintf("--memory-limit=%dGiB", i.config.MemoryGib)}, nil
+	return []string{
+		"serve", "--data-dir=data", "--listen=" + i.address, fmt.Sprintf("--memory-limit=%dGiB", i.config.MemoryGib), "--rules=" + panedbRuleFile,
+	}, writePanedbRules(i, false)
+}
+
+func writePanedbRules(i *instance, enabled bool) (err error) {
+	content := []byte("groups: []\n")
+	if enabled {
+		if content, err = os.ReadFile(filepath.Join(i.directory, ruleFile)); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(i.directory, panedbRuleFile), content, 0o644)
+}
+
+func setPanedbRules(i *instance, enabled bool) error {
+	return errors.Join(writePanedbRules(i, enabled), i.main.command.Process.Signal(syscall.SIGHUP))
 }
 
 // measurePanedbDisk reports the blocks as they are: panedb has no call that forces a compaction.
@@ -104,7 +128,7 @@ func writePrometheusConfig(i *instance, ruleFiles string) error {
 func setPrometheusRules(i *instance, enabled bool) error {
 	ruleFiles := ""
 	if enabled {
-		ruleFiles = recordingFile
+		ruleFiles = ruleFile
 	}
 	return errors.Join(writePrometheusConfig(i, ruleFiles), i.main.command.Process.Signal(syscall.SIGHUP))
 }
@@ -139,7 +163,7 @@ func setVictoriaMetricsRules(i *instance, enabled bool) error {
 		return err
 	}
 	return i.startHelper(i.config.Vmalert,
-		"-rule="+recordingFile, "-datasource.url="+i.getURL(), "-remoteWrite.url="+i.getURL(), "-httpListenAddr="+address)
+		"-rule="+ruleFile, "-datasource.url="+i.getURL(), "-remoteWrite.url="+i.getURL(), "-httpListenAddr="+address, "-notifier.blackhole")
 }
 
 func measureVictoriaMetricsDisk(ctx context.Context, i *instance, sampleCount float64) (diskUsage, error) {

@@ -30,18 +30,27 @@ const (
 	fullAlerts         = 800
 )
 
+// The values of Workload.Name.
+const (
+	Moraine            = "moraine"
+	MoraineRealClients = "moraine-real-clients"
+	Kubernetes         = "kubernetes"
+)
+
 // Workload determines the fleet and the query mix. The struct tags are its command-line flags.
 type Workload struct {
+	Name            string          `name:"workload" default:"moraine-real-clients" enum:"moraine-real-clients,moraine,kubernetes" help:"The fleet and its queries (${enum})."`
 	Seed            uint64          `default:"1" help:"Seed of the fleet, its samples and the query mix."`
-	Hosts           int             `default:"600" help:"Number of hosts. Full Moraine has 60000."`
-	SeriesPerHost   int             `default:"500" help:"Series per host. The built-in queries need at least 60."`
-	ExporterSeries  int             `default:"-1" help:"Series of the one large exporter; -1 scales with the fleet."`
-	ScrapeInterval  time.Duration   `default:"20s" help:"Scrape interval."`
+	Hosts           int             `default:"600" help:"Size of the fleet, in hosts of 500 series. Full size is 60000."`
+	PodChurn        float64         `default:"0.3" help:"Fraction of the Kubernetes pods replaced per hour. High churn is 2.5."`
+	SeriesPerHost   int             `default:"500" help:"Series per Moraine host. The built-in queries need at least 60."`
+	ExporterSeries  int             `default:"-1" help:"Series of Moraine's large exporter; -1 scales with the fleet."`
+	ScrapeInterval  time.Duration   `default:"20s" help:"Moraine's scrape interval."`
 	Panels          int             `default:"-1" help:"Number of panels; -1 scales with --hosts."`
 	Alerts          int             `default:"-1" help:"Number of alert rules; -1 scales with --hosts."`
 	QuerySeed       uint64          `help:"If not 0, the seed of an alternative query mix, with other popular windows and templates."`
 	QueriesFile     string          `placeholder:"FILE" help:"Query templates to use instead of the built-in ones, one per line."`
-	OtherSteps      []time.Duration `default:"30s,1m,2m" help:"Steps of the 15% of dashboards that do not use 15s. Add 20s for steps off the pane grid."`
+	OtherSteps      []time.Duration `default:"30s,1m,2m" help:"With --workload moraine, the steps of the 15% of dashboards that do not use 15s."`
 	PooledQuantiles bool            `help:"Add quantile_over_time_by panels, which only panedb answers."`
 }
 
@@ -58,7 +67,7 @@ type Config struct {
 	Duration    time.Duration `default:"10m" help:"Measured time of a steady run; 0 runs until interrupted."`
 	Progress    time.Duration `default:"10s" help:"Interval between progress lines."`
 
-	Sender string `default:"mixed" enum:"per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum})."`
+	Sender string `default:"auto" enum:"auto,per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum}). auto is batched for Kubernetes, else mixed."`
 	// BulkHistory about halves the generator's CPU while loading. It is off because the load figures
 	// then describe neither real sender style; turn it on when the generator limits the load rate
 	// (journal/load-generator.md).
@@ -69,21 +78,24 @@ type Config struct {
 	WriteConcurrency int           `default:"512" help:"Maximum number of on-time write requests in flight."`
 	WriteTimeout     time.Duration `default:"30s" help:"Timeout of one write attempt."`
 
-	Refresh        time.Duration `default:"15s" help:"Interval between refreshes of a dashboard or alert query."`
-	ReplacedPanels float64       `default:"0.02" help:"Fraction of panels that get a new text each minute."`
-	QueryTimeout   time.Duration `default:"30s" help:"Timeout of a query, from its scheduled time."`
-	AlertQueries   bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file."`
-	Gzip           bool          `default:"true" negatable:"" help:"Accept gzip-compressed answers, as Grafana does."`
-	UseRecordings  bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
+	Refresh         time.Duration `default:"15s" help:"Interval between refreshes of a dashboard or alert query."`
+	ReplacedPanels  float64       `default:"0.02" help:"Fraction of panels that get a new text each minute."`
+	VariableChanges float64       `default:"0.05" help:"Fraction of dashboards whose viewer changes their variables each minute, except with --workload moraine."`
+	QueryTimeout    time.Duration `default:"30s" help:"Timeout of a query, from its scheduled time."`
+	AlertQueries    bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file, as it always does for Kubernetes."`
+	Gzip            bool          `default:"true" negatable:"" help:"Accept gzip-compressed answers, as Grafana does."`
+	UseRecordings   bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
 
 	CheckCores   float64       `default:"0.25" help:"Cores, at most 1, to spend on checking answers; 0 disables the checks."`
 	CheckSeries  int           `default:"400000" help:"Maximum number of series that one check reads."`
 	Visibility   time.Duration `default:"30s" help:"An answer must hold every sample acknowledged this long before the request."`
 	ExistingData bool          `help:"The servers hold older samples of the same fleet, so do not check points that read them."`
 
-	Scenario      string        `default:"steady" enum:"steady,stall,late-burst,outage,incident" help:"What happens in the measured time (${enum})."`
+	Scenario      string        `default:"steady" enum:"steady,stall,late-burst,outage,pause,incident,overload" help:"What happens in the measured time (${enum})."`
 	PhaseDuration time.Duration `default:"1m" help:"Length of each phase of a scenario. Scenarios ignore --duration."`
 	LateSamples   int           `default:"200000" help:"Size of the late burst, in samples."`
+	PauseDuration time.Duration `default:"90s" help:"How long half of the senders pause in the pause scenario."`
+	ExpensiveRate float64       `default:"20" help:"Never-repeated fleet-wide queries per second, over all shards, in the overload scenario."`
 
 	Shard        Shard     `default:"0/1" placeholder:"I/N" help:"Generate part I, from 0, of N. Needs --start-time."`
 	StartTime    Timestamp `placeholder:"TIME" help:"When loading starts, as Unix seconds or RFC 3339; the same for all shards. Default: now."`
@@ -153,6 +165,22 @@ func (t Timestamp) ToTime() time.Time {
 	return time.UnixMilli(int64(t))
 }
 
+// applyWorkload resolves the settings that depend on the workload.
+func (c *Config) applyWorkload(mix *querymix.Mix) {
+	if c.Sender == "auto" {
+		c.Sender = "mixed"
+		if c.Name == Kubernetes {
+			c.Sender = "batched"
+		}
+	}
+	if c.Name == Moraine {
+		c.VariableChanges = 0
+	}
+	if len(mix.RecordingRules) > 0 {
+		c.AlertQueries = false // The alerts are in one file with the recording rules.
+	}
+}
+
 func (c *Config) validate() error {
 	var problems []error
 	require := func(condition bool, format string, arguments ...any) {
@@ -166,21 +194,23 @@ func (c *Config) validate() error {
 		require(err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != "", "--target %q is not an http or https URL", target)
 	}
 	require(min(c.History, c.WritesOnly, c.Warmup, c.Duration, c.Visibility) >= 0, "--history, --writes-only, --warmup, --duration and --visibility must not be negative")
-	require(c.ReplacedPanels >= 0 && c.ReplacedPanels <= 1, "--replaced-panels must be from 0 to 1")
-	require(min(c.Progress, c.Refresh, c.QueryTimeout, c.WriteTimeout, c.PhaseDuration) >= time.Millisecond,
-		"--progress, --refresh, --query-timeout, --write-timeout and --phase-duration must be at least 1ms")
+	require(min(c.ReplacedPanels, c.VariableChanges) >= 0 && max(c.ReplacedPanels, c.VariableChanges) <= 1, "--replaced-panels and --variable-changes must be from 0 to 1")
+	require(c.ExpensiveRate >= 0.001 && c.ExpensiveRate <= 10_000, "--expensive-rate %g is outside 0.001 to 10000", c.ExpensiveRate)
+	require(min(c.Progress, c.Refresh, c.QueryTimeout, c.WriteTimeout, c.PhaseDuration, c.PauseDuration) >= time.Millisecond,
+		"--progress, --refresh, --query-timeout, --write-timeout, --phase-duration and --pause-duration must be at least 1ms")
 	require(min(c.Reordered, c.Resent, c.Late) >= 0 && c.Reordered+c.Resent+c.Late <= 1, "--reordered, --resent and --late must be fractions with a sum of at most 1")
 	require(min(c.WriteConcurrency, c.CheckSeries, c.LateSamples) > 0, "--write-concurrency, --check-series and --late-samples must be positive")
 	require(c.CheckCores >= 0 && c.CheckCores <= 1, "--check-cores %g is outside 0 to 1", c.CheckCores)
-	require(c.Shard.Index >= 0 && c.Shard.Index < c.Shard.Count && c.Shard.Count <= max(1, c.Hosts), "--shard %d/%d needs 0 <= I < N <= --hosts", c.Shard.Index, c.Shard.Count)
+	require(c.Shard.Index >= 0 && c.Shard.Index < c.Shard.Count, "--shard %d/%d needs 0 <= I < N", c.Shard.Index, c.Shard.Count)
 	require(c.Shard.Count <= 1 || c.StartTime != 0, "--shard needs a --start-time that all shards share")
 	require(c.StartTime == 0 || time.Since(time.UnixMilli(int64(c.StartTime))).Abs() < 24*time.Hour, "--start-time is more than 24 hours from now")
 	require(c.HistorySpeed > 1, "--history-speed %g must exceed 1", c.HistorySpeed)
 	return errors.Join(problems...)
 }
 
-// Build returns the workload's fleet and initial query mix.
-func (w Workload) Build() (*fleet.Fleet, *querymix.Mix, error) {
+// Build returns the workload's fleet and initial query mix, whose panels name the pods that exist
+// at queryTime. The rules do not depend on queryTime.
+func (w Workload) Build(queryTime time.Time) (*fleet.Fleet, *querymix.Mix, error) {
 	scale := func(count, full, minimum int) int {
 		if count >= 0 {
 			return count
@@ -189,6 +219,7 @@ func (w Workload) Build() (*fleet.Fleet, *querymix.Mix, error) {
 	}
 	f, err := fleet.New(fleet.Config{
 		Seed: w.Seed, Hosts: w.Hosts, SeriesPerHost: w.SeriesPerHost, Interval: w.ScrapeInterval.Milliseconds(),
+		IsKubernetes: w.Name == Kubernetes, PodChurn: w.PodChurn,
 		ExporterSeries: scale(w.ExporterSeries, fullExporterSeries*w.SeriesPerHost/fullSeriesPerHost, 1),
 	})
 	if err != nil {
@@ -196,6 +227,7 @@ func (w Workload) Build() (*fleet.Fleet, *querymix.Mix, error) {
 	}
 	config := querymix.Config{
 		Seed: fleet.Hash(w.Seed, w.QuerySeed), Panels: scale(w.Panels, fullPanels, 20), Alerts: scale(w.Alerts, fullAlerts, 4),
+		HasRealClients: w.Name != Moraine, Time: queryTime,
 		ShufflePopularity: w.QuerySeed != 0, OtherSteps: w.OtherSteps, PooledQuantiles: w.PooledQuantiles,
 	}
 	for _, step := range w.OtherSteps {

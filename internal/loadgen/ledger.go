@@ -3,6 +3,7 @@ package loadgen
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -38,6 +39,22 @@ type pendingCount struct {
 
 // ledger tracks which deliveries the servers have answered, in constant memory per target.
 type ledger struct {
+	// senders is complete before the first request.
+	senders []*sendLedger
+
+	mutex           sync.Mutex
+	refused         timeRange
+	refusedByTarget map[int]timeRange
+	// observations holds, per shard, its recent progress in time order.
+	observations [][]observation
+}
+
+func newLedger(shardCount int) *ledger {
+	return &ledger{refusedByTarget: map[int]timeRange{}, observations: make([][]observation, shardCount)}
+}
+
+// sendLedger tracks the unanswered requests of one sender.
+type sendLedger struct {
 	// advanced is signaled when a request completes.
 	advanced chan struct{}
 
@@ -47,28 +64,23 @@ type ledger struct {
 	// pending counts unanswered requests by their earliest due time. Its first count is positive.
 	pending []pendingCount
 	// burst counts the unanswered requests of the late burst, which pending leaves out.
-	burst           pendingCount
-	refused         timeRange
-	refusedByTarget map[int]timeRange
-	// observations holds, per shard, its recent progress in time order.
-	observations [][]observation
+	burst pendingCount
 }
 
-func newLedger(historyStart int64, shardCount int) *ledger {
-	return &ledger{
-		advanced: make(chan struct{}, 1), cursor: historyStart,
-		refusedByTarget: map[int]timeRange{}, observations: make([][]observation, shardCount),
-	}
+func (l *ledger) addSender(historyStart int64) *sendLedger {
+	added := &sendLedger{advanced: make(chan struct{}, 1), cursor: historyStart}
+	l.senders = append(l.senders, added)
+	return added
 }
 
-func (l *ledger) setCursor(cursor int64) {
+func (l *sendLedger) setCursor(cursor int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.cursor = cursor
 }
 
 // beginRequest registers a request. due is past the cursor and never decreases between calls.
-func (l *ledger) beginRequest(due int64) {
+func (l *sendLedger) beginRequest(due int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if last := len(l.pending) - 1; last >= 0 && l.pending[last].due == due {
@@ -79,7 +91,7 @@ func (l *ledger) beginRequest(due int64) {
 }
 
 // endRequest records the final reply to the request that began with due.
-func (l *ledger) endRequest(due int64) {
+func (l *sendLedger) endRequest(due int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index, _ := slices.BinarySearchFunc(l.pending, due, func(p pendingCount, due int64) int { return cmp.Compare(p.due, due) })
@@ -105,21 +117,21 @@ func (l *ledger) markRefused(f *fleet.Fleet, segments []fleet.Segment) {
 }
 
 // beginBurst registers the requests of the late burst. due is past the cursor.
-func (l *ledger) beginBurst(due int64, requestCount int) {
+func (l *sendLedger) beginBurst(due int64, requestCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.burst = pendingCount{due, requestCount}
 }
 
 // endBurstRequest is endRequest for a request of the late burst.
-func (l *ledger) endBurstRequest() {
+func (l *sendLedger) endBurstRequest() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.burst.count--
 }
 
 // getSettled returns the due time up to which everything but the burst is answered. It requires l.mutex.
-func (l *ledger) getSettled() int64 {
+func (l *sendLedger) getSettled() int64 {
 	if len(l.pending) > 0 {
 		return min(l.cursor, l.pending[0].due-1)
 	}
@@ -127,24 +139,34 @@ func (l *ledger) getSettled() int64 {
 }
 
 // getSendProgress ignores the late burst, whose senders are independent of the others.
-func (l *ledger) getSendProgress() (settled, cursor int64) {
+func (l *sendLedger) getSendProgress() (settled, cursor int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.getSettled(), l.cursor
 }
 
-func (l *ledger) getProgress() progress {
+func (l *sendLedger) getSettledWithBurst() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	current := progress{l.getSettled(), l.refused}
 	if l.burst.count > 0 {
-		current.settled = min(current.settled, l.burst.due-1)
+		return min(l.getSettled(), l.burst.due-1)
 	}
-	return current
+	return l.getSettled()
+}
+
+// getProgress reads the refusals last, so that they include those of every settled request.
+func (l *ledger) getProgress() progress {
+	settled := int64(math.MaxInt64)
+	for _, sender := range l.senders {
+		settled = min(settled, sender.getSettledWithBurst())
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return progress{settled, l.refused}
 }
 
 // isBurstAnswered reports whether every request of the burst that is due at due has its final reply.
-func (l *ledger) isBurstAnswered(due int64) bool {
+func (l *sendLedger) isBurstAnswered(due int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.cursor >= due && l.burst.count == 0

@@ -66,10 +66,14 @@ func (q *querier) sendAll(ctx, scheduling context.Context, start time.Time) {
 	defer q.queries.Wait()
 	refreshes := q.listRefreshes()
 	panelCount := len(q.mix.ListPanels()) - len(q.mix.Alerts)
-	replacedCount, incidentPending := 0, q.config.Scenario == "incident"
+	replacedCount, changedCount, incidentPending := 0, 0, q.config.Scenario == "incident"
 	for round := start; len(refreshes) > 0; round = round.Add(q.config.Refresh) {
 		for _, r := range refreshes {
 			scheduled := round.Add(r.offset)
+			q.mix.Time = scheduled
+			for ; changedCount < int(scheduled.Sub(start).Minutes()*q.config.VariableChanges*float64(len(q.mix.Dashboards))); changedCount++ {
+				q.mix.ChangeVariables()
+			}
 			for ; replacedCount < int(scheduled.Sub(start).Minutes()*q.config.ReplacedPanels*float64(panelCount)); replacedCount++ {
 				q.mix.ReplacePanel()
 			}
@@ -109,7 +113,7 @@ func (q *querier) refreshPanels(ctx context.Context, index int, scheduled time.T
 
 // buildRequest aligns a range to its step as Grafana does. Grafana does not align instant queries.
 func buildRequest(panel querymix.Panel, scheduled time.Time) queryRequest {
-	request := queryRequest{text: panel.Text, end: scheduled.UnixMilli(), step: panel.Step.Milliseconds()}
+	request := queryRequest{text: panel.Text, end: scheduled.Add(-panel.Delay).UnixMilli(), step: panel.Step.Milliseconds()}
 	if request.step > 0 {
 		request.end -= request.end % request.step
 	}
@@ -122,22 +126,18 @@ func (q *querier) sendPanel(ctx context.Context, panel querymix.Panel, scheduled
 	if q.recording != nil {
 		request.text = q.recording.Rewrite(request.text)
 	}
-	var response queryResponse
-	var err error
-	if q.inFlight.Add(1) <= maxQueriesInFlight {
-		response, err = q.runQuery(ctx, request, scheduled, checked)
-	} else {
-		err = fmt.Errorf("over %d queries in flight", maxQueriesInFlight)
-	}
-	q.inFlight.Add(-1)
+	response, err := q.runLimitedQuery(ctx, &q.inFlight, request, scheduled, checked)
 	latency := time.Since(scheduled)
 	isUnfinished := err != nil && ctx.Err() != nil
 	if err != nil && !isUnfinished {
 		latency = max(latency, q.config.QueryTimeout)
+		q.levels.addMiss(scheduled)
 		q.recorder.addError(report.MissedQueries, fmt.Errorf("query missed: %s: %w", request.text, err))
 	}
+	name := report.QueryLatency(string(panel.Class), firstSeen)
+	q.levels.observe(scheduled, name, latency > getLatencyTarget(panel.Class, firstSeen))
 	q.recorder.record(scheduled, func(m report.Measurements) {
-		m.GetHistogram(report.QueryLatency(string(panel.Class), firstSeen)).Observe(latency)
+		m.GetHistogram(name).Observe(latency)
 		m.Counters[report.Queries]++
 		m.Counters[report.ResponseBytes] += response.size
 		if isUnfinished {
@@ -149,6 +149,16 @@ func (q *querier) sendPanel(ctx context.Context, panel querymix.Panel, scheduled
 	if checked {
 		q.verifier.submitAnswer(sampledAnswer{panel.Class, request, response}, err == nil)
 	}
+}
+
+// runLimitedQuery is runQuery, unless inFlight has reached maxQueriesInFlight.
+func (e *environment) runLimitedQuery(ctx context.Context, inFlight *atomic.Int64, request queryRequest, scheduled time.Time, keepBody bool) (queryResponse, error) {
+	count := inFlight.Add(1)
+	defer inFlight.Add(-1)
+	if count > maxQueriesInFlight {
+		return queryResponse{}, fmt.Errorf("over %d queries in flight", maxQueriesInFlight)
+	}
+	return e.runQuery(ctx, request, scheduled, keepBody)
 }
 
 // runQuery sends a query with the run's timeout, and verifies that its watermark is not older than

@@ -1,4 +1,4 @@
-// Package loadgen drives the Moraine workload against Prometheus-compatible servers.
+// Package loadgen drives a synthetic fleet and its queries against Prometheus-compatible servers.
 //
 // A run loads history in time order, catches up with the clock, then adds open-loop dashboard and
 // alert queries. It measures latency, freshness and resource use, and verifies sampled answers
@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"sync"
@@ -49,6 +50,9 @@ type environment struct {
 	ledger   *ledger
 	client   *client
 	recorder *recorder
+	levels   *levelTracker
+	// liveFrom is the earliest scheduled time of a write whose latency is recorded; 0 while history loads.
+	liveFrom atomic.Int64
 	// watermark is the highest that any answer has stated.
 	watermark atomic.Int64
 	// abort ends the run with an error.
@@ -59,7 +63,8 @@ type environment struct {
 type run struct {
 	*environment
 	mix        *querymix.Mix
-	sender     *sender
+	senders    []*sender
+	verifier   *verifier
 	goroutines sync.WaitGroup
 	// lastReading ends the previous progress interval, and measuredStart begins the measured time.
 	lastReading   reading
@@ -74,24 +79,32 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	f, mix, err := config.Build()
+	config.StartTime = cmp.Or(config.StartTime, Timestamp(time.Now().UnixMilli()))
+	f, mix, err := config.Build(config.StartTime.ToTime())
 	if err != nil {
 		return nil, err
 	}
-	config.StartTime = cmp.Or(config.StartTime, Timestamp(time.Now().UnixMilli()))
+	if config.Shard.Count > f.MachineCount {
+		return nil, fmt.Errorf("--shard %d/%d has more shards than the fleet's %d machines", config.Shard.Index, config.Shard.Count, f.MachineCount)
+	}
+	config.applyWorkload(mix)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var abortOnce sync.Once
 	var abortErr error
 	e := &environment{
 		config: &config, fleet: f, schedule: newSchedule(&config, f), client: newClient(&config), recorder: newRecorder(config.Logger),
+		ledger: newLedger(config.Shard.Count), levels: newLevelTracker(),
 		abort: func(err error) { abortOnce.Do(func() { abortErr = err; cancel() }) },
 	}
-	e.ledger = newLedger(e.schedule.historyStart, config.Shard.Count)
 	if config.KeepTimeline {
 		e.recorder.timeline = report.NewTimeline(e.client.urls)
 	}
-	r := &run{environment: e, mix: mix, sender: newSender(e), results: map[string]float64{}}
+	v, err := newVerifier(e, mix.RecordingRules)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{environment: e, mix: mix, senders: newSenders(e), verifier: v, results: map[string]float64{}}
 	phases, err := r.listPhases()
 	if err != nil {
 		return nil, err
@@ -109,24 +122,29 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 func (r *run) executePhases(ctx context.Context, phases []phase) {
 	sleepUntil(ctx, time.UnixMilli(int64(r.config.StartTime)))
 	r.client.watchReadiness(ctx, &r.goroutines)
+	if err := r.verifier.findRecordingRules(ctx); err != nil {
+		r.recorder.logger.Warn("the recording rules must be loaded before the queries start", "error", err)
+	}
 	r.lastReading = r.takeReading(ctx, reading{})
 	r.executePhase(ctx, time.Time{}, phase{name: PhaseLoad, action: r.loadHistory})
 	end := time.Now()
 	if r.config.Shard.Count > 1 {
 		end = time.UnixMilli(r.schedule.getShardLiveTime())
 	}
-	r.sender.liveFrom.Store(end.UnixMilli())
+	r.liveFrom.Store(end.UnixMilli())
 	end = end.Add(r.config.WritesOnly)
 	r.schedule.scenarioStart.Store(end.Add(r.config.Warmup + r.config.PhaseDuration).UnixMilli())
 	r.executePhase(ctx, end, phase{name: PhaseWritesOnly})
 
 	scheduling, stopScheduling := context.WithCancel(ctx)
 	defer stopScheduling()
-	v := newVerifier(r.environment)
 	var queries sync.WaitGroup
 	queryStart := end
-	queries.Go(func() { newQuerier(r.environment, r.mix, v).sendAll(ctx, scheduling, queryStart) })
-	for _, loop := range []func(context.Context){v.checkAll, r.exchangeProgress, r.pollWatermark, r.probeCorrections} {
+	queries.Go(func() { newQuerier(r.environment, r.mix, r.verifier).sendAll(ctx, scheduling, queryStart) })
+	if r.config.Scenario == "overload" {
+		queries.Go(func() { r.sendExpensiveQueries(ctx) })
+	}
+	for _, loop := range []func(context.Context){r.verifier.checkAll, r.exchangeProgress, r.pollWatermark, r.probeCorrections} {
 		r.goroutines.Go(func() { loop(ctx) })
 	}
 	end = end.Add(r.config.Warmup)
@@ -138,14 +156,21 @@ func (r *run) executePhases(ctx context.Context, phases []phase) {
 		r.executePhase(ctx, end, p)
 	}
 	stopScheduling()
+	queryEnd := time.Now()
 	r.beginPhase(PhaseDrain) // Queries in flight still count in the span that scheduled them.
 	queries.Wait()
+	maps.Copy(r.results, r.levels.measureRecovery("cold_start", queryStart, queryEnd))
+	if r.config.Scenario == "incident" {
+		maps.Copy(r.results, r.levels.measureRecovery("incident", time.UnixMilli(r.schedule.scenarioStart.Load()), queryEnd))
+	}
 }
 
 // loadHistory starts the senders and returns when they and the watermark have reached the clock.
 // Shards return at their common live time, so that their phases coincide.
 func (r *run) loadHistory(ctx context.Context) map[string]float64 {
-	r.goroutines.Go(func() { r.sender.sendAll(ctx) })
+	for _, s := range r.senders {
+		r.goroutines.Go(func() { s.sendAll(ctx) })
+	}
 	r.goroutines.Go(func() { r.observeLedger(ctx) })
 	if r.config.Shard.Count > 1 {
 		sleepUntil(ctx, time.UnixMilli(r.schedule.getShardLiveTime()))
@@ -173,13 +198,20 @@ func (r *run) waitForWatermark(ctx context.Context) {
 	}
 }
 
-func (r *run) isCaughtUp() bool { return r.sender.getBacklog() < caughtUpBacklog }
+func (r *run) getBacklog() (backlog time.Duration) {
+	for _, s := range r.senders {
+		backlog = max(backlog, s.getBacklog())
+	}
+	return backlog
+}
+
+func (r *run) isCaughtUp() bool { return r.getBacklog() < caughtUpBacklog }
 
 func (r *run) observeLedger(ctx context.Context) {
 	for syncutil.Sleep(ctx, ledgerInterval) {
 		own := r.ledger.getProgress()
 		r.ledger.observeProgress(r.config.Shard.Index, own, r.getObservationRetention())
-		backlog := r.sender.getBacklog().Seconds()
+		backlog := r.getBacklog().Seconds()
 		r.recorder.record(time.Now(), func(m report.Measurements) {
 			m.Maxima[report.BacklogSeconds] = max(m.Maxima[report.BacklogSeconds], backlog)
 		})
@@ -233,7 +265,6 @@ func (r *run) reportProgress(ctx context.Context, name string) {
 	if r.measuredStart != nil {
 		r.measuredUsage.Extend(r.client.urls, r.measuredStart.Reading, r.lastReading.Reading)
 	}
-	r.trackIncident(interval)
 	if r.config.OnProgress != nil {
 		r.config.OnProgress(interval)
 	}
@@ -243,9 +274,12 @@ func (r *run) reportProgress(ctx context.Context, name string) {
 func (r *run) buildReport() *report.Report {
 	c := r.config
 	workload := report.Workload{
-		Seed: c.Seed, Hosts: c.Hosts, Series: r.fleet.SeriesCount(), Panels: len(r.mix.ListPanels()) - len(r.mix.Alerts),
+		Name: c.Name, Seed: c.Seed, Hosts: c.Hosts, Series: r.fleet.SeriesCount(), Panels: len(r.mix.ListPanels()) - len(r.mix.Alerts),
 		Replicas: cmp.Or(c.Replicas, min(3, len(c.Targets))), Sender: c.Sender, Scenario: c.Scenario,
 		History: c.History.String(), Warmup: c.Warmup.String(), StartTime: int64(c.StartTime), Shards: c.Shard.Count,
+	}
+	if c.Name == Kubernetes {
+		workload.PodChurn = c.PodChurn
 	}
 	if c.AlertQueries {
 		workload.Alerts = len(r.mix.Alerts)

@@ -26,6 +26,7 @@ func runWithServer(t *testing.T, test func(t *testing.T, config Config, server *
 		config.Transport, config.Targets = server, []string{"http://first.invalid"}
 		config.Hosts, config.SeriesPerHost, config.ExporterSeries, config.Panels, config.Alerts = 6, 60, 0, 10, 4
 		config.History, config.Warmup, config.Duration, config.WriteConcurrency = 12*time.Minute, 30*time.Second, 90*time.Second, 8
+		config.Name = Moraine
 		config.Reordered, config.Resent, config.Late = 0.1, 0.1, 0.02
 		test(t, config, server)
 	})
@@ -257,7 +258,7 @@ func TestScenarios(t *testing.T) {
 		"late-burst": func(t *testing.T, r *report.Report) {
 			require.InEpsilon(t, 1400, r.Measured.Counters[report.BurstSamples], 0.4)
 			require.Less(t, r.Scenario["late_burst.release_to_corrected_seconds"], 1.0)
-			require.Len(t, r.Scenario, 3)
+			require.Len(t, r.Scenario, 5)
 		},
 		"outage": func(t *testing.T, r *report.Report) {
 			require.InDelta(t, 40, r.Measured.Maxima[report.BacklogSeconds], 1)
@@ -270,7 +271,7 @@ func TestScenarios(t *testing.T) {
 				firstSeen += r.Phases[1].GetHistogram(report.QueryLatency(string(class), true)).Count
 			}
 			require.EqualValues(t, 8, firstSeen)
-			require.Equal(t, map[string]float64{"incident.recovery_seconds": 0}, r.Scenario)
+			require.Equal(t, map[string]float64{"cold_start.misses": 0, "cold_start.recovery_seconds": 0, "incident.misses": 0, "incident.recovery_seconds": 0}, r.Scenario)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

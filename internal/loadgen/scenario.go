@@ -2,15 +2,18 @@ package loadgen
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/loadgen/querymix"
 	"panedb/internal/loadgen/report"
 )
 
-// repeatedQueryTarget is the service level, in milliseconds, that ends an incident.
-const repeatedQueryTarget = 25
+// catchUpTimeout ends the wait for senders whose backlog does not shrink.
+const catchUpTimeout = 5 * time.Minute
 
 // phase is a part of the measured time. It lasts for duration and until its action, if any, returns.
 type phase struct {
@@ -46,6 +49,10 @@ func (r *run) listPhases() ([]phase, error) {
 		return append(phases, phase{"withholding", length + burstAge*time.Millisecond, nil}, phase{"late burst", length, r.measureBurst}), nil
 	case "outage":
 		return append(phases, phase{"outage", length, nil}, phase{"backlog", min(length, time.Minute), r.measureBacklog}), nil
+	case "pause":
+		return append(phases, phase{"pause", r.config.PauseDuration, nil}, phase{"backlog", length, r.measureCatchUp}), nil
+	case "overload":
+		return append(phases, phase{"overload", length, nil}, phase{"after overload", length, nil}), nil
 	case "incident":
 		return append(phases, phase{"incident", length, nil}, phase{"after incident", length, nil}), nil
 	}
@@ -55,12 +62,12 @@ func (r *run) listPhases() ([]phase, error) {
 // measureBurst times the burst. Epochs are cluster-wide, so an answer that shows a probe written
 // after the burst's last acknowledgement holds the whole burst.
 func (r *run) measureBurst(ctx context.Context) map[string]float64 {
-	release := r.schedule.getBurstTime()
-	if !waitUntil(ctx, func() bool { return r.ledger.isBurstAnswered(release) }) {
+	s, release := r.senders[0], r.schedule.getBurstTime()
+	if !waitUntil(ctx, func() bool { return s.requests.isBurstAnswered(release) }) {
 		return nil
 	}
 	acknowledged := time.Now()
-	r.recorder.record(acknowledged, func(m report.Measurements) { m.Counters[report.BurstSamples] = r.sender.burstSamples.Load() })
+	r.recorder.record(acknowledged, func(m report.Measurements) { m.Counters[report.BurstSamples] = s.burstSamples.Load() })
 	results := map[string]float64{"late_burst.release_to_last_acknowledgement_seconds": acknowledged.Sub(time.UnixMilli(release)).Seconds()}
 	if _, err := r.measureCorrection(ctx, "loadgen_burst_probe"); err == nil {
 		results["late_burst.last_acknowledgement_to_corrected_seconds"] = time.Since(acknowledged).Seconds()
@@ -77,19 +84,41 @@ func (r *run) measureBacklog(ctx context.Context) map[string]float64 {
 	return map[string]float64{"outage.catch_up_seconds": time.Since(outageEnd).Seconds()}
 }
 
-// trackIncident keeps the time from the incident to the end of the last progress interval in which
-// a panel class missed its target.
-func (r *run) trackIncident(interval report.Span) {
-	const name = "incident.recovery_seconds"
-	elapsed := interval.End.Sub(time.UnixMilli(r.schedule.scenarioStart.Load())).Seconds()
-	if r.config.Scenario != "incident" || elapsed <= 0 {
-		return
+func (r *run) measureCatchUp(ctx context.Context) map[string]float64 {
+	pauseEnd := time.UnixMilli(r.schedule.getPauseEnd())
+	ctx, cancel := context.WithTimeout(ctx, max(catchUpTimeout, 2*r.config.PauseDuration))
+	defer cancel()
+	if waitUntil(ctx, r.isCaughtUp) {
+		return map[string]float64{"pause.catch_up_seconds": time.Since(pauseEnd).Seconds()}
 	}
-	recovery := r.results[name]
-	for _, class := range []querymix.Class{querymix.Host, querymix.Service, querymix.Fleet} {
-		if interval.Latencies[report.QueryLatency(string(class), false)].Quantile(0.99) > repeatedQueryTarget {
-			recovery = elapsed
+	return map[string]float64{"pause.not_caught_up_after_seconds": time.Since(pauseEnd).Seconds(), "pause.final_backlog_seconds": r.getBacklog().Seconds()}
+}
+
+// sendExpensiveQueries sends this shard's part of the overload, open-loop, and returns once it is answered.
+func (e *environment) sendExpensiveQueries(ctx context.Context) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	var inFlight atomic.Int64
+	start := time.UnixMilli(e.schedule.scenarioStart.Load())
+	for number := e.config.Shard.Index; ; number += e.config.Shard.Count {
+		elapsed := time.Duration((float64(number) + 0.5) / e.config.ExpensiveRate * float64(time.Second))
+		scheduled := start.Add(elapsed)
+		if elapsed >= e.config.PhaseDuration || !sleepUntil(ctx, scheduled) {
+			return
 		}
+		queries.Go(func() {
+			request := buildRequest(querymix.BuildExpensivePanel(uint64(e.config.StartTime), number), scheduled)
+			_, err := e.runLimitedQuery(ctx, &inFlight, request, scheduled, false)
+			latency, name := time.Since(scheduled), report.ExpensiveAnswered
+			if _, isRefused := errors.AsType[*statusError](err); isRefused {
+				name = report.ExpensiveRefused
+			} else if err != nil {
+				name = report.ExpensiveUnanswered
+			}
+			if err != nil && ctx.Err() == nil {
+				e.recorder.addError(name, fmt.Errorf("%s: %w", name, err))
+			}
+			e.recorder.record(scheduled, func(m report.Measurements) { m.GetHistogram(name).Observe(latency) })
+		})
 	}
-	r.results[name] = recovery
 }

@@ -11,8 +11,6 @@ import (
 const (
 	// scrapeDuration separates a scrape's nominal time from its earliest send time.
 	scrapeDuration = fleet.MaxJitter + 50
-	// exporterSendDuration is the time over which the large exporter's parts are sent.
-	exporterSendDuration = 4000
 	// maxLateness leaves room below the server's limit of 10 minutes for catchUpLead.
 	maxLateness = 570_000
 	// burstAge is how long the newest withheld scrape waits, so that the watermark has passed it.
@@ -51,7 +49,10 @@ func newSchedule(config *Config, f *fleet.Fleet) *schedule {
 		// A shard that trails the others while loading would exceed the server's lateness limit.
 		s.lateFrom = s.getShardLiveTime()
 	}
-	samplesPerPhase := float64(f.SeriesCount()) * float64(config.PhaseDuration.Milliseconds()) / float64(f.Interval)
+	samplesPerPhase := 0.0
+	for i := range f.Targets {
+		samplesPerPhase += float64(f.Targets[i].SeriesCount()) * float64(config.PhaseDuration.Milliseconds()) / float64(f.Targets[i].Interval)
+	}
 	s.burstFraction = float64(config.LateSamples) / samplesPerPhase
 	s.scenarioStart.Store(math.MaxInt64 / 2)
 	return s
@@ -76,10 +77,19 @@ func (s *schedule) getScenarioPhase(timestamp int64) int {
 }
 
 func (s *schedule) isStalled(target *fleet.Target, phase int) bool {
-	if s.config.Scenario != "stall" || phase < 0 || phase >= len(stallFractions) || target.Index >= s.fleet.Hosts {
+	if s.config.Scenario != "stall" || phase < 0 || phase >= len(stallFractions) || target.IsExporterPart {
 		return false
 	}
-	return target.Index == 0 || fleet.ToUnit(fleet.Hash(fleet.Hash(s.fleet.Seed, 10), uint64(target.Index))) < stallFractions[phase]
+	return target.Sender == 0 || fleet.ToUnit(fleet.Hash(fleet.Hash(s.fleet.Seed, 10), uint64(target.Sender))) < stallFractions[phase]
+}
+
+// isPausing reports whether target belongs to the half of the senders that the pause scenario stops.
+func (s *schedule) isPausing(target *fleet.Target) bool {
+	return s.config.Scenario == "pause" && !target.IsExporterPart && fleet.Hash(fleet.Hash(s.fleet.Seed, 14), uint64(target.Sender))%2 == 0
+}
+
+func (s *schedule) getPauseEnd() int64 {
+	return s.scenarioStart.Load() + s.config.PauseDuration.Milliseconds()
 }
 
 // getDelivery returns when and how a scrape is first sent. due is at least its nominal time plus
@@ -90,33 +100,33 @@ func (s *schedule) getDelivery(target *fleet.Target, number int64) (due int64, k
 	if nominal < s.historyStart || s.isStalled(target, phase) {
 		return 0, neverSent
 	}
-	due = nominal + scrapeDuration
-	if part := target.Index - s.fleet.Hosts; part > 0 {
-		due += int64(part * exporterSendDuration / (len(s.fleet.Targets) - s.fleet.Hosts))
-	}
-	hash := fleet.Hash(fleet.Hash(fleet.Hash(s.fleet.Seed, 11), uint64(target.Index)), uint64(number))
+	due = nominal + scrapeDuration + target.SendDelay
+	hash := fleet.Hash(fleet.Hash(fleet.Hash(s.fleet.Seed, 11), uint64(target.Sender)), uint64(number))
 	choice, amount := fleet.ToUnit(hash), fleet.ToUnit(fleet.Hash(hash, 0))
 	switch c := s.config; {
 	case phase == 0 && c.Scenario == "late-burst" && amount < s.burstFraction:
 		return s.getBurstTime(), burst
 	case choice < c.Reordered:
-		return due + s.fleet.Interval + 100, onTime
+		return due + target.Interval + 100, onTime
 	case choice < c.Reordered+c.Resent:
 		return due, resent
 	case choice < c.Reordered+c.Resent+c.Late && nominal >= s.lateFrom:
-		return due + int64(amount*(maxLateness-exporterSendDuration)), late
+		return due + int64(amount*float64(maxLateness-target.SendDelay)), late
 	}
 	return due, onTime
 }
 
 // getReleaseTime returns the earliest clock time at which deliveries that are due at due are sent.
-func (s *schedule) getReleaseTime(due int64) int64 {
+func (s *schedule) getReleaseTime(due int64, isPausing bool) int64 {
 	release := max(due, int64(s.config.StartTime))
 	if s.config.Shard.Count > 1 {
 		release = max(release, int64(s.config.StartTime)+int64(float64(due-s.historyStart)/s.config.HistorySpeed))
 	}
 	if s.config.Scenario == "outage" && s.getScenarioPhase(due) == 0 {
 		release = s.scenarioStart.Load() + s.config.PhaseDuration.Milliseconds()
+	}
+	if isPausing && due >= s.scenarioStart.Load() {
+		release = max(release, s.getPauseEnd())
 	}
 	return release
 }

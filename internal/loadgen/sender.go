@@ -29,6 +29,9 @@ const (
 	clockSlack      = 2000
 	lateConcurrency = 64
 	requestQueue    = 1 << 16
+	minRequestQueue = 1 << 10
+	// seriesPerServer is the size of the Prometheus servers that a pausing sender simulates.
+	seriesPerServer = 500_000
 )
 
 // writeRequest is one request before it is encoded.
@@ -38,6 +41,8 @@ type writeRequest struct {
 	// firstDue is when its first segment was due, and scheduled is when the request was complete.
 	firstDue, scheduled int64
 	kind                deliveryKind
+	// queueKey is equal in all on-time requests that hold a given series.
+	queueKey int
 }
 
 type delivery struct {
@@ -59,45 +64,82 @@ func (h *deliveryHeap) Pop() any {
 	return last
 }
 
-// sender sends this shard's scrapes in due order. History and live traffic take the same path:
-// history is a backlog.
+// cycleEntry is a scrape that recurs in every cycle of Fleet.Interval, at offset.
+type cycleEntry struct {
+	target *fleet.Target
+	offset int64
+}
+
+// sender sends the scrapes of some targets in due order. History and live traffic take the same
+// path: history is a backlog.
 type sender struct {
 	*environment
-	encoder *fleet.Encoder
+	encoder  *fleet.Encoder
+	requests *sendLedger
+	// isPausing marks the sender that the pause scenario stops. It has many queues with one worker
+	// each, as Prometheus's shards do, so a series never has two on-time requests in flight.
+	isPausing    bool
+	onTimeQueues []chan writeRequest
 	// Late requests have their own workers, as they come from other senders than on-time ones.
-	onTimeRequests, lateRequests chan writeRequest
-	// liveFrom is the earliest scheduled time whose latency is recorded; 0 while history loads.
-	liveFrom     atomic.Int64
+	lateQueue    chan writeRequest
 	burstSamples atomic.Int64
 	workers      sync.WaitGroup
 
 	// The remaining fields belong to the goroutine in dispatchDeliveries.
-	targets    []*fleet.Target // By phase.
-	nextTarget int
-	nextNumber int64
+	cycle      []cycleEntry // By offset.
+	nextEntry  int
+	cycleStart int64
 	delayed    deliveryHeap
 	released   []writeRequest // Of the burst, until sendBurst takes them.
-	batches    [batchQueues]writeRequest
+	// batches has batchQueues elements for each simulated Prometheus server.
+	batches []writeRequest
 }
 
-func newSender(e *environment) *sender {
-	s := &sender{
-		environment: e, encoder: fleet.NewEncoder(e.fleet, batchQueues), nextNumber: e.schedule.historyStart / e.fleet.Interval,
-		onTimeRequests: make(chan writeRequest, requestQueue), lateRequests: make(chan writeRequest, requestQueue),
+// newSenders divides this shard's targets between a sender that pauses and one that does not. It
+// omits a sender that has no target.
+func newSenders(e *environment) (senders []*sender) {
+	encoder := fleet.NewEncoder(e.fleet, batchQueues)
+	for _, isPausing := range []bool{false, true} {
+		s := &sender{environment: e, encoder: encoder, isPausing: isPausing, cycleStart: e.schedule.historyStart / e.fleet.Interval * e.fleet.Interval}
+		seriesCount := s.buildCycle()
+		if seriesCount == 0 {
+			continue
+		}
+		queueCount, serverCount := 1, 1
+		if isPausing {
+			queueCount, serverCount = e.config.WriteConcurrency, 1+seriesCount/seriesPerServer
+		}
+		for range queueCount {
+			s.onTimeQueues = append(s.onTimeQueues, make(chan writeRequest, max(requestQueue/queueCount, minRequestQueue)))
+		}
+		s.lateQueue, s.batches = make(chan writeRequest, requestQueue), make([]writeRequest, serverCount*batchQueues)
+		s.requests = e.ledger.addSender(e.schedule.historyStart)
+		senders = append(senders, s)
 	}
-	for index := range e.fleet.Targets {
-		if e.config.Shard.owns(index) {
-			s.targets = append(s.targets, &e.fleet.Targets[index])
+	return senders
+}
+
+func (s *sender) buildCycle() (seriesCount int) {
+	for index := range s.fleet.Targets {
+		target := &s.fleet.Targets[index]
+		if !s.config.Shard.owns(target.Sender) || s.schedule.isPausing(target) != s.isPausing {
+			continue
+		}
+		seriesCount += target.SeriesCount()
+		for offset := target.Phase; offset < s.fleet.Interval; offset += target.Interval {
+			s.cycle = append(s.cycle, cycleEntry{target, offset})
 		}
 	}
-	slices.SortStableFunc(s.targets, func(a, b *fleet.Target) int { return cmp.Compare(a.Phase, b.Phase) })
-	return s
+	slices.SortFunc(s.cycle, func(a, b cycleEntry) int { return cmp.Compare(a.offset, b.offset) })
+	return seriesCount
 }
 
 // sendAll sends until ctx ends.
 func (s *sender) sendAll(ctx context.Context) {
-	s.startWorkers(ctx, s.config.WriteConcurrency, s.onTimeRequests)
-	s.startWorkers(ctx, lateConcurrency, s.lateRequests)
+	for _, queue := range s.onTimeQueues {
+		s.startWorkers(ctx, s.config.WriteConcurrency/len(s.onTimeQueues), queue)
+	}
+	s.startWorkers(ctx, lateConcurrency, s.lateQueue)
 	s.dispatchDeliveries(ctx)
 	s.workers.Wait()
 }
@@ -115,13 +157,13 @@ func (s *sender) sendBurst(ctx context.Context) {
 	for _, request := range s.released {
 		queue <- request
 	}
-	s.ledger.beginBurst(s.released[0].firstDue, len(s.released))
+	s.requests.beginBurst(s.released[0].firstDue, len(s.released))
 	s.released = nil
 	s.startWorkers(ctx, s.config.WriteConcurrency, queue)
 }
 
 func (s *sender) getNextScrapeTime() int64 {
-	return s.fleet.NominalTime(s.targets[s.nextTarget], s.nextNumber) + scrapeDuration
+	return s.cycleStart + s.cycle[s.nextEntry].offset + scrapeDuration
 }
 
 func (s *sender) getNextEventTime() int64 {
@@ -140,8 +182,8 @@ func (s *sender) getNextEventTime() int64 {
 func (s *sender) dispatchDeliveries(ctx context.Context) {
 	for {
 		now := s.getNextEventTime()
-		s.ledger.setCursor(now - 1)
-		if !sleepUntil(ctx, time.UnixMilli(s.schedule.getReleaseTime(now))) || !s.waitForLead(ctx, now) {
+		s.requests.setCursor(now - 1)
+		if !sleepUntil(ctx, time.UnixMilli(s.schedule.getReleaseTime(now, s.isPausing))) || !s.waitForLead(ctx, now) {
 			return
 		}
 		for s.getNextScrapeTime() <= now {
@@ -164,13 +206,15 @@ func (s *sender) dispatchDeliveries(ctx context.Context) {
 // waitForLead waits until due is within the permitted lead of the oldest unanswered request.
 func (s *sender) waitForLead(ctx context.Context, due int64) bool {
 	for {
-		settled, _ := s.ledger.getSendProgress()
+		settled, _ := s.requests.getSendProgress()
 		lead := due - settled
-		if lead <= catchUpLead || lead <= liveLead && time.Now().UnixMilli()-due < clockSlack {
+		// Senders that return from a pause do not wait for each other.
+		isIndependent := time.Now().UnixMilli()-due < clockSlack || s.isPausing && due >= s.schedule.scenarioStart.Load()
+		if lead <= catchUpLead || lead <= liveLead && isIndependent {
 			return true
 		}
 		select {
-		case <-s.ledger.advanced:
+		case <-s.requests.advanced:
 		case <-ctx.Done():
 			return false
 		}
@@ -178,9 +222,11 @@ func (s *sender) waitForLead(ctx context.Context, due int64) bool {
 }
 
 func (s *sender) scheduleNextScrape() {
-	target, number := s.targets[s.nextTarget], s.nextNumber
-	if s.nextTarget++; s.nextTarget == len(s.targets) {
-		s.nextTarget, s.nextNumber = 0, number+1
+	entry := s.cycle[s.nextEntry]
+	target, number := entry.target, (s.cycleStart+entry.offset)/entry.target.Interval
+	s.nextEntry++
+	if s.nextEntry == len(s.cycle) {
+		s.nextEntry, s.cycleStart = 0, s.cycleStart+s.fleet.Interval
 	}
 	due, kind := s.schedule.getDelivery(target, number)
 	if kind != neverSent {
@@ -193,7 +239,7 @@ func (s *sender) scheduleNextScrape() {
 
 func (s *sender) isBatched(target *fleet.Target) bool {
 	if s.config.Sender == "mixed" {
-		return target.Index >= s.fleet.Hosts || fleet.Hash(s.fleet.Seed, uint64(target.Index))%2 == 0
+		return target.IsExporterPart || fleet.Hash(s.fleet.Seed, uint64(target.Sender))%2 == 0
 	}
 	return s.config.Sender == "batched"
 }
@@ -204,23 +250,24 @@ func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 	case d.kind == burst:
 		s.released = append(s.released, newScrapeRequest(segment, d))
 	case !isLate && s.config.BulkHistory && s.liveFrom.Load() == 0:
-		s.addToBatch(ctx, &s.batches[0], segment, d.due)
+		s.addToBatch(ctx, 0, segment, d.due)
 	case !isLate && s.isBatched(d.target):
-		for segment.Queue = range s.batches {
-			s.addToBatch(ctx, &s.batches[segment.Queue], segment, d.due)
+		server := d.target.Sender / s.config.Shard.Count % (len(s.batches) / batchQueues)
+		for segment.Queue = range batchQueues {
+			s.addToBatch(ctx, server*batchQueues+segment.Queue, segment, d.due)
 		}
 	default:
-		s.ledger.beginRequest(d.due)
+		s.requests.beginRequest(d.due)
 		s.enqueueRequest(ctx, newScrapeRequest(segment, d))
 	}
 }
 
 func newScrapeRequest(segment fleet.Segment, d delivery) writeRequest {
-	return writeRequest{segments: []fleet.Segment{segment}, firstDue: d.due, scheduled: d.due, kind: d.kind}
+	return writeRequest{segments: []fleet.Segment{segment}, firstDue: d.due, scheduled: d.due, kind: d.kind, queueKey: int(fleet.Hash(0, uint64(d.target.Index)) >> 1)}
 }
 
-func (s *sender) addToBatch(ctx context.Context, batch *writeRequest, segment fleet.Segment, due int64) {
-	count := s.encoder.CountSeries(segment)
+func (s *sender) addToBatch(ctx context.Context, index int, segment fleet.Segment, due int64) {
+	batch, count := &s.batches[index], s.encoder.CountSeries(segment)
 	if count == 0 {
 		return
 	}
@@ -228,8 +275,8 @@ func (s *sender) addToBatch(ctx context.Context, batch *writeRequest, segment fl
 		s.flushBatch(ctx, batch, due)
 	}
 	if len(batch.segments) == 0 {
-		s.ledger.beginRequest(due)
-		batch.firstDue = due
+		s.requests.beginRequest(due)
+		batch.firstDue, batch.queueKey = due, index
 	}
 	batch.segments = append(batch.segments, segment)
 	batch.sampleCount += count
@@ -242,9 +289,9 @@ func (s *sender) flushBatch(ctx context.Context, batch *writeRequest, now int64)
 }
 
 func (s *sender) enqueueRequest(ctx context.Context, request writeRequest) {
-	queue := s.onTimeRequests
+	queue := s.onTimeQueues[request.queueKey%len(s.onTimeQueues)]
 	if request.kind == late {
-		queue = s.lateRequests
+		queue = s.lateQueue
 	}
 	select {
 	case queue <- request:
@@ -289,7 +336,12 @@ func (s *sender) recordLatency(request writeRequest, minimum time.Duration) {
 	if liveFrom := s.liveFrom.Load(); liveFrom != 0 && request.scheduled >= liveFrom && request.kind != burst {
 		scheduled := time.UnixMilli(request.scheduled)
 		latency := max(time.Since(scheduled), minimum)
-		s.recorder.record(scheduled, func(m report.Measurements) { m.GetHistogram(report.WriteLatency).Observe(latency) })
+		name := report.WriteLatency
+		if s.isPausing {
+			name = report.PausedWriteLatency
+		}
+		s.levels.observe(scheduled, name, latency > writeTarget)
+		s.recorder.record(scheduled, func(m report.Measurements) { m.GetHistogram(name).Observe(latency) })
 	}
 }
 
@@ -309,7 +361,7 @@ func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
 		encodeBuffers.Put(buffer)
 	}
 	if request.kind != burst {
-		s.ledger.endRequest(request.firstDue)
+		s.requests.endRequest(request.firstDue)
 	}
 	s.recordRequest(request, len(body), err == nil)
 }
@@ -319,7 +371,7 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 		if acknowledged {
 			s.burstSamples.Add(int64(request.sampleCount))
 		}
-		s.ledger.endBurstRequest()
+		s.requests.endBurstRequest()
 	}
 	s.recorder.record(time.Now(), func(m report.Measurements) {
 		m.Counters[report.WriteRequests]++
@@ -339,7 +391,7 @@ func (s *sender) recordRequest(request writeRequest, byteCount int, acknowledged
 
 // getBacklog returns how far the sender is behind the clock, beyond the time that batches wait.
 func (s *sender) getBacklog() time.Duration {
-	settled, cursor := s.ledger.getSendProgress()
+	settled, cursor := s.requests.getSendProgress()
 	if s.config.Sender != "per-host" || s.config.BulkHistory {
 		settled += batchDeadline
 	}

@@ -75,6 +75,8 @@ func (s *fakeServer) RoundTrip(request *http.Request) (*http.Response, error) {
 	case status > 0:
 		response.WriteHeader(status)
 	case request.URL.Path == "/-/ready":
+	case request.URL.Path == "/api/v1/rules":
+		fmt.Fprint(response, `{"status":"success","data":{"groups":[]}}`)
 	case request.URL.Path == "/metrics":
 		seconds := time.Since(s.start).Seconds()
 		fmt.Fprintf(response, "process_cpu_seconds_total %g\nprocess_resident_memory_bytes 2e+09\npanedb_process_anonymous_memory_bytes 1e+09\n", seconds/2)

@@ -39,22 +39,25 @@ type requeryKey struct {
 // classes take turns.
 type verifier struct {
 	*environment
-	checker     *checker.Checker
-	reserved    map[querymix.Class]*atomic.Bool
-	answers     chan sampledAnswer
-	lastRequery map[requeryKey]time.Time
+	checker        *checker.Checker
+	reserved       map[querymix.Class]*atomic.Bool
+	answers        chan sampledAnswer
+	lastRequery    map[requeryKey]time.Time
+	recordingRules []querymix.Rule
+	// recordedFrom is when the servers were first seen to have recordingRules, or 0.
+	recordedFrom int64
 }
 
-func newVerifier(e *environment) *verifier {
+func newVerifier(e *environment, recordingRules []querymix.Rule) (*verifier, error) {
 	v := &verifier{
 		environment: e, checker: checker.New(e.fleet, e.config.CheckSeries, e.config.Seed+uint64(e.config.Shard.Index)),
 		reserved: map[querymix.Class]*atomic.Bool{}, answers: make(chan sampledAnswer, len(querymix.Classes)),
-		lastRequery: map[requeryKey]time.Time{},
+		lastRequery: map[requeryKey]time.Time{}, recordingRules: recordingRules,
 	}
 	for _, class := range querymix.Classes {
 		v.reserved[class] = &atomic.Bool{}
 	}
-	return v
+	return v, v.checker.AddRecordingRules(recordingRules)
 }
 
 // reserveClass reports whether the caller may, and then must, call submitAnswer for class.
@@ -71,6 +74,7 @@ func (v *verifier) submitAnswer(answer sampledAnswer, answered bool) {
 }
 
 func (v *verifier) checkAll(ctx context.Context) {
+	v.waitForRecordingRules(ctx)
 	for {
 		select {
 		case answer := <-v.answers:
@@ -93,7 +97,7 @@ func (v *verifier) checkOlderInstant(ctx context.Context, answer sampledAnswer) 
 		return
 	}
 	v.lastRequery[key] = time.Now()
-	settling := v.config.Visibility + v.config.ScrapeInterval + 2*batchDeadline*time.Millisecond
+	settling := v.config.Visibility + time.Duration(v.fleet.Interval+2*batchDeadline)*time.Millisecond
 	if v.config.Shard.Count > 1 {
 		settling += shardProgressDelay
 	}
@@ -127,6 +131,8 @@ func (v *verifier) checkAnswer(ctx context.Context, answer sampledAnswer) bool {
 	case ctx.Err() != nil:
 	case errors.Is(err, checker.ErrTooLarge):
 		v.recorder.addChecks(map[string]int64{prefix + "skipped_too_large": 1})
+	case errors.Is(err, checker.ErrNotRecorded):
+		v.recorder.addChecks(map[string]int64{prefix + "skipped_not_recorded": 1})
 	case errors.Is(err, checker.ErrUnsupported):
 		v.recorder.addChecks(map[string]int64{prefix + "skipped_unsupported": 1})
 	case err != nil:
@@ -138,6 +144,9 @@ func (v *verifier) checkAnswer(ctx context.Context, answer sampledAnswer) bool {
 			prefix + "recent_points_matched": result.RecentMatched, prefix + "recent_points_undecided": result.RecentUndecided,
 			prefix + "recent_points_far_off": result.RecentFarOff,
 		})
+		if result.ReadsRecorded {
+			v.recorder.addChecks(map[string]int64{prefix + "strict_recorded_points": result.StrictPoints})
+		}
 		if result.Mismatch != "" {
 			v.recorder.addWrongAnswer(answer.request, answer.response, result.Mismatch)
 		}
@@ -159,6 +168,7 @@ func (v *verifier) compareAnswer(ctx context.Context, sampled sampledAnswer) (ch
 	}
 	if response.hasWatermark {
 		answer.End = min(answer.End, response.watermark)
+		answer.RecordedFrom = v.recordedFrom // Other servers do not correct recorded points for late samples.
 	}
 	if request.step == 0 {
 		answer.Start, answer.Step = answer.End, 1
@@ -173,8 +183,8 @@ func (v *verifier) buildVisibility(response queryResponse) func(*fleet.Target, i
 	return func(target *fleet.Target, number int64) checker.Visibility {
 		due, kind := v.schedule.getDelivery(target, number)
 		nominal := v.fleet.NominalTime(target, number)
-		shard, latestSend := shards[target.Index%len(shards)], ended+maxClockSkew
-		if v.config.Shard.owns(target.Index) {
+		shard, latestSend := shards[target.Sender%len(shards)], ended+maxClockSkew
+		if v.config.Shard.owns(target.Sender) {
 			shard.refused, latestSend = refusedByTarget[target.Index], ended
 		}
 		switch {

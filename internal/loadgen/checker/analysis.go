@@ -7,9 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
-	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/loadgen/fleet"
@@ -27,9 +26,11 @@ type plan struct {
 	selectors  []*fleet.Selector
 	// reach is how far before a step, in milliseconds, a sample can affect it.
 	reach int64
-	// splitLabel, if set, is a target label such that each result row depends only on the targets
-	// that share the row's value of it.
-	splitLabel string
+	// recordedReach is the same for recorded points, or 0 if the query reads none.
+	recordedReach int64
+	// splitLabels are such that each result row depends only on the targets that share the row's
+	// group keys of them.
+	splitLabels []string
 	// limit is the k of an outermost topk (sign 1) or bottomk (sign -1), else 0.
 	limit  int
 	sign   float64
@@ -59,17 +60,16 @@ func (c *Checker) planQuery(text string) (*plan, error) {
 		return nil, fmt.Errorf("%w: result type %s", ErrUnsupported, p.expression.Type())
 	}
 	p.unwrapLimit()
-	if err := c.collectSelectors(p); err != nil {
+	if err := c.collectSelectors(p, p.expression, nil, 0); err != nil {
 		return nil, err
 	}
-	minTime, maxTime := promql.FindMinMaxTime(&parser.EvalStmt{Expr: p.expression, Start: time.UnixMilli(0), End: time.UnixMilli(0), LookbackDelta: lookback})
-	if p.reach = -minTime; maxTime > 0 {
-		return nil, fmt.Errorf("%w: negative offset", ErrUnsupported)
+	if len(p.selectors) == 0 {
+		return nil, fmt.Errorf("%w: no selector", ErrUnsupported)
 	}
-	for _, name := range fleet.TargetLabels {
-		if p.pooled != nil && slices.Contains(p.pooled.grouping, name) || p.pooled == nil && isSplitBy(p.expression, name) {
-			p.splitLabel = name
-			break
+	for _, name := range c.fleet.GroupLabels {
+		isSplit := c.isSplitBy(p.expression, name) && (p.pooled == nil || slices.Contains(p.pooled.grouping, name))
+		if isSplit && !slices.ContainsFunc(p.selectors, func(s *fleet.Selector) bool { return !s.HasGroupKey(name) }) {
+			p.splitLabels = append(p.splitLabels, name)
 		}
 	}
 	return p, nil
@@ -89,45 +89,90 @@ func (p *plan) unwrapLimit() {
 	}
 }
 
-func (c *Checker) collectSelectors(p *plan) error {
-	var err error
-	parser.Inspect(p.expression, func(node parser.Node, _ []parser.Node) error {
-		reason := ""
-		switch node := node.(type) {
-		case *parser.VectorSelector:
-			selector := c.fleet.NewSelector(node.LabelMatchers)
-			p.selectors = append(p.selectors, selector)
-			if node.Name == "" || selector.IsEmpty() {
-				reason = "selector that can match series outside the fleet"
-			} else if node.Timestamp != nil || node.StartOrEnd != 0 {
-				reason = "@ modifier"
-			}
-		case *parser.SubqueryExpr:
-			if node.Timestamp != nil || node.StartOrEnd != 0 || node.Step == 0 {
-				reason = "subquery with @ or the server's default step"
-			}
-		case *parser.AggregateExpr:
-			if node.Op == parser.TOPK || node.Op == parser.BOTTOMK {
-				reason = "inner or grouped topk"
-			}
-		}
-		if reason != "" {
+// collectSelectors adds to p the raw selectors of expression and of the recording rules that it
+// reads, restricted by inherited. expression is evaluated up to delay milliseconds before a step.
+func (c *Checker) collectSelectors(p *plan, expression parser.Expr, inherited []*labels.Matcher, delay int64) (err error) {
+	parser.Inspect(expression, func(node parser.Node, path []parser.Node) error {
+		if reason := describeUnsupported(node, path); reason != "" {
 			err = fmt.Errorf("%w: %s", ErrUnsupported, reason)
+		} else if selector, ok := node.(*parser.VectorSelector); ok {
+			err = c.addSelector(p, selector, path, inherited, delay)
 		}
-		return nil
+		return err
 	})
-	if err == nil && len(p.selectors) == 0 {
-		err = fmt.Errorf("%w: no selector", ErrUnsupported)
-	}
 	return err
 }
 
-// isSplitBy reports whether every operator of expression keeps the label name and never combines
-// series that differ in it.
-func isSplitBy(expression parser.Expr, name string) bool {
+func (c *Checker) addSelector(p *plan, node *parser.VectorSelector, path []parser.Node, inherited []*labels.Matcher, delay int64) error {
+	rules, matchers := c.rules[node.Name], slices.Concat(node.LabelMatchers, inherited)
+	window, offset := lookback, node.OriginalOffset
+	if len(rules) > 0 {
+		window = ruleInterval // Every step of a rule gives a point or a stale marker.
+	}
+	for _, ancestor := range path {
+		switch ancestor := ancestor.(type) {
+		case *parser.MatrixSelector:
+			window = ancestor.Range
+		case *parser.SubqueryExpr:
+			offset += ancestor.Range + ancestor.OriginalOffset
+		}
+	}
+	reach := delay + (offset + window).Milliseconds()
+	if len(rules) == 0 {
+		if node.Name == "" || c.fleet.NewSelector(node.LabelMatchers).IsEmpty() {
+			return fmt.Errorf("%w: selector that can match series outside the fleet", ErrUnsupported)
+		}
+		p.selectors, p.reach = append(p.selectors, c.fleet.NewSelector(matchers)), max(p.reach, reach-1)
+		return nil
+	}
+	p.recordedReach = max(p.recordedReach, reach)
+	for _, rule := range rules {
+		if err := c.collectSelectors(p, rule.expression, c.listInheritedMatchers(rule, matchers), reach); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isRanking(node *parser.AggregateExpr) bool {
+	return node.Op == parser.TOPK || node.Op == parser.BOTTOMK
+}
+
+func isSubquery(node parser.Node) bool {
+	_, ok := node.(*parser.SubqueryExpr)
+	return ok
+}
+
+// describeUnsupported returns why node cannot be checked, or "".
+func describeUnsupported(node parser.Node, path []parser.Node) string {
+	switch node := node.(type) {
+	case *parser.VectorSelector:
+		if node.Timestamp != nil || node.StartOrEnd != 0 || node.OriginalOffset < 0 {
+			return "@ modifier or negative offset"
+		}
+	case *parser.SubqueryExpr:
+		if node.Timestamp != nil || node.StartOrEnd != 0 || node.OriginalOffset < 0 || node.Step == 0 {
+			return "subquery with @, a negative offset or the server's default step"
+		}
+	case *parser.AggregateExpr:
+		// evaluation.checkRankings verifies that the grouped ones drop no row.
+		if isRanking(node) && (len(node.Grouping) == 0 || slices.ContainsFunc(path, isSubquery)) {
+			return "inner topk"
+		}
+	}
+	return ""
+}
+
+// isSplitBy reports whether every operator of expression, and of the rules that it reads, keeps the
+// label name and never combines series that differ in it.
+func (c *Checker) isSplitBy(expression parser.Expr, name string) bool {
 	split := true
 	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
 		switch node := node.(type) {
+		case *parser.VectorSelector:
+			for _, rule := range c.rules[node.Name] {
+				split = split && c.isRuleSplitBy(rule, name)
+			}
 		case *parser.AggregateExpr:
 			split = split && node.Op != parser.COUNT_VALUES && slices.Contains(node.Grouping, name) != node.Without
 		case *parser.BinaryExpr:
@@ -135,8 +180,15 @@ func isSplitBy(expression parser.Expr, name string) bool {
 				split = split && slices.Contains(matching.MatchingLabels, name) == matching.On
 			}
 		case *parser.Call:
-			mixesSeries := []string{"absent", "absent_over_time", "scalar", "vector", "label_replace", "label_join"}
-			split = split && len(node.Args) > 0 && !slices.Contains(mixesSeries, node.Func.Name)
+			switch node.Func.Name {
+			case "absent", "absent_over_time", "scalar", "vector":
+				split = false
+			case "label_replace", "label_join":
+				destination, isLiteral := node.Args[1].(*parser.StringLiteral)
+				split = split && isLiteral && destination.Val != name
+			default:
+				split = split && len(node.Args) > 0
+			}
 		}
 		return nil
 	})

@@ -33,6 +33,9 @@ const (
 // ErrTooLarge marks a query whose smallest independent group exceeds the checker's budget.
 var ErrTooLarge = errors.New("query exceeds the checker's budget")
 
+// ErrNotRecorded marks a query whose every step reads recorded points before Answer.RecordedFrom.
+var ErrNotRecorded = errors.New("query reads recorded series before their rules were loaded")
+
 // Visibility says whether an answer must hold a scrape's samples.
 type Visibility uint8
 
@@ -52,6 +55,8 @@ type Answer struct {
 	Rows             promql.Matrix
 	// IsScalar reports a scalar or string in place of Rows.
 	IsScalar bool
+	// RecordedFrom is the time from which every recording rule must have its points, or 0 if unknown.
+	RecordedFrom int64
 	// GetVisibility classifies one scrape.
 	GetVisibility func(target *fleet.Target, number int64) Visibility
 }
@@ -69,6 +74,8 @@ type Result struct {
 	RecentMatched, RecentUndecided int64
 	// RecentFarOff counts those of RecentUndecided that are missing on one side, or off by over 10%.
 	RecentFarOff int64
+	// ReadsRecorded reports that the query selects a recorded name.
+	ReadsRecorded bool
 }
 
 // Checker verifies answers. It is not safe for concurrent use.
@@ -77,15 +84,16 @@ type Checker struct {
 	engine    *promql.Engine
 	random    *rand.Rand
 	maxSeries int
+	rules     map[string][]recordingRule
 }
 
 // New returns a checker that reads at most maxSeries series per check.
 func New(f *fleet.Fleet, maxSeries int, seed uint64) *Checker {
 	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 4 * samplesPerSeries * maxSeries, Timeout: time.Minute, LookbackDelta: lookback})
-	return &Checker{f, engine, rand.New(rand.NewPCG(seed, 2)), maxSeries}
+	return &Checker{f, engine, rand.New(rand.NewPCG(seed, 2)), maxSeries, map[string][]recordingRule{}}
 }
 
-// group is the set of targets that share one value of the plan's split label.
+// group is the set of targets that share the keys of the plan's split labels.
 type group struct {
 	key         string
 	targets     []*fleet.Target
@@ -112,10 +120,24 @@ type targetScrapes struct {
 func (k *check) countSteps() int { return int((k.end-k.start)/k.answer.Step) + 1 }
 
 func (p *plan) getGroupKey(row labels.Labels) string {
-	if p.splitLabel == "" {
-		return ""
+	return string(p.appendGroupKey(nil, func(name string) string { return fleet.ToGroupKey(name, row.Get(name)) }))
+}
+
+func (p *plan) appendGroupKey(key []byte, getLabelKey func(name string) string) []byte {
+	for _, name := range p.splitLabels {
+		key = append(append(key, getLabelKey(name)...), 0xff)
 	}
-	return row.Get(p.splitLabel)
+	return key
+}
+
+// countCheckableSteps counts back from the answer's last step to the first whose recorded inputs must exist.
+func (k *check) countCheckableSteps() int64 {
+	a := k.answer
+	total := (a.End-a.Start)/a.Step + 1
+	if k.recordedReach == 0 {
+		return total
+	}
+	return total - max(0, a.RecordedFrom+k.recordedReach-a.Start+a.Step-1)/a.Step
 }
 
 // Check verifies answer. An error means that nothing was verified.
@@ -127,6 +149,9 @@ func (c *Checker) Check(ctx context.Context, answer Answer) (Result, error) {
 	k := &check{plan: p, answer: answer}
 	if mismatch := k.checkShape(); mismatch != "" || answer.End < answer.Start {
 		return Result{Mismatch: mismatch}, nil
+	}
+	if k.recordedReach > 0 && answer.RecordedFrom == 0 || k.countCheckableSteps() <= 0 {
+		return Result{}, ErrNotRecorded
 	}
 	seriesCount, err := c.chooseGroups(k)
 	if err != nil {
@@ -176,21 +201,25 @@ func (c *Checker) chooseGroups(k *check) (seriesCount int, err error) {
 func (c *Checker) listGroups(p *plan) []*group {
 	var groups []*group
 	byKey := map[string]*group{}
+	var key []byte
 	for i := range c.fleet.Targets {
-		target, count := &c.fleet.Targets[i], 0
+		target := &c.fleet.Targets[i]
 		for _, selector := range p.selectors {
-			count += selector.CountSeries(target)
+			count := selector.CountSeries(target)
+			if count == 0 {
+				continue
+			}
+			key = p.appendGroupKey(key[:0], func(name string) string { return selector.GetGroupKey(target, name) })
+			g := byKey[string(key)]
+			if g == nil {
+				g = &group{key: string(key)}
+				groups, byKey[g.key] = append(groups, g), g
+			}
+			if len(g.targets) == 0 || g.targets[len(g.targets)-1] != target {
+				g.targets = append(g.targets, target)
+			}
+			g.seriesCount += count
 		}
-		if count == 0 {
-			continue
-		}
-		key := target.Label(p.splitLabel)
-		if byKey[key] == nil {
-			byKey[key] = &group{key: key}
-			groups = append(groups, byKey[key])
-		}
-		byKey[key].targets = append(byKey[key].targets, target)
-		byKey[key].seriesCount += count
 	}
 	return groups
 }
@@ -199,19 +228,20 @@ func (c *Checker) listGroups(p *plan) []*group {
 // samples correct and which a short history covers.
 func (c *Checker) chooseSteps(k *check, seriesCount int) {
 	step := k.answer.Step
-	total := (k.answer.End-k.answer.Start)/step + 1
+	total := k.countCheckableSteps()
 	perSeries := int64(c.maxSeries * samplesPerSeries / preferredShare / max(1, seriesCount))
 	count := min(total, max(1, min(perSeries, (perSeries*c.fleet.Interval-k.reach)/step)))
 	if k.pooled != nil {
 		count = min(count, maxPooledSteps)
 	}
 	skipped := c.random.Int64N(1 + c.random.Int64N(total-count+1))
-	k.end = k.answer.Start + (total-1-skipped)*step
+	k.end = k.answer.End - (k.answer.End-k.answer.Start)%step - skipped*step
 	k.start = k.end - (count-1)*step
 }
 
 func (c *Checker) loadScrapes(k *check) {
 	step := k.answer.Step
+	isLoaded := map[*fleet.Target]bool{} // Two selectors can assign one target to different groups.
 	for _, g := range k.groups {
 		g.uncertain = make([]bool, k.countSteps())
 		for _, target := range g.targets {
@@ -232,7 +262,9 @@ func (c *Checker) loadScrapes(k *check) {
 					}
 				}
 			}
-			k.scrapes = append(k.scrapes, targetScrapes{target, slices.Clip(scrapes)})
+			if !isLoaded[target] {
+				k.scrapes, isLoaded[target] = append(k.scrapes, targetScrapes{target, slices.Clip(scrapes)}), true
+			}
 		}
 	}
 }

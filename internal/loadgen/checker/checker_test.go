@@ -3,7 +3,9 @@ package checker
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -21,19 +23,31 @@ func newTestFleet(t testing.TB, hosts, seriesPerHost int) *fleet.Fleet {
 	return f
 }
 
+func newTestMix(f *fleet.Fleet) *querymix.Mix {
+	return querymix.New(f, querymix.Config{Seed: 1, Panels: 100, Alerts: 110, HasRealClients: true, Time: time.UnixMilli(testEnd - 60_000)})
+}
+
+func newTestChecker(t *testing.T, f *fleet.Fleet, maxSeries int) *Checker {
+	c := New(f, maxSeries, 0)
+	if f.IsKubernetes {
+		require.NoError(t, c.AddRecordingRules(newTestMix(f).RecordingRules))
+	}
+	return c
+}
+
 func includeAll(*fleet.Target, int64) Visibility { return Included }
 
 // computeAnswer evaluates text over the whole fleet at 5 steps, with its topk if it has one.
 func computeAnswer(t *testing.T, f *fleet.Fleet, text string, getVisibility func(*fleet.Target, int64) Visibility) Answer {
-	c := New(f, 1_000_000, 0)
+	c := newTestChecker(t, f, 1_000_000)
 	p, err := c.planQuery(text)
 	require.NoError(t, err)
 	if p.limit > 0 {
-		whole, err := c.planQuery("(" + text[len("topk(3, "):])
+		whole, err := c.planQuery("(" + text[strings.Index(text, ",")+1:])
 		require.NoError(t, err)
 		p = whole
 	}
-	k := &check{plan: p, answer: Answer{Text: text, Start: testEnd - 60_000, End: testEnd, Step: 15_000, GetVisibility: getVisibility}}
+	k := &check{plan: p, answer: Answer{Text: text, Start: testEnd - 60_000, End: testEnd, Step: 15_000, RecordedFrom: 1, GetVisibility: getVisibility}}
 	k.start, k.end, k.groups = k.answer.Start, k.answer.End, map[string]*group{}
 	for _, g := range c.listGroups(p) {
 		k.groups[g.key] = g
@@ -45,7 +59,7 @@ func computeAnswer(t *testing.T, f *fleet.Fleet, text string, getVisibility func
 }
 
 func checkAnswer(t *testing.T, f *fleet.Fleet, answer Answer) Result {
-	result, err := New(f, 1_000_000, 0).Check(t.Context(), answer)
+	result, err := newTestChecker(t, f, 1_000_000).Check(t.Context(), answer)
 	require.NoError(t, err)
 	return result
 }
@@ -143,8 +157,8 @@ func TestPooledQuantileIsCheckedWithinOnePercent(t *testing.T) {
 func TestSplitLabel(t *testing.T) {
 	c := New(newTestFleet(t, 20, 60), 1000, 0)
 	for text, expected := range map[string]string{
-		`rate(http_requests_total[1m]) > 2`:                  "instance",
-		`sum without (instance, pod) (up)`:                   "service",
+		`rate(http_requests_total[1m]) > 2`:                  "instance service cluster zone region",
+		`sum without (instance, pod) (up)`:                   "service cluster zone region",
 		`topk(3, sum by (zone) (up) / count by (zone) (up))`: "zone",
 		`up / on (cluster) group_left sum by (cluster) (up)`: "cluster",
 		`up / scalar(sum by (instance) (up))`:                "",
@@ -153,7 +167,7 @@ func TestSplitLabel(t *testing.T) {
 	} {
 		p, err := c.planQuery(text)
 		require.NoError(t, err)
-		require.Equal(t, expected, p.splitLabel, text)
+		require.Equal(t, expected, strings.Join(p.splitLabels, " "), text)
 	}
 	for _, text := range []string{`up @ 5`, `up offset -1m`, `ALERTS`, `{job="moraine"}`, `sum(topk(1, up))`, `time()`, `up[1m]`, `up{`} {
 		_, err := c.planQuery(text)

@@ -140,7 +140,7 @@ func (k *check) isRight(expected, actual, cutoff point) bool {
 }
 
 func (k *check) compareRows(expectedRows promql.Matrix) Result {
-	var result Result
+	result := Result{ReadsRecorded: k.recordedReach > 0}
 	cutoffs, hasRows := k.findCutoffs(), map[*group]bool{}
 	for name, pair := range k.pairRows(expectedRows) {
 		hasRows[pair.group] = true

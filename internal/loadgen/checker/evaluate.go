@@ -2,9 +2,11 @@ package checker
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -22,18 +24,73 @@ func (c *Checker) evaluate(ctx context.Context, k *check) (promql.Matrix, error)
 	if k.pooled != nil {
 		return k.evaluatePooledQuantile(), nil
 	}
+	return evaluation{checker: c, check: k, start: k.start, end: k.end, step: k.answer.Step}.evaluateExpression(ctx, k.expression)
+}
+
+// evaluation is a range query over the scrapes of a check: its own query, or a recording rule.
+type evaluation struct {
+	checker          *Checker
+	check            *check
+	start, end, step int64
+	// inherited restricts every selector.
+	inherited []*labels.Matcher
+}
+
+func (e evaluation) evaluateExpression(ctx context.Context, expression parser.Expr) (promql.Matrix, error) {
+	if err := e.checkRankings(ctx, expression); err != nil {
+		return nil, err
+	}
+	return e.runQuery(ctx, expression.String())
+}
+
+// checkRankings returns ErrUnsupported if a topk or bottomk drops a row, since it may then have
+// broken a tie. Joins use a grouped topk only as a guard against duplicates.
+func (e evaluation) checkRankings(ctx context.Context, expression parser.Expr) (err error) {
+	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
+		ranking, ok := node.(*parser.AggregateExpr)
+		if !ok || !isRanking(ranking) {
+			return nil
+		}
+		count := &parser.AggregateExpr{Op: parser.COUNT, Expr: ranking.Expr, Grouping: ranking.Grouping, Without: ranking.Without}
+		var excess promql.Matrix
+		excess, err = e.runQuery(ctx, fmt.Sprintf("%s > (%s)", count, ranking.Param))
+		if len(excess) > 0 {
+			err = fmt.Errorf("%w: grouped topk that drops rows", ErrUnsupported)
+		}
+		return err
+	})
+	return err
+}
+
+func (e evaluation) runQuery(ctx context.Context, text string) (promql.Matrix, error) {
 	queryable := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-			return &seriesSet{series: k.selectSeries(c.fleet.NewSelector(matchers)), index: -1}
+		SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+			return e.selectSeriesSet(ctx, hints, slices.Concat(matchers, e.inherited))
 		},
 	}}
-	query, err := c.engine.NewRangeQuery(ctx, queryable, nil, k.expression.String(),
-		time.UnixMilli(k.start), time.UnixMilli(k.end), time.Duration(k.answer.Step)*time.Millisecond)
+	query, err := e.checker.engine.NewRangeQuery(ctx, queryable, nil, text, time.UnixMilli(e.start), time.UnixMilli(e.end), time.Duration(e.step)*time.Millisecond)
 	if err != nil {
 		return nil, err
 	}
 	// The query is not closed, because that would recycle the points of the returned matrix.
 	return query.Exec(ctx).Matrix()
+}
+
+func (e evaluation) selectSeriesSet(ctx context.Context, hints *storage.SelectHints, matchers []*labels.Matcher) storage.SeriesSet {
+	set := &seriesSet{index: -1}
+	for _, series := range e.check.selectSeries(e.checker.fleet.NewSelector(matchers)) {
+		set.series = append(set.series, generatedSeries{&series})
+	}
+	// planQuery has verified that every selector has a metric name.
+	name := matchers[slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel })].Value
+	for _, rule := range e.checker.rules[name] {
+		recorded, err := e.selectRecorded(ctx, rule, hints, matchers)
+		if err != nil {
+			return storage.ErrSeriesSet(err)
+		}
+		set.series = append(set.series, recorded...)
+	}
+	return set
 }
 
 func (k *check) selectSeries(selector *fleet.Selector) []fleet.Series {
@@ -89,14 +146,14 @@ func (k *check) evaluatePooledQuantile() promql.Matrix {
 	return rows
 }
 
-// seriesSet presents generated series to Prometheus's engine.
+// seriesSet presents series to Prometheus's engine.
 type seriesSet struct {
-	series []fleet.Series
+	series []storage.Series
 	index  int
 }
 
 func (s *seriesSet) Next() bool                      { s.index++; return s.index < len(s.series) }
-func (s *seriesSet) At() storage.Series              { return generatedSeries{&s.series[s.index]} }
+func (s *seriesSet) At() storage.Series              { return s.series[s.index] }
 func (*seriesSet) Err() error                        { return nil }
 func (*seriesSet) Warnings() annotations.Annotations { return nil }
 

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 )
 
@@ -25,14 +26,15 @@ type partTemplates struct {
 // Encoder builds snappy-compressed remote-write 1.0 requests. It is safe for concurrent use.
 type Encoder struct {
 	fleet *Fleet
-	parts map[*layout][]partTemplates // Indexed by Segment.Queue + 1.
+	parts [][]partTemplates // Indexed by layout, then by Segment.Queue + 1.
 }
 
 // NewEncoder compiles the fleet's templates for whole scrapes and for queueCount send queues.
 func NewEncoder(f *Fleet, queueCount int) *Encoder {
-	e := &Encoder{fleet: f, parts: map[*layout][]partTemplates{}}
-	for _, example := range []*Target{&f.Targets[0], &f.Targets[len(f.Targets)-1]} {
-		for queue := len(e.parts[example.layout]) - 1; queue < queueCount; queue++ {
+	e := &Encoder{fleet: f, parts: make([][]partTemplates, len(f.layouts))}
+	for i := range f.Targets {
+		example := &f.Targets[i]
+		for queue := len(e.parts[example.layout.index]) - 1; queue < queueCount; queue++ {
 			var all, inPod []int
 			for slotIndex := range example.layout.slots {
 				if queue != WholeScrape && int(Hash(f.Seed, uint64(slotIndex))%uint64(queueCount)) != queue {
@@ -43,7 +45,7 @@ func NewEncoder(f *Fleet, queueCount int) *Encoder {
 					inPod = append(inPod, slotIndex)
 				}
 			}
-			e.parts[example.layout] = append(e.parts[example.layout], partTemplates{
+			e.parts[example.layout.index] = append(e.parts[example.layout.index], partTemplates{
 				newTemplate(example, all, false), newTemplate(example, all, true), newTemplate(example, inPod, false),
 			})
 		}
@@ -53,7 +55,7 @@ func NewEncoder(f *Fleet, queueCount int) *Encoder {
 
 // CountSeries returns the number of samples in segment, not counting stale markers.
 func (e *Encoder) CountSeries(segment Segment) int {
-	return len(e.parts[segment.Target.layout][segment.Queue+1].first.slotIndexes)
+	return len(e.parts[segment.Target.layout.index][segment.Queue+1].first.slotIndexes)
 }
 
 // EncodeRequest encodes segments into buffer, which it overwrites and may grow. body is a part of
@@ -63,8 +65,8 @@ func (e *Encoder) EncodeRequest(buffer []byte, segments []Segment) (grown, body 
 	buffer = append(buffer[:0], header[:]...)
 	uncompressedSize := 0
 	var previous *partTemplates
-	for _, segment := range segments {
-		part := &e.parts[segment.Target.layout][segment.Queue+1]
+	for segment := range e.orderByLayout(segments) {
+		part := &e.parts[segment.Target.layout.index][segment.Queue+1]
 		scrape := e.fleet.GetScrape(segment.Target, segment.Number)
 		t := part.first
 		if part == previous {
@@ -87,12 +89,26 @@ func (e *Encoder) EncodeRequest(buffer []byte, segments []Segment) (grown, body 
 	return buffer, body, sampleCount
 }
 
+// orderByLayout yields the segments of each layout consecutively. A template can refer only to the
+// preceding segment, so any other order would compress worse than a real sender's request.
+func (e *Encoder) orderByLayout(segments []Segment) iter.Seq[Segment] {
+	return func(yield func(Segment) bool) {
+		for _, l := range e.fleet.layouts {
+			for _, segment := range segments {
+				if segment.Target.layout == l && !yield(segment) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // appendLabels appends the template with the timestamp and the target's fields patched in.
 func (t *template) appendLabels(buffer []byte, scrape *Scrape, generation int64) (grown, appended []byte) {
-	var storage [192]byte
+	var storage [512]byte
 	variables := binary.AppendUvarint(storage[:0], uint64(scrape.Timestamp))
-	for name := range noField {
-		variables = scrape.target.appendField(variables, name, generation)
+	for _, field := range t.fields {
+		variables = scrape.target.identity.appendField(variables, field, generation)
 	}
 	grown = append(buffer, t.compressed...)
 	appended = grown[len(buffer):]

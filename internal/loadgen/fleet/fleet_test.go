@@ -43,8 +43,11 @@ func listScrapes(f *Fleet, target *Target, first, count int64) []Scrape {
 }
 
 func TestEncodedRequestsEqualSelectedSeries(t *testing.T) {
+	fleets := []*Fleet{newKubernetes(Config{Seed: 7, Hosts: 200, PodChurn: 2.5})}
 	for _, seriesPerHost := range []int{1, 60, 500, 1300} {
-		f := newTestFleet(t, 200, seriesPerHost)
+		fleets = append(fleets, newTestFleet(t, 200, seriesPerHost))
+	}
+	for _, f := range fleets {
 		const queueCount = 3
 		encoder := NewEncoder(f, queueCount)
 		rapid.Check(t, func(t *rapid.T) {
@@ -53,7 +56,7 @@ func TestEncodedRequestsEqualSelectedSeries(t *testing.T) {
 			for range 2 {
 				target := &f.Targets[len(f.Targets)-1-rapid.IntRange(0, len(f.Targets)-1).Draw(t, "target")]
 				number := testScrapeNumber + rapid.Int64Range(0, 1e6).Draw(t, "number")
-				for replace := rapid.Bool().Draw(t, "replace"); replace && target.layout.hasPodSeries && !f.GetScrape(target, number).replacesPod; {
+				for replace := rapid.Bool().Draw(t, "replace"); replace && target.layout.podSeriesCount > 0 && !f.GetScrape(target, number).replacesPod; {
 					number++
 				}
 				segments = append(segments, Segment{Target: target, Number: number})
@@ -119,7 +122,7 @@ func TestCountersResetOnlyAtRestartsAndSeriesChurn(t *testing.T) {
 	}
 	require.Greater(t, resetCount, seriesCount/2)
 	require.Equal(t, seriesCount-40*f.Hosts, staleCount)
-	podSeries := len(f.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "pod", "")}).slotIndexes[f.hostLayout])
+	podSeries := len(f.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "pod", "")}).layouts[0].slotIndexes)
 	require.InEpsilon(t, replacedPerHour, float64(staleCount)/40*float64(podSeries)/hours/float64(500*f.Hosts), 0.1)
 }
 

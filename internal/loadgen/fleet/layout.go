@@ -5,12 +5,7 @@ import (
 	"strings"
 )
 
-// label is one label of a slot. Its value is the target's field, if any, followed by text.
-type label struct {
-	name  string
-	field field
-	text  string
-}
+type label struct{ name, pattern string }
 
 // slot is one series of a scrape, without the values of the target's fields.
 type slot struct {
@@ -18,53 +13,51 @@ type slot struct {
 	model  model
 }
 
-// layout is the list of series that a class of targets exposes.
-type layout struct {
-	slots  []slot
-	models []model // Parallel to slots, dense for the encoder.
-	// inPod is parallel to slots. These series carry the pod label, so they end with the pod.
-	inPod        []bool
-	hasPodSeries bool
-	// podLifetime, in scrapes, is set so that replacedPerHour of all series are replaced per hour.
-	podLifetime int64
+// getPattern returns "" if the slot lacks the label name.
+func (s slot) getPattern(name string) string {
+	for _, l := range s.labels {
+		if l.name == name {
+			return l.pattern
+		}
+	}
+	return ""
 }
 
-func newLayout(slots []slot, interval int64) *layout {
-	l := &layout{slots: slots}
-	podSeries := 0
+// layout is the list of series that a class of targets exposes.
+type layout struct {
+	index  int // In Fleet.layouts.
+	slots  []slot
+	models []model // Parallel to slots, dense for the encoder.
+	// inPod is parallel to slots. These series have a field of the pod, so they end with the pod.
+	inPod          []bool
+	podSeriesCount int
+}
+
+func (f *Fleet) addLayout(slots []slot) *layout {
+	l := &layout{index: len(f.layouts), slots: slots}
 	for _, s := range slots {
-		inPod := slices.ContainsFunc(s.labels, func(l label) bool { return l.field == podField })
+		inPod := slices.ContainsFunc(s.labels, func(l label) bool { return hasPodField(l.pattern) })
 		if inPod {
-			podSeries++
+			l.podSeriesCount++
 		}
 		l.models = append(l.models, s.model)
 		l.inPod = append(l.inPod, inPod)
 	}
-	l.hasPodSeries = podSeries > 0
-	hours := float64(max(podSeries, 1)) / float64(len(slots)) / replacedPerHour
-	l.podLifetime = max(1, int64(hours*millisecondsPerHour)/interval/restartsPerPod) * restartsPerPod
+	f.layouts = append(f.layouts, l)
 	return l
 }
 
-// slotList accumulates slots that share the labels in common.
+// slotList accumulates slots. Lists of labels, such as common, alternate names and patterns.
 type slotList struct {
 	slots  []slot
-	common []label
+	common []string
 }
 
-func newSlotList(job string) *slotList {
-	list := &slotList{common: []label{{"env", noField, "production"}, {"job", noField, job}}}
-	for i, name := range TargetLabels {
-		list.common = append(list.common, label{name: name, field: field(i)})
-	}
-	return list
-}
-
-// addSeries appends a slot. pairs alternates label names and values.
+// addSeries appends a slot with the labels of l.common and pairs.
 func (l *slotList) addSeries(name string, m model, pairs ...string) {
-	all := append([]label{{"__name__", noField, name}}, l.common...)
-	for i := 0; i < len(pairs); i += 2 {
-		all = append(all, label{pairs[i], noField, pairs[i+1]})
+	all := []label{{"__name__", name}}
+	for pair := range slices.Chunk(slices.Concat(l.common, pairs), 2) {
+		all = append(all, label{pair[0], pair[1]})
 	}
 	slices.SortFunc(all, func(a, b label) int { return strings.Compare(a.name, b.name) })
 	l.slots = append(l.slots, slot{all, m})
@@ -80,7 +73,7 @@ func (l *slotList) addMetrics(prefix, names string, m model, pairs ...string) {
 }
 
 // withLabels calls add with extra labels in common.
-func (l *slotList) withLabels(add func(), extra ...label) {
+func (l *slotList) withLabels(add func(), extra ...string) {
 	count := len(l.common)
 	l.common = append(l.common, extra...)
 	add()

@@ -25,19 +25,24 @@ var (
 // or more includes all of them.
 func listHostSlots(count int) []slot {
 	scale := func(reference int) int { return max(1, reference*count/referenceSeriesPerHost) }
-	pod := label{name: "pod", field: podField}
-	list := newSlotList("moraine")
+	pod := []string{"pod", serviceField + "-" + podHashField}
+	list := newMoraineSlotList("moraine")
 	list.addSeries("up", newConstant(1))
-	list.withLabels(func() { list.addApplicationMetrics(scale(10), scale(6)) }, pod)
+	list.withLabels(func() { list.addApplicationMetrics(scale(10), scale(6)) }, pod...)
 	list.addNodeMetrics(scale(8), scale(3))
 	list.addDetailMetrics(scale(3))
-	list.withLabels(list.addRuntimeMetrics, pod)
+	list.withLabels(list.addRuntimeMetrics, pod...)
 	list.addKernelMetrics()
-	for i := 0; len(list.slots) < count; i++ {
+	return list.padSlots(count)
+}
+
+// padSlots returns exactly count slots, adding interrupt counters as needed.
+func (l *slotList) padSlots(count int) []slot {
+	for i := 0; len(l.slots) < count; i++ {
 		rate := []float64{250, 12, 0.4, 0}[i/8%4]
-		list.addSeries("node_interrupts_total", newCounter(rate), "cpu", strconv.Itoa(i%8), "type", strconv.Itoa(24+i/8))
+		l.addSeries("node_interrupts_total", newCounter(rate), "cpu", strconv.Itoa(i%8), "type", strconv.Itoa(24+i/8))
 	}
-	return list.slots[:count]
+	return l.slots[:count]
 }
 
 // pickName returns names[index], with a numeric suffix once the names are exhausted.
@@ -186,7 +191,7 @@ func (l *slotList) addKernelMetrics() {
 // listExporterSlots returns the series of one namespace of a cluster state exporter: 50 pods of
 // 10 series each.
 func listExporterSlots() []slot {
-	list := newSlotList("kube-state-metrics")
+	list := newMoraineSlotList("kube-state-metrics")
 	for pod := 0; len(list.slots) < exporterPartSeries; pod++ {
 		list.withLabels(func() {
 			for i, phase := range []string{"Running", "Pending", "Failed", "Succeeded"} {
@@ -198,7 +203,7 @@ func listExporterSlots() []slot {
 			list.addSeries("kube_pod_container_resource_requests", newInteger(perTargetKind, 2e9, 0).withMultiplier(1<<28), "container", "main", "resource", "memory")
 			list.addSeries("container_cpu_usage_seconds_total", newCounter(0.3).withDivisor(1e6), "container", "main")
 			list.addSeries("container_memory_working_set_bytes", newGauge(7e8, 0.05).withMultiplier(pageSize), "container", "main")
-		}, label{name: "namespace", field: namespaceField}, label{"pod", podField, fmt.Sprintf("-%05x", Hash(0, uint64(pod))>>44)})
+		}, "namespace", namespaceField, "pod", fmt.Sprintf("%s-%s-%05x", serviceField, podHashField, Hash(0, uint64(pod))>>44))
 	}
 	return list.slots
 }

@@ -2,50 +2,99 @@ package fleet
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Selector is a set of label matchers, resolved against the fleet's series layouts.
 type Selector struct {
-	matchers    []*labels.Matcher
-	slotIndexes map[*layout][]int
+	matchers []*labels.Matcher
+	layouts  []layoutSelection // Parallel to Fleet.layouts.
+}
+
+type layoutSelection struct {
+	slotIndexes []int
+	// keyPatterns holds the pattern of each of Fleet.GroupLabels that has one group key in all
+	// selected series of a target.
+	keyPatterns map[string]string
 }
 
 // NewSelector resolves the matchers that do not depend on the target.
 func (f *Fleet) NewSelector(matchers []*labels.Matcher) *Selector {
-	selector := &Selector{matchers: matchers, slotIndexes: map[*layout][]int{}}
-	for _, l := range []*layout{f.hostLayout, f.exporterLayout} {
+	selector := &Selector{matchers: matchers}
+	for _, l := range f.layouts {
+		selection := layoutSelection{keyPatterns: map[string]string{}}
 		for slotIndex, s := range l.slots {
 			if !slices.ContainsFunc(matchers, s.contradicts) {
-				selector.slotIndexes[l] = append(selector.slotIndexes[l], slotIndex)
+				selection.slotIndexes = append(selection.slotIndexes, slotIndex)
 			}
 		}
+		for _, name := range f.GroupLabels {
+			var patterns []string
+			for _, slotIndex := range selection.slotIndexes {
+				patterns = append(patterns, l.slots[slotIndex].getPattern(name))
+			}
+			patterns = slices.Compact(patterns)
+			if len(patterns) == 1 && !hasPodField(ToGroupKey(name, patterns[0])) {
+				selection.keyPatterns[name] = patterns[0]
+			}
+		}
+		selector.layouts = append(selector.layouts, selection)
 	}
 	return selector
 }
 
 // contradicts reports whether matcher rejects the slot on every target.
 func (s slot) contradicts(matcher *labels.Matcher) bool {
-	for _, l := range s.labels {
-		if l.name == matcher.Name {
-			return l.field == noField && !matcher.Matches(l.text)
-		}
-	}
-	return !matcher.Matches("")
+	pattern := s.getPattern(matcher.Name)
+	return !hasField(pattern) && !matcher.Matches(pattern)
 }
 
 // IsEmpty reports whether no series layout can match.
-func (s *Selector) IsEmpty() bool { return len(s.slotIndexes) == 0 }
+func (s *Selector) IsEmpty() bool {
+	return !slices.ContainsFunc(s.layouts, func(l layoutSelection) bool { return len(l.slotIndexes) > 0 })
+}
+
+// ToGroupKey returns the part of a label's value that the replacement of a pod leaves unchanged.
+func ToGroupKey(name, value string) string {
+	if name == "pod" {
+		return value[:strings.LastIndexByte(value, '-')+1]
+	}
+	return value
+}
+
+// HasGroupKey reports whether, in every target, the selected series share a group key of the label name.
+func (s *Selector) HasGroupKey(name string) bool {
+	return !slices.ContainsFunc(s.layouts, func(l layoutSelection) bool {
+		_, hasKey := l.keyPatterns[name]
+		return len(l.slotIndexes) > 0 && !hasKey
+	})
+}
+
+// GetGroupKey returns the group key of target's selected series. It requires HasGroupKey(name).
+func (s *Selector) GetGroupKey(target *Target, name string) string {
+	return ToGroupKey(name, target.identity.expandPattern(s.layouts[target.layout.index].keyPatterns[name], 0))
+}
 
 // CountSeries returns an upper bound on the matching series in one scrape of target.
 func (s *Selector) CountSeries(target *Target) int {
+	selection := &s.layouts[target.layout.index]
+	if len(selection.slotIndexes) == 0 {
+		return 0
+	}
 	for _, matcher := range s.matchers {
-		if value := target.Label(matcher.Name); value != "" && !matcher.Matches(value) {
+		switch pattern, hasKey := selection.keyPatterns[matcher.Name]; {
+		case !hasKey:
+		case !hasPodField(pattern):
+			if !matcher.Matches(target.identity.expandPattern(pattern, 0)) {
+				return 0
+			}
+		case matcher.Type == labels.MatchEqual && ToGroupKey(matcher.Name, matcher.Value) != s.GetGroupKey(target, matcher.Name):
 			return 0
 		}
 	}
-	return len(s.slotIndexes[target.layout])
+	return len(selection.slotIndexes)
 }
 
 // Series is one series over a list of scrapes. It computes its samples on demand.
@@ -69,7 +118,7 @@ func (s *Selector) AppendSeries(destination []Series, scrapes []Scrape) []Series
 		first--
 	}
 	builder := labels.NewScratchBuilder(16)
-	for _, slotIndex := range s.slotIndexes[target.layout] {
+	for _, slotIndex := range s.layouts[target.layout.index].slotIndexes {
 		for generation := first; generation <= last; generation++ {
 			set := target.buildLabels(&builder, slotIndex, generation)
 			if !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool { return !m.Matches(set.Get(m.Name)) }) {
@@ -86,14 +135,7 @@ func (s *Selector) AppendSeries(destination []Series, scrapes []Scrape) []Series
 func (t *Target) buildLabels(builder *labels.ScratchBuilder, slotIndex int, generation int64) labels.Labels {
 	builder.Reset()
 	for _, l := range t.layout.slots[slotIndex].labels {
-		switch l.field {
-		case noField:
-			builder.Add(l.name, l.text)
-		case podField:
-			builder.Add(l.name, string(t.appendField(nil, podField, generation))+l.text)
-		default:
-			builder.Add(l.name, t.fields[l.field]+l.text)
-		}
+		builder.Add(l.name, t.identity.expandPattern(l.pattern, generation))
 	}
 	return builder.Labels()
 }

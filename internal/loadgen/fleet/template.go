@@ -14,6 +14,8 @@ import "encoding/binary"
 type template struct {
 	compressed       []byte
 	uncompressedSize int
+	// fields lists the fields of the variable buffer, in order.
+	fields []byte
 	// patches copy the timestamp and the target's fields into compressed.
 	patches []patch
 	// slotIndexes and valueOffsets are parallel: the series, and where its value is in compressed.
@@ -41,8 +43,9 @@ const (
 // followsSameSeries is set, the template may refer to an immediately preceding scrape of the same
 // series, as a general-purpose compressor would.
 func newTemplate(example *Target, slotIndexes []int, followsSameSeries bool) *template {
-	symbols := encodeSymbols(example, slotIndexes)
-	t := &template{uncompressedSize: len(symbols), slotIndexes: slotIndexes}
+	t := &template{slotIndexes: slotIndexes}
+	symbols := t.encodeSymbols(example)
+	t.uncompressedSize = len(symbols)
 	var dictionary []symbol
 	if followsSameSeries {
 		for _, s := range symbols {
@@ -76,20 +79,30 @@ func appendMessage(symbols []symbol, fieldNumber byte, body []symbol) []symbol {
 	return append(appendBytes(symbols, string(header)), body...)
 }
 
-// encodeSymbols returns the uncompressed remote-write 1.0 encoding of the series at slotIndexes.
-func encodeSymbols(example *Target, slotIndexes []int) []symbol {
-	var fields [noField + 1][]symbol
+// encodeSymbols returns the uncompressed remote-write 1.0 encoding of the series, and sets t.fields.
+func (t *template) encodeSymbols(example *Target) []symbol {
+	var fields [fieldCount][]symbol
 	next := firstVariable + timestampSize
-	for name := range noField {
-		width := len(example.appendField(nil, name, 0))
-		fields[name] = appendRun(nil, next, width)
-		next += symbol(width)
+	encodePattern := func(pattern string) (value []symbol) {
+		for _, character := range []byte(pattern) {
+			if character >= fieldCount {
+				value = append(value, symbol(character))
+				continue
+			}
+			if fields[character] == nil {
+				width := len(example.identity.appendField(nil, character, 0))
+				fields[character], t.fields = appendRun(nil, next, width), append(t.fields, character)
+				next += symbol(width)
+			}
+			value = append(value, fields[character]...)
+		}
+		return value
 	}
 	var symbols []symbol
-	for position, slotIndex := range slotIndexes {
+	for position, slotIndex := range t.slotIndexes {
 		var series []symbol
 		for _, l := range example.layout.slots[slotIndex].labels {
-			value := appendBytes(append([]symbol(nil), fields[l.field]...), l.text)
+			value := encodePattern(l.pattern)
 			series = appendMessage(series, 1, appendMessage(appendMessage(nil, 1, appendBytes(nil, l.name)), 2, value))
 		}
 		sample := appendRun([]symbol{1<<3 | 1}, firstValue+symbol(8*position), 8)

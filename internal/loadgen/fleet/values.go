@@ -17,6 +17,11 @@ const (
 	bucketKind // The previous slot's value plus a counter: a cumulative histogram bucket.
 	latencyKind
 	timeKind
+	podStartKind // The time at which the pod was created.
+	pendingKind  // 1 in a pod's first scrape, then 0.
+	runningKind  // 0 in a pod's first scrape, then 1.
+	restartCountKind
+	replicaCountKind
 )
 
 // fault is the defect of a degraded host. It scales some series past the alert thresholds.
@@ -57,6 +62,7 @@ type Scrape struct {
 	target     *Target
 	seconds    float64 // The scrape interval.
 	generation int64   // Increases when the pod is replaced.
+	podAge     int64   // In scrapes.
 	// replacesPod is set in a generation's first scrape, which ends the previous pod's series.
 	replacesPod bool
 	// hostWork and podWork are the load, in scrape intervals, since the last reboot and restart.
@@ -65,20 +71,20 @@ type Scrape struct {
 
 // GetScrape returns the scrape of target with the given number.
 func (f *Fleet) GetScrape(target *Target, number int64) Scrape {
-	lifetime := target.layout.podLifetime
-	podAge := number + int64(Hash(target.key, 5)%uint64(lifetime))
-	rebootPeriod := int64(5+Hash(target.key, 6)%90) * 24 * millisecondsPerHour / f.Interval
+	podAge := (number + target.podOffset) % target.podLifetime
+	rebootPeriod := int64(5+Hash(target.key, 6)%90) * 24 * millisecondsPerHour / target.Interval
 	hostAge := (number + int64(Hash(target.key, 7)%uint64(rebootPeriod))) % rebootPeriod
 	work := target.accumulateWork(number)
 	return Scrape{
 		Number:      number,
 		Timestamp:   f.NominalTime(target, number) + computeJitter(Hash(target.timestampKey, uint64(number))),
 		target:      target,
-		seconds:     float64(f.Interval) / 1000,
-		generation:  podAge / lifetime,
-		replacesPod: podAge%lifetime == 0 && target.layout.hasPodSeries,
+		seconds:     float64(target.Interval) / 1000,
+		generation:  (number + target.podOffset) / target.podLifetime,
+		podAge:      podAge,
+		replacesPod: podAge == 0 && target.layout.podSeriesCount > 0,
 		hostWork:    work - target.accumulateWork(number-hostAge),
-		podWork:     work - target.accumulateWork(number-podAge%(lifetime/restartsPerPod)),
+		podWork:     work - target.accumulateWork(number-podAge%target.restartPeriod),
 	}
 }
 
@@ -153,6 +159,16 @@ func (s *Scrape) computeTerm(slotIndex int) float64 {
 		hash := Hash(key, uint64(s.Number))
 		uniformSum := float64(hash&0xffff+hash>>16&0xffff+hash>>32&0xffff+hash>>48) / 0x10000
 		level *= math.Exp(1.6 * (uniformSum - 2))
+	case podStartKind:
+		return float64(s.Number-s.podAge) * s.seconds
+	case pendingKind:
+		return float64(1 - min(s.podAge, 1))
+	case runningKind:
+		return float64(min(s.podAge, 1))
+	case restartCountKind:
+		return float64(s.podAge / s.target.restartPeriod)
+	case replicaCountKind:
+		return float64(s.target.identity.replicaCount)
 	case timeKind:
 		return float64(s.Timestamp)/1000 + ToUnit(Hash(key, uint64(s.Number)))/100
 	}

@@ -1,4 +1,4 @@
-// Package querymix generates the dashboards and alert rules of the Moraine workload from a seed,
+// Package querymix generates the dashboards and rules of a workload from a seed,
 // and the recording rules that precompute them on servers that need such rules.
 package querymix
 
@@ -36,6 +36,13 @@ const (
 	otherStepFraction  = 0.15
 	pointsPerPanel     = 240
 	maxDrawAttempts    = 500
+	rulerDelay         = time.Minute
+)
+
+// Real clients draw a dashboard's step and range uniformly from these, so repetition is weight.
+var (
+	grafanaStepSeconds  = []time.Duration{15, 15, 20, 30, 60}
+	grafanaRangeMinutes = []time.Duration{5, 15, 30, 60, 60, 60}
 )
 
 // Panel is one query. A Step of 0 makes it an instant query.
@@ -43,12 +50,16 @@ type Panel struct {
 	Class       Class
 	Text        string
 	Step, Range time.Duration
+	// Delay is how far before the clock the query is evaluated.
+	Delay time.Duration
 }
 
 // Dashboard is a set of panels that refresh together.
 type Dashboard struct {
 	Class  Class
 	Panels []Panel
+	// templates is parallel to Panels, and has no placeholders but the dashboard's variables.
+	templates []string
 }
 
 // Config describes a mix.
@@ -57,7 +68,12 @@ type Config struct {
 	Panels, Alerts int
 	// ShufflePopularity also draws from Seed which windows and templates are the most common.
 	ShufflePopularity bool
-	// OtherSteps are the steps of the dashboards that do not use 15 s.
+	// HasRealClients selects Grafana's steps and ranges, an external ruler's delays and, for Moraine,
+	// more query shapes.
+	HasRealClients bool
+	// Time is the initial value of Mix.Time.
+	Time time.Time
+	// OtherSteps are the steps of the dashboards that do not use 15 s, unless HasRealClients is set.
 	OtherSteps []time.Duration
 	// PooledQuantiles adds quantile_over_time_by panels, which only panedb answers.
 	PooledQuantiles bool
@@ -69,6 +85,10 @@ type Config struct {
 type Mix struct {
 	Dashboards []Dashboard
 	Alerts     []Panel
+	// RecordingRules are the workload's own, which its panels and alerts read.
+	RecordingRules []Rule
+	// Time determines which pods exist when a dashboard's variables are drawn.
+	Time time.Time
 
 	config  Config
 	fleet   *fleet.Fleet
@@ -79,9 +99,14 @@ type Mix struct {
 
 // New generates the initial dashboards and alert rules.
 func New(f *fleet.Fleet, config Config) *Mix {
-	m := &Mix{config: config, fleet: f, random: rand.New(rand.NewPCG(config.Seed, 1)), seen: map[string]bool{}}
-	if config.Templates == nil {
-		m.config.Templates = listBuiltInTemplates(config.PooledQuantiles)
+	m := &Mix{Time: config.Time, config: config, fleet: f, random: rand.New(rand.NewPCG(config.Seed, 1)), seen: map[string]bool{}}
+	switch {
+	case config.Templates != nil:
+	case f.IsKubernetes:
+		m.config.Templates = listKubernetesTemplates()
+		m.addKubernetesRules()
+	default:
+		m.config.Templates = listMoraineTemplates(config)
 	}
 	m.chooseWindows()
 	var classes []Class
@@ -97,11 +122,16 @@ func New(f *fleet.Fleet, config Config) *Mix {
 		m.Dashboards = append(m.Dashboards, m.drawDashboard(class, min(size, remaining), false))
 	}
 	if templates := m.config.Templates[Alert]; len(templates) > 0 {
-		for i := range config.Alerts {
+		// A small mix has every basic recording rule, so those may displace only a third of its alerts.
+		for i := range max(config.Alerts-len(m.RecordingRules), config.Alerts*2/3) - len(m.Alerts) {
 			text := m.drawUnseenText(func(attempt int) string {
-				return m.expandTemplate(templates[i%len(templates)], m.drawScope(), m.drawWindow(attempt))
+				return m.drawVariables().Replace(m.expandParameters(templates[i%len(templates)], m.drawWindow(attempt)))
 			})
-			m.Alerts = append(m.Alerts, Panel{Class: Alert, Text: text})
+			alert := Panel{Class: Alert, Text: text}
+			if config.HasRealClients && (i/2+i/len(templates))%2 == 1 { // Each template gets both delays.
+				alert.Delay = rulerDelay
+			}
+			m.Alerts = append(m.Alerts, alert)
 		}
 	}
 	return m
@@ -109,6 +139,9 @@ func New(f *fleet.Fleet, config Config) *Mix {
 
 func (m *Mix) chooseWindows() {
 	seconds := []time.Duration{80, 300, 60, 120, 600, 900, 1800, 3600}
+	if m.fleet.IsKubernetes {
+		seconds[0] = 120 // Grafana's rate interval for scrapes every 30 s.
+	}
 	if m.config.ShufflePopularity {
 		m.random.Shuffle(len(seconds), func(i, j int) { seconds[i], seconds[j] = seconds[j], seconds[i] })
 	}
@@ -119,22 +152,20 @@ func (m *Mix) chooseWindows() {
 	}
 }
 
-// scope holds the values of a dashboard's variables.
-type scope struct{ instance, service, filter string }
-
-func (m *Mix) drawScope() scope {
-	s := scope{
-		instance: m.fleet.Targets[m.random.IntN(m.fleet.Hosts)].Label("instance"),
-		service:  m.fleet.Services[m.fleet.PickService(m.random.Float64())],
-		filter:   `env="production"`,
+// drawVariables returns the values of a dashboard's variables.
+func (m *Mix) drawVariables() *strings.Replacer {
+	if m.fleet.IsKubernetes {
+		return m.drawKubernetesVariables()
 	}
+	instance := m.fleet.Targets[m.random.IntN(m.fleet.Hosts)].Label("instance")
+	service, filter := m.fleet.Services[m.fleet.PickService(m.random.Float64())], `env="production"`
 	switch region := m.fleet.Regions[m.random.IntN(len(m.fleet.Regions))]; m.random.IntN(8) {
 	case 0:
-		s.filter = `region="` + region + `"`
+		filter = `region="` + region + `"`
 	case 1:
-		s.filter = `region=~".*"`
+		filter = `region=~".*"`
 	}
-	return s
+	return strings.NewReplacer("$instance", instance, "$service", service, "$filter", filter)
 }
 
 // drawWindow returns a common window or, once those have failed to give a new text, any whole
@@ -155,14 +186,15 @@ func (m *Mix) drawUnseenText(draw func(attempt int) string) string {
 	return text
 }
 
-func (m *Mix) expandTemplate(template string, s scope, window time.Duration) string {
+// expandParameters replaces the placeholders that are not variables of the dashboard.
+func (m *Mix) expandParameters(template string, window time.Duration) string {
 	pick := func(choices ...string) string { return choices[m.random.IntN(len(choices))] }
 	windowText := model.Duration(window).String()
 	if window%time.Minute != 0 {
 		windowText = strconv.Itoa(int(window.Seconds())) + "s"
 	}
 	return strings.NewReplacer(
-		"$instance", s.instance, "$service", s.service, "$filter", s.filter, "$window", windowText,
+		"$window", windowText,
 		"$quantile", pick("0.99", "0.99", "0.99", "0.95", "0.9", "0.5"),
 		"$group", pick("cluster", "cluster", "zone", "region"),
 		"$k", pick("5", "10", "10", "20"),
@@ -170,42 +202,67 @@ func (m *Mix) expandTemplate(template string, s scope, window time.Duration) str
 	).Replace(template)
 }
 
-func (m *Mix) drawDashboard(class Class, size int, unseen bool) Dashboard {
-	step := 15 * time.Second
+func (m *Mix) drawTimeRange() (step, length time.Duration) {
+	if m.config.HasRealClients {
+		return grafanaStepSeconds[m.random.IntN(len(grafanaStepSeconds))] * time.Second, grafanaRangeMinutes[m.random.IntN(len(grafanaRangeMinutes))] * time.Minute
+	}
+	step = 15 * time.Second
 	if len(m.config.OtherSteps) > 0 && m.random.Float64() < otherStepFraction {
 		step = m.config.OtherSteps[m.random.IntN(len(m.config.OtherSteps))]
 	}
-	dashboard, s, templates := Dashboard{Class: class}, m.drawScope(), m.config.Templates[class]
+	return step, pointsPerPanel * step
+}
+
+func (m *Mix) drawDashboard(class Class, size int, unseen bool) Dashboard {
+	step, length := m.drawTimeRange()
+	dashboard, variables, templates := Dashboard{Class: class}, m.drawVariables(), m.config.Templates[class]
 	order := m.random.Perm(len(templates))
 	for i := range size {
 		template := templates[order[i%len(order)]]
 		if m.config.ShufflePopularity {
 			template = templates[(m.random.IntN(1+m.random.IntN(len(templates)))+int(m.config.Seed%1000))%len(templates)]
 		}
-		panel := Panel{Class: class, Text: m.expandTemplate(template, s, m.drawWindow(0))}
+		template = m.expandParameters(template, m.drawWindow(0))
+		panel := Panel{Class: class, Text: variables.Replace(template)}
 		if unseen && m.seen[panel.Text] {
-			panel.Text = m.drawUnseenPanelText(class)
+			template, panel.Text = m.drawUnseenPanel(class)
 		}
 		m.seen[panel.Text] = true
 		if m.random.Float64() >= instantFraction {
-			panel.Step, panel.Range = step, pointsPerPanel*step
+			panel.Step, panel.Range = step, length
 		}
-		dashboard.Panels = append(dashboard.Panels, panel)
+		dashboard.Panels, dashboard.templates = append(dashboard.Panels, panel), append(dashboard.templates, template)
 	}
 	return dashboard
 }
 
-func (m *Mix) drawUnseenPanelText(class Class) string {
+func (m *Mix) drawUnseenPanel(class Class) (template, text string) {
 	templates := m.config.Templates[class]
-	return m.drawUnseenText(func(attempt int) string {
-		return m.expandTemplate(templates[m.random.IntN(len(templates))], m.drawScope(), m.drawWindow(attempt))
+	text = m.drawUnseenText(func(attempt int) string {
+		template = templates[m.random.IntN(len(templates))]
+		variables := m.drawVariables()
+		template = m.expandParameters(template, m.drawWindow(attempt))
+		return variables.Replace(template)
 	})
+	return template, text
 }
 
 // ReplacePanel gives a random panel a query text that the mix has never had.
 func (m *Mix) ReplacePanel() {
 	dashboard := m.Dashboards[m.random.IntN(len(m.Dashboards))]
-	dashboard.Panels[m.random.IntN(len(dashboard.Panels))].Text = m.drawUnseenPanelText(dashboard.Class)
+	index := m.random.IntN(len(dashboard.Panels))
+	dashboard.templates[index], dashboard.Panels[index].Text = m.drawUnseenPanel(dashboard.Class)
+}
+
+// ChangeVariables draws the variables of a random dashboard again, as a viewer does who selects
+// another host or namespace.
+func (m *Mix) ChangeVariables() {
+	dashboard := m.Dashboards[m.random.IntN(len(m.Dashboards))]
+	variables := m.drawVariables()
+	for index, template := range dashboard.templates {
+		text := variables.Replace(template)
+		dashboard.Panels[index].Text, m.seen[text] = text, true
+	}
 }
 
 // ReplaceDashboards replaces fraction of the dashboards by ones whose texts the mix has never had.

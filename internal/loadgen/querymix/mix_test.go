@@ -81,3 +81,42 @@ func TestParseTemplatesNamesTheBadLine(t *testing.T) {
 	_, err = ParseTemplates("# nothing")
 	require.ErrorContains(t, err, "no query")
 }
+
+func TestRealClients(t *testing.T) {
+	m := newTestMix(t, 6000, Config{Seed: 1, Panels: 4000, Alerts: 800, HasRealClients: true})
+	steps, delayedCount := map[float64]bool{}, 0
+	for _, panel := range m.ListPanels() {
+		_, err := parser.NewParser(parser.Options{}).ParseExpr(panel.Text)
+		require.NoError(t, err, panel.Text)
+		require.True(t, panel.Step == 0 || panel.Range >= 5*time.Minute && panel.Range <= time.Hour)
+		steps[panel.Step.Seconds()] = true
+		if panel.Delay == time.Minute {
+			delayedCount++
+		}
+	}
+	require.Equal(t, map[float64]bool{0: true, 15: true, 20: true, 30: true, 60: true}, steps)
+	require.Equal(t, 400, delayedCount)
+}
+
+func TestChangeVariablesKeepsThePanels(t *testing.T) {
+	m := newTestMix(t, 6000, Config{Seed: 1, Panels: 1, Templates: Templates{Host: {`$window $instance`}}})
+	before := strings.Fields(m.Dashboards[0].Panels[0].Text)
+	m.ChangeVariables()
+	after := strings.Fields(m.Dashboards[0].Panels[0].Text)
+	require.Equal(t, before[0], after[0])
+	require.NotEqual(t, before[1], after[1])
+}
+
+func TestKubernetesRuleFileDoesNotDependOnTime(t *testing.T) {
+	f, err := fleet.New(fleet.Config{Seed: 1, Hosts: 12_000, IsKubernetes: true, PodChurn: 2.5})
+	require.NoError(t, err)
+	marshalRuleFile := func(seconds int64) string {
+		files, err := New(f, Config{Seed: 1, Panels: 4000, Alerts: 800, HasRealClients: true, Time: time.Unix(seconds, 0)}).MarshalFiles()
+		require.NoError(t, err)
+		return string(files["alerts.yaml"])
+	}
+	file := marshalRuleFile(1_800_000_000)
+	require.Equal(t, file, marshalRuleFile(1_900_000_000))
+	require.Equal(t, 227, strings.Count(file, "record:"))
+	require.Equal(t, 573, strings.Count(file, "alert:"))
+}

@@ -16,7 +16,8 @@ import (
 
 const rulesPerGroup = 20
 
-type rule struct {
+// Rule is an entry of a Prometheus rule file. Its interval is RefreshInterval.
+type Rule struct {
 	Record string            `yaml:"record,omitempty"`
 	Alert  string            `yaml:"alert,omitempty"`
 	Expr   string            `yaml:"expr"`
@@ -24,22 +25,27 @@ type rule struct {
 	Labels map[string]string `yaml:"labels,omitempty"`
 }
 
-// marshalRules returns a Prometheus rule file. Prometheus evaluates groups concurrently and the
+type group struct {
+	Name     string `yaml:"name"`
+	Interval string `yaml:"interval"`
+	Rules    []Rule `yaml:"rules"`
+}
+
+// groupRules divides rules into groups. Prometheus evaluates groups concurrently and the
 // rules of one group in sequence.
-func marshalRules(groupPrefix string, rules []rule, groupSize int) ([]byte, error) {
-	type group struct {
-		Name     string `yaml:"name"`
-		Interval string `yaml:"interval"`
-		Rules    []rule `yaml:"rules"`
-	}
+func groupRules(groupPrefix string, rules []Rule, groupSize int) []group {
 	var groups []group
 	for chunk := range slices.Chunk(rules, groupSize) {
 		groups = append(groups, group{fmt.Sprintf("%s-%d", groupPrefix, len(groups)), RefreshInterval.String(), chunk})
 	}
+	return groups
+}
+
+func marshalGroups(groups []group) ([]byte, error) {
 	return yaml.Marshal(map[string][]group{"groups": groups})
 }
 
-// MarshalFiles returns, by file name, the mix's alert rules, its recording rules, the alert rules
+// MarshalFiles returns, by file name, the mix's rules, the derived recording rules, the mix's rules
 // rewritten to read those, and a list of every query in both forms.
 func (m *Mix) MarshalFiles() (map[string][]byte, error) {
 	recording := m.PlanRecording()
@@ -69,14 +75,19 @@ func (m *Mix) MarshalFiles() (map[string][]byte, error) {
 }
 
 func (m *Mix) marshalAlertRules(rewrite func(string) string) ([]byte, error) {
-	var rules []rule
+	var rules []Rule
+	name := "Moraine"
+	if m.fleet.IsKubernetes {
+		name = "Kubernetes"
+	}
+	prefix := strings.ToLower(name)
 	for i, alert := range m.Alerts {
-		rules = append(rules, rule{
-			Alert: fmt.Sprintf("Moraine%04d", i), Expr: rewrite(alert.Text), For: []string{"", "1m", "5m"}[i%3],
+		rules = append(rules, Rule{
+			Alert: fmt.Sprintf("%s%04d", name, i), Expr: rewrite(alert.Text), For: []string{"", "1m", "5m"}[i%3],
 			Labels: map[string]string{"severity": []string{"warning", "critical"}[i/2%2]},
 		})
 	}
-	return marshalRules("moraine-alerts", rules, rulesPerGroup)
+	return marshalGroups(append(groupRules(prefix+"-records", m.RecordingRules, len(burnRateWindows)), groupRules(prefix+"-alerts", rules, rulesPerGroup)...))
 }
 
 // recordingKey identifies a recording rule: operator by (labels) (function(metric[window])).
@@ -130,17 +141,17 @@ func (m *Mix) ListPanels() []Panel {
 }
 
 func (r *Recording) marshalRules() ([]byte, error) {
-	var rules []rule
+	var rules []Rule
 	for key, names := range r.groupLabels {
 		input := key.metric
 		if key.function != "" {
 			input = fmt.Sprintf("%s(%s[%s])", key.function, key.metric, key.window)
 		}
 		grouping := strings.Join(slices.Sorted(maps.Keys(names)), ", ")
-		rules = append(rules, rule{Record: key.formatName(), Expr: fmt.Sprintf("%s by (%s) (%s)", key.operator, grouping, input)})
+		rules = append(rules, Rule{Record: key.formatName(), Expr: fmt.Sprintf("%s by (%s) (%s)", key.operator, grouping, input)})
 	}
-	slices.SortFunc(rules, func(a, b rule) int { return strings.Compare(a.Record, b.Record) })
-	return marshalRules("moraine-recording", rules, 1)
+	slices.SortFunc(rules, func(a, b Rule) int { return strings.Compare(a.Record, b.Record) })
+	return marshalGroups(groupRules("derived-recording", rules, 1))
 }
 
 // Rewrite returns text with every aggregation that a rule covers reading the recorded series.
@@ -194,7 +205,7 @@ func describeAggregation(node parser.Node) (aggregation, bool) {
 	if !ok || aggregate.Without {
 		return aggregation{}, false
 	}
-	key, input := recordingKey{perInstance: slices.Contains(aggregate.Grouping, "instance")}, aggregate.Expr
+	key, input := recordingKey{perInstance: slices.ContainsFunc(aggregate.Grouping, isHostLabel)}, aggregate.Expr
 	if call, ok := input.(*parser.Call); ok && len(call.Args) == 1 {
 		if window, ok := call.Args[0].(*parser.MatrixSelector); ok {
 			key.function, key.window, input = call.Func.Name, model.Duration(window.Range).String(), window.VectorSelector
@@ -207,10 +218,10 @@ func describeAggregation(node parser.Node) (aggregation, bool) {
 	key.metric = selector.Name
 	a := aggregation{grouping: aggregate.Grouping, requiredLabels: slices.Clone(aggregate.Grouping)}
 	for _, matcher := range selector.LabelMatchers {
-		switch matcher.Name {
-		case "instance":
+		switch {
+		case isHostLabel(matcher.Name):
 			return aggregation{}, false // One host is cheap to read from raw samples.
-		case model.MetricNameLabel:
+		case matcher.Name == model.MetricNameLabel:
 		default:
 			a.matchers, a.requiredLabels = append(a.matchers, matcher.String()), append(a.requiredLabels, matcher.Name)
 		}
@@ -221,3 +232,5 @@ func describeAggregation(node parser.Node) (aggregation, bool) {
 	}
 	return a, len(a.keys) > 0
 }
+
+func isHostLabel(name string) bool { return name == "instance" || name == "node" || name == "pod" }

@@ -19,6 +19,12 @@ const (
 	WatermarkAge    = "watermark.age"
 	PanePublication = "watermark.pane_end_to_publication"
 	LateCorrection  = "late_sample.correction"
+	// PausedWriteLatency replaces WriteLatency for the senders that the pause scenario stops.
+	PausedWriteLatency = "write.acknowledgement_of_pausing_senders"
+	// These hold the overload scenario's queries by outcome. No other figure includes them.
+	ExpensiveAnswered   = "expensive.answered"
+	ExpensiveRefused    = "expensive.refused"
+	ExpensiveUnanswered = "expensive.unanswered"
 )
 
 // Names of counters.
@@ -148,18 +154,20 @@ func (s *Span) merge(other Span) {
 
 // Workload identifies a run. All its shards have the same Workload.
 type Workload struct {
-	Seed      uint64 `json:"seed"`
-	Hosts     int    `json:"hosts"`
-	Series    int    `json:"series"`
-	Panels    int    `json:"panels"`
-	Alerts    int    `json:"alerts"`
-	Replicas  int    `json:"replicas"`
-	Sender    string `json:"sender"`
-	Scenario  string `json:"scenario"`
-	History   string `json:"history"`
-	Warmup    string `json:"warmup"`
-	StartTime int64  `json:"start_time_ms"`
-	Shards    int    `json:"shards"`
+	Name      string  `json:"name"`
+	PodChurn  float64 `json:"pod_churn,omitempty"`
+	Seed      uint64  `json:"seed"`
+	Hosts     int     `json:"hosts"`
+	Series    int     `json:"series"`
+	Panels    int     `json:"panels"`
+	Alerts    int     `json:"alerts"`
+	Replicas  int     `json:"replicas"`
+	Sender    string  `json:"sender"`
+	Scenario  string  `json:"scenario"`
+	History   string  `json:"history"`
+	Warmup    string  `json:"warmup"`
+	StartTime int64   `json:"start_time_ms"`
+	Shards    int     `json:"shards"`
 }
 
 // Report is the result of a run.
@@ -176,7 +184,7 @@ type Report struct {
 	Phases []Span `json:"phases"`
 	// Checks counts the checker's work over the whole run, warm-up included.
 	Checks map[string]int64 `json:"checks"`
-	// Scenario holds the scenario's results, which merge by maximum.
+	// Scenario holds the results of the cold start and of the scenario, which merge by maximum.
 	Scenario map[string]float64 `json:"scenario"`
 	// Errors holds the first few examples of each kind of failure.
 	Errors []string `json:"errors"`

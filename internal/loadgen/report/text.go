@@ -56,6 +56,11 @@ func (s Span) FormatLine() string {
 			fmt.Fprintf(&line, " | %s %d", name, count)
 		}
 	}
+	for _, name := range []string{ExpensiveAnswered, ExpensiveRefused, ExpensiveUnanswered} {
+		if h := s.Latencies[name]; h != nil {
+			fmt.Fprintf(&line, " | %s %d, p99 %.1f ms", name, h.Count, h.Quantile(0.99))
+		}
+	}
 	if lagging := s.Maxima[LaggingProducers]; lagging > 0 {
 		fmt.Fprintf(&line, " | lagging producers %.0f", lagging)
 	}
@@ -67,8 +72,11 @@ func (r *Report) FormatText() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	w, load, measured := r.Workload, r.Load, r.Measured
-	fmt.Fprintf(table, "Workload: %d hosts, %d series, %d panels, %d alert queries, %s senders, seed %d, scenario %s, %d of %d shards\n",
-		w.Hosts, w.Series, w.Panels, w.Alerts, w.Sender, w.Seed, w.Scenario, len(r.ShardIndexes), w.Shards)
+	if w.PodChurn > 0 {
+		w.Name += fmt.Sprintf(" with pod churn %g", w.PodChurn)
+	}
+	fmt.Fprintf(table, "Workload: %s, %d hosts, %d series, %d panels, %d alert queries, %s senders, seed %d, scenario %s, %d of %d shards\n",
+		w.Name, w.Hosts, w.Series, w.Panels, w.Alerts, w.Sender, w.Seed, w.Scenario, len(r.ShardIndexes), w.Shards)
 	fmt.Fprintf(table, "History: %s, %d samples in %.1f s: %.0f samples/s, %.0f per server CPU-second, %.0f per generator CPU-second, %d requests refused\n",
 		w.History, load.Counters[Samples], load.Seconds, divide(load.Counters[Samples], load.Seconds),
 		divide(load.Counters[Samples], load.SumServers().Cores*load.Seconds),
