@@ -8,15 +8,18 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+
+	"panedb/internal/budget"
 )
 
 // A frame, in little-endian order:
 //
-//	| payload size u32 | timeout ms u32 | call ID u64 | kind u8 | name size u8 | name | payload |
+//	| payload size u32 | timeout ms u32 | call ID u64 | acknowledged u32 | kind u8 | name size u8 | name | payload |
 //
 // name is the method of a request or message, and the errid.ID of an error,
-// whose payload is the text. A timeout of 0 means none.
-const frameHeaderSize = 18
+// whose payload is the text. A timeout of 0 means none. acknowledged counts the
+// frames, other than pongs, that the sender has received on this connection.
+const frameHeaderSize = 22
 
 type frameKind byte
 
@@ -26,6 +29,11 @@ const (
 	kindError
 	kindCancel
 	kindMessage
+	// kindHello opens a connection of a shared lane. Its name is the lane, and its payload the dialer's address.
+	kindHello
+	// kindPing requests a kindPong, which carries only the acknowledgement.
+	kindPing
+	kindPong
 )
 
 // MaxPayloadBytes is the size limit of one request, reply or message.
@@ -33,9 +41,8 @@ const MaxPayloadBytes = 1 << 30
 
 const (
 	maxQueuedRequestBytes = 64 << 20
-	// Once the connections of a node hold maxQueuedReplyBytes of replies, each may
-	// hold only reservedReplyBytes, which keeps small calls working.
-	maxQueuedReplyBytes  = 1 << 30
+	// A connection may hold reservedReplyBytes of replies even if the memory budget is
+	// exhausted, which keeps small calls working.
 	reservedReplyBytes   = 4 << 20
 	maxPooledBufferBytes = 4 << 20
 )
@@ -44,6 +51,7 @@ type frame struct {
 	kind          frameKind
 	callID        uint64
 	timeoutMillis uint32
+	ackedCount    uint32
 	name          string
 	payload       []byte
 }
@@ -52,6 +60,7 @@ func (f frame) appendTo(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.payload)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, f.timeoutMillis)
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.callID)
+	buffer = binary.LittleEndian.AppendUint32(buffer, f.ackedCount)
 	buffer = append(buffer, byte(f.kind), byte(len(f.name)))
 	return append(append(buffer, f.name...), f.payload...)
 }
@@ -65,7 +74,7 @@ func readFrames(stream io.Reader, receive func(frame)) error {
 		if _, err := io.ReadFull(reader, header); err != nil {
 			return err
 		}
-		payloadSize, nameSize := int(binary.LittleEndian.Uint32(header)), int(header[17])
+		payloadSize, nameSize := int(binary.LittleEndian.Uint32(header)), int(header[21])
 		if payloadSize > MaxPayloadBytes {
 			return fmt.Errorf("frame payload of %d bytes exceeds the limit of %d", payloadSize, MaxPayloadBytes)
 		}
@@ -74,7 +83,8 @@ func readFrames(stream io.Reader, receive func(frame)) error {
 			return err
 		}
 		receive(frame{
-			kind:          frameKind(header[16]),
+			kind:          frameKind(header[20]),
+			ackedCount:    binary.LittleEndian.Uint32(header[16:]),
 			callID:        binary.LittleEndian.Uint64(header[8:]),
 			timeoutMillis: binary.LittleEndian.Uint32(header[4:]),
 			name:          string(body[:nameSize]),
@@ -88,49 +98,85 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // frameQueue holds the encoded frames that wait for a connection's writer.
 type frameQueue struct {
 	nonEmpty chan struct{}
-	// totalBytes, which queues may share, counts the bytes that are pending or being written.
-	totalBytes *atomic.Int64
+	// memory counts the bytes that are pending or being written.
+	memory *budget.Account
+	// The counts of frames, other than pongs, wrap around.
+	sentCount, ackedCount, receivedCount atomic.Uint32
 
 	mutex   sync.Mutex
 	pending *[]byte // nil while the queue is empty
 	err     error   // set once the connection has ended
 }
 
-func newFrameQueue(totalBytes *atomic.Int64) *frameQueue {
-	return &frameQueue{nonEmpty: make(chan struct{}, 1), totalBytes: totalBytes}
+func newFrameQueue(memory *budget.Account) *frameQueue {
+	return &frameQueue{nonEmpty: make(chan struct{}, 1), memory: memory}
 }
 
-// pushReply is push under a limit that all queues with this totalBytes share.
-func (q *frameQueue) pushReply(f frame, totalLimitBytes int) error {
-	totalBytes := int(q.totalBytes.Load())
-	switch {
-	case totalBytes < totalLimitBytes:
-		return q.push(f, totalLimitBytes)
-	case len(f.payload) <= reservedReplyBytes:
-		return q.push(f, reservedReplyBytes)
-	default:
-		return ErrOverloaded.Errorf("%d bytes of replies wait to be sent to peers, the limit is %d", totalBytes, totalLimitBytes)
+// recordReceived counts a frame of the other direction, which the next pushed frame acknowledges.
+func (q *frameQueue) recordReceived(f frame) {
+	q.ackedCount.Store(f.ackedCount)
+	if f.kind != kindPong {
+		q.receivedCount.Add(1)
 	}
 }
 
-// push copies a frame into the queue, unless limitBytes are queued already.
-func (q *frameQueue) push(f frame, limitBytes int) error {
+// pushRequest queues a request or a message, unless the peer is far behind.
+func (q *frameQueue) pushRequest(f frame) error {
+	return q.push(f, func(queuedBytes, frameBytes int64) error {
+		if queuedBytes >= maxQueuedRequestBytes {
+			return ErrOverloaded.Errorf("%d bytes wait to be sent to the peer, the limit is %d", queuedBytes, maxQueuedRequestBytes)
+		}
+		q.memory.Add(frameBytes)
+		return nil
+	})
+}
+
+// pushReply queues a reply, unless the memory budget refuses it.
+func (q *frameQueue) pushReply(f frame) error {
+	return q.push(f, func(queuedBytes, frameBytes int64) error {
+		if queuedBytes+frameBytes > reservedReplyBytes {
+			return q.memory.Reserve(frameBytes)
+		}
+		q.memory.Add(frameBytes)
+		return nil
+	})
+}
+
+// pushControl queues a small frame. There is at most one for each call or tick.
+func (q *frameQueue) pushControl(f frame) {
+	// It fails only on a closed connection.
+	_ = q.push(f, func(_, frameBytes int64) error {
+		q.memory.Add(frameBytes)
+		return nil
+	})
+}
+
+// push copies a frame into the queue if reserve, which adds it to q.memory, succeeds.
+func (q *frameQueue) push(f frame, reserve func(queuedBytes, frameBytes int64) error) error {
 	if len(f.payload) > MaxPayloadBytes {
 		return ErrOverloaded.Errorf("payload of %d bytes exceeds the limit of %d", len(f.payload), MaxPayloadBytes)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case q.err != nil:
+	if q.err != nil {
 		return q.err
-	case q.pending == nil:
+	}
+	queuedBytes := 0
+	if q.pending != nil {
+		queuedBytes = len(*q.pending)
+	}
+	if err := reserve(int64(queuedBytes), int64(frameHeaderSize+len(f.name)+len(f.payload))); err != nil {
+		return err
+	}
+	if q.pending == nil {
 		q.pending = bufferPool.Get().(*[]byte)
 		q.nonEmpty <- struct{}{}
-	case len(*q.pending) >= limitBytes:
-		return ErrOverloaded.Errorf("%d bytes wait to be sent to the peer, the limit is %d", len(*q.pending), limitBytes)
 	}
+	if f.kind != kindPong {
+		q.sentCount.Add(1)
+	}
+	f.ackedCount = q.receivedCount.Load()
 	*q.pending = f.appendTo(*q.pending)
-	q.totalBytes.Add(int64(frameHeaderSize + len(f.name) + len(f.payload)))
 	return nil
 }
 
@@ -139,7 +185,7 @@ func (q *frameQueue) close(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.pending != nil {
-		q.totalBytes.Add(-int64(len(*q.pending)))
+		q.memory.Release(int64(len(*q.pending)))
 	}
 	q.err, q.pending = err, nil
 }
@@ -156,7 +202,8 @@ func (q *frameQueue) writeTo(ctx context.Context, stream io.Writer) error {
 		q.pending = nil
 		q.mutex.Unlock()
 		_, err := stream.Write(*buffer)
-		if q.totalBytes.Add(-int64(len(*buffer))); err != nil {
+		q.memory.Release(int64(len(*buffer)))
+		if err != nil {
 			return err
 		}
 		if cap(*buffer) <= maxPooledBufferBytes {

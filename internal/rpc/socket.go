@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"syscall"
 	"time"
@@ -31,30 +32,42 @@ func setUserTimeout(_, _ string, socket syscall.RawConn) error {
 	return errors.Join(err, optionError)
 }
 
-// runConnection completes the handshake, then writes the frames of queue and
-// passes received frames to receive, until either direction fails or ctx ends.
-// It closes the connection and returns the cause.
-func runConnection(ctx context.Context, connection *tls.Conn, queue *frameQueue, receive func(frame)) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	context.AfterFunc(ctx, func() { connection.NetConn().Close() })
-
-	handshakeContext, cancelHandshake := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancelHandshake()
-	if err := connection.HandshakeContext(handshakeContext); err != nil {
-		return &handshakeError{err}
-	}
-
-	writerDone := make(chan struct{})
-	go func() {
-		defer close(writerDone)
-		cancel(queue.writeTo(ctx, connection))
-	}()
-	cancel(readFrames(connection, receive))
-	<-writerDone
-	return context.Cause(ctx)
+func dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, Control: setUserTimeout, KeepAliveConfig: keepAlive}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
-type handshakeError struct{ cause error }
+// dialPeer returns an authenticated stream to address, through relay unless that is "".
+func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls.Conn, err error) {
+	var socket net.Conn
+	if relay == "" {
+		socket, err = t.dial(ctx, address)
+	} else {
+		socket, err = t.dialTunnel(ctx, address, relay)
+	}
+	if err != nil {
+		return nil, err
+	}
+	stream := tls.Client(socket, t.tlsConfigs.client)
+	return stream, completeHandshake(ctx, stream)
+}
 
-func (e *handshakeError) Error() string { return "TLS handshake: " + e.cause.Error() }
+// completeHandshake closes stream if the handshake fails, times out, or ctx ends first.
+func completeHandshake(ctx context.Context, stream *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := stream.HandshakeContext(ctx); err != nil {
+		closeSocket(stream)
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	return nil
+}
+
+// closeSocket closes the TCP socket under stream. It sends no TLS alert, which could block.
+func closeSocket(stream net.Conn) {
+	if encrypted, isEncrypted := stream.(*tls.Conn); isEncrypted {
+		closeSocket(encrypted.NetConn())
+		return
+	}
+	stream.Close()
+}

@@ -5,22 +5,26 @@
 // multiplexed connection, so a large query reply never delays a Raft heartbeat.
 // A connection is dialed on first use and closed after IdleTimeout without one.
 // Frames queued while a write is in progress are coalesced into the next write.
+//
+// Every frame acknowledges those of the other direction. If they stall and a third
+// node reaches the peer, connections use that node as a relay until the direct
+// link works again. So no caller has to handle a single cut link.
 package rpc
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 )
 
@@ -46,14 +50,30 @@ type Config struct {
 	// address of the listener.
 	AdvertiseAddress string
 	ClusterKey       string
-	Logger           *slog.Logger
+	// Architecture must be the same on all peers. The default is that of this process.
+	Architecture string
+	// Dial, optional, replaces the TCP dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Budget, optional, is charged for queued frames and for requests that are being served.
+	Budget *budget.Budget
+	Logger *slog.Logger
+}
+
+// Lane holds the settings of a lane. The zero value suits large requests and replies.
+type Lane struct {
+	// IsShared lets both peers use one connection, whichever has dialed it.
+	IsShared bool
+	// IdleTimeout, unless it is 0, replaces the default.
+	IdleTimeout time.Duration
 }
 
 // Transport is one node's endpoint. Its methods are safe for concurrent use.
 type Transport struct {
 	address    string
 	listener   net.Listener
-	tlsConfig  *tls.Config
+	dial       func(ctx context.Context, address string) (net.Conn, error)
+	tlsConfigs tlsConfigs
+	memory     *budget.Account
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
 
@@ -61,20 +81,23 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	queuedReplyBytes atomic.Int64
-
 	mutex           sync.RWMutex
 	handlers        map[string]Handler
 	messageHandlers map[string]MessageHandler
-	clients         map[clientKey]*client
+	lanes           map[string]Lane
+	connections     map[connectionKey]*connection
+	// drainingConnections have been replaced, and are closed when their calls have ended.
+	drainingConnections []*connection
+	directory           Directory
+	routes              map[string]route
+	checkLimiter        *rate.Limiter
+	tickCount           uint64
 }
-
-type clientKey struct{ address, lane string }
 
 // Listen starts a Transport. Until a method has a handler, calls to it fail
 // with ErrUnreachable and messages to it are dropped.
 func Listen(config Config) (*Transport, error) {
-	tlsConfig, err := newTLSConfig(config.ClusterKey)
+	tlsConfig, err := newTLSConfig(config.ClusterKey, cmp.Or(config.Architecture, getArchitecture()))
 	if err != nil {
 		return nil, err
 	}
@@ -86,27 +109,42 @@ func Listen(config Config) (*Transport, error) {
 	t := &Transport{
 		address:         config.AdvertiseAddress,
 		listener:        listener,
-		tlsConfig:       tlsConfig,
+		dial:            config.Dial,
+		tlsConfigs:      newTLSConfigs(tlsConfig),
+		memory:          config.Budget.NewAccount("peer-messages", budget.ClassRead),
 		logger:          config.Logger,
 		logLimiter:      rate.Sometimes{Interval: 10 * time.Second},
 		handlers:        map[string]Handler{},
 		messageHandlers: map[string]MessageHandler{},
-		clients:         map[clientKey]*client{},
+		lanes:           map[string]Lane{},
+		connections:     map[connectionKey]*connection{},
+		routes:          map[string]route{},
+		checkLimiter:    rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
 	}
 	if t.address == "" {
 		t.address = listener.Addr().String()
+	}
+	if t.dial == nil {
+		t.dial = dialSocket
 	}
 	if t.logger == nil {
 		t.logger = slog.New(slog.DiscardHandler)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
-	t.goroutines.Go(t.runIdleSweeper)
+	t.goroutines.Go(t.runMonitor)
 	return t, nil
 }
 
 // Address returns the address that peers dial.
 func (t *Transport) Address() string { return t.address }
+
+// ConfigureLane sets the settings of a lane, before its first use.
+func (t *Transport) ConfigureLane(name string, lane Lane) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lanes[name] = lane
+}
 
 // Handle registers the handler of a method.
 func (t *Transport) Handle(method string, handler Handler) {
@@ -129,7 +167,7 @@ func (t *Transport) Call(ctx context.Context, address, method string, request []
 	if address == t.address {
 		return t.runHandler(ctx, method, request)
 	}
-	peer, err := t.getClient(address, method)
+	peer, err := t.getConnection(address, method)
 	if err != nil {
 		return nil, err
 	}
@@ -139,8 +177,8 @@ func (t *Transport) Call(ctx context.Context, address, method string, request []
 // Send copies and queues a one-way message. It never blocks. It returns false
 // if the message was dropped at once; true does not promise delivery.
 func (t *Transport) Send(address, method string, payload []byte) bool {
-	peer, err := t.getClient(address, method)
-	return err == nil && peer.queue.push(frame{kind: kindMessage, name: method, payload: payload}, maxQueuedRequestBytes) == nil
+	peer, err := t.getConnection(address, method)
+	return err == nil && peer.queue.pushRequest(frame{kind: kindMessage, name: method, payload: payload}) == nil
 }
 
 // Close ends all connections and waits for the running handlers.
@@ -166,16 +204,25 @@ func (t *Transport) runHandler(ctx context.Context, method string, request []byt
 	return handler(ctx, request)
 }
 
-// getClient returns the connection for a peer and lane, and dials if there is none.
-func (t *Transport) getClient(address, method string) (*client, error) {
-	lane, _, _ := strings.Cut(method, ".")
-	key := clientKey{address, lane}
+func (t *Transport) runMessageHandler(method string, payload []byte) {
 	t.mutex.RLock()
-	peer := t.clients[key]
-	if peer != nil {
-		peer.markUsed()
+	handler := t.messageHandlers[method]
+	t.mutex.RUnlock()
+	if handler != nil {
+		handler(payload)
+	}
+}
+
+// getConnection returns the connection for a peer and lane, and dials if there is none. It marks
+// the connection as used under the mutex, so that the monitor does not close it meanwhile.
+func (t *Transport) getConnection(address, method string) (*connection, error) {
+	lane, _, _ := strings.Cut(method, ".")
+	key := connectionKey{address, lane}
+	t.mutex.RLock()
+	if c := t.connections[key]; c != nil {
+		c.markUsed()
 		t.mutex.RUnlock()
-		return peer, nil
+		return c, nil
 	}
 	t.mutex.RUnlock()
 
@@ -184,18 +231,35 @@ func (t *Transport) getClient(address, method string) (*client, error) {
 	if t.ctx.Err() != nil {
 		return nil, ErrUnreachable.Errorf("cannot reach %s: this node is shutting down", address)
 	}
-	if peer = t.clients[key]; peer == nil {
-		peer = newClient(t.ctx, address)
-		t.clients[key] = peer
-		t.goroutines.Go(func() {
-			t.runClient(peer)
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			if t.clients[key] == peer {
-				delete(t.clients, key)
-			}
-		})
+	c := t.connections[key]
+	if c == nil {
+		c = t.newConnection()
+		c.key, c.isDialed, t.connections[key] = key, true, c
+		if t.lanes[lane].IsShared {
+			c.queue.pushControl(frame{kind: kindHello, name: lane, payload: []byte(t.address)})
+		}
+		relay := t.routes[address].relay
+		t.goroutines.Go(func() { c.runDialed(relay) })
 	}
-	peer.markUsed()
-	return peer, nil
+	c.markUsed()
+	return c, nil
+}
+
+// registerAccepted lets this node's calls and messages use a connection that the peer has dialed.
+// It replaces an earlier such connection, which the peer has given up, and one that has failed.
+func (t *Transport) registerAccepted(c *connection, key connectionKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c.key = key
+	if current := t.connections[key]; current == nil || !current.isDialed || current.ctx.Err() != nil {
+		t.connections[key] = c
+	}
+}
+
+func (t *Transport) unregisterConnection(c *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.connections[c.key] == c {
+		delete(t.connections, c.key)
+	}
 }

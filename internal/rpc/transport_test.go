@@ -84,6 +84,19 @@ func TestWrongClusterKeyIsRefused(t *testing.T) {
 	}
 }
 
+func TestOtherArchitectureIsRefused(t *testing.T) {
+	member := rpctest.NewTransport(t)
+	outsider, err := rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: rpctest.ClusterKey, Architecture: "vax"})
+	require.NoError(t, err)
+	defer outsider.Close()
+	for _, pair := range [][2]*rpc.Transport{{member, outsider}, {outsider, member}} {
+		pair[1].Handle("test.echo", echoRequest)
+		_, err = pair[0].Call(t.Context(), pair[1].Address(), "test.echo", nil)
+		require.ErrorIs(t, err, rpc.ErrOtherArchitecture)
+		require.ErrorContains(t, err, "has vax")
+	}
+}
+
 func TestCallFailsWhenPeerCloses(t *testing.T) {
 	caller, callee := rpctest.NewTransport(t), rpctest.NewTransport(t)
 	callee.Handle("test.wait", func(ctx context.Context, _ []byte) ([]byte, error) {

@@ -1,0 +1,112 @@
+package rpc
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"panedb/internal/errid"
+)
+
+const maxCallsPerConnection = 16384
+
+func (c *connection) addOutgoingCall() (uint64, chan frame) {
+	replies := make(chan frame, 1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastCallID++
+	c.outgoingCalls[c.lastCallID] = replies
+	return c.lastCallID, replies
+}
+
+func (c *connection) removeOutgoingCall(callID uint64) chan frame {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	replies := c.outgoingCalls[callID]
+	delete(c.outgoingCalls, callID)
+	return replies
+}
+
+func (c *connection) deliverReply(reply frame) {
+	if replies := c.removeOutgoingCall(reply.callID); replies != nil {
+		replies <- reply
+	}
+}
+
+func (c *connection) call(ctx context.Context, method string, payload []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	callID, replies := c.addOutgoingCall()
+	request := frame{kind: kindRequest, callID: callID, name: method, payload: payload}
+	if deadline, found := ctx.Deadline(); found {
+		request.timeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+	}
+	if err := c.queue.pushRequest(request); err != nil {
+		c.removeOutgoingCall(callID)
+		return nil, err
+	}
+	select {
+	case reply := <-replies:
+		if reply.kind == kindError {
+			return nil, errid.ID(reply.name).WithText(string(reply.payload))
+		}
+		return reply.payload, nil
+	case <-c.failed:
+		return nil, c.err
+	case <-ctx.Done():
+		c.removeOutgoingCall(callID)
+		c.queue.pushControl(frame{kind: kindCancel, callID: callID})
+		return nil, ctx.Err()
+	}
+}
+
+func (c *connection) startHandler(request frame) {
+	t := c.transport
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.incomingCalls) >= maxCallsPerConnection {
+		c.sendError(request.callID, ErrOverloaded.Errorf("peer %s is serving %d calls", t.address, len(c.incomingCalls)))
+		return
+	}
+	var ctx context.Context
+	if request.timeoutMillis > 0 {
+		ctx, c.incomingCalls[request.callID] = context.WithTimeout(c.ctx, time.Duration(request.timeoutMillis)*time.Millisecond)
+	} else {
+		ctx, c.incomingCalls[request.callID] = context.WithCancel(c.ctx)
+	}
+	t.memory.Add(int64(len(request.payload)))
+	t.goroutines.Go(func() {
+		defer c.cancelHandler(request.callID)
+		reply, err := t.runHandler(ctx, request.name, request.payload)
+		t.memory.Release(int64(len(request.payload)))
+		if err == nil && len(reply) > reservedReplyBytes {
+			err = ctx.Err() // the caller no longer waits for it
+		}
+		if err == nil {
+			err = c.queue.pushReply(frame{kind: kindReply, callID: request.callID, payload: reply})
+		}
+		if err != nil {
+			c.sendError(request.callID, err)
+		}
+	})
+}
+
+func (c *connection) cancelHandler(callID uint64) {
+	c.mutex.Lock()
+	cancel := c.incomingCalls[callID]
+	delete(c.incomingCalls, callID)
+	c.mutex.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+func (c *connection) sendError(callID uint64, err error) {
+	id, _ := errid.From(err)
+	if c.ctx.Err() != nil {
+		// The handler was canceled by this node's shutdown, not by the caller.
+		id = ErrUnreachable
+	}
+	c.queue.pushControl(frame{kind: kindError, callID: callID, name: string(id), payload: []byte(err.Error())})
+}

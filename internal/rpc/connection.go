@@ -1,0 +1,151 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/syncutil"
+)
+
+// redialDelay is how long calls fail at once after a connection has failed.
+const redialDelay = 100 * time.Millisecond
+
+type connectionKey struct{ address, lane string }
+
+// connection is one end of a TLS connection. Either end can call the other. It is
+// never reconnected: the Transport replaces it.
+type connection struct {
+	transport *Transport
+	queue     *frameQueue
+	failed    chan struct{}
+	err       error // readable once failed is closed
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	// isUsed is set by each call or message in either direction, and cleared by the monitor.
+	isUsed atomic.Bool
+
+	// Transport.mutex guards these. The key of an accepted connection is zero until its kindHello.
+	key      connectionKey
+	isDialed bool
+	monitorState
+
+	mutex         sync.Mutex
+	lastCallID    uint64
+	outgoingCalls map[uint64]chan frame
+	incomingCalls map[uint64]context.CancelFunc
+}
+
+func (t *Transport) newConnection() *connection {
+	c := &connection{
+		transport: t, queue: newFrameQueue(t.memory), failed: make(chan struct{}),
+		outgoingCalls: map[uint64]chan frame{}, incomingCalls: map[uint64]context.CancelFunc{},
+	}
+	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
+	return c
+}
+
+func (c *connection) markUsed() {
+	if !c.isUsed.Load() {
+		c.isUsed.Store(true)
+	}
+}
+
+func (c *connection) hasCalls() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.outgoingCalls)+len(c.incomingCalls) > 0
+}
+
+// runDialed dials, directly or through a relay, and runs the connection until it fails.
+func (c *connection) runDialed(relay string) {
+	t := c.transport
+	stream, err := t.dialPeer(c.ctx, c.key.address, relay)
+	if err == nil {
+		err = c.exchangeFrames(stream)
+	} else if c.ctx.Err() == nil {
+		t.reportDialFailure(c.key.address, err)
+	}
+	c.failCalls(c.key.address, err)
+	syncutil.Sleep(t.ctx, redialDelay)
+	t.unregisterConnection(c)
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		socket, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			t.logLimiter.Do(func() { t.logger.Warn("Accepting a peer connection failed", "err", err) })
+			time.Sleep(redialDelay)
+			continue
+		}
+		t.goroutines.Go(func() { t.serveSocket(socket) })
+	}
+}
+
+func (t *Transport) serveSocket(socket net.Conn) {
+	stream := tls.Server(socket, t.tlsConfigs.server)
+	switch err := completeHandshake(t.ctx, stream); {
+	case t.ctx.Err() != nil:
+		socket.Close()
+	case err != nil:
+		t.logLimiter.Do(func() { t.logger.Warn("Refused a peer connection", "remote", socket.RemoteAddr(), "err", err) })
+	case stream.ConnectionState().NegotiatedProtocol == relayProtocol:
+		t.serveRelay(stream)
+	default:
+		c := t.newConnection()
+		err := c.exchangeFrames(stream)
+		t.unregisterConnection(c)
+		c.failCalls(c.key.address, err)
+	}
+}
+
+// exchangeFrames writes the queued frames and handles the received ones, until either
+// direction fails or the connection is canceled. It closes stream and returns the cause.
+func (c *connection) exchangeFrames(stream *tls.Conn) error {
+	context.AfterFunc(c.ctx, func() { closeSocket(stream) })
+	var writer sync.WaitGroup
+	writer.Go(func() { c.cancel(c.queue.writeTo(c.ctx, stream)) })
+	c.cancel(readFrames(stream, c.receiveFrame))
+	writer.Wait()
+	return context.Cause(c.ctx)
+}
+
+// failCalls ends the pending and all later calls. Their error does not wrap cause,
+// which can be the error of a context other than the caller's.
+func (c *connection) failCalls(address string, cause error) {
+	c.err = ErrUnreachable.Errorf("peer %s is unreachable: %s", address, cause.Error())
+	if errors.Is(cause, ErrOtherArchitecture) {
+		c.err = ErrUnreachable.Errorf("peer %s is refused: %w", address, cause)
+	}
+	c.cancel(cause)
+	c.queue.close(c.err)
+	close(c.failed)
+}
+
+func (c *connection) receiveFrame(f frame) {
+	c.queue.recordReceived(f)
+	switch f.kind {
+	case kindRequest:
+		c.markUsed()
+		c.startHandler(f)
+	case kindReply, kindError:
+		c.deliverReply(f)
+	case kindCancel:
+		c.cancelHandler(f.callID)
+	case kindMessage:
+		c.markUsed()
+		c.transport.runMessageHandler(f.name, f.payload)
+	case kindHello:
+		c.transport.registerAccepted(c, connectionKey{address: string(f.payload), lane: f.name})
+	case kindPing:
+		c.queue.pushControl(frame{kind: kindPong})
+	}
+}

@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"panedb/internal/syncutil"
+)
+
+// IdleTimeout is the default time for which an unused connection stays open.
+const IdleTimeout = 10 * time.Minute
+
+// Timeouts count ticks, so that a pause of this process is not taken for a peer's silence.
+const (
+	tickInterval = 500 * time.Millisecond
+	// A connection whose frames stay unacknowledged is pinged after pingTicks, and its route is
+	// checked from stallTicks on.
+	pingTicks  = 2
+	stallTicks = 3
+)
+
+var errIdle = errors.New("the connection was idle")
+
+// monitorState is the history of one connection, as of the last tick.
+type monitorState struct {
+	sentCount, ackedCount   uint32
+	idleTicks, stalledTicks int
+}
+
+func (t *Transport) runMonitor() {
+	for syncutil.Sleep(t.ctx, tickInterval) {
+		t.tickConnections()
+	}
+}
+
+// tickConnections closes idle connections, and checks the routes of stalled and relayed ones.
+func (t *Transport) tickConnections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.tickCount++
+	for key, c := range t.connections {
+		c.tickTimers()
+		idleTimeout := cmp.Or(t.lanes[key.lane].IdleTimeout, IdleTimeout)
+		switch {
+		case c.isDialed && time.Duration(c.idleTicks)*tickInterval >= idleTimeout:
+			delete(t.connections, key)
+			c.cancel(errIdle)
+		case c.stalledTicks == pingTicks:
+			c.queue.pushControl(frame{kind: kindPing})
+		case c.stalledTicks >= stallTicks:
+			t.startRouteCheck(key.address, true)
+		}
+	}
+	t.drainingConnections = slices.DeleteFunc(t.drainingConnections, func(c *connection) bool {
+		if c.hasCalls() {
+			return false
+		}
+		c.cancel(errRouteChanged)
+		return true
+	})
+	t.tickRoutes()
+}
+
+func (c *connection) tickTimers() {
+	c.idleTicks++
+	if c.isUsed.Swap(false) || c.hasCalls() {
+		c.idleTicks = 0
+	}
+	ackedCount := c.queue.ackedCount.Load()
+	c.stalledTicks++
+	if ackedCount != c.ackedCount || ackedCount == c.sentCount {
+		c.stalledTicks = 0
+	}
+	c.sentCount, c.ackedCount = c.queue.sentCount.Load(), ackedCount
+}
