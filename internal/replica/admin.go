@@ -70,6 +70,7 @@ func (h *Host) CreateGroup(group GroupID, initialVoters []topology.NodeID) error
 // when they have caught up, and removes the other members, transferring its
 // leadership if it is one of them. The target is forgotten when the leader
 // changes, so call Reconcile on the current leader until it has converged.
+// Call it also whenever the group has a learner: a leader demotes a stalled voter by itself.
 func (h *Host) Reconcile(id GroupID, desired []topology.NodeID) (converged bool, err error) {
 	if err := validateNodes(desired); err != nil {
 		return false, err
@@ -200,6 +201,7 @@ func newStatus(id GroupID, status consensus.Status, err error) *Status {
 		CaughtUp:          status.CaughtUp,
 		Recovering:        status.Recovering,
 		WaitingFor:        status.WaitingFor,
+		Stalled:           status.Stalled,
 		Err:               err,
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"panedb/internal/budget"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
 )
@@ -30,7 +31,9 @@ type Config struct {
 	// OnChange, optional, is called after a replica was created or deleted, or a
 	// field of its Status other than the indexes changed. It must not block; of
 	// the Host's methods it may call only Status, Statuses and Leader.
-	OnChange   func(GroupID)
+	OnChange func(GroupID)
+	// Budget, optional, is charged for pending commands and cached entries, and scales their limits.
+	Budget     *budget.Budget
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 

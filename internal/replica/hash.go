@@ -15,7 +15,7 @@ const hashChunkBytes = 256 << 10
 
 var errFileChecksum = errors.New("fails its checksum")
 
-// hashFile hashes a file that was just written, and so is in the page cache.
+// hashFile hashes a file through the page cache.
 func hashFile(path string) (fileContents, error) { return hashChunks(os.Open, path, nil) }
 
 // verifyFile compares the bytes on the disk, not their cached copy, with expected.
@@ -30,6 +30,12 @@ func verifyFile(path string, expected fileContents, afterChunk func(size int) er
 
 func hasContents(path string, expected fileContents) bool {
 	return verifyFile(path, expected, nil) == nil
+}
+
+// isIntact checks both the disk and the page cache, from which snapshots are sent and queries read.
+func isIntact(path string, expected fileContents) bool {
+	cached, err := hashFile(path)
+	return err == nil && cached == expected && hasContents(path, expected)
 }
 
 func hashChunks(open func(path string) (*os.File, error), path string, afterChunk func(size int) error) (fileContents, error) {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/budget"
 	"panedb/internal/replica/consensus"
 	"panedb/internal/replica/wal"
 	"panedb/internal/topology"
@@ -31,6 +32,7 @@ type Host struct {
 	config  Config
 	metrics *metrics
 	log     *wal.Log
+	memory  *budget.Account
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -75,7 +77,7 @@ func Open(config Config) (*Host, error) {
 		h.cancel()
 		return nil, err
 	}
-	h.metrics = newMetrics(h)
+	h.metrics, h.memory = newMetrics(h), config.Budget.NewAccount("replication", budget.ClassWrite)
 	h.writer.wake = make(chan struct{}, 1)
 	h.flusher.wake = make(chan struct{}, 1)
 	h.startNetwork()
@@ -173,7 +175,7 @@ func (h *Host) loadGroup(id GroupID) (*restoredGroup, error) {
 func (h *Host) startGroup(restored *restoredGroup) {
 	g := restored.group
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	g.protocol = consensus.NewGroup(consensus.Config{Node: h.config.Node, Random: random, Logger: g.logger}, restored.state)
+	g.protocol = consensus.NewGroup(consensus.Config{Node: h.config.Node, Random: random, Logger: g.logger, BufferBytes: h.getGroupBufferBytes()}, restored.state)
 	groups := maps.Clone(*h.groups.Load())
 	groups[g.id] = g
 	h.groups.Store(&groups)
@@ -233,6 +235,7 @@ func (h *Host) runTicker() {
 			for _, g := range *h.groups.Load() {
 				g.tick()
 			}
+			h.updateMemoryAccount()
 		})
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"panedb/internal/replica/consensus"
+	"panedb/internal/rpc"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -31,6 +32,7 @@ type network struct {
 }
 
 func (h *Host) startNetwork() {
+	h.config.Transport.ConfigureLane("raft", rpc.Lane{IsShared: true})
 	var header wire.Encoder
 	header.Byte(frameVersion)
 	header.Text(h.config.ClusterID)

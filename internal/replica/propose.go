@@ -19,10 +19,6 @@ var ErrCommandTooLarge = errid.Define("command-too-large", errid.Invalid)
 const (
 	// targetEntryBytes is the size at which the next command starts a new entry.
 	targetEntryBytes = 1 << 20
-	// A command is refused if the group, or the host, already has this many bytes
-	// that are accepted but not yet applied.
-	maxGroupPendingBytes = 32 << 20
-	maxHostPendingBytes  = 256 << 20
 	// commandOverheadBytes is what a command counts for beyond its size.
 	commandOverheadBytes = 128
 	// proposalTimeoutTicks is how long a former leader waits to learn whether the
@@ -79,7 +75,7 @@ func (h *Host) Propose(ctx context.Context, id GroupID, command []byte) (any, er
 		err    error
 	}
 	done := make(chan outcome, 1)
-	g, _, err := h.enqueue(id, command, func(result any, err error) { done <- outcome{result, err} })
+	g, _, err := h.enqueue(id, command, false, func(result any, err error) { done <- outcome{result, err} })
 	if err != nil {
 		return nil, err
 	}
@@ -103,14 +99,21 @@ func (h *Host) Propose(ctx context.Context, id GroupID, command []byte) (any, er
 // If Enqueue returns nil, done is called exactly once, on a goroutine of the
 // host, with the result of Apply or an error as for Propose. It must not block.
 func (h *Host) Enqueue(id GroupID, command []byte, done func(result any, err error)) error {
-	_, cost, err := h.enqueue(id, command, done)
+	_, cost, err := h.enqueue(id, command, false, done)
 	if err == nil {
 		h.flusher.notify(cost)
 	}
 	return err
 }
 
-func (h *Host) enqueue(id GroupID, command []byte, done func(any, error)) (g *group, cost int64, err error) {
+// EnqueueReserved is Enqueue without the limits on pending bytes, so that bulk traffic cannot
+// starve the command. The caller bounds the number of such commands, and calls Flush after them.
+func (h *Host) EnqueueReserved(id GroupID, command []byte, done func(result any, err error)) error {
+	_, _, err := h.enqueue(id, command, true, done)
+	return err
+}
+
+func (h *Host) enqueue(id GroupID, command []byte, isReserved bool, done func(any, error)) (g *group, cost int64, err error) {
 	if g = h.getGroup(id); g == nil {
 		return nil, 0, h.newNoReplicaError(id)
 	}
@@ -120,7 +123,7 @@ func (h *Host) enqueue(id GroupID, command []byte, done func(any, error)) (g *gr
 	q := &g.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if err := g.checkQueue(); err != nil {
+	if err := g.checkQueue(isReserved); err != nil {
 		return nil, 0, err
 	}
 	if count := len(q.batches); count == 0 || len(q.batches[count-1].payload)+len(command) > targetEntryBytes {
@@ -148,16 +151,20 @@ func (h *Host) CheckCapacity(id GroupID) error {
 	}
 	g.queue.mutex.Lock()
 	defer g.queue.mutex.Unlock()
-	return g.checkQueue()
+	return g.checkQueue(false)
 }
 
 // checkQueue requires the mutex of the queue.
-func (g *group) checkQueue() error {
-	switch q := &g.queue; {
+func (g *group) checkQueue(isReserved bool) error {
+	switch h, q := g.host, &g.queue; {
 	case q.isClosed:
-		return newClosedError(g.host.config.Node)
+		return newClosedError(h.config.Node)
+	case isReserved:
+	case g.id != MetadataGroup && h.flusher.pendingBytes.Load() >= h.getMaxPendingBytes():
+		h.metrics.overloads.Inc()
+		return ErrOverloaded.Errorf("node %d has reached its limit of %d bytes of unapplied commands", h.config.Node, h.getMaxPendingBytes())
 	case q.pendingBytes >= maxGroupPendingBytes:
-		g.host.metrics.overloads.Inc()
+		h.metrics.overloads.Inc()
 		return ErrOverloaded.Errorf("%s has %d bytes of unapplied commands, the limit is %d", g.id, q.pendingBytes, maxGroupPendingBytes)
 	}
 	return nil
@@ -176,10 +183,7 @@ func (g *group) checkAdmission(commandSize int) error {
 		return nil
 	case h.isLogFull.Load():
 		h.metrics.overloads.Inc()
-		return ErrOverloaded.Errorf("the write-ahead log of node %d exceeds %d bytes, because checkpoints are failing or slow", h.config.Node, 2*h.config.MaxLogBytes)
-	case h.flusher.pendingBytes.Load() >= maxHostPendingBytes:
-		h.metrics.overloads.Inc()
-		return ErrOverloaded.Errorf("node %d has reached its limit of %d bytes of unapplied commands", h.config.Node, maxHostPendingBytes)
+		return h.newLogFullError()
 	}
 	return nil
 }

@@ -127,6 +127,8 @@ type Status struct {
 	Recovering bool
 	// WaitingFor lists the nodes without which the replica cannot make progress.
 	WaitingFor []topology.NodeID
+	// Stalled lists, on the leader, the voters that have long been silent or behind without progress.
+	Stalled []topology.NodeID
 	// Err is the storage or state machine failure that affects the replica.
 	Err error
 }

@@ -7,12 +7,15 @@ import (
 
 	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
+	"panedb/internal/retry"
 	"panedb/internal/syncutil"
 	"panedb/internal/wire"
 )
 
 // retryInterval is the pause before a failed disk operation is repeated.
 const retryInterval = 250 * time.Millisecond
+
+var diskRetryPolicy = retry.Policy{MinDelay: retryInterval}
 
 // worker runs a group's applies, checkpoint freezes and installs in order. Its
 // queue is bounded by Raft's limit on the bytes being applied.
@@ -195,16 +198,16 @@ func (g *group) replaceMachine(reason consensus.InstallReason, next descriptor) 
 	if reason == consensus.InstallRepair {
 		return nil
 	}
-	for attempt := 0; ; attempt++ {
+	var logOnce sync.Once
+	err := diskRetryPolicy.Run(g.host.ctx, func() error {
 		err := g.directory.commitGeneration(next, reason == consensus.InstallSnapshot)
-		if err == nil {
-			return g.openMachine()
+		if err != nil {
+			logOnce.Do(func() { g.logger.Error("Writing the replica's files failed; retrying", "err", err) })
 		}
-		if attempt == 0 {
-			g.logger.Error("Writing the replica's files failed; retrying", "err", err)
-		}
-		if !syncutil.Sleep(g.host.ctx, retryInterval) {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	return g.openMachine()
 }

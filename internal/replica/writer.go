@@ -77,17 +77,15 @@ func (h *Host) writeFrame(frame []wal.Record) {
 	for i := range frame {
 		h.loadEntries(GroupID(frame[i].Group), frame[i].Load)
 	}
-	for {
+	_ = diskRetryPolicy.Run(h.ctx, func() error { // It fails only when the host closes.
 		start := time.Now()
 		err := h.log.Write(frame)
 		h.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 		if (err != nil) != (h.getStorageError() != nil) {
 			h.update(func() { h.setStorageError(err) })
 		}
-		if err == nil || !syncutil.Sleep(h.ctx, retryInterval) {
-			return
-		}
-	}
+		return err
+	})
 }
 
 // loadEntries runs load with a reader of the write-ahead log, and reports whether
@@ -98,6 +96,18 @@ func (h *Host) loadEntries(id GroupID, load func(read func(consensus.Entry) ([]b
 		h.ReportCorruption(id, err)
 	}
 	return err == nil
+}
+
+// CheckStorage returns the reason why this node cannot store new entries, or nil.
+func (h *Host) CheckStorage() error {
+	if err := h.getStorageError(); err != nil || !h.isLogFull.Load() {
+		return err
+	}
+	return h.newLogFullError()
+}
+
+func (h *Host) newLogFullError() error {
+	return ErrOverloaded.Errorf("the write-ahead log of node %d exceeds %d bytes, because checkpoints are failing or slow", h.config.Node, 2*h.config.MaxLogBytes)
 }
 
 func (h *Host) getStorageError() error {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"unsafe"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -96,4 +97,11 @@ func (g *Group) RewriteLog() {
 	record := g.state.newRecord(position)
 	record.Entries = g.state.getEntries(position.Index+1, g.state.lastIndex())
 	g.writeRecord(record)
+}
+
+// CountMemoryBytes returns the size of the log's index and of its cached payloads.
+func (g *Group) CountMemoryBytes() int64 {
+	state := g.state
+	cacheBytes := state.offsetAt(state.lastIndex()) - state.offsetAt(state.firstCachedIndex()-1)
+	return int64(cacheBytes) + int64(cap(state.entries))*int64(unsafe.Sizeof(indexEntry{}))
 }

@@ -43,6 +43,7 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	g.effects.StatusChanged = true
 	g.reads.sentTicket = g.reads.confirmedTicket
 	g.resetElectionTimer(leaseTicks)
+	clear(g.followers)
 	if leader != 0 {
 		g.election.eagerTicks = 0
 		g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = nil, nil, false

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,10 +16,10 @@ import (
 // Limits of one group.
 const (
 	maxMessageBytes     = 1 << 20
-	maxInflightBytes    = 4 << 20
 	maxInflightMessages = 256
 	maxApplyingBytes    = 4 << 20
-	maxCacheBytes       = 4 << 20
+	// MaxBufferBytes is the default and the largest useful Config.BufferBytes.
+	MaxBufferBytes = 4 << 20
 	// A follower with more committed but unapplied bytes accepts no entries.
 	maxUnappliedBytes = 64 << 20
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Node   topology.NodeID
 	Random *rand.Rand
 	Logger *slog.Logger
+	// BufferBytes bounds the cached entries, and separately those in flight to each follower.
+	BufferBytes uint64
 }
 
 // Group is one node's part in a Raft group. The node need not hold a replica.
@@ -68,6 +71,8 @@ type Group struct {
 	reads    readState
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
+	// followers is empty unless this replica leads.
+	followers map[ReplicaID]followerProgress
 	// withheldAck is the last acknowledgement that isPrematureAck held back.
 	withheldAck *pb.Message
 
@@ -81,7 +86,8 @@ type Group struct {
 
 // NewGroup restarts a group from what was on disk.
 func NewGroup(config Config, state *State) *Group {
-	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}}
+	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}, followers: map[ReplicaID]followerProgress{}}
+	g.config.BufferBytes = cmp.Or(config.BufferBytes, MaxBufferBytes)
 	g.reads.nonce = config.Random.Uint64()
 	g.recovery.sequence = config.Random.Uint64() >> 1
 	if g.id() != 0 {
@@ -111,10 +117,10 @@ func (g *Group) startRaft() {
 		Storage:                   state,
 		Applied:                   g.applied,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
+		MaxSizePerMsg:             min(maxMessageBytes, g.config.BufferBytes),
 		MaxCommittedSizePerReady:  maxApplyingBytes,
 		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          g.config.BufferBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -205,6 +211,7 @@ func (g *Group) Tick() {
 	if g.isLeader() {
 		g.node.Tick()
 		g.drain()
+		g.tickFollowers()
 		g.reconcile()
 		g.effects.StatusChanged = g.effects.StatusChanged || g.withheldAck != nil // WaitingFor changes with time
 		return
@@ -258,6 +265,8 @@ type Status struct {
 	// IsDamaged is set if committed entries may be lost and no peer has them.
 	IsDamaged  bool
 	WaitingFor []topology.NodeID
+	// Stalled lists, on the leader, the voters that have long been silent or behind without progress.
+	Stalled []topology.NodeID
 }
 
 // GetStatus describes the group as of the last TakeEffects.
@@ -272,7 +281,7 @@ func (g *Group) GetStatus() Status {
 		Recovering: g.recovery.isSilent,
 	}
 	if g.node != nil {
-		status.WaitingFor = g.listAwaitedNodes()
+		status.WaitingFor, status.Stalled = g.listAwaitedNodes(), ListNodes(g.listStalledVoters())
 		status.IsDamaged = g.state.isDamaged && g.recovery.isSilent && len(status.WaitingFor) == 0
 	}
 	return status

@@ -142,7 +142,7 @@ func (g *Group) FinishRecord(entries []Entry) {
 				g.state.at(entry.Index).location = entry.Location
 			}
 		}
-		g.state.trimCache(0, maxCacheBytes)
+		g.state.trimCache(0, g.config.BufferBytes)
 	}
 	for _, response := range record.responses {
 		g.stepRaft(response)
@@ -191,5 +191,5 @@ func (g *Group) trimCache() {
 			}
 		})
 	}
-	g.state.trimCache(index, maxCacheBytes)
+	g.state.trimCache(index, g.config.BufferBytes)
 }

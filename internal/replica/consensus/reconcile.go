@@ -39,15 +39,23 @@ func (g *Group) canChangeMembership() bool {
 func (g *Group) isDesired(node topology.NodeID) bool { return slices.Contains(g.desired, node) }
 
 // reconcile takes the leader's next step toward g.desired, one member at a time.
+// It demotes a stalled voter even if nothing is desired.
 func (g *Group) reconcile() {
 	if g.isLeader() && g.election.isIneligible {
 		g.TransferLeadership(nil)
 		return
 	}
-	if len(g.desired) == 0 || !g.canChangeMembership() {
+	if !g.canChangeMembership() {
 		return
 	}
 	membership := g.membership()
+	if id := g.findDemotableVoter(membership); id != 0 {
+		g.proposeMembership(membership.withLearner(id))
+		return
+	}
+	if len(g.desired) == 0 {
+		return
+	}
 	if id := g.findRemovableMember(membership); id != 0 {
 		g.proposeMembership(membership.removeMember(id))
 	} else if id := g.findPromotableLearner(); id != 0 {
@@ -81,7 +89,7 @@ func (g *Group) findRemovableMember(membership Membership) ReplicaID {
 		if !membership.isVoter(id) {
 			return id
 		}
-		isDispensable := g.hasAllDesiredVoters(membership) || !g.isActive(id) && len(membership.Voters) > 2
+		isDispensable := g.hasAllDesiredVoters(membership) || !g.isActive(id) && len(membership.Voters) > minVoterCount
 		if isDispensable && g.hasCurrentQuorum(membership.removeMember(id)) {
 			return id
 		}
@@ -104,13 +112,14 @@ func (g *Group) hasCurrentQuorum(membership Membership) bool {
 	return len(voters) >= membership.quorumSize()
 }
 
-// isPrematureAck reports whether a voter acknowledges its own removal, or a
-// later entry, before a quorum of the remaining voters has. Raft counts it until
-// the removal is applied, but it deletes its log as soon as that commits.
+// isPrematureAck reports whether a voter acknowledges its own removal or demotion,
+// or a later entry, before a quorum of the remaining voters has. Raft counts it until
+// the change is applied, but I1 no longer consults its log once the change commits.
 func (g *Group) isPrematureAck(m *pb.Message) bool {
 	pending := g.state.membershipAt(g.state.lastIndex())
 	index, sender := pending.Position.Index, ReplicaID(m.GetFrom())
-	if !g.isLeader() || index <= g.applied || m.GetIndex() < index || m.GetReject() || m.GetTerm() != g.state.term || pending.hasMember(sender) {
+	keepsRole := pending.isVoter(sender) || pending.hasMember(sender) && !g.membership().isVoter(sender)
+	if !g.isLeader() || index <= g.applied || m.GetIndex() < index || m.GetReject() || m.GetTerm() != g.state.term || keepsRole {
 		return false
 	}
 	voterCount := 0
@@ -141,7 +150,7 @@ func (g *Group) findPromotableLearner() ReplicaID {
 		return 0
 	}
 	for _, id := range g.listCurrentMembers() {
-		if !g.membership().isVoter(id) && g.isDesired(id.Node()) {
+		if !g.membership().isVoter(id) && g.isDesired(id.Node()) && !g.isStalled(id) {
 			return id
 		}
 	}
@@ -151,9 +160,7 @@ func (g *Group) findPromotableLearner() ReplicaID {
 func (g *Group) handleAccept(message *Message) {
 	membership, node := g.membership(), message.From.Node()
 	if g.isDesired(node) && g.canChangeMembership() && message.Report.Known.Version == membership.Version && membership.FindMember(node) == 0 {
-		next := membership.removeMember(message.From)
-		next.Learners = append(next.Learners, message.From)
-		g.proposeMembership(next)
+		g.proposeMembership(membership.withLearner(message.From))
 	}
 }
 
@@ -184,6 +191,7 @@ func (g *Group) applyMembership(previous, next Membership) {
 	for _, id := range previous.Members() {
 		if !next.hasMember(id) {
 			apply(pb.ConfChangeRemoveNode, id)
+			delete(g.followers, id)
 			if g.isLeader() {
 				g.sendControl(KindReport, id, 0) // lets it delete its files without a timeout
 			}

@@ -12,7 +12,7 @@ import (
 // still a voter at the promotion, a restart of the new node would leave 2 of 4 voters.
 func TestReplacementOfAWipedVoterMayRestartAfterItsPromotion(t *testing.T) {
 	for seed := range uint64(20) {
-		s := newSimulator(simulatorOptions{seed, func(*Group) {}})
+		s := newSimulator(simulatorOptions{seed: seed, weakenRecovery: func(*Group) {}})
 		for range 3 {
 			s.founders = append(s.founders, s.addNode().id)
 		}

@@ -30,7 +30,8 @@ const (
 )
 
 type simulatorOptions struct {
-	seed uint64
+	seed       uint64
+	runHistory func(*simulator)
 	// weakenRecovery runs after every step. It lets a test disable parts of I1.
 	weakenRecovery func(*Group)
 }
@@ -68,7 +69,11 @@ func (s *simulator) checkApply(n *simulatedNode, machine simulatedMachine, entry
 		s.applied, s.appliedTerm = append(s.applied, machine), entry.Term
 		s.counts["entries"]++
 		if entry.IsMembership {
+			previous := s.membership
 			s.membership, _ = parseMembershipEntry(entry.Position, entry.Data)
+			if slices.ContainsFunc(s.membership.Learners, previous.isVoter) {
+				s.counts["demotions"]++
+			}
 			s.counts["membership changes"]++
 			s.tracef("node %d applies %+v", n.id, s.membership)
 		}
@@ -365,12 +370,12 @@ func simulate(options simulatorOptions) (result history, failure string) {
 		}
 		result = s.history
 	}()
-	s.runHistory()
+	options.runHistory(s)
 	return
 }
 
 // simulateSeeds returns the failures by seed, and the totals of the counts.
-func simulateSeeds(weakenRecovery func(*Group)) (failures map[uint64]string, totals map[string]int) {
+func simulateSeeds(runHistory func(*simulator), weakenRecovery func(*Group)) (failures map[uint64]string, totals map[string]int) {
 	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // the live heap is tiny
 	failures, totals = map[uint64]string{}, map[string]int{}
 	var mutex sync.Mutex
@@ -378,7 +383,7 @@ func simulateSeeds(weakenRecovery func(*Group)) (failures map[uint64]string, tot
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			result, failure := simulate(simulatorOptions{seed, weakenRecovery})
+			result, failure := simulate(simulatorOptions{seed, runHistory, weakenRecovery})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if failure != "" {
@@ -395,17 +400,32 @@ func simulateSeeds(weakenRecovery func(*Group)) (failures map[uint64]string, tot
 }
 
 func TestSimulation(t *testing.T) {
-	failures, totals := simulateSeeds(func(*Group) {})
+	failures, totals := simulateSeeds((*simulator).runHistory, func(*Group) {})
 	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
 	for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), 10)] {
 		t.Errorf("-first-seed=%d -seeds=1: %s", seed, failures[seed])
 	}
 }
 
+// Few faults of a history last for stallTicks, so here a voter is demoted at its first stalled check.
+func TestSimulationWithFrequentDemotions(t *testing.T) {
+	failures, totals := simulateSeeds((*simulator).runHistory, func(g *Group) {
+		for id, progress := range g.followers {
+			if progress.stalledTicks > 0 {
+				g.followers[id] = followerProgress{progress.matchIndex, stallTicks}
+			}
+		}
+	})
+	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
+	for seed, failure := range failures {
+		t.Errorf("-first-seed=%d -seeds=1: %s", seed, failure)
+	}
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	for seed := range uint64(5) {
-		first, _ := simulate(simulatorOptions{seed, func(*Group) {}})
-		second, _ := simulate(simulatorOptions{seed, func(*Group) {}})
+		first, _ := simulate(simulatorOptions{seed, (*simulator).runHistory, func(*Group) {}})
+		second, _ := simulate(simulatorOptions{seed, (*simulator).runHistory, func(*Group) {}})
 		require.Equal(t, first.applied, second.applied)
 		require.Equal(t, first.counts, second.counts)
 	}
@@ -423,7 +443,7 @@ func TestSimulationFailsWithoutI1(t *testing.T) {
 	}
 	for name, weakenRecovery := range variants {
 		t.Run(name, func(t *testing.T) {
-			failures, _ := simulateSeeds(weakenRecovery)
+			failures, _ := simulateSeeds((*simulator).runHistory, weakenRecovery)
 			causes := map[string]int{}
 			for _, failure := range failures {
 				causes[strings.FieldsFunc(failure, func(r rune) bool { return r == ':' || r == '(' || r == ' ' })[0]]++

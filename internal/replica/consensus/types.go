@@ -84,6 +84,13 @@ func (m Membership) removeMember(id ReplicaID) Membership {
 	}
 }
 
+// withLearner returns the next version of m, in which id is a learner.
+func (m Membership) withLearner(id ReplicaID) Membership {
+	next := m.removeMember(id)
+	next.Learners = append(next.Learners, id)
+	return next
+}
+
 // ListNodes returns the sorted, distinct nodes of replicas.
 func ListNodes(replicas []ReplicaID) []topology.NodeID {
 	var nodes []topology.NodeID

@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Under I1 a restart waits for every other voter, so a dead voter turns the next
+// restart into an outage. The leader therefore makes a stalled voter a learner.
+// Two voters of two are as available as two of three, and a restarted replica then
+// needs only the other one, which holds every committed entry. The learner keeps its
+// files, and reconciliation promotes it when it has caught up.
+
+const (
+	// stallTicks is how long a member may be silent, or behind without progress.
+	stallTicks = 50
+	// progressCheckTicks is the interval at which the leader compares its followers' progress.
+	progressCheckTicks = 5
+	// minVoterCount keeps a second copy of every entry, without which an old disk is undetectable.
+	minVoterCount = 2
+)
+
+// followerProgress is a leader's record of another member.
+type followerProgress struct {
+	matchIndex uint64
+	// stalledTicks counts the ticks since the member last was active and current or advancing.
+	stalledTicks int
+}
+
+func (g *Group) isStalled(id ReplicaID) bool { return g.followers[id].stalledTicks >= stallTicks }
+
+func (g *Group) tickFollowers() {
+	if !g.isLeader() || g.ticks%progressCheckTicks != 0 {
+		return
+	}
+	g.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		id := ReplicaID(raftID)
+		previous, wasStalled := g.followers[id], g.isStalled(id)
+		next := followerProgress{matchIndex: progress.Match}
+		isAdvancing := progress.Match >= g.state.commit || progress.Match > previous.matchIndex
+		if id != g.id() && (!isAdvancing || !g.isActive(id)) {
+			next.stalledTicks = previous.stalledTicks + progressCheckTicks
+		}
+		g.followers[id] = next
+		g.effects.StatusChanged = g.effects.StatusChanged || wasStalled != g.isStalled(id)
+	})
+}
+
+// findDemotableVoter returns a stalled voter without which the group has a current quorum, or 0.
+func (g *Group) findDemotableVoter(membership Membership) ReplicaID {
+	for _, id := range membership.Voters {
+		if g.isStalled(id) && len(membership.Voters) > minVoterCount && g.hasCurrentQuorum(membership.removeMember(id)) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (g *Group) listStalledVoters() (stalled []ReplicaID) {
+	for _, id := range g.known.Voters {
+		if g.isStalled(id) {
+			stalled = append(stalled, id)
+		}
+	}
+	return stalled
+}
