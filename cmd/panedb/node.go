@@ -62,7 +62,7 @@ func (c *nodeDrainCommand) Run(ctx context.Context) error {
 
 type nodeRemoveCommand struct {
 	Nodes   []topology.NodeID `arg:"" help:"Node IDs, from panedb status."`
-	Force   bool              `help:"Declare the nodes lost for good, which restarts the groups that wait for them. Prints what may be lost."`
+	Force   bool              `help:"Declare the nodes permanently lost, which restarts the groups that wait for them. Prints what may be lost."`
 	Confirm bool              `help:"With --force: accept the loss and apply the change."`
 	Client  clientOptions     `embed:""`
 }
@@ -77,7 +77,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Println("Removed nodes:", c.Nodes)
-		return nil
+		return c.Client.printProblems(ctx)
 	}
 	var recovery coordinator.Recovery
 	if err := c.Client.call(ctx, http.MethodPost, node.ForceRemovePath, form, &recovery); err != nil {
@@ -91,5 +91,14 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		return errors.New("nothing was changed; repeat the command with --confirm")
 	}
 	fmt.Println("The nodes are removed. Delete their data directories before they start again.")
-	return nil
+	return c.Client.printProblems(ctx)
+}
+
+// printProblems shows what a change has left to do, such as restoring the copies of a removed node.
+func (o clientOptions) printProblems(ctx context.Context) error {
+	status, err := o.getStatus(ctx)
+	for _, problem := range status.Problems {
+		fmt.Println("Problem:", problem)
+	}
+	return err
 }

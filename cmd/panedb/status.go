@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"panedb/internal/coordinator"
 	"panedb/internal/node"
+	"panedb/internal/topology"
 )
 
 type statusCommand struct {
@@ -25,13 +27,14 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.JSON {
-		return printJSON(status)
+		err = printJSON(status)
+	} else {
+		printStatus(status)
 	}
-	printStatus(status)
-	if len(status.Problems) > 0 {
-		return fmt.Errorf("the cluster has problems: %d", len(status.Problems))
+	if err == nil && len(status.Problems) > 0 {
+		return fmt.Errorf("the cluster is %s; problems: %d", status.Health, len(status.Problems))
 	}
-	return nil
+	return err
 }
 
 func (o clientOptions) getStatus(ctx context.Context) (status coordinator.Status, err error) {
@@ -46,23 +49,39 @@ func printStatus(status coordinator.Status) {
 		watermark = fmt.Sprintf("%s (%s behind the clock)", time.UnixMilli(status.Watermark).UTC().Format(time.RFC3339), age.Round(time.Second))
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Cluster\t%s, %d partitions, replica count %d\n", status.ClusterID, len(status.Partitions), status.ReplicaCount)
+	fmt.Fprintf(table, "Cluster\t%s, %d partitions, replica count %d, version %d\n", status.ClusterID, len(status.Partitions), status.ReplicaCount, status.ClusterVersion)
+	fewest := slices.MinFunc(status.Partitions, func(a, b coordinator.GroupStatus) int { return a.Copies - b.Copies })
+	fmt.Fprintf(table, "Health\t%s; every partition has at least %d of %d copies\n", status.Health, fewest.Copies, status.ExpectedCopies)
 	fmt.Fprintf(table, "Epoch\t%d\nWatermark\t%s\n", status.Epoch, watermark)
 	fmt.Fprintf(table, "Producers\t%d, %d lagging\n\n", status.Producers, status.LaggingProducers)
-	fmt.Fprintln(table, "NODE\tCLIENT\tPEER\tZONE\tSTATE\tREPLICAS\tLEADERS\tSERIES\tDISK")
+	fmt.Fprintln(table, "NODE\tCLIENT\tPEER\tZONE\tSTATE\tREPLICAS\tLEADERS\tSERIES\tDISK\tFREE\tRELEASE\tDIRECTORY")
 	for _, member := range status.Nodes {
 		state := member.State
+		if member.Role != topology.RoleAny {
+			state += ", " + string(member.Role)
+		}
+		if member.StorageFault != "" {
+			state += ", cannot write"
+		}
 		if !member.Alive {
 			state += ", unreachable"
 		}
 		if member.ID == status.Coordinator {
 			state += ", coordinator"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", member.ID, member.ClientAddress, member.PeerAddress, member.Zone,
-			state, member.Replicas, member.Leaders, humanize.Comma(member.Series), humanize.IBytes(uint64(member.DiskBytes)))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", member.ID, member.ClientAddress, member.PeerAddress, member.Zone,
+			state, member.Replicas, member.Leaders, formatKnown(member.Series, humanize.Comma),
+			formatKnown(member.DiskBytes, formatBytes), formatKnown(member.FreeBytes, formatBytes), member.Release, member.DataDirectory)
 	}
 	table.Flush()
 	for _, problem := range status.Problems {
 		fmt.Println("\nProblem:", problem)
 	}
+}
+
+func formatKnown(size *int64, format func(int64) string) string {
+	if size == nil {
+		return "unknown"
+	}
+	return format(*size)
 }

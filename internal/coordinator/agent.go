@@ -157,7 +157,7 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request 
 				machine.CompleteBarrier(group, opened.Number, err == nil && !isRefused, now)
 			})
 		}
-		if err := s.host.Enqueue(replica.GroupID(group), command, done); err != nil {
+		if err := s.host.EnqueueReserved(replica.GroupID(group), command, done); err != nil {
 			done(nil, err)
 		}
 	}
@@ -171,37 +171,6 @@ func (s *Service) startAdvance(target topology.Epoch) {
 		}
 		s.agent.run((*epoch.Agent).CompleteAdvance)
 	})
-}
-
-func (s *Service) fillReport(report *epoch.Report, request watermark.Request, statuses []replica.Status, catalog *metadata.Catalog) {
-	usage := s.usage.get()
-	report.ClusterID, report.Node, report.CatalogVersion = catalog.ClusterID, s.identity.Node, catalog.Version
-	report.CaughtUp, report.DiskBytes, report.SizeCutoff = true, usage.diskBytes, usage.sizeCutoff
-	report.Retention = s.config.Retention.Milliseconds()
-	for _, status := range statuses {
-		report.CaughtUp = report.CaughtUp && status.Err == nil && (status.CaughtUp || !slices.Contains(status.Voters, s.identity.Node))
-		if (!status.IsLeader && len(status.WaitingFor) == 0) || int(status.Group) >= len(catalog.Groups) {
-			continue
-		}
-		group := epoch.GroupReport{Group: int(status.Group), IsLeader: status.IsLeader, Term: status.Term, WaitingFor: status.WaitingFor}
-		if known := catalog.Groups[status.Group]; status.IsLeader && !slices.Equal(status.Voters, known.Replicas) {
-			group.Voters, group.MembershipVersion = status.Voters, status.MembershipVersion
-		}
-		if status.IsLeader && status.Group != replica.MetadataGroup {
-			measured := usage.groups[status.Group]
-			group.Series, group.DiskBytes = measured.series, measured.diskBytes
-			if group.Serving = status.CaughtUp && status.Err == nil; group.Serving {
-				report.Progress.Merge(s.config.Partitions.Progress(status.Group.Partition(), request))
-			}
-		}
-		report.Groups = append(report.Groups, group)
-	}
-	s.agent.mutex.Lock()
-	for index := range report.Groups {
-		report.Groups[index].Barrier = s.agent.machine.GetBarrier(report.Groups[index].Group)
-	}
-	s.agent.mutex.Unlock()
-	report.Clock = time.Now().UnixMilli()
 }
 
 // reconcileGroups moves the groups led here towards the catalog. A new catalog can cancel a move,

@@ -121,12 +121,14 @@ type testNode struct {
 	address    string
 	partitions *fakePartitions
 	advanced   atomic.Uint64
+	network    *rpctest.Network
 }
 
 type testCluster struct {
 	testing.TB
-	ctx   context.Context
-	nodes []*testNode
+	ctx     context.Context
+	nodes   []*testNode
+	network rpctest.Network
 }
 
 var lastTestHost atomic.Uint32
@@ -165,7 +167,7 @@ func startCluster(t testing.TB, nodeCount int, configure ...func(*testNode)) *te
 }
 
 func (c *testCluster) addNode(seeds ...string) *testNode {
-	node := &testNode{address: reserveAddress(c), partitions: &fakePartitions{}}
+	node := &testNode{address: reserveAddress(c), partitions: &fakePartitions{}, network: &c.network}
 	node.config = Config{Directory: c.TempDir(), Seeds: seeds, PartitionCount: testPartitionCount, TickInterval: 50 * time.Millisecond}
 	node.config.Advance = func(_ context.Context, epoch topology.Epoch) { node.advanced.Store(epoch.Number) }
 	if os.Getenv("PANEDB_TEST_LOG") != "" {
@@ -176,7 +178,8 @@ func (c *testCluster) addNode(seeds ...string) *testNode {
 }
 
 func (n *testNode) start(ctx context.Context) (err error) {
-	if n.config.Transport, err = rpc.Listen(rpc.Config{Address: n.address, ClusterKey: rpctest.ClusterKey}); err != nil {
+	dial := n.network.NewDialer(func() string { return n.address })
+	if n.config.Transport, err = rpc.Listen(rpc.Config{Address: n.address, ClusterKey: rpctest.ClusterKey, Dial: dial}); err != nil {
 		return err
 	}
 	n.partitions = &fakePartitions{sizeCutoff: n.partitions.sizeCutoff}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"panedb/internal/budget"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -47,7 +48,8 @@ type Config struct {
 	ClientAddress string
 	Zone          string
 
-	// These three settings are fixed when the cluster is created.
+	// These three settings are fixed when the cluster is created. The default PartitionCount is 64,
+	// and more with over 21 founders.
 	PartitionCount int
 	ReplicaCount   int
 	PartitionLabel string
@@ -56,17 +58,21 @@ type Config struct {
 	// if not 0, also limits the sample files of each node. The longest Retention of any node applies.
 	Retention      time.Duration
 	RetentionBytes int64
+	// MaxLateness is the lateness window, from 10 minutes, the default, to 24 hours. The longest of any node applies.
+	MaxLateness time.Duration
 	// ReplaceAfter is how long a node is unreachable before its replicas move elsewhere: 10 minutes.
 	ReplaceAfter time.Duration
 
-	// Advance, optional, is called on every node after an epoch's barriers are applied and before
-	// the epoch is published. Calls never overlap, their epochs increase, and epochs are skipped
+	// Advance, optional, is called on every node after an epoch's barriers are applied and, if the node's
+	// role can own summaries, before the epoch is published.
+	// Calls never overlap, their epochs increase, and epochs are skipped
 	// while a call runs. Publication waits for it for 5 s at most; ctx ends when the node stops.
 	// The first call can come before Start returns.
 	Advance func(ctx context.Context, epoch topology.Epoch)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// TickInterval is passed to the replica host.
+	// Budget and TickInterval are passed to the replica host.
+	Budget       *budget.Budget
 	TickInterval time.Duration
 }

@@ -15,7 +15,7 @@ import (
 //
 // A directive carries a change of the catalog only if that is small. Nodes pull the others from
 // their parents in a tree, so no node sends a large document more than about deltaTreeDegree times.
-const deltaMethod = "catalog.delta"
+const deltaMethod = "admin.delta"
 
 const (
 	// maxPushedBytes bounds the deltas in the directives of one round.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -10,7 +11,6 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
-	"panedb/internal/syncutil"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
 )
@@ -51,7 +51,7 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
-	err = s.retry(ctx, func() (err error) {
+	err = s.retryCall(ctx, func() (err error) {
 		published, err = s.readEpochBatched(ctx)
 		return err
 	})
@@ -132,7 +132,7 @@ func (s *Service) GuessEpoch() Published {
 func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published Published, err error) {
 	request := wire.Encoder{Bytes: []byte{epochCallVersion}}
 	request.Varint(minWatermark)
-	err = s.retry(ctx, func() (err error) {
+	err = s.retryCall(ctx, func() (err error) {
 		published, err = s.decodeEpochReply(s.callCoordinatorOnce(ctx, waitEpochMethod, request.Bytes))
 		return err
 	})
@@ -156,9 +156,17 @@ func formatTime(milliseconds int64) string {
 func (s *Service) WaitPublished(ctx context.Context, afterNumber uint64) (Published, error) {
 	ctx, cancel := withCancelFrom(ctx, s.ctx)
 	defer cancel()
-	for !s.hasCurrentDocuments.Load() {
-		if _, err := s.ReadEpoch(ctx); err != nil && !syncutil.Sleep(ctx, retryDelay) {
-			return Published{}, ctx.Err()
+	if !s.hasCurrentDocuments.Load() {
+		// Every node does this at its start, so it asks only the coordinator, to which it is connected anyway.
+		err := s.retryCall(ctx, func() error {
+			published, err := s.decodeEpochReply(s.callCoordinatorOnce(ctx, readEpochMethod, nil))
+			if err != nil {
+				return err
+			}
+			return s.waitDocuments(ctx, published.Number)
+		})
+		if err != nil {
+			return Published{}, cmp.Or(ctx.Err(), err)
 		}
 	}
 	return s.published.waitUntil(ctx, func(published Published) bool { return published.Number > afterNumber })

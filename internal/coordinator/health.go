@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,9 +10,7 @@ import (
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/replica"
 	"panedb/internal/topology"
-	"panedb/internal/watermark"
 )
 
 const (
@@ -22,39 +18,64 @@ const (
 	inspectionTimeout = 2 * time.Second
 	// maxConcurrentCalls bounds a call to many nodes.
 	maxConcurrentCalls = 64
-	// Status reports a watermark older than maxWatermarkAge and a clock off by over maxClockSkew.
-	maxWatermarkAge = time.Minute
-	maxClockSkew    = 5 * time.Second
 )
 
 // Status returns the state of the cluster.
 func (s *Service) Status(ctx context.Context) Status {
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	callContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	if status, err := decodeReply[Status](s.callCoordinator(ctx, statusMethod, metadata.Encode(struct{}{}))); err == nil {
+	if status, err := decodeReply[Status](s.callCoordinator(callContext, statusMethod, metadata.Encode(struct{}{}))); err == nil {
 		return status
 	}
 	catalog := s.getCatalog()
-	health := epoch.Health{Clock: time.Now().UnixMilli(), Groups: make([]epoch.GroupHealth, len(catalog.Groups))}
-	for _, local := range s.host.Statuses() {
-		if int(local.Group) < len(health.Groups) {
-			health.Groups[local.Group] = epoch.GroupHealth{Leader: local.Leader, WaitingFor: local.WaitingFor}
-		}
-	}
-	status := buildStatus(catalog, s.published.get(), health)
-	status.Problems = slices.Concat([]string{s.explainCoordinator()}, listWaits(status.Partitions))
-	return status
+	return buildStatus(catalog, 0, s.published.get(), s.surveyHealth(ctx, catalog))
 }
 
 func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) {
 	health, isCoordinator := inspectDriver(ctx, s, (*epoch.Driver).GetHealth)
 	if !isCoordinator {
-		return Status{}, ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
+		return Status{}, s.newNotCoordinatorError()
 	}
 	state := s.state.get()
-	status := buildStatus(state.Catalog, state.Published, health)
-	status.Coordinator, status.Problems = s.identity.Node, listProblems(status, health)
-	return status, nil
+	return buildStatus(state.Catalog, s.identity.Node, state.Published, health), nil
+}
+
+// inspection is the reply of inspectMethod.
+type inspection struct {
+	Node      topology.NodeID
+	Condition epoch.Condition
+	Groups    []epoch.GroupReport
+}
+
+func (s *Service) handleInspection(context.Context, struct{}) (inspection, error) {
+	statuses, catalog := s.host.Statuses(), s.getCatalog()
+	return inspection{Node: s.identity.Node, Condition: s.getCondition(statuses, catalog), Groups: describeGroups(statuses, catalog, s.usage.get())}, nil
+}
+
+// surveyHealth asks every node for what it would report to a coordinator.
+func (s *Service) surveyHealth(ctx context.Context, catalog *metadata.Catalog) epoch.Health {
+	health := epoch.Health{
+		Clock: time.Now().UnixMilli(), Nodes: map[topology.NodeID]epoch.NodeHealth{},
+		Groups: slices.Repeat([]epoch.GroupHealth{{Series: epoch.UnknownSize, DiskBytes: epoch.UnknownSize}}, len(catalog.Groups)),
+	}
+	for id, reply := range inspectNodes[inspection](ctx, s, catalog, nil, inspectMethod, struct{}{}) {
+		if reply.Node != id {
+			continue
+		}
+		health.Nodes[id] = epoch.NodeHealth{Condition: reply.Condition}
+		for _, reported := range reply.Groups {
+			if reported.Group >= len(health.Groups) {
+				continue
+			}
+			group := &health.Groups[reported.Group]
+			group.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(group.WaitingFor, reported.WaitingFor))))
+			if reported.IsLeader {
+				group.Leader, group.IsServing, group.Behind = id, reported.Serving, reported.Behind
+				group.Series, group.DiskBytes = reported.Series, reported.DiskBytes
+			}
+		}
+	}
+	return health
 }
 
 // ListSlowNodes returns the nodes that have long answered slowly. Only the coordinator knows any.
@@ -77,160 +98,27 @@ func inspectDriver[T any](ctx context.Context, s *Service, read func(*epoch.Driv
 	return value, false
 }
 
-func buildStatus(catalog *metadata.Catalog, published Published, health epoch.Health) Status {
-	status := Status{
-		ClusterID: catalog.ClusterID, Epoch: published.Number, Watermark: published.Watermark, Clock: health.Clock,
-		Producers: published.Producers, LaggingProducers: published.LaggingProducers, ReplicaCount: catalog.ReplicaCount,
-	}
-	totals, isMember := map[topology.NodeID]NodeStatus{}, map[topology.NodeID]bool{}
-	for index, group := range catalog.Groups {
-		soft := health.Groups[index]
-		described := GroupStatus{Leader: soft.Leader, Replicas: group.Replicas, WaitingFor: soft.WaitingFor, Series: soft.Series, DiskBytes: soft.DiskBytes}
-		if !slices.Equal(group.Desired, group.Replicas) {
-			described.Target = group.Desired
-		}
-		for _, id := range slices.Concat(group.Replicas, group.Desired) {
-			isMember[id] = true
-		}
-		if index == 0 {
-			status.Metadata = described
+// inspectNodes calls a method of every member but the skipped ones, and returns the replies that arrive.
+func inspectNodes[Reply any](ctx context.Context, s *Service, catalog *metadata.Catalog, skipped []topology.NodeID, method string, request any) map[topology.NodeID]Reply {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	replies := map[topology.NodeID]Reply{}
+	for id, node := range catalog.Nodes {
+		if node.State == metadata.Lost || slices.Contains(skipped, id) {
 			continue
 		}
-		status.Partitions = append(status.Partitions, described)
-		for _, id := range group.Replicas {
-			total := totals[id]
-			total.Replicas++
-			total.Series += soft.Series
-			if id == soft.Leader {
-				total.Leaders++
-			}
-			totals[id] = total
-		}
-	}
-	for _, node := range catalog.ListNodes() {
-		described := totals[node.ID]
-		described.ID, described.PeerAddress, described.ClientAddress, described.Zone = node.ID, node.PeerAddress, node.ClientAddress, node.Zone
-		described.Alive, described.State, described.DiskBytes = node.Alive, string(node.State), health.Nodes[node.ID].DiskBytes
-		if node.State == metadata.Draining && !isMember[node.ID] {
-			described.State = "drained"
-		}
-		if node.State != metadata.Lost || isMember[node.ID] {
-			status.Nodes = append(status.Nodes, described)
-		}
-	}
-	return status
-}
-
-func listProblems(status Status, health epoch.Health) []string {
-	problems, isAlive := []string{}, map[topology.NodeID]bool{}
-	addProblem := func(format string, arguments ...any) { problems = append(problems, fmt.Sprintf(format, arguments...)) }
-	for _, node := range status.Nodes {
-		isAlive[node.ID] = node.Alive
-		soft := health.Nodes[node.ID]
-		switch skew := time.Duration(soft.ClockSkew) * time.Millisecond; {
-		case node.State == string(metadata.Lost):
-			addProblem("node %d is lost; its %d replicas are being replaced", node.ID, node.Replicas)
-		case !node.Alive:
-			addProblem("node %d (%s) is unreachable; restart it, or run `panedb node remove %d`", node.ID, node.PeerAddress, node.ID)
-		case soft.Slow:
-			addProblem("node %d (%s) answers slowly, so it leads no partitions; check its CPU, disk and network", node.ID, node.PeerAddress)
-		case skew.Abs() > maxClockSkew:
-			addProblem("the clock of node %d differs from the cluster's by %s; synchronize it", node.ID, skew.Round(time.Second))
-		}
-	}
-	var leaderless []int
-	for index, partition := range status.Partitions {
-		if !isAlive[partition.Leader] && len(partition.WaitingFor) == 0 {
-			leaderless = append(leaderless, index)
-		}
-	}
-	if len(leaderless) > 0 {
-		addProblem("there is no leader in %s; a majority of the replicas must be reachable", describePartitions(leaderless))
-	}
-	problems = append(problems, listWaits(status.Partitions)...)
-	switch age := time.Duration(status.Clock-status.Watermark) * time.Millisecond; {
-	case status.Watermark != 0 && age > maxWatermarkAge:
-		addProblem("the watermark is %s behind the clock; producers are sending history or a backlog, a partition cannot take writes, or no sample has confirmed a jump of the clock", age.Round(time.Second))
-	case age < -maxWatermarkAge:
-		addProblem("the watermark is %s ahead of the clock; the clock is slow now, or was fast earlier", -age.Round(time.Second))
-	}
-	return problems
-}
-
-// listWaits returns one sentence per set of nodes that partitions wait for.
-func listWaits(partitions []GroupStatus) []string {
-	indexesByNodes := map[string][]int{}
-	for index, partition := range partitions {
-		if len(partition.WaitingFor) > 0 {
-			key := formatNodes(partition.WaitingFor, " ")
-			indexesByNodes[key] = append(indexesByNodes[key], index)
-		}
-	}
-	var waits []string
-	for _, key := range slices.Sorted(maps.Keys(indexesByNodes)) {
-		indexes := indexesByNodes[key]
-		waits = append(waits, describeWait(describePartitions(indexes), partitions[indexes[0]].WaitingFor))
-	}
-	return waits
-}
-
-// describePartitions names a few partitions and counts the rest.
-func describePartitions(indexes []int) string {
-	const maxNamed = 8
-	switch {
-	case len(indexes) == 1:
-		return fmt.Sprintf("partition %d", indexes[0])
-	case len(indexes) <= maxNamed:
-		return fmt.Sprintf("partitions %v", indexes)
-	default:
-		return fmt.Sprintf("partitions %v and %d more", indexes[:maxNamed], len(indexes)-maxNamed)
-	}
-}
-
-// laggingRequest is the request of laggingMethod.
-type laggingRequest struct {
-	Partitions []topology.PartitionID
-	Watermark  int64
-	Limit      int
-}
-
-// ListLaggingProducers returns up to limit lagging producers, the furthest behind first.
-func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]watermark.LaggingProducer, error) {
-	routing, current := s.Map(), s.published.get().Watermark
-	partitionsByLeader := map[topology.NodeID][]topology.PartitionID{}
-	for index := range routing.Partitions {
-		leader := s.Leader(topology.PartitionID(index))
-		partitionsByLeader[leader] = append(partitionsByLeader[leader], topology.PartitionID(index))
-	}
-	var mutex sync.Mutex
-	var lagging []watermark.LaggingProducer
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxConcurrentCalls)
-	for leader, partitions := range partitionsByLeader {
 		calls.Go(func() error {
-			request := laggingRequest{Partitions: partitions, Watermark: current, Limit: limit}
-			reply, err := inspectNode[[]watermark.LaggingProducer](ctx, s, leader, laggingMethod, request)
-			mutex.Lock()
-			defer mutex.Unlock()
-			lagging = watermark.TruncateLagging(append(lagging, reply...), limit)
-			return err
+			if reply, err := inspectNode[Reply](ctx, s, id, method, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[id] = reply
+			}
+			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return nil, err
-	}
-	return lagging, nil
-}
-
-func (s *Service) handleLagging(_ context.Context, request laggingRequest) (lagging []watermark.LaggingProducer, _ error) {
-	query := watermark.Request{Watermark: request.Watermark, Lateness: topology.MaxLateness}
-	for _, partition := range request.Partitions {
-		if _, found := s.host.Status(replica.PartitionGroup(partition)); !found {
-			return nil, replica.ErrNoReplica.Errorf("node %d has no replica of partition %d", s.identity.Node, partition)
-		}
-		lagging = append(lagging, s.config.Partitions.ListLagging(partition, query, request.Limit)...)
-	}
-	return watermark.TruncateLagging(lagging, request.Limit), nil
+	_ = calls.Wait() // no call returns an error
+	return replies
 }
 
 // inspectNode calls a method of one node with a short timeout.

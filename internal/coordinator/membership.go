@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/retry"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
@@ -20,7 +22,7 @@ const (
 	// registrationTimeout bounds one attempt to register through a peer.
 	registrationTimeout = 3 * time.Second
 	// registrationSpacing, times the node count, spreads the attempts of a cluster that has lost its
-	// coordinator. Each reply is a whole catalog.
+	// coordinator.
 	registrationSpacing = 200 * time.Millisecond
 )
 
@@ -38,67 +40,75 @@ func (s *Service) RemoveNode(ctx context.Context, node topology.NodeID) error {
 	return s.submitCommand(ctx, metadata.Command{SetState: &metadata.SetState{Node: node, State: metadata.Lost}})
 }
 
-func (s *Service) handleJoin(ctx context.Context, node metadata.Node) (*metadata.Catalog, error) {
-	// A member's ID is set. If its token is unknown, it belongs to another cluster, or joined in
-	// entries that a forced recovery dropped.
-	if _, isKnown := s.getCatalog().FindToken(node.Token); node.ID != 0 && !isKnown {
-		return nil, ErrNoCoordinator.Errorf("node %d does not know node %d at %s", s.identity.Node, node.ID, node.PeerAddress)
+func (s *Service) handleJoin(ctx context.Context, request bootstrap.JoinRequest) (metadata.Delta, error) {
+	// A member's ID is set. If its token is unknown, it joined in entries that a forced recovery dropped.
+	catalog, node := s.getCatalog(), request.Node
+	if _, isKnown := catalog.FindToken(node.Token); request.ClusterID != catalog.ClusterID || (node.ID != 0 && !isKnown) {
+		return metadata.Delta{}, ErrNoCoordinator.Errorf("node %d does not know node %d at %s", s.identity.Node, node.ID, node.PeerAddress)
 	}
-	err := s.submitCommand(ctx, metadata.Command{Join: &node})
-	return s.getCatalog(), err
+	// The coordinator is involved only if the command would change the catalog.
+	command := metadata.Command{Join: &node}
+	predicted, err := metadata.NewState(catalog).Apply(command)
+	if predicted.Catalog != catalog {
+		err = s.submitCommand(ctx, command)
+	}
+	return s.getCatalog().GetDelta(request.CatalogVersion), err
 }
 
 func (s *Service) isRegistered() bool {
-	self, known := s.bootstrapper.Describe(), s.getCatalog().Nodes[s.identity.Node]
-	return known.PeerAddress == self.PeerAddress && known.ClientAddress == self.ClientAddress && known.Zone == self.Zone
+	return s.getCatalog().Nodes[s.identity.Node].Registration == s.bootstrapper.Describe().Registration
 }
 
-// runRegistration announces the node when its addresses or zone differ from the catalog's, and when
+// runRegistration announces the node when its Registration differs from the catalog's, and when
 // no coordinator contacts it: the catalog may have an old address, or the node may be removed.
 func (s *Service) runRegistration() {
 	startedAt := time.Now()
-	for attempt := 0; ; attempt++ {
+	for isRunning := true; isRunning; {
+		spacing := time.Duration(len(s.getCatalog().Nodes)) * registrationSpacing
 		_, age := s.agent.getDirective()
-		delay := time.Second + rand.N(time.Duration(len(s.getCatalog().Nodes))*registrationSpacing)
 		if !s.isRegistered() || min(age, time.Since(startedAt)) > maxDirectiveAge {
-			err := s.register(attempt, age)
-			if errors.Is(err, metadata.ErrNodeRemoved) {
-				s.logger.Error("this node is no longer a member", "err", err)
+			policy := retry.Policy{MinDelay: retryDelay, MaxDelay: retryDelay + spacing/20}
+			if err := policy.Run(s.ctx, s.register); isInvalid(err) {
+				s.logger.Error("this node cannot be a member", "err", err)
 				s.fault.Store(&err)
 				return
 			}
-			if !s.isRegistered() {
-				delay = 100 * time.Millisecond
-			}
 		}
-		if !syncutil.Sleep(s.ctx, delay) {
-			return
-		}
+		// A newer catalog can show that an earlier run of this node registered something else.
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second+rand.N(spacing))
+		_, _ = s.view.waitUntil(ctx, func(view) bool { return !s.isRegistered() })
+		cancel()
+		isRunning = s.ctx.Err() == nil
 	}
 }
 
-// register asks the coordinator or, if it is silent, each time another member or seed.
-func (s *Service) register(attempt int, directiveAge time.Duration) error {
+// register asks the coordinator or, if it is silent, a random voter or seed. It fails while the
+// node is not registered, and permanently if the cluster refuses it.
+func (s *Service) register() error {
 	address, catalog := s.CoordinatorAddress(), s.getCatalog()
-	if directiveAge > maxDirectiveAge {
+	if _, age := s.agent.getDirective(); age > maxDirectiveAge {
 		addresses := slices.Concat(s.config.Seeds, s.config.InitialPeers[:min(len(s.config.InitialPeers), 3)])
 		for _, id := range catalog.Groups[0].Replicas {
 			addresses = append(addresses, s.resolveAddress(id))
 		}
-		address = addresses[attempt%len(addresses)]
+		address = addresses[rand.IntN(len(addresses))]
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, registrationTimeout)
 	defer cancel()
-	joined, err := decodeReply[*metadata.Catalog](s.config.Transport.Call(ctx, address, bootstrap.JoinMethod, metadata.Encode(s.bootstrapper.Describe())))
-	if err == nil && joined != nil && joined.ClusterID == catalog.ClusterID {
-		s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return joined })
+	delta, err := s.bootstrapper.Register(ctx, address, catalog)
+	if isInvalid(err) {
+		return retry.MarkPermanent(err)
 	}
-	return err
+	s.installDelta(delta)
+	if !s.isRegistered() {
+		return cmp.Or(err, errors.New("the peer's catalog is outdated"))
+	}
+	return nil
 }
 
-// hasSamePeers reports whether two catalogs have the same nodes, peer addresses and node states.
+// hasSamePeers reports whether two catalogs have the same nodes, registrations and node states.
 func hasSamePeers(first, second *metadata.Catalog) bool {
-	return maps.EqualFunc(first.Nodes, second.Nodes, func(a, b metadata.Node) bool { return a.PeerAddress == b.PeerAddress && a.State == b.State })
+	return maps.EqualFunc(first.Nodes, second.Nodes, func(a, b metadata.Node) bool { return a.Registration == b.Registration && a.State == b.State })
 }
 
 // runIdentityWriter saves the catalog whenever a restart would need it to find the peers.
@@ -106,7 +116,7 @@ func (s *Service) runIdentityWriter() {
 	identity := s.identity
 	hasNewPeers := func(current view) bool {
 		saved, catalog := identity.Catalog, current.catalog
-		return !slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
+		return saved.ClusterVersion != catalog.ClusterVersion || !slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
 	}
 	for {
 		current, err := s.view.waitUntil(s.ctx, hasNewPeers)

@@ -22,7 +22,7 @@ import (
 //	request = version bool(asks for the epoch)
 //	reply   = version text(cluster ID) uvarint(sender) uvarint(leader) uvarint(term) uvarint(membership version)
 //	          and for the epoch: epoch.EncodePublished uvarint(n) n*uvarint(voter)
-const quorumReadMethod = "epoch.quorum"
+const quorumReadMethod = "control.quorum-read"
 
 // voterTimeout is how long a quorum read waits for a voter once the coordinator has replied.
 // The coordinator may still reach voters that this node does not.
@@ -50,7 +50,7 @@ func (s *Service) readEpochFromQuorum(ctx context.Context) (Published, error) {
 	voters := slices.DeleteFunc(slices.Clone(catalog.Groups[0].Replicas), func(voter topology.NodeID) bool {
 		return voter == s.identity.Node || s.resolveAddress(voter) == link.address
 	})
-	if status.Leadership.Leader != 0 && 2*len(voters) < len(catalog.Groups[0].Replicas) {
+	if status.Leadership.Leader != 0 && slices.Contains(status.Voters, s.identity.Node) && 2*len(voters) < len(catalog.Groups[0].Replicas) {
 		voters = nil // This node and the coordinator are a majority.
 	}
 	replies := make(chan quorumReply, len(voters))

@@ -30,26 +30,24 @@ func (s *Service) Ready() error {
 			return ErrNotReady.Errorf("the node's copy of the cluster map is not current yet")
 		}
 	}
-	if err := s.checkReplicas(catalog); err != nil {
-		return err
+	for _, status := range s.host.Statuses() {
+		if err := s.checkReplica(status, catalog); err != nil {
+			return err
+		}
 	}
 	return s.checkJoined(catalog)
 }
 
-// checkReplicas fails while a voting replica on this node cannot serve.
-func (s *Service) checkReplicas(catalog *metadata.Catalog) error {
-	for _, status := range s.host.Statuses() {
-		if int(status.Group) >= len(catalog.Groups) || !slices.Contains(catalog.Groups[status.Group].Replicas, s.identity.Node) {
-			continue
-		}
-		switch {
-		case status.Err != nil:
-			return ErrNotReady.Errorf("the replica of %s failed: %v", status.Group, status.Err)
-		case status.Recovering && len(status.WaitingFor) > 0:
-			return ErrNotReady.Errorf("%s", describeWait(status.Group.String(), status.WaitingFor))
-		case !status.CaughtUp:
-			return ErrNotReady.Errorf("the replica of %s is catching up", status.Group)
-		}
+// checkReplica fails if a replica should vote, but cannot serve.
+func (s *Service) checkReplica(status replica.Status, catalog *metadata.Catalog) error {
+	switch self := s.identity.Node; {
+	case int(status.Group) >= len(catalog.Groups) || !slices.Contains(catalog.Groups[status.Group].Replicas, self):
+	case status.Err != nil:
+		return ErrNotReady.Errorf("the replica of %s failed: %v", status.Group, status.Err)
+	case status.Recovering && len(status.WaitingFor) > 0:
+		return ErrNotReady.Errorf("%s", describeWait(status.Group.String(), status.WaitingFor))
+	case !status.CaughtUp || slices.Contains(status.Learners, self):
+		return ErrNotReady.Errorf("the replica of %s is catching up", status.Group)
 	}
 	return nil
 }

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
@@ -31,14 +28,15 @@ type recoveryReply struct {
 }
 
 type surveyedGroup struct {
-	Group             replica.GroupID
-	Voters            []topology.NodeID
+	Group replica.GroupID
+	// Replicas is Voters and the demoted voters.
+	Voters, Replicas  []topology.NodeID
 	MembershipVersion uint64
 	// IsStuck is set if the replica waits for a lost node, or has a lost voter and no leader.
 	IsStuck bool
 }
 
-// ForceRemoveNodes declares nodes lost for good, which restarts the groups that wait for them. It
+// ForceRemoveNodes declares nodes permanently lost, which restarts the groups that wait for them. It
 // needs no coordinator. Unless confirm is set, it only reports what may be lost.
 func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID, confirm bool) (Recovery, error) {
 	catalog, replies, err := s.surveyNodes(ctx, nodes)
@@ -50,7 +48,7 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 			return Recovery{}, metadata.ErrMembership.Errorf("the cluster has no node %d", id)
 		}
 		if _, isRunning := replies[id]; isRunning {
-			return Recovery{}, metadata.ErrMembership.Errorf("node %d is running; stop it for good, or run `panedb node drain %d`", id, id)
+			return Recovery{}, metadata.ErrMembership.Errorf("node %d is running; stop it permanently, or run `panedb node drain %d`", id, id)
 		}
 	}
 	recovery, err := assessRecovery(catalog, nodes, replies)
@@ -103,36 +101,25 @@ func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*met
 
 // broadcastRecovery returns the replies of the nodes that are reachable.
 func (s *Service) broadcastRecovery(ctx context.Context, catalog *metadata.Catalog, request recoveryRequest) map[topology.NodeID]recoveryReply {
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
-	replies := map[topology.NodeID]recoveryReply{}
-	for id, node := range catalog.Nodes {
-		if node.State == metadata.Lost || (request.Confirm && slices.Contains(request.Lost, id)) {
-			continue
-		}
-		calls.Go(func() error {
-			if reply, err := inspectNode[recoveryReply](ctx, s, id, recoverMethod, request); err == nil && reply.Node == id {
-				mutex.Lock()
-				defer mutex.Unlock()
-				replies[id] = reply
-			}
-			return nil
-		})
+	var skipped []topology.NodeID
+	if request.Confirm {
+		skipped = request.Lost
 	}
-	_ = calls.Wait() // no call returns an error
+	replies := inspectNodes[recoveryReply](ctx, s, catalog, skipped, recoverMethod, request)
+	maps.DeleteFunc(replies, func(id topology.NodeID, reply recoveryReply) bool { return reply.Node != id })
 	return replies
 }
 
 func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (recoveryReply, error) {
-	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: s.getCatalog().Version}
+	catalog := s.getCatalog()
+	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: catalog.Version}
 	isLost := func(id topology.NodeID) bool { return slices.Contains(request.Lost, id) }
 	var errs []error
 	for _, status := range s.host.Statuses() {
 		isWaiting := slices.ContainsFunc(status.WaitingFor, isLost)
 		isAffected := isWaiting || slices.ContainsFunc(status.Voters, isLost)
 		group := surveyedGroup{
-			Group: status.Group, Voters: status.Voters, MembershipVersion: status.MembershipVersion,
+			Group: status.Group, Voters: status.Voters, Replicas: listReplicas(status, catalog.Groups[status.Group].Replicas), MembershipVersion: status.MembershipVersion,
 			IsStuck: isAffected && (isWaiting || status.Leader == 0 || isLost(status.Leader)),
 		}
 		reply.Groups = append(reply.Groups, group)
@@ -163,7 +150,7 @@ func hasMajorityWithout(voters, lost []topology.NodeID) bool {
 func mergeReplies(catalog *metadata.Catalog, replies map[topology.NodeID]recoveryReply) []surveyedGroup {
 	groups := make([]surveyedGroup, len(catalog.Groups))
 	for index, group := range catalog.Groups {
-		groups[index] = surveyedGroup{Group: replica.GroupID(index), Voters: group.Replicas, MembershipVersion: group.MembershipVersion}
+		groups[index] = surveyedGroup{Group: replica.GroupID(index), Voters: group.Replicas, Replicas: group.Replicas, MembershipVersion: group.MembershipVersion}
 	}
 	for _, reply := range replies {
 		for _, reported := range reply.Groups {
@@ -173,7 +160,7 @@ func mergeReplies(catalog *metadata.Catalog, replies map[topology.NodeID]recover
 			group := &groups[reported.Group]
 			group.IsStuck = group.IsStuck || reported.IsStuck
 			if reported.MembershipVersion > group.MembershipVersion {
-				group.Voters, group.MembershipVersion = reported.Voters, reported.MembershipVersion
+				group.Voters, group.Replicas, group.MembershipVersion = reported.Voters, reported.Replicas, reported.MembershipVersion
 			}
 		}
 	}
@@ -185,13 +172,13 @@ func assessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies m
 	recovery := Recovery{Groups: []string{}, Risks: []string{}}
 	var minority, restarted []int
 	for index, group := range mergeReplies(catalog, replies) {
-		id, survivors := group.Group, listSurvivors(group.Voters, lost)
-		if len(survivors) == len(group.Voters) {
+		id, survivors := group.Group, listSurvivors(group.Replicas, lost)
+		if len(survivors) == len(group.Replicas) {
 			continue
 		}
 		recovery.Groups = append(recovery.Groups, id.String())
 		if len(survivors) == 0 {
-			return recovery, metadata.ErrMembership.Errorf("all replicas of %s are on the nodes to remove; restore the data directory of one of nodes %s", id, formatNodes(group.Voters, ", "))
+			return recovery, metadata.ErrMembership.Errorf("all replicas of %s are on the nodes to remove; restore the data directory of one of nodes %s", id, formatNodes(group.Replicas, ", "))
 		}
 		hasMajority := hasMajorityWithout(group.Voters, lost)
 		if hasMajority && !group.IsStuck {

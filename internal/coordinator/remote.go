@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -11,16 +12,19 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
+	"panedb/internal/retry"
+	"panedb/internal/rpc"
 	"panedb/internal/topology"
 )
 
-// The rpc methods. Rounds, epoch reads and administration have a lane each, so that a large
-// catalog or document never delays a query.
+// The rpc methods. Rounds and epoch reads use the control lane, which is the only lasting connection
+// between a metadata voter and most nodes. Catalogs and documents, which can be large, use the admin lane.
 const (
-	directiveMethod = "round.directive"
-	reportMethod    = "round.report"
-	readEpochMethod = "epoch.read"
-	waitEpochMethod = "epoch.wait"
+	directiveMethod = "control.directive"
+	reportMethod    = "control.report"
+	readEpochMethod = "control.read-epoch"
+	waitEpochMethod = "control.wait-epoch"
+	inspectMethod   = "admin.inspect"
 	proposeMethod   = "admin.propose"
 	statusMethod    = "admin.status"
 	laggingMethod   = "admin.lagging"
@@ -30,7 +34,9 @@ const (
 const (
 	// coordinatorTimeout bounds the retries of a call that needs the coordinator.
 	coordinatorTimeout = 10 * time.Second
-	retryDelay         = 50 * time.Millisecond
+	retryDelay         = 30 * time.Millisecond
+	// adminIdleTimeout closes the connections of founding, registration and catalog changes.
+	adminIdleTimeout = 30 * time.Second
 )
 
 // ErrNoCoordinator means that no node could act as the coordinator in time.
@@ -63,8 +69,41 @@ func (s *Service) setCoordinator(address string) {
 // CoordinatorAddress returns the peer address of the presumed coordinator, or "".
 func (s *Service) CoordinatorAddress() string { return s.coordinator.get().address }
 
+func configureLanes(transport *rpc.Transport) {
+	transport.ConfigureLane("control", rpc.Lane{IsShared: true})
+	transport.ConfigureLane("admin", rpc.Lane{IdleTimeout: adminIdleTimeout})
+}
+
+// peerDirectory is the rpc.Directory of a Service.
+type peerDirectory struct{ service *Service }
+
+func (d peerDirectory) IsMember(address string) bool {
+	return d.service.getCatalog().FindAddress(address) != 0
+}
+
+// ChooseRelay prefers a live node. A node that the coordinator cannot reach has an old list of
+// those, so it sometimes takes any.
+func (d peerDirectory) ChooseRelay(target string) string {
+	var live, all []string
+	for id, node := range d.service.Map().Nodes {
+		if id == d.service.identity.Node || node.PeerAddress == target {
+			continue
+		}
+		all = append(all, node.PeerAddress)
+		if node.Alive {
+			live = append(live, node.PeerAddress)
+		}
+	}
+	if len(all) == 0 {
+		return ""
+	}
+	candidates := append(live, all[rand.IntN(len(all))])
+	return candidates[rand.IntN(len(candidates))]
+}
+
 func (s *Service) registerHandlers() {
 	transport := s.config.Transport
+	transport.SetDirectory(peerDirectory{s})
 	transport.HandleMessage(reportMethod, s.receiveReport)
 	transport.Handle(readEpochMethod, s.handleReadEpoch)
 	transport.Handle(quorumReadMethod, s.handleQuorumRead)
@@ -72,6 +111,7 @@ func (s *Service) registerHandlers() {
 	transport.Handle(deltaMethod, s.handleDelta)
 	handle(s, proposeMethod, s.handleProposal)
 	handle(s, statusMethod, s.handleStatus)
+	handle(s, inspectMethod, s.handleInspection)
 	handle(s, laggingMethod, s.handleLagging)
 	handle(s, recoverMethod, s.handleRecovery)
 	handle(s, bootstrap.JoinMethod, s.handleJoin)
@@ -124,37 +164,41 @@ func (s *Service) callCoordinatorOnce(ctx context.Context, method string, reques
 func (s *Service) callCoordinator(ctx context.Context, method string, request []byte) (reply []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
-	err = s.retry(ctx, func() (err error) {
+	err = s.retryCall(ctx, func() (err error) {
 		reply, err = s.callCoordinatorOnce(ctx, method, request)
 		return err
 	})
 	return reply, err
 }
 
-// retry repeats attempt until it succeeds, is refused as invalid, or ctx ends. A new coordinator
-// is tried at once.
-func (s *Service) retry(ctx context.Context, attempt func() error) error {
-	for {
-		_, coordinatorChanged := s.coordinator.watch()
+// retryCall repeats attempt until it succeeds, is refused as invalid, or ctx ends. The delay grows
+// with the cluster, all of whose nodes may be retrying.
+func (s *Service) retryCall(ctx context.Context, attempt func() error) error {
+	runContext, cancel := withCancelFrom(ctx, s.ctx)
+	defer cancel()
+	policy := retry.Policy{MinDelay: retryDelay, MaxDelay: time.Duration(len(s.getCatalog().Nodes)) * time.Millisecond}
+	err := policy.Run(runContext, func() error {
 		err := attempt()
-		if err == nil {
-			return nil
+		if isInvalid(err) {
+			return retry.MarkPermanent(err)
 		}
-		if _, kind := errid.From(err); kind == errid.Invalid {
-			return err
-		}
-		select {
-		case <-coordinatorChanged:
-		case <-time.After(retryDelay):
-		case <-s.ctx.Done():
-			return replica.ErrClosed.Errorf("node %d is stopping", s.identity.Node)
-		case <-ctx.Done():
-			if errors.Is(ctx.Err(), context.Canceled) {
-				return ctx.Err()
-			}
-			return ErrNoCoordinator.Errorf("%s: %v", s.explainCoordinator(), err)
-		}
+		return err
+	})
+	switch {
+	case err == nil || isInvalid(err):
+		return err
+	case s.ctx.Err() != nil:
+		return replica.ErrClosed.Errorf("node %d is stopping", s.identity.Node)
+	case errors.Is(ctx.Err(), context.Canceled):
+		return ctx.Err()
+	default:
+		return ErrNoCoordinator.Errorf("%s: %v", s.explainCoordinator(), err)
 	}
+}
+
+func isInvalid(err error) bool {
+	_, kind := errid.From(err)
+	return err != nil && kind == errid.Invalid
 }
 
 // explainCoordinator says what this node knows about a coordinator that does not answer.
@@ -166,7 +210,7 @@ func (s *Service) explainCoordinator() string {
 }
 
 func describeWait(subject string, nodes []topology.NodeID) string {
-	return fmt.Sprintf("%s cannot proceed without node %s; restart it or, if its disk is lost, run `panedb node remove --force %s`, which can lose acknowledged samples",
+	return fmt.Sprintf("%s cannot proceed without node %s; restart it, or free space if its disk is full; only if its disk is lost, run `panedb node remove --force %s`, which can lose acknowledged samples",
 		subject, formatNodes(nodes, " and node "), formatNodes(nodes, " "))
 }
 

@@ -17,12 +17,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/buildinfo"
 	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
@@ -82,6 +85,7 @@ type Service struct {
 	leadership   leadership
 	epochBatcher epochBatcher
 	usage        variable[usage]
+	requestCount atomic.Int64 // since the last usage
 
 	hasJoinedGroups atomic.Bool           // see checkJoined
 	fault           atomic.Pointer[error] // why this node can never become ready
@@ -91,13 +95,24 @@ type Service struct {
 // opens the replica host. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Service, error) {
 	config = config.withDefaults()
-	if config.PartitionCount < 1 || config.ReplicaCount < 1 {
+	if config.PartitionCount < 0 || config.ReplicaCount < 1 {
 		return nil, fmt.Errorf("the partition count (%d) and the replica count (%d) must be positive", config.PartitionCount, config.ReplicaCount)
 	}
+	if lateness := config.MaxLateness.Milliseconds(); lateness < topology.MaxLateness || lateness > topology.MaxLatenessLimit {
+		return nil, fmt.Errorf("--max-lateness is %s; it must be from 10m to 24h", config.MaxLateness)
+	}
+	directory, err := filepath.Abs(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	configureLanes(config.Transport)
 	bootstrapper, err := bootstrap.New(bootstrap.Config{
 		Directory: config.Directory, Transport: config.Transport, InitialPeers: config.InitialPeers, Seeds: config.Seeds,
-		ClientAddress: config.ClientAddress, Zone: config.Zone, Logger: config.Logger,
-		PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, PartitionLabel: config.PartitionLabel,
+		Registration: metadata.Registration{
+			PeerAddress: config.Transport.Address(), ClientAddress: config.ClientAddress, Zone: config.Zone, DataDirectory: directory,
+			Release: buildinfo.Version, MinVersion: topology.MinClusterVersion, MaxVersion: topology.GetMaxClusterVersion(),
+		},
+		PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, PartitionLabel: config.PartitionLabel, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -106,6 +121,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.agent.wake, s.leadership.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	s.coordinator.set(newCoordinatorLink(s.ctx, ""))
+	s.usage.set(usage{diskBytes: epoch.UnknownSize, freeBytes: epoch.UnknownSize})
 	config.Transport.HandleMessage(directiveMethod, s.receiveDirective)
 	if s.identity, err = bootstrapper.Establish(ctx); err == nil {
 		err = s.openHost()
@@ -124,7 +140,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 }
 
 func (c Config) withDefaults() Config {
-	c.PartitionCount = cmp.Or(c.PartitionCount, topology.DefaultPartitionCount)
+	c.MaxLateness = cmp.Or(c.MaxLateness, time.Duration(topology.MaxLateness)*time.Millisecond)
 	c.ReplicaCount = cmp.Or(c.ReplicaCount, topology.DefaultReplicaCount)
 	c.PartitionLabel = cmp.Or(c.PartitionLabel, topology.DefaultPartitionLabel)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
@@ -140,7 +156,7 @@ func (s *Service) openHost() (err error) {
 		Node: s.identity.Node, ClusterID: s.identity.Founding.ClusterID,
 		Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
 		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange,
-		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval,
+		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval, Budget: s.config.Budget,
 	})
 	if err != nil {
 		return err
@@ -256,8 +272,8 @@ func (s *Service) logCatalogChange(previous, catalog *metadata.Catalog) {
 		return
 	}
 	for id, node := range catalog.Nodes {
-		if old := previous.Nodes[id]; old.Alive != node.Alive || old.State != node.State {
-			s.logger.Info("node changed", "node", id, "address", node.PeerAddress, "state", node.State, "alive", node.Alive)
+		if old := previous.Nodes[id]; old.Alive != node.Alive || old.State != node.State || old.Role != node.Role {
+			s.logger.Info("node changed", "node", id, "address", node.PeerAddress, "state", node.State, "role", node.Role, "alive", node.Alive)
 		}
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
 )
@@ -13,29 +16,46 @@ const usageInterval = 5 * time.Second
 
 // usage is the last measurement of the node's partition replicas.
 type usage struct {
-	groups    map[replica.GroupID]groupUsage
-	diskBytes int64
+	groups               map[replica.GroupID]groupUsage
+	diskBytes, freeBytes int64
+	requestRate          int64
 	// sizeCutoff is the retention cutoff that meets Config.RetentionBytes, or 0 if it is met.
 	sizeCutoff int64
 }
 
 type groupUsage struct{ series, diskBytes int64 }
 
+// CountClientRequest notes a write or a query from a client. A large cluster moves partitions
+// off the nodes that receive many.
+func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
+
 func (s *Service) runUsageMeter() {
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
-		measured := usage{groups: map[replica.GroupID]groupUsage{}}
-		for _, status := range s.host.Statuses() {
-			if status.Group != replica.MetadataGroup {
-				series, diskBytes := s.config.Partitions.Usage(status.Group.Partition())
-				measured.groups[status.Group] = groupUsage{series: series, diskBytes: diskBytes}
-				measured.diskBytes += diskBytes
-			}
-		}
-		if limit := s.config.RetentionBytes; limit > 0 && measured.diskBytes > limit {
-			measured.sizeCutoff = s.computeSizeCutoff(measured, float64(limit)/float64(measured.diskBytes))
-		}
-		s.usage.set(measured)
+		s.usage.set(s.measureUsage())
 	}
+}
+
+// measureUsage leaves out of usage.groups the replicas that have not caught up.
+func (s *Service) measureUsage() usage {
+	measured := usage{groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
+	for _, status := range s.host.Statuses() {
+		if status.Group == replica.MetadataGroup {
+			continue
+		}
+		series, diskBytes := s.config.Partitions.Usage(status.Group.Partition())
+		measured.diskBytes += diskBytes
+		if status.CaughtUp {
+			measured.groups[status.Group] = groupUsage{series: series, diskBytes: diskBytes}
+		}
+	}
+	if limit := s.config.RetentionBytes; limit > 0 && measured.diskBytes > limit {
+		measured.sizeCutoff = s.computeSizeCutoff(measured, float64(limit)/float64(measured.diskBytes))
+	}
+	var filesystem unix.Statfs_t
+	if unix.Statfs(s.config.Directory, &filesystem) == nil {
+		measured.freeBytes = int64(filesystem.Bavail * uint64(filesystem.Bsize))
+	}
+	return measured
 }
 
 // computeSizeCutoff asks each replica which cutoff shrinks it to fraction of its size, and returns

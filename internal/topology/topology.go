@@ -21,8 +21,10 @@ const (
 	DefaultPartitionLabel = model.InstanceLabel
 
 	PaneWidth     int64 = 15_000
-	MaxLateness   int64 = 600_000
 	LookbackDelta int64 = 300_000
+	// MaxLateness is the default and shortest lateness window, and MaxLatenessLimit the longest.
+	MaxLateness      int64 = 600_000
+	MaxLatenessLimit int64 = 86_400_000
 )
 
 // NodeID identifies one data directory. It is never reused; 0 means no node.
@@ -47,7 +49,16 @@ type Published struct {
 	Epoch
 	Producers        int
 	LaggingProducers int
+	// Lateness is the epoch's lateness window in milliseconds. 0 stands for MaxLateness.
+	Lateness int64 `json:",omitempty"`
 }
+
+// GetLateness returns the epoch's lateness window in milliseconds.
+func (p Published) GetLateness() int64 { return max(p.Lateness, MaxLateness) }
+
+// GetSettledTime returns the latest time that is outside the epoch's lateness window.
+// It decreases when the window is raised.
+func (p Published) GetSettledTime() int64 { return p.Watermark - p.GetLateness() - 1 }
 
 // Node is one member of the cluster.
 type Node struct {
@@ -57,6 +68,7 @@ type Node struct {
 	Zone          string
 	Alive         bool
 	Draining      bool
+	Role          Role
 }
 
 // Partition lists the nodes that hold one partition.
@@ -68,6 +80,7 @@ type Partition struct {
 // Map is one immutable version of the membership and the replica placement.
 type Map struct {
 	Version        uint64
+	ClusterVersion ClusterVersion
 	PartitionLabel string
 	Nodes          map[NodeID]Node
 	Partitions     []Partition
@@ -148,7 +161,7 @@ func (v StaticView) Leader(partition PartitionID) NodeID {
 // NewStaticMap returns a map of live nodes 1..len(peerAddresses), with the
 // replicas and leaders assigned round-robin.
 func NewStaticMap(peerAddresses []string, partitionCount, replicaCount int) *Map {
-	m := &Map{Version: 1, PartitionLabel: DefaultPartitionLabel, Nodes: map[NodeID]Node{}}
+	m := &Map{Version: 1, ClusterVersion: GetMaxClusterVersion(), PartitionLabel: DefaultPartitionLabel, Nodes: map[NodeID]Node{}}
 	for i, address := range peerAddresses {
 		m.Nodes[NodeID(i+1)] = Node{ID: NodeID(i + 1), PeerAddress: address, Alive: true}
 	}

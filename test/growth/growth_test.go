@@ -44,7 +44,7 @@ func TestGrowFromThreeToSixNodesAndShrinkUnderLoad(t *testing.T) {
 	status := waitBalanced(t, founders, 6)
 	t.Logf("grew in %s", time.Since(start))
 	for _, member := range status.Nodes {
-		t.Logf("node %d: %d series, %d replicas, %d leaders", member.ID, member.Series, member.Replicas, member.Leaders)
+		t.Logf("node %d: %d series, %d replicas, %d leaders", member.ID, *member.Series, member.Replicas, member.Leaders)
 	}
 
 	start = time.Now()
@@ -129,16 +129,17 @@ func waitBalanced(t *testing.T, cluster *localcluster.Cluster, nodeCount int) (s
 		harness.GetData(t, cluster.Nodes[0].URL, node.StatusPath, nil, &status)
 		holders := slices.DeleteFunc(slices.Clone(status.Nodes), func(member coordinator.NodeStatus) bool { return member.State == "drained" })
 		isMoving := func(group coordinator.GroupStatus) bool { return len(group.Target) > 0 }
-		if len(holders) != nodeCount || slices.ContainsFunc(status.Partitions, isMoving) {
+		isUnmeasured := func(member coordinator.NodeStatus) bool { return member.Series == nil }
+		if len(holders) != nodeCount || slices.ContainsFunc(holders, isUnmeasured) || slices.ContainsFunc(status.Partitions, isMoving) {
 			return fmt.Errorf("replicas are moving: %+v", status.Nodes)
 		}
 		mean := 0.0
 		for _, holder := range holders {
-			mean += float64(holder.Series) / float64(nodeCount)
+			mean += float64(*holder.Series) / float64(nodeCount)
 		}
 		for _, holder := range holders {
-			if math.Abs(float64(holder.Series)-mean) >= maxImbalance*mean {
-				return fmt.Errorf("node %d has %d series, and the mean is %.0f", holder.ID, holder.Series, mean)
+			if math.Abs(float64(*holder.Series)-mean) >= maxImbalance*mean {
+				return fmt.Errorf("node %d has %d series, and the mean is %.0f", holder.ID, *holder.Series, mean)
 			}
 		}
 		return nil

@@ -4,8 +4,9 @@
 // Applying the steps and calling it again converges. In order of priority it
 //
 //  1. replaces replicas on lost, draining and long-unreachable nodes, and reaches the replica count;
-//  2. spreads each group over as many zones as possible;
-//  3. balances replicas, then leaders, by measured load.
+//  2. in a large cluster, gives nodes a role and moves partitions off the dedicated ones;
+//  3. spreads each group over as many zones as possible;
+//  4. balances replicas, then leaders, by measured load.
 //
 // Group 0 is the metadata group. It has its own replica count and no load.
 package allocation
@@ -36,6 +37,8 @@ const (
 	balanceTolerance = 0.08
 	// underusedLoad is the load, as a fraction of the mean, below which a node of a busy cluster receives replicas.
 	underusedLoad = 0.5
+	// overusedLoad is the multiple of the mean load that no error of measurement explains.
+	overusedLoad = 4
 )
 
 // Node is the state of one node.
@@ -51,6 +54,9 @@ type Node struct {
 	CanLead bool
 	// Slow makes the node give up its leaderships.
 	Slow bool
+	// TakesRequests is set if the node receives far more client requests than most.
+	TakesRequests bool
+	Role          topology.Role
 }
 
 // Group is the state of one Raft group.
@@ -87,8 +93,15 @@ type Transfer struct {
 	From, To topology.NodeID
 }
 
+// RoleChange gives a node a new role.
+type RoleChange struct {
+	Node topology.NodeID
+	Role topology.Role
+}
+
 // Plan is the output of ComputePlan.
 type Plan struct {
+	Roles     []RoleChange
 	Moves     []Move
 	Transfers []Transfer
 }
@@ -96,6 +109,7 @@ type Plan struct {
 // ComputePlan returns the next steps. It does not modify cluster.
 func ComputePlan(cluster Cluster) Plan {
 	p := newPlanner(cluster)
+	p.assignRoles()
 	for group := range p.groups {
 		p.repairGroup(group)
 	}
@@ -107,7 +121,7 @@ func ComputePlan(cluster Cluster) Plan {
 }
 
 // AssignInitial places the groups of a new cluster. The first voter of each group is its leader.
-func AssignInitial(nodes []Node, partitionCount, replicaCount int) [][]topology.NodeID {
+func AssignInitial(nodes []Node, partitionCount, replicaCount int) ([][]topology.NodeID, []RoleChange) {
 	p := newPlanner(Cluster{Nodes: nodes, Groups: make([]Group, partitionCount+1), ReplicaCount: replicaCount})
 	assignments := make([][]topology.NodeID, len(p.groups))
 	for group := range assignments {
@@ -119,15 +133,19 @@ func AssignInitial(nodes []Node, partitionCount, replicaCount int) [][]topology.
 		}
 		leaderIndex := 0
 		for index, id := range voters {
-			if p.byID[id].leaderLoad < p.byID[voters[leaderIndex]].leaderLoad {
+			if isBetterLeader(p.byID[id], p.byID[voters[leaderIndex]]) {
 				leaderIndex = index
 			}
 		}
 		voters[0], voters[leaderIndex] = voters[leaderIndex], voters[0]
 		p.byID[voters[0]].leaderLoad += p.groups[group].Load
 		assignments[group] = voters
+		if group == 0 {
+			p.groups[0].Desired = voters
+			p.assignRoles()
+		}
 	}
-	return assignments
+	return assignments, p.plan.Roles
 }
 
 // nodeState is a Node with the totals that the planner maintains. Loads count desired replicas.
@@ -136,6 +154,7 @@ type nodeState struct {
 	load, leaderLoad   float64
 	incoming, outgoing int
 	groups             []int
+	holdsNoPartition   bool // because of its role
 }
 
 func (n *nodeState) isActive() bool { return !n.Lost && !n.Draining }
@@ -242,14 +261,23 @@ func (p *planner) countInZone(members []topology.NodeID, zone string) int {
 	return count
 }
 
+// canJoin reports whether node may become a further member of a group.
+func (p *planner) canJoin(node *nodeState, group int, members []topology.NodeID) bool {
+	fitsRole := !node.Role.IsDedicated() || (group != 0 && !node.holdsNoPartition && p.hasLeaderCandidate(members))
+	return fitsRole && node.canReceive() && !slices.Contains(members, node.ID)
+}
+
 // chooseDestination returns the node that should join members: in the least used zone, then with
 // the least load. Ties rotate with the group, which varies the sets of nodes that share data.
 func (p *planner) chooseDestination(group int, members []topology.NodeID) *nodeState {
 	var best *nodeState
 	bestZoneCount, offset := 0, (group*(2*len(members)+1)*7919)%max(len(p.nodes), 1)
+	if group == 0 && p.activeCount >= enableRolesSize {
+		offset = len(p.nodes) * 3 / 4 // The first nodes are usually the seeds and the clients' targets.
+	}
 	for index := range p.nodes {
 		node := p.nodes[(index+offset)%len(p.nodes)]
-		if !node.canReceive() || (best != nil && bestZoneCount == 0 && node.load >= best.load) || slices.Contains(members, node.ID) {
+		if (best != nil && bestZoneCount == 0 && node.load >= best.load) || !p.canJoin(node, group, members) {
 			continue
 		}
 		zoneCount := p.countInZone(members, node.Zone)

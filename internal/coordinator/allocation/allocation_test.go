@@ -15,11 +15,19 @@ import (
 func newCluster(nodeCount, zoneCount, partitionCount int) *Cluster {
 	cluster := &Cluster{ReplicaCount: 3, ReplaceAfter: 10 * time.Minute}
 	addNodes(cluster, nodeCount, zoneCount)
-	for _, voters := range AssignInitial(cluster.Nodes, partitionCount, cluster.ReplicaCount) {
+	assignments, roles := AssignInitial(cluster.Nodes, partitionCount, cluster.ReplicaCount)
+	applyRoles(cluster, roles)
+	for _, voters := range assignments {
 		sorted := slices.Sorted(slices.Values(voters))
 		cluster.Groups = append(cluster.Groups, Group{Replicas: sorted, Desired: sorted, Leader: voters[0], Load: 1000})
 	}
 	return cluster
+}
+
+func applyRoles(cluster *Cluster, roles []RoleChange) {
+	for _, change := range roles {
+		cluster.Nodes[change.Node-1].Role = change.Role
+	}
 }
 
 func addNodes(cluster *Cluster, count, zoneCount int) {
@@ -62,10 +70,11 @@ func converge(t require.TestingT, cluster *Cluster) (moveCount int) {
 		for _, move := range plan.Moves {
 			cluster.Groups[move.Group].Desired = move.Desired
 		}
+		applyRoles(cluster, plan.Roles)
 		for _, transfer := range plan.Transfers {
 			cluster.Groups[transfer.Group].Leader = transfer.To
 		}
-		if moveCount += len(plan.Moves); isAtRest && len(plan.Moves)+len(plan.Transfers) == 0 {
+		if moveCount += len(plan.Moves); isAtRest && len(plan.Roles)+len(plan.Moves)+len(plan.Transfers) == 0 {
 			return moveCount
 		}
 	}
@@ -180,9 +189,9 @@ func TestRandomClustersConverge(t *testing.T) {
 }
 
 func TestInitialPlacementOfALargeClusterIsBalanced(t *testing.T) {
-	cluster := newCluster(999, 3, 2997)
+	cluster := newCluster(999, 3, 9600)
 	require.Zero(t, converge(t, cluster))
-	replicas, _ := getImbalance(cluster, 999)
+	replicas, _ := getImbalance(cluster, 999-5-maxOwnerCount)
 	require.InDelta(t, 1, replicas, 0.01)
 }
 

@@ -14,7 +14,7 @@ const (
 // balanceReplicas moves replicas from the most to the least loaded nodes. A move must narrow the
 // gap between its two nodes by more than the tolerance, so the process cannot oscillate.
 func (p *planner) balanceReplicas() {
-	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() })
+	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() || node.holdsNoPartition })
 	slices.SortStableFunc(nodes, func(a, b *nodeState) int { return cmp.Compare(a.load, b.load) })
 	var destinations []*nodeState
 	meanLoad := 0.0
@@ -50,7 +50,7 @@ func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance fl
 	for _, index := range source.groups {
 		group := &p.groups[index]
 		gain := group.Load * (gap - group.Load) // half the decrease of the sum of squared loads
-		if group.Load+tolerance >= gap || gain <= bestGain || slices.Contains(group.Desired, destination.ID) {
+		if group.Load+tolerance >= gap || gain <= bestGain || !p.canJoin(destination, index, withoutNode(group.Desired, source.ID)) {
 			continue
 		}
 		keepsZones := source.Zone == destination.Zone || p.countInZone(group.Desired, destination.Zone) < p.countInZone(group.Desired, source.Zone)
@@ -61,33 +61,66 @@ func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance fl
 	return best
 }
 
-// balanceLeaders moves leaderships off slow and draining nodes, and evens out the rest.
-func (p *planner) balanceLeaders() {
-	tolerance := 0.0
-	for _, node := range p.nodes {
-		tolerance += balanceTolerance * node.leaderLoad / float64(max(p.activeCount, 1))
+// isBetterLeader prefers a node that is not dedicated to another job, and then the less loaded one.
+func isBetterLeader(node, other *nodeState) bool {
+	if node.Role.IsDedicated() != other.Role.IsDedicated() {
+		return other.Role.IsDedicated()
 	}
+	return node.leaderLoad < other.leaderLoad
+}
+
+// chargeExcessLoad counts a node's replicas beyond overusedLoad as leader load, since no move
+// can take a part of one huge partition off its followers. It returns the mean leader load before that.
+func (p *planner) chargeExcessLoad() (meanLeaderLoad float64) {
+	var load, leaderLoad, holderCount, leaderCount float64
+	for _, node := range p.nodes {
+		load, leaderLoad = load+node.load, leaderLoad+node.leaderLoad
+		if node.load > 0 {
+			holderCount++
+		}
+		if node.isActive() && !node.Role.IsDedicated() {
+			leaderCount++
+		}
+	}
+	for _, node := range p.nodes {
+		node.leaderLoad += max(node.load-overusedLoad*load/max(holderCount, 1), 0)
+	}
+	return leaderLoad / max(min(leaderCount, float64(len(p.groups)-1)), 1)
+}
+
+// balanceLeaders moves leaderships off slow, draining and dedicated nodes, and evens out the rest.
+func (p *planner) balanceLeaders() {
+	meanLoad := p.chargeExcessLoad()
 	for index := range p.groups {
 		group := &p.groups[index]
 		leader := p.byID[group.Leader]
-		if leader == nil || leader.UnreachableFor != 0 || p.isMoving(index) || len(p.plan.Transfers) >= maxTransfersPerPlan {
+		if leader == nil || leader.UnreachableFor != 0 || len(p.plan.Transfers) >= maxTransfersPerPlan {
 			continue
 		}
-		var successor *nodeState
-		for _, id := range group.Replicas {
-			node := p.byID[id]
-			if node != leader && node.canReceive() && node.CanLead && (successor == nil || node.leaderLoad < successor.leaderLoad) {
-				successor = node
-			}
-		}
+		successor := p.chooseSuccessor(group)
 		if successor == nil {
 			continue
 		}
-		isUnbalanced := index != 0 && !p.cluster.IsLoadChanging && successor.leaderLoad+group.Load+tolerance < leader.leaderLoad
-		if isUnbalanced || leader.Slow || !leader.isActive() {
+		isMisplaced := leader.Role.IsDedicated() && !successor.Role.IsDedicated() && index != 0
+		isMeasured := index != 0 && (!p.cluster.IsLoadChanging || leader.leaderLoad > overusedLoad*meanLoad)
+		isUnbalanced := isMeasured && isBetterLeader(successor, leader) && successor.leaderLoad+group.Load+balanceTolerance*meanLoad < leader.leaderLoad
+		// A transfer restarts the snapshot of a move, which only a dedicated node is better off not sending.
+		if isMisplaced || (!p.isMoving(index) && (isUnbalanced || leader.Slow || !leader.isActive())) {
 			leader.leaderLoad -= group.Load
 			successor.leaderLoad += group.Load
 			p.plan.Transfers = append(p.plan.Transfers, Transfer{Group: index, From: leader.ID, To: successor.ID})
 		}
 	}
+}
+
+// chooseSuccessor returns the best other voter that stays in the group, or nil.
+func (p *planner) chooseSuccessor(group *Group) (successor *nodeState) {
+	for _, id := range group.Replicas {
+		node := p.byID[id]
+		isFit := id != group.Leader && node.canReceive() && node.CanLead && slices.Contains(group.Desired, id)
+		if isFit && (successor == nil || isBetterLeader(node, successor)) {
+			successor = node
+		}
+	}
+	return successor
 }

@@ -1,6 +1,7 @@
 package allocation
 
 import (
+	"cmp"
 	"slices"
 
 	"panedb/internal/topology"
@@ -18,7 +19,7 @@ func (p *planner) repairGroup(index int) {
 		return
 	}
 	replicaCount := p.getReplicaCount(index)
-	leaving := p.findLeavingMember(index)
+	leaving := cmp.Or(p.findLeavingMember(index), p.findMisplacedMember(index))
 	switch {
 	case leaving != nil:
 		p.replaceMember(index, leaving)

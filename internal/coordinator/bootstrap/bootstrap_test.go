@@ -2,14 +2,19 @@ package bootstrap
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -53,9 +58,9 @@ func TestInvitedSoleFounderJoins(t *testing.T) {
 	existing, err := establish(t, member)
 	require.NoError(t, err)
 	member.Transport.Handle(JoinMethod, func(_ context.Context, request []byte) ([]byte, error) {
-		node, _ := metadata.Decode[metadata.Node](request)
-		state, err := metadata.NewState(existing.Catalog).Apply(metadata.Command{Join: &node})
-		return metadata.Encode(state.Catalog), err
+		join, _ := metadata.Decode[JoinRequest](request)
+		state, err := metadata.NewState(existing.Catalog).Apply(metadata.Command{Join: &join.Node})
+		return metadata.Encode(state.Catalog.GetDelta(join.CatalogVersion)), err
 	})
 
 	config := newConfig(t)
@@ -67,4 +72,83 @@ func TestInvitedSoleFounderJoins(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, topology.NodeID(2), joined.Node)
 	require.Equal(t, existing.Founding, joined.Founding)
+}
+
+// newInitialPeers returns the bootstrappers of one list of initial peers, in its order.
+func newInitialPeers(t *testing.T, count int) (peers []*Bootstrapper) {
+	configs := map[string]Config{}
+	for range count {
+		config := newConfig(t)
+		configs[config.Transport.Address()] = config
+	}
+	addresses := slices.Sorted(maps.Keys(configs))
+	for _, address := range addresses {
+		config := configs[address]
+		config.InitialPeers = addresses
+		bootstrapper, err := New(config)
+		require.NoError(t, err)
+		peers = append(peers, bootstrapper)
+	}
+	return peers
+}
+
+func makeAbsent(peers ...*Bootstrapper) {
+	for _, peer := range peers {
+		peer.config.Transport.Handle(probeMethod, nil)
+	}
+}
+
+func TestClusterIsFoundedWithoutItsFirstTwoPeers(t *testing.T) {
+	peers := newInitialPeers(t, 10)
+	makeAbsent(peers[:2]...)
+	identities := make([]Identity, 8)
+	var starts errgroup.Group
+	for index, peer := range peers[2:] {
+		starts.Go(func() (err error) {
+			identities[index], err = peer.Establish(t.Context())
+			return err
+		})
+	}
+	require.NoError(t, starts.Wait())
+	require.Len(t, identities[0].Founding.Nodes, 8)
+	for index, identity := range identities {
+		require.Equal(t, topology.NodeID(index+1), identity.Node)
+		require.Equal(t, identities[0].Founding, identity.Founding)
+	}
+}
+
+func TestFoundingNeedsFourFifthsOfThePeers(t *testing.T) {
+	for peerCount, absentCount := range map[int]int{3: 1, 4: 1, 5: 2, 10: 3} {
+		peers := newInitialPeers(t, peerCount)
+		makeAbsent(peers[1 : 1+absentCount]...)
+		peers[0].progress.peerCount = peerCount // as after absenceTimeout
+		_, _, err := peers[0].findCluster(t.Context())
+		require.ErrorContains(t, err, fmt.Sprintf("founding needs %d", peerCount-absentCount+1))
+	}
+}
+
+func TestTwoPeersThatMissEachOtherFoundOneCluster(t *testing.T) {
+	peers := newInitialPeers(t, 5)
+	peers[0].progress.peerCount, peers[1].progress.peerCount = 5, 5
+	makeAbsent(peers[0])
+	_, _, err := peers[1].findCluster(t.Context())
+	require.NoError(t, err)
+
+	makeAbsent(peers[1])
+	peers[0].config.Transport.Handle(probeMethod, peers[0].handleProbe)
+	_, _, err = peers[0].findCluster(t.Context())
+	require.ErrorContains(t, err, "1 of 5 initial peers are available")
+}
+
+func TestNodeOfAnotherArchitectureDoesNotJoin(t *testing.T) {
+	member := newConfig(t)
+	_, err := establish(t, member)
+	require.NoError(t, err)
+	config := newConfig(t)
+	config.Seeds = []string{member.Transport.Address()}
+	config.Transport, err = rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: rpctest.ClusterKey, Architecture: "vax"})
+	require.NoError(t, err)
+	defer config.Transport.Close()
+	_, err = establish(t, config)
+	require.ErrorIs(t, err, rpc.ErrOtherArchitecture)
 }

@@ -1,8 +1,8 @@
 // Package bootstrap gives a data directory its node ID, by founding a cluster or joining one.
 //
-// A node ID belongs to one data directory for good. A cluster is founded only by the first of the
-// initial peers, and only when every one of them answers that it has no ID. So a node that returns
-// with an empty disk finds a member, or waits for one, and joins under a new ID.
+// A node ID belongs to one data directory permanently. A cluster is founded only when four fifths
+// of the initial peers answer that they have no ID, and none answers that it has one. So a node that
+// returns with an empty disk finds a member, or waits for one, and joins under a new ID.
 package bootstrap
 
 import (

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -66,8 +67,9 @@ func (a *Agent) Directive() (Directive, int64) { return a.directive, a.heardAt }
 // Receive records a directive and reports whether it is the newest.
 func (a *Agent) Receive(directive Directive, now int64) bool {
 	previous := a.directive
-	isNewest := directive.Term > previous.Term || (directive.Term == previous.Term && directive.Round > previous.Round) || now-a.heardAt > coordinatorTimeout
-	if !isNewest {
+	// An owner gets a second directive in the same round when it is to advance.
+	order := cmp.Or(cmp.Compare(directive.Term, previous.Term), cmp.Compare(directive.Round, previous.Round), cmp.Compare(directive.Advance.Number, previous.Advance.Number))
+	if order <= 0 && now-a.heardAt <= coordinatorTimeout {
 		return false
 	}
 	directive.Delta, directive.Transfers = nil, nil
@@ -127,7 +129,9 @@ func (a *Agent) CompleteBarrier(group int, number uint64, isCommitted bool, now 
 // CompleteAdvance reports that the owner has returned.
 func (a *Agent) CompleteAdvance(now int64) {
 	a.advanced, a.advancing = a.advancing, 0
-	a.NotifyChange(now)
+	if a.advanced > a.directive.Published.Number {
+		a.NotifyChange(now)
+	}
 }
 
 // Step returns the effects that are due.

@@ -2,15 +2,16 @@
 //
 // The [Driver] runs on the leader of the metadata group. In each round it sends every node one
 // [Directive], and each node's [Agent] answers with a [Report]. Rounds detect failures, carry
-// catalog changes and collect producer progress, and three of them complete an epoch:
+// catalog changes and collect producer progress, and complete epochs:
 //
-//	commit Open -> round: barriers -> round: advance -> commit Publish -> round: announce
+//	commit Open -> round: barriers -> directives to the owners: advance -> commit Publish -> round: announce
 //
 // Safety rests on the metadata log and the partition logs alone. Every wait here has a timeout, and
 // a timeout costs only latency. Times are monotonic milliseconds unless they are named clock.
 package epoch
 
 import (
+	"slices"
 	"time"
 
 	"panedb/internal/coordinator/metadata"
@@ -31,6 +32,8 @@ const (
 	barrierTimeout      = 3_000
 	publishTimeout      = 5_000
 	firstPublishTimeout = 300
+	// commitTimeout is how long a partition may leave a barrier uncommitted and still count as serving.
+	commitTimeout = 5_000
 	// minRetention is the span that a size limit never deletes.
 	minRetention = 3_600_000
 	// maxRetentionStep is the longest step of the watermark that retention follows at once.
@@ -50,6 +53,7 @@ type Config struct {
 	// FirstRound must be above the Round of any earlier Driver of the same Term.
 	FirstRound   uint64
 	Retention    time.Duration
+	Lateness     time.Duration
 	ReplaceAfter time.Duration
 	// MaxPushedBytes, unless it is 0, bounds the deltas in the directives of one round. A node that
 	// gets none must fetch it.
@@ -94,15 +98,16 @@ type Driver struct {
 	roundState
 	placementState
 
-	phase        phase
-	opened       metadata.Opened
-	advance      topology.Epoch
-	published    metadata.Published
-	hasPublished bool
-	isDemanded   bool
-	wasDemanded  bool  // of the opened epoch
-	openedAt     int64 // when Open was proposed
-	committedAt  int64 // when it was committed
+	phase             phase
+	opened            metadata.Opened
+	advance           topology.Epoch
+	published         metadata.Published
+	hasPublished      bool
+	isDemanded        bool
+	wasDemanded       bool  // of the opened epoch
+	openedAt          int64 // when Open was proposed
+	committedAt       int64 // when it was committed
+	publishedOpenedAt int64 // the openedAt of the published epoch
 	// awaitedPartitions (by group) and awaitedOwners are what the current phase still waits for.
 	awaitedPartitions map[int]bool
 	awaitedOwners     map[topology.NodeID]bool
@@ -118,7 +123,7 @@ func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
 	}
 	d.clockOffset, d.startedAt, d.round = clock-now, now, max(config.FirstRound, 1)-1
 	d.members, d.awaitedReports = map[topology.NodeID]*member{}, map[topology.NodeID]bool{}
-	d.groups = make([]groupState, len(state.Catalog.Groups))
+	d.groups = slices.Repeat([]groupState{{progressedAt: now, series: UnknownSize, diskBytes: UnknownSize}}, len(state.Catalog.Groups))
 	d.SetCatalog(state.Catalog, now)
 	return d
 }
@@ -142,7 +147,7 @@ func (d *Driver) Complete(command metadata.Command, now int64) {
 	case command.Publish != nil:
 		isUrgent := !d.hasPublished || d.wasDemanded || command.Publish.Watermark != d.published.Watermark
 		d.isRoundDue = d.isRoundDue || isUrgent || len(d.members) <= maxEagerMembers
-		d.phase, d.published, d.hasPublished = phaseIdle, *command.Publish, true
+		d.phase, d.published, d.hasPublished, d.publishedOpenedAt = phaseIdle, *command.Publish, true, d.openedAt
 	case command.Update != nil:
 		d.isUpdating = false
 	}
@@ -153,22 +158,22 @@ func (d *Driver) Complete(command metadata.Command, now int64) {
 func (d *Driver) Step(now int64) Effects {
 	d.effects = Effects{Directives: d.effects.Directives[:0]}
 	if now-d.steppedAt > localPause+d.getRoundInterval(heartbeatInterval) {
-		d.forgiveSilence(now)
+		d.restartReplyTimeouts(now)
 	}
 	d.steppedAt = now
 	if now >= d.checkedAt+waitTick {
 		d.dropSuspects(now)
 	}
-	if d.isCollecting && (len(d.awaitedReports) == 0 || now >= d.nextRoundAt) {
+	if d.isCollecting && (len(d.awaitedReports) == 0 || now >= d.getNextRoundTime()) {
 		d.finishRound(now)
 	}
 	d.stepEpoch(now)
 	d.stepPlacement(now)
-	if now >= d.nextRoundAt || (d.isRoundDue && !d.isCollecting) {
+	if now >= d.getNextRoundTime() {
 		d.startRound(now)
 	}
 
-	d.effects.WakeAt = d.nextRoundAt
+	d.effects.WakeAt = d.getNextRoundTime()
 	if d.phase == phaseIdle {
 		d.effects.WakeAt = min(d.effects.WakeAt, d.getNextOpenTime())
 	}
@@ -195,7 +200,7 @@ func (d *Driver) stepEpoch(now int64) {
 	}
 	if d.phase == phaseAdvancing && (len(d.awaitedOwners) == 0 || elapsed >= publishTimeout || isFirstOverdue) {
 		d.phase = phasePublishing
-		published := metadata.Published{Epoch: d.opened.Epoch, Producers: d.published.Producers, LaggingProducers: d.published.LaggingProducers}
+		published := metadata.Published{Epoch: d.opened.Epoch, Lateness: d.opened.Lateness, Producers: d.published.Producers, LaggingProducers: d.published.LaggingProducers}
 		if d.hasCounts {
 			published.Producers, published.LaggingProducers = d.producerCount, d.laggingCount
 		}
@@ -223,11 +228,12 @@ func (d *Driver) openEpoch(now int64) {
 	state := d.machine.State()
 	opened := metadata.Opened{
 		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
+		Lateness:      d.getLateness(),
 		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff, RetentionLag: d.getRetentionLag(state.Watermark, now),
 	}
 	if state.Watermark != 0 && d.calibratedRound != 0 {
-		timeCutoff := min(state.Watermark-opened.RetentionLag, d.getClock(now)) - d.getLongestRetention()
-		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-minRetention))
+		timeCutoff := min(state.Watermark-opened.RetentionLag, d.getClock(now)) - max(d.getLongestRetention(), opened.Lateness+topology.LookbackDelta)
+		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-max(minRetention, opened.Lateness+topology.LookbackDelta)))
 	}
 	d.phase, d.openedAt, d.wasDemanded, d.isDemanded = phaseOpening, now, d.isDemanded, false
 	d.propose(metadata.Command{Open: &opened})
@@ -248,11 +254,24 @@ func (d *Driver) getRetentionLag(nextWatermark, now int64) int64 {
 // getLongestRetention returns the longest retention that any member has reported in this term,
 // because a deletion cannot be undone. The first calibrated round has collected the reports.
 func (d *Driver) getLongestRetention() int64 {
-	retention := max(d.config.Retention.Milliseconds(), topology.MaxLateness+topology.LookbackDelta)
+	retention := d.config.Retention.Milliseconds()
 	for _, member := range d.memberList {
 		retention = max(retention, member.report.Retention)
 	}
 	return retention
+}
+
+// getLateness returns the longest lateness window that any member has. A shorter one refuses
+// samples, so it applies only once every member has reported in this term.
+func (d *Driver) getLateness() int64 {
+	lateness := max(d.config.Lateness.Milliseconds(), topology.MaxLateness)
+	for _, member := range d.memberList {
+		lateness = max(lateness, member.report.Lateness)
+		if member.report.Round == 0 {
+			lateness = max(lateness, d.opened.Lateness)
+		}
+	}
+	return min(lateness, topology.MaxLatenessLimit)
 }
 
 // startBarriers waits for every partition but those that missed the previous barrier too.
@@ -260,17 +279,18 @@ func (d *Driver) startBarriers(opened metadata.Opened, now int64) {
 	clear(d.awaitedPartitions)
 	for group := 1; group < len(d.groups); group++ {
 		if !d.hasPublished || d.groups[group].barrier >= d.opened.Number {
-			d.awaitedPartitions[group] = true
+			d.awaitedPartitions[group], d.groups[group].progressedAt = true, now
 		}
 	}
-	d.phase, d.opened, d.committedAt, d.isRoundDue = phaseBarriers, opened, now, true
+	d.phase, d.opened, d.committedAt, d.nextRoundAt = phaseBarriers, opened, now, now
 }
 
-// startAdvance waits for every responsive node, except a minority that is still busy with an
+// startAdvance waits for every responsive owner, except a minority that is still busy with an
 // earlier epoch. If a barrier is missing no owner can advance, so it waits for none.
 func (d *Driver) startAdvance(now int64) {
 	previous := d.advance.Number
-	d.phase, d.advance, d.isRoundDue = phaseAdvancing, d.opened.Epoch, true
+	d.phase, d.advance = phaseAdvancing, d.opened.Epoch
+	d.directOwners(now)
 	clear(d.awaitedOwners)
 	for _, group := range d.groups[1:] {
 		if group.barrier < d.opened.Number {
@@ -279,7 +299,7 @@ func (d *Driver) startAdvance(now int64) {
 	}
 	var busy []topology.NodeID
 	for _, member := range d.memberList {
-		if !member.isSuspect(now) && !member.isSlow {
+		if member.canOwn && !member.isSuspect(now) && !member.isSlow {
 			d.awaitedOwners[member.id] = true
 			if member.report.Advanced < previous {
 				busy = append(busy, member.id)

@@ -23,7 +23,7 @@ type scenario struct {
 	log    []string
 
 	isSilent, failsBarriers, blocksAdvance [4]bool
-	retentions                             [4]int64
+	retentions, latenesses                 [4]int64
 	clockError                             int64 // of every node
 }
 
@@ -97,7 +97,7 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 	if report := effects.Report; report != nil {
 		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError, s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
-		report.Retention = s.retentions[id]
+		report.Retention, report.Lateness = s.retentions[id], s.latenesses[id]
 		s.driver.Receive(*report, s.now)
 	}
 	return len(effects.Barriers) > 0 || effects.Advance.Number != 0 || effects.Report != nil
@@ -149,7 +149,7 @@ func TestWaitsAreReportedOnlyForGroupsThatStayLeaderless(t *testing.T) {
 	require.Empty(t, s.driver.GetHealth(s.now).Groups[3].WaitingFor)
 	s.wait(4_000)
 	s.driver.receiveGroup(1, waiting, s.now)
-	require.Equal(t, GroupHealth{WaitingFor: waiting.WaitingFor}, s.driver.GetHealth(s.now).Groups[3])
+	require.Equal(t, GroupHealth{WaitingFor: waiting.WaitingFor, Series: UnknownSize, DiskBytes: UnknownSize}, s.driver.GetHealth(s.now).Groups[3])
 	s.driver.receiveGroup(2, GroupReport{Group: 3, IsLeader: true}, s.now)
 	require.Equal(t, GroupHealth{Leader: 2}, s.driver.GetHealth(s.now).Groups[3])
 }
@@ -167,9 +167,9 @@ func TestOnlyLongSlownessIsListed(t *testing.T) {
 	s := newScenario(t)
 	s.driver.members[2].latency = 4 * slowLatency
 	s.driver.markSlowMembers(s.now)
-	require.Empty(t, s.driver.ListSlowMembers(s.now+chronicSlowTime-1))
-	require.Equal(t, []topology.NodeID{2}, s.driver.ListSlowMembers(s.now+chronicSlowTime))
-	s.wait(chronicSlowTime)
+	require.Empty(t, s.driver.ListSlowMembers(s.now+minSlowDuration-1))
+	require.Equal(t, []topology.NodeID{2}, s.driver.ListSlowMembers(s.now+minSlowDuration))
+	s.wait(minSlowDuration)
 	require.Empty(t, s.driver.ListSlowMembers(s.now))
 }
 
@@ -178,7 +178,6 @@ func TestNodeThatWasSlowLeadsOnlyAfterItsRecoveryTime(t *testing.T) {
 	s.wait(1_000)
 	member := s.driver.members[2]
 	canLead := func() bool {
-		member.report.CaughtUp = true
 		return s.driver.describeCluster(s.now).Nodes[1].CanLead
 	}
 	require.True(t, canLead())
@@ -257,8 +256,41 @@ func TestJumpOfTheWatermarkDoesNotDeleteSamples(t *testing.T) {
 func TestSlowStartOfANewNodeDoesNotMakeTheClusterBusy(t *testing.T) {
 	s := newScenario(t)
 	var err error
-	s.state, err = s.state.Apply(metadata.Command{Join: &metadata.Node{Token: "new", PeerAddress: "new"}})
+	s.state, err = s.state.Apply(metadata.Command{Join: &metadata.Node{Token: "new", Registration: metadata.Registration{PeerAddress: "new"}}})
 	require.NoError(t, err)
 	require.Contains(t, s.wait(3_000), "2000 alive map[4:false]")
 	require.False(t, s.driver.describeCluster(s.now).IsBusy)
+}
+
+// The leader of a group whose followers have full disks reports that it is serving.
+func TestPartitionThatCommitsNothingHoldsTheWatermark(t *testing.T) {
+	s := newScenario(t)
+	s.state.Opened.Watermark, s.state.Opened.LiveWatermark = testClock, testClock
+	s.driver = NewDriver(Config{Term: 2, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock)
+	s.wait(60_000)
+	require.True(t, s.driver.GetHealth(s.now).Groups[2].IsServing)
+	failedAt := testClock + s.now
+	s.failsBarriers[2] = true
+	s.wait(2 * topology.MaxLateness)
+	require.False(t, s.driver.GetHealth(s.now).Groups[2].IsServing)
+	require.Less(t, s.state.Published.GetSettledTime(), failedAt)
+}
+
+func TestLongestLatenessApplies(t *testing.T) {
+	const lateness = 6 * 3_600_000
+	s := newScenario(t)
+	require.Equal(t, topology.MaxLateness, s.state.Published.Lateness)
+	s.latenesses[3] = lateness
+	s.wait(5_000)
+
+	s.isSilent[3], s.state.Opened.Watermark = true, testClock
+	s.driver = NewDriver(Config{Term: 2, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock)
+	s.wait(10_000)
+	directive, _ := s.agents[1].Directive()
+	require.Equal(t, []int64{lateness, lateness}, []int64{s.state.Published.Lateness, directive.Request.Lateness})
+	require.Less(t, s.state.Opened.RetentionCutoff, s.state.Published.GetSettledTime())
+
+	s.isSilent[3], s.latenesses[3] = false, 0
+	s.wait(10_000)
+	require.Equal(t, topology.MaxLateness, s.state.Published.Lateness)
 }

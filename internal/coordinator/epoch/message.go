@@ -7,7 +7,7 @@ import (
 	"panedb/internal/wire"
 )
 
-const messageVersion = 2
+const messageVersion = 3
 
 // Directive is the coordinator's message to one node in one round. It states the goal, not a step,
 // so directives may be lost, repeated or reordered. Its epochs are committed in the metadata log,
@@ -48,7 +48,7 @@ type Transfer struct {
 //
 //	+---------+-----------------------------------------------------+----------+----------------+
 //	| version | cluster, node, round, sequence, clock, catalog,     | Progress | count | groups |
-//	| 1 byte  | advanced, caught up, bytes, size cutoff, retention  |          |                |
+//	| 1 byte  | advanced, Condition, rate, cutoff, settings         |          |                |
 //	+---------+-----------------------------------------------------+----------+----------------+
 type Report struct {
 	ClusterID string
@@ -58,16 +58,29 @@ type Report struct {
 	Clock                 int64 // the node's wall clock
 	CatalogVersion        uint64
 	Advanced              uint64 // the newest epoch for which Advance has returned
-	CaughtUp              bool   // every local replica has caught up
-	DiskBytes             int64
+	Condition
+	// RequestRate is the number of client requests per second.
+	RequestRate int64
 	// SizeCutoff is the retention cutoff that the node's disk limit needs, or 0.
 	SizeCutoff int64
-	// Retention is the node's configured retention, in milliseconds.
-	Retention int64
+	// Retention and Lateness are the node's settings, in milliseconds.
+	Retention, Lateness int64
 	// Progress covers the partitions in Groups that are Serving.
 	Progress watermark.Progress
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
 	Groups []GroupReport
+}
+
+// Condition is the state of a node's replicas, disk and links.
+type Condition struct {
+	// UnreadyGroups lists the groups whose local replica should vote, but has failed or is catching up.
+	UnreadyGroups []int
+	// StorageFault says why the node cannot store new entries, or is empty.
+	StorageFault string
+	// DiskBytes is the size of the sample files, and FreeBytes the space left beside them. Either can be UnknownSize.
+	DiskBytes, FreeBytes int64
+	// RelayedPeers lists the nodes that this one reaches only through a third.
+	RelayedPeers []topology.NodeID
 }
 
 // GroupReport is a node's state in one group.
@@ -77,11 +90,13 @@ type GroupReport struct {
 	Serving  bool // the leader can take writes
 	Term     uint64
 	Barrier  uint64 // the newest epoch whose barrier is known to be committed
-	// Voters is set if MembershipVersion or the voters differ from the node's catalog.
+	// Voters, which includes demoted ones, is set if it differs from the node's catalog.
 	Voters            []topology.NodeID
 	MembershipVersion uint64
+	// Behind lists the learners and the stalled voters.
+	Behind            []topology.NodeID
 	WaitingFor        []topology.NodeID
-	Series, DiskBytes int64
+	Series, DiskBytes int64 // or UnknownSize
 }
 
 // Encode appends the directive to buffer.
@@ -93,6 +108,7 @@ func (d *Directive) Encode(buffer []byte) []byte {
 	d.Request.Encode(encoder)
 	encodeEpoch(encoder, d.Opened.Epoch)
 	encoder.Varint(d.Opened.LiveWatermark)
+	encoder.Varint(d.Opened.Lateness)
 	encoder.Varint(d.Opened.RetentionCutoff)
 	encodeEpoch(encoder, d.Advance)
 	EncodePublished(encoder, d.Published)
@@ -113,7 +129,7 @@ func DecodeDirective(data []byte) (Directive, error) {
 		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
 		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
 		Request: watermark.DecodeRequest(decoder),
-		Opened:  metadata.Opened{Epoch: decodeEpoch(decoder), LiveWatermark: decoder.Varint(), RetentionCutoff: decoder.Varint()},
+		Opened:  metadata.Opened{Epoch: decodeEpoch(decoder), LiveWatermark: decoder.Varint(), Lateness: decoder.Varint(), RetentionCutoff: decoder.Varint()},
 		Advance: decodeEpoch(decoder), Published: DecodePublished(decoder), CatalogVersion: decoder.Uvarint(),
 	}
 	if delta := decoder.Blob(); len(delta) > 0 {
@@ -132,10 +148,12 @@ func (r *Report) Encode(buffer []byte) []byte {
 	encodeUnsigned(encoder, uint64(r.Node), r.Term, r.Round, r.Sequence)
 	encoder.Varint(r.Clock)
 	encodeUnsigned(encoder, r.CatalogVersion, r.Advanced)
-	encoder.Bool(r.CaughtUp)
-	encoder.Varint(r.DiskBytes)
-	encoder.Varint(r.SizeCutoff)
-	encoder.Varint(r.Retention)
+	encodeIDs(encoder, r.UnreadyGroups)
+	encoder.Text(r.StorageFault)
+	encodeIDs(encoder, r.RelayedPeers)
+	for _, value := range []int64{r.DiskBytes, r.FreeBytes, r.RequestRate, r.SizeCutoff, r.Retention, r.Lateness} {
+		encoder.Varint(value)
+	}
 	r.Progress.Encode(encoder)
 	encoder.Count(len(r.Groups))
 	for _, group := range r.Groups {
@@ -143,9 +161,10 @@ func (r *Report) Encode(buffer []byte) []byte {
 		encoder.Bool(group.IsLeader)
 		encoder.Bool(group.Serving)
 		encodeUnsigned(encoder, group.Term, group.Barrier)
-		encodeNodes(encoder, group.Voters)
+		encodeIDs(encoder, group.Voters)
 		encoder.Uvarint(group.MembershipVersion)
-		encodeNodes(encoder, group.WaitingFor)
+		encodeIDs(encoder, group.Behind)
+		encodeIDs(encoder, group.WaitingFor)
 		encoder.Varint(group.Series)
 		encoder.Varint(group.DiskBytes)
 	}
@@ -159,29 +178,35 @@ func DecodeReport(data []byte) (Report, error) {
 	r := Report{
 		ClusterID: decoder.Text(), Node: topology.NodeID(decoder.Uvarint()),
 		Term: decoder.Uvarint(), Round: decoder.Uvarint(), Sequence: decoder.Uvarint(),
-		Clock: decoder.Varint(), CatalogVersion: decoder.Uvarint(), Advanced: decoder.Uvarint(), CaughtUp: decoder.Bool(),
-		DiskBytes: decoder.Varint(), SizeCutoff: decoder.Varint(), Retention: decoder.Varint(), Progress: watermark.DecodeProgress(decoder),
+		Clock: decoder.Varint(), CatalogVersion: decoder.Uvarint(), Advanced: decoder.Uvarint(),
+		Condition: Condition{
+			UnreadyGroups: decodeIDs[int](decoder), StorageFault: decoder.Text(), RelayedPeers: decodeNodes(decoder),
+			DiskBytes: decoder.Varint(), FreeBytes: decoder.Varint(),
+		},
+		RequestRate: decoder.Varint(), SizeCutoff: decoder.Varint(), Retention: decoder.Varint(), Lateness: decoder.Varint(),
+		Progress: watermark.DecodeProgress(decoder),
 	}
 	for range decoder.Count() {
 		r.Groups = append(r.Groups, GroupReport{
 			Group: int(uint32(decoder.Uvarint())), IsLeader: decoder.Bool(), Serving: decoder.Bool(),
 			Term: decoder.Uvarint(), Barrier: decoder.Uvarint(), Voters: decodeNodes(decoder), MembershipVersion: decoder.Uvarint(),
-			WaitingFor: decodeNodes(decoder), Series: decoder.Varint(), DiskBytes: decoder.Varint(),
+			Behind: decodeNodes(decoder), WaitingFor: decodeNodes(decoder), Series: decoder.Varint(), DiskBytes: decoder.Varint(),
 		})
 	}
 	return r, decoder.Finish()
 }
 
-// EncodePublished appends the number, the watermark and the two producer counts as varints.
+// EncodePublished appends the number, the watermark, the two producer counts and the lateness as varints.
 func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
 	encodeEpoch(encoder, published.Epoch)
 	encoder.Varint(int64(published.Producers))
 	encoder.Varint(int64(published.LaggingProducers))
+	encoder.Varint(published.Lateness)
 }
 
 // DecodePublished reads the result of EncodePublished.
 func DecodePublished(decoder *wire.Decoder) metadata.Published {
-	return metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint())}
+	return metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint()), Lateness: decoder.Varint()}
 }
 
 func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
@@ -199,17 +224,18 @@ func encodeUnsigned(encoder *wire.Encoder, values ...uint64) {
 	}
 }
 
-func encodeNodes(encoder *wire.Encoder, nodes []topology.NodeID) {
-	encoder.Count(len(nodes))
-	for _, node := range nodes {
-		encoder.Uvarint(uint64(node))
+func encodeIDs[ID int | topology.NodeID](encoder *wire.Encoder, ids []ID) {
+	encoder.Count(len(ids))
+	for _, id := range ids {
+		encoder.Uvarint(uint64(id))
 	}
 }
 
-func decodeNodes(decoder *wire.Decoder) []topology.NodeID {
-	var nodes []topology.NodeID
+func decodeIDs[ID int | topology.NodeID](decoder *wire.Decoder) (ids []ID) {
 	for range decoder.Count() {
-		nodes = append(nodes, topology.NodeID(decoder.Uvarint()))
+		ids = append(ids, ID(uint32(decoder.Uvarint())))
 	}
-	return nodes
+	return ids
 }
+
+func decodeNodes(decoder *wire.Decoder) []topology.NodeID { return decodeIDs[topology.NodeID](decoder) }

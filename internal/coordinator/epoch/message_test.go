@@ -27,10 +27,13 @@ func TestMessagesRoundTrip(t *testing.T) {
 		directive.Opened.RetentionLag = 0 // not part of a directive
 		report := Report{
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),
-			CatalogVersion: unsigned(), Advanced: unsigned(), CaughtUp: flag(), DiskBytes: signed(), SizeCutoff: signed(), Retention: signed(),
+			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),
+			Condition: Condition{
+				UnreadyGroups: []int{int(node())}, StorageFault: directive.CoordinatorAddress, DiskBytes: signed(), FreeBytes: signed(), RelayedPeers: []topology.NodeID{node()},
+			},
 			Groups: []GroupReport{{}, {
 				Group: int(node()), IsLeader: flag(), Serving: flag(), Term: unsigned(), Barrier: unsigned(), Voters: []topology.NodeID{node(), node()},
-				MembershipVersion: unsigned(), WaitingFor: []topology.NodeID{node()}, Series: signed(), DiskBytes: signed(),
+				MembershipVersion: unsigned(), Behind: []topology.NodeID{node()}, WaitingFor: []topology.NodeID{node()}, Series: signed(), DiskBytes: signed(),
 			}},
 		}
 		checkCodec(t, directive, directive.Encode(nil), DecodeDirective)

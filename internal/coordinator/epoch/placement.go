@@ -22,16 +22,26 @@ const (
 	// was more than busyWatermarkAge behind the clock.
 	busyTime         = 60_000
 	busyWatermarkAge = 120_000
+	// gatewayHoldTime is how long a node stays a gateway without requests, as during its restart.
+	gatewayHoldTime = 600_000
 )
 
-const minLoadGrowth = 100_000
+const (
+	minLoadGrowth = 100_000
+	// A gateway has at least minGatewayRate client requests a second, and gatewayRateFactor times the mean.
+	minGatewayRate    = 2
+	gatewayRateFactor = 3
+)
 
 // groupState is the Driver's knowledge of one Raft group.
 type groupState struct {
 	leader            topology.NodeID
 	term              uint64
 	ledAt             int64 // when leader last reported its leadership
+	isServing         bool
 	barrier           uint64
+	progressedAt      int64 // when barrier last grew, or became outdated
+	behind            []topology.NodeID
 	voters            []topology.NodeID // as of membershipVersion, or nil
 	membershipVersion uint64
 	series, diskBytes int64
@@ -59,7 +69,10 @@ func (d *Driver) receiveGroup(node topology.NodeID, report GroupReport, now int6
 	if report.IsLeader || d.getLeader(report.Group, now) == 0 {
 		group.waitingFor, group.waitingAt = report.WaitingFor, now
 	}
-	if group.barrier = max(group.barrier, report.Barrier); group.barrier >= d.opened.Number {
+	if report.Barrier > group.barrier {
+		group.barrier, group.progressedAt = report.Barrier, now
+	}
+	if group.barrier >= d.opened.Number {
 		delete(d.awaitedPartitions, report.Group)
 	}
 	if !report.IsLeader || (report.Term < group.term && now-group.ledAt <= maxReportAge) {
@@ -67,7 +80,10 @@ func (d *Driver) receiveGroup(node topology.NodeID, report GroupReport, now int6
 	}
 	d.isPlacementStale = d.isPlacementStale || group.leader != node
 	group.leader, group.term, group.ledAt = node, report.Term, now
-	group.series, group.diskBytes = report.Series, report.DiskBytes
+	group.isServing, group.behind = report.Serving, report.Behind
+	if report.Series != UnknownSize {
+		group.series, group.diskBytes = report.Series, report.DiskBytes
+	}
 	if len(report.Voters) > 0 && report.MembershipVersion >= group.membershipVersion {
 		group.voters, group.membershipVersion, d.isPlacementStale = report.Voters, report.MembershipVersion, true
 	}
@@ -80,7 +96,7 @@ func (d *Driver) stepPlacement(now int64) {
 	}
 	d.isPlacementStale, d.comparedAt = false, now
 	update := d.compareWithCatalog(now)
-	isCurrent := len(update.Alive)+len(update.Groups) == 0
+	isCurrent := update.IsEmpty()
 	if d.isOverloadSuspected(update, now) {
 		d.busyUntil = now + busyTime
 	}
@@ -89,7 +105,7 @@ func (d *Driver) stepPlacement(now int64) {
 		d.isPlanDue, d.plannedAt = false, now
 		d.applyPlan(allocation.ComputePlan(d.describeCluster(now)), &update, now)
 	}
-	if len(update.Alive)+len(update.Groups) > 0 {
+	if !update.IsEmpty() {
 		d.isUpdating = true
 		d.propose(metadata.Command{Update: &update})
 	}
@@ -136,10 +152,13 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 		ReplicaCount: d.catalog.ReplicaCount, ReplaceAfter: d.config.ReplaceAfter,
 		IsLoadChanging: d.observeLoad(now), IsBusy: now < d.busyUntil,
 	}
+	d.observeRequestRates(now)
 	for _, node := range d.catalog.ListNodes() {
-		described := allocation.Node{ID: node.ID, Zone: node.Zone, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
+		described := allocation.Node{ID: node.ID, Zone: node.Zone, Role: node.Role, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
-			described.Slow, described.CanLead = member.isSlow, member.report.CaughtUp && now >= member.leadsAfter && !member.isSuspect(now)
+			isReady := member.report.Round != 0 && len(member.report.UnreadyGroups) == 0 && member.report.StorageFault == ""
+			described.Slow, described.CanLead = member.isSlow, isReady && now >= member.leadsAfter && !member.isSuspect(now)
+			described.TakesRequests = now < member.takesRequestsUntil
 			if !node.Alive {
 				described.UnreachableFor = time.Duration(member.getSilence(now)) * time.Millisecond
 			}
@@ -148,7 +167,7 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 	}
 	for index, group := range d.catalog.Groups {
 		cluster.Groups = append(cluster.Groups, allocation.Group{
-			Replicas: group.Replicas, Desired: group.Desired, Leader: d.getLeader(index, now), Load: float64(d.groups[index].series),
+			Replicas: group.Replicas, Desired: group.Desired, Leader: d.getLeader(index, now), Load: float64(max(d.groups[index].series, 0)),
 		})
 	}
 	return cluster
@@ -158,7 +177,7 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 func (d *Driver) observeLoad(now int64) (isChanging bool) {
 	var series int64
 	for index := range d.groups {
-		series += d.groups[index].series
+		series += max(d.groups[index].series, 0)
 	}
 	// The first reports with series cover only some partitions, however few series they count.
 	isFirstLoad := d.referenceSeries == 0 && series > 0
@@ -170,6 +189,10 @@ func (d *Driver) observeLoad(now int64) (isChanging bool) {
 }
 
 func (d *Driver) applyPlan(plan allocation.Plan, update *metadata.Update, now int64) {
+	update.Roles = map[topology.NodeID]topology.Role{}
+	for _, change := range plan.Roles {
+		update.Roles[change.Node] = change.Role
+	}
 	for _, move := range plan.Moves {
 		group := d.catalog.Groups[move.Group]
 		group.Desired = move.Desired
@@ -194,41 +217,23 @@ func (d *Driver) getLeader(group int, now int64) topology.NodeID {
 	return d.groups[group].leader
 }
 
-// Health is the Driver's soft state, for status pages.
-type Health struct {
-	Clock  int64
-	Nodes  map[topology.NodeID]NodeHealth
-	Groups []GroupHealth // indexed by group ID
+// isCommitting reports whether a partition keeps up with the barriers. A leader whose followers
+// have full or stalled disks still hears their heartbeats, but commits nothing.
+func (d *Driver) isCommitting(group int, now int64) bool {
+	state := &d.groups[group]
+	return state.barrier >= d.opened.Number || now-state.progressedAt < commitTimeout
 }
 
-// NodeHealth is the soft state of a node.
-type NodeHealth struct {
-	Slow      bool
-	DiskBytes int64
-	ClockSkew int64 // the node's clock minus the cluster clock
-}
-
-// GroupHealth is the soft state of a group.
-type GroupHealth struct {
-	Leader            topology.NodeID
-	WaitingFor        []topology.NodeID
-	Series, DiskBytes int64
-}
-
-// GetHealth returns a copy of the soft state.
-func (d *Driver) GetHealth(now int64) Health {
-	health := Health{Clock: d.getClock(now), Nodes: map[topology.NodeID]NodeHealth{}}
+// observeRequestRates finds the nodes that receive far more client requests than the mean.
+func (d *Driver) observeRequestRates(now int64) {
+	var totalRate int64
 	for _, member := range d.memberList {
-		if member.hasRecentReport(now) {
-			health.Nodes[member.id] = NodeHealth{Slow: member.isSlow, DiskBytes: member.report.DiskBytes, ClockSkew: member.clockOffset - d.clockOffset}
+		totalRate += member.report.RequestRate
+	}
+	for _, member := range d.memberList {
+		rate := member.report.RequestRate
+		if member.hasRecentReport(now) && rate >= minGatewayRate && rate*int64(len(d.memberList)) >= gatewayRateFactor*totalRate {
+			member.takesRequestsUntil = now + gatewayHoldTime
 		}
 	}
-	for index, group := range d.groups {
-		described := GroupHealth{Leader: d.getLeader(index, now), Series: group.series, DiskBytes: group.diskBytes}
-		if now-group.waitingAt <= maxReportAge {
-			described.WaitingFor = group.waitingFor
-		}
-		health.Groups = append(health.Groups, described)
-	}
-	return health
 }

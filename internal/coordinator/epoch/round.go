@@ -22,8 +22,8 @@ const (
 	connectTimePerNode = 15
 	// slowLatency is the average reply time, without reportDelay, from which a node is slow.
 	slowLatency = 100
-	// chronicSlowTime is how long a node is slow before work that is costly to move leaves it.
-	chronicSlowTime = 15_000
+	// minSlowDuration is how long a node is slow before work that is costly to move leaves it.
+	minSlowDuration = 15_000
 	// slowRecoveryTime is how long a node that was slow receives no leadership. Without it, the
 	// leaders of an overloaded cluster move back and forth, and each move pauses writes.
 	slowRecoveryTime = 30_000
@@ -48,6 +48,9 @@ type member struct {
 	leadsAfter      int64      // the end of slowRecoveryTime
 	fastAt          int64      // the last round at which the node was not slow
 	transfers       []Transfer // for the next directive
+	canOwn          bool
+	// takesRequestsUntil is the last time at which the node had many client requests, plus gatewayHoldTime.
+	takesRequestsUntil int64
 }
 
 func (m *member) getSilence(now int64) int64 {
@@ -73,14 +76,15 @@ type roundState struct {
 	members    map[topology.NodeID]*member
 	memberList []*member // sorted by ID
 
-	round          uint64
-	recentRounds   [32]recentRound // by round, modulo the length
-	request        watermark.Request
-	isCollecting   bool
-	awaitedReports map[topology.NodeID]bool
-	isRoundDue     bool // the nodes have something new to learn
-	nextRoundAt    int64
-	checkedAt      int64
+	round            uint64
+	recentRounds     [32]recentRound // by round, modulo the length
+	request          watermark.Request
+	announcedVersion uint64 // of the catalog, in this round
+	isCollecting     bool
+	awaitedReports   map[topology.NodeID]bool
+	isRoundDue       bool // the nodes have something new to learn
+	nextRoundAt      int64
+	checkedAt        int64
 
 	// clockOffset is the median of the members' offsets, so that no single clock moves the
 	// watermark. Rounds from calibratedRound on were sent with it.
@@ -107,10 +111,14 @@ func (d *Driver) SetCatalog(catalog *metadata.Catalog, now int64) {
 		}
 		if d.members[node.ID] == nil {
 			d.members[node.ID] = &member{id: node.ID, unansweredSince: answered, fastAt: now}
+			if node.Role == topology.RoleGateway {
+				d.members[node.ID].takesRequestsUntil = now + gatewayHoldTime
+			}
 			if !node.Alive {
 				d.members[node.ID].unansweredSince = now - deadAfter
 			}
 		}
+		d.members[node.ID].canOwn = node.Role.CanOwn()
 		d.memberList = append(d.memberList, d.members[node.ID])
 	}
 }
@@ -158,6 +166,46 @@ func (d *Driver) Receive(report Report, now int64) {
 // getRoundInterval stretches an interval so that timed rounds send at most 1,000 messages a second.
 func (d *Driver) getRoundInterval(interval int64) int64 { return max(interval, int64(len(d.members))) }
 
+// getNextRoundTime lets a due round start when the previous one has ended. In a large cluster it
+// also keeps half the interval of timed rounds, so a stream of changes at most doubles the messages.
+func (d *Driver) getNextRoundTime() int64 {
+	switch {
+	case d.phase == phaseOpening && d.hasPublished:
+		return max(d.nextRoundAt, d.openedAt+reportDelay) // The barrier round replaces it.
+	case !d.isRoundDue || d.isCollecting:
+		return d.nextRoundAt
+	case len(d.members) <= maxEagerMembers:
+		return d.steppedAt
+	default:
+		return min(d.nextRoundAt, d.recentRounds[d.round%uint64(len(d.recentRounds))].startedAt+d.getRoundInterval(0)/2)
+	}
+}
+
+func (d *Driver) newDirective() Directive {
+	return Directive{
+		ClusterID: d.catalog.ClusterID, CoordinatorAddress: d.config.Address, Term: d.config.Term, Round: d.round,
+		Request: d.request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.announcedVersion,
+	}
+}
+
+// directOwners repeats the round's directive, with the new Advance, to the nodes that can own summaries.
+func (d *Driver) directOwners(now int64) {
+	directive := d.newDirective()
+	for _, member := range d.memberList {
+		if member.canOwn {
+			directive.To = member.id
+			d.sendDirective(member, directive, now)
+		}
+	}
+}
+
+func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
+	if to.unansweredSince == answered {
+		to.unansweredSince = now
+	}
+	d.effects.Directives = append(d.effects.Directives, directive)
+}
+
 func (d *Driver) startRound(now int64) {
 	d.round++
 	started := recentRound{startedAt: now}
@@ -167,10 +215,8 @@ func (d *Driver) startRound(now int64) {
 	d.recentRounds[d.round%uint64(len(d.recentRounds))] = started
 	d.request = d.machine.NewRequest(now, d.getClock(now))
 	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
-	directive := Directive{
-		ClusterID: d.catalog.ClusterID, CoordinatorAddress: d.config.Address, Term: d.config.Term, Round: d.round,
-		Request: d.request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.catalog.Version,
-	}
+	d.announcedVersion = d.catalog.Version
+	directive := d.newDirective()
 	deltas := map[uint64][]byte{}
 	clear(d.awaitedReports)
 	for _, member := range d.memberList {
@@ -186,10 +232,7 @@ func (d *Driver) startRound(now int64) {
 				directive.Delta = deltas[version]
 			}
 		}
-		if member.unansweredSince == answered {
-			member.unansweredSince = now
-		}
-		d.effects.Directives = append(d.effects.Directives, directive)
+		d.sendDirective(member, directive, now)
 	}
 }
 
@@ -227,8 +270,8 @@ func (d *Driver) dropSuspects(now int64) {
 	}
 }
 
-// forgiveSilence restarts the timeouts of nodes that were alive before the coordinator paused.
-func (d *Driver) forgiveSilence(now int64) {
+// restartReplyTimeouts restarts the timeouts of nodes that were alive before the coordinator paused.
+func (d *Driver) restartReplyTimeouts(now int64) {
 	for _, member := range d.memberList {
 		if member.unansweredSince != answered && d.catalog.Nodes[member.id].Alive {
 			member.unansweredSince = now
@@ -251,7 +294,7 @@ func (d *Driver) finishRound(now int64) {
 		d.sizeCutoff = max(d.sizeCutoff, member.report.SizeCutoff)
 		servingCount := 0
 		for _, group := range member.report.Groups {
-			if group.Serving && group.Group < len(d.groups) && d.groups[group.Group].leader == member.id {
+			if group.Serving && group.Group < len(d.groups) && d.groups[group.Group].leader == member.id && d.isCommitting(group.Group, now) {
 				isServing[group.Group] = true
 				servingCount++
 			}
@@ -316,10 +359,10 @@ func (d *Driver) markSlowMembers(now int64) {
 	}
 }
 
-// ListSlowMembers returns the nodes that have been slow for chronicSlowTime.
+// ListSlowMembers returns the nodes that have been slow for minSlowDuration.
 func (d *Driver) ListSlowMembers(now int64) (nodes []topology.NodeID) {
 	for _, member := range d.memberList {
-		if member.isSlow && now-member.fastAt >= chronicSlowTime {
+		if member.isSlow && now-member.fastAt >= minSlowDuration {
 			nodes = append(nodes, member.id)
 		}
 	}

@@ -29,19 +29,18 @@ const (
 type Node struct {
 	ID topology.NodeID `json:"id"`
 	// Token is random and stored in the data directory. It makes joining idempotent.
-	Token         string    `json:"token"`
-	PeerAddress   string    `json:"peerAddress"`
-	ClientAddress string    `json:"clientAddress,omitempty"`
-	Zone          string    `json:"zone,omitempty"`
-	State         NodeState `json:"state,omitempty"`
-	Alive         bool      `json:"alive,omitempty"`
-	Version       uint64    `json:"version,omitempty"` // Catalog.Version of the last change
+	Token string `json:"token"`
+	Registration
+	Role    topology.Role `json:"role,omitempty"`
+	State   NodeState     `json:"state,omitempty"`
+	Alive   bool          `json:"alive,omitempty"`
+	Version uint64        `json:"version,omitempty"` // Catalog.Version of the last change
 }
 
 // Group is the placement of one Raft group.
 type Group struct {
-	// Replicas are the voters as of MembershipVersion. The leader moves the group to Desired. Both
-	// are sorted.
+	// Replicas are the voters as of MembershipVersion, and those of them that the leader has demoted
+	// until they catch up. The leader moves the group to Desired. Both are sorted.
 	Replicas          []topology.NodeID `json:"replicas"`
 	Desired           []topology.NodeID `json:"desired"`
 	MembershipVersion uint64            `json:"membershipVersion,omitempty"`
@@ -66,24 +65,26 @@ type Catalog struct {
 	PartitionLabel string `json:"partitionLabel"`
 	ReplicaCount   int    `json:"replicaCount"`
 
-	Version   uint64                   `json:"version"`
-	Nodes     map[topology.NodeID]Node `json:"nodes"`
-	Groups    []Group                  `json:"groups"` // indexed by replica.GroupID
-	Documents map[string]Document      `json:"documents,omitempty"`
+	ClusterVersion topology.ClusterVersion  `json:"clusterVersion,omitempty"`
+	Version        uint64                   `json:"version"`
+	Nodes          map[topology.NodeID]Node `json:"nodes"`
+	Groups         []Group                  `json:"groups"` // indexed by replica.GroupID
+	Documents      map[string]Document      `json:"documents,omitempty"`
 }
 
 // Delta holds the entries of the catalog at Version that changed after From.
 type Delta struct {
-	From      uint64              `json:"from"`
-	Version   uint64              `json:"version"`
-	Nodes     []Node              `json:"nodes,omitempty"`
-	Groups    map[int]Group       `json:"groups,omitempty"`
-	Documents map[string]Document `json:"documents,omitempty"`
+	ClusterVersion topology.ClusterVersion `json:"clusterVersion,omitempty"`
+	From           uint64                  `json:"from"`
+	Version        uint64                  `json:"version"`
+	Nodes          []Node                  `json:"nodes,omitempty"`
+	Groups         map[int]Group           `json:"groups,omitempty"`
+	Documents      map[string]Document     `json:"documents,omitempty"`
 }
 
 // GetDelta returns the changes after version from.
 func (c *Catalog) GetDelta(from uint64) Delta {
-	delta := Delta{From: from, Version: c.Version, Groups: map[int]Group{}, Documents: map[string]Document{}}
+	delta := Delta{ClusterVersion: c.ClusterVersion, From: from, Version: c.Version, Groups: map[int]Group{}, Documents: map[string]Document{}}
 	for _, node := range c.Nodes {
 		if node.Version > from {
 			delta.Nodes = append(delta.Nodes, node)
@@ -105,7 +106,7 @@ func (c *Catalog) GetDelta(from uint64) Delta {
 
 // EstimateBytes returns about the size of the encoded delta.
 func (d Delta) EstimateBytes() int {
-	const nodeBytes, groupBytes = 160, 100
+	const nodeBytes, groupBytes = 260, 100
 	size := nodeBytes*len(d.Nodes) + groupBytes*len(d.Groups)
 	for _, document := range d.Documents {
 		size += len(document.Value) * 4 / 3
@@ -119,7 +120,7 @@ func (c *Catalog) WithDelta(delta Delta) *Catalog {
 		return c
 	}
 	next := c.clone()
-	next.Version = delta.Version
+	next.Version, next.ClusterVersion = delta.Version, delta.ClusterVersion
 	for _, node := range delta.Nodes {
 		next.Nodes[node.ID] = node
 	}
@@ -161,6 +162,16 @@ func (c *Catalog) FindToken(token string) (Node, bool) {
 	return Node{}, false
 }
 
+// FindAddress returns the member with a peer address, or 0.
+func (c *Catalog) FindAddress(peerAddress string) topology.NodeID {
+	for _, node := range c.Nodes {
+		if node.PeerAddress == peerAddress && node.State != Lost {
+			return node.ID
+		}
+	}
+	return 0
+}
+
 // CountActiveNodes returns the number of nodes in state Active.
 func (c *Catalog) CountActiveNodes() int {
 	count := 0
@@ -176,13 +187,13 @@ func (c *Catalog) CountActiveNodes() int {
 // partition, so that errors can name them.
 func (c *Catalog) BuildMap() *topology.Map {
 	result := &topology.Map{
-		Version: c.Version, PartitionLabel: c.PartitionLabel, MetadataReplicas: c.Groups[0].Replicas,
+		Version: c.Version, ClusterVersion: c.GetClusterVersion(), PartitionLabel: c.PartitionLabel, MetadataReplicas: c.Groups[0].Replicas,
 		Nodes: make(map[topology.NodeID]topology.Node, len(c.Nodes)), Partitions: make([]topology.Partition, len(c.Groups)-1),
 	}
 	addNode := func(node Node) {
 		result.Nodes[node.ID] = topology.Node{
 			ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress,
-			Zone: node.Zone, Alive: node.Alive, Draining: node.State != Active,
+			Zone: node.Zone, Alive: node.Alive, Draining: node.State != Active, Role: node.Role,
 		}
 	}
 	for _, node := range c.Nodes {

@@ -29,6 +29,8 @@ type Opened struct {
 	topology.Epoch
 	// LiveWatermark is that of watermark.State.
 	LiveWatermark int64
+	// Lateness is the lateness window in milliseconds. 0 stands for topology.MaxLateness.
+	Lateness int64 `json:",omitempty"`
 	// RetentionCutoff is the oldest timestamp to keep, or 0 for none.
 	RetentionCutoff int64
 	// RetentionLag is the part of a jump of the watermark that retention has not counted yet. Only
@@ -61,7 +63,7 @@ type Command struct {
 	Publish *Published `json:"publish,omitempty"`
 	// Update records the coordinator's observations and moves.
 	Update *Update `json:"update,omitempty"`
-	// Join adds a node or, if its Token is known, updates its addresses and zone. Any other node at
+	// Join adds a node or, if its Token is known, updates its Registration. Any other node at
 	// the same peer address is lost.
 	Join        *Node        `json:"join,omitempty"`
 	SetState    *SetState    `json:"setState,omitempty"`
@@ -74,9 +76,13 @@ type Command struct {
 
 // Update is the argument of Command.Update.
 type Update struct {
-	Alive  map[topology.NodeID]bool `json:"alive,omitempty"`
-	Groups map[int]Group            `json:"groups,omitempty"`
+	Alive  map[topology.NodeID]bool          `json:"alive,omitempty"`
+	Roles  map[topology.NodeID]topology.Role `json:"roles,omitempty"`
+	Groups map[int]Group                     `json:"groups,omitempty"`
 }
+
+// IsEmpty reports whether the update changes nothing.
+func (u *Update) IsEmpty() bool { return len(u.Alive)+len(u.Roles)+len(u.Groups) == 0 }
 
 // SetState is the argument of Command.SetState.
 type SetState struct {
@@ -140,6 +146,12 @@ func (c *Catalog) withUpdate(update *Update) *Catalog {
 			next.putNode(node)
 		}
 	}
+	for id, role := range update.Roles {
+		if node, found := next.Nodes[id]; found {
+			node.Role = role
+			next.putNode(node)
+		}
+	}
 	for index, group := range update.Groups {
 		if index >= 0 && index < len(next.Groups) && group.MembershipVersion >= next.Groups[index].MembershipVersion {
 			group.Version = next.Version
@@ -167,6 +179,9 @@ func (c *Catalog) withSkippedVersions() *Catalog {
 }
 
 func (s State) join(joining Node) (State, error) {
+	if err := s.Catalog.CheckVersion(joining.Registration); err != nil {
+		return s, err
+	}
 	node, found := s.Catalog.FindToken(joining.Token)
 	switch {
 	case !found:
@@ -174,7 +189,7 @@ func (s State) join(joining Node) (State, error) {
 		node = Node{ID: s.LastNode, Token: joining.Token, State: Active, Alive: true}
 	case node.State == Lost:
 		return s, ErrNodeRemoved.Errorf("node %d was removed from the cluster; empty its data directory to join as a new node", node.ID)
-	case node.PeerAddress == joining.PeerAddress && node.ClientAddress == joining.ClientAddress && node.Zone == joining.Zone:
+	case node.Registration == joining.Registration:
 		return s, nil
 	}
 	next := s.Catalog.clone()
@@ -186,8 +201,9 @@ func (s State) join(joining Node) (State, error) {
 			next.putNode(other)
 		}
 	}
-	node.PeerAddress, node.ClientAddress, node.Zone = joining.PeerAddress, joining.ClientAddress, joining.Zone
+	node.Registration = joining.Registration
 	next.putNode(node)
+	next.RaiseClusterVersion()
 	s.Catalog = next
 	return s, nil
 }
@@ -214,6 +230,7 @@ func (s State) setNodeState(change SetState) (State, error) {
 	node.State = change.State
 	s.Catalog = s.Catalog.clone()
 	s.Catalog.putNode(node)
+	s.Catalog.RaiseClusterVersion()
 	return s, nil
 }
 

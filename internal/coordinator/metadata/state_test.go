@@ -16,7 +16,7 @@ func newTestState() State {
 	members := []topology.NodeID{1, 2, 3}
 	catalog := &Catalog{ClusterID: "test", ReplicaCount: 3, Version: 1, Nodes: map[topology.NodeID]Node{}}
 	for _, id := range members {
-		catalog.putNode(Node{ID: id, Token: fmt.Sprint("token-", id), PeerAddress: fmt.Sprint("address-", id), State: Active, Alive: true})
+		catalog.putNode(Node{ID: id, Token: fmt.Sprint("token-", id), Registration: Registration{PeerAddress: fmt.Sprint("address-", id)}, State: Active, Alive: true})
 		catalog.Groups = append(catalog.Groups, Group{Replicas: members, Desired: members, Leader: id, Version: 1})
 	}
 	return NewState(catalog)
@@ -54,15 +54,15 @@ func TestEpochHasOneWatermark(t *testing.T) {
 }
 
 func TestNewDiskReplacesTheNodeAtItsAddress(t *testing.T) {
-	join := Command{Join: &Node{Token: "new", PeerAddress: "address-2"}}
+	join := Command{Join: &Node{Token: "new", Registration: Registration{PeerAddress: "address-2"}}}
 	state := applyAll(t, newTestState(), join, join)
 	require.Equal(t, topology.NodeID(4), state.LastNode)
 	routing := state.Catalog.BuildMap()
 	require.NotContains(t, routing.Nodes, topology.NodeID(2))
 	require.Equal(t, topology.Partition{Replicas: []topology.NodeID{1, 3}}, routing.Partitions[0])
-	requireRefusal(t, state, Command{Join: &Node{Token: "token-2", PeerAddress: "address-2"}}, ErrNodeRemoved)
+	requireRefusal(t, state, Command{Join: &Node{Token: "token-2", Registration: Registration{PeerAddress: "address-2"}}}, ErrNodeRemoved)
 
-	swapped := applyAll(t, state, Command{Join: &Node{Token: "token-1", PeerAddress: "address-3"}}, Command{Join: &Node{Token: "token-3", PeerAddress: "address-1"}})
+	swapped := applyAll(t, state, Command{Join: &Node{Token: "token-1", Registration: Registration{PeerAddress: "address-3"}}}, Command{Join: &Node{Token: "token-3", Registration: Registration{PeerAddress: "address-1"}}})
 	require.Equal(t, 3, swapped.Catalog.CountActiveNodes())
 }
 
@@ -82,7 +82,7 @@ func TestRemovalThatCanLoseDataNeedsForce(t *testing.T) {
 func drawCommand(t *rapid.T) Command {
 	id, name := topology.NodeID(rapid.IntRange(1, 5).Draw(t, "node")), rapid.StringMatching("[ab]?").Draw(t, "name")
 	return rapid.SampledFrom([]Command{
-		{Join: &Node{Token: fmt.Sprint("token-", id), PeerAddress: "address-" + name}},
+		{Join: &Node{Token: fmt.Sprint("token-", id), Registration: Registration{PeerAddress: "address-" + name}}},
 		{SetState: &SetState{Node: id, State: Lost, Force: true}},
 		{PutDocument: &PutDocument{Key: fmt.Sprint(id), Value: []byte(name)}},
 		{Update: &Update{Alive: map[topology.NodeID]bool{id: name == ""}, Groups: map[int]Group{int(id): {Replicas: []topology.NodeID{id}}}}},
@@ -131,4 +131,22 @@ func FuzzApply(f *testing.F) {
 			state.Catalog.BuildMap()
 		}
 	})
+}
+
+func TestClusterVersionRisesWithTheLastMemberAndNeverFalls(t *testing.T) {
+	register := func(token string, minVersion, maxVersion topology.ClusterVersion) Command {
+		return Command{Join: &Node{Token: token, Registration: Registration{PeerAddress: token, MinVersion: minVersion, MaxVersion: maxVersion}}}
+	}
+	empty := NewState(&Catalog{Nodes: map[topology.NodeID]Node{}})
+	old := applyAll(t, empty, register("a", 0, 0), register("b", 1, 1))
+	requireRefusal(t, old, register("a", 2, 3), ErrMembership)
+	mixed := applyAll(t, old, register("a", 1, 2), register("a", 1, 1), register("b", 1, 2))
+	require.EqualValues(t, 1, mixed.Catalog.GetClusterVersion())
+
+	for _, last := range []Command{register("a", 1, 3), {SetState: &SetState{Node: 1, State: Lost}}} {
+		upgraded := applyAll(t, mixed, last)
+		require.EqualValues(t, 2, old.Catalog.WithDelta(upgraded.Catalog.GetDelta(old.Catalog.Version)).GetClusterVersion())
+		requireRefusal(t, upgraded, register("b", 1, 1), ErrMembership)
+		requireRefusal(t, upgraded, register("c", 1, 1), ErrMembership)
+	}
 }

@@ -22,6 +22,7 @@ type node struct {
 	clockSkew    int64
 	extraLatency int64 // of messages to the node
 	advanceTime  int64
+	requestRate  int64
 
 	agent     epoch.Agent
 	wakeAt    int64
@@ -111,7 +112,7 @@ func (w *world) stepAgent(n *node) {
 func (w *world) sendReport(n *node, report *epoch.Report) {
 	directive, _ := n.agent.Directive()
 	report.ClusterID, report.Node, report.CatalogVersion = n.catalog.ClusterID, n.id, n.catalog.Version
-	report.Clock, report.CaughtUp = startClock+w.now+n.clockSkew, true
+	report.Clock, report.RequestRate = startClock+w.now+n.clockSkew, n.requestRate
 	for _, index := range slices.Sorted(maps.Keys(n.ledGroups)) {
 		g := w.groups[index]
 		entry := epoch.GroupReport{Group: index, IsLeader: true, Serving: index != 0, Term: g.term, Barrier: n.agent.GetBarrier(index), Series: g.series}

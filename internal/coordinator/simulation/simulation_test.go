@@ -170,7 +170,7 @@ func (w *world) join(address, zone string) {
 		w.schedule(second, func() { w.join(address, zone) })
 		return
 	}
-	if err := w.commit(metadata.Command{Join: &metadata.Node{Token: fmt.Sprint("joiner-", len(w.nodeList)), PeerAddress: address, Zone: zone}}); err != nil {
+	if err := w.commit(metadata.Command{Join: &metadata.Node{Token: fmt.Sprint("joiner-", len(w.nodeList)), Registration: metadata.Registration{PeerAddress: address, Zone: zone}}}); err != nil {
 		w.failf("join: %v", err)
 	}
 	w.addNode(w.state.LastNode)
@@ -251,6 +251,10 @@ func TestThousandNodes(t *testing.T) {
 	}
 	w := newSteadyWorld(1, 1000, 3000, 60_000)
 	const duration = 130 * second
+	gateways := w.nodeList[100:164]
+	for _, n := range gateways {
+		n.requestRate = 50
+	}
 	w.run(10 * second)
 	for index := 0; index < 20; index++ {
 		w.crash(w.nodeList[index*3]) // one zone, so that every group keeps a majority
@@ -262,9 +266,13 @@ func TestThousandNodes(t *testing.T) {
 		w.driverTime.Seconds()/float64(duration/second), w.messageCount*second/duration, w.messageBytes/w.messageCount,
 		w.publishDelays[len(w.publishDelays)/2], slices.Max(w.publishDelays), w.maxWatermarkAge, w.maxUnready)
 	require.LessOrEqual(t, slices.Max(w.publishDelays), 2*second)
-	require.LessOrEqual(t, w.messageCount*second/duration, int64(10_000))
+	require.LessOrEqual(t, w.messageCount*second/duration, int64(4_000))
 	require.LessOrEqual(t, w.maxWatermarkAge, 30*second)
 	for _, g := range w.groups {
 		require.Len(t, slices.DeleteFunc(slices.Clone(g.voters), func(id topology.NodeID) bool { return w.nodes[id].isDown }), max(len(g.voters), 3), "group %d", g.index)
+		require.Equal(t, g.index == 0, w.state.Catalog.Nodes[g.leader.id].Role.IsDedicated(), "group %d", g.index)
+	}
+	for _, n := range gateways {
+		require.Equal(t, topology.RoleGateway, w.state.Catalog.Nodes[n.id].Role)
 	}
 }

@@ -78,7 +78,7 @@ func newWorld(seed uint64, nodeCount, zoneCount, partitionCount, producerCount i
 	}
 	var founders []metadata.Node
 	for index := range nodeCount {
-		founders = append(founders, metadata.Node{Token: fmt.Sprint("founder-", index), PeerAddress: fmt.Sprint("address-", index), Zone: fmt.Sprint(index % zoneCount)})
+		founders = append(founders, metadata.Node{Token: fmt.Sprint("founder-", index), Registration: metadata.Registration{PeerAddress: fmt.Sprint("address-", index), Zone: fmt.Sprint(index % zoneCount)}})
 	}
 	catalog := bootstrap.NewFounding("simulated", founders, partitionCount, 3, "instance")
 	w.state, w.catalogs = metadata.NewState(catalog), map[uint64]*metadata.Catalog{catalog.Version: catalog}

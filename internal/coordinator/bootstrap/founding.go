@@ -1,0 +1,127 @@
+package bootstrap
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"panedb/internal/coordinator/allocation"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+const (
+	// A cluster is founded without up to 1/absentShareDivisor of the initial peers.
+	absentShareDivisor = 5
+	// absenceTimeout is how long founding waits for one more of those to appear.
+	absenceTimeout = 5 * time.Second
+	// invitationTimeout is how long the only initial peer listens for a coordinator before it founds
+	// a cluster: the cluster that it founded before losing its disk may have grown.
+	invitationTimeout = 1500 * time.Millisecond
+	// A node counts towards one founder's quorum at a time, for leaseDuration after that founder's
+	// last probe. So two peers that do not reach each other do not both found a cluster.
+	leaseDuration = 30 * time.Second
+)
+
+var errDuplicateFounder = errors.New("the initial peers must be distinct nodes")
+
+// foundingProgress is the largest number of initial peers that have answered, and when it last grew.
+type foundingProgress struct {
+	peerCount int
+	changedAt time.Time
+}
+
+// foundOrJoin surveys the initial peers, and then asks them for their leases, so that a node that
+// only waits holds none. It founds the cluster if both steps succeed, and joins if any peer is a member.
+func (b *Bootstrapper) foundOrJoin(ctx context.Context) (founding, catalog *metadata.Catalog, err error) {
+	var replies []probeReply
+	for _, founderToken := range []string{"", b.Describe().Token} {
+		probeContext, cancel := context.WithTimeout(ctx, leaseDuration/2)
+		replies, err = b.probeAll(probeContext, b.config.InitialPeers, founderToken)
+		cancel()
+		if slices.ContainsFunc(replies, isMember) {
+			return b.joinAny(ctx, replies)
+		}
+		replies = slices.DeleteFunc(replies, func(reply probeReply) bool {
+			return reply.address == "" || (founderToken != "" && reply.LeaseHolder != founderToken)
+		})
+		if refusal := b.checkFounding(replies); refusal != nil {
+			return nil, nil, errors.Join(refusal, err)
+		}
+	}
+	founders, addressByToken := make([]metadata.Node, len(replies)), map[string]string{}
+	for index, reply := range replies {
+		if other, found := addressByToken[reply.Node.Token]; found {
+			return nil, nil, fmt.Errorf("%w: %s and %s are the same node or copies of one data directory", errDuplicateFounder, other, reply.address)
+		}
+		founders[index], addressByToken[reply.Node.Token] = reply.Node, reply.address
+	}
+	founding = b.newFounding(founders)
+	return founding, founding, nil
+}
+
+// checkFounding returns the reason why this node may not found a cluster of the available peers yet.
+func (b *Bootstrapper) checkFounding(available []probeReply) error {
+	if len(available) > b.progress.peerCount {
+		b.progress = foundingProgress{peerCount: len(available), changedAt: time.Now()}
+	}
+	peerCount := len(b.config.InitialPeers)
+	switch quorum := peerCount - peerCount/absentShareDivisor; {
+	case len(available) < quorum:
+		return fmt.Errorf("%d of %d initial peers are available, and founding needs %d", len(available), peerCount, quorum)
+	case len(available) < peerCount && time.Since(b.progress.changedAt) < absenceTimeout:
+		return fmt.Errorf("%d initial peers may still be starting", peerCount-len(available))
+	case available[0].Node.Token != b.Describe().Token:
+		return fmt.Errorf("%s is founding the cluster", available[0].address)
+	case peerCount == 1 && time.Since(b.createdAt) < invitationTimeout:
+		return errors.New("listening for an existing cluster")
+	}
+	return nil
+}
+
+func (b *Bootstrapper) newFounding(founders []metadata.Node) *metadata.Catalog {
+	return NewFounding(rand.Text(), founders, b.config.PartitionCount, b.config.ReplicaCount, b.config.PartitionLabel)
+}
+
+// choosePartitionCount gives a node three partitions to lead, which can be balanced, and in a
+// large cluster one, because each adds heartbeats and a barrier to every epoch.
+func choosePartitionCount(nodeCount int) int {
+	return max(topology.DefaultPartitionCount, 3*min(nodeCount, topology.DefaultPartitionCount), nodeCount)
+}
+
+// NewFounding returns the first catalog of a cluster. The founders get IDs from 1, in order.
+// A partitionCount of 0 selects one that suits their number.
+func NewFounding(clusterID string, founders []metadata.Node, partitionCount, replicaCount int, partitionLabel string) *metadata.Catalog {
+	catalog := &metadata.Catalog{
+		ClusterID: clusterID, PartitionLabel: partitionLabel, ReplicaCount: replicaCount,
+		Version: 1, Nodes: map[topology.NodeID]metadata.Node{},
+	}
+	var nodes []allocation.Node
+	for index, node := range founders {
+		node.ID, node.State, node.Alive, node.Version = topology.NodeID(index+1), metadata.Active, true, 1
+		catalog.Nodes[node.ID] = node
+		nodes = append(nodes, allocation.Node{ID: node.ID, Zone: node.Zone})
+	}
+	catalog.RaiseClusterVersion()
+	assignments, roles := allocation.AssignInitial(nodes, cmp.Or(partitionCount, choosePartitionCount(len(nodes))), replicaCount)
+	for _, change := range roles {
+		node := catalog.Nodes[change.Node]
+		node.Role = change.Role
+		catalog.Nodes[node.ID] = node
+	}
+	for _, voters := range assignments {
+		sorted := slices.Sorted(slices.Values(voters))
+		catalog.Groups = append(catalog.Groups, metadata.Group{Replicas: sorted, Desired: sorted, Leader: voters[0], Version: 1})
+	}
+	return catalog
+}
+
+// ListInitialVoters returns a group's founding voters, its first leader first.
+func ListInitialVoters(group metadata.Group) []topology.NodeID {
+	followers := slices.DeleteFunc(slices.Clone(group.Replicas), func(id topology.NodeID) bool { return id == group.Leader })
+	return append([]topology.NodeID{group.Leader}, followers...)
+}

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// laggingRequest is the request of laggingMethod.
+type laggingRequest struct {
+	Partitions []topology.PartitionID
+	Watermark  int64
+	Limit      int
+}
+
+// ListLaggingProducers returns up to limit lagging producers, the furthest behind first.
+func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]watermark.LaggingProducer, error) {
+	routing, current := s.Map(), s.published.get().Watermark
+	partitionsByLeader := map[topology.NodeID][]topology.PartitionID{}
+	for index := range routing.Partitions {
+		leader := s.Leader(topology.PartitionID(index))
+		partitionsByLeader[leader] = append(partitionsByLeader[leader], topology.PartitionID(index))
+	}
+	var mutex sync.Mutex
+	var lagging []watermark.LaggingProducer
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentCalls)
+	for leader, partitions := range partitionsByLeader {
+		calls.Go(func() error {
+			request := laggingRequest{Partitions: partitions, Watermark: current, Limit: limit}
+			reply, err := inspectNode[[]watermark.LaggingProducer](ctx, s, leader, laggingMethod, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			lagging = watermark.TruncateLagging(append(lagging, reply...), limit)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return lagging, nil
+}
+
+func (s *Service) handleLagging(_ context.Context, request laggingRequest) (lagging []watermark.LaggingProducer, _ error) {
+	query := watermark.Request{Watermark: request.Watermark, Lateness: s.published.get().GetLateness()}
+	for _, partition := range request.Partitions {
+		if _, found := s.host.Status(replica.PartitionGroup(partition)); !found {
+			return nil, replica.ErrNoReplica.Errorf("node %d has no replica of partition %d", s.identity.Node, partition)
+		}
+		lagging = append(lagging, s.config.Partitions.ListLagging(partition, query, request.Limit)...)
+	}
+	return watermark.TruncateLagging(lagging, request.Limit), nil
+}

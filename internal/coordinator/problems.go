@@ -1,0 +1,141 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+// Status reports a watermark older than maxWatermarkAge and a clock off by over maxClockSkew.
+const (
+	maxWatermarkAge = time.Minute
+	maxClockSkew    = 5 * time.Second
+)
+
+// listProblems returns the causes, and then their effects.
+func listProblems(status Status, health epoch.Health) []string {
+	problems := []string{}
+	for _, node := range status.Nodes {
+		problems = append(problems, describeNodeProblem(node, health.Nodes[node.ID]))
+	}
+	problems = append(problems, describeMetadataProblem(status, health))
+	problems = append(problems, listPartitionProblems(status, health)...)
+	problems = append(problems, describeWatermarkProblem(status))
+	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
+}
+
+func describeNodeProblem(node NodeStatus, soft epoch.NodeHealth) string {
+	name := fmt.Sprintf("node %d (%s)", node.ID, node.PeerAddress)
+	switch skew := time.Duration(soft.ClockSkew) * time.Millisecond; {
+	case node.State == string(metadata.Lost):
+		return fmt.Sprintf("node %d is lost, with its %d replicas", node.ID, node.Replicas)
+	case !node.Alive:
+		return fmt.Sprintf("%s is unreachable; restart it, or run `panedb node remove %d`", name, node.ID)
+	case soft.StorageFault != "":
+		freeSpace := "an unknown amount"
+		if node.FreeBytes != nil {
+			freeSpace = humanize.IBytes(uint64(*node.FreeBytes))
+		}
+		return fmt.Sprintf("%s cannot write to %s, where %s of space is free; free space or repair the disk, and it resumes by itself: %s", name, node.DataDirectory, freeSpace, soft.StorageFault)
+	case len(soft.UnreadyGroups) > 0:
+		return fmt.Sprintf("%s has %d replicas that are catching up or being repaired; its /-/ready names the cause", name, len(soft.UnreadyGroups))
+	case len(soft.RelayedPeers) > 0:
+		return fmt.Sprintf("%s reaches node %s only through a third node; repair the network link", name, formatNodes(soft.RelayedPeers, " and node "))
+	case soft.Slow:
+		return name + " answers slowly, so it leads no partitions; check its CPU, disk and network"
+	case skew.Abs() > maxClockSkew:
+		return fmt.Sprintf("the clock of node %d differs from the cluster's by %s; synchronize it", node.ID, skew.Round(time.Second))
+	}
+	return ""
+}
+
+// listUnreachable returns those of nodes that do not answer. A running node needs no forced removal.
+func listUnreachable(nodes []topology.NodeID, health epoch.Health) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool {
+		_, isHeard := health.Nodes[id]
+		return isHeard
+	})
+}
+
+func describeMetadataProblem(status Status, health epoch.Health) string {
+	group := status.Metadata
+	switch awaited := listUnreachable(group.WaitingFor, health); {
+	case len(awaited) > 0 && !health.ServesEpoch:
+		return "no query is answered: " + describeWait("the metadata group", awaited)
+	case !health.ServesEpoch:
+		return fmt.Sprintf("no query is answered, because no coordinator publishes epochs; a majority of nodes %s must be reachable and able to write", formatNodes(group.Replicas, ", "))
+	case len(group.Missing) > 0:
+		return fmt.Sprintf("the metadata group has %d of %d copies", group.Copies, len(group.Replicas))
+	}
+	return ""
+}
+
+// listPartitionProblems returns one sentence for all partitions that have the same problem.
+func listPartitionProblems(status Status, health epoch.Health) (problems []string) {
+	activeCount := 0
+	for _, node := range status.Nodes {
+		if node.State == string(metadata.Active) {
+			activeCount++
+		}
+	}
+	indexesByProblem := map[string][]int{}
+	for index, partition := range status.Partitions {
+		problem := describePartitionProblem(partition, status.ExpectedCopies, health)
+		if problem != "" && activeCount < status.ExpectedCopies {
+			problem += "; add a node with `panedb node add`"
+		}
+		indexesByProblem[problem] = append(indexesByProblem[problem], index)
+	}
+	delete(indexesByProblem, "")
+	for _, problem := range slices.Sorted(maps.Keys(indexesByProblem)) {
+		problems = append(problems, describePartitions(indexesByProblem[problem])+": "+problem)
+	}
+	return problems
+}
+
+func describePartitionProblem(partition GroupStatus, expectedCopies int, health epoch.Health) string {
+	copies := fmt.Sprintf("%d of %d copies", partition.Copies, expectedCopies)
+	switch awaited := listUnreachable(partition.WaitingFor, health); {
+	case !partition.TakesWrites && len(awaited) > 0:
+		return describeWait("writes and queries", awaited)
+	case !partition.TakesWrites:
+		return "writes and queries are refused, with " + copies + "; a majority of the replicas must be reachable and able to write"
+	case partition.Copies >= expectedCopies:
+		return ""
+	case partition.Copies == 1:
+		return copies + "; one more failure loses samples"
+	case partition.Copies == 2:
+		return copies + "; one more failure stops writes and queries"
+	}
+	return copies
+}
+
+func describeWatermarkProblem(status Status) string {
+	switch age := time.Duration(status.Clock-status.Watermark) * time.Millisecond; {
+	case status.Watermark != 0 && age > maxWatermarkAge:
+		return fmt.Sprintf("the watermark is %s behind the clock; producers are sending history or a backlog, a partition cannot take writes, or no sample has confirmed a jump of the clock", age.Round(time.Second))
+	case age < -maxWatermarkAge:
+		return fmt.Sprintf("the watermark is %s ahead of the clock; the clock is slow now, or was fast earlier", -age.Round(time.Second))
+	}
+	return ""
+}
+
+// describePartitions names a few partitions and counts the rest.
+func describePartitions(indexes []int) string {
+	const maxNamed = 8
+	switch {
+	case len(indexes) == 1:
+		return fmt.Sprintf("partition %d", indexes[0])
+	case len(indexes) <= maxNamed:
+		return fmt.Sprintf("partitions %v", indexes)
+	default:
+		return fmt.Sprintf("partitions %v and %d more", indexes[:maxNamed], len(indexes)-maxNamed)
+	}
+}

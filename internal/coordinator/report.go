@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+func (s *Service) fillReport(report *epoch.Report, request watermark.Request, statuses []replica.Status, catalog *metadata.Catalog) {
+	usage := s.usage.get()
+	report.ClusterID, report.Node, report.CatalogVersion = catalog.ClusterID, s.identity.Node, catalog.Version
+	report.Condition, report.SizeCutoff, report.RequestRate = s.getCondition(statuses, catalog), usage.sizeCutoff, usage.requestRate
+	report.Retention, report.Lateness = s.config.Retention.Milliseconds(), s.config.MaxLateness.Milliseconds()
+	report.Groups = describeGroups(statuses, catalog, usage)
+	for _, group := range report.Groups {
+		if group.Serving {
+			report.Progress.Merge(s.config.Partitions.Progress(replica.GroupID(group.Group).Partition(), request))
+		}
+	}
+	s.agent.mutex.Lock()
+	for index := range report.Groups {
+		report.Groups[index].Barrier = s.agent.machine.GetBarrier(report.Groups[index].Group)
+	}
+	s.agent.mutex.Unlock()
+	report.Clock = time.Now().UnixMilli()
+}
+
+func (s *Service) getCondition(statuses []replica.Status, catalog *metadata.Catalog) epoch.Condition {
+	usage := s.usage.get()
+	condition := epoch.Condition{DiskBytes: usage.diskBytes, FreeBytes: usage.freeBytes}
+	if err := s.host.CheckStorage(); err != nil {
+		condition.StorageFault = err.Error()
+	}
+	for _, status := range statuses {
+		if s.checkReplica(status, catalog) != nil {
+			condition.UnreadyGroups = append(condition.UnreadyGroups, int(status.Group))
+		}
+	}
+	for _, address := range s.config.Transport.ListRelayedPeers() {
+		if id := catalog.FindAddress(address); id != 0 {
+			condition.RelayedPeers = append(condition.RelayedPeers, id)
+		}
+	}
+	slices.Sort(condition.RelayedPeers)
+	return condition
+}
+
+// describeGroups covers the groups that the node leads, and those in which it waits for other nodes.
+func describeGroups(statuses []replica.Status, catalog *metadata.Catalog, usage usage) (groups []epoch.GroupReport) {
+	for _, status := range statuses {
+		if (!status.IsLeader && len(status.WaitingFor) == 0) || int(status.Group) >= len(catalog.Groups) {
+			continue
+		}
+		group := epoch.GroupReport{
+			Group: int(status.Group), IsLeader: status.IsLeader, Term: status.Term, WaitingFor: status.WaitingFor,
+			Series: epoch.UnknownSize, DiskBytes: epoch.UnknownSize,
+		}
+		if measured, found := usage.groups[status.Group]; found {
+			group.Series, group.DiskBytes = measured.series, measured.diskBytes
+		}
+		if status.IsLeader {
+			group.Serving = status.Group != replica.MetadataGroup && status.CaughtUp && status.Err == nil
+			group.Behind = slices.Concat(status.Learners, status.Stalled)
+			known := catalog.Groups[status.Group].Replicas
+			if replicas := listReplicas(status, known); !slices.Equal(replicas, known) {
+				group.Voters, group.MembershipVersion = replicas, status.MembershipVersion
+			}
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// listReplicas returns the voters, and the learners that are demoted ones of the known replicas.
+func listReplicas(status replica.Status, known []topology.NodeID) []topology.NodeID {
+	demoted := slices.DeleteFunc(slices.Clone(status.Learners), func(id topology.NodeID) bool { return !slices.Contains(known, id) })
+	if len(demoted) == 0 {
+		return status.Voters
+	}
+	return slices.Sorted(slices.Values(append(demoted, status.Voters...)))
+}

@@ -1,0 +1,26 @@
+package topology
+
+import "strconv"
+
+// ClusterVersion selects the formats of everything that a node sends to a peer or writes to a
+// Raft log or a snapshot. It is the highest version that every member supports, and never decreases.
+//
+// A change to such a format raises maxClusterVersion. Code reads every supported format at all
+// times, and writes the new one only once Map.ClusterVersion has reached it. So nodes upgrade one
+// at a time, and can return to the old release until the last one has upgraded.
+type ClusterVersion uint32
+
+// MinClusterVersion is the oldest version that this build can run at.
+const MinClusterVersion ClusterVersion = 1
+
+// maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
+var maxClusterVersion = "1"
+
+// GetMaxClusterVersion returns the newest version that this build can run at.
+func GetMaxClusterVersion() ClusterVersion {
+	version, err := strconv.ParseUint(maxClusterVersion, 10, 32)
+	if err != nil {
+		panic(err)
+	}
+	return ClusterVersion(version)
+}
