@@ -36,7 +36,7 @@ func TestSingleNodePublishesHistoryAndRestartsAtANewAddress(t *testing.T) {
 	c.write(1, watermark.Write{Producer: 2, Timestamp: end - 1, Samples: 1})
 	published, err = node.WaitEpoch(c.ctx, end)
 	require.NoError(t, err)
-	require.Equal(t, Published{Epoch: topology.Epoch{Number: published.Number, Watermark: end}, Producers: 2, LaggingProducers: 1}, published)
+	require.Equal(t, Published{Epoch: topology.Epoch{Number: published.Number, Watermark: end}, Producers: 2, LaggingProducers: 1, Lateness: topology.MaxLateness}, published)
 	require.GreaterOrEqual(t, node.advanced.Load(), published.Number)
 	lagging, err := node.ListLaggingProducers(c.ctx, 10)
 	require.NoError(t, err)

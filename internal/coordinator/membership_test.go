@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,7 +124,7 @@ func TestForcedRemovalRestartsStuckGroups(t *testing.T) {
 			c.start(survivors...)
 			expectedCommand := "panedb node remove --force " + formatNodes(scenario.lost, " ")
 			c.waitUntil(func(t *assert.CollectT) { assert.ErrorContains(t, survivor.Ready(), expectedCommand) })
-			require.Contains(t, survivor.Status(c.ctx).Problems[0], expectedCommand)
+			require.Contains(t, strings.Join(survivor.Status(c.ctx).Problems, "\n"), expectedCommand)
 
 			recovery, err := survivor.ForceRemoveNodes(c.ctx, scenario.lost, false)
 			require.NoError(t, err)

@@ -215,6 +215,9 @@ func (s *Service) spawn(task func()) bool {
 // Host returns the node's replica host.
 func (s *Service) Host() *replica.Host { return s.host }
 
+// ClusterID returns the random ID that the cluster got when it was founded.
+func (s *Service) ClusterID() string { return s.identity.Founding.ClusterID }
+
 // LocalNode implements topology.View.
 func (s *Service) LocalNode() topology.NodeID { return s.identity.Node }
 

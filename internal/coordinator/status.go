@@ -24,8 +24,10 @@ type Status struct {
 	Clock            int64           `json:"clock"`
 	Producers        int             `json:"producers"`
 	LaggingProducers int             `json:"laggingProducers"`
-	Lateness         int64           `json:"lateness"`
-	ReplicaCount     int             `json:"replicaCount"`
+	// SilentProducers were last heard, or last accepted, between the lateness window and a day ago.
+	SilentProducers int   `json:"silentProducers"`
+	Lateness        int64 `json:"lateness"`
+	ReplicaCount    int   `json:"replicaCount"`
 	// ExpectedCopies is ReplicaCount, or less if the cluster has never had that many nodes.
 	ExpectedCopies int `json:"expectedCopies"`
 	// Problems has one sentence per fault, with its remedy. It is empty in a healthy cluster.
@@ -87,7 +89,7 @@ func buildStatus(catalog *metadata.Catalog, coordinator topology.NodeID, publish
 	status := Status{
 		ClusterID: catalog.ClusterID, ClusterVersion: catalog.GetClusterVersion(), Coordinator: coordinator,
 		Epoch: published.Number, Watermark: published.Watermark, Clock: health.Clock, Lateness: published.GetLateness(),
-		Producers: published.Producers, LaggingProducers: published.LaggingProducers,
+		Producers: published.Producers, LaggingProducers: published.LaggingProducers, SilentProducers: health.SilentProducers,
 		ReplicaCount: catalog.ReplicaCount, ExpectedCopies: countExpectedCopies(catalog), Metadata: buildGroupStatus(catalog, 0, health),
 	}
 	for index := 1; index < len(catalog.Groups); index++ {

@@ -61,7 +61,7 @@ func TestRolesAddLittleLoadToTheOtherNodes(t *testing.T) {
 		cluster := newCluster(enableRolesSize-1, zoneCount, 640)
 		require.Equal(t, enableRolesSize-1, countByRole(cluster, topology.RoleAny).nodeCount)
 		addNodes(cluster, 1, zoneCount)
-		sendRequestsTo(cluster, 20)
+		sendRequestsTo(cluster, 25)
 		converge(t, cluster)
 		require.Equal(t, enableRolesSize/gatewayShareDivisor, countByRole(cluster, topology.RoleGateway).nodeCount)
 		require.Equal(t, 640, countByRole(cluster, topology.RoleStorage).leaderCount)

@@ -30,7 +30,7 @@ const (
 	// barrierTimeout and publishTimeout bound the waits of an epoch, from its opening. A new
 	// coordinator cannot serve until it has published, so its first epoch waits firstPublishTimeout.
 	barrierTimeout      = 3_000
-	publishTimeout      = 5_000
+	publishTimeout      = 10_000 // Two such epochs fit in MaxAge.
 	firstPublishTimeout = 300
 	// commitTimeout is how long a partition may leave a barrier uncommitted and still count as serving.
 	commitTimeout = 5_000
@@ -115,7 +115,7 @@ type Driver struct {
 
 // NewDriver returns the Driver of a leader that has applied every committed command up to state.
 func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
-	machineConfig := watermark.Config{PaneWidth: topology.PaneWidth, Lateness: topology.MaxLateness}
+	machineConfig := watermark.Config{PaneWidth: topology.PaneWidth, Lateness: max(state.Opened.Lateness, topology.MaxLateness)}
 	d := &Driver{
 		config: config, opened: state.Opened, published: state.Published, advance: state.Published.Epoch, steppedAt: now,
 		machine:           watermark.NewMachine(machineConfig, watermark.State{Watermark: state.Opened.Watermark, LiveWatermark: state.Opened.LiveWatermark}, now),
@@ -276,6 +276,7 @@ func (d *Driver) getLateness() int64 {
 
 // startBarriers waits for every partition but those that missed the previous barrier too.
 func (d *Driver) startBarriers(opened metadata.Opened, now int64) {
+	d.machine.SetLateness(opened.Lateness)
 	clear(d.awaitedPartitions)
 	for group := 1; group < len(d.groups); group++ {
 		if !d.hasPublished || d.groups[group].barrier >= d.opened.Number {

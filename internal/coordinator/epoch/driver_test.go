@@ -121,7 +121,7 @@ func TestMissingBarrierDelaysOnlyOneEpoch(t *testing.T) {
 func TestBlockedOwnerDelaysOnlyOneEpoch(t *testing.T) {
 	s := newScenario(t)
 	s.blocksAdvance[2] = true
-	require.Equal(t, []string{"2000 open 2", "7000 publish 2", "7000 open 3", "7200 publish 3", "9000 open 4", "9000 publish 4"}, s.wait(9_500))
+	require.Equal(t, []string{"2000 open 2", "12000 publish 2", "12000 open 3", "12000 publish 3", "14000 open 4", "14000 publish 4"}, s.wait(14_500))
 }
 
 func TestSilentNodeIsMarkedDeadAndAlive(t *testing.T) {

@@ -13,7 +13,8 @@ const UnknownSize = -1
 type Health struct {
 	Clock int64
 	// ServesEpoch is set if the published epoch is fresh enough for queries.
-	ServesEpoch bool
+	ServesEpoch     bool
+	SilentProducers int
 	// Nodes has the nodes that have reported recently.
 	Nodes  map[topology.NodeID]NodeHealth
 	Groups []GroupHealth // indexed by group ID
@@ -56,6 +57,6 @@ func (d *Driver) GetHealth(now int64) Health {
 		}
 		health.Groups = append(health.Groups, described)
 	}
-	health.Groups[0].IsServing = health.ServesEpoch
+	health.Groups[0].IsServing, health.SilentProducers = health.ServesEpoch, d.silentCount
 	return health
 }

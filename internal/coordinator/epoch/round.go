@@ -91,9 +91,9 @@ type roundState struct {
 	clockOffset     int64
 	calibratedRound uint64
 
-	hasCounts                   bool
-	producerCount, laggingCount int
-	sizeCutoff                  int64
+	hasCounts                                bool
+	producerCount, laggingCount, silentCount int
+	sizeCutoff                               int64
 }
 
 // SetCatalog gives the Driver a newer catalog.
@@ -307,6 +307,7 @@ func (d *Driver) finishRound(now int64) {
 	d.machine.Observe(observation)
 	if observation.Serving {
 		d.hasCounts, d.producerCount, d.laggingCount = true, observation.Progress.Producers, observation.Progress.Lagging
+		d.silentCount = observation.Progress.Silent
 	}
 }
 
