@@ -28,9 +28,10 @@ type nodeOptions struct {
 	ExternalLabel   []string `group:"Rules" sep:"none" placeholder:"NAME=VALUE" help:"Label that is added to alerts, and that templates read as $$externalLabels. May be repeated."`
 	ExternalURL     string   `group:"Rules" placeholder:"URL" help:"Base of the links in alerts. Default: the address of the evaluating node."`
 
-	Partitions     int            `group:"Storage" default:"${partitions}" help:"Number of partitions. Fixed when the cluster is created."`
+	Partitions     int            `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
 	Replicas       int            `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
 	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
+	MaxLateness    model.Duration `group:"Storage" default:"10m" help:"Lateness window, from 10m to 24h. The longest of any node applies."`
 	Retention      model.Duration `group:"Storage" default:"15d" help:"How long samples are kept."`
 	RetentionSize  byteSize       `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
 	EpochRetention model.Duration `group:"Storage" default:"${epochRetention}" help:"How long a superseded epoch stays readable, for backups and slow queries. Expired samples are deleted this much later."`
@@ -102,6 +103,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.Cluster.PartitionCount = o.Partitions
 	config.Cluster.ReplicaCount = o.Replicas
 	config.Cluster.PartitionLabel = o.PartitionLabel
+	config.Cluster.MaxLateness = time.Duration(o.MaxLateness)
 	config.Cluster.Retention = time.Duration(o.Retention)
 	config.Cluster.RetentionBytes = int64(o.RetentionSize)
 	config.EpochRetention = time.Duration(o.EpochRetention)

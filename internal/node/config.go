@@ -65,7 +65,7 @@ func (c Config) Validate() error {
 		return errors.New("--join and --initial-peers require --cluster-key-file, with the same secret on every node")
 	case c.ClusterKey != "" && len(c.ClusterKey) < rpc.MinClusterKeyLength:
 		return fmt.Errorf("the key in --cluster-key-file has %d bytes, at least %d are required", len(c.ClusterKey), rpc.MinClusterKeyLength)
-	case c.Cluster.PartitionCount < 1 || c.Cluster.ReplicaCount < 1:
+	case c.Cluster.PartitionCount < 0 || c.Cluster.ReplicaCount < 1:
 		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:
 		return fmt.Errorf("%s and %s must be at most %d bytes", batch.FlagMaxLabelNameBytes, batch.FlagMaxLabelValueBytes, batch.MaxLabelBytes)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/exporter-toolkit/web"
@@ -90,6 +91,9 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	case path == "/-/healthy":
 		fmt.Fprintln(w, "panedb is healthy.")
 	case n.started.Load():
+		if isWrite || strings.HasPrefix(path, "/api/v1/query") {
+			n.coordinator.CountClientRequest()
+		}
 		n.server.ServeHTTP(w, r)
 	case isWrite:
 		ingest.RefuseWrite(w, r, errStarting)

@@ -123,7 +123,8 @@ func (n *Node) start(ctx context.Context) error {
 
 func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err error) {
 	n.transport, err = rpc.Listen(rpc.Config{
-		Address: n.config.PeerListenAddress, AdvertiseAddress: n.config.PeerAdvertiseAddress, ClusterKey: n.config.ClusterKey, Logger: n.config.Logger,
+		Address: n.config.PeerListenAddress, AdvertiseAddress: n.config.PeerAdvertiseAddress, ClusterKey: n.config.ClusterKey,
+		Budget: n.memory, Logger: n.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -136,7 +137,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	config := n.config.Cluster
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
-	config.Logger, config.Registerer = n.config.Logger, n.registry
+	config.Budget, config.Logger, config.Registerer = n.memory, n.config.Logger, n.registry
 	if n.coordinator, err = coordinator.Start(ctx, config); err != nil {
 		return err
 	}

@@ -3,41 +3,57 @@ import { createCode, createFigures, createMessage, createSection, createText } f
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
+const describeAbility = (isAble) => isAble ? "yes" : createText("bad", "no");
+const formatIfKnown = (format, value) => value == null ? createText("warning", "unknown") : format(value);
+
 function describeWatermark(status) {
   return {
     Watermark: status.watermark ? formatTime(status.watermark) : "no sample yet",
     "Behind the clock": status.watermark ? formatDuration(status.clock - status.watermark) : "-",
     Producers: formatCount(status.producers),
     Lagging: formatCount(status.laggingProducers),
+    Silent: formatCount(status.silentProducers),
   };
 }
 
 export async function renderCluster() {
   const { data: status } = await callApi("status/cluster");
   const problems = status.problems ?? [];
-  const health = problems.length ? createText("bad", "degraded") : createText("good", "healthy");
+  const health = createText(status.health === "healthy" ? "good" : "bad", status.health);
   return [
-    createSection(null, createFigures({ Health: health, Epoch: formatCount(status.epoch), ...describeWatermark(status) }),
+    createSection(null, createFigures({
+      Health: health, "Takes writes": describeAbility(status.takesWrites), "Answers queries": describeAbility(status.answersQueries),
+      Epoch: formatCount(status.epoch), ...describeWatermark(status),
+    }),
       problems.map((problem) => createMessage("bad", problem))),
     createSection("Nodes", createTable("nodes", status.nodes, "No node is known.", {
       Node: (node) => node.id === status.coordinator ? `${node.id} (coordinator)` : node.id,
-      State: (node) => node.alive ? createText("good", node.state) : createText("bad", `${node.state}, unreachable`),
+      "Data directory": (node) => createCode(node.dataDirectory),
+      State: (node) => node.alive && !node.storageFault
+        ? createText("good", node.state)
+        : createText("bad", `${node.state}, ${node.alive ? node.storageFault : "unreachable"}`),
+      Role: (node) => node.role,
+      Release: (node) => node.release,
       "Client address": (node) => node.clientAddress,
       "Peer address": (node) => node.peerAddress,
       Zone: (node) => node.zone,
       Replicas: (node) => node.replicas,
       Leaders: (node) => node.leaders,
-      Series: (node) => formatCount(node.series),
-      Disk: (node) => formatBytes(node.diskBytes),
+      Series: (node) => formatIfKnown(formatCount, node.series),
+      Disk: (node) => formatIfKnown(formatBytes, node.diskBytes),
+      Free: (node) => formatIfKnown(formatBytes, node.freeBytes),
     })),
     createSection("Partitions", createTable("partitions", status.partitions?.map((group, index) => ({ ...group, index })), "No partition is known.", {
       Partition: (group) => group.index,
       Leader: (group) => group.leader || createText("bad", "none"),
       Replicas: (group) => group.replicas?.join(", "),
+      Copies: (group) => createText(group.copies < status.expectedCopies && "bad", `${group.copies} of ${status.expectedCopies}`),
+      Missing: (group) => createText("bad", group.missing?.join(", ")),
+      "Takes writes": (group) => describeAbility(group.takesWrites),
       "Moving to": (group) => group.target?.join(", "),
       "Waiting for": (group) => createText("bad", group.waitingFor?.join(", ")),
-      Series: (group) => formatCount(group.series),
-      Disk: (group) => formatBytes(group.diskBytes),
+      Series: (group) => formatIfKnown(formatCount, group.series),
+      Disk: (group) => formatIfKnown(formatBytes, group.diskBytes),
     })),
   ];
 }
@@ -46,11 +62,12 @@ export async function renderProducers() {
   const [{ data: status }, { data: producers }] = await Promise.all([callApi("status/cluster"), callApi("status/lagging_producers")]);
   return [
     createSection(null, createFigures(describeWatermark(status))),
-    createSection("Producers behind the watermark", createTable("producers", producers, "Every producer has reached the watermark.", {
+    createSection("Producers behind the watermark", createTable("producers", producers, "Every producer of the last day has reached the watermark.", {
       Job: (producer) => createCode(producer.job),
       Instance: (producer) => createCode(producer.instance),
       "Newest sample": (producer) => formatTime(producer.newestTimestamp),
       "Behind the watermark": (producer) => formatDuration(status.watermark - producer.newestTimestamp),
+      "Last heard": (producer) => [formatIfKnown(formatTime, producer.lastHeard || null), producer.isRefused && createText("bad", " refused as too late")],
       Interval: (producer) => producer.intervalMilliseconds ? formatDuration(producer.intervalMilliseconds) : "unknown",
     })),
   ];
