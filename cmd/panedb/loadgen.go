@@ -15,9 +15,10 @@ import (
 )
 
 type loadgenCommand struct {
-	Run   loadgenRunCommand   `cmd:"" default:"withargs" help:"Send the workload and report the results (the default)."`
-	Rules loadgenRulesCommand `cmd:"" help:"Write the workload's alert rules, recording rules and queries to files."`
-	Merge loadgenMergeCommand `cmd:"" help:"Merge the JSON reports of the shards of one run, over the measured time or another range."`
+	Run    loadgenRunCommand    `cmd:"" default:"withargs" help:"Send the workload and report the results (the default)."`
+	Rules  loadgenRulesCommand  `cmd:"" help:"Write the workload's alert rules, recording rules and queries to files."`
+	Shapes loadgenShapesCommand `cmd:"" help:"Time each distinct shape of the queries in a file, on generated series that they select."`
+	Merge  loadgenMergeCommand  `cmd:"" help:"Merge the JSON reports of the shards of one run, over the measured time or another range."`
 }
 
 type reportFlags struct {
@@ -43,15 +44,28 @@ type loadgenRunCommand struct {
 }
 
 func (c *loadgenRunCommand) Run(ctx context.Context) error {
+	return c.runAndReport(func(config loadgen.Config) (*report.Report, error) { return loadgen.Run(ctx, config) })
+}
+
+func (c *loadgenRunCommand) runAndReport(run func(loadgen.Config) (*report.Report, error)) error {
 	c.Config.Logger, c.Config.KeepTimeline = slog.Default(), c.Report.JSON != ""
 	c.Config.OnProgress = func(interval report.Span) {
 		fmt.Fprintln(os.Stderr, interval.End.Format(time.TimeOnly), interval.FormatLine())
 	}
-	result, err := loadgen.Run(ctx, c.Config)
+	result, err := run(c.Config)
 	if err != nil {
 		return err
 	}
 	return c.Report.writeReport(result)
+}
+
+type loadgenShapesCommand struct {
+	File  string            `arg:"" type:"existingfile" help:"JSON lines with expr, and optionally kind."`
+	Flags loadgenRunCommand `embed:""`
+}
+
+func (c *loadgenShapesCommand) Run(ctx context.Context) error {
+	return c.Flags.runAndReport(func(config loadgen.Config) (*report.Report, error) { return loadgen.TimeShapes(ctx, config, c.File) })
 }
 
 type loadgenRulesCommand struct {

@@ -120,6 +120,7 @@ func (s Settings) buildLoadConfig() loadgen.Config {
 	config.Name, config.PodChurn = s.Workload, s.PodChurn
 	config.Hosts, config.Seed, config.Sender = s.Hosts, s.Seed, s.Sender
 	config.History, config.WritesOnly, config.Warmup, config.Duration = s.History, s.Settle+s.WritesOnly, s.Warmup, s.Duration
+	config.DefersRules = true
 	config.Gzip = false // Over loopback, compression would only cost the peers CPU.
 	return config
 }

@@ -103,6 +103,8 @@ type Config struct {
 
 	// KeepTimeline adds the measurements of each second to the report, for Report.Restrict.
 	KeepTimeline bool `kong:"-"`
+	// DefersRules means that the caller loads the workload's rules when the warm-up begins.
+	DefersRules bool `kong:"-"`
 	// Transport, if not nil, replaces the network, for servers in the same process.
 	Transport http.RoundTripper `kong:"-"`
 	// Logger receives the first few errors of each kind. It may be nil.

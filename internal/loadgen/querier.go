@@ -28,6 +28,7 @@ type querier struct {
 	recording *querymix.Recording // Nil unless queries read recording rules.
 	verifier  *verifier
 	seen      map[querymix.Panel]bool
+	warmupEnd time.Time
 	inFlight  atomic.Int64
 	queries   sync.WaitGroup
 }
@@ -64,6 +65,7 @@ func (q *querier) listRefreshes() []refresh {
 // or ctx ends. Every shard evolves the whole mix in the same way and sends its own part.
 func (q *querier) sendAll(ctx, scheduling context.Context, start time.Time) {
 	defer q.queries.Wait()
+	q.warmupEnd = start.Add(q.config.Warmup)
 	refreshes := q.listRefreshes()
 	panelCount := len(q.mix.ListPanels()) - len(q.mix.Alerts)
 	replacedCount, changedCount, incidentPending := 0, 0, q.config.Scenario == "incident"
@@ -126,7 +128,7 @@ func (q *querier) sendPanel(ctx context.Context, panel querymix.Panel, scheduled
 	if q.recording != nil {
 		request.text = q.recording.Rewrite(request.text)
 	}
-	response, err := q.runLimitedQuery(ctx, &q.inFlight, request, scheduled, checked)
+	response, err := q.runLimitedQuery(ctx, &q.inFlight, request, scheduled, checked || firstSeen && q.shapeTimer != nil)
 	latency := time.Since(scheduled)
 	isUnfinished := err != nil && ctx.Err() != nil
 	if err != nil && !isUnfinished {
@@ -146,6 +148,9 @@ func (q *querier) sendPanel(ctx context.Context, panel querymix.Panel, scheduled
 			m.Counters[report.MissedQueries]++
 		}
 	})
+	if q.shapeTimer != nil && !isUnfinished {
+		q.shapeTimer.addAnswer(panel, timedAnswer{response, err, latency, firstSeen, !scheduled.Before(q.warmupEnd)})
+	}
 	if checked {
 		q.verifier.submitAnswer(sampledAnswer{panel.Class, request, response}, err == nil)
 	}

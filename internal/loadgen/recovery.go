@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"panedb/internal/loadgen/querymix"
+	"panedb/internal/loadgen/report"
 )
 
-// The service levels, as 99th percentiles.
+// The other service levels, as 99th percentiles.
 const (
-	repeatedQueryTarget  = 25 * time.Millisecond
 	firstSeenTarget      = 500 * time.Millisecond
 	firstSeenFleetTarget = 2 * time.Second
 	writeTarget          = 100 * time.Millisecond
@@ -25,7 +25,7 @@ const (
 func getLatencyTarget(class querymix.Class, isFirstSeen bool) time.Duration {
 	switch {
 	case !isFirstSeen:
-		return repeatedQueryTarget
+		return report.RepeatedQueryTarget
 	case class == querymix.Fleet || class == querymix.Alert:
 		return firstSeenFleetTarget
 	}

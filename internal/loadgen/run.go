@@ -44,13 +44,14 @@ const (
 
 // environment is the state that the goroutines of a run share.
 type environment struct {
-	config   *Config
-	fleet    *fleet.Fleet
-	schedule *schedule
-	ledger   *ledger
-	client   *client
-	recorder *recorder
-	levels   *levelTracker
+	config     *Config
+	fleet      *fleet.Fleet
+	schedule   *schedule
+	ledger     *ledger
+	client     *client
+	recorder   *recorder
+	levels     *levelTracker
+	shapeTimer *shapeTimer // Nil unless shapes are timed.
 	// liveFrom is the earliest scheduled time of a write whose latency is recorded; 0 while history loads.
 	liveFrom atomic.Int64
 	// watermark is the highest that any answer has stated.
@@ -79,11 +80,15 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	config.StartTime = cmp.Or(config.StartTime, Timestamp(time.Now().UnixMilli()))
-	f, mix, err := config.Build(config.StartTime.ToTime())
+	f, mix, err := config.Build(cmp.Or(config.StartTime.ToTime(), time.Now()))
 	if err != nil {
 		return nil, err
 	}
+	return runWorkload(ctx, config, f, mix, nil)
+}
+
+func runWorkload(ctx context.Context, config Config, f *fleet.Fleet, mix *querymix.Mix, timer *shapeTimer) (*report.Report, error) {
+	config.StartTime = cmp.Or(config.StartTime, Timestamp(time.Now().UnixMilli()))
 	if config.Shard.Count > f.MachineCount {
 		return nil, fmt.Errorf("--shard %d/%d has more shards than the fleet's %d machines", config.Shard.Index, config.Shard.Count, f.MachineCount)
 	}
@@ -94,7 +99,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	var abortErr error
 	e := &environment{
 		config: &config, fleet: f, schedule: newSchedule(&config, f), client: newClient(&config), recorder: newRecorder(config.Logger),
-		ledger: newLedger(config.Shard.Count), levels: newLevelTracker(),
+		ledger: newLedger(config.Shard.Count), levels: newLevelTracker(), shapeTimer: timer,
 		abort: func(err error) { abortOnce.Do(func() { abortErr = err; cancel() }) },
 	}
 	if config.KeepTimeline {
@@ -122,7 +127,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 func (r *run) executePhases(ctx context.Context, phases []phase) {
 	sleepUntil(ctx, time.UnixMilli(int64(r.config.StartTime)))
 	r.client.watchReadiness(ctx, &r.goroutines)
-	if err := r.verifier.findRecordingRules(ctx); err != nil {
+	if err := r.verifier.findRecordingRules(ctx); err != nil && !r.config.DefersRules {
 		r.recorder.logger.Warn("the recording rules must be loaded before the queries start", "error", err)
 	}
 	r.lastReading = r.takeReading(ctx, reading{})

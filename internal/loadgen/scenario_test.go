@@ -126,3 +126,16 @@ func TestKubernetesShardsSendEveryScrapeOnce(t *testing.T) {
 		require.Positive(t, merged.Checks["check.service.strict_points"])
 	})
 }
+
+func TestShapesAreTimedAndChecked(t *testing.T) {
+	runWithServer(t, func(t *testing.T, config Config, _ *fakeServer) {
+		result, err := TimeShapes(t.Context(), config, "testdata/shapes.jsonl")
+		require.NoError(t, err)
+		require.Empty(t, result.Errors)
+		for _, shape := range result.Shapes {
+			require.Equal(t, []int64{1, 6}, []int64{shape.First.Count, shape.Repeated.Count})
+		}
+		require.Positive(t, result.Checks["check.host.strict_points"])
+		require.Contains(t, result.FormatText(), "Shapes: 3, of which 3 have a repeated p50 within 25ms, 1 are empty and 0 failed")
+	})
+}

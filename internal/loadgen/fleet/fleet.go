@@ -9,6 +9,8 @@ package fleet
 import (
 	"fmt"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 const (
@@ -39,6 +41,8 @@ type Config struct {
 	IsKubernetes bool
 	// PodChurn is the fraction of the Kubernetes pods that is replaced per hour.
 	PodChurn float64
+	// CustomSeries, if not nil, replaces the series of each Moraine host; see addCustomTargets.
+	CustomSeries []labels.Labels
 }
 
 // Fleet is the set of scrape targets.

@@ -38,6 +38,10 @@ func newMoraine(config Config) *Fleet {
 		f.Clusters = append(f.Clusters, fmt.Sprintf("prod-%02d", i))
 	}
 	f.Regions = regions[:min(len(regions), len(f.Clusters))]
+	if config.CustomSeries != nil {
+		f.addCustomTargets()
+		return f
+	}
 	f.addHosts(f.addLayout(listHostSlots(config.SeriesPerHost)))
 	f.addExporter(f.addLayout(listExporterSlots()))
 	return f

@@ -188,6 +188,8 @@ type Report struct {
 	Scenario map[string]float64 `json:"scenario"`
 	// Errors holds the first few examples of each kind of failure.
 	Errors []string `json:"errors"`
+	// Shapes is set by loadgen.TimeShapes, slowest first.
+	Shapes []*ShapeTiming `json:"shapes,omitempty"`
 	// Timeline is nil in a merged report.
 	Timeline *Timeline `json:"timeline,omitempty"`
 }

@@ -105,6 +105,7 @@ func (r *Report) FormatText() string {
 	for _, name := range slices.Sorted(maps.Keys(r.Scenario)) {
 		fmt.Fprintf(table, "%s\t%.1f\n", name, r.Scenario[name])
 	}
+	r.writeShapes(table)
 	_ = table.Flush() // A strings.Builder does not fail.
 	for _, example := range r.Errors {
 		fmt.Fprintln(&text, example)
