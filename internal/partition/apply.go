@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -30,7 +31,8 @@ func (r *Replica) Apply(index uint64, command []byte) (result any) {
 	if err := r.state.Load().err; err != nil {
 		return err
 	}
-	if err := panics.CatchFault(func() { result = r.applyCommand(index, command) }); err != nil {
+	err := cmp.Or(panics.CatchFault(func() { result = r.applyCommand(index, command) }), r.store.Err())
+	if err != nil {
 		r.publishState(r.LastBarrier(), err)
 		return err
 	}
