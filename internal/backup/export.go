@@ -138,7 +138,6 @@ func exportPage(reader *store.Reader, request exportRequest) (exportReply, error
 	start, _ := slices.BinarySearch(ids, request.firstID)
 	encoder := new(pageEncoder)
 	for batch := range slices.Chunk(ids[start:], seriesPerScan) {
-		reader.PrefetchLabels(batch)
 		err := reader.Scan(batch, request.minTime, request.maxTime, func(index int, samples *store.Samples) {
 			if reply.sampleCount >= targetPageSamples || len(encoder.body.Bytes) >= targetPageBytes {
 				reply.nextID = min(reply.nextID, batch[index])

@@ -43,8 +43,10 @@ func (s *Store) AppendBatch(timestamps []int64, ids []SeriesID, values []float64
 }
 
 // AppendHistogram stores one native histogram sample.
-func (s *Store) AppendHistogram(id SeriesID, timestamp int64, value *histogram.FloatHistogram, flags Flags) Outcome {
+func (s *Store) AppendHistogram(id SeriesID, timestamp int64, value *histogram.FloatHistogram, flags Flags) (outcome Outcome) {
 	s.refreshWriterView()
+	outcome = Retry
+	defer s.guardFaults(s.writer.view).finish(nil)
 	defer s.publishLoad()
 	step := s.prepareStep(timestamp, flags)
 	step.key.attributes |= 1
@@ -57,6 +59,8 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 		return
 	}
 	s.refreshWriterView()
+	fill(outcomes[:len(ids)], Retry)
+	defer s.guardFaults(s.writer.view).finish(nil)
 	head := s.writer.head
 	step := s.prepareStep(timestamps[0], flags)
 	var cells [appendBatchLength]*atomic.Uint64
@@ -120,6 +124,7 @@ func (s *Store) prepareStep(timestamp int64, flags Flags) appendStep {
 		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.lateness.Load())
 	}
 	if timestamp <= w.view.sealedMaxTime {
+		s.verified.Reset()
 		w.sealedScanner.reset(sources{w.view, w.view.blocks, w.view.heads[:len(w.view.heads)-1], w.view.deletions}, timestamp, timestamp, math.MaxUint64)
 		step.mayBeSealed = w.sealedScanner.hasSources()
 	}
@@ -177,6 +182,9 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	}
 	head.addValue(cell, state, step.child, step.slot, value)
 	head.sampleCount++
+	if state == 0 && len(w.view.archives) > 0 && !w.view.isActive(id) {
+		head.returnCount.Add(1)
+	}
 	if step.key.getTag() != 0 {
 		head.addLateEntry(id, step.child)
 	}

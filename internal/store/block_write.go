@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/store/codec"
+	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -22,7 +23,17 @@ const mergeBatchLength = 1024
 
 // blockBuilder streams the values of a block to its file and collects the other sections.
 type blockBuilder struct {
-	block
+	blockHeader
+	metrics              []metricEntry
+	rows                 []blockRow
+	lateRows             []lateRow
+	headers              []ValueSummary
+	filter               []uint64
+	timelines, lateLists []byte
+	// ended holds the last timestamps of the series that end well before inputMaxTime.
+	ended        []timedRun
+	inputMaxTime int64
+
 	writer  *mapped.Writer
 	inputs  scanner
 	encoder codec.Encoder
@@ -44,37 +55,48 @@ type metricGroup struct {
 	ids      runs.List
 	rows     []blockRow
 	lateRows []lateRow
+	headers  []ValueSummary
 	values   []byte
 }
 
-// writeBlock merges the samples in [minTime, maxTime] of blocks, or else of frozen heads,
-// into one block, without the late tags below minTag. It returns nil if no sample remains.
-func writeBlock(ctx context.Context, directory string, inputs sources, minTime, maxTime int64, minTag uint64) (*block, error) {
-	writer, err := createFile(directory, "block", blockFormat)
+// blockWriteBytesPerSeries estimates the memory of writeBlock.
+const blockWriteBytesPerSeries = 64
+
+// writeBlock merges the samples in bounds of blocks, or else of frozen heads, into one block
+// of output, without the late tags below minTag. It adds none if no sample remains.
+func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, minTag, deletionCount uint64) error {
+	writer, err := s.createFile("block", blockFormat)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	defer writer.Abort()
 	builder := &blockBuilder{writer: writer, timelineByHash: map[xxh3.Uint128]uint32{}, lateListByHash: map[xxh3.Uint128]uint32{}}
-	builder.minTime, builder.maxTime = math.MaxInt64, math.MinInt64
-	var idRuns []runs.Run
+	builder.minTime, builder.maxTime, builder.inputMaxTime = math.MaxInt64, minTimestamp, minTimestamp
+	lists := []runs.List{listBlockSeries(inputs.blocks, minTimestamp)}
 	var sampleCount int64
 	for _, input := range inputs.blocks {
-		idRuns, sampleCount = append(idRuns, input.idRuns...), sampleCount+input.sampleCount
+		sampleCount, builder.inputMaxTime = sampleCount+input.sampleCount, max(builder.inputMaxTime, input.maxTime)
 		builder.level = max(builder.level, input.level+uint32(min(len(inputs.blocks)-1, 1)))
 	}
 	for _, input := range inputs.heads {
-		idRuns, sampleCount = append(idRuns, input.listSeries(math.MinInt64)...), sampleCount+int64(input.sampleCount)
+		lists, sampleCount = append(lists, input.listSeries(minTimestamp)), sampleCount+int64(input.sampleCount)
+		builder.inputMaxTime = max(builder.inputMaxTime, min(input.maxTime.Load(), bounds.maxTime))
 	}
-	ids := runs.Normalize(idRuns)
+	ids := runs.Unite(lists)
+	defer s.options.Memory.chargeWriter(ids.Count() * blockWriteBytesPerSeries).release()
 	builder.rows = make([]blockRow, 0, ids.Count()+1)
-	builder.filter = make(timestampFilter, min(8+sampleCount/1024, 1<<17))
-	builder.inputs.reset(inputs, minTime, maxTime, minTag)
-	if err := builder.addSeries(ctx, inputs.index, ids, len(inputs.heads) > 0); err != nil || len(builder.rows) == 0 {
-		writer.Abort()
-		return nil, err
+	builder.filter = make([]uint64, min(8+sampleCount/1024, 1<<17))
+	builder.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)
+	if err := builder.addSeries(s.lifetime, inputs.index, ids, len(inputs.heads) > 0); err != nil || len(builder.rows) == 0 {
+		return err
 	}
-	builder.idRuns = runs.Subtract(ids, runs.Normalize(builder.emptyRows))
-	return builder.finish()
+	builder.writeSections(runs.Subtract(ids, runs.Normalize(builder.emptyRows)))
+	file, err := output.finishFile(writer)
+	if err == nil {
+		written := loadBlock(file)
+		written.deletionCount, output.blocks = deletionCount, append(output.blocks, written)
+	}
+	return err
 }
 
 // addSeries adds all rows. It reads its inputs in their memory order: heads by ID,
@@ -83,7 +105,7 @@ func (b *blockBuilder) addSeries(ctx context.Context, source *view, ids runs.Lis
 	groupByMetric := map[uint32]*metricGroup{}
 	var groups [mergeBatchLength]*metricGroup
 	for batch := range slices.Chunk(ids.Expand(), mergeBatchLength) {
-		assignGroups(source, batch, groupByMetric, groups[:])
+		batch = b.assignGroups(source, batch, groupByMetric, groups[:])
 		if isHeadOrder {
 			if err := b.encodeRows(ctx, batch, nil, func(index int) *metricGroup { return groups[index] }); err != nil {
 				return err
@@ -112,20 +134,28 @@ func (b *blockBuilder) addSeries(ctx context.Context, source *view, ids runs.Lis
 	return nil
 }
 
-// assignGroups sets groups[i] to the group of ids[i]. A series that the index has
-// dropped joins any group: all of its samples have expired, so it gets no row.
-func assignGroups(source *view, ids []SeriesID, groupByMetric map[uint32]*metricGroup, groups []*metricGroup) {
+// assignGroups sets groups[i] to the group of element i of its result, which is ids without
+// the series that the index has dropped. No epoch shows their samples.
+func (b *blockBuilder) assignGroups(source *view, ids []SeriesID, groupByMetric map[uint32]*metricGroup, groups []*metricGroup) []SeriesID {
 	var group *metricGroup
 	var groupMetric uint32
-	for index, id := range ids {
-		if metric, _ := source.findMetric(id); group == nil || metric != groupMetric {
-			if group, groupMetric = groupByMetric[metric], metric; group == nil {
-				group = new(metricGroup)
-				groupByMetric[metric] = group
-			}
+	kept := ids[:0]
+	for _, id := range ids {
+		metric, found := source.findMetric(id)
+		if !found {
+			b.emptyRows = append(b.emptyRows, runs.Run{Start: id, End: id + 1})
+			continue
 		}
-		groups[index] = group
+		if group == nil || metric != groupMetric {
+			group, groupMetric = groupByMetric[metric], metric
+		}
+		if group == nil {
+			group = new(metricGroup)
+			groupByMetric[metric] = group
+		}
+		groups[len(kept)], kept = group, append(kept, id)
 	}
+	return kept
 }
 
 // encodeRows adds the samples of each ids[index] to getGroup(index).
@@ -152,10 +182,19 @@ func (b *blockBuilder) encodeRow(group *metricGroup, id SeriesID, samples *scann
 	if len(samples.late) > 0 {
 		group.lateRows = append(group.lateRows, lateRow{uint32(len(group.rows)), b.internLateList(samples.late)})
 	}
-	group.rows = append(reserve(group.rows, 1), blockRow{id, b.lastTimeline, uint32(len(group.values))})
+	group.rows = append(index.Reserve(group.rows, 1), blockRow{id, b.lastTimeline, uint32(len(group.values))})
 	b.sampleCount += int64(len(samples.Values))
+	if lastTime := samples.Timestamps[len(samples.Timestamps)-1]; uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
+		b.ended = appendTimedID(b.ended, id, lastTime)
+	}
+	if samples.histograms == nil && len(samples.Values) >= minHeaderSamples {
+		if summary, isValid := summarizeValues(samples.Values); isValid {
+			summary.row = uint32(len(group.rows) - 1)
+			group.headers = append(group.headers, summary)
+		}
+	}
 	if samples.histograms == nil {
-		group.values = b.encoder.AppendFloats(reserve(group.values, 64), samples.Values)
+		group.values = b.encoder.AppendFloats(index.Reserve(group.values, 64), samples.Values)
 		return
 	}
 	b.hasHistograms = true
@@ -163,15 +202,6 @@ func (b *blockBuilder) encodeRow(group *metricGroup, id SeriesID, samples *scann
 		end := min(start+codec.MaxFrameLength, len(samples.Values))
 		group.values = codec.AppendOpaque(group.values, end-start, encodeHistogramFrame(samples.Values[start:end], samples.histograms[start:end]))
 	}
-}
-
-// reserve makes room for count elements by doubling. The built-in append grows a
-// large slice by only a quarter, and so copies it more often.
-func reserve[T any](buffer []T, count int) []T {
-	if len(buffer)+count > cap(buffer) {
-		return slices.Grow(buffer, len(buffer)+count)
-	}
-	return buffer
 }
 
 // flushGroup moves the encoded rows of a group to the block.
@@ -185,13 +215,17 @@ func (b *blockBuilder) flushGroup(metric uint32, group *metricGroup) {
 	for _, late := range group.lateRows {
 		b.lateRows = append(b.lateRows, lateRow{uint32(len(b.rows)) + late.row, late.list})
 	}
+	for _, summary := range group.headers {
+		summary.row += uint32(len(b.rows))
+		b.headers = append(b.headers, summary)
+	}
 	for _, row := range group.rows {
 		row.valuesStart += uint32(b.flushedSize)
 		b.rows = append(b.rows, row)
 	}
 	b.writer.Append(group.values)
 	b.flushedSize += len(group.values)
-	group.rows, group.lateRows, group.values = group.rows[:0], group.lateRows[:0], group.values[:0]
+	group.rows, group.lateRows, group.headers, group.values = group.rows[:0], group.lateRows[:0], group.headers[:0], group.values[:0]
 }
 
 func (b *blockBuilder) internTimeline(timestamps []int64) uint32 {
@@ -207,7 +241,8 @@ func (b *blockBuilder) internTimeline(timestamps []int64) uint32 {
 	b.timelines = binary.AppendVarint(binary.AppendUvarint(b.timelines, uint64(len(timestamps))), last)
 	b.timelines = b.encoder.AppendIntegers(b.timelines, timestamps)
 	for _, timestamp := range timestamps {
-		b.filter.add(timestamp)
+		word, mask := locateFilterBit(timestamp, len(b.filter))
+		b.filter[word] |= mask
 	}
 	return offset
 }
@@ -231,22 +266,21 @@ func (b *blockBuilder) internLateList(late []lateSample) uint32 {
 	return offset
 }
 
-func (b *blockBuilder) finish() (*block, error) {
+func (b *blockBuilder) writeSections(ids runs.List) {
 	b.metrics = append(b.metrics, metricEntry{firstRow: uint32(len(b.rows))})
 	b.rows = append(b.rows, blockRow{id: NoSeries, valuesStart: uint32(b.flushedSize)})
 	for _, section := range [blockSectionCount][]byte{
-		blockValues:    nil, // flushGroup has written them.
-		blockRows:      mapped.AsBytes(b.rows),
-		blockTimelines: b.timelines,
-		blockLateRows:  mapped.AsBytes(b.lateRows),
-		blockLateLists: b.lateLists,
-		blockMetrics:   mapped.AsBytes(b.metrics),
-		blockIDRuns:    mapped.AsBytes(b.idRuns),
-		blockFilter:    mapped.AsBytes(b.filter),
-		blockSummary:   mapped.AsBytes([]blockHeader{b.blockHeader}),
+		blockValues:     nil, // flushGroup has written them.
+		blockRows:       mapped.AsBytes(b.rows),
+		blockTimelines:  b.timelines,
+		blockLateRows:   mapped.AsBytes(b.lateRows),
+		blockLateLists:  b.lateLists,
+		blockMetrics:    mapped.AsBytes(b.metrics),
+		blockSpans:      mapped.AsBytes(buildSpans(ids, b.ended, b.maxTime)),
+		blockFilter:     mapped.AsBytes(b.filter),
+		blockSummary:    mapped.AsBytes([]blockHeader{b.blockHeader}),
+		blockRowHeaders: mapped.AsBytes(b.headers),
 	} {
 		b.writer.EndSection(section)
 	}
-	file, err := b.writer.Finish()
-	return loadFile(loadBlock, file, err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/disk"
 	"panedb/internal/store/arena"
+	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
 )
 
@@ -21,8 +22,9 @@ const (
 	maxBytesPerSeries = 1024
 	// maxHeadBytes keeps a sealed block far below the format's 4 GiB sections.
 	maxHeadBytes = 1 << 30
-	// maxMemtableSeries bounds the part of the index that is on the Go heap.
+	// maxMemtableSeries and maxMemtableBytes bound the part of the index that is on the Go heap.
 	maxMemtableSeries = 64 << 10
+	maxMemtableBytes  = 32 << 20
 	// maxUnsealedParts is the number of heads, or of memtables, above which the store is overloaded.
 	maxUnsealedParts = 3
 	// maxCheckpointAge is the advance of the watermark that causes a checkpoint.
@@ -45,15 +47,16 @@ type checkpointState struct {
 // getActiveSeries estimates the number of series that receive samples.
 func (w *writerState) getActiveSeries() int { return max(w.head.seriesCount, w.previousSeriesCount) }
 
-// isHeadFull reports whether the head is factor times full and has at least minBytes.
-func (w *writerState) isHeadFull(factor, minBytes int) bool {
-	size, seriesCount := w.head.getSize(), w.getActiveSeries()
-	return size >= minBytes &&
-		(8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || size >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes))
-}
-
-func (w *writerState) isMemtableFull(factor int) bool {
-	return int(w.nextID-w.memtable.firstID) >= factor*maxMemtableSeries
+// hasReached reports whether the head or the memtable is at a loadLevel, by its own size or
+// because those of all stores take too much of the node's memory.
+func (s *Store) hasReached(level loadLevel) bool {
+	w, memory, factor := &s.writer, s.options.Memory, 1+int(level)
+	headSize, memtableSize, seriesCount := w.head.getSize(), w.memtable.charge.size, w.getActiveSeries()
+	isHeadFull := 8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
+	isMemtableFull := int(w.nextID-w.memtable.GetFirstID()) >= maxMemtableSeries<<(2*level) || memtableSize >= maxMemtableBytes<<(2*level)
+	return (isHeadFull && headSize >= s.options.MinHeadBytes<<(3*level)) || isMemtableFull ||
+		(headSize >= s.options.MinHeadBytes && memory.exceedsShare(memory.heads, headSharePercent[level])) ||
+		(memtableSize >= s.options.MinHeadBytes && memory.exceedsShare(memory.memtables, memtableSharePercent[level]))
 }
 
 // publishLoad updates what Stats and Overloaded read.
@@ -61,11 +64,12 @@ func (s *Store) publishLoad() {
 	w := &s.writer
 	if size := int64(w.head.getSize()); size != w.head.publishedSize.Load() {
 		w.head.publishedSize.Store(size)
+		w.head.charge.setSize(int(size))
 	}
 	if count := int64(w.getActiveSeries()); count != s.activeSeries.Load() {
 		s.activeSeries.Store(count)
 	}
-	if overloaded := w.isHeadFull(2, 8*s.options.MinHeadBytes) || w.isMemtableFull(4); overloaded != s.overloaded.Load() {
+	if overloaded := s.hasReached(levelOverloaded); overloaded != s.overloaded.Load() {
 		s.overloaded.Store(overloaded)
 	}
 }
@@ -82,7 +86,7 @@ func (s *Store) Overloaded() bool {
 func (s *Store) NeedsCheckpoint() bool {
 	s.refreshWriterView()
 	w := &s.writer
-	if w.isHeadFull(1, s.options.MinHeadBytes) || w.isMemtableFull(1) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
+	if s.hasReached(levelFull) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
 	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
@@ -115,8 +119,8 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 	w.checkpointSequence++
 	w.checkpointWatermark = s.epochs.getLast().watermark
 	s.freezeHead()
-	if w.nextID > w.memtable.firstID {
-		s.updateView(func(next *view) { next.memtables = append(next.memtables, newMemtable(w.nextID)) })
+	if w.nextID > w.memtable.GetFirstID() {
+		s.updateView(func(next *view) { next.memtables = append(next.memtables, s.newMemtable(w.nextID)) })
 		s.refreshWriterView()
 	}
 	s.publishLoad()
@@ -141,7 +145,7 @@ func (s *Store) freezeHead() {
 	// A head that was frozen early may not have seen every active series.
 	w.previousSeriesCount = frozen.seriesCount + max(w.previousSeriesCount-frozen.sampleCount, 0)/2
 	frozen.branches = nil
-	started := newHead(w.checkpointSequence, w.deletionCount)
+	started := s.newHead(w.checkpointSequence, w.deletionCount)
 	started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
 	started.chunks.StartsHuge = frozen.chunks.Size() >= arena.HugeThreshold
 	s.updateView(func(next *view) {
@@ -163,6 +167,8 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 		return nil, nil, fmt.Errorf("checkpoint %d is superseded by checkpoint %d", state.sequence, s.writtenSequence)
 	}
 	s.writtenSequence = state.sequence
+	defer s.guardFaults(nil).finish(&err)
+	s.verified.Reset()
 	limit := s.horizon.advance(state)
 	if err := s.flushMemtables(state); err != nil {
 		return nil, nil, fmt.Errorf("write an index segment: %w", err)
@@ -186,21 +192,20 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 
 // flushMemtables replaces the memtables of a checkpoint by one segment.
 func (s *Store) flushMemtables(state checkpointState) error {
-	var parts []indexPart
-	for _, memtable := range s.current.Load().memtables {
-		if memtable.firstID < state.nextID {
-			parts = append(parts, memtable)
+	var inputs []index.Input
+	for _, frozen := range s.current.Load().memtables {
+		if frozen.GetFirstID() < state.nextID {
+			inputs = append(inputs, index.Input{Source: frozen.Memtable, IDs: frozen.FilterSeries(allSeries)})
 		}
 	}
-	if len(parts) == 0 {
-		return nil
-	}
-	flushed, err := writeSegment(s.directory, parts, nil)
-	if err != nil {
+	var output newFiles
+	defer output.discard()
+	if err := s.writeSegment(&output, inputs, index.Tier{}); err != nil || len(inputs) == 0 {
 		return err
 	}
 	s.updateView(func(next *view) {
-		next.segments, next.memtables = append(next.segments, flushed), next.memtables[len(parts):]
+		next.memtables = slices.Delete(next.memtables, 0, len(inputs))
+		output.moveTo(next)
 	})
 	return nil
 }
@@ -220,34 +225,40 @@ func (s *Store) sealHeads(state checkpointState, limit horizon) error {
 
 // sealOldestHeads seals the leading heads that no deletion separates. Imported samples
 // get a block of their own, so that no block spans from their time to the present.
-func (s *Store) sealOldestHeads(state checkpointState, limit horizon) error {
+func (s *Store) sealOldestHeads(state checkpointState, limit horizon) (err error) {
 	current := s.acquireView()
 	defer current.release()
+	defer s.guardFaults(current).finish(&err)
 	deletionCount := current.heads[0].deletionCount
 	count := slices.IndexFunc(current.heads, func(h *head) bool { return h.sequence >= state.sequence || h.deletionCount != deletionCount })
 	ends := []int64{math.MinInt64, math.MaxInt64}
 	for _, frozen := range current.heads[:count] {
 		ends[0] = max(ends[0], frozen.maxImportedTime)
 	}
-	var sealed []*block
+	var output newFiles
+	defer output.discard()
 	start := limit.cutoff
 	for _, end := range ends {
 		if end <= start {
 			continue
 		}
-		written, err := writeBlock(s.lifetime, s.directory, sources{index: current, heads: current.heads[:count]}, start, end, limit.minTag)
-		if err != nil {
-			for _, unused := range sealed {
-				unused.discard()
-			}
+		if err := s.writeBlock(&output, sources{index: current, heads: current.heads[:count]}, timeRange{start, end}, limit.minTag, deletionCount); err != nil {
 			return err
-		}
-		if written != nil {
-			written.deletionCount, sealed = deletionCount, append(sealed, written)
 		}
 		start = end + 1
 	}
-	s.updateView(func(next *view) { next.heads, next.blocks = next.heads[count:], append(next.blocks, sealed...) })
+	s.tierMutex.Lock()
+	defer s.tierMutex.Unlock()
+	if err := s.activateSeries(&output); err != nil {
+		return err
+	}
+	s.updateView(func(next *view) {
+		if len(output.segments) > 0 {
+			next.tierVersion = next.version
+		}
+		next.heads = slices.Delete(next.heads, 0, count)
+		output.moveTo(next)
+	})
 	return nil
 }
 
@@ -256,7 +267,7 @@ func (s *Store) saveRetiredSet(retired *retiredSet) error {
 	if retired == s.savedRetired {
 		return nil
 	}
-	writer, err := createFile(s.directory, "retired", retiredFormat)
+	writer, err := s.createFile("retired", retiredFormat)
 	if err != nil {
 		return err
 	}
@@ -282,7 +293,7 @@ func (s *Store) listCheckpointFiles(limit horizon) fileNames {
 		block.listed, names.blocks = true, append(names.blocks, block.getName())
 		names.deletionCounts = append(names.deletionCounts, block.deletionCount)
 	}
-	for _, segment := range current.segments {
+	for _, segment := range slices.Concat(current.segments, current.archives) {
 		segment.listed, names.segments = true, append(names.segments, segment.getName())
 	}
 	return names

@@ -5,9 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"time"
-
-	"panedb/internal/panics"
-	"panedb/internal/store/runs"
 )
 
 const (
@@ -19,12 +16,6 @@ const (
 	// smallBlockBytes. Retention deletes whole blocks.
 	maxBlockSpan    = int64(36 * time.Hour / time.Millisecond)
 	smallBlockBytes = 256 << 10
-
-	// segmentSizeRatio is the least ratio between the sizes of neighboring segments.
-	segmentSizeRatio = 4
-	// maxMergedSeries and maxMergedIDRange bound the memory of a segment merge.
-	maxMergedSeries  = 2 << 20
-	maxMergedIDRange = 64 << 20
 )
 
 // compactionSlots limits the compactions of all stores in the process to a quarter
@@ -60,12 +51,8 @@ func (s *Store) compactOnce() bool {
 	s.mutex.Unlock()
 	defer current.release()
 
-	var err error
-	if segments := planSegmentMerge(current.segments, limit.retiredIDs); len(segments) > 0 {
-		err = panics.Catch(func() error { return s.mergeSegments(segments, limit) })
-	} else if blocks := planBlockMerge(current.blocks, limit, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
-		err = panics.Catch(func() error { return s.mergeBlocks(current, blocks, limit) })
-	} else {
+	hasMerged, err := s.mergeNext(current, limit, watermark)
+	if !hasMerged && err == nil {
 		return s.stopCompaction(current)
 	}
 	if err == nil {
@@ -74,6 +61,19 @@ func (s *Store) compactOnce() bool {
 		s.options.Logger.Warn("compaction failed and will be retried after the next checkpoint", "directory", s.directory, "error", s.recordError(err))
 	}
 	return (err == nil && s.lifetime.Err() == nil) || s.stopCompaction(nil)
+}
+
+// mergeNext runs the next merge of segments or of blocks, if one is due.
+func (s *Store) mergeNext(current *view, limit horizon, watermark int64) (hasMerged bool, err error) {
+	defer s.guardFaults(current).finish(&err)
+	s.verified.Reset()
+	if plan := planSegmentMerge(current, limit.retiredIDs, watermark); len(plan.inputs) > 0 {
+		return true, s.mergeSegments(plan, limit.retiredIDs)
+	}
+	if blocks := planBlockMerge(current.blocks, limit, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
+		return true, s.mergeBlocks(current, blocks, limit)
+	}
+	return false, nil
 }
 
 // stopCompaction clears isCompacting and returns false, unless planned is not nil
@@ -138,62 +138,16 @@ func canMergeBlocks(group []*block, spanLimit int64) bool {
 	return size <= maxMergedBytes && (uint64(maxTime-minTime) <= uint64(spanLimit) || size <= smallBlockBytes)
 }
 
-// planSegmentMerge returns neighbors of similar size, or else one segment of which
-// a quarter is retired.
-func planSegmentMerge(segments []*segment, retiredIDs runs.List) []*segment {
-	for end := len(segments); end > 1; end-- {
-		start := end - 1
-		seriesCount, size := len(segments[start].hashes), segments[start].file.Size()
-		for ; start > 0; start-- {
-			older := segments[start-1]
-			if len(older.hashes) > segmentSizeRatio*seriesCount || len(older.hashes)+seriesCount > maxMergedSeries ||
-				older.file.Size()+size > maxMergedBytes/4 || segments[end-1].endID-older.firstID > maxMergedIDRange {
-				break
-			}
-			seriesCount, size = seriesCount+len(older.hashes), size+older.file.Size()
-		}
-		if end-start > 1 {
-			return segments[start:end]
-		}
-	}
-	for index, candidate := range segments {
-		if 4*runs.Intersect(candidate.idRuns, retiredIDs).Count() >= len(candidate.hashes) {
-			return segments[index : index+1]
-		}
-	}
-	return nil
-}
-
-func (s *Store) mergeSegments(inputs []*segment, limit horizon) error {
-	parts := make([]indexPart, len(inputs))
-	for index, input := range inputs {
-		parts[index] = input
-	}
-	merged, err := writeSegment(s.directory, parts, limit.retiredIDs)
-	if err == nil {
-		s.updateView(func(next *view) { next.segments = replaceInputs(next.segments, inputs, merged) })
-	}
-	return err
-}
-
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {
-	merged, err := writeBlock(s.lifetime, s.directory, sources{source, inputs, nil, limit.deletions}, limit.cutoff, math.MaxInt64, limit.minTag)
-	if merged != nil {
-		merged.deletionCount = max(inputs[0].deletionCount, limit.deletionCount)
-	}
+	var output newFiles
+	defer output.discard()
+	err := s.writeBlock(&output, sources{source, inputs, nil, limit.deletions}, timeRange{limit.cutoff, math.MaxInt64},
+		limit.minTag, max(inputs[0].deletionCount, limit.deletionCount))
 	if err == nil {
-		s.updateView(func(next *view) { next.blocks = replaceInputs(next.blocks, inputs, merged) })
+		s.updateView(func(next *view) {
+			next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return slices.Contains(inputs, b) })
+			output.moveTo(next)
+		})
 	}
 	return err
-}
-
-// replaceInputs replaces inputs in list by output, unless it is nil. Retention may
-// have removed some of the inputs meanwhile.
-func replaceInputs[T any](list, inputs []*T, output *T) []*T {
-	isInput := func(element *T) bool { return slices.Contains(inputs, element) }
-	position := max(slices.IndexFunc(list, isInput), 0)
-	if list = slices.DeleteFunc(list, isInput); output != nil {
-		list = slices.Insert(list, position, output)
-	}
-	return list
 }

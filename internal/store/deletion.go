@@ -47,7 +47,7 @@ func (l deletionList) listSeries(deletionCount uint64, minTime, maxTime int64) r
 // affectsBlock is false only if l hides no sample of b.
 func (l deletionList) affectsBlock(b *block) bool {
 	ids := l.listSeries(b.deletionCount, b.minTime, b.maxTime)
-	return len(ids) > 0 && len(runs.Intersect(ids, b.idRuns)) > 0
+	return len(ids) > 0 && len(b.filterSeries(ids, minTimestamp)) > 0
 }
 
 // DeleteSeries removes the stored samples in [minTime, maxTime] of the series that match
@@ -56,11 +56,7 @@ func (l deletionList) affectsBlock(b *block) bool {
 func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) {
 	s.refreshWriterView()
 	w := &s.writer
-	var matched []runs.List
-	for _, matchers := range matcherSets {
-		matched = append(matched, w.view.matchSeries(matchers, runs.Run{End: w.nextID}))
-	}
-	ids := runs.Subtract(runs.Unite(matched), w.view.retired.ids)
+	ids := s.matchAllSeries(matcherSets)
 	// The bounds leave room for callers to add a window or an offset without overflow.
 	minTime, maxTime = max(minTime, math.MinInt64/2), min(maxTime, math.MaxInt64/2)
 	if len(ids) == 0 || minTime > maxTime {
@@ -73,10 +69,22 @@ func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime i
 	s.freezeHead()
 }
 
+func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher) runs.List {
+	w := &s.writer
+	defer s.guardFaults(w.view).finish(nil)
+	s.verified.Reset()
+	var matched []runs.List
+	for _, matchers := range matcherSets {
+		matched = append(matched, matchParts(w.view.listParts(runs.Run{End: w.nextID}, minTimestamp), matchers))
+	}
+	return runs.Subtract(runs.Unite(matched), w.view.retired.ids)
+}
+
 // dropAppliedDeletions removes the deletions up to settledCount that no source needs.
 func (s *Store) dropAppliedDeletions(settledCount uint64) {
 	current := s.acquireView()
 	defer current.release()
+	defer s.guardFaults(current).finish(nil)
 	applied := slices.DeleteFunc(slices.Clone(current.deletions), func(d *deletion) bool {
 		return d.sequence > min(settledCount, current.heads[0].deletionCount) || slices.ContainsFunc(current.blocks, deletionList{d}.affectsBlock)
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"panedb/internal/store/mapped"
 )
@@ -48,36 +49,23 @@ func (g faultGuard) finish(result *error) {
 	}
 }
 
-// memoryFault is the panic value of a memory fault; see debug.SetPanicOnFault.
-type memoryFault interface {
-	runtime.Error
-	Addr() uintptr
-}
-
 // findDamage returns the mapped.ErrInvalid that explains a panic, or nil.
 func (v *view) findDamage(cause any) error {
-	err, _ := cause.(error)
-	if errors.Is(err, mapped.ErrInvalid) {
-		return err
+	for _, stored := range v.listFiles() {
+		if err := stored.file.ExplainPanic(cause); err != nil {
+			return err
+		}
 	}
-	if fault, isFault := errors.AsType[memoryFault](err); isFault {
-		for _, stored := range v.listFiles() {
-			if offset, isMapped := stored.file.FindOffset(fault.Addr()); isMapped {
-				return stored.file.Errorf("the page at offset %d cannot be read", offset)
+	// A search of the index reads offsets before it verifies its result, so a damaged one can be out of range.
+	if _, isRuntimeError := cause.(runtime.Error); isRuntimeError {
+		for _, stored := range slices.Concat(v.segments, v.archives) {
+			if err := stored.file.VerifyAll(); err != nil {
+				return err
 			}
 		}
 	}
-	return nil
-}
-
-// handleFault is the panics.FaultHandler of the Store.
-func (s *Store) handleFault(address uintptr) error {
-	current := s.acquireView()
-	defer current.release()
-	for _, stored := range current.listFiles() {
-		if offset, isMapped := stored.file.FindOffset(address); isMapped {
-			return s.recordError(stored.file.Errorf("the page at offset %d cannot be read", offset))
-		}
+	if err, _ := cause.(error); errors.Is(err, mapped.ErrInvalid) {
+		return err
 	}
 	return nil
 }

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"panedb/internal/disk"
+	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
 )
 
 // storedFile is a mapped block or index segment.
@@ -24,31 +27,115 @@ func (f *storedFile) setFile(file *mapped.File) { f.file, f.free = file, file.Cl
 
 func (f *storedFile) getName() string { return filepath.Base(f.file.Path()) }
 
-// discard deletes a file that no view has used.
-func (f *storedFile) discard() {
-	f.file.Close()
-	_ = os.Remove(f.file.Path()) // The replica deletes unlisted files when it restarts.
-}
-
 // createFile starts a file under a random name, so that the files of a peer's
 // checkpoint can share the directory.
-func createFile(directory, extension string, format mapped.Format) (*mapped.Writer, error) {
-	if err := disk.CreateDirectory(directory); err != nil {
+func (s *Store) createFile(extension string, format mapped.Format) (*mapped.Writer, error) {
+	if err := disk.CreateDirectory(s.directory); err != nil {
 		return nil, err
 	}
-	return mapped.Create(filepath.Join(directory, fmt.Sprintf("%016x.%s", rand.Uint64(), extension)), format)
+	return mapped.Create(filepath.Join(s.directory, fmt.Sprintf("%016x.%s", rand.Uint64(), extension)), format, &s.verified)
 }
 
-// loadFile builds a block or segment from the result of mapped.Open or Writer.Finish.
-func loadFile[T any](load func(*mapped.File) (*T, error), file *mapped.File, err error) (*T, error) {
-	if err != nil {
-		return nil, err
+// newFiles holds written files until a view takes all of them at once.
+type newFiles struct {
+	files    []*mapped.File
+	blocks   []*block
+	segments []*segment
+}
+
+func (n *newFiles) finishFile(writer *mapped.Writer) (*mapped.File, error) {
+	file, err := writer.Finish()
+	if err == nil {
+		n.files = append(n.files, file)
 	}
-	loaded, err := load(file)
+	return file, err
+}
+
+func (n *newFiles) moveTo(next *view) {
+	next.blocks = append(next.blocks, n.blocks...)
+	for _, added := range n.segments {
+		next.addSegment(added)
+	}
+	*n = newFiles{}
+}
+
+// discard deletes the files that no view has taken.
+func (n *newFiles) discard() {
+	for _, file := range n.files {
+		file.Close()
+		_ = os.Remove(file.Path()) // The replica also deletes unlisted files when it restarts.
+	}
+}
+
+// eagerVerificationBytes is how much of its smallest files Open verifies in full.
+const eagerVerificationBytes = 4 << 20
+
+// openFiles adds the files of a checkpoint to v, and fills v.retired.ids. After an
+// error, v holds those that were opened.
+func (s *Store) openFiles(v *view, names fileNames) (err error) {
+	var converted newFiles
+	defer converted.discard()
+	for _, name := range names.segments {
+		err := s.useFile(name, []mapped.Format{index.Format, index.FormatV1}, func(file *mapped.File) (bool, error) {
+			if file.Version() == index.FormatV1.Version {
+				return false, s.writeSegment(&converted, []index.Input{index.LoadSegmentV1(file)}, index.Tier{})
+			}
+			loaded := loadSegment(file)
+			loaded.listed = true
+			v.addSegment(loaded)
+			return true, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for position, name := range names.blocks {
+		err := s.useFile(name, []mapped.Format{blockFormat, blockFormatV1}, func(file *mapped.File) (bool, error) {
+			loaded := loadBlock(file)
+			loaded.listed, loaded.deletionCount = true, names.deletionCounts[position]
+			v.blocks = append(v.blocks, loaded)
+			return true, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	files := v.listFiles()
+	slices.SortFunc(files, func(a, b *storedFile) int { return int(a.file.Size() - b.file.Size()) })
+	for size := int64(0); len(files) > 0 && size+files[0].file.Size() <= eagerVerificationBytes; files = files[1:] {
+		size += files[0].file.Size()
+		if err := files[0].file.VerifyAll(); err != nil {
+			return err
+		}
+	}
+	if names.retired != "" {
+		err = s.useFile(names.retired, []mapped.Format{retiredFormat}, func(file *mapped.File) (bool, error) {
+			ids := mapped.GetSection[runs.Run](file, 0)
+			v.retired.ids = ids.Clone().Unverified
+			return false, nil
+		})
+	}
+	if err == nil {
+		converted.moveTo(v)
+	}
+	return err
+}
+
+// useFile opens a file for use, and closes it unless use keeps it.
+func (s *Store) useFile(name string, formats []mapped.Format, use func(*mapped.File) (isKept bool, err error)) error {
+	file, err := mapped.Open(filepath.Join(s.directory, name), &s.verified, formats...)
 	if err != nil {
+		return err
+	}
+	isKept := false
+	err = file.CatchDamage(func() (err error) {
+		isKept, err = use(file)
+		return err
+	})
+	if !isKept {
 		file.Close()
 	}
-	return loaded, err
+	return err
 }
 
 // classifyError turns a validation failure into ErrCorrupt.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"panedb/internal/store/index"
 )
 
 // maxHistoryChanges bounds historyChanges, and so the manifest.
@@ -15,14 +15,21 @@ const maxHistoryChanges = 1024
 // barriers firstTag to lastTag. Each is visible at the epochs after its tag.
 type historyChange struct {
 	firstTag, lastTag uint64
-	minTime, maxTime  int64
+	timeRange
 }
 
-// noHistoryChange has an empty time range.
-var noHistoryChange = historyChange{minTime: math.MaxInt64, maxTime: math.MinInt64}
+// timeRange is inclusive. It is empty if minTime > maxTime.
+type timeRange struct{ minTime, maxTime int64 }
 
-func (c *historyChange) extend(minTime, maxTime int64) {
-	c.minTime, c.maxTime = min(c.minTime, minTime), max(c.maxTime, maxTime)
+const minTimestamp = math.MinInt64
+
+var (
+	emptyTimeRange  = timeRange{math.MaxInt64, minTimestamp}
+	noHistoryChange = historyChange{timeRange: emptyTimeRange}
+)
+
+func (r *timeRange) extend(minTime, maxTime int64) {
+	r.minTime, r.maxTime = min(r.minTime, minTime), max(r.maxTime, maxTime)
 }
 
 // historyChanges is immutable and ascends by tag.
@@ -93,8 +100,6 @@ func (c *settledChanges) add(metrics map[uint32]bool, epochNumber uint64) {
 	}
 }
 
-func hashMetricName(name string) uint32 { return uint32(xxh3.HashString(name)) }
-
 // GetSettledChangeEpoch is HistoryGeneration, but also counts the samples of a metric that
 // arrived over SettledAge late; "" stands for every metric. The result is at most the
 // Reader's epoch number, and may be higher than necessary on a replica that is past it.
@@ -104,7 +109,7 @@ func (r *Reader) GetSettledChangeEpoch(metricName string) uint64 {
 	changes := &r.store.settled
 	number := changes.lastEpoch
 	if metricName != "" {
-		number = max(changes.epochByMetric[hashMetricName(metricName)], changes.otherEpoch)
+		number = max(changes.epochByMetric[index.HashMetricName(metricName)], changes.otherEpoch)
 	}
 	return max(min(number, r.epoch.Number), r.HistoryGeneration())
 }

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"panedb/internal/store/arena"
-	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
 )
 
@@ -52,8 +51,13 @@ type head struct {
 	minTime, maxTime atomic.Int64
 	publishedSize    atomic.Int64
 
+	// returnCount grows whenever a series of the head may have become one that is only in archives.
+	returnCount atomic.Uint64
+	returned    atomic.Pointer[returnedSeries]
+
 	// The remaining fields belong to the writer until the head is frozen.
 
+	charge memoryCharge
 	// branches holds the children that are not the firstChild of their parent.
 	branches map[branchKey]uint32
 	// heapSize estimates the bytes of branches and histograms.
@@ -113,12 +117,14 @@ type lateEntry struct {
 	node uint32
 }
 
-func newHead(sequence, deletionCount uint64) *head {
+func (s *Store) newHead(sequence, deletionCount uint64) *head {
 	h := &head{sequence: sequence, deletionCount: deletionCount, maxImportedTime: math.MinInt64}
 	h.groups.Store(new([]*pageGroup))
 	h.minTime.Store(math.MaxInt64)
 	h.maxTime.Store(math.MinInt64)
+	h.charge.account = s.options.Memory.heads
 	h.free = func() {
+		h.charge.release()
 		h.cellPages.Free()
 		h.nodes.Free()
 		h.chunks.Free()
@@ -283,7 +289,7 @@ func (h *head) addValue(cell *atomic.Uint64, state cellState, node, slot uint32,
 		h.chunks.Get(chunk).previous = state.getChunk()
 	}
 	h.chunks.Get(chunk).values[slot] = value
-	cpu.StoreRelease(cell, uint64(newCellState(node, chunk)))
+	cell.Store(uint64(newCellState(node, chunk)))
 }
 
 func (h *head) addLateEntry(id SeriesID, node uint32) {

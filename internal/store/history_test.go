@@ -118,12 +118,12 @@ func newHistory(t *testing.T, seed uint64) *history {
 		t: t, random: random, directory: filepath.Join(t.TempDir(), "store"), now: testStartTime,
 		options:         Options{Lateness: 5 * time.Minute, MinHeadBytes: 1 << (10 + random.IntN(8))},
 		model:           &model{lateness: 5 * minute, idByLabels: map[string]SeriesID{}, retirementCutoff: math.MinInt64},
-		interval:        []int64{2, 15_000, 60_000}[seed%3],
+		interval:        []int64{2, 15_000, 60_000, 60_000, 300_000, 300_000, 300_000}[seed%7],
 		hasDeletions:    seed%5 >= 2,
 		hostGenerations: make([]int, 1+random.IntN(4)),
 	}
 	if seed%4 >= 2 {
-		h.retention = 20 * minute
+		h.retention = max(20*minute, 60*h.interval)
 	}
 	if seed%2 == 1 {
 		h.options.EpochRetention = time.Nanosecond
@@ -377,7 +377,7 @@ func (h *history) checkRead() {
 	from := h.epochs[max(len(h.epochs)-1-age-h.random.IntN(4), 0)]
 	expected, generation := h.model.sumChanges(from.Number, epoch.Number)
 	changeStart, changeEnd, hasChanged := reader.FindHistoryChange(from.Number)
-	require.Equal(h.t, expected, historyChange{minTime: changeStart, maxTime: changeEnd})
+	require.Equal(h.t, expected.timeRange, timeRange{changeStart, changeEnd})
 	require.Equal(h.t, generation, reader.HistoryGeneration())
 	require.Equal(h.t, generation > from.Number, hasChanged)
 	changes, err := reader.LateChanges(from)
@@ -415,11 +415,15 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	require.NoError(h.t, err)
 	require.Equal(h.t, slices.AppendSeq([]SeriesID{}, slices.Values(slices.Sorted(maps.Keys(expected)))), exact)
 	names, pods := map[string]bool{}, map[string]bool{}
-	reader.PrefetchLabels(exact)
-	for _, id := range exact {
+	var table LabelTable
+	var column LabelColumn
+	table.Load(reader, exact)
+	table.ReadColumn(&column, "pod")
+	for position, id := range exact {
 		set := h.model.series[id].labels
 		require.Equal(h.t, set, reader.Labels(id))
 		require.Equal(h.t, set.Get("pod"), reader.LabelValue(id, "pod"))
+		require.Equal(h.t, set.Get("pod"), column.Values[column.Indexes[position]])
 		set.Range(func(label labels.Label) { names[label.Name] = true })
 		pods[set.Get("pod")] = true
 	}

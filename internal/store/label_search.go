@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
 )
 
@@ -15,15 +16,16 @@ const valueBatchLength = 1024
 // LabelNames returns the sorted label names of the series of SelectExact, except
 // those in known, to which it adds them.
 func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, known map[string]bool) ([]string, error) {
-	s := labelSearch{reader: r, minTime: minTime, maxTime: maxTime, known: known}
-	return s.searchParts(matchers, func(part indexPart, selected runs.List) {
-		for _, name := range part.listNames() {
+	s := labelSearch{reader: r, matchers: matchers, minTime: minTime, maxTime: maxTime, known: known}
+	return s.searchParts(func() {
+		for _, name := range s.current.part.ListNames() {
 			if known[name] {
 				continue
 			}
-			for _, ids := range listValues(part, name, selected, nil) {
+			for _, ids := range s.iterateValues(name, nil) {
 				s.candidates = append(s.candidates, labelCandidate{name, ids})
-				if s.confirmCandidates(); known[name] {
+				s.confirmCandidates()
+				if known[name] {
 					break
 				}
 			}
@@ -33,10 +35,11 @@ func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, 
 
 // LabelValues is LabelNames for the values of one label.
 func (r *Reader) LabelValues(name string, matchers []*labels.Matcher, minTime, maxTime int64, known map[string]bool) ([]string, error) {
-	s := labelSearch{reader: r, minTime: minTime, maxTime: maxTime, known: known}
-	return s.searchParts(matchers, func(part indexPart, selected runs.List) {
-		for value, ids := range listValues(part, name, selected, known) {
-			if s.candidates = append(s.candidates, labelCandidate{value, ids}); len(s.candidates) == valueBatchLength {
+	s := labelSearch{reader: r, matchers: matchers, minTime: minTime, maxTime: maxTime, known: known}
+	return s.searchParts(func() {
+		for value, ids := range s.iterateValues(name, known) {
+			s.candidates = append(s.candidates, labelCandidate{value, ids})
+			if len(s.candidates) == valueBatchLength {
 				s.confirmCandidates()
 			}
 		}
@@ -48,11 +51,16 @@ func (r *Reader) LabelValues(name string, matchers []*labels.Matcher, minTime, m
 // One such series proves a text, so its cost follows the texts, not the series.
 type labelSearch struct {
 	reader           *Reader
+	matchers         []*labels.Matcher
 	minTime, maxTime int64
 	known            map[string]bool
-	candidates       []labelCandidate
-	found            []string
-	err              error
+	// selected is, if isSelected, the matching series of current that may have samples.
+	current    partSeries
+	selected   runs.List
+	isSelected bool
+	candidates []labelCandidate
+	found      []string
+	err        error
 }
 
 // labelCandidate is a text, which may point into a mapped file, and some of its series.
@@ -61,14 +69,12 @@ type labelCandidate struct {
 	ids  runs.List
 }
 
-// searchParts calls search for each index part, with its series that may have samples.
-func (s *labelSearch) searchParts(matchers []*labels.Matcher, search func(part indexPart, selected runs.List)) (_ []string, err error) {
+// searchParts calls search while s.current is each index part in turn.
+func (s *labelSearch) searchParts(search func()) (_ []string, err error) {
 	defer s.reader.guardFaults().finish(&err)
-	selected := s.reader.filterByTime(s.reader.matchSeries(matchers, 0), s.minTime, s.maxTime)
-	for _, part := range s.reader.view.indexParts {
-		if inPart := runs.Intersect(selected, runs.FromRange(part.getRange().Start, part.getRange().End)); len(inPart) > 0 {
-			search(part, inPart)
-		}
+	for _, s.current = range s.reader.listParts(s.minTime, s.maxTime) {
+		s.isSelected = false
+		search()
 	}
 	if s.err != nil {
 		return nil, s.err
@@ -77,27 +83,37 @@ func (s *labelSearch) searchParts(matchers []*labels.Matcher, search func(part i
 	return s.found, nil
 }
 
+// selectSeries runs only for a part with a text that is not yet known.
+func (s *labelSearch) selectSeries() runs.List {
+	if !s.isSelected {
+		s.selected, s.isSelected = s.reader.filterByTime(s.reader.matchSeries([]partSeries{s.current}, s.matchers), s.minTime, s.maxTime), true
+	}
+	return s.selected
+}
+
 // confirmCandidates empties s.candidates. It tries the newest series of each, and
 // all series of those that remain.
 func (s *labelSearch) confirmCandidates() {
-	s.confirmWith(func(ids runs.List) runs.List { return runs.FromRange(ids[len(ids)-1].End-1, ids[len(ids)-1].End) })
-	s.confirmWith(func(ids runs.List) runs.List { return ids })
+	s.confirmWith(func(picked []runs.Run, ids runs.List) []runs.Run {
+		return append(picked, runs.Run{Start: ids[len(ids)-1].End - 1, End: ids[len(ids)-1].End})
+	})
+	s.confirmWith(func(picked []runs.Run, ids runs.List) []runs.Run { return append(picked, ids...) })
 	s.candidates = s.candidates[:0]
 }
 
-// confirmWith removes the candidates for which a series chosen by pick has a sample.
-func (s *labelSearch) confirmWith(pick func(runs.List) runs.List) {
+// confirmWith removes the candidates for which a series that appendPicked chooses has a sample.
+func (s *labelSearch) confirmWith(appendPicked func(picked []runs.Run, ids runs.List) []runs.Run) {
 	if len(s.candidates) == 0 || s.err != nil {
 		return
 	}
-	var picked []runs.Run
+	picked := make([]runs.Run, 0, len(s.candidates))
 	for _, candidate := range s.candidates {
-		picked = append(picked, pick(candidate.ids)...)
+		picked = appendPicked(picked, candidate.ids)
 	}
 	var sampled runs.List
 	sampled, s.err = s.reader.keepSampled(runs.Normalize(picked), s.minTime, s.maxTime)
 	s.candidates = slices.DeleteFunc(s.candidates, func(candidate labelCandidate) bool {
-		if !s.known[candidate.text] && len(runs.Intersect(sampled, candidate.ids)) > 0 {
+		if !s.known[candidate.text] && runs.Overlap(sampled, appendPicked(picked[len(picked):], candidate.ids)) {
 			text := strings.Clone(candidate.text)
 			s.known[text], s.found = true, append(s.found, text)
 		}
@@ -105,23 +121,27 @@ func (s *labelSearch) confirmWith(pick func(runs.List) runs.List) {
 	})
 }
 
-// listValues iterates, with repeats, over the values of a label in the selected
-// series of part that are not in skipped. Each comes with a non-empty set of its series.
-func listValues(part indexPart, name string, selected runs.List, skipped map[string]bool) func(yield func(string, runs.List) bool) {
+// iterateValues yields, with repeats, the values of a label in the selected series that
+// are not in skipped. Each comes with a non-empty set of its series.
+func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(yield func(string, runs.List) bool) {
 	return func(yield func(string, runs.List) bool) {
-		pairCount, getPair := part.listPairs(name)
-		if selected.Count() < pairCount {
-			for id := range selected.All {
-				if value := part.findLabelValue(id, name); value != "" && !skipped[value] && !yield(value, runs.FromRange(id, id+1)) {
+		part := s.current.part
+		pairCount, getPair := part.ListPairs(name)
+		if pairCount > 0 && len(s.matchers) > 0 && s.selectSeries().Count() < pairCount {
+			for id, pair := range index.IteratePairs(part, s.selected, name) {
+				if pair == index.NoPair {
+					continue
+				}
+				if value := part.GetPairValue(pair); !skipped[value] && !yield(value, runs.FromRange(id, id+1)) {
 					return
 				}
 			}
 			return
 		}
-		for index := range pairCount {
-			pair := getPair(index)
-			if value := part.getPairValue(pair); !skipped[value] {
-				if ids := runs.Intersect(selected, part.getPostings(pair)); len(ids) > 0 && !yield(value, ids) {
+		for position := 0; position < pairCount && (!s.isSelected || len(s.selected) > 0); position++ {
+			pair := getPair(position)
+			if value := part.GetPairValue(pair); !skipped[value] {
+				if ids := part.IntersectPostings(s.selectSeries(), pair); len(ids) > 0 && !yield(value, ids) {
 					return
 				}
 			}

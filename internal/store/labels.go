@@ -5,49 +5,159 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/sliceutil"
+	"panedb/internal/store/index"
+	"panedb/internal/wire"
 )
 
-// Labels returns a copy of the labels of a series; empty for an unknown id.
+// Labels returns the labels of a series; empty for an unknown id.
 func (r *Reader) Labels(id SeriesID) labels.Labels {
-	borrowed := r.AppendLabels(make([]labels.Label, 0, 16), id)
+	defer r.guardFaults().finish(nil)
+	buffer := make([]labels.Label, 0, 24)
 	if labels.ImplementationName != "stringlabels" {
 		// Only the default implementation copies the strings.
-		for index, label := range borrowed {
-			borrowed[index] = labels.Label{Name: strings.Clone(label.Name), Value: strings.Clone(label.Value)}
-		}
+		return labels.New(r.AppendLabels(buffer, id)...)
 	}
-	return labels.New(borrowed...)
+	return labels.New(r.view.borrowLabels(buffer, id)...)
 }
 
-// AppendLabels appends the labels of a series, sorted by name. The strings point
-// into mapped files: using one after Close crashes the process.
-func (r *Reader) AppendLabels(buffer []labels.Label, id SeriesID) []labels.Label {
-	defer r.guardFaults().finish(nil)
-	if part := r.view.findIndexPart(id); part != nil {
-		return part.appendLabels(buffer, id)
+// borrowLabels appends labels whose values point into mapped files. It calls concrete
+// types, so that buffer can stay on the caller's stack.
+func (v *view) borrowLabels(buffer []labels.Label, id SeriesID) []labels.Label {
+	switch part := v.findIndexPart(id).(type) {
+	case *index.Segment:
+		return part.AppendLabels(buffer, id)
+	case *index.Memtable:
+		return part.AppendLabels(buffer, id)
 	}
 	return buffer
 }
 
-// LabelValue returns one label of a series, or "". The string is valid until Close.
+// AppendLabels appends the labels of a series, sorted by name. The values share one allocation.
+func (r *Reader) AppendLabels(buffer []labels.Label, id SeriesID) (result []labels.Label) {
+	result = buffer
+	defer r.guardFaults().finish(nil)
+	extended := r.view.borrowLabels(buffer, id)
+	added, size := extended[len(buffer):], 0
+	for _, label := range added {
+		size += len(label.Value)
+	}
+	texts := make(textBuffer, 0, size)
+	for position := range added {
+		added[position].Value = texts.copyText(added[position].Value)
+	}
+	return extended
+}
+
+// textBuffer copies many strings with few allocations. It never overwrites a byte.
+type textBuffer []byte
+
+func (b *textBuffer) copyText(text string) string {
+	if len(*b)+len(text) > cap(*b) {
+		*b = make(textBuffer, 0, max(len(text), min(4*cap(*b), 4<<10)))
+	}
+	*b = append(*b, text...)
+	return wire.BorrowString((*b)[len(*b)-len(text):])
+}
+
+// LabelValue returns one label of a series, or "". For many series, use a LabelTable.
 func (r *Reader) LabelValue(id SeriesID, name string) string {
 	defer r.guardFaults().finish(nil)
 	if part := r.view.findIndexPart(id); part != nil {
-		return part.findLabelValue(id, name)
+		return strings.Clone(part.FindLabelValue(id, name))
 	}
 	return ""
 }
 
-// PrefetchLabels loads the labels of ids into the CPU cache, overlapping the misses.
-func (r *Reader) PrefetchLabels(ids []SeriesID) {
-	defer r.guardFaults().finish(nil)
-	if len(ids) == 0 {
-		return
+// PrefetchLabels does nothing: the labels of one metric are consecutive in the index.
+func (r *Reader) PrefetchLabels([]SeriesID) {}
+
+// LabelColumn is one label of several series.
+type LabelColumn struct {
+	// Values has few repeated elements. They share allocations of up to 4 KiB, so clone one to keep it.
+	Values []string
+	// Indexes has, for each series, an index into Values.
+	Indexes []int32
+}
+
+// LabelTable reads the labels of some series by column. It locates each series once
+// for all columns, and reuses its buffers.
+type LabelTable struct {
+	reader *Reader
+	// seriesCount exceeds the series of spans only if the index is damaged.
+	seriesCount int
+	spans       []labelSpan
+	locations   []index.Location
+	pairs       []uint32
+	texts       textBuffer
+}
+
+// labelSpan is the series [from, to), which are in one part or, if that is nil, in none.
+type labelSpan struct {
+	part     index.Part
+	from, to int
+}
+
+// Load sets the series.
+func (t *LabelTable) Load(reader *Reader, ids []SeriesID) {
+	defer reader.guardFaults().finish(nil)
+	t.Clear()
+	t.reader, t.seriesCount, t.locations = reader, len(ids), slices.Grow(t.locations[:0], len(ids))
+	for from := 0; from < len(ids); from = len(t.locations) {
+		part := reader.view.findIndexPart(ids[from])
+		if part != nil {
+			t.locations = part.LocateLabels(t.locations, ids[from:])
+		}
+		if len(t.locations) == from {
+			part, t.locations = nil, append(t.locations, 0)
+		}
+		t.spans = append(t.spans, labelSpan{part, from, len(t.locations)})
 	}
-	least, greatest := slices.Min(ids), slices.Max(ids)
-	for _, segment := range r.view.segments {
-		if least < segment.endID && greatest >= segment.firstID {
-			segment.prefetchLabels(ids)
+}
+
+// Clear drops every reference to the Reader.
+func (t *LabelTable) Clear() {
+	clear(t.spans)
+	t.reader, t.seriesCount, t.spans = nil, 0, t.spans[:0]
+}
+
+// ReadColumn is Reader.LabelValue for each series. It reuses the buffers of column.
+func (t *LabelTable) ReadColumn(column *LabelColumn, name string) {
+	column.Values, column.Indexes = column.Values[:0], slices.Grow(column.Indexes[:0], t.seriesCount)
+	if t.seriesCount > 0 {
+		t.readSpans(column, name)
+	}
+	for len(column.Indexes) < t.seriesCount {
+		column.Indexes, column.Values = append(column.Indexes, int32(len(column.Values))), append(column.Values, "")
+	}
+}
+
+func (t *LabelTable) readSpans(column *LabelColumn, name string) {
+	defer t.reader.guardFaults().finish(nil)
+	// The pairs of a name are consecutive in a segment, so up to 256 values never evict each other.
+	var cache [256]struct {
+		pair               uint32
+		spanPlusOne, index int32
+	}
+	for spanIndex, span := range t.spans {
+		t.pairs = sliceutil.Resize(t.pairs, span.to-span.from)
+		if span.part == nil {
+			fill(t.pairs, index.NoPair)
+		} else {
+			span.part.ReadPairs(name, t.locations[span.from:span.to], t.pairs)
+		}
+		for _, pair := range t.pairs {
+			entry := &cache[uint8(pair)]
+			if entry.pair != pair || entry.spanPlusOne != int32(spanIndex+1) {
+				var value string
+				if pair != index.NoPair {
+					value = t.texts.copyText(span.part.GetPairValue(pair))
+				}
+				entry.pair, entry.spanPlusOne, entry.index = pair, int32(spanIndex+1), int32(len(column.Values))
+				column.Values = append(column.Values, value)
+			}
+			column.Indexes = append(column.Indexes, entry.index)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"panedb/internal/store/index"
+)
 
 // lateFilter removes from scanned batches the late samples that an epoch does not show.
 type lateFilter struct {
@@ -51,14 +55,14 @@ func appendExcept[T any](output, input []T, indexes []int) []T {
 	return append(output, input[start:]...)
 }
 
-// lateRun is one late sample in each of the series from start up to end, as a late scrape gives.
-type lateRun struct {
+// timedRun is one timestamp of each of the series from start up to end, as a scrape gives.
+type timedRun struct {
 	timestamp  int64
 	start, end SeriesID
 }
 
-// appendLateSample adds a sample to runs. It extends the last run at either end if it can.
-func appendLateSample(runs []lateRun, id SeriesID, timestamp int64) []lateRun {
+// appendTimedID adds a sample to runs. It extends the last run at either end if it can.
+func appendTimedID(runs []timedRun, id SeriesID, timestamp int64) []timedRun {
 	if len(runs) > 0 && runs[len(runs)-1].timestamp == timestamp {
 		switch last := &runs[len(runs)-1]; id {
 		case last.start - 1:
@@ -69,11 +73,11 @@ func appendLateSample(runs []lateRun, id SeriesID, timestamp int64) []lateRun {
 			return runs
 		}
 	}
-	return append(reserve(runs, 1), lateRun{timestamp, id, id + 1})
+	return append(index.Reserve(runs, 1), timedRun{timestamp, id, id + 1})
 }
 
 // combineLateRuns returns one change per series, ascending by ID. It overwrites runs.
-func combineLateRuns(runs []lateRun) []LateChange {
+func combineLateRuns(runs []timedRun) []LateChange {
 	if len(runs) == 0 {
 		return nil
 	}
@@ -99,12 +103,12 @@ func combineLateRuns(runs []lateRun) []LateChange {
 
 // sortByStart is a radix sort, because a burst from senders that mix series has
 // hundreds of thousands of runs. The result is runs or a new slice.
-func sortByStart(runs []lateRun) []lateRun {
+func sortByStart(runs []timedRun) []timedRun {
 	var usedBits SeriesID
 	for _, run := range runs {
 		usedBits |= run.start
 	}
-	sorted := make([]lateRun, len(runs))
+	sorted := make([]timedRun, len(runs))
 	for shift := 0; usedBits>>shift != 0; shift += 8 {
 		var offsets [256]int
 		for _, run := range runs {

@@ -13,7 +13,7 @@ import (
 func TestLateRunsCombineIntoOneChangePerSeries(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for idBits := range 32 {
-		var runs []lateRun
+		var runs []timedRun
 		expected := map[SeriesID]LateChange{}
 		for range 100 {
 			first, timestamp, ids := random.Uint32()>>(32-idBits), random.Int64N(4), make([]SeriesID, 1+random.IntN(20))
@@ -24,7 +24,7 @@ func TestLateRunsCombineIntoOneChangePerSeries(t *testing.T) {
 				slices.Reverse(ids)
 			}
 			for _, id := range ids {
-				runs = appendLateSample(runs, id, timestamp)
+				runs = appendTimedID(runs, id, timestamp)
 				if change, found := expected[id]; found {
 					expected[id] = LateChange{id, min(change.MinTime, timestamp), max(change.MaxTime, timestamp)}
 				} else {

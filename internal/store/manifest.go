@@ -30,9 +30,6 @@ const manifestVersion = 2
 // retiredFormat is that of a file with one section: the retired IDs as []runs.Run.
 var retiredFormat = mapped.Format{Magic: "PANERET", Version: 1, SectionCount: 1}
 
-// eagerVerificationBytes is how much of the newest blocks Open verifies in full.
-const eagerVerificationBytes = 32 << 20
-
 // fileNames lists the files of a checkpoint. retired is empty if no series is retired.
 type fileNames struct {
 	blocks, segments []string
@@ -154,7 +151,7 @@ func decodeHistory(decoder *wire.Decoder, state *checkpointState, names fileName
 		})
 	}
 	decodeChange := func() historyChange {
-		return historyChange{decoder.Uvarint(), decoder.Uvarint(), decoder.Varint(), decoder.Varint()}
+		return historyChange{decoder.Uvarint(), decoder.Uvarint(), timeRange{decoder.Varint(), decoder.Varint()}}
 	}
 	for range decoder.Count() {
 		state.epochs.changes = append(state.epochs.changes, decodeChange())
@@ -165,57 +162,4 @@ func decodeHistory(decoder *wire.Decoder, state *checkpointState, names fileName
 		metric := decoder.Uint32()
 		state.settled.epochByMetric[metric] = decoder.Uvarint()
 	}
-}
-
-// openFiles returns the active view of a checkpoint and fills state.retired.ids.
-func openFiles(directory string, names fileNames, state checkpointState) (*view, error) {
-	opened := &view{heads: []*head{newHead(0, state.deletionCount)}, memtables: []*memtable{newMemtable(state.nextID)}, retired: state.retired, deletions: state.deletions}
-	err := opened.loadFiles(directory, names)
-	for _, file := range opened.listFiles() {
-		file.listed = true
-	}
-	if opened.activate(); err != nil {
-		opened.release()
-		return nil, err
-	}
-	return opened, nil
-}
-
-func (v *view) loadFiles(directory string, names fileNames) error {
-	for _, name := range names.segments {
-		file, err := mapped.Open(filepath.Join(directory, name), segmentFormat)
-		loaded, err := loadFile(loadSegment, file, err)
-		if err != nil {
-			return err
-		}
-		v.segments = append(v.segments, loaded)
-	}
-	for index, name := range names.blocks {
-		file, err := mapped.Open(filepath.Join(directory, name), blockFormat)
-		loaded, err := loadFile(loadBlock, file, err)
-		if err != nil {
-			return err
-		}
-		loaded.deletionCount = names.deletionCounts[index]
-		v.blocks = append(v.blocks, loaded)
-	}
-	budget := int64(eagerVerificationBytes)
-	for _, block := range slices.Backward(v.blocks) {
-		if budget -= block.file.Size(); budget < 0 {
-			break
-		}
-		if err := block.file.VerifyAll(); err != nil {
-			return err
-		}
-	}
-	if names.retired == "" {
-		return nil
-	}
-	file, err := mapped.Open(filepath.Join(directory, names.retired), retiredFormat)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	v.retired.ids = slices.Clone(mapped.Section[runs.Run](file, 0))
-	return file.VerifyAll()
 }

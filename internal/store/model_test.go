@@ -99,7 +99,7 @@ func (m *model) addChange(minTime, maxTime int64) {
 	if len(m.barriers) > 0 {
 		tag = m.barriers[len(m.barriers)-1].epoch.Number
 	}
-	m.changes = append(m.changes, historyChange{tag, tag, minTime, maxTime})
+	m.changes = append(m.changes, historyChange{tag, tag, timeRange{minTime, maxTime}})
 }
 
 // sumChanges returns the range of the changes between two epochs, and the generation of the later one.

@@ -1,7 +1,5 @@
 package store
 
-import "panedb/internal/store/runs"
-
 // maxProducerIDGap is the greatest distance between IDs that GroupByProducer brings
 // together. Series that were created further apart rarely have the same timestamps.
 const maxProducerIDGap = 1 << 16
@@ -24,12 +22,16 @@ func (r *Reader) GroupByProducer(ids []SeriesID) (grouped []SeriesID) {
 		lastID      SeriesID
 		partPlusOne int32
 	}
-	isInterleaved, producers := false, producerCursor{view: r.view}
+	isInterleaved, producers := false, make([]ProducerID, min(len(ids), locatedLength))
 	for index, id := range ids {
-		producer := producers.findProducer(id)
+		if index%locatedLength == 0 {
+			r.view.findProducers(ids[index:min(index+locatedLength, len(ids))], producers)
+		}
+		producer := producers[index%locatedLength]
 		entry := &recent[uint8(producer)]
 		isKnown := entry.partPlusOne > 0 && entry.producer == producer && id-entry.lastID <= maxProducerIDGap
-		if entry.producer, entry.lastID = producer, id; isKnown && int(entry.partPlusOne) == len(parts) {
+		entry.producer, entry.lastID = producer, id
+		if isKnown && int(entry.partPlusOne) == len(parts) {
 			continue
 		}
 		if isKnown {
@@ -49,21 +51,4 @@ func (r *Reader) GroupByProducer(ids []SeriesID) (grouped []SeriesID) {
 		}
 	}
 	return grouped
-}
-
-// producerCursor finds the producers of IDs that are mostly in the same index part.
-type producerCursor struct {
-	view   *view
-	part   indexPart
-	bounds runs.Run
-}
-
-func (c *producerCursor) findProducer(id SeriesID) ProducerID {
-	if id < c.bounds.Start || id >= c.bounds.End {
-		if c.part, c.bounds = c.view.findIndexPart(id), (runs.Run{}); c.part == nil {
-			return 0
-		}
-		c.bounds = c.part.getRange()
-	}
-	return c.part.findProducer(id)
 }

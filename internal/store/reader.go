@@ -47,6 +47,7 @@ func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.verified.Reset()
 	current := s.current.Load()
 	current.retain()
 	reader := &Reader{
@@ -131,15 +132,15 @@ func (r *Reader) Scan(ids []SeriesID, minTime, maxTime int64, visit func(index i
 // ScanBatches is Scan for several series at once: those from ids[first] on that have
 // the same timestamps. How series are divided into batches is unspecified.
 func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(first int, batch *Samples)) error {
-	return r.scanVisible(ids, minTime, maxTime, false, visit)
+	return r.scanVisible(r.sources, ids, minTime, maxTime, false, visit)
 }
 
-func (r *Reader) scanVisible(ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) (err error) {
+func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) (err error) {
 	defer r.guardFaults().finish(&err)
 	state := scanPool.Get().(*readerScan)
 	defer scanPool.Put(state)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
-	state.reset(r.sources, minTime, maxTime, r.epoch.Number)
+	state.reset(inputs, minTime, maxTime, r.epoch.Number)
 	state.skipValues, state.lateFilter.sourceToken = skipValues, 0
 	state.setError(r.Err())
 	return r.store.recordError(state.scanBatches(ids, nil, func(index int, series *scannedSeries) {
@@ -178,6 +179,7 @@ func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.Fl
 
 // MayHaveHistograms is false only if no series has a native histogram in the range.
 func (r *Reader) MayHaveHistograms(minTime, maxTime int64) bool {
+	defer r.guardFaults().finish(nil)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	return slices.ContainsFunc(r.view.blocks, func(b *block) bool { return b.hasHistograms && b.overlaps(minTime, maxTime) }) ||
 		slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.hasHistograms.Load() && h.overlaps(minTime, maxTime) })
@@ -191,10 +193,10 @@ func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
 		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
 	}
 	minTime, maxTime := r.clampRange(r.barrier.cutoff, from.Watermark)
-	var runs []lateRun
+	var runs []timedRun
 	add := func(id SeriesID, sample lateSample) {
 		if sample.tag < r.epoch.Number && sample.timestamp >= minTime && sample.timestamp <= maxTime {
-			runs = appendLateSample(runs, id, sample.timestamp)
+			runs = appendTimedID(runs, id, sample.timestamp)
 		}
 	}
 	minTag := max(from.Number, 1)
@@ -205,11 +207,8 @@ func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
 		if block.maxTag < minTag {
 			continue
 		}
-		if err := block.verifyDirectory(); err != nil {
-			return nil, r.store.recordError(err)
-		}
-		for _, late := range block.lateRows {
-			block.visitLateList(late.list, minTag, func(sample lateSample) { add(block.rows[late.row].id, sample) })
+		for _, late := range block.lateRows.GetAll() {
+			block.visitLateList(late.list, minTag, func(sample lateSample) { add(block.rows.Get(int(late.row)).id, sample) })
 		}
 	}
 	return combineLateRuns(runs), nil

@@ -74,16 +74,14 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		return
 	}
 	w.retirementCutoff = next.cutoff
+	defer s.guardFaults(w.view).finish(nil)
+	s.verified.Reset()
 	expired := runs.FromRange(0, w.nextID)
 	for _, head := range w.view.heads {
 		expired = runs.Subtract(expired, head.listSeries(next.cutoff))
 	}
 	for _, block := range w.view.blocks {
-		live, err := block.listSeries(next.cutoff)
-		if s.recordError(err) != nil {
-			return
-		}
-		expired = runs.Subtract(expired, live)
+		expired = runs.Subtract(expired, block.listSeries(next.cutoff))
 	}
 	// Replicas apply a deletion to their files at different times, so its series are scanned.
 	deleted := w.view.deletions.listSeries(0, next.cutoff, math.MaxInt64)

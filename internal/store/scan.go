@@ -106,7 +106,6 @@ func (s *scanner) reset(inputs sources, minTime, maxTime int64, minTag uint64) {
 		if minTime <= maxTime && source.overlaps(minTime, maxTime) {
 			s.blocks = slices.Grow(s.blocks, 1)[:len(s.blocks)+1]
 			s.blocks[len(s.blocks)-1].reset(source, uint64(len(s.blocks))<<32)
-			s.setError(source.verifyDirectory())
 		}
 	}
 	for _, source := range inputs.heads {

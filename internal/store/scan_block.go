@@ -22,7 +22,7 @@ type blockCursor struct {
 	block *block
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// rows holds the row, or -1, of each located series.
+	// rows holds the row, or -1, of each located series. Those rows, and the ones after them, are verified.
 	rows [locatedLength]int32
 	// The values of the first prefetchedCount of the locatedCount series have been prefetched.
 	locatedCount, prefetchedCount int
@@ -44,9 +44,9 @@ func (c *blockCursor) reset(source *block, keyBase uint64) {
 	c.cache.reset(source.deletionCount)
 }
 
-// locate finds the rows of ids, verifies their values and prefetches their timelines.
+// locate finds and verifies the rows of ids, and prefetches their timelines.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
-	rows, rowCount, located := c.block.rows, c.block.getRowCount(), c.rows[:len(ids)]
+	rows, rowCount, located := c.block.rows.Unverified, c.block.getRowCount(), c.rows[:len(ids)]
 	isPrefetched := false
 	for index, id := range ids {
 		row := c.nextRow
@@ -56,28 +56,28 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
 		if row >= 0 && !isPrefetched {
 			// The other rows are probably near, but not in an order that the hardware would follow.
 			isPrefetched = true
-			cpu.PrefetchRange(unsafe.Pointer(&rows[row]), (len(ids)-index)*int(unsafe.Sizeof(blockRow{}))*3/2)
+			c.block.rows.Prefetch(row, min(row+(len(ids)-index)*3/2, rowCount))
 		}
-		if located[index] = int32(row); row < 0 {
+		located[index] = int32(row)
+		if row < 0 {
 			continue
 		}
-		if index == 0 || located[index-1] < 0 || rows[row].timeline != rows[located[index-1]].timeline {
-			timeline := unsafe.Pointer(&c.block.timelines[rows[row].timeline])
-			cpu.PrefetchRange(timeline, timelinePrefetchBytes)
+		if timeline := int(rows[row].timeline); timeline < c.block.timelines.Len() &&
+			(index == 0 || located[index-1] < 0 || rows[row].timeline != rows[located[index-1]].timeline) {
+			cpu.PrefetchRange(unsafe.Pointer(&c.block.timelines.Unverified[timeline]), timelinePrefetchBytes)
 		}
 		c.nextRow = row + 1
-	}
-	if s.skipValues {
-		return
 	}
 	for index := 0; index < len(located); index++ {
 		if first := located[index]; first >= 0 {
 			index = findRunEnd(located, index) - 1
-			s.setError(c.block.file.VerifyRange(blockValues, int(rows[first].valuesStart), int(rows[located[index]+1].valuesStart)))
+			c.block.rows.Slice(int(first), int(located[index])+2)
 		}
 	}
-	c.locatedCount, c.prefetchedCount = len(ids), 0
-	c.prefetchValues(0)
+	if !s.skipValues {
+		c.locatedCount, c.prefetchedCount = len(ids), 0
+		c.prefetchValues(0)
+	}
 }
 
 // findRunEnd returns the end of the consecutive rows from index on.
@@ -91,7 +91,7 @@ func findRunEnd(rows []int32, index int) int {
 // prefetchValues starts to load the values of the located series that follow those
 // before offset. The hardware prefetcher stops at the end of a 4 KiB page.
 func (c *blockCursor) prefetchValues(offset int) {
-	rows, located := c.block.rows, c.rows[:min(offset+prefetchedSeriesCount, c.locatedCount)]
+	rows, located := c.block.rows.Unverified, c.rows[:min(offset+prefetchedSeriesCount, c.locatedCount)]
 	if c.prefetchedCount+prefetchedSeriesCount/4 > offset+prefetchedSeriesCount {
 		return
 	}
@@ -99,7 +99,7 @@ func (c *blockCursor) prefetchValues(offset int) {
 		if first := located[index]; first >= 0 {
 			index = findRunEnd(located, index) - 1
 			start, end := rows[first].valuesStart, rows[located[index]+1].valuesStart
-			cpu.PrefetchRange(unsafe.Pointer(&c.block.values[start]), min(int(end-start), maxValuePrefetchBytes))
+			c.block.values.Prefetch(int(start), min(int(end), int(start)+maxValuePrefetchBytes))
 		}
 	}
 	c.prefetchedCount = len(located)
@@ -110,29 +110,37 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 	if id >= c.gap.Start && id < c.gap.End {
 		return -1
 	}
-	var metric uint32
+	// A scan mostly stays within one metric, so the index is read only after a miss.
 	if len(knownMetric) > 0 {
-		metric = knownMetric[0]
-	} else {
-		// A scan mostly stays within one metric, so the index is read only after a miss.
-		if c.hasMetric {
-			if row := c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow); row >= 0 {
-				return row
-			}
-		}
-		if c.gap = c.block.idRuns.FindGap(id); id < c.gap.End {
-			return -1
-		}
-		var found bool
-		if metric, found = index.findMetric(id); !found || (c.hasMetric && metric == c.metric) {
-			return -1
+		c.selectMetric(knownMetric[0])
+	}
+	if c.hasMetric {
+		if row := c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow); row >= 0 {
+			return row
 		}
 	}
+	c.gap = c.block.findGap(id)
+	if id < c.gap.End || id == NoSeries {
+		return -1
+	}
+	// The index drops a series only once no epoch shows its samples.
+	metric, found := index.findMetric(id)
+	if !found {
+		return -1
+	}
+	c.selectMetric(metric)
+	row := c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow)
+	if row < 0 {
+		panic(c.block.file.Errorf("the row of series %d is missing", id))
+	}
+	return row
+}
+
+func (c *blockCursor) selectMetric(metric uint32) {
 	if !c.hasMetric || metric != c.metric {
 		c.hasMetric, c.metric = true, metric
 		c.metricStart, c.metricEnd = c.block.findMetricRows(metric)
 	}
-	return c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow)
 }
 
 // selectWindow adds the window of a located series to the scanner's batch.
@@ -141,7 +149,7 @@ func (c *blockCursor) selectWindow(s *scanner, offset int) {
 	if c.window = nil; row < 0 {
 		return
 	}
-	timeline := c.block.rows[row].timeline
+	timeline := c.block.rows.Unverified[row].timeline
 	window, found := c.cache.find(c.keyBase | uint64(timeline))
 	if !found {
 		c.loadWindow(s, window, timeline)
@@ -162,10 +170,10 @@ func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
 		}
 		return limit
 	}
-	timeline := b.rows[located[0]].timeline
+	timeline := b.rows.Unverified[located[0]].timeline
 	mayBeSpecial := c.window != nil && (b.hasHistograms || b.maxTag >= s.minTag)
 	for count, row := range located {
-		if row < 0 || b.rows[row].timeline != timeline || mayBeSpecial && c.isSpecial(s, int(row)) {
+		if row < 0 || b.rows.Unverified[row].timeline != timeline || mayBeSpecial && c.isSpecial(s, int(row)) {
 			return max(count, 1)
 		}
 	}
@@ -191,7 +199,7 @@ func (b *block) hasHistogramRow(row int) bool {
 }
 
 func (b *block) getFrames(row int) []byte {
-	return b.values[b.rows[row].valuesStart:b.rows[row+1].valuesStart]
+	return b.values.Slice(int(b.rows.Unverified[row].valuesStart), int(b.rows.Unverified[row+1].valuesStart))
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
@@ -208,12 +216,17 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 	} else {
 		positions := s.positions[:len(rows)]
 		for index, row := range rows {
-			positions[index] = b.rows[row].valuesStart
+			positions[index] = b.rows.Unverified[row].valuesStart
 		}
-		mayHaveNaN, err = s.decoder.DecodeFloats(b.values, positions, c.window.skipCount, length, s.values[column:], len(s.batch.Timestamps))
+		for index := 0; index < len(rows); {
+			start := positions[index]
+			index = findRunEnd(rows, index)
+			b.values.Slice(int(start), int(b.rows.Unverified[rows[index-1]+1].valuesStart))
+		}
+		mayHaveNaN, err = s.decoder.DecodeFloats(b.values.Unverified, positions, c.window.skipCount, length, s.values[column:], len(s.batch.Timestamps))
 	}
 	if s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN; err != nil {
-		s.setError(b.file.Errorf("one of %d series from %d on: %v", len(rows), b.rows[rows[0]].id, err))
+		s.setError(b.file.Errorf("one of %d series from %d on: %v", len(rows), b.rows.Unverified[rows[0]].id, err))
 	}
 	return length
 }
@@ -234,11 +247,8 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 	if maxTime < s.minTime {
 		return
 	}
-	timestamps, err := c.block.readTimeline(&s.decoder, window.buffer, count, frames, s.maxTime)
-	if window.buffer = timestamps; err != nil {
-		s.setError(err)
-		return
-	}
+	timestamps, skipCount := c.block.readTimeline(&s.decoder, window.buffer, count, frames, s.minTime, s.maxTime)
+	window.buffer = timestamps
 	if maxTime > s.maxTime {
 		end, _ := slices.BinarySearch(timestamps, s.maxTime+1)
 		timestamps = timestamps[:end]
@@ -246,7 +256,7 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 	if len(timestamps) > 0 && timestamps[0] < s.minTime {
 		window.skipCount, _ = slices.BinarySearch(timestamps, s.minTime)
 	}
-	window.timestamps = timestamps[window.skipCount:]
+	window.timestamps, window.skipCount = timestamps[window.skipCount:], window.skipCount+skipCount
 }
 
 // decodeHistogramFrames fills values and histograms from the samples after the first skipCount.

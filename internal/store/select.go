@@ -1,104 +1,114 @@
 package store
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
+	"panedb/internal/topology"
 )
 
 // Select returns, ascending, the matching series that may have samples in the
 // range. It can include series that have none.
 func (r *Reader) Select(matchers []*labels.Matcher, minTime, maxTime int64) []SeriesID {
 	defer r.guardFaults().finish(nil)
-	return r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime).Expand()
+	return r.selectRuns(matchers, minTime, maxTime).Expand()
 }
 
 // SelectExact is Select without the series that have no sample in the range.
 func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64) (_ []SeriesID, err error) {
 	defer r.guardFaults().finish(&err)
-	selected, err := r.keepSampled(r.filterByTime(r.matchSeries(matchers, 0), minTime, maxTime), minTime, maxTime)
+	selected, err := r.keepSampled(r.selectRuns(matchers, minTime, maxTime), minTime, maxTime)
 	return selected.Expand(), err
 }
 
-// keepSampled returns the candidates that have a sample in the range.
-func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs.List, error) {
+func (r *Reader) selectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {
+	return r.filterByTime(r.matchSeries(r.listParts(minTime, maxTime), matchers), minTime, maxTime)
+}
+
+// partSeries is the series of an index part that are in ids.
+type partSeries struct {
+	part index.Part
+	ids  runs.List
+}
+
+// listParts returns index parts that hold, with repeats, every series of the epoch
+// that has a sample in the range.
+func (r *Reader) listParts(minTime, maxTime int64) []partSeries {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
-	uncertain := candidates
-	for _, block := range r.sources.blocks {
-		if block.minTime >= max(minTime, r.barrier.cutoff) && block.maxTime <= maxTime && block.maxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(block) {
-			uncertain = runs.Subtract(uncertain, block.idRuns)
+	// IDs ascend with time, so an old range excludes the newer parts.
+	var endID SeriesID
+	for _, block := range r.view.blocks {
+		if block.overlaps(minTime, maxTime) {
+			endID = max(endID, block.endID)
 		}
 	}
-	if len(uncertain) == 0 {
-		return candidates, nil
+	if slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.overlaps(minTime, maxTime) }) {
+		endID = NoSeries
 	}
-	ids := uncertain.Expand()
-	var confirmed runs.List
-	confirm := func(first int, batch *Samples) {
-		for _, id := range ids[first:][:batch.SeriesCount] {
-			confirmed = confirmed.AppendID(id)
+	ids := runs.Run{End: min(endID, r.barrier.seriesCount)}
+	return r.view.appendReturnedParts(r.view.listParts(ids, minTime), ids)
+}
+
+// listParts returns the parts with the series in ids that have a sample at or after
+// minTime, except the series that have returned.
+func (v *view) listParts(ids runs.Run, minTime int64) []partSeries {
+	parts, list := make([]partSeries, 0, 8), runs.FromRange(ids.Start, ids.End)
+	add := func(part index.Part) {
+		if bounds := part.GetRange(); max(bounds.Start, ids.Start) < min(bounds.End, ids.End) {
+			parts = append(parts, partSeries{part, list})
 		}
 	}
-	if err := r.scanVisible(ids, minTime, maxTime, true, confirm); err != nil {
-		return nil, err
+	for _, active := range v.segments {
+		add(active.Segment)
 	}
-	return runs.Subtract(candidates, runs.Subtract(uncertain, confirmed)), nil
+	for _, active := range v.memtables {
+		add(active.Memtable)
+	}
+	for position := len(v.archives) - 1; position >= 0 && v.archives[position].MaxEndTime > minTime; position-- {
+		add(v.archives[position].Segment)
+	}
+	return parts
 }
 
-// Selection caches the result of Select between readers of one partition, on any
-// replica and in any order of epochs. It is not safe for concurrent use.
-type Selection struct {
-	// IDs is the result of the last UpdateSelection. A change allocates a new slice.
-	IDs []SeriesID
-	// Runs is IDs as runs. It is immutable, and replaced by a change.
-	Runs runs.List
-
-	matchers []*labels.Matcher
-	// matched holds the matching series below matchedEnd, whatever their time
-	// range, except those in the retired set of retiredEpoch.
-	matched      runs.List
-	matchedEnd   SeriesID
-	retiredEpoch uint64
+func (v *view) appendReturnedParts(parts []partSeries, ids runs.Run) []partSeries {
+	for _, h := range v.heads {
+		for _, returned := range v.listReturnedSeries(h) {
+			parts = append(parts, partSeries{returned.part, runs.Intersect(returned.ids, runs.FromRange(ids.Start, ids.End))})
+		}
+	}
+	return parts
 }
 
-// NewSelection returns an empty Selection for matchers.
-func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{matchers: matchers} }
-
-// UpdateSelection sets selection.IDs as Select would and reports whether it
-// changed. It evaluates the matchers only on series that are new since the last call.
-func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) bool {
-	defer r.guardFaults().finish(nil)
-	if selection.retiredEpoch != r.retired.epoch {
-		selection.matched, selection.matchedEnd, selection.retiredEpoch = nil, 0, r.retired.epoch
+func matchParts(parts []partSeries, matchers []*labels.Matcher) runs.List {
+	lists := make([]runs.List, len(parts))
+	for position, candidates := range parts {
+		lists[position] = index.Match(candidates.part, matchers, candidates.ids)
 	}
-	if selection.matchedEnd < r.barrier.seriesCount {
-		selection.matched = selection.matched.Concat(r.matchSeries(selection.matchers, selection.matchedEnd))
-		selection.matchedEnd = r.barrier.seriesCount
-	}
-	selected := selection.matched
-	if selection.matchedEnd > r.barrier.seriesCount {
-		selected = runs.Intersect(selected, runs.FromRange(0, r.barrier.seriesCount))
-	}
-	selected = r.filterByTime(selected, minTime, maxTime)
-	if selected.HasElements(selection.IDs) {
-		return false
-	}
-	selection.IDs, selection.Runs = selected.Expand(), slices.Clone(selected)
-	return true
+	return runs.Unite(lists)
 }
 
-// filterByTime returns the candidates that are in a block or head that overlaps the range.
+// matchSeries returns the matching series of parts that are not retired.
+func (r *Reader) matchSeries(parts []partSeries, matchers []*labels.Matcher) runs.List {
+	if len(r.retired.ids) > 0 {
+		return runs.Subtract(matchParts(parts, matchers), r.retired.ids)
+	}
+	return matchParts(parts, matchers)
+}
+
+// filterByTime returns the candidates that a block or a head may hold in the range.
 func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
-	if minTime, maxTime = r.clampRange(minTime, maxTime); minTime > maxTime {
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	if minTime > maxTime {
 		return nil
 	}
 	absent := candidates
 	for _, block := range slices.Backward(r.view.blocks) {
 		if len(absent) > 0 && block.overlaps(minTime, maxTime) {
-			absent = runs.Subtract(absent, block.idRuns)
+			absent = runs.Subtract(absent, block.filterSeries(absent, minTime))
 		}
 	}
 	for _, head := range r.view.heads {
@@ -112,88 +122,108 @@ func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs
 	return runs.Subtract(candidates, absent)
 }
 
-// matchSeries returns the matching series of the epoch from firstID on.
-func (r *Reader) matchSeries(matchers []*labels.Matcher, firstID SeriesID) runs.List {
-	matched := r.view.matchSeries(matchers, runs.Run{Start: firstID, End: r.barrier.seriesCount})
-	if len(r.retired.ids) > 0 {
-		return runs.Subtract(matched, r.retired.ids)
+// keepSampled returns the candidates that have a sample in the range.
+func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs.List, error) {
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	uncertain := candidates
+	for _, block := range slices.Backward(r.sources.blocks) {
+		if len(uncertain) > 0 && r.showsWholeBlock(block, minTime, maxTime) {
+			uncertain = runs.Subtract(uncertain, block.filterSeries(uncertain, minTimestamp))
+		}
 	}
-	return matched
+	if len(uncertain) == 0 {
+		return candidates, nil
+	}
+	ids := uncertain.Expand()
+	var confirmed runs.List
+	confirm := func(first int, batch *Samples) {
+		for _, id := range ids[first:][:batch.SeriesCount] {
+			confirmed = confirmed.AppendID(id)
+		}
+	}
+	if err := r.scanVisible(r.sources, ids, minTime, maxTime, true, confirm); err != nil {
+		return nil, err
+	}
+	return runs.Subtract(candidates, runs.Subtract(uncertain, confirmed)), nil
 }
 
-func (v *view) matchSeries(matchers []*labels.Matcher, ids runs.Run) (matched runs.List) {
-	for _, part := range v.indexParts {
-		bounds := part.getRange()
-		matched = matched.Concat(matchPart(part, matchers, runs.FromRange(max(bounds.Start, ids.Start), min(bounds.End, ids.End))))
-	}
-	return matched
+// showsWholeBlock reports whether every sample of b is in the range and in the epoch.
+func (r *Reader) showsWholeBlock(b *block, minTime, maxTime int64) bool {
+	return b.minTime >= max(minTime, r.barrier.cutoff) && b.maxTime <= min(maxTime, r.epoch.Watermark) &&
+		b.maxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(b)
 }
 
-func isEquality(matcher *labels.Matcher) bool {
-	return matcher.Type == labels.MatchEqual && matcher.Value != ""
+// maxSelectionSlack is how far outside its range the samples of a selected series may be
+// before UpdateSelection checks it again.
+const maxSelectionSlack = uint64(3 * time.Minute / time.Millisecond)
+
+// Selection caches the result of Select between readers of one partition, on any
+// replica and in any order of epochs. It is not safe for concurrent use.
+type Selection struct {
+	// IDs is the result of the last UpdateSelection. A change allocates a new slice.
+	IDs []SeriesID
+	// Runs is IDs as runs. It is immutable, and replaced by a change.
+	Runs runs.List
+
+	matchers []*labels.Matcher
+	// Runs and absent together hold the matching series below matchedEnd of view.listParts
+	// from matchedMinTime on, at tierVersion, except those in the retired set of retiredEpoch.
+	absent                    runs.List
+	matchedEnd                SeriesID
+	matchedMinTime            int64
+	tierVersion, retiredEpoch uint64
+	// The series of Runs were selected for parts of selectedRange. Those of absent have no
+	// sample in absentRange at absentEpoch.
+	selectedRange, absentRange timeRange
+	absentEpoch                topology.Epoch
 }
 
-// matchPart returns the candidates, all in the range of part, that satisfy matchers.
-// It intersects the shortest postings first and evaluates expressions last.
-func matchPart(part indexPart, matchers []*labels.Matcher, candidates runs.List) runs.List {
-	if len(candidates) == 0 {
-		return nil
+// NewSelection returns an empty Selection for matchers.
+func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{matchers: matchers} }
+
+// UpdateSelection sets selection.Runs to a result that Select could give, and reports whether
+// it changed. It evaluates the matchers only on series that are new since the last call, and
+// keeps a series for a few minutes after it has left the range.
+func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (hasChanged bool) {
+	defer r.guardFaults().finish(nil)
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	s, requested := *selection, timeRange{minTime, maxTime}
+	if s.tierVersion != r.view.tierVersion || s.retiredEpoch != r.retired.epoch || minTime < s.matchedMinTime {
+		s = Selection{matchers: s.matchers, matchedMinTime: r.view.extendMinTime(minTime), tierVersion: r.view.tierVersion, retiredEpoch: r.retired.epoch, selectedRange: requested}
 	}
-	postings := make([]runs.List, 0, 8)
-	for _, matcher := range matchers {
-		if isEquality(matcher) {
-			pair, found := part.findPair(matcher.Name, matcher.Value)
-			if !found {
-				return nil
-			}
-			postings = append(postings, part.getPostings(pair))
-		}
+	s.selectedRange.extend(minTime, maxTime)
+	hasLaterSeries := len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].End > r.barrier.seriesCount
+	if hasLaterSeries || uint64(minTime-s.selectedRange.minTime) > maxSelectionSlack || uint64(s.selectedRange.maxTime-maxTime) > maxSelectionSlack {
+		s.Runs, s.absent, s.selectedRange = nil, runs.Unite([]runs.List{s.Runs, s.absent}), requested
+	} else if s.absentEpoch == r.epoch && s.absentRange == s.selectedRange {
+		return false
 	}
-	slices.SortFunc(postings, func(a, b runs.List) int { return cmp.Compare(len(a), len(b)) })
-	for _, list := range postings {
-		candidates = runs.Intersect(candidates, list)
+	parts := r.view.listParts(runs.Run{Start: s.matchedEnd, End: r.barrier.seriesCount}, s.matchedMinTime)
+	if matched := r.matchSeries(r.view.appendReturnedParts(parts, runs.Run{End: r.barrier.seriesCount}), s.matchers); len(matched) > 0 {
+		s.absent = runs.Unite([]runs.List{s.absent, runs.Subtract(matched, s.Runs)})
 	}
-	for _, matcher := range matchers {
-		if len(candidates) > 0 && !isEquality(matcher) && (matcher.Type != labels.MatchRegexp || matcher.Value != ".*") {
-			candidates = applyMatcher(part, matcher, candidates)
-		}
+	s.matchedEnd, s.absentRange, s.absentEpoch = max(s.matchedEnd, r.barrier.seriesCount), s.selectedRange, r.epoch
+	present := r.filterByTime(s.absent, s.absentRange.minTime, s.absentRange.maxTime)
+	present = runs.Intersect(present, runs.FromRange(0, r.barrier.seriesCount))
+	if len(present) > 0 {
+		s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, present}), runs.Subtract(s.absent, present)
 	}
-	return candidates
+	hasChanged = !slices.Equal(s.Runs, selection.Runs)
+	if hasChanged {
+		s.IDs = s.Runs.Expand()
+	} else {
+		s.IDs, s.Runs = selection.IDs, selection.Runs
+	}
+	*selection = s
+	return hasChanged
 }
 
-// applyMatcher returns the candidates that satisfy matcher. A missing label has the value "".
-func applyMatcher(part indexPart, matcher *labels.Matcher, candidates runs.List) runs.List {
-	// differing holds the candidates whose result is not that of a missing label.
-	var differing []runs.List
-	matchesMissing := matcher.Matches("")
-	values := matcher.SetMatches()
-	if matcher.Type == labels.MatchNotEqual {
-		values = []string{matcher.Value}
-	}
-	pairCount, getPair := part.listPairs(matcher.Name)
-	switch {
-	case len(values) > 0 && !slices.Contains(values, ""):
-		for _, value := range values {
-			if pair, found := part.findPair(matcher.Name, value); found {
-				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair)))
-			}
-		}
-	case candidates.Count() < pairCount:
-		differing = []runs.List{nil}
-		for id := range candidates.All {
-			if matcher.Matches(part.findLabelValue(id, matcher.Name)) != matchesMissing {
-				differing[0] = differing[0].AppendID(id)
-			}
-		}
-	default:
-		for index := range pairCount {
-			if pair := getPair(index); matcher.Matches(part.getPairValue(pair)) != matchesMissing {
-				differing = append(differing, runs.Intersect(candidates, part.getPostings(pair)))
-			}
+// extendMinTime returns the least time for which listParts gives the same parts as for minTime.
+func (v *view) extendMinTime(minTime int64) int64 {
+	for _, archive := range slices.Backward(v.archives) {
+		if archive.MaxEndTime <= minTime {
+			return archive.MaxEndTime
 		}
 	}
-	if matchesMissing {
-		return runs.Subtract(candidates, runs.Unite(differing))
-	}
-	return runs.Unite(differing)
+	return minTimestamp
 }

@@ -8,11 +8,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"panedb/internal/panics"
+	"panedb/internal/store/mapped"
 	"panedb/internal/topology"
 )
 
@@ -40,6 +41,11 @@ type Store struct {
 	savedRetired    *retiredSet
 	retiredFileName string
 
+	// tierMutex orders the changes that move series between the tiers of the index.
+	tierMutex sync.Mutex
+	// verified is reset at the start of each read, merge and search by the writer.
+	verified mapped.VerifiedPages
+
 	writer writerState
 
 	// compactedAt is the time of the first compaction since the last checkpoint, or nil.
@@ -55,8 +61,6 @@ type Store struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
-
-	removeFaultHandler func()
 }
 
 // writerState is used only by the writer methods.
@@ -90,13 +94,16 @@ type writerState struct {
 }
 
 // Open opens the checkpoint that manifest describes; nil opens an empty Store.
-// It returns ErrCorrupt if the manifest or a file is invalid. Large block files
+// It returns ErrCorrupt if the manifest or a file is invalid. Large files
 // are verified only as they are read.
 func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	options.Lateness = cmp.Or(options.Lateness, time.Duration(topology.MaxLateness)*time.Millisecond)
 	options.EpochRetention = cmp.Or(options.EpochRetention, DefaultEpochRetention)
 	options.MinHeadBytes = cmp.Or(options.MinHeadBytes, 512<<10)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Memory == nil {
+		options.Memory = NewMemory(nil)
+	}
 
 	state := checkpointState{pendingCutoff: math.MinInt64, retirementCutoff: math.MinInt64, retired: &retiredSet{}, pendingChange: noHistoryChange}
 	var names fileNames
@@ -106,18 +113,20 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 			return nil, err
 		}
 	}
-	var initial *view
-	err = panics.Catch(func() (err error) {
-		initial, err = openFiles(directory, names, state)
-		return err
-	})
-	if err != nil {
-		return nil, classifyError(err)
-	}
-
 	s := &Store{
 		directory: directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
-		savedRetired: initial.retired, retiredFileName: names.retired,
+		savedRetired: state.retired, retiredFileName: names.retired,
+	}
+	initial := new(view)
+	s.resetView(initial, state)
+	err = s.openFiles(initial, names)
+	initial.activate()
+	if err != nil {
+		initial.release()
+		return nil, classifyError(err)
+	}
+	if slices.ContainsFunc(initial.segments, func(g *segment) bool { return !g.listed }) {
+		s.compactedAt.Store(new(time.Time)) // A checkpoint is due, to release the files that were converted.
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.current.Store(initial)
@@ -134,7 +143,6 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	}
 	s.refreshWriterView()
 	s.publishLoad()
-	s.removeFaultHandler = panics.AddFaultHandler(s.handleFault)
 	return s, nil
 }
 
@@ -147,9 +155,8 @@ func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	s.background.Wait()
-	s.removeFaultHandler()
 	s.updateView(func(next *view) {
-		*next = view{heads: []*head{newHead(0, 0)}, memtables: []*memtable{newMemtable(0)}, retired: &retiredSet{}}
+		s.resetView(next, checkpointState{retired: &retiredSet{}})
 	})
 	s.writer.nextID = 0
 	s.refreshWriterView()
@@ -231,15 +238,20 @@ func (s *Store) refreshWriterView() {
 	if w.view == s.current.Load() {
 		return
 	}
-	if w.view != nil {
+	previous := w.view
+	w.view = s.acquireView()
+	if previous != nil {
+		// The last appends checked their series against the previous tiers.
+		if previous.tierVersion != w.view.tierVersion {
+			w.head.returnCount.Add(1)
+		}
 		// Unmapping a sealed head takes milliseconds, so the writer does not wait for it.
-		if previous := w.view; s.lifetime.Err() == nil {
+		if s.lifetime.Err() == nil {
 			s.background.Go(previous.release)
 		} else {
 			previous.release()
 		}
 	}
-	w.view = s.acquireView()
 	w.head, w.memtable = w.view.heads[len(w.view.heads)-1], w.view.memtables[len(w.view.memtables)-1]
 }
 
@@ -255,9 +267,9 @@ func (s *Store) Stats() Stats {
 		stats.BlockBytes += block.file.Size()
 		stats.BlockSamples += block.sampleCount
 	}
-	for _, segment := range current.segments {
+	for _, segment := range slices.Concat(current.segments, current.archives) {
 		stats.IndexBytes += segment.file.Size()
 	}
-	stats.IndexedSeries = int(current.memtables[len(current.memtables)-1].getRange().End) - current.retired.ids.Count()
+	stats.IndexedSeries = int(current.memtables[len(current.memtables)-1].GetRange().End) - current.retired.ids.Count()
 	return stats
 }

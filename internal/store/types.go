@@ -98,6 +98,8 @@ type Options struct {
 	// MinHeadBytes is the size below which the head never asks for a checkpoint
 	// because of its size. The default is 512 KiB.
 	MinHeadBytes int
+	// Memory is shared by the stores of a node. The default has no limit.
+	Memory *Memory
 	// OnCorruption, if set, is called once, on any goroutine, when the open Store
 	// finds a corrupt file. It must not block or call the Store.
 	OnCorruption func(error)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
 )
 
@@ -32,20 +33,39 @@ type view struct {
 	// but no two of them hold an undeleted sample of one series at one timestamp.
 	blocks []*block
 	heads  []*head
-	// segments, then memtables, cover disjoint ascending ranges of series IDs.
-	segments  []*segment
-	memtables []*memtable
-	retired   *retiredSet
-	deletions deletionList
+	// segments descend by size, memtables ascend by ID and archives by MaxEndTime: see tiers.go.
+	segments, archives []*segment
+	memtables          []*memtable
+	// version is unique in the process. tierVersion is the version of the last view that
+	// changed the archives or activated a series.
+	version, tierVersion uint64
+	retired              *retiredSet
+	deletions            deletionList
 
 	// The remaining fields are derived by activate.
-	indexParts []indexPart
-	// lookupOrder holds the segments, those most likely to hold an active series first.
-	lookupOrder []*segment
 	// sealedMaxTime is the newest timestamp outside the last head.
 	sealedMaxTime int64
 	// firstBlockEnd is the least maxTime of the blocks, or math.MaxInt64.
 	firstBlockEnd int64
+}
+
+var lastViewVersion atomic.Uint64
+
+// resetView gives v no files, an empty head and an empty memtable.
+func (s *Store) resetView(v *view, state checkpointState) {
+	version := lastViewVersion.Add(1)
+	*v = view{
+		heads: []*head{s.newHead(0, state.deletionCount)}, memtables: []*memtable{s.newMemtable(state.nextID)},
+		retired: state.retired, deletions: state.deletions, version: version, tierVersion: version,
+	}
+}
+
+func (v *view) addSegment(added *segment) {
+	if added.IsArchive {
+		v.archives = append(v.archives, added)
+	} else {
+		v.segments = append(v.segments, added)
+	}
 }
 
 // clone returns a copy to modify and activate.
@@ -53,6 +73,7 @@ func (v *view) clone() *view {
 	return &view{
 		blocks: slices.Clone(v.blocks), heads: slices.Clone(v.heads),
 		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions,
+		archives: slices.Clone(v.archives), version: lastViewVersion.Add(1), tierVersion: v.tierVersion,
 	}
 }
 
@@ -66,18 +87,8 @@ func (v *view) activate() *view {
 	for _, head := range v.heads[:len(v.heads)-1] {
 		v.sealedMaxTime = max(v.sealedMaxTime, head.maxTime.Load())
 	}
-	for _, segment := range v.segments {
-		v.indexParts = append(v.indexParts, segment)
-	}
-	for _, memtable := range v.memtables {
-		v.indexParts = append(v.indexParts, memtable)
-	}
-	// Large segments come first, and among them the newest.
-	v.lookupOrder = slices.Clone(v.segments)
-	slices.SortFunc(v.lookupOrder, func(a, b *segment) int {
-		const large = maxMergedSeries / 8
-		return cmp.Or(cmp.Compare(min(len(b.hashes), large), min(len(a.hashes), large)), cmp.Compare(b.firstID, a.firstID))
-	})
+	slices.SortStableFunc(v.segments, func(a, b *segment) int { return cmp.Compare(b.CountSeries(), a.CountSeries()) })
+	slices.SortStableFunc(v.archives, func(a, b *segment) int { return cmp.Compare(a.MaxEndTime, b.MaxEndTime) })
 	v.visitResources((*resource).retain)
 	v.free = func() { v.visitResources((*resource).release) }
 	v.retain()
@@ -87,6 +98,9 @@ func (v *view) activate() *view {
 func (v *view) visitResources(visit func(*resource)) {
 	for _, head := range v.heads {
 		visit(&head.resource)
+	}
+	for _, memtable := range v.memtables {
+		visit(&memtable.resource)
 	}
 	for _, file := range v.listFiles() {
 		visit(&file.resource)
@@ -98,22 +112,27 @@ func (v *view) listFiles() []*storedFile {
 	for _, block := range v.blocks {
 		files = append(files, &block.storedFile)
 	}
-	for _, segment := range v.segments {
+	for _, segment := range slices.Concat(v.segments, v.archives) {
 		files = append(files, &segment.storedFile)
 	}
 	return files
 }
 
-// findIndexPart returns the only part that can hold id, or nil.
-func (v *view) findIndexPart(id SeriesID) indexPart {
-	for index := len(v.memtables) - 1; index >= 0; index-- {
-		if id >= v.memtables[index].firstID {
-			return v.memtables[index]
+// findIndexPart returns a part that holds id if any does. It may otherwise return nil.
+func (v *view) findIndexPart(id SeriesID) index.Part {
+	for _, active := range slices.Backward(v.memtables) {
+		if id >= active.GetFirstID() {
+			return active.Memtable
 		}
 	}
-	for _, segment := range v.segments {
-		if id < segment.endID {
-			return segment
+	for _, active := range v.segments {
+		if active.Contains(id) {
+			return active.Segment
+		}
+	}
+	for _, archive := range slices.Backward(v.archives) {
+		if archive.Contains(id) {
+			return archive.Segment
 		}
 	}
 	return nil
@@ -122,7 +141,7 @@ func (v *view) findIndexPart(id SeriesID) indexPart {
 // findMetric returns the metric hash of a series.
 func (v *view) findMetric(id SeriesID) (metric uint32, found bool) {
 	if part := v.findIndexPart(id); part != nil {
-		return part.findMetric(id)
+		return part.FindMetric(id)
 	}
 	return 0, false
 }

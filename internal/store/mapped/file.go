@@ -5,13 +5,16 @@
 //
 //	header:         | magic 7 bytes | version u8 |
 //	section:        bytes, starting at a multiple of 8
-//	page checksums: one CRC-32C u32 for each 64 KiB before them
+//	page checksums: one CRC-32C u32 for each page before them
 //	section table:  | offset u64 | size u64 | for each section
-//	trailer:        | offset of the page checksums u64 | section count u32 | CRC-32C u32 |
+//	trailer:        | offset of the page checksums u64 | section count u16 | log2 of the page size u16 | CRC-32C u32 |
 //
-// The trailer's checksum covers everything from the page checksums on, and Open
-// verifies it. Pages are verified on request, each once, so that opening a file
-// does not read it. Integers are little-endian, as the supported CPUs are.
+// The trailer's checksum covers the section table and the trailer, and Open verifies
+// it. A page is verified whenever it is read, so opening a file does not read it, and
+// damage at any time is detected. Integers are little-endian, as the supported CPUs are.
+//
+// Older files have 0 for the page size. Their pages have 64 KiB, and their trailer's
+// checksum also covers the page checksums.
 package mapped
 
 import (
@@ -20,15 +23,19 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math/rand/v2"
 	"os"
-	"sync/atomic"
+	"runtime/debug"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	pageSize    = 64 << 10
+	// A read of a few bytes verifies a whole page, and a page costs 4 bytes of disk.
+	pageShift   = 9
+	pageSize    = 1 << pageShift
 	headerSize  = 8
 	trailerSize = 16
 )
@@ -54,13 +61,17 @@ type File struct {
 	pages     []byte
 	checksums []uint32
 	sections  []extent
-	verified  []atomic.Bool
+	format    Format
+	pageShift uint
+	// key is random. It identifies the file in verified.
+	key      uint64
+	verified *VerifiedPages
 }
 
 type extent struct{ offset, size uint64 }
 
-// Open maps the file at path and validates its header and trailer.
-func Open(path string, format Format) (*File, error) {
+// Open maps the file at path, which must have one of formats, and validates its header and trailer.
+func Open(path string, verified *VerifiedPages, formats ...Format) (*File, error) {
 	descriptor, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -72,42 +83,44 @@ func Open(path string, format Format) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &File{path: path}
+	file := &File{path: path, key: rand.Uint64(), verified: verified}
 	if info.Size() < headerSize+trailerSize {
 		return nil, file.Errorf("size %d is below the minimum", info.Size())
 	}
 	if file.data, err = unix.Mmap(int(descriptor.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED); err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	if err := file.parse(format); err != nil {
+	if err := file.CatchDamage(func() error { return file.parse(formats) }); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return file, nil
 }
 
-func (f *File) parse(format Format) error {
+func (f *File) parse(formats []Format) error {
 	size := uint64(len(f.data))
 	trailer := f.data[size-trailerSize:]
-	pagesSize := binary.LittleEndian.Uint64(trailer)
-	if pagesSize < headerSize || pagesSize > size-trailerSize || pagesSize%8 != 0 ||
-		crc32.Checksum(f.data[pagesSize:size-4], castagnoli) != binary.LittleEndian.Uint32(trailer[12:]) {
+	pagesSize, sectionCount := binary.LittleEndian.Uint64(trailer), uint64(binary.LittleEndian.Uint16(trailer[8:]))
+	tableOffset := size - trailerSize - 16*sectionCount
+	checkedOffset := tableOffset
+	f.pageShift = uint(binary.LittleEndian.Uint16(trailer[10:]))
+	if f.pageShift == 0 {
+		f.pageShift, checkedOffset = 16, pagesSize
+	}
+	if tableOffset > size || pagesSize < headerSize || pagesSize > tableOffset || pagesSize%8 != 0 ||
+		crc32.Checksum(f.data[checkedOffset:size-4], castagnoli) != binary.LittleEndian.Uint32(trailer[12:]) {
 		return f.Errorf("the trailer fails its checksum")
 	}
-	pageCount := (pagesSize + pageSize - 1) / pageSize
-	tableOffset := pagesSize + 4*pageCount
-	sectionCount := uint64(binary.LittleEndian.Uint32(trailer[8:]))
-	if tableOffset+16*sectionCount+trailerSize != size {
+	if pageCount := (pagesSize-1)>>f.pageShift + 1; f.pageShift > 16 || pagesSize+4*pageCount != tableOffset {
 		return f.Errorf("size %d does not match the trailer", size)
 	}
-	f.pages = f.data[:pagesSize]
-	f.checksums = castSlice[uint32](f.data[pagesSize:tableOffset])
-	f.verified = make([]atomic.Bool, pageCount)
-	if err := f.verifyPages(0, headerSize); err != nil {
+	f.pages, f.checksums = f.data[:pagesSize], castSlice[uint32](f.data[pagesSize:tableOffset])
+	if err := f.verifyPage(0); err != nil {
 		return err
 	}
-	if magic := string(f.data[:headerSize-1]); magic != format.Magic || sectionCount != uint64(format.SectionCount) || f.data[headerSize-1] != format.Version {
-		return fmt.Errorf("%s has format %q version %d, expected %q version %d", f.path, magic, f.data[headerSize-1], format.Magic, format.Version)
+	f.format = Format{string(f.data[:headerSize-1]), f.data[headerSize-1], int(sectionCount)}
+	if !slices.Contains(formats, f.format) {
+		return fmt.Errorf("%s has format %q version %d, expected %q version %d", f.path, f.format.Magic, f.format.Version, formats[0].Magic, formats[0].Version)
 	}
 	for table := f.data[tableOffset : size-trailerSize]; len(table) > 0; table = table[16:] {
 		section := extent{binary.LittleEndian.Uint64(table), binary.LittleEndian.Uint64(table[8:])}
@@ -130,58 +143,46 @@ func (f *File) Path() string { return f.path }
 // Size returns the size of the file in bytes.
 func (f *File) Size() int64 { return int64(len(f.data)) }
 
-// FindOffset returns the offset in the file of a memory address, if it is mapped there.
-func (f *File) FindOffset(address uintptr) (offset uintptr, isMapped bool) {
-	offset = address - uintptr(unsafe.Pointer(unsafe.SliceData(f.data)))
-	return offset, offset < uintptr(len(f.data))
+// Version returns the version of the file's format.
+func (f *File) Version() byte { return f.format.Version }
+
+// memoryFault is the panic value of a memory fault; see debug.SetPanicOnFault.
+type memoryFault interface {
+	error
+	Addr() uintptr
+}
+
+// ExplainPanic returns an ErrInvalid if cause is a fault in this file or any failed checksum, or else nil.
+func (f *File) ExplainPanic(cause any) error {
+	err, _ := cause.(error)
+	if errors.Is(err, ErrInvalid) {
+		return err
+	}
+	if fault, isFault := errors.AsType[memoryFault](err); isFault {
+		if offset := fault.Addr() - uintptr(unsafe.Pointer(unsafe.SliceData(f.data))); offset < uintptr(len(f.data)) {
+			return f.Errorf("the page at offset %d cannot be read", offset)
+		}
+	}
+	return nil
+}
+
+// CatchDamage returns the result of read, or the ErrInvalid that explains its panic.
+func (f *File) CatchDamage(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = f.ExplainPanic(cause)
+			if err == nil {
+				panic(cause)
+			}
+		}
+	}()
+	return read()
 }
 
 // Close unmaps the file and invalidates its sections.
 func (f *File) Close() {
 	_ = unix.Munmap(f.data) // It fails only for a slice that Mmap did not return.
-}
-
-// Section returns a section as a slice of a pointer-free T, without verifying it.
-func Section[T any](file *File, index int) []T {
-	section := file.sections[index]
-	return castSlice[T](file.pages[section.offset : section.offset+section.size])
-}
-
-// VerifyAll verifies the whole file. It then removes the pages from the resident
-// set, so that only those in use count toward it; they stay in the page cache.
-func (f *File) VerifyAll() error {
-	err := f.verifyPages(0, uint64(len(f.pages)))
-	_ = unix.Madvise(f.data, unix.MADV_DONTNEED) // Advice only.
-	return err
-}
-
-// VerifySections verifies whole sections.
-func (f *File) VerifySections(indexes ...int) error {
-	for _, index := range indexes {
-		if err := f.VerifyRange(index, 0, int(f.sections[index].size)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// VerifyRange verifies the bytes [start, end) of a section.
-func (f *File) VerifyRange(index, start, end int) error {
-	offset := f.sections[index].offset
-	return f.verifyPages(offset+uint64(start), offset+uint64(end))
-}
-
-func (f *File) verifyPages(start, end uint64) error {
-	for page := start / pageSize; page*pageSize < end; page++ {
-		if f.verified[page].Load() {
-			continue
-		}
-		if crc32.Checksum(f.pages[page*pageSize:min((page+1)*pageSize, uint64(len(f.pages)))], castagnoli) != f.checksums[page] {
-			return f.Errorf("the page at offset %d fails its checksum", page*pageSize)
-		}
-		f.verified[page].Store(true)
-	}
-	return nil
 }
 
 func castSlice[T any](data []byte) []T {

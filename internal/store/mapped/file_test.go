@@ -11,7 +11,7 @@ import (
 var testFormat = Format{Magic: "PANETST", Version: 1, SectionCount: 3}
 
 func writeTestFile(t testing.TB, numbers []uint64) *File {
-	writer, err := Create(filepath.Join(t.TempDir(), "file"), testFormat)
+	writer, err := Create(filepath.Join(t.TempDir(), "file"), testFormat, new(VerifiedPages))
 	require.NoError(t, err)
 	writer.Append([]byte("ab"))
 	writer.EndSection([]byte("c"))
@@ -25,7 +25,7 @@ func writeTestFile(t testing.TB, numbers []uint64) *File {
 
 func verifyContent(t testing.TB, path string, content []byte) error {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	file, err := Open(path, testFormat)
+	file, err := Open(path, new(VerifiedPages), testFormat)
 	if err != nil {
 		return err
 	}
@@ -40,11 +40,11 @@ func TestSectionsRoundTrip(t *testing.T) {
 	}
 	file := writeTestFile(t, numbers)
 	require.NoError(t, file.VerifyAll())
-	require.Equal(t, []byte("abc"), Section[byte](file, 0))
-	require.Empty(t, Section[uint32](file, 1))
-	require.Equal(t, numbers, Section[uint64](file, 2))
+	require.Equal(t, []byte("abc"), GetSection[byte](file, 0).Unverified)
+	require.Empty(t, GetSection[uint32](file, 1).Unverified)
+	require.Equal(t, numbers, GetSection[uint64](file, 2).Unverified)
 
-	_, err := Open(file.Path(), Format{Magic: testFormat.Magic, Version: 2, SectionCount: 3})
+	_, err := Open(file.Path(), new(VerifiedPages), Format{Magic: testFormat.Magic, Version: 2, SectionCount: 3})
 	require.ErrorContains(t, err, "version 1, expected")
 	require.NotErrorIs(t, err, ErrInvalid, "a file of another version must not be treated as corrupt")
 }
@@ -64,7 +64,7 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 
 func TestFailedWriteDeletesTheFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	writer, err := Create(path, testFormat)
+	writer, err := Create(path, testFormat, new(VerifiedPages))
 	require.NoError(t, err)
 	require.NoError(t, writer.file.Close())
 	writer.EndSection(make([]byte, 1<<20))

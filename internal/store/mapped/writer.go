@@ -13,6 +13,8 @@ import (
 // Writer writes the sections of a new file in order. Finish reports any write error.
 type Writer struct {
 	format       Format
+	verified     *VerifiedPages
+	isFinished   bool
 	file         *os.File
 	buffer       *bufio.Writer
 	pages        pageChecksummer
@@ -58,13 +60,13 @@ func (p *pageChecksummer) addChecksums(data []byte) {
 
 // Create starts the file at path, which must not exist. The caller must call
 // Finish or Abort.
-func Create(path string, format Format) (*Writer, error) {
+func Create(path string, format Format, verified *VerifiedPages) (*Writer, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{format: format, file: file, pages: pageChecksummer{file: file}, sectionStart: headerSize}
-	writer.buffer = bufio.NewWriterSize(&writer.pages, 4*pageSize)
+	writer := &Writer{format: format, verified: verified, file: file, pages: pageChecksummer{file: file}, sectionStart: headerSize}
+	writer.buffer = bufio.NewWriterSize(&writer.pages, 256<<10)
 	writer.Append(append([]byte(format.Magic), format.Version))
 	return writer, nil
 }
@@ -73,6 +75,12 @@ func Create(path string, format Format) (*Writer, error) {
 func (w *Writer) Append(data []byte) {
 	_, _ = w.buffer.Write(data) // The buffer keeps the error for Flush.
 	w.size += uint64(len(data))
+}
+
+// AppendString is Append for a string.
+func (w *Writer) AppendString(text string) {
+	_, _ = w.buffer.WriteString(text) // The buffer keeps the error for Flush.
+	w.size += uint64(len(text))
 }
 
 // EndSection adds data to the current section and starts the next one.
@@ -90,24 +98,26 @@ func (w *Writer) Finish() (*File, error) {
 	err := w.buffer.Flush()
 	if err == nil {
 		tail := append(append([]byte(nil), AsBytes(w.pages.checksums)...), AsBytes(w.sections)...)
-		tail = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(tail, w.size), uint32(len(w.sections)))
-		_, err = w.file.Write(binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoli)))
+		tail = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(tail, w.size), uint32(len(w.sections))|pageShift<<16)
+		_, err = w.file.Write(binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail[4*len(w.pages.checksums):], castagnoli)))
 	}
 	if err == nil {
 		err = errors.Join(w.file.Sync(), w.file.Close())
 	}
 	var file *File
 	if err == nil {
-		file, err = Open(w.file.Name(), w.format)
+		file, err = Open(w.file.Name(), w.verified, w.format)
 	}
-	if err != nil {
-		w.Abort()
-	}
+	w.isFinished = err == nil
+	w.Abort()
 	return file, err
 }
 
-// Abort deletes the unfinished file.
+// Abort deletes the file, unless Finish has succeeded.
 func (w *Writer) Abort() {
+	if w.isFinished {
+		return
+	}
 	_ = w.file.Close()
 	_ = os.Remove(w.file.Name())
 }

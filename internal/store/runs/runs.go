@@ -1,7 +1,7 @@
 // Package runs implements sets of uint32 as sorted lists of intervals.
 //
-// The series of one host have consecutive IDs, so postings are short in this form,
-// and a List can be used directly from a mapped file. Intersect and Subtract skip
+// The series of one host have consecutive IDs, so postings are short in this form.
+// Intersect and Subtract skip
 // ahead exponentially, so their cost follows the smaller operand and the result.
 package runs
 
@@ -33,17 +33,6 @@ func (l List) AppendRun(run Run) List {
 		return l
 	}
 	return append(l, run)
-}
-
-// Concat adds the elements of later, which all follow those of l. It may modify or
-// return either list.
-func (l List) Concat(later List) List {
-	if len(l) == 0 {
-		return later
-	} else if len(later) == 0 {
-		return l
-	}
-	return append(l.AppendRun(later[0]), later[1:]...)
 }
 
 // AppendID is AppendRun for one element.
@@ -147,6 +136,17 @@ func Intersect(a, b List) List {
 		}
 	}
 	return result
+}
+
+// Overlap reports whether a and b share an element.
+func Overlap(a, b List) bool {
+	for len(a) > 0 && len(b) > 0 {
+		if a[0].End > b[0].Start && b[0].End > a[0].Start {
+			return true
+		}
+		a, b = b, a.skipTo(b[0].Start)
+	}
+	return false
 }
 
 // estimateIntersection returns the likely length of the intersection of two

@@ -1,0 +1,199 @@
+package index
+
+import (
+	"math"
+	"math/bits"
+	"runtime"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
+)
+
+// ResolveBatchLength is the number of lookups whose cache misses are overlapped.
+const ResolveBatchLength = 64
+
+// Lookup is a search for up to ResolveBatchLength series in several parts.
+type Lookup struct {
+	Hashes []serieskey.Hash
+	IDs    []uint32
+	// Pending holds the indexes into Hashes and IDs that are still unresolved.
+	Pending []int32
+	// Retired series are ignored.
+	Retired runs.List
+	// VerifiesMisses makes a miss as trustworthy as a hit, which always proves itself.
+	VerifiesMisses bool
+}
+
+// taggedHash is the hash of a series with its ID XORed into the high word, so one cache
+// miss gives both. The ID must lead back to the row, which completes the comparison of
+// all 128 bits and needs no checksum.
+type taggedHash serieskey.Hash
+
+func tagHash(hash serieskey.Hash, id uint32) taggedHash {
+	return taggedHash{Hi: hash.Hi ^ uint64(id), Lo: hash.Lo}
+}
+
+// hashIndex finds the series of a segment or a memtable by their hashes.
+type hashIndex struct {
+	idSet
+	table  hashTable
+	hashes mapped.Array[taggedHash]
+	// loadArchivedHash, if set, computes an element of hashes, which is then empty.
+	loadArchivedHash func(row int) taggedHash
+}
+
+// matchRow returns the ID of row if it has hash.
+func (x *hashIndex) matchRow(row int, stored taggedHash, hash serieskey.Hash) (id uint32, found bool) {
+	if stored.Lo != hash.Lo || stored.Hi^hash.Hi > math.MaxUint32 {
+		return 0, false
+	}
+	id = uint32(stored.Hi ^ hash.Hi)
+	actualRow, found := x.findRow(id)
+	return id, found && actualRow == row
+}
+
+func (x *hashIndex) loadHash(row int) taggedHash {
+	if x.loadArchivedHash != nil {
+		return x.loadArchivedHash(row)
+	}
+	return x.hashes.Get(row)
+}
+
+func (x *hashIndex) getHash(id uint32) serieskey.Hash {
+	row, _ := x.findRow(id)
+	return serieskey.Hash(tagHash(serieskey.Hash(x.loadHash(row)), id))
+}
+
+// FindHash returns the series with hash that is not in retired, and its row.
+func (x *hashIndex) FindHash(hash serieskey.Hash, retired runs.List) (id uint32, row int, found bool) {
+	return x.probe(hash, retired, false)
+}
+
+func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss bool) (id uint32, row int, found bool) {
+	table := &x.table
+	slots := table.slots.Unverified
+	slot, fingerprint := table.locate(hash)
+	for range slots {
+		entry := slots[slot]
+		if verifiesMiss {
+			entry = table.slots.Get(slot)
+		}
+		if entry == 0 {
+			break
+		}
+		if entry&^table.rowMask == fingerprint {
+			row, found = int(entry&table.rowMask)-1, false
+			if x.loadArchivedHash == nil {
+				id, found = x.matchRow(row, x.hashes.Unverified[row], hash)
+			}
+			if !found {
+				id, found = x.matchRow(row, x.loadHash(row), hash)
+			}
+			if found && (len(retired) == 0 || !retired.Contains(id)) {
+				return id, row, true
+			}
+		}
+		slot = table.getNextSlot(slot)
+	}
+	return 0, 0, false
+}
+
+// ResolveRun sets ids[i] for the leading hashes that the rows from firstRow on have, and counts them.
+func (x *hashIndex) ResolveRun(firstRow int, hashes []serieskey.Hash, ids []uint32, retired runs.List) int {
+	stored := x.hashes.Unverified[min(firstRow, x.hashes.Len()):]
+	var live runs.Run
+	for index, hash := range hashes[:min(len(hashes), len(stored))] {
+		id, found := x.matchRow(firstRow+index, stored[index], hash)
+		if found && id >= live.End {
+			live = retired.FindGap(id)
+		}
+		if !found || id >= live.End {
+			return index
+		}
+		ids[index] = id
+	}
+	return min(len(hashes), len(stored))
+}
+
+// Resolve completes the pending lookups of the series that it holds.
+func (x *hashIndex) Resolve(lookup *Lookup) {
+	x.prefetchHashes(lookup)
+	remainingCount := 0
+	for _, index := range lookup.Pending {
+		if id, _, found := x.probe(lookup.Hashes[index], lookup.Retired, lookup.VerifiesMisses); found {
+			lookup.IDs[index] = id
+		} else {
+			lookup.Pending[remainingCount] = index
+			remainingCount++
+		}
+	}
+	lookup.Pending = lookup.Pending[:remainingCount]
+}
+
+// prefetchHashes loads what probe reads into the CPU cache.
+func (x *hashIndex) prefetchHashes(lookup *Lookup) {
+	table := &x.table
+	slots := table.slots.Unverified
+	var sum uint64
+	for _, index := range lookup.Pending {
+		if slot, _ := table.locate(lookup.Hashes[index]); lookup.VerifiesMisses {
+			table.slots.Prefetch(slot, slot+1)
+		} else {
+			sum += uint64(slots[slot])
+		}
+	}
+	var rows [ResolveBatchLength]uint32
+	rowCount := 0
+	for _, index := range lookup.Pending {
+		const maxProbeCount = 16
+		slot, fingerprint := table.locate(lookup.Hashes[index])
+		for count := 0; count < maxProbeCount && slots[slot] != 0; count, slot = count+1, table.getNextSlot(slot) {
+			if entry := slots[slot]; entry&^table.rowMask == fingerprint {
+				rows[rowCount] = entry&table.rowMask - 1
+				rowCount++
+				break
+			}
+		}
+	}
+	for _, row := range rows[:rowCount] {
+		if int(row) < x.hashes.Len() {
+			sum += x.hashes.Unverified[row].Lo
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// hashTable is an open-addressing table with linear probing. A slot is 0, or
+// holds row + 1 in the bits of rowMask and a fingerprint of the hash in the rest.
+type hashTable struct {
+	slots   mapped.Array[uint32]
+	rowMask uint32
+}
+
+func getRowMask(rowCount int) uint32 { return 1<<bits.Len(uint(rowCount)) - 1 }
+
+func newHashTable(rowCount, slotCount int) hashTable {
+	return hashTable{mapped.Array[uint32]{Unverified: make([]uint32, slotCount+1)}, getRowMask(rowCount)}
+}
+
+func (t *hashTable) insert(row int, hash taggedHash) {
+	slot, fingerprint := t.locate(serieskey.Hash(hash))
+	for t.slots.Unverified[slot] != 0 {
+		slot = t.getNextSlot(slot)
+	}
+	t.slots.Unverified[slot] = fingerprint | uint32(row+1)
+}
+
+// locate does not use the bits of a tag.
+func (t *hashTable) locate(hash serieskey.Hash) (slot int, fingerprint uint32) {
+	high, _ := bits.Mul64(hash.Lo, uint64(len(t.slots.Unverified)))
+	return int(high), uint32(hash.Hi>>32) &^ t.rowMask
+}
+
+func (t *hashTable) getNextSlot(slot int) int {
+	if slot+1 == len(t.slots.Unverified) {
+		return 0
+	}
+	return slot + 1
+}

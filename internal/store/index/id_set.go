@@ -1,0 +1,105 @@
+package index
+
+import (
+	"math/bits"
+
+	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
+)
+
+// idSet maps the IDs of a segment to its rows, in ID order. It is a bitmap that omits its
+// empty words, under a second bitmap of the words that it has. Both are empty if the IDs
+// are all of bounds.
+type idSet struct {
+	bounds        runs.Run
+	groups, words mapped.Array[rankEntry]
+}
+
+// rankEntry is 64 bits of a bitmap, and the number of set bits before them.
+type rankEntry struct{ bits, rank uint64 }
+
+func (e rankEntry) findRank(bit uint32) (rank int, found bool) {
+	mask := uint64(1) << (bit % 64)
+	return int(e.rank) + bits.OnesCount64(e.bits&(mask-1)), e.bits&mask != 0
+}
+
+const groupSpan = 64 * 64
+
+// newIDSet returns the set of ids, which is not empty.
+func newIDSet(ids runs.List) idSet {
+	set := idSet{bounds: runs.Run{Start: ids[0].Start, End: ids[len(ids)-1].End}}
+	if len(ids) == 1 {
+		return set
+	}
+	groups := make([]rankEntry, (set.bounds.End-1-set.bounds.Start)/groupSpan+1)
+	var words []rankEntry
+	var row uint64
+	for id := range ids.All {
+		offset := id - set.bounds.Start
+		group := &groups[offset/groupSpan]
+		if _, found := group.findRank(offset / 64); !found {
+			group.bits |= 1 << (offset / 64 % 64)
+			words = append(words, rankEntry{rank: row})
+		}
+		words[len(words)-1].bits |= 1 << (offset % 64)
+		row++
+	}
+	for index := 1; index < len(groups); index++ {
+		groups[index].rank = groups[index-1].rank + uint64(bits.OnesCount64(groups[index-1].bits))
+	}
+	set.groups.Unverified, set.words.Unverified = groups, words
+	return set
+}
+
+func (s *idSet) findRow(id uint32) (row int, found bool) {
+	offset := id - s.bounds.Start
+	found = offset < s.bounds.End-s.bounds.Start
+	if !found || len(s.groups.Unverified) == 0 {
+		return int(offset), found
+	}
+	word, found := s.groups.Get(int(offset / groupSpan)).findRank(offset / 64)
+	if !found {
+		return 0, false
+	}
+	return s.words.Get(word).findRank(offset)
+}
+
+// GetRange implements Part.
+func (s *idSet) GetRange() runs.Run { return s.bounds }
+
+// Contains implements Part.
+func (s *idSet) Contains(id uint32) bool {
+	_, found := s.findRow(id)
+	return found
+}
+
+// FilterSeries implements Part.
+func (s *idSet) FilterSeries(candidates runs.List) (result runs.List) {
+	candidates = runs.Intersect(candidates, runs.List{s.bounds})
+	if s.groups.Len() == 0 {
+		return candidates
+	}
+	for _, run := range candidates {
+		for offset, end := uint64(run.Start-s.bounds.Start), uint64(run.End-s.bounds.Start); offset < end; offset = (offset | 63) + 1 {
+			group := s.groups.Get(int(offset / groupSpan))
+			if group.bits>>(offset/64%64) == 0 {
+				offset |= groupSpan - 1
+			} else if index, found := group.findRank(uint32(offset / 64)); found {
+				word := s.words.Get(index).bits >> (offset % 64) & (1<<(end-offset) - 1)
+				result = appendWord(result, s.bounds.Start+uint32(offset), word)
+			}
+		}
+	}
+	return result
+}
+
+// appendWord adds firstID + i for each set bit i of word.
+func appendWord(list runs.List, firstID uint32, word uint64) runs.List {
+	for word != 0 {
+		gap := bits.TrailingZeros64(word)
+		end := gap + bits.TrailingZeros64(^(word >> gap))
+		list = list.AppendRun(runs.Run{Start: firstID + uint32(gap), End: firstID + uint32(end)})
+		firstID, word = firstID+uint32(end), word>>end
+	}
+	return list
+}

@@ -1,0 +1,149 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/store/runs"
+)
+
+// postingsBytesPerRow is the size of the postings that take as long to decode as one
+// label of one series takes to read.
+const postingsBytesPerRow = 16
+
+func isEquality(matcher *labels.Matcher) bool {
+	return matcher.Type == labels.MatchEqual && matcher.Value != ""
+}
+
+// Match returns the candidates that part holds and that satisfy matchers. It intersects
+// the shortest postings first and evaluates expressions last.
+func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.List {
+	if len(candidates) == 0 {
+		return nil
+	}
+	type equality struct {
+		name string
+		pair uint32
+		size int
+	}
+	equalities := make([]equality, 0, 8)
+	for _, matcher := range matchers {
+		if isEquality(matcher) {
+			pair, found := part.findPair(matcher.Name, matcher.Value)
+			if !found {
+				return nil
+			}
+			equalities = append(equalities, equality{matcher.Name, pair, part.getPostingsSize(pair)})
+		}
+	}
+	if len(equalities) == 0 {
+		candidates = part.FilterSeries(candidates)
+	}
+	slices.SortFunc(equalities, func(a, b equality) int { return cmp.Compare(a.size, b.size) })
+	for index, next := range equalities {
+		if index == 0 || next.size <= postingsBytesPerRow*candidates.Count() {
+			candidates = part.IntersectPostings(candidates, next.pair)
+		} else {
+			candidates = filterRows(part, candidates, next.name, func(pair uint32) bool { return pair == next.pair })
+		}
+	}
+	for _, matcher := range matchers {
+		if len(candidates) > 0 && !isEquality(matcher) && (matcher.Type != labels.MatchRegexp || matcher.Value != ".*") {
+			candidates = applyMatcher(part, matcher, candidates)
+		}
+	}
+	return candidates
+}
+
+// applyMatcher returns the candidates that satisfy matcher. A missing label has the value "".
+func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List) runs.List {
+	matchesMissing := matcher.Matches("")
+	matchesPair := func(pair uint32) bool {
+		if pair == NoPair || matcher.Value == "" {
+			return matchesMissing == (pair == NoPair)
+		}
+		return matcher.Matches(part.GetPairValue(pair))
+	}
+	// differing holds the pairs whose result is not that of a missing label.
+	var differing []uint32
+	values := matcher.SetMatches()
+	if matcher.Type == labels.MatchNotEqual {
+		values = []string{matcher.Value}
+	}
+	pairCount, getPair := part.ListPairs(matcher.Name)
+	rowCount := candidates.Count()
+	switch {
+	case len(values) > 0 && !slices.Contains(values, ""):
+		for _, value := range values {
+			if pair, found := part.findPair(matcher.Name, value); found {
+				differing = append(differing, pair)
+			}
+		}
+	case rowCount < 2*pairCount:
+		return filterRows(part, candidates, matcher.Name, matchesPair)
+	default:
+		for index := range pairCount {
+			if pair := getPair(index); matchesPair(pair) != matchesMissing {
+				differing = append(differing, pair)
+			}
+		}
+	}
+	// Each list also costs an allocation and a share of the union.
+	cost := 4 * postingsBytesPerRow * len(differing)
+	for _, pair := range differing {
+		cost += part.getPostingsSize(pair)
+	}
+	if cost > postingsBytesPerRow*rowCount {
+		return filterRows(part, candidates, matcher.Name, matchesPair)
+	}
+	lists := make([]runs.List, len(differing))
+	for index, pair := range differing {
+		lists[index] = part.IntersectPostings(candidates, pair)
+	}
+	if matchesMissing {
+		return runs.Subtract(candidates, runs.Unite(lists))
+	}
+	return runs.Unite(lists)
+}
+
+// filterRows returns the candidates whose pair with name, or NoPair, is accepted.
+func filterRows(part Part, candidates runs.List, name string, accept func(pair uint32) bool) (result runs.List) {
+	var cache [64]struct {
+		pair                uint32
+		isValid, isAccepted bool
+	}
+	for id, pair := range IteratePairs(part, candidates, name) {
+		entry := &cache[pair%uint32(len(cache))]
+		if !entry.isValid || entry.pair != pair {
+			entry.pair, entry.isValid, entry.isAccepted = pair, true, accept(pair)
+		}
+		if entry.isAccepted {
+			result = result.AppendID(id)
+		}
+	}
+	return result
+}
+
+// IteratePairs yields each of ids, which part must hold, and its pair with name, or NoPair.
+func IteratePairs(part Part, ids runs.List, name string) func(yield func(id, pair uint32) bool) {
+	return func(yield func(id, pair uint32) bool) {
+		remainingCount := ids.Count()
+		length := min(remainingCount, 256)
+		batch, pairs, locations := make([]uint32, 0, length), make([]uint32, length), make([]Location, 0, length)
+		for id := range ids.All {
+			batch, remainingCount = append(batch, id), remainingCount-1
+			if len(batch) < length && remainingCount > 0 {
+				continue
+			}
+			part.ReadPairs(name, part.LocateLabels(locations, batch), pairs)
+			for index, member := range batch {
+				if !yield(member, pairs[index]) {
+					return
+				}
+			}
+			batch = batch[:0]
+		}
+	}
+}

@@ -1,0 +1,81 @@
+// Package index maps between the labels, the hashes and the IDs of series.
+//
+// A Memtable holds the newest series of a store, and immutable Segments in mapped files
+// hold the others. An archive is a Segment of series that have ended: it leaves out what
+// only writes need. A pair is a distinct label name and value, numbered within one Part.
+//
+// Methods of a Segment verify what they read, and panic as mapped.Array does.
+// docs/storage-formats.md describes the file.
+package index
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/runs"
+)
+
+// NoPair stands for a missing label.
+const NoPair = math.MaxUint32
+
+const (
+	metricNameLabel = "__name__"
+	jobLabel        = "job"
+	instanceLabel   = "instance"
+)
+
+// Source is what WriteSegment reads. Returned strings and lists are read-only.
+// Label values may point into a mapped file; label names do not.
+type Source interface {
+	ListNames() []string
+	// ListPairs returns the number of pairs with name, and a function that maps
+	// 0..count-1 to them in ascending order.
+	ListPairs(name string) (count int, getPair func(index int) uint32)
+	GetPairValue(pair uint32) string
+	GetPostings(pair uint32) runs.List
+
+	// appendPairs appends the pairs of a series, sorted by name.
+	appendPairs(buffer []uint32, id uint32) []uint32
+	getHash(id uint32) serieskey.Hash
+}
+
+// Part is a Memtable or a Segment. Methods return the zero value for an ID that it lacks.
+type Part interface {
+	Source
+	// GetRange returns bounds of the IDs.
+	GetRange() runs.Run
+	Contains(id uint32) bool
+	// FilterSeries returns the candidates that the Part holds.
+	FilterSeries(candidates runs.List) runs.List
+	// FindMetric returns the HashMetricName of a series.
+	FindMetric(id uint32) (metric uint32, found bool)
+	// FindProducers sets producers[i] for the leading ids that the Part holds, and counts
+	// them. A producer is a hash of the job and instance labels.
+	FindProducers(ids []uint32, producers []uint64) int
+	AppendLabels(buffer []labels.Label, id uint32) []labels.Label
+	FindLabelValue(id uint32, name string) string
+	// LocateLabels appends, for the leading ids that the Part holds, what ReadPairs needs.
+	LocateLabels(locations []Location, ids []uint32) []Location
+	// ReadPairs sets pairs[i] to the pair with name of locations[i], or to NoPair.
+	ReadPairs(name string, locations []Location, pairs []uint32)
+
+	findPair(name, value string) (pair uint32, found bool)
+	// getPostingsSize returns the approximate bytes of the encoded postings of a pair.
+	getPostingsSize(pair uint32) int
+	// IntersectPostings returns the candidates that have a pair.
+	IntersectPostings(candidates runs.List, pair uint32) runs.List
+}
+
+// Location is the position of the labels of a series in its Part.
+type Location uint64
+
+// HashMetricName returns the hash that groups the rows of a block. A collision is harmless.
+func HashMetricName(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
+// combineProducer takes the hashes of two label values, or 0 for a missing label.
+func combineProducer(jobHash, instanceHash uint64) uint64 {
+	return jobHash*0x9e3779b97f4a7c15 + instanceHash
+}

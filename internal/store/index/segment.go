@@ -1,0 +1,365 @@
+package index
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
+	"panedb/internal/wire"
+)
+
+// The sections of a segment file. A row is a series, in ID order. Pairs are sorted by name,
+// then value. A schema is a metric name and a list of label names. The labels of the series
+// of one schema are consecutive records of equal width.
+const (
+	sectionValues       = iota // the bytes of the label values
+	sectionPostings            // for each pair, its encoded runs.List
+	sectionPairs               // []pairEntry by pair, and a final element
+	sectionLabels              // bits: the records of each schema
+	sectionLocations           // bits: for each row, its schema and then its index in the schema
+	sectionRowProducers        // bits: for each row, an index into sectionProducers
+	sectionHashes              // []taggedHash by row; empty in an archive
+	sectionHashSlots           // []uint32: a hashTable
+	sectionIDGroups            // []rankEntry: idSet.groups
+	sectionIDWords             // []rankEntry: idSet.words
+	sectionProducers           // []uint64: the distinct producers
+	sectionSchemas             // []schema
+	sectionFields              // []field of each schema, sorted by name
+	sectionNames               // wire texts: the sorted label names
+	sectionNameStarts          // []uint32 by name: its first pair, and a final element
+	sectionHeader              // one segmentHeader
+	sectionCount
+)
+
+// Format is that of the files that WriteSegment writes.
+var Format = mapped.Format{Magic: "PANEIDX", Version: 2, SectionCount: sectionCount}
+
+// Tier describes the series of a Segment.
+type Tier struct {
+	// In an archive, no series had a sample at or after MaxEndTime when it was archived.
+	// MinEndTime is the least MaxEndTime of the archives that were merged into it.
+	MinEndTime, MaxEndTime int64
+	IsArchive              bool
+	_                      [7]byte
+}
+
+type segmentHeader struct {
+	Tier
+	idBounds                                  runs.Run
+	rowCount                                  uint32
+	schemaWidth, locationWidth, producerWidth uint8
+	_                                         byte
+}
+
+// pairEntry holds the start offsets of a pair. The next entry holds the ends.
+type pairEntry struct{ valueStart, postingsStart uint32 }
+
+type schema struct {
+	// firstBit is the offset of the first record in sectionLabels.
+	firstBit                                    uint64
+	recordWidth, metric, fieldsStart, fieldsEnd uint32
+}
+
+// field is one label of a schema. Its pair is minPair plus the width bits at offset in a record.
+type field struct {
+	name, minPair, offset uint32
+	width                 uint8
+	_                     [3]byte
+}
+
+// Segment is an immutable Part in a mapped file.
+type Segment struct {
+	segmentHeader
+	hashIndex
+
+	values, postings, labelBits, locations, rowProducers, nameData mapped.Array[byte]
+
+	pairs      mapped.Array[pairEntry]
+	producers  mapped.Array[uint64]
+	schemas    mapped.Array[schema]
+	fields     mapped.Array[field]
+	nameStarts mapped.Array[uint32]
+	// names is decoded at its first use, so an archive that no query reads costs no memory.
+	names atomic.Pointer[nameTable]
+}
+
+// nameTable holds the sorted label names, and the first pair of each, with a final element.
+type nameTable struct {
+	names  []string
+	starts []uint32
+}
+
+// findPairs returns the index of a name, or -1, and its pairs [first, first+count).
+func (t *nameTable) findPairs(name string) (index int, first uint32, count int) {
+	if index, found := slices.BinarySearch(t.names, name); found {
+		return index, t.starts[index], int(t.starts[index+1] - t.starts[index])
+	}
+	return -1, 0, 0
+}
+
+// ListNames implements Source.
+func (t *nameTable) ListNames() []string { return t.names }
+
+// ListPairs implements Source.
+func (t *nameTable) ListPairs(name string) (int, func(int) uint32) {
+	_, first, count := t.findPairs(name)
+	return count, func(index int) uint32 { return first + uint32(index) }
+}
+
+// LoadSegment returns the Segment of a file in Format. It reads only the header of an archive.
+func LoadSegment(file *mapped.File) *Segment {
+	getBytes := func(section int) mapped.Array[byte] { return mapped.GetSection[byte](file, section) }
+	header := mapped.GetSection[segmentHeader](file, sectionHeader)
+	g := &Segment{
+		segmentHeader: header.Get(0),
+		values:        getBytes(sectionValues), postings: getBytes(sectionPostings), labelBits: getBytes(sectionLabels),
+		locations: getBytes(sectionLocations), rowProducers: getBytes(sectionRowProducers), nameData: getBytes(sectionNames),
+		pairs:      mapped.GetSection[pairEntry](file, sectionPairs),
+		producers:  mapped.GetSection[uint64](file, sectionProducers),
+		schemas:    mapped.GetSection[schema](file, sectionSchemas),
+		fields:     mapped.GetSection[field](file, sectionFields),
+		nameStarts: mapped.GetSection[uint32](file, sectionNameStarts),
+	}
+	g.idSet = idSet{g.idBounds, mapped.GetSection[rankEntry](file, sectionIDGroups), mapped.GetSection[rankEntry](file, sectionIDWords)}
+	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries())}
+	g.hashes = mapped.GetSection[taggedHash](file, sectionHashes)
+	if g.IsArchive {
+		g.loadArchivedHash = func(row int) taggedHash {
+			id := g.findID(row)
+			return tagHash(g.computeHash(id), id)
+		}
+	} else {
+		// Every write reads these small sections, so copies spare it their checksums.
+		g.groups, g.words, g.producers = g.groups.Clone(), g.words.Clone(), g.producers.Clone()
+	}
+	return g
+}
+
+// CountSeries returns the number of series.
+func (g *Segment) CountSeries() int { return int(g.rowCount) }
+
+// findID is the inverse of findRow.
+func (s *idSet) findID(row int) uint32 {
+	if s.groups.Len() == 0 {
+		return s.bounds.Start + uint32(row)
+	}
+	wordBit := selectBit(&s.words, row)
+	return s.bounds.Start + uint32(selectBit(&s.groups, wordBit/64)*64+wordBit%64)
+}
+
+// selectBit returns the position of the set bit with a rank.
+func selectBit(entries *mapped.Array[rankEntry], rank int) int {
+	index := sort.Search(entries.Len(), func(index int) bool { return int(entries.Get(index).rank) > rank }) - 1
+	entry := entries.Get(index)
+	for range rank - int(entry.rank) {
+		entry.bits &= entry.bits - 1
+	}
+	return 64*index + bits.TrailingZeros64(entry.bits)
+}
+
+func (g *Segment) computeHash(id uint32) serieskey.Hash {
+	key := make([]byte, 0, 1024)
+	for _, label := range g.AppendLabels(make([]labels.Label, 0, 24), id) {
+		key = serieskey.AppendLabel(key, label.Name, label.Value)
+	}
+	return serieskey.Sum(key)
+}
+
+func (g *Segment) getHash(id uint32) serieskey.Hash {
+	if g.IsArchive {
+		return g.computeHash(id)
+	}
+	return g.hashIndex.getHash(id)
+}
+
+func (g *Segment) getNames() *nameTable {
+	table := g.names.Load()
+	if table == nil {
+		table = &nameTable{wire.NewDecoder(g.nameData.GetAll()).Texts(), slices.Clone(g.nameStarts.GetAll())}
+		g.names.Store(table)
+	}
+	return table
+}
+
+func (g *Segment) getLocation(row int) Location {
+	return Location(mapped.GetBits(&g.locations, uint64(row)*uint64(g.locationWidth), g.locationWidth))
+}
+
+func (g *Segment) splitLocation(location Location) (schemaIndex int, recordIndex uint64) {
+	return int(location & (1<<(g.schemaWidth&63) - 1)), uint64(location) >> (g.schemaWidth & 63)
+}
+
+// FindMetric implements Part.
+func (g *Segment) FindMetric(id uint32) (uint32, bool) {
+	row, found := g.findRow(id)
+	if !found {
+		return 0, false
+	}
+	schemaIndex, _ := g.splitLocation(g.getLocation(row))
+	return g.schemas.Get(schemaIndex).metric, true
+}
+
+// FindProducers implements Part. It runs for every written sample and verifies no row: a
+// producer decides only the order of a scan and who counts as lagging, never an answer.
+func (g *Segment) FindProducers(ids []uint32, producers []uint64) int {
+	count, width := 0, g.producerWidth
+	for ; count < len(ids); count++ {
+		row, found := g.findRow(ids[count])
+		if !found {
+			break
+		}
+		producers[count] = mapped.ReadBits(g.rowProducers.Unverified, uint64(row)*uint64(width), width)
+	}
+	var previous, producer uint64
+	for position, index := range producers[:count] {
+		if index != previous || position == 0 {
+			previous, producer = index, g.producers.Get(int(index))
+		}
+		producers[position] = producer
+	}
+	return count
+}
+
+// record is the labels of one series. They start at bit firstBit of data.
+type record struct {
+	fields   []field
+	data     []byte
+	firstBit uint64
+}
+
+func (r *record) getPair(f *field) uint32 {
+	return f.minPair + uint32(mapped.ReadBits(r.data, r.firstBit+uint64(f.offset), f.width))
+}
+
+// findRecord returns a record with no fields for an unknown id.
+func (g *Segment) findRecord(id uint32) record {
+	row, found := g.findRow(id)
+	if !found {
+		return record{}
+	}
+	schemaIndex, recordIndex := g.splitLocation(g.getLocation(row))
+	s := g.schemas.Get(schemaIndex)
+	start := s.firstBit + recordIndex*uint64(s.recordWidth)
+	data := g.labelBits.Slice(int(start/8), int((start+uint64(s.recordWidth))/8)+8)
+	return record{g.fields.Slice(int(s.fieldsStart), int(s.fieldsEnd)), data, start % 8}
+}
+
+func (g *Segment) appendPairs(buffer []uint32, id uint32) []uint32 {
+	r := g.findRecord(id)
+	for index := range r.fields {
+		buffer = append(buffer, r.getPair(&r.fields[index]))
+	}
+	return buffer
+}
+
+// AppendLabels implements Part.
+func (g *Segment) AppendLabels(buffer []labels.Label, id uint32) []labels.Label {
+	r, names := g.findRecord(id), g.getNames().names
+	for index := range r.fields {
+		f := &r.fields[index]
+		buffer = append(buffer, labels.Label{Name: names[f.name], Value: g.GetPairValue(r.getPair(f))})
+	}
+	return buffer
+}
+
+// FindLabelValue implements Part.
+func (g *Segment) FindLabelValue(id uint32, name string) string {
+	r, names := g.findRecord(id), g.getNames().names
+	for index := range r.fields {
+		if f := &r.fields[index]; names[f.name] == name {
+			return g.GetPairValue(r.getPair(f))
+		}
+	}
+	return ""
+}
+
+// LocateLabels implements Part.
+func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
+	for _, id := range ids {
+		row, found := g.findRow(id)
+		if !found {
+			break
+		}
+		locations = append(locations, g.getLocation(row))
+	}
+	return locations
+}
+
+// ReadPairs implements Part.
+func (g *Segment) ReadPairs(name string, locations []Location, pairs []uint32) {
+	nameIndex, _, _ := g.getNames().findPairs(name)
+	var s schema
+	var f field
+	loadedSchema := -1
+	for index, location := range locations {
+		schemaIndex, recordIndex := g.splitLocation(location)
+		if schemaIndex != loadedSchema {
+			loadedSchema, s, f = schemaIndex, g.schemas.Get(schemaIndex), field{minPair: NoPair}
+			for _, candidate := range g.fields.Slice(int(s.fieldsStart), int(s.fieldsEnd)) {
+				if int(candidate.name) == nameIndex {
+					f = candidate
+				}
+			}
+		}
+		pairs[index] = f.minPair
+		if f.width > 0 {
+			pairs[index] += uint32(mapped.GetBits(&g.labelBits, s.firstBit+recordIndex*uint64(s.recordWidth)+uint64(f.offset), f.width))
+		}
+	}
+}
+
+// ListNames implements Source.
+func (g *Segment) ListNames() []string { return g.getNames().names }
+
+// ListPairs implements Source.
+func (g *Segment) ListPairs(name string) (int, func(int) uint32) { return g.getNames().ListPairs(name) }
+
+// findPair searches without checksums, and then verifies the values on both sides of its
+// result. The true values are sorted, so those two prove it.
+func (g *Segment) findPair(name, value string) (uint32, bool) {
+	_, first, count := g.getNames().findPairs(name)
+	pairs := g.pairs.Unverified[first:]
+	index := sort.Search(count, func(index int) bool {
+		return string(g.values.Unverified[pairs[index].valueStart:pairs[index+1].valueStart]) >= value
+	})
+	pair := first + uint32(index)
+	if index < count && g.GetPairValue(pair) == value {
+		return pair, true
+	}
+	if index > 0 {
+		g.GetPairValue(pair - 1)
+	}
+	return 0, false
+}
+
+// GetPairValue implements Source.
+func (g *Segment) GetPairValue(pair uint32) string {
+	entries := g.pairs.Slice(int(pair), int(pair)+2)
+	return wire.BorrowString(g.values.Slice(int(entries[0].valueStart), int(entries[1].valueStart)))
+}
+
+func (g *Segment) getPostingsRange(pair uint32) (start, end int) {
+	entries := g.pairs.Slice(int(pair), int(pair)+2)
+	return int(entries[0].postingsStart), int(entries[1].postingsStart)
+}
+
+func (g *Segment) getPostingsSize(pair uint32) int {
+	start, end := g.getPostingsRange(pair)
+	return end - start
+}
+
+// GetPostings implements Source.
+func (g *Segment) GetPostings(pair uint32) runs.List {
+	return runs.Decode(g.postings.Slice(g.getPostingsRange(pair)))
+}
+
+// IntersectPostings implements Part.
+func (g *Segment) IntersectPostings(candidates runs.List, pair uint32) runs.List {
+	return runs.IntersectEncoded(candidates, g.postings.Slice(g.getPostingsRange(pair)))
+}

@@ -1,0 +1,84 @@
+package mapped
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"panedb/internal/store/cpu"
+)
+
+// Array is a section of a file, as elements of a pointer-free T. Its methods panic with an
+// ErrInvalid if a page fails its checksum, so the caller has one path for that and for the
+// memory fault of an unreadable page. An Array with no file is an ordinary slice.
+type Array[T any] struct {
+	// Unverified holds the elements. It suits a search whose result is verified afterwards.
+	Unverified []T
+	file       *File
+	offset     uintptr
+}
+
+// GetSection returns a section of file.
+func GetSection[T any](file *File, index int) Array[T] {
+	section := file.sections[index]
+	return Array[T]{castSlice[T](file.pages[section.offset : section.offset+section.size]), file, uintptr(section.offset)}
+}
+
+// Len returns the number of elements.
+func (a *Array[T]) Len() int { return len(a.Unverified) }
+
+// Get returns one verified element.
+func (a *Array[T]) Get(index int) T { return a.Slice(index, index+1)[0] }
+
+// Slice returns the verified elements [start, end).
+func (a *Array[T]) Slice(start, end int) []T {
+	elements := a.Unverified[start:end]
+	if f := a.file; f != nil && start < end {
+		size := unsafe.Sizeof(elements[0])
+		first, last := (a.offset+uintptr(start)*size)>>(f.pageShift&63), (a.offset+uintptr(end)*size-1)>>(f.pageShift&63)
+		if entry, key := f.findEntry(first); first != last || entry.Load() != key {
+			f.requirePages(first, last)
+		}
+	}
+	return elements
+}
+
+// SliceWithin is Slice for a range that may exceed the Array.
+func (a *Array[T]) SliceWithin(start, end int) []T {
+	return a.Slice(min(max(start, 0), a.Len()), min(end, a.Len()))
+}
+
+// GetAll returns all elements, verified.
+func (a *Array[T]) GetAll() []T { return a.Slice(0, a.Len()) }
+
+// Clone returns a verified copy that does not depend on the file.
+func (a *Array[T]) Clone() Array[T] { return Array[T]{Unverified: append([]T(nil), a.GetAll()...)} }
+
+// Prefetch starts to load what Slice(start, end) reads. The range need not be valid.
+func (a *Array[T]) Prefetch(start, end int) {
+	f, size := a.file, unsafe.Sizeof(a.Unverified[0])
+	if f == nil || start < 0 || start >= end || end > a.Len() {
+		return
+	}
+	from, to := (a.offset+uintptr(start)*size)&^(pageSize-1), (a.offset+uintptr(end)*size-1)|(pageSize-1)
+	cpu.PrefetchRange(unsafe.Pointer(&f.pages[from]), int(to-from))
+	cpu.PrefetchRange(unsafe.Pointer(&f.checksums[from>>(f.pageShift&63)]), 4)
+}
+
+// ReadBits returns the width bits, at most 56, at a bit offset of data. It reads 8 bytes.
+func ReadBits(data []byte, offset uint64, width uint8) uint64 {
+	return binary.LittleEndian.Uint64(data[offset/8:]) >> (offset % 8) & (1<<(width&63) - 1)
+}
+
+// SetBits is the inverse of ReadBits, for bits that are still 0.
+func SetBits(data []byte, offset, value uint64) {
+	word := data[offset/8:]
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|value<<(offset%8))
+}
+
+// NewBits returns zeroed room for bitCount bits, with the padding that ReadBits needs.
+func NewBits(bitCount uint64) []byte { return make([]byte, bitCount/8+8) }
+
+// GetBits is ReadBits with verification.
+func GetBits(data *Array[byte], offset uint64, width uint8) uint64 {
+	return ReadBits(data.Slice(int(offset/8), int(offset/8)+8), offset%8, width)
+}

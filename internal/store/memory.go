@@ -1,0 +1,62 @@
+package store
+
+import "panedb/internal/budget"
+
+// Memory counts what the stores of one node take from its budget.
+type Memory struct {
+	budget                    *budget.Budget
+	heads, memtables, writers *budget.Account
+}
+
+// NewMemory registers the accounts of a node's stores. limit may be nil.
+func NewMemory(limit *budget.Budget) *Memory {
+	return &Memory{
+		budget: limit, heads: limit.NewAccount("store-heads", budget.ClassWrite),
+		memtables: limit.NewAccount("store-memtables", budget.ClassWrite), writers: limit.NewAccount("store-compaction", budget.ClassWrite),
+	}
+}
+
+// loadLevel is how urgently a Store needs a checkpoint.
+type loadLevel int
+
+const (
+	// levelFull asks for a checkpoint.
+	levelFull loadLevel = iota
+	// levelOverloaded holds back writes.
+	levelOverloaded
+)
+
+// headSharePercent and memtableSharePercent are, by loadLevel, the shares of the budget that
+// the heads and the memtables of all stores may take.
+var headSharePercent, memtableSharePercent = [...]int64{45, 60}, [...]int64{10, 20}
+
+func (m *Memory) exceedsShare(account *budget.Account, percent int64) bool {
+	return account.GetUsedBytes() > m.budget.GetLimit()/100*percent
+}
+
+// chargeWriter counts the buffers of a file that is being written.
+func (m *Memory) chargeWriter(size int) *memoryCharge {
+	charge := &memoryCharge{account: m.writers}
+	charge.setSize(size)
+	return charge
+}
+
+// memoryCharge is the share of one structure in an account. The log has already accepted
+// what it holds, so it cannot be refused.
+type memoryCharge struct {
+	account           *budget.Account
+	size, chargedSize int
+}
+
+// chargeStep keeps most appends from writing to the budget, which all stores share.
+const chargeStep = 32 << 10
+
+func (c *memoryCharge) setSize(size int) {
+	c.size = size
+	if difference := size/chargeStep*chargeStep - c.chargedSize; difference != 0 {
+		c.account.Add(int64(difference))
+		c.chargedSize += difference
+	}
+}
+
+func (c *memoryCharge) release() { c.setSize(0) }

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/exactsum"
+)
+
+// minHeaderSamples is the length from which a row of a block has a header. A header then
+// adds at most 0.07 bytes a sample, and under 0.02 in the large blocks that hold most of them.
+const minHeaderSamples = 768
+
+// RowHeader summarizes the samples of one series in one block. They are floats and not NaN.
+type RowHeader struct {
+	Count               int
+	FirstTime, LastTime int64
+	ValueSummary
+}
+
+// ValueSummary is the part of a RowHeader that a block stores.
+type ValueSummary struct {
+	// Min and Max order -0 before +0.
+	First, Last, Min, Max float64
+	// SumHigh and SumLow are the result of exactsum.AddToWords, if IsSumExact.
+	SumHigh, SumLow             float64
+	IsNonDecreasing, IsSumExact bool
+	_                           [2]byte
+	row                         uint32
+}
+
+// summarizeValues returns false if values holds a NaN.
+func summarizeValues(values []float64) (summary ValueSummary, isValid bool) {
+	summary = ValueSummary{First: values[0], Last: values[0], Min: values[0], Max: values[0], IsNonDecreasing: true}
+	for _, value := range values {
+		if math.IsNaN(value) {
+			return summary, false
+		}
+		summary.Min, summary.Max = min(summary.Min, value), max(summary.Max, value)
+		summary.IsNonDecreasing, summary.Last = summary.IsNonDecreasing && value >= summary.Last, value
+	}
+	summary.SumHigh, summary.SumLow, summary.IsSumExact = exactsum.AddToWords(0, 0, values)
+	return summary, true
+}
+
+// ScanPieces is Scan for long ranges. It gives each series in pieces, in time order; the pieces
+// of different series interleave. A piece that has a header is passed to visitHeader, and its
+// samples are decoded for visitSamples only if that returns false.
+func (r *Reader) ScanPieces(ids []SeriesID, minTime, maxTime int64,
+	visitHeader func(index int, header *RowHeader) (isAccepted bool), visitSamples func(index int, samples *Samples),
+) (err error) {
+	defer r.guardFaults().finish(&err)
+	scan := pieceScan{reader: r, visitHeader: visitHeader, visitSamples: visitSamples}
+	for first := 0; first < len(ids) && scan.err == nil; first += locatedLength {
+		scan.first, scan.ids = first, ids[first:min(first+locatedLength, len(ids))]
+		fill(scan.startTimes[:], minTime)
+		for _, b := range r.sources.blocks {
+			if b.headers.Len() > 0 && r.showsWholeBlock(b, minTime, maxTime) && b.maxTime < math.MaxInt64 {
+				scan.visitBlock(b)
+			}
+		}
+		for position := range scan.ids {
+			scan.pending = append(scan.pending, position)
+			scan.endTimes[position] = maxTime
+		}
+		scan.visitPendingSamples()
+	}
+	return scan.err
+}
+
+// pieceScan is the state of ScanPieces for the series from first on.
+type pieceScan struct {
+	reader       *Reader
+	visitHeader  func(int, *RowHeader) bool
+	visitSamples func(int, *Samples)
+	first        int
+	ids          []SeriesID
+	err          error
+	// The samples of ids[i] before startTimes[i] have been visited. For each i in pending,
+	// those up to endTimes[i] are next.
+	startTimes, endTimes [locatedLength]int64
+	pending              []int
+	pendingIDs           []SeriesID
+	headers              [locatedLength]RowHeader
+	lastToken            uint64
+	locator              scanner
+}
+
+// visitBlock passes on the headers of b that no other source of their series interrupts,
+// each after the samples before it. Samples that it leaves are visited with a later piece.
+func (p *pieceScan) visitBlock(b *block) {
+	p.loadHeaders(b)
+	others := p.reader.sources
+	others.blocks = slices.DeleteFunc(slices.Clone(others.blocks), func(other *block) bool { return other == b })
+	p.setError(p.reader.scanVisible(others, p.ids, b.minTime, b.maxTime, true, func(first int, batch *Samples) {
+		for position := first; position < first+batch.SeriesCount; position++ {
+			header := &p.headers[position]
+			if next, _ := slices.BinarySearch(batch.Timestamps, header.FirstTime); next < len(batch.Timestamps) && batch.Timestamps[next] <= header.LastTime {
+				header.Count = 0
+			}
+		}
+	}))
+	for position := range p.ids {
+		if header := &p.headers[position]; header.Count > 0 && header.FirstTime > p.startTimes[position] {
+			p.pending, p.endTimes[position] = append(p.pending, position), header.FirstTime-1
+		}
+	}
+	p.visitPendingSamples()
+	for position := range p.ids {
+		if header := &p.headers[position]; header.Count > 0 && header.FirstTime >= p.startTimes[position] && p.err == nil {
+			p.startTimes[position] = header.FirstTime
+			if p.visitHeader(p.first+position, header) {
+				p.startTimes[position] = header.LastTime + 1
+			}
+		}
+	}
+}
+
+// loadHeaders sets p.headers, with Count 0 for a series that has none in b.
+func (p *pieceScan) loadHeaders(b *block) {
+	p.locator.reset(sources{index: p.reader.view, blocks: []*block{b}}, minTimestamp, math.MaxInt64, math.MaxUint64)
+	p.locator.skipValues = true
+	cursor := &p.locator.blocks[0]
+	cursor.locate(&p.locator, p.ids, nil)
+	summaries, next := b.headers.Unverified, 0
+	for position, row := range cursor.rows[:len(p.ids)] {
+		header := &p.headers[position]
+		header.Count = 0
+		if next >= len(summaries) || int32(summaries[next].row) != row {
+			next = sort.Search(len(summaries), func(index int) bool { return int32(summaries[index].row) >= row })
+		}
+		// A header that damage hides from the search only causes its row to be decoded.
+		if next < len(summaries) && int32(summaries[next].row) == row {
+			var frames uint32
+			header.ValueSummary = b.headers.Get(next)
+			header.Count, header.LastTime, frames = b.readTimelineHeader(b.rows.Unverified[row].timeline)
+			header.FirstTime, _ = b.readFirstTimestamp(frames)
+			next++
+		}
+	}
+}
+
+// visitPendingSamples empties p.pending. Series whose ranges start within an hour of each
+// other share a scan, so that one with a long range does not make the others decode it.
+func (p *pieceScan) visitPendingSamples() {
+	for len(p.pending) > 0 {
+		var group []int
+		start := p.startTimes[p.pending[0]]
+		bounds := emptyTimeRange
+		p.pendingIDs = p.pendingIDs[:0]
+		p.pending = slices.DeleteFunc(p.pending, func(position int) bool {
+			if uint64(max(p.startTimes[position], start)-min(p.startTimes[position], start)) > uint64(maxCheckpointAge) {
+				return false
+			}
+			group, p.pendingIDs = append(group, position), append(p.pendingIDs, p.ids[position])
+			bounds.extend(p.startTimes[position], p.endTimes[position])
+			return true
+		})
+		if p.err != nil {
+			continue
+		}
+		var piece Samples
+		p.setError(p.reader.Scan(p.pendingIDs, bounds.minTime, bounds.maxTime, func(index int, samples *Samples) {
+			position, timestamps := group[index], samples.Timestamps
+			from, _ := slices.BinarySearch(timestamps, p.startTimes[position])
+			to := sort.Search(len(timestamps), func(index int) bool { return timestamps[index] > p.endTimes[position] })
+			if from >= to {
+				return
+			}
+			p.lastToken++
+			piece = Samples{SeriesCount: 1, Timestamps: timestamps[from:to], Values: samples.Values[from:to], Token: p.lastToken, MayHaveNaN: samples.MayHaveNaN}
+			if samples.Histograms != nil && slices.ContainsFunc(samples.Histograms[from:to], func(h *histogram.FloatHistogram) bool { return h != nil }) {
+				piece.Histograms = samples.Histograms[from:to]
+			}
+			p.visitSamples(p.first+position, &piece)
+		}))
+	}
+}
+
+func (p *pieceScan) setError(err error) { p.err = cmp.Or(p.err, err) }

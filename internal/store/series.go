@@ -1,0 +1,148 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/index"
+)
+
+// CreateSeries returns the ID of the series with the canonical key, creating it if needed.
+// It returns NoSeries if key is malformed, all IDs have been used or the index is damaged.
+func (s *Store) CreateSeries(key []byte) SeriesID {
+	var ids [1]SeriesID
+	s.CreateSeriesBatch([][]byte{key}, ids[:])
+	return ids[0]
+}
+
+// CreateSeriesBatch sets ids[i] to CreateSeries(keys[i]), in order. It overlaps the
+// cache misses of the searches for existing series.
+func (s *Store) CreateSeriesBatch(keys [][]byte, ids []SeriesID) {
+	s.refreshWriterView()
+	w := &s.writer
+	fill(ids[:len(keys)], NoSeries)
+	defer s.guardFaults(w.view).finish(nil)
+	s.verified.Reset()
+	var hashes [index.ResolveBatchLength]serieskey.Hash
+	var pending [index.ResolveBatchLength]int32
+	for batch := range slices.Chunk(keys, index.ResolveBatchLength) {
+		for position, key := range batch {
+			hashes[position], pending[position] = serieskey.Sum(key), int32(position)
+		}
+		w.view.resolve(&index.Lookup{Hashes: hashes[:], IDs: ids, Pending: pending[:len(batch)], VerifiesMisses: true})
+		for position, key := range batch {
+			if ids[position] != NoSeries || w.nextID == NoSeries {
+				continue
+			}
+			if id, isValid := w.memtable.AddSeries(key, hashes[position], w.view.retired.ids); isValid {
+				ids[position], w.nextID = id, max(w.nextID, id+1)
+			}
+		}
+		ids = ids[len(batch):]
+	}
+	w.memtable.charge.setSize(w.memtable.GetSize())
+	s.publishLoad()
+}
+
+func fill[T any](elements []T, value T) {
+	for position := range elements {
+		elements[position] = value
+	}
+}
+
+// FindLabelValue returns one label of a series, or "". isKnown is false for an unknown or
+// retired id. It is a writer method.
+func (s *Store) FindLabelValue(id SeriesID, name string) (value string, isKnown bool) {
+	w := &s.writer
+	defer s.guardFaults(w.view).finish(nil)
+	part := w.view.findIndexPart(id)
+	if part == nil || id >= w.nextID || w.view.retired.contains(id) {
+		return "", false
+	}
+	return strings.Clone(part.FindLabelValue(id, name)), true
+}
+
+// ProducerOf returns the producer of a series, or 0 for an unknown id.
+func (s *Store) ProducerOf(id SeriesID) ProducerID {
+	var producers [1]ProducerID
+	s.FindProducers([]SeriesID{id}, producers[:])
+	return producers[0]
+}
+
+// FindProducers sets producers[i] to ProducerOf(ids[i]), overlapping the cache misses.
+func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
+	defer s.guardFaults(s.writer.view).finish(nil)
+	s.writer.view.findProducers(ids, producers)
+}
+
+func (v *view) findProducers(ids []SeriesID, producers []ProducerID) {
+	for position := 0; position < len(ids); {
+		count := 1
+		producers[position] = 0
+		if part := v.findIndexPart(ids[position]); part != nil {
+			count = max(part.FindProducers(ids[position:], producers[position:]), 1)
+		}
+		position += count
+	}
+}
+
+// Resolve sets ids[i] to the series with hashes[i], or to NoSeries. It predicts
+// consecutive IDs and overlaps cache misses, so pass whole batches. A damaged
+// index can give NoSeries for a series that exists, but never a wrong ID.
+func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
+	current := s.acquireView()
+	defer current.release()
+	fill(ids[:len(hashes)], NoSeries)
+	defer s.guardFaults(current).finish(nil)
+	var pending [index.ResolveBatchLength]int32
+	// A scrape lists its series in the order in which they were created, so the
+	// rows after a match are tried first. That needs a match to start from, which
+	// is looked up singly: rarely, unless such lookups keep leading to runs.
+	pendingCount, nextAttempt, backoff := 0, 0, 4
+	for position := 0; position < len(hashes); position++ {
+		if position >= nextAttempt && len(hashes)-position >= index.ResolveBatchLength {
+			count := current.resolveRun(hashes[position:], ids[position:])
+			backoff *= 8
+			if count > 1 {
+				backoff = 2
+			}
+			nextAttempt = position + count + backoff
+			if count > 0 {
+				position += count - 1
+				continue
+			}
+		}
+		pending[pendingCount] = int32(position)
+		pendingCount++
+		if pendingCount == len(pending) {
+			current.resolve(&index.Lookup{Hashes: hashes, IDs: ids, Pending: pending[:]})
+			pendingCount = 0
+		}
+	}
+	current.resolve(&index.Lookup{Hashes: hashes, IDs: ids, Pending: pending[:pendingCount]})
+}
+
+// resolveRun resolves the leading hashes that are consecutive rows of an active segment, and counts them.
+func (v *view) resolveRun(hashes []serieskey.Hash, ids []SeriesID) int {
+	for _, segment := range v.segments {
+		if _, row, found := segment.FindHash(hashes[0], v.retired.ids); found {
+			return segment.ResolveRun(row, hashes, ids, v.retired.ids)
+		}
+	}
+	return 0
+}
+
+// resolve searches the parts, those most likely to hold a written series first.
+func (v *view) resolve(lookup *index.Lookup) {
+	lookup.Retired = v.retired.ids
+	for position := 0; position < len(v.segments) && len(lookup.Pending) > 0; position++ {
+		v.segments[position].Resolve(lookup)
+	}
+	for position := 0; position < len(v.memtables) && len(lookup.Pending) > 0; position++ {
+		v.memtables[position].Resolve(lookup)
+	}
+	for position := len(v.archives) - 1; position >= 0 && len(lookup.Pending) > 0; position-- {
+		v.archives[position].Resolve(lookup)
+	}
+}
