@@ -48,11 +48,15 @@ func printDecision(table io.Writer, decision placement.Decision) {
 	} else if decision.IsRule {
 		origin = " (rule)"
 	}
-	if decision.RebuildLatency > 0 {
-		evidence = "measured, " + formatSeconds(decision.RebuildLatency) + " elapsed"
+	if decision.CountedCPU > 0 {
+		evidence = "the last one counted " + formatSeconds(decision.CountedCPU)
 	}
 	fmt.Fprintf(table, "\n%s\n  Placement\t%s: %s\n", decision.Summary, verdict, decision.Reason)
-	fmt.Fprintf(table, "  Reads\t%.3g a minute, %d steps on a %s grid%s\n", 60*decision.RequestsPerSecond, decision.StepCount, formatPanes(decision.PaneWidth, 1), origin)
+	grid := "off the grid"
+	if decision.PaneWidth > 0 {
+		grid = "on a " + formatPanes(decision.PaneWidth, 1) + " grid"
+	}
+	fmt.Fprintf(table, "  Reads\t%.3g a minute, %d steps %s%s\n", 60*decision.RequestsPerSecond, decision.StepCount, grid, origin)
 	fmt.Fprintf(table, "  Price rebuilt\t%s: %s of CPU per read (%s)\n", formatMillicores(decision.RebuiltCores), formatSeconds(decision.RebuildCPU), evidence)
 	for i, option := range decision.Options {
 		if i == 0 {
@@ -89,7 +93,7 @@ func printPrice(table io.Writer, title string, price placement.Price) {
 	if price.UpkeepCores > 0 {
 		upkeep = formatMillicores(price.UpkeepCores)
 	}
-	fmt.Fprintf(table, "    %s\tupkeep %s, memory %s, warm-up %s of CPU\n", title, upkeep, formatBytes(price.Bytes), formatSeconds(price.WarmUpCPU))
+	fmt.Fprintf(table, "    %s\tupkeep %s, memory %s, tiles computed in %s of CPU\n", title, upkeep, formatBytes(price.Bytes), formatSeconds(price.WarmUpCPU))
 }
 
 func formatMillicores(cores float64) string {

@@ -5,8 +5,8 @@
 // rounded once, by Finalize.
 //
 // A Table is the groups-by-steps array of cells that a partition computes, and
-// that nodes exchange and merge. A History is the table of a maintained
-// summary: it slides forward by Deltas, and stays readable at recent epochs.
+// that nodes exchange and merge. A History holds the tiles of a summary, each
+// an aligned run of panes. It advances by Deltas, and stays readable at recent epochs.
 package cell
 
 import (
@@ -115,13 +115,4 @@ func (p *Projection) getGroupLabels(source labels.Labels, builder *labels.Builde
 		return builder.Del(p.Grouping...).Del(model.MetricNameLabel).Labels()
 	}
 	return builder.Keep(p.Grouping...).Labels()
-}
-
-// Delta is the change of a summary from one epoch to a later one. Any table
-// may be nil.
-type Delta struct {
-	// Appended holds the steps after the earlier epoch's watermark, evaluated
-	// at the later epoch.
-	Appended    *Table
-	Corrections Corrections
 }

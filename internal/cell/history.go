@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -12,55 +11,34 @@ import (
 	"panedb/internal/topology"
 )
 
-const (
-	// sparePanes keeps the oldest retained panes of earlier epochs readable.
-	sparePanes = 2
-	// A History keeps minVersions epochs readable, and up to maxVersions while
-	// their undo cells are small beside the table.
-	minVersions = 3
-	maxVersions = 12
-)
-
-// History holds the cells of a maintained summary over its newest panes.
+// History holds the tiles of one summary at one pane width. It may hold any set of panes.
 //
-// Each group's cells are one contiguous ring, so that a read is a sequential
-// scan. The rings hold the newest epoch and are updated in place. An update
-// saves the cells that it overwrites, and a read of an earlier epoch lays them
-// over the ring: copy-on-write at the granularity of cells.
+// The tiles hold the newest epoch and are updated in place. An update saves the
+// cells that it overwrites, and a read of an earlier epoch lays them over the
+// tiles: copy-on-write at the granularity of cells.
 //
-// One goroutine at a time calls Load, Prepare and Commit. Reads are concurrent,
-// and see each Commit entirely or not at all.
+// One goroutine at a time calls Load, Absorb, Rebase, or Prepare and then Commit. The
+// other methods are concurrent, and see each Commit entirely or not at all.
 type History struct {
-	spec          Spec
-	paneWidth     int64
-	retainedPanes int
-	// ringSize is the number of cells per group. The pane at time t has the slot
-	// (t / paneWidth) mod ringSize.
-	ringSize int
+	spec      Spec
+	paneWidth int64
+	tilePanes int
 
 	mutex sync.RWMutex
-	// start is the time of the oldest retained pane.
-	start int64
-	// The panes before loadedStart are empty and unreadable until Backfill loads them.
-	// unloadedChangeEpoch is the last epoch that changed one of them, or the first epoch.
-	loadedStart         int64
-	unloadedChangeEpoch uint64
-
+	// tiles is ascending by time.
+	tiles        []*tile
 	groups       []labels.Labels
 	groupIndexes map[labels.Labels]int
-	// lastTimes holds, per group, an upper bound of the time of its newest
-	// non-empty cell in any readable epoch.
-	lastTimes []int64
-	cells     pagedRows
+	// correctedEpochs has, per group, the number of the last epoch that corrected it.
+	correctedEpochs []uint64
 	// hasHistograms reports that a cell may hold a native histogram.
 	hasHistograms bool
 	// versions is ascending by epoch and never empty.
 	versions []version
+	// changes describes the newest updates, oldest first.
+	changes []change
 	// index is replaced whenever groups are renumbered.
 	index *groupIndex
-	// settledEpoch is the oldest epoch since which every update has been to the next
-	// epoch, and has corrected only cells within the lateness window.
-	settledEpoch uint64
 }
 
 // version is one readable epoch.
@@ -82,34 +60,12 @@ type patchRun struct {
 	offset, count int
 }
 
-// NewHistory returns a History at epoch in which every cell is empty. Load
-// must fill all of Steps before the first read.
-func NewHistory(spec Spec, paneWidth int64, retainedPanes int, epoch topology.Epoch) *History {
-	h := &History{
-		spec: spec, paneWidth: paneWidth, retainedPanes: retainedPanes, ringSize: retainedPanes + sparePanes,
-		groupIndexes: map[labels.Labels]int{}, cells: newPagedRows(spec, retainedPanes+sparePanes), versions: []version{{epoch: epoch}}, index: &groupIndex{},
-		settledEpoch: epoch.Number, loadedStart: math.MinInt64, unloadedChangeEpoch: epoch.Number,
+// NewHistory returns a History at epoch that holds no pane. expectedPanes only sizes its tiles.
+func NewHistory(spec Spec, paneWidth int64, expectedPanes int, epoch topology.Epoch) *History {
+	return &History{
+		spec: spec, paneWidth: paneWidth, tilePanes: chooseTilePanes(expectedPanes),
+		groupIndexes: map[labels.Labels]int{}, versions: []version{{epoch: epoch}}, index: &groupIndex{},
 	}
-	h.start = GetRetainedSteps(paneWidth, retainedPanes, epoch).Start
-	return h
-}
-
-// GetRetainedSteps returns the panes of a History that is created at epoch.
-func GetRetainedSteps(paneWidth int64, retainedPanes int, epoch topology.Epoch) matrix.Steps {
-	lastPane := epoch.Watermark - floorModulo(epoch.Watermark, paneWidth)
-	return matrix.Steps{Start: lastPane - int64(retainedPanes-1)*paneWidth, Interval: paneWidth, Count: retainedPanes}
-}
-
-// getLastPane returns the time of the newest pane that is closed at epoch.
-func (h *History) getLastPane(epoch topology.Epoch) int64 {
-	return GetRetainedSteps(h.paneWidth, 1, epoch).Start
-}
-
-func floorModulo(value, modulus int64) int64 { return (value%modulus + modulus) % modulus }
-
-// getPanes returns the panes from start through end, which may be none.
-func (h *History) getPanes(start, end int64) matrix.Steps {
-	return matrix.Steps{Start: start, Interval: h.paneWidth, Count: max(int((end-start)/h.paneWidth)+1, 0)}
 }
 
 func (h *History) getEpoch() topology.Epoch { return h.versions[len(h.versions)-1].epoch }
@@ -121,31 +77,28 @@ func (h *History) Epoch() topology.Epoch {
 	return h.getEpoch()
 }
 
-// Steps returns the readable panes of the newest epoch.
-func (h *History) Steps() matrix.Steps {
+// ListPanes returns the runs of panes that h holds, ascending.
+func (h *History) ListPanes() []matrix.Steps {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch()))
+	return h.listPanes()
 }
 
-// SplitSteps returns the panes of the later epoch target: those that h already
-// holds, to which corrections apply, and those that a Delta must append.
-func (h *History) SplitSteps(target topology.Epoch) (held, appended matrix.Steps) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	oldEnd, end := h.getLastPane(h.getEpoch()), h.getLastPane(target)
-	appended = h.getPanes(max(oldEnd+h.paneWidth, end-int64(h.retainedPanes-1)*h.paneWidth), end)
-	if appended.Start > oldEnd+h.paneWidth {
-		return matrix.Steps{Start: appended.Start, Interval: h.paneWidth}, appended
+func (h *History) listPanes() []matrix.Steps {
+	if len(h.tiles) == 0 {
+		return nil
 	}
-	return h.getPanes(max(h.start, end-int64(h.ringSize-1)*h.paneWidth), oldEnd), appended
+	return h.listHeld(GetPanes(h.tiles[0].start, h.tiles[len(h.tiles)-1].start+h.GetTileWidth()-1, h.paneWidth), math.MaxUint64)
 }
 
-// GroupCount returns the number of groups in memory.
-func (h *History) GroupCount() int {
+// CountRows returns the largest number of groups in one tile.
+func (h *History) CountRows() (count int) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return len(h.groups)
+	for _, t := range h.tiles {
+		count = max(count, t.rowCount)
+	}
+	return count
 }
 
 // Bytes returns the approximate heap size of the newest epoch, and that of the
@@ -156,7 +109,13 @@ func (h *History) Bytes() (current, undo int) {
 	return h.getCurrentBytes(), h.getUndoBytes()
 }
 
-func (h *History) getCurrentBytes() int { return h.cells.getBytes() + groupOverheadBytes*len(h.groups) }
+func (h *History) getCurrentBytes() int {
+	total := groupOverheadBytes * len(h.groups)
+	for _, t := range h.tiles {
+		total += t.cells.getBytes() + 4*cap(t.rows) + 8*len(t.heldSince)
+	}
+	return total
+}
 
 func (h *History) getUndoBytes() (total int) {
 	const runBytes = 48
@@ -168,160 +127,196 @@ func (h *History) getUndoBytes() (total int) {
 	return total
 }
 
-// EstimateHistoryBytes returns the size of a History with that many groups and
-// panes, not counting the buckets of sketches and the members of top-k cells.
-func EstimateHistoryBytes(merge Merge, groupCount, retainedPanes int) int64 {
+// EstimateHistoryBytes returns the largest size of a History that slides with that many
+// groups and panes, not counting the buckets of sketches and the members of top-k cells.
+func EstimateHistoryBytes(merge Merge, groupCount, paneCount int) int64 {
 	cellBytes := [...]int64{Rows: 12, Sum: 20, Count: 4, Min: 12, Max: 12, TopK: 32, BottomK: 32, Sketch: 24}
-	return int64(groupCount) * (groupOverheadBytes + cellBytes[merge]*int64(retainedPanes+sparePanes))
+	return int64(groupCount) * (groupOverheadBytes + cellBytes[merge]*int64(paneCount+2*chooseTilePanes(paneCount)))
 }
 
-// PredictBytes estimates the size of the newest epoch once the groups of the
-// tables, which may be nil, have been added.
-func (h *History) PredictBytes(tables ...*Table) int64 {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	newGroupCount := 0
-	for _, table := range tables {
-		for group := 0; table != nil && group < len(table.groups); group++ {
-			if _, found := h.groupIndexes[table.groups[group]]; !found {
-				newGroupCount++
+// Load adds the panes of table that h does not hold. The table has consecutive panes,
+// and is from the epoch with the given number: that of h, unless Rebase follows.
+func (h *History) Load(table *Table, epoch uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	panes := GetPanes(table.steps.Start, table.steps.End(), h.paneWidth)
+	from := 0
+	for _, held := range h.listHeld(panes, math.MaxUint64) {
+		h.addPanes(table, panes.Slice(from, panes.CountThrough(held.Start-1)), epoch)
+		from = panes.CountThrough(held.End())
+	}
+	h.addPanes(table, panes.Slice(from, panes.Count), epoch)
+}
+
+// addPanes copies panes that h does not hold from table.
+func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
+	if panes.Count == 0 {
+		return
+	}
+	// from and to are indexes of panes.
+	type row struct{ source, group, from, to int }
+	offset, rows := table.steps.CountThrough(panes.Start-1), make([]row, 0, len(table.groups))
+	for source, set := range table.groups {
+		from, to := table.getOccupiedRange(source)
+		from, to = max(from-offset, 0), min(to-offset, panes.Count)
+		if from < to {
+			rows = append(rows, row{source, h.addGroup(set), from, to})
+		}
+	}
+	h.hasHistograms = h.hasHistograms || slices.ContainsFunc(table.cells.pages, hasHistograms)
+	h.createTiles(panes)
+	for _, s := range h.listSegments(panes) {
+		for row := 0; s.hasDroppedPanes && row < s.rowCount; row++ {
+			page, first := s.cells.locate(row)
+			page.clear(first+s.firstPane, first+s.firstPane+s.count)
+		}
+		for pane := range s.count {
+			s.heldSince[s.firstPane+pane] = epoch
+		}
+		for _, row := range rows {
+			if row.from < s.firstStep+s.count && row.to > s.firstStep {
+				s.addRow(row.group)
+			}
+		}
+		s.cells.growTo(s.rowCount)
+		for _, row := range rows {
+			if from, to := max(row.from, s.firstStep), min(row.to, s.firstStep+s.count); from < to {
+				source, sourceFirst := table.cells.locate(row.source)
+				page, first := s.locate(row.group)
+				page.merge(first+s.firstPane+from-s.firstStep, source, sourceFirst+offset+from, 1, to-from)
 			}
 		}
 	}
-	return int64(h.getCurrentBytes()) + EstimateHistoryBytes(h.spec.Merge, newGroupCount, h.retainedPanes)
 }
 
-// visitSlots calls visit for each wrap-free part of count panes that are stride
-// panes apart, from the time start. The part has length panes, begins with pane
-// number done, and its first cell is at slot in every ring.
-func (h *History) visitSlots(start int64, stride, count int, visit func(done, slot, length int)) {
-	slot := int(floorModulo(start/h.paneWidth, int64(h.ringSize)))
-	for done := 0; done < count; {
-		length := min(count-done, (h.ringSize-slot+stride-1)/stride)
-		visit(done, slot, length)
-		done, slot = done+length, (slot+length*stride)%h.ringSize
-	}
-}
-
-// Load adds the cells of table that lie within Steps. The table is at the
-// History's epoch, and its steps are consecutive panes.
-func (h *History) Load(table *Table) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.addTable(table, h.getEpoch().Watermark)
-}
-
-// addTable adds the retained cells of table through the time end.
-func (h *History) addTable(table *Table, end int64) {
-	first, limit := table.steps.CountThrough(h.start-1), table.steps.CountThrough(end)
-	type row struct{ source, target, from, to int }
-	rows := make([]row, 0, len(table.groups))
-	for source, set := range table.groups {
-		from, to := table.getOccupiedRange(source)
-		if from, to = max(from, first), min(to, limit); from < to {
-			rows = append(rows, row{source, h.touchGroup(set, table.steps.Time(to-1)), from, to})
-		}
-	}
-	h.cells.growTo(len(h.groups))
-	h.hasHistograms = h.hasHistograms || slices.ContainsFunc(table.cells.pages, hasHistograms)
-	for _, row := range rows {
-		page, first := table.cells.locate(row.source)
-		ringPage, ring := h.cells.locate(row.target)
-		h.visitSlots(table.steps.Time(row.from), 1, row.to-row.from, func(done, slot, length int) {
-			ringPage.merge(ring+slot, page, first+row.from+done, 1, length)
-		})
-	}
-}
-
-// clearPanes empties the cells of all groups at consecutive panes.
-func (h *History) clearPanes(panes matrix.Steps) {
-	h.visitSlots(panes.Start, 1, panes.Count, func(_, slot, length int) {
-		for group := range h.groups {
-			page, ring := h.cells.locate(group)
-			page.clear(ring+slot, ring+slot+length)
-		}
-	})
-}
-
-// touchGroup returns the group with the given labels, and records that it may
-// have a cell at time. The caller allocates the ring of a new group.
-func (h *History) touchGroup(set labels.Labels, time int64) int {
+// addGroup returns the group with the given labels, which it creates if necessary.
+func (h *History) addGroup(set labels.Labels) int {
 	group, found := h.groupIndexes[set]
 	if !found {
-		group = len(h.groups)
+		// The labels of a table may share memory with those of many other groups.
+		group, set = len(h.groups), set.Copy()
 		h.groupIndexes[set] = group
-		h.groups, h.lastTimes = append(h.groups, set), append(h.lastTimes, math.MinInt64)
+		h.groups, h.correctedEpochs = append(h.groups, set), append(h.correctedEpochs, 0)
 	}
-	h.lastTimes[group] = max(h.lastTimes[group], time)
 	return group
 }
 
-// copyRing adds count panes of a group, stride panes apart from the time start,
-// to the cells of target from first on.
-func (h *History) copyRing(target storage, first, group int, start int64, stride, count int) {
-	page, ring := h.cells.locate(group)
-	h.visitSlots(start, stride, count, func(done, slot, length int) {
-		target.merge(first+done, page, ring+slot, stride, length)
-	})
-}
-
-// Export returns a copy of the newest epoch: its newest maxPanes panes, or as many as fit maxBytes.
-func (h *History) Export(maxPanes int, maxBytes int64) (topology.Epoch, *Table) {
+// Export returns a copy of consecutive panes at the newest epoch, or nil unless h holds them all.
+func (h *History) Export(panes matrix.Steps) (topology.Epoch, *Table) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	steps := h.getPanes(h.getReadableStart(), h.getLastPane(h.getEpoch()))
-	paneBytes := int64(h.getCurrentBytes()/h.ringSize + 1)
-	count := int(max(min(int64(min(steps.Count, maxPanes)), maxBytes/paneBytes), 0))
-	table := NewTable(h.spec, steps.Slice(steps.Count-count, steps.Count))
-	table.AppendGroups(h.groups...)
-	for group := range h.groups {
-		page, first := table.cells.locate(group)
-		h.copyRing(page, first, group, table.steps.Start, 1, table.steps.Count)
+	if !slices.Equal(h.listHeld(panes, math.MaxUint64), []matrix.Steps{panes}) {
+		return h.getEpoch(), nil
+	}
+	table, segments := NewTable(h.spec, panes), h.listSegments(panes)
+	for group, set := range h.groups {
+		if slices.ContainsFunc(segments, func(s segment) bool { return group < len(s.rows) && s.rows[group] != 0 }) {
+			page, first := table.cells.locate(table.AppendGroups(set))
+			copyRow(page, first, group, segments, 1)
+		}
 	}
 	return h.getEpoch(), table
 }
 
-// trimVersions drops the oldest epochs beyond the limits.
-func (h *History) trimVersions() {
-	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.getUndoBytes() > h.getCurrentBytes()/16+4096 {
-		h.versions = slices.Delete(h.versions, 0, 1)
-		h.versions[0].undo = nil
+// ListTiles is ListPanes with the runs cut at the bounds of tiles.
+func (h *History) ListTiles() (runs []matrix.Steps) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, held := range h.listPanes() {
+		for _, s := range h.listSegments(held) {
+			runs = append(runs, held.Slice(s.firstStep, s.firstStep+s.count))
+		}
+	}
+	return runs
+}
+
+// Absorb copies the panes that h lacks from other, which has the same summary, pane
+// width and epoch. It blocks reads for only one tile at a time.
+func (h *History) Absorb(other *History) {
+	for _, panes := range other.ListTiles() {
+		if epoch, table := other.Export(panes); table != nil {
+			h.Load(table, epoch.Number)
+		}
 	}
 }
 
-// removeDeadGroups renumbers the groups if over an eighth of them have no cell
-// left in any readable epoch.
+// DropPanesBefore ends the coverage of the panes before minTime.
+func (h *History) DropPanesBefore(minTime int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.dropPanesBefore(minTime)
+}
+
+// ExpirePanesBefore is DropPanesBefore for panes that may have changed in the newest update.
+func (h *History) ExpirePanesBefore(minTime int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.dropPanesBefore(minTime)
+	if last := len(h.changes) - 1; last >= 0 {
+		h.changes[last].maxUnheldTime = max(h.changes[last].maxUnheldTime, minTime-1)
+	}
+}
+
+func (h *History) dropPanesBefore(minTime int64) {
+	if len(h.tiles) > 0 && h.tiles[0].start < minTime {
+		h.dropPanes(func(time int64, _ uint64) bool { return time < minTime })
+	}
+}
+
+// Rebase moves h to target without corrections. It keeps the panes through maxTime whose
+// cells are from an epoch between the numbers minEpoch and that of target.
+func (h *History) Rebase(target topology.Epoch, maxTime int64, minEpoch uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := h.getEpoch().Number
+	h.versions, h.changes = []version{{epoch: target}}, nil
+	h.dropPanes(func(time int64, heldSince uint64) bool {
+		epoch := max(heldSince, current)
+		return time > min(maxTime, target.Watermark) || epoch < minEpoch || epoch > target.Number
+	})
+}
+
+// removeDeadGroups renumbers the groups if over an eighth of them have no row in any tile.
 func (h *History) removeDeadGroups() {
-	liveCount := 0
-	for _, time := range h.lastTimes {
-		if time >= h.start {
-			liveCount++
+	isLive, liveCount := make([]bool, len(h.groups)), 0
+	for _, t := range h.tiles {
+		for group, row := range t.rows {
+			if row != 0 && !isLive[group] {
+				isLive[group], liveCount = true, liveCount+1
+			}
 		}
 	}
 	if len(h.groups)-liveCount <= len(h.groups)/8 {
 		return
 	}
-	groups, lastTimes, cells := h.groups, h.lastTimes, h.cells
-	h.groups, h.lastTimes, h.cells = nil, nil, cells.cloneEmpty()
-	h.groupIndexes, h.index = make(map[labels.Labels]int, liveCount), &groupIndex{}
-	h.cells.growTo(liveCount)
+	groups, correctedEpochs, renumbered := h.groups, h.correctedEpochs, make([]int, len(h.groups))
+	h.groups, h.correctedEpochs, h.groupIndexes, h.index = nil, nil, make(map[labels.Labels]int, liveCount), &groupIndex{}
 	for group, set := range groups {
-		if lastTimes[group] >= h.start {
-			page, ring := h.cells.locate(h.touchGroup(set, lastTimes[group]))
-			oldPage, oldRing := cells.locate(group)
-			page.merge(ring, oldPage, oldRing, 1, h.ringSize)
+		// View.ReadChanges must still find a group that a remembered update corrected.
+		if isLive[group] || len(h.changes) > 0 && correctedEpochs[group] > h.changes[0].from {
+			renumbered[group] = h.addGroup(set)
+			h.correctedEpochs[renumbered[group]] = correctedEpochs[group]
 		}
+	}
+	for _, t := range h.tiles {
+		rows := make([]int32, len(h.groups))
+		for group, row := range t.rows {
+			if row != 0 {
+				rows[renumbered[group]] = row
+			}
+		}
+		t.rows = rows
 	}
 	for _, version := range h.versions {
 		if version.undo == nil {
 			continue
 		}
-		runs := maps.Clone(version.undo.runs)
-		clear(version.undo.runs)
-		for group, run := range runs {
-			if renumbered, found := h.groupIndexes[groups[group]]; found {
-				version.undo.runs[renumbered] = run
+		runs := make(map[int]patchRun, len(version.undo.runs))
+		for group, run := range version.undo.runs {
+			if isLive[group] {
+				runs[renumbered[group]] = run
 			}
 		}
+		version.undo.runs = runs
 	}
 }

@@ -22,8 +22,6 @@ type historyModel struct {
 	history *History
 	epochs  []topology.Epoch
 	points  [][]point
-	// beforeCommit, if set, runs between Prepare and Commit.
-	beforeCommit func()
 }
 
 // drawSeries returns the index of a series that is active at time. The set
@@ -68,10 +66,10 @@ func (m *historyModel) advance() {
 	last := m.epochs[len(m.epochs)-1]
 	paneCount := []int64{0, 0, 0, 1, 1, 1, 1, 2, 3, 5, 12, 13}[m.random.IntN(12)]
 	target := topology.Epoch{Number: last.Number + 1 + m.random.Uint64N(2), Watermark: last.Watermark + paneCount*testPaneWidth}
-	held, appended := m.history.SplitSteps(target)
+	held, appended := m.history.SplitSteps(target, 12*testPaneWidth)
 	points, retracted, added := m.correctPoints(m.points[len(m.points)-1], held)
 	points = append(points, m.generatePanes(appended)...)
-	delta := Delta{Appended: buildTable(m.t, m.spec, appended, points)}
+	delta := Delta{Watched: held, Appended: buildTable(m.t, m.spec, appended, points)}
 	for i, steps := range SplitCorrectionSteps(held) {
 		if len(retracted) > 0 && steps.Count > 0 {
 			delta.Corrections[i].Removed = buildTable(m.t, m.spec, steps, retracted)
@@ -80,16 +78,44 @@ func (m *historyModel) advance() {
 			delta.Corrections[i].Added = buildTable(m.t, m.spec, steps, added)
 		}
 	}
+	if m.random.IntN(8) == 0 {
+		delta.Corrections, delta.Recomputed = Corrections{}, buildTable(m.t, m.spec, held, points)
+	}
 	update := m.history.Prepare(target, delta)
 	if groups, steps := update.ListDirty(); len(groups) > 0 {
 		require.Contains(m.t, []Merge{Min, Max, TopK, BottomK}, m.spec.Merge)
 		update.Repair(buildTable(m.t, m.spec, steps, points))
 	}
-	if m.beforeCommit != nil {
-		m.beforeCommit()
+	if m.random.IntN(10) == 0 {
+		m.history.DropPanesBefore(last.Watermark - m.random.Int64N(12)*testPaneWidth)
 	}
 	m.history.Commit(update)
 	m.epochs, m.points = append(m.epochs, target), append(m.points, points)
+	if m.random.IntN(4) == 0 {
+		first := m.random.IntN(held.Count)
+		other := NewHistory(m.spec, testPaneWidth, m.random.IntN(50), target)
+		other.Load(buildTable(m.t, m.spec, held.Slice(first, first+1+m.random.IntN(held.Count-first)), points), target.Number)
+		m.history.Absorb(other)
+	}
+}
+
+// checkChanges applies the changes since an earlier epoch to the points of that epoch.
+func (m *historyModel) checkChanges() (validCount int) {
+	last := len(m.epochs) - 1
+	first := max(last-m.random.IntN(5), 0)
+	steps := GetPanes(m.epochs[first].Watermark-5*testPaneWidth, m.epochs[first].Watermark, testPaneWidth)
+	validCount, changed := m.history.NewView(Projection{}).ReadChanges(m.epochs[first].Number, m.epochs[last].Number, steps, getOutput(m.spec))
+	steps.Count = validCount
+	kept := slices.DeleteFunc(slices.Clone(m.points[first]), func(p point) bool {
+		return changed != nil && p.time >= changed.Steps.Start && slices.Contains(changed.Labels, getGroup(m.spec, p.series, "service", "zone"))
+	})
+	actual := aggregatePoints(m.spec, steps, 1, kept, "service", "zone")
+	if changed != nil {
+		actual = append(actual, formatMatrix(m.t, changed.SortRows())...)
+		slices.Sort(actual)
+	}
+	require.Equal(m.t, aggregatePoints(m.spec, steps, 1, m.points[last], "service", "zone"), actual)
+	return validCount
 }
 
 // checkRead compares a random projection at a recent epoch with the reference.
@@ -115,7 +141,7 @@ func (m *historyModel) checkRead() {
 	steps := matrix.Steps{Start: epoch.Watermark - 18*testPaneWidth, Interval: (1 + m.random.Int64N(3)) * testPaneWidth, Count: 20}
 	result, err := m.history.NewView(projection).Read(epoch.Number, steps, getOutput(spec), math.MaxInt64)
 	require.NoError(m.t, err)
-	if position == len(m.epochs)-1 {
+	if position == len(m.epochs)-1 && projection.Panes == 1 {
 		require.Equal(m.t, epoch.Watermark, result.Steps.End())
 	}
 	if result != nil {
@@ -125,42 +151,55 @@ func (m *historyModel) checkRead() {
 
 func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
 	for _, spec := range testSpecs {
-		t.Run(spec.Merge.String(), func(t *testing.T) {
-			t.Parallel()
-			epoch := topology.Epoch{Number: 1, Watermark: 3 * testPaneWidth}
-			m := &historyModel{t: t, random: rand.New(rand.NewPCG(2, uint64(spec.Merge))), spec: spec, epochs: []topology.Epoch{epoch}}
-			m.history = NewHistory(spec, testPaneWidth, 12, epoch)
-			m.points = [][]point{m.generatePanes(m.history.Steps())}
-			m.history.Load(buildTable(t, spec, m.history.Steps(), m.points[0]))
-			for range 200 {
-				m.advance()
-				for range 3 {
-					m.checkRead()
+		for _, expectedPanes := range []int{1, 30} {
+			t.Run(spec.Merge.String(), func(t *testing.T) {
+				t.Parallel()
+				epoch := topology.Epoch{Number: 1, Watermark: 3 * testPaneWidth}
+				panes := GetPanes(-8*testPaneWidth, epoch.Watermark, testPaneWidth)
+				m := &historyModel{t: t, random: rand.New(rand.NewPCG(uint64(expectedPanes), uint64(spec.Merge))), spec: spec, epochs: []topology.Epoch{epoch}}
+				m.history, m.points = NewHistory(spec, testPaneWidth, expectedPanes, epoch), [][]point{m.generatePanes(panes)}
+				m.history.Load(buildTable(t, spec, panes, m.points[0]), epoch.Number)
+				confirmedSteps := 0
+				for range 200 {
+					m.advance()
+					for range 3 {
+						m.checkRead()
+					}
+					confirmedSteps += m.checkChanges()
 				}
-				require.LessOrEqual(t, m.history.GroupCount(), 60, "dead groups must leave memory")
-			}
-			_, exported := m.history.Export(math.MaxInt, math.MaxInt64)
-			result, err := exported.Finalize(getOutput(spec))
-			require.NoError(t, err)
-			require.Equal(t, aggregatePoints(spec, m.history.Steps(), 1, m.points[len(m.points)-1], "service", "zone"), formatMatrix(t, result))
-		})
+				require.Greater(t, confirmedSteps, 100, "the check of changes must not be vacuous")
+			})
+		}
 	}
 }
 
-func TestHistoryOfManyPagesMatchesReference(t *testing.T) {
-	for _, spec := range testSpecs {
-		epoch := topology.Epoch{Number: 1, Watermark: 3 * testPaneWidth}
-		m := &historyModel{t: t, random: rand.New(rand.NewPCG(3, uint64(spec.Merge))), spec: spec, epochs: []topology.Epoch{epoch}}
-		m.history = NewHistory(spec, testPaneWidth, 12, epoch)
-		m.history.cells.pageShift = 1
-		m.points = [][]point{m.generatePanes(m.history.Steps())}
-		m.history.Load(buildTable(t, spec, m.history.Steps(), m.points[0]))
-		for range 40 {
-			m.advance()
-			m.checkRead()
-		}
-		require.Greater(t, len(m.history.cells.pages), 2)
+func TestShortLivedGroupsTakeCellsOnlyInTheirTiles(t *testing.T) {
+	const paneCount, groupsPerPane = 256, 10
+	panes := matrix.Steps{Interval: testPaneWidth, Count: paneCount}
+	table := NewTable(Spec{Merge: Sum}, panes)
+	for group := range paneCount * groupsPerPane {
+		table.Add(table.AppendGroups(newSeries(group)), group/groupsPerPane, 1)
 	}
+	history := NewHistory(table.spec, testPaneWidth, paneCount, topology.Epoch{Number: 1, Watermark: panes.End()})
+	history.Load(table, 1)
+	bytes, _ := history.Bytes()
+	require.Less(t, bytes, table.Bytes()/5)
+
+	history.DropPanesBefore(panes.Time(paneCount - maxTilePanes))
+	require.Len(t, history.groups, maxTilePanes*groupsPerPane)
+	result, err := history.NewView(Projection{Regroup: true}).Read(1, panes, Output{}, math.MaxInt64)
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([]float64{groupsPerPane}, maxTilePanes), result.Values)
+}
+
+func TestRebaseKeepsOnlyPanesThatNoLaterEpochChanged(t *testing.T) {
+	spec, history := Spec{Merge: Sum}, NewHistory(Spec{Merge: Sum}, testPaneWidth, 10, topology.Epoch{})
+	panes := matrix.Steps{Interval: testPaneWidth, Count: 12}
+	for i, epoch := range []uint64{4, 5, 10, 6} {
+		history.Load(NewTable(spec, panes.Slice(3*i, 3*i+3)), epoch)
+	}
+	history.Rebase(topology.Epoch{Number: 9, Watermark: panes.End()}, panes.Time(10), 5)
+	require.Equal(t, []matrix.Steps{panes.Slice(3, 6), panes.Slice(9, 11)}, history.ListPanes())
 }
 
 func TestCorrectionIsDirtyOnlyIfTheExtremeIsUnknown(t *testing.T) {
@@ -183,14 +222,16 @@ func TestCorrectionIsDirtyOnlyIfTheExtremeIsUnknown(t *testing.T) {
 		{"topk, cell is not full", Spec{TopK, 4}, 2, 0, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			history := NewHistory(test.spec, testPaneWidth, 1, epoch)
+			history, panes := NewHistory(test.spec, testPaneWidth, 1, epoch), GetPanes(epoch.Watermark, epoch.Watermark, testPaneWidth)
 			build := func(series int, value float64) *Table {
-				return buildTable(t, test.spec, history.Steps(), []point{{newSeries(2 * series), epoch.Watermark, value}})
+				return buildTable(t, test.spec, panes, []point{{newSeries(2 * series), epoch.Watermark, value}})
 			}
+			table := NewTable(test.spec, panes)
 			for series, value := range values {
-				history.Load(build(series, value))
+				table.Merge(build(series, value))
 			}
-			delta := Delta{Corrections: Corrections{{build(test.series, values[test.series]), build(test.series, test.replacement)}}}
+			history.Load(table, epoch.Number)
+			delta := Delta{Watched: panes, Corrections: Corrections{{build(test.series, values[test.series]), build(test.series, test.replacement)}}}
 			groups, _ := history.Prepare(topology.Epoch{Number: 2, Watermark: epoch.Watermark}, delta).ListDirty()
 			require.Equal(t, test.isDirty, len(groups) > 0)
 		})
@@ -213,12 +254,12 @@ func newPanelTable(steps matrix.Steps) *Table {
 // BenchmarkHistory rotates over 16 summaries, so that the cells are not in cache.
 func BenchmarkHistory(b *testing.B) {
 	epoch := topology.Epoch{Number: 1, Watermark: 1000 * testPaneWidth}
-	histories := make([]*History, 16)
+	histories, steps := make([]*History, 16), GetPanes(760*testPaneWidth, epoch.Watermark, testPaneWidth)
 	for i := range histories {
 		histories[i] = NewHistory(Spec{Merge: Sum}, testPaneWidth, 241, epoch)
-		histories[i].Load(newPanelTable(histories[i].Steps()))
+		histories[i].Load(newPanelTable(steps), epoch.Number)
 	}
-	steps, tier := histories[0].Steps(), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "tier", "1")}
+	tier := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "tier", "1")}
 	for name, projection := range map[string]Projection{
 		"Read12":      {Filter: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "service", "7")}},
 		"Read600":     {Filter: tier},
@@ -241,7 +282,8 @@ func BenchmarkHistory(b *testing.B) {
 			history := histories[i%len(histories)]
 			target := topology.Epoch{Number: history.Epoch().Number + 1, Watermark: history.Epoch().Watermark + testPaneWidth}
 			pane.steps.Start = target.Watermark
-			history.Commit(history.Prepare(target, Delta{Appended: pane}))
+			watched, _ := history.SplitSteps(target, 240*testPaneWidth)
+			history.Commit(history.Prepare(target, Delta{Watched: watched, Appended: pane}))
 		}
 	})
 }

@@ -21,15 +21,12 @@ type pagedRows struct {
 func newPagedRows(spec Spec, rowLength int) pagedRows {
 	r := pagedRows{spec: spec, rowLength: rowLength, pages: []storage{newStorage(spec)}, pageShift: bits.UintSize - 2}
 	if rowLength > maxUnpagedLength {
-		r.pageShift = bits.Len(uint(max(maxPageCells/rowLength, 1))) - 1
+		r.pageShift = getPageShift(rowLength)
 	}
 	return r
 }
 
-// cloneEmpty returns an array with the layout of r and no rows.
-func (r *pagedRows) cloneEmpty() pagedRows {
-	return pagedRows{spec: r.spec, rowLength: r.rowLength, pages: []storage{newStorage(r.spec)}, pageShift: r.pageShift}
-}
+func getPageShift(rowLength int) int { return bits.Len(uint(max(maxPageCells/rowLength, 1))) - 1 }
 
 // locate returns the page of a row and the index in it of the row's first cell.
 func (r *pagedRows) locate(row int) (page storage, first int) {

@@ -162,3 +162,15 @@ func (s *selection) appendGroups(other *selection, from, to int) {
 func (s *selection) getSources(group int) []int32 {
 	return s.sources[s.offsets[group]:s.offsets[group+1]]
 }
+
+// restrict returns the output groups of s that have a source for which isKept is true.
+func (s *selection) restrict(isKept func(source int32) bool) *selection {
+	result := &selection{}
+	for group := range s.labels {
+		if slices.ContainsFunc(s.getSources(group), isKept) {
+			result.appendGroups(s, group, group+1)
+		}
+	}
+	result.offsets = append(result.offsets, int32(len(result.sources)))
+	return result
+}

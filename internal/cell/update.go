@@ -10,18 +10,45 @@ import (
 	"panedb/internal/topology"
 )
 
+const (
+	// A History keeps minVersions epochs readable, and up to maxVersions while
+	// their undo cells are small beside the tiles.
+	minVersions = 3
+	maxVersions = 12
+	// maxChanges bounds the updates that View.ReadChanges can look back.
+	maxChanges = 256
+)
+
+// Delta is the change of a summary from one epoch to a later one. Any table may be nil.
+type Delta struct {
+	// Watched is the panes, held or not, for which Corrections or Recomputed has every change.
+	// The History drops all earlier ones.
+	Watched matrix.Steps
+	// Appended holds panes after the earlier epoch's watermark, evaluated at the later epoch.
+	Appended    *Table
+	Corrections Corrections
+	// Recomputed replaces Corrections. It holds some of Watched, evaluated at the later epoch.
+	Recomputed *Table
+}
+
+// change describes the update between the epochs with two numbers.
+type change struct {
+	from, to uint64
+	watched  matrix.Steps
+	// minTime is that of the first changed pane, or math.MaxInt64. maxUnheldTime is that of
+	// the last changed pane that was not held, so that its group is unknown, or math.MinInt64.
+	minTime, maxUnheldTime int64
+}
+
 // Update is a Delta that has been applied to a private copy of the cells that
 // it corrects. History.Commit makes it visible.
 type Update struct {
-	epoch               topology.Epoch
-	held, appendedSteps matrix.Steps
-	appended            *Table
-	minTime             int64
-	// hasUnloadedChanges reports corrections before loadedStart, which runs leaves out.
-	loadedStart        int64
-	hasUnloadedChanges bool
+	change
+	epoch    topology.Epoch
+	appended *Table
 	// runs locates the corrected cells, both in before and in after.
 	runs          []correctedRun
+	runIndexes    map[labels.Labels]int
 	before, after storage
 	dirty         []dirtyCell
 }
@@ -39,47 +66,7 @@ type dirtyCell struct {
 	offset int
 }
 
-// Prepare computes the effect of the delta that leads to the later epoch
-// target. The steps of its tables are parts of those from SplitSteps.
-func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
-	update := &Update{epoch: target, appended: delta.Appended, minTime: math.MinInt64}
-	update.held, update.appendedSteps = h.SplitSteps(target)
-	if delta.Corrections == (Corrections{}) {
-		return update
-	}
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	update.loadedStart = max(h.loadedStart, update.held.Start)
-	rows := update.planRuns(delta.Corrections)
-	cellCount := 0
-	for i := range update.runs {
-		update.runs[i].offset, cellCount = cellCount, cellCount+update.runs[i].count
-	}
-	// These two have the layout of before and after.
-	removed, added := newStorage(h.spec), newStorage(h.spec)
-	update.before, update.after = newStorage(h.spec), newStorage(h.spec)
-	for _, cells := range []storage{removed, added, update.before, update.after} {
-		cells.grow(cellCount)
-	}
-	for _, row := range rows {
-		target, run := added, update.runs[row.run]
-		if row.isRemoved {
-			target = removed
-		}
-		page, first := row.table.cells.locate(row.group)
-		target.merge(run.offset+int((row.table.steps.Time(row.from)-run.start)/h.paneWidth), page, first+row.from, 1, row.to-row.from)
-	}
-	for _, run := range update.runs {
-		if group, found := h.groupIndexes[run.labels]; found {
-			h.copyRing(update.before, run.offset, group, run.start, 1, run.count)
-			update.after.merge(run.offset, update.before, run.offset, 1, run.count)
-		}
-		update.correctRun(run, removed, added)
-	}
-	return update
-}
-
-// correctionRow is the steps in [from, to) of one group of a table of a Correction.
+// correctionRow is the steps in [from, to) of one group of a table.
 type correctionRow struct {
 	table           *Table
 	isRemoved       bool
@@ -88,51 +75,141 @@ type correctionRow struct {
 	run int
 }
 
-// planRuns sets u.runs, except their offsets, to cover the loaded cells of corrections.
-func (u *Update) planRuns(corrections Corrections) (rows []correctionRow) {
-	runIndexes := map[labels.Labels]int{}
-	addTable := func(table *Table, isRemoved bool) {
-		if table == nil {
-			return
+// SplitSteps returns the Watched panes of a Delta that leads to target and keeps maxAge
+// milliseconds, and the panes that it appends: none, unless h holds its newest pane.
+func (h *History) SplitSteps(target topology.Epoch, maxAge int64) (watched, appended matrix.Steps) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	watermark := h.getEpoch().Watermark
+	watched = GetPanes(watermark-maxAge-h.paneWidth, watermark, h.paneWidth)
+	appended = GetPanes(max(watermark+1, target.Watermark-maxAge-h.paneWidth), target.Watermark, h.paneWidth)
+	if len(h.listHeld(watched.Slice(watched.Count-1, watched.Count), math.MaxUint64)) == 0 {
+		appended.Count = 0
+	}
+	return watched, appended
+}
+
+// Prepare computes the effect of the delta that leads to the later epoch target.
+func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	u := &Update{epoch: target, appended: delta.Appended, change: change{h.getEpoch().Number, target.Number, delta.Watched, math.MaxInt64, math.MinInt64}}
+	if delta.Corrections == (Corrections{}) && delta.Recomputed == nil {
+		return u
+	}
+	held := h.listHeld(delta.Watched, math.MaxUint64)
+	rows, cellCount := h.planRuns(u, delta, held)
+	// These two have the layout of before and after.
+	removed, added := newStorage(h.spec), newStorage(h.spec)
+	u.before, u.after = newStorage(h.spec), added
+	u.before.grow(cellCount)
+	added.grow(cellCount)
+	if delta.Recomputed == nil {
+		u.after = newStorage(h.spec)
+		u.after.grow(cellCount)
+		removed.grow(cellCount)
+	}
+	for _, row := range rows {
+		target, run := added, u.runs[row.run]
+		if row.isRemoved {
+			target = removed
 		}
-		steps := table.steps
-		firstHeld, first, limit := steps.CountThrough(u.held.Start-1), steps.CountThrough(u.loadedStart-1), steps.CountThrough(u.held.End())
-		for group, set := range table.groups {
-			from, to := table.getOccupiedRange(group)
-			u.hasUnloadedChanges = u.hasUnloadedChanges || max(from, firstHeld) < min(to, first)
-			if from, to = max(from, first), min(to, limit); from < to {
-				rows = append(rows, correctionRow{table, isRemoved, group, from, to, u.extendRun(runIndexes, set, steps.Slice(from, to))})
+		page, first := row.table.cells.locate(row.group)
+		target.merge(run.offset+int((row.table.steps.Time(row.from)-run.start)/h.paneWidth), page, first+row.from, 1, row.to-row.from)
+	}
+	for _, run := range u.runs {
+		if group, found := h.groupIndexes[run.labels]; found {
+			copyRow(u.before, run.offset, group, h.listSegments(u.getPanes(run.patchRun)), 1)
+		}
+		if delta.Recomputed == nil {
+			u.correctRun(run, held, removed, added)
+		}
+	}
+	return u
+}
+
+func (u *Update) getPanes(run patchRun) matrix.Steps {
+	return matrix.Steps{Start: run.start, Interval: u.watched.Interval, Count: run.count}
+}
+
+// planRuns sets u.runs to cover the held cells that delta changes.
+func (h *History) planRuns(u *Update, delta Delta, held []matrix.Steps) (rows []correctionRow, cellCount int) {
+	u.runIndexes = map[labels.Labels]int{}
+	addTable := func(table *Table, isRemoved bool) {
+		for group := 0; table != nil && group < len(table.groups); group++ {
+			if run, steps := u.addChange(table.groups[group], table.steps.Slice(table.getOccupiedRange(group)), held); steps.Count > 0 {
+				from := table.steps.CountThrough(steps.Start - 1)
+				rows = append(rows, correctionRow{table, isRemoved, group, from, from + steps.Count, run})
 			}
 		}
 	}
-	for _, part := range corrections {
+	if delta.Recomputed != nil {
+		u.recordChange(delta.Recomputed.steps, held)
+		for _, set := range h.groups {
+			u.addChange(set, delta.Recomputed.steps, held)
+		}
+		delta.Corrections = Corrections{{Added: delta.Recomputed}}
+	}
+	for _, part := range delta.Corrections {
 		addTable(part.Removed, true)
 		addTable(part.Added, false)
 	}
-	return rows
+	for i := range u.runs {
+		u.runs[i].offset, cellCount = cellCount, cellCount+u.runs[i].count
+	}
+	return rows, cellCount
 }
 
-// extendRun makes the run of a group include steps, and returns its index.
-func (u *Update) extendRun(runIndexes map[labels.Labels]int, set labels.Labels, steps matrix.Steps) int {
-	index, found := runIndexes[set]
+// findRun returns the index of the run that includes time, or -1.
+func findRun(runs []matrix.Steps, time int64) int {
+	return slices.IndexFunc(runs, func(run matrix.Steps) bool { return run.Start <= time && time <= run.End() })
+}
+
+func (u *Update) recordChange(steps matrix.Steps, held []matrix.Steps) {
+	start, end := max(steps.Start, u.watched.Start), steps.End()
+	if start > end {
+		return
+	}
+	u.minTime = min(u.minTime, start)
+	if index := findRun(held, end); index >= 0 {
+		end = held[index].Start - u.watched.Interval
+	}
+	if start <= end {
+		u.maxUnheldTime = max(u.maxUnheldTime, end)
+	}
+}
+
+// addChange makes the run of a group include the part of steps between the first and
+// the last held pane. It returns the index of the run and that part, which may be empty.
+func (u *Update) addChange(set labels.Labels, steps matrix.Steps, held []matrix.Steps) (index int, part matrix.Steps) {
+	u.recordChange(steps, held)
+	if len(held) > 0 {
+		part = GetPanes(max(steps.Start, held[0].Start), min(steps.End(), held[len(held)-1].End()), u.watched.Interval)
+	}
+	if part.Count == 0 {
+		return 0, part
+	}
+	index, found := u.runIndexes[set]
+	united := part
 	if found {
-		steps = steps.Unite(matrix.Steps{Start: u.runs[index].start, Interval: steps.Interval, Count: u.runs[index].count})
+		united = part.Unite(u.getPanes(u.runs[index].patchRun))
 	} else {
 		index, u.runs = len(u.runs), append(u.runs, correctedRun{labels: set})
-		runIndexes[set] = index
+		u.runIndexes[set] = index
 	}
-	u.runs[index].start, u.runs[index].count = steps.Start, steps.Count
-	return index
+	u.runs[index].start, u.runs[index].count = united.Start, united.Count
+	return index, part
 }
 
-func (u *Update) correctRun(run correctedRun, removed, added storage) {
+func (u *Update) correctRun(run correctedRun, held []matrix.Steps, removed, added storage) {
+	u.after.merge(run.offset, u.before, run.offset, 1, run.count)
 	for pane := range run.count {
-		index := run.offset + pane
-		if removed.isEmpty(index) && added.isEmpty(index) {
+		index, time := run.offset+pane, run.start+int64(pane)*u.watched.Interval
+		if removed.isEmpty(index) && added.isEmpty(index) || findRun(held, time) < 0 {
 			continue
 		}
 		if !u.after.correct(index, removed, added, index) {
-			u.dirty = append(u.dirty, dirtyCell{run.labels, run.start + int64(pane)*u.held.Interval, index})
+			u.dirty = append(u.dirty, dirtyCell{run.labels, time, index})
 		}
 	}
 }
@@ -151,7 +228,7 @@ func (u *Update) ListDirty() (groups []labels.Labels, steps matrix.Steps) {
 		}
 		start, end = min(start, dirty.time), max(end, dirty.time)
 	}
-	return groups, matrix.Steps{Start: start, Interval: u.held.Interval, Count: int((end-start)/u.held.Interval) + 1}
+	return groups, GetPanes(start, end, u.watched.Interval)
 }
 
 // Repair replaces the dirty cells by those of rebuilt, which has the steps from
@@ -167,9 +244,6 @@ func (u *Update) Repair(rebuilt *Table) {
 	u.dirty = nil
 }
 
-// DropPanesBefore makes the update end the coverage of the panes before time.
-func (u *Update) DropPanesBefore(time int64) { u.minTime = time }
-
 // Commit atomically moves the History to the epoch of the update that Prepare
 // returned last. The update must have no dirty cells.
 func (h *History) Commit(update *Update) {
@@ -178,46 +252,36 @@ func (h *History) Commit(update *Update) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.start = update.held.Start; update.minTime > h.start {
-		h.start = update.minTime + floorModulo(-update.minTime, h.paneWidth)
-	}
-	if update.hasUnloadedChanges {
-		h.discardBackfill(update)
-	}
-	previous := h.getEpoch()
-	isSettled := func(run correctedRun) bool { return run.start <= topology.GetSettledTime(previous.Watermark) }
-	if update.epoch.Number != previous.Number+1 || slices.ContainsFunc(update.runs, isSettled) {
-		h.settledEpoch = update.epoch.Number
-	}
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
-	h.clearPanes(update.appendedSteps)
-	if update.appended != nil {
-		h.addTable(update.appended, update.epoch.Watermark)
+	h.changes = append(h.changes[max(len(h.changes)+1-maxChanges, 0):], update.change)
+	if table := update.appended; table != nil && table.steps.Count > 0 {
+		h.addPanes(table, GetPanes(table.steps.Start, table.steps.End(), h.paneWidth), update.epoch.Number)
 	}
-	h.trimVersions()
-	if update.appendedSteps.Count > 0 {
-		h.removeDeadGroups()
+	h.dropPanesBefore(update.watched.Start)
+	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.getUndoBytes() > h.getCurrentBytes()/16+4096 {
+		h.versions = slices.Delete(h.versions, 0, 1)
+		h.versions[0].undo = nil
 	}
 }
 
-// writeCorrections copies the corrected cells into the rings and returns the
+// writeCorrections copies the corrected cells into the tiles and returns the
 // cells that they replace.
 func (h *History) writeCorrections(update *Update) *patch {
 	if len(update.runs) == 0 {
 		return nil
 	}
 	undo := &patch{runs: make(map[int]patchRun, len(update.runs)), cells: update.before}
-	for _, run := range update.runs {
-		undo.runs[h.touchGroup(run.labels, run.start+int64(run.count-1)*h.paneWidth)] = run.patchRun
-	}
-	h.cells.growTo(len(h.groups))
 	h.hasHistograms = h.hasHistograms || hasHistograms(update.after)
-	for group, run := range undo.runs {
-		page, ring := h.cells.locate(group)
-		h.visitSlots(run.start, 1, run.count, func(done, slot, length int) {
-			page.clear(ring+slot, ring+slot+length)
-			page.merge(ring+slot, update.after, run.offset+done, 1, length)
-		})
+	for _, run := range update.runs {
+		group := h.addGroup(run.labels)
+		undo.runs[group], h.correctedEpochs[group] = run.patchRun, update.epoch.Number
+		for _, s := range h.listSegments(update.getPanes(run.patchRun)) {
+			s.addRow(group)
+			s.cells.growTo(s.rowCount)
+			page, first := s.locate(group)
+			page.clear(first+s.firstPane, first+s.firstPane+s.count)
+			page.merge(first+s.firstPane, update.after, run.offset+s.firstStep, 1, s.count)
+		}
 	}
 	return undo
 }

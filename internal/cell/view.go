@@ -2,6 +2,7 @@ package cell
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -38,43 +39,94 @@ func IsAligned(steps matrix.Steps, paneWidth int64) bool {
 	return steps.Start%paneWidth == 0 && (steps.Count <= 1 || steps.Interval%paneWidth == 0)
 }
 
-// IsSettled reports that the steps from start through the settled time of the epoch
-// with the number since have the same values at every later epoch so far. Only
-// retention and writes that bypass the lateness limit can change them.
-func (v *View) IsSettled(since uint64, start int64) bool {
-	h := v.history
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return since >= h.settledEpoch && start >= h.getReadableStart()+v.getReach()
-}
-
 // getReach returns the distance from a step back to the first pane that it reads.
 func (v *View) getReach() int64 { return int64(v.projection.Panes-1) * v.history.paneWidth }
 
-// Read finalizes, at the epoch with the given number, the contiguous part of
+// findVersion returns the index of the epoch with the given number in h.versions, or -1.
+func (h *History) findVersion(epoch uint64) int {
+	return slices.IndexFunc(h.versions, func(version version) bool { return version.epoch.Number == epoch })
+}
+
+// findCovered returns the last contiguous part of steps that an epoch covers. It requires a read lock.
+func (v *View) findCovered(epoch uint64, steps matrix.Steps) matrix.Steps {
+	h := v.history
+	if h.findVersion(epoch) < 0 || !IsAligned(steps, h.paneWidth) {
+		return matrix.Steps{}
+	}
+	for _, held := range slices.Backward(h.listHeld(GetPanes(steps.Start-v.getReach(), steps.End(), h.paneWidth), epoch)) {
+		if from, to := steps.CountThrough(held.Start+v.getReach()-1), steps.CountThrough(held.End()); from < to {
+			return steps.Slice(from, to)
+		}
+	}
+	return matrix.Steps{}
+}
+
+// Read finalizes, at the epoch with the given number, the last contiguous part of
 // steps that the History covers; the result's Steps tell which. The result is
 // nil if no step is covered. Its rows are as in Table.Finalize.
 func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes int64) (*matrix.Matrix, error) {
-	h := v.history
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	position := slices.IndexFunc(h.versions, func(version version) bool { return version.epoch.Number == epoch })
-	if position < 0 || !IsAligned(steps, h.paneWidth) {
-		return nil, nil
-	}
-	from, to := steps.CountThrough(h.getReadableStart()+v.getReach()-1), steps.CountThrough(h.versions[position].epoch.Watermark)
-	if from >= to {
+	v.history.mutex.RLock()
+	defer v.history.mutex.RUnlock()
+	covered := v.findCovered(epoch, steps)
+	if covered.Count == 0 {
 		return nil, nil
 	}
 	selected := v.getSelection()
-	if 8*int64(len(selected.labels))*int64(to-from) > maxBytes {
+	if 8*int64(len(selected.labels))*int64(covered.Count) > maxBytes {
 		return nil, ErrResultTooLarge
 	}
-	reader := newRowReader(v, h.versions[position+1:], steps.Slice(from, to))
-	if v.spec.Merge == TopK || v.spec.Merge == BottomK {
-		return reader.readMembers(selected)
+	if v.spec.K > 0 {
+		return newRowReader(v, epoch, covered).readMembers(selected)
 	}
-	return reader.readValues(selected, output)
+	return newRowReader(v, epoch, covered).readValues(selected, output)
+}
+
+// ReadChanges serves a caller that has steps as of epochs from the number since through
+// epoch. The first validCount of them are current once the rows of changed, which may be
+// nil or hold empty rows, have replaced the caller's.
+func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Output) (validCount int, changed *matrix.Matrix) {
+	h := v.history
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.findVersion(epoch) < 0 || !IsAligned(steps, h.paneWidth) || since > epoch || since < epoch && (len(h.changes) == 0 || h.changes[0].from > since) {
+		return 0, nil
+	}
+	start, minTime := steps.Start-v.getReach(), int64(math.MaxInt64)
+	for _, c := range slices.Backward(h.changes) {
+		if c.to <= since {
+			break
+		}
+		if c.to > epoch {
+			continue
+		}
+		if c.watched.Start > start || c.maxUnheldTime >= start {
+			return 0, nil
+		}
+		// A pane that was appended since then is current if the update skipped no epoch.
+		if c.to != c.from+1 {
+			steps.Count = steps.CountThrough(c.watched.End())
+		}
+		minTime = min(minTime, c.minTime)
+	}
+	unchangedCount := steps.CountThrough(minTime - 1)
+	suspect := steps.Slice(unchangedCount, steps.Count)
+	if suspect.Count == 0 {
+		return steps.Count, nil
+	}
+	touched := v.getSelection().restrict(func(source int32) bool { return h.correctedEpochs[source] > since })
+	if len(touched.labels) == 0 {
+		return steps.Count, nil
+	}
+	if v.spec.K > 0 || h.hasHistograms || v.findCovered(epoch, suspect) != suspect {
+		return unchangedCount, nil
+	}
+	reader := newRowReader(v, epoch, suspect)
+	reader.keepsEmptyRows = true
+	changed, err := reader.readValues(touched, output)
+	if err != nil {
+		return unchangedCount, nil
+	}
+	return steps.Count, changed
 }
 
 // getSelection returns the selection of the History's groups. It requires a read lock.
@@ -103,6 +155,12 @@ func (v *View) MeasureBytes() int {
 	return size
 }
 
+// GetFanIn returns the mean number of source groups per output group at the last read.
+func (v *View) GetFanIn() float64 {
+	selected := v.selection.Load()
+	return float64(len(selected.sources)) / float64(max(len(selected.labels), 1))
+}
+
 // rowReader computes the rows of one read. The History is locked for reading.
 type rowReader struct {
 	*View
@@ -114,6 +172,9 @@ type rowReader struct {
 	// sourceSteps are the panes that a row needs, sourceStride panes apart.
 	sourceSteps  matrix.Steps
 	sourceStride int
+	segments     []segment
+	// keepsEmptyRows makes readValues return the rows that have no point too.
+	keepsEmptyRows bool
 	// Scratch cells, allocated on first use.
 	merged, restored, windows storage
 	// hasHistograms makes finalizeRow leave the cells of its row in lastRow.
@@ -121,10 +182,10 @@ type rowReader struct {
 	lastRow       storage
 }
 
-func newRowReader(view *View, laterVersions []version, steps matrix.Steps) *rowReader {
+func newRowReader(view *View, epoch uint64, steps matrix.Steps) *rowReader {
 	h := view.history
 	r := &rowReader{View: view, steps: steps, stepStride: 1, hasHistograms: h.hasHistograms}
-	for _, version := range slices.Backward(laterVersions) {
+	for _, version := range slices.Backward(h.versions[h.findVersion(epoch)+1:]) {
 		if version.undo != nil {
 			r.undos = append(r.undos, version.undo)
 			r.hasHistograms = r.hasHistograms || hasHistograms(version.undo.cells)
@@ -134,9 +195,10 @@ func newRowReader(view *View, laterVersions []version, steps matrix.Steps) *rowR
 		r.stepStride = int(steps.Interval / h.paneWidth)
 	}
 	r.sourceSteps, r.sourceStride = steps, r.stepStride
-	if panes := view.projection.Panes; panes > 1 {
-		r.sourceSteps, r.sourceStride = h.getPanes(steps.Start-int64(panes-1)*h.paneWidth, steps.End()), 1
+	if view.projection.Panes > 1 {
+		r.sourceSteps, r.sourceStride = GetPanes(steps.Start-view.getReach(), steps.End(), h.paneWidth), 1
 	}
+	r.segments = h.listSegments(r.sourceSteps)
 	return r
 }
 
@@ -160,7 +222,7 @@ func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matr
 		if !r.finalizeRow(row, selected.getSources(group), output) {
 			return nil, newDuplicateError(set)
 		}
-		if !slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
+		if !r.keepsEmptyRows && !slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
 			continue
 		}
 		if r.hasHistograms {
@@ -188,12 +250,7 @@ func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
 func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) bool {
 	h, panes := r.history, r.projection.Panes
 	if group := int(sources[0]); len(sources) == 1 && panes == 1 && !r.hasHistograms && !r.hasUndo(group) {
-		page, ring := h.cells.locate(group)
-		isValid := true
-		h.visitSlots(r.steps.Start, r.stepStride, len(row), func(done, slot, length int) {
-			isValid = page.finalize(row[done:done+length], ring+slot, r.stepStride, output) && isValid
-		})
-		return isValid
+		return r.finalizeInPlace(row, group, output)
 	}
 	if h.spec.Merge == Sketch {
 		sketch.SlideQuantile(row, r.listSketches(sources), r.stepStride/r.sourceStride, panes, output.Quantile, matrix.Absent)
@@ -208,15 +265,29 @@ func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) b
 	return r.lastRow.finalize(row, 0, 1, output)
 }
 
+// finalizeInPlace is finalizeRow straight from the tiles of one group.
+func (r *rowReader) finalizeInPlace(row []float64, group int, output Output) bool {
+	for _, s := range r.segments {
+		points := row[s.firstStep:][:s.count]
+		if page, first := s.locate(group); page == nil {
+			for i := range points {
+				points[i] = matrix.Absent
+			}
+		} else if !page.finalize(points, first+s.firstPane, r.stepStride, output) {
+			return false
+		}
+	}
+	return true
+}
+
 // prefetchRow overlaps the cache misses of a group's cells with the work on the
 // previous group. A row is too short for the hardware prefetcher.
 func (r *rowReader) prefetchRow(group int32) {
-	h := r.history
-	page, ring := h.cells.locate(int(group))
-	if cells, isSum := page.(*sumStorage); isSum && r.sourceStride == 1 {
-		h.visitSlots(r.sourceSteps.Start, 1, r.sourceSteps.Count, func(_, slot, length int) {
-			cells.sums.Prefetch(ring+slot, length)
-		})
+	for _, s := range r.segments {
+		page, first := s.locate(int(group))
+		if cells, isSum := page.(*sumStorage); isSum && r.sourceStride == 1 {
+			cells.sums.Prefetch(first+s.firstPane, s.count)
+		}
 	}
 }
 
@@ -231,7 +302,7 @@ func (r *rowReader) hasUndo(group int) bool {
 
 // mergeSources returns the merge of the source groups over sourceSteps.
 func (r *rowReader) mergeSources(sources []int32) storage {
-	h, steps := r.history, r.sourceSteps
+	steps := r.sourceSteps
 	merged := resetScratch(&r.merged, r.spec, steps.Count)
 	for i, source := range sources {
 		if i+1 < len(sources) {
@@ -239,8 +310,8 @@ func (r *rowReader) mergeSources(sources []int32) storage {
 		}
 		if r.hasUndo(int(source)) {
 			merged.merge(0, r.restoreRow(int(source)), 0, 1, steps.Count)
-		} else if h.lastTimes[source] >= steps.Start {
-			h.copyRing(merged, 0, int(source), steps.Start, r.sourceStride, steps.Count)
+		} else {
+			copyRow(merged, 0, int(source), r.segments, r.sourceStride)
 		}
 	}
 	return merged
@@ -249,17 +320,16 @@ func (r *rowReader) mergeSources(sources []int32) storage {
 // listSketches returns, without copying their buckets, the sketches of the source
 // groups over sourceSteps.
 func (r *rowReader) listSketches(sources []int32) [][]sketch.Sketch {
-	h, steps := r.history, r.sourceSteps
+	steps := r.sourceSteps
 	rows := make([][]sketch.Sketch, len(sources))
 	for i, source := range sources {
 		rows[i] = make([]sketch.Sketch, steps.Count)
-		page, first := h.cells.locate(int(source))
-		ring := page.(*sketchStorage).sketches[first:]
-		h.visitSlots(steps.Start, r.sourceStride, steps.Count, func(done, slot, length int) {
-			for pane := range length {
-				rows[i][done+pane] = ring[slot+pane*r.sourceStride]
+		for _, s := range r.segments {
+			page, first := s.locate(int(source))
+			for pane := 0; page != nil && pane < s.count; pane++ {
+				rows[i][s.firstStep+pane] = page.(*sketchStorage).sketches[first+s.firstPane+pane*r.sourceStride]
 			}
-		})
+		}
 		r.visitUndoRuns(int(source), func(from, to int, undo storage, first int) {
 			for pane := range to - from {
 				rows[i][from+pane] = undo.(*sketchStorage).sketches[first+pane*r.sourceStride]
@@ -273,7 +343,7 @@ func (r *rowReader) listSketches(sources []int32) [][]sketch.Sketch {
 func (r *rowReader) restoreRow(group int) storage {
 	h, steps := r.history, r.sourceSteps
 	restored := resetScratch(&r.restored, h.spec, steps.Count)
-	h.copyRing(restored, 0, group, steps.Start, r.sourceStride, steps.Count)
+	copyRow(restored, 0, group, r.segments, r.sourceStride)
 	r.visitUndoRuns(group, func(from, to int, undo storage, first int) {
 		restored.clear(from, to)
 		restored.merge(from, undo, first, r.sourceStride, to-from)

@@ -18,8 +18,8 @@ const (
 
 func (n *Node) startPlacement() {
 	service := placement.Start(placement.Config{
-		Cluster: n.coordinator, Summaries: n.summaries, Transport: n.transport,
-		Mode: placement.Mode(n.config.Placement), SummaryMemory: n.config.SummaryMemory,
+		Cluster: n.coordinator, Summaries: n.summaries, Evaluator: n.summaries.GetEvaluator(), Transport: n.transport,
+		Mode: placement.Mode(n.config.Placement), Budget: n.memory,
 		Logger: n.config.Logger, Registerer: n.registry,
 	})
 	n.addCloser(func() error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 
 	"panedb/internal/operator"
 	"panedb/internal/query"
@@ -13,7 +14,8 @@ func (n *Node) startReadPath() error {
 	evaluator := operator.New(operator.Config{
 		Workers:        n.workerCount,
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
-		MemoryLimit:    n.config.RebuildMemory,
+		Budget:         n.memory,
+		Queue:          n.queue,
 		CacheBytes:     n.config.MemoryLimit / 16,
 		LookaheadBytes: n.config.MemoryLimit / 12,
 		Registerer:     n.registry,
@@ -24,7 +26,10 @@ func (n *Node) startReadPath() error {
 		Partitions:    n.partitions,
 		Evaluator:     evaluator,
 		SummaryMemory: n.config.SummaryMemory,
-		RebuildMemory: n.config.RebuildMemory,
+		Budget:        n.memory,
+		Queue:         n.queue,
+		Directory:     filepath.Join(n.config.DataDirectory, "tiles"),
+		ClusterID:     n.coordinator.ClusterID(),
 		Logger:        n.config.Logger,
 		Registerer:    n.registry,
 	})
@@ -42,6 +47,8 @@ func (n *Node) startReadPath() error {
 		Forwarder:      n.summaries,
 		Views:          n.rules.GetViews(),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
+		Budget:         n.memory,
+		Queue:          n.queue,
 		Limits:         n.config.QueryLimits,
 		Logger:         n.config.Logger,
 		Registerer:     n.registry,

@@ -2,163 +2,204 @@ package placement
 
 import (
 	"math"
-	"time"
+	"slices"
+	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
-	"panedb/internal/topology"
+	"panedb/internal/matrix"
+	"panedb/internal/operator"
+	"panedb/internal/work"
 )
 
-// CPU times are in seconds, and rates of CPU use in cores.
-//
-// Each formula gives the proportions between summaries. Its scale comes from the
-// most similar summaries that have been measured; see calibration.
+// Costs of work are in seconds, and their rates in cores. All come from counted work.
 const (
-	// placementOverhead, in cores, prices the plan entry, the routing and the
-	// advance requests of one maintained summary, which no owner measures.
-	placementOverhead = 1e-3 / 15
-	// coresPerByte prices memory even within the budget, since the page cache could
+	// placementOverhead, in cores, is the fixed work of the advances of one live summary.
+	placementOverhead = 0.5e-3 / 15
+	// minCoresPerByte prices memory even within the budget, since the page cache could
 	// use it. It is a little under the ratio in common machines, 4 GiB per core.
-	coresPerByte = 0.2 / (1 << 30)
-	// latencyThreshold is the CPU time above which a read endangers the 25 ms
-	// target: the panels of a dashboard refresh together.
-	latencyThreshold = 5e-3
-	// The penalty is penaltyFactor times the excess, which counts up to maxExcess:
-	// a miss is a miss, and the CPU time is priced by itself.
-	penaltyFactor = 2
-	maxExcess     = 25e-3
-
-	// A read is assumed to give way to a similar one after turnoverSeconds. Unless a
-	// shared summary covers that, it costs flipCPU and turnoverRebuilds rebuilds: the
-	// first read, weighted for its latency, and a warm-up.
-	turnoverSeconds  = 3600.0
-	flipCPU          = 0.5
-	turnoverRebuilds = 4
-
-	// The work of a pane close per series: the scan and each window function, which
-	// summaries share, and the addition to one summary's cells.
-	scanCPU       = 200e-9
-	windowCPU     = 5e-9
-	accumulateCPU = 4e-9
-	// ruleSharedCPU is a rule's typical part of the scan and the window function.
-	ruleSharedCPU = 15e-9
-	// partialCellCPU creates, sends and merges one node's cell of one group.
-	partialCellCPU = 1.5e-6
-	// requestCPU is the fixed work for one summary on one node, and callCPU that for one call.
-	requestCPU = 25e-6
-	callCPU    = 130e-6
-
-	assumedScrapeInterval = 20.0
+	minCoresPerByte = 0.2 / (1 << 30)
+	// A read that costs over latencyThreshold endangers the latency target, since the
+	// panels of a dashboard refresh together. It pays the excess, up to maxExcess, thrice.
+	latencyThreshold = 3e-3
+	maxExcess        = 25e-3
+	// estimatorCacheBytes bounds each of the two caches of an estimator.
+	estimatorCacheBytes = 64 << 20
 )
 
-// size is the number of series that a summary reads and of groups that it has.
+// estimator predicts the sizes and costs of summaries. It is safe for concurrent use.
+type estimator struct {
+	summaries      Summaries
+	evaluator      Evaluator
+	partitionLabel string
+	nodeCount      atomic.Int64
+
+	statistics *budget.Cache[string, *statistics]
+	samplings  singleflight.Group
+	profiles   *budget.Cache[compiler.Fingerprint, *profile]
+}
+
+func newEstimator(config Config, partitionLabel string) *estimator {
+	e := &estimator{
+		summaries: config.Summaries, evaluator: config.Evaluator, partitionLabel: partitionLabel,
+		statistics: budget.NewCache[string, *statistics](config.Budget, "placement", estimatorCacheBytes),
+		profiles:   budget.NewCache[compiler.Fingerprint, *profile](config.Budget, "placement", estimatorCacheBytes),
+	}
+	e.nodeCount.Store(1)
+	return e
+}
+
+// profile is what placement derives from the text of a summary.
+type profile struct {
+	summary     compiler.Summary
+	fingerprint compiler.Fingerprint
+	// populations is parallel to the selectors. scanKey joins their keys.
+	populations []population
+	scanKey     string
+	isPinned    bool
+	// listGeneralizations returns the summaries that the compiler can derive this one from, itself first.
+	listGeneralizations func() []generalization
+	size                atomic.Pointer[size]
+}
+
+type generalization struct {
+	summary    compiler.Summary
+	derivation compiler.Derivation
+}
+
+// size is estimated from samples.
 type size struct {
-	seriesCount, groupCount int
-	measuredAt              time.Time
+	// metricSeries ignores the matchers that seriesCount applies.
+	seriesCount, metricSeries, groupCount float64
+	samples                               []*statistics
 }
 
-func (s size) isKnown() bool { return !s.measuredAt.IsZero() }
-
-// addLatencyPenalty returns the price of one read that takes cpu.
-func addLatencyPenalty(cpu float64) float64 {
-	return cpu + penaltyFactor*min(max(cpu-latencyThreshold, 0), maxExcess)
-}
-
-func countAskedNodes(v *vertex, nodeCount int) int {
-	if v.isPinned {
-		return 1
+func (e *estimator) getProfile(target compiler.Summary) *profile {
+	fingerprint := target.Fingerprint()
+	if cached, found := e.profiles.Get(fingerprint); found {
+		return cached
 	}
-	return nodeCount
-}
-
-// estimatePartialCells returns the cells per step that partCount parts of the fleet send
-// to be merged. A group has one in each part that holds any of its series.
-func estimatePartialCells(v *vertex, s size, partCount int) float64 {
-	series, groups, parts := float64(s.seriesCount), float64(s.groupCount), float64(partCount)
-	if v.hasLocalGroups || series <= groups {
-		return groups
+	p := &profile{summary: target, fingerprint: fingerprint}
+	_, p.isPinned = target.PinnedValues(e.partitionLabel)
+	for i, selector := range target.Selectors() {
+		p.populations = append(p.populations, findPopulation(selector.LabelMatchers, e.partitionLabel))
+		p.scanKey += p.populations[i].key
 	}
-	return max(groups, parts*groups*series/(parts*groups+series))
+	p.listGeneralizations = sync.OnceValue(func() (list []generalization) {
+		for _, candidate := range compiler.Candidates(target) {
+			// A summary of all instances has another owner.
+			if derivation, _ := compiler.Derive(target, candidate); !p.isPinned || len(derivation.Filter) == 0 {
+				list = append(list, generalization{candidate, derivation})
+			}
+		}
+		return list
+	})
+	e.profiles.Put(fingerprint, p, int64(1024+8*len(target.Local)))
+	return p
 }
 
-// modelRebuildCPU returns the CPU time to compute stepCount steps, spread over history milliseconds.
-func modelRebuildCPU(v *vertex, s size, stepCount int, history int64, nodeCount int) float64 {
-	steps, window := float64(stepCount), v.window.Seconds()
-	samples := (min(float64(history)/1000, steps*max(window, assumedScrapeInterval)) + window) / assumedScrapeInterval
-	fanOutCPU := requestCPU
-	if !v.isPinned {
-		fanOutCPU = callCPU * float64(nodeCount)
+func (p *profile) keepsLabel(name string) bool {
+	return p.summary.Merge == compiler.MergeRows || slices.Contains(p.summary.Grouping, name) != p.summary.Without
+}
+
+// getSize returns the size of a summary by the present statistics. A metric without any counts as empty.
+func (e *estimator) getSize(p *profile) size {
+	result := size{groupCount: 1, samples: make([]*statistics, len(p.populations))}
+	for i, population := range p.populations {
+		result.samples[i], _ = e.statistics.Get(population.key)
 	}
-	return fanOutCPU + float64(s.seriesCount)*(0.5e-6+3e-9*samples+4e-9*steps) + estimatePartialCells(v, s, nodeCount)*(partialCellCPU+60e-9*steps)
-}
-
-// modelDemandCPU returns the CPU time of one rebuild for a demand.
-func modelDemandCPU(d *demand, s size, nodeCount int) float64 {
-	if !d.isRule() {
-		return modelRebuildCPU(d.need, s, d.stepCount, d.getHistory(), nodeCount)
+	if cached := p.size.Load(); cached != nil && slices.Equal(cached.samples, result.samples) {
+		return *cached
 	}
-	// Rules keep their bindings and share their scans, as pane closes do.
-	return modelUpkeep(d.need, s, topology.PaneWidth, ruleSharedCPU, nodeCount) * float64(topology.PaneWidth) / 1000
-}
-
-// modelSketchCPU returns the time per series and step that a maintained sketch adds.
-// It inserts every sample of its window at every step, whereas a rebuild merges panes.
-func modelSketchCPU(v *vertex) float64 {
-	if v.summary.Merge != compiler.MergeSketch {
-		return 0
+	for i, selector := range p.summary.Selectors() {
+		if sample := result.samples[i]; sample != nil {
+			seriesCount, groupCount := sample.estimateSize(selector.LabelMatchers, p.keepsLabel)
+			result.seriesCount += seriesCount
+			result.metricSeries += sample.totalCount
+			result.groupCount = max(result.groupCount, groupCount)
+		}
 	}
-	return 100e-9 + 30e-9*v.window.Seconds()/assumedScrapeInterval
+	p.size.Store(&result)
+	return result
 }
 
-// modelWarmUpCPU returns the CPU time to build a summary on a grid.
-func modelWarmUpCPU(v *vertex, s size, g grid, nodeCount int) float64 {
-	return modelRebuildCPU(v, s, g.paneCount, g.getHistory(), nodeCount) + float64(s.seriesCount*g.paneCount)*modelSketchCPU(v)
-}
-
-// countMembers returns the series in a cell of top-k or bottom-k, and otherwise 0.
-func countMembers(v *vertex, s size) float64 {
-	return min(float64(v.summary.K), float64(s.seriesCount)/float64(max(s.groupCount, 1)))
-}
-
-// modelUpkeep returns the cores that pane closes and corrections take, if the
-// summary's part of the shared work is sharedCPU per series and pane.
-func modelUpkeep(v *vertex, s size, paneWidth int64, sharedCPU float64, nodeCount int) float64 {
-	// The window does not matter: a pane reads its ends, or block headers.
-	// The root stands for the shards, whose number grows more slowly than the series.
-	series := float64(s.seriesCount)
-	perPane := requestCPU*float64(countAskedNodes(v, nodeCount)) + 4e-6*math.Sqrt(series) + series*(accumulateCPU+sharedCPU+modelSketchCPU(v)) +
-		partialCellCPU*estimatePartialCells(v, s, nodeCount)*(1+countMembers(v, s))
-	// Series churn and late samples, a fifth of the work, do not depend on the pane width.
-	return 1000 * perPane * (0.8/float64(paneWidth) + 0.2/float64(topology.PaneWidth))
-}
-
-func modelBytes(v *vertex, s size, paneCount int) float64 {
-	bytes := float64(cell.EstimateHistoryBytes(v.summary.Merge, max(s.groupCount, 1), paneCount))
-	switch cellCount := float64(s.groupCount * paneCount); v.summary.Merge {
-	case compiler.MergeTopK, compiler.MergeBottomK:
-		bytes += cellCount * 16 * countMembers(v, s)
-	case compiler.MergeSketch:
-		samples := float64(s.seriesCount) / float64(max(s.groupCount, 1)) * v.window.Seconds() / assumedScrapeInterval
-		bytes += cellCount * 8 * min(samples, 300)
+// countCellItems returns the members of a top-k cell or the buckets of a sketch, and otherwise 0.
+func countCellItems(p *profile, s size) float64 {
+	const maxBuckets = 300
+	if p.summary.Merge == compiler.MergeSketch {
+		return min(s.seriesCount/s.groupCount, maxBuckets)
 	}
-	return bytes
+	return min(s.seriesCount/s.groupCount, float64(p.summary.K))
 }
 
-// modelReadCPU returns the CPU time to read stepCount steps of a need from a source.
-func modelReadCPU(from source, needed, maintained size, stepCount int) float64 {
-	groups := float64(maintained.groupCount)
-	if len(from.derivation.Filter) > 0 {
-		groups *= min(float64(needed.seriesCount)/float64(max(maintained.seriesCount, 1)), 1)
+func estimateBytes(p *profile, s size, paneCount int) int64 {
+	itemBytes := 64.0
+	if p.summary.Merge == compiler.MergeSketch {
+		itemBytes = 8
 	}
-	perCell := 4e-9
-	if merge := from.summary.Merge; merge == compiler.MergeSketch {
-		perCell = 300e-9
-	} else if from.summary.K > 0 {
-		perCell = 40e-9
+	return cell.EstimateHistoryBytes(p.summary.Merge, int(s.groupCount), paneCount) + int64(s.groupCount*float64(paneCount)*itemBytes*countCellItems(p, s))
+}
+
+// countOperatorWork returns the work on the series of a summary. A summary that cannot be evaluated has none.
+func (e *estimator) countOperatorWork(p *profile, seriesCount float64, g grid, isRecurring bool) work.Counts {
+	request := operator.Request{Summary: p.summary, Steps: matrix.Steps{Interval: g.paneWidth, Count: g.paneCount}, Recurring: isRecurring}
+	counts, _ := e.evaluator.EstimateWork(request, int(seriesCount), math.MinInt64)
+	return counts
+}
+
+// countCellWork returns the work of creating, sending and merging the nodes' partial cells.
+func (e *estimator) countCellWork(p *profile, s size, paneCount int) work.Counts {
+	const groupBytes, cellBytes = 60, 17
+	// A group has a partial cell on each node that holds any of its series.
+	groups, nodeCount := s.groupCount, float64(e.nodeCount.Load())
+	if !p.isPinned && !p.keepsLabel(e.partitionLabel) {
+		groups = max(groups, nodeCount*groups*s.seriesCount/(nodeCount*groups+s.seriesCount))
 	}
-	cells := max(groups, float64(needed.groupCount)) * float64(stepCount+from.derivation.Panes+10)
-	if from.derivation.Panes > 1 {
-		cells *= 3
+	cells := groups * float64(paneCount) * (1 + countCellItems(p, s))
+	return work.Counts{
+		work.GroupsCreated: int64(3 * groups), work.CellsMerged: int64(2 * cells),
+		work.BytesSent: int64((groupBytes*groups + cellBytes*cells) * (1 - 1/nodeCount)),
 	}
-	return 10e-6 + cells*perCell + float64(needed.groupCount*stepCount)*4e-9
+}
+
+// estimateScan returns the cost of computing a summary on a grid from samples.
+func (e *estimator) estimateScan(p *profile, s size, g grid) float64 {
+	counts := e.countOperatorWork(p, s.seriesCount, g, false)
+	counts.Add(e.countCellWork(p, s, g.paneCount))
+	if !p.isPinned {
+		counts[work.Calls] = e.nodeCount.Load() + callsPerFanOut
+	}
+	return counts.GetCost().Seconds()
+}
+
+// callsPerFanOut is the work of opening the partitions and searching their indexes.
+const callsPerFanOut = 16
+
+// estimateUpkeep returns the cores that the pane closes of a summary take, and those of
+// the scan of its metrics, which all their live summaries share.
+func (e *estimator) estimateUpkeep(p *profile, s size, paneWidth int64) (ownCores, scanCores float64) {
+	own, whole, scan := e.countOperatorWork(p, s.seriesCount, grid{paneWidth, 1}, true), e.countOperatorWork(p, s.metricSeries, grid{paneWidth, 1}, true), work.Counts{}
+	for _, kind := range []work.Kind{work.SeriesScanned, work.BatchesScanned, work.SamplesDecoded} {
+		own[kind], scan[kind] = 0, whole[kind]
+	}
+	own.Add(e.countCellWork(p, s, 1))
+	panesPerSecond := 1000 / float64(paneWidth)
+	return own.GetCost().Seconds() * panesPerSecond, scan.GetCost().Seconds() * panesPerSecond
+}
+
+// estimateRead returns the cost of reading stepCount steps of a demand from the tiles of source.
+func estimateRead(d *pricedDemand, source *candidate, derivation compiler.Derivation, stepCount int) float64 {
+	const cellsPerRow = 16 // for locating a row
+	groups := max(source.size.groupCount*min(d.size.seriesCount/max(source.size.seriesCount, 1), 1), d.size.groupCount)
+	cells := groups * float64(stepCount+derivation.Panes+cellsPerRow) * (1 + countCellItems(source.profile, source.size))
+	return work.Counts{work.CellsMerged: int64(cells)}.GetCost().Seconds()
+}
+
+// addLatencyPenalty returns the price of one read of that cost.
+func addLatencyPenalty(cost float64) float64 {
+	return cost + 2*min(max(cost-latencyThreshold, 0), maxExcess)
 }

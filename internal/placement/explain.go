@@ -3,9 +3,11 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/placement/solver"
 	"panedb/internal/summary"
@@ -23,7 +25,7 @@ type Decision struct {
 	// Fingerprint is that of a node of the graph.
 	Fingerprint string `json:"fingerprint"`
 	Summary     string `json:"summary"`
-	// PaneWidth, in milliseconds, and StepCount describe the reads.
+	// PaneWidth, in milliseconds, and StepCount describe the reads. PaneWidth is 0 off the grid.
 	PaneWidth         int64   `json:"paneWidth"`
 	StepCount         int     `json:"stepCount"`
 	RequestsPerSecond float64 `json:"requestsPerSecond"`
@@ -31,10 +33,10 @@ type Decision struct {
 	// figures are for a panel of one hour that is refreshed every 15 s.
 	IsAssumed bool `json:"isAssumed"`
 	IsRule    bool `json:"isRule"`
-	// RebuildCPU is in seconds per read. It is an estimate unless RebuildLatency,
-	// the measured elapsed time, is positive.
-	RebuildCPU     float64 `json:"rebuildCpu"`
-	RebuildLatency float64 `json:"rebuildLatency"`
+	// RebuildCPU is the estimated cost of one rebuild, in seconds. CountedCPU is the
+	// counted cost of the last one, or 0.
+	RebuildCPU float64 `json:"rebuildCpu"`
+	CountedCPU float64 `json:"countedCpu"`
 	// RebuiltCores and MaintainedCores are the two prices of these reads alone.
 	// The second includes the whole upkeep of the first option.
 	RebuiltCores    float64 `json:"rebuiltCores"`
@@ -55,118 +57,84 @@ type Option struct {
 
 const maxListedOptions = 5
 
-// assumedUsage stands in for the reads of a summary that has none.
-var assumedUsage = summary.Usage{PaneWidth: topology.PaneWidth, StepCount: 241, MaxAge: time.Hour.Milliseconds(), RequestCount: 1}
-
-// listUnknown returns the needs whose size has not been measured.
-func (p *planner) listUnknown(needs []compiler.Summary, now time.Time) []compiler.Summary {
-	return slices.DeleteFunc(slices.Clone(needs), func(need compiler.Summary) bool {
-		v := p.lattice.getNeed(need, now)
-		return p.getSize(v).isKnown() || now.Before(p.probes[v.shape].retryAt)
-	})
+// assumeDemand returns the demand of a panel of one hour.
+func assumeDemand(read compiler.Summary) demand {
+	usage := summary.Usage{Source: summary.Source{Summary: read, PaneWidth: topology.PaneWidth}, MaxAge: time.Hour.Milliseconds(), IsOwned: true}
+	usage.Steps = cell.GetPanes(0, usage.MaxAge, usage.PaneWidth)
+	return demand{last: usage, grid: findGrid(usage)}
 }
 
-// explain prices the present plan with the demands of needs, assuming one where there is none.
-func (p *planner) explain(needs []compiler.Summary, now time.Time) (decisions []Decision) {
-	isRequested := map[*vertex]bool{}
-	for _, d := range p.demands {
-		isRequested[d.need] = isRequested[d.need] || d.isActive(now)
-	}
-	var assumed []*demand
-	isExplained := map[*vertex]bool{}
-	for _, need := range needs {
-		v := p.lattice.getNeed(need, now)
-		if isExplained[v] = true; !isRequested[v] {
-			d := &demand{need: v}
-			d.grid, _ = findUsageGrid(assumedUsage)
-			d.addUsage(assumedUsage, false, now)
-			assumed = append(assumed, d)
-		}
-	}
-	r := p.newRound(p.last.nodes, assumed, now)
-	isChosen := make([]bool, len(r.candidates))
-	for _, c := range r.candidates {
-		if isChosen[c.index] = c.entry != nil; c.entry != nil {
-			c.owners = c.entry.owners
-		}
-	}
-	r.solution = solver.Evaluate(r.problem, isChosen)
-	r.solution.BytePrice = p.last.solution.BytePrice
+func (r *round) explainSummary(node topology.NodeID, read compiler.Summary) (decisions []Decision) {
 	readers := r.listReaders()
 	for index, d := range r.demands {
-		if isExplained[d.need] {
-			decisions = append(decisions, r.explainDemand(index, !isRequested[d.need], readers))
+		if !d.last.Summary.Equal(read) {
+			continue
 		}
+		decision, options := r.describeDemand(index)
+		for _, o := range options[:min(len(options), maxListedOptions)] {
+			decision.Options = append(decision.Options, Option{r.describeCandidate(node, o.candidate, readers[o.index]), o.readCost})
+		}
+		decisions = append(decisions, decision)
 	}
 	return decisions
 }
 
-func (r *round) explainDemand(index int, isAssumed bool, readers map[int][]*vertex) Decision {
+// describeDemand returns the Decision of a demand, and apart from it the options, best first.
+func (r *round) describeDemand(index int) (Decision, []option) {
 	d, chosen := r.demands[index], r.solution.Sources[index]
 	decision := Decision{
-		Fingerprint: d.need.fingerprint.String(), Summary: d.need.summary.String(), PaneWidth: d.paneWidth, StepCount: d.stepCount,
-		RequestsPerSecond: d.rate, IsAssumed: isAssumed, IsRule: d.isRecurring,
-		RebuildCPU: d.cpu, RebuiltCores: d.rate * d.cpu, IsMaintained: chosen != solver.Rebuild,
+		Fingerprint: d.last.Summary.Fingerprint().String(), Summary: d.last.Summary.String(), PaneWidth: d.last.PaneWidth, StepCount: d.last.Steps.Count,
+		RequestsPerSecond: d.getRate(), IsAssumed: d.readAt.IsZero(), IsRule: d.last.IsRule,
+		RebuildCPU: d.cost, CountedCPU: d.rebuildCost, RebuiltCores: d.getRate() * d.cost, IsMaintained: chosen != solver.Rebuild,
 	}
-	if d.rebuildLatency.isKnown() {
-		decision.RebuildLatency = d.rebuildLatency.getMean()
+	getRank := func(o option) float64 {
+		if o.index == chosen {
+			return math.Inf(1)
+		}
+		return r.solution.Benefits[o.index] - r.prices.GetPrice(o.index, r.solution.BytePrice)
 	}
-	var options []*candidate
-	for _, option := range r.problem.Demands[index].Options {
-		options = append(options, r.candidates[option.Candidate])
-	}
-	slices.SortStableFunc(options, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(max(a.bytes, r.maxBytes), max(b.bytes, r.maxBytes)),
-			cmp.Compare(r.getNetBenefit(b)-r.solution.BytePrice*float64(b.bytes), r.getNetBenefit(a)-r.solution.BytePrice*float64(a.bytes)))
-	})
-	if position := slices.IndexFunc(options, func(c *candidate) bool { return c.index == chosen }); position > 0 {
-		options = slices.Insert(slices.Delete(options, position, position+1), 0, r.candidates[chosen])
-	}
-	for _, c := range options[:min(len(options), maxListedOptions)] {
-		decision.Options = append(decision.Options, Option{r.describeCandidate(c, readers[c.index]), r.getReadCPU(d, d.need.findSource(c.vertex))})
-	}
-	if len(options) == 0 {
-		decision.Reason = r.explainNoOption(d)
-		return decision
-	}
-	decision.MaintainedCores = options[0].upkeep + d.rate*decision.Options[0].ReadCPU
-	decision.Reason = r.explainOption(decision, options[0], d.isNew(r.now))
-	return decision
-}
-
-func (r *round) getNetBenefit(c *candidate) float64 {
-	return r.solution.Benefits[c.index] - r.problem.GetPrice(c.index, 0)
-}
-
-func (r *round) explainNoOption(d pricedDemand) string {
-	switch record := r.demotions[d.need.fingerprint]; {
-	case d.isRule() && r.mode == ModeAuto:
-		return "a rule is rebuilt at the cost of a pane close, and no summary of a panel can serve it"
-	case r.now.Before(record.until):
-		return fmt.Sprintf("its owner dropped it, and it is barred for %s: %s", record.until.Sub(r.now).Round(time.Second), record.reason)
-	case r.probes[d.need.shape].failure != "":
-		return "its size could not be measured: " + r.probes[d.need.shape].failure
-	}
-	return "its size has not been measured yet"
-}
-
-func (r *round) explainOption(decision Decision, best *candidate, isNew bool) string {
-	benefit, charge := 1e3*r.solution.Benefits[best.index], 1e3*r.problem.GetPrice(best.index, 0)
+	options := slices.SortedStableFunc(slices.Values(d.options), func(a, b option) int { return cmp.Compare(getRank(b), getRank(a)) })
 	switch {
 	case r.mode == ModeRebuildAll || r.mode == ModeMaintainAll && decision.IsMaintained:
-		return "--placement is " + string(r.mode)
-	case decision.IsMaintained:
-		return fmt.Sprintf("the summary saves its readers %.3g millicores, latency penalties included, for an upkeep of %.3g", benefit, 1e3*best.upkeep)
-	case r.mode == ModeAuto && benefit <= charge:
-		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, memory, overhead, warm-up and hysteresis margin", benefit, charge)
-	case best.bytes > r.maxBytes:
-		return fmt.Sprintf("a summary needs %d bytes, and --summary-memory allows one at most %d", best.bytes, r.maxBytes)
-	case r.solution.Bytes+best.bytes > r.problem.Budget || r.mode == ModeAuto && r.solution.BytePrice*float64(best.bytes) > r.getNetBenefit(best):
-		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.bytes)
-	case decision.IsAssumed:
-		return "nobody has asked for it recently; as a dashboard panel it would be maintained"
-	case r.mode == ModeAuto && !isNew:
-		return fmt.Sprintf("a summary would save a net %.3g millicores, too little to change a settled plan", benefit-charge)
+		decision.Reason = "--placement is " + string(r.mode)
+	case len(options) == 0:
+		decision.Reason = r.explainNoOption(d)
+	default:
+		decision.Reason = r.explainOption(d, options[0].candidate, decision.IsMaintained)
 	}
-	return "a summary would pay, and waits for the next plan or for a node with enough free --summary-memory"
+	if len(options) > 0 {
+		decision.MaintainedCores = options[0].UpkeepCores + d.scanCores + d.getRate()*options[0].readCost
+	}
+	return decision, options
+}
+
+func (r *round) explainNoOption(d *pricedDemand) string {
+	switch status := r.statuses[d.last.Key()]; {
+	case d.last.IsRule:
+		return "a rule is rebuilt at the cost of a pane close"
+	case !d.last.IsOwned:
+		return fmt.Sprintf("it pins %s, and a rebuild costs under %s", r.partitionLabel, minPinnedCost)
+	case d.last.PaneWidth == 0:
+		return "its times lie on no grid, so no later read repeats them"
+	case status != nil && status.State == summary.StateDemoted:
+		return "its owner dropped it: " + status.DemotionReason
+	}
+	return fmt.Sprintf("it begins over %d panes before the watermark", maxRetainedPanes)
+}
+
+func (r *round) explainOption(d *pricedDemand, best *candidate, isMaintained bool) string {
+	benefit, charge := 1e3*r.solution.Benefits[best.index], 1e3*r.prices.GetPrice(best.index, 0)
+	switch {
+	case isMaintained:
+		return fmt.Sprintf("the summary saves its readers %.3g millicores, latency penalties included, for an upkeep of %.3g", benefit, 1e3*best.UpkeepCores)
+	case r.mode == ModeAuto && benefit <= charge:
+		return fmt.Sprintf("a summary would save %.3g millicores, less than the %.3g of its upkeep, memory, missing tiles and hysteresis margin", benefit, charge)
+	case best.Bytes > r.prices.Budget:
+		return fmt.Sprintf("a summary needs %d bytes, and --summary-memory allows one at most %d", best.Bytes, r.prices.Budget)
+	case r.solution.Bytes+best.Bytes > r.prices.Budget || r.mode == ModeAuto && benefit < 1e3*r.prices.GetPrice(best.index, r.solution.BytePrice):
+		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.Bytes)
+	case !d.isRepeated():
+		return "it has not repeated; as a dashboard panel it would be maintained"
+	}
+	return "a summary would pay, and waits for the next plan"
 }

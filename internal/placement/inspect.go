@@ -4,50 +4,75 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"panedb/internal/compiler"
-	"panedb/internal/coordinator"
+	"panedb/internal/placement/solver"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
-// Both methods run on the coordinator.
+// Both methods describe the plan of one node.
 //
-//	request = version:byte JSON
+//	request = version(1 byte) JSON
 //	reply   = JSON
 const (
 	statusMethod      = "placement.status"
 	explainMethod     = "placement.explain"
-	inspectionVersion = 1
+	inspectionVersion = 2
 )
 
-// GetStatus returns the coordinator's newest plan.
-func (s *Service) GetStatus(ctx context.Context, request StatusRequest) (status Status, err error) {
-	err = s.callCoordinator(ctx, statusMethod, request, &status)
-	return status, err
+// GetStatus returns the sum of the newest plans of all nodes that answer.
+func (s *Service) GetStatus(ctx context.Context, request StatusRequest) (Status, error) {
+	const maxConcurrentCalls = 32
+	cluster := s.config.Cluster.Map()
+	nodes := slices.Sorted(maps.Keys(cluster.Nodes))
+	parts := make([]Status, len(nodes))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	for i, node := range nodes {
+		if cluster.Nodes[node].Alive || node == s.config.Cluster.LocalNode() {
+			calls.Go(func() error { return s.callNode(ctx, node, statusMethod, request, &parts[i]) })
+		}
+	}
+	err, total := calls.Wait(), Status{Mode: s.last.Load().mode}
+	for _, part := range parts {
+		total.add(part)
+	}
+	if len(total.Nodes) == 0 {
+		return total, err
+	}
+	total.keepLargest(request.Limit)
+	return total, nil
 }
 
-// Explain compiles a query and returns the coordinator's decisions about its summaries.
+// Explain compiles a query and returns the decisions of the owners of its summaries.
 func (s *Service) Explain(ctx context.Context, query string) (Explanation, error) {
 	plan, err := compiler.Compile(query, compiler.Options{PartitionLabel: s.config.Cluster.Map().PartitionLabel})
 	if err != nil {
 		return Explanation{}, err
 	}
 	explanation := Explanation{Graph: plan.Explain()}
-	err = s.callCoordinator(ctx, explainMethod, plan.ListSummaries(), &explanation.Decisions)
-	return explanation, err
+	for _, read := range plan.ListSummaries() {
+		var decisions []Decision
+		if err := s.callNode(ctx, cmp.Or(s.config.Summaries.FindOwner(read), s.config.Cluster.LocalNode()), explainMethod, read, &decisions); err != nil {
+			return Explanation{}, err
+		}
+		explanation.Decisions = append(explanation.Decisions, decisions...)
+	}
+	return explanation, nil
 }
 
-func (s *Service) callCoordinator(ctx context.Context, method string, request, reply any) error {
-	address := s.config.Cluster.CoordinatorAddress()
-	if address == "" {
-		return coordinator.ErrNoCoordinator.Errorf("node %d knows no coordinator, which holds the planner", s.config.Cluster.LocalNode())
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout+callTimeout)
+func (s *Service) callNode(ctx context.Context, node topology.NodeID, method string, request, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	data, err := json.Marshal(request)
 	if err == nil {
-		data, err = s.config.Transport.Call(ctx, address, method, append([]byte{inspectionVersion}, data...))
+		data, err = s.config.Transport.Call(ctx, s.config.Cluster.Map().Nodes[node].PeerAddress, method, append([]byte{inspectionVersion}, data...))
 	}
 	if err != nil {
 		return err
@@ -55,8 +80,7 @@ func (s *Service) callCoordinator(ctx context.Context, method string, request, r
 	return json.Unmarshal(data, reply)
 }
 
-// handleInspection serves method, one call at a time, so that inspections take at most one core.
-func handleInspection[Request, Reply any](s *Service, method string, serve func(context.Context, Request) (Reply, error)) {
+func handleInspection[Request, Reply any](s *Service, method string, serve func(context.Context, Request) Reply) {
 	s.config.Transport.Handle(method, func(ctx context.Context, data []byte) ([]byte, error) {
 		var request Request
 		decoder := wire.NewDecoder(data)
@@ -64,38 +88,32 @@ func handleInspection[Request, Reply any](s *Service, method string, serve func(
 		if err := cmp.Or(decoder.Err(), json.Unmarshal(decoder.Rest(), &request)); err != nil {
 			return nil, err
 		}
-		if err := s.inspections.Acquire(ctx, 1); err != nil {
+		s.inspectionMutex.Lock()
+		defer s.inspectionMutex.Unlock()
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		defer s.inspections.Release(1)
-		reply, err := serve(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return json.Marshal(reply)
+		return json.Marshal(serve(ctx, request))
 	})
 }
 
-func (s *Service) serveStatus(_ context.Context, request StatusRequest) (status Status, err error) {
-	var last *round
-	if err := s.usePlanner(func(p *planner) { last = p.last }); err != nil {
-		return status, err
-	}
-	others := last.compare(request.HasCurve)
-	err = s.usePlanner(func(*planner) { status = last.getStatus(others, request.Limit) })
-	return status, err
+func (s *Service) serveStatus(_ context.Context, request StatusRequest) Status {
+	return s.last.Load().getStatus(s.config.Cluster.LocalNode(), request)
 }
 
-func (s *Service) serveExplain(ctx context.Context, needs []compiler.Summary) (decisions []Decision, err error) {
-	var unknown []compiler.Summary
-	if err := s.usePlanner(func(p *planner) { unknown = p.listUnknown(needs, time.Now()) }); err != nil {
-		return nil, err
+// serveExplain prices the present plan with the demands of a summary, and assumes one if there is none.
+func (s *Service) serveExplain(ctx context.Context, read compiler.Summary) []Decision {
+	demands := s.demands.listActive(time.Now())
+	if !slices.ContainsFunc(demands, func(d demand) bool { return d.last.Summary.Equal(read) }) {
+		demands = append(demands, assumeDemand(read))
+		s.renewStatistics(ctx, demands[len(demands)-1:])
 	}
-	if len(unknown) > 0 {
-		if _, err := s.probeSummaries(ctx, unknown[:min(len(unknown), maxProbeBatch)], false); err != nil {
-			return nil, err
-		}
+	r := &round{problem: s.estimator.newPlanProblem(demands, s.config.Summaries.ListStatuses(), s.config.Summaries.GetTileBudget()), mode: s.getMode()}
+	isChosen := make([]bool, len(r.candidates))
+	for i, priced := range r.prices.Candidates {
+		isChosen[i] = priced.IsCurrent
 	}
-	err = s.usePlanner(func(p *planner) { decisions = p.explain(needs, time.Now()) })
-	return decisions, err
+	r.solution = solver.Evaluate(r.prices, isChosen)
+	r.solution.BytePrice = s.last.Load().solution.BytePrice
+	return r.explainSummary(s.config.Cluster.LocalNode(), read)
 }

@@ -5,12 +5,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// metrics change only on the coordinator.
+// metrics describe the plan of one node.
 type metrics struct {
-	flips, writtenBytes, probeCPU prometheus.Counter
-	planDuration                  prometheus.Histogram
-	summaries, bytes              prometheus.Gauge
-	cores                         *prometheus.GaugeVec
+	flips            prometheus.Counter
+	planDuration     prometheus.Histogram
+	summaries, bytes prometheus.Gauge
+	cores            *prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -22,14 +22,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: "panedb_placement_" + name, Help: help})
 	}
 	return &metrics{
-		flips:        newCounter("flips_total", "Summaries that entered or left the plan."),
-		writtenBytes: newCounter("written_bytes_total", "Bytes of plan documents written. Every node receives them."),
-		probeCPU:     newCounter("probe_cpu_seconds_total", "CPU time, on all nodes, spent measuring summaries that are not built."),
+		flips: newCounter("flips_total", "Summaries that entered or left the plan."),
 		planDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "panedb_placement_plan_duration_seconds", Help: "Time to compute one plan.", Buckets: []float64{0.01, 0.05, 0.25, 1, 5},
 		}),
 		summaries: newGauge("maintained_summaries", "Summaries in the plan."),
-		bytes:     newGauge("planned_bytes", "Memory of the plan on all nodes, second owners included."),
+		bytes:     newGauge("planned_bytes", "Memory of the live tails in the plan."),
 		cores: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "panedb_placement_planned_cores", Help: "CPU cores that the plan is expected to use, by kind of work.",
 		}, []string{"work"}),

@@ -12,13 +12,13 @@ import (
 
 // StatusRequest selects the parts of a Status.
 type StatusRequest struct {
-	// Limit bounds Status.Summaries.
+	// Limit bounds Status.Summaries and Status.Rebuilt.
 	Limit int
 	// HasCurve asks for Status.Curve, which takes many solutions to compute.
 	HasCurve bool
 }
 
-// Status describes the newest plan. CPU times are in seconds.
+// Status describes the newest plans of some nodes. CPU times are in seconds.
 type Status struct {
 	Mode Mode `json:"mode"`
 	// PlannedAt is in Unix milliseconds.
@@ -27,7 +27,7 @@ type Status struct {
 	DemandCount       int     `json:"demandCount"`
 	RequestsPerSecond float64 `json:"requestsPerSecond"`
 	CandidateCount    int     `json:"candidateCount"`
-	// FlipCount counts the summaries that entered or left the plan under this coordinator.
+	// FlipCount counts the summaries that entered or left the plans since the nodes started.
 	FlipCount int    `json:"flipCount"`
 	Plan      Totals `json:"plan"`
 	// LowerBound is a Totals.Cost that no plan of the priced candidates is below,
@@ -41,8 +41,10 @@ type Status struct {
 	MaintainAll Totals       `json:"maintainAll"`
 	Nodes       []NodeStatus `json:"nodes"`
 	// Summaries lists the maintained summaries, most beneficial first.
-	Summaries []Candidate  `json:"summaries"`
-	Curve     []CurvePoint `json:"curve,omitempty"`
+	Summaries []Candidate `json:"summaries"`
+	// Rebuilt lists the demands that no maintained summary serves, most expensive first, without their options.
+	Rebuilt []Decision   `json:"rebuilt"`
+	Curve   []CurvePoint `json:"curve,omitempty"`
 }
 
 // NodeStatus is the memory and the load of one owner.
@@ -50,9 +52,8 @@ type NodeStatus struct {
 	ID     topology.NodeID `json:"id"`
 	Bytes  int64           `json:"bytes"`
 	Budget int64           `json:"budget"`
-	// LoadCores covers reads, merges and priced memory. Above LoadLimitCores, new summaries go elsewhere.
-	LoadCores      float64 `json:"loadCores"`
-	LoadLimitCores float64 `json:"loadLimitCores"`
+	// LoadCores is the work, on all nodes, of the reads and summaries of this one.
+	LoadCores float64 `json:"loadCores"`
 }
 
 // CurvePoint prices the present workload under another total budget.
@@ -72,16 +73,14 @@ type Candidate struct {
 	RetainedPanes int   `json:"retainedPanes"`
 	// Owners is empty unless the summary is maintained.
 	Owners []topology.NodeID `json:"owners,omitempty"`
-	// State is the first owner's, as last reported.
+	// State is the owner's, before the newest plan.
 	State       summary.State `json:"state,omitempty"`
 	SeriesCount int           `json:"seriesCount"`
 	GroupCount  int           `json:"groupCount"`
-	// Predicted is from before the summary was built, and Measured from its owners.
+	// Predicted is estimated, and Measured is counted by the owner.
 	// A field is 0 if it is not known.
 	Predicted Price `json:"predicted"`
 	Measured  Price `json:"measured"`
-	// Modelled is what the formulas, corrected by all measurements, predict now.
-	Modelled Price `json:"modelled"`
 	// BenefitCores is the cost of reads that the summary saves, given the rest of the plan.
 	BenefitCores float64 `json:"benefitCores"`
 	// ReaderCount counts the distinct reads that it serves, and Readers names some.
@@ -89,12 +88,13 @@ type Candidate struct {
 	Readers     []string `json:"readers,omitempty"`
 }
 
-// Price is what one copy of a maintained summary takes.
+// Price is what a maintained summary takes.
 type Price struct {
 	// UpkeepCores covers pane closes and corrections.
 	UpkeepCores float64 `json:"upkeepCores"`
-	WarmUpCPU   float64 `json:"warmUpCpu"`
-	Bytes       int64   `json:"bytes"`
+	// WarmUpCPU is the cost of computing its tiles from samples.
+	WarmUpCPU float64 `json:"warmUpCpu"`
+	Bytes     int64   `json:"bytes"`
 }
 
 const maxListedReaders = 8
@@ -102,99 +102,159 @@ const maxListedReaders = 8
 // curveFractions are the budgets of Status.Curve, relative to the bytes of maintain-all.
 var curveFractions = []float64{0, 0.01, 0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.75, 1}
 
-// comparison holds solutions of a round's problem other than its plan.
-type comparison struct {
-	rebuildAll, maintainAll solver.Solution
-	usableBytes             int64
-	lowerBound              float64
-	curve                   []curveSolutions
+// Totals are the expected costs of a plan.
+type Totals struct {
+	SummaryCount int     `json:"summaryCount"`
+	Bytes        int64   `json:"bytes"`
+	UpkeepCores  float64 `json:"upkeepCores"`
+	ReadCores    float64 `json:"readCores"`
+	RebuildCores float64 `json:"rebuildCores"`
+	// RebuiltShare is the fraction of reads that are rebuilt, and SlowShare the
+	// fraction that costs more than the latency threshold.
+	RebuiltShare float64 `json:"rebuiltShare"`
+	SlowShare    float64 `json:"slowShare"`
+	// Cost is what the planner minimizes, in cores: upkeep, reads, rebuilds,
+	// latency penalties, memory and a fixed overhead per summary.
+	Cost float64 `json:"cost"`
 }
 
-type curveSolutions struct {
-	budget             int64
-	auto, mostFrequent solver.Solution
-	lowerBound         float64
+// add adds the totals of another node, which has the share weight of the reads of both.
+func (t *Totals) add(other Totals, weight float64) {
+	t.SummaryCount += other.SummaryCount
+	t.Bytes += other.Bytes
+	t.UpkeepCores += other.UpkeepCores
+	t.ReadCores += other.ReadCores
+	t.RebuildCores += other.RebuildCores
+	t.Cost += other.Cost
+	t.RebuiltShare += weight * (other.RebuiltShare - t.RebuiltShare)
+	t.SlowShare += weight * (other.SlowShare - t.SlowShare)
 }
 
-// compare reads only what is immutable once the round has ended.
-func (r *round) compare(hasCurve bool) comparison {
-	problem := r.getFeasibleProblem()
-	problem.Budget = max(problem.Budget, r.solution.Bytes)
-	result := comparison{
-		rebuildAll: solver.Evaluate(problem, nil), maintainAll: solver.Evaluate(r.problem, r.chooseMostFrequent(math.MaxInt64, excludedBytes)),
-		usableBytes: problem.Budget, lowerBound: solver.ComputeLowerBound(problem, r.solution),
+func (s *Status) add(other Status) {
+	s.PlannedAt, s.CoresPerGiB = max(s.PlannedAt, other.PlannedAt), max(s.CoresPerGiB, other.CoresPerGiB)
+	s.DemandCount += other.DemandCount
+	s.RequestsPerSecond += other.RequestsPerSecond
+	s.CandidateCount += other.CandidateCount
+	s.FlipCount += other.FlipCount
+	s.LowerBound += other.LowerBound
+	s.UsableBytes += other.UsableBytes
+	weight := other.RequestsPerSecond / cmp.Or(s.RequestsPerSecond, 1)
+	s.Plan.add(other.Plan, weight)
+	s.RebuildAll.add(other.RebuildAll, weight)
+	s.MaintainAll.add(other.MaintainAll, weight)
+	s.Nodes, s.Summaries, s.Rebuilt = append(s.Nodes, other.Nodes...), append(s.Summaries, other.Summaries...), append(s.Rebuilt, other.Rebuilt...)
+	for i, point := range other.Curve {
+		if i == len(s.Curve) {
+			s.Curve = append(s.Curve, CurvePoint{})
+		}
+		s.Curve[i].Budget += point.Budget
+		s.Curve[i].LowerBound += point.LowerBound
+		s.Curve[i].Auto.add(point.Auto, weight)
+		s.Curve[i].MostFrequent.add(point.MostFrequent, weight)
 	}
-	if !hasCurve {
-		return result
-	}
-	problem.Slack, problem.Candidates = 0, slices.Clone(r.problem.Candidates)
-	for index := range problem.Candidates {
-		problem.Candidates[index].IsCurrent = false
-	}
-	for _, fraction := range curveFractions {
-		problem.Budget = int64(fraction * float64(result.maintainAll.Bytes))
-		auto := solver.Solve(problem)
-		result.curve = append(result.curve, curveSolutions{
-			problem.Budget, auto, solver.Evaluate(problem, r.chooseMostFrequent(problem.Budget, excludedBytes)), solver.ComputeLowerBound(problem, auto),
-		})
-	}
-	return result
 }
 
-func (r *round) getStatus(others comparison, limit int) Status {
+// keepLargest sorts the summaries and the rebuilt demands, and keeps limit of each.
+func (s *Status) keepLargest(limit int) {
+	slices.SortStableFunc(s.Summaries, func(a, b Candidate) int { return cmp.Compare(b.BenefitCores, a.BenefitCores) })
+	slices.SortStableFunc(s.Rebuilt, func(a, b Decision) int { return cmp.Compare(b.RebuiltCores, a.RebuiltCores) })
+	s.Summaries, s.Rebuilt = s.Summaries[:min(max(limit, 0), len(s.Summaries))], s.Rebuilt[:min(max(limit, 0), len(s.Rebuilt))]
+}
+
+func (p *problem) sumSolution(solution solver.Solution) Totals {
+	totals, totalRate := Totals{Bytes: solution.Bytes, Cost: solution.Cost}, 0.0
+	for index, c := range p.candidates {
+		if solution.IsChosen[index] {
+			totals.SummaryCount, totals.UpkeepCores = totals.SummaryCount+1, totals.UpkeepCores+c.UpkeepCores
+		}
+	}
+	for i, d := range p.demands {
+		cost, rate := d.cost, d.getRate()
+		if position := slices.IndexFunc(d.options, func(o option) bool { return o.index == solution.Sources[i] }); position < 0 {
+			totals.RebuildCores, totals.RebuiltShare = totals.RebuildCores+rate*cost, totals.RebuiltShare+rate
+		} else {
+			cost = d.options[position].readCost
+			totals.ReadCores, totals.UpkeepCores = totals.ReadCores+rate*cost, totals.UpkeepCores+d.scanCores
+		}
+		totalRate += rate
+		if cost > latencyThreshold && !d.last.IsRule {
+			totals.SlowShare += rate
+		}
+	}
+	totals.RebuiltShare, totals.SlowShare = totals.RebuiltShare/cmp.Or(totalRate, 1), totals.SlowShare/cmp.Or(totalRate, 1)
+	return totals
+}
+
+func (r *round) getStatus(node topology.NodeID, request StatusRequest) Status {
+	prices := r.prices
+	prices.Budget = max(prices.Budget, r.solution.Bytes)
 	status := Status{
-		Mode: r.mode, PlannedAt: r.now.UnixMilli(), DemandCount: len(r.demands), CandidateCount: len(r.candidates), FlipCount: r.flipCount,
-		Plan: r.getTotals(), LowerBound: others.lowerBound, UsableBytes: others.usableBytes, CoresPerGiB: r.solution.BytePrice * (1 << 30),
-		RebuildAll: r.sumSolution(others.rebuildAll), MaintainAll: r.sumSolution(others.maintainAll),
+		Mode: r.mode, PlannedAt: r.plannedAt.UnixMilli(), DemandCount: len(r.demands), CandidateCount: len(r.candidates), FlipCount: r.flipCount,
+		Plan: r.sumSolution(r.solution), LowerBound: solver.ComputeLowerBound(prices, r.solution), UsableBytes: prices.Budget,
+		CoresPerGiB: r.solution.BytePrice * (1 << 30), RebuildAll: r.sumSolution(solver.Evaluate(prices, nil)),
+		MaintainAll: r.sumSolution(solver.Evaluate(prices, r.chooseMostFrequent(math.MaxInt64))),
 	}
-	for _, d := range r.demands {
-		status.RequestsPerSecond += d.rate
+	status.Nodes = []NodeStatus{{node, r.solution.Bytes, r.prices.Budget + r.prices.Slack, status.Plan.UpkeepCores + status.Plan.ReadCores + status.Plan.RebuildCores}}
+	for index, d := range r.demands {
+		status.RequestsPerSecond += d.getRate()
+		if r.solution.Sources[index] == solver.Rebuild {
+			decision, _ := r.describeDemand(index)
+			status.Rebuilt = append(status.Rebuilt, decision)
+		}
 	}
-	for _, node := range r.nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{node.id, node.bytes, node.budget, node.load, node.loadLimit})
-	}
-	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.ID, b.ID) })
-	for _, point := range others.curve {
-		status.Curve = append(status.Curve, CurvePoint{point.budget, r.sumSolution(point.auto), r.sumSolution(point.mostFrequent), point.lowerBound})
-	}
-	placed := slices.DeleteFunc(slices.Clone(r.candidates), func(c *candidate) bool { return len(c.owners) == 0 })
-	slices.SortStableFunc(placed, func(a, b *candidate) int {
-		return cmp.Compare(r.solution.Benefits[b.index], r.solution.Benefits[a.index])
-	})
 	readers := r.listReaders()
-	for _, c := range placed[:min(max(limit, 0), len(placed))] {
-		status.Summaries = append(status.Summaries, r.describeCandidate(c, readers[c.index]))
+	for _, c := range r.listChosen() {
+		status.Summaries = append(status.Summaries, r.describeCandidate(node, c, readers[c.index]))
+	}
+	status.keepLargest(request.Limit)
+	if request.HasCurve {
+		status.Curve = r.computeCurve(status.MaintainAll.Bytes)
 	}
 	return status
 }
 
-// listReaders returns the needs that each candidate serves.
-func (r *round) listReaders() map[int][]*vertex {
-	readers := map[int][]*vertex{}
-	for i, index := range r.solution.Sources {
-		readers[index] = append(readers[index], r.demands[i].need)
+func (p *problem) computeCurve(maintainAllBytes int64) (curve []CurvePoint) {
+	prices := p.prices
+	prices.Slack, prices.Candidates = 0, slices.Clone(prices.Candidates)
+	for index := range prices.Candidates {
+		prices.Candidates[index].IsCurrent = false
+	}
+	for _, fraction := range curveFractions {
+		prices.Budget = int64(fraction * float64(maintainAllBytes))
+		auto, mostFrequent := solver.Solve(prices), solver.Evaluate(prices, p.chooseMostFrequent(prices.Budget))
+		curve = append(curve, CurvePoint{prices.Budget, p.sumSolution(auto), p.sumSolution(mostFrequent), solver.ComputeLowerBound(prices, auto)})
+	}
+	return curve
+}
+
+// listReaders returns the demands that each candidate serves.
+func (p *problem) listReaders() map[int][]*pricedDemand {
+	readers := map[int][]*pricedDemand{}
+	for i, index := range p.solution.Sources {
+		readers[index] = append(readers[index], p.demands[i])
 	}
 	return readers
 }
 
-func (p price) export() Price { return Price{p.upkeep, p.warmUpCPU, p.bytes} }
-
-func (r *round) describeCandidate(c *candidate, readers []*vertex) Candidate {
-	s := r.getSize(c.vertex)
+func (p *problem) describeCandidate(node topology.NodeID, c *candidate, readers []*pricedDemand) Candidate {
 	described := Candidate{
 		Fingerprint: c.fingerprint.String(), Summary: c.summary.String(), PaneWidth: c.paneWidth, RetainedPanes: c.paneCount,
-		Owners: c.owners, SeriesCount: s.seriesCount, GroupCount: s.groupCount, Predicted: c.export(),
-		Modelled: r.predictPrice(c.vertex, s, c.grid, r.planSharing).export(), BenefitCores: r.solution.Benefits[c.index], ReaderCount: len(readers),
+		SeriesCount: int(c.size.seriesCount), GroupCount: int(c.size.groupCount), Predicted: c.Price,
+		BenefitCores: p.solution.Benefits[c.index], ReaderCount: len(readers),
 	}
-	for _, reader := range readers[:min(len(readers), maxListedReaders)] {
-		described.Readers = append(described.Readers, reader.summary.String())
+	for i, d := range readers {
+		described.Predicted.UpkeepCores += d.scanCores
+		if i < maxListedReaders {
+			described.Readers = append(described.Readers, d.summary.String())
+		}
 	}
-	if len(c.owners) > 0 {
-		reported := c.entry.reports[c.owners[0]]
-		described.State, described.Predicted = cmp.Or(reported.state, summary.StateQueued), c.entry.predicted.export()
-		described.Measured = Price{WarmUpCPU: reported.warmUpCPU.Seconds(), Bytes: c.entry.bytes}
-		if c.entry.upkeep.isKnown() {
-			described.Measured.UpkeepCores = r.slowdown * c.entry.upkeep.getMean()
+	if p.solution.IsChosen[c.index] {
+		described.Owners, described.State = []topology.NodeID{node}, summary.StateWarming
+	}
+	if status := c.status; status != nil {
+		described.State, described.Measured = status.State, Price{WarmUpCPU: status.Costs.Fills.Seconds(), Bytes: status.Bytes}
+		if costs := status.Costs; costs.PaneCount > 0 {
+			described.Measured.UpkeepCores = (costs.Panes + costs.Corrections).Seconds() * 1000 / float64(int64(costs.PaneCount)*c.paneWidth)
 		}
 	}
 	return described

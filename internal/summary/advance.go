@@ -1,269 +1,302 @@
 package summary
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"panedb/internal/cell"
+	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/store"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
-	// maxEpochLag is how many epochs an owner may be behind and still visit each
-	// one, so that the reads that wait for them are served. Further behind, it
-	// skips to the second newest, which is usually the published one.
+	// maxEpochLag is how many epochs a live set may be behind and still visit each one.
+	// Further behind, it skips to the second newest, which is usually the published one.
 	maxEpochLag = 4
-	// advanceRetryInterval separates rounds that could not read every partition.
-	advanceRetryInterval = 200 * time.Millisecond
-	// maxConcurrentCommits bounds the goroutines that apply deltas.
-	maxConcurrentCommits = 4
-	// correctionTimeout is the duration of a round, spent mostly on corrections,
-	// above which ingest defers old late samples, for correctionSignalTime.
-	correctionTimeout    = 5 * time.Second
-	correctionSignalTime = 10 * time.Second
+	// failureDelay separates the attempts of background work that could not read every partition.
+	failureDelay = 200 * time.Millisecond
+	// maxConcurrentMerges bounds the goroutines that merge the tables of one evaluation.
+	maxConcurrentMerges = 4
 )
 
-// Advance moves the summaries that this node owns to epoch. It returns when
-// each has reached it or has failed to, or when ctx ends; the work goes on.
+// Advance moves the live summaries of this node to epoch. It returns when each
+// has reached it or has failed to, or when ctx ends; the work goes on.
 func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
-	s.seeds.expire()
 	o := s.owner
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.announceEpoch(epoch)
-	for o.isAdvancingTo(epoch) && o.waitChange(ctx) == nil {
+	for o.isAdvancingTo(epoch) && o.waitFor(ctx, o.dispatched) == nil {
 	}
 }
 
-// isAdvancingTo requires o.mutex.
+// transition is the move of some sets between two epochs.
+type transition struct {
+	from, to topology.Epoch
+	isLive   bool
+	// scanKey is empty for live sets with cached bindings. The others, which can be
+	// far slower, advance apart from those and by metric.
+	scanKey string
+}
+
+// The functions from here to runTransition require o.mutex.
+
 func (o *owner) isAdvancingTo(epoch topology.Epoch) bool {
-	for _, summary := range o.summaries {
-		if summary.cells != nil && summary.epoch.Number < epoch.Number && summary.failedEpoch < epoch.Number {
+	for _, e := range o.entries {
+		if e.isLive() && slices.ContainsFunc(e.sets, func(t *tileSet) bool {
+			return !t.isFilling && !t.isSuperseded() && max(t.epoch.Number, t.failedEpoch) < epoch.Number
+		}) {
 			return true
 		}
 	}
 	return false
 }
 
-// chooseTarget returns the epoch that follows from. It requires o.mutex.
-func (o *owner) chooseTarget(from topology.Epoch) (target topology.Epoch, isBehind bool) {
-	index := slices.IndexFunc(o.epochs, func(epoch topology.Epoch) bool { return epoch.Number > from.Number })
-	if index < 0 {
-		return from, false
+// chooseTarget returns the next epoch of a set. Its number is 0 if there is none.
+func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
+	index := slices.IndexFunc(o.epochs, func(epoch topology.Epoch) bool { return epoch.Number > t.epoch.Number })
+	// A set from disk has the epoch 0 until it has been validated.
+	if index >= 0 && (t.isLive() || t.epoch.Number == 0) {
+		if len(o.epochs)-index > maxEpochLag {
+			index = len(o.epochs) - 2
+		}
+		target = o.epochs[index]
 	}
-	if len(o.epochs)-index > maxEpochLag {
-		index = len(o.epochs) - 2
+	t.isBlocked = false
+	for epoch := range t.waiters {
+		// Another advance could end the version that a read is about to use.
+		t.isBlocked = t.isBlocked || epoch.Number < t.epoch.Number
+		if epoch.Number > t.epoch.Number && (target.Number == 0 || epoch.Number < target.Number) {
+			target = epoch
+		}
 	}
-	return o.epochs[index], true
+	if t.isBlocked {
+		return topology.Epoch{}
+	}
+	return target
 }
 
-// transition is the move of some summaries between two epochs.
-type transition struct {
-	from, to topology.Epoch
-	runs     []*warmCells
+func (o *owner) startAdvances() {
+	setsByTransition := map[transition][]*tileSet{}
+	for _, e := range o.entries {
+		for _, t := range e.sets {
+			if t.isBusy || t.isSuperseded() {
+				continue
+			}
+			move := transition{from: t.epoch, to: o.chooseTarget(t), isLive: e.isLive()}
+			if !move.isLive || !t.isBound && move.from.Watermark != move.to.Watermark {
+				move.scanKey = e.scanKey
+			}
+			if move.to.Number != 0 {
+				setsByTransition[move] = append(setsByTransition[move], t)
+			}
+		}
+	}
+	for move, sets := range setsByTransition {
+		batch := evaluation{epoch: move.to, previous: move.from, hedgeDelay: advanceHedgeDelay}
+		if move.scanKey == "" && move.isLive && move.to.Number > o.sharedEpoch {
+			batch.isShared, o.sharedEpoch = true, move.to.Number
+		}
+		for _, t := range sets {
+			t.isBusy = true
+			batch.requests = append(batch.requests, o.newAdvanceRequest(t, move))
+		}
+		o.service.tasks.start(func(ctx context.Context) {
+			o.runTransition(work.WithOrigin(ctx, work.Origin{Shape: uint64(sets[0].family.fingerprint), IsReserved: move.isLive}), batch, sets)
+		})
+	}
 }
 
-// runAdvanceLoop advances the warm summaries, one round at a time.
-func (o *owner) runAdvanceLoop(ctx context.Context) {
-	for {
-		transitions, err := o.waitTransitions(ctx)
-		if err != nil {
+func (o *owner) newAdvanceRequest(t *tileSet, move transition) operator.Request {
+	request := operator.Request{Summary: t.summary, Partitions: t.partitions, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes}
+	// Cached bindings cover the whole metric. A read of a small part does not wait for them.
+	request.Recurring = !t.isSelective || move.isLive && (t.isBound || len(t.waiters) == 0)
+	if move.from.Number != 0 && move.from.Watermark <= move.to.Watermark {
+		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.to, max(t.maxAge, t.getRetainedAge()))
+	}
+	return request
+}
+
+// startMerges lets a set absorb another of its entry that has reached the same epoch.
+func (o *owner) startMerges() {
+	for _, e := range o.entries {
+		for i, source := range e.sets {
+			for _, target := range e.sets[:i] {
+				if source.history.GetTileWidth() > 2*target.history.GetTileWidth() {
+					o.startMerge(source, target)
+				} else {
+					o.startMerge(target, source)
+				}
+			}
+		}
+	}
+}
+
+func (o *owner) startMerge(target, source *tileSet) {
+	if target.epoch != source.epoch || target.isBusy || source.isBusy || target.isSuperseded() || source.isSuperseded() {
+		return
+	}
+	for epoch := range source.waiters {
+		if epoch.Number > source.epoch.Number {
 			return
 		}
-		start, isStalled := time.Now(), make([]bool, len(transitions))
-		runParallel(len(transitions), maxConcurrentCommits, func(i int) {
-			errs := o.advanceCells(ctx, classAdvance, transitions[i])
-			isStalled[i] = o.finishTransition(transitions[i], errs)
-		})
-		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
-		if slices.Contains(isStalled, true) {
-			syncutil.Sleep(ctx, advanceRetryInterval)
-		}
 	}
-}
-
-// waitTransitions waits until a summary is behind, and groups those that are by epoch.
-func (o *owner) waitTransitions(ctx context.Context) (transitions []transition, err error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for err = ctx.Err(); err == nil; err = o.waitChange(ctx) {
-		runsByEpoch := map[topology.Epoch][]*warmCells{}
-		for _, summary := range o.summaries {
-			if summary.cells != nil {
-				runsByEpoch[summary.epoch] = append(runsByEpoch[summary.epoch], summary.cells)
-			}
-		}
-		for from, runs := range runsByEpoch {
-			if to, isBehind := o.chooseTarget(from); isBehind {
-				transitions = append(transitions, transition{from, to, runs})
-			}
-		}
-		if len(transitions) > 0 {
-			break
-		}
-	}
-	return transitions, err
-}
-
-// finishTransition publishes the outcome of each run, and reports whether any stalled.
-func (o *owner) finishTransition(finished transition, errs []error) (isStalled bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	defer o.notifyChange()
-	for i, run := range finished.runs {
-		switch summary, err := run.summary, errs[i]; {
-		case summary.run != run:
-		case err == nil:
-			summary.epoch, summary.isStalled = finished.to, false
-		case errors.Is(err, errEpochExpired) && summary.state == StateWarm:
-			o.setState(summary, StateQueued)
-		case isRetryable(err) && !errors.Is(err, errEpochExpired):
-			summary.isStalled, summary.failedEpoch, isStalled = true, o.epochs[len(o.epochs)-1].Number, true
-		default:
-			o.demoteSummary(summary, err)
-		}
-	}
-	return isStalled
-}
-
-// advanceCells pulls the new panes and the corrections of all runs, with one
-// request per node, and commits them. It returns one error per run.
-func (o *owner) advanceCells(ctx context.Context, class class, move transition) []error {
-	s, start := o.service, time.Now()
-	errs := make([]error, len(move.runs))
-	if move.to.Watermark < move.from.Watermark {
-		return slices.Repeat([]error{errEpochExpired.Errorf("epoch %d has a lower watermark than epoch %d", move.to.Number, move.from.Number)}, len(errs))
-	}
-	batch := evaluation{class: class, epoch: move.to, previous: move.from, areCorrectionsBehind: o.isCorrectionSlow.Load()}
-	for _, run := range move.runs {
-		request := run.newRequest(s.getAllowance(classAdvance, 0))
-		request.CorrectionSteps, request.Steps = run.history.SplitSteps(move.to)
-		batch.requests = append(batch.requests, request)
-	}
-	changes := s.evaluate(ctx, batch)
-	results, updates := changes.results, make([]*cell.Update, len(errs))
-	runParallel(len(errs), maxConcurrentCommits, func(i int) {
-		updates[i], errs[i] = o.prepareUpdate(move.runs[i], move.to, &results[i])
+	target.isBusy, source.supersededAt = true, time.Now()
+	// Reads of later epochs already count on the panes that target is about to have.
+	target.panes = uniteRuns(target.panes, source.panes)
+	o.service.tasks.start(func(context.Context) {
+		target.history.Absorb(source.history)
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		target.isBusy, target.isBound = false, target.isBound || source.isBound
+		target.publishState(nil)
+		syncutil.Signal(o.wake)
 	})
-	o.repairUpdates(ctx, batch, results, updates, errs)
-	runParallel(len(errs), maxConcurrentCommits, func(i int) {
-		if errs[i] == nil {
-			// Retention removes samples with no correction, so the cells that read them go too.
-			updates[i].DropPanesBefore(changes.retentionCutoff + move.runs[i].maxSampleAge)
-			errs[i] = o.commitUpdate(move.runs[i], updates[i], results[i])
+}
+
+// uniteRuns returns the union of two ascending lists of runs of panes.
+func uniteRuns(a, b []matrix.Steps) (united []matrix.Steps) {
+	for _, run := range slices.SortedFunc(slices.Values(slices.Concat(a, b)), func(a, b matrix.Steps) int { return cmp.Compare(a.Start, b.Start) }) {
+		if last := len(united) - 1; last >= 0 && run.Start <= united[last].End()+run.Interval {
+			united[last] = united[last].Unite(run)
+		} else {
+			united = append(united, run)
 		}
-	})
-	if class == classAdvance {
-		o.checkCorrectionTime(results, time.Since(start))
 	}
-	return errs
+	return united
 }
 
-// newRequest returns a request for the run's summary with no steps.
-func (c *warmCells) newRequest(allowance int64) operator.Request {
-	currentBytes, _ := c.history.Bytes()
-	return operator.Request{Summary: c.placement.Summary, Partitions: c.partitions, Recurring: true, MaxBytes: allowance + 3*int64(currentBytes)}
-}
-
-func (o *owner) prepareUpdate(run *warmCells, target topology.Epoch, result *operator.Result) (*cell.Update, error) {
-	if result.Err != nil {
-		return nil, result.Err
-	}
+// runTransition pulls the new panes and the corrections of sets, with one request
+// per node, and commits them (I7).
+func (o *owner) runTransition(ctx context.Context, batch evaluation, sets []*tileSet) {
 	start := time.Now()
-	if err := o.reserveBytes(run, run.history.PredictBytes(result.Table, result.Corrections[0].Added, result.Corrections[1].Added)); err != nil {
-		return nil, err
+	changes := o.service.evaluate(ctx, batch)
+	results := changes.results
+	if changes.isChainBroken || batch.requests[0].CorrectionSteps.Count == 0 {
+		for i, t := range sets {
+			if results[i].Err == nil {
+				t.history.Rebase(batch.epoch, getSettledTime(batch.previous, t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
+			}
+		}
+	} else {
+		o.commitChanges(ctx, batch, sets, results)
 	}
-	result.CPU += time.Since(start)
-	start = time.Now()
-	update := run.history.Prepare(target, cell.Delta{Appended: result.Table, Corrections: result.Corrections})
-	result.CorrectionCPU += time.Since(start)
-	return update, nil
+	isStalled := o.finishTransition(batch, sets, changes)
+	if batch.isShared {
+		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
+	}
+	if isStalled {
+		syncutil.Sleep(ctx, failureDelay)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, t := range sets {
+		t.isBusy = false
+	}
+	o.dispatch()
 }
 
-// repairUpdates rebuilds the min, max and top-k cells whose extreme a
-// correction may have retracted.
-func (o *owner) repairUpdates(ctx context.Context, advance evaluation, results []operator.Result, updates []*cell.Update, errs []error) {
-	batch := evaluation{class: advance.class, epoch: advance.epoch}
+// getSettledTime returns the time of the last cell whose changes after epoch raise its validity.changeEpoch.
+func getSettledTime(epoch topology.Epoch, d *descriptor) int64 {
+	return epoch.Watermark - store.SettledAge - 1 + d.minSampleAge
+}
+
+// commitChanges applies results to sets, and records the failures in results.
+func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*tileSet, results []operator.Result) {
+	recomputed := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) { request.Steps = findStaleSteps(results[i]) })
+	updates := make([]*cell.Update, len(sets))
+	runParallel(len(sets), maxConcurrentMerges, func(i int) {
+		if results[i].Err == nil {
+			updates[i] = sets[i].history.Prepare(batch.epoch, cell.Delta{
+				Watched: batch.requests[i].CorrectionSteps, Appended: results[i].Table, Corrections: results[i].Corrections, Recomputed: recomputed[i],
+			})
+		}
+	})
+	// A correction may have retracted the extreme of a min, max or top-k cell.
+	repaired := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) { request.Groups, request.Steps = updates[i].ListDirty() })
+	runParallel(len(sets), maxConcurrentMerges, func(i int) {
+		if repaired[i] != nil {
+			updates[i].Repair(repaired[i])
+		}
+		if results[i].Err == nil {
+			sets[i].history.Commit(updates[i])
+		}
+	})
+}
+
+// findStaleSteps returns the steps to recompute in place of all corrections, if any node has reported some.
+func findStaleSteps(result operator.Result) matrix.Steps {
+	steps := result.StaleSteps
+	for _, part := range result.Corrections {
+		for _, table := range []*cell.Table{part.Removed, part.Added} {
+			if steps.Count > 0 && table != nil {
+				steps = uniteSteps(steps, table.Steps())
+			}
+		}
+	}
+	return steps
+}
+
+// recomputeCells evaluates, at the epoch of an advance, the steps and groups that
+// selectCells sets for each result that has not failed.
+func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results []operator.Result, selectCells func(i int, request *operator.Request)) []*cell.Table {
+	batch, tables := evaluation{epoch: advance.epoch, hedgeDelay: advanceHedgeDelay}, make([]*cell.Table, len(results))
 	var indexes []int
-	for i, update := range updates {
-		if update == nil {
+	for i, request := range advance.requests {
+		if results[i].Err != nil {
 			continue
 		}
-		if groups, steps := update.ListDirty(); len(groups) > 0 {
-			request := advance.requests[i]
-			request.Groups, request.Steps, request.CorrectionSteps.Count = groups, steps, 0
+		request.CorrectionSteps.Count = 0
+		selectCells(i, &request)
+		if request.Steps.Count > 0 {
 			batch.requests, indexes = append(batch.requests, request), append(indexes, i)
 		}
 	}
 	if len(indexes) == 0 {
-		return
+		return tables
 	}
 	o.service.metrics.repairs.Add(float64(len(indexes)))
-	for position, rebuilt := range o.service.evaluate(ctx, batch).results {
+	for position, result := range o.service.evaluate(ctx, batch).results {
 		i := indexes[position]
-		results[i].CorrectionCPU += rebuilt.CPU
-		if errs[i] = rebuilt.Err; rebuilt.Err == nil {
-			updates[i].Repair(rebuilt.Table)
+		results[i].CorrectionWork.Add(result.Work)
+		tables[i], results[i].Err = result.Table, result.Err
+	}
+	return tables
+}
+
+// finishTransition publishes the outcome for each set, and reports whether any should be retried.
+func (o *owner) finishTransition(batch evaluation, sets []*tileSet, changes outcome) (isStalled bool) {
+	for i, t := range sets {
+		// Retention removes samples with no correction, so the cells that read them go too.
+		if changes.results[i].Err == nil && changes.hidesSamples {
+			t.history.ExpirePanesBefore(changes.getValidity(t.descriptor).minTime)
 		}
 	}
-}
-
-func (o *owner) commitUpdate(run *warmCells, update *cell.Update, result operator.Result) error {
-	start := time.Now()
-	run.history.Commit(update)
-	paneCount := result.Table.Steps().Count
-	if result.CPU += time.Since(start); paneCount == 0 {
-		result.CPU, result.CorrectionCPU = 0, result.CPU+result.CorrectionCPU
-	}
-	// A correction can undo a backfill that has just ended.
-	unloaded := run.history.UnloadedSteps()
-	o.updateSummary(run, func(summary *maintained) {
-		status := &summary.status
-		if summary.state == StateWarming {
-			status.WarmUpCPU += result.CPU + result.CorrectionCPU
-			return
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for i, t := range sets {
+		request, result := batch.requests[i], changes.results[i]
+		t.publishState(result.Err)
+		switch {
+		case result.Err == nil:
+			t.setValidity(changes.getValidity(t.descriptor))
+			t.isBound = t.isBound || request.Recurring && request.Steps.Count > 0
+			t.costs.PaneCount += request.Steps.Count
+			t.costs.Panes += result.Work.GetCost()
+			t.costs.Corrections += result.CorrectionWork.GetCost()
+			o.service.metrics.paneCost.Add(result.Work.GetCost().Seconds())
+			o.service.metrics.correctionCost.Add(result.CorrectionWork.GetCost().Seconds())
+		case isTransient(result.Err):
+			t.failedEpoch, isStalled = o.getNewestEpoch().Number, true
+		default:
+			o.demoteEntry(t.entry, result.Err)
 		}
-		summary.unloaded = unloaded
-		status.PaneCount, status.PaneCPU = status.PaneCount+paneCount, status.PaneCPU+result.CPU
-		status.CorrectionCPU += result.CorrectionCPU
-		if paneCount > 0 {
-			status.SeriesCount = result.SeriesCount
-		}
-	})
-	o.service.metrics.paneCPU.Add(result.CPU.Seconds())
-	o.service.metrics.correctionCPU.Add(result.CorrectionCPU.Seconds())
-	return o.reserveBytes(run, run.history.PredictBytes())
-}
-
-// checkCorrectionTime raises the corrections-are-behind signal after a slow
-// round that corrections dominated.
-func (o *owner) checkCorrectionTime(results []operator.Result, elapsed time.Duration) {
-	var paneCPU, correctionCPU time.Duration
-	for _, result := range results {
-		paneCPU, correctionCPU = paneCPU+result.CPU, correctionCPU+result.CorrectionCPU
 	}
-	isSlow := elapsed > correctionTimeout && correctionCPU > max(paneCPU, correctionTimeout/2)
-	if o.isCorrectionSlow.Store(isSlow); isSlow {
-		o.service.signalCorrectionsBehind()
-	}
+	return isStalled
 }
-
-func (s *Service) signalCorrectionsBehind() {
-	now := time.Now()
-	s.correctionsBehindAt.Store(&now)
-}
-
-// AreCorrectionsBehind reports that some owner in the cluster recently needed
-// so long for corrections that ingest should defer late samples for now.
-func (s *Service) AreCorrectionsBehind() bool {
-	signaledAt := s.correctionsBehindAt.Load()
-	return signaledAt != nil && time.Since(*signaledAt) < correctionSignalTime
-}
-
-// GetCorrectionTime returns the time that this node has spent evaluating corrections
-// for any owner, divided by its number of evaluation workers.
-func (s *Service) GetCorrectionTime() time.Duration { return s.config.Evaluator.GetCorrectionTime() }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/cell"
+	"panedb/internal/compiler"
 )
 
 // BenchmarkRead reads 241 steps of a summary of 3,600 groups that node 1 owns.
@@ -25,8 +26,8 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 	c.closePanes(300)
-	c.maintain(NewUniformPlan(1, 300, compileSummary(b, `sum by (le, service, tier) (bucket)`),
-		compileSummary(b, `quantile_over_time_by(0.99, bucket[15s], "tier")`)))
+	c.maintain(1, 300, compileSummary(b, `sum by (le, service, tier) (bucket)`),
+		compileSummary(b, `quantile_over_time_by(0.99, bucket[15s], "tier")`))
 	for _, test := range []struct{ name, text string }{
 		{"12Groups", `sum by (le) (bucket{service="7"})`},
 		{"600Groups", `sum by (le, service) (bucket{tier="1"})`},
@@ -53,13 +54,13 @@ func BenchmarkRead(b *testing.B) {
 // cost per summary and epoch.
 func BenchmarkAdvance(b *testing.B) {
 	c := newTestCluster(b, nil)
-	var plan Plan
+	var summaries []compiler.Summary
 	for i := range 1000 {
 		summary := compileSummary(b, fmt.Sprintf(`sum by (service) (rate(load[%ds]))`, 60+i%10*15))
 		summary.Local += fmt.Sprintf(" * %d", i)
-		plan.Placements = append(plan.Placements, NewUniformPlan(1, 241, summary).Placements...)
+		summaries = append(summaries, summary)
 	}
-	c.maintain(plan)
+	c.maintain(1, 241, summaries...)
 	for paneCount, name := range []string{"NoChange", "OnePane"} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

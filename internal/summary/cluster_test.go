@@ -52,9 +52,6 @@ type testNode struct {
 type openHook func(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) error
 
 func (n *testNode) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
-	if ctx.Err() != nil { // countSeries neither waits nor reads samples.
-		return n.cluster.stores[partition].OpenReader(epoch)
-	}
 	n.openCount.Add(1)
 	if hook := n.beforeOpen.Load(); hook != nil {
 		if err := (*hook)(ctx, partition, epoch); err != nil {
@@ -138,15 +135,34 @@ func (c *testCluster) closePanes(paneCount int) {
 	advances.Wait()
 }
 
-func (c *testCluster) setPlan(plan Plan) {
+func newPlan(retainedPanes int, summaries ...compiler.Summary) (plan Plan) {
+	for _, summary := range summaries {
+		plan.Placements = append(plan.Placements, Placement{Source{summary, paneWidth}, retainedPanes})
+	}
+	return plan
+}
+
+func (c *testCluster) setOwners(owners ...topology.NodeID) {
 	for _, node := range c.nodes {
-		node.SetPlan(plan)
+		node.SetRouting(Routing{Owners: owners})
 	}
 }
 
-func (c *testCluster) maintain(plan Plan) {
-	c.setPlan(plan)
+// maintain makes owner the only one, with summaries as its plan, and waits for their tiles.
+func (c *testCluster) maintain(owner topology.NodeID, retainedPanes int, summaries ...compiler.Summary) {
+	c.setOwners(owner)
+	c.nodes[owner-1].SetPlan(newPlan(retainedPanes, summaries...))
 	c.waitWarm()
+}
+
+// requireRebuildEquals checks a result against a rebuild of the read.
+func (c *testCluster) requireRebuildEquals(epoch topology.Epoch, read Read, actual Result) {
+	c.t.Helper()
+	expected := c.nodes[0].newActiveRead(epoch, read, ReadOptions{})
+	c.nodes[0].rebuildReads(c.t.Context(), []*activeRead{expected})
+	require.NoError(c.t, expected.result.Err)
+	require.NoError(c.t, actual.Err)
+	requireSameMatrix(c.t, expected.result.Matrix, actual.Matrix, read.Summary.String())
 }
 
 func (c *testCluster) waitWarm() {

@@ -9,10 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"panedb/internal/cell"
-	"panedb/internal/compiler"
-	"panedb/internal/matrix"
-	"panedb/internal/operator"
+	"panedb/internal/work"
 )
 
 // coalesceTimeout bounds the wait for the other owners' requests for an epoch.
@@ -20,7 +17,7 @@ const coalesceTimeout = 100 * time.Millisecond
 
 // coalescer joins the advances that several owners ask of this node into one
 // evaluation. Each metric is then scanned once however many nodes own its
-// summaries, and a summary with two owners is computed once.
+// summaries, and the late samples of the epoch are listed once.
 //
 // It expects as many requests as the previous epoch had for the same partitions,
 // so a single owner, a hedge and a request for other partitions do not wait.
@@ -81,7 +78,7 @@ func (c *coalescer) evaluateShared(ctx context.Context, batch evaluation, assign
 
 // joinEvaluation returns the evaluation that includes batch and the index of batch in it, or nil.
 func (c *coalescer) joinEvaluation(batch evaluation, assigned assignment) (*sharedEvaluation, int) {
-	if batch.class != classAdvance || batch.previous.Number == 0 {
+	if !batch.isShared {
 		return nil, 0
 	}
 	c.mutex.Lock()
@@ -124,7 +121,7 @@ func (c *coalescer) countArrival(key string, epochNumber uint64) *arrivals {
 
 // startEvaluation returns nil if the Service has closed. It requires c.mutex.
 func (c *coalescer) startEvaluation(counted *arrivals, assigned assignment) *sharedEvaluation {
-	ctx, cancel := context.WithCancel(c.tasks.ctx)
+	ctx, cancel := context.WithCancel(work.WithOrigin(c.tasks.ctx, work.Origin{IsReserved: true}))
 	shared := &sharedEvaluation{assigned: assigned, isComplete: make(chan struct{}), isDone: make(chan struct{}), cancel: cancel}
 	if !c.tasks.start(func(context.Context) { c.runEvaluation(ctx, counted, shared) }) {
 		cancel()
@@ -160,76 +157,19 @@ func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared
 	}
 	c.mutex.Unlock()
 	c.joinedCount.Add(int64(len(shared.batches) - 1))
-	united, positions := uniteBatches(shared.batches)
-	var whole outcome
-	if whole, shared.failed, shared.err = c.evaluate(ctx, united, shared.assigned); shared.err == nil {
-		shared.outcomes = divideOutcome(whole, positions)
-	} else if c.tasks.ctx.Err() != nil {
-		shared.err = errClosed
-	}
-}
-
-// requestKey is equal for two requests of an advance that have the same result.
-type requestKey struct {
-	summary                compiler.Fingerprint
-	steps, correctionSteps matrix.Steps
-}
-
-// uniteBatches returns a batch with the distinct requests of batches, which have the
-// same epochs, and for each request of each batch its index in the result.
-func uniteBatches(batches []evaluation) (united evaluation, positions [][]int) {
-	united = batches[0]
+	united := shared.batches[0]
 	united.requests = nil
-	indexes := map[requestKey]int{}
-	for _, batch := range batches {
-		united.areCorrectionsBehind = united.areCorrectionsBehind || batch.areCorrectionsBehind
-		own := make([]int, len(batch.requests))
-		for i, request := range batch.requests {
-			key := requestKey{request.Summary.Fingerprint(), request.Steps, request.CorrectionSteps}
-			index, isKnown := indexes[key]
-			if !isKnown || !isSameRequest(united.requests[index], request) {
-				index, indexes[key], united.requests = len(united.requests), len(united.requests), append(united.requests, request)
-			}
-			own[i], united.requests[index].MaxBytes = index, max(united.requests[index].MaxBytes, request.MaxBytes)
-		}
-		positions = append(positions, own)
+	for _, batch := range shared.batches {
+		united.requests = append(united.requests, batch.requests...)
 	}
-	return united, positions
-}
-
-// isSameRequest compares the fields that requestKey leaves out or hashes.
-func isSameRequest(a, b operator.Request) bool {
-	return a.Summary.Equal(b.Summary) && a.Groups == nil && b.Groups == nil && slices.Equal(a.Partitions, b.Partitions)
-}
-
-// divideOutcome returns one outcome per element of positions. Callers that share a
-// result get separate tables, since merging modifies them, and equal parts of its CPU time.
-func divideOutcome(whole outcome, positions [][]int) []outcome {
-	userCounts, isUsed := make([]time.Duration, len(whole.results)), make([]bool, len(whole.results))
-	for _, index := range slices.Concat(positions...) {
-		userCounts[index]++
+	whole, failed, err := c.evaluate(ctx, united, shared.assigned)
+	if err != nil && c.tasks.ctx.Err() != nil {
+		err = errClosed
 	}
-	outcomes := slices.Repeat([]outcome{whole}, len(positions))
-	for i, indexes := range positions {
-		outcomes[i].results = make([]operator.Result, len(indexes))
-		for position, index := range indexes {
-			result := whole.results[index]
-			result.CPU, result.CorrectionCPU = result.CPU/userCounts[index], result.CorrectionCPU/userCounts[index]
-			if isUsed[index] {
-				result.Table = copyTable(result.Table)
-				for part, shared := range result.Corrections {
-					result.Corrections[part] = cell.Correction{Removed: copyTable(shared.Removed), Added: copyTable(shared.Added)}
-				}
-			}
-			outcomes[i].results[position], isUsed[index] = result, true
-		}
+	shared.failed, shared.err = failed, err
+	for i := 0; i < len(shared.batches) && err == nil; i++ {
+		part, count := whole, len(shared.batches[i].requests)
+		part.results, whole.results = whole.results[:count], whole.results[count:]
+		shared.outcomes = append(shared.outcomes, part)
 	}
-	return outcomes
-}
-
-func copyTable(table *cell.Table) *cell.Table {
-	if table == nil || table.Steps().Count == 0 {
-		return table
-	}
-	return cell.MergeTables(cell.NewTable(table.Spec(), table.Steps()), table)
 }

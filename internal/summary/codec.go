@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 	"time"
@@ -14,11 +15,13 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
+	"panedb/internal/work"
 )
 
 // protocolVersion is the first byte of every request. A reply has the version
 // of its request. The messages share these parts:
 //
+//	header     = version(1 byte) origin
 //	epoch      = uvarint(number) varint(watermark)
 //	partitions = uvarint(n) n*uvarint(partition)
 //	assignment = partitions varint(barrier timeout, ns) relay level(1 byte)
@@ -27,14 +30,20 @@ import (
 //	matrix     = false | true steps uvarint(rows) rows*labels points histograms
 //	points     = per 64 points, uint64(a bit per present point) and the float64 of each
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
-const protocolVersion = 3
+const protocolVersion = 4
 
-func newRequestEncoder() *wire.Encoder { return &wire.Encoder{Bytes: []byte{protocolVersion}} }
+// newRequestEncoder writes the header, with the work.Origin of ctx.
+func newRequestEncoder(ctx context.Context) *wire.Encoder {
+	encoder := &wire.Encoder{Bytes: []byte{protocolVersion}}
+	work.GetOrigin(ctx).Encode(encoder)
+	return encoder
+}
 
-func newRequestDecoder(request []byte) *wire.Decoder {
+// newRequestDecoder reads the header, and returns a context with its work.Origin.
+func newRequestDecoder(ctx context.Context, request []byte) (context.Context, *wire.Decoder) {
 	decoder := wire.NewDecoder(request)
 	decoder.Version("summary request", protocolVersion)
-	return decoder
+	return work.WithOrigin(ctx, work.DecodeOrigin(decoder)), decoder
 }
 
 func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
@@ -82,15 +91,6 @@ func decodeAssignment(decoder *wire.Decoder) assignment {
 		decoder.Failf("relay level %d", decoded.relayLevel)
 	}
 	return decoded
-}
-
-func decodeClass(decoder *wire.Decoder) class {
-	value := class(decoder.Byte())
-	if value >= classCount {
-		decoder.Failf("admission class %d", value)
-		return 0
-	}
-	return value
 }
 
 func encodeError(encoder *wire.Encoder, err error) {

@@ -5,24 +5,24 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
-	"panedb/internal/errid"
+	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
+	"panedb/internal/work"
 )
 
 // evaluateMethod evaluates summaries on one node's replicas.
 //
-//	request = version assignment class(1 byte) epoch epoch(previous) bool(corrections behind) varint(expected bytes) uvarint(n) n*item
-//	item    = summary steps steps(corrections) partitions bool(recurring) varint(max bytes) uvarint(n) n*labels
-//	reply   = failures varint(retention cutoff) varint(oldest time) uvarint(n) n*result
-//	result  = error uint32(size) table 2*( table(removed) table(added) ) varint(CPU) varint(correction CPU) uvarint(series)
+//	request = header assignment epoch epoch(previous) bool(shared) varint(hedge delay) varint(expected bytes) uvarint(n) n*item
+//	item    = summary steps steps(corrections) partitions bool(recurring) bool(may be stale) varint(max bytes) uvarint(n) n*labels
+//	reply   = failures bounds uvarint(n) n*result
+//	result  = error uint32(size) table 2*( table(removed) table(added) ) steps(stale) counts counts(corrections)
 const evaluateMethod = "summary.evaluate"
 
 // maxLocalPartitions is the largest read that prefers local replicas to leaders.
@@ -32,18 +32,16 @@ const maxLocalPartitions = 4
 // Smaller ones are decoded on arrival, in parallel with those of other nodes.
 const largeTableBytes = 256 << 10
 
-// errEpochExpired reports a replica that can no longer compute the changes since an epoch.
-var errEpochExpired = errid.Define("summary-epoch-expired", errid.Unavailable)
-
 // evaluation is a batch of requests at one epoch.
 type evaluation struct {
-	class class
 	epoch topology.Epoch
 	// previous is the epoch that corrections start from. Its number is 0 if no
 	// request has CorrectionSteps.
 	previous topology.Epoch
-	// areCorrectionsBehind passes an owner's signal to the nodes that take writes.
-	areCorrectionsBehind bool
+	// isShared marks the main advance of an owner, which a node joins with those of the others.
+	isShared bool
+	// hedgeDelay is that of fanOut.
+	hedgeDelay time.Duration
 	// expectedBytes, unless it is 0, predicts the size of all tables together.
 	expectedBytes int64
 	requests      []operator.Request
@@ -56,18 +54,7 @@ type outcome struct {
 	// encodedTables is nil or parallel to results. A large table of another node's reply stays
 	// encoded here, in place of Result.Table, until it is merged.
 	encodedTables [][]byte
-	// retentionCutoff is the latest time before which a partition hides samples.
-	retentionCutoff int64
-	// oldestTime is a lower bound of the timestamps in the partitions.
-	oldestTime int64
-}
-
-func newOutcome(results []operator.Result) outcome {
-	return outcome{results: results, retentionCutoff: math.MinInt64, oldestTime: math.MaxInt64}
-}
-
-func (o *outcome) addTimeBounds(retentionCutoff, oldestTime int64) {
-	o.retentionCutoff, o.oldestTime = max(o.retentionCutoff, retentionCutoff), min(o.oldestTime, oldestTime)
+	epochBounds
 }
 
 // evaluate returns the merged outcome of all partitions.
@@ -104,9 +91,11 @@ var errAllFailed = errors.New("every request has failed")
 
 // gatherOutcomes merges the outcomes of the partitions of scope.
 func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope assignment) (outcome, failures, error) {
-	merged := newOutcome(make([]operator.Result, len(batch.requests)))
-	missing, err := runFanOut(ctx, s, batch.class, scope, &fanOut[outcome]{
-		replyBytes: batch.expectedBytes,
+	merged, memory := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: newEpochBounds()}, s.newReservation(ctx)
+	defer memory.Close()
+	missing, err := runFanOut(ctx, s, scope, &fanOut[outcome]{
+		replyBytes: batch.expectedBytes, hedgeDelay: batch.hedgeDelay,
+		isRecurring: slices.ContainsFunc(batch.requests, func(request operator.Request) bool { return request.Recurring }),
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (outcome, failures, error) {
 			if s.peers.isLocal(node) {
 				return s.serveEvaluation(ctx, batch, assigned)
@@ -114,11 +103,12 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 			return s.evaluateRemotely(ctx, node, batch, assigned)
 		},
 		accept: func(part outcome) error {
-			merged.addTimeBounds(part.retentionCutoff, part.oldestTime)
-			if mergeResults(merged.results, part, batch.requests); !slices.ContainsFunc(merged.results, func(r operator.Result) bool { return r.Err == nil }) {
+			merged.merge(part.epochBounds)
+			bytes := mergeResults(merged.results, part, batch.requests)
+			if !slices.ContainsFunc(merged.results, func(r operator.Result) bool { return r.Err == nil }) {
 				return errAllFailed
 			}
-			return nil
+			return memory.Grow(max(bytes-memory.GetBytes(), 0))
 		},
 	})
 	if errors.Is(err, errAllFailed) {
@@ -145,72 +135,98 @@ func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []
 	return slices.Compact(partitions)
 }
 
-func mergeResults(totals []operator.Result, part outcome, requests []operator.Request) {
-	if slices.ContainsFunc(part.encodedTables, func(encoded []byte) bool { return encoded != nil }) {
-		runParallel(len(totals), maxConcurrentCommits, func(i int) { mergeEncodedTable(&totals[i], part.encodedTables[i]) })
+// mergeResults returns the size of the merged tables.
+func mergeResults(totals []operator.Result, part outcome, requests []operator.Request) (bytes int64) {
+	concurrency := 1
+	if slices.ContainsFunc(part.encodedTables, func(encoded []byte) bool { return encoded != nil }) || len(totals) > maxConcurrentMerges {
+		concurrency = maxConcurrentMerges
 	}
-	for i := range totals {
+	runParallel(len(totals), concurrency, func(i int) {
+		if part.encodedTables != nil {
+			mergeEncodedTable(&totals[i], part.encodedTables[i])
+		}
 		mergeResult(&totals[i], part.results[i], requests[i].MaxBytes)
+	})
+	for _, total := range totals {
+		if total.Table != nil {
+			bytes += int64(total.Table.Bytes())
+		}
 	}
+	return bytes
 }
 
 func mergeEncodedTable(total *operator.Result, encoded []byte) {
 	if encoded != nil && total.Err == nil {
-		start, decoder := time.Now(), wire.NewDecoder(encoded)
+		decoder := wire.NewDecoder(encoded)
 		total.Table = cell.MergeEncoded(total.Table, decoder)
-		total.CPU, total.Err = total.CPU+time.Since(start), decoder.Finish()
+		total.Err = decoder.Finish()
 	}
 }
 
 func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
-	total.CPU += part.CPU
-	total.CorrectionCPU += part.CorrectionCPU
-	total.SeriesCount += part.SeriesCount
-	if total.Err = cmp.Or(total.Err, part.Err); total.Err != nil {
+	total.Work.Add(part.Work)
+	total.CorrectionWork.Add(part.CorrectionWork)
+	total.Err = cmp.Or(total.Err, part.Err)
+	if total.Err != nil {
 		return
 	}
-	start := time.Now()
-	total.Table = cell.MergeTables(total.Table, part.Table)
-	total.CPU += time.Since(start)
+	total.Table, total.StaleSteps = cell.MergeTables(total.Table, part.Table), uniteSteps(total.StaleSteps, part.StaleSteps)
 	total.Corrections.Merge(part.Corrections)
 	if total.Table != nil && int64(total.Table.Bytes()) > maxBytes {
-		total.Table, total.Err = nil, errOverAllowance
+		total.Table, total.Err = nil, errOverLimit
 	}
+}
+
+// uniteSteps is matrix.Steps.Unite for steps that may be empty.
+func uniteSteps(a, b matrix.Steps) matrix.Steps {
+	switch {
+	case a.Count == 0:
+		return b
+	case b.Count == 0:
+		return a
+	}
+	return a.Unite(b)
+}
+
+func countCells(table *cell.Table) int64 {
+	return int64(table.GroupCount()) * int64(table.Steps().Count)
 }
 
 // replicaReaders are the open readers of one assignment.
 type replicaReaders struct {
 	partitions []operator.Partition
 	failures   failures
-	release    func()
 }
 
-// openReaders admits a request and opens the assigned partitions at epoch and,
-// unless its number is 0, at previous.
-func (s *Service) openReaders(ctx context.Context, class class, assigned assignment, epoch, previous topology.Epoch) (*replicaReaders, error) {
-	release, err := s.serveSlots.acquire(ctx, class, getAdmissionOrder(s.config.View.Map(), class, false))
-	if err != nil {
-		return nil, err
-	}
-	readers := &replicaReaders{failures: failures{}, release: release}
+// openReaders opens the assigned partitions at epoch.
+func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch topology.Epoch) *replicaReaders {
+	readers := &replicaReaders{failures: failures{}}
 	ctx, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
 	defer cancel()
 	for _, id := range assigned.partitions {
-		partition := operator.Partition{ID: id}
-		if partition.Reader, err = s.config.Partitions.OpenReader(ctx, id, epoch); err != nil {
+		if reader, err := s.config.Partitions.OpenReader(ctx, id, epoch); err != nil {
 			readers.failures[id] = err
-			continue
+		} else {
+			readers.partitions = append(readers.partitions, operator.Partition{ID: id, Reader: reader})
 		}
-		if previous.Number != 0 {
-			if partition.Previous, err = s.config.Partitions.OpenReader(ctx, id, previous); err != nil {
-				partition.Reader.Close()
-				readers.failures[id] = errEpochExpired.Errorf("open epoch %d: %w", previous.Number, err)
-				continue
-			}
-		}
-		readers.partitions = append(readers.partitions, partition)
 	}
-	return readers, nil
+	return readers
+}
+
+// openPrevious also opens the readers at an earlier epoch. It reports false if the
+// changes since that epoch cannot be listed: it has expired, or history has been rewritten.
+func (s *Service) openPrevious(ctx context.Context, readers *replicaReaders, previous topology.Epoch) bool {
+	for i, partition := range readers.partitions {
+		if partition.Reader.HistoryGeneration() > previous.Number {
+			return false
+		}
+		reader, err := s.config.Partitions.OpenReader(ctx, partition.ID, previous)
+		if err != nil {
+			return false
+		}
+		readers.partitions[i].Previous = reader
+	}
+	return true
 }
 
 func (r *replicaReaders) close() {
@@ -220,21 +236,16 @@ func (r *replicaReaders) close() {
 			partition.Previous.Close()
 		}
 	}
-	r.release()
 }
 
 func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
-	if batch.areCorrectionsBehind {
-		s.signalCorrectionsBehind()
-	}
-	readers, err := s.openReaders(ctx, batch.class, assigned, batch.epoch, batch.previous)
-	if err != nil {
-		return outcome{}, nil, err
-	}
+	readers := s.openReaders(ctx, assigned, batch.epoch)
 	defer readers.close()
-	local := newOutcome(s.config.Evaluator.Evaluate(ctx, s.choosePriority(batch.class), readers.partitions, batch.requests))
-	for _, partition := range readers.partitions {
-		local.addTimeBounds(getEffectiveCutoff(partition), partition.Reader.GetOldestTime())
+	isChainBroken := batch.previous.Number != 0 && !s.openPrevious(ctx, readers, batch.previous)
+	local := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: readEpochBounds(readers.partitions, batch.requests)}
+	local.isChainBroken = isChainBroken
+	if !isChainBroken {
+		local.results = s.config.Evaluator.EvaluateRequests(ctx, readers.partitions, batch.requests)
 	}
 	for _, result := range local.results {
 		// A fault of this replica is not the summary's result.
@@ -245,18 +256,8 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 	return local, readers.failures, nil
 }
 
-// getEffectiveCutoff returns the retention cutoff of a partition, or math.MinInt64 if it
-// hides no sample of the previous epoch. A cutoff never decreases, so it has then changed no cell.
-func getEffectiveCutoff(partition operator.Partition) int64 {
-	cutoff := partition.Reader.RetentionCutoff()
-	if partition.Previous != nil && partition.Previous.GetOldestTime() >= cutoff {
-		return math.MinInt64
-	}
-	return cutoff
-}
-
 func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) (outcome, failures, error) {
-	encoder := newRequestEncoder()
+	encoder := newRequestEncoder(ctx)
 	assigned.encode(encoder)
 	batch.encode(encoder)
 	reply, err := s.peers.call(ctx, node, evaluateMethod, encoder.Bytes)
@@ -267,18 +268,17 @@ func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, ba
 	failed, remote := decodeFailures(decoder), decodeOutcome(decoder)
 	if len(remote.results) != len(batch.requests) {
 		decoder.Failf("node %d returned %d results for %d requests", node, len(remote.results), len(batch.requests))
+	} else if len(remote.results) > 0 {
+		remote.results[0].Work[work.Calls]++
 	}
 	return remote, failed, decoder.Finish()
 }
 
 func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, error) {
-	decoder := newRequestDecoder(request)
+	ctx, decoder := newRequestDecoder(ctx, request)
 	assigned, batch := decodeAssignment(decoder), decodeEvaluation(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
-	}
-	if batch.class == classExpensive {
-		defer s.expensiveGate.addRebuild()()
 	}
 	local, failed, err := s.serveEvaluation(ctx, batch, assigned)
 	if err != nil {
@@ -291,18 +291,18 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 }
 
 func (e evaluation) encode(encoder *wire.Encoder) {
-	encoder.Byte(byte(e.class))
 	encodeEpoch(encoder, e.epoch)
 	encodeEpoch(encoder, e.previous)
-	encoder.Bool(e.areCorrectionsBehind)
+	encoder.Bool(e.isShared)
+	encoder.Varint(int64(e.hedgeDelay))
 	encoder.Varint(e.expectedBytes)
 	encodeList(encoder, e.requests, encodeRequest)
 }
 
 func decodeEvaluation(decoder *wire.Decoder) evaluation {
 	return evaluation{
-		class: decodeClass(decoder), epoch: decodeEpoch(decoder), previous: decodeEpoch(decoder),
-		areCorrectionsBehind: decoder.Bool(), expectedBytes: decoder.Varint(), requests: decodeList(decoder, decodeRequest),
+		epoch: decodeEpoch(decoder), previous: decodeEpoch(decoder),
+		isShared: decoder.Bool(), hedgeDelay: time.Duration(decoder.Varint()), expectedBytes: decoder.Varint(), requests: decodeList(decoder, decodeRequest),
 	}
 }
 
@@ -312,6 +312,7 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 	cell.EncodeSteps(encoder, request.CorrectionSteps)
 	encodeList(encoder, request.Partitions, encodePartition)
 	encoder.Bool(request.Recurring)
+	encoder.Bool(request.MayReportStale)
 	encoder.Varint(request.MaxBytes)
 	encodeList(encoder, request.Groups, (*wire.Encoder).Labels)
 }
@@ -319,7 +320,7 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 func decodeRequest(decoder *wire.Decoder) operator.Request {
 	return operator.Request{
 		Summary: compiler.DecodeSummary(decoder), Steps: cell.DecodeSteps(decoder), CorrectionSteps: cell.DecodeSteps(decoder),
-		Partitions: decodeList(decoder, decodePartition), Recurring: decoder.Bool(), MaxBytes: decoder.Varint(),
+		Partitions: decodeList(decoder, decodePartition), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
 		Groups: decodeLabelSets(decoder),
 	}
 }
@@ -332,13 +333,12 @@ func (o outcome) encode(encoder *wire.Encoder) {
 		}
 	}
 	encoder.Bytes = slices.Grow(encoder.Bytes, largeBytes)
-	encoder.Varint(o.retentionCutoff)
-	encoder.Varint(o.oldestTime)
+	o.epochBounds.encode(encoder)
 	encodeList(encoder, o.results, encodeResult)
 }
 
 func decodeOutcome(decoder *wire.Decoder) outcome {
-	decoded := outcome{retentionCutoff: decoder.Varint(), oldestTime: decoder.Varint()}
+	decoded := outcome{epochBounds: decodeEpochBounds(decoder)}
 	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
 		result, encodedTable := decodeResult(decoder)
 		decoded.results, decoded.encodedTables = append(decoded.results, result), append(decoded.encodedTables, encodedTable)
@@ -347,30 +347,28 @@ func decodeOutcome(decoder *wire.Decoder) outcome {
 }
 
 func encodeResult(encoder *wire.Encoder, result operator.Result) {
-	start := time.Now()
 	encodeError(encoder, result.Err)
 	encoder.Uint32(0)
 	tableStart := len(encoder.Bytes)
 	result.Table.Encode(encoder)
-	binary.LittleEndian.PutUint32(encoder.Bytes[tableStart-4:], uint32(len(encoder.Bytes)-tableStart))
-	result.CPU += time.Since(start)
+	tableEnd := len(encoder.Bytes)
+	binary.LittleEndian.PutUint32(encoder.Bytes[tableStart-4:], uint32(tableEnd-tableStart))
 	result.Corrections.Encode(encoder)
-	encoder.Varint(int64(result.CPU))
-	encoder.Varint(int64(result.CorrectionCPU))
-	encoder.Count(result.SeriesCount)
+	result.Work[work.BytesSent] += int64(tableEnd - tableStart)
+	result.CorrectionWork[work.BytesSent] += int64(len(encoder.Bytes) - tableEnd)
+	cell.EncodeSteps(encoder, result.StaleSteps)
+	result.Work.Encode(encoder)
+	result.CorrectionWork.Encode(encoder)
 }
 
 func decodeResult(decoder *wire.Decoder) (result operator.Result, encodedTable []byte) {
-	start := time.Now()
 	result.Err = decodeError(decoder)
 	if size := int(decoder.Uint32()); size >= largeTableBytes {
 		encodedTable = decoder.Next(size)
 	} else {
 		result.Table = cell.DecodeTable(decoder)
 	}
-	result.CPU = time.Since(start)
-	result.Corrections = cell.DecodeCorrections(decoder)
-	result.CPU += time.Duration(decoder.Varint())
-	result.CorrectionCPU, result.SeriesCount = time.Duration(decoder.Varint()), int(decoder.Uvarint())
+	result.Corrections, result.StaleSteps = cell.DecodeCorrections(decoder), cell.DecodeSteps(decoder)
+	result.Work, result.CorrectionWork = work.DecodeCounts(decoder), work.DecodeCounts(decoder)
 	return result, encodedTable
 }

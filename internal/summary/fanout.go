@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -345,10 +347,15 @@ func (f *fanOut[Reply]) endAttempt(ended *attempt) {
 	}
 }
 
-// isRetryable reports whether another replica, or a later attempt, may succeed.
-func isRetryable(err error) bool {
+// isTransient reports whether a later attempt may succeed.
+func isTransient(err error) bool {
 	_, kind := errid.From(err)
-	return kind == errid.Unavailable || kind == errid.Canceled || kind == errid.Timeout
+	return err != nil && (kind == errid.Unavailable || kind == errid.Canceled || kind == errid.Timeout)
+}
+
+// isRetryable reports whether another replica should be asked. That would only spread an overload.
+func isRetryable(err error) bool {
+	return isTransient(err) && !errors.Is(err, work.ErrOverloaded) && !errors.Is(err, budget.ErrExhausted)
 }
 
 // restrict returns the failures among partitions. nil means all partitions.

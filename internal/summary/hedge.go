@@ -11,7 +11,7 @@ import (
 // more of the data, and then a second request only wastes work. Elapsed time
 // cannot tell the two apart, but the outcome of a hedge can.
 const (
-	// stragglerFactor, times the slowest reply so far, is added to the class's hedge delay.
+	// stragglerFactor, times the slowest reply so far, is added to the hedge delay of a fan-out.
 	stragglerFactor = 4
 	// When its successful hedges lead by slowAfterHedges, other replicas are
 	// preferred to a node for slowDuration.
@@ -21,10 +21,8 @@ const (
 	hedgePause = 10 * time.Second
 )
 
-// hedgeDelays is 0 for the classes that wait behind other work by design.
-var hedgeDelays = [classCount]time.Duration{
-	classPinned: 100 * time.Millisecond, classCheap: 100 * time.Millisecond, classStandard: 100 * time.Millisecond, classAdvance: 500 * time.Millisecond,
-}
+// The least time before a slow call of a read, and of an advance, is hedged.
+const readHedgeDelay, advanceHedgeDelay = 100 * time.Millisecond, 500 * time.Millisecond
 
 // hedge is the repetition of one attempt on other replicas.
 type hedge struct {

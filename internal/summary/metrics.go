@@ -6,20 +6,19 @@ import (
 )
 
 type metrics struct {
-	maintainedReads, partialReads, rebuiltReads   prometheus.Counter
-	rebuildCPU, paneCPU, correctionCPU, warmUpCPU prometheus.Counter
-	sizingCPU, discardedCPU                       prometheus.Counter
-	demotions, repairs                            prometheus.Counter
-	rebuildDuration, advanceDuration              prometheus.Histogram
+	maintainedReads, partialReads, rebuiltReads     prometheus.Counter
+	rebuildCost, fillCost, paneCost, correctionCost prometheus.Counter
+	demotions, repairs                              prometheus.Counter
+	rebuildDuration, advanceDuration                prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, o *owner) *metrics {
+func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 	factory := promauto.With(registerer)
 	reads := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "panedb_summary_reads_total", Help: "Summary reads, by the source of their steps.",
 	}, []string{"source"})
 	cpu := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "panedb_summary_cpu_seconds_total", Help: "CPU time on all nodes of the work that this node requested.",
+		Name: "panedb_summary_cpu_seconds_total", Help: "Cost of the counted work, on all nodes, that this node requested.",
 	}, []string{"work"})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -28,22 +27,24 @@ func newMetrics(registerer prometheus.Registerer, o *owner) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 17)})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "panedb_summary_bytes", Help: "Memory of the summaries that this node maintains.",
-	}, o.getReservedBytes)
-	for _, state := range []State{StateQueued, StateWarming, StateWarm, StateRetiring, StateDemoted} {
+		Name: "panedb_summary_bytes", Help: "Memory of the tiles on this node.",
+	}, func() float64 {
+		return float64(s.owner.liveAccount.GetUsedBytes() + s.owner.cacheAccount.GetUsedBytes())
+	})
+	for _, state := range []State{StateCached, StateWarming, StateWarm, StateRetiring, StateDemoted} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "panedb_summaries", Help: "Summaries that this node owns, by state.", ConstLabels: prometheus.Labels{"state": string(state)},
-		}, func() float64 { return o.countSummaries(state) })
+		}, func() float64 { return s.owner.countEntries(state) })
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "panedb_summary_joined_advances_total", Help: "Owners' requests to this node that shared the evaluation of another owner's.",
-	}, func() float64 { return float64(o.service.coalescer.joinedCount.Load()) })
+	}, func() float64 { return float64(s.coalescer.joinedCount.Load()) })
 	for _, outcome := range []string{"won", "lost"} {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "panedb_summary_hedges_total", Help: "Slow calls repeated on other replicas, by whether those were much faster.",
 			ConstLabels: prometheus.Labels{"outcome": outcome},
 		}, func() float64 {
-			won, lost := o.service.peers.countHedges()
+			won, lost := s.peers.countHedges()
 			if outcome == "won" {
 				return won
 			}
@@ -54,15 +55,13 @@ func newMetrics(registerer prometheus.Registerer, o *owner) *metrics {
 		maintainedReads: reads.WithLabelValues("maintained"),
 		partialReads:    reads.WithLabelValues("mixed"),
 		rebuiltReads:    reads.WithLabelValues("rebuilt"),
-		rebuildCPU:      cpu.WithLabelValues("rebuild"),
-		paneCPU:         cpu.WithLabelValues("pane"),
-		correctionCPU:   cpu.WithLabelValues("correction"),
-		warmUpCPU:       cpu.WithLabelValues("warm_up"),
-		sizingCPU:       cpu.WithLabelValues("sizing"),
-		discardedCPU:    cpu.WithLabelValues("discarded"),
+		rebuildCost:     cpu.WithLabelValues("rebuild"),
+		fillCost:        cpu.WithLabelValues("fill"),
+		paneCost:        cpu.WithLabelValues("pane"),
+		correctionCost:  cpu.WithLabelValues("correction"),
 		demotions:       newCounter("panedb_summary_demotions_total", "Maintained summaries that failed or exceeded the memory budget."),
-		repairs:         newCounter("panedb_summary_repairs_total", "Corrections that had to recompute min, max or top-k cells."),
-		rebuildDuration: newDuration("panedb_summary_rebuild_duration_seconds", "Duration of rebuilds, admission included."),
+		repairs:         newCounter("panedb_summary_repairs_total", "Advances of a summary that recomputed cells instead of correcting them."),
+		rebuildDuration: newDuration("panedb_summary_rebuild_duration_seconds", "Duration of rebuilds and of scans for missing tiles, admission included."),
 		advanceDuration: newDuration("panedb_summary_advance_duration_seconds", "Duration of this owner's advances to an epoch."),
 	}
 }
@@ -78,17 +77,11 @@ func (m *metrics) countRead(stepCount, rebuiltSteps int) {
 	}
 }
 
-func (o *owner) getReservedBytes() float64 {
+func (o *owner) countEntries(state State) (count float64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return float64(o.reservedBytes)
-}
-
-func (o *owner) countSummaries(state State) (count float64) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, summary := range o.summaries {
-		if summary.getReportedState() == state {
+	for _, e := range o.entries {
+		if o.getState(e) == state {
 			count++
 		}
 	}

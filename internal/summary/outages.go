@@ -14,7 +14,7 @@ const outageMemory = 5 * time.Second
 
 // outages records the partitions on which every replica has recently failed.
 // Fan-outs share it, so that during a long outage each gives up after one try
-// per replica, instead of holding its admission slot for the whole timeout.
+// per replica, instead of retrying for the whole timeout.
 type outages struct {
 	mutex       sync.Mutex
 	byPartition map[topology.PartitionID]outage
@@ -50,6 +50,9 @@ func (o *outages) recordSuccess(partition topology.PartitionID) {
 // explainDeadline replaces an exceeded deadline by an ErrIncomplete if some of
 // partitions, or of all if it is nil, are in an outage.
 func (o *outages) explainDeadline(err error, partitions []topology.PartitionID) error {
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	current := failures{}
@@ -58,7 +61,7 @@ func (o *outages) explainDeadline(err error, partitions []topology.PartitionID) 
 			current[partition] = known.cause
 		}
 	}
-	if incomplete := current.restrict(partitions).toError(); incomplete != nil && errors.Is(err, context.DeadlineExceeded) {
+	if incomplete := current.restrict(partitions).toError(); incomplete != nil {
 		return incomplete
 	}
 	return err

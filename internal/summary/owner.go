@@ -3,117 +3,169 @@ package summary
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
+	"errors"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
 const (
 	// maxKnownEpochs bounds the epochs that an owner remembers as targets.
 	maxKnownEpochs = 16
-	// retirementIdleTime is how long a retiring summary stays after its last
-	// read. Reads reach it only while a replacement is not warm.
-	retirementIdleTime = 20 * time.Second
-	// demotionTime is how long a demoted summary that is still in the plan waits
-	// before its next warm-up.
-	demotionTime = 5 * time.Minute
+	// idleTimeout is how long unread tiles outside the plan stay, memory permitting.
+	idleTimeout = 15 * time.Minute
+	// supersededTime is how long a tile set stays readable after another has absorbed it.
+	supersededTime = 10 * time.Second
+	// demotionTime is how long no tile of a summary is computed after a failure.
+	demotionTime = 2 * time.Minute
 )
 
-// owner holds the summaries that this node maintains.
+// owner holds the tiles of this node.
 type owner struct {
 	service *Service
-	// isCorrectionSlow reports that corrections made the last round too slow.
-	isCorrectionSlow atomic.Bool
-	// oldestTime is where the cluster's samples began at the last warm-up. It is only a hint.
-	oldestTime atomic.Int64
+	fills   batcher[fillKey, *fillRequest]
+	// wake asks for a call of dispatch.
+	wake chan struct{}
+	// isLoaded is closed once the tile files have been read.
+	isLoaded chan struct{}
+	// liveAccount holds the bytes of the plan's tiles, and cacheAccount those of all others.
+	liveAccount, cacheAccount *budget.Account
 
-	// mutex guards the fields below and those of every maintained.
-	mutex     sync.Mutex
-	summaries map[instanceKey]*maintained
+	// mutex guards the fields below and the mutable ones of every entry and tileSet.
+	mutex   sync.Mutex
+	entries map[Key]*entry
+	// families lists the entries by ascending sequence.
+	families map[family][]*entry
+	sequence uint64
+	// planned is in the order of the Plan.
+	planned      []*entry
+	coresPerByte float64
 	// epochs is ascending by number.
 	epochs []topology.Epoch
-	// reservedBytes is the sum over summaries. It is at most Config.SummaryMemory.
-	reservedBytes int64
-	// batchCounts counts the running batches of warm-ups.
-	batchCounts [classCount]int
-	// changed is closed and replaced when a summary or the newest epoch changes.
-	changed chan struct{}
+	// sharedEpoch is the number of the last epoch whose advance could join those of other owners.
+	sharedEpoch         uint64
+	backgroundFillCount int
+	// dispatched is closed and replaced by each dispatch.
+	dispatched chan struct{}
 }
 
-// maintained is one summary on its owner.
-//
-//	queued -> warming -> warm <-> retiring
-//	   ^---------+---------+--> demoted
-type maintained struct {
-	key instanceKey
-	// status holds the placement and the statistics. Its State field is unused.
-	status Status
-	state  State
-	// stateSince is the time of the last transition.
-	stateSince time.Time
-	// rank is the position in the plan.
-	rank int
-	warmUpProgress
-	// cells is not nil, and at epoch, in the states warm and retiring.
-	cells *warmCells
-	epoch topology.Epoch
-	// isStalled reports that the last advance could not read every partition.
-	// failedEpoch is the number of the newest known epoch at that time.
-	isStalled   bool
+// entry is one Source on its owner.
+type entry struct {
+	*descriptor
+	paneWidth int64
+	sequence  uint64
+	// sets usually has one element. Each scan adds one, which is absorbed once it has caught up.
+	sets      []*tileSet
+	isRemoved atomic.Bool
+	// retainedPanes is 0 unless the entry is in the plan.
+	retainedPanes int
+	// isRetiring keeps the entry live after it has left the plan, while its family has planned panes to compute.
+	isRetiring bool
+	// failure stops scans until demotionTime after failedAt.
+	failure  error
+	failedAt time.Time
+	// maxAge is the history that reads have asked for, in milliseconds, most recently at maxAgeAt.
+	maxAge           int64
+	maxAgeAt, readAt time.Time
+	// minTime is the newest validity.minTime.
+	minTime int64
+	costs   Costs
+}
+
+// tileSet is a cell.History that moves from epoch to epoch: by itself if its entry
+// is live, and otherwise when a read waits for it.
+type tileSet struct {
+	*entry
+	history *cell.History
+	views   viewCache
+
+	// epoch and panes are those of history, or those that it is being filled with.
+	epoch      topology.Epoch
+	panes      []matrix.Steps
+	validity   validity
+	bytes      int64
+	groupCount int
+	// firstEpoch is the number of the epoch at which the set was created.
+	firstEpoch uint64
+	// isBusy reports that a fill, an advance or a merge is running.
+	isBusy, isFilling bool
+	// fillCost is the estimated cost of the fill.
+	fillCost time.Duration
+	// isBlocked reports that the next advance waits for a read of an earlier epoch.
+	isBlocked bool
+	// isBound reports that the nodes have cached the summary's series bindings.
+	isBound      bool
+	supersededAt time.Time
+	// waiters counts the reads that wait for each epoch. The set visits all of them.
+	waiters map[topology.Epoch]int
+	// failedEpoch is the number of the newest known epoch at the last failure.
 	failedEpoch uint64
-	// run identifies the current warm-up and the cells that it produced. Work for
-	// an earlier run has no effect. It is nil in the states queued and demoted.
-	run           *warmCells
-	cancelWarmUp  context.CancelFunc
-	reservedBytes int64
-	lastReadAt    time.Time
+	next        *setEvent
 }
 
-// warmCells is the part of a maintained summary that is used without the owner's mutex.
-type warmCells struct {
-	summary      *maintained
-	placement    Placement
-	partitions   []topology.PartitionID
-	maxSampleAge int64
-	startedAt    time.Time
-	history      *cell.History
-	views        *compiler.Cache[compiler.Fingerprint, *derivedView]
-
-	readCount, readCPU atomic.Int64
+// setEvent is the end of an operation on a tileSet. err is valid once done is closed.
+type setEvent struct {
+	done chan struct{}
+	err  error
 }
 
-func newOwner(service *Service) *owner {
-	o := &owner{service: service, summaries: map[instanceKey]*maintained{}, changed: make(chan struct{})}
-	o.oldestTime.Store(math.MinInt64)
+func newOwner(s *Service) *owner {
+	o := &owner{
+		service: s, wake: make(chan struct{}, 1), isLoaded: make(chan struct{}),
+		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
+	}
+	o.fills = batcher[fillKey, *fillRequest]{tasks: s.tasks, run: o.runFills, queues: map[fillKey]*batchQueue[*fillRequest]{}}
+	o.liveAccount = s.config.Budget.NewAccount("live tiles", budget.ClassWrite)
+	o.cacheAccount = s.config.Budget.NewCacheAccount("cached tiles", func(bytes int64) {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.evictCachedSets(bytes)
+		o.countBytes()
+	})
 	return o
 }
 
-// The methods from here to the next such comment require o.mutex.
-
-// notifyChange wakes the advance loop and all waiters, and starts warm-ups.
-func (o *owner) notifyChange() {
-	o.startWarmUps()
-	close(o.changed)
-	o.changed = make(chan struct{})
+func (o *owner) runDispatchLoop(ctx context.Context) {
+	for {
+		select {
+		case <-o.wake:
+			o.mutex.Lock()
+			o.dispatch()
+			o.mutex.Unlock()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
-// waitChange releases the mutex until the next change.
-func (o *owner) waitChange(ctx context.Context) error {
-	changed := o.changed
+// The rest of this file requires o.mutex.
+
+// dispatch starts all background work that is due.
+func (o *owner) dispatch() {
+	o.startPlannedFills()
+	o.removeExpired(time.Now())
+	o.enforceBudget()
+	o.startMerges()
+	o.startAdvances()
+	close(o.dispatched)
+	o.dispatched = make(chan struct{})
+}
+
+// waitFor releases the mutex until done is closed.
+func (o *owner) waitFor(ctx context.Context, done <-chan struct{}) error {
 	o.mutex.Unlock()
 	defer o.mutex.Lock()
 	select {
-	case <-changed:
+	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -125,182 +177,95 @@ func (o *owner) waitChange(ctx context.Context) error {
 // announceEpoch records an epoch whose barriers exist. Reads announce epochs
 // too, because the coordinator skips a node that is busy or unreachable.
 func (o *owner) announceEpoch(epoch topology.Epoch) {
-	index, isKnown := slices.BinarySearchFunc(o.epochs, epoch, func(a, b topology.Epoch) int { return cmp.Compare(a.Number, b.Number) })
+	index, isKnown := slices.BinarySearchFunc(o.epochs, epoch, compareEpochs)
 	if isKnown || epoch.Number == 0 || index == 0 && len(o.epochs) == maxKnownEpochs {
 		return
 	}
 	o.epochs = slices.Insert(o.epochs, index, epoch)
 	o.epochs = slices.Delete(o.epochs, 0, max(len(o.epochs)-maxKnownEpochs, 0))
-	o.expireSummaries(time.Now())
-	o.notifyChange()
+	syncutil.Signal(o.wake)
 }
 
-// setState moves a summary to a state, and frees its cells if that state has none.
-func (o *owner) setState(summary *maintained, state State) {
-	summary.state, summary.stateSince = state, time.Now()
-	if state != StateQueued && state != StateDemoted {
-		return
+func compareEpochs(a, b topology.Epoch) int { return cmp.Compare(a.Number, b.Number) }
+
+func (o *owner) getNewestEpoch() topology.Epoch {
+	if len(o.epochs) == 0 {
+		return topology.Epoch{}
 	}
-	if summary.cancelWarmUp != nil {
-		summary.cancelWarmUp()
+	return o.epochs[len(o.epochs)-1]
+}
+
+// addEntry returns the entry of a summary at a pane width, which it creates if necessary.
+func (o *owner) addEntry(d *descriptor, paneWidth int64) *entry {
+	key := Key{d.fingerprint, paneWidth}
+	if o.entries[key] == nil {
+		o.sequence++
+		o.entries[key] = &entry{descriptor: d, paneWidth: paneWidth, sequence: o.sequence, readAt: time.Now(), minTime: math.MinInt64}
+		o.families[d.family] = append(o.families[d.family], o.entries[key])
 	}
-	o.reservedBytes -= summary.reservedBytes
-	summary.cells, summary.run, summary.cancelWarmUp, summary.reservedBytes, summary.isStalled = nil, nil, nil, 0, false
-	summary.size, summary.unloaded, summary.isBackfilling = tableSize{}, matrix.Steps{}, false
-	summary.status = Status{Placement: summary.status.Placement}
+	return o.entries[key]
 }
 
-func (o *owner) removeSummary(summary *maintained) {
-	o.setState(summary, StateDemoted)
-	delete(o.summaries, summary.key)
-}
+func (e *entry) getSource() Source { return Source{e.summary, e.paneWidth} }
 
-// expireSummaries removes retiring summaries that are no longer needed, and
-// queues demoted ones again.
-func (o *owner) expireSummaries(now time.Time) {
-	hasWarmUps := o.hasWarmUps()
-	for _, summary := range o.summaries {
-		switch age := now.Sub(summary.stateSince); summary.state {
-		case StateRetiring:
-			if age > maxRetirement || !hasWarmUps && min(age, now.Sub(summary.lastReadAt)) > retirementIdleTime {
-				o.removeSummary(summary)
-			}
-		case StateDemoted:
-			if age > demotionTime {
-				o.setState(summary, StateQueued)
-			}
-		}
+func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isRetiring }
+
+// markAge records a read that reaches maxAge milliseconds behind the watermark. The
+// longest range stays for as long as it spans, since an incremental reader seldom asks again.
+func (e *entry) markAge(maxAge int64, now time.Time) {
+	e.readAt = now
+	if maxAge >= e.maxAge-e.paneWidth || now.Sub(e.maxAgeAt).Milliseconds() > max(idleTimeout.Milliseconds(), e.maxAge) {
+		e.maxAge, e.maxAgeAt = maxAge+e.paneWidth, now
 	}
 }
 
-func (o *owner) hasWarmUps() bool {
-	for _, summary := range o.summaries {
-		if summary.isPending(math.MinInt64) {
-			return true
-		}
-	}
-	return false
+func (e *entry) getRetainedAge() int64 { return int64(e.retainedPanes) * e.paneWidth }
+
+// addSet adds a set that holds no pane.
+func (e *entry) addSet(epoch topology.Epoch, paneCount int) *tileSet {
+	history := cell.NewHistory(getSpec(e.summary), e.paneWidth, max(paneCount, e.retainedPanes), epoch)
+	e.sets = append(e.sets, &tileSet{
+		entry: e, history: history, views: viewCache{views: map[compiler.Fingerprint]*cachedView{}}, epoch: epoch, firstEpoch: epoch.Number,
+		waiters: map[topology.Epoch]int{}, next: &setEvent{done: make(chan struct{})},
+	})
+	return e.sets[len(e.sets)-1]
 }
 
-// The methods below acquire o.mutex.
+func (t *tileSet) isSuperseded() bool { return !t.supersededAt.IsZero() }
 
-// setPlan applies the valid placements of a plan. A warm summary that this node
-// no longer owns retires if mayRetire allows it, and is removed otherwise.
-func (o *owner) setPlan(placements []Placement, mayRetire map[instanceKey]bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	local, owned := o.service.config.View.LocalNode(), map[instanceKey]bool{}
-	for rank, placement := range placements {
-		if !placement.isOwnedBy(local) {
-			continue
-		}
-		key := placement.getInstanceKey()
-		summary := o.summaries[key]
-		if summary == nil {
-			summary = &maintained{key: key}
-			summary.metricNames, summary.ages = strings.Join(placement.Summary.MetricNames(), " "), getSampleAges(placement.Summary)
-			o.summaries[key] = summary
-			o.setState(summary, StateQueued)
-		} else if summary.state == StateRetiring {
-			o.setState(summary, StateWarm)
-		}
-		summary.status.Placement, summary.rank, owned[key] = placement, rank, true
-	}
-	for key, summary := range o.summaries {
-		switch {
-		case owned[key]:
-		case summary.cells == nil || !mayRetire[key]:
-			o.removeSummary(summary)
-		case summary.state == StateWarm:
-			o.setState(summary, StateRetiring)
-		}
-	}
-	o.notifyChange()
+// publishState makes the state of the history visible to reads. No operation may be changing it.
+func (t *tileSet) publishState(err error) {
+	const overheadBytes = 1024
+	bytes, _ := t.history.Bytes()
+	t.epoch, t.panes, t.groupCount = t.history.Epoch(), t.history.ListPanes(), t.history.CountRows()
+	t.bytes = int64(bytes+len(t.summary.Local)+overheadBytes) + t.views.bytes.Load()
+	t.notifyWaiters(err)
 }
 
-// reserveBytes sets the memory reservation of a run. It evicts retiring
-// summaries, least recently read first, to stay within the budget.
-func (o *owner) reserveBytes(run *warmCells, bytes int64) error {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	summary, budget := run.summary, o.service.config.SummaryMemory
-	for summary.run == run && o.reservedBytes-summary.reservedBytes+bytes > budget {
-		var victim *maintained
-		for _, other := range o.summaries {
-			if other.state == StateRetiring && (victim == nil || other.lastReadAt.Before(victim.lastReadAt)) {
-				victim = other
-			}
-		}
-		if victim == nil {
-			return fmt.Errorf("it needs %d bytes, and %d of --summary-memory=%d are free",
-				bytes, budget-o.reservedBytes+summary.reservedBytes, budget)
-		}
-		o.removeSummary(victim)
-	}
-	if summary.run != run {
-		return context.Canceled
-	}
-	o.reservedBytes += bytes - summary.reservedBytes
-	summary.reservedBytes = bytes
-	return nil
+func (t *tileSet) notifyWaiters(err error) {
+	t.next.err = err
+	close(t.next.done)
+	t.next = &setEvent{done: make(chan struct{})}
 }
 
-// updateSummary calls update with the mutex held, unless run has been discarded.
-func (o *owner) updateSummary(run *warmCells, update func(summary *maintained)) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if run.summary.run == run {
-		update(run.summary)
-	}
+// errSetRemoved sends the reads that wait for a tile set to another source.
+var errSetRemoved = errors.New("the tile set has been removed")
+
+func (t *tileSet) remove() {
+	t.sets = slices.DeleteFunc(t.sets, func(other *tileSet) bool { return other == t })
+	t.notifyWaiters(errSetRemoved)
 }
 
-// demoteSummary requires o.mutex.
-func (o *owner) demoteSummary(summary *maintained, cause error) {
-	if summary.state == StateRetiring {
-		o.removeSummary(summary)
-		return
-	}
-	o.setState(summary, StateDemoted)
-	summary.status.DemotionReason = cause.Error()
-	o.service.metrics.demotions.Inc()
-	o.service.config.Logger.Info("demoted a maintained summary; reads rebuild it",
-		"summary", summary.status.Placement.Summary.String(), "err", cause)
-}
+func (t *tileSet) isListed() bool { return slices.Contains(t.sets, t) }
 
-// ListStatuses describes the summaries that this node owns, in plan order.
-func (s *Service) ListStatuses() []Status {
-	o := s.owner
-	o.mutex.Lock()
-	summaries := slices.SortedFunc(maps.Values(o.summaries), func(a, b *maintained) int { return a.rank - b.rank })
-	statuses, sources := make([]Status, len(summaries)), make([]*warmCells, len(summaries))
-	for i, summary := range summaries {
-		statuses[i], sources[i] = summary.status, summary.cells
-		statuses[i].State, statuses[i].Bytes = summary.getReportedState(), summary.reservedBytes
-		if summary.cells != nil {
-			statuses[i].Epoch, statuses[i].Age = summary.epoch.Number, time.Since(summary.cells.startedAt)
-		}
+// demoteEntry drops the tiles of an entry, whose reads are then rebuilt.
+func (o *owner) demoteEntry(e *entry, cause error) {
+	for len(e.sets) > 0 {
+		e.sets[0].remove()
 	}
-	o.mutex.Unlock()
-	for i, source := range sources {
-		if source != nil {
-			_, undoBytes := source.history.Bytes()
-			statuses[i].UndoBytes, statuses[i].GroupCount = int64(undoBytes), source.history.GroupCount()
-			statuses[i].ReadCount, statuses[i].ReadCPU = source.readCount.Load(), time.Duration(source.readCPU.Load())
-		}
+	e.failure, e.failedAt = cause, time.Now()
+	if e.retainedPanes > 0 {
+		o.service.metrics.demotions.Inc()
+		o.service.config.Logger.Info("Demoted a maintained summary; reads rebuild it", "summary", e.summary.String(), "err", cause)
 	}
-	return statuses
-}
-
-// WaitWarm waits until no summary of this node is queued or warming. Warm-ups
-// start after the first call of Advance.
-func (s *Service) WaitWarm(ctx context.Context) error {
-	o := s.owner
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for o.hasWarmUps() {
-		if err := o.waitChange(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
 }

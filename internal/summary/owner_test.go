@@ -4,17 +4,17 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
-	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
-	"panedb/internal/operator"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
@@ -34,14 +34,11 @@ var derivations = [][2]string{
 
 func TestMaintainedReadsEqualRebuildsAtRecentEpochs(t *testing.T) {
 	c, random := newTestCluster(t, nil), rand.New(rand.NewPCG(1, 1))
-	var plan Plan
-	for i, pair := range derivations {
-		plan.Placements = append(plan.Placements, NewUniformPlan(topology.NodeID(1+i%3), 30, compileSummary(t, pair[0])).Placements...)
+	var summaries []compiler.Summary
+	for _, pair := range derivations {
+		summaries = append(summaries, compileSummary(t, pair[0]))
 	}
-	c.maintain(plan)
-	// Node 3 reads with no plan, so it rebuilds.
-	reference := c.nodes[2]
-	reference.router.setPlan(nil, time.Now())
+	c.maintain(1, 30, summaries...)
 	for round := range int64(40) {
 		earlier := c.epoch
 		for i := range random.Int64N(6) {
@@ -55,35 +52,33 @@ func TestMaintainedReadsEqualRebuildsAtRecentEpochs(t *testing.T) {
 			if read.Summary.Merge == compiler.MergeSketch {
 				read.Output = cell.Output{Function: cell.OutputQuantile, Quantile: 0.5}
 			}
-			expected, actual := reference.readAt(epoch, read), c.nodes[random.IntN(2)].readAt(epoch, read)
-			require.NoError(t, expected.Err)
-			require.NoError(t, actual.Err)
-			require.Equal(t, [2]int{10, 0}, [2]int{expected.RebuiltSteps, actual.RebuiltSteps}, pair[1])
-			requireSameMatrix(t, expected.Matrix, actual.Matrix, pair[1])
+			actual := c.nodes[random.IntN(2)].readAt(epoch, read)
+			c.requireRebuildEquals(epoch, read, actual)
+			require.Zero(t, actual.RebuiltSteps, pair[1])
 		}
 	}
 	status := c.nodes[0].ListStatuses()[0]
 	require.Equal(t, StateWarm, status.State)
 	require.Equal(t, c.epoch.Number, status.Epoch)
-	require.EqualValues(t, (c.epoch.Watermark-testStartTime)/paneWidth-40, status.PaneCount)
+	require.EqualValues(t, (c.epoch.Watermark-testStartTime)/paneWidth-40, status.Costs.PaneCount)
 	require.Equal(t, 6, status.GroupCount)
-	require.Positive(t, status.CorrectionCPU)
+	require.Positive(t, status.Costs.Corrections)
 }
 
 func TestOnlyUncoveredStepsAreRebuilt(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
-	c.maintain(NewUniformPlan(2, 10, summary))
+	c.maintain(2, 10, summary)
 	requireConstant(t, c.nodes[0].readLast(summary, 25), 15, sumsByService...)
 	steps := c.getLastSteps(12)
 	steps.Count += 3
-	requireConstant(t, c.nodes[0].readAt(c.epoch, Read{Summary: summary, Steps: steps}), 5, sumsByService...)
+	requireConstant(t, c.nodes[0].readAt(c.epoch, Read{Summary: summary, Steps: steps}), 3, sumsByService...)
 	steps.Start--
 	requireConstant(t, c.nodes[0].readAt(c.epoch, Read{Summary: summary, Steps: steps}), 15, sumsByService...)
 }
 
 func TestOwnerCatchesUpOverSkippedEpochsAndPanes(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
-	c.maintain(NewUniformPlan(2, 10, summary))
+	c.maintain(2, 10, summary)
 	c.append(newHostSeries("load", 99), c.epoch.Watermark-11*paneWidth, 24)
 	for range 3 {
 		c.applyBarrier(1)
@@ -94,33 +89,22 @@ func TestOwnerCatchesUpOverSkippedEpochsAndPanes(t *testing.T) {
 	requireConstant(t, c.nodes[0].readLast(summary, 10), 0, 276)
 }
 
-func TestReadWaitsForOwnerThatIsBehind(t *testing.T) {
+func TestNextOwnerTakesOverWhenOneDies(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
-	plan := NewUniformPlan(2, 10, summary)
-	plan.Placements[0].Owners = append(plan.Placements[0].Owners, 3)
-	c.maintain(plan)
-	unblock := c.blockOpens()
-	c.applyBarrier(1)
-	time.AfterFunc(3*shortOwnerTimeout, unblock)
-	requireConstant(t, c.nodes[0].readLast(summary, 10), 0, sumsByService...)
-}
-
-func TestReadFallsBackWhenOwnersDie(t *testing.T) {
-	c := newTestCluster(t, nil)
-	single, double := compileSummary(t, `sum by (service) (load)`), compileSummary(t, `max(load)`)
-	plan := NewUniformPlan(2, 10, single, double)
-	plan.Placements[1].Owners = append(plan.Placements[1].Owners, 3)
-	c.maintain(plan)
-	c.nodes[1].Close()
-	require.NoError(t, c.nodes[1].transport.Close())
+	c.setOwners(2, 3)
+	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
+	first := c.nodes[c.nodes[0].FindOwner(summary)-1]
+	first.Close()
+	require.NoError(t, first.transport.Close())
+	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
 	c.closePanes(1)
-	requireConstant(t, c.nodes[0].readLast(single, 10), 10, sumsByService...)
-	requireConstant(t, c.nodes[0].readLast(double, 10), 0, 23)
+	requireConstant(t, c.nodes[0].readLast(summary, 10), 0, sumsByService...)
+	require.Empty(t, c.nodes[0].ListStatuses())
 }
 
 func TestOwnerResumesAfterPartitionOutage(t *testing.T) {
 	c, summary := newTestCluster(t, setShortTimeout), compileSummary(t, `sum by (service) (load)`)
-	c.maintain(NewUniformPlan(2, 10, summary))
+	c.maintain(2, 10, summary)
 	before := c.epoch
 	c.setHook(func(_ context.Context, partition topology.PartitionID, _ topology.Epoch) error {
 		if partition == 3 {
@@ -136,42 +120,25 @@ func TestOwnerResumesAfterPartitionOutage(t *testing.T) {
 	requireConstant(t, c.nodes[0].readLast(summary, 10), 0, sumsByService...)
 }
 
-func TestOwnerWarmsUpAgainWhenItsEpochExpires(t *testing.T) {
-	c, summary := newTestCluster(t, setShortTimeout), compileSummary(t, `sum by (service) (load)`)
-	c.maintain(NewUniformPlan(2, 10, summary))
-	expired := c.epoch
-	c.setHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
-		if epoch == expired {
-			return errReplicaDown
-		}
-		return nil
-	})
-	c.closePanes(1)
-	c.waitWarm()
-	requireConstant(t, c.nodes[0].readLast(summary, 10), 0, sumsByService...)
-}
-
 func TestSummaryOverBudgetIsDemoted(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.SummaryMemory = 20_000 })
-	growing, small, large := compileSummary(t, `load`), compileSummary(t, `sum(load)`), compileSummary(t, `load * 2`)
-	plan := NewUniformPlan(1, 10, growing, small)
-	plan.Placements = append(plan.Placements, NewUniformPlan(1, 1000, large).Placements...)
-	c.maintain(plan)
-	require.Equal(t, []State{StateWarm, StateWarm, StateDemoted}, listStates(c.nodes[0]))
+	growing, small := compileSummary(t, `load`), compileSummary(t, `sum(load)`)
+	c.maintain(1, 10, small, growing)
+	require.Equal(t, []State{StateWarm, StateWarm}, listStates(c.nodes[0]))
 	for host := range 100 {
 		c.append(newHostSeries("load", 100+host), c.epoch.Watermark+1, 0)
 	}
 	c.closePanes(1)
-	require.Equal(t, []State{StateDemoted, StateWarm, StateDemoted}, listStates(c.nodes[0]))
-	require.Contains(t, c.nodes[0].ListStatuses()[0].DemotionReason, "--summary-memory=20000")
-	require.EqualValues(t, c.nodes[0].ListStatuses()[1].Bytes, c.nodes[0].owner.getReservedBytes())
+	require.Equal(t, []State{StateWarm, StateDemoted}, listStates(c.nodes[0]))
+	require.Contains(t, c.nodes[0].ListStatuses()[1].DemotionReason, "--summary-memory=20000")
+	require.EqualValues(t, c.nodes[0].ListStatuses()[0].Bytes, c.nodes[0].owner.liveAccount.GetUsedBytes())
 	require.Len(t, c.nodes[1].readLast(growing, 1).Matrix.Labels, testHostCount+100)
 }
 
 func TestFailingSummaryIsDemotedAlone(t *testing.T) {
 	c := newTestCluster(t, nil)
 	join, total := compileSummary(t, `sum(load * on (instance) weight)`), compileSummary(t, `sum(load)`)
-	c.maintain(NewUniformPlan(1, 10, join, total))
+	c.maintain(1, 10, join, total)
 	for _, zone := range []string{"a", "b"} {
 		series := newHostSeries("weight", 1)
 		c.append(withLabel(series, "zone", zone), c.epoch.Watermark-paneWidth, 1)
@@ -182,115 +149,98 @@ func TestFailingSummaryIsDemotedAlone(t *testing.T) {
 	requireConstant(t, c.nodes[1].readLast(total, 5), 0, 276)
 }
 
-func TestOldSummaryServesUntilItsReplacementIsWarm(t *testing.T) {
-	needed := compileSummary(t, `sum by (service) (load)`)
-	for name, replacement := range map[string]Plan{
-		"other summary": NewUniformPlan(3, 10, compileSummary(t, `sum by (service, zone) (load)`)),
-		"other owner":   NewUniformPlan(3, 10, needed),
-		"more panes":    NewUniformPlan(2, 20, needed),
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, nil)
-			c.maintain(NewUniformPlan(2, 10, needed))
-			// Occupying the warm-up slots keeps the replacement queued.
-			replacing := c.nodes[replacement.Placements[0].Owners[0]-1].owner
-			addWarmUps := func(count int) {
-				replacing.mutex.Lock()
-				defer replacing.mutex.Unlock()
-				replacing.batchCounts[classProbe] += count
-				replacing.notifyChange()
-			}
-			addWarmUps(maxConcurrentBatches)
-			c.setPlan(replacement)
-			c.closePanes(1)
-			require.Contains(t, listStates(c.nodes[1]), StateRetiring)
-			requireConstant(t, c.nodes[0].readLast(needed, 10), 0, sumsByService...)
+func TestReplacedSummaryRetiresAndThenStaysCached(t *testing.T) {
+	c, old := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c.maintain(2, 10, old)
+	unblock := c.blockOpens()
+	c.nodes[1].SetPlan(newPlan(10, compileSummary(t, `sum by (service, zone) (load)`)))
+	require.Equal(t, []State{StateRetiring, StateWarming}, listStates(c.nodes[1]))
+	requireConstant(t, c.nodes[0].readLast(old, 10), 0, sumsByService...)
+	unblock()
+	c.waitWarm()
+	c.closePanes(1)
+	require.Equal(t, []State{StateCached, StateWarm}, listStates(c.nodes[1]))
+	require.Equal(t, c.epoch.Number-1, c.nodes[1].ListStatuses()[0].Epoch)
 
-			addWarmUps(-maxConcurrentBatches)
-			c.waitWarm()
-			former := c.nodes[1].owner
-			former.mutex.Lock()
-			former.expireSummaries(time.Now().Add(2 * retirementIdleTime))
-			former.mutex.Unlock()
-			require.NotContains(t, listStates(c.nodes[1]), StateRetiring)
-			requireConstant(t, c.nodes[0].readLast(needed, 10), 0, sumsByService...)
-		})
-	}
-}
-
-func TestSummaryWithNoReplacementIsDroppedAtOnce(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
-	c.maintain(NewUniformPlan(2, 10, summary))
-	c.maintain(Plan{})
+	c.setOwners()
+	c.nodes[1].SetPlan(Plan{})
 	require.Empty(t, c.nodes[1].ListStatuses())
-	require.Zero(t, c.nodes[1].owner.getReservedBytes())
-	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, 276)
+	requireConstant(t, c.nodes[0].readLast(old, 10), 10, sumsByService...)
 }
 
-func TestWarmUpStartsFromRebuildOnAnotherNode(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
-	request := operator.Request{Summary: summary, Steps: c.getLastSteps(6), MaxBytes: 1 << 20}
-	result := c.nodes[0].evaluate(t.Context(), evaluation{class: classStandard, epoch: c.epoch, requests: []operator.Request{request}}).results[0]
-	// The marker shows which cells come from the seed.
-	result.Table.AddRow(0, slices.Repeat([]float64{1000}, 6))
-	result.CPU = minSeedCPU
-	c.nodes[0].seeds.offer(summary, c.epoch, result)
-	c.append(newHostSeries("load", 99), c.epoch.Watermark-paneWidth, 1)
-	c.closePanes(2)
-	c.maintain(NewUniformPlan(2, 10, summary))
-	read := c.nodes[2].readLast(summary, 10)
-	require.Zero(t, read.RebuiltSteps)
-	require.Equal(t, []float64{276, 276, 1276, 1276, 1276, 1276, 1277, 1277, 277, 277}, read.Matrix.Values)
-}
-
-func TestWarmUpSplitsTablesOverItsAllowance(t *testing.T) {
-	c, summary := newTestCluster(t, func(config *Config) { config.RebuildMemory = 1 << 20 }), compileSummary(t, `load`)
-	c.maintain(NewUniformPlan(2, 400, summary))
-	require.Equal(t, []State{StateWarm}, listStates(c.nodes[1]))
-	result := c.nodes[0].readLast(summary, 40)
-	require.Zero(t, result.RebuiltSteps)
-	require.Equal(t, slices.Repeat([]float64{23}, 40), result.Matrix.Row(23))
-}
-
-func TestSlowCorrectionsSignalEveryNode(t *testing.T) {
-	c := newTestCluster(t, nil)
-	c.maintain(NewUniformPlan(2, 10, compileSummary(t, `sum(load)`)))
-	c.nodes[1].owner.checkCorrectionTime([]operator.Result{{CPU: 8 * time.Second}}, 2*correctionTimeout)
-	c.closePanes(1)
-	require.False(t, c.nodes[1].AreCorrectionsBehind())
-	c.nodes[1].owner.checkCorrectionTime([]operator.Result{{CPU: time.Second, CorrectionCPU: 8 * time.Second}}, 2*correctionTimeout)
-	c.closePanes(1)
-	for _, node := range c.nodes {
-		require.True(t, node.AreCorrectionsBehind())
-	}
-}
-
-func TestReadsStayRightWhilePlansFlip(t *testing.T) {
-	c, random := newTestCluster(t, nil), rand.New(rand.NewPCG(2, 2))
-	needed, finer := compileSummary(t, `sum by (service) (load)`), compileSummary(t, `sum by (service, zone) (load)`)
-	for range 60 {
-		var work sync.WaitGroup
-		results, epoch, steps := make([]Result, 6), c.epoch, c.getLastSteps(12)
-		for i := range results {
-			work.Go(func() { results[i] = c.nodes[i%3].readAt(epoch, Read{Summary: needed, Steps: steps}) })
-		}
-		for _, node := range c.nodes {
-			// Each node gets its own plan, as if they were at different versions.
-			summaries := []compiler.Summary{needed, finer}[random.IntN(2) : 1+random.IntN(2)]
-			plan := NewUniformPlan(topology.NodeID(1+random.IntN(2)), 8+8*random.IntN(2), summaries...)
-			work.Go(func() { node.SetPlan(plan) })
-		}
-		c.closePanes(random.IntN(2))
-		work.Wait()
-		for _, result := range results {
-			requireConstant(t, result, result.RebuiltSteps, sumsByService...)
+// Reads of random ranges, grids and epochs run while epochs, late samples, plans, owners and evictions change the tiles.
+func TestReadsStayRightWhileTilesChange(t *testing.T) {
+	for seed, memory := range []int64{1 << 30, 60_000, 0} {
+		c, random := newTestCluster(t, func(config *Config) { config.SummaryMemory = memory }), rand.New(rand.NewPCG(uint64(seed), 2))
+		c.closePanes(40)
+		epochs := []topology.Epoch{c.epoch}
+		for round := range int64(50) {
+			var running sync.WaitGroup
+			results, reads, readEpochs := make([]Result, 12), make([]Read, 12), make([]topology.Epoch, 12)
+			for i := range results {
+				epoch, interval := epochs[max(len(epochs)-1-random.IntN(4), 0)], []int64{paneWidth, paneWidth, 20_000, 60_000}[random.IntN(4)]
+				end := epoch.Watermark - []int64{0, 0, 0, 3, 45}[random.IntN(5)]*paneWidth
+				readEpochs[i], reads[i] = epoch, Read{
+					Summary: compileSummary(t, derivations[random.IntN(len(derivations))][random.IntN(2)]), Steps: cell.GetPanes(end-random.Int64N(70)*paneWidth, end, interval),
+				}
+				if reads[i].Summary.Merge == compiler.MergeSketch {
+					reads[i].Output = cell.Output{Function: cell.OutputQuantile, Quantile: 0.5}
+				}
+				running.Go(func() { results[i] = c.nodes[i%3].readAt(epoch, reads[i]) })
+			}
+			// One node at a time changes its routing and plan, so the nodes disagree.
+			node := c.nodes[random.IntN(3)]
+			node.SetRouting(Routing{Owners: []topology.NodeID{topology.NodeID(1 + random.IntN(2))}})
+			node.SetPlan(newPlan(8+random.IntN(50), compileSummary(t, derivations[random.IntN(len(derivations))][0]), reads[0].Summary))
+			for i := range random.Int64N(6) {
+				c.appendWithFlags(newHostSeries("load", random.IntN(testHostCount+4)), c.epoch.Watermark-random.Int64N(60)*paneWidth-10*round-i, 50*random.Float64(), store.BypassLateness)
+			}
+			c.closePanes(random.IntN(2))
+			epochs = append(epochs, c.epoch)
+			running.Wait()
+			for i, result := range results {
+				c.requireRebuildEquals(readEpochs[i], reads[i], result)
+			}
 		}
 	}
+}
+
+func TestHeldStepsGetOnlyTheChangedRows(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c.closePanes(20)
+	c.setOwners(2)
+	first, held := c.nodes[0].readLast(summary, 10), HeldSteps{Count: 9, Epoch: c.epoch.Number}
+	c.append(newHostSeries("load", 4), c.epoch.Watermark-paneWidth, 1004)
+	c.closePanes(1)
+	second := c.nodes[0].readAt(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(10), Held: held})
+	requireConstant(t, second, 0, sumsByService...)
+	require.Equal(t, c.getLastSteps(1), second.Matrix.Steps)
+	require.Equal(t, []labels.Labels{labels.FromStrings("service", "1")}, second.Changed.Labels)
+	require.Equal(t, []float64{1092, 92}, second.Changed.Values)
+	require.NotZero(t, first.Generation)
+	require.Equal(t, first.Generation, second.Generation)
+
+	c.appendWithFlags(newHostSeries("load", 4), c.epoch.Watermark-50*paneWidth, 1, store.BypassLateness)
+	c.closePanes(0)
+	require.NotEqual(t, first.Generation, c.nodes[0].readLast(summary, 10).Generation)
+}
+
+func TestBacklogOfLateSamplesIsRecomputed(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (zone) (count_over_time(load[15s]))`)
+	c.maintain(2, 30, summary)
+	before := c.epoch
+	for host := range 20_000 {
+		c.append(newHostSeries("load", host), c.epoch.Watermark-paneWidth, 1)
+	}
+	c.closePanes(0)
+	require.EqualValues(t, 1, testutil.ToFloat64(c.nodes[1].metrics.repairs))
+	require.Equal(t, []float64{12, 10_012, 12}, c.nodes[0].readLast(summary, 3).Matrix.Row(0))
+	requireConstant(t, c.nodes[0].readAt(before, Read{Summary: summary, Steps: c.getLastSteps(3)}), 0, 12, 12)
 }
 
 func TestCellsThatReadExpiredSamplesAreNotServed(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(count_over_time(load[1m] offset 30s))`)
-	c.maintain(NewUniformPlan(2, 10, summary))
+	c.maintain(2, 10, summary)
 	for _, partition := range c.stores {
 		partition.SetRetentionCutoff(c.epoch.Watermark - 8*paneWidth)
 	}
@@ -306,13 +256,13 @@ func TestCellsThatReadExpiredSamplesAreNotServed(t *testing.T) {
 	requireConstant(t, c.nodes[0].readLast(summary, 1), 1, 24)
 	c.closePanes(4)
 	result = c.nodes[0].readLast(summary, 4)
-	require.Equal(t, 2, result.RebuiltSteps)
+	require.Zero(t, result.RebuiltSteps, "tiles from after the last move of the cutoff stay")
 	require.Equal(t, []float64{48, 72, 96, 96}, result.Matrix.Values)
 }
 
 func TestRetentionCutoffThatHidesNothingNewDropsNoPane(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(max_over_time(load[5m]))`)
-	c.maintain(NewUniformPlan(2, 100, summary))
+	c.maintain(2, 100, summary)
 	for _, partition := range c.stores {
 		partition.SetRetentionCutoff(testStartTime)
 	}
@@ -326,7 +276,7 @@ func TestRetentionCutoffThatHidesNothingNewDropsNoPane(t *testing.T) {
 	}
 	c.closePanes(1)
 	later := compileSummary(t, `sum(min_over_time(load[5m]))`)
-	c.maintain(NewUniformPlan(2, 100, later))
+	c.maintain(2, 100, later)
 	c.closePanes(1)
 	require.Zero(t, c.nodes[0].readLast(later, 100).RebuiltSteps)
 	requireConstant(t, c.nodes[0].readLast(later, 33), 0, 276)

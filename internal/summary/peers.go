@@ -23,6 +23,8 @@ const (
 	// seconds to set up a path, and hedging would only add more cold paths.
 	coldProbeTimeout = 3 * time.Second
 	coldPeerAge      = rpc.IdleTimeout
+	// ownerTimeout is how long an owner may fail its probes before the next one computes its tiles.
+	ownerTimeout = 1500 * time.Millisecond
 )
 
 // peers calls other nodes and tracks which of them respond.
@@ -105,6 +107,16 @@ func (p *peers) isResponsive(node topology.NodeID) bool {
 	return !state.isSuspect
 }
 
+// isAvailable is isResponsive, but tolerates the missed probes of a busy node.
+func (p *peers) isAvailable(node topology.NodeID) bool {
+	if p.isResponsive(node) {
+		return true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isAlive(node) && time.Since(p.getState(node).repliedAt) < ownerTimeout
+}
+
 // startProbe requires p.mutex. It does nothing if a probe runs or is recent.
 func (p *peers) startProbe(node topology.NodeID, state *peerState) {
 	if state.probeDone != nil || time.Since(state.probedAt) < p.getProbeInterval() {
@@ -147,7 +159,7 @@ func (p *peers) probe(node topology.NodeID) bool {
 func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
 	interval := p.getProbeInterval()
 	timer := time.AfterFunc(interval, func() {
-		// Thousands of reads can wait for a warm-up, so a long call checks less often.
+		// Thousands of reads can wait for a scan, so a long call checks less often.
 		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = syncutil.Sleep(ctx, min(max(interval, time.Since(start)/8), maxProbeInterval)) {
 			report(p.isLocal(node) || p.probe(node))
 		}

@@ -1,75 +1,172 @@
 package summary
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
-// Plan lists the maintained summaries, in the order of their warm-ups. Every
-// node is given the same Plan, but nodes need not change it at the same time.
-type Plan struct {
-	Placements []Placement
-}
-
-// Placement is the decision to maintain one summary.
-type Placement struct {
+// Source is a summary on a grid of panes that are aligned to the Unix epoch.
+type Source struct {
 	Summary compiler.Summary
-	// PaneWidth is the interval between cells in milliseconds, usually a multiple
-	// of topology.PaneWidth. Cells are aligned to the Unix epoch.
+	// PaneWidth is in milliseconds.
 	PaneWidth int64
-	// RetainedPanes is the number of cells per group, back from the watermark.
-	RetainedPanes int
-	// Owners holds the owner, and optionally a second owner.
-	Owners []topology.NodeID
 }
 
-// Key identifies a maintained summary.
+// Key identifies a Source.
 type Key struct {
 	Fingerprint compiler.Fingerprint
 	PaneWidth   int64
 }
 
-// Key returns the identity of the placed summary.
-func (p Placement) Key() Key {
-	return Key{Fingerprint: p.Summary.Fingerprint(), PaneWidth: p.PaneWidth}
+// Key returns the identity of s.
+func (s Source) Key() Key { return Key{s.Summary.Fingerprint(), s.PaneWidth} }
+
+// Placement is the decision to keep the newest panes of a Source live.
+type Placement struct {
+	Source
+	// RetainedPanes counts back from the watermark. Older tiles stay only while memory is free.
+	RetainedPanes int
 }
 
-// NewUniformPlan returns a Plan in which owner maintains each summary at the
-// default pane width.
-func NewUniformPlan(owner topology.NodeID, retainedPanes int, summaries ...compiler.Summary) Plan {
-	var plan Plan
-	for _, summary := range summaries {
-		plan.Placements = append(plan.Placements, Placement{
-			Summary: summary, PaneWidth: topology.PaneWidth, RetainedPanes: retainedPanes, Owners: []topology.NodeID{owner},
-		})
+// Routing says where reads go. Nodes need not change it at the same time. With the
+// zero value every read is rebuilt by the node that received it.
+type Routing struct {
+	// Owners lists the nodes that hold tiles. Each metric is hashed to one of them.
+	Owners []topology.NodeID
+	// MinPinnedCost is the cost of a rebuild below which a read that pins the partition label skips the owner.
+	MinPinnedCost time.Duration
+}
+
+// Plan is what one node maintains.
+type Plan struct {
+	// Placements is ordered by decreasing value.
+	Placements []Placement
+	// CoresPerByte is the price of memory at which the plan was made.
+	CoresPerByte float64
+}
+
+// Usage describes one read.
+type Usage struct {
+	// Source has the summary of the read, and a PaneWidth of 0 if its steps lie on no grid.
+	Source
+	Steps matrix.Steps
+	// MaxAge is the distance in milliseconds from the first step to the watermark.
+	MaxAge int64
+	// IsRule is ReadOptions.Recurring, and IsIncremental reports Read.Held.
+	IsRule, IsIncremental bool
+	// IsOwned reports that the node served the read as the summary's owner.
+	IsOwned      bool
+	RebuiltSteps int
+	Work         work.Counts
+}
+
+// Policy prices reads and chooses what they compute. *placement.Service implements it.
+type Policy interface {
+	// RecordRead reports a read that has succeeded.
+	RecordRead(usage Usage)
+	// EstimateScan predicts the cost of computing a read from samples, and the bytes of its table.
+	EstimateScan(ctx context.Context, epoch topology.Epoch, usage Usage) (cost time.Duration, bytes int64)
+	// ChooseSources returns, for each of the reads that wait for one scan, the source to compute.
+	ChooseSources(usages []Usage) []Source
+}
+
+// exactPolicy computes each read by itself, at once.
+type exactPolicy struct{}
+
+func (exactPolicy) RecordRead(Usage) {}
+
+func (exactPolicy) EstimateScan(context.Context, topology.Epoch, Usage) (time.Duration, int64) {
+	return 0, 0
+}
+
+func (exactPolicy) ChooseSources(usages []Usage) (sources []Source) {
+	for _, usage := range usages {
+		sources = append(sources, usage.Source)
 	}
-	return plan
+	return sources
 }
 
-func (p Placement) isOwnedBy(node topology.NodeID) bool { return slices.Contains(p.Owners, node) }
+// SetPolicy replaces the default Policy, under which reads share no summary.
+func (s *Service) SetPolicy(policy Policy) { s.policy.Store(&policy) }
 
-// instanceKey identifies one allocation of a maintained summary. A change of
-// the retained panes creates a new one, which is seeded from the old.
-type instanceKey struct {
-	Key
-	retainedPanes int
+func (s *Service) getPolicy() Policy { return *s.policy.Load() }
+
+// SetRouting replaces the Routing. With no owners, the node drops its tiles.
+func (s *Service) SetRouting(routing Routing) {
+	s.routing.Store(&routing)
+	syncutil.Signal(s.owner.wake)
 }
 
-func (p Placement) getInstanceKey() instanceKey { return instanceKey{p.Key(), p.RetainedPanes} }
-
-// maxRetainedPanes bounds Placement.RetainedPanes.
-const maxRetainedPanes = 1 << 20
-
-// SetPlan replaces the plan. It does not block. It ignores a placement whose
-// PaneWidth or RetainedPanes is not positive.
+// SetPlan replaces the Plan of this node. It does not block.
 func (s *Service) SetPlan(plan Plan) {
-	placements := slices.DeleteFunc(slices.Clone(plan.Placements), func(p Placement) bool {
-		return p.PaneWidth <= 0 || p.RetainedPanes <= 0 || p.RetainedPanes > maxRetainedPanes
-	})
-	s.planMutex.Lock()
-	defer s.planMutex.Unlock()
-	s.owner.setPlan(placements, s.router.setPlan(placements, time.Now()))
+	descriptors := make([]*descriptor, len(plan.Placements))
+	for i, placement := range plan.Placements {
+		descriptors[i] = s.getDescriptor(placement.Summary)
+	}
+	o := s.owner
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, e := range o.planned {
+		e.retainedPanes, e.isRetiring = 0, true
+	}
+	o.planned, o.coresPerByte = nil, plan.CoresPerByte
+	for i, placement := range plan.Placements {
+		e := o.addEntry(descriptors[i], placement.PaneWidth)
+		if e.retainedPanes == 0 {
+			o.planned = append(o.planned, e)
+		}
+		e.retainedPanes, e.isRetiring = max(e.retainedPanes, placement.RetainedPanes, 1), false
+	}
+	o.dispatch()
+}
+
+// ShareMemory records the bytes of the node's upper graph nodes. It returns how many
+// they may take, and the CPU cores that each byte must save.
+func (s *Service) ShareMemory(graphBytes int64) (limit int64, coresPerByte float64) {
+	s.graphBytes.Store(graphBytes)
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	if len(s.routing.Load().Owners) > 0 {
+		limit = s.config.SummaryMemory / 2
+	}
+	return limit, s.owner.coresPerByte
+}
+
+// GetTileBudget returns the part of Config.SummaryMemory that upper graph nodes leave.
+func (s *Service) GetTileBudget() int64 { return max(s.config.SummaryMemory-s.graphBytes.Load(), 0) }
+
+// ownersPerMetricShard spreads the windows of one metric over several owners of a
+// large cluster. In a small one, sharing their scan saves more.
+const ownersPerMetricShard = 8
+
+// rankOwners returns the owners of a summary, by rendezvous hashing: the first that
+// is available serves it. It returns none if the reads of the summary are rebuilt.
+func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
+	routing := s.routing.Load()
+	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinPinnedCost {
+		return nil
+	}
+	shard := uint64(d.family.fingerprint) % uint64(1+len(routing.Owners)/ownersPerMetricShard)
+	getWeight := func(node topology.NodeID) uint64 { return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node)) }
+	owners := slices.DeleteFunc(slices.Clone(routing.Owners), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
+	slices.SortFunc(owners, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })
+	return owners
+}
+
+// FindOwner returns the node that holds the tiles of a summary, or 0 if its reads are rebuilt.
+func (s *Service) FindOwner(summary compiler.Summary) topology.NodeID {
+	if s.config.View.Map() == nil {
+		return 0
+	}
+	return append(s.rankOwners(s.getDescriptor(summary)), 0)[0]
 }

@@ -4,62 +4,89 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/compiler"
+	"panedb/internal/operator"
 	"panedb/internal/panics"
-	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
+	"panedb/internal/work"
 )
 
 // rawQuery is a kind of read whose result is a sorted set of items, each of
 // which comes straight from the store.
 //
-//	request = version assignment class(1 byte) epoch text(label name) varint(min time) varint(max time)
-//	          uvarint(limit) varint(allowance) uvarint(n) n*matchers
+//	request = header assignment epoch text(label name) varint(min time) varint(max time)
+//	          uvarint(limit) varint(max bytes) uvarint(n) n*matchers
 //	reply   = failures uvarint(n) n*item
 type rawQuery[Item any] struct {
 	method string
-	// gather emits the items of one partition, until emit reports false.
-	gather  func(reader *store.Reader, request rawRequest, emit func(Item) bool) error
+	// gather adds the items of one partition, until collector.add reports false.
+	gather  func(partition operator.Partition, request rawRequest, collected *collector[Item]) error
 	compare func(a, b Item) int
 	size    func(Item) int
 	encode  func(*wire.Encoder, Item)
 	decode  func(*wire.Decoder) Item
 }
 
-// rawRequest is a Selection whose MaxBytes is the allowance of its class, and
+// rawRequest is a Selection whose MaxBytes limits the items, and
 // that has at least one matcher set.
 type rawRequest struct {
 	Selection
-	class     class
 	epoch     topology.Epoch
 	labelName string
 	// knownTexts holds label names or values that this node has already gathered.
 	knownTexts map[string]bool
 }
 
-// collector keeps the first Limit distinct items within a byte allowance.
+// collector keeps the first Limit distinct items within MaxBytes and the node's budget.
 type collector[Item any] struct {
 	query   *rawQuery[Item]
 	request *rawRequest
 	items   []Item
 	bytes   int64
+	memory  *budget.Reservation
+	// checkContext returns the error of the request's context. err is why add has reported false.
+	checkContext func() error
+	err          error
 	// sortedCount is the length after the last compaction, which drops duplicates
 	// and excess items. compactAt is the length that starts the next.
 	sortedCount, compactAt int
 }
 
-// add reports false if the items exceed the allowance.
+// newCollector returns an empty collector. The caller closes its memory.
+func (q *rawQuery[Item]) newCollector(ctx context.Context, s *Service, request *rawRequest) *collector[Item] {
+	return &collector[Item]{query: q, request: request, memory: s.newReservation(ctx), checkContext: ctx.Err}
+}
+
+// checkLimits sets c.err, and reports whether it is nil.
+func (c *collector[Item]) checkLimits() bool {
+	if c.bytes > c.request.MaxBytes {
+		c.err = errOverLimit
+	} else if c.err == nil && c.bytes > c.memory.GetBytes() {
+		c.err = c.memory.Grow(c.bytes + c.bytes/8 - c.memory.GetBytes())
+	}
+	c.err = cmp.Or(c.err, c.checkContext())
+	return c.err == nil
+}
+
+// isPastLimit reports that Limit items are known to precede item.
+func (c *collector[Item]) isPastLimit(item Item) bool {
+	return c.sortedCount > 0 && c.sortedCount == c.request.Limit && c.query.compare(item, c.items[c.sortedCount-1]) > 0
+}
+
+// add reports false if the request has failed.
 func (c *collector[Item]) add(item Item) bool {
 	c.items = append(c.items, item)
 	c.bytes += int64(c.query.size(item))
 	if len(c.items) >= c.compactAt {
 		c.compact()
 	}
-	return c.bytes <= c.request.MaxBytes
+	return c.checkLimits()
 }
 
 // compact sorts each item only once, since sorting is most of the cost of a large result.
@@ -103,18 +130,16 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 		request.MatcherSets = [][]*labels.Matcher{nil}
 	}
 	partitions := listPartitions(cluster, findPinnedValues(request.MatcherSets, cluster.PartitionLabel))
-	if request.class = classPinned; request.IsForRules {
-		request.class = classRecurring
-	} else if partitions == nil {
-		request.class = classStandard
+	if request.IsForRules {
+		ctx = work.WithOrigin(ctx, work.Origin{IsReserved: true})
 	}
-	for maxBytes := request.MaxBytes; ; request.class = request.class.getLargerClass() {
-		request.MaxBytes = s.getAllowance(request.class, maxBytes)
-		items, err := q.runInClass(ctx, s, request, partitions)
-		if !s.shouldEscalate(request.class, maxBytes, err) {
-			return items, s.explainLimit(err, "the selection", maxBytes)
-		}
+	maxBytes := cmp.Or(request.MaxBytes, defaultMaxBytes)
+	request.MaxBytes = getTableLimit(maxBytes)
+	items, missing, err := q.gatherItems(ctx, s, request, assignment{partitions: partitions})
+	if err := cmp.Or(err, missing.toError()); err != nil {
+		return nil, explainLimit(err, "the selection", maxBytes)
 	}
+	return items, nil
 }
 
 // findPinnedValues returns the values of label to which all sets are restricted, or nil.
@@ -129,18 +154,12 @@ func findPinnedValues(sets [][]*labels.Matcher, label string) (values []string) 
 	return values
 }
 
-func (q *rawQuery[Item]) runInClass(ctx context.Context, s *Service, request rawRequest, partitions []topology.PartitionID) ([]Item, error) {
-	items, missing, err := q.gatherItems(ctx, s, request, assignment{partitions: partitions})
-	if err = cmp.Or(err, missing.toError()); err != nil {
-		return nil, err
-	}
-	return items, nil
-}
-
 // gatherItems merges the items of the partitions of scope.
 func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request rawRequest, scope assignment) ([]Item, failures, error) {
-	total := collector[Item]{query: q, request: &request}
-	missing, err := runFanOut(ctx, s, request.class, scope, &fanOut[[]Item]{
+	total := q.newCollector(ctx, s, &request)
+	defer total.memory.Close()
+	missing, err := runFanOut(ctx, s, scope, &fanOut[[]Item]{
+		hedgeDelay: readHedgeDelay,
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) ([]Item, failures, error) {
 			if s.peers.isLocal(node) {
 				return q.serve(ctx, s, request, assigned)
@@ -148,15 +167,15 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 			return q.gatherRemotely(ctx, s, node, request, assigned)
 		},
 		accept: func(items []Item) error {
-			if total.merge(total.items, items); total.bytes > request.MaxBytes {
-				return errOverAllowance
-			}
-			return nil
+			total.merge(total.items, items)
+			total.checkLimits()
+			return total.err
 		},
 	})
 	if err != nil {
 		return nil, nil, err
 	}
+	work.Record(ctx, work.Counts{work.SeriesBound: int64(len(total.items)), work.BytesSent: total.bytes})
 	return total.items, missing, nil
 }
 
@@ -169,22 +188,21 @@ func (q *rawQuery[Item]) serve(ctx context.Context, s *Service, request rawReque
 }
 
 func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request rawRequest, assigned assignment) ([]Item, failures, error) {
-	readers, err := s.openReaders(ctx, request.class, assigned, request.epoch, topology.Epoch{})
+	readers := s.openReaders(ctx, assigned, request.epoch)
+	defer readers.close()
+	// The size of the result is unknown until the index has been read.
+	ticket, err := s.config.Queue.Admit(ctx, time.Duration(len(readers.partitions))*time.Millisecond)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer readers.close()
+	defer ticket.Release()
 	request.knownTexts = map[string]bool{}
-	collected := collector[Item]{query: q, request: &request}
-	emit := func(item Item) bool { return collected.add(item) && ctx.Err() == nil }
+	collected := q.newCollector(ctx, s, &request)
+	defer collected.memory.Close()
 	for _, partition := range readers.partitions {
-		switch err := panics.Catch(func() error { return q.gather(partition.Reader, request, emit) }); {
-		case err != nil:
+		err := panics.Catch(func() error { return q.gather(partition, request, collected) })
+		if err := cmp.Or(err, partition.Reader.Err(), collected.err, ctx.Err()); err != nil {
 			return nil, nil, err
-		case ctx.Err() != nil:
-			return nil, nil, ctx.Err()
-		case collected.bytes > request.MaxBytes:
-			return nil, nil, errOverAllowance
 		}
 	}
 	collected.compact()
@@ -192,7 +210,7 @@ func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request 
 }
 
 func (q *rawQuery[Item]) gatherRemotely(ctx context.Context, s *Service, node topology.NodeID, request rawRequest, assigned assignment) ([]Item, failures, error) {
-	encoder := newRequestEncoder()
+	encoder := newRequestEncoder(ctx)
 	assigned.encode(encoder)
 	request.encode(encoder)
 	reply, err := s.peers.call(ctx, node, q.method, encoder.Bytes)
@@ -206,7 +224,7 @@ func (q *rawQuery[Item]) gatherRemotely(ctx context.Context, s *Service, node to
 
 func (q *rawQuery[Item]) register(s *Service) {
 	s.config.Transport.Handle(q.method, func(ctx context.Context, data []byte) ([]byte, error) {
-		decoder := newRequestDecoder(data)
+		ctx, decoder := newRequestDecoder(ctx, data)
 		assigned, request := decodeAssignment(decoder), decodeRawRequest(decoder)
 		if err := decoder.Finish(); err != nil {
 			return nil, err
@@ -223,7 +241,6 @@ func (q *rawQuery[Item]) register(s *Service) {
 }
 
 func (r rawRequest) encode(encoder *wire.Encoder) {
-	encoder.Byte(byte(r.class))
 	encodeEpoch(encoder, r.epoch)
 	encoder.Text(r.labelName)
 	encoder.Varint(r.MinTime)
@@ -234,7 +251,7 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
-	return rawRequest{class: decodeClass(decoder), epoch: decodeEpoch(decoder), labelName: decoder.Text(), Selection: Selection{
+	return rawRequest{epoch: decodeEpoch(decoder), labelName: decoder.Text(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
 		MatcherSets: decodeList(decoder, (*wire.Decoder).Matchers),
 	}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/operator"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -54,7 +55,8 @@ var labelsQuery = rawQuery[string]{
 // maxKnownTexts bounds the set that lets a partition skip the texts of earlier ones.
 const maxKnownTexts = 100_000
 
-func gatherLabels(reader *store.Reader, request rawRequest, emit func(string) bool) (err error) {
+func gatherLabels(partition operator.Partition, request rawRequest, collected *collector[string]) (err error) {
+	reader := partition.Reader
 	for _, matchers := range request.MatcherSets {
 		if len(request.knownTexts) > maxKnownTexts {
 			clear(request.knownTexts)
@@ -69,7 +71,7 @@ func gatherLabels(reader *store.Reader, request rawRequest, emit func(string) bo
 			return err
 		}
 		for _, text := range texts {
-			if !emit(text) {
+			if !collected.add(text) {
 				return nil
 			}
 		}
@@ -77,14 +79,15 @@ func gatherLabels(reader *store.Reader, request rawRequest, emit func(string) bo
 	return nil
 }
 
-func gatherSeries(reader *store.Reader, request rawRequest, emit func(labels.Labels) bool) error {
+func gatherSeries(partition operator.Partition, request rawRequest, collected *collector[labels.Labels]) error {
+	reader := partition.Reader
 	for _, matchers := range request.MatcherSets {
 		ids, err := reader.SelectExact(matchers, request.MinTime, request.MaxTime)
 		if err != nil {
 			return err
 		}
 		for _, id := range ids {
-			if !emit(reader.Labels(id)) {
+			if !collected.add(reader.Labels(id)) {
 				return nil
 			}
 		}
@@ -92,7 +95,8 @@ func gatherSeries(reader *store.Reader, request rawRequest, emit func(labels.Lab
 	return nil
 }
 
-func gatherSamples(reader *store.Reader, request rawRequest, emit func(Series) bool) error {
+func gatherSamples(partition operator.Partition, request rawRequest, collected *collector[Series]) error {
+	reader := partition.Reader
 	// A scan cannot be interrupted, so each covers a bounded number of series.
 	const seriesPerScan = 256
 	var ids []store.SeriesID
@@ -103,7 +107,7 @@ func gatherSamples(reader *store.Reader, request rawRequest, emit func(Series) b
 	isAccepting := true
 	for chunk := range slices.Chunk(slices.Compact(ids), seriesPerScan) {
 		err := reader.Scan(chunk, request.MinTime, request.MaxTime, func(index int, samples *store.Samples) {
-			isAccepting = isAccepting && emit(Series{
+			isAccepting = isAccepting && collected.add(Series{
 				Labels: reader.Labels(chunk[index]), Timestamps: slices.Clone(samples.Timestamps),
 				Values: slices.Clone(samples.Values), Histograms: slices.Clone(samples.Histograms),
 			})

@@ -3,176 +3,171 @@ package summary
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
+	"panedb/internal/work"
 )
 
-const (
-	// maxConcurrentReads bounds the owner calls of one call of Read.
-	maxConcurrentReads = 16
-	// A read waits for an owner that is behind, because a fleet of panels that
-	// all fall back to rebuilds would starve the owner. It waits only briefly if
-	// the alternative is cheap: a pinned rebuild, or a second owner.
-	shortOwnerTimeout = 250 * time.Millisecond
-	longOwnerTimeout  = 20 * time.Second
-	// ownerSilenceTimeout is how long the only owner of an expensive summary may
-	// fail its probes before a read rebuilds instead.
-	ownerSilenceTimeout = 1500 * time.Millisecond
-)
+// readMethod reads a summary on its owner, which filters, merges and rounds, so that
+// only final floats travel.
+//
+//	request = header summary epoch steps function(1 byte) float64(quantile) uvarint(held steps)
+//	          uvarint(their epoch) varint(max bytes) varint(pending time)
+//	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts
+const readMethod = "owner.read"
+
+// maxConcurrentReads bounds the owner calls of one call of Read.
+const maxConcurrentReads = 16
+
+// activeRead is one Read in progress, and its Result so far.
+type activeRead struct {
+	Read
+	*descriptor
+	epoch   topology.Epoch
+	options ReadOptions
+	// isRepeated reports that the summary has been read recently, so its bindings are worth keeping.
+	isRepeated bool
+	result     Result
+	counts     work.Counts
+}
+
+func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {
+	options.MaxBytes = cmp.Or(options.MaxBytes, defaultMaxBytes)
+	d := s.getDescriptor(read.Summary)
+	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: d.markRead(time.Now()) || options.Recurring}
+}
+
+// describe returns the Usage of some steps of the read.
+func (r *activeRead) describe(steps matrix.Steps) Usage {
+	return Usage{
+		Source: Source{r.summary, getPaneWidth(r.Steps)}, Steps: steps, MaxAge: r.epoch.Watermark + r.options.PendingTime - steps.Start,
+		IsRule: r.options.Recurring, IsIncremental: r.Held.Count > 0, RebuiltSteps: r.result.RebuiltSteps, Work: r.counts,
+	}
+}
 
 // Read returns one Result per Read, at epoch.
 func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, options ReadOptions) []Result {
-	results := make([]Result, len(reads))
-	cluster := s.config.View.Map()
-	if cluster == nil {
-		for i := range results {
-			results[i].Err = errNotJoined
-		}
-		return results
+	if s.config.View.Map() == nil {
+		return slices.Repeat([]Result{{Err: errNotJoined}}, len(reads))
 	}
-	parts, gapsByRead := make([][]*matrix.Matrix, len(reads)), make([][]gap, len(reads))
-	runParallel(len(reads), maxConcurrentReads, func(i int) {
-		if reads[i].Steps.Count == 0 {
+	var all, owned, unowned []*activeRead
+	for _, read := range reads {
+		r := s.newActiveRead(epoch, read, options)
+		all = append(all, r)
+		switch {
+		case read.Steps.Count == 0:
+			r.result.Matrix = matrix.New(read.Steps, nil)
+		case options.Recurring || len(s.rankOwners(r.descriptor)) == 0:
+			unowned = append(unowned, r)
+		default:
+			owned = append(owned, r)
+		}
+	}
+	runParallel(len(owned)+min(len(unowned), 1), maxConcurrentReads, func(i int) {
+		if i < len(owned) {
+			s.readFromOwner(ctx, owned[i])
 			return
 		}
-		whole := gap{readIndex: i, need: s.router.getNeed(cluster, reads[i].Summary), steps: reads[i].Steps, output: reads[i].Output, paneWidth: getPaneWidth(reads[i].Steps)}
-		s.usage.recordRead(whole, epoch, options)
-		parts[i], gapsByRead[i] = s.readMaintained(ctx, epoch, whole, reads[i].Cached, s.router.findRoutes(cluster, whole.need, whole.steps), options)
+		s.rebuildReads(ctx, unowned)
+		for _, r := range unowned {
+			s.recordRead(r, false)
+		}
 	})
-	if gaps := slices.Concat(gapsByRead...); len(gaps) > 0 {
-		rebuilds, err := s.rebuildGaps(ctx, cluster, epoch, gaps, options)
-		if errors.Is(err, ErrReadAgain) {
-			return slices.Repeat([]Result{{Err: err}}, len(reads))
-		}
-		for i, gap := range gaps {
-			result := &results[gap.readIndex]
-			if result.RebuiltSteps, result.Err = result.RebuiltSteps+gap.steps.Count, cmp.Or(result.Err, err); err == nil {
-				parts[gap.readIndex], result.Err = append(parts[gap.readIndex], rebuilds[i].result), cmp.Or(result.Err, rebuilds[i].err)
-			}
-		}
-	}
-	for i := range results {
-		if results[i].Err == nil {
-			results[i].Matrix = matrix.Concatenate(reads[i].Steps, parts[i])
-		}
-		s.metrics.countRead(reads[i].Steps.Count, results[i].RebuiltSteps)
+	results := make([]Result, len(reads))
+	for i, r := range all {
+		results[i] = r.result
+		results[i].Err = s.outages.explainDeadline(r.result.Err, r.partitions)
+		work.Record(ctx, r.counts)
 	}
 	return results
 }
 
-// readMaintained reads as many steps of whole as the routes cover. Each step is
-// in exactly one of the returned parts and gaps, unless the only part is the steps
-// that are not cached.
-func (s *Service) readMaintained(ctx context.Context, epoch topology.Epoch, whole gap, cached CachedSteps, routes []route, options ReadOptions) (parts []*matrix.Matrix, gaps []gap) {
-	// No cells lie past the watermark.
-	closedCount := whole.steps.CountThrough(epoch.Watermark)
-	if len(routes) == 0 || closedCount == 0 {
-		return nil, []gap{whole}
+func (s *Service) recordRead(r *activeRead, isOwned bool) {
+	if r.result.Err == nil {
+		usage := r.describe(r.Steps)
+		usage.IsOwned = isOwned
+		s.getPolicy().RecordRead(usage)
+		s.metrics.countRead(r.Steps.Count, r.result.RebuiltSteps)
 	}
-	addGap := func(steps matrix.Steps) {
-		if steps.Count > 0 {
-			part := whole
-			part.steps = steps
-			gaps = append(gaps, part)
-		}
-	}
-	request := cellRequest{
-		summary: whole.need.summary, epoch: epoch, steps: whole.steps.Slice(0, closedCount), output: whole.output,
-		maxBytes: s.getAllowance(classStandard, options.MaxBytes),
-	}
-	addGap(whole.steps.Slice(closedCount, whole.steps.Count))
-	if len(gaps) == 0 {
-		request.cached = cached
-	}
-	// A retired summary only stands in for a replacement that is not warm yet.
-	for _, route := range routes {
-		if request.steps.Count == 0 || route.isRetired && !whole.routes.isWarming {
+}
+
+// readFromOwner asks the owners in turn. If none answers, this node takes their role.
+func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
+	for _, owner := range s.rankOwners(r.descriptor) {
+		if s.peers.isLocal(owner) || ctx.Err() != nil {
 			break
 		}
-		request.key = route.key
-		reply := s.readRoute(ctx, route, request, whole.need.partitions != nil)
-		if reply.isCacheValid {
-			return []*matrix.Matrix{reply.matrix}, nil
-		}
-		if reply.isWarming {
-			whole.routes.isWarming = true
-		} else if slices.ContainsFunc(route.owners, s.peers.isResponsive) {
-			whole.routes.exhausted = append(whole.routes.exhausted, route.key)
-		}
-		if reply.matrix != nil {
-			request.cached = CachedSteps{}
-			from := request.steps.CountThrough(reply.matrix.Steps.Start - 1)
-			addGap(request.steps.Slice(from+reply.matrix.Steps.Count, request.steps.Count))
-			parts, request.steps = append(parts, reply.matrix), request.steps.Slice(0, from)
+		if s.readRemotely(ctx, owner, r) == nil {
+			return
 		}
 	}
-	addGap(request.steps)
-	return parts, gaps
+	s.owner.serveRead(ctx, r)
 }
 
-// readRoute asks the owners of a route in turn, the local node first.
-func (s *Service) readRoute(ctx context.Context, route route, request cellRequest, isPinned bool) (reply cellReply) {
-	owners := s.orderOwners(route.owners, isPinned)
-	for i, owner := range owners {
-		hasAlternative := isPinned || i+1 < len(owners)
-		if request.timeout = longOwnerTimeout; hasAlternative {
-			request.timeout = shortOwnerTimeout
-		}
-		attempted := s.readOwner(ctx, owner, request, hasAlternative)
-		if attempted.matrix != nil {
-			return attempted
-		}
-		reply.isWarming = reply.isWarming || attempted.isWarming
-		if attempted.isBehind && hasAlternative && !isPinned {
-			// If the other owner cannot serve either, waiting for this one is best.
-			route.owners = []topology.NodeID{owner}
-		}
-	}
-	if len(route.owners) == 1 && len(owners) > 1 {
-		return s.readRoute(ctx, route, request, isPinned)
-	}
-	return reply
-}
-
-// orderOwners returns the live owners: local, then responsive, then suspect.
-func (s *Service) orderOwners(owners []topology.NodeID, isPinned bool) []topology.NodeID {
-	var ordered, suspects []topology.NodeID
-	for _, owner := range owners {
-		switch {
-		case s.peers.isLocal(owner):
-			ordered = slices.Insert(ordered, 0, owner)
-		case s.peers.isResponsive(owner):
-			ordered = append(ordered, owner)
-		case s.peers.isAlive(owner) && !isPinned:
-			suspects = append(suspects, owner)
-		}
-	}
-	return append(ordered, suspects...)
-}
-
-// readOwner returns an empty reply if the owner fails or stops responding.
-func (s *Service) readOwner(ctx context.Context, owner topology.NodeID, request cellRequest, hasAlternative bool) cellReply {
-	if s.peers.isLocal(owner) {
-		return s.owner.readCells(ctx, request)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	respondedAt := time.Now()
-	s.peers.watch(ctx, owner, func(isResponsive bool) {
-		if isResponsive {
-			respondedAt = time.Now()
-		} else if hasAlternative || !s.peers.isAlive(owner) || time.Since(respondedAt) > ownerSilenceTimeout {
-			cancel()
-		}
-	})
-	reply, err := s.readCellsRemotely(ctx, owner, request)
+// readRemotely sets the result of r, unless the call fails.
+func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *activeRead) error {
+	encoder := newRequestEncoder(ctx)
+	r.summary.Encode(encoder)
+	encodeEpoch(encoder, r.epoch)
+	cell.EncodeSteps(encoder, r.Steps)
+	encoder.Byte(byte(r.Output.Function))
+	encoder.Float64(r.Output.Quantile)
+	encoder.Count(r.Held.Count)
+	encoder.Uvarint(r.Held.Epoch)
+	encoder.Varint(r.options.MaxBytes)
+	encoder.Varint(r.options.PendingTime)
+	reply, err := s.callOwner(ctx, owner, readMethod, encoder.Bytes)
 	if err != nil {
-		s.config.Logger.Debug("reading a maintained summary failed", "owner", owner, "summary", request.key.Fingerprint, "err", err)
-		return cellReply{}
+		return err
 	}
-	return reply
+	decoder := wire.NewDecoder(reply)
+	result := Result{
+		Err: decodeError(decoder), Matrix: DecodeMatrix(decoder), Changed: DecodeMatrix(decoder),
+		Generation: decoder.Uvarint(), MinTime: decoder.Varint(), RebuiltSteps: int(decoder.Uvarint()),
+	}
+	counts := work.DecodeCounts(decoder)
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	counts.Add(work.Counts{work.Calls: 1, work.BytesSent: int64(len(reply))})
+	r.result, r.counts = result, counts
+	return nil
+}
+
+func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
+	summary, epoch := compiler.DecodeSummary(decoder), decodeEpoch(decoder)
+	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64()}}
+	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint()}
+	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint()}
+}
+
+func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error) {
+	ctx, decoder := newRequestDecoder(ctx, request)
+	epoch, read, options := decodeRead(decoder)
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	if s.config.View.Map() == nil {
+		return nil, errNotJoined
+	}
+	r := s.newActiveRead(epoch, read, options)
+	s.owner.serveRead(ctx, r)
+	if s.tasks.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	var encoder wire.Encoder
+	encodeError(&encoder, r.result.Err)
+	EncodeMatrix(&encoder, r.result.Matrix)
+	EncodeMatrix(&encoder, r.result.Changed)
+	encoder.Uvarint(r.result.Generation)
+	encoder.Varint(r.result.MinTime)
+	encoder.Count(r.result.RebuiltSteps)
+	r.counts.Encode(&encoder)
+	return encoder.Bytes, nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/serieskey"
@@ -73,81 +74,40 @@ func TestUnavailablePartitionRefusesOnlyTheReadsThatNeedIt(t *testing.T) {
 	require.ErrorIs(t, err, ErrIncomplete)
 }
 
-func TestConcurrentRebuildsAreSharedAndSurviveTheirStarter(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
-	node, unblock := c.nodes[0], c.blockOpens()
-	waitForWaiters := func(count int) {
-		waitUntil(t, func() bool {
-			node.rebuilds.mutex.Lock()
-			defer node.rebuilds.mutex.Unlock()
-			for _, running := range node.rebuilds.running {
-				return running.batch.waiterCount == count
-			}
-			return false
-		})
+func TestLargeReadsNameTheirLimit(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.Budget = budget.New(4 << 20) })
+	read := Read{Summary: compileSummary(t, `load`), Steps: matrix.Steps{Start: c.epoch.Watermark - 499*1000, Interval: 1000, Count: 500}}
+	for _, owners := range [][]topology.NodeID{nil, {2}} {
+		c.setOwners(owners...)
+		err := c.nodes[0].Read(t.Context(), c.epoch, []Read{read}, ReadOptions{MaxBytes: 100_000})[0].Err
+		require.ErrorIs(t, err, ErrMemoryLimit)
+		require.ErrorContains(t, err, "--query-max-memory=100000")
+		require.Len(t, c.nodes[0].readAt(c.epoch, read).Matrix.Values, testHostCount*500)
 	}
-	var reads sync.WaitGroup
-	results := make([]Result, 4)
-	ctx, cancel := context.WithCancel(t.Context())
-	reads.Go(func() {
-		results[0] = node.Read(ctx, c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(5)}}, ReadOptions{})[0]
-	})
-	waitForWaiters(1)
-	for i := 1; i < len(results); i++ {
-		reads.Go(func() { results[i] = node.readLast(summary, 5) })
-	}
-	waitForWaiters(4)
-	cancel()
-	waitForWaiters(3)
-	unblock()
-	reads.Wait()
-	require.ErrorIs(t, results[0].Err, context.Canceled)
-	requireConstant(t, results[1], 5, sumsByService...)
-	require.Same(t, results[1].Matrix, results[3].Matrix)
-
-	usages := node.TakeUsage()
-	require.Len(t, usages, 1)
-	require.Positive(t, usages[0].RebuildCPU)
-	usages[0].RebuildCPU, usages[0].RebuildLatency = 0, 0
-	require.Equal(t, Usage{
-		Summary: summary, PaneWidth: paneWidth, StepCount: 5, MaxAge: 4 * paneWidth, RequestCount: 4,
-		RebuildCount: 1, RebuiltSteps: 5, SeriesCount: testHostCount, GroupCount: 3,
-	}, usages[0])
-	require.Empty(t, node.TakeUsage())
-}
-
-func TestUsageIncludesTheStepsThatTheWatermarkCutOff(t *testing.T) {
-	c := newTestCluster(t, nil)
-	read := Read{Summary: compileSummary(t, `sum(load)`), Steps: c.getLastSteps(5)}
-	require.NoError(t, c.nodes[0].Read(t.Context(), c.epoch, []Read{read}, ReadOptions{PendingTime: 3 * paneWidth})[0].Err)
-	usage := c.nodes[0].TakeUsage()[0]
-	require.Equal(t, 8, usage.StepCount)
-	require.Equal(t, 7*paneWidth, usage.MaxAge)
-}
-
-func TestLargeReadsEscalateOrNameTheirLimit(t *testing.T) {
-	c := newTestCluster(t, func(config *Config) { config.RebuildMemory = 4 << 20 })
-	read := Read{Summary: compileSummary(t, `load`), Steps: matrix.Steps{Start: c.epoch.Watermark - 999*100, Interval: 100, Count: 1000}}
-	var reads sync.WaitGroup
-	results := make([]Result, 8)
-	for i := range results {
-		shifted := read
-		shifted.Steps.Start -= int64(i)
-		reads.Go(func() { results[i] = c.nodes[i%3].readAt(c.epoch, shifted) })
-	}
-	reads.Wait()
-	for _, result := range results {
-		require.NoError(t, result.Err)
-		require.Len(t, result.Matrix.Values, testHostCount*1000)
-	}
-
-	err := c.nodes[0].Read(t.Context(), c.epoch, []Read{read}, ReadOptions{MaxBytes: 200_000})[0].Err
-	require.ErrorIs(t, err, ErrMemoryLimit)
-	require.ErrorContains(t, err, "--query-max-memory=200000")
 	read.Steps.Interval, read.Steps.Count = 10, 10_000
-	require.ErrorContains(t, c.nodes[0].readAt(c.epoch, read).Err, "--rebuild-memory=4194304")
-	_, err = c.nodes[0].ReadSamples(t.Context(), c.epoch, Selection{MaxTime: math.MaxInt64, MaxBytes: 10_000})
+	require.ErrorIs(t, c.nodes[0].readAt(c.epoch, read).Err, budget.ErrExhausted)
+
+	_, err := c.nodes[0].ReadSamples(t.Context(), c.epoch, Selection{MaxTime: math.MaxInt64, MaxBytes: 10_000})
 	require.ErrorContains(t, err, "--query-max-memory=10000")
+}
+
+func TestSampleEstimatesTheSeriesCount(t *testing.T) {
+	c := newTestCluster(t, nil)
+	// One instance, and so one partition, holds nearly all series.
+	for pod := range 20_000 - testHostCount {
+		c.append(withLabel(newHostSeries("load", 0), "pod", strconv.Itoa(pod)), c.epoch.Watermark+1, 1)
+	}
+	c.closePanes(1)
+	selection := Selection{MinTime: c.epoch.Watermark - paneWidth, MaxTime: c.epoch.Watermark, Limit: 1000}
+	sample, err := c.nodes[1].SampleSeries(t.Context(), c.epoch, selection)
+	require.NoError(t, err)
+	require.Len(t, sample.Series, 1000)
+	require.InEpsilon(t, 20_000, sample.TotalCount, 0.1)
+
+	selection.MatcherSets = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "zone", "1")}}
+	sample, err = c.nodes[1].SampleSeries(t.Context(), c.epoch, selection)
+	require.NoError(t, err)
+	require.EqualValues(t, testHostCount/2, sample.TotalCount)
 }
 
 func TestSketchRebuildFromPanesEqualsSingleWindows(t *testing.T) {
@@ -162,8 +122,7 @@ func TestSketchRebuildFromPanesEqualsSingleWindows(t *testing.T) {
 		Summary: compileSummary(t, `quantile_over_time_by(0.9, latency[2m], "service")`), Steps: c.getLastSteps(20),
 		Output: cell.Output{Function: cell.OutputQuantile, Quantile: 0.9},
 	}
-	_, isUseful := gap{need: c.nodes[0].router.getNeed(c.layout, read.Summary), steps: read.Steps}.getPanes()
-	require.True(t, isUseful)
+	require.NotNil(t, c.nodes[0].getDescriptor(read.Summary).getPaneForm(read.Steps))
 	var parts []*matrix.Matrix
 	for step := range read.Steps.Count {
 		parts = append(parts, c.nodes[0].readAt(c.epoch, Read{Summary: read.Summary, Steps: read.Steps.Slice(step, step+1), Output: read.Output}).Matrix)
@@ -231,7 +190,7 @@ func FuzzDecodeMessages(f *testing.F) {
 		DecodeMatrix(wire.NewDecoder(data))
 		decodeEvaluation(wire.NewDecoder(data))
 		decodeFailures(wire.NewDecoder(data))
-		decodeCellRequest(wire.NewDecoder(data))
+		decodeRead(wire.NewDecoder(data))
 		decodeRawRequest(wire.NewDecoder(data))
 	})
 }

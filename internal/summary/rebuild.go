@@ -4,186 +4,119 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"panedb/internal/cell"
-	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
-// rebuild is the computation of some steps of a summary from raw samples.
-// Concurrent reads with the same key share it.
-type rebuild struct {
-	gap
-	key   rebuildKey
-	batch *rebuildBatch
-	// isAdmitted reports that an expensive rebuild has passed the expensiveGate.
-	isAdmitted atomic.Bool
-	// result and err are valid once done is closed.
-	done   chan struct{}
-	result *matrix.Matrix
-	err    error
+const (
+	// Rebuilds that cost less than their fan-out wait up to rebuildDelayPerNode for each
+	// node, and at most maxRebuildDelay, to travel with others.
+	rebuildDelayPerNode = 100 * time.Microsecond
+	maxRebuildDelay     = 20 * time.Millisecond
+)
+
+// rebuildRequest is one of the rebuilds that share a fan-out.
+type rebuildRequest struct {
+	epoch   topology.Epoch
+	origin  work.Origin
+	request operator.Request
+	result  operator.Result
+	bounds  epochBounds
 }
 
-type rebuildKey struct {
-	summary      string
-	steps        matrix.Steps
-	function     cell.Function
-	quantileBits uint64
-	epoch        topology.Epoch
-	maxBytes     int64
-}
-
-// rebuildBatch holds the rebuilds that one call started. They share a fan-out,
-// which is canceled when no read waits for any of them.
-type rebuildBatch struct {
-	rebuilds    []*rebuild
-	waiterCount int
-	cancel      context.CancelFunc
-}
-
-// rebuildSet holds the running rebuilds. Its mutex also guards their batches.
-type rebuildSet struct {
-	mutex   sync.Mutex
-	running map[rebuildKey]*rebuild
-}
-
-// gap is a range of one read's steps that no maintained summary covers.
-type gap struct {
-	readIndex int
-	need      *need
-	steps     matrix.Steps
-	output    cell.Output
-	// paneWidth is Usage.PaneWidth of the whole read.
-	paneWidth int64
-	cost      costLevel
-	routes    routeHistory
-}
-
-// joinRebuilds returns a rebuild for each gap, and starts those that are not
-// running yet. The caller passes the result to leaveRebuilds.
-func (s *Service) joinRebuilds(epoch topology.Epoch, gaps []gap, options ReadOptions) []*rebuild {
-	s.rebuilds.mutex.Lock()
-	defer s.rebuilds.mutex.Unlock()
-	joined, batch := make([]*rebuild, len(gaps)), &rebuildBatch{}
-	for i, gap := range gaps {
-		key := rebuildKey{gap.need.encoded, gap.steps, gap.output.Function, math.Float64bits(gap.output.Quantile), epoch, options.MaxBytes}
-		if joined[i] = s.rebuilds.running[key]; joined[i] == nil {
-			joined[i] = &rebuild{gap: gap, key: key, batch: batch, done: make(chan struct{})}
-			s.rebuilds.running[key] = joined[i]
-			batch.rebuilds = append(batch.rebuilds, joined[i])
+// rebuildReads computes reads of one epoch from samples, in one fan-out, and keeps no tiles.
+func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
+	start, first := time.Now(), reads[0]
+	if first.options.Recurring {
+		ctx = work.WithOrigin(ctx, work.Origin{IsReserved: true})
+	}
+	requests := make([]*rebuildRequest, len(reads))
+	for i, r := range reads {
+		request := operator.Request{Summary: r.summary, Steps: r.Steps, Partitions: r.partitions, MaxBytes: getTableLimit(r.options.MaxBytes)}
+		// Cached bindings cover whole metrics, which a read of one instance does not repay.
+		request.Recurring = r.options.Recurring || r.isRepeated && r.partitions == nil && r.Steps.Count == 1
+		if form := r.getPaneForm(r.Steps); form != nil {
+			derivation, _ := r.deriveFrom(*form)
+			request.Summary, request.Steps = form.Summary, cell.GetPanes(r.Steps.Start-getReach(derivation), r.Steps.End(), form.PaneWidth)
 		}
-		joined[i].batch.waiterCount++
+		requests[i] = &rebuildRequest{epoch: r.epoch, origin: work.GetOrigin(ctx), request: request}
 	}
-	if len(batch.rebuilds) > 0 {
-		var ctx context.Context
-		ctx, batch.cancel = context.WithCancel(s.tasks.ctx)
-		s.tasks.start(func(context.Context) { s.runRebuilds(ctx, classPinned, batch.rebuilds, options) })
+	nodeCount, cost := s.peers.countNodes(), time.Duration(first.rebuildCost.Load())
+	if delay := time.Duration(nodeCount) * rebuildDelayPerNode; len(reads) > 1 || first.partitions != nil || cost == 0 || cost > maxDelayRatio*delay {
+		s.runRebuilds(ctx, requests)
+	} else if err := s.rebuilds.submit(ctx, first.epoch, requests[0], min(delay, maxRebuildDelay)); err != nil {
+		first.result.Err = err
+		return
 	}
-	return joined
-}
-
-func (s *Service) leaveRebuilds(joined []*rebuild) {
-	s.rebuilds.mutex.Lock()
-	defer s.rebuilds.mutex.Unlock()
-	for _, left := range joined {
-		if left.batch.waiterCount--; left.batch.waiterCount == 0 {
-			left.batch.cancel()
-			for _, member := range left.batch.rebuilds {
-				s.rebuilds.remove(member)
-			}
-		}
-	}
-}
-
-// remove requires the mutex.
-func (r *rebuildSet) remove(ended *rebuild) {
-	if r.running[ended.key] == ended {
-		delete(r.running, ended.key)
-	}
-}
-
-// runRebuilds evaluates rebuilds of one epoch in the lowest class, from the
-// given one on, that suits them.
-func (s *Service) runRebuilds(ctx context.Context, class class, rebuilds []*rebuild, options ReadOptions) {
-	start := time.Now()
-	for _, member := range rebuilds {
-		class = max(class, member.getClass())
-	}
-	if options.Recurring {
-		class = max(class, classRecurring)
-	}
-	batch := evaluation{class: class, epoch: rebuilds[0].key.epoch}
-	for _, member := range rebuilds {
-		summary, steps := member.getSource()
-		batch.requests = append(batch.requests, operator.Request{
-			Summary: summary, Steps: steps, Partitions: member.need.partitions,
-			Recurring: options.Recurring, MaxBytes: s.getAllowance(class, options.MaxBytes),
-		})
-	}
-	var escalated []*rebuild
-	for i, result := range s.evaluateRebuilds(ctx, batch, rebuilds) {
-		if s.shouldEscalate(class, options.MaxBytes, result.Err) {
-			escalated = append(escalated, rebuilds[i])
-		} else {
-			s.finishRebuild(rebuilds[i], result, start)
-		}
-	}
-	for i := range escalated {
-		s.runRebuilds(ctx, class.getLargerClass(), escalated[i:i+1], options)
-	}
-}
-
-// getClass returns the lowest class that suits the gap.
-func (g gap) getClass() class {
-	switch {
-	case g.need.partitions != nil:
-		return classPinned
-	case g.cost == costCheap:
-		return classCheap
-	case g.cost == costExpensive:
-		return classExpensive
-	}
-	return classStandard
-}
-
-func (s *Service) evaluateRebuilds(ctx context.Context, batch evaluation, rebuilds []*rebuild) []operator.Result {
-	if batch.class == classExpensive {
-		release, err := s.expensiveGate.wait(ctx, len(s.config.View.Map().Nodes))
-		if err != nil {
-			return slices.Repeat([]operator.Result{{Err: err}}, len(rebuilds))
-		}
-		defer release()
-	}
-	for _, member := range rebuilds {
-		member.isAdmitted.Store(true)
-	}
-	return s.evaluate(ctx, batch).results
-}
-
-func (s *Service) finishRebuild(finished *rebuild, result operator.Result, start time.Time) {
-	if result.Err != nil {
-		finished.err = s.explainLimit(result.Err, finished.need.summary.String(), finished.key.maxBytes)
-	} else {
-		finalizeStart := time.Now()
-		finished.result, finished.err = finished.finalize(result.Table)
-		if errors.Is(finished.err, cell.ErrIrregularHistograms) {
-			finished.err = operator.ErrNeedsRawSamples.Errorf("%w", finished.err)
-		}
-		result.CPU += time.Since(finalizeStart)
-		finished.need.rebuildCost.recordResult(finished.gap, result)
-		s.usage.recordRebuild(finished.gap, result, time.Since(start))
-		summary, _ := finished.getSource()
-		s.seeds.offer(summary, finished.key.epoch, result)
-		s.metrics.rebuildCPU.Add(result.CPU.Seconds())
-	}
+	runParallel(len(reads), maxConcurrentMerges, func(i int) { s.finishRebuild(reads[i], requests[i]) })
 	s.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
-	s.rebuilds.mutex.Lock()
-	s.rebuilds.remove(finished)
-	s.rebuilds.mutex.Unlock()
-	close(finished.done)
+}
+
+func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest) {
+	batch, origin := evaluation{epoch: requests[0].epoch, hedgeDelay: readHedgeDelay}, requests[0].origin
+	for _, r := range requests {
+		batch.requests, origin.IsReserved = append(batch.requests, r.request), origin.IsReserved || r.origin.IsReserved
+	}
+	if origin.IsReserved {
+		batch.hedgeDelay = 0
+	}
+	merged := s.evaluate(work.WithOrigin(ctx, origin), batch)
+	for i, r := range requests {
+		r.result, r.bounds = merged.results[i], merged.epochBounds
+	}
+}
+
+func (s *Service) finishRebuild(r *activeRead, rebuilt *rebuildRequest) {
+	table, err := rebuilt.result.Table, rebuilt.result.Err
+	r.result.RebuiltSteps = r.Steps.Count
+	r.counts.Add(rebuilt.result.Work)
+	s.metrics.rebuildCost.Add(rebuilt.result.Work.GetCost().Seconds())
+	if err != nil {
+		r.result.Err = explainLimit(err, r.summary.String(), r.options.MaxBytes)
+		return
+	}
+	r.rebuildCost.Store(int64(rebuilt.result.Work.GetCost()))
+	r.setValidity(rebuilt.bounds.getValidity(r.descriptor))
+	if form := r.getPaneForm(r.Steps); form != nil {
+		derivation, _ := r.deriveFrom(*form)
+		history := cell.NewHistory(table.Spec(), form.PaneWidth, table.Steps().Count, topology.Epoch{Number: 1})
+		history.Load(table, 1)
+		r.result.Matrix, err = history.NewView(cell.Projection{Panes: derivation.Panes}).Read(1, r.Steps, r.Output, math.MaxInt64)
+	} else {
+		r.result.Matrix, err = table.Finalize(r.Output)
+	}
+	if errors.Is(err, cell.ErrIrregularHistograms) {
+		err = operator.ErrNeedsRawSamples.Errorf("%w", err)
+	}
+	r.result.Err = err
+}
+
+// setValidity sets the Generation and MinTime of the result, from the read's epoch or a later one.
+func (r *activeRead) setValidity(v validity) {
+	r.result.MinTime = v.minTime
+	if v.changeEpoch <= r.epoch.Number {
+		r.result.Generation = v.changeEpoch + 1
+	}
+}
+
+// defaultMaxBytes is the default of ReadOptions.MaxBytes.
+const defaultMaxBytes = 2 << 30
+
+// getTableLimit returns the size limit of one table, which coexists with the matrix made from it.
+func getTableLimit(maxBytes int64) int64 { return maxBytes / 2 }
+
+// errOverLimit reports a result over its limit. explainLimit completes it.
+var errOverLimit = ErrMemoryLimit.Errorf("the result exceeds its memory limit")
+
+// explainLimit replaces a limit error by one that names the limit and its flag.
+func explainLimit(err error, subject string, maxBytes int64) error {
+	if !errors.Is(err, ErrMemoryLimit) {
+		return err
+	}
+	return ErrMemoryLimit.Errorf("%s needs more memory than --query-max-memory=%d allows one read; select fewer series, "+
+		"aggregate them, or use a shorter range or a longer step", subject, maxBytes)
 }

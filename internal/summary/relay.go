@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"panedb/internal/operator"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -19,9 +19,9 @@ const (
 	// Replies above minRelayedBytes use relays in a mid-sized cluster too, so that the
 	// root's network and merges do not limit the fan-out.
 	minRelayedBytes = 16 << 20
-	// The replies in flight of one fan-out fit 1/replyMemoryDivisor of Config.RebuildMemory,
+	// The replies in flight of one fan-out fit 1/replyMemoryDivisor of the node's budget,
 	// but there may always be minLargeAttempts.
-	replyMemoryDivisor = 3
+	replyMemoryDivisor = 16
 	minLargeAttempts   = 3
 )
 
@@ -110,9 +110,9 @@ func (f *fanOut[Reply]) listBranches(assigned map[topology.NodeID][]topology.Par
 	return branches
 }
 
-// runFanOut admits and runs a fan-out. With a relayLevel of 0 this node is the
+// runFanOut runs a fan-out. With a relayLevel of 0 this node is the
 // root, and nil partitions mean all.
-func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope assignment, f *fanOut[Reply]) (failures, error) {
+func runFanOut[Reply any](ctx context.Context, s *Service, scope assignment, f *fanOut[Reply]) (failures, error) {
 	cluster := s.config.View.Map()
 	if cluster == nil {
 		return nil, errNotJoined
@@ -121,32 +121,19 @@ func runFanOut[Reply any](ctx context.Context, s *Service, class class, scope as
 	for partition := 0; scope.partitions == nil && partition < len(cluster.Partitions); partition++ {
 		f.partitions = append(f.partitions, topology.PartitionID(partition))
 	}
-	isRoot := scope.relayLevel == 0
-	if isRoot && class == classStandard && scope.partitions == nil && isLargeCluster(cluster) {
-		if err := s.wideSlots.acquire(ctx, newestFirst); err != nil {
-			return nil, err
-		}
-		defer s.wideSlots.release()
-	}
-	release, err := s.gatherSlots[scope.relayLevel].acquire(ctx, class, getAdmissionOrder(cluster, class, isRoot))
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	f.peers, f.outages, f.hedgeDelay, f.isRecurring = s.peers, &s.outages, hedgeDelays[class], priorities[class] == operator.PriorityAdvance
-	if class == classLarge {
-		f.maxAttempts = 1
-	} else if f.replyBytes > 0 {
-		f.maxAttempts = int(max(s.config.RebuildMemory/replyMemoryDivisor/f.replyBytes, minLargeAttempts))
+	f.peers, f.outages, f.isRecurring = s.peers, &s.outages, f.isRecurring || work.GetOrigin(ctx).IsReserved
+	if f.replyBytes > 0 {
+		f.maxAttempts = int(max(s.config.Budget.GetLimit()/replyMemoryDivisor/f.replyBytes, minLargeAttempts))
 	}
 	// One zone holds every partition on a third of the nodes, so it sends a third of the
 	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
-	f.preferZone = s.peers.usesRelays() && !f.isRecurring && class != classProbe
-	if f.isRelay = scope.relayLevel > 0; f.isRelay {
+	f.preferZone = s.peers.usesRelays() && !f.isRecurring
+	f.isRelay = scope.relayLevel > 0
+	if f.isRelay {
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1
 	} else {
-		f.timeout, f.preferLocal = s.config.UnavailableTimeout, class == classPinned && len(f.partitions) <= maxLocalPartitions
+		f.timeout, f.preferLocal = s.config.UnavailableTimeout, scope.partitions != nil && !f.isRecurring && len(f.partitions) <= maxLocalPartitions
 		if f.replyBytes > minRelayedBytes && len(cluster.Nodes) > 2*s.peers.tree.radix {
 			f.relayLevel = 1
 		}

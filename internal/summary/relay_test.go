@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
@@ -43,7 +44,7 @@ func TestRelaysReadEachPartitionOnce(t *testing.T) {
 func TestRelaysCarryPanesAndCorrections(t *testing.T) {
 	c := newTreeCluster(t)
 	summary := compileSummary(t, "sum by (zone) (load)")
-	c.maintain(Plan{Placements: []Placement{{Summary: summary, PaneWidth: paneWidth, RetainedPanes: 20, Owners: []topology.NodeID{7}}}})
+	c.maintain(7, 20, summary)
 	c.append(newHostSeries("load", 23), c.epoch.Watermark-1000, 1023)
 	c.closePanes(1)
 	result := c.nodes[0].readLast(summary, 3)
@@ -102,7 +103,7 @@ func BenchmarkMergeAtRoot(b *testing.B) {
 			c.applyBarrier(241)
 			request := operator.Request{Summary: compileSummary(b, "sum by (group) (bucket)"), Steps: c.getLastSteps(241), MaxBytes: 1 << 30}
 			var reply wire.Encoder
-			encodeResult(&reply, c.nodes[0].evaluate(b.Context(), evaluation{class: classStandard, epoch: c.epoch, requests: []operator.Request{request}}).results[0])
+			encodeResult(&reply, c.nodes[0].evaluate(b.Context(), evaluation{epoch: c.epoch, requests: []operator.Request{request}}).results[0])
 			for b.Loop() {
 				var total operator.Result
 				for range shape.replyCount {
@@ -118,13 +119,13 @@ func BenchmarkMergeAtRoot(b *testing.B) {
 }
 
 func TestLargeRepliesAreMergedThroughRelays(t *testing.T) {
-	c := newSizedCluster(t, 6, 12, func(config *Config) { config.RebuildMemory = 1 << 30 })
+	c := newSizedCluster(t, 6, 12, func(config *Config) { config.Budget = budget.New(4 << 30) })
 	for _, node := range c.nodes {
 		node.peers.tree.radix = 2
 	}
 	steps := matrix.Steps{Start: c.epoch.Watermark - 50_000, Interval: 1, Count: 50_000}
 	request := operator.Request{Summary: compileSummary(t, "sum by (zone) (load)"), Steps: steps, MaxBytes: 1 << 30}
-	result := c.nodes[0].evaluate(t.Context(), evaluation{class: classWarmUp, epoch: c.epoch, expectedBytes: 1 << 30, requests: []operator.Request{request}}).results[0]
+	result := c.nodes[0].evaluate(t.Context(), evaluation{epoch: c.epoch, expectedBytes: 1 << 30, requests: []operator.Request{request}}).results[0]
 	require.NoError(t, result.Err)
 	finalized, err := result.Table.Finalize(cell.Output{})
 	requireConstant(t, Result{Matrix: finalized, Err: err}, 0, 132, 144)

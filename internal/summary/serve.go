@@ -1,215 +1,336 @@
 package summary
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
-	"panedb/internal/wire"
+	"panedb/internal/work"
 )
 
-// readCellsMethod reads a summary from the cells of an owner. The owner
-// filters, merges and rounds, so that only final floats travel.
-//
-//	request = version key summary epoch steps function(1 byte) float64(quantile) varint(max bytes) varint(timeout, ns)
-//	          uvarint(cached steps) uvarint(their epoch) bool(waits for warm-up)
-//	key     = uint64(fingerprint) varint(pane width) uvarint(retained panes)
-//	reply   = bool(warming) bool(warm-up ended) bool(behind) bool(cache valid) matrix
-const readCellsMethod = "owner.read"
-
-// viewCacheBytes bounds the cached views of one maintained summary. Each counts as
-// at least minViewBytes, which bounds their number too.
-const (
-	viewCacheBytes = 256 << 20
-	minViewBytes   = 64 << 10
-)
-
-// cellRequest asks for summary, derived from the maintained summary with key.
-type cellRequest struct {
-	key      instanceKey
-	summary  compiler.Summary
-	epoch    topology.Epoch
-	steps    matrix.Steps
-	output   cell.Output
-	maxBytes int64
-	// timeout bounds the wait for an owner that has not reached epoch.
-	timeout time.Duration
-	cached  CachedSteps
-	// waitsForWarmUp asks for no cells, only for a reply once the warm-up has loaded
-	// steps, or timeout has passed.
-	waitsForWarmUp bool
+// selectedSet is a tile set that a read uses, and the way to derive the read from it.
+type selectedSet struct {
+	*tileSet
+	derivation compiler.Derivation
 }
 
-type cellReply struct {
-	// matrix covers a contiguous part of the request's steps. It is nil if the
-	// owner covers none.
-	matrix *matrix.Matrix
-	// isWarming reports that the owner may have the summary, or more of the steps, soon.
-	isWarming bool
-	// hasWarmUpEnded answers cellRequest.waitsForWarmUp.
-	hasWarmUpEnded bool
-	// isBehind reports that the timeout passed before the owner reached the epoch.
-	isBehind bool
-	// isCacheValid reports that matrix covers exactly the steps that are not cached.
-	isCacheValid bool
-}
-
-// derivedView is the cached way to read one summary from a history.
-type derivedView struct {
-	summary   compiler.Summary
-	view      *cell.View
-	threshold *compiler.Threshold
-}
-
-// readCells serves a cellRequest. It has no errors: whatever the cells cannot
-// answer, a rebuild answers or refuses.
-func (o *owner) readCells(ctx context.Context, request cellRequest) cellReply {
-	if request.waitsForWarmUp {
-		return cellReply{hasWarmUpEnded: o.waitWarmUp(ctx, request)}
-	}
-	source, reply := o.waitReadable(ctx, request)
-	if source == nil {
-		return reply
-	}
-	start := time.Now()
-	derived := source.getView(request.summary)
-	if derived == nil {
-		return reply
-	}
-	if request.summary.Merge == compiler.MergeCount && request.output.Function == cell.OutputValue {
-		request.output.Function = cell.OutputCount
-	}
-	steps, cached := request.steps, request.cached
-	isCacheValid := cached.Count > 0 && cached.Count < steps.Count && derived.view.IsSettled(cached.Epoch, steps.Start)
-	if isCacheValid {
-		steps = steps.Slice(cached.Count, steps.Count)
-	}
-	result, err := derived.view.Read(request.epoch.Number, steps, request.output, request.maxBytes)
-	if err != nil || result == nil {
-		return reply
-	}
-	if derived.threshold != nil {
-		for i, point := range result.Values {
-			if !derived.threshold.Passes(point) {
-				result.Values[i] = matrix.Absent
-			}
+// serveRead sets the result of r. From the newest step back, it takes each step from
+// exactly one source (I8): tiles, which it computes if they are missing, or else a rebuild.
+func (o *owner) serveRead(ctx context.Context, r *activeRead) {
+	var parts []*matrix.Matrix
+	rebuild := func(steps matrix.Steps) {
+		if steps.Count == 0 || r.result.Err != nil {
+			return
 		}
-		result = result.SortRows()
+		part := &activeRead{Read: Read{Summary: r.summary, Steps: steps, Output: r.Output}, descriptor: r.descriptor, epoch: r.epoch, options: r.options, isRepeated: r.isRepeated}
+		o.service.rebuildReads(ctx, []*activeRead{part})
+		r.counts.Add(part.counts)
+		r.result.Generation, r.result.MinTime = part.result.Generation, part.result.MinTime
+		parts, r.result.RebuiltSteps, r.result.Err = append(parts, part.result.Matrix), r.result.RebuiltSteps+steps.Count, part.result.Err
 	}
-	source.readCount.Add(1)
-	source.readCPU.Add(int64(time.Since(start)))
-	return cellReply{isWarming: reply.isWarming, matrix: result, isCacheValid: isCacheValid && result.Steps == steps}
+	// No tile lies past the watermark. The steps in [heldCount, end) remain to be read.
+	heldCount, end := 0, r.Steps.CountThrough(r.epoch.Watermark)
+	rebuild(r.Steps.Slice(end, r.Steps.Count))
+	var failedSets []*tileSet
+	for heldCount < end && r.result.Err == nil && r.epoch.Number > 0 {
+		selected, isComputed, err := o.acquireSet(ctx, r, r.Steps.Slice(heldCount, end), failedSets)
+		var part *matrix.Matrix
+		if err == nil {
+			if end == r.Steps.Count && heldCount == 0 {
+				heldCount = selected.readChanges(r)
+			}
+			part = selected.readSteps(r, r.Steps.Slice(heldCount, end))
+			o.releaseSet(selected.tileSet, r.epoch)
+		}
+		if part != nil {
+			parts, end, failedSets = append(parts, part), end-part.Steps.Count, nil
+			if isComputed {
+				r.result.RebuiltSteps += part.Steps.Count
+			}
+		} else if isTransient(err) {
+			r.result.Err = err
+		} else if isComputed {
+			break
+		} else {
+			failedSets = append(failedSets, selected.tileSet)
+		}
+	}
+	rebuild(r.Steps.Slice(heldCount, end))
+	r.joinParts(r.Steps.Slice(heldCount, r.Steps.Count), parts)
+	o.service.recordRead(r, true)
 }
 
-// waitReadable returns the cells of a summary once they have reached the
-// request's epoch, or nil and the reason.
-func (o *owner) waitReadable(ctx context.Context, request cellRequest) (*warmCells, cellReply) {
+func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
+	if r.result.Err == nil && len(parts) > 1 && exceedsLimit(parts, getTableLimit(r.options.MaxBytes)/8/int64(steps.Count)) {
+		r.result.Err = explainLimit(errOverLimit, r.summary.String(), r.options.MaxBytes)
+	}
+	if r.result.Err != nil {
+		r.result = Result{Err: r.result.Err}
+		return
+	}
+	r.result.Matrix = matrix.Concatenate(steps, parts)
+}
+
+// exceedsLimit reports whether parts have more than maxRows distinct rows.
+func exceedsLimit(parts []*matrix.Matrix, maxRows int64) bool {
+	total := 0
+	for _, part := range parts {
+		total += len(part.Labels)
+	}
+	rows := map[labels.Labels]bool{}
+	for i := 0; i < len(parts) && int64(total) > maxRows; i++ {
+		for _, row := range parts[i].Labels {
+			rows[row] = true
+		}
+	}
+	return int64(len(rows)) > maxRows
+}
+
+// errNoTiles sends a read to a rebuild.
+var errNoTiles = errors.New("the steps can have no tiles")
+
+// acquireSet returns a set that should cover the last of steps at the read's epoch. Unless
+// it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
+func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
+	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, usage: r.describe(steps), excluded: excluded}
+	select {
+	case <-o.isLoaded:
+	case <-ctx.Done():
+		return selected, false, ctx.Err()
+	}
+	routes := o.listRoutes(r.descriptor)
+	o.mutex.Lock()
+	o.announceEpoch(r.epoch)
+	o.selectSet(request, routes)
+	isComputed = request.selected.tileSet == nil
+	if isComputed {
+		o.mutex.Unlock()
+		err = o.requestFill(ctx, r, request)
+		o.mutex.Lock()
+	}
+	selected, request.isAbandoned = request.selected, true
+	if selected.tileSet != nil && err == nil {
+		selected.markAge(r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
+		err = o.waitReadable(ctx, selected.tileSet, r.epoch)
+	}
+	if selected.tileSet != nil && err == nil {
+		r.setValidity(selected.validity)
+		r.counts.Add(request.counts)
+	}
+	o.mutex.Unlock()
+	if selected.tileSet == nil {
+		return selected, isComputed, cmp.Or(err, errNoTiles)
+	}
+	if err != nil {
+		o.releaseSet(selected.tileSet, r.epoch)
+	}
+	return selected, isComputed, err
+}
+
+func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.announceEpoch(request.epoch)
-	for isFirst := true; ; isFirst = false {
-		summary := o.summaries[request.key]
-		switch {
-		case summary == nil || summary.cells == nil:
-			// The owner may not have received the plan yet.
-			return nil, cellReply{isWarming: summary == nil || summary.state != StateDemoted}
-		case summary.epoch.Number >= request.epoch.Number:
-			summary.lastReadAt = time.Now()
-			return summary.cells, cellReply{isWarming: summary.isPendingFor(request)}
-		case summary.isStalled:
-			return nil, cellReply{}
-		case isFirst:
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, request.timeout)
-			defer cancel()
-		}
-		if o.waitChange(ctx) != nil {
-			return nil, cellReply{isBehind: true}
-		}
+	t.waiters[epoch]--
+	if t.waiters[epoch] > 0 {
+		return
+	}
+	delete(t.waiters, epoch)
+	if t.isBlocked || len(t.sets) > 1 || o.liveAccount.GetUsedBytes()+o.cacheAccount.GetUsedBytes() > o.service.GetTileBudget() {
+		syncutil.Signal(o.wake)
 	}
 }
 
-// getView returns the view of a needed summary, or nil if it is not derivable.
-func (c *warmCells) getView(needed compiler.Summary) *derivedView {
-	fingerprint := needed.Fingerprint()
-	if cached, found := c.views.Get(fingerprint); found && cached.summary.Equal(needed) {
-		return cached
+// waitReadable waits until a set has reached epoch. It requires o.mutex.
+func (o *owner) waitReadable(ctx context.Context, t *tileSet, epoch topology.Epoch) error {
+	for t.isFilling || t.epoch.Number < epoch.Number {
+		if !t.isListed() {
+			return errSetRemoved
+		}
+		if !t.isBusy {
+			syncutil.Signal(o.wake)
+		}
+		event := t.next
+		if err := o.waitFor(ctx, event.done); err != nil {
+			return err
+		}
+		if event.err != nil {
+			return event.err
+		}
 	}
-	derivation, isDerivable := derive(needed, c.placement)
-	if !isDerivable {
+	return nil
+}
+
+// listRoutes returns the entries that a summary derives from. Some may have been removed.
+func (o *owner) listRoutes(d *descriptor) []route {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	o.mutex.Lock()
+	members := o.families[d.family]
+	added := slices.Clone(members[sort.Search(len(members), func(i int) bool { return members[i].sequence > d.scannedSequence }):])
+	d.scannedSequence = o.sequence
+	o.mutex.Unlock()
+	for _, e := range added {
+		if derivation, isDerivable := d.deriveFrom(e.getSource()); isDerivable {
+			d.routes = append(slices.DeleteFunc(slices.Clone(d.routes), func(r route) bool { return r.entry.isRemoved.Load() }), route{e, derivation})
+		}
+	}
+	return d.routes
+}
+
+// selectSet assigns request the best set that covers its last step. If there is none, it
+// shortens the request to the steps after the last covered one. It requires o.mutex.
+func (o *owner) selectSet(request *fillRequest, routes []route) {
+	var best selectedSet
+	var bestRank []int
+	steps, coveredEnd := request.usage.Steps, 0
+	for _, route := range routes {
+		for _, t := range route.entry.sets {
+			from, to := t.findCovered(request.epoch, steps, getReach(route.derivation))
+			// A cheap read does not wait for a far larger scan.
+			if from >= to || slices.Contains(request.excluded, t) || t.isFilling && t.fillCost > maxDelayRatio*request.cost {
+				continue
+			}
+			coveredEnd = max(coveredEnd, to)
+			rank := []int{t.countStages(request.epoch), from, t.groupCount}
+			if to == steps.Count && (bestRank == nil || slices.Compare(rank, bestRank) < 0) {
+				best, bestRank = selectedSet{t, route.derivation}, rank
+			}
+		}
+	}
+	if best.tileSet != nil {
+		request.assign(best)
+	} else {
+		request.usage.Steps = steps.Slice(coveredEnd, steps.Count)
+	}
+}
+
+// countStages orders sets by what a read of epoch has to wait for.
+func (t *tileSet) countStages(epoch topology.Epoch) int {
+	switch {
+	case t.isFilling:
+		return 3
+	case t.epoch.Number >= epoch.Number && t.retainedPanes > 0:
+		return 0
+	case t.epoch.Number >= epoch.Number || t.isLive():
+		return 1
+	}
+	return 2
+}
+
+// findCovered predicts the last part [from, to) of steps that the set covers once it has reached epoch.
+func (t *tileSet) findCovered(epoch topology.Epoch, steps matrix.Steps, reach int64) (from, to int) {
+	isBehind := t.epoch.Number < epoch.Number
+	if !cell.IsAligned(steps, t.paneWidth) || epoch.Number < t.firstEpoch || isBehind && t.isSuperseded() {
+		return 0, 0
+	}
+	for _, run := range slices.Backward(t.panes) {
+		end := run.End()
+		if isBehind && end+t.paneWidth > t.epoch.Watermark {
+			end = epoch.Watermark
+		}
+		if from, to = steps.CountThrough(run.Start+reach-1), steps.CountThrough(end); from < to {
+			return from, to
+		}
+	}
+	return 0, 0
+}
+
+// getOutput adapts the output of a count to the cells of a sum.
+func (r *activeRead) getOutput() cell.Output {
+	if r.summary.Merge == compiler.MergeCount && r.Output.Function == cell.OutputValue {
+		return cell.Output{Function: cell.OutputCount}
+	}
+	return r.Output
+}
+
+// readChanges returns how many of the held steps of r are current, given the Changed rows that it sets.
+func (s selectedSet) readChanges(r *activeRead) int {
+	if r.Held.Count == 0 {
+		return 0
+	}
+	validCount, changed := s.getView(r.descriptor).ReadChanges(r.Held.Epoch, r.epoch.Number, r.Steps.Slice(0, min(r.Held.Count, r.Steps.Count)), r.getOutput())
+	if changed != nil {
+		s.applyThreshold(r, changed)
+		r.result.Changed = changed
+	}
+	return validCount
+}
+
+// readSteps returns a suffix of steps, or nil. Whatever the cells cannot answer, a rebuild answers or refuses.
+func (s selectedSet) readSteps(r *activeRead, steps matrix.Steps) *matrix.Matrix {
+	if steps.Count == 0 {
+		return matrix.New(steps, nil)
+	}
+	part, err := s.getView(r.descriptor).Read(r.epoch.Number, steps, r.getOutput(), getTableLimit(r.options.MaxBytes))
+	if err != nil || part == nil || part.Steps.End() != steps.End() {
 		return nil
 	}
-	derived := &derivedView{summary: needed, threshold: derivation.Threshold, view: c.history.NewView(cell.Projection{
-		Filter: derivation.Filter, Regroup: derivation.Regroup, Grouping: needed.Grouping, Without: needed.Without,
-		K: needed.K, Panes: derivation.Panes,
-	})}
-	c.views.Put(fingerprint, derived, max(len(needed.Local)+derived.view.MeasureBytes(), minViewBytes))
-	return derived
-}
-
-func (s *Service) readCellsRemotely(ctx context.Context, owner topology.NodeID, request cellRequest) (cellReply, error) {
-	encoder := newRequestEncoder()
-	request.encode(encoder)
-	data, err := s.peers.call(ctx, owner, readCellsMethod, encoder.Bytes)
-	if err != nil {
-		return cellReply{}, err
+	s.applyThreshold(r, part)
+	if s.derivation.Threshold != nil {
+		return part.SortRows()
 	}
-	decoder := wire.NewDecoder(data)
-	reply := cellReply{isWarming: decoder.Bool(), hasWarmUpEnded: decoder.Bool(), isBehind: decoder.Bool(), isCacheValid: decoder.Bool(), matrix: DecodeMatrix(decoder)}
-	return reply, decoder.Finish()
+	return part
 }
 
-func (s *Service) handleReadCells(ctx context.Context, data []byte) ([]byte, error) {
-	decoder := newRequestDecoder(data)
-	request := decodeCellRequest(decoder)
-	if err := decoder.Finish(); err != nil {
-		return nil, err
-	}
-	reply := s.owner.readCells(ctx, request)
-	var encoder wire.Encoder
-	encoder.Bool(reply.isWarming)
-	encoder.Bool(reply.hasWarmUpEnded)
-	encoder.Bool(reply.isBehind)
-	encoder.Bool(reply.isCacheValid)
-	EncodeMatrix(&encoder, reply.matrix)
-	return encoder.Bytes, nil
-}
-
-func (r cellRequest) encode(encoder *wire.Encoder) {
-	r.key.encode(encoder)
-	encoder.Count(r.key.retainedPanes)
-	r.summary.Encode(encoder)
-	encodeEpoch(encoder, r.epoch)
-	cell.EncodeSteps(encoder, r.steps)
-	encoder.Byte(byte(r.output.Function))
-	encoder.Float64(r.output.Quantile)
-	encoder.Varint(r.maxBytes)
-	encoder.Varint(int64(r.timeout))
-	encoder.Count(r.cached.Count)
-	encoder.Uvarint(r.cached.Epoch)
-	encoder.Bool(r.waitsForWarmUp)
-}
-
-func decodeCellRequest(decoder *wire.Decoder) cellRequest {
-	return cellRequest{
-		key:     instanceKey{Key: decodeKey(decoder), retainedPanes: int(min(decoder.Uvarint(), math.MaxInt32))},
-		summary: compiler.DecodeSummary(decoder), epoch: decodeEpoch(decoder), steps: cell.DecodeSteps(decoder),
-		output:   cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64()},
-		maxBytes: decoder.Varint(), timeout: time.Duration(decoder.Varint()),
-		cached:         CachedSteps{Count: int(min(decoder.Uvarint(), math.MaxInt32)), Epoch: decoder.Uvarint()},
-		waitsForWarmUp: decoder.Bool(),
+// applyThreshold completes points that were read from the set, and counts their work.
+func (s selectedSet) applyThreshold(r *activeRead, points *matrix.Matrix) {
+	r.counts[work.CellsMerged] += int64(float64(len(points.Values)) * s.getView(r.descriptor).GetFanIn())
+	for i := 0; s.derivation.Threshold != nil && i < len(points.Values); i++ {
+		if !s.derivation.Threshold.Passes(points.Values[i]) {
+			points.Values[i] = matrix.Absent
+		}
 	}
 }
 
-func (k Key) encode(encoder *wire.Encoder) {
-	encoder.Uint64(uint64(k.Fingerprint))
-	encoder.Varint(k.PaneWidth)
+// viewCache holds the views of one tile set, by the summary that they derive.
+type viewCache struct {
+	bytes atomic.Int64
+	mutex sync.Mutex
+	views map[compiler.Fingerprint]*cachedView
 }
 
-func decodeKey(decoder *wire.Decoder) Key {
-	return Key{Fingerprint: compiler.Fingerprint(decoder.Uint64()), PaneWidth: decoder.Varint()}
+type cachedView struct {
+	*cell.View
+	summary compiler.Summary
+	bytes   int64
+	usedAt  time.Time
+}
+
+func (s selectedSet) getView(d *descriptor) *cell.View {
+	c, now := &s.views, time.Now()
+	c.mutex.Lock()
+	cached := c.views[d.fingerprint]
+	if cached != nil && cached.summary.Equal(d.summary) {
+		cached.usedAt = now
+		c.mutex.Unlock()
+		return cached.View
+	}
+	c.mutex.Unlock()
+	view := s.history.NewView(cell.Projection{
+		Filter: s.derivation.Filter, Regroup: s.derivation.Regroup, Grouping: d.summary.Grouping, Without: d.summary.Without, K: d.summary.K, Panes: s.derivation.Panes,
+	})
+	cached = &cachedView{view, d.summary, int64(len(d.summary.Local) + view.MeasureBytes()), now}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.views[d.fingerprint] = cached
+	maps.DeleteFunc(c.views, func(_ compiler.Fingerprint, other *cachedView) bool { return now.Sub(other.usedAt) > idleTimeout })
+	var bytes int64
+	for _, other := range c.views {
+		bytes += other.bytes
+	}
+	c.bytes.Store(bytes)
+	return view
 }

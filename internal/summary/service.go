@@ -2,12 +2,17 @@ package summary
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/budget"
+	"panedb/internal/compiler"
+	"panedb/internal/operator"
 	"panedb/internal/rpc"
+	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // Service is one node's part of the read path. It is safe for concurrent use.
@@ -17,54 +22,61 @@ type Service struct {
 	tasks   *taskGroup
 	peers   *peers
 	outages outages
-	// A node holds a gather slot while it waits for the slots of lower relays and
-	// for serve slots on other nodes, so each kind is separate to exclude a
-	// deadlock. gatherSlots is indexed by relay level, with 0 for the root.
-	gatherSlots   [maxRelayLevel + 1]slots
-	serveSlots    slots
-	seedSlots     orderedSemaphore
-	expensiveGate expensiveGate
-	wideSlots     orderedSemaphore
+	// These hold the merged replies of running fan-outs.
+	replyAccount, reservedReplyAccount *budget.Account
 
-	router    *router
-	rebuilds  rebuildSet
-	seeds     seedCache
-	usage     usageRecorder
-	owner     *owner
-	coalescer *coalescer
-	// planMutex gives the router and the owner the same order of plans.
-	planMutex sync.Mutex
+	descriptors *budget.Cache[compiler.Fingerprint, *descriptor]
+	rebuilds    batcher[topology.Epoch, *rebuildRequest]
+	owner       *owner
+	coalescer   *coalescer
 
-	correctionsBehindAt atomic.Pointer[time.Time]
+	routing    atomic.Pointer[Routing]
+	policy     atomic.Pointer[Policy]
+	graphBytes atomic.Int64
 }
 
 // New starts a Service and registers its handlers with the transport.
 func New(config Config) *Service {
-	config.RebuildMemory = cmp.Or(config.RebuildMemory, 4<<30)
 	config.UnavailableTimeout = cmp.Or(config.UnavailableTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		config: config, tasks: newTaskGroup(), serveSlots: newSlots(), router: newRouter(),
-		rebuilds: rebuildSet{running: map[rebuildKey]*rebuild{}}, usage: usageRecorder{entries: map[usageKey]*Usage{}},
+		config: config, tasks: newTaskGroup(), replyAccount: config.Budget.NewAccount("merged replies", budget.ClassRead),
+		reservedReplyAccount: config.Budget.NewAccount("merged replies", budget.ClassWrite),
+		descriptors:          budget.NewCache[compiler.Fingerprint, *descriptor](config.Budget, "summary descriptors", descriptorCacheBytes),
 	}
-	s.seedSlots.freeCount, s.expensiveGate.turn.freeCount = seedSlotCount, 1
-	s.wideSlots.freeCount = wideSlotCount
-	for level := range s.gatherSlots {
-		s.gatherSlots[level] = newSlots()
-	}
+	s.routing.Store(&Routing{})
+	s.SetPolicy(exactPolicy{})
+	s.rebuilds = batcher[topology.Epoch, *rebuildRequest]{tasks: s.tasks, run: s.runRebuilds, queues: map[topology.Epoch]*batchQueue[*rebuildRequest]{}}
 	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
 	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, arrivals: map[string]*arrivals{}}
-	s.metrics = newMetrics(config.Registerer, s.owner)
+	s.metrics = newMetrics(config.Registerer, s)
+
 	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(s.handleEvaluate))
-	config.Transport.Handle(readCellsMethod, rpc.CatchPanics(s.handleReadCells))
-	config.Transport.Handle(seedMethod, s.handleSeed)
+	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
 	samplesQuery.register(s)
 	seriesQuery.register(s)
 	labelsQuery.register(s)
-	s.tasks.start(s.owner.runAdvanceLoop)
+	sampledSeriesQuery.register(s)
+	s.tasks.start(s.owner.runDispatchLoop)
+	if config.Directory != "" {
+		s.tasks.start((&tileFiles{s.owner, map[string]uint64{}}).run)
+	} else {
+		close(s.owner.isLoaded)
+	}
 	return s
 }
 
 // Close stops all background work and fails the reads that depend on it. The
 // transport's handlers keep serving this node's replicas until it is closed.
 func (s *Service) Close() { s.tasks.stop() }
+
+// GetEvaluator returns Config.Evaluator.
+func (s *Service) GetEvaluator() *operator.Evaluator { return s.config.Evaluator }
+
+// newReservation returns a Reservation for the replies of a fan-out, in the class of its work.Origin.
+func (s *Service) newReservation(ctx context.Context) *budget.Reservation {
+	if work.GetOrigin(ctx).IsReserved {
+		return s.reservedReplyAccount.NewReservation()
+	}
+	return s.replyAccount.NewReservation()
+}

@@ -1,23 +1,22 @@
-// Package summary reads summaries at an epoch, from the cells of their owners
-// or by rebuilding them from the partitions, and keeps maintained summaries
-// current.
+// Package summary reads summaries at an epoch. It computes their missing tiles from
+// the partitions, keeps them on an owner node, and advances them from epoch to epoch.
 //
 // # Contract
 //
 // Every node runs one Service, in three roles: it reads for local queries,
-// evaluates its partition replicas for other nodes, and owns the maintained
-// summaries that the Plan assigns to it.
+// evaluates its partition replicas for other nodes, and owns the tiles of the
+// metrics that the Routing hashes to it.
 //
 //   - Every fan-out uses exactly one reply for each partition, or fails with an
 //     error that names the missing partitions. Any replica gives the same bytes,
 //     so requests are retried and hedged.
 //   - An owner moves a summary from one epoch to another atomically, and keeps
 //     recent epochs readable (invariant I7).
-//   - Each step of a read comes from exactly one source: cells that cover the
-//     step at the read's epoch, or a rebuild (invariant I8). The Plan therefore
-//     changes the cost of a read, never its result.
+//   - Each step of a read comes from exactly one source: tiles that cover the
+//     step at the read's epoch, or a rebuild (invariant I8). Routing, Plan and Policy
+//     therefore change the cost of a read, never its result.
 //
-// Nothing here is durable. A lost summary is recomputed.
+// Tiles on disk are only a cache. A lost tile is recomputed.
 package summary
 
 import (
@@ -29,6 +28,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
@@ -37,6 +37,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // The refusals of this package.
@@ -46,11 +47,6 @@ var (
 	// ErrMemoryLimit reports a read that needs more memory than it may use.
 	ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
 
-	// ErrReadAgain answers a read that has waited for a warm-up. The new cells begin
-	// at a later epoch, so the caller must read again, at the newest one.
-	ErrReadAgain = errid.Define("summary-read-again", errid.Unavailable)
-
-	errReadAgain = ErrReadAgain.Errorf("the read has waited for a warm-up and needs a newer epoch")
 	errNotJoined = ErrIncomplete.Errorf("this node has not joined a cluster yet")
 	errClosed    = ErrIncomplete.Errorf("this node is shutting down")
 )
@@ -70,12 +66,15 @@ type Config struct {
 	Partitions Partitions
 	// Evaluator runs summaries on this node's replicas. The caller closes it after the Service.
 	Evaluator *operator.Evaluator
-	// SummaryMemory is the budget, in bytes, of the summaries that this node
-	// maintains (--summary-memory). It has no default: with 0, none fits.
+	// Budget and Queue may be nil.
+	Budget *budget.Budget
+	Queue  *work.Queue
+	// Directory, unless it is empty, holds the tile files of the cluster with ClusterID.
+	Directory, ClusterID string
+
+	// SummaryMemory is the budget, in bytes, of this node's tiles and upper graph
+	// nodes (--summary-memory). It has no default: with 0, none fits.
 	SummaryMemory int64
-	// RebuildMemory bounds the bytes of all concurrent rebuilds and raw reads
-	// on this node (--rebuild-memory). The default is 4 GiB.
-	RebuildMemory int64
 	// UnavailableTimeout is how long a read retries a partition that no replica
 	// can serve before it fails with ErrIncomplete. The default is 10 s.
 	UnavailableTimeout time.Duration
@@ -88,7 +87,6 @@ type Read struct {
 	Summary compiler.Summary
 	Steps   matrix.Steps
 	Output  cell.Output
-	Cached  CachedSteps
 	Held    HeldSteps
 }
 
@@ -99,26 +97,14 @@ type HeldSteps struct {
 	Epoch uint64
 }
 
-// CachedSteps says that the caller holds the first Count steps of a Read, but not
-// all, from an epoch that is not newer than the read's. They end at or before its
-// topology.GetSettledTime. If an owner confirms that they are unchanged, the result
-// has only the other steps.
-type CachedSteps struct {
-	Count int
-	Epoch uint64
-}
-
 // ReadOptions apply to all reads of one call.
 type ReadOptions struct {
 	// MaxBytes limits the memory of each read (--query-max-memory). The default
-	// is half of Config.RebuildMemory.
+	// is 2 GiB.
 	MaxBytes int64
-	// Recurring marks reads that repeat at every pane, such as those of rules.
-	// Their rebuilds keep their series bindings cached.
+	// Recurring marks the reads of rules. They are rebuilt in one fan-out, as reserved
+	// work, and keep their series bindings cached.
 	Recurring bool
-	// MayWaitForWarmUps lets a read whose rebuild is expensive wait for a planned
-	// summary that will serve it. Every result is then ErrReadAgain.
-	MayWaitForWarmUps bool
 	// PendingTime is how far, in milliseconds, the query's range reaches past the watermark.
 	// Usage includes it, so that the plan does not follow the lag of the watermark.
 	PendingTime int64
@@ -137,7 +123,7 @@ type Result struct {
 	// from the later MinTime through the earlier settled time are equal at both epochs.
 	Generation uint64
 	MinTime    int64
-	// RebuiltSteps is the number of steps that no maintained summary covered.
+	// RebuiltSteps is the number of steps that the read computed from samples.
 	RebuiltSteps int
 	Err          error
 }
@@ -162,10 +148,4 @@ type Series struct {
 	Values     []float64
 	// Histograms is nil, or parallel to Timestamps with nil for a float sample.
 	Histograms []*histogram.FloatHistogram
-}
-
-// ShareMemory records the bytes of the node's upper graph nodes. It returns how many
-// they may take, and the CPU cores that each byte must save.
-func (s *Service) ShareMemory(int64) (limit int64, coresPerByte float64) {
-	return s.config.SummaryMemory / 2, 0
 }

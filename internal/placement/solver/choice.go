@@ -10,8 +10,6 @@ const (
 	// maxFillPasses bounds the greedy passes of complete.
 	maxFillPasses       = 4
 	maxForcedCandidates = 6
-	// minPriceShare of its price is the least benefit with which a member stays.
-	minPriceShare = 0.05
 	// tolerance is the gain, relative to the cost of all demands, below which a move is rounding error.
 	tolerance = 1e-12
 )
@@ -21,10 +19,7 @@ const (
 type choice struct {
 	*graph
 	bytePrice float64
-	// prices, unless it is nil, replaces Problem.GetPrice.
-	prices []float64
-
-	isChosen []bool
+	isChosen  []bool
 	// losses has, for each chosen candidate, the cost that its removal adds to the demands.
 	losses      []float64
 	assignments []assignment
@@ -33,9 +28,9 @@ type choice struct {
 
 	// changes lists the candidates added or removed, in order, for revert.
 	changes []int
-	// reliefs and displaced are the scratch space of estimateMove.
-	reliefs   []float64
-	displaced []int
+	// lossReductions and displaced are the scratch space of estimateMove.
+	lossReductions []float64
+	displaced      []int
 }
 
 // assignment holds a demand's source, its cost, and the cost without that source.
@@ -47,7 +42,7 @@ type assignment struct {
 func newChoice(g *graph) *choice {
 	count := len(g.Candidates)
 	c := &choice{
-		graph: g, isChosen: make([]bool, count), losses: make([]float64, count), reliefs: make([]float64, count),
+		graph: g, isChosen: make([]bool, count), losses: make([]float64, count), lossReductions: make([]float64, count),
 		assignments: make([]assignment, len(g.Demands)),
 	}
 	for index, demand := range g.Demands {
@@ -58,42 +53,17 @@ func newChoice(g *graph) *choice {
 }
 
 func (c *choice) getPrice(index int) float64 {
-	if c.prices != nil {
-		return c.prices[index]
-	}
 	return c.GetPrice(index, c.bytePrice)
 }
 
-// updateCurrent makes an empty choice the current one, with the moves that Problem.FlipShare allows.
+// updateCurrent makes an empty choice the current one, and makes the single moves that pay.
 func (c *choice) updateCurrent() {
 	for index, candidate := range c.Candidates {
 		if candidate.IsCurrent {
 			c.toggle(index)
 		}
 	}
-	flipCost, prices := c.FlipShare*c.getSettledCost(), make([]float64, len(c.Candidates))
-	for index, candidate := range c.Candidates {
-		prices[index] = c.getPrice(index)
-		if candidate.IsCurrent {
-			prices[index] = max(prices[index]-flipCost, minPriceShare*prices[index])
-		} else if !slices.ContainsFunc(c.edges[index], func(e edge) bool { return c.Demands[e.demand].IsNew }) {
-			prices[index] += flipCost
-		}
-	}
-	c.prices = prices
 	c.complete(c.Budget + c.Slack)
-	c.prices = nil
-}
-
-// getSettledCost is getBiasedCost without the new demands, which may not have their candidates yet.
-func (c *choice) getSettledCost() float64 {
-	total := c.getBiasedCost()
-	for index, demand := range c.Demands {
-		if demand.IsNew {
-			total -= c.assignments[index].cost
-		}
-	}
-	return max(total, 0)
 }
 
 func (c *choice) getBiasedCost() float64 {
@@ -155,16 +125,16 @@ func (c *choice) estimateMove(index int) (gain float64, bytes int64) {
 			continue
 		}
 		gain += max(current.cost-e.cost, 0)
-		if relief := current.fallback - max(e.cost, current.cost); current.source != Rebuild && relief > 0 {
-			if c.reliefs[current.source] == 0 {
+		if reduction := current.fallback - max(e.cost, current.cost); current.source != Rebuild && reduction > 0 {
+			if c.lossReductions[current.source] == 0 {
 				c.displaced = append(c.displaced, current.source)
 			}
-			c.reliefs[current.source] += relief
+			c.lossReductions[current.source] += reduction
 		}
 	}
 	c.displaced = slices.DeleteFunc(c.displaced, func(member int) bool {
-		saving := c.getPrice(member) - (c.losses[member] - c.reliefs[member])
-		if c.reliefs[member] = 0; saving > 0 {
+		saving := c.getPrice(member) - (c.losses[member] - c.lossReductions[member])
+		if c.lossReductions[member] = 0; saving > 0 {
 			gain, bytes = gain+saving, bytes-c.Candidates[member].Bytes
 		}
 		return saving <= 0

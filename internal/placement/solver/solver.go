@@ -26,9 +26,6 @@ type Problem struct {
 	// MinSaving is the fraction of the total cost that a new choice must save over
 	// an incremental update of the current one.
 	MinSaving float64
-	// FlipShare is the fraction of the total cost that one move of that update must
-	// save, unless it adds an option of a new demand or drops a member with no benefit.
-	FlipShare float64
 }
 
 // GetPrice returns what a candidate must save the demands to be worth choosing,
@@ -46,7 +43,7 @@ func (p *Problem) GetPrice(index int, bytePrice float64) float64 {
 type Candidate struct {
 	Cost  float64
 	Bytes int64
-	// EntryCost is the amortized warm-up, if that is still to come.
+	// EntryCost is the amortized cost of the missing tiles.
 	EntryCost float64
 	IsCurrent bool
 }
@@ -55,7 +52,6 @@ type Candidate struct {
 type Demand struct {
 	RebuildCost float64
 	Options     []Option
-	IsNew       bool
 }
 
 // Option is the cost of serving a demand from one candidate. A demand has at
@@ -81,8 +77,6 @@ type Solution struct {
 	Bytes int64
 	// BytePrice is the cost per byte at which the budget is just met; 0 if it does not bind.
 	BytePrice float64
-	// ForgoneSaving is the fraction of the cost that a choice rejected by Problem.MinSaving would save.
-	ForgoneSaving float64
 }
 
 // The logarithm of the byte price is bisected priceIterations times, or until the
@@ -115,21 +109,12 @@ func Solve(problem Problem) Solution {
 	best.splitShared(problem.Budget)
 	best.forceLargest()
 	saving := 1 - best.getBiasedCost()/max(incremental.getBiasedCost(), math.SmallestNonzeroFloat64)
-	if saving > problem.MinSaving {
-		saving = 0
-	} else {
+	if saving <= problem.MinSaving {
 		best = incremental
 	}
 	solution := best.toSolution()
-	solution.BytePrice, solution.ForgoneSaving = bytePrice, max(saving, 0)
+	solution.BytePrice = bytePrice
 	return solution
-}
-
-// Update returns only the incremental update of the current choice, in a fraction of the time of Solve.
-func Update(problem Problem) Solution {
-	c := newChoice(newGraph(problem))
-	c.updateCurrent()
-	return c.toSolution()
 }
 
 // Evaluate returns the Solution of a given choice, feasible or not.

@@ -164,22 +164,3 @@ func BenchmarkLowerBound50000(b *testing.B) {
 		ComputeLowerBound(problem, solution)
 	}
 }
-
-func TestUpdateServesOnlyNewDemandsAndDropsOnlyUselessMembers(t *testing.T) {
-	problem := Problem{
-		Budget: 100, MinSaving: 0.5, FlipShare: 0.1,
-		Candidates: []Candidate{{Cost: 100, Bytes: 1, IsCurrent: true}, {Cost: 2, Bytes: 1, IsCurrent: true}, {Cost: 1, Bytes: 1, IsCurrent: true}, {Cost: 1, Bytes: 1}, {Cost: 1, Bytes: 1}},
-		Demands: []Demand{
-			{RebuildCost: 1000, Options: []Option{{Candidate: 0}}},
-			{RebuildCost: 1, Options: []Option{{Candidate: 1}}},
-			{RebuildCost: 2, Options: []Option{{Candidate: 3}}},
-			{RebuildCost: 2, Options: []Option{{Candidate: 4}}, IsNew: true},
-		},
-	}
-	solution := Solve(problem)
-	require.Equal(t, []bool{true, true, false, false, true}, solution.IsChosen)
-	require.InDelta(t, 2.0/105, solution.ForgoneSaving, 1e-9)
-
-	problem.MinSaving = 0.01
-	require.Equal(t, []bool{true, false, false, true, true}, Solve(problem).IsChosen)
-}

@@ -53,9 +53,9 @@ type Cluster struct {
 
 	published atomic.Pointer[topology.Published]
 	// openedNumber is the number of the newest epoch that has barriers.
-	openedNumber uint64
-	ownerOffset  uint64
-	registries   prometheus.Gatherers
+	openedNumber  uint64
+	rotationCount uint64
+	registries    prometheus.Gatherers
 }
 
 // NewCluster starts an empty Cluster, whose watermark is 0, until the test ends.
@@ -205,25 +205,31 @@ func (c *Cluster) Checkpoint() {
 	}
 }
 
-// SetMaintained makes summaries the whole plan, with owners chosen by
-// fingerprint. It does not wait for their warm-ups.
+// SetMaintained makes summaries the whole plan, and lets owners keep the tiles of other
+// reads. With no summaries, every read is rebuilt. It does not wait for their tiles.
 func (c *Cluster) SetMaintained(retainedPanes int, summaries ...compiler.Summary) {
-	var plan summary.Plan
-	placed := map[compiler.Fingerprint]bool{}
-	for _, maintained := range summaries {
-		if fingerprint := maintained.Fingerprint(); !placed[fingerprint] {
-			placed[fingerprint] = true
-			owner := topology.NodeID((uint64(fingerprint)+c.ownerOffset)%uint64(len(c.Services)) + 1)
-			plan.Placements = append(plan.Placements, summary.NewUniformPlan(owner, retainedPanes, maintained).Placements...)
+	var routing summary.Routing
+	for node := range uint64(len(c.Services)) {
+		isExcluded := c.rotationCount > 0 && len(c.Services) > 1 && node == c.rotationCount%uint64(len(c.Services))
+		if len(summaries) > 0 && !isExcluded {
+			routing.Owners = append(routing.Owners, topology.NodeID(node+1))
 		}
 	}
-	for _, service := range c.Services {
+	for node, service := range c.Services {
+		service.SetRouting(routing)
+		var plan summary.Plan
+		for _, maintained := range summaries {
+			if service.FindOwner(maintained) == topology.NodeID(node+1) {
+				source := summary.Source{Summary: maintained, PaneWidth: topology.PaneWidth}
+				plan.Placements = append(plan.Placements, summary.Placement{Source: source, RetainedPanes: retainedPanes})
+			}
+		}
 		service.SetPlan(plan)
 	}
 }
 
-// RotateOwners makes later calls of SetMaintained give each summary to the next node.
-func (c *Cluster) RotateOwners() { c.ownerOffset++ }
+// RotateOwners makes later calls of SetMaintained leave another node out of the owners.
+func (c *Cluster) RotateOwners() { c.rotationCount++ }
 
 // SumOperatorGauge returns the sum over the nodes of a gauge of their evaluators.
 func (c *Cluster) SumOperatorGauge(name string) (sum float64) {

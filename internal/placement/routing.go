@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"panedb/internal/summary"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+)
+
+// minPinnedCost is summary.Routing.MinPinnedCost under ModeAuto.
+const minPinnedCost = 5 * time.Millisecond
+
+// obsoleteDocumentKeys held the central plan of earlier releases.
+var obsoleteDocumentKeys = []string{"placement/base", "placement/delta", "placement/sizes"}
+
+// chooseRouting gives every node with the same map the same owners: the live nodes
+// whose role allows it or, if there are none, all live nodes.
+func chooseRouting(cluster *topology.Map, mode Mode) (routing summary.Routing) {
+	if mode == ModeRebuildAll {
+		return routing
+	}
+	if mode == ModeAuto {
+		routing.MinPinnedCost = minPinnedCost
+	}
+	routing.Owners = slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.Nodes)), func(id topology.NodeID) bool { return !cluster.Nodes[id].Alive })
+	isUnsuited := func(id topology.NodeID) bool { return !cluster.Nodes[id].Role.CanOwn() || cluster.Nodes[id].Draining }
+	if suited := slices.DeleteFunc(slices.Clone(routing.Owners), isUnsuited); len(suited) > 0 {
+		routing.Owners = suited
+	}
+	return routing
+}
+
+func (s *Service) applyRouting() {
+	s.config.Summaries.SetRouting(chooseRouting(s.config.Cluster.Map(), s.getMode()))
+}
+
+func (s *Service) runRoutingLoop(ctx context.Context) {
+	for syncutil.Sleep(ctx, tickInterval) {
+		s.applyRouting()
+	}
+}
+
+// removeObsoleteDocuments runs on the coordinator. After a failure, the next plan tries again.
+func (s *Service) removeObsoleteDocuments(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, key := range obsoleteDocumentKeys {
+		if stored, _ := s.config.Cluster.GetDocument(key); len(stored) == 0 {
+			continue
+		}
+		if err := s.config.Cluster.PutDocument(ctx, key, nil); err != nil {
+			s.config.Logger.Debug("Removing a placement document failed", "key", key, "err", err)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/compiler"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+const (
+	// sampleSize series give the size of a metric within about 2%.
+	sampleSize = 4096
+	// Statistics are renewed after minSampleAge, and then at twice their last age, up to maxSampleAge.
+	minSampleAge = 15 * time.Second
+	maxSampleAge = 10 * time.Minute
+	// A series is sampled if it was active within activeTime of the watermark.
+	activeTime = 5 * time.Minute
+)
+
+// statistics is a uniform sample of the series of one metric, by column.
+type statistics struct {
+	rowCount   int
+	totalCount float64
+	columns    map[string]*column
+	sampledAt  time.Time
+	lifetime   time.Duration
+	// usedLabels is the set of labels by which reads group or filter. It outlives a sample.
+	usedLabels *sync.Map
+}
+
+// column is one label of a sample. The value with the code 0 is the empty one.
+type column struct {
+	values []string
+	codes  []uint16
+}
+
+func newStatistics(sample summary.SeriesSample) *statistics {
+	s := &statistics{rowCount: len(sample.Series), totalCount: sample.TotalCount, columns: map[string]*column{}, lifetime: minSampleAge, usedLabels: &sync.Map{}}
+	codes := map[labels.Label]uint16{}
+	for row, series := range sample.Series {
+		series.Range(func(label labels.Label) {
+			c := s.columns[label.Name]
+			if c == nil {
+				c = &column{values: []string{""}, codes: make([]uint16, s.rowCount)}
+				s.columns[strings.Clone(label.Name)] = c
+			}
+			if codes[label] == 0 {
+				codes[label], c.values = uint16(len(c.values)), append(c.values, strings.Clone(label.Value))
+			}
+			c.codes[row] = codes[label]
+		})
+	}
+	return s
+}
+
+func (s *statistics) getBytes() (bytes int64) {
+	for _, c := range s.columns {
+		bytes += int64(2 * len(c.codes))
+		for _, value := range c.values {
+			bytes += int64(16 + len(value))
+		}
+	}
+	return bytes
+}
+
+// selectRows returns the rows that satisfy matchers.
+func (s *statistics) selectRows(matchers []*labels.Matcher) []int {
+	rows := make([]int, s.rowCount)
+	for row := range rows {
+		rows[row] = row
+	}
+	for _, matcher := range matchers {
+		c := cmp.Or(s.columns[matcher.Name], &column{values: []string{""}})
+		isMatched := make([]bool, len(c.values))
+		for code, value := range c.values {
+			isMatched[code] = matcher.Matches(value)
+		}
+		rows = slices.DeleteFunc(rows, func(row int) bool {
+			return c.codes == nil && !isMatched[0] || c.codes != nil && !isMatched[c.codes[row]]
+		})
+	}
+	return rows
+}
+
+// estimateSize returns how many series satisfy matchers, and how many groups they form
+// by the labels for which isKept is true.
+func (s *statistics) estimateSize(matchers []*labels.Matcher, isKept func(name string) bool) (seriesCount, groupCount float64) {
+	rows, weight := s.selectRows(matchers), s.totalCount/float64(max(s.rowCount, 1))
+	if len(rows) == 0 {
+		return weight / 2, 1
+	}
+	keys := make([]uint64, len(rows))
+	for name, c := range s.columns {
+		if !isKept(name) {
+			continue
+		}
+		factor := xxh3.HashString(name) | 1
+		for i, row := range rows {
+			keys[i] += factor * uint64(c.codes[row])
+		}
+	}
+	frequencies, singletonCount := make(map[uint64]int), 0.0
+	for _, key := range keys {
+		frequencies[key]++
+	}
+	for _, frequency := range frequencies {
+		if frequency == 1 {
+			singletonCount++
+		}
+	}
+	// The first-order jackknife estimator: the more groups occur once, the more were missed.
+	sampledCount := float64(len(rows))
+	return sampledCount * weight, sampledCount * float64(len(frequencies)) / (sampledCount - singletonCount + singletonCount/weight)
+}
+
+// population is the matchers that select the series of one sample: a metric, or the
+// part of it that a selector pins.
+type population struct {
+	key      string
+	matchers []*labels.Matcher
+}
+
+func findPopulation(matchers []*labels.Matcher, partitionLabel string) population {
+	_, isPinned := compiler.FindPinnedValues(matchers, partitionLabel)
+	if compiler.FindMetricName(matchers) != "" {
+		matchers = slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
+			return matcher.Name != model.MetricNameLabel && (!isPinned || matcher.Name != partitionLabel)
+		})
+	}
+	return population{fmt.Sprint(matchers), matchers}
+}
+
+// loadStatistics samples the populations of a summary that have no statistics, or none
+// that expired less than tolerance ago. After a failure the earlier ones stay.
+func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, target compiler.Summary, tolerance time.Duration) {
+	for _, p := range e.getProfile(target).populations {
+		old, found := e.statistics.Get(p.key)
+		if found && time.Since(old.sampledAt) < old.lifetime+tolerance {
+			continue
+		}
+		_, _, _ = e.samplings.Do(p.key, func() (any, error) {
+			sample, err := e.summaries.SampleSeries(ctx, epoch, summary.Selection{
+				MatcherSets: [][]*labels.Matcher{p.matchers}, MinTime: epoch.Watermark - activeTime.Milliseconds(), MaxTime: epoch.Watermark, Limit: sampleSize,
+			})
+			if err != nil {
+				return nil, err
+			}
+			s := newStatistics(sample)
+			s.sampledAt = time.Now()
+			if found {
+				s.lifetime, s.usedLabels = min(2*old.lifetime, maxSampleAge), old.usedLabels
+			}
+			e.statistics.Put(p.key, s, s.getBytes()+int64(len(p.key)))
+			return nil, nil
+		})
+	}
+}

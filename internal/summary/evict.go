@@ -1,0 +1,125 @@
+package summary
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The functions of this file require o.mutex.
+
+// removeExpired removes the sets and entries that nothing uses any more.
+func (o *owner) removeExpired(now time.Time) {
+	isOwnerless := len(o.service.routing.Load().Owners) == 0
+	for key, e := range o.entries {
+		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > idleTimeout)
+		for _, t := range slices.Backward(e.sets) {
+			if isIdle && len(t.waiters) == 0 || t.isSuperseded() && now.Sub(t.supersededAt) > supersededTime {
+				t.remove()
+			}
+		}
+		if now.Sub(e.failedAt) > demotionTime {
+			e.failure = nil
+		}
+		if len(e.sets) > 0 || e.retainedPanes > 0 || e.failure != nil {
+			continue
+		}
+		e.isRemoved.Store(true)
+		delete(o.entries, key)
+		o.families[e.family] = slices.DeleteFunc(o.families[e.family], func(other *entry) bool { return other == e })
+		if len(o.families[e.family]) == 0 {
+			delete(o.families, e.family)
+		}
+	}
+}
+
+// countBytes returns the size of all tiles, and reports it to the node's budget.
+func (o *owner) countBytes() int64 {
+	var liveBytes, cachedBytes int64
+	for _, e := range o.entries {
+		for _, t := range e.sets {
+			if t.isEvictable() {
+				cachedBytes += t.bytes
+			} else {
+				liveBytes += t.bytes
+			}
+		}
+	}
+	o.liveAccount.Set(liveBytes)
+	o.cacheAccount.Set(cachedBytes)
+	return liveBytes + cachedBytes
+}
+
+func (t *tileSet) isEvictable() bool { return t.retainedPanes == 0 || t.isSuperseded() }
+
+// enforceBudget gives up, as far as necessary and in this order: the tiles outside the
+// plan, the tiles behind the plan's retained panes, and the least valuable placements.
+func (o *owner) enforceBudget() {
+	limit := o.service.GetTileBudget()
+	excess := o.countBytes() - limit
+	if excess <= 0 {
+		return
+	}
+	defer o.countBytes()
+	excess -= o.evictCachedSets(excess)
+	for _, e := range slices.Backward(o.planned) {
+		for _, t := range e.sets {
+			if excess > 0 && !t.isBusy && len(t.waiters) == 0 {
+				excess -= t.bytes
+				t.history.DropPanesBefore(t.epoch.Watermark - e.getRetainedAge() - e.paneWidth)
+				t.publishState(nil)
+				excess += t.bytes
+			}
+		}
+	}
+	isInUse := func(t *tileSet) bool { return t.isBusy || len(t.waiters) > 0 }
+	for _, e := range o.planned {
+		// A set that is in use gives up its older tiles when that ends.
+		for _, t := range e.sets {
+			if isInUse(t) {
+				excess -= t.bytes
+			}
+		}
+	}
+	for _, e := range slices.Backward(o.planned) {
+		if excess > 0 && len(e.sets) > 0 && !slices.ContainsFunc(e.sets, isInUse) {
+			bytes := e.getBytes()
+			o.demoteEntry(e, fmt.Errorf("it needs %d bytes, and the plan exceeds --summary-memory=%d by %d", bytes, o.service.config.SummaryMemory, excess))
+			excess -= bytes
+		}
+	}
+}
+
+func (e *entry) getBytes() (bytes int64) {
+	for _, t := range e.sets {
+		bytes += t.bytes
+	}
+	return bytes
+}
+
+// evictCachedSets removes sets outside the plan, least recently read first, and returns
+// their bytes. Those that reads wait for come last, and are counted but stay until they are read.
+func (o *owner) evictCachedSets(bytes int64) (freedBytes int64) {
+	var victims []*tileSet
+	for _, e := range o.entries {
+		for _, t := range e.sets {
+			if t.isEvictable() {
+				victims = append(victims, t)
+			}
+		}
+	}
+	slices.SortFunc(victims, func(a, b *tileSet) int {
+		return cmp.Or(len(a.waiters)-len(b.waiters), b.supersededAt.Compare(a.supersededAt), a.readAt.Compare(b.readAt))
+	})
+	for _, t := range victims {
+		if freedBytes >= bytes {
+			break
+		}
+		freedBytes += t.bytes
+		if len(t.waiters) == 0 && !t.isFilling {
+			t.remove()
+		}
+	}
+	return freedBytes
+}

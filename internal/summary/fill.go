@@ -1,0 +1,302 @@
+package summary
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+const (
+	// One scan computes at most about maxFillBytes of tables, and maxFillCost for one
+	// read. A larger read takes several, and keeps their tiles even if it times out.
+	maxFillBytes = 512 << 20
+	maxFillCost  = 30 * time.Second
+	// A read waits for a running scan of its metrics for up to 1/fillDelayDivisor of its own
+	// cost, and at most maxFillDelay, to share the next one.
+	fillDelayDivisor = 2
+	maxFillDelay     = 5 * time.Second
+	// maxBackgroundFills bounds the scans that no read waits for.
+	maxBackgroundFills = 2
+)
+
+// fillKey is equal for the requests that can share a scan.
+type fillKey struct {
+	scanKey   string
+	paneWidth int64
+}
+
+// fillRequest asks for tiles that cover the steps of usage at epoch.
+type fillRequest struct {
+	*descriptor
+	epoch    topology.Epoch
+	origin   work.Origin
+	excluded []*tileSet
+	// cost and bytes are estimates, and maxBytes limits the table.
+	cost            time.Duration
+	bytes, maxBytes int64
+
+	// o.mutex guards these. The request is among the waiters of selected, unless it was abandoned before.
+	usage       Usage
+	selected    selectedSet
+	isAbandoned bool
+	counts      work.Counts
+	err         error
+}
+
+func (r *fillRequest) assign(selected selectedSet) {
+	r.selected = selected
+	if !r.isAbandoned {
+		selected.waiters[r.epoch]++
+	}
+}
+
+// fill is one summary's part of a scan.
+type fill struct {
+	entry           *entry
+	panes           matrix.Steps
+	bytes, maxBytes int64
+	set             *tileSet
+	requests        []*fillRequest
+}
+
+// requestFill computes the newest steps of request, unless they can have no tiles.
+func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillRequest) error {
+	usage := &request.usage
+	if usage.PaneWidth == 0 {
+		return nil
+	}
+	request.origin, request.maxBytes = work.GetOrigin(ctx), getTableLimit(r.options.MaxBytes)
+	request.cost, request.bytes = o.service.getPolicy().EstimateScan(ctx, r.epoch, *usage)
+	for usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
+		half := *usage
+		half.Steps = half.Steps.Slice(half.Steps.Count/2, half.Steps.Count)
+		cost, bytes := o.service.getPolicy().EstimateScan(ctx, r.epoch, half)
+		// With a long window, each part would cost almost as much as the whole.
+		if request.bytes <= o.getFillBytes() && cost > request.cost*2/3 {
+			break
+		}
+		*usage, request.cost, request.bytes = half, cost, bytes
+	}
+	if err := o.fills.submit(ctx, fillKey{r.scanKey, usage.PaneWidth}, request, min(request.cost/fillDelayDivisor, maxFillDelay)); err != nil {
+		return err
+	}
+	return request.err
+}
+
+// getFillBytes returns the size of the tables of one scan.
+func (o *owner) getFillBytes() int64 { return min(maxFillBytes, o.service.config.Budget.GetLimit()/32) }
+
+// runFills computes the tiles of requests in one scan, at the oldest of their epochs.
+// The new sets then advance through the others.
+func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
+	var usages []Usage
+	requests = slices.DeleteFunc(requests, func(r *fillRequest) bool {
+		routes := o.listRoutes(r.descriptor)
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.selectSet(r, routes)
+		if r.selected.tileSet == nil {
+			usages = append(usages, r.usage)
+		}
+		return r.selected.tileSet != nil
+	})
+	if len(requests) == 0 {
+		return
+	}
+	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
+	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
+	o.computeFills(work.WithOrigin(ctx, requests[0].origin), epoch, fills)
+	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
+}
+
+// planFills creates a set for each distinct source, and assigns it to its requests.
+func (o *owner) planFills(epoch topology.Epoch, requests []*fillRequest, sources []Source) (fills []*fill) {
+	descriptors, derivations := make([]*descriptor, len(requests)), map[*fillRequest]compiler.Derivation{}
+	for i, r := range requests {
+		if form := r.getPaneForm(r.usage.Steps); form != nil && sources[i].Summary.Equal(r.summary) {
+			sources[i] = *form
+		}
+		if derivation, isDerivable := r.deriveFrom(sources[i]); isDerivable {
+			derivations[r] = derivation
+		} else {
+			sources[i] = r.usage.Source
+		}
+		descriptors[i] = o.service.getDescriptor(sources[i].Summary)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for i, r := range requests {
+		e := o.addEntry(descriptors[i], sources[i].PaneWidth)
+		if e.failure != nil {
+			continue
+		}
+		end := cell.AlignDown(min(r.usage.Steps.End(), epoch.Watermark), e.paneWidth)
+		panes := cell.GetPanes(min(r.usage.Steps.Start-getReach(derivations[r]), end), end, e.paneWidth)
+		fills = append(fills, &fill{entry: e, panes: panes, bytes: r.bytes, maxBytes: r.maxBytes, requests: []*fillRequest{r}})
+	}
+	fills = uniteFills(fills)
+	for _, f := range fills {
+		f.createSet(epoch, 0)
+		for _, r := range f.requests {
+			f.set.fillCost = max(f.set.fillCost, r.cost)
+			f.entry.markAge(r.epoch.Watermark-f.panes.Start, time.Now())
+			r.assign(selectedSet{f.set, derivations[r]})
+		}
+	}
+	return fills
+}
+
+// uniteFills gives fills of similar panes the same ones, since only those share a scan,
+// and then joins the equal fills. None grows to over twice its panes.
+func uniteFills(fills []*fill) (united []*fill) {
+	slices.SortStableFunc(fills, func(a, b *fill) int { return b.panes.Count - a.panes.Count })
+	var ranges []matrix.Steps
+	rangeIndexes := make([]int, len(fills))
+	for i, f := range fills {
+		index := slices.IndexFunc(ranges, func(r matrix.Steps) bool {
+			return r.Interval == f.panes.Interval && r.Unite(f.panes).Count <= 2*f.panes.Count
+		})
+		if index < 0 {
+			index, ranges = len(ranges), append(ranges, f.panes)
+		}
+		rangeIndexes[i], ranges[index] = index, ranges[index].Unite(f.panes)
+	}
+	for i, f := range fills {
+		f.panes = ranges[rangeIndexes[i]]
+		if index := slices.IndexFunc(united, func(other *fill) bool { return other.entry == f.entry && other.panes == f.panes }); index >= 0 {
+			united[index].requests, united[index].bytes = append(united[index].requests, f.requests...), max(united[index].bytes, f.bytes)
+		} else {
+			united = append(united, f)
+		}
+	}
+	return united
+}
+
+// createSet requires o.mutex.
+func (f *fill) createSet(epoch topology.Epoch, cost time.Duration) {
+	f.set = f.entry.addSet(epoch, f.panes.Count)
+	f.set.panes, f.set.isBusy, f.set.isFilling, f.set.fillCost = []matrix.Steps{f.panes}, true, true, cost
+}
+
+// computeFills evaluates fills, in as few scans as memory allows, and loads their sets.
+func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
+	for len(fills) > 0 {
+		batch := evaluation{epoch: epoch, hedgeDelay: readHedgeDelay}
+		for _, f := range fills {
+			if len(batch.requests) > 0 && batch.expectedBytes+f.bytes > o.getFillBytes() {
+				break
+			}
+			batch.expectedBytes += f.bytes
+			batch.requests = append(batch.requests, operator.Request{Summary: f.entry.summary, Steps: f.panes, Partitions: f.entry.partitions, MaxBytes: f.maxBytes})
+		}
+		merged := o.service.evaluate(ctx, batch)
+		runParallel(len(batch.requests), maxConcurrentMerges, func(i int) { o.finishFill(fills[i], epoch, merged.results[i], merged.epochBounds) })
+		fills = fills[len(batch.requests):]
+	}
+}
+
+func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result, bounds epochBounds) {
+	t := f.set
+	if result.Err == nil {
+		t.history.Load(result.Table, epoch.Number)
+		result.Work[work.CellsMerged] += countCells(result.Table)
+	}
+	o.service.metrics.fillCost.Add(result.Work.GetCost().Seconds())
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	defer syncutil.Signal(o.wake)
+	for _, r := range f.requests {
+		r.counts, r.err = result.Work.Scale(1/float64(len(f.requests))), result.Err
+	}
+	t.costs.Fills += result.Work.GetCost()
+	t.isBusy, t.isFilling = false, false
+	if result.Err == nil {
+		t.setValidity(bounds.getValidity(t.descriptor))
+	}
+	t.publishState(result.Err)
+	if isTransient(result.Err) {
+		t.remove()
+	} else if result.Err != nil {
+		o.demoteEntry(t.entry, result.Err)
+	}
+}
+
+// The rest of this file requires o.mutex.
+
+func (t *tileSet) setValidity(v validity) { t.validity, t.minTime = v, max(t.minTime, v.minTime) }
+
+func (e *entry) isFilling() bool {
+	return slices.ContainsFunc(e.sets, func(t *tileSet) bool { return t.isFilling })
+}
+
+// findMissingPanes returns the newest run of retained panes that no set of an entry will cover.
+func (o *owner) findMissingPanes(e *entry) matrix.Steps {
+	epoch := o.getNewestEpoch()
+	panes := cell.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark, e.paneWidth)
+	for {
+		start, end := 0, panes.Count
+		for _, t := range e.sets {
+			if from, to := t.findCovered(epoch, panes, 0); to == panes.Count && !t.isSuperseded() {
+				end = min(end, from)
+			} else if !t.isSuperseded() {
+				start = max(start, to)
+			}
+		}
+		if end == panes.Count {
+			return panes.Slice(start, end)
+		}
+		panes.Count = end
+	}
+}
+
+// startPlannedFills computes the missing panes of the plan, most valuable first, and ends
+// the retirement of the entries whose family has none.
+func (o *owner) startPlannedFills() {
+	var due []*fill
+	isWarming := map[family]bool{}
+	for _, e := range o.planned {
+		if o.getState(e) != StateWarming {
+			continue
+		}
+		isWarming[e.family] = true
+		if !e.isFilling() && len(o.epochs) > 0 {
+			due = append(due, &fill{entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
+		}
+	}
+	for _, e := range o.entries {
+		e.isRetiring = e.isRetiring && isWarming[e.family]
+	}
+	for len(due) > 0 && o.backgroundFillCount < maxBackgroundFills {
+		epoch, scanKey := o.getNewestEpoch(), due[0].entry.scanKey
+		fills := uniteFills(slices.DeleteFunc(slices.Clone(due), func(f *fill) bool { return f.entry.scanKey != scanKey }))
+		due = slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey == scanKey })
+		for _, f := range fills {
+			f.createSet(epoch, maxFillCost)
+		}
+		o.backgroundFillCount++
+		o.service.tasks.start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
+	}
+}
+
+// runPlannedFills acquires o.mutex.
+func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
+	for _, f := range fills {
+		_, f.bytes = o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
+	}
+	o.computeFills(ctx, epoch, fills)
+	if len(fills[0].set.history.ListPanes()) == 0 {
+		syncutil.Sleep(ctx, failureDelay)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.backgroundFillCount--
+	syncutil.Signal(o.wake)
+}

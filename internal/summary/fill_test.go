@@ -1,0 +1,141 @@
+package summary
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// sharingPolicy computes every read from one source, and lets reads wait for each other.
+type sharingPolicy struct {
+	exactPolicy
+	source Source
+}
+
+func (sharingPolicy) EstimateScan(context.Context, topology.Epoch, Usage) (time.Duration, int64) {
+	return maxFillCost, 0
+}
+
+func (p sharingPolicy) ChooseSources(usages []Usage) []Source {
+	return slices.Repeat([]Source{p.source}, len(usages))
+}
+
+func TestFirstReadLeavesTilesThatThePlanKeeps(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c.setOwners(2)
+	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
+	fillCost := c.nodes[1].ListStatuses()[0].Costs.Fills
+	c.countOpens()
+	c.closePanes(2)
+	require.Zero(t, c.countOpens(), "a summary that was read once does not advance")
+	requireConstant(t, c.nodes[2].readLast(summary, 10), 0, sumsByService...)
+	c.maintain(2, 10, summary)
+	require.Equal(t, fillCost, c.nodes[1].ListStatuses()[0].Costs.Fills)
+}
+
+func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
+	c, shared := newTestCluster(t, nil), compileSummary(t, `sum by (service, zone) (load)`)
+	c.setOwners(2)
+	c.nodes[1].SetPolicy(sharingPolicy{source: Source{shared, paneWidth}})
+	unblock := c.blockOpens()
+	ctx, cancel := context.WithCancel(t.Context())
+	canceled := make(chan Result)
+	go func() {
+		canceled <- c.nodes[0].Read(ctx, c.epoch, []Read{{Summary: shared, Steps: c.getLastSteps(10)}}, ReadOptions{})[0]
+	}()
+	waitUntil(t, func() bool { return len(c.nodes[1].ListStatuses()) > 0 })
+	cancel()
+	require.ErrorIs(t, (<-canceled).Err, context.Canceled)
+	c.applyBarrier(1)
+	unblock()
+	waitUntil(t, func() bool { return c.nodes[1].ListStatuses()[0].Bytes > 0 })
+	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum by (service) (load)`), 10), 0, sumsByService...)
+	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum(load{zone="1"})`), 10), 0, 144)
+}
+
+func TestBatcherJoinsTheRequestsThatArriveDuringABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks, batches := newTaskGroup(), make(chan []int, 4)
+		defer tasks.stop()
+		b := batcher[string, int]{tasks: tasks, queues: map[string]*batchQueue[int]{}, run: func(_ context.Context, requests []int) {
+			batches <- requests
+			time.Sleep(time.Second)
+		}}
+		var submissions sync.WaitGroup
+		for request, delay := range []time.Duration{time.Minute, time.Minute, time.Millisecond, time.Minute} {
+			submissions.Go(func() { _ = b.submit(t.Context(), "load", request, delay) })
+			synctest.Wait()
+		}
+		submissions.Wait()
+		require.Equal(t, [][]int{{0}, {2}, {1, 3}}, [][]int{<-batches, <-batches, <-batches})
+		require.Empty(t, b.queues)
+	})
+}
+
+func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
+	const stepCount = 200
+	damageFiles := func(damage func(data []byte) []byte) func(*testCluster, *Config) {
+		return func(_ *testCluster, config *Config) {
+			paths, err := filepath.Glob(filepath.Join(config.Directory, "*"))
+			require.NoError(t, err)
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(path, damage(data), 0o600))
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		change       func(*testCluster, *Config)
+		areFilesUsed bool
+	}{
+		"late sample": {func(c *testCluster, _ *Config) { c.append(newHostSeries("load", 1), c.epoch.Watermark-39*paneWidth, 7) }, true},
+		"old sample of another metric": {func(c *testCluster, _ *Config) {
+			c.appendWithFlags(newHostSeries("other", 1), c.epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
+		}, true},
+		"old sample": {func(c *testCluster, _ *Config) {
+			c.appendWithFlags(newHostSeries("load", 1), c.epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
+		}, false},
+		"other cluster": {func(_ *testCluster, config *Config) { config.ClusterID = "other" }, false},
+		"truncated":     {damageFiles(func(data []byte) []byte { return data[:len(data)/2] }), false},
+		"flipped bit": {damageFiles(func(data []byte) []byte {
+			data[len(data)/2] ^= 1
+			return data
+		}), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, summary := newSizedCluster(t, 2, 4, nil), compileSummary(t, `sum by (service) (load)`)
+			c.closePanes(stepCount)
+			c.maintain(2, stepCount, summary)
+			node := c.nodes[1]
+			node.Close()
+			node.config.Directory = t.TempDir()
+			require.NoError(t, (&tileFiles{owner: node.owner, savedEpochs: map[string]uint64{}}).saveTiles(t.Context()))
+
+			config := node.config
+			test.change(c, &config)
+			node.Service = New(config)
+			t.Cleanup(node.Close)
+			c.setOwners(2)
+			c.applyBarrier(1)
+			read := Read{Summary: summary, Steps: c.getLastSteps(stepCount)}
+			result := c.nodes[0].readAt(c.epoch, read)
+			c.requireRebuildEquals(c.epoch, read, result)
+			if test.areFilesUsed {
+				require.Less(t, result.RebuiltSteps, stepCount/2)
+			} else {
+				require.Equal(t, stepCount, result.RebuiltSteps)
+			}
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+)
+
+// State is the state of a Source on its owner.
+type State string
+
+// The states of a Source.
+const (
+	// StateCached means that the summary is not in the Plan. Its tiles advance only for a read, and may be evicted.
+	StateCached State = "cached"
+	// StateWarming means that the summary does not cover its retained panes yet.
+	StateWarming State = "warming"
+	// StateWarm means that the summary covers its retained panes and advances at every epoch.
+	StateWarm State = "warm"
+	// StateRetiring means that the summary has left the Plan, and advances until its replacements are warm.
+	StateRetiring State = "retiring"
+	// StateDemoted means that the owner dropped the summary because its
+	// evaluation failed or it exceeded the memory budget.
+	StateDemoted State = "demoted"
+)
+
+// Costs is the cumulative counted work for one Source, on all nodes.
+type Costs struct {
+	// PaneCount counts the panes that advances appended, and Panes is their cost.
+	PaneCount int
+	Panes     time.Duration
+	// Corrections is the cost of late samples, and Fills that of missing tiles.
+	Corrections, Fills time.Duration
+}
+
+// Status describes one Source on its owner.
+type Status struct {
+	// Placement has no retained panes unless the summary is in the Plan.
+	Placement Placement
+	State     State
+	// DemotionReason is the error text for StateDemoted.
+	DemotionReason string
+	// Epoch is the number of the newest epoch that the tiles reflect.
+	Epoch uint64
+	// Bytes is the size of HeldPanes panes of GroupCount groups.
+	Bytes                 int64
+	HeldPanes, GroupCount int
+	Costs                 Costs
+}
+
+// getState requires o.mutex.
+func (o *owner) getState(e *entry) State {
+	switch {
+	case e.failure != nil:
+		return StateDemoted
+	case e.isRetiring:
+		return StateRetiring
+	case e.retainedPanes == 0:
+		return StateCached
+	case e.isFilling() || o.findMissingPanes(e).Count > 0:
+		return StateWarming
+	}
+	return StateWarm
+}
+
+// ListStatuses describes the sources on this node, oldest first.
+func (s *Service) ListStatuses() (statuses []Status) {
+	o := s.owner
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, e := range slices.SortedFunc(maps.Values(o.entries), func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) }) {
+		status := Status{Placement: Placement{e.getSource(), e.retainedPanes}, State: o.getState(e), Costs: e.costs}
+		if e.failure != nil {
+			status.DemotionReason = e.failure.Error()
+		}
+		if len(e.sets) > 0 {
+			largest := slices.MaxFunc(e.sets, func(a, b *tileSet) int { return cmp.Compare(a.bytes, b.bytes) })
+			status.Epoch, status.Bytes, status.GroupCount = largest.epoch.Number, largest.bytes, largest.groupCount
+			for _, run := range largest.panes {
+				status.HeldPanes += run.Count
+			}
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// WaitWarm waits until no summary of this node is warming. Their tiles are
+// computed after the first call of Advance.
+func (s *Service) WaitWarm(ctx context.Context) error {
+	o := s.owner
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for slices.ContainsFunc(o.planned, func(e *entry) bool { return o.getState(e) == StateWarming }) {
+		if err := o.waitFor(ctx, o.dispatched); err != nil {
+			return err
+		}
+	}
+	return nil
+}
