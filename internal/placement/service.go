@@ -3,8 +3,8 @@
 //
 // # Contract
 //
-// Every node runs one Service. All reads of a metric go to one owner, so each node
-// plans by itself, from its own reads and within its own budget. Only the mode is
+// Every node runs one Service. All reads that can share a summary go to one owner, so each
+// node plans by itself, from its own reads and within its own budget. Only the mode is
 // replicated.
 //
 // Prices come from counted work and from samples of the series index, never from elapsed

@@ -5,7 +5,7 @@
 //
 // Every node runs one Service, in three roles: it reads for local queries,
 // evaluates its partition replicas for other nodes, and owns the tiles of the
-// metrics that the Routing hashes to it.
+// summaries that the Routing hashes to it.
 //
 //   - Every fan-out uses exactly one reply for each partition, or fails with an
 //     error that names the missing partitions. Any replica gives the same bytes,
