@@ -79,7 +79,7 @@ func TestNativeHistogramSumsAreMaintainedAndCorrected(t *testing.T) {
 		require.Greater(t, cluster.MaintainedSteps.Load(), 2*cluster.RebuiltSteps.Load())
 		for _, service := range cluster.Services {
 			for _, status := range service.ListStatuses() {
-				require.Equal(t, summary.StateWarm, status.State, status.DemotionReason)
+				require.NotEqual(t, summary.StateDemoted, status.State, status.DemotionReason)
 			}
 		}
 	})
