@@ -77,18 +77,18 @@ type groupResolver struct {
 	job         *job
 	accumulator *accumulator
 	numbers     []int32 // per row, in the dictionary
-	dictionary  []labels.Labels
+	dictionary  groupList
 }
 
 func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
 	numbers := w.binder.getGroupNumbers(j.groupsIndex)
 	dictionary := j.listGroups()
-	a.extendTableGroups(len(dictionary))
+	a.extendTableGroups(len(dictionary.entries))
 	return groupResolver{j, a, numbers, dictionary}
 }
 
 // listGroups returns the dictionary of the job's grouping, as far as shards are bound.
-func (j *job) listGroups() []labels.Labels {
+func (j *job) listGroups() groupList {
 	return j.family.program.shapes[j.groupsIndex].dictionary.listGroups()
 }
 
@@ -103,7 +103,7 @@ func (r *groupResolver) resolveGroup(row int) (int32, error) {
 	if *entry != 0 {
 		return *entry - 1, nil
 	}
-	group, err := r.accumulator.createGroup(r.job, r.dictionary[r.numbers[row]])
+	group, err := r.accumulator.createGroup(r.job, r.dictionary.getLabels(r.numbers[row]))
 	if *entry = int32(group + 1); group < 0 {
 		*entry = -1
 	}
@@ -247,15 +247,9 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 // scanSeries visits each of w.ids in the windows of steps, and counts that at the given cost.
 func (w *worker) scanSeries(reader *store.Reader, spec window.Spec, cost window.Cost, steps matrix.Steps, visit func(row int, samples *store.Samples)) error {
 	var size window.ScanSize
-	var token uint64
 	minTime, maxTime := spec.GetSampleRange(steps)
 	err := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
-		if samples.Token != token {
-			size.AddBatch(samples)
-		} else {
-			size.SeriesCount, size.SampleCount = size.SeriesCount+1, size.SampleCount+len(samples.Values)
-		}
-		token = samples.Token
+		size.AddSeries(samples)
 		visit(row, samples)
 	})
 	w.binder.work.addScan(size)

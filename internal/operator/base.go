@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 )
 
 // baseSet is the selectors whose series, together, are the series of a family.
@@ -56,21 +57,50 @@ func (s baseSet) removeImplied(matchers []*labels.Matcher) []*labels.Matcher {
 	})
 }
 
-// includes reports whether each base of other has all matchers of some base of s.
+// includesBase reports whether narrow has all matchers of wide.
+func includesBase(wide, narrow []*labels.Matcher) bool {
+	return !slices.ContainsFunc(wide, func(matcher *labels.Matcher) bool { return !compiler.ContainsMatcher(narrow, matcher) })
+}
+
+// includes reports whether each base of other is included in some base of s.
 func (s baseSet) includes(other baseSet) bool {
-	return !slices.ContainsFunc(other.bases, func(narrow []*labels.Matcher) bool {
-		return !slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool {
-			return !slices.ContainsFunc(wide, func(matcher *labels.Matcher) bool { return !compiler.ContainsMatcher(narrow, matcher) })
-		})
+	return s.id == other.id || !slices.ContainsFunc(other.bases, func(narrow []*labels.Matcher) bool {
+		return !slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool { return includesBase(wide, narrow) })
 	})
 }
 
-// selectSeries returns, ascending, the series that also satisfy extra.
-func (s baseSet) selectSeries(reader *store.Reader, samples timeRange, extra ...*labels.Matcher) (ids []store.SeriesID) {
-	for _, base := range s.bases {
-		ids = uniteSorted(ids, reader.Select(append(slices.Clip(base), extra...), samples.minTime, samples.maxTime))
+// removeIncluded returns s without the bases that have all matchers of another, and more.
+func (s baseSet) removeIncluded() baseSet {
+	return newBaseSet(slices.DeleteFunc(slices.Clone(s.bases), func(narrow []*labels.Matcher) bool {
+		return slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool { return includesBase(wide, narrow) && !includesBase(narrow, wide) })
+	}))
+}
+
+// selectSeries returns the series that also satisfy extra.
+func (s baseSet) selectSeries(reader *store.Reader, samples timeRange, extra ...*labels.Matcher) runs.List {
+	lists := make([]runs.List, len(s.bases))
+	for i, base := range s.bases {
+		selection := store.NewSelection(slices.Concat(base, extra))
+		reader.UpdateSelection(selection, samples.minTime, samples.maxTime)
+		lists[i] = selection.Runs
 	}
-	return ids
+	return runs.Unite(lists)
+}
+
+// appendSetMatcher appends a matcher of the given values. It omits one whose pattern
+// is too large, which only makes a selection wider.
+func appendSetMatcher(matchers []*labels.Matcher, name string, values map[string]bool) []*labels.Matcher {
+	texts := slices.Sorted(maps.Keys(values))
+	if len(texts) == 1 {
+		return append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, texts[0]))
+	}
+	for i, text := range texts {
+		texts[i] = regexp.QuoteMeta(text)
+	}
+	if matcher, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(texts, "|")); err == nil {
+		return append(matchers, matcher)
+	}
+	return matchers
 }
 
 // restrictToGroups returns the selectors of x with matchers that exclude most
@@ -80,7 +110,7 @@ func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel str
 	for _, group := range groups {
 		group.Range(func(label labels.Label) {
 			// A row has the partition label of its series, and all others if it is one series.
-			if label.Name == partitionLabel || !x.needsInstances && !schema.IsMetadataLabel(label.Name) {
+			if label.Name == partitionLabel || x.shardKey == nil && !schema.IsMetadataLabel(label.Name) {
 				names[label.Name] = true
 			}
 		})
@@ -89,12 +119,9 @@ func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel str
 	for name := range names {
 		values := map[string]bool{}
 		for _, group := range groups {
-			values[regexp.QuoteMeta(group.Get(name))] = true
+			values[group.Get(name)] = true
 		}
-		// A pattern that is too large only makes the selection wider.
-		if matcher, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(slices.Sorted(maps.Keys(values)), "|")); err == nil {
-			extra = append(extra, matcher)
-		}
+		extra = appendSetMatcher(extra, name, values)
 	}
 	var selectors [][]*labels.Matcher
 	for _, base := range x.selectors.bases {
@@ -110,41 +137,4 @@ func matchSeries(reader *store.Reader, id store.SeriesID, matchers []*labels.Mat
 		}
 	}
 	return true
-}
-
-// uniteSorted returns the union of two ascending sets. It may be one of them.
-func uniteSorted(a, b []store.SeriesID) []store.SeriesID {
-	if len(a) == 0 {
-		return b
-	} else if len(b) == 0 {
-		return a
-	}
-	result := make([]store.SeriesID, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		next := min(a[0], b[0])
-		result = append(result, next)
-		if a[0] == next {
-			a = a[1:]
-		}
-		if b[0] == next {
-			b = b[1:]
-		}
-	}
-	return append(append(result, a...), b...)
-}
-
-// subtractSorted returns the elements of the ascending set a that are not in b.
-func subtractSorted(a, b []store.SeriesID) (result []store.SeriesID) {
-	if len(b) == 0 {
-		return a
-	}
-	for _, id := range a {
-		for len(b) > 0 && b[0] < id {
-			b = b[1:]
-		}
-		if len(b) == 0 || b[0] != id {
-			result = append(result, id)
-		}
-	}
-	return result
 }

@@ -228,8 +228,8 @@ func getMedian(durations []time.Duration) float64 {
 	return float64(durations[len(durations)/2])
 }
 
-func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Summary, lookaheadBytes int64) {
-	evaluator := operator.New(operator.Config{Workers: 1, LookaheadBytes: lookaheadBytes})
+func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Summary) {
+	evaluator := operator.New(operator.Config{Workers: 1})
 	defer evaluator.Close()
 	var durations, costs []time.Duration
 	var seriesCount int
@@ -273,11 +273,9 @@ func (p *partitionBenchmark) runRepeatedly(b *testing.B, requests []operator.Req
 func BenchmarkPartition(b *testing.B) {
 	p := loadPartition(b)
 	alerts, all := p.listSummaries(b, true, querymix.Alert), p.listSummaries(b, true, querymix.Alert, querymix.Service, querymix.Fleet)
-	b.Run("pane/exact-rules", func(b *testing.B) { p.runPaneCloses(b, p.listSummaries(b, false, querymix.Alert), 0) })
-	b.Run("pane/alerts", func(b *testing.B) { p.runPaneCloses(b, alerts, 0) })
-	b.Run("pane/alerts-full-scans", func(b *testing.B) { p.runPaneCloses(b, alerts, -1) })
-	b.Run("pane/mix", func(b *testing.B) { p.runPaneCloses(b, all, 0) })
-	b.Run("pane/full-scans", func(b *testing.B) { p.runPaneCloses(b, all, -1) })
+	b.Run("pane/exact-rules", func(b *testing.B) { p.runPaneCloses(b, p.listSummaries(b, false, querymix.Alert)) })
+	b.Run("pane/alerts", func(b *testing.B) { p.runPaneCloses(b, alerts) })
+	b.Run("pane/mix", func(b *testing.B) { p.runPaneCloses(b, all) })
 	b.Run("correction", func(b *testing.B) {
 		panels := p.listSummaries(b, true, querymix.Service, querymix.Fleet)
 		p.runRepeatedly(b, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(0, 241)}))

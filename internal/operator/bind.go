@@ -15,6 +15,7 @@ type binding struct {
 	// the dictionary, unless narrowNumbers can hold them.
 	indexes       []int32
 	narrowNumbers []uint16
+	dictionary    *dictionary
 	mapping       vector.Mapping
 	binary        vector.Binding
 	err           error
@@ -65,10 +66,8 @@ type binder struct {
 	reader   *store.Reader
 	ids      []store.SeriesID
 	bindings []*binding
-	// addedBytes is the size of the bindings made, and isPrefetched says that the
-	// labels of ids have been requested.
-	addedBytes   int64
-	isPrefetched bool
+	// The bindings have grown by addedBytes, and the dictionaries by addedGroupBytes.
+	addedBytes, addedGroupBytes int64
 	// work counts for the job that is being evaluated. Between jobs it is sharedWork.
 	work       *workCounter
 	sharedWork workCounter
@@ -76,6 +75,7 @@ type binder struct {
 	rows               []shapeRows
 	buffer             []labels.Label
 	hashes             []identity
+	encodedLabels      []byte
 	hasher             vector.Hasher
 	labelTable         store.LabelTable
 	labelColumns       []labelColumn
@@ -96,14 +96,14 @@ func (r *shapeRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 }
 
 func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, bindings []*binding) {
-	b.program, b.reader, b.ids, b.bindings, b.addedBytes, b.isPrefetched = p, reader, ids, bindings, 0, false
-	b.work, b.sharedWork = &b.sharedWork, workCounter{}
+	b.program, b.reader, b.ids, b.bindings, b.addedBytes = p, reader, ids, bindings, 0
+	b.work, b.sharedWork, b.addedGroupBytes = &b.sharedWork, workCounter{}, 0
 	for len(b.rows) < len(p.shapes) {
 		b.rows = append(b.rows, shapeRows{b, len(b.rows)})
 	}
 }
 
-// detach drops every reference to the reader and to its mapped files.
+// detach drops every reference to the reader and to its labels.
 func (b *binder) detach() {
 	b.program, b.reader, b.ids, b.bindings = nil, nil, nil, nil
 	clear(b.buffer[:cap(b.buffer)])
@@ -114,8 +114,7 @@ func (b *binder) detach() {
 	b.labelTable.Clear()
 }
 
-// readLabels is vector.Rows.ReadLabels for a shape. The strings are valid only
-// while the reader is open.
+// readLabels is vector.Rows.ReadLabels for a shape.
 func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels.Label {
 	s, bound := &b.program.shapes[shapeIndex], b.getBinding(shapeIndex)
 	switch s.kind {
@@ -135,7 +134,8 @@ func (b *binder) copyLabels(shapeIndex, row int) labels.Labels {
 }
 
 func (b *binder) getBinding(shapeIndex int) *binding {
-	if bound := b.bindings[b.program.shapes[shapeIndex].slot]; bound != nil {
+	s := &b.program.shapes[shapeIndex]
+	if bound := b.bindings[s.slot]; bound != nil && bound.dictionary == s.dictionary {
 		return bound
 	}
 	return b.bindShape(shapeIndex)
@@ -154,7 +154,7 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 	case groupShape:
 		bound = b.bindGroups(shapeIndex)
 	}
-	if bound.rowCount == 0 && bound.err == nil && bound.binary == nil {
+	if bound.rowCount == 0 && bound.err == nil && bound.binary == nil && bound.dictionary == nil {
 		bound = emptyBinding
 	}
 	b.bindings[s.slot] = bound
@@ -162,25 +162,16 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 	return bound
 }
 
-func (b *binder) prefetchLabels() {
-	if !b.isPrefetched && len(b.ids) <= maxShardSeries {
-		b.isPrefetched = true
-		b.reader.PrefetchLabels(b.ids)
-	}
-}
-
 func (b *binder) bindRelabel(s *programShape) *binding {
 	input := &b.rows[s.inputIndexes[0]]
 	if s.isOneToOne() || input.RowCount() <= 1 {
 		return getIdentityBinding(input.RowCount())
 	}
-	b.prefetchLabels()
 	mapping := vector.BindMapping(input, s.transform)
 	return &binding{rowCount: mapping.OutputCount, mapping: mapping}
 }
 
 func (b *binder) bindBinary(s *programShape) *binding {
-	b.prefetchLabels()
 	binary, err := vector.BindBinary(s.operation, s.matching, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
 	if err != nil {
 		return &binding{err: err}

@@ -8,201 +8,126 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/topology"
 )
 
 const (
 	sweepInterval = 20 * time.Second
-	// idleTimeout is how long an unused family, layout or shape is kept.
-	idleTimeout = 5 * time.Minute
-	// minDictionaryLifetime is the least age at which a group dictionary is built
-	// anew, to drop the groups that have ended. The greatest is twice as much.
-	minDictionaryLifetime = 2 * time.Hour
+	// idleTimeout is how long an unused family, layout or shape is kept. It exceeds
+	// 5 minutes, which is a common interval of rules with long windows.
+	idleTimeout = 6 * time.Minute
 )
 
-// stateKey identifies the families that can share shards.
-type stateKey struct {
-	bases          identity
-	needsInstances bool
-}
-
-// shapeSlot is the position of one shape in the bindings of every shard.
-type shapeSlot struct {
-	index      int
-	dictionary *dictionary // only for a groupShape
-	// The slot is removed when either deadline has passed.
-	idleDeadline, ageDeadline time.Time
-}
-
-// familyState is what a family keeps between calls.
-type familyState struct {
-	// userCount and lastUsed are guarded by bindingCache.mutex.
-	userCount int
-	lastUsed  time.Time
-	// bytes and lookaheadBytes are as of the last sweep.
-	bytes, lookaheadBytes int64
-
-	mutex       sync.Mutex
-	layouts     map[topology.PartitionID]*layout
-	slots       map[identity]*shapeSlot
-	freeIndexes []int
-}
-
-func (s *familyState) getLayout(partition topology.PartitionID) *layout {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.layouts[partition] == nil {
-		s.layouts[partition] = &layout{}
-	}
-	return s.layouts[partition]
-}
-
-// assignSlots gives the shapes of a program their cached positions and dictionaries.
-func (s *familyState) assignSlots(p *program, now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for i := range p.shapes {
-		use := &p.shapes[i]
-		slot := s.slots[use.id]
-		if slot == nil {
-			slot = &shapeSlot{index: len(s.slots), dictionary: use.dictionary, ageDeadline: now.Add(minDictionaryLifetime + rand.N(minDictionaryLifetime))}
-			if last := len(s.freeIndexes) - 1; last >= 0 {
-				slot.index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
-			}
-			s.slots[use.id] = slot
-		}
-		slot.idleDeadline = now.Add(idleTimeout)
-		use.slot, use.dictionary = slot.index, slot.dictionary
-	}
-	p.slotCount = len(s.slots) + len(s.freeIndexes)
-}
-
-// sweep removes what has expired and sets bytes. No call may be using s.
-func (s *familyState) sweep(now time.Time) {
-	s.bytes, s.lookaheadBytes = 0, 0
-	var freed []int
-	for id, slot := range s.slots {
-		if now.After(slot.idleDeadline) || slot.dictionary != nil && now.After(slot.ageDeadline) {
-			freed = append(freed, slot.index)
-			delete(s.slots, id)
-		} else if slot.dictionary != nil {
-			s.bytes += slot.dictionary.bytes
-		}
-	}
-	s.freeIndexes = append(s.freeIndexes, freed...)
-	for partition, l := range s.layouts {
-		if now.Sub(l.lastUsed) > idleTimeout {
-			delete(s.layouts, partition)
-			continue
-		}
-		for _, shard := range l.sharder.shards {
-			shard.removeBindings(freed)
-			shard.lookaheads = slices.DeleteFunc(shard.lookaheads, func(cached *cachedLookahead) bool { return now.Sub(cached.lastUsed) > lookaheadIdleTimeout })
-			for _, cached := range shard.lookaheads {
-				s.lookaheadBytes += cached.bytes
-			}
-		}
-		s.bytes += l.measureBytes()
-	}
-}
-
-func (s *shard) removeBindings(indexes []int) {
-	for _, index := range indexes {
-		if index < len(s.bindings) && s.bindings[index] != nil {
-			s.bytes.Add(-s.bindings[index].measureBytes())
-			s.bindings[index] = nil
-		}
-	}
-}
-
-// bindingCache holds the states of recurring families. While it is over its
-// limit it admits no new family, which is then bound anew on every call.
+// bindingCache holds the states of recurring families. While it is full it admits no
+// new family, which is then bound anew on every call.
 type bindingCache struct {
 	limit int64
-	// The sizes are measured by each sweep, and increased by additions in between.
-	bytes, lookaheadBytes atomic.Int64
+	// account holds all bytes, of which lookaheadBytes are a part. Each sweep measures
+	// both, and additions in between increase them.
+	account        *budget.Account
+	lookaheadBytes atomic.Int64
 	// failure is the cause of the last discard, or nil.
 	failure atomic.Pointer[error]
+	// sweepMutex allows one sweep at a time.
+	sweepMutex sync.Mutex
 
 	mutex    sync.Mutex
 	states   map[stateKey]*familyState
-	timer    *time.Timer // nil while states is empty
+	timer    *time.Timer // nil while there is nothing to sweep
 	isClosed bool
 }
 
-func newBindingCache(limit int64) *bindingCache {
-	return &bindingCache{limit: limit, states: map[stateKey]*familyState{}}
+func newBindingCache(memory *budget.Budget, limit int64) *bindingCache {
+	c := &bindingCache{limit: limit, states: map[stateKey]*familyState{}}
+	c.account = memory.NewCacheAccount("bindings and lookaheads", func(bytes int64) { c.sweep(time.Now(), c.account.GetUsedBytes()-bytes) })
+	return c
 }
 
-// acquireState returns the state for key, or nil if the cache is full.
-func (c *bindingCache) acquireState(key stateKey) *familyState {
+func (c *bindingCache) getFreeBytes() int64 {
+	return min(c.limit-c.account.GetUsedBytes(), c.account.GetFreeBytes())
+}
+
+// hasRoomForLookaheads leaves the last part of the cache to bindings, which save more time per byte.
+func (c *bindingCache) hasRoomForLookaheads() bool {
+	return c.getFreeBytes() > c.lookaheadBytes.Load()/4
+}
+
+func (c *bindingCache) addLookaheadBytes(bytes int64) {
+	c.lookaheadBytes.Add(bytes)
+	c.account.Add(bytes)
+}
+
+// acquireState returns the state for key, or nil if the cache is full. It assigns the slots of p.
+func (c *bindingCache) acquireState(key stateKey, p *program) *familyState {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	state := c.states[key]
-	if state == nil {
-		if c.isClosed || c.bytes.Load() >= c.limit {
-			return nil
-		}
+	if state == nil && !c.isClosed && c.getFreeBytes() > 0 {
 		state = &familyState{layouts: map[topology.PartitionID]*layout{}, slots: map[identity]*shapeSlot{}}
 		c.states[key] = state
-		c.scheduleSweep()
 	}
-	state.userCount++
+	if state == nil {
+		c.mutex.Unlock()
+		return nil
+	}
+	state.lastUsed = time.Now()
+	c.mutex.Unlock()
+	state.acquireSlots(p)
 	return state
 }
 
-func (c *bindingCache) releaseState(state *familyState) {
+func (c *bindingCache) releaseState(state *familyState, p *program) {
+	state.releaseSlots(p)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state.userCount--
-	state.lastUsed = time.Now()
-}
-
-func (c *bindingCache) scheduleSweep() {
-	if c.timer == nil && len(c.states) > 0 {
-		// The jitter keeps sweeps from coinciding with every pane close.
-		c.timer = time.AfterFunc(sweepInterval+rand.N(sweepInterval), func() { c.sweep(time.Now()) })
-	}
-}
-
-// sweep removes what has expired, then the least recently used states over the limit.
-func (c *bindingCache) sweep(now time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var total int64
-	for key, state := range c.states {
-		if state.userCount == 0 && now.Sub(state.lastUsed) > idleTimeout {
-			delete(c.states, key)
-			continue
-		} else if state.userCount == 0 {
-			state.sweep(now)
-		}
-		total += state.bytes
-	}
-	if total > c.limit {
-		total = c.evictStates(total)
-	}
-	c.bytes.Store(total)
-	total = 0
-	for _, state := range c.states {
-		total += state.lookaheadBytes
-	}
-	c.lookaheadBytes.Store(total)
-	c.stopTimer()
 	c.scheduleSweep()
 }
 
-func (c *bindingCache) evictStates(total int64) (remaining int64) {
-	keys := slices.SortedFunc(maps.Keys(c.states), func(a, b stateKey) int { return c.states[a].lastUsed.Compare(c.states[b].lastUsed) })
-	for _, key := range keys {
-		if total > c.limit {
-			total -= c.states[key].bytes
-			delete(c.states, key)
-		}
+// scheduleSweep requires the mutex.
+func (c *bindingCache) scheduleSweep() {
+	if c.timer == nil && !c.isClosed {
+		// The jitter keeps sweeps from coinciding with every pane close.
+		c.timer = time.AfterFunc(sweepInterval+rand.N(sweepInterval), func() { c.sweep(time.Now(), c.limit) })
 	}
-	return total
 }
 
+// sweep removes what has expired, then the least recently used states over maxBytes.
+func (c *bindingCache) sweep(now time.Time, maxBytes int64) {
+	c.sweepMutex.Lock()
+	defer c.sweepMutex.Unlock()
+	c.mutex.Lock()
+	maps.DeleteFunc(c.states, func(_ stateKey, state *familyState) bool { return now.Sub(state.lastUsed) > idleTimeout })
+	states := maps.Clone(c.states)
+	newestFirst := slices.SortedFunc(maps.Keys(states), func(a, b stateKey) int { return states[b].lastUsed.Compare(states[a].lastUsed) })
+	c.mutex.Unlock()
+
+	var totalBytes, totalLookaheadBytes int64
+	var evicted []stateKey
+	for _, key := range newestFirst {
+		bytes, lookaheadBytes := states[key].sweep(now)
+		if totalBytes+bytes > maxBytes {
+			evicted = append(evicted, key)
+		} else {
+			totalBytes, totalLookaheadBytes = totalBytes+bytes, totalLookaheadBytes+lookaheadBytes
+		}
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, key := range evicted {
+		delete(c.states, key)
+	}
+	c.stopTimer()
+	if len(c.states) == 0 {
+		c.clearStates()
+		return
+	}
+	c.account.Set(totalBytes)
+	c.lookaheadBytes.Store(totalLookaheadBytes)
+	c.scheduleSweep()
+}
+
+// stopTimer requires the mutex.
 func (c *bindingCache) stopTimer() {
 	if c.timer != nil {
 		c.timer.Stop()
@@ -210,12 +135,17 @@ func (c *bindingCache) stopTimer() {
 	}
 }
 
+// clearStates requires the mutex.
+func (c *bindingCache) clearStates() {
+	clear(c.states)
+	c.account.Set(0)
+	c.lookaheadBytes.Store(0)
+}
+
 func (c *bindingCache) close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
 	c.stopTimer()
-	clear(c.states)
-	c.bytes.Store(0)
-	c.lookaheadBytes.Store(0)
+	c.clearStates()
 }

@@ -3,18 +3,26 @@ package operator
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/window"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
-// maxCachedStepCount is the most steps for which cached shards, which are sized
-// for one step, are used.
-const maxCachedStepCount = 16
+const (
+	// maxCachedStepCount is the most steps for which cached shards, which are sized
+	// for one step, are used. It covers the panes that late samples can change.
+	maxCachedStepCount = 48
+	// maxSeparateSelections is the most selectors of one metric in a call that keep
+	// shards of their own. More share the shards of the whole metric.
+	maxSeparateSelections = 4
+)
 
 // call is the state of one EvaluateRequests.
 type call struct {
@@ -27,18 +35,18 @@ type call struct {
 	jobs          []*job
 	families      []*family
 	familiesByKey map[familyKey]*family
-	// widestSelectors lets a rebuild share the scan of one whose series include its own.
+	// widestSelectors lets a request share the scan of one whose series include its own.
 	widestSelectors map[familyKey][]baseSet
 	// changes is parallel to partitions, if any request has correction steps.
-	changes     []lateChanges
-	lateChanges lateChangeCache
+	changes         []lateChanges
+	lateChangeLists sync.Map // from lateChangeKey to []store.LateChange
 }
 
 type familyMode uint8
 
 const (
-	rebuildMode    familyMode = iota // exact selectors, nothing cached
-	recurringMode                    // whole metrics, cached shards
+	rebuildMode    familyMode = iota // nothing cached
+	recurringMode                    // cached shards
 	correctionMode                   // the series with late samples, at two epochs
 )
 
@@ -85,8 +93,9 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]baseSet{}
 	expressions := make([]*expression, len(requests))
 	for i := range requests {
-		if expressions[i], results[i].Err = c.getExpression(requests[i].Summary); results[i].Err == nil && requests[i].isRebuild() {
-			c.offerSelectors(expressions[i], requests[i].Steps)
+		expressions[i], results[i].Err = c.getExpression(requests[i].Summary)
+		if results[i].Err == nil && requests[i].Steps.Count > 0 && requests[i].Groups == nil {
+			c.addSelectors(expressions[i], &requests[i])
 		}
 	}
 	for i, x := range expressions {
@@ -131,7 +140,7 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 func (c *call) releaseResources() {
 	for _, f := range c.families {
 		if f.state != nil {
-			c.cache.releaseState(f.state)
+			c.cache.releaseState(f.state, f.program)
 		}
 	}
 	for _, j := range c.jobs {
@@ -139,33 +148,51 @@ func (c *call) releaseResources() {
 	}
 }
 
-// isRebuild reports whether r has steps that neither cached shards nor Groups narrow.
-func (r *Request) isRebuild() bool {
-	return r.Steps.Count > 0 && r.Groups == nil && (!r.Recurring || r.Steps.Count > maxCachedStepCount)
-}
+// isRebuild reports whether r is evaluated without cached shards.
+func (r *Request) isRebuild() bool { return !r.Recurring || r.Steps.Count > maxCachedStepCount }
 
-func newSharingKey(x *expression, steps matrix.Steps) familyKey {
-	return familyKey{stateKey: stateKey{x.metrics.id, x.needsInstances}, steps: steps}
-}
-
-// offerSelectors adds the selectors of a rebuild to widestSelectors, unless others include them.
-func (c *call) offerSelectors(x *expression, steps matrix.Steps) {
-	key := newSharingKey(x, steps)
-	if widest := c.widestSelectors[key]; !slices.ContainsFunc(widest, func(other baseSet) bool { return other.includes(x.selectors) }) {
-		c.widestSelectors[key] = append(slices.DeleteFunc(widest, x.selectors.includes), x.selectors)
+// newSharingKey is equal for the requests that could be one family.
+func (c *call) newSharingKey(x *expression, request *Request) familyKey {
+	key := familyKey{stateKey: stateKey{bases: x.metrics.id, shardKey: x.shardKey.getID()}, steps: request.Steps}
+	if key.steps.Count == 1 {
+		key.steps.Interval = 0 // Summaries with different pane widths share the step.
 	}
+	oldestAge := emptyAges.include(x.leaves).maxAge
+	if !request.isRebuild() && len(c.partitions) > 0 {
+		key.mode = recurringMode
+		// A short delay does not count, or a window near a bound would alternate between two classes.
+		if delay := c.partitions[0].Reader.Epoch().Watermark - request.Steps.Start; delay > window.MaxShortWidth/4 {
+			oldestAge += delay
+		}
+	}
+	key.ageClass = bits.Len64(uint64(max(oldestAge, 0) / window.MaxShortWidth))
+	return key
+}
+
+// addSelectors adds the selectors of a request to widestSelectors, unless others include them.
+func (c *call) addSelectors(x *expression, request *Request) {
+	key := c.newSharingKey(x, request)
+	widest := c.widestSelectors[key]
+	if slices.ContainsFunc(widest, func(other baseSet) bool { return other.includes(x.widest) }) {
+		return
+	}
+	widest = append(slices.DeleteFunc(widest, x.widest.includes), x.widest)
+	if key.mode == recurringMode && len(widest) > maxSeparateSelections {
+		widest = []baseSet{x.metrics}
+	}
+	c.widestSelectors[key] = widest
 }
 
 func (c *call) addRequest(x *expression, request *Request, result *Result) {
-	if request.Steps.Count > 0 {
-		mode, bases := recurringMode, x.metrics
-		if request.Groups != nil {
-			mode, bases = rebuildMode, x.restrictToGroups(request.Groups, c.config.PartitionLabel)
-		} else if request.isRebuild() {
-			widest := c.widestSelectors[newSharingKey(x, request.Steps)]
-			mode, bases = rebuildMode, widest[slices.IndexFunc(widest, func(other baseSet) bool { return other.includes(x.selectors) })]
-		}
-		c.addJob(newJob(c, x, request, result, request.Steps), bases, familyKey{mode: mode, steps: request.Steps})
+	switch {
+	case request.Steps.Count == 0:
+	case request.Groups != nil:
+		c.addJob(newJob(c, x, request, result, request.Steps), x.restrictToGroups(request.Groups, c.config.PartitionLabel), familyKey{steps: request.Steps})
+	default:
+		key := c.newSharingKey(x, request)
+		widest := c.widestSelectors[key]
+		bases := widest[slices.IndexFunc(widest, func(other baseSet) bool { return other.includes(x.widest) })]
+		c.addJob(newJob(c, x, request, result, request.Steps), bases, key)
 	}
 	affected := c.findCorrectionSteps(x, request)
 	if affected.Count == 0 {
@@ -182,10 +209,7 @@ func (c *call) addRequest(x *expression, request *Request, result *Result) {
 }
 
 func (c *call) addJob(j *job, bases baseSet, key familyKey) {
-	key.stateKey = stateKey{bases.id, j.needsInstances}
-	if key.steps.Count == 1 {
-		key.steps.Interval = 0 // Summaries with different pane widths share the step.
-	}
+	key.bases, key.shardKey = bases.id, j.shardKey.getID()
 	f := c.familiesByKey[key]
 	if f == nil {
 		f = &family{familyKey: key, program: newProgram(bases), allSteps: j.steps, ages: emptyAges}
@@ -223,19 +247,4 @@ func (f *family) sortJobs() {
 
 func (f *family) readsPartition(id topology.PartitionID) bool {
 	return slices.ContainsFunc(f.jobs, func(j *job) bool { return j.request.readsPartition(id) })
-}
-
-// newSharder returns an empty sharder for evaluating stepCount steps.
-func (c *call) newSharder(f *family, stepCount int) sharder {
-	const minShardSeries = 8
-	pointCount := shardPointCount
-	if f.mode == rebuildMode {
-		// All columns are computed before any is read.
-		pointCount = max(2*shardPointCount/(1+max(len(f.program.columns), 1)), shardPointCount/4)
-	}
-	s := sharder{targetSize: min(max(pointCount/stepCount, minShardSeries), maxShardSeries)}
-	if f.needsInstances {
-		s.partitionLabel, s.targetSize = c.config.PartitionLabel, min(s.targetSize, maxInstanceShardSeries)
-	}
-	return s
 }

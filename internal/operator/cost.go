@@ -3,6 +3,8 @@ package operator
 import (
 	"math"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
@@ -28,6 +30,8 @@ const (
 	boundsWeight = 4
 	// A lookahead takes replayWeight for a point, and replayRunWeight for each window of a run.
 	replayWeight, replayRunWeight = 1, 40
+	// recordingWeight is for thinning and packing one scanned sample.
+	recordingWeight = 1
 	// comparisonWeight is for comparing a point at two epochs.
 	comparisonWeight = 1
 )
@@ -83,6 +87,17 @@ func (c *workCounter) addScan(size window.ScanSize) {
 	c[work.SamplesDecoded] += float64(size.SampleCount + 2*size.TimestampCount)
 }
 
+// addRecording counts scans whose samples go into a lookahead.
+func (c *workCounter) addRecording(size window.ScanSize) {
+	c.addScan(size)
+	c[work.SamplesAggregated] += recordingWeight * float64(size.SampleCount)
+}
+
+func (c *workCounter) addReplay(rowCount, runCount, windowCount int) {
+	c.addPoints(rowCount*windowCount, replayWeight)
+	c.addPoints(runCount*windowCount, replayRunWeight)
+}
+
 // addKernel counts a function over a share of the series of a scan of the range samples.
 func (c *workCounter) addKernel(cost window.Cost, width int64, stepCount int, size window.ScanSize, samples timeRange, share float64) {
 	windowsPerSample := float64(stepCount) * min(float64(width)/float64(samples.getLength()), 1)
@@ -99,6 +114,9 @@ func (c *workCounter) addTable(table *cell.Table) {
 // An estimate assumes this interval between samples, in milliseconds, and this many series in a batch.
 const assumedScrapeInterval, assumedBatchLength = 20_000, 6
 
+// assumedEdgeLength, in milliseconds, is the part of a long window that block headers do not cover.
+const assumedEdgeLength = 24 * 3600_000
+
 // predictScan returns the size of a scan of seriesCount series over a time range.
 func predictScan(seriesCount int, samples timeRange) window.ScanSize {
 	length, batchCount := int(samples.getLength()/assumedScrapeInterval)+1, (seriesCount+assumedBatchLength-1)/assumedBatchLength
@@ -112,10 +130,12 @@ func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached
 		samples, cost := emptyAges.include([]*node{leaf}).getSampleRange(steps).intersect(stored), leaf.window.Function.GetCost()
 		if x.spec.Merge == cell.Sketch {
 			cost = sketchCost
-		} else if isCached && leaf.window.GetLookaheadKind() != window.NoLookahead {
+		} else if isCached && leaf.window.GetLookaheadKey().Kind != window.NoLookahead {
 			c.addScan(predictScan(seriesCount, getStepRange(steps)))
-			c.addPoints(seriesCount*steps.Count, replayWeight+float64(replayRunWeight)/assumedBatchLength)
+			c.addReplay(seriesCount, seriesCount/assumedBatchLength, steps.Count)
 			continue
+		} else if leaf.window.GetLookaheadKey().PrefersEdges(steps, samples.minTime+leaf.window.Offset) {
+			samples.minTime = max(samples.minTime, samples.maxTime-assumedEdgeLength)
 		}
 		size := predictScan(seriesCount, samples)
 		c.addScan(size)
@@ -150,7 +170,7 @@ func (e *Evaluator) EstimateWork(request Request, seriesCount int, oldestTime in
 	if err != nil || request.Steps.Count == 0 {
 		return work.Counts{}, err
 	}
-	counter := x.predictWork(request.Steps, seriesCount, request.Recurring && !request.isRebuild(), timeRange{oldestTime, math.MaxInt64})
+	counter := x.predictWork(request.Steps, seriesCount, !request.isRebuild(), timeRange{oldestTime, math.MaxInt64})
 	return counter.toCounts(), nil
 }
 
@@ -163,7 +183,7 @@ func (e *Evaluator) CountSeries(reader *store.Reader, request Request) (seriesCo
 	samples := emptyAges.include(x.leaves).getSampleRange(request.Steps)
 	err = panics.Catch(func() error {
 		for _, base := range x.selectors.bases {
-			seriesCount += len(reader.Select(base, samples.minTime, samples.maxTime))
+			seriesCount += baseSet{bases: [][]*labels.Matcher{base}}.selectSeries(reader, samples).Count()
 		}
 		return nil
 	})

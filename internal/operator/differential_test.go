@@ -62,6 +62,13 @@ func TestRowsEqualPrometheus(t *testing.T) {
 	})
 }
 
+func (f *fixture) requirePrometheusRows(request operator.Request) {
+	steps := request.Steps
+	expected := f.Reference.Evaluate(f.t.Context(), query.Request{Query: request.Summary.Local, Start: steps.Start, End: steps.End(), Step: steps.Interval})
+	actual, err := finalizeResult(f.evaluate(request))
+	require.NoError(f.t, querytest.CompareAnswer(expected, actual, err, 0), request.Summary.Local)
+}
+
 func generateSummaries(random *rand.Rand, count int) []compiler.Summary {
 	g := generator{querytest.Generator{Random: random}, true}
 	summaries := make([]compiler.Summary, count)
@@ -121,11 +128,19 @@ func TestStepsAreIndependent(t *testing.T) {
 }
 
 func finalizePoints(t *testing.T, table *cell.Table) map[string]uint64 {
+	return finalizePointsThrough(t, table, math.MaxInt64)
+}
+
+// finalizePointsThrough returns the bits of the points up to maxTime. All NaNs are equal.
+func finalizePointsThrough(t *testing.T, table *cell.Table, maxTime int64) map[string]uint64 {
 	points, err := table.Finalize(cell.Output{})
 	require.NoError(t, err)
 	result := map[string]uint64{}
 	for i, point := range points.Values {
-		if !matrix.IsAbsent(point) {
+		if !matrix.IsAbsent(point) && points.Steps.Time(i%points.Steps.Count) <= maxTime {
+			if math.IsNaN(point) {
+				point = math.NaN()
+			}
 			result[fmt.Sprint(points.Labels[i/points.Steps.Count], points.Steps.Time(i%points.Steps.Count))] = math.Float64bits(point)
 		}
 	}

@@ -3,9 +3,9 @@
 // One call of Evaluator.EvaluateRequests computes many summaries. Requests that read the
 // same metrics form a family, which has one program: a graph in which equal
 // subexpressions are one node and each metric is scanned once. The series of a
-// family are split into shards, small enough for the CPU cache. A shard holds
-// whole instances if the family has joins or inner aggregations, so it can be
-// evaluated by itself. One shard is one unit of work on the pool.
+// family are split into shards, small enough for the CPU cache. Series that a join
+// or an inner aggregation combines are in one shard, so it can be evaluated by
+// itself. One shard is one unit of work on the pool.
 //
 // Within a shard, all label work is in bindings: immutable index arrays, one per
 // distinct label structure (shape). Recurring requests keep their shards and
@@ -64,10 +64,9 @@ type Config struct {
 	// Workers is the number of threads that run units. The default leaves one
 	// core to other work.
 	Workers int
-	// CacheBytes bounds the bindings kept between calls. The default is 2 GiB.
+	// CacheBytes bounds the bindings and lookaheads kept between calls. The default is a fifth of Budget.
 	CacheBytes int64
-	// LookaheadBytes bounds the window starts kept between pane closes, without
-	// which every pane close decodes its long windows again. The default is 2 GiB.
+	// LookaheadBytes is added to CacheBytes.
 	LookaheadBytes int64
 	// MemoryLimit is the size of a private budget, if Budget is nil.
 	MemoryLimit int64
@@ -134,6 +133,7 @@ type Evaluator struct {
 	pool        *pool.Pool
 	expressions *budget.Cache[compiler.Fingerprint, *expression]
 	cache       *bindingCache
+	lateChanges *lateChangeCache
 	workers     sync.Pool // of *worker
 	// The tables of queries and of reserved calls are reserved from different accounts.
 	queryTables, reservedTables *budget.Account
@@ -152,18 +152,18 @@ func New(config Config) *Evaluator {
 	config.PartitionLabel = cmp.Or(config.PartitionLabel, topology.DefaultPartitionLabel)
 	config.LookbackDelta = cmp.Or(config.LookbackDelta, topology.LookbackDelta)
 	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
-	config.CacheBytes = cmp.Or(config.CacheBytes, 2<<30)
-	config.LookaheadBytes = cmp.Or(config.LookaheadBytes, 2<<30)
 	if config.Budget == nil && config.MemoryLimit > 0 {
 		config.Budget = budget.New(2 * config.MemoryLimit)
 	}
+	config.CacheBytes = cmp.Or(config.CacheBytes+config.LookaheadBytes, config.Budget.GetLimit()/5)
 	e := &Evaluator{
 		config:         config,
 		pool:           pool.New(config.Workers),
 		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "local expressions", expressionCacheBytes),
 		queryTables:    config.Budget.NewAccount("evaluation tables", budget.ClassRead),
 		reservedTables: config.Budget.NewAccount("evaluation tables", budget.ClassWrite),
-		cache:          newBindingCache(config.CacheBytes),
+		cache:          newBindingCache(config.Budget, config.CacheBytes),
+		lateChanges:    newLateChangeCache(config.Budget),
 	}
 	e.workers.New = func() any { return new(worker) }
 	e.registerMetrics(promauto.With(config.Registerer))
@@ -183,8 +183,8 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 	addGauge := func(name, help string, read func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
-	addGauge("panedb_operator_cache_bytes", "Memory of the bindings kept between pane closes.", e.cache.bytes.Load)
-	addGauge("panedb_operator_lookahead_bytes", "Memory of the window starts kept between pane closes.", e.cache.lookaheadBytes.Load)
+	addGauge("panedb_operator_cache_bytes", "Memory of the shards, bindings and lookaheads kept between calls.", e.cache.account.GetUsedBytes)
+	addGauge("panedb_operator_lookahead_bytes", "The part of panedb_operator_cache_bytes that lookaheads take.", e.cache.lookaheadBytes.Load)
 	addGauge("panedb_operator_waiting_workers", "Evaluations with work that waits for a worker.",
 		func() int64 { return int64(e.pool.CountWaiters()) })
 }

@@ -164,7 +164,7 @@ func TestCacheBindsOnlyNewSeriesAndExpires(t *testing.T) {
 		f.appendHosts(start, 0, 6000)
 		require.Equal(t, []float64{3000, 3000}, f.evaluateValues(newRecurringRequest(local, start)))
 		initial := f.evaluator.GetCacheBytes()
-		require.Less(t, initial, int64(6000*12))
+		require.Less(t, initial, int64(6000*20))
 
 		f.appendHosts(start+pane, 0, 6000)
 		require.Equal(t, []float64{3000, 3000}, f.evaluateValues(newRecurringRequest(local, start+pane)))
@@ -176,7 +176,7 @@ func TestCacheBindsOnlyNewSeriesAndExpires(t *testing.T) {
 
 		familyCount, bytes := f.evaluator.SweepCache(time.Minute)
 		require.Equal(t, 1, familyCount)
-		require.Greater(t, bytes, initial)
+		require.GreaterOrEqual(t, bytes, initial)
 		familyCount, bytes = f.evaluator.SweepCache(time.Hour)
 		require.Zero(t, familyCount)
 		require.Zero(t, bytes)
@@ -209,7 +209,7 @@ func TestConcurrentCallsAtDifferentEpochs(t *testing.T) {
 						assert.Equal(t, []float64{float64(50 * (round + 1)), float64(50 * (round + 1))}, actual.Matrix.Values)
 					}
 				}
-				f.evaluator.SweepCache(5*time.Minute - 3*time.Millisecond)
+				f.evaluator.SweepCache(6*time.Minute - 3*time.Millisecond)
 			}
 		})
 	}

@@ -4,14 +4,16 @@ import "time"
 
 // SweepCache runs the sweep that would run after elapsed, and returns the size of the cache.
 func (e *Evaluator) SweepCache(elapsed time.Duration) (familyCount int, bytes int64) {
-	e.cache.sweep(time.Now().Add(elapsed))
+	e.cache.sweep(time.Now().Add(elapsed), e.cache.limit)
 	e.cache.mutex.Lock()
 	defer e.cache.mutex.Unlock()
-	return len(e.cache.states), e.cache.bytes.Load()
+	return len(e.cache.states), e.GetCacheBytes()
 }
 
-// GetCacheBytes returns the size of the cache, which every new binding increases.
-func (e *Evaluator) GetCacheBytes() int64 { return e.cache.bytes.Load() }
+// GetCacheBytes returns the size of the cache without lookaheads, which every new binding increases.
+func (e *Evaluator) GetCacheBytes() int64 {
+	return e.cache.account.GetUsedBytes() - e.GetLookaheadBytes()
+}
 
 // GetTableBytes returns the memory that running calls hold.
 func (e *Evaluator) GetTableBytes() int64 {

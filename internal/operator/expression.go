@@ -62,13 +62,13 @@ type expression struct {
 	// groups is nil for cell.Rows.
 	groups *shape
 	leaves []*node
-	// needsInstances is set if a shard must hold all series of its instances.
-	needsInstances bool
+	// shardKey is nil if each row is one series.
+	shardKey *shardKey
 	// combinesSeries is set if series without the partition label cannot be evaluated.
 	combinesSeries bool
-	// selectors are the matchers of the leaves, and metrics are the same reduced
-	// to the metric name and the partition label.
-	selectors, metrics baseSet
+	// selectors are the matchers of the leaves. widest omits those that others include,
+	// and metrics reduces them to the metric name and the partition label.
+	selectors, widest, metrics baseSet
 	// summedRate is not nil if the expression can read native histograms.
 	summedRate *parser.Call
 }
@@ -109,13 +109,16 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 	if c.spec.Merge != cell.Rows {
 		c.groups = c.root.shape.group(summary.Grouping, summary.Without)
 	}
-	c.needsInstances = !c.root.shape.isPerSeries()
+	if !c.root.shape.isPerSeries() {
+		c.shardKey = newShardKey(c.root.shape.keyNames, config.PartitionLabel)
+	}
 	var selectors, metrics [][]*labels.Matcher
 	for _, leaf := range c.leaves {
 		selectors = append(selectors, leaf.shape.matchers)
 		metrics = append(metrics, reduceMatchers(leaf.shape, config.PartitionLabel))
 	}
 	c.selectors, c.metrics = newBaseSet(selectors), newBaseSet(metrics)
+	c.widest = c.selectors.removeIncluded()
 	c.summedRate = c.findSummedRate(tree)
 	return c.expression, nil
 }

@@ -48,7 +48,7 @@ func (f *fixedTerms) convert(j *job, rows value) {
 func (w *worker) addFixedSums(j *job, a *accumulator, rows value, firstStep int) error {
 	w.fixed.convert(j, rows)
 	bound := w.binder.getBinding(j.groupsIndex)
-	if length := len(j.listGroups()) * j.steps.Count; length > len(a.sums) {
+	if length := len(j.listGroups().entries) * j.steps.Count; length > len(a.sums) {
 		a.sums = append(a.sums, make([]exactsum.Fixed, length-len(a.sums))...)
 	}
 	// One of the two lists is empty.
@@ -85,12 +85,12 @@ func (a *accumulator) flushFixedSums(j *job) {
 		return
 	}
 	dictionary, stepCount := j.listGroups(), j.steps.Count
-	a.extendTableGroups(len(dictionary))
+	a.extendTableGroups(len(dictionary.entries))
 	added := make([]labels.Labels, 0, len(a.sums)/stepCount)
 	for number := range cap(added) {
 		for step := 0; step < stepCount && a.tableGroups[number] == 0; step++ {
 			if a.sums[number*stepCount+step].Count() > 0 {
-				added = append(added, dictionary[number])
+				added = append(added, dictionary.getLabels(int32(number)))
 				a.tableGroups[number] = int32(a.table.GroupCount() + len(added))
 			}
 		}

@@ -3,55 +3,11 @@ package operator
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/sliceutil"
 )
-
-// dictionary numbers the groups of one shape, across all partitions of the node.
-type dictionary struct {
-	mutex sync.Mutex
-	// slots is an open-addressing table, at most half full. A lookup is one cache
-	// miss that overlaps those of the next rows, where a Go map takes three in turn.
-	slots  []dictionarySlot
-	groups []labels.Labels // append-only
-	bytes  int64
-}
-
-type dictionarySlot struct {
-	hash   identity
-	number int32
-	isUsed bool
-}
-
-// findSlot returns the slot of hash, or the free one where it belongs.
-func (d *dictionary) findSlot(hash identity) *dictionarySlot {
-	for position := hash.Lo; ; position++ {
-		if slot := &d.slots[position&uint64(len(d.slots)-1)]; !slot.isUsed || slot.hash == hash {
-			return slot
-		}
-	}
-}
-
-// reserveSlot makes room for one more group.
-func (d *dictionary) reserveSlot() {
-	if old := d.slots; 2*len(d.groups) >= len(old) {
-		d.slots = make([]dictionarySlot, max(2*len(old), 8))
-		for _, slot := range old {
-			if slot.isUsed {
-				*d.findSlot(slot.hash) = slot
-			}
-		}
-	}
-}
-
-func (d *dictionary) listGroups() []labels.Labels {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.groups
-}
 
 // hashStoredLabels sets b.hashes for a group whose labels are those of its series.
 // The hash of a row is the sum of the hashes of its labels.
@@ -75,39 +31,64 @@ func (b *binder) hashStoredLabels(group *programShape) {
 	}
 }
 
+// bindGroups numbers the rows of a group shape in its current dictionary.
 func (b *binder) bindGroups(shapeIndex int) *binding {
 	s := &b.program.shapes[shapeIndex]
-	rowCount := b.getBinding(s.inputIndexes[0]).rowCount
-	bound := &binding{rowCount: rowCount}
+	old, bound := b.bindings[s.slot], &binding{rowCount: b.getBinding(s.inputIndexes[0]).rowCount, dictionary: s.dictionary}
 	b.bindings[s.slot] = bound // readLabels needs it
-	b.hashes = sliceutil.Resize(b.hashes, rowCount)
-	if s.storedNames != nil {
-		b.hashStoredLabels(s)
+	b.hashes, b.numbers = sliceutil.Resize(b.hashes, bound.rowCount), sliceutil.Resize(b.numbers, bound.rowCount)
+	if old != nil {
+		b.addedBytes -= old.measureBytes()
+		b.renumberGroups(old, s.dictionary)
 	} else {
-		b.prefetchLabels()
-		for row := range b.hashes {
-			b.buffer = b.readLabels(b.buffer, shapeIndex, row)
-			b.hashes[row] = b.hasher.Hash(b.buffer)
-		}
+		b.hashGroups(shapeIndex)
+		b.addedGroupBytes += s.dictionary.numberGroups(b.numbers, b.hashes, func(row int) []byte { return b.encodeLabels(shapeIndex, row) })
 	}
-	b.numbers = sliceutil.Resize(b.numbers, rowCount)
-	b.numberGroups(shapeIndex, b.numbers)
-	b.work.addLabelWork(rowCount, labelColumnWeight)
-	if rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
+	b.work.addLabelWork(bound.rowCount, labelColumnWeight)
+	if bound.rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
 		bound.indexes = slices.Clone(b.numbers)
 		return bound
 	}
-	bound.narrowNumbers = make([]uint16, rowCount)
+	bound.narrowNumbers = make([]uint16, bound.rowCount)
 	for row, number := range b.numbers {
 		bound.narrowNumbers[row] = uint16(number)
 	}
 	return bound
 }
 
+func (b *binder) hashGroups(shapeIndex int) {
+	if s := &b.program.shapes[shapeIndex]; s.storedNames != nil {
+		b.hashStoredLabels(s)
+		return
+	}
+	for row := range b.hashes {
+		b.buffer = b.readLabels(b.buffer, shapeIndex, row)
+		b.hashes[row] = b.hasher.Hash(b.buffer)
+	}
+}
+
+// renumberGroups sets b.numbers from a binding of a replaced dictionary. It reads no series.
+func (b *binder) renumberGroups(old *binding, target *dictionary) {
+	groups, oldNumbers := old.dictionary.listGroups(), b.widenNumbers(old)
+	for row, number := range oldNumbers {
+		b.hashes[row] = groups.entries[number].hash
+	}
+	b.addedGroupBytes += target.numberGroups(b.numbers, b.hashes, func(row int) []byte { return groups.getLabelBytes(oldNumbers[row]) })
+}
+
+// encodeLabels returns the labels.Labels.Bytes of a row, valid until the next call.
+func (b *binder) encodeLabels(shapeIndex, row int) []byte {
+	b.encodedLabels = b.copyLabels(shapeIndex, row).Bytes(b.encodedLabels)
+	return b.encodedLabels
+}
+
 // getGroupNumbers returns each row's number in the dictionary of a group shape. The
 // result is valid until the next call, or the next group is bound.
 func (b *binder) getGroupNumbers(shapeIndex int) []int32 {
-	bound := b.getBinding(shapeIndex)
+	return b.widenNumbers(b.getBinding(shapeIndex))
+}
+
+func (b *binder) widenNumbers(bound *binding) []int32 {
 	if bound.narrowNumbers == nil {
 		return bound.indexes
 	}
@@ -116,25 +97,4 @@ func (b *binder) getGroupNumbers(shapeIndex int) []int32 {
 		b.numbers[row] = int32(number)
 	}
 	return b.numbers
-}
-
-// numberGroups looks up b.hashes in the dictionary of a shape, and adds the new groups.
-func (b *binder) numberGroups(shapeIndex int, numbers []int32) {
-	d := b.program.shapes[shapeIndex].dictionary
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.reserveSlot()
-	for row, hash := range b.hashes {
-		slot := d.findSlot(hash)
-		if slot.isUsed {
-			numbers[row] = slot.number
-			continue
-		}
-		const entryBytes = 96
-		numbers[row] = int32(len(d.groups))
-		*slot = dictionarySlot{hash, numbers[row], true}
-		d.groups = append(d.groups, b.copyLabels(shapeIndex, row))
-		d.bytes += entryBytes + int64(d.groups[numbers[row]].ByteSize())
-		d.reserveSlot()
-	}
 }

@@ -60,7 +60,5 @@ func (c *bindingCache) discard(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failure.Store(&cause)
-	clear(c.states)
-	c.bytes.Store(0)
-	c.lookaheadBytes.Store(0)
+	c.clearStates()
 }

@@ -1,147 +1,45 @@
 package operator
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 )
 
 const (
-	// shardPointCount is the target for series times steps of a shard: one
-	// intermediate result then takes 512 KiB, and fits the L2 cache.
-	shardPointCount = 64 << 10
-	// maxShardSeries bounds a shard with few steps.
-	maxShardSeries = 2048
-	// maxInstanceShardSeries is the same for a shard of whole instances, which is
-	// bound again whenever one of its instances gains a series.
-	maxInstanceShardSeries = 512
-	// tailShardSeries is the size up to which the last shard takes new series.
-	// It bounds the rows that are bound again because of one new series.
-	tailShardSeries = 128
+	// The shards are searched for ended series each time that 1/reviewDivisor of all
+	// have ended. A shard is replaced once 1/compactionDivisor of its own have.
+	reviewDivisor, compactionDivisor = 16, 4
+	// smallShardSeries is the size up to which two shards are merged whatever their ratio.
+	smallShardSeries = 64
+	// selectionMargin, in milliseconds, keeps a call at a slightly older epoch from
+	// selecting series again that a newer one has dropped.
+	selectionMargin = 30_000
 )
 
-// shard is a set of series that can be evaluated by itself. Its series never change.
-type shard struct {
-	ids []store.SeriesID // in the order of Reader.GroupByProducer
-	// lacksPartitionLabel marks the shard of the series without the partition label.
-	lacksPartitionLabel bool
-
-	mutex      sync.Mutex
-	bindings   []*binding   // by shapeSlot.index
-	bytes      atomic.Int64 // of the bindings
-	lookaheads []*cachedLookahead
-}
-
-// sharder assigns series to shards.
-type sharder struct {
-	// partitionLabel is set if a shard must hold all series of its instances.
-	partitionLabel string
-	targetSize     int
-	// shards is replaced, never modified, because running calls read it.
-	shards []*shard
-	// shardIndexes maps the hash of an instance to its shard. A collision only
-	// puts two instances together.
-	shardIndexes map[uint64]int32
-}
-
-// addSeries assigns ascending ids, none of which has been assigned before. A shard
-// that gains a series is replaced by one without bindings.
-func (s *sharder) addSeries(reader *store.Reader, ids []store.SeriesID) {
-	if len(ids) == 0 {
-		return
-	}
-	s.shards = slices.Clone(s.shards)
-	if s.partitionLabel != "" {
-		s.addInstances(reader, ids)
-		return
-	}
-	if last := len(s.shards) - 1; last >= 0 && len(s.shards[last].ids) < tailShardSeries {
-		ids, s.shards = uniteSorted(slices.Sorted(slices.Values(s.shards[last].ids)), ids), s.shards[:last]
-	}
-	for chunk := range slices.Chunk(reader.GroupByProducer(ids), s.targetSize) {
-		s.shards = append(s.shards, &shard{ids: chunk})
-	}
-}
-
-// instanceSeries is the series of one value of the partition label.
-type instanceSeries struct {
-	hash    uint64
-	isEmpty bool
-	ids     []store.SeriesID
-}
-
-// groupByInstance returns the instances in order of their first series.
-func groupByInstance(reader *store.Reader, ids []store.SeriesID, partitionLabel string) (instances []instanceSeries) {
-	indexes := map[string]int{}
-	findInstance := func(value string) int {
-		index, found := indexes[value]
-		if !found {
-			index, indexes[value] = len(instances), len(instances)
-			instances = append(instances, instanceSeries{hash: xxh3.HashString(value), isEmpty: value == ""})
-		}
-		return index
-	}
-	visitLabelValues(reader, ids, partitionLabel, findInstance, func(position, index int) {
-		instances[index].ids = append(instances[index].ids, ids[position])
-	})
-	return instances
-}
-
-func (s *sharder) addInstances(reader *store.Reader, ids []store.SeriesID) {
-	if s.shardIndexes == nil {
-		s.shardIndexes = map[uint64]int32{}
-	}
-	replaced := map[int32]bool{}
-	for _, instance := range groupByInstance(reader, ids, s.partitionLabel) {
-		index, found := s.shardIndexes[instance.hash]
-		if !found {
-			index = s.chooseShard(instance, replaced)
-			s.shardIndexes[instance.hash] = index
-		}
-		if old := s.shards[index]; !replaced[index] {
-			s.shards[index], replaced[index] = &shard{ids: slices.Clone(old.ids), lacksPartitionLabel: old.lacksPartitionLabel}, true
-		}
-		s.shards[index].ids = append(s.shards[index].ids, instance.ids...)
-	}
-	for index := range replaced {
-		slices.Sort(s.shards[index].ids)
-		s.shards[index].ids = reader.GroupByProducer(s.shards[index].ids)
-	}
-}
-
-// chooseShard returns the shard for a new instance: the last one or a new one.
-func (s *sharder) chooseShard(instance instanceSeries, replaced map[int32]bool) int32 {
-	last, limit := int32(len(s.shards)-1), tailShardSeries
-	if replaced[last] {
-		limit = s.targetSize
-	}
-	if last >= 0 && !instance.isEmpty && !s.shards[last].lacksPartitionLabel && len(s.shards[last].ids)+len(instance.ids) <= limit {
-		return last
-	}
-	s.shards = append(s.shards, &shard{lacksPartitionLabel: instance.isEmpty})
-	return last + 1
-}
-
-// layout is the cached shards of one family in one partition. They hold every
-// selected series, and some that have ended, which have no samples to scan.
+// layout is the cached shards of one family in one partition. They hold every selected
+// series, and some that have ended. New series form new shards, and small shards are
+// merged, so the rows that are bound again are proportional to the series that change.
 type layout struct {
+	// lastUsed is guarded by familyState.mutex, and the other fields by mutex.
+	lastUsed time.Time
+
 	mutex      sync.Mutex
-	lastUsed   time.Time
 	selections []*store.Selection
-	// lookback is the longest time range asked for. Selecting it every time keeps
-	// calls with different windows from changing the selections back and forth.
-	lookback int64
-	sharder  sharder
-	members  []store.SeriesID // the series of all shards, ascending
-	// changeBudget is the number of series that may begin or end before the
-	// shards are built anew. It is random, so that layouts do not all do so at once.
-	changeBudget int
+	// shards is replaced, never modified, because running calls read it.
+	shards  []*shard
+	members runs.List // the series of all shards
+	// reviewedEndedCount is the number of ended members that the last review left.
+	reviewedEndedCount int
+	newestEpochNumber  uint64
+	// recentAges bounds the watermark minus the timestamps that calls have read since the
+	// watermark rotatedAt, and in the period before. Selecting both keeps calls with
+	// different windows from changing the selections back and forth.
+	recentAges [2]ageRange
+	rotatedAt  int64
 	// lastSteps holds the two latest distinct times that were evaluated, the latest first.
 	lastSteps [2]int64
 }
@@ -155,40 +53,199 @@ func (l *layout) recordStep(step int64) bool {
 	return l.lastSteps[0]-l.lastSteps[1] <= lookaheadIdleTimeout.Milliseconds()
 }
 
-// updateShards returns shards that hold every series of bases in the time range.
-func (l *layout) updateShards(reader *store.Reader, bases baseSet, empty sharder, samples timeRange) []*shard {
-	l.lastUsed, l.lookback = time.Now(), max(l.lookback, samples.maxTime-samples.minTime)
-	isChanged := false
-	for i, base := range bases.bases {
-		if i == len(l.selections) {
+// updateSelections selects at least the series with samples in the range, and reports any change.
+func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples timeRange) (isChanged bool) {
+	watermark := reader.Epoch().Watermark
+	if l.selections == nil {
+		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, emptyAges}, watermark
+		for _, base := range bases.bases {
 			l.selections = append(l.selections, store.NewSelection(base))
 		}
-		isChanged = reader.UpdateSelection(l.selections[i], samples.maxTime-l.lookback, samples.maxTime) || isChanged
+	} else if watermark-l.rotatedAt > idleTimeout.Milliseconds() {
+		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, l.recentAges[0]}, watermark
 	}
-	if !isChanged {
-		return l.sharder.shards
-	}
-	var selected []store.SeriesID
+	l.recentAges[0] = l.recentAges[0].unite(ageRange{watermark - samples.maxTime, watermark - samples.minTime})
+	ages := l.recentAges[0].unite(l.recentAges[1])
 	for _, selection := range l.selections {
-		selected = uniteSorted(selected, selection.IDs)
+		isChanged = reader.UpdateSelection(selection, watermark-ages.maxAge-selectionMargin, watermark-ages.minAge) || isChanged
 	}
-	added := subtractSorted(selected, l.members)
-	endedCount := len(l.members) + len(added) - len(selected)
-	if l.changeBudget -= len(added); l.changeBudget <= endedCount {
-		l.sharder, l.members, added = empty, nil, selected
-		l.changeBudget = len(selected)/4 + rand.IntN(len(selected)/4+1)
-	}
-	l.sharder.addSeries(reader, added)
-	l.members = uniteSorted(l.members, added)
-	return l.sharder.shards
+	return isChanged
 }
 
-// measureBytes requires that no call uses the layout.
-func (l *layout) measureBytes() int64 {
-	const layoutBytes, shardBytes, instanceBytes, idCopyCount = 512, 96, 24, 3
-	total := int64(layoutBytes + 4*idCopyCount*len(l.members) + instanceBytes*len(l.sharder.shardIndexes))
-	for _, s := range l.sharder.shards {
-		total += shardBytes + int64(8*len(s.bindings)) + s.bytes.Load()
+// updateShards makes the shards hold every series of bases in the time range.
+func (l *layout) updateShards(reader *store.Reader, bases baseSet, s sharder, samples timeRange) {
+	l.newestEpochNumber = max(l.newestEpochNumber, reader.Epoch().Number)
+	if !l.updateSelections(reader, bases, samples) {
+		return
 	}
-	return total
+	lists := make([]runs.List, len(l.selections))
+	for i, selection := range l.selections {
+		lists[i] = selection.Runs
+	}
+	selected := runs.Unite(lists)
+	added := runs.Subtract(selected, l.members)
+	l.members = runs.Unite([]runs.List{l.members, added})
+	// An older epoch lacks the newest series, which have not ended.
+	isReviewDue := reader.Epoch().Number == l.newestEpochNumber && l.members.Count()-selected.Count()-l.reviewedEndedCount > l.members.Count()/reviewDivisor
+	if len(added) == 0 && !isReviewDue {
+		return
+	}
+	edit := layoutEdit{sharder: s, shards: slices.Clone(l.shards)}
+	if isReviewDue {
+		l.members = runs.Subtract(l.members, edit.dropEndedSeries(runs.Subtract(l.members, selected)))
+		l.reviewedEndedCount = l.members.Count() - selected.Count()
+	}
+	if len(added) > 0 {
+		edit.addSeries(reader, added.Expand())
+	}
+	edit.mergeShards()
+	for _, edited := range edit.shards {
+		if edited.isUnpublished() {
+			edited.epochNumber = l.newestEpochNumber
+		}
+	}
+	l.shards = edit.shards
+}
+
+// measureBytes returns the size without bindings and lookaheads.
+func (l *layout) measureBytes() int64 {
+	const layoutBytes, shardBytes, runBytes, runCopyCount = 512, 128, 8, 3
+	total := layoutBytes + runBytes*runCopyCount*len(l.members)
+	for _, s := range l.shards {
+		total += shardBytes + 4*(len(s.ids)+len(s.keys))
+	}
+	return int64(total)
+}
+
+// layoutEdit builds the next list of shards of a layout.
+type layoutEdit struct {
+	sharder
+	shards []*shard
+}
+
+// isUnpublished reports whether the running layoutEdit has created s.
+func (s *shard) isUnpublished() bool { return s.epochNumber == 0 }
+
+// dropEndedSeries replaces the shards that have many ended series, and returns those that it has dropped.
+func (e *layoutEdit) dropEndedSeries(ended runs.List) runs.List {
+	var dropped []runs.Run
+	for index, old := range e.shards {
+		var endedPositions []int
+		var liveRange runs.Run
+		for position, id := range old.ids {
+			if id < liveRange.Start || id >= liveRange.End {
+				liveRange = ended.FindGap(id)
+			}
+			if id == liveRange.End {
+				endedPositions = append(endedPositions, position)
+			}
+		}
+		if compactionDivisor*len(endedPositions) < len(old.ids) {
+			continue
+		}
+		compacted := &shard{}
+		for position, id := range old.ids {
+			if len(endedPositions) > 0 && endedPositions[0] == position {
+				endedPositions, dropped = endedPositions[1:], append(dropped, runs.Run{Start: id, End: id + 1})
+			} else {
+				compacted.appendSeries(old, position)
+			}
+		}
+		compacted.inheritLookaheads(old)
+		e.shards[index] = compacted
+	}
+	e.shards = slices.DeleteFunc(e.shards, func(s *shard) bool { return len(s.ids) == 0 })
+	return runs.Normalize(dropped)
+}
+
+// addSeries assigns ascending ids, none of which is in a shard.
+func (e *layoutEdit) addSeries(reader *store.Reader, ids []store.SeriesID) {
+	added := &shard{ids: reader.GroupByProducer(ids)}
+	if e.key != nil {
+		added.keys = e.key.hashSeries(reader, added.ids)
+		added = e.extendShards(added)
+	}
+	e.shards = append(e.shards, e.packShards(added)...)
+}
+
+// findShards maps each of keys that a shard holds to the index of that shard. A search
+// of all shards takes a nanosecond per series, where an index would take 16 bytes.
+func (e *layoutEdit) findShards(keys []keyHash) map[keyHash]int {
+	var filter [1 << 10]uint64
+	for _, key := range keys {
+		filter[key>>22] |= 1 << (key >> 16 % 64)
+	}
+	indexes := map[keyHash]int{}
+	for index, s := range e.shards {
+		for position, key := range s.keys {
+			if filter[key>>22]&(1<<(key>>16%64)) != 0 && (position == 0 || key != s.keys[position-1]) {
+				indexes[key] = index
+			}
+		}
+	}
+	return indexes
+}
+
+// extendShards moves each series whose key a shard holds to that shard, and returns the others.
+func (e *layoutEdit) extendShards(added *shard) (remaining *shard) {
+	remaining = &shard{}
+	indexes, additions := e.findShards(added.keys), make([]*shard, len(e.shards))
+	for position, key := range added.keys {
+		target := remaining
+		if index, found := indexes[key]; found {
+			if additions[index] == nil {
+				additions[index] = &shard{}
+			}
+			target = additions[index]
+		}
+		target.appendSeries(added, position)
+	}
+	var shards []*shard
+	for index, s := range e.shards {
+		if additions[index] != nil {
+			s = concatenateShards(s, additions[index])
+		}
+		if additions[index] != nil && len(s.ids) > 2*e.targetSize {
+			parts := e.packShards(s)
+			parts[0].inheritLookaheads(s)
+			shards = append(shards, parts...)
+		} else {
+			shards = append(shards, s)
+		}
+	}
+	e.shards = shards
+	return remaining
+}
+
+func concatenateShards(first, second *shard) *shard {
+	result := &shard{ids: slices.Concat(first.ids, second.ids), keys: slices.Concat(first.keys, second.keys)}
+	if len(second.ids) > len(first.ids) {
+		first = second
+	}
+	result.inheritLookaheads(first)
+	return result
+}
+
+// mergeShards merges neighbors of similar size, so a series is bound again only a logarithmic number of times.
+func (e *layoutEdit) mergeShards() {
+	var stacks [2][]*shard
+	for _, next := range e.shards {
+		stack := &stacks[0]
+		if next.lacksPartitionLabel() {
+			stack = &stacks[1]
+		}
+		for last := len(*stack) - 1; last >= 0 && e.shouldMerge((*stack)[last], next); last-- {
+			next, *stack = concatenateShards((*stack)[last], next), (*stack)[:last]
+		}
+		*stack = append(*stack, next)
+	}
+	e.shards = slices.Concat(stacks[:]...)
+}
+
+func (e *layoutEdit) shouldMerge(larger, smaller *shard) bool {
+	if len(larger.ids) < len(smaller.ids) {
+		larger, smaller = smaller, larger
+	}
+	total := len(larger.ids) + len(smaller.ids)
+	return total <= e.targetSize && (total <= smallShardSeries || larger.isUnpublished() || len(larger.ids) <= 2*len(smaller.ids))
 }

@@ -3,9 +3,9 @@ package operator
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"panedb/internal/matrix"
@@ -15,16 +15,18 @@ import (
 )
 
 const (
-	// lookaheadPaneCount is the number of pane closes that one scan of the whole windows
-	// serves. Memory grows with it; journal/operator-lookahead.md has the figures.
+	// lookaheadPaneCount is the number of pane closes that one recording serves. Memory
+	// grows with it; journal/operator-lookahead.md has the figures.
 	lookaheadPaneCount = 8
 	lookaheadSpan      = (lookaheadPaneCount - 1) * topology.PaneWidth
+	// maxLookaheadDelay is how far a request may be behind the newest one and still be served.
+	maxLookaheadDelay = 12 * topology.PaneWidth
 	// maxShardLookaheads bounds the lookaheads of one shard.
-	maxShardLookaheads = 8
-	// maxIdleRestarts is the number of scans after which a series that no request selects is dropped.
+	maxShardLookaheads = 16
+	// maxIdleRestarts is the number of recordings after which a series that no request selects is dropped.
 	maxIdleRestarts = 3
-	// lookaheadIdleTimeout is how long an unused lookahead is kept. Its partition has
-	// probably moved to another node, or its summaries have been dropped.
+	// lookaheadIdleTimeout is how long an unused lookahead of short windows is kept. Its
+	// partition has probably moved to another node, or its summaries have been dropped.
 	lookaheadIdleTimeout = 3 * time.Duration(topology.PaneWidth) * time.Millisecond
 )
 
@@ -37,9 +39,11 @@ const (
 type cachedLookahead struct {
 	*window.Lookahead
 	source sourceKey
-	// ids is in the order of the shard. idleRestarts counts, for each, the restarts since it was requested.
+	// ids is in the order of the shard or, if isInherited is set, of its predecessor.
+	// idleRestarts counts, for each, the restarts since it was requested.
 	ids          []store.SeriesID
 	idleRestarts []uint8
+	isInherited  bool
 	checkedEpoch topology.Epoch
 	// checkedCutoff is the retention cutoff of checkedEpoch. LateChanges omits older samples.
 	checkedCutoff int64
@@ -49,8 +53,12 @@ type cachedLookahead struct {
 	extensions []extension
 	// lastUses maps each width to the last window end that was requested.
 	lastUses map[int64]int64
-	lastUsed time.Time
-	bytes    int64
+	// newestEnd is the last window end of any request. delays has the greatest distance
+	// of a request from it, since the last restart and in the period before.
+	newestEnd int64
+	delays    [2]int64
+	lastUsed  time.Time
+	bytes     int64
 }
 
 // extension says that the samples after a time were read at an epoch.
@@ -59,41 +67,37 @@ type extension struct {
 	after int64
 }
 
-// lateChangeCache reads each list of late changes once per call.
-type lateChangeCache struct {
-	mutex sync.Mutex
-	lists map[lateChangeKey]func() ([]store.LateChange, error)
-}
-
-type lateChangeKey struct {
-	reader *store.Reader
-	from   topology.Epoch
-}
-
-func (c *lateChangeCache) listChanges(reader *store.Reader, from topology.Epoch) ([]store.LateChange, error) {
-	key := lateChangeKey{reader, from}
-	c.mutex.Lock()
-	read := c.lists[key]
-	if read == nil {
-		if read = sync.OnceValues(func() ([]store.LateChange, error) { return reader.LateChanges(from) }); c.lists == nil {
-			c.lists = map[lateChangeKey]func() ([]store.LateChange, error){}
-		}
-		c.lists[key] = read
+func (c *cachedLookahead) isIdle(now time.Time) bool {
+	if c.GetKey().LongWidth > 0 {
+		return now.Sub(c.lastUsed) > idleTimeout
 	}
-	c.mutex.Unlock()
-	return read()
+	return now.Sub(c.lastUsed) > lookaheadIdleTimeout
 }
 
-// lookaheadScanner is the part of a scanner that evaluates columns at a pane close.
-// It is used only while it holds the lock of a cached shard.
+// inheritLookaheads takes the lookaheads of a shard that s replaces, unless a unit is
+// using them. Their widths, delays and digests then outlast the replacement.
+func (s *shard) inheritLookaheads(old *shard) {
+	if !old.mutex.TryLock() {
+		return
+	}
+	defer old.mutex.Unlock()
+	s.lookaheads, old.lookaheads = old.lookaheads, nil
+	for _, cached := range s.lookaheads {
+		cached.isInherited = true
+	}
+}
+
+// lookaheadScanner is the part of a scanner that evaluates columns from lookaheads.
 type lookaheadScanner struct {
-	call  *call
-	shard *shard // nil if the shard is not cached
-	// mayCreate is unit.isRepeated.
-	mayCreate bool
-	work      *workCounter
+	// These are set only while the worker holds the lock of a cached shard.
+	call      *call
+	shard     *shard
+	partition topology.PartitionID
+	// isRepeated is that of the unit.
+	isRepeated bool
 
 	// The remaining fields describe one evaluation. ends are the ends of the windows.
+	work    *workCounter
 	reader  *store.Reader
 	ends    matrix.Steps
 	columns []window.Column
@@ -104,72 +108,118 @@ type lookaheadScanner struct {
 	replayer window.Replayer
 }
 
-// evaluateColumns evaluates columns of one kind over ids, as far as a
-// lookahead can. It returns the rows that are left to scan.
+// evaluateColumns evaluates columns with one key over ids, as far as a lookahead can.
+// It returns the rows that are left to scan.
 func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKey, ids []store.SeriesID, columns []*columnScan, steps matrix.Steps) ([]window.RowRange, error) {
-	spec := columns[0].kernel.GetSpec()
 	l.reader, l.ends, l.columns = reader, steps, l.columns[:0]
-	l.ends.Start -= spec.Offset
+	l.ends.Start -= source.offset
 	defer func() { l.reader = nil }()
 	for _, c := range columns {
 		l.columns = append(l.columns, window.Column{Spec: c.kernel.GetSpec(), Points: c.points.Values, Lows: c.residuals.Low})
 	}
-	cached, err := l.prepareLookahead(spec.GetLookaheadKind(), source, ids)
-	if cached == nil {
+	lookahead, err := l.findLookahead(l.columns[0].Spec.GetLookaheadKey(), source, ids)
+	l.work.addRecording(l.recorder.TakeScanSize())
+	if lookahead == nil || err != nil {
 		l.missing = append(l.missing[:0], window.RowRange{To: len(ids)})
-	} else {
-		cached.lastUsed = time.Now()
-		l.missing = l.replayer.Evaluate(cached.Lookahead, l.rows, reader.Epoch().Number, l.ends, l.columns, l.missing[:0])
-		l.work.addPoints(len(columns)*steps.Count, float64(len(ids)*replayWeight+min(cached.CountRuns(), len(ids))*replayRunWeight))
+		return l.missing, err
 	}
-	l.work.addScan(l.recorder.TakeScanSize())
-	return l.missing, err
+	l.work.addReplay(len(ids), min(lookahead.CountRuns(), len(ids)), len(columns)*steps.Count)
+	l.missing = l.replayer.Evaluate(lookahead, l.rows, reader, l.ends, l.columns, l.missing[:0])
+	return l.missing, nil
 }
 
-// canServe reports whether lookaheads may evaluate steps, which read samples.
-func (l *lookaheadScanner) canServe(reader *store.Reader, steps matrix.Steps, samples timeRange) bool {
-	return l.shard != nil && steps.End()-steps.Start <= lookaheadSpan &&
-		samples.maxTime <= reader.Epoch().Watermark && samples.minTime >= reader.RetentionCutoff()
+// findLookahead returns a lookahead that covers ids, l.ends and l.columns, or nil. It sets l.rows.
+func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*window.Lookahead, error) {
+	if key.Kind == window.NoLookahead || l.ends.End() > l.reader.Epoch().Watermark || !l.isRetained(key, l.reader.RetentionCutoff()) {
+		return nil, nil
+	}
+	if l.shard != nil && l.ends.End()-l.ends.Start <= lookaheadSpan {
+		cached, err := l.prepareLookahead(key, source, ids)
+		if err != nil {
+			return nil, err
+		} else if cached != nil {
+			cached.lastUsed = time.Now()
+			return cached.Lookahead, nil
+		}
+	}
+	if key.LongWidth == 0 || !key.PrefersEdges(l.ends, l.reader.GetOldestTime()) {
+		return nil, nil
+	}
+	// A lookahead for one evaluation reads the interior of its windows from the headers of blocks.
+	single := window.NewLookahead(key, len(ids))
+	single.Restart([]int64{key.LongWidth}, l.ends.Start, l.ends.End(), l.reader.RetentionCutoff())
+	l.rows = l.rows[:0]
+	for row := range ids {
+		l.rows = append(l.rows, int32(row))
+	}
+	return single, l.recorder.Update(single, l.reader, ids, l.ends.Start, l.ends.End())
 }
 
-// prepareLookahead returns a lookahead that covers ids, l.ends and l.columns, or nil. It sets l.rows.
-func (l *lookaheadScanner) prepareLookahead(kind window.LookaheadKind, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
-	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool { return cached.GetKind() == kind && cached.source == source })
+// isRetained reports whether cutoff hides nothing of short windows, or leaves long ones long.
+func (l *lookaheadScanner) isRetained(key window.LookaheadKey, cutoff int64) bool {
+	if key.LongWidth > 0 {
+		return cutoff <= l.ends.Start-window.MaxShortWidth
+	}
+	return !l.readsBefore(cutoff)
+}
+
+func (l *lookaheadScanner) readsBefore(cutoff int64) bool {
+	return slices.ContainsFunc(l.columns, func(c window.Column) bool { return l.ends.Start-c.Spec.Width+1 < cutoff })
+}
+
+// prepareLookahead is findLookahead for the lookaheads of the shard.
+func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
+	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool { return cached.GetKey() == key && cached.source == source })
 	if index < 0 {
-		return l.createLookahead(kind, source, ids)
+		return l.createLookahead(key, source, ids)
 	}
 	cached := l.shard.lookaheads[index]
-	through, lastEnd := cached.GetRange()
-	isCovered := l.findRows(cached, ids) && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
-	switch epoch := l.reader.Epoch().Number; {
-	case l.ends.Start < lastEnd-2*lookaheadSpan:
+	if cached.newestEnd-l.ends.Start > maxLookaheadDelay {
 		return nil, nil
-	case epoch < cached.checkedEpoch.Number:
-		isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
-		readsExpired := func(c window.Column) bool { return l.ends.Start-c.Spec.Width+1 < cached.checkedCutoff }
-		if !isCovered || cached.generation != l.reader.HistoryGeneration() || l.ends.End() > through || slices.ContainsFunc(cached.extensions, isNewer) || slices.ContainsFunc(l.columns, readsExpired) {
+	}
+	cached.delays[0] = max(cached.delays[0], cached.newestEnd-l.ends.Start)
+	isCovered := l.findRows(cached, ids) && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	if l.reader.Epoch().Number < cached.checkedEpoch.Number {
+		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
 		return cached, nil
 	}
+	firstEnd, through, lastEnd := cached.GetRange()
+	// Missing a long window costs far more than a restart.
+	isCovered = isCovered && cached.AllowsCutoff(l.reader.RetentionCutoff()) && (key.LongWidth == 0 || l.ends.Start >= firstEnd)
+	if isCovered && l.reader.Epoch() == cached.checkedEpoch && l.ends.End() <= through {
+		return cached, nil
+	}
 	// An update that fails, or panics, leaves the lookahead out of the shard.
 	l.shard.lookaheads = slices.Delete(l.shard.lookaheads, index, index+1)
-	l.call.cache.lookaheadBytes.Add(-cached.bytes)
-	l.markWidthsUsed(cached)
+	l.call.cache.addLookaheadBytes(-cached.bytes)
+	l.recordUse(cached)
+	l.invalidateChangedRows(cached)
 	switch isExpired := l.ends.End() > lastEnd; {
-	case (isExpired || !isCovered) && l.isCacheFull():
+	case (isExpired || !isCovered) && !l.call.cache.hasRoomForLookaheads():
 		return nil, nil
 	case isExpired:
 		for row := range cached.idleRestarts {
 			cached.idleRestarts[row]++
 		}
+		cached.delays = [2]int64{0, cached.delays[0]}
 		l.restartLookahead(cached, ids, l.ends.Start+lookaheadSpan)
-	case !isCovered || cached.generation != l.reader.HistoryGeneration() || !l.invalidateLateRows(cached):
+	case !isCovered:
 		l.restartLookahead(cached, ids, lastEnd)
 	case l.ends.End() > through:
 		cached.extensions = append(cached.extensions, extension{l.reader.Epoch().Number, through})
 	}
 	return l.updateLookahead(cached)
+}
+
+// servesOlderEpoch reports whether the rows that were recorded up to the epoch of the reader are valid for it.
+func (l *lookaheadScanner) servesOlderEpoch(cached *cachedLookahead) bool {
+	firstEnd, through, _ := cached.GetRange()
+	epoch := l.reader.Epoch().Number
+	isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
+	return l.ends.Start >= firstEnd && l.ends.End() <= through && !slices.ContainsFunc(cached.extensions, isNewer) &&
+		cached.generation == l.reader.HistoryGeneration() && (cached.checkedCutoff == l.reader.RetentionCutoff() || !l.readsBefore(cached.checkedCutoff))
 }
 
 // findRows sets l.rows and marks them as used. It reports whether cached has all of ids.
@@ -180,51 +230,58 @@ func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesI
 			l.rows, cached.idleRestarts[row] = append(l.rows, int32(row)), 0
 		}
 	}
-	return len(l.rows) == len(ids)
+	return len(l.rows) == len(ids) && !cached.isInherited
 }
 
 // createLookahead returns nil if there is no room, or if it would probably not be used again.
-func (l *lookaheadScanner) createLookahead(kind window.LookaheadKind, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
-	if !l.mayCreate || len(l.shard.lookaheads) >= maxShardLookaheads || l.isCacheFull() {
+func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
+	if !l.isRepeated && key.LongWidth == 0 || len(l.shard.lookaheads) >= maxShardLookaheads || !l.call.cache.hasRoomForLookaheads() {
 		return nil, nil
 	}
-	cached := &cachedLookahead{Lookahead: window.NewLookahead(kind, 0), source: source, lastUses: map[int64]int64{}}
-	l.markWidthsUsed(cached)
-	// A random first length spreads the later scans evenly over the panes.
+	cached := &cachedLookahead{Lookahead: window.NewLookahead(key, 0), source: source, lastUses: map[int64]int64{}, newestEnd: l.ends.End()}
+	l.recordUse(cached)
+	// A random first length spreads the later recordings evenly over the panes.
 	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
 	return l.updateLookahead(cached)
 }
 
-// replaceSeries adds ids to the series of cached, and removes those that have been idle.
+// replaceSeries adds ids to the series of cached, and removes those that are idle or have left the shard.
 func (l *lookaheadScanner) replaceSeries(cached *cachedLookahead, ids []store.SeriesID) {
-	oldIDs, oldCounts := cached.ids, cached.idleRestarts
-	cached.ids, cached.idleRestarts = nil, nil
+	oldRows := make(map[store.SeriesID]int, len(cached.ids))
+	for row, id := range cached.ids {
+		oldRows[id] = row
+	}
+	oldCounts := cached.idleRestarts
+	cached.ids, cached.idleRestarts, cached.isInherited = nil, nil, false
+	var sourceRows []int
 	for _, id := range l.shard.ids {
-		idleCount := uint8(maxIdleRestarts)
-		if len(oldIDs) > 0 && oldIDs[0] == id {
-			idleCount, oldIDs, oldCounts = oldCounts[0], oldIDs[1:], oldCounts[1:]
+		idleCount, sourceRow := uint8(maxIdleRestarts), -1
+		if row, found := oldRows[id]; found {
+			idleCount, sourceRow = oldCounts[row], row
 		}
 		if len(ids) > 0 && ids[0] == id {
 			idleCount, ids = 0, ids[1:]
 		}
 		if idleCount < maxIdleRestarts {
-			cached.ids, cached.idleRestarts = append(cached.ids, id), append(cached.idleRestarts, idleCount)
+			cached.ids, cached.idleRestarts, sourceRows = append(cached.ids, id), append(cached.idleRestarts, idleCount), append(sourceRows, sourceRow)
 		}
 	}
 	if len(cached.ids) == len(l.shard.ids) {
 		cached.ids = l.shard.ids
 	}
-	cached.Lookahead = window.NewLookahead(cached.GetKind(), len(cached.ids))
+	cached.ReplaceRows(sourceRows)
 }
 
-func (l *lookaheadScanner) isCacheFull() bool {
-	return l.call.cache.lookaheadBytes.Load() >= l.call.config.LookaheadBytes
-}
-
-func (l *lookaheadScanner) markWidthsUsed(cached *cachedLookahead) {
+func (l *lookaheadScanner) recordUse(cached *cachedLookahead) {
+	cached.newestEnd = max(cached.newestEnd, l.ends.End())
 	for _, c := range l.columns {
-		cached.lastUses[c.Spec.Width] = l.ends.End()
+		cached.lastUses[c.Spec.Width] = cached.newestEnd
 	}
+}
+
+// getFirstEnd returns the oldest window end that a request will probably ask for.
+func (l *lookaheadScanner) getFirstEnd(cached *cachedLookahead) int64 {
+	return min(l.ends.Start, cached.newestEnd-slices.Max(cached.delays[:]))
 }
 
 // restartLookahead keeps the series and widths that any request has used lately, because
@@ -235,50 +292,52 @@ func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store
 		l.findRows(cached, ids)
 	}
 	maps.DeleteFunc(cached.lastUses, func(_, lastUse int64) bool { return lastUse < l.ends.Start-idleTimeout.Milliseconds() })
-	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), lastEnd)
-	cached.extensions = cached.extensions[:0]
+	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), l.getFirstEnd(cached), lastEnd, l.reader.RetentionCutoff())
+	cached.extensions = append(cached.extensions[:0], extension{l.reader.Epoch().Number, math.MinInt64})
 }
 
 // updateLookahead adds cached to the shard, unless that fails.
 func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLookahead, error) {
-	if err := l.recorder.Update(cached.Lookahead, l.reader, cached.ids, l.ends.Start, l.ends.End()); err != nil {
+	if err := l.recorder.Update(cached.Lookahead, l.reader, cached.ids, l.getFirstEnd(cached), cached.newestEnd); err != nil {
 		return nil, err
 	}
 	const fixedBytes = 512
 	cached.checkedEpoch, cached.checkedCutoff, cached.generation = l.reader.Epoch(), l.reader.RetentionCutoff(), l.reader.HistoryGeneration()
 	cached.bytes = int64(fixedBytes + cached.Bytes() + 5*len(cached.ids))
 	l.shard.lookaheads = append(l.shard.lookaheads, cached)
-	l.call.cache.lookaheadBytes.Add(cached.bytes)
+	l.call.cache.addLookaheadBytes(cached.bytes)
 	return cached, nil
 }
 
-// invalidateLateRows marks the rows that have changed since cached.checkedEpoch, and
-// reports whether it could.
-func (l *lookaheadScanner) invalidateLateRows(cached *cachedLookahead) bool {
+// invalidateChangedRows marks the rows whose samples may have changed since cached.checkedEpoch.
+func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
-		return true
+		return
 	}
-	changes, err := l.call.lateChanges.listChanges(l.reader, cached.checkedEpoch)
-	if err != nil {
-		return false
+	changes, err := l.call.listLateChanges(l.partition, l.reader, cached.checkedEpoch)
+	if err != nil || cached.generation != l.reader.HistoryGeneration() {
+		for row := range cached.ids {
+			cached.Invalidate(row, math.MinInt64)
+		}
+		return
 	}
-	through, _ := cached.GetRange()
 	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
 	var unchangedFrom, unchangedTo store.SeriesID
-	for row, id := range cached.ids {
+	for row := 0; row < len(cached.ids) && len(changes) > 0; row++ {
+		id := cached.ids[row]
 		if id >= unchangedFrom && id < unchangedTo {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(changes, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
-		if found && changes[index].MinTime <= through {
-			cached.Invalidate(row)
+		if found {
+			cached.Invalidate(row, changes[index].MinTime)
 		}
-		if unchangedFrom, unchangedTo = 0, store.NoSeries; index > 0 {
+		unchangedFrom, unchangedTo = 0, store.NoSeries
+		if index > 0 {
 			unchangedFrom = changes[index-1].ID + 1
 		}
 		if index < len(changes) {
 			unchangedTo = changes[index].ID
 		}
 	}
-	return true
 }

@@ -16,6 +16,7 @@ import (
 	"panedb/internal/operator"
 	"panedb/internal/query/querytest"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 func listLongWindowSummaries() (summaries []compiler.Summary) {
@@ -25,6 +26,7 @@ func listLongWindowSummaries() (summaries []compiler.Summary) {
 			"irate(%s[1m])", "rate(%s[10m] offset 37s)", "sum by (instance) (rate(%s[9m]))", "sum by (instance) (rate(%s[22m]))", "max by (instance) (%s)",
 			`rate(%s{service="db",code!="404",le!="2"}[4m] offset 5s)`, `rate(%s{le!="0.5",code!="200"}[1m] offset 5s)`, `sum_over_time(%s{service="web"}[3m] offset 5s)`,
 			"avg_over_time(%s[11m])", "sum_over_time(%s[50s])", "count_over_time(%s[4m])", "sum by (instance) (sum_over_time(%s[7m]))",
+			"%s", "%s offset 50s", "delta(%s[3m])", "first_over_time(%s[2m])", "last_over_time(%s[20s])", "present_over_time(%s[1m])",
 			"min_over_time(%s[13m])", "min_over_time(%s[10s])", "max_over_time(%s[6m])", "max_over_time(%s[90s] offset 1m)",
 		} {
 			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf(format, name), Merge: cell.Rows})
@@ -52,7 +54,7 @@ func TestLookaheadEqualsFullScans(t *testing.T) {
 				subset = slices.DeleteFunc(slices.Clone(summaries), func(compiler.Summary) bool { return random.IntN(3) == 0 })
 			}
 			steps := matrix.Steps{Interval: pick(random, pane, pane, 2*pane), Count: pick(random, 1, 1, 1, 1, 2, 3, 9)}
-			steps.Start = epoch.Watermark + pick(random, 0, 0, 0, 0, 0, -pane, pane, -7, -20*pane) - steps.End()
+			steps.Start = epoch.Watermark + pick(random, 0, 0, 0, 0, 0, -pane, pane, -7, -61_234, -20*pane) - steps.End()
 			expected := f.evaluateAt(newRequests(subset, operator.Request{Steps: steps}), epoch)
 			for i, result := range f.evaluateAt(newRequests(subset, operator.Request{Steps: steps, Recurring: true}), epoch) {
 				require.NoError(t, result.Err)
@@ -106,14 +108,19 @@ func TestLookaheadHidesLateSamplesFromAnOlderEpoch(t *testing.T) {
 	require.Zero(t, f.evaluator.GetLookaheadBytes())
 }
 
-// Rules and summaries that select different series of a metric share one lookahead,
+// Calls with many selectors of a metric share one lookahead,
 // which shrinks again once one of them has stopped.
 func TestLookaheadIsSharedBetweenSelectors(t *testing.T) {
 	const seriesCount = 200
 	separate, shared := newFixture(t, 1, operator.Config{}), newFixture(t, 1, operator.Config{})
 	evaluate := func(f *fixture, selector string) float64 {
-		summary := compiler.Summary{Local: "increase(m" + selector + "[1m])", Merge: cell.Sum}
-		return f.evaluateValues(operator.Request{Summary: summary, Steps: f.listLastPanes(1), Recurring: true})[0]
+		var summaries []compiler.Summary
+		for _, matchers := range []string{selector, `{class="a"}`, `{class="b"}`, `{class="c"}`, `{class="d"}`} {
+			summaries = append(summaries, compiler.Summary{Local: "increase(m" + matchers + "[1m])", Merge: cell.Sum})
+		}
+		result, err := finalizeResult(f.evaluateAt(newRequests(summaries, operator.Request{Steps: f.listLastPanes(1), Recurring: true}), f.Epoch())[0])
+		require.NoError(t, err)
+		return result.Matrix.Values[0]
 	}
 	for index := range int64(80) {
 		for _, f := range []*fixture{separate, shared} {
@@ -160,4 +167,24 @@ func TestLookaheadShowsExpiredLateSamplesToAnOlderEpoch(t *testing.T) {
 	result, err := finalizeResult(f.evaluateAt([]operator.Request{wide}, older)[0])
 	require.NoError(t, err)
 	require.Equal(t, []float64{2}, result.Matrix.Values)
+}
+
+// An external ruler asks for times a minute behind those of the pane closes, each at another phase.
+func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	for index := range int64(60) {
+		f.appendHosts(start+index*pane, 0, 20)
+		for _, local := range []string{"m", "count_over_time(m[2m])", "m / rate(m[1m])"} {
+			require.NoError(t, f.evaluate(newRecurringRequest(local, start+index*pane)).Err)
+			for _, delay := range []int64{60_001, 52_345, 47_000} {
+				request := newRecurringRequest(local, start+index*pane-delay)
+				result := f.evaluate(request)
+				request.Recurring = false
+				requireEqualResults(t, request.Summary, f.evaluate(request), result)
+				if index > 20 {
+					require.Zero(t, result.Work[work.SeriesScanned]+result.Work[work.SeriesBound], "%s in pane %d", local, index)
+				}
+			}
+		}
+	}
 }

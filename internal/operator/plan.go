@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/matrix"
-	"panedb/internal/store"
+	"panedb/internal/store/runs"
 )
 
 // partitionPlan is the series of one family in one partition, and then their units.
@@ -15,21 +15,17 @@ type partitionPlan struct {
 	family         *family
 	partitionIndex int
 	// ids holds the selected series until they are split into units. A cached family has none.
-	ids   []store.SeriesID
+	ids   runs.List
 	units []unit
 }
 
 // selectSeries returns a plan for every family in every partition that it reads.
 func (c *call) selectSeries() ([]partitionPlan, error) {
 	var plans []partitionPlan
-	now := time.Now()
 	for _, f := range c.families {
 		f.sortJobs()
 		if f.mode == recurringMode {
-			f.state = c.cache.acquireState(f.stateKey)
-		}
-		if f.state != nil {
-			f.state.assignSlots(f.program, now)
+			f.state = c.cache.acquireState(f.stateKey, f.program)
 		}
 		for i := range c.partitions {
 			if f.readsPartition(c.partitions[i].ID) && (f.mode != correctionMode || c.changes[i].affects(f.program.bases)) {
@@ -54,9 +50,14 @@ func (c *call) planCachedShards(f *family, partition *Partition) []unit {
 	cached := f.state.getLayout(partition.ID)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	shards := cached.updateShards(partition.Reader, f.program.bases, c.newSharder(f, f.allSteps.Count), f.ages.getSampleRange(f.allSteps))
+	var oldBytes int64
+	if cached.selections != nil {
+		oldBytes = cached.measureBytes()
+	}
+	cached.updateShards(partition.Reader, f.program.bases, f.newSharder(1), f.ages.getSampleRange(f.allSteps))
 	c.cache.checkReader(partition.Reader)
-	return f.newUnits(partition, shards, cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)))
+	c.cache.account.Add(cached.measureBytes() - oldBytes)
+	return f.newUnits(partition, cached.shards, cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)))
 }
 
 func (f *family) newUnits(partition *Partition, shards []*shard, isRepeated bool) []unit {
@@ -74,7 +75,7 @@ func (c *call) estimateCost(plans []partitionPlan) (total time.Duration) {
 		stored.minTime = min(stored.minTime, partition.Reader.GetOldestTime())
 	}
 	for _, plan := range plans {
-		plan.family.seriesCount += len(plan.ids)
+		plan.family.seriesCount += plan.ids.Count()
 		for _, u := range plan.units {
 			plan.family.seriesCount += len(u.shard.ids)
 		}
@@ -105,9 +106,7 @@ func (c *call) listUnits(plans []partitionPlan) (units []unit, err error) {
 	err = c.task.Run(c.ctx, len(unsplit), func(index int) {
 		plan := unsplit[index]
 		f, partition := plan.family, &c.partitions[plan.partitionIndex]
-		s := c.newSharder(f, f.allSteps.Count)
-		s.addSeries(partition.Reader, plan.ids)
-		plan.units = f.newUnits(partition, s.shards, false)
+		plan.units = f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, plan.ids.Expand()), false)
 	})
 	for _, plan := range plans {
 		units = append(units, plan.units...)

@@ -45,10 +45,11 @@ type scanner struct {
 
 	series window.Series
 	// needed holds the columns of the current source that any job reads, and active those being evaluated.
-	needed, active []*columnScan
-	nextRow        int
-	current        *sourceScan
-	indexes        []int32
+	// unserved holds those that no lookahead serves.
+	needed, active, unserved []*columnScan
+	nextRow                  int
+	current                  *sourceScan
+	indexes                  []int32
 
 	work      *workCounter
 	lookahead lookaheadScanner
@@ -61,18 +62,13 @@ func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Step
 	for i := range p.sources {
 		s.current = &s.sources[i]
 		s.current.collectRows(b, p.sources[i].selectors)
-		samples := emptyRange
 		s.needed = s.needed[:0]
 		for _, index := range p.sources[i].columns {
 			if s.columns[index].prepare(b, &p.columns[index], s.current, steps, arena) {
-				s.needed, samples = append(s.needed, &s.columns[index]), samples.unite(s.columns[index].getSampleRange(steps))
+				s.needed = append(s.needed, &s.columns[index])
 			}
 		}
-		if len(s.needed) > 0 && s.lookahead.canServe(reader, steps, samples) {
-			s.current.err = s.scanWithLookaheads(reader, p.sources[i].key, steps)
-		} else if s.active = append(s.active[:0], s.needed...); len(s.active) > 0 {
-			s.current.err = s.scanRows(reader, steps, window.RowRange{To: len(s.current.ids)})
-		}
+		s.current.err = s.evaluateSource(reader, p.sources[i].key, steps)
 		slices.Sort(s.current.histogramIDs)
 	}
 }
@@ -82,24 +78,32 @@ func (c *columnScan) getSampleRange(steps matrix.Steps) timeRange {
 	return timeRange{minTime, maxTime}
 }
 
-// scanWithLookaheads evaluates the needed columns of each kind from a lookahead,
-// and scans the columns and the rows that none serves.
-func (s *scanner) scanWithLookaheads(reader *store.Reader, key sourceKey, steps matrix.Steps) (err error) {
-	source := s.current
-	for kind := window.NoLookahead; kind < window.LookaheadKindCount && err == nil; kind++ {
-		s.active = slices.DeleteFunc(append(s.active[:0], s.needed...), func(c *columnScan) bool { return c.kernel.GetSpec().GetLookaheadKind() != kind })
-		if len(s.active) == 0 {
-			continue
-		}
-		missing := []window.RowRange{{To: len(source.ids)}}
-		if kind != window.NoLookahead {
-			missing, err = s.lookahead.evaluateColumns(reader, key, source.ids, s.active, steps)
+// evaluateSource evaluates the needed columns with each key from a lookahead, and
+// scans the columns and the rows that none serves. It empties s.needed.
+func (s *scanner) evaluateSource(reader *store.Reader, source sourceKey, steps matrix.Steps) error {
+	allRows := window.RowRange{To: len(s.current.ids)}
+	s.unserved = s.unserved[:0]
+	for len(s.needed) > 0 {
+		key := s.needed[0].kernel.GetSpec().GetLookaheadKey()
+		hasKey := func(c *columnScan) bool { return c.kernel.GetSpec().GetLookaheadKey() == key }
+		s.active = slices.DeleteFunc(append(s.active[:0], s.needed...), func(c *columnScan) bool { return !hasKey(c) })
+		s.needed = slices.DeleteFunc(s.needed, hasKey)
+		missing, err := s.lookahead.evaluateColumns(reader, source, s.current.ids, s.active, steps)
+		if len(missing) == 1 && missing[0] == allRows {
+			s.unserved, missing = append(s.unserved, s.active...), nil
 		}
 		for i := 0; i < len(missing) && err == nil; i++ {
 			err = s.scanRows(reader, steps, missing[i])
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	if len(s.unserved) == 0 {
+		return nil
+	}
+	s.active = append(s.active[:0], s.unserved...)
+	return s.scanRows(reader, steps, allRows)
 }
 
 // scanRows evaluates the active columns from all samples of some rows of the current source.

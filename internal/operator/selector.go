@@ -25,7 +25,6 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 	}
 	if len(b.labelColumns) == 0 {
 		b.labelTable.Load(b.reader, b.ids)
-		b.isPrefetched = true
 		b.work.addLabelWork(len(b.ids), labelTableWeight)
 	}
 	b.labelColumns = sliceutil.Resize(b.labelColumns, len(b.labelColumns)+1)
@@ -65,4 +64,24 @@ func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
 		return getIdentityBinding(len(b.ids))
 	}
 	return &binding{rowCount: len(positions), indexes: slices.Clone(positions)}
+}
+
+// visitLabelValues calls visit with convert of one label of each of ids.
+// It converts a value that neighboring series repeat only once.
+func visitLabelValues[T any](reader *store.Reader, ids []store.SeriesID, name string, convert func(value string) T, visit func(position int, converted T)) {
+	var table store.LabelTable
+	var column store.LabelColumn
+	var converted []T
+	for start := 0; start < len(ids); start += maxShardSeries {
+		batch := ids[start:min(start+maxShardSeries, len(ids))]
+		table.Load(reader, batch)
+		table.ReadColumn(&column, name)
+		converted = converted[:0]
+		for _, value := range column.Values {
+			converted = append(converted, convert(value))
+		}
+		for offset, index := range column.Indexes {
+			visit(start+offset, converted[index])
+		}
+	}
 }

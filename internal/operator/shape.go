@@ -41,6 +41,8 @@ type shape struct {
 	// name is the metric name of every row, unless hasMixedNames is set.
 	name          string
 	hasMixedNames bool
+	// keyNames is the labels in which a row equals every series that affects it.
+	keyNames nameSet
 
 	matchers []*labels.Matcher
 
@@ -77,7 +79,7 @@ func (s *shape) isPerSeries() bool {
 }
 
 func (s *shape) newRelabel(description string, transform vector.Transform) *shape {
-	return &shape{id: newIdentity("%s %x", description, s.id), kind: relabelShape, inputs: []*shape{s}, transform: transform}
+	return &shape{id: newIdentity("%s %x", description, s.id), kind: relabelShape, inputs: []*shape{s}, transform: transform, keyNames: s.keyNames}
 }
 
 func (s *shape) dropName() *shape {
@@ -89,8 +91,10 @@ func (s *shape) dropName() *shape {
 	return result
 }
 
+// rewriteLabel takes the name of the function, followed by its string arguments.
 func (s *shape) rewriteLabel(arguments []string, transform vector.Transform) *shape {
 	result := s.newRelabel(fmt.Sprintf("rewrite %q", arguments), transform)
+	result.keyNames = s.keyNames.intersect(nameSet{names: arguments[1:2]})
 	result.name, result.hasMixedNames = s.name, s.hasMixedNames || slices.Contains(arguments, model.MetricNameLabel)
 	return result
 }
@@ -98,6 +102,7 @@ func (s *shape) rewriteLabel(arguments []string, transform vector.Transform) *sh
 func (s *shape) aggregate(grouping []string, without bool) *shape {
 	grouping = slices.Sorted(slices.Values(grouping))
 	result := s.newRelabel(fmt.Sprintf("aggregate %t %q", without, grouping), vector.NewGrouping(grouping, without))
+	result.keyNames = s.keyNames.intersect(nameSet{grouping, !without})
 	if !without && slices.Contains(grouping, model.MetricNameLabel) {
 		result.name, result.hasMixedNames = s.name, s.hasMixedNames
 	}
@@ -118,6 +123,7 @@ func newBinaryShape(operation vector.Operation, matching *parser.VectorMatching,
 	result := &shape{kind: binaryShape, inputs: []*shape{left, right}, operation: operation, matching: matching}
 	result.id = newIdentity("%s %d %t %q %q %x %x", vector.ClassifyOperation(operation),
 		matching.Card, matching.On, matching.MatchingLabels, matching.Include, left.id, right.id)
+	result.keyNames = left.keyNames.intersect(right.keyNames).intersect(nameSet{matching.MatchingLabels, matching.On})
 	switch operation.Op {
 	case parser.LAND, parser.LUNLESS:
 		result.name, result.hasMixedNames = left.name, left.hasMixedNames

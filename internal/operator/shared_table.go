@@ -19,12 +19,12 @@ type sharedTable struct {
 
 // usesSharedTable reports whether the rows of the current shard go to a sharedTable.
 func (w *worker) usesSharedTable(j *job, rows value) bool {
-	if j.spec.Merge != cell.Sum || j.isCorrection || rows.StepCount <= maxCachedStepCount || j.selectedGroups != nil || rows.hasResiduals() {
+	if j.spec.Merge != cell.Sum || j.isCorrection || rows.StepCount <= 2*maxFixedStepCount || j.selectedGroups != nil || rows.hasResiduals() {
 		return false
 	}
 	const cellBytes = 20
 	w.binder.getBinding(j.groupsIndex)
-	return len(j.listGroups())*j.steps.Count*cellBytes > smallTableBytes
+	return len(j.listGroups().entries)*j.steps.Count*cellBytes > smallTableBytes
 }
 
 func (s *sharedTable) addRows(w *worker, j *job, rows value, firstStep int) error {

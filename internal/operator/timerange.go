@@ -43,9 +43,13 @@ type ageRange struct{ minAge, maxAge int64 }
 
 var emptyAges = ageRange{math.MaxInt64, math.MinInt64}
 
+func (a ageRange) unite(other ageRange) ageRange {
+	return ageRange{min(a.minAge, other.minAge), max(a.maxAge, other.maxAge)}
+}
+
 func (a ageRange) include(leaves []*node) ageRange {
 	for _, leaf := range leaves {
-		a = ageRange{min(a.minAge, leaf.window.Offset), max(a.maxAge, leaf.window.Offset+leaf.window.Width-1)}
+		a = a.unite(ageRange{leaf.window.Offset, leaf.window.Offset + leaf.window.Width - 1})
 	}
 	return a
 }

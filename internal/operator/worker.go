@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"panedb/internal/cell"
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
@@ -16,7 +14,7 @@ import (
 
 const (
 	// maxPassPointCount bounds series times steps of one pass. Only a shard with
-	// one very large instance reaches it, and is then evaluated in several passes.
+	// one very large key reaches it, and is then evaluated in several passes.
 	maxPassPointCount = 2 << 20
 	// maxRetainedBytes bounds the arenas that an idle worker keeps.
 	maxRetainedBytes = 32 << 20
@@ -49,15 +47,19 @@ type activeJob struct {
 
 func (c *call) runUnit(u *unit) {
 	w := c.workers.Get().(*worker)
-	if u.family.state != nil && u.shard.lockBindings(u.family.program, u.partition.Reader) {
+	if u.family.state != nil && u.shard.isKnownTo(u.partition.Reader) {
+		u.shard.mutex.Lock()
 		defer u.shard.mutex.Unlock()
+		if missingCount := u.family.program.slotCount - len(u.shard.bindings); missingCount > 0 {
+			u.shard.bindings = slices.Concat(u.shard.bindings, make([]*binding, missingCount))
+		}
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
 		lookahead := &w.current.scanner.lookahead
-		lookahead.call, lookahead.shard, lookahead.mayCreate = c, u.shard, u.isRepeated
+		lookahead.call, lookahead.shard, lookahead.partition, lookahead.isRepeated = c, u.shard, u.partition.ID, u.isRepeated
 		w.evaluateShard(c, u)
 		lookahead.call, lookahead.shard = nil, nil
-		u.shard.bytes.Add(w.binder.addedBytes)
-		c.cache.bytes.Add(w.binder.addedBytes)
+		u.shard.bindingBytes += w.binder.addedBytes
+		c.cache.account.Add(w.binder.addedBytes + w.binder.addedGroupBytes)
 	} else {
 		w.privateBindings = sliceutil.Resize(w.privateBindings, u.family.program.slotCount)
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, w.privateBindings)
@@ -71,21 +73,6 @@ func (c *call) runUnit(u *unit) {
 	if w.current.shared.Bytes()+w.current.temporary.Bytes() <= maxRetainedBytes {
 		c.workers.Put(w)
 	}
-}
-
-// lockBindings locks a cached shard and makes room for the shapes of p. It reports
-// false, with the shard unlocked, if reader is older than the shard's newest
-// series: it would bind that series without labels.
-func (s *shard) lockBindings(p *program, reader *store.Reader) bool {
-	var buffer [32]labels.Label
-	if len(reader.AppendLabels(buffer[:0], slices.Max(s.ids))) == 0 {
-		return false
-	}
-	s.mutex.Lock()
-	if missing := p.slotCount - len(s.bindings); missing > 0 {
-		s.bindings = slices.Concat(s.bindings, make([]*binding, missing))
-	}
-	return true
 }
 
 // listActiveJobs sets w.jobs and returns the sum of their weights in the scans.
@@ -125,9 +112,9 @@ func (w *worker) evaluateShard(c *call, u *unit) {
 
 func (w *worker) startPasses(u *unit, steps matrix.Steps) {
 	w.fixed.source, w.difference.node = nil, nil
-	w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel)
+	w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel())
 	if u.family.mode == correctionMode {
-		w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel)
+		w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel())
 	}
 }
 

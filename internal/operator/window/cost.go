@@ -4,7 +4,20 @@ import "panedb/internal/store"
 
 // ScanSize counts what scans have read. A batch is series with equal timestamps,
 // which are decoded once for all of them.
-type ScanSize struct{ SeriesCount, SampleCount, BatchCount, TimestampCount int }
+type ScanSize struct {
+	SeriesCount, SampleCount, BatchCount, TimestampCount int
+	lastToken                                            uint64
+}
+
+// AddSeries counts one series of a scan that splits its batches.
+func (s *ScanSize) AddSeries(series *store.Samples) {
+	if series.Token == s.lastToken {
+		s.SeriesCount, s.SampleCount = s.SeriesCount+1, s.SampleCount+len(series.Values)
+		return
+	}
+	s.AddBatch(series)
+	s.lastToken = series.Token
+}
 
 // AddBatch counts one batch.
 func (s *ScanSize) AddBatch(batch *store.Samples) {

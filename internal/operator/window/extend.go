@@ -19,7 +19,7 @@ func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, throug
 		switch {
 		case batch.Histograms != nil:
 			r.target.findRun(first).state = unsupportedRun
-		case !batch.MayHaveNaN:
+		case !batch.MayHaveNaN || r.target.key.Kind == instantKind:
 			r.extendRows(first, batch.Timestamps, batch.Values)
 		default:
 			for index := range batch.SeriesCount {
@@ -76,14 +76,14 @@ func (r *Recorder) addTimestamps(current *run, timestamps []int64) bool {
 	lastEnd := r.target.lastEnd
 	if r.filledCount > 0 {
 		return slices.EqualFunc(current.samples[len(current.samples)-r.addedCount:], timestamps,
-			func(sample keptSample, timestamp int64) bool { return lastEnd-int64(sample.age) == timestamp })
+			func(sample keptSample, timestamp int64) bool { return lastEnd-sample.getAge() == timestamp })
 	}
 	for _, timestamp := range timestamps {
-		sample := keptSample{age: int32(lastEnd - timestamp)}
+		var ordinal int32
 		if count := len(current.samples); count > 0 {
-			sample.ordinal = current.samples[count-1].ordinal + 1
+			ordinal = current.samples[count-1].getOrdinal() + 1
 		}
-		current.samples = append(current.samples, sample)
+		current.samples = append(current.samples, newKeptSample(lastEnd-timestamp, ordinal))
 	}
 	r.addedCount = len(timestamps)
 	current.values.addRows(r.addedCount)
@@ -92,7 +92,7 @@ func (r *Recorder) addTimestamps(current *run, timestamps []int64) bool {
 
 // addValues sets the new samples of the next rowCount rows of a run.
 func (r *Recorder) addValues(current *run, rowCount int, values []float64) bool {
-	kind := r.target.kind
+	kind := r.target.key.Kind
 	columnCount := kind.getColumnCount()
 	for index := range r.addedCount {
 		added := values[:rowCount]
@@ -119,7 +119,7 @@ func (r *Recorder) addResets(current *run, sample int, values []float64) {
 	r.previous = sliceutil.Resize(r.previous, len(values))
 	for row, previous := range current.values.getValues(sample-1, r.filledCount, r.previous) {
 		if values[row] < previous {
-			current.resets = append(current.resets, counterReset{int32(r.filledCount + row), current.samples[sample].ordinal, previous})
+			current.resets = append(current.resets, counterReset{int32(r.filledCount + row), current.samples[sample].getOrdinal(), previous})
 		}
 	}
 }

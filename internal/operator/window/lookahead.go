@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"unsafe"
+
+	"panedb/internal/matrix"
 )
 
-// MaxLookaheadWidth bounds the widths of a Lookahead, and the time that it serves.
-// It stores their sum in 32 bits.
-const MaxLookaheadWidth = 1<<30 - 1
+// maxLookaheadWidth bounds the widths of a Lookahead, and the time that it serves, so
+// that their sum fits a keptSample. It is 397 days.
+const maxLookaheadWidth = 1<<(63-ordinalBits) - 1
 
 // LookaheadKind is a set of functions that one Lookahead can serve.
 type LookaheadKind uint8
@@ -16,41 +18,66 @@ type LookaheadKind uint8
 // The kinds.
 const (
 	NoLookahead LookaheadKind = iota
+	// instantKind reads the last sample, which may be a stale marker.
+	instantKind
+	// boundsKind reads the first and the last live sample, and their distance in samples.
+	boundsKind
+	// counterKind is boundsKind with resets.
 	counterKind
 	sumKind
 	minimumKind
 	maximumKind
-	LookaheadKindCount
 )
 
-// GetLookaheadKind returns the kind of Lookahead that can serve s.
-func (s Spec) GetLookaheadKind() LookaheadKind {
-	if s.Width > MaxLookaheadWidth {
-		return NoLookahead
+// LookaheadKey is equal for the Specs that one Lookahead can serve.
+type LookaheadKey struct {
+	Kind LookaheadKind
+	// LongWidth is the width if it exceeds MaxShortWidth, else 0.
+	LongWidth int64
+}
+
+var lookaheadKinds = [StandardVariance + 1]LookaheadKind{
+	Instant: instantKind, Delta: boundsKind, Count: boundsKind, First: boundsKind, Last: boundsKind, Present: boundsKind,
+	Rate: counterKind, Increase: counterKind, Sum: sumKind, Average: sumKind, Minimum: minimumKind, Maximum: maximumKind,
+}
+
+// GetLookaheadKey returns the key of the Lookahead that can serve s.
+func (s Spec) GetLookaheadKey() LookaheadKey {
+	switch kind := lookaheadKinds[s.Function]; {
+	case kind == NoLookahead || s.Width > maxLookaheadWidth || kind == instantKind && s.Width > MaxShortWidth:
+		return LookaheadKey{}
+	case s.Width > MaxShortWidth:
+		return LookaheadKey{kind, s.Width}
+	default:
+		return LookaheadKey{Kind: kind}
 	}
-	switch s.Function {
-	case Rate, Increase:
-		return counterKind
-	case Sum, Average, Count:
-		return sumKind
-	case Minimum:
-		return minimumKind
-	case Maximum:
-		return maximumKind
+}
+
+// PrefersEdges reports whether a new Lookahead evaluates the windows with the given ends
+// faster than a scan of all their samples, of which none is before oldestTime.
+func (k LookaheadKey) PrefersEdges(ends matrix.Steps, oldestTime int64) bool {
+	// Shorter ranges hold few blocks with headers. maxSpan bounds the memory of the edges.
+	const minLength, maxSpan = 8 * 3600_000, 24 * 3600_000
+	length, span := min(k.LongWidth, ends.Start-min(oldestTime, ends.Start)), ends.End()-ends.Start
+	if k.Kind >= sumKind {
+		// Each step aggregates the samples since the first again.
+		span *= int64(1 + ends.Count/8)
 	}
-	return NoLookahead
+	return length >= max(minLength, 8*span) && span <= maxSpan
 }
 
 // Lookahead holds what the windows that end within the next few panes need from
 // the samples of some series, its rows. The start of a long window at a future step
 // is already in the past, so one scan of the whole window serves all those steps.
 // It keeps the samples that can be the first or the last of a window, and each later
-// step adds only its new samples.
+// step adds only its new samples. long.go describes how it avoids that scan for long windows.
 type Lookahead struct {
-	kind   LookaheadKind
+	key    LookaheadKey
 	widths []int64
-	// It has the samples up to through, and serves windows that end up to lastEnd.
-	through, lastEnd int64
+	// It has the samples up to through, and serves windows that end from firstEnd to lastEnd.
+	firstEnd, through, lastEnd int64
+	// long is used only if key.LongWidth is set.
+	long digestList
 	// runs covers all rows, in order.
 	runs   []run
 	memory slab
@@ -80,7 +107,7 @@ type run struct {
 	// The last of those and all later ones are kept.
 	samples   []keptSample
 	pastCount int
-	// values has, by kept sample and row, the value of a counter. The other kinds
+	// values has, by kept sample and row, the value. Sums and extremes
 	// have the aggregate from that sample up to firstEnd, and values only after it.
 	// A sum takes two columns, for its two words.
 	values packedValues
@@ -90,9 +117,19 @@ type run struct {
 
 func (r *run) getEndRow() int { return r.firstRow + r.rowCount }
 
-// keptSample has Lookahead.lastEnd minus a timestamp, and the number of earlier
-// samples, kept or not.
-type keptSample struct{ age, ordinal int32 }
+// keptSample has the age of a sample, which is Lookahead.lastEnd minus its timestamp, and
+// in the low bits its ordinal, which is the number of earlier samples, kept or not.
+type keptSample uint64
+
+const ordinalBits, maxOrdinal = 28, 1<<28 - 1
+
+func newKeptSample(age int64, ordinal int32) keptSample {
+	return keptSample(age)<<ordinalBits | keptSample(ordinal)
+}
+
+func (s keptSample) getAge() int64 { return int64(s >> ordinalBits) }
+
+func (s keptSample) getOrdinal() int32 { return int32(s & maxOrdinal) }
 
 // counterReset is a sample that is below its predecessor. row is relative to the run.
 type counterReset struct {
@@ -101,25 +138,54 @@ type counterReset struct {
 }
 
 // NewLookahead returns a Lookahead that must be restarted before its first update.
-func NewLookahead(kind LookaheadKind, rowCount int) *Lookahead {
-	return &Lookahead{kind: kind, runs: []run{{rowCount: rowCount}}}
+func NewLookahead(key LookaheadKey, rowCount int) *Lookahead {
+	l := &Lookahead{key: key}
+	l.ReplaceRows(slices.Repeat([]int{-1}, rowCount))
+	return l
 }
 
-// Restart makes every row stale, and sets the widths and the last window end to serve.
-func (l *Lookahead) Restart(widths []int64, lastEnd int64) {
-	l.widths, l.through, l.lastEnd = widths, lastEnd-MaxLookaheadWidth, lastEnd
+// ReplaceRows gives l one row for each element of sourceRows: the old row of the same
+// series, whose digest it keeps, or -1. A restart must follow.
+func (l *Lookahead) ReplaceRows(sourceRows []int) {
+	l.runs, l.memory = []run{{rowCount: len(sourceRows)}}, slab{}
+	if l.key.LongWidth == 0 {
+		return
+	}
+	digests := make([]digest, len(sourceRows))
+	for row, source := range sourceRows {
+		if source >= 0 {
+			digests[row] = l.long.digests[source]
+		}
+	}
+	l.long.digests = digests
+}
+
+// Restart makes every row stale, and sets the widths and the window ends to serve.
+// cutoff is the retention cutoff of the next update.
+func (l *Lookahead) Restart(widths []int64, firstEnd, lastEnd, cutoff int64) {
+	l.widths, l.firstEnd, l.through, l.lastEnd = widths, firstEnd, lastEnd-maxLookaheadWidth, lastEnd
 	slices.Sort(l.widths)
 	l.memory.reset()
 	for i := range l.runs {
 		l.runs[i].state = staleRun
 	}
+	if l.key.LongWidth > 0 {
+		l.long.setTarget(l.key.LongWidth, firstEnd, lastEnd, cutoff)
+	}
 }
 
-// GetKind returns the argument of NewLookahead.
-func (l *Lookahead) GetKind() LookaheadKind { return l.kind }
+// GetKey returns the argument of NewLookahead.
+func (l *Lookahead) GetKey() LookaheadKey { return l.key }
 
-// GetRange returns the time up to which l has samples, and the last window end that it serves.
-func (l *Lookahead) GetRange() (through, lastEnd int64) { return l.through, l.lastEnd }
+// GetRange returns the first and the last window end that l serves, and the time up to which it has samples.
+func (l *Lookahead) GetRange() (firstEnd, through, lastEnd int64) {
+	return l.firstEnd, l.through, l.lastEnd
+}
+
+// AllowsCutoff is false if l must be restarted for an epoch with that retention cutoff.
+func (l *Lookahead) AllowsCutoff(cutoff int64) bool {
+	return l.key.LongWidth == 0 || l.long.current.isVisible(cutoff)
+}
 
 // CountRuns returns the number of sets of consecutive rows with equal timestamps.
 func (l *Lookahead) CountRuns() int { return len(l.runs) }
@@ -127,8 +193,15 @@ func (l *Lookahead) CountRuns() int { return len(l.runs) }
 // HasWidth reports whether l serves windows of a width.
 func (l *Lookahead) HasWidth(width int64) bool { return slices.Contains(l.widths, width) }
 
-// Invalidate marks a row whose recorded samples have changed.
-func (l *Lookahead) Invalidate(row int) { l.findRun(row).state = staleRun }
+// Invalidate says that the samples of a row have changed, from minTime on.
+func (l *Lookahead) Invalidate(row int, minTime int64) {
+	if minTime <= l.through {
+		l.findRun(row).state = staleRun
+	}
+	if l.key.LongWidth > 0 && minTime <= l.long.current.to {
+		l.long.digests[row] = digest{}
+	}
+}
 
 func (l *Lookahead) findRun(row int) *run {
 	index, _ := slices.BinarySearchFunc(l.runs, row+1, func(r run, endRow int) int { return cmp.Compare(r.getEndRow(), endRow) })
@@ -137,7 +210,7 @@ func (l *Lookahead) findRun(row int) *run {
 
 // Bytes returns the size of the arrays.
 func (l *Lookahead) Bytes() int {
-	total := 8*len(l.memory.words) + cap(l.runs)*int(unsafe.Sizeof(run{}))
+	total := l.long.measureBytes() + 8*len(l.memory.words) + cap(l.runs)*int(unsafe.Sizeof(run{}))
 	for i := range l.runs {
 		r := &l.runs[i]
 		total += measureOutside(&l.memory, r.samples) + measureOutside(&l.memory, r.resets) +

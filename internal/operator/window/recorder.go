@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 
 	"panedb/internal/exactsum"
@@ -19,6 +20,7 @@ type Recorder struct {
 	// keptIndexes are kept, and staged holds its values by column.
 	open        run
 	token       uint64
+	omitted     omission
 	timestamps  []int64
 	keptIndexes []int32
 	staged      []float64
@@ -28,7 +30,15 @@ type Recorder struct {
 	// its rows that have received the last addedCount samples.
 	runIndex, filledCount, addedCount int
 	values, previous                  []float64
+
+	// These are the buffers of recordLongRows. interiorResets are those of the current row's digest.
+	leftEdge, rightEdge edgeBuffer
+	joined              samples
+	interiorResets      []timedValue
 }
+
+// omission says that a row has count more samples just before the one at index.
+type omission struct{ index, count int }
 
 // TakeScanSize returns what r has read since the previous call.
 func (r *Recorder) TakeScanSize() (size ScanSize) {
@@ -40,7 +50,10 @@ func (r *Recorder) TakeScanSize() (size ScanSize) {
 // records its stale rows for the windows that end from firstEnd on. ids are the
 // series of the rows. After an error, l must not be used.
 func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.SeriesID, firstEnd, through int64) error {
-	r.target = l
+	r.target, firstEnd = l, max(firstEnd, l.firstEnd)
+	if l.key.LongWidth > 0 {
+		firstEnd = l.firstEnd // No row may miss a window end, since it would be scanned in full.
+	}
 	defer func() { r.target = nil }()
 	if through > l.through && slices.ContainsFunc(l.runs, func(old run) bool { return old.state == recordedRun }) {
 		if err := r.extendRuns(reader, ids, through); err != nil {
@@ -70,6 +83,7 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 		l.runs = nil // Appending to nothing leaves no spare capacity.
 	}
 	l.runs, l.memory.isSealed = append(l.runs[:0], r.runs...), true
+	l.long.current = l.long.target
 	clear(r.runs)
 	return nil
 }
@@ -78,55 +92,87 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale []run, firstEnd int64) error {
 	l, firstRow, endRow := r.target, stale[0].firstRow, stale[len(stale)-1].getEndRow()
 	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets}
+	defer r.closeRun()
+	if l.key.LongWidth > 0 {
+		for chunk := range slices.Chunk(ids[firstRow:endRow], maxRunLength) {
+			if err := r.recordLongRows(reader, chunk, firstEnd); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	minTime := firstEnd - l.widths[len(l.widths)-1] + 1
 	err := reader.ScanBatches(ids[firstRow:endRow], minTime, l.through, func(first int, batch *store.Samples) {
 		r.scanned.AddBatch(batch)
 		r.addEmptyRows(firstRow + first)
+		skipCount := 0
+		if l.key.Kind == instantKind {
+			skipCount = max(searchThrough(batch.Timestamps, firstEnd)-1, 0)
+		}
 		for index := range batch.SeriesCount {
-			r.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)
-			if r.addRow(); batch.Histograms != nil {
-				r.open.state = unsupportedRun
-			}
+			r.series.Reset(batch.Timestamps[skipCount:], batch.GetValues(index)[skipCount:], batch.Token, batch.MayHaveNaN && l.key.Kind != instantKind)
+			r.addRow(omission{}, batch.Histograms != nil)
 		}
 	})
 	r.addEmptyRows(endRow)
-	r.closeRun()
 	return err
 }
 
 func (r *Recorder) addEmptyRows(endRow int) {
 	for r.open.getEndRow() < endRow {
 		r.series.Reset(nil, nil, 0, false)
-		r.addRow()
+		r.addRow(omission{}, false)
 	}
 }
 
 // addRow adds r.series to the open run, or to a new one.
-func (r *Recorder) addRow() {
+func (r *Recorder) addRow(omitted omission, isUnsupported bool) {
 	live := &r.series.live
-	if r.open.rowCount == 0 || r.open.rowCount == maxRunLength ||
+	if r.open.rowCount == 0 || r.open.rowCount == maxRunLength || omitted != r.omitted || isUnsupported != (r.open.state == unsupportedRun) ||
 		(live.token == 0 || live.token != r.token) && !slices.Equal(live.timestamps, r.timestamps) {
 		r.closeRun()
+		r.omitted = omitted
 		r.openRun(live.timestamps)
+	}
+	if isUnsupported {
+		r.open.state = unsupportedRun
 	}
 	r.token = live.token
 	start := len(r.staged)
-	r.staged = slices.Grow(r.staged, 2*len(r.keptIndexes))[:start+r.target.kind.getColumnCount()*len(r.keptIndexes)]
+	r.staged = slices.Grow(r.staged, 2*len(r.keptIndexes))[:start+r.target.key.Kind.getColumnCount()*len(r.keptIndexes)]
 	kept := r.staged[start:]
 	for i, index := range r.keptIndexes {
 		kept[i] = live.values[index]
 	}
-	switch r.target.kind {
+	switch r.target.key.Kind {
 	case counterKind:
-		for _, index := range r.series.getResets() {
-			r.open.resets = append(r.open.resets, counterReset{int32(r.open.rowCount), index, live.values[index-1]})
-		}
+		r.stageResets(live.values)
 	case sumKind:
 		r.stageSums(live.values, kept[:len(r.keptIndexes)], kept[len(r.keptIndexes):])
-	default:
+	case minimumKind, maximumKind:
 		r.stageExtremes(live.values, kept)
 	}
 	r.open.rowCount++
+}
+
+func (r *Recorder) stageResets(values []float64) {
+	start, row := len(r.open.resets), int32(r.open.rowCount)
+	for _, index := range r.series.getResets() {
+		r.open.resets = append(r.open.resets, counterReset{row, r.getOrdinal(int(index)), values[index-1]})
+	}
+	for _, reset := range r.interiorResets {
+		r.open.resets = append(r.open.resets, counterReset{row, r.getOrdinal(r.omitted.index), reset.value})
+	}
+	if len(r.interiorResets) > 0 {
+		slices.SortStableFunc(r.open.resets[start:], func(a, b counterReset) int { return cmp.Compare(a.ordinal, b.ordinal) })
+	}
+}
+
+func (r *Recorder) getOrdinal(index int) int32 {
+	if index >= r.omitted.index {
+		index += r.omitted.count
+	}
+	return int32(index)
 }
 
 // getSkippedRange returns the indexes from a kept sample of the past up to the next.
@@ -151,7 +197,7 @@ func (r *Recorder) stageSums(values, highs, lows []float64) {
 }
 
 func (r *Recorder) stageExtremes(values, extremes []float64) {
-	largest, inversion := int64(nanKey), r.target.kind.getInversion()
+	largest, inversion := int64(nanKey), r.target.key.Kind.getInversion()
 	for kept := r.open.pastCount - 1; kept >= 0; kept-- {
 		from, to := r.getSkippedRange(kept)
 		largest = max(largest, findLargestKey(values[from:to], inversion))
@@ -168,13 +214,17 @@ func (r *Recorder) openRun(timestamps []int64) {
 	next := 0
 	keepNext := func() {
 		r.keptIndexes = append(r.keptIndexes, int32(next))
-		open.samples = append(open.samples, keptSample{int32(l.lastEnd - timestamps[next]), int32(next)})
+		open.samples = append(open.samples, newKeptSample(l.lastEnd-timestamps[next], r.getOrdinal(next)))
 		next++
 	}
 	pastCount := searchThrough(timestamps, open.firstEnd)
 	for _, width := range slices.Backward(l.widths) {
 		next += searchThrough(timestamps[next:], open.firstEnd-width)
-		for next < pastCount && (next == 0 || timestamps[next-1] <= l.lastEnd-width) {
+		lastStart := l.lastEnd - width
+		if l.key.LongWidth > 0 {
+			lastStart = l.long.target.from
+		}
+		for next < pastCount && (next == 0 || timestamps[next-1] <= lastStart) {
 			keepNext()
 		}
 	}
@@ -200,7 +250,7 @@ func (r *Recorder) closeRun() {
 		capacity := len(closed.samples) + r.predictSampleCount()
 		closed.samples = append(allocate[keptSample](&l.memory, capacity), closed.samples...)
 		closed.resets = append(allocate[counterReset](&l.memory, len(closed.resets)), closed.resets...)
-		closed.values = packValues(r.staged, closed.rowCount*l.kind.getColumnCount(), capacity, &l.memory, &r.packed)
+		closed.values = packValues(r.staged, closed.rowCount*l.key.Kind.getColumnCount(), capacity, &l.memory, &r.packed)
 	}
 	r.runs = append(r.runs, closed)
 }
@@ -213,5 +263,5 @@ func (r *Recorder) predictSampleCount() int {
 	}
 	const maxCount = 256
 	last := r.timestamps[count-1]
-	return int(min((l.lastEnd-last)*(count-1)/(last-r.timestamps[0]), maxCount))
+	return int(min((l.lastEnd-last)*(count+int64(r.omitted.count)-1)/(last-r.timestamps[0]), maxCount))
 }

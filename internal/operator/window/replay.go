@@ -6,6 +6,7 @@ import (
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
+	"panedb/internal/store"
 )
 
 // Column is the destination of one function over the rows of a Lookahead.
@@ -27,6 +28,8 @@ type Replayer struct {
 	// The windows end at end, and last is the last kept sample up to then.
 	end  int64
 	last int
+	// expiredAge is the age from which retention hides a sample.
+	expiredAge int64
 
 	// bounds has, by run and step, the last kept sample and then the first of each column.
 	bounds []int
@@ -46,9 +49,11 @@ type selectedRun struct {
 
 // Evaluate sets row i of columns, whose widths l has, from rows[i] of l, for the windows
 // with the given ends, which it covers. rows is ascending. Evaluate skips the rows of
-// columns that l cannot serve at epoch, and appends them to missing.
-func (p *Replayer) Evaluate(l *Lookahead, rows []int32, epoch uint64, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
+// columns that l cannot serve at the epoch of reader, and appends them to missing.
+func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
+	epoch := reader.Epoch().Number
 	p.lookahead, p.selected = l, p.selected[:0]
+	p.expiredAge = l.lastEnd - max(reader.RetentionCutoff(), l.lastEnd-2*maxLookaheadWidth) + 1
 	for i, done := 0, 0; done < len(rows); i++ {
 		r := &l.runs[i]
 		count := min(r.rowCount, len(rows)-done)
@@ -92,7 +97,7 @@ func (p *Replayer) locateWindows(runs []selectedRun, ends matrix.Steps, columns 
 			age := p.lookahead.lastEnd - ends.Time(step)
 			p.bounds = append(p.bounds, r.countOlderSamples(age)-1)
 			for j := range columns {
-				p.bounds = append(p.bounds, r.countOlderSamples(age+columns[j].Spec.Width))
+				p.bounds = append(p.bounds, r.countOlderSamples(min(age+columns[j].Spec.Width, p.expiredAge)))
 			}
 			for _, sample := range p.bounds[len(p.bounds)-1-len(columns):] {
 				r.values.prefetchRow(sample)
@@ -110,7 +115,7 @@ func (p *Replayer) evaluateRun(r selectedRun, bounds []int, ends matrix.Steps, c
 	for step := range ends.Count {
 		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]
 		firsts := bounds[step*(1+len(columns))+1:]
-		if p.last >= 0 && p.lookahead.kind == counterKind {
+		if p.last >= 0 && p.lookahead.key.Kind <= counterKind {
 			p.lastValues = r.values.getValues(p.last, 0, p.buffers[0])
 		}
 		for i := range columns {
@@ -143,24 +148,31 @@ func (r selectedRun) copyPoints(column []float64, stride int, points []float64) 
 func (r *run) countOlderSamples(age int64) (count int) {
 	samples := r.samples
 	for span := len(samples) + 1; span > 1; span -= span / 2 {
-		count += span / 2 & int((age-int64(samples[count+span/2-1].age)-1)>>63)
+		count += span / 2 & int((age-samples[count+span/2-1].getAge()-1)>>63)
 	}
 	return count
 }
 
 // evaluateWindow sets points, and p.lows for a Sum. It reports false if a sum needs more than two words.
 func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool {
-	kind := p.lookahead.kind
-	if first > p.last || first == p.last && kind == counterKind {
+	kind := p.lookahead.key.Kind
+	if first > p.last || first == p.last && spec.Function.IsExtrapolated() {
 		matrix.FillAbsent(points)
 		matrix.FillAbsent(p.lows)
 		return true
 	}
-	count := p.run.samples[p.last].ordinal - p.run.samples[first].ordinal + 1
+	count := p.run.samples[p.last].getOrdinal() - p.run.samples[first].getOrdinal() + 1
 	switch {
-	case kind == counterKind:
-		p.evaluateCounters(spec, first, count-1, points)
-	case spec.Function == Count:
+	case spec.Function.IsExtrapolated():
+		p.extrapolateRows(spec, first, count-1, points)
+	case spec.Function == Instant || spec.Function == Last:
+		copy(points, p.lastValues)
+	case spec.Function == First:
+		copy(points, p.run.values.getValues(first, 0, p.buffers[1]))
+	case kind == boundsKind:
+		if spec.Function == Present {
+			count = 1
+		}
 		for row := range points {
 			points[row] = float64(count)
 		}
@@ -172,11 +184,17 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 	return true
 }
 
-func (p *Replayer) evaluateCounters(spec *Spec, first int, gapCount int32, points []float64) {
+func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points []float64) {
 	r, lastEnd, divisor := p.run, p.lookahead.lastEnd, spec.getRateDivisor()
 	from, to := r.samples[first], r.samples[p.last]
-	x := newExtension(p.end-spec.Width, lastEnd-int64(from.age), lastEnd-int64(to.age), p.end, gapCount, divisor)
+	x := newExtension(p.end-spec.Width, lastEnd-from.getAge(), lastEnd-to.getAge(), p.end, gapCount, divisor)
 	firsts, lasts := r.values.getValues(first, 0, p.buffers[1])[:len(points)], p.lastValues[:len(points)]
+	if spec.Function == Delta {
+		for row := range points {
+			points[row] = (lasts[row] - firsts[row]) * x.factor
+		}
+		return
+	}
 	for row := x.extrapolateRowVectors(points, firsts, lasts, divisor); row < len(points); row++ {
 		points[row] = x.extrapolate(firsts[row], lasts[row]-firsts[row], divisor)
 	}
@@ -186,7 +204,7 @@ func (p *Replayer) evaluateCounters(spec *Spec, first int, gapCount int32, point
 		increases[reset.row] = lasts[reset.row] - firsts[reset.row]
 	}
 	for _, reset := range r.resets {
-		if reset.ordinal > from.ordinal && reset.ordinal <= to.ordinal {
+		if reset.ordinal > from.getOrdinal() && reset.ordinal <= to.getOrdinal() {
 			increases[reset.row] += reset.previous
 			points[reset.row] = x.extrapolate(firsts[reset.row], increases[reset.row], divisor)
 		}
@@ -222,7 +240,7 @@ func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points [
 }
 
 func (p *Replayer) evaluateExtremes(first int, points []float64) {
-	inversion := p.lookahead.kind.getInversion()
+	inversion := p.lookahead.key.Kind.getInversion()
 	for row, value := range p.run.values.getValues(first, 0, p.buffers[0]) {
 		points[row] = decodeKey(encodeKey(value, inversion), inversion)
 	}

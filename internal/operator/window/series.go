@@ -12,6 +12,16 @@ type samples struct {
 	token      uint64
 }
 
+func (s samples) getSample(index int) timedValue {
+	return timedValue{s.timestamps[index], s.values[index]}
+}
+
+// splitAt returns the samples up to a time, and those after it.
+func (s samples) splitAt(time int64) (through, after samples) {
+	count := searchThrough(s.timestamps, time)
+	return samples{timestamps: s.timestamps[:count], values: s.values[:count]}, samples{timestamps: s.timestamps[count:], values: s.values[count:]}
+}
+
 // Series is the input of kernels. It reuses its buffers and is not safe for
 // concurrent use.
 type Series struct {

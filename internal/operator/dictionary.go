@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/wire"
+)
+
+// maxLabelChunkBytes bounds the memory that one retained label set keeps alive.
+const maxLabelChunkBytes = 32 << 10
+
+// groupList is the groups of a dictionary, by number. It is append-only, so a copy
+// needs no lock. The garbage collector sees one object per chunk, not one per group.
+type groupList struct {
+	entries []groupEntry
+	chunks  [][]byte
+}
+
+type groupEntry struct {
+	hash identity
+	// The labels.Labels.Bytes of the group are chunks[chunk][start:end].
+	chunk, start, end uint32
+}
+
+func (g *groupList) getLabelBytes(number int32) []byte {
+	entry := &g.entries[number]
+	return g.chunks[entry.chunk][entry.start:entry.end]
+}
+
+// These fail to compile unless labels.Labels is one string.
+var (
+	_ [unsafe.Sizeof(labels.Labels{}) - unsafe.Sizeof("")]struct{} = [0]struct{}{}
+	_ map[labels.Labels]bool
+)
+
+// getLabels returns labels that share the memory of a chunk.
+func (g *groupList) getLabels(number int32) labels.Labels {
+	encoded := wire.BorrowString(g.getLabelBytes(number))
+	return *(*labels.Labels)(unsafe.Pointer(&encoded))
+}
+
+// dictionary numbers the groups of one shape, across all partitions of the node. It never
+// drops a group. A cached one is replaced as it grows, and only the groups of remaining
+// series are copied to its successor.
+type dictionary struct {
+	mutex  sync.Mutex
+	groups groupList
+	// slots is an open-addressing table of numbers plus one, at most half full.
+	slots []int32
+	// freeBytes is what remains of the last chunk, and chunkBytes the size of all.
+	freeBytes, chunkBytes int
+}
+
+// findSlot returns the slot of hash, or the free one where it belongs.
+func (d *dictionary) findSlot(hash identity) *int32 {
+	for position := hash.Lo; ; position++ {
+		if slot := &d.slots[position&uint64(len(d.slots)-1)]; *slot == 0 || d.groups.entries[*slot-1].hash == hash {
+			return slot
+		}
+	}
+}
+
+// reserveSlot makes room for one more group.
+func (d *dictionary) reserveSlot() {
+	if 2*len(d.groups.entries) >= len(d.slots) {
+		d.slots = make([]int32, max(2*len(d.slots), 8))
+		for number, entry := range d.groups.entries {
+			*d.findSlot(entry.hash) = int32(number + 1)
+		}
+	}
+}
+
+func (d *dictionary) appendGroup(hash identity, encoded []byte) {
+	if len(encoded) > d.freeBytes || d.groups.chunks == nil {
+		d.freeBytes = max(len(encoded), min(d.chunkBytes, maxLabelChunkBytes))
+		d.groups.chunks, d.chunkBytes = append(d.groups.chunks, make([]byte, d.freeBytes)), d.chunkBytes+d.freeBytes
+	}
+	chunk := len(d.groups.chunks) - 1
+	start := len(d.groups.chunks[chunk]) - d.freeBytes
+	d.freeBytes -= copy(d.groups.chunks[chunk][start:], encoded)
+	d.groups.entries = append(d.groups.entries, groupEntry{hash, uint32(chunk), uint32(start), uint32(start + len(encoded))})
+}
+
+// numberGroups sets numbers[row] to the group with hashes[row], and returns the growth in bytes.
+// For a new group it first calls encodeLabels, whose result it copies.
+func (d *dictionary) numberGroups(numbers []int32, hashes []identity, encodeLabels func(row int) []byte) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	oldBytes := d.computeBytes()
+	d.reserveSlot()
+	for row, hash := range hashes {
+		slot := d.findSlot(hash)
+		if *slot != 0 {
+			numbers[row] = *slot - 1
+			continue
+		}
+		d.appendGroup(hash, encodeLabels(row))
+		*slot = int32(len(d.groups.entries))
+		numbers[row] = *slot - 1
+		d.reserveSlot()
+	}
+	return d.computeBytes() - oldBytes
+}
+
+// computeBytes requires the mutex.
+func (d *dictionary) computeBytes() int64 {
+	return int64(4*len(d.slots) + cap(d.groups.entries)*int(unsafe.Sizeof(groupEntry{})) + d.chunkBytes)
+}
+
+func (d *dictionary) measureBytes() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.computeBytes()
+}
+
+func (d *dictionary) listGroups() groupList {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.groups
+}

@@ -1,0 +1,145 @@
+package window
+
+import (
+	"slices"
+
+	"panedb/internal/exactsum"
+	"panedb/internal/store"
+)
+
+// maxDigestResets bounds the memory of a digest. A series with more is scanned in full.
+const maxDigestResets = 512
+
+type timedValue struct {
+	timestamp int64
+	value     float64
+}
+
+// digest stands for the live samples of one series in the interior of a long window:
+// the part that all window ends of a Lookahead include. Only the fields of one
+// LookaheadKind are maintained. The zero value must be computed before use.
+type digest struct {
+	isComputed bool
+	// isUnsupported marks native histograms, too many resets, or a sum that does not fit two words.
+	isUnsupported bool
+	count         int32
+	first, last   timedValue
+	// resets has the timestamp of each sample below its predecessor, and the value of that predecessor.
+	resets []timedValue
+	// high+low is the exact sum.
+	high, low float64
+	// extremeKey is the largest encodeKey. Some sample from extremeTime on has it.
+	extremeKey, extremeTime int64
+}
+
+// appendBounds adds count samples, which follow those of d, but not their aggregates.
+func (d *digest) appendBounds(kind LookaheadKind, count int, first, last timedValue) {
+	if d.count == 0 {
+		d.first, d.extremeKey = first, nanKey
+	} else if kind == counterKind && first.value < d.last.value {
+		d.appendReset(first.timestamp, d.last.value)
+	}
+	d.isUnsupported = d.isUnsupported || int(d.count)+count > maxOrdinal/2
+	d.count, d.last = d.count+int32(count), last
+}
+
+func (d *digest) appendReset(timestamp int64, previous float64) {
+	if len(d.resets) == maxDigestResets {
+		d.isUnsupported = true
+		return
+	}
+	d.resets = append(d.resets, timedValue{timestamp, previous})
+}
+
+func (d *digest) addTerms(terms ...float64) {
+	var isExact bool
+	d.high, d.low, isExact = exactsum.AddToWords(d.high, d.low, terms)
+	d.isUnsupported = d.isUnsupported || !isExact
+}
+
+func (d *digest) addExtreme(key, timestamp int64) {
+	if key >= d.extremeKey {
+		d.extremeKey, d.extremeTime = key, timestamp
+	}
+}
+
+// appendSamples adds live samples that follow those of d.
+func (d *digest) appendSamples(kind LookaheadKind, added samples) {
+	count := len(added.values)
+	if count == 0 {
+		return
+	}
+	d.appendBounds(kind, count, added.getSample(0), added.getSample(count-1))
+	switch kind {
+	case counterKind:
+		for index := findDecrease(added.values); index < count; index += findDecrease(added.values[index:]) {
+			d.appendReset(added.timestamps[index], added.values[index-1])
+		}
+	case sumKind:
+		d.addTerms(added.values...)
+	case minimumKind, maximumKind:
+		largest, index := findLargestKey(added.values, kind.getInversion()), count-1
+		for largest >= d.extremeKey && encodeKey(added.values[index], kind.getInversion()) != largest {
+			index--
+		}
+		d.addExtreme(largest, added.timestamps[index])
+	}
+}
+
+// appendHeader adds the samples of a header, if it has all that the kind needs.
+func (d *digest) appendHeader(kind LookaheadKind, header *store.RowHeader) (isAccepted bool) {
+	if kind == counterKind && !header.IsNonDecreasing || kind == sumKind && !header.IsSumExact {
+		return false
+	}
+	d.appendBounds(kind, header.Count, timedValue{header.FirstTime, header.First}, timedValue{header.LastTime, header.Last})
+	switch kind {
+	case sumKind:
+		d.addTerms(header.SumHigh, header.SumLow)
+	case minimumKind, maximumKind:
+		d.addExtreme(max(encodeKey(header.Min, kind.getInversion()), encodeKey(header.Max, kind.getInversion())), header.FirstTime)
+	}
+	return true
+}
+
+// removeSamples drops the first count of edge, which begins with the samples of d. It reports
+// false if d must be computed again: its extreme has left, or its new first sample is not in edge.
+func (d *digest) removeSamples(kind LookaheadKind, edge samples, count int) bool {
+	switch {
+	case count == 0:
+		return true
+	case count == int(d.count):
+		*d = digest{isComputed: true}
+		return true
+	case count == len(edge.values):
+		return false
+	}
+	d.count, d.first = d.count-int32(count), edge.getSample(count)
+	switch kind {
+	case counterKind:
+		d.resets = slices.DeleteFunc(d.resets, func(reset timedValue) bool { return reset.timestamp <= d.first.timestamp })
+	case sumKind:
+		for _, value := range edge.values[:count] {
+			d.addTerms(-value)
+		}
+	case minimumKind, maximumKind:
+		return d.extremeTime >= d.first.timestamp
+	}
+	return true
+}
+
+// appendSubstitutes appends at most two samples with the bounds and the aggregate of d.
+func (d *digest) appendSubstitutes(kind LookaheadKind, target *samples) {
+	first, last := d.first, d.last
+	switch {
+	case d.count == 0:
+		return
+	case d.count == 1:
+		target.timestamps, target.values = append(target.timestamps, first.timestamp), append(target.values, first.value)
+		return
+	case kind == sumKind:
+		first.value, last.value = d.high, d.low
+	case kind == minimumKind || kind == maximumKind:
+		first.value = decodeKey(d.extremeKey, kind.getInversion())
+	}
+	target.timestamps, target.values = append(target.timestamps, first.timestamp, last.timestamp), append(target.values, first.value, last.value)
+}
