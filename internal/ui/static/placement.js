@@ -1,10 +1,9 @@
 import { callApi } from "./api.js";
 import { createCode, createElement, createFigures, createMessage, createSection, createText } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
 import { createTable } from "./table.js";
 
 const formatCores = (cores) => cores < 1 ? `${Number((cores * 1000).toPrecision(3))}\u00a0millicores` : `${cores.toPrecision(3)}\u00a0cores`;
-const formatPercent = (fraction) => `${(fraction * 100).toFixed(1)}%`;
 const formatGrid = (candidate) => `${formatDuration(candidate.paneWidth * candidate.retainedPanes)} at ${formatDuration(candidate.paneWidth)}`;
 const sumCores = (totals) => totals.upkeepCores + totals.readCores + totals.rebuildCores;
 
@@ -60,6 +59,13 @@ export async function renderPlacement() {
       Load: (node) => formatCores(node.loadCores),
     })),
     createSection("Maintained summaries that save the most", createTable("summaries", status.summaries, "No summary is maintained.", candidateColumns)),
+    createSection("Rebuilt summaries that cost the most", createTable("rebuilt summaries", status.rebuilt, "No repeated read is rebuilt.", {
+      Summary: (decision) => createCode(decision.summary),
+      "Reads per minute": (decision) => formatNumber(decision.requestsPerSecond * 60),
+      Steps: (decision) => formatCount(decision.stepCount),
+      CPU: (decision) => formatCores(decision.rebuiltCores),
+      Reason: (decision) => decision.reason,
+    })),
   ];
 }
 
@@ -67,7 +73,7 @@ function describeDecision(decision) {
   const reads = `${decision.isAssumed ? "Assuming " : ""}${formatNumber(decision.requestsPerSecond * 60)} reads a minute of ${decision.stepCount} steps`;
   const maintainedPrice = decision.options ? `, ${formatCores(decision.maintainedCores)} maintained` : "";
   return createElement("li", {},
-    createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "Maintained" : "Rebuilt"), `: ${decision.reason}.`,
+    createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "Planned as maintained" : "Planned as rebuilt"), `: ${decision.reason}.`,
     createMessage("muted", `${reads}: ${formatCores(decision.rebuiltCores)} rebuilt${maintainedPrice}.`),
     decision.options && createTable("options", decision.options, "", candidateColumns));
 }
