@@ -41,6 +41,7 @@ func Compile(text string, options Options) (*Plan, error) {
 	if plan.ReadsRawSamples() {
 		markHistogramStatistics(root, text)
 	}
+	assignIDs(plan.Root)
 	plan.IsApproximate, plan.ReadsSamples = c.isApproximate, len(listSelectors(root)) > 0
 	return plan, nil
 }
@@ -90,6 +91,13 @@ func newOperatorNode(expression parser.Expr, inputs ...*Node) *Node {
 	case *parser.AggregateExpr:
 		node.IsOrdered = operator.Op == parser.TOPK || operator.Op == parser.BOTTOMK
 		return node
+	case *parser.BinaryExpr:
+		// The rows of a join follow those of one side.
+		if isJoin(operator) && operator.VectorMatching.Card == parser.CardOneToMany {
+			inputs = inputs[1:]
+		} else if isJoin(operator) && operator.Op != parser.LOR {
+			inputs = inputs[:1]
+		}
 	case *parser.Call:
 		name := operator.Func.Name
 		if node.IsOrdered = name == "sort" || name == "sort_desc"; !pointFunctions[name] && !isRelabeling(operator) {

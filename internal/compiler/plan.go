@@ -81,6 +81,7 @@ const (
 // Node is one final operator, or one of their inputs.
 type Node struct {
 	Kind Kind
+	ID   NodeID
 	// Expression is the part of the query that the node computes.
 	Expression parser.Expr
 	Inputs     []*Node
@@ -106,6 +107,18 @@ func (n *Node) Walk(visit func(*Node)) {
 	for _, input := range n.Inputs {
 		input.Walk(visit)
 	}
+}
+
+// IsCallOf reports whether n is a final operator that calls the named function.
+func (n *Node) IsCallOf(name string) bool {
+	call, isCall := n.Expression.(*parser.Call)
+	return isCall && n.Kind == KindOperator && call.Func.Name == name
+}
+
+// IsSumOfWindowSums reports whether n is a final sum over sum_over_time, which is rounded once.
+func (n *Node) IsSumOfWindowSums() bool {
+	aggregation, isAggregation := n.Expression.(*parser.AggregateExpr)
+	return isAggregation && n.Kind == KindOperator && aggregation.Op == parser.SUM && n.Inputs[0].IsCallOf("sum_over_time")
 }
 
 // ListTexts returns the string arguments of n.

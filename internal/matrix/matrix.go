@@ -183,10 +183,9 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 	}
 	var rows []labels.Labels
 	for _, part := range parts {
-		rows = append(rows, part.Labels...)
+		rows = uniteRows(rows, part.Labels)
 	}
-	slices.SortFunc(rows, labels.Compare)
-	result := New(steps, slices.CompactFunc(rows, labels.Equal))
+	result := New(steps, slices.Clip(rows))
 	for _, part := range parts {
 		offset, row := steps.CountThrough(part.Steps.Start-1), 0
 		for partRow, set := range part.Labels {
@@ -194,6 +193,41 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 				row++
 			}
 			result.copyRow(row, offset, part, partRow)
+		}
+	}
+	return result
+}
+
+// uniteRows returns the union of two sorted lists. It may be one of them.
+func uniteRows(first, second []labels.Labels) []labels.Labels {
+	if len(first) == 0 || slices.EqualFunc(first, second, labels.Equal) {
+		return second
+	}
+	united := make([]labels.Labels, 0, max(len(first), len(second)))
+	for len(first) > 0 && len(second) > 0 {
+		switch {
+		case labels.Equal(first[0], second[0]):
+			united, first, second = append(united, second[0]), first[1:], second[1:]
+		case labels.Compare(first[0], second[0]) < 0:
+			united, first = append(united, first[0]), first[1:]
+		default:
+			united, second = append(united, second[0]), second[1:]
+		}
+	}
+	return append(append(united, first...), second...)
+}
+
+// SelectSteps returns the points at steps, which are a contiguous part of m.Steps,
+// without the rows that have none there. m has no histograms and no empty row.
+func (m *Matrix) SelectSteps(steps Steps) *Matrix {
+	if steps == m.Steps {
+		return m
+	}
+	from := m.Steps.CountThrough(steps.Start - 1)
+	result := &Matrix{Steps: steps, Labels: make([]labels.Labels, 0, m.RowCount()), Values: make([]float64, 0, m.RowCount()*steps.Count)}
+	for row, set := range m.Labels {
+		if points := m.Row(row)[from:][:steps.Count]; slices.ContainsFunc(points, func(point float64) bool { return !IsAbsent(point) }) {
+			result.Labels, result.Values = append(result.Labels, set), append(result.Values, points...)
 		}
 	}
 	return result

@@ -2,11 +2,14 @@ package query
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
+	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/panics"
 	"panedb/internal/summary"
@@ -20,8 +23,8 @@ const maxBatchConcurrency = 4
 type BatchQuery struct {
 	Query string
 	Steps matrix.Steps
-	// ignoresViews is as in Request.
-	ignoresViews bool
+	// These are as in Request.
+	ignoresViews, readsAllSteps bool
 }
 
 // BatchResult is the outcome of one BatchQuery. The caller must not modify Matrix.
@@ -41,7 +44,7 @@ type batchMember struct {
 // RangeBatch evaluates queries that repeat at every pane, such as rules, at one
 // epoch. Each query succeeds or fails alone.
 func (e *Engine) RangeBatch(ctx context.Context, published topology.Published, queries []BatchQuery) []BatchResult {
-	return e.executeBatch(ctx, published, queries)
+	return e.executeBatchSegments(ctx, published, queries)
 }
 
 // executeBatch evaluates queries with one read of all their summaries.
@@ -50,6 +53,7 @@ func (e *Engine) executeBatch(ctx context.Context, published topology.Published,
 	ctx, finish := e.beginRequest(ctx, Consistency{}, "batch")
 	defer finish(&batchErr)
 	results, pending := make([]BatchResult, len(queries)), listIndexes(len(queries))
+	queries = slices.Clone(queries)
 	for len(pending) > 0 {
 		members := make([]*batchMember, len(pending))
 		for i, index := range pending {
@@ -62,6 +66,9 @@ func (e *Engine) executeBatch(ctx context.Context, published topology.Published,
 			if level := getRequiredLevel(member.result.Err); member.plan != nil && level > member.plan.Level {
 				e.rememberLevel(member.request.Query, level)
 				repeated = append(repeated, pending[i])
+			} else if errors.Is(member.result.Err, graph.ErrNeedsAllSteps) {
+				queries[pending[i]].readsAllSteps = true
+				repeated = append(repeated, pending[i])
 			}
 		}
 		pending = repeated
@@ -72,6 +79,7 @@ func (e *Engine) executeBatch(ctx context.Context, published topology.Published,
 func (e *Engine) compileBatchMember(ctx context.Context, published topology.Published, query BatchQuery, result *BatchResult) *batchMember {
 	request := Request{Query: query.Query, Start: query.Steps.Start, End: query.Steps.End(), Step: query.Steps.Interval}
 	request.At, request.ignoresViews = &published, query.ignoresViews
+	request.isBatched, request.readsAllSteps = true, query.readsAllSteps
 	plan, err := e.getPlan(request, e.getLevel(query.Query))
 	member := &batchMember{evaluation: e.newEvaluation(ctx, request, published), plan: plan.Plan, steps: query.Steps, result: result}
 	result.Err = err

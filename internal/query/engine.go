@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,6 +31,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -49,7 +51,7 @@ type Epochs interface {
 
 // Summaries is the source of data. *summary.Service implements it.
 type Summaries interface {
-	Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result
+	graph.Summaries
 	ReadSamples(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]summary.Series, error)
 	ListSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error)
 	ListLabelNames(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]string, error)
@@ -93,6 +95,9 @@ type Engine struct {
 	plans   *budget.Cache[planKey, preparedPlan]
 	levels  *budget.Cache[string, rememberedLevel]
 	metrics *metrics
+	graph   *graph.Graph
+	// runningPanels maps a panelKey to a channel that is closed when its evaluation ends.
+	runningPanels sync.Map
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
 	// memory holds the reservations of running evaluations, and ruleMemory those of reserved work.
@@ -119,8 +124,11 @@ func NewEngine(config Config) *Engine {
 		levels:     budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", min(levelCacheBytes, maxCacheBytes)),
 		memory:     config.Budget.NewAccount("queries", budget.ClassRead),
 		ruleMemory: config.Budget.NewAccount("rule-queries", budget.ClassWrite),
-		metrics:    newMetrics(config.Registerer),
-		fallback:   newFallbackEngine(config),
+		graph: graph.New(graph.Config{
+			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
+		}),
+		metrics:  newMetrics(config.Registerer),
+		fallback: newFallbackEngine(config),
 	}
 }
 
@@ -230,7 +238,7 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 
 // executeAndTruncate applies request.Limit to the result of all segments.
 func (e *Engine) executeAndTruncate(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
-	result, err := e.executeText(ctx, request, published, steps)
+	result, err := e.executeSegments(ctx, request, published, steps)
 	if err != nil {
 		return nil, err
 	}
@@ -260,7 +268,23 @@ func (e *Engine) executeText(ctx context.Context, request Request, published top
 func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
 	run := e.newEvaluation(ctx, request, published)
 	defer run.memory.Close()
-	return run.evaluatePlan(plan, steps)
+	if result, err := run.forwardQuery(plan, steps); result != nil || err != nil {
+		return result, err
+	}
+	finish, err := run.waitForEqualQuery()
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	result, err := run.readAndEvaluate(plan, steps)
+	if !errors.Is(err, graph.ErrNeedsAllSteps) {
+		return result, err
+	}
+	run.memory.Close()
+	request.readsAllSteps = true
+	repeated := e.newEvaluation(ctx, request, published)
+	defer repeated.memory.Close()
+	return repeated.readAndEvaluate(plan, steps)
 }
 
 // newEvaluation returns an evaluation whose memory the caller must close.

@@ -10,13 +10,11 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"panedb/internal/budget"
-	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
-	"panedb/internal/work"
 )
 
 // evaluation is one run of one plan. It first reads all summaries in one call,
@@ -32,6 +30,7 @@ type evaluation struct {
 	readIndexes map[*compiler.Node]int
 	readsByKey  map[readKey]int
 	results     []summary.Result
+	subtrees    map[*compiler.Node]*subtree
 
 	annotations annotations.Annotations
 	memory      *budget.Reservation
@@ -39,7 +38,8 @@ type evaluation struct {
 
 func (v *evaluation) isInstant() bool { return v.request.Step == 0 }
 
-func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
+// newResult returns a Result that has no data yet.
+func (v *evaluation) newResult(plan *compiler.Plan, steps matrix.Steps) *Result {
 	result := &Result{Type: plan.Type, Time: steps.Start, Coverage: Coverage{Published: v.published}}
 	if !v.isInstant() {
 		result.Type = parser.ValueTypeMatrix
@@ -47,17 +47,20 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if plan.IsApproximate {
 		result.Coverage.QuantileError = sketch.RelativeError
 	}
-	if v.readIndexes == nil { // Otherwise RangeBatch has read the summaries.
-		if err := v.listReads(plan.Root, steps); err != nil {
-			return nil, err
-		}
-		if isAnswered, err := v.forwardQuery(plan, steps, result); err != nil {
-			return nil, err
-		} else if isAnswered {
-			return result, nil
-		}
-		v.readSummaries()
+	return result
+}
+
+func (v *evaluation) readAndEvaluate(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
+	if err := v.listReads(plan.Root, steps); err != nil {
+		return nil, err
 	}
+	v.readSummaries()
+	return v.evaluatePlan(plan, steps)
+}
+
+// evaluatePlan runs the final operators over v.results.
+func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
+	result := v.newResult(plan, steps)
 	err := v.checkResults()
 	switch {
 	case err != nil:
@@ -116,74 +119,6 @@ func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) ma
 	return steps
 }
 
-func (v *evaluation) readSummaries() {
-	if len(v.reads) > 0 && v.published.Watermark != 0 {
-		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved}
-		if v.request.Step > 0 && v.request.At == nil {
-			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
-		}
-		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
-	}
-}
-
-// checkResults reserves the memory of v.results, or returns their most useful error.
-func (v *evaluation) checkResults() error {
-	var err error
-	var bytes int64
-	for _, result := range v.results {
-		if result.Err == nil {
-			bytes += getMatrixBytes(result.Matrix.RowCount(), result.Matrix.Steps.Count)
-		} else if err == nil || getRequiredLevel(result.Err) > getRequiredLevel(err) {
-			err = result.Err
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return v.reserveMemory(bytes)
-}
-
-// listReads sets v.reads to the summaries that root needs.
-func (v *evaluation) listReads(root *compiler.Node, steps matrix.Steps) error {
-	v.readIndexes, v.readsByKey = map[*compiler.Node]int{}, map[readKey]int{}
-	return v.collectReads(root, steps)
-}
-
-func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps) error {
-	if steps.Count == 0 {
-		return nil
-	}
-	if node.Kind == compiler.KindSummary {
-		v.readIndexes[node] = v.addRead(node.Summary, node.Output, steps)
-		return nil
-	}
-	steps, err := v.getInputSteps(node, steps)
-	for _, input := range node.Inputs {
-		if err == nil {
-			err = v.collectReads(input, steps)
-		}
-	}
-	return err
-}
-
-// readKey identifies a summary.Read.
-type readKey struct {
-	fingerprint compiler.Fingerprint
-	steps       matrix.Steps
-	output      cell.Output
-}
-
-// addRead returns the index of a read, which equal nodes share.
-func (v *evaluation) addRead(needed compiler.Summary, output cell.Output, steps matrix.Steps) int {
-	key := readKey{needed.Fingerprint(), steps, output}
-	index, found := v.readsByKey[key]
-	if !found || !v.reads[index].Summary.Equal(needed) {
-		index, v.reads = len(v.reads), append(v.reads, summary.Read{Summary: needed, Steps: steps, Output: output})
-		v.readsByKey[key] = index
-	}
-	return index
-}
-
 // evaluate returns the value of a scalar or vector node. It has no empty row,
 // and is in label order unless the node defines the order of an instant query.
 func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
@@ -193,21 +128,35 @@ func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.
 	if steps.Count == 0 {
 		return matrix.New(steps, nil), nil
 	}
-	if node.Kind == compiler.KindSummary {
-		return v.getSummaryResult(node, steps), nil
-	}
 	usedBefore := v.memory.GetBytes()
+	var result *matrix.Matrix
+	var err error
+	if part := v.subtrees[node]; part != nil {
+		result, err = v.evaluateSubtree(node, part)
+	}
+	if result == nil && err == nil {
+		if node.Kind == compiler.KindSummary {
+			return v.getSummaryResult(node, steps), nil
+		}
+		result, err = v.computeRows(node, steps)
+	}
+	if err != nil {
+		return nil, err
+	}
+	v.memory.Shrink(v.memory.GetBytes() - usedBefore) // The inputs are garbage now.
+	return result, v.reserveMemory(result.MeasureBytes())
+}
+
+// computeRows is computeNode, with the rows that evaluate returns.
+func (v *evaluation) computeRows(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
 	result, err := v.computeNode(node, steps)
 	if err != nil {
 		return nil, err
 	}
 	if node.IsOrdered && v.isInstant() {
-		result = result.SelectRows(slices.DeleteFunc(listIndexes(result.RowCount()), result.IsRowEmpty))
-	} else {
-		result = result.SortRows()
+		return result.SelectRows(slices.DeleteFunc(listIndexes(result.RowCount()), result.IsRowEmpty)), nil
 	}
-	v.memory.Shrink(v.memory.GetBytes() - usedBefore) // The inputs are garbage now.
-	return result, v.reserveMemory(result.MeasureBytes())
+	return result.SortRows(), nil
 }
 
 func (v *evaluation) getSummaryResult(node *compiler.Node, steps matrix.Steps) *matrix.Matrix {
@@ -217,11 +166,15 @@ func (v *evaluation) getSummaryResult(node *compiler.Node, steps matrix.Steps) *
 	result := v.results[v.readIndexes[node]].Matrix
 	// The annotations are those of float samples.
 	if slices.ContainsFunc(result.Values, func(point float64) bool { return !matrix.IsAbsent(point) }) {
-		for _, newAnnotation := range node.Annotations {
-			v.annotations.Add(newAnnotation())
-		}
+		v.annotateSummary(node)
 	}
 	return result
+}
+
+func (v *evaluation) annotateSummary(node *compiler.Node) {
+	for _, newAnnotation := range node.Annotations {
+		v.annotations.Add(newAnnotation())
+	}
 }
 
 func (v *evaluation) computeNode(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {

@@ -63,7 +63,7 @@ func (v *evaluation) applyFallback(node *compiler.Node, inputs []*matrix.Matrix,
 			}
 		}
 	}
-	if isCallOf(node, "absent_over_time") {
+	if node.IsCallOf("absent_over_time") {
 		// Its labels come from the matchers of the original operand.
 		call := node.Expression.(*parser.Call)
 		present, err := v.runFallbackToMatrix(&parser.Call{Func: parser.Functions["last_over_time"], Args: operands}, source, steps, lookback)

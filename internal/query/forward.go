@@ -2,78 +2,110 @@ package query
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
+	"panedb/internal/work"
 )
 
-// Final operators usually return far less than they read: the top 5 of 300
-// services' quantiles read 3,600 rows. So a query whose summaries all have one
-// remote owner is evaluated there, at the same epoch (journal/query-forwarding.md).
+// Final operators usually return far less than they read, and their maintained state
+// should exist once in the cluster. So a query is evaluated on the home node of its
+// summaries, at the same epoch (journal/query-forwarding.md).
 //
-//	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta) steps
-//	          uvarint(epoch) varint(watermark) varint(producers) varint(lagging producers) bool(ignores views)
-//	reply   = matrix texts(warnings) texts(infos)
+//	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta)
+//	          varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
+//	          varint(lagging producers) bool(ignores views)
+//	reply   = counts text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
 const forwardVersion = 3
 
-// Forwarder reaches the owners of maintained summaries. *summary.Service implements it.
+// Forwarder reaches the home nodes of queries. *summary.Service implements it.
 type Forwarder interface {
-	// Forward returns the reply of ServeForwarded on the owner of all reads, or nil.
+	// Forward returns the reply of ServeForwarded on the home node of reads, or nil if
+	// that is this node or does not answer.
 	Forward(ctx context.Context, reads []summary.Read, request []byte) []byte
 }
 
-// forwardQuery reports whether an owner has evaluated v.reads and the final
-// operators into result. After any failure the query runs on this node, which
-// then finds the error itself.
-func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps, result *Result) (isAnswered bool, err error) {
-	forwarder := v.engine.config.Forwarder
-	if forwarder == nil || v.request.isForwarded || v.request.At != nil || len(v.reads) == 0 ||
-		plan.Type != parser.ValueTypeVector || plan.Root.Kind == compiler.KindSummary || plan.ReadsRawSamples() {
-		return false, nil
+// forwardQuery returns the outcome of the query on its home node. With neither a result
+// nor an error, the query must run on this node.
+func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
+	forwarder, request := v.engine.config.Forwarder, v.request
+	if forwarder == nil || request.isForwarded || request.At != nil || !plan.ReadsSamples || steps.Count == 0 ||
+		plan.Type != parser.ValueTypeVector || plan.ReadsRawSamples() {
+		return nil, nil
 	}
-	reply := forwarder.Forward(v.ctx, v.reads, encodeForwarded(v.request, steps, v.published))
+	var reads []summary.Read
+	for _, needed := range plan.ListSummaries() {
+		reads = append(reads, summary.Read{Summary: needed, Steps: steps})
+	}
+	if deadline, found := v.ctx.Deadline(); found {
+		request.Timeout = time.Until(deadline)
+	}
+	reply := forwarder.Forward(v.ctx, reads, encodeForwarded(request, steps, v.published))
 	if reply == nil {
-		return false, nil
+		return nil, nil
 	}
-	decoder := wire.NewDecoder(reply)
-	points, warnings, infos := summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
-	if decoder.Finish() != nil || points == nil {
-		return false, nil
+	result, decoder := v.newResult(plan, steps), wire.NewDecoder(reply)
+	work.Record(v.ctx, work.DecodeCounts(decoder))
+	if id := decoder.Text(); id != "" {
+		return nil, errid.ID(id).WithText(decoder.Text())
+	}
+	result.Matrix, result.Warnings, result.Infos = summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
+	if decoder.Finish() != nil || result.Matrix == nil {
+		return nil, nil
 	}
 	v.engine.metrics.forwarded.Inc()
-	result.Matrix, result.Warnings, result.Infos = points, warnings, infos
-	return true, nil
+	return result, nil
 }
 
-// ServeForwarded evaluates a query for another node. That node applies the
-// timeout, by canceling ctx, and counts the request.
+// isFinalError reports whether another node would only repeat err, or add to an overload.
+func isFinalError(err error) bool {
+	_, kind := errid.From(err)
+	return kind == errid.Execution || kind == errid.Limit || errors.Is(err, work.ErrOverloaded) || errors.Is(err, budget.ErrExhausted)
+}
+
+// ServeForwarded evaluates a query for another node, which counts the request.
 func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error) {
 	request, steps, published, err := decodeForwarded(data)
 	if err != nil {
 		return nil, err
 	}
+	var meter work.Meter
+	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &meter), request.Timeout)
+	defer cancel()
 	result, err := e.executeText(ctx, request, published, steps)
-	if err != nil {
+	var encoder wire.Encoder
+	meter.GetCounts().Encode(&encoder)
+	switch {
+	case err == nil:
+		encoder.Text("")
+		summary.EncodeMatrix(&encoder, result.Matrix)
+		encodeTexts(&encoder, result.Warnings)
+		encodeTexts(&encoder, result.Infos)
+	case isFinalError(err):
+		id, _ := errid.From(err)
+		encoder.Text(string(id))
+		encoder.Text(err.Error())
+	default:
 		return nil, err
 	}
-	var encoder wire.Encoder
-	summary.EncodeMatrix(&encoder, result.Matrix)
-	encodeTexts(&encoder, result.Warnings)
-	encodeTexts(&encoder, result.Infos)
 	return encoder.Bytes, nil
 }
 
 func encodeForwarded(request Request, steps matrix.Steps, published topology.Published) []byte {
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
 	encoder.Text(request.Query)
-	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta} {
+	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta, int64(request.Timeout)} {
 		encoder.Varint(number)
 	}
 	cell.EncodeSteps(&encoder, steps)
@@ -92,6 +124,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), LookbackDelta: decoder.Varint(),
 		isForwarded: true,
 	}
+	request.Timeout = time.Duration(decoder.Varint())
 	steps = cell.DecodeSteps(decoder)
 	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())

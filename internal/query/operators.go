@@ -20,9 +20,9 @@ func (v *evaluation) evaluateOperator(node *compiler.Node, steps matrix.Steps) (
 	switch {
 	case slices.ContainsFunc(node.Inputs, isRangeVector):
 		return v.evaluateRangeFunction(node, steps)
-	case isCallOf(node, "timestamp") && node.Inputs[0].Kind == compiler.KindSelector:
+	case node.IsCallOf("timestamp") && node.Inputs[0].Kind == compiler.KindSelector:
 		return v.evaluateSelector(node, node.Inputs[0], steps)
-	case isSumOfWindowSums(node):
+	case node.IsSumOfWindowSums():
 		return v.evaluateSumOfWindowSums(node, steps)
 	}
 	inputs, err := v.evaluateInputs(node, steps)
@@ -64,11 +64,6 @@ func (v *evaluation) evaluateInputs(node *compiler.Node, steps matrix.Steps) (in
 		}
 	}
 	return inputs, nil
-}
-
-func isCallOf(node *compiler.Node, name string) bool {
-	call, ok := node.Expression.(*parser.Call)
-	return ok && node.Kind == compiler.KindOperator && call.Func.Name == name
 }
 
 func isScalar(node *compiler.Node) bool { return node.Expression.Type() == parser.ValueTypeScalar }

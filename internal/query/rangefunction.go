@@ -82,7 +82,7 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, samples []summary.S
 		return nil, err
 	}
 	defer ticket.Release()
-	if isCallOf(node, compiler.PooledQuantileFunction) {
+	if node.IsCallOf(compiler.PooledQuantileFunction) {
 		v.checkQuantiles(inputs[0].Values, node.Inputs[0].Expression)
 		output := cell.Output{Function: cell.OutputQuantile, Quantile: inputs[0].Values[0]}
 		return v.poolWindows(cell.Sketch, output, newGrouper(node.ListTexts(), false), node.Inputs[1], samples, steps)
@@ -174,11 +174,6 @@ func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup 
 		return nil, err
 	}
 	return table.Finalize(output)
-}
-
-func isSumOfWindowSums(node *compiler.Node) bool {
-	aggregation, ok := node.Expression.(*parser.AggregateExpr)
-	return ok && aggregation.Op == parser.SUM && isCallOf(node.Inputs[0], "sum_over_time")
 }
 
 // evaluateSumOfWindowSums rounds sum(sum_over_time(...)) once. The two operators

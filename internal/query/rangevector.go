@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 )
-
-// defaultSubqueryStep is Prometheus's default evaluation interval.
-const defaultSubqueryStep = time.Minute
 
 // pointBytes is the size of a promql.FPoint.
 const pointBytes = 16
@@ -48,18 +44,8 @@ func (v *evaluation) getWindows(node *compiler.Node, steps matrix.Steps) (ends m
 
 // getSubquerySteps returns the multiples of the subquery's step in its windows.
 func (v *evaluation) getSubquerySteps(node *compiler.Node, steps matrix.Steps) (matrix.Steps, error) {
-	ends, length := v.getWindows(node, steps)
-	interval := max(1, cmp.Or(node.Expression.(*parser.SubqueryExpr).Step, defaultSubqueryStep).Milliseconds())
-	first, last := divideFloor(ends.Start-length, interval)+1, divideFloor(ends.End(), interval)
-	count := max(0, last-first+1)
-	return matrix.Steps{Start: first * interval, Interval: interval, Count: int(count)}, v.engine.config.Limits.checkSteps("subquery", count)
-}
-
-func divideFloor(dividend, divisor int64) int64 {
-	if dividend%divisor < 0 {
-		return dividend/divisor - 1
-	}
-	return dividend / divisor
+	inputSteps := node.GetSubquery().GetInputSteps(v.applyFixedTime(node.Shift, steps))
+	return inputSteps, v.engine.config.Limits.checkSteps("subquery", int64(inputSteps.Count))
 }
 
 // readSamples returns, in label order, the samples that a selector or subquery

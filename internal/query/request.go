@@ -38,6 +38,10 @@ type Request struct {
 
 	// ignoresViews marks a text that Views has rewritten: all its selectors read stored samples.
 	ignoresViews bool
+	// isBatched marks a member of a batch.
+	isBatched bool
+	// readsAllSteps ignores maintained answers, after graph.ErrNeedsAllSteps.
+	readsAllSteps bool
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
 }

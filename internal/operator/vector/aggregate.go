@@ -97,25 +97,29 @@ func (c column) computeSum(sum *exactsum.Sum, isMean bool, residuals *window.Res
 	return sum.Round()
 }
 
-// computeExtreme ignores NaN unless every point is NaN, and orders -0 before +0.
 func (c column) computeExtreme(isMinimum bool) float64 {
 	result := matrix.Absent
 	for _, row := range c.rows {
-		point := c.values[int(row)*c.stride]
-		switch {
-		case math.IsNaN(point):
-			if !matrix.IsAbsent(point) && math.IsNaN(result) {
-				result = math.NaN()
-			}
-		case math.IsNaN(result):
-			result = point
-		case isMinimum:
-			result = min(result, point)
-		default:
-			result = max(result, point)
-		}
+		result = MergeExtreme(result, c.values[int(row)*c.stride], isMinimum)
 	}
 	return result
+}
+
+// MergeExtreme adds a point to a minimum or a maximum. Either may be absent. It ignores
+// NaN unless every point is NaN, and orders -0 before +0.
+func MergeExtreme(extreme, point float64, isMinimum bool) float64 {
+	switch {
+	case math.IsNaN(point):
+		if !matrix.IsAbsent(point) && math.IsNaN(extreme) {
+			return math.NaN()
+		}
+		return extreme
+	case math.IsNaN(extreme):
+		return point
+	case isMinimum:
+		return min(extreme, point)
+	}
+	return max(extreme, point)
 }
 
 func (c column) computeCount(isGroup bool) float64 {

@@ -174,6 +174,14 @@ func (o Operation) applyConstant(output, input []float64, scalar float64, scalar
 	}
 }
 
+// ApplyPair applies the operation between two points that are not absent.
+func (o Operation) ApplyPair(left, right float64) float64 {
+	if o.DropsName() {
+		return ScalarBinary(o.Op, left, right)
+	}
+	return keepIf(newComparison(o.Op).holds(left, right), left)
+}
+
 // applyPairs applies the operation between aligned points.
 func (o Operation) applyPairs(output, left, right []float64) {
 	output, right = output[:len(left)], right[:len(left)]

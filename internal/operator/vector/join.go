@@ -91,7 +91,7 @@ func orderSides[T any](matching *parser.VectorMatching, left, right T) (many, on
 func bindJoin(operation Operation, matching *parser.VectorMatching, signature Transform, left, right Rows) (*join, error) {
 	many, one := orderSides(matching, left, right)
 	j := &join{matching: matching, dropsName: operation.DropsName()}
-	var index *labelIndex
+	var index *LabelIndex
 	j.oneSignatures, index = bindIndexedMapping(one, signature)
 	classOffsets := j.bindClasses(one)
 
@@ -167,12 +167,12 @@ func (j *join) bindResults(signatures []int32, many, one Rows) {
 	for pair, signature := range signatures {
 		set = j.readPairLabels(set, pair, many, one)
 		hash := hasher.Hash(set)
-		results[pair] = resultIndex.insert(hash)
+		results[pair] = resultIndex.Insert(hash)
 		if j.matching.Card == parser.CardOneToOne {
 			hash.Lo, hash.Hi = 0, 0
 		}
 		hash.Lo += uint64(signature)
-		conflicts[pair] = conflictIndex.insert(hash)
+		conflicts[pair] = conflictIndex.Insert(hash)
 	}
 	j.results, j.conflicts = newMapping(results, len(resultIndex.hashes)), newMapping(conflicts, len(conflictIndex.hashes))
 }
@@ -216,17 +216,28 @@ func GatherRows(input Points, rows []int32, arena *Arena) Points {
 
 func (j *join) readPairLabels(buffer []labels.Label, pair int, many, one Rows) []labels.Label {
 	set := many.ReadLabels(buffer, lookUpIndex(j.manyRows, pair))
-	if j.dropsName {
+	return JoinLabels(set, j.matching, j.dropsName, one, j.oneClasses.FirstInput(lookUpIndex(j.classes, pair)))
+}
+
+// JoinLabels turns the labels of a "many" row into those of its match with a row of one.
+func JoinLabels(set []labels.Label, matching *parser.VectorMatching, dropsName bool, one Rows, oneRow int) []labels.Label {
+	if dropsName {
 		set = DropName(set)
 	}
-	if j.matching.Card == parser.CardOneToOne {
-		set = filterNames(set, j.matching.MatchingLabels, j.matching.On)
+	if matching.Card == parser.CardOneToOne {
+		set = filterNames(set, matching.MatchingLabels, matching.On)
 	}
-	if len(j.matching.Include) > 0 {
-		source := one.ReadLabels(make([]labels.Label, 0, 16), j.oneClasses.FirstInput(lookUpIndex(j.classes, pair)))
-		for _, name := range j.matching.Include {
-			set = setLabel(set, name, GetLabel(source, name))
-		}
+	if len(matching.Include) == 0 {
+		return set
+	}
+	// The spare capacity of set holds source, until SetLabel overwrites it.
+	set = slices.Grow(set, 16)
+	source, values := one.ReadLabels(set[len(set):], oneRow), make([]string, 0, 8)
+	for _, name := range matching.Include {
+		values = append(values, GetLabel(source, name))
+	}
+	for i, name := range matching.Include {
+		set = SetLabel(set, name, values[i])
 	}
 	return set
 }

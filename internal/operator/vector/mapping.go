@@ -21,14 +21,14 @@ func BindMapping(rows Rows, transform Transform) Mapping {
 	return mapping
 }
 
-func bindIndexedMapping(rows Rows, transform Transform) (Mapping, *labelIndex) {
+func bindIndexedMapping(rows Rows, transform Transform) (Mapping, *LabelIndex) {
 	var hasher Hasher
 	var set []labels.Label
 	targets := make([]int32, rows.RowCount())
 	index := newLabelIndex(len(targets))
 	for row := range targets {
 		set = transform(rows.ReadLabels(set, row))
-		targets[row] = index.insert(hasher.Hash(set))
+		targets[row] = index.Insert(hasher.Hash(set))
 	}
 	return newMapping(targets, len(index.hashes)), index
 }

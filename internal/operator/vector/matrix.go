@@ -10,11 +10,14 @@ import (
 // The functions of this file are the final operators. Their results may have
 // rows with no point, and may share arrays with their inputs.
 
-type labelRows []labels.Labels
+// StoredRows is Rows whose labels are in memory.
+type StoredRows []labels.Labels
 
-func (r labelRows) RowCount() int { return len(r) }
+// RowCount implements Rows.
+func (r StoredRows) RowCount() int { return len(r) }
 
-func (r labelRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
+// ReadLabels implements Rows.
+func (r StoredRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 	buffer = buffer[:0]
 	r[row].Range(func(label labels.Label) { buffer = append(buffer, label) })
 	return buffer
@@ -34,13 +37,13 @@ func collectLabels(rowCount int, read func(buffer []labels.Label, row int) []lab
 
 func collectMappedLabels(input *matrix.Matrix, mapping Mapping, transform Transform) []labels.Labels {
 	return collectLabels(mapping.OutputCount, func(buffer []labels.Label, row int) []labels.Label {
-		return transform(labelRows(input.Labels).ReadLabels(buffer, mapping.FirstInput(row)))
+		return transform(StoredRows(input.Labels).ReadLabels(buffer, mapping.FirstInput(row)))
 	})
 }
 
 // relabelMatrix returns points under the transformed labels of input.
 func relabelMatrix(input *matrix.Matrix, points Points, transform Transform) (*matrix.Matrix, error) {
-	mapping := BindMapping(labelRows(input.Labels), transform)
+	mapping := BindMapping(StoredRows(input.Labels), transform)
 	merged, err := mapping.Merge(points, nil)
 	if err != nil {
 		return nil, err
@@ -50,7 +53,7 @@ func relabelMatrix(input *matrix.Matrix, points Points, transform Transform) (*m
 
 // Binary applies an arithmetic, comparison or set operator to two vectors.
 func Binary(op parser.ItemType, matching *parser.VectorMatching, returnBool bool, left, right *matrix.Matrix) (*matrix.Matrix, error) {
-	operation, leftRows, rightRows := Operation{op, returnBool}, labelRows(left.Labels), labelRows(right.Labels)
+	operation, leftRows, rightRows := Operation{op, returnBool}, StoredRows(left.Labels), StoredRows(right.Labels)
 	binding, err := BindBinary(operation, matching, leftRows, rightRows)
 	if err != nil {
 		return nil, err
@@ -113,7 +116,7 @@ func Aggregate(op parser.ItemType, grouping []string, without bool, input *matri
 		return nil, ErrInvalidArgument.Errorf("aggregation %q has no native operator", op)
 	}
 	transform := NewGrouping(grouping, without)
-	mapping := BindMapping(labelRows(input.Labels), transform)
+	mapping := BindMapping(StoredRows(input.Labels), transform)
 	points := mapping.Aggregate(op, getPoints(input), nil, nil)
 	return &matrix.Matrix{Steps: input.Steps, Labels: collectMappedLabels(input, mapping, transform), Values: points.Values}, nil
 }

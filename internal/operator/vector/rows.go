@@ -86,18 +86,18 @@ func (h *Hasher) Hash(set []labels.Label) xxh3.Uint128 {
 	return xxh3.Hash128(buffer)
 }
 
-// labelIndex numbers distinct hashes in order of first insertion. It is an
-// open-addressing table with a fixed capacity.
-type labelIndex struct {
+// LabelIndex numbers distinct hashes in order of first insertion. It is an
+// open-addressing table without pointers. The zero value is empty.
+type LabelIndex struct {
 	slots  []int32 // index into hashes plus one; 0 is a free slot
 	hashes []xxh3.Uint128
 }
 
-func newLabelIndex(capacity int) *labelIndex {
-	return &labelIndex{slots: make([]int32, 2<<bits.Len(uint(capacity))), hashes: make([]xxh3.Uint128, 0, capacity)}
+func newLabelIndex(capacity int) *LabelIndex {
+	return &LabelIndex{slots: make([]int32, 2<<bits.Len(uint(capacity))), hashes: make([]xxh3.Uint128, 0, capacity)}
 }
 
-func (x *labelIndex) findSlot(hash xxh3.Uint128) *int32 {
+func (x *LabelIndex) findSlot(hash xxh3.Uint128) *int32 {
 	mask := uint64(len(x.slots) - 1)
 	for position := hash.Lo; ; position++ {
 		if slot := &x.slots[position&mask]; *slot == 0 || x.hashes[*slot-1] == hash {
@@ -107,9 +107,22 @@ func (x *labelIndex) findSlot(hash xxh3.Uint128) *int32 {
 }
 
 // find returns the number of hash, or -1.
-func (x *labelIndex) find(hash xxh3.Uint128) int32 { return *x.findSlot(hash) - 1 }
+func (x *LabelIndex) find(hash xxh3.Uint128) int32 { return *x.findSlot(hash) - 1 }
 
-func (x *labelIndex) insert(hash xxh3.Uint128) int32 {
+// GetCount returns the number of distinct hashes.
+func (x *LabelIndex) GetCount() int { return len(x.hashes) }
+
+// MeasureBytes returns the size of the arrays.
+func (x *LabelIndex) MeasureBytes() int64 { return 4*int64(len(x.slots)) + 16*int64(cap(x.hashes)) }
+
+// Insert returns the number of hash, which is the next one if hash is new.
+func (x *LabelIndex) Insert(hash xxh3.Uint128) int32 {
+	if 2*len(x.hashes) >= len(x.slots) {
+		x.slots = make([]int32, max(2*len(x.slots), 8))
+		for number, known := range x.hashes {
+			*x.findSlot(known) = int32(number + 1)
+		}
+	}
 	slot := x.findSlot(hash)
 	if *slot == 0 {
 		x.hashes = append(x.hashes, hash)

@@ -66,7 +66,7 @@ func NewLabelReplace(destination, replacement, source, pattern string) (Transfor
 		if match == nil {
 			return set
 		}
-		return setLabel(set, destination, string(expression.ExpandString(nil, replacement, value, match)))
+		return SetLabel(set, destination, string(expression.ExpandString(nil, replacement, value, match)))
 	}, nil
 }
 
@@ -85,7 +85,7 @@ func NewLabelJoin(destination, separator string, sources []string) (Transform, e
 		for i, source := range sources {
 			values[i] = GetLabel(set, source)
 		}
-		return setLabel(set, destination, strings.Join(values, separator))
+		return SetLabel(set, destination, strings.Join(values, separator))
 	}, nil
 }
 
@@ -99,8 +99,8 @@ func GetLabel(set []labels.Label, name string) string {
 	return ""
 }
 
-// setLabel sets a label, or removes it if value is empty.
-func setLabel(set []labels.Label, name, value string) []labels.Label {
+// SetLabel sets a label, or removes it if value is empty.
+func SetLabel(set []labels.Label, name, value string) []labels.Label {
 	index, found := slices.BinarySearchFunc(set, name, func(label labels.Label, name string) int {
 		return strings.Compare(label.Name, name)
 	})

@@ -1,0 +1,55 @@
+package compiler
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/zeebo/xxh3"
+)
+
+// NodeID is equal for nodes, of any plans, that apply the same operators to the same summaries.
+type NodeID [16]byte
+
+// NewNodeID returns the ID of the described operator over inputs.
+func NewNodeID(description string, inputs ...NodeID) NodeID {
+	id := xxh3.HashString128(description).Bytes()
+	for _, input := range inputs {
+		id = xxh3.Hash128(append(id[:], input[:]...)).Bytes()
+	}
+	return id
+}
+
+// assignIDs sets the ID of every node of a tree.
+func assignIDs(node *Node) NodeID {
+	inputs := make([]NodeID, len(node.Inputs))
+	for i, input := range node.Inputs {
+		inputs[i] = assignIDs(input)
+	}
+	node.ID = NewNodeID(fmt.Sprint(node.Kind, node.Shift, describeNode(node)), inputs...)
+	return node.ID
+}
+
+func describeNode(node *Node) string {
+	switch node.Kind {
+	case KindNumber:
+		return fmt.Sprint(math.Float64bits(node.Value))
+	case KindString, KindShift:
+		return node.Text
+	case KindSummary:
+		return fmt.Sprintf("%#v %v", node.Summary, node.Output)
+	case KindSubquery:
+		return fmt.Sprint(node.GetSubquery())
+	}
+	switch expression := node.Expression.(type) {
+	case *parser.BinaryExpr:
+		return fmt.Sprintf("%s %t %#v", expression.Op, expression.ReturnBool, expression.VectorMatching)
+	case *parser.AggregateExpr:
+		return fmt.Sprintf("%s %t %q", expression.Op, expression.Without, sortDistinct(expression.Grouping))
+	case *parser.UnaryExpr:
+		return expression.Op.String()
+	case *parser.Call:
+		return expression.Func.Name
+	}
+	return node.Expression.String()
+}

@@ -1,0 +1,110 @@
+package graph
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/panics"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+const (
+	// minAdvancedRowCount is the number of rows, in all nodes of an answer, from which
+	// its new column is computed before a client asks. Fewer take under a millisecond.
+	minAdvancedRowCount = 8192
+	// advanceTimeout bounds the delay of an epoch's publication. Answers that miss it
+	// advance at their next request.
+	advanceTimeout = 2 * time.Second
+)
+
+// Advance applies the placement policy. If epoch closes a pane, it also drops settled
+// steps, and computes the new steps of large answers. Call it after the summaries have
+// advanced and before the epoch is published.
+func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
+	g.selectAnswers(g.config.Summaries.ShareMemory(g.account.GetUsedBytes()))
+	nodes, pending := g.listPaneWork(epoch)
+	if len(nodes) == 0 {
+		return
+	}
+	start := time.Now()
+	for _, member := range nodes {
+		member.dropSteps(epoch.Watermark)
+	}
+	ctx, cancel := context.WithTimeout(work.WithOrigin(ctx, work.Origin{IsReserved: true}), advanceTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(max(runtime.GOMAXPROCS(0)/3, 2))
+	for _, next := range pending {
+		group.Go(func() error { return panics.Catch(func() error { return g.advanceAnswer(ctx, next) }) })
+	}
+	_ = group.Wait() // The next request meets the same error, and reports it.
+	g.metrics.advanceDurations.Observe(time.Since(start).Seconds())
+}
+
+// pendingAnswer is an answer and its expected next request.
+type pendingAnswer struct {
+	*answer
+	request  Request
+	rowCount int64
+}
+
+// listPaneWork returns all nodes, and the answers to advance, the largest first. It
+// returns nothing unless epoch has a new watermark.
+func (g *Graph) listPaneWork(epoch topology.Epoch) (nodes []*node, pending []pendingAnswer) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if epoch.Watermark <= g.watermark {
+		return nil, nil
+	}
+	g.watermark = epoch.Watermark
+	for _, current := range g.answers {
+		request, isLive := predictRequest(current.lastRequest, epoch)
+		next := pendingAnswer{answer: current, request: request}
+		for _, member := range current.nodes {
+			next.rowCount += member.rowCount.Load()
+		}
+		if isLive && current.usage.interval > 0 && !current.isRebuilt && next.rowCount >= minAdvancedRowCount {
+			pending = append(pending, next)
+		}
+	}
+	slices.SortFunc(pending, func(a, b pendingAnswer) int { return cmp.Compare(b.rowCount, a.rowCount) })
+	return slices.Collect(maps.Values(g.nodes)), pending
+}
+
+// predictRequest extends a client's request to the watermark of epoch, if it reached its own.
+func predictRequest(last Request, epoch topology.Epoch) (next Request, isLive bool) {
+	steps := last.Steps
+	next, next.Epoch = last, epoch
+	next.Steps.Count = int((epoch.Watermark-steps.Start)/steps.Interval) + 1
+	if steps.Count == 1 {
+		next.Steps = next.Steps.Slice(next.Steps.Count-1, next.Steps.Count)
+	}
+	return next, !last.IsRule && steps.Start%steps.Interval == 0 && steps.End()+steps.Interval > last.Epoch.Watermark && last.Epoch.Watermark < epoch.Watermark
+}
+
+func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var reads []summary.Read
+	refresh := g.newRefresh(pending.answer, pending.request, false, func(read summary.Read) int {
+		reads = append(reads, read)
+		return len(reads) - 1
+	})
+	results := g.config.Summaries.Read(ctx, pending.request.Epoch, reads, summary.ReadOptions{MaxBytes: g.config.MaxReadBytes})
+	for _, result := range results {
+		if result.Err != nil {
+			return result.Err
+		}
+	}
+	_, _, err := refresh.Finish(ctx, results)
+	return err
+}

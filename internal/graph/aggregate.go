@@ -1,0 +1,110 @@
+package graph
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/exactsum"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+)
+
+// sumOperator is sum, avg, count or group.
+type sumOperator struct {
+	grouping
+	function parser.ItemType
+	scratch  sumState
+}
+
+func (o *sumOperator) updateStep(step *stepState, inputs []*column) error {
+	return updateGroups(o, step, inputs)
+}
+
+func (o *sumOperator) evaluateGroup(group int32, update *stepUpdate) (kept groupState, err error) {
+	o.members = o.listMembers(o.members, group, update.inputs[0])
+	state := &o.scratch
+	if len(o.members) >= largeGroupSize {
+		state = new(sumState)
+		kept = state
+	}
+	state.function, state.count = o.function, int64(len(o.members))
+	state.sum.Reset()
+	for _, member := range o.members {
+		state.sum.Add(member.point)
+	}
+	update.output.setPoint(group, state.getPoint())
+	return kept, nil
+}
+
+// sumState retracts old points, which an exact sum permits (invariant I6).
+type sumState struct {
+	function parser.ItemType
+	sum      exactsum.Sum
+	count    int64
+}
+
+func (s *sumState) getPoint() float64 {
+	switch {
+	case s.count == 0:
+		return matrix.Absent
+	case s.function == parser.SUM:
+		return s.sum.Round()
+	case s.function == parser.AVG:
+		return s.sum.Mean(s.count)
+	case s.function == parser.COUNT:
+		return float64(s.count)
+	}
+	return 1
+}
+
+func (s *sumState) applyChanges(changes []change, update *stepUpdate) bool {
+	for _, change := range changes {
+		if isPresent(change.oldPoint) {
+			s.sum.Retract(change.oldPoint)
+			s.count--
+		}
+		if isPresent(change.newPoint) {
+			s.sum.Add(change.newPoint)
+			s.count++
+		}
+	}
+	update.output.setPoint(changes[0].group, s.getPoint())
+	return true
+}
+
+// extremeOperator is min or max. Its output is all the state that a group needs.
+type extremeOperator struct {
+	grouping
+	isMinimum bool
+}
+
+func (o *extremeOperator) updateStep(step *stepState, inputs []*column) error {
+	return updateGroups(o, step, inputs)
+}
+
+func (o *extremeOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
+	o.members = o.listMembers(o.members, group, update.inputs[0])
+	extreme := matrix.Absent
+	for _, member := range o.members {
+		extreme = vector.MergeExtreme(extreme, member.point, o.isMinimum)
+	}
+	update.output.setPoint(group, extreme)
+	if len(o.members) < largeGroupSize {
+		return nil, nil
+	}
+	return o, nil
+}
+
+func (o *extremeOperator) applyChanges(changes []change, update *stepUpdate) bool {
+	previous := update.output.getPoint(changes[0].group)
+	extreme := previous
+	for _, change := range changes {
+		if change.oldPoint == previous || math.IsNaN(previous) {
+			return false
+		}
+		extreme = vector.MergeExtreme(extreme, change.newPoint, o.isMinimum)
+	}
+	update.output.setPoint(changes[0].group, extreme)
+	return true
+}

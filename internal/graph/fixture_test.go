@@ -1,0 +1,151 @@
+package graph_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/matrix"
+	"panedb/internal/query"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+const pane = topology.PaneWidth
+
+// fleet is a source of epochs and summaries whose points the test sets directly. Each
+// summary must be the bare name of a metric: queries write "+name" to prevent push-down.
+type fleet struct {
+	query.Summaries // Its other methods are never called.
+	random          *rand.Rand
+	epoch           topology.Epoch
+	generation      uint64
+	// metrics holds the series of each name, in label order.
+	metrics        map[string][]*series
+	readPointCount atomic.Int64
+}
+
+type series struct {
+	labels labels.Labels
+	// points is indexed by pane.
+	points       []float64
+	changedEpoch uint64
+}
+
+// newFleet returns podCount pods, of which a third start and a third end within paneCount panes.
+func newFleet(random *rand.Rand, podCount, paneCount int) *fleet {
+	f := &fleet{random: random, generation: 1, metrics: map[string][]*series{}}
+	for pod := range podCount {
+		from, to := max(random.IntN(3*paneCount)-2*paneCount, 0), min(random.IntN(3*paneCount), paneCount)
+		addSeries := func(name string, from, to int, getPoint func() float64, pairs ...string) {
+			pairs = append(pairs, "__name__", name, "pod", fmt.Sprint("pod-", pod), "namespace", fmt.Sprint("namespace-", int(math.Log2(float64(pod+1)))))
+			added := &series{labels: labels.FromStrings(pairs...), points: slices.Repeat([]float64{matrix.Absent}, paneCount)}
+			for index := from; index < to; index++ {
+				added.points[index] = getPoint()
+			}
+			f.metrics[name] = append(f.metrics[name], added)
+		}
+		for container := range 1 + pod%2 {
+			addSeries("usage", from, to, f.generatePoint, "container", fmt.Sprint(container))
+			addSeries("quota", from, to, func() float64 { return float64(pod % 5) }, "container", fmt.Sprint(container))
+		}
+		moved := min(from+random.IntN(8*paneCount), to)
+		addSeries("info", from, moved, func() float64 { return 1 }, "node", fmt.Sprint("node-", pod%7))
+		addSeries("info", moved, to, func() float64 { return 1 }, "node", "spare")
+		for index, bound := range []string{"1", "1.0", "2", "+Inf"} {
+			if pod%8 == 0 {
+				addSeries("buckets", from, to, func() float64 { return float64(2*index) + 1.01*random.Float64() }, "le", bound)
+			}
+		}
+	}
+	for _, members := range f.metrics {
+		slices.SortFunc(members, func(a, b *series) int { return labels.Compare(a.labels, b.labels) })
+	}
+	return f
+}
+
+func (f *fleet) generatePoint() float64 {
+	if special := []float64{math.NaN(), math.Inf(1), math.Copysign(0, -1), 1e100}; f.random.IntN(3000) == 0 {
+		return special[f.random.IntN(len(special))]
+	}
+	return max(10*f.random.Float64()-2, 0)
+}
+
+// publishEpoch closes paneCount panes, and changes changeCount series within maxAge panes.
+func (f *fleet) publishEpoch(paneCount, changeCount, maxAge int) {
+	newest := int(f.epoch.Watermark / pane)
+	f.epoch = topology.Epoch{Number: f.epoch.Number + 1, Watermark: f.epoch.Watermark + int64(paneCount)*pane}
+	for range changeCount {
+		name := []string{"usage", "usage", "usage", "quota", "info", "buckets"}[f.random.IntN(6)]
+		changed := f.metrics[name][f.random.IntN(len(f.metrics[name]))]
+		changed.changedEpoch = f.epoch.Number
+		from, isRemoved := max(newest-f.random.IntN(maxAge), 0), name == "info" || f.random.IntN(4) == 0
+		for index := from; index <= min(from+20, newest); index++ {
+			changed.points[index] = f.generatePoint()
+			if isRemoved {
+				changed.points[index] = matrix.Absent
+			}
+		}
+	}
+}
+
+func (f *fleet) readPoints(name string, steps matrix.Steps, isSelected func(*series) bool) *matrix.Matrix {
+	result := matrix.New(steps, nil)
+	for _, member := range f.metrics[name] {
+		if steps.Count > 0 && isSelected(member) {
+			points := result.AppendRow(member.labels)
+			for step := range points {
+				points[step] = member.points[steps.Time(step)/pane]
+			}
+		}
+	}
+	f.readPointCount.Add(int64(len(result.Values)))
+	return result
+}
+
+func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, _ summary.ReadOptions) (results []summary.Result) {
+	for _, read := range reads {
+		name, steps := read.Summary.Local, read.Steps
+		results = append(results, summary.Result{
+			Matrix:     f.readPoints(name, steps.Slice(read.Held.Count, steps.Count), func(*series) bool { return true }).SortRows(),
+			Changed:    f.readPoints(name, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
+			Generation: f.generation,
+		})
+	}
+	return results
+}
+
+func (f *fleet) GuessEpoch() topology.Published { return topology.Published{} }
+
+func (f *fleet) ReadEpoch(context.Context) (topology.Published, error) {
+	return topology.Published{Epoch: f.epoch}, nil
+}
+
+func (f *fleet) WaitEpoch(ctx context.Context, _ int64) (topology.Published, error) {
+	return f.ReadEpoch(ctx)
+}
+
+// placement gives one engine a memory limit and a price.
+type placement struct {
+	*fleet
+	limit        int64
+	coresPerByte float64
+}
+
+func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
+
+func (f *fleet) newEngine(limit int64, coresPerByte float64) *query.Engine {
+	return query.NewEngine(query.Config{Epochs: f, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+}
+
+// newRequest returns an instant query if step is 0.
+func (f *fleet) newRequest(text string, paneCount, step int64) query.Request {
+	end := f.epoch.Watermark - f.epoch.Watermark%max(step, 1)
+	return query.Request{Query: text, Start: end - paneCount*pane, End: end, Step: step}
+}

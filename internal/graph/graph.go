@@ -1,0 +1,231 @@
+// Package graph maintains the final operators of repeated queries, so that a refresh
+// costs what has changed since the last one.
+//
+// # Contract
+//
+// A maintained answer has the bytes that the ordinary evaluator of package query gives
+// at the same epoch. The graph changes only cost, and may drop any state at any time.
+// Whatever it cannot decide, such as an error, it leaves to that evaluator.
+//
+// # Design
+//
+// A node is a source, which copies the recent steps of a summary, or an operator. Equal
+// subexpressions of all queries share one node. A node's rows are only appended, so an
+// operator's mappings are integer arrays that new series extend. Its result at a step
+// is an immutable column, memoized on the input columns: if those differ, the operator
+// evaluates the groups whose points changed. Operators therefore know nothing of
+// epochs, and serve any order of them.
+//
+// An answer is a root node on one grid of steps. It keeps its whole result. The nodes
+// keep only the steps that late samples can still change.
+package graph
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"panedb/internal/budget"
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// Summaries is the source of data and of memory. *summary.Service implements it.
+type Summaries interface {
+	Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result
+	// ShareMemory returns the bytes that the graph may hold, and the cores that each must save.
+	ShareMemory(graphBytes int64) (limit int64, coresPerByte float64)
+}
+
+// Config holds the dependencies of a Graph. Budget and Registerer may be nil.
+type Config struct {
+	Summaries Summaries
+	// MaxReadBytes is the summary.ReadOptions.MaxBytes of the reads of Advance.
+	MaxReadBytes int64
+	Budget       *budget.Budget
+	Now          func() time.Time
+	Registerer   prometheus.Registerer
+}
+
+// Graph holds the maintained answers of one node. It is safe for concurrent use.
+type Graph struct {
+	config  Config
+	metrics *metrics
+	account *budget.Account
+	// candidates holds the requests that have no answer.
+	candidates *budget.Cache[answerKey, candidate]
+
+	mutex   sync.Mutex
+	nodes   map[compiler.NodeID]*node
+	answers map[answerKey]*answer
+	// watermark is that of the last Advance.
+	watermark int64
+}
+
+// Request asks for the points of a supported plan node.
+type Request struct {
+	Plan *compiler.Node
+	// Steps is not empty, and ends by the watermark of Epoch.
+	Steps matrix.Steps
+	Epoch topology.Epoch
+	// Span is the length of the range that the client asked for, or 0 for an instant
+	// query or a rule.
+	Span int64
+	// IsRule marks a request that repeats at every pane, and that no client waits for.
+	IsRule bool
+}
+
+// answerKey is equal for the refreshes of one panel or rule.
+type answerKey struct {
+	root                  compiler.NodeID
+	interval, phase, span int64
+}
+
+func (r Request) getKey() answerKey {
+	if r.Span == 0 {
+		return answerKey{root: r.Plan.ID, interval: r.Steps.Interval}
+	}
+	return answerKey{r.Plan.ID, r.Steps.Interval, r.Steps.Start % r.Steps.Interval, r.Span}
+}
+
+// answer is one maintained result.
+type answer struct {
+	key  answerKey
+	root *node
+	// nodes lists root and the distinct nodes below it.
+	nodes   []*node
+	version atomic.Pointer[version]
+
+	// Graph.mutex guards the rest. lastRequest has no Plan.
+	lastRequest Request
+	usage       usage
+	// isRebuilt reports that the last refresh computed summaries from raw samples.
+	isRebuilt    bool
+	countedBytes int64
+}
+
+// New returns an empty Graph.
+func New(config Config) *Graph {
+	const maxCandidateBytes = 32 << 20
+	g := &Graph{config: config, nodes: map[compiler.NodeID]*node{}, answers: map[answerKey]*answer{}}
+	g.candidates = budget.NewCache[answerKey, candidate](config.Budget, "graph-candidates", min(maxCandidateBytes, config.Budget.GetLimit()/128))
+	g.account = config.Budget.NewCacheAccount("graph", func(bytes int64) { g.selectAnswers(g.account.GetUsedBytes()-bytes, 0) })
+	g.metrics = newMetrics(config.Registerer, g)
+	return g
+}
+
+// BeginRefresh returns nil unless the request has a maintained answer. Otherwise it
+// calls addRead, which returns the index of a read's result, for what has changed.
+func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
+	g.mutex.Lock()
+	found := g.answers[request.getKey()]
+	if found != nil {
+		found.recordRequest(request, g.config.Now())
+	}
+	g.mutex.Unlock()
+	if found == nil {
+		return nil
+	}
+	return g.newRefresh(found, request, false, addRead)
+}
+
+// BeginAnswer is called after all steps of the plan's summaries have been read, as inputs.
+// It returns nil if the ordinary evaluator is the better choice. Otherwise it calls
+// findRead for those same reads.
+func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead func(summary.Read) int) *Refresh {
+	previous, isChosen := g.chooseCandidate(request, inputs)
+	if !isChosen {
+		return nil
+	}
+	var b builder
+	root := b.buildNode(request.Plan)
+	if b.err != nil {
+		return nil
+	}
+	return g.newRefresh(g.addAnswer(request, root, previous), request, true, findRead)
+}
+
+func (g *Graph) addAnswer(request Request, root *node, previous usage) *answer {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	key := request.getKey()
+	if existing := g.answers[key]; existing != nil {
+		return existing
+	}
+	added := &answer{key: key, usage: previous}
+	added.root = g.addNodes(root, added, map[*node]bool{})
+	added.version.Store(emptyVersion)
+	added.recordRequest(request, g.config.Now())
+	g.answers[key] = added
+	return added
+}
+
+// addNodes returns the shared equivalent of built, and makes user refer to its tree.
+func (g *Graph) addNodes(built *node, user *answer, isListed map[*node]bool) *node {
+	shared := g.nodes[built.id]
+	if isListed[shared] {
+		return shared
+	}
+	for i, input := range built.inputs {
+		built.inputs[i] = g.addNodes(input, user, isListed)
+	}
+	if shared == nil {
+		shared, g.nodes[built.id] = built, built
+	}
+	shared.answerCount++
+	isListed[shared], user.nodes = true, append(user.nodes, shared)
+	return shared
+}
+
+// removeAnswer requires the mutex. A refresh in progress is not affected.
+func (g *Graph) removeAnswer(removed *answer) {
+	delete(g.answers, removed.key)
+	g.account.Release(removed.countedBytes)
+	for _, member := range removed.nodes {
+		member.answerCount--
+		if member.answerCount == 0 {
+			delete(g.nodes, member.id)
+			g.account.Release(member.countedBytes)
+		}
+	}
+}
+
+// countBytes updates the account with the sizes of an answer and its nodes. It requires the mutex.
+func (g *Graph) countBytes(counted *answer) {
+	for _, member := range counted.nodes {
+		bytes := nodeOverheadBytes + member.bytes.Load()
+		g.account.Add(bytes - member.countedBytes)
+		member.countedBytes = bytes
+	}
+	bytes := nodeOverheadBytes + counted.version.Load().bytes
+	g.account.Add(bytes - counted.countedBytes)
+	counted.countedBytes = bytes
+}
+
+// finishRefresh stores the result of a refresh, which is nil after a failure.
+func (g *Graph) finishRefresh(run *Refresh, next *version, isUnsupported, isRebuilt bool) {
+	g.metrics.countRefresh(run, next != nil)
+	limit, price := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
+	g.mutex.Lock()
+	switch finished := run.answer; {
+	case g.answers[finished.key] != finished:
+	case isUnsupported:
+		g.removeAnswer(finished)
+		g.candidates.Put(finished.key, candidate{rejectedAt: g.config.Now(), isUnsupported: true}, candidateBytes)
+	default:
+		if next != nil && next.epoch.Number >= finished.version.Load().epoch.Number {
+			finished.version.Store(next)
+			finished.isRebuilt = isRebuilt
+		}
+		g.countBytes(finished)
+	}
+	g.mutex.Unlock()
+	if g.account.GetUsedBytes() > limit {
+		g.selectAnswers(limit, price)
+	}
+}

@@ -1,0 +1,276 @@
+package graph
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+// ErrNeedsAllSteps reports that a Refresh cannot be finished from the reads that it
+// asked for. The caller reads all steps of the summaries instead.
+var ErrNeedsAllSteps = errors.New("the maintained answer cannot be refreshed")
+
+// Note is the cause of an annotation at one step: a summary with annotations had a
+// point, or a call of histogram_quantile made a repair.
+type Note struct {
+	Node   compiler.NodeID
+	Time   int64
+	Repair vector.BucketRepair
+}
+
+// version is the result of an answer at one epoch. It is immutable.
+type version struct {
+	epoch  topology.Epoch
+	points *matrix.Matrix
+	notes  []Note
+	order  rowOrder
+	// generations has one element per sourceRead. It is nil if the summaries cannot
+	// confirm the settled steps of points.
+	generations []uint64
+	bytes       int64
+}
+
+var emptyVersion = &version{points: &matrix.Matrix{}}
+
+// Refresh is one evaluation of an answer: its reads, and then Finish.
+type Refresh struct {
+	graph   *Graph
+	answer  *answer
+	request Request
+	// previous supplies the first settledCount steps.
+	previous     *version
+	settledCount int
+	reads        []*sourceRead
+
+	// tables holds the results of the nodes for the current chunk of steps.
+	tables map[tableKey]table
+	notes  []Note
+	counts work.Counts
+}
+
+type tableKey struct {
+	node    *node
+	request stepRequest
+}
+
+func (g *Graph) newRefresh(answer *answer, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
+	r := &Refresh{graph: g, answer: answer, request: request, previous: answer.version.Load(), tables: map[tableKey]table{}}
+	steps, held := request.Steps, r.previous.points.Steps
+	switch {
+	case readsAllSteps || held.Start > steps.Start || (steps.Start-held.Start)%steps.Interval != 0:
+	case r.previous.epoch == request.Epoch && held.End() >= steps.End():
+		r.settledCount = steps.Count
+		return r
+	case r.previous.generations != nil:
+		settledTime := topology.GetSettledTime(min(r.previous.epoch.Watermark, request.Epoch.Watermark))
+		// The last step is always read, for the generations.
+		r.settledCount = min(steps.CountThrough(min(settledTime, held.End())), steps.Count-1)
+	}
+	r.planReads(answer.root, r.getStepRequest(r.settledCount, steps.Count), readsAllSteps, addRead)
+	return r
+}
+
+func (r *Refresh) getStepRequest(from, to int) stepRequest {
+	steps, watermark := r.request.Steps, r.request.Epoch.Watermark
+	// The next refresh begins at the settled time of this one, usually a pane later.
+	return stepRequest{steps.Slice(from, to), watermark, min(watermark-steps.Start, topology.MaxLateness+topology.PaneWidth) + topology.PaneWidth}
+}
+
+func (r *Refresh) planReads(current *node, request stepRequest, readsAllSteps bool, addRead func(summary.Read) int) {
+	for _, input := range current.inputs {
+		r.planReads(input, current.getInputRequest(request), readsAllSteps, addRead)
+	}
+	isPlanned := func(read *sourceRead) bool { return read.node == current && read.request == request }
+	if current.newOperator == nil && !slices.ContainsFunc(r.reads, isPlanned) {
+		r.reads = append(r.reads, newSourceRead(current, request, r.request.Epoch.Number, readsAllSteps, addRead))
+	}
+}
+
+// EstimateCost returns the work of Finish, and the memory that it allocates.
+func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, bytes int64) {
+	const boundRowBytes = 64
+	for _, read := range r.reads {
+		for _, index := range read.readIndexes {
+			points := results[index].Matrix
+			newRowCount := max(int64(points.RowCount())-read.node.rowCount.Load(), 0)
+			counts.Add(work.Counts{work.SeriesBound: newRowCount, work.CellsMerged: int64(len(points.Values))})
+			bytes += boundRowBytes*newRowCount + 8*int64(points.RowCount()*min(points.Steps.Count, minChunkStepCount))
+		}
+	}
+	// Each source passes through about as many nodes as the answer has per source.
+	factor := int64(len(r.answer.nodes) / max(len(r.reads), 1))
+	return counts.Scale(float64(factor)), bytes * factor
+}
+
+// Finish returns the points of the request, in label order, given the results of all
+// reads, none of which has failed.
+func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix.Matrix, []Note, error) {
+	steps := r.request.Steps
+	var parts []*matrix.Matrix
+	if r.settledCount > 0 {
+		settled := steps.Slice(0, r.settledCount)
+		parts = append(parts, r.previous.points.SelectSteps(settled))
+		r.notes = slices.DeleteFunc(slices.Clone(r.previous.notes), func(note Note) bool { return note.Time < settled.Start || note.Time > settled.End() })
+		r.graph.metrics.reusedSteps.Add(float64(r.settledCount))
+	}
+	if r.settledCount == steps.Count {
+		return parts[0], r.notes, nil
+	}
+	next, err := r.computeVersion(ctx, results, parts)
+	work.Record(ctx, r.counts)
+	r.graph.finishRefresh(r, next, errors.Is(err, errUnsupported), r.hasRebuiltSteps(results))
+	if errors.Is(err, errUnsupported) {
+		return nil, nil, ErrNeedsAllSteps
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return next.points, next.notes, nil
+}
+
+func (r *Refresh) hasRebuiltSteps(results []summary.Result) bool {
+	return slices.ContainsFunc(r.reads, func(read *sourceRead) bool {
+		return slices.ContainsFunc(read.readIndexes, func(index int) bool { return results[index].RebuiltSteps > 0 })
+	})
+}
+
+// A long range passes through the nodes in chunks of about chunkPointCount points, so
+// their columns are garbage before the next chunk begins.
+const (
+	chunkPointCount   = 1 << 21
+	minChunkStepCount = 8
+)
+
+func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, parts []*matrix.Matrix) (*version, error) {
+	steps, rowCount := r.request.Steps, 1
+	for _, read := range r.reads {
+		if err := read.acceptResults(results, r.request.Epoch.Number); err != nil {
+			return nil, err
+		}
+		for _, part := range read.parts {
+			rowCount += len(part.Values) / (steps.Count - r.settledCount)
+		}
+	}
+	next := &version{epoch: r.request.Epoch, order: r.previous.order, generations: r.listGenerations()}
+	if r.settledCount > 0 && !slices.Equal(next.generations, r.previous.generations) {
+		r.answer.version.CompareAndSwap(r.previous, emptyVersion)
+		return nil, ErrNeedsAllSteps
+	}
+	// The windows of adjacent chunks overlap by at most a third.
+	chunkStepCount := max(chunkPointCount/rowCount, minChunkStepCount, int(2*r.answer.root.reach/steps.Interval))
+	for from := r.settledCount; from < steps.Count; from += chunkStepCount {
+		request := r.getStepRequest(from, min(from+chunkStepCount, steps.Count))
+		result, err := r.evaluateNode(ctx, r.answer.root, request)
+		if err != nil {
+			return nil, err
+		}
+		clear(r.tables)
+		next.order = next.order.selectPresentRows(result)
+		parts = append(parts, next.order.collectPoints(result, request.Steps))
+	}
+	next.points, next.notes = matrix.Concatenate(steps, parts), r.notes
+	const noteBytes, labeledRowBytes = 48, 24
+	next.bytes = next.points.MeasureBytes() + int64(noteBytes*cap(next.notes)+labeledRowBytes*cap(next.order.rows))
+	return next, nil
+}
+
+// listGenerations returns version.generations.
+func (r *Refresh) listGenerations() []uint64 {
+	generations := make([]uint64, len(r.reads))
+	for i, read := range r.reads {
+		if read.stamp.generation == 0 || read.stamp.minTime > r.request.Steps.Start-r.answer.root.reach {
+			return nil
+		}
+		generations[i] = read.stamp.generation
+	}
+	return generations
+}
+
+func (r *Refresh) evaluateNode(ctx context.Context, current *node, request stepRequest) (result table, err error) {
+	key := tableKey{current, request}
+	if cached, found := r.tables[key]; found {
+		return cached, nil
+	}
+	inputs := make([]table, len(current.inputs))
+	for i, input := range current.inputs {
+		if inputs[i], err = r.evaluateNode(ctx, input, current.getInputRequest(request)); err != nil {
+			return table{}, err
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return table{}, err
+	}
+	if current.newOperator == nil {
+		result = r.evaluateSource(current, request)
+	} else if result, err = current.evaluateOperator(r, request, inputs); err != nil {
+		return table{}, err
+	}
+	current.rowCount.Store(int64(result.rows.RowCount()))
+	r.tables[key] = result
+	return result, nil
+}
+
+func (r *Refresh) evaluateSource(current *node, request stepRequest) table {
+	read := r.reads[slices.IndexFunc(r.reads, func(read *sourceRead) bool {
+		return read.node == current && (request.Count == 0 || read.request.retention == request.retention && read.coversSteps(request.Steps))
+	})]
+	result := read.getTable(request.Steps)
+	for index, points := range result.columns {
+		if current.isAnnotated && !points.isEmpty() {
+			r.notes = append(r.notes, Note{Node: current.id, Time: request.Time(index)})
+		}
+	}
+	current.bytes.Store(read.source.measureBytes())
+	return result
+}
+
+// rowOrder lists the rows of an answer's root that recently had a point, in label order.
+// It is immutable.
+type rowOrder struct {
+	numbering uint64
+	rows      []labeledRow
+}
+
+// selectPresentRows returns the order of the rows of result that have a point. It
+// computes labels only for the rows that o lacks.
+func (o rowOrder) selectPresentRows(result table) rowOrder {
+	if o.numbering != result.numbering {
+		o.rows = nil
+	}
+	present := findPresentRows(result.columns, result.rows.RowCount())
+	kept := make([]labeledRow, 0, len(o.rows))
+	for _, known := range o.rows {
+		if int(known.row) < result.rows.RowCount() && present.removeRow(known.row) {
+			kept = append(kept, known)
+		}
+	}
+	added := sortByLabels(result.rows, present.listRows())
+	if len(added) == 0 {
+		return rowOrder{result.numbering, kept}
+	}
+	merged := make([]labeledRow, 0, len(kept)+len(added))
+	for _, next := range added {
+		count, _ := slices.BinarySearchFunc(kept, next, func(a, b labeledRow) int { return labels.Compare(a.labels, b.labels) })
+		merged, kept = append(append(merged, kept[:count]...), next), kept[count:]
+	}
+	return rowOrder{result.numbering, append(merged, kept...)}
+}
+
+func (o rowOrder) collectPoints(result table, steps matrix.Steps) *matrix.Matrix {
+	points := &matrix.Matrix{Steps: steps, Labels: make([]labels.Labels, len(o.rows)), Values: make([]float64, 0, len(o.rows)*steps.Count)}
+	for i, known := range o.rows {
+		points.Labels[i] = known.labels
+		for _, step := range result.columns {
+			points.Values = append(points.Values, step.getPoint(known.row))
+		}
+	}
+	return points
+}

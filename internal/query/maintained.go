@@ -1,0 +1,143 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/graph"
+	"panedb/internal/matrix"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// This file hands the largest supported subtrees of a plan to the graph, which may
+// maintain them. The operators above them run at every request.
+
+// subtree is a part of a plan that the graph supports.
+type subtree struct {
+	request graph.Request
+	// refresh is nil if the graph had no answer. All steps of its summaries are then read.
+	refresh *graph.Refresh
+}
+
+// Advance prepares the maintained answers for an epoch. Call it after the summaries have
+// advanced, and before the epoch is published.
+func (e *Engine) Advance(ctx context.Context, epoch topology.Epoch) { e.graph.Advance(ctx, epoch) }
+
+// GetGraphSize describes the answers that this node maintains.
+func (e *Engine) GetGraphSize() graph.Size { return e.graph.GetSize() }
+
+// isSubtreeRoot reports whether the graph can evaluate node at steps.
+func (v *evaluation) isSubtreeRoot(node *compiler.Node, steps matrix.Steps) bool {
+	// The graph returns rows in label order. Only the order of topk can be restored from them.
+	_, isAggregation := node.Expression.(*parser.AggregateExpr)
+	needsOrder := node.IsOrdered && v.isInstant() && !isAggregation
+	return v.published.Watermark != 0 && steps.End() <= v.published.Watermark && node.Kind != compiler.KindNumber && !needsOrder && graph.IsSupported(node)
+}
+
+func (v *evaluation) beginSubtree(node *compiler.Node, steps matrix.Steps) *subtree {
+	added := &subtree{request: graph.Request{Plan: node, Steps: steps, Epoch: v.published.Epoch, IsRule: v.request.isBatched}}
+	if !v.request.isBatched {
+		added.request.Span = v.request.End - v.request.Start
+	}
+	if !v.request.readsAllSteps {
+		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addRead)
+	}
+	return added
+}
+
+// evaluateSubtree returns nil and no error if the ordinary evaluator must compute node.
+func (v *evaluation) evaluateSubtree(node *compiler.Node, part *subtree) (*matrix.Matrix, error) {
+	if part.refresh != nil {
+		return v.finishRefresh(node, part.refresh)
+	}
+	var inputs []summary.Result
+	node.Walk(func(member *compiler.Node) {
+		if index, found := v.readIndexes[member]; found {
+			inputs = append(inputs, v.results[index])
+		}
+	})
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	refresh := v.engine.graph.BeginAnswer(part.request, inputs, v.addRead)
+	if refresh == nil {
+		return nil, nil
+	}
+	points, err := v.finishRefresh(node, refresh)
+	if errors.Is(err, graph.ErrNeedsAllSteps) {
+		return nil, nil
+	}
+	return points, err
+}
+
+func (v *evaluation) finishRefresh(node *compiler.Node, refresh *graph.Refresh) (*matrix.Matrix, error) {
+	counts, bytes := refresh.EstimateCost(v.results)
+	if err := v.reserveMemory(bytes); err != nil {
+		return nil, err
+	}
+	ticket, err := v.engine.config.Queue.Admit(v.ctx, counts.GetCost())
+	if err != nil {
+		return nil, err
+	}
+	defer ticket.Release()
+	points, notes, err := refresh.Finish(v.ctx, v.results)
+	if err != nil {
+		return nil, err
+	}
+	if len(notes) > 0 {
+		v.annotateSubtree(node, notes)
+	}
+	if node.IsOrdered && v.isInstant() && points.Steps.Count == 1 {
+		return selectRanked(node.Expression.(*parser.AggregateExpr), []float64{node.Inputs[1].Value}, points)
+	}
+	return points, nil
+}
+
+// annotateSubtree adds the annotations of notes, in the order of ordinary evaluation.
+func (v *evaluation) annotateSubtree(node *compiler.Node, notes []graph.Note) {
+	for _, input := range node.Inputs {
+		v.annotateSubtree(input, notes)
+	}
+	for _, note := range notes {
+		switch {
+		case note.Node != node.ID:
+		case node.Kind == compiler.KindSummary:
+			v.annotateSummary(node)
+			return
+		default:
+			v.addRepair(node, note.Time, note.Repair)
+		}
+	}
+}
+
+// panelKey is equal for the requests of all viewers of one panel.
+type panelKey struct {
+	text       string
+	step, span int64
+}
+
+// waitForEqualQuery lets a running evaluation of the same panel finish, so that this one
+// can use its answer. The caller must call finish, unless there is an error.
+func (v *evaluation) waitForEqualQuery() (finish func(), err error) {
+	key, done := panelKey{v.request.Query, v.request.Step, v.request.End - v.request.Start}, make(chan struct{})
+	if v.isInstant() || v.request.At != nil {
+		return func() {}, nil
+	}
+	running, isRunning := v.engine.runningPanels.LoadOrStore(key, done)
+	if !isRunning {
+		return func() {
+			v.engine.runningPanels.Delete(key)
+			close(done)
+		}, nil
+	}
+	select {
+	case <-running.(chan struct{}):
+		return func() {}, nil
+	case <-v.ctx.Done():
+		return nil, v.ctx.Err()
+	}
+}
