@@ -32,6 +32,7 @@ func Compile(text string, options Options) (*Plan, error) {
 	if err := checkRelabelings(root); err != nil {
 		return nil, err
 	}
+	propagateMatchers(root)
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, locality: map[parser.Expr]bool{}}
 	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps}
