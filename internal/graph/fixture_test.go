@@ -25,6 +25,7 @@ type fleet struct {
 	query.Summaries // Its other methods are never called.
 	random          *rand.Rand
 	epoch           topology.Epoch
+	limits          query.Limits
 	generation      uint64
 	// metrics holds the series of each name, in label order.
 	metrics        map[string][]*series
@@ -96,13 +97,12 @@ func (f *fleet) publishEpoch(paneCount, changeCount, maxAge int) {
 }
 
 func (f *fleet) readPoints(name string, steps matrix.Steps, isSelected func(*series) bool) *matrix.Matrix {
-	result := matrix.New(steps, nil)
-	for _, member := range f.metrics[name] {
-		if steps.Count > 0 && isSelected(member) {
-			points := result.AppendRow(member.labels)
-			for step := range points {
-				points[step] = member.points[steps.Time(step)/pane]
-			}
+	selected := slices.DeleteFunc(slices.Clone(f.metrics[name]), func(member *series) bool { return steps.Count == 0 || !isSelected(member) })
+	result := matrix.New(steps, make([]labels.Labels, len(selected)))
+	for row, member := range selected {
+		result.Labels[row] = member.labels
+		for step := range steps.Count {
+			result.Values[row*steps.Count+step] = member.points[steps.Time(step)/pane]
 		}
 	}
 	f.readPointCount.Add(int64(len(result.Values)))
@@ -141,7 +141,7 @@ type placement struct {
 func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
 
 func (f *fleet) newEngine(limit int64, coresPerByte float64) *query.Engine {
-	return query.NewEngine(query.Config{Epochs: f, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+	return query.NewEngine(query.Config{Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
 }
 
 // newRequest returns an instant query if step is 0.

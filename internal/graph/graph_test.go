@@ -37,8 +37,9 @@ var queries = []string{
 	`histogram_quantile(0.9, sum by (le, namespace) (+buckets))`, `topk(3, histogram_quantile(0.5, buckets))`,
 	`topk(3, avg_over_time((+usage)[3m:30s]))`, `sum(last_over_time((+usage)[30s:30s]))`, `max(deriv((+usage)[70s:45s] offset 1m))`,
 	`sum(sum_over_time((+usage)[1m:15s]))`, `stddev(max by (namespace) (+usage))`, `max(count_over_time((+usage)[15s:1m]))`,
+	`scalar(+usage > 7.99)`,
 	// These fail at some steps, or at all.
-	`sum(info * on (pod) (+usage > 7.97))`, `sum(label_replace(+usage, "container", "", "", ""))`,
+	`count((+usage > 7.5) > on (pod) group_left (container) info)`, `sum(info * on (pod) (+usage > 7.97))`, `sum(label_replace(+usage, "container", "", "", ""))`,
 }
 
 func isSameBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
@@ -118,6 +119,22 @@ func TestRefreshReadsOnlyChanges(t *testing.T) {
 		refreshPanel(t, f, engine, joinQuery, 80)
 		require.LessOrEqual(t, f.readPointCount.Load(), int64(changeCount*tailLength))
 	}
+}
+
+func TestRangeOverTheMemoryLimitIsMaintainedInSlices(t *testing.T) {
+	f := newFleet(rand.New(rand.NewPCG(1, 6)), 2000, 260)
+	reference := f.newEngine(0, 0)
+	f.limits.MaxMemoryBytes = 5 << 20 // The inputs have 8 MB.
+	maintaining, rebuilding := f.newEngine(math.MaxInt64, 0), f.newEngine(0, 0)
+	f.publishEpoch(250, 0, 1)
+	for range 2 {
+		checkAnswer(t, f.newRequest(joinQuery, 240, pane), reference, maintaining, rebuilding)
+		f.publishEpoch(1, 3, 40)
+	}
+	f.readPointCount.Store(0)
+	refreshPanel(t, f, maintaining, joinQuery, 240)
+	require.Less(t, f.readPointCount.Load(), int64(10_000))
+	checkAnswer(t, f.newRequest(joinQuery, 240, pane), reference, maintaining)
 }
 
 func TestAnswersShareNodesAndExpire(t *testing.T) {

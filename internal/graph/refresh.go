@@ -127,13 +127,29 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	}
 	next, err := r.computeVersion(ctx, results, parts)
 	work.Record(ctx, r.counts)
-	r.graph.finishRefresh(r, next, errors.Is(err, errUnsupported), r.hasRebuiltSteps(results))
+	r.graph.finishRefresh(r, r.getStoredVersion(next), errors.Is(err, errUnsupported), r.hasRebuiltSteps(results))
 	if errors.Is(err, errUnsupported) {
 		return nil, nil, ErrNeedsAllSteps
 	} else if err != nil {
 		return nil, nil, err
 	}
 	return next.points, next.notes, nil
+}
+
+// getStoredVersion returns what the answer keeps after computing next, which may be nil.
+// The consecutive slices of one query make one version.
+func (r *Refresh) getStoredVersion(next *version) *version {
+	if next == nil {
+		return nil
+	}
+	stored, held, steps := *next, r.previous.points.Steps, r.request.Steps
+	if r.request.Span > 0 && r.previous.epoch == next.epoch && held.End()+steps.Interval == steps.Start && slices.Equal(r.previous.generations, next.generations) {
+		stored.points = matrix.Concatenate(held.Unite(steps), []*matrix.Matrix{r.previous.points, next.points})
+		stored.notes = slices.Concat(r.previous.notes, next.notes)
+	}
+	const noteBytes, labeledRowBytes = 48, 24
+	stored.bytes = stored.points.MeasureBytes() + int64(noteBytes*cap(stored.notes)+labeledRowBytes*cap(stored.order.rows))
+	return &stored
 }
 
 func (r *Refresh) hasRebuiltSteps(results []summary.Result) bool {
@@ -177,8 +193,6 @@ func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, 
 		parts = append(parts, next.order.collectPoints(result, request.Steps))
 	}
 	next.points, next.notes = matrix.Concatenate(steps, parts), r.notes
-	const noteBytes, labeledRowBytes = 48, 24
-	next.bytes = next.points.MeasureBytes() + int64(noteBytes*cap(next.notes)+labeledRowBytes*cap(next.order.rows))
 	return next, nil
 }
 

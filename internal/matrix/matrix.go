@@ -181,11 +181,7 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 	if len(parts) == 1 {
 		return parts[0]
 	}
-	var rows []labels.Labels
-	for _, part := range parts {
-		rows = uniteRows(rows, part.Labels)
-	}
-	result := New(steps, slices.Clip(rows))
+	result := New(steps, UniteRows(parts))
 	for _, part := range parts {
 		offset, row := steps.CountThrough(part.Steps.Start-1), 0
 		for partRow, set := range part.Labels {
@@ -198,8 +194,16 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 	return result
 }
 
-// uniteRows returns the union of two sorted lists. It may be one of them.
-func uniteRows(first, second []labels.Labels) []labels.Labels {
+// UniteRows returns the labels of the concatenation of parts.
+func UniteRows(parts []*Matrix) (rows []labels.Labels) {
+	for _, part := range parts {
+		rows = uniteSorted(rows, part.Labels)
+	}
+	return slices.Clip(rows)
+}
+
+// uniteSorted returns the union of two sorted lists. It may be one of them.
+func uniteSorted(first, second []labels.Labels) []labels.Labels {
 	if len(first) == 0 || slices.EqualFunc(first, second, labels.Equal) {
 		return second
 	}

@@ -117,15 +117,22 @@ func evaluateBatchMembers(members []*batchMember) {
 		}
 		group.Go(func() error {
 			defer member.memory.Close()
-			member.result.Err = panics.Catch(func() error {
-				result, err := member.evaluatePlan(member.plan, member.steps)
-				if err == nil {
-					member.result.Matrix = result.Matrix
-				}
-				return err
-			})
+			member.result.Err = panics.Catch(member.evaluateResults)
 			return nil
 		})
 	}
 	_ = group.Wait() // Errors are in the results.
+}
+
+// evaluateResults sets the result's Matrix from the results of the member's reads.
+func (m *batchMember) evaluateResults() error {
+	err := m.checkResults()
+	switch {
+	case err != nil:
+	case m.published.Watermark == 0 && m.plan.ReadsSamples:
+		m.result.Matrix = matrix.New(m.steps, nil)
+	default:
+		m.result.Matrix, err = m.evaluate(m.plan.Root, m.steps)
+	}
+	return err
 }

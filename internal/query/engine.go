@@ -168,6 +168,7 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if err != nil {
 		return nil, err
 	}
+	request.span = request.End - request.Start
 	plan, err := e.getPlan(request, e.getLevel(request.Query))
 	if err != nil {
 		return nil, err
@@ -276,15 +277,7 @@ func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compil
 		return nil, err
 	}
 	defer finish()
-	result, err := run.readAndEvaluate(plan, steps)
-	if !errors.Is(err, graph.ErrNeedsAllSteps) {
-		return result, err
-	}
-	run.memory.Close()
-	request.readsAllSteps = true
-	repeated := e.newEvaluation(ctx, request, published)
-	defer repeated.memory.Close()
-	return repeated.readAndEvaluate(plan, steps)
+	return run.evaluatePlan(plan, steps)
 }
 
 // newEvaluation returns an evaluation whose memory the caller must close.

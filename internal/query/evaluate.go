@@ -50,20 +50,10 @@ func (v *evaluation) newResult(plan *compiler.Plan, steps matrix.Steps) *Result 
 	return result
 }
 
-func (v *evaluation) readAndEvaluate(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
-	if err := v.listReads(plan.Root, steps); err != nil {
-		return nil, err
-	}
-	v.readSummaries()
-	return v.evaluatePlan(plan, steps)
-}
-
-// evaluatePlan runs the final operators over v.results.
 func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
 	result := v.newResult(plan, steps)
-	err := v.checkResults()
+	var err error
 	switch {
-	case err != nil:
 	case plan.Type == parser.ValueTypeString:
 		result.String = plan.Root.Text
 	case plan.Type == parser.ValueTypeMatrix:
@@ -71,7 +61,7 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	case v.published.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
 		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
 	default:
-		result.Matrix, err = v.evaluate(plan.Root, steps)
+		result.Matrix, err = v.evaluateSlices(plan.Root, steps)
 	}
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ import (
 // summaries, at the same epoch (journal/query-forwarding.md).
 //
 //	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta)
-//	          varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
+//	          varint(span) varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
 //	          varint(lagging producers) bool(ignores views)
 //	reply   = counts text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
@@ -105,7 +105,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 func encodeForwarded(request Request, steps matrix.Steps, published topology.Published) []byte {
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
 	encoder.Text(request.Query)
-	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta, int64(request.Timeout)} {
+	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta, request.span, int64(request.Timeout)} {
 		encoder.Varint(number)
 	}
 	cell.EncodeSteps(&encoder, steps)
@@ -122,7 +122,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	decoder.Version("forwarded query", forwardVersion)
 	request = Request{
 		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), LookbackDelta: decoder.Varint(),
-		isForwarded: true,
+		span: decoder.Varint(), isForwarded: true,
 	}
 	request.Timeout = time.Duration(decoder.Varint())
 	steps = cell.DecodeSteps(decoder)

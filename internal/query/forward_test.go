@@ -51,7 +51,7 @@ func TestForwardedQuery(t *testing.T) {
 
 func FuzzServeForwarded(f *testing.F) {
 	engine := querytest.NewCluster(f, querytest.Options{NodeCount: 1, PartitionCount: 1}).Engines[0]
-	f.Add([]byte("\x03\x09vector(1)\x00\x00\x02\x00\x00\x02\x01\x01\x00\x00\x00\x00"))
+	f.Add([]byte("\x03\x09vector(1)\x00\x00\x02\x00\x00\xfe\xff\xff\xff\x7f\x00\x02\x01\x01\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reply, err := engine.ServeForwarded(t.Context(), data)
 		require.NotEqual(t, reply == nil, err == nil)

@@ -39,10 +39,7 @@ func (v *evaluation) isSubtreeRoot(node *compiler.Node, steps matrix.Steps) bool
 }
 
 func (v *evaluation) beginSubtree(node *compiler.Node, steps matrix.Steps) *subtree {
-	added := &subtree{request: graph.Request{Plan: node, Steps: steps, Epoch: v.published.Epoch, IsRule: v.request.isBatched}}
-	if !v.request.isBatched {
-		added.request.Span = v.request.End - v.request.Start
-	}
+	added := &subtree{request: graph.Request{Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, IsRule: v.request.isBatched}}
 	if !v.request.readsAllSteps {
 		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addRead)
 	}
@@ -123,7 +120,7 @@ type panelKey struct {
 // waitForEqualQuery lets a running evaluation of the same panel finish, so that this one
 // can use its answer. The caller must call finish, unless there is an error.
 func (v *evaluation) waitForEqualQuery() (finish func(), err error) {
-	key, done := panelKey{v.request.Query, v.request.Step, v.request.End - v.request.Start}, make(chan struct{})
+	key, done := panelKey{v.request.Query, v.request.Step, v.request.span}, make(chan struct{})
 	if v.isInstant() || v.request.At != nil {
 		return func() {}, nil
 	}

@@ -64,7 +64,11 @@ func (v *evaluation) addRead(read summary.Read) int {
 	return index
 }
 
-func (v *evaluation) readSummaries() {
+// readSummaries sets v.results to the summaries that root needs.
+func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) error {
+	if err := v.listReads(root, steps); err != nil {
+		return err
+	}
 	if len(v.reads) > 0 && v.published.Watermark != 0 {
 		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved}
 		if v.request.Step > 0 && v.request.At == nil {
@@ -72,6 +76,7 @@ func (v *evaluation) readSummaries() {
 		}
 		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
 	}
+	return v.checkResults()
 }
 
 // checkResults reserves the memory of v.results, or returns their most useful error.

@@ -1,0 +1,56 @@
+package query
+
+import (
+	"errors"
+
+	"panedb/internal/budget"
+	"panedb/internal/compiler"
+	"panedb/internal/graph"
+	"panedb/internal/matrix"
+)
+
+// A range whose inputs do not fit in memory is evaluated in slices of time. Each refusal
+// divides their length by sliceDivisor, while that leaves minSliceLength steps.
+const (
+	sliceDivisor   = 4
+	minSliceLength = 8
+)
+
+// evaluateSlices returns the value of a scalar or vector root.
+func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	var parts []*matrix.Matrix
+	for from, length := 0, steps.Count; from < steps.Count; {
+		slice := steps.Slice(from, min(from+length, steps.Count))
+		part, err := v.evaluateSlice(root, slice)
+		switch {
+		case errors.Is(err, graph.ErrNeedsAllSteps):
+			v.request.readsAllSteps = true
+		case (errors.Is(err, ErrMemoryLimit) || errors.Is(err, budget.ErrExhausted)) && length >= sliceDivisor*minSliceLength:
+			length = (length + sliceDivisor - 1) / sliceDivisor
+		case err != nil || slice == steps:
+			return part, err
+		default:
+			if err := v.reserveMemory(part.MeasureBytes()); err != nil {
+				return nil, err
+			}
+			parts, from = append(parts, part), from+slice.Count
+		}
+	}
+	if err := v.checkMemory(getMatrixBytes(len(matrix.UniteRows(parts)), steps.Count)); err != nil {
+		return nil, err
+	}
+	return matrix.Concatenate(steps, parts), nil
+}
+
+// evaluateSlice reads and evaluates some steps, and then releases their memory.
+func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	usedBefore := v.memory.GetBytes()
+	defer func() {
+		v.reads, v.results, v.subtrees = nil, nil, nil
+		v.memory.Shrink(v.memory.GetBytes() - usedBefore)
+	}()
+	if err := v.readSummaries(root, steps); err != nil {
+		return nil, err
+	}
+	return v.evaluate(root, steps)
+}
