@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,7 @@ func newSmallCluster(t *testing.T) *querytest.Cluster {
 
 func newEngine(cluster *querytest.Cluster, modify func(*query.Config)) *query.Engine {
 	config := cluster.NewConfig(0)
+	config.Registerer = prometheus.NewRegistry()
 	modify(&config)
 	return query.NewEngine(config)
 }

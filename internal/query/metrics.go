@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	durations                                                              *prometheus.HistogramVec
-	errors                                                                 *prometheus.CounterVec
-	compilations, levelChanges, fallbacks, forwarded, cachedSteps, repeats prometheus.Counter
+	durations                                                 *prometheus.HistogramVec
+	errors                                                    *prometheus.CounterVec
+	compilations, levelChanges, fallbacks, forwarded, repeats prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,7 +35,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		fallbacks:    newCounter("panedb_query_fallback_operators_total", "Operators evaluated by Prometheus's engine."),
 		forwarded:    newCounter("panedb_query_forwarded_total", "Queries evaluated on the node that maintains their summaries."),
 		repeats:      newCounter("panedb_query_discarded_evaluations_total", "Evaluations that began at an epoch that the epoch read did not confirm."),
-		cachedSteps:  newCounter("panedb_query_cached_steps_total", "Steps of range queries that an earlier answer supplied."),
 	}
 }
 
