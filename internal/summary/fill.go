@@ -36,8 +36,9 @@ type fillKey struct {
 // fillRequest asks for tiles that cover the steps of usage at epoch.
 type fillRequest struct {
 	*descriptor
-	epoch    topology.Epoch
-	origin   work.Origin
+	epoch topology.Epoch
+	// shape is that of the work.Origin. A fill is never reserved, since its size is unbounded.
+	shape    uint64
 	excluded []*tileSet
 	// cost and bytes are estimates, and maxBytes limits the table.
 	cost            time.Duration
@@ -73,7 +74,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	if usage.PaneWidth == 0 {
 		return nil
 	}
-	request.origin, request.maxBytes = work.GetOrigin(ctx), getTableLimit(r.options.MaxBytes)
+	request.shape, request.maxBytes = work.GetOrigin(ctx).Shape, getTableLimit(r.options.MaxBytes)
 	request.cost, request.bytes = o.service.getPolicy().EstimateScan(ctx, r.epoch, *usage)
 	for usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
 		half := *usage
@@ -113,7 +114,7 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	}
 	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
-	o.computeFills(work.WithOrigin(ctx, requests[0].origin), epoch, fills)
+	o.computeFills(work.WithOrigin(ctx, work.Origin{Shape: requests[0].shape}), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
 

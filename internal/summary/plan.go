@@ -152,7 +152,9 @@ func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
 	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinPinnedCost {
 		return nil
 	}
-	getWeight := func(node topology.NodeID) uint64 { return xxh3.HashStringSeed(d.scanKey, uint64(d.family.fingerprint)+uint64(node)) }
+	getWeight := func(node topology.NodeID) uint64 {
+		return xxh3.HashStringSeed(d.scanKey, uint64(d.family.fingerprint)+uint64(node))
+	}
 	owners := slices.DeleteFunc(slices.Clone(routing.Owners), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
 	slices.SortFunc(owners, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })
 	return owners
