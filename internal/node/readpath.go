@@ -16,8 +16,6 @@ func (n *Node) startReadPath() error {
 		PartitionLabel: n.coordinator.Map().PartitionLabel,
 		Budget:         n.memory,
 		Queue:          n.queue,
-		CacheBytes:     n.config.MemoryLimit / 16,
-		LookaheadBytes: n.config.MemoryLimit / 12,
 		Registerer:     n.registry,
 	})
 	n.summaries = summary.New(summary.Config{
@@ -62,5 +60,6 @@ func (n *Node) startReadPath() error {
 func (n *Node) advanceSummaries(ctx context.Context, epoch topology.Epoch) {
 	if n.started.Load() {
 		n.summaries.Advance(ctx, epoch)
+		n.engine.Advance(ctx, epoch)
 	}
 }

@@ -193,6 +193,9 @@ func (c *Cluster) Publish(watermark int64) {
 		group.Go(func() { service.Advance(c.t.Context(), epoch) })
 	}
 	group.Wait()
+	for _, engine := range c.Engines {
+		engine.Advance(c.t.Context(), epoch)
+	}
 	c.Reference.Publish(watermark)
 	c.published.Store(&topology.Published{Epoch: epoch})
 }
