@@ -55,11 +55,12 @@ type Node struct {
 	URL         string
 	PeerAddress string
 	Directory   string
+	// Executable is the binary that the next Start runs.
+	Executable string
 
-	executable string
-	process    *os.Process
-	exited     chan struct{}
-	exitState  *os.ProcessState // readable once exited is closed
+	process   *os.Process
+	exited    chan struct{}
+	exitState *os.ProcessState // readable once exited is closed
 }
 
 // Configure writes the files of a cluster. It keeps existing secrets and data.
@@ -93,7 +94,7 @@ func Configure(config Config) (*Cluster, error) {
 			URL:         "http://" + clientAddress,
 			PeerAddress: peerAddress,
 			Directory:   filepath.Join(directory, "node-"+strconv.Itoa(index)),
-			executable:  config.Executable,
+			Executable:  config.Executable,
 		}
 		options := map[string]any{
 			"listen":           clientAddress,
@@ -197,7 +198,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(n.executable, "serve", "--config", n.ConfigPath())
+	command := exec.Command(n.Executable, "serve", "--config", n.ConfigPath())
 	command.Stdout, command.Stderr = log, log
 	if err := command.Start(); err != nil {
 		return err
