@@ -91,7 +91,7 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) serveSocket(socket net.Conn) {
-	stream := tls.Server(socket, t.tlsConfigs.server)
+	stream := tls.Server(t.wrapSocket(socket), t.tlsConfigs.server)
 	switch err := completeHandshake(t.ctx, stream); {
 	case t.ctx.Err() != nil:
 		socket.Close()

@@ -48,7 +48,7 @@ func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls
 	if err != nil {
 		return nil, err
 	}
-	stream := tls.Client(socket, t.tlsConfigs.client)
+	stream := tls.Client(t.wrapSocket(socket), t.tlsConfigs.client)
 	return stream, completeHandshake(ctx, stream)
 }
 

@@ -54,6 +54,8 @@ type Config struct {
 	Architecture string
 	// Dial, optional, replaces the TCP dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// WrapSocket, optional, is applied to every dialed and accepted socket.
+	WrapSocket func(net.Conn) net.Conn
 	// Budget, optional, is charged for queued frames and for requests that are being served.
 	Budget *budget.Budget
 	Logger *slog.Logger
@@ -72,6 +74,7 @@ type Transport struct {
 	address    string
 	listener   net.Listener
 	dial       func(ctx context.Context, address string) (net.Conn, error)
+	wrapSocket func(net.Conn) net.Conn
 	tlsConfigs tlsConfigs
 	memory     *budget.Account
 	logger     *slog.Logger
@@ -110,6 +113,7 @@ func Listen(config Config) (*Transport, error) {
 		address:         config.AdvertiseAddress,
 		listener:        listener,
 		dial:            config.Dial,
+		wrapSocket:      config.WrapSocket,
 		tlsConfigs:      newTLSConfigs(tlsConfig),
 		memory:          config.Budget.NewAccount("peer-messages", budget.ClassRead),
 		logger:          config.Logger,
@@ -126,6 +130,9 @@ func Listen(config Config) (*Transport, error) {
 	}
 	if t.dial == nil {
 		t.dial = dialSocket
+	}
+	if t.wrapSocket == nil {
+		t.wrapSocket = func(socket net.Conn) net.Conn { return socket }
 	}
 	if t.logger == nil {
 		t.logger = slog.New(slog.DiscardHandler)
