@@ -38,3 +38,16 @@ Recovery used to end with the last slow progress interval, so one slow interval 
 Of 3,631 public queries, 733 differ in more than names and numbers. Writing literal series for each selector would have needed a second encoder. Rewriting the queries to name Moraine's hosts instead reuses the senders and the checker, and adds hosts that do not match.
 
 The first version gave every host every series, and 15 shapes failed with duplicate matches or label sets. A join's "one" side that matches on no host label now exists once, and a label that `label_replace` overwrites has one value. Values follow only a name's suffix, so a threshold passes nearly all rows or none: about a third of the rule shapes are empty.
+
+## Bulk history
+
+On separate machines, loading was bound by the network: 200 MB/s at 30 bytes per sample. `--bulk-history` used to pack whole scrapes, which saved CPU but few bytes. It now sends each series' labels once per 4 minutes of samples, in rounds that all targets share, so that no sample nears the lateness limit. Templates keep all 8 bytes of a value, so these requests go through a real compressor.
+
+One run each of 500,000 series and 30 minutes, against one node of da79500 on 4 shared cores:
+
+| | Bytes per sample | Million samples per server CPU-second | Per generator CPU-second |
+|---|---|---|---|
+| Moraine; in bulk | 29.8; 9.3 | 2.2; 3.1 | 8.2; 6.9 |
+| Kubernetes; in bulk | 53.8; 10.6 | 1.7; 2.7 | 6.7; 7.2 |
+
+Those bulk runs took no less time: 512 requests of 10,000 samples exceeded the node's write memory, and each round waited for the last `Retry-After`. A bulk request now counts as 8 of `--write-concurrency`.

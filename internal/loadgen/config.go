@@ -68,10 +68,11 @@ type Config struct {
 	Progress    time.Duration `default:"10s" help:"Interval between progress lines."`
 
 	Sender string `default:"auto" enum:"auto,per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum}). auto is batched for Kubernetes, else mixed."`
-	// BulkHistory about halves the generator's CPU while loading. It is off because the load figures
-	// then describe neither real sender style; turn it on when the generator limits the load rate
-	// (journal/load-generator.md).
-	BulkHistory      bool          `help:"Load history as whole scrapes in 2000-sample requests, whatever --sender is."`
+	// BulkHistory cuts the request bytes of the history to about a third. It is off because the load
+	// figures then describe neither live sender style; turn it on when the network or the generator
+	// limits the load rate (journal/workloads.md).
+	BulkHistory      bool          `help:"Load history with --bulk-span of samples per series in one request, as import tools do."`
+	BulkSpan         time.Duration `default:"4m" help:"Time that one request of --bulk-history covers, from 1m to 5m."`
 	Reordered        float64       `default:"0.02" help:"Fraction of scrapes sent after the host's next scrape."`
 	Resent           float64       `default:"0.01" help:"Fraction of scrapes sent twice."`
 	Late             float64       `default:"0.001" help:"Fraction of scrapes sent up to 9.5 minutes late."`
@@ -206,6 +207,7 @@ func (c *Config) validate() error {
 	require(c.Shard.Index >= 0 && c.Shard.Index < c.Shard.Count, "--shard %d/%d needs 0 <= I < N", c.Shard.Index, c.Shard.Count)
 	require(c.Shard.Count <= 1 || c.StartTime != 0, "--shard needs a --start-time that all shards share")
 	require(c.StartTime == 0 || time.Since(time.UnixMilli(int64(c.StartTime))).Abs() < 24*time.Hour, "--start-time is more than 24 hours from now")
+	require(c.BulkSpan >= time.Minute && c.BulkSpan <= 5*time.Minute, "--bulk-span %s is outside 1m to 5m", c.BulkSpan)
 	require(c.HistorySpeed > 1, "--history-speed %g must exceed 1", c.HistorySpeed)
 	return errors.Join(problems...)
 }

@@ -110,9 +110,9 @@ func (l *ledger) markRefused(f *fleet.Fleet, segments []fleet.Segment) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, segment := range segments {
-		nominal := f.NominalTime(segment.Target, segment.Number)
-		l.refused = l.refused.extend(nominal)
-		l.refusedByTarget[segment.Target.Index] = l.refusedByTarget[segment.Target.Index].extend(nominal)
+		first, last := f.NominalTime(segment.Target, segment.Number), f.NominalTime(segment.Target, segment.Number+int64(max(0, segment.ScrapeCount-1)))
+		l.refused = l.refused.extend(first).extend(last)
+		l.refusedByTarget[segment.Target.Index] = l.refusedByTarget[segment.Target.Index].extend(first).extend(last)
 	}
 }
 

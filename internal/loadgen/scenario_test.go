@@ -105,7 +105,8 @@ func TestKubernetesRequiresItsRecordingRules(t *testing.T) {
 func TestKubernetesShardsSendEveryScrapeOnce(t *testing.T) {
 	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
 		config.Name, config.Hosts, config.PodChurn, config.QueriesFile = Kubernetes, 36, 10, "testdata/kubernetes-queries.txt"
-		config.StartTime, config.History, config.Warmup, config.Resent = Timestamp(time.Now().UnixMilli()), time.Minute, 0, 0
+		config.StartTime, config.History, config.Warmup, config.Resent = Timestamp(time.Now().UnixMilli()), 4*time.Minute, 0, 0
+		config.BulkHistory, config.BulkSpan = true, 100*time.Second
 		var shards sync.WaitGroup
 		reports := make([]*report.Report, 2)
 		for index := range reports {

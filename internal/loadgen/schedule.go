@@ -2,7 +2,9 @@ package loadgen
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"panedb/internal/loadgen/fleet"
 )
@@ -13,6 +15,8 @@ const (
 	scrapeDuration = fleet.MaxJitter + 50
 	// maxLateness leaves room below the server's limit of 10 minutes for catchUpLead.
 	maxLateness = 570_000
+	// bulkMinAge exceeds the delay of a reordered scrape, so that every scrape sent in bulk is already due.
+	bulkMinAge = 70_000
 	// burstAge is how long the newest withheld scrape waits, so that the watermark has passed it.
 	burstAge = 30_000
 )
@@ -27,6 +31,7 @@ const (
 	resent
 	late
 	burst
+	bulk // Sent with the target's first scrape of the same round of bulk history.
 	neverSent
 )
 
@@ -41,6 +46,10 @@ type schedule struct {
 	burstFraction          float64
 	// scenarioStart is set once, while it is still in the future.
 	scenarioStart atomic.Int64
+	// Scrapes before bulkEnd are sent in bulk. It grows under bulkMutex, until isBulkEndFinal.
+	bulkEnd        atomic.Int64
+	bulkMutex      sync.Mutex
+	isBulkEndFinal bool
 }
 
 func newSchedule(config *Config, f *fleet.Fleet) *schedule {
@@ -54,6 +63,7 @@ func newSchedule(config *Config, f *fleet.Fleet) *schedule {
 		samplesPerPhase += float64(f.Targets[i].SeriesCount()) * float64(config.PhaseDuration.Milliseconds()) / float64(f.Targets[i].Interval)
 	}
 	s.burstFraction = float64(config.LateSamples) / samplesPerPhase
+	s.bulkEnd.Store(s.historyStart)
 	s.scenarioStart.Store(math.MaxInt64 / 2)
 	return s
 }
@@ -92,6 +102,35 @@ func (s *schedule) getPauseEnd() int64 {
 	return s.scenarioStart.Load() + s.config.PauseDuration.Milliseconds()
 }
 
+// extendBulk adds rounds of bulk history until they cover nominal or have reached the clock. Shards
+// use the time of their lockstep, so that they agree on the rounds.
+func (s *schedule) extendBulk(nominal int64) {
+	if !s.config.BulkHistory || nominal < s.bulkEnd.Load() {
+		return
+	}
+	s.bulkMutex.Lock()
+	defer s.bulkMutex.Unlock()
+	for start := s.bulkEnd.Load(); !s.isBulkEndFinal && start <= nominal; start = s.bulkEnd.Load() {
+		now, end := time.Now().UnixMilli(), start+s.config.BulkSpan.Milliseconds()
+		if s.config.Shard.Count > 1 {
+			now = s.getReleaseTime(start, false)
+		}
+		s.isBulkEndFinal = end > now-bulkMinAge
+		s.bulkEnd.Store(max(start, min(end, now-bulkMinAge)))
+	}
+}
+
+// countBulkScrapes returns how many scrapes target has in the round of the scrape with the given
+// number, or 0 unless that is the first of them.
+func (s *schedule) countBulkScrapes(target *fleet.Target, number int64) int {
+	nominal, span := s.fleet.NominalTime(target, number), s.config.BulkSpan.Milliseconds()
+	elapsed := (nominal - s.historyStart) % span
+	if elapsed >= target.Interval {
+		return 0
+	}
+	return int((min(span-elapsed, s.bulkEnd.Load()-nominal) + target.Interval - 1) / target.Interval)
+}
+
 // getDelivery returns when and how a scrape is first sent. due is at least its nominal time plus
 // scrapeDuration.
 func (s *schedule) getDelivery(target *fleet.Target, number int64) (due int64, kind deliveryKind) {
@@ -104,6 +143,8 @@ func (s *schedule) getDelivery(target *fleet.Target, number int64) (due int64, k
 	hash := fleet.Hash(fleet.Hash(fleet.Hash(s.fleet.Seed, 11), uint64(target.Sender)), uint64(number))
 	choice, amount := fleet.ToUnit(hash), fleet.ToUnit(fleet.Hash(hash, 0))
 	switch c := s.config; {
+	case nominal < s.bulkEnd.Load():
+		return due, bulk
 	case phase == 0 && c.Scenario == "late-burst" && amount < s.burstFraction:
 		return s.getBurstTime(), burst
 	case choice < c.Reordered:

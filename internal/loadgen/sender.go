@@ -18,6 +18,9 @@ const (
 	// Prometheus's defaults: max_samples_per_send and batch_send_deadline.
 	batchSamples  = 2000
 	batchDeadline = 5000
+	bulkSamples   = 10_000
+	// bulkWeight is how many of --write-concurrency one bulk request counts as.
+	bulkWeight = 8
 	// batchQueues is the number of send queues over which a batching sender hashes its series.
 	batchQueues = 8
 	resendDelay = 1500
@@ -81,7 +84,9 @@ type sender struct {
 	isPausing    bool
 	onTimeQueues []chan writeRequest
 	// Late requests have their own workers, as they come from other senders than on-time ones.
-	lateQueue    chan writeRequest
+	lateQueue chan writeRequest
+	// bulkSlots bounds the bulk requests in flight.
+	bulkSlots    chan struct{}
 	burstSamples atomic.Int64
 	workers      sync.WaitGroup
 
@@ -113,6 +118,7 @@ func newSenders(e *environment) (senders []*sender) {
 			s.onTimeQueues = append(s.onTimeQueues, make(chan writeRequest, max(requestQueue/queueCount, minRequestQueue)))
 		}
 		s.lateQueue, s.batches = make(chan writeRequest, requestQueue), make([]writeRequest, serverCount*batchQueues)
+		s.bulkSlots = make(chan struct{}, max(1, e.config.WriteConcurrency/bulkWeight))
 		s.requests = e.ledger.addSender(e.schedule.historyStart)
 		senders = append(senders, s)
 	}
@@ -228,8 +234,9 @@ func (s *sender) scheduleNextScrape() {
 	if s.nextEntry == len(s.cycle) {
 		s.nextEntry, s.cycleStart = 0, s.cycleStart+s.fleet.Interval
 	}
+	s.schedule.extendBulk(s.fleet.NominalTime(target, number))
 	due, kind := s.schedule.getDelivery(target, number)
-	if kind != neverSent {
+	if kind != neverSent && (kind != bulk || s.schedule.countBulkScrapes(target, number) > 0) {
 		heap.Push(&s.delayed, delivery{due, target, number, kind})
 	}
 	if kind == resent {
@@ -249,7 +256,8 @@ func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 	switch isLate := d.kind == late; {
 	case d.kind == burst:
 		s.released = append(s.released, newScrapeRequest(segment, d))
-	case !isLate && s.config.BulkHistory && s.liveFrom.Load() == 0:
+	case d.kind == bulk:
+		segment.ScrapeCount = s.schedule.countBulkScrapes(d.target, d.number)
 		s.addToBatch(ctx, 0, segment, d.due)
 	case !isLate && s.isBatched(d.target):
 		server := d.target.Sender / s.config.Shard.Count % (len(s.batches) / batchQueues)
@@ -267,11 +275,15 @@ func newScrapeRequest(segment fleet.Segment, d delivery) writeRequest {
 }
 
 func (s *sender) addToBatch(ctx context.Context, index int, segment fleet.Segment, due int64) {
-	batch, count := &s.batches[index], s.encoder.CountSeries(segment)
+	batch, count := &s.batches[index], s.encoder.CountSamples(segment)
 	if count == 0 {
 		return
 	}
-	if len(batch.segments) > 0 && batch.sampleCount+count > batchSamples {
+	limit, isBulk := batchSamples, segment.ScrapeCount > 0
+	if isBulk {
+		limit = bulkSamples
+	}
+	if len(batch.segments) > 0 && (batch.sampleCount+count > limit || isBulk != (batch.segments[0].ScrapeCount > 0)) {
 		s.flushBatch(ctx, batch, due)
 	}
 	if len(batch.segments) == 0 {
@@ -346,6 +358,10 @@ func (s *sender) recordLatency(request writeRequest, minimum time.Duration) {
 }
 
 func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
+	if request.segments[0].ScrapeCount > 0 {
+		s.bulkSlots <- struct{}{} // Every holder returns when ctx ends.
+		defer func() { <-s.bulkSlots }()
+	}
 	buffer := encodeBuffers.Get().(*[]byte)
 	var body []byte
 	*buffer, body, request.sampleCount = s.encoder.EncodeRequest(*buffer, request.segments)

@@ -105,28 +105,36 @@ func (s *fakeServer) storeSamples(request *http.Request) error {
 	s.largestRequest = max(s.largestRequest, len(message.Timeseries))
 	builder := labels.NewScratchBuilder(0)
 	for _, written := range message.Timeseries {
-		set, sample := written.ToLabels(&builder, nil), written.Samples[0]
-		if s.deferSample != nil && s.deferSample(set, sample.Timestamp) {
-			return errDeferred
+		for _, sample := range written.Samples {
+			if err := s.storeSample(written.ToLabels(&builder, nil), sample); err != nil {
+				return err
+			}
 		}
-		if s.keepSample != nil && !s.keepSample(set, sample.Timestamp) {
-			continue
-		}
-		s.newest = max(s.newest, sample.Timestamp)
-		s.maxLateness = max(s.maxLateness, s.newest-sample.Timestamp)
-		key := string(set.Bytes(nil))
-		series := s.series[key]
-		if series == nil {
-			series = &promql.Series{Metric: set}
-			s.series[key] = series
-			s.byName[set.Get("__name__")] = append(s.byName[set.Get("__name__")], series)
-		}
-		index, found := slices.BinarySearchFunc(series.Floats, sample.Timestamp, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) })
-		if found {
-			s.duplicateCount++
-		} else {
-			series.Floats = slices.Insert(series.Floats, index, promql.FPoint{T: sample.Timestamp, F: sample.Value})
-		}
+	}
+	return nil
+}
+
+func (s *fakeServer) storeSample(set labels.Labels, sample prompb.Sample) error {
+	if s.deferSample != nil && s.deferSample(set, sample.Timestamp) {
+		return errDeferred
+	}
+	if s.keepSample != nil && !s.keepSample(set, sample.Timestamp) {
+		return nil
+	}
+	s.newest = max(s.newest, sample.Timestamp)
+	s.maxLateness = max(s.maxLateness, s.newest-sample.Timestamp)
+	key := string(set.Bytes(nil))
+	series := s.series[key]
+	if series == nil {
+		series = &promql.Series{Metric: set}
+		s.series[key] = series
+		s.byName[set.Get("__name__")] = append(s.byName[set.Get("__name__")], series)
+	}
+	index, found := slices.BinarySearchFunc(series.Floats, sample.Timestamp, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) })
+	if found {
+		s.duplicateCount++
+	} else {
+		series.Floats = slices.Insert(series.Floats, index, promql.FPoint{T: sample.Timestamp, F: sample.Value})
 	}
 	return nil
 }

@@ -190,6 +190,8 @@ func (v *verifier) buildVisibility(response queryResponse) func(*fleet.Target, i
 		switch {
 		case nominal < v.schedule.historyStart && v.config.ExistingData:
 			return checker.ProbablyIncluded
+		case nominal < int64(v.config.StartTime) && v.config.ExistingData && due > shard.settled:
+			return checker.ProbablyIncluded // The earlier run may have sent it on another schedule.
 		case kind == neverSent || due > latestSend:
 			return checker.Excluded
 		case due <= shard.settled && !shard.refused.contains(nominal):

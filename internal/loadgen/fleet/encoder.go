@@ -15,6 +15,9 @@ type Segment struct {
 	Number int64
 	// Queue selects the series that hash to one send queue, as Prometheus's shards do.
 	Queue int
+	// ScrapeCount, if not 0, selects that many whole scrapes from Number on, with the labels of each
+	// series sent once. It is set in all segments of a request or in none.
+	ScrapeCount int
 }
 
 // partTemplates holds the templates for one subset of a layout's series.
@@ -53,14 +56,17 @@ func NewEncoder(f *Fleet, queueCount int) *Encoder {
 	return e
 }
 
-// CountSeries returns the number of samples in segment, not counting stale markers.
-func (e *Encoder) CountSeries(segment Segment) int {
-	return len(e.parts[segment.Target.layout.index][segment.Queue+1].first.slotIndexes)
+// CountSamples returns the number of samples in segment, not counting stale markers.
+func (e *Encoder) CountSamples(segment Segment) int {
+	return max(1, segment.ScrapeCount) * len(e.parts[segment.Target.layout.index][segment.Queue+1].first.slotIndexes)
 }
 
 // EncodeRequest encodes segments into buffer, which it overwrites and may grow. body is a part of
 // the returned buffer.
 func (e *Encoder) EncodeRequest(buffer []byte, segments []Segment) (grown, body []byte, sampleCount int) {
+	if len(segments) > 0 && segments[0].ScrapeCount > 0 {
+		return e.encodeBulkRequest(buffer, segments)
+	}
 	var header [binary.MaxVarintLen32]byte
 	buffer = append(buffer[:0], header[:]...)
 	uncompressedSize := 0
@@ -106,16 +112,18 @@ func (e *Encoder) orderByLayout(segments []Segment) iter.Seq[Segment] {
 // appendLabels appends the template with the timestamp and the target's fields patched in.
 func (t *template) appendLabels(buffer []byte, scrape *Scrape, generation int64) (grown, appended []byte) {
 	var storage [512]byte
-	variables := binary.AppendUvarint(storage[:0], uint64(scrape.Timestamp))
+	grown = append(buffer, t.compressed...)
+	appended = grown[len(buffer):]
+	applyPatches(appended, t.patches, t.appendVariables(storage[:0], scrape, generation))
+	return grown, appended
+}
+
+func (t *template) appendVariables(variables []byte, scrape *Scrape, generation int64) []byte {
+	variables = binary.AppendUvarint(variables, uint64(scrape.Timestamp))
 	for _, field := range t.fields {
 		variables = scrape.target.identity.appendField(variables, field, generation)
 	}
-	grown = append(buffer, t.compressed...)
-	appended = grown[len(buffer):]
-	for _, p := range t.patches {
-		copy(appended[p.destination:], variables[p.source:p.source+p.length])
-	}
-	return grown, appended
+	return variables
 }
 
 func (t *template) appendSamples(buffer []byte, scrape *Scrape) []byte {

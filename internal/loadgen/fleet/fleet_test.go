@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
@@ -21,17 +20,26 @@ func newTestFleet(t testing.TB, hosts, seriesPerHost int) *Fleet {
 	return f
 }
 
+type sampleKey struct {
+	labels    string
+	timestamp int64
+}
+
 // decodeRequest returns the value bits of each sample by labels and timestamp.
-func decodeRequest(t require.TestingT, body []byte, samples map[string]uint64) (raw []byte, count int) {
+func decodeRequest(t require.TestingT, body []byte, samples map[sampleKey]uint64) (raw []byte, count int) {
 	raw, err := snappy.DecodeStrict(nil, body)
 	require.NoError(t, err)
 	var request prompb.WriteRequest
 	require.NoError(t, request.Unmarshal(raw))
 	builder := labels.NewScratchBuilder(0)
 	for _, series := range request.Timeseries {
-		samples[fmt.Sprint(series.ToLabels(&builder, nil), series.Samples[0].Timestamp)] = math.Float64bits(series.Samples[0].Value)
+		key := string(series.ToLabels(&builder, nil).Bytes(nil))
+		for _, sample := range series.Samples {
+			samples[sampleKey{key, sample.Timestamp}] = math.Float64bits(sample.Value)
+		}
+		count += len(series.Samples)
 	}
-	return raw, len(request.Timeseries)
+	return raw, count
 }
 
 func listScrapes(f *Fleet, target *Target, first, count int64) []Scrape {
@@ -51,18 +59,22 @@ func TestEncodedRequestsEqualSelectedSeries(t *testing.T) {
 		const queueCount = 3
 		encoder := NewEncoder(f, queueCount)
 		rapid.Check(t, func(t *rapid.T) {
-			expected, actual := map[string]uint64{}, map[string]uint64{}
+			expected, actual := map[sampleKey]uint64{}, map[sampleKey]uint64{}
 			var segments []Segment
+			scrapeCount := rapid.SampledFrom([]int{0, 0, 1, 3}).Draw(t, "scrapeCount")
 			for range 2 {
 				target := &f.Targets[len(f.Targets)-1-rapid.IntRange(0, len(f.Targets)-1).Draw(t, "target")]
 				number := testScrapeNumber + rapid.Int64Range(0, 1e6).Draw(t, "number")
 				for replace := rapid.Bool().Draw(t, "replace"); replace && target.layout.podSeriesCount > 0 && !f.GetScrape(target, number).replacesPod; {
 					number++
 				}
-				segments = append(segments, Segment{Target: target, Number: number})
-				for _, series := range f.NewSelector(nil).AppendSeries(nil, listScrapes(f, target, number, 1)) {
+				number -= int64(scrapeCount / 2)
+				segments = append(segments, Segment{Target: target, Number: number, ScrapeCount: scrapeCount})
+				for _, series := range f.NewSelector(nil).AppendSeries(nil, listScrapes(f, target, number, int64(max(1, scrapeCount)))) {
 					timestamps, values := series.AppendSamples(nil, nil)
-					expected[fmt.Sprint(series.Labels, timestamps[0])] = math.Float64bits(values[0])
+					for i, timestamp := range timestamps {
+						expected[sampleKey{string(series.Labels.Bytes(nil)), timestamp}] = math.Float64bits(values[i])
+					}
 				}
 			}
 			for _, queue := range rapid.SampledFrom([][]int{{WholeScrape}, {0, 1, 2}}).Draw(t, "queues") {
@@ -79,7 +91,7 @@ func TestEncodedRequestsEqualSelectedSeries(t *testing.T) {
 func listBatch(f *Fleet, queue, count int) []Segment {
 	var segments []Segment
 	for i := range count {
-		segments = append(segments, Segment{&f.Targets[i*37%f.Hosts], testScrapeNumber, queue})
+		segments = append(segments, Segment{&f.Targets[i*37%f.Hosts], testScrapeNumber, queue, 0})
 	}
 	return segments
 }
@@ -89,7 +101,7 @@ func TestCompressedSizeIsCloseToSnappy(t *testing.T) {
 	encoder := NewEncoder(f, 8)
 	for _, segments := range [][]Segment{listBatch(f, WholeScrape, 1), listBatch(f, 3, 32)} {
 		_, body, sampleCount := encoder.EncodeRequest(nil, segments)
-		samples := map[string]uint64{}
+		samples := map[sampleKey]uint64{}
 		raw, _ := decodeRequest(t, body, samples)
 		require.Len(t, samples, sampleCount)
 		reference := len(snappy.Encode(nil, raw))

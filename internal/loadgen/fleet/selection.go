@@ -113,10 +113,7 @@ func (s *Selector) AppendSeries(destination []Series, scrapes []Scrape) []Series
 		return destination
 	}
 	target := scrapes[0].target
-	first, last := scrapes[0].generation, scrapes[len(scrapes)-1].generation
-	if scrapes[0].replacesPod {
-		first--
-	}
+	first, last := getGenerationRange(scrapes)
 	builder := labels.NewScratchBuilder(16)
 	for _, slotIndex := range s.layouts[target.layout.index].slotIndexes {
 		for generation := first; generation <= last; generation++ {
@@ -130,6 +127,15 @@ func (s *Selector) AppendSeries(destination []Series, scrapes []Scrape) []Series
 		}
 	}
 	return destination
+}
+
+// getGenerationRange returns the first and last generation that has a sample or a stale marker in scrapes.
+func getGenerationRange(scrapes []Scrape) (first, last int64) {
+	first, last = scrapes[0].generation, scrapes[len(scrapes)-1].generation
+	if scrapes[0].replacesPod {
+		first--
+	}
+	return first, last
 }
 
 func (t *Target) buildLabels(builder *labels.ScratchBuilder, slotIndex int, generation int64) labels.Labels {

@@ -21,9 +21,29 @@ type template struct {
 	// slotIndexes and valueOffsets are parallel: the series, and where its value is in compressed.
 	slotIndexes  []int
 	valueOffsets []int
+	// labels is parallel to slotIndexes too.
+	labels []labelTemplate
 }
 
 type patch struct{ destination, source, length int }
+
+// appendPatch adds the byte that the variable symbol s stands for, to the last patch if it continues that.
+func appendPatch(patches []patch, destination int, s symbol) []patch {
+	source := int(s - firstVariable)
+	if len(patches) > 0 {
+		if last := &patches[len(patches)-1]; last.destination+last.length == destination && last.source+last.length == source {
+			last.length++
+			return patches
+		}
+	}
+	return append(patches, patch{destination, source, 1})
+}
+
+func applyPatches(destination []byte, patches []patch, variables []byte) {
+	for _, p := range patches {
+		copy(destination[p.destination:], variables[p.source:p.source+p.length])
+	}
+}
 
 type symbol uint32
 
@@ -105,6 +125,7 @@ func (t *template) encodeSymbols(example *Target) []symbol {
 			value := encodePattern(l.pattern)
 			series = appendMessage(series, 1, appendMessage(appendMessage(nil, 1, appendBytes(nil, l.name)), 2, value))
 		}
+		t.labels = append(t.labels, newLabelTemplate(series))
 		sample := appendRun([]symbol{1<<3 | 1}, firstValue+symbol(8*position), 8)
 		sample = appendRun(append(sample, 2<<3), firstVariable, timestampSize)
 		symbols = appendMessage(symbols, 1, appendMessage(series, 2, sample))
@@ -170,17 +191,15 @@ func (t *template) emitLiteral(symbols []symbol) {
 	default:
 		t.compressed = append(t.compressed, 61<<2, byte(last), byte(last>>8))
 	}
-	for i, s := range symbols {
+	for _, s := range symbols {
 		switch {
 		case s < firstVariable:
 		case s >= firstValue:
 			if (s-firstValue)%8 == 0 {
 				t.valueOffsets = append(t.valueOffsets, len(t.compressed))
 			}
-		case i > 0 && s > firstVariable && symbols[i-1] == s-1:
-			t.patches[len(t.patches)-1].length++
 		default:
-			t.patches = append(t.patches, patch{len(t.compressed), int(s - firstVariable), 1})
+			t.patches = appendPatch(t.patches, len(t.compressed), s)
 		}
 		t.compressed = append(t.compressed, byte(s))
 	}
