@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -17,8 +18,9 @@ type Rules interface {
 	Reload(context.Context) error
 }
 
-// HandleRules adds /api/v1/rules, /api/v1/alerts and /-/reload.
+// HandleRules adds /api/v1/rules, /api/v1/alerts, /-/reload, and /graph for the links in alerts.
 func (s *Server) HandleRules(service Rules) {
+	s.Handle(Read, "GET /graph", http.HandlerFunc(redirectGraphLink))
 	s.HandleData(Read, "GET /api/v1/rules", func(r *http.Request) (any, error) {
 		p := parameters{form: r.Form}
 		filter := p.getRuleFilter()
@@ -53,4 +55,11 @@ func (p *parameters) getRuleFilter() rules.Filter {
 		}
 	}
 	return filter
+}
+
+// redirectGraphLink opens a link in Prometheus's format on the query page. The
+// location is relative, so that it keeps the path prefix of a proxy.
+func redirectGraphLink(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Location", "./#query?"+url.Values{"query": {r.URL.Query().Get("g0.expr")}}.Encode())
+	w.WriteHeader(http.StatusFound)
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"panedb/internal/rules"
 )
@@ -19,8 +21,25 @@ func (c Config) validateRules() error {
 	if _, err := rules.ParseHTTPURL(c.ExternalURL); err != nil && c.ExternalURL != "" {
 		return fmt.Errorf("--external-url: %w", err)
 	}
+	if _, err := parseExternalLabels(c.ExternalLabels); err != nil {
+		return err
+	}
 	_, err := rules.Load(c.RulePatterns)
 	return err
+}
+
+func parseExternalLabels(pairs []string) (map[string]string, error) {
+	parsed := map[string]string{}
+	for _, pair := range pairs {
+		name, value, _ := strings.Cut(pair, "=")
+		if name == "" || value == "" || !utf8.ValidString(pair) {
+			return nil, fmt.Errorf("--external-label: expected name=value, not %q", pair)
+		} else if parsed[name] != "" {
+			return nil, fmt.Errorf("--external-label: the name %q is repeated", name)
+		}
+		parsed[name] = value
+	}
+	return parsed, nil
 }
 
 // createRules precedes the query engine, which reads the recording rules' views.
@@ -29,12 +48,19 @@ func (n *Node) createRules() (err error) {
 	if externalURL == "" {
 		externalURL = "http://" + n.coordinator.Map().Nodes[n.coordinator.LocalNode()].ClientAddress
 	}
+	externalLabels, err := parseExternalLabels(n.config.ExternalLabels)
+	if err != nil {
+		return err
+	}
 	n.rules, err = rules.New(rules.Config{
 		Patterns:         n.config.RulePatterns,
 		AlertmanagerURLs: n.config.AlertmanagerURLs,
 		ExternalURL:      externalURL,
+		ExternalLabels:   externalLabels,
 		Directory:        n.config.DataDirectory,
 		MemoryLimit:      n.config.MemoryLimit,
+		Budget:           n.memory,
+		Producers:        rules.NewClusterProducers(n.coordinator, n.transport, n.partitions),
 		Cluster:          n.coordinator,
 		Transport:        n.transport,
 		Summaries:        n.summaries,

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/matrix"
 	"panedb/internal/serieskey"
@@ -55,10 +53,15 @@ type alert struct {
 	histogram *histogram.FloatHistogram
 	seenAt    int64
 
-	activeAt, keepFiringSince int64
+	activeAt, firedAt, keepFiringSince int64
+	// appliedAt is the last step that was applied to the alert. It is behind that of
+	// the rule while the alert's producer is.
+	appliedAt int64
 	// resolvedAt is set in the copy that stands for the end of the alert's firing.
 	resolvedAt int64
-	state      alertState
+	// savedValue and savedState are those of the alert's last statePoint.
+	savedValue        float64
+	state, savedState alertState
 }
 
 func (a *alert) getSample() promql.Sample {
@@ -76,13 +79,17 @@ type alertRule struct {
 	// restoredAt is the time of the saved state. The steps through it only supply
 	// the values and keep_firing_for timers of the restored alerts, which are not saved.
 	restoredAt int64
-	// evaluatedAt is the time of the last step that was applied or failed for good.
-	evaluatedAt int64
+	// evaluatedAt is the time of the last step that was applied, which is appliedAt, or has
+	// failed permanently. The rule has no step at or before startedAt.
+	evaluatedAt, appliedAt, startedAt int64
+	// lag says which steps through appliedAt are deferred.
+	lag *lagReport
 	// deliveredThrough is a step up to which every change has left the senders' queues.
 	deliveredThrough int64
 	// refreshedAt is the step that last saved the start time of every alert; 0 if it must be saved.
 	refreshedAt int64
-	active      map[serieskey.Hash]*alert
+	// active also holds the alerts that a deferred step has ended, until the next step saves that.
+	active map[serieskey.Hash]*alert
 	// bySource holds the active alerts that a step has observed, unless label templates are volatile.
 	bySource map[labelSet]*alert
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
@@ -93,32 +100,16 @@ type alertRule struct {
 	changes []alert
 	// recentEnds holds the ends that were given to the senders, for resolvedResendPeriod.
 	recentEnds map[serieskey.Hash]*alert
-	// resentThrough is evaluatedAt at the last resend.
-	resentThrough int64
-	resendAt      time.Time
+	resendAt   time.Time
 	// queuedChangeCount is the number of changes in the senders' queues.
 	queuedChangeCount atomic.Int64
-}
-
-// health is the outcome of a rule's last evaluation.
-type health struct {
-	finishedAt time.Time
-	duration   time.Duration
-	err        error
-	// failingSince is the end of the first of the consecutive failed evaluations.
-	failingSince time.Time
-}
-
-func (h *health) update(start time.Time, err error) {
-	if h.finishedAt = time.Now(); h.err == nil {
-		h.failingSince = h.finishedAt
-	}
-	h.duration, h.err = h.finishedAt.Sub(start), err
+	// isRetired is set by the fence.
+	isRetired atomic.Bool
 }
 
 func newAlertRule(definition *rule) *alertRule {
 	return &alertRule{
-		rule: definition, resendAt: time.Now().Add(drawFirstResendDelay()), rowCount: -1,
+		rule: definition, rowCount: -1,
 		active: map[serieskey.Hash]*alert{}, bySource: map[labelSet]*alert{}, recentEnds: map[serieskey.Hash]*alert{},
 	}
 }
@@ -191,14 +182,18 @@ func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, t
 	}
 	var buffer []byte
 	var added labelSet
-	builder, expanded := labels.NewBuilder(labels.EmptyLabels()), templates.expand(r.rule.Name, r.rule.alertLabelTemplates, samples, stepTime)
+	builder, expanded := labels.NewBuilder(labels.EmptyLabels()), templates.expand(r.rule.Name, r.rule.alertLabelTemplates, samples, stepTime+r.rule.QueryOffset.Milliseconds())
+	if templates.transientErr != nil && r.rule.hasVolatileLabels {
+		return templates.transientErr
+	}
 	for i, observed := range unknown {
 		if i == 0 || !labels.Equal(expanded[i], expanded[i-1]) {
 			added = unique.Make(expanded[i])
 		}
 		observed.added = added
 		key := hashLabels(observed.load(builder).Labels(), &buffer)
-		if observed.alert = r.active[key]; observed.alert == nil {
+		observed.alert = r.active[key]
+		if observed.alert == nil {
 			observed.alert = &alert{key: key}
 		}
 	}
@@ -218,105 +213,6 @@ func checkDistinct(observations []observation, unknown []*observation) error {
 		}
 	}
 	return nil
-}
-
-// applyStep advances the alerts to stepTime, with Prometheus's transitions, and
-// appends the points that save their state.
-func (r *alertRule) applyStep(stepTime int64, observations []observation, points []statePoint) []statePoint {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, observed := range observations {
-		current := observed.alert
-		if current.state == stateInactive {
-			current.activeAt, r.active[current.key] = stepTime, current
-		}
-		if observed.added != (labelSet{}) && !r.rule.hasVolatileLabels {
-			delete(r.bySource, current.source)
-			r.bySource[observed.source] = current
-		}
-		current.setObservation(observed, stepTime)
-	}
-	// A step far behind the clock repeats the ALERTS sample of an unchanged alert only as
-	// often as the lookback needs, which shortens a catch-up.
-	isRefresh := r.takeRefresh(stepTime)
-	savesUnchanged := isRefresh || time.Since(time.UnixMilli(stepTime)) <= maxWatermarkAge
-	if savesUnchanged {
-		points = slices.Grow(points, len(r.active))
-	}
-	for _, current := range r.active {
-		previous := current.state
-		if r.changeState(current, r.getNextState(current, stepTime), stepTime); savesUnchanged || current.state != previous {
-			points = append(points, newStatePoint(current, previous, stepTime, isRefresh))
-		}
-	}
-	return points
-}
-
-// takeRefresh reports whether stepTime must save the start time of every alert. Rules
-// that start together refresh at different steps.
-func (r *alertRule) takeRefresh(stepTime int64) bool {
-	switch {
-	case r.refreshedAt == 0:
-		r.refreshedAt = stepTime - int64(xxh3.HashString(r.rule.id)%stateRefreshInterval)
-	case stepTime-r.refreshedAt >= stateRefreshInterval:
-		r.refreshedAt = stepTime
-	default:
-		return false
-	}
-	return true
-}
-
-func (r *alertRule) getNextState(current *alert, stepTime int64) alertState {
-	if current.seenAt != stepTime {
-		if current.keepFiringSince == 0 {
-			current.keepFiringSince = stepTime
-		}
-		if current.state != stateFiring || stepTime-current.keepFiringSince >= r.rule.KeepFiringFor.Milliseconds() {
-			return stateInactive
-		}
-	}
-	return r.rule.getActiveState(current.activeAt, stepTime)
-}
-
-func (r *rule) getActiveState(activeAt, stepTime int64) alertState {
-	if stepTime-activeAt >= r.For.Milliseconds() {
-		return stateFiring
-	}
-	return statePending
-}
-
-// changeState requires the mutex. state may be the alert's current state.
-func (r *alertRule) changeState(current *alert, state alertState, stepTime int64) {
-	previous := current.state
-	if current.state = state; state != previous && state == stateFiring {
-		r.changes = append(r.changes, *current)
-	} else if state != previous && previous == stateFiring {
-		r.changes = append(r.changes, current.endAt(stepTime))
-	}
-	if state == stateInactive {
-		delete(r.active, current.key)
-		if r.bySource[current.source] == current {
-			delete(r.bySource, current.source)
-		}
-	}
-}
-
-func (a alert) endAt(stepTime int64) alert {
-	a.resolvedAt = stepTime
-	return a
-}
-
-// resolveAll ends the alerts of a rule that a reload removed.
-func (r *alertRule) resolveAll(watermark int64) (points []statePoint) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	stepTime := max(watermark, r.evaluatedAt+1)
-	for _, current := range r.active {
-		previous := current.state
-		r.changeState(current, stateInactive, stepTime)
-		points = append(points, newStatePoint(current, previous, stepTime, false))
-	}
-	return points
 }
 
 // replaceRule applies a reloaded definition to the state.

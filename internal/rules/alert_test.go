@@ -43,13 +43,13 @@ func (e *stepCountingEngine) RangeBatch(ctx context.Context, published topology.
 
 func TestCatchUpOfANewRuleStartsWithOneStep(t *testing.T) {
 	f := newFixture(t, formatAlertRule("", "for: 2m"))
-	for step := range int64(10) {
+	for step := range int64(2 * maxBatchSteps) {
 		f.write("load", "a", startTime+step*pane, 2)
 	}
+	f.Publish(startTime)
 	node := f.startNode()
-	engine := &stepCountingEngine{Engine: node.engine}
-	node.engine = engine
-	node.advance(startTime + 9*pane)
+	engine := node.recordQueries()
+	node.advance(startTime + (maxBatchSteps+2)*pane)
 	require.Equal(t, []int{1, maxBatchSteps, 1}, engine.stepCounts)
 	require.Equal(t, "firing", node.listAlerts()[0].State)
 }
@@ -121,8 +121,8 @@ func TestNotifications(t *testing.T) {
 	node.advance(startTime)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 	node.advance(startTime + pane)
-	require.Empty(t, node.dispatch(), "an unchanged alert is not sent at every pane")
-	node.clock = time.Now().Add(resendInterval)
+	require.Empty(t, node.dispatchChanges(), "an unchanged alert is not sent at every pane")
+	f.advanceClock(resendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 
 	step(2, 0)
@@ -146,13 +146,11 @@ func TestNotifications(t *testing.T) {
 	require.Empty(t, node.queryInstant("ALERTS"))
 }
 
-func TestEndIsResentForFiveMinutes(t *testing.T) {
+func TestEndIsResentForFifteenMinutes(t *testing.T) {
 	f := newFixture(t, formatAlertRule("", ""))
 	node := f.startNode()
-	clock := time.Now()
 	resend := func() []string {
-		clock = clock.Add(2 * resendInterval)
-		node.clock = clock
+		f.advanceClock(2 * resendInterval)
 		return describeSent(node.dispatch())
 	}
 	stepAndResend := func(index int64, load float64) []string {
@@ -163,11 +161,10 @@ func TestEndIsResentForFiveMinutes(t *testing.T) {
 	}
 	require.Equal(t, []string{"a from 0"}, stepAndResend(0, 2))
 	require.Equal(t, []string{"a from 0 to 1"}, stepAndResend(1, 0))
-	require.Empty(t, resend(), "a node that evaluates nothing resends no end")
 	require.Equal(t, []string{"a from 2"}, stepAndResend(2, 2), "an alert that fires again is not ended")
 	require.Equal(t, []string{"a from 2 to 3"}, stepAndResend(3, 0))
-	require.Equal(t, []string{"a from 2 to 3"}, stepAndResend(23, 0))
-	require.Empty(t, stepAndResend(24, 0))
+	require.Equal(t, []string{"a from 2 to 3"}, stepAndResend(63, 0))
+	require.Empty(t, stepAndResend(64, 0))
 }
 
 func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
@@ -180,9 +177,9 @@ func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
 
 	f.isUnavailable.Store(true)
 	node.advance(startTime + 2*pane)
-	node.clock = time.Now().Add(resendInterval)
+	f.advanceClock(resendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
-	own := node.incomplete.describe(node.newExpander(t.Context()), false)
+	own := node.describeRule(node.incomplete)
 	require.Equal(t, "firing", own.State)
 	require.Contains(t, own.Alerts[0].Annotations.Get("description"), "partition 3 has no replica")
 
@@ -209,22 +206,55 @@ func TestLateSamplesDoNotRevisePastSteps(t *testing.T) {
 	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()))
 }
 
-func TestNewRuleRecomputesItsTimer(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", "for: 2m"))
+func TestTimerOfANewRuleStartsAtItsLoad(t *testing.T) {
+	f := newFixture(t, "groups: []")
 	f.write("load", "a", startTime, 2)
-	f.write("load", "b", startTime+8*pane, 2)
 	node := f.startNode()
-	node.advance(startTime + 10*pane)
-	require.Equal(t, []string{"a from 10"}, describeSent(node.dispatch()))
-	require.Equal(t, startTime+8*pane, node.listAlerts()[1].ActiveAt.UnixMilli())
+	node.advance(startTime + 100*pane)
+	f.writeRules(`groups: [{name: a, rules: [{alert: Missing, expr: 'absent(up{instance="new"})', for: 10m}]}]`)
+	require.NoError(t, node.Reload(t.Context()))
+	node.advance(startTime + 110*pane)
+	node = f.startNode()
+	node.advance(startTime + 140*pane)
+	require.Empty(t, node.dispatch())
+	node.advance(startTime + 141*pane)
+	require.Equal(t, []string{"new from 141"}, describeSent(node.dispatch()))
 }
 
-func TestCatchUpIsBounded(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", ""))
+func TestOnlyStepsOfHistoryAreSkipped(t *testing.T) {
+	for loadedAt, expected := range map[int64]float64{startTime: 0, startTime + 2000*pane: 1000 - maxHistorySteps} {
+		f := newFixture(t, formatAlertRule("", ""))
+		f.clock.Store(loadedAt)
+		node := f.startNode()
+		node.advance(startTime)
+		node.advance(startTime + 1000*pane)
+		require.Equal(t, expected, testutil.ToFloat64(node.metrics.skippedSteps))
+	}
+}
+
+func TestOutageOfHoursLosesNoNotification(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", "for: 1m"))
+	f.write("load", "a", startTime, 2)
+	f.startNode().advance(startTime)
+	f.write("load", "a", startTime+10*pane, 0)
+	f.write("load", "b", startTime+500*pane, 2)
 	node := f.startNode()
-	node.advance(startTime)
 	node.advance(startTime + 1000*pane)
-	require.Equal(t, float64(1000-maxCatchUpSteps), testutil.ToFloat64(node.metrics.skippedSteps))
+	require.Equal(t, []string{"a from 4", "a from 4 to 10", "b from 504", "b from 504 to 520"}, node.dispatchChanges())
+}
+
+func TestRuleRemovedAtARestartResolvesItsAlerts(t *testing.T) {
+	f, directory := newFixture(t, formatAlertRule("", "")), t.TempDir()
+	f.write("load", "a", startTime, 2)
+	node := f.startNodeWith(directory, f.path)
+	node.advance(startTime)
+	node.dispatch()
+	node.advance(startTime + pane)
+	f.writeRules("groups: []")
+	node = f.startNodeWith(directory, f.path)
+	node.advance(startTime + 2*pane)
+	require.Equal(t, []string{"a from 0 to 2"}, describeSent(node.dispatch()))
+	require.Empty(t, node.queryInstant("ALERTS"))
 }
 
 func TestLongKeepFiringTimerSurvivesFailover(t *testing.T) {
@@ -258,7 +288,7 @@ func TestFailedStepsKeepTheState(t *testing.T) {
 		f.write("load", "b", startTime+pane, 2)
 		node.advance(startTime + 3*pane)
 		require.Len(t, node.listAlerts(), 1, cause)
-		require.Contains(t, node.describeIncompleteness(time.Now().Add(maxFailureDuration)), cause)
+		require.Contains(t, node.describeIncompleteness(f.advanceClock(maxFailureDuration)), cause)
 	}
 }
 
@@ -381,7 +411,8 @@ func BenchmarkStep(b *testing.B) {
 		result.Steps.Start += pane
 		observations := state.listObservations(internRows(result), 0)
 		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context()}))
-		state.applyStep(result.Steps.Start, observations, nil)
+		state.applyStep(result.Steps.Start, observations, &lagReport{})
+		state.finishStep(result.Steps.Start, nil)
 	}
 	for applyPane(); b.Loop(); {
 		applyPane()

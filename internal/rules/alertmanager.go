@@ -8,13 +8,15 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/util/strutil"
 	"golang.org/x/time/rate"
 
-	"panedb/internal/syncutil"
+	"panedb/internal/retry"
 )
 
 const (
@@ -91,60 +93,86 @@ func (d *sender) countNotifications(outcome string, count int) {
 	d.service.metrics.notifications.WithLabelValues(d.endpoint.Redacted(), outcome).Add(float64(count))
 }
 
+// payload is the JSON of one alert of a rule.
+type payload struct {
+	state *alertRule
+	json  []byte
+}
+
+// getReportedTime returns the time that Prometheus would report for the step at stepTime.
+func (r *rule) getReportedTime(stepTime int64) time.Time {
+	return time.UnixMilli(stepTime).Add(r.QueryOffset).UTC()
+}
+
 // encodeAlerts returns the JSON of each alert, with fresh annotations.
-func (d *sender) encodeAlerts(ctx context.Context, deliveries []delivery) (payloads [][]byte) {
-	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity)
+func (d *sender) encodeAlerts(ctx context.Context, deliveries []delivery) (payloads []payload) {
+	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity).UTC()
 	for _, sent := range deliveries {
-		generatorURL := strings.TrimSuffix(d.service.externalURL.text, "/") + "/#query?query=" + url.QueryEscape(sent.rule.query)
+		generatorURL := strings.TrimSuffix(d.service.externalURL.text, "/") + strutil.TableLinkForExpression(sent.rule.query)
 		for i, annotations := range templates.annotate(sent.rule, sent.alerts, sent.evaluatedAt) {
-			current, endsAt := &sent.alerts[i], validUntil
-			if current.resolvedAt != 0 {
-				endsAt = time.UnixMilli(current.resolvedAt)
+			current := &sent.alerts[i]
+			current.load(builder)
+			for name, value := range templates.externalLabels {
+				if builder.Get(name) == "" {
+					builder.Set(name, value)
+				}
 			}
-			startsAt := time.UnixMilli(min(current.activeAt+sent.rule.For.Milliseconds(), endsAt.UnixMilli()))
-			payload, _ := json.Marshal(postableAlert{ // Label sets and valid times always marshal.
-				Labels: current.load(builder).Labels(), Annotations: annotations, StartsAt: startsAt.UTC(), EndsAt: endsAt.UTC(), GeneratorURL: generatorURL,
-			})
-			payloads = append(payloads, payload)
+			posted := postableAlert{builder.Labels(), annotations, sent.rule.getReportedTime(current.firedAt), validUntil, generatorURL}
+			if current.resolvedAt != 0 {
+				posted.EndsAt = sent.rule.getReportedTime(max(current.resolvedAt, current.firedAt))
+			}
+			encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
+			payloads = append(payloads, payload{sent.state, encoded})
 		}
 	}
 	return payloads
 }
 
-// sendDeliveries returns once each alert is accepted, refused or expired, or ctx ends.
+// sendDeliveries returns once each alert is accepted, refused, expired or fenced, or ctx ends.
 func (d *sender) sendDeliveries(ctx context.Context, deliveries []delivery) {
 	for payloads := d.encodeAlerts(ctx, deliveries); len(payloads) > 0; {
-		body, count := []byte{'['}, 0
-		for ; count < len(payloads) && len(body) < maxRequestBytes; count++ {
-			body = append(append(body, payloads[count]...), ',')
+		count := 0
+		for size := 0; count < len(payloads) && size < maxRequestBytes; count++ {
+			size += len(payloads[count].json)
 		}
-		body[len(body)-1] = ']'
-		d.postWithRetries(ctx, body, count, deliveries[0].expiresAt)
+		d.postWithRetries(ctx, payloads[:count], deliveries[0].expiresAt)
 		payloads = payloads[count:]
 	}
 }
 
-func (d *sender) postWithRetries(ctx context.Context, body []byte, alertCount int, expiresAt time.Time) {
-	for time.Now().Before(expiresAt) {
+func (d *sender) postWithRetries(ctx context.Context, payloads []payload, expiresAt time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, expiresAt)
+	defer cancel()
+	outcome := "expired"
+	err := retryPolicy.Run(ctx, func() error {
+		d.service.checkFence()
+		payloads = slices.DeleteFunc(payloads, func(queued payload) bool { return queued.state.isRetired.Load() })
+		if len(payloads) == 0 {
+			return nil
+		}
+		body := []byte{'['}
+		for _, queued := range payloads {
+			body = append(append(body, queued.json...), ',')
+		}
+		body[len(body)-1] = ']'
 		status, err := d.post(ctx, body)
-		if err == nil {
-			d.countNotifications("sent", alertCount)
-			return
+		if err == nil || ctx.Err() != nil {
+			return err
 		}
-		if ctx.Err() == nil {
-			d.logLimiter.Do(func() {
-				d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.endpoint.Redacted(), "alerts", alertCount, "err", err)
-			})
-		}
+		d.logLimiter.Do(func() {
+			d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.endpoint.Redacted(), "alerts", len(payloads), "err", err)
+		})
 		if status == http.StatusBadRequest { // Alertmanager has taken the valid alerts of the request.
-			d.countNotifications("refused", alertCount)
-			return
+			outcome = "refused"
+			return retry.MarkPermanent(err)
 		}
-		if d.countNotifications("retried", alertCount); !syncutil.Sleep(ctx, retryInterval) {
-			return
-		}
+		d.countNotifications("retried", len(payloads))
+		return err
+	})
+	if err == nil {
+		outcome = "sent"
 	}
-	d.countNotifications("expired", alertCount)
+	d.countNotifications(outcome, len(payloads))
 }
 
 func (d *sender) post(ctx context.Context, body []byte) (status int, err error) {

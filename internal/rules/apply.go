@@ -4,67 +4,73 @@ import "time"
 
 // application applies the result of one task to its members.
 type application struct {
-	service   *Service
+	*evaluator
 	task      *sharedTask
 	admitted  *admission
 	templates *expander
-	// start is when the evaluation began.
-	start time.Time
 	// results is parallel to the parts of task.
 	results []internedMatrix
 }
 
-func (a *application) applyToMembers() stateBatch {
+func (a *application) applyToMembers() (batch stateBatch) {
 	a.results = make([]internedMatrix, len(a.task.parts))
 	for i, evaluated := range a.task.parts {
 		if evaluated.Err == nil {
 			a.results[i] = internRows(evaluated.Matrix)
 		}
 	}
-	batch := make(stateBatch, len(a.task.members))
-	for i, state := range a.task.members {
-		batch[i] = a.applyToRule(state)
+	for _, state := range a.task.members {
+		previous := max(state.evaluatedAt, state.restoredAt)
+		if output := a.applyToRule(state); output.evaluatedAt > previous && !state.isRetired.Load() {
+			batch = append(batch, output)
+		}
 	}
 	return batch
 }
 
 // applyToRule applies the steps in order, up to the first that may succeed later.
-// A step that fails for good keeps the state and is skipped.
+// A step that fails permanently keeps the state and is skipped.
 func (a *application) applyToRule(state *alertRule) ruleOutput {
 	state.updateDeliveredThrough()
 	var err error
-	output, evaluatedAt, rowCount := ruleOutput{ruleID: state.rule.id}, state.evaluatedAt, state.rowCount
+	var points []statePoint
+	evaluatedAt, rowCount := state.evaluatedAt, state.rowCount
 	for i, evaluated := range a.task.parts {
-		if err = evaluated.Err; isTransient(err) {
-			break
-		} else if err != nil {
-			rowCount = a.task.rowCount
+		for step := 0; !isTransient(err) && step < evaluated.steps.Count; step++ {
+			rowCount, err = a.task.rowCount, evaluated.Err
+			if err == nil {
+				observations := state.listObservations(a.results[i], step)
+				rowCount, err = len(observations), a.applyStep(state, observations, evaluated.steps.Time(step), &points)
+			}
+			if !isTransient(err) {
+				evaluatedAt = evaluated.steps.Time(step)
+			}
 		}
-		for step := 0; evaluated.Err == nil && step < evaluated.steps.Count; step++ {
-			observations := state.listObservations(a.results[i], step)
-			rowCount, err = len(observations), a.applyStep(state, observations, evaluated.steps.Time(step), &output)
-		}
-		evaluatedAt = evaluated.steps.End()
-	}
-	output.undeliveredSteps = min((output.appliedAt-state.deliveredThrough-1)/state.rule.interval+1, maxUndeliveredSteps)
-	if state.evaluatedAt != 0 {
-		a.service.metrics.skippedSteps.Add(float64(max(0, a.task.steps.Start-max(state.evaluatedAt, state.restoredAt)-1) / a.task.steps.Interval))
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {
-		state.resendAt = time.Time{}
+	if isTransient(err) {
+		a.gate.noteFault()
+		rowCount = state.rowCount
+	} else {
+		state.lag = a.gate.lag
 	}
-	state.evaluatedAt, state.rowCount = evaluatedAt, rowCount
-	a.service.updateHealth(state.rule, &state.health, a.start, err)
-	return output
+	a.updateHealth(state.rule, &state.health, a.start, err)
+	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
+		a.metrics.skippedSteps.Add(float64(max(0, a.task.steps.Start-max(state.evaluatedAt, state.restoredAt, state.rule.Since)-1) / a.task.steps.Interval))
+		if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {
+			state.resendAt = time.Time{}
+		}
+		state.evaluatedAt, state.rowCount = evaluatedAt, rowCount
+	}
+	return state.newOutput(points)
 }
 
-func (a *application) applyStep(state *alertRule, observations []observation, stepTime int64, output *ruleOutput) error {
+func (a *application) applyStep(state *alertRule, observations []observation, stepTime int64, points *[]statePoint) error {
 	if limit := state.rule.Limit; limit > 0 && len(observations) > limit {
 		return errRuleResult.Errorf("exceeded limit of %d with %d alerts", limit, len(observations))
 	}
-	isReplay := stepTime <= state.restoredAt
+	isReplay := stepTime <= state.restoredAt && stepTime > state.evaluatedAt
 	if !isReplay {
 		growth, err := a.admitted.reserveAlerts(state, len(observations), stepTime)
 		if err != nil {
@@ -76,10 +82,15 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 	if err := state.identifyAlerts(observations, stepTime, a.templates); err != nil {
 		return err
 	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
 	if isReplay {
 		state.restoreValues(stepTime, observations)
-	} else {
-		output.points, output.appliedAt = state.applyStep(stepTime, observations, output.points), stepTime
+		return nil
+	}
+	state.applyStep(stepTime, observations, a.gate.lag)
+	if stepTime > state.evaluatedAt {
+		*points = state.finishStep(stepTime, *points)
 	}
 	return nil
 }

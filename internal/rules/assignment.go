@@ -65,7 +65,8 @@ func listParts(costs, partCounts map[string]int) (parts []shardPart) {
 func newAssignment(set *ruleSet, cluster *topology.Map, partCounts map[string]int) *assignment {
 	parts, owners, loads := listParts(set.shardCosts, partCounts), map[shardPart]topology.NodeID{}, map[topology.NodeID]int{}
 	for _, isEligible := range []func(topology.Node) bool{
-		func(node topology.Node) bool { return !node.Draining },
+		func(node topology.Node) bool { return !node.Draining && node.Role.CanOwn() },
+		func(node topology.Node) bool { return !node.Draining && node.Role.CanOwn() && node.Alive },
 		func(node topology.Node) bool { return !node.Draining && node.Alive },
 		func(node topology.Node) bool { return node.Alive },
 	} {
@@ -100,16 +101,16 @@ func (a *assignment) getOwner(assigned *rule) topology.NodeID { return a.owners[
 // estimateShardCosts returns the cost of each shard key.
 func (s *ruleSet) estimateShardCosts() map[string]int {
 	costs := map[string]int{}
-	for _, member := range s.rules {
+	for _, member := range s.allRules {
 		costs[member.shardKey] += member.estimateCost()
-	}
-	for _, recorded := range s.recordings {
-		costs[recorded.rules[0].shardKey]++ // Its rules may all have ended.
 	}
 	return costs
 }
 
 func (r *rule) estimateCost() int {
+	if r.Until != 0 {
+		return 0
+	}
 	for _, matchers := range r.selectors {
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Type == labels.MatchEqual && m.Name != model.MetricNameLabel }) {
 			return fleetRuleCost

@@ -4,85 +4,21 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"panedb/internal/errid"
 	"panedb/internal/matrix"
-	"panedb/internal/topology"
+	"panedb/internal/rules/rewrite"
 )
-
-// errAlertLimit reports a result with more alerts than the node has memory for.
-var errAlertLimit = errid.Define("alert-limit", errid.Limit)
-
-const (
-	// memoryPerAlert is the part of Config.MemoryLimit that allows one active alert. It is
-	// several times the size of the replicas of the alert's three or four series.
-	memoryPerAlert = 32 << 10
-	// At a step that is historyAge behind the clock, a rule may have maxHistoryAlerts,
-	// or twice the alerts that it has. While a history load has filled only part of a
-	// window, a rate is too low, and a rule on it can hold for every host.
-	historyAge       = 10 * time.Minute
-	maxHistoryAlerts = 10_000
-	// batchesPerBudget gives the rows of one batch as a fraction of the alert budget.
-	batchesPerBudget = 2
-)
-
-// admission bounds the active alerts of a node. A rule may grow while the node is
-// within budget, and up to its even share of the budget in any case. So a few huge
-// rules do not block the others, and the total stays under twice the budget.
-type admission struct {
-	budget, share int
-
-	mutex       sync.Mutex
-	activeCount int
-}
-
-func newAdmission(budget int, states map[string]*alertRule) *admission {
-	created := &admission{budget: budget, share: budget / max(1, len(states))}
-	for _, state := range states {
-		created.activeCount += len(state.active)
-	}
-	return created
-}
-
-// checkCount fails if a rule may not have count alerts at a step. It requires the
-// mutex while results are being applied.
-func (a *admission) checkCount(state *alertRule, count int, stepTime int64) error {
-	growth := count - len(state.active)
-	switch {
-	case growth <= 0:
-	case count > max(maxHistoryAlerts, 2*len(state.active)) && time.Since(time.UnixMilli(stepTime)) > historyAge:
-		return errAlertLimit.Errorf("the rule has %d alerts at a step over %s behind the clock, where the limit is %d", count, historyAge, maxHistoryAlerts)
-	case count > a.share && a.activeCount+growth > a.budget:
-		return errAlertLimit.Errorf("the rule has %d alerts, and its node has memory for %d in all; make the rule more selective, or raise --memory-limit", count, a.budget)
-	}
-	return nil
-}
-
-// reserveAlerts is checkCount, and then counts the growth that it returns as active.
-func (a *admission) reserveAlerts(state *alertRule, count int, stepTime int64) (growth int, err error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if err = a.checkCount(state, count, stepTime); err == nil {
-		growth = max(0, count-len(state.active))
-	}
-	a.activeCount += growth
-	return growth, err
-}
-
-func (a *admission) addAlerts(count int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.activeCount += count
-}
 
 // sharedTask evaluates rules that differ at most in their threshold, at the same steps.
-// The task's rule is the loosest, and each member filters its result.
+// It evaluates the loosest, and each member filters that result.
 type sharedTask struct {
 	task
+	loosest *rule
+	// filter, if not nil, selects the rows to evaluate.
+	filter  *labels.Matcher
 	members []*alertRule
 	// rowCount is the expected size of the result, which was counted if isCounted.
 	rowCount  int
@@ -92,8 +28,8 @@ type sharedTask struct {
 }
 
 type sharingKey struct {
-	expression string
-	steps      matrix.Steps
+	expression, filter string
+	steps              matrix.Steps
 }
 
 // taskSet groups rules into tasks.
@@ -102,24 +38,46 @@ type taskSet struct {
 	byKey map[sharingKey]*sharedTask
 }
 
-func (s *taskSet) addRule(state *alertRule, key sharingKey) {
+func (s *taskSet) addRule(state *alertRule, key sharingKey, filter *labels.Matcher) {
+	if s.byKey == nil {
+		s.byKey = map[sharingKey]*sharedTask{}
+	}
 	shared := s.byKey[key]
 	if shared == nil {
-		if shared = (&sharedTask{task: task{rule: state.rule, steps: key.steps}}); s.byKey == nil {
-			s.byKey = map[sharingKey]*sharedTask{}
-		}
+		shared = &sharedTask{filter: filter}
 		s.tasks, s.byKey[key] = append(s.tasks, shared), shared
-	} else if bound := state.rule.bound; bound != nil && !shared.rule.bound.Includes(*bound) {
-		shared.rule = state.rule
 	}
-	shared.members, shared.rowCount = append(shared.members, state), max(shared.rowCount, state.rowCount)
+	if bound := state.rule.bound; shared.loosest == nil || bound != nil && !shared.loosest.bound.Includes(*bound) {
+		shared.loosest, shared.task = state.rule, state.rule.newTask(state.rule.text, key.steps)
+		if filter != nil {
+			shared.text = rewrite.Filter(state.rule.tree, filter).String()
+		}
+	}
+	shared.members = append(shared.members, state)
+	if filter == nil {
+		shared.rowCount = max(shared.rowCount, state.rowCount)
+	}
+}
+
+// addDeferredSteps reports whether lag allows the rule any deferred steps.
+func (s *taskSet) addDeferredSteps(state *alertRule, lag *lagReport) bool {
+	steps, filter := state.listDeferredSteps(lag)
+	if steps.Count == 0 || filter != nil && rewrite.Filter(state.rule.tree, filter) == nil {
+		return false
+	}
+	key := sharingKey{expression: state.rule.sharingKey, steps: steps}
+	if filter != nil {
+		key.filter = filter.Value
+	}
+	s.addRule(state, key, filter)
+	return true
 }
 
 // splitByThreshold returns a task for each distinct expression, so that they fail alone.
 func (t *sharedTask) splitByThreshold() []*sharedTask {
 	var split taskSet
 	for _, member := range t.members {
-		split.addRule(member, sharingKey{member.rule.query, t.steps})
+		split.addRule(member, sharingKey{expression: member.rule.text, steps: t.steps}, t.filter)
 	}
 	for _, single := range split.tasks {
 		single.isSuspect = true
@@ -128,18 +86,18 @@ func (t *sharedTask) splitByThreshold() []*sharedTask {
 }
 
 func (t *sharedTask) hasSeveralThresholds() bool {
-	return slices.ContainsFunc(t.members, func(member *alertRule) bool { return member.rule.query != t.rule.query })
+	return slices.ContainsFunc(t.members, func(member *alertRule) bool { return member.rule.text != t.loosest.text })
 }
 
-func (t *sharedTask) hasFailedForGood() bool {
+func (t *task) hasPermanentError() bool {
 	return slices.ContainsFunc(t.parts, func(p part) bool { return p.Err != nil && !isTransient(p.Err) })
 }
 
 // needsCount reports that the size of the result is unknown, was too large, or may jump in a history load.
 func (t *sharedTask) needsCount() bool {
 	isUnknown := func(member *alertRule) bool { return member.rowCount < 0 || member.rowCount > len(member.active) }
-	isOld := time.Since(time.UnixMilli(t.steps.Start).Add(t.rule.QueryOffset)) > historyAge
-	return !t.isCounted && t.rule.resultType == parser.ValueTypeVector && (isOld || t.isSuspect || slices.ContainsFunc(t.members, isUnknown))
+	isCountable := !t.isCounted && t.filter == nil && !t.loosest.isSequential && t.loosest.tree.Type() == parser.ValueTypeVector
+	return isCountable && (t.steps.Start <= t.loosest.getHistoryEnd() || t.isSuspect || slices.ContainsFunc(t.members, isUnknown))
 }
 
 // checkAdmission fails if the counted result is too large for every member.
@@ -154,29 +112,18 @@ func (t *sharedTask) checkAdmission(admitted *admission) (err error) {
 
 // countRows counts inside the partitions the results that may be too large to gather.
 // A task with no rows, or with an error that may pass, needs no further query and gets its parts.
-func countRows(ctx context.Context, engine Engine, published topology.Published, tasks []*sharedTask) {
+func (e *evaluator) countRows(ctx context.Context, tasks []*sharedTask) {
 	var counted []*sharedTask
 	var counts []*task
 	for _, shared := range tasks {
 		if shared.needsCount() {
-			// The line break ends a comment.
-			definition := &rule{Definition: Definition{Expression: "count(" + shared.rule.Expression + "\n)"}, dependsOnRange: shared.rule.dependsOnRange}
-			counted, counts = append(counted, shared), append(counts, &task{rule: definition, steps: shared.steps})
+			counted, counts = append(counted, shared), append(counts, new(shared.loosest.newTask("count("+shared.text+")", shared.steps)))
 		}
 	}
-	runTasks(ctx, engine, published, counts)
+	runTasks(ctx, e.engine, e.published, counts...)
 	for i, shared := range counted {
-		shared.isCounted, shared.rowCount = true, 0
-		isFinal := true
-		for _, count := range counts[i].parts {
-			isFinal = isFinal && (count.Err == nil || isTransient(count.Err))
-			for j := 0; count.Err == nil && j < len(count.Matrix.Values); j++ {
-				if value := count.Matrix.Values[j]; !matrix.IsAbsent(value) {
-					shared.rowCount = max(shared.rowCount, int(value))
-				}
-			}
-		}
-		if isFinal && shared.rowCount == 0 {
+		shared.isCounted, shared.rowCount = true, counts[i].getMaxCount()
+		if shared.rowCount == 0 && !counts[i].hasPermanentError() {
 			shared.parts = counts[i].parts
 		}
 	}
@@ -204,17 +151,22 @@ func takeBatch(tasks []*sharedTask, admitted *admission, maxRows int) (batch, re
 }
 
 // runBatch evaluates the tasks that have no parts yet. It returns those that are
-// finished, and the tasks that replace one whose shared evaluation failed for good.
-func runBatch(ctx context.Context, engine Engine, published topology.Published, batch []*sharedTask) (finished, repeated []*sharedTask) {
+// finished, and the tasks that replace one whose shared evaluation failed permanently.
+func (e *evaluator) runBatch(ctx context.Context, batch []*sharedTask) (finished, repeated []*sharedTask) {
 	var tasks []*task
 	for _, shared := range batch {
-		if shared.parts == nil {
+		if shared.parts == nil && shared.loosest.isSequential {
+			steps := e.newSequence(e.published, shared.steps.End())
+			for i := range shared.steps.Count {
+				shared.parts = append(shared.parts, steps.evaluateStep(ctx, shared.loosest, shared.text, shared.steps.Time(i), shared.steps.Start).parts...)
+			}
+		} else if shared.parts == nil {
 			tasks = append(tasks, &shared.task)
 		}
 	}
-	runTasks(ctx, engine, published, tasks)
+	runTasks(ctx, e.engine, e.published, tasks...)
 	for _, shared := range batch {
-		if shared.hasFailedForGood() && shared.hasSeveralThresholds() {
+		if shared.hasPermanentError() && shared.hasSeveralThresholds() {
 			repeated = append(repeated, shared.splitByThreshold()...)
 		} else {
 			finished = append(finished, shared)

@@ -50,7 +50,7 @@ func TestRulesThatDifferInTheirThresholdShareOneQuery(t *testing.T) {
 		}
 		engine.queries = nil
 		node.advance(startTime + step*pane)
-		require.Subset(t, []string{"load >= 1 # loosest", "load <= 2", "load == 3", "load > bool 3", "sum(load) > 0", "vector(2) > 1"}, engine.queries)
+		require.Subset(t, []string{"load >= 1", "load <= 2", "load == 3", "load > NaN", "load > bool 3", "sum(load) > 0", "vector(2) > 1"}, engine.queries)
 		counts := node.countAlertsByName()
 		for i, expression := range expressions {
 			require.Equal(t, len(node.queryInstant(expression)), counts[fmt.Sprint("R", i)], "%s at step %d", expression, step)
@@ -72,8 +72,8 @@ func TestAlertBudgetRefusesOnlyTheLargeRules(t *testing.T) {
 	writeLoads(0, func(host int) float64 { return float64(host) })
 	require.Equal(t, map[string]int{"R1": 4, "R3": 5}, node.countAlertsByName())
 	require.ElementsMatch(t, []string{"load > 96", "load < 6"}, engine.queries, "a result over the budget is counted, not gathered")
-	require.Contains(t, node.describeIncompleteness(time.Now().Add(maxFailureDuration)), "2 rules are failing")
-	require.Contains(t, node.describeIncompleteness(time.Now().Add(maxFailureDuration)), "the rule has 100 alerts, and its node has memory for 40")
+	require.Contains(t, node.describeIncompleteness(node.getClock().Add(maxFailureDuration)), "2 rules are failing")
+	require.Contains(t, node.describeIncompleteness(node.getClock().Add(maxFailureDuration)), "the rule has 100 alerts, and its node has memory for 40")
 
 	writeLoads(1, func(host int) float64 { return float64(host - 80) })
 	require.Equal(t, map[string]int{"R0": 20, "R3": 5}, node.countAlertsByName(), "R0 now fits, and R3 keeps its last state")
@@ -97,7 +97,7 @@ func TestAdmission(t *testing.T) {
 		{"too many in history", 0, 0, maxHistoryAlerts + 1, old, false},
 		{"catch-up of a large rule", 6000, 0, 12_000, old, true},
 	} {
-		state := newAlertRule(&rule{})
+		state := newAlertRule(&rule{Definition: Definition{LoadedAt: now}})
 		for _, active := range listFiringAlerts(test.ownCount) {
 			state.active[active.key] = &active
 		}

@@ -3,6 +3,7 @@ package rules
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -83,7 +84,7 @@ func TestNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T) {
 	for step, load := range []float64{0, 2, 0, 0, 3, 0, 0} {
 		f.write("load", "a", startTime+int64(step)*pane, load)
 		node.advance(startTime + int64(step)*pane)
-		node.dispatchAlerts(node.clock)
+		node.dispatchAlerts(node.getClock())
 	}
 	f.alertmanagerURL = working
 	node = f.startNode()
@@ -102,7 +103,7 @@ func listFiringAlerts(count int) []alert {
 	alerts := make([]alert, count)
 	for i := range alerts {
 		alerts[i] = *newAlertWithLabels(labels.FromStrings("instance", strconv.Itoa(i)))
-		alerts[i].activeAt, alerts[i].state = startTime, stateFiring
+		alerts[i].firedAt, alerts[i].state = startTime, stateFiring
 	}
 	return alerts
 }
@@ -122,8 +123,8 @@ func TestSenderRetriesAndDropsNothing(t *testing.T) {
 	f := newFixture(t, "")
 	f.alertmanagerURL = server.URL + "/prefix/"
 	node, state := f.startNode(), newAlertRule(&rule{})
-	state.changes = listFiringAlerts(alertCount)
-	state.dispatch(node.getSenders(), time.Now(), false)
+	state.changes, state.isRestored = listFiringAlerts(alertCount), true
+	state.dispatch(node.getSenders(), time.Now())
 	node.waitForEmptyQueues()
 	require.EqualValues(t, alertCount, acceptedCount.Load())
 	require.Zero(t, state.queuedChangeCount.Load())
@@ -143,7 +144,7 @@ func TestChangeOvertakesResendWhichThenHasTheNewState(t *testing.T) {
 	queue.addResend(resend{state, []serieskey.Hash{alerts[0].key, alerts[1].key}})
 	state.changeState(&alerts[1], stateInactive, startTime+pane)
 	change := state.newDelivery()
-	change.alerts, change.changed = state.takeChanges(), state
+	change.alerts = state.takeChanges()
 	queue.addChanges(change)
 	for range 2 {
 		require.True(t, queue.sendNextRequest(t.Context()))
@@ -157,10 +158,37 @@ func TestFullLaneDropsItsOldestChanges(t *testing.T) {
 	f.memoryLimit = laneCount * memoryPerAlert // Two changes for each lane.
 	node, state := f.startNode(), newAlertRule(&rule{})
 	queue, change := newIdleLane(t, node), state.newDelivery()
-	change.alerts, change.changed = listFiringAlerts(5), state
+	change.alerts = listFiringAlerts(5)
 	queue.addChanges(change)
 	require.True(t, queue.sendNextRequest(t.Context()))
 	require.Equal(t, []string{"3 from 0", "4 from 0"}, describeSent([]postableAlert{<-node.received, <-node.received}))
 	require.Equal(t, 3.0, testutil.ToFloat64(node.metrics.notifications.WithLabelValues(f.alertmanagerURL, "dropped")))
 	require.Zero(t, state.queuedChangeCount.Load())
+}
+
+// While a node is cut off, another evaluates its rule. The alert of host a resolves and fires
+// again meanwhile, and that of host b resolves.
+func TestNodeThatWasCutOffSendsNothingOld(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	for step, loads := range [][2]float64{{2, 2}, {0, 2}, {2, 0}, {2, 0}, {2, 0}} {
+		f.write("load", "a", startTime+int64(step)*pane, loads[0])
+		f.write("load", "b", startTime+int64(step)*pane, loads[1])
+	}
+	isolated := f.startNode()
+	isolated.advance(startTime)
+	require.Equal(t, []string{"a from 0", "b from 0"}, describeSent(isolated.dispatch()))
+	f.isCutOff.Store(true)
+	f.advanceClock(resendInterval)
+	require.Empty(t, isolated.dispatch())
+	require.True(t, isolated.describeRule(slices.Collect(maps.Values(*isolated.alertRules.Load()))[0]).IsStateUnknown)
+	f.isCutOff.Store(false)
+
+	successor := f.startNode()
+	successor.advance(startTime + 2*pane)
+	successor.dispatch()
+	successor.advance(startTime + 3*pane)
+	f.advanceClock(resendInterval)
+	require.Empty(t, isolated.dispatch())
+	isolated.advance(startTime + 4*pane)
+	require.Equal(t, []string{"a from 2"}, describeSent(isolated.dispatch()))
 }

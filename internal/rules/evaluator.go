@@ -15,85 +15,149 @@ import (
 )
 
 const (
-	// maxCatchUpSteps bounds the missed steps that a rule evaluates. Older ones are skipped.
-	maxCatchUpSteps = 41
-	// maxUndeliveredSteps bounds the steps whose changes the next evaluator sends again.
-	maxUndeliveredSteps = maxCatchUpSteps - 1
+	// maxHistorySteps bounds how far a rule follows a history load. Older steps of history are skipped.
+	maxHistorySteps = 41
 	// maxBatchSteps bounds the steps of one batch, and so the memory of a catch-up.
-	maxBatchSteps = 7
+	maxBatchSteps = 20
 	// maxEpochDuration is how long a catch-up reads one epoch before it continues with the newest.
-	maxEpochDuration = 15 * time.Second
+	maxEpochDuration = 10 * time.Second
 	// evaluationTimeout bounds one batch.
 	evaluationTimeout = time.Minute
+	// alertBytes approximates the heap of one active alert.
+	alertBytes = 256
 )
 
-func (s *Service) runAlertEvaluator(ctx context.Context) {
-	s.visitEpochs(ctx, func(published topology.Published) { s.evaluateAlerts(ctx, published) })
+// evaluator applies the steps of this node's alert rules. One goroutine uses it.
+type evaluator struct {
+	*Service
+	// published is the epoch that it reads. savedTimes holds for that epoch.
+	published  topology.Published
+	savedTimes savedTimes
+	// hasNewState reports that state has been queued since published was opened.
+	hasNewState bool
+	gate        gate
+	// start is when the present epoch was received.
+	start time.Time
 }
 
-func (s *Service) evaluateAlerts(ctx context.Context, published topology.Published) {
-	start := time.Now()
-	s.progress.observeWatermark(published.Watermark, start)
-	owned := s.assignAlertRules(published.Watermark)
+func (s *Service) runAlertEvaluator(ctx context.Context) {
+	s.visitEpochs(ctx, func(published topology.Published) { s.evaluator.evaluateEpoch(ctx, published) })
+}
+
+func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Published) {
+	e.start = e.getClock()
+	e.progress.observeWatermark(published.Watermark, e.start)
+	if published.Number > e.published.Number {
+		e.published = published
+	}
+	states := slices.Collect(maps.Values(e.assignAlertRules()))
 	if published.Watermark == 0 {
 		return
 	}
-	states := slices.Collect(maps.Values(owned))
-	published = s.restoreAlertRules(ctx, published, states)
-	if states = s.evaluateNextSteps(ctx, published, states, start); len(states) == 0 {
-		return
+	ctx = withScope(ctx, scope{isStrict: true})
+	e.restoreAlertRules(ctx, states)
+	e.resolveEndedRules(states)
+	hasEvaluated := false
+	for e.getClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
+		states = slices.DeleteFunc(states, func(state *alertRule) bool {
+			return !state.isRestored || state.isRetired.Load() || state.rule.Until != 0 || state.listDueSteps(e.published.Watermark).Count == 0
+		})
+		if len(states) == 0 {
+			break
+		}
+		hasSteps, err := e.evaluateNextSteps(ctx, states)
+		if err != nil {
+			e.failRules(states, err)
+			break
+		} else if !hasSteps && !e.updateSavedTimes(ctx, states) {
+			break
+		}
+		hasEvaluated = hasEvaluated || hasSteps
+		states = slices.DeleteFunc(states, func(state *alertRule) bool { return hasSteps && isTransient(state.health.err) })
 	}
-	for len(states) > 0 && time.Since(start) < maxEpochDuration {
-		states = slices.DeleteFunc(states, func(state *alertRule) bool { return isTransient(state.health.err) })
-		states = s.evaluateNextSteps(ctx, published, states, start)
+	if hasEvaluated {
+		e.metrics.evaluationDelay.Observe(e.getClock().Sub(e.start).Seconds())
 	}
-	s.metrics.evaluationDelay.Observe(time.Since(start).Seconds())
 }
 
-// evaluateNextSteps evaluates a few steps of each rule, and returns the rules that had any.
-func (s *Service) evaluateNextSteps(ctx context.Context, published topology.Published, states []*alertRule, start time.Time) (evaluated []*alertRule) {
+// evaluateNextSteps applies the deferred steps of each rule, and then a few new ones. It
+// reports whether any rule was allowed a new step.
+func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	admitted := newAdmission(s.alertBudget, *s.alertRules.Load())
-	stepLimit := max(1, min(maxBatchSteps, 2*s.alertBudget/(1+admitted.activeCount)))
-	var due taskSet
+	if err := e.gate.update(ctx, e.published, states); err != nil {
+		return false, err
+	}
+	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
+	stepLimit := max(1, min(maxBatchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
+	var deferred, due taskSet
+	allowed := map[*alertRule]matrix.Steps{}
 	for _, state := range states {
-		if steps := state.listNextSteps(published.Watermark, stepLimit); state.isRestored && steps.Count > 0 {
-			due.addRule(state, sharingKey{state.rule.sharingKey, steps})
-			evaluated = append(evaluated, state)
+		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
+			allowed[state] = steps
+			if !deferred.addDeferredSteps(state, e.gate.lag) {
+				state.lag = e.gate.lag
+			}
 		}
 	}
-	for tasks := due.tasks; len(tasks) > 0; {
-		countRows(ctx, s.engine, published, tasks)
-		batch, remaining := takeBatch(tasks, admitted, s.alertBudget/batchesPerBudget)
-		finished, repeated := runBatch(ctx, s.engine, published, batch)
-		output := s.applyTasks(ctx, finished, admitted, start)
-		syncutil.Signal(s.dispatchRequests)
-		s.enqueueState(output)
-		tasks = append(remaining, repeated...)
+	e.runTaskSet(ctx, deferred, admitted)
+	for _, state := range states {
+		if steps, isAllowed := allowed[state]; isAllowed && state.lag == e.gate.lag {
+			due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)
+		}
 	}
-	return evaluated
+	e.runTaskSet(ctx, due, admitted)
+	e.alertMemory.Set(int64(admitted.activeCount) * alertBytes)
+	return len(allowed) > 0, nil
 }
 
-// listNextSteps returns at most limit steps that are due at watermark.
-func (r *alertRule) listNextSteps(watermark int64, limit int) matrix.Steps {
-	through := watermark - r.rule.QueryOffset.Milliseconds()
-	steps := listSteps(max(r.evaluatedAt, through-maxCatchUpSteps*r.rule.interval, 0), through, r.rule.interval)
-	if r.restoredAt == 0 && r.health.finishedAt.IsZero() {
+// listAllowedSteps returns at most limit due steps, and records what holds the rule, if anything.
+func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
+	steps := state.listDueSteps(e.published.Watermark)
+	through, cause := e.getStepLimit(state)
+	if through >= steps.End() {
+		cause = ""
+	}
+	state.mutex.Lock()
+	state.health.setWaitCause(cause, e.getClock())
+	state.mutex.Unlock()
+	if state.restoredAt == 0 && state.rowCount < 0 {
 		limit = 1 // The limit does not reflect this rule's alerts yet.
 	}
-	steps.Count = min(steps.Count, limit)
+	steps.Count = min(steps.CountThrough(through), limit)
 	return steps
 }
 
+// listDueSteps returns the steps that the rule has yet to evaluate at watermark.
+func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
+	through := watermark - r.rule.QueryOffset.Milliseconds()
+	skippedHistory := min(through-maxHistorySteps*r.rule.interval, r.rule.getHistoryEnd())
+	if len(r.rule.prerequisites) > 0 {
+		skippedHistory = 0 // Rules that wait for each other must agree on their steps.
+	}
+	return listSteps(max(r.evaluatedAt, r.rule.Since, skippedHistory, through-max(maxBacklog, r.rule.interval), 0), through, r.rule.interval)
+}
+
+func (e *evaluator) runTaskSet(ctx context.Context, set taskSet, admitted *admission) {
+	for tasks := set.tasks; len(tasks) > 0; {
+		e.countRows(ctx, tasks)
+		batch, remaining := takeBatch(tasks, admitted, e.alertBudget/batchesPerBudget)
+		finished, repeated := e.runBatch(ctx, batch)
+		output := e.applyTasks(ctx, finished, admitted)
+		syncutil.Signal(e.dispatchRequests)
+		e.enqueueState(output)
+		tasks = append(remaining, repeated...)
+	}
+}
+
 // applyTasks applies the results of tasks to their members, in parallel.
-func (s *Service) applyTasks(ctx context.Context, tasks []*sharedTask, admitted *admission, start time.Time) stateBatch {
+func (e *evaluator) applyTasks(ctx context.Context, tasks []*sharedTask, admitted *admission) stateBatch {
 	outputs := make([]stateBatch, len(tasks))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, shared := range tasks {
 		group.Go(func() error {
-			applied := application{service: s, task: shared, admitted: admitted, templates: s.newExpander(ctx), start: start}
+			applied := application{evaluator: e, task: shared, admitted: admitted, templates: e.newExpander(ctx)}
 			outputs[i] = applied.applyToMembers()
 			return nil
 		})
@@ -102,52 +166,49 @@ func (s *Service) applyTasks(ctx context.Context, tasks []*sharedTask, admitted 
 	return slices.Concat(outputs...)
 }
 
-// updateHealth records the outcome of an evaluation, and logs the first of consecutive failures.
-func (s *Service) updateHealth(evaluated *rule, current *health, start time.Time, err error) {
-	if s.metrics.evaluations.Inc(); err != nil {
-		s.metrics.evaluationFailures.Inc()
-		if current.err == nil {
-			s.logLimiter.Do(func() {
-				s.config.Logger.Warn("A rule evaluation failed", "file", evaluated.File, "line", evaluated.Line, "rule", evaluated.Name, "err", err)
-			})
-		}
+// failRules records an error that keeps the rules from being evaluated at this epoch.
+func (e *evaluator) failRules(states []*alertRule, err error) {
+	e.gate.noteFault()
+	for _, state := range states {
+		state.mutex.Lock()
+		e.updateHealth(state.rule, &state.health, e.start, err)
+		state.mutex.Unlock()
 	}
-	current.update(start, err)
 }
 
-// assignAlertRules returns the states of the alert rules that this node evaluates now.
-// It resolves the alerts of a removed rule, and forgets those of a rule that moved,
-// after it has queued their changes.
-func (s *Service) assignAlertRules(watermark int64) map[string]*alertRule {
-	owners, previous := s.getAssignment(), *s.alertRules.Load()
-	if owners == s.assigned {
-		return previous
-	}
-	owned, isDefined := map[string]*alertRule{}, map[string]bool{}
-	for _, definition := range owners.set.rules {
-		isDefined[definition.id] = true
-		if definition.IsRecording || owners.getOwner(definition) != s.config.Cluster.LocalNode() {
+// assignAlertRules returns the states of the alert rules that this node evaluates now. A retired state is replaced.
+func (e *evaluator) assignAlertRules() map[string]*alertRule {
+	e.checkFence()
+	owners, previous, owned := e.getAssignment(), *e.alertRules.Load(), map[string]*alertRule{}
+	for id, definition := range owners.set.alertsByID {
+		if owners.getOwner(definition) != e.config.Cluster.LocalNode() {
 			continue
 		}
-		state := previous[definition.id]
-		if state == nil {
+		state := previous[id]
+		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)
 		} else if state.rule != definition {
 			state.replaceRule(definition)
 		}
-		owned[definition.id] = state
+		owned[id] = state
 	}
-	s.assigned = owners
-	s.alertRules.Store(&owned)
-	var batch stateBatch
 	for id, state := range previous {
-		if !isDefined[id] {
-			batch = append(batch, ruleOutput{ruleID: id, points: state.resolveAll(watermark)})
-		}
-		if owned[id] == nil {
-			state.dispatch(s.getSenders(), time.Now(), false)
+		if owned[id] != state {
+			state.isRetired.Store(true)
 		}
 	}
-	s.enqueueState(batch)
+	e.alertRules.Store(&owned)
 	return owned
+}
+
+// resolveEndedRules ends the alerts of the rules that a reload has removed.
+func (e *evaluator) resolveEndedRules(states []*alertRule) {
+	var batch stateBatch
+	for _, state := range states {
+		if state.rule.Until != 0 && state.isRestored && (len(state.active) > 0 || state.evaluatedAt < state.restoredAt) {
+			batch = append(batch, state.resolveAll(e.published.Watermark))
+			syncutil.Signal(e.dispatchRequests)
+		}
+	}
+	e.enqueueState(batch)
 }

@@ -41,9 +41,19 @@ type fixture struct {
 	path      string
 	documents sync.Map
 	// isUnavailable makes every summary read fail.
-	isUnavailable atomic.Bool
-	memoryLimit   int64
-	outcomes      map[store.Outcome]int
+	isUnavailable  atomic.Bool
+	memoryLimit    int64
+	externalLabels map[string]string
+	// behind is the result of ListBehind.
+	behind []BehindProducer
+	// isCutOff makes the nodes lose contact with the coordinator.
+	isCutOff atomic.Bool
+	// clock is the time of the nodes in Unix milliseconds. It follows the watermark.
+	clock atomic.Int64
+
+	// storeMutex guards the stores' writes and outcomes.
+	storeMutex sync.Mutex
+	outcomes   map[store.Outcome]int
 
 	alertmanagerURL string
 	received        chan postableAlert
@@ -53,9 +63,10 @@ func newFixture(t *testing.T, ruleFile string) *fixture {
 	f := &fixture{
 		Cluster:     querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
 		memoryLimit: 4 << 30,
-		t:           t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, received: make(chan postableAlert, 1000),
+		t:           t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, received: make(chan postableAlert, 100_000),
 	}
 	f.writeRules(ruleFile)
+	f.clock.Store(startTime)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var alerts []postableAlert
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts))
@@ -75,6 +86,28 @@ func (f *fixture) writeRules(content string) {
 func (f *fixture) LocalNode() topology.NodeID                  { return 1 }
 func (f *fixture) Map() *topology.Map                          { return f.Cluster.Map }
 func (f *fixture) Leader(topology.PartitionID) topology.NodeID { return 1 }
+
+func (f *fixture) ListBehind(context.Context, topology.Published) ([]BehindProducer, error) {
+	return slices.Clone(f.behind), nil
+}
+
+func (f *fixture) GuessEpoch() topology.Published {
+	if f.isCutOff.Load() {
+		return topology.Published{}
+	}
+	return topology.Published{Epoch: topology.Epoch{Number: 1}}
+}
+
+func (f *fixture) Publish(watermark int64) {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	f.Cluster.Publish(watermark)
+	f.clock.Store(max(f.clock.Load(), watermark))
+}
+
+func (f *fixture) advanceClock(duration time.Duration) time.Time {
+	return time.UnixMilli(f.clock.Add(duration.Milliseconds()))
+}
 
 func (f *fixture) WaitEpoch(ctx context.Context, _ int64) (topology.Published, error) {
 	f.Publish(f.Epoch().Watermark)
@@ -101,6 +134,8 @@ func (f *fixture) GetDocument(key string) ([]byte, <-chan struct{}) {
 
 // Append implements Appender.
 func (f *fixture) Append(_ context.Context, samples []ingest.Sample, _ ingest.AppendOptions) error {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
 	for _, sample := range samples {
 		partition := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
 		id, outcome := partition.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)
@@ -136,10 +171,7 @@ func (s switchedSummaries) Read(ctx context.Context, epoch topology.Epoch, reads
 type testNode struct {
 	*Service
 	*fixture
-	queries  *query.Engine
-	recorder recorder
-	// clock is the wall-clock time that the dispatcher sees.
-	clock time.Time
+	queries *query.Engine
 }
 
 func (f *fixture) startNode() *testNode { return f.startNodeWith(f.t.TempDir(), f.path) }
@@ -148,33 +180,51 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 	config := f.NewConfig(0)
 	service, err := New(Config{
 		Patterns: patterns, AlertmanagerURLs: []string{f.alertmanagerURL}, ExternalURL: "http://panedb.test", Directory: directory, MemoryLimit: f.memoryLimit,
-		Cluster: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
+		ExternalLabels: f.externalLabels, Cluster: f, Producers: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, service.Close()) })
 	config.Summaries, config.Views = service.GetCatalog(), service.GetViews()
-	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config), recorder: recorder{service: service}, clock: time.Now()}
+	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config)}
 	service.engine, service.appender = node.queries, f
+	service.getClock = func() time.Time { return f.advanceClock(0) }
+	service.tasks.Go(func() { service.runStateWriter(service.ctx) })
 	service.publishAtStart(f.t.Context())
 	return node
+}
+
+func (f *fixture) getPublished() topology.Published {
+	published, err := f.ReadEpoch(f.t.Context())
+	require.NoError(f.t, err)
+	return published
 }
 
 // advance publishes a watermark, evaluates the rules, and saves their output.
 func (n *testNode) advance(watermark int64) {
 	ctx := n.t.Context()
 	n.Publish(watermark)
-	n.evaluateAlerts(ctx, topology.Published{Epoch: n.Epoch()})
-	for len(n.stateBatches) > 0 {
-		n.saveState(ctx, <-n.stateBatches)
+	// Rules that wait for each other's state need several epochs.
+	sumEvaluationTimes := func() (sum int64) {
+		for _, state := range *n.alertRules.Load() {
+			sum += state.evaluatedAt
+		}
+		return sum
 	}
-	n.recorder.assignRecordings()
-	n.recorder.storeFinalPoints(ctx, topology.Published{Epoch: n.Epoch()})
+	for previous := int64(-1); previous != sumEvaluationTimes(); n.Publish(watermark) {
+		previous = sumEvaluationTimes()
+		n.evaluator.evaluateEpoch(ctx, n.getPublished())
+		for n.queuedBatches.Load() > 0 {
+			n.evaluator.flushState(ctx)
+		}
+	}
+	n.probeRecordings(ctx, n.getPublished())
+	n.storeFinalPoints(ctx, n.getPublished())
 	n.Publish(watermark)
 }
 
-// dispatch returns what the dispatcher sends at n.clock, except the node's own alert.
+// dispatch returns what the dispatcher sends, except the node's own alert.
 func (n *testNode) dispatch() (sent []postableAlert) {
-	n.dispatchAlerts(n.clock)
+	n.dispatchAlerts(n.getClock())
 	n.waitForEmptyQueues()
 	for len(n.received) > 0 {
 		if alert := <-n.received; alert.Labels.Get("alertname") != IncompleteAlertName {
@@ -191,6 +241,14 @@ func (n *testNode) waitForEmptyQueues() {
 	}
 }
 
+// dispatchChanges is dispatch without the resends that are due, as describeSent prints it.
+func (n *testNode) dispatchChanges() []string {
+	for _, state := range *n.alertRules.Load() {
+		state.resendAt = n.getClock().Add(resendInterval)
+	}
+	return describeSent(n.dispatch())
+}
+
 // describeSent prints each alert as its instance, and its start and end in panes after startTime.
 func describeSent(alerts []postableAlert) (lines []string) {
 	for _, alert := range alerts {
@@ -205,9 +263,23 @@ func describeSent(alerts []postableAlert) (lines []string) {
 
 func (n *testNode) listAlerts() (alerts []Alert) {
 	for _, state := range *n.alertRules.Load() {
-		alerts = append(alerts, state.describe(n.newExpander(n.t.Context()), false).Alerts...)
+		alerts = append(alerts, n.describeRule(state).Alerts...)
 	}
 	return alerts
+}
+
+func (n *testNode) describeRule(state *alertRule) Evaluation {
+	return state.describe(n.newExpander(n.t.Context()), false, n.getClock(), "")
+}
+
+// getEvaluation returns what the API says about the rule with a name.
+func (n *testNode) getEvaluation(name string) (evaluation Evaluation) {
+	n.visitHealth(func(definition *rule, current health) {
+		if definition.Name == name {
+			evaluation = current.describe(n.getClock(), n.progress.describeStall(n.getClock()))
+		}
+	})
+	return evaluation
 }
 
 // queryRange returns the printed result of a range query from startTime to the watermark.

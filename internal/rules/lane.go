@@ -16,13 +16,12 @@ type delivery struct {
 	evaluatedAt int64
 	expiresAt   time.Time
 	alerts      []alert
-	// changed is the rule whose queuedChangeCount includes alerts. It is nil for a resend.
-	changed *alertRule
+	state       *alertRule
 }
 
 // newDelivery requires the mutex.
 func (r *alertRule) newDelivery() delivery {
-	return delivery{rule: r.rule, evaluatedAt: r.evaluatedAt, expiresAt: time.Now().Add(alertValidity)}
+	return delivery{state: r, rule: r.rule, evaluatedAt: r.evaluatedAt, expiresAt: time.Now().Add(alertValidity)}
 }
 
 // resend names alerts of one rule. Their state is read when they are sent, so
@@ -62,7 +61,7 @@ func (d *sender) enqueue(state *alertRule, changes []alert, resends []serieskey.
 	for i := range d.lanes {
 		if len(laneChanges[i]) > 0 {
 			added := state.newDelivery()
-			added.alerts, added.changed = laneChanges[i], state
+			added.alerts = laneChanges[i]
 			d.lanes[i].addChanges(added)
 		}
 		if len(laneResends[i]) > 0 {
@@ -82,7 +81,7 @@ func (d *lane) addChanges(added delivery) {
 	if d.isStopped {
 		return
 	}
-	added.changed.queuedChangeCount.Add(int64(len(added.alerts)))
+	added.state.queuedChangeCount.Add(int64(len(added.alerts)))
 	d.countQueued(len(added.alerts))
 	d.changes, d.changeCount = append(d.changes, added), d.changeCount+len(added.alerts)
 	if excess := d.changeCount - 2*d.service.alertBudget/laneCount; excess > 0 {
@@ -108,7 +107,8 @@ func (d *lane) takeChanges(limit int) (taken []delivery) {
 	for len(d.changes) > 0 && limit > 0 {
 		first := d.changes[0]
 		count := min(limit, len(first.alerts))
-		if first.alerts, d.changes[0].alerts = first.alerts[:count], first.alerts[count:]; len(d.changes[0].alerts) == 0 {
+		first.alerts, d.changes[0].alerts = first.alerts[:count], first.alerts[count:]
+		if len(d.changes[0].alerts) == 0 {
 			d.changes[0], d.changes = delivery{}, d.changes[1:]
 		}
 		taken, limit, d.changeCount = append(taken, first), limit-count, d.changeCount-count
@@ -118,7 +118,7 @@ func (d *lane) takeChanges(limit int) (taken []delivery) {
 
 func (d *lane) finishChanges(finished []delivery) {
 	for _, sent := range finished {
-		sent.changed.queuedChangeCount.Add(-int64(len(sent.alerts)))
+		sent.state.queuedChangeCount.Add(-int64(len(sent.alerts)))
 		d.countQueued(-len(sent.alerts))
 	}
 }
@@ -128,7 +128,8 @@ func (d *lane) takeResends(limit int) (taken []resend) {
 	for len(d.resends) > 0 && limit > 0 {
 		first := d.resends[0]
 		count := min(limit, len(first.keys))
-		if first.keys, d.resends[0].keys = first.keys[:count], first.keys[count:]; len(d.resends[0].keys) == 0 {
+		first.keys, d.resends[0].keys = first.keys[:count], first.keys[count:]
+		if len(d.resends[0].keys) == 0 {
 			d.resends[0], d.resends = resend{}, d.resends[1:]
 		}
 		taken, limit = append(taken, first), limit-count

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -26,25 +25,16 @@ type groupLayout struct {
 	Rules                  []yaml.Node
 }
 
-// readLayout refuses what rulefmt would ignore, parse too slowly, or report with
+// readLayout refuses what rulefmt would parse too slowly, or report with
 // no line. It leaves other errors to rulefmt.
 func readLayout(path string, content []byte) (layout fileLayout, err error) {
 	var file struct{ Groups []yaml.Node }
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	if decoder.Decode(&file) != nil {
+	if yaml.Unmarshal(content, &file) != nil {
 		return nil, nil
 	}
 	report := func(line int, cause error) {
 		if cause != nil {
 			err = errors.Join(err, fmt.Errorf("%s:%d: %w", path, line, cause))
-		}
-	}
-	for {
-		var next yaml.Node
-		if decoder.Decode(&next) != nil {
-			break
-		} else if !isNull(*next.Content[0]) {
-			report(next.Line, errors.New("a second YAML document; put all groups in one"))
 		}
 	}
 	lineByName := map[string]int{}

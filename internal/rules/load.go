@@ -27,11 +27,13 @@ const maxFileBytes = 16 << 20
 // Load reads and validates the rule files that match the glob patterns. Each
 // line of an error has the form "file:line: cause". A pattern with a wildcard
 // may match no file.
-func Load(patterns []string) ([]Definition, error) {
+func Load(patterns []string) ([]Definition, error) { return loadFiles(patterns, slog.Default()) }
+
+func loadFiles(patterns []string, logger *slog.Logger) ([]Definition, error) {
 	paths, err := expandPatterns(patterns)
 	var definitions []Definition
 	for _, path := range paths {
-		loaded, fileErr := loadFile(path)
+		loaded, fileErr := loadFile(path, logger)
 		definitions, err = append(definitions, loaded...), errors.Join(err, fileErr)
 	}
 	if err == nil {
@@ -60,7 +62,7 @@ func expandPatterns(patterns []string) (paths []string, err error) {
 	return paths, err
 }
 
-func loadFile(path string) ([]Definition, error) {
+func loadFile(path string, logger *slog.Logger) ([]Definition, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return nil, fmt.Errorf("%s: is a directory; use a pattern such as %s", path, filepath.Join(path, "*.yaml"))
 	} else if err == nil && info.Size() > maxFileBytes {
@@ -74,7 +76,7 @@ func loadFile(path string) ([]Definition, error) {
 	if err != nil {
 		return nil, err
 	}
-	groups, errs := rulefmt.Parse(content, false, model.UTF8Validation, compiler.Parser(), slog.New(slog.DiscardHandler))
+	groups, errs := rulefmt.Parse(content, false, model.UTF8Validation, compiler.Parser(), logger.With("file", path))
 	for i := range errs {
 		errs[i] = layout.locateError(path, errs[i])
 	}

@@ -1,11 +1,13 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,11 +37,8 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		fileHeader + "  - expr: up\n":                                            `rules.yaml:4: .*'record' or 'alert'`,
 		fileHeader + "  - alert: A\n    expr: up\n    labels: {a: '{{ $x }}'}\n": `rules.yaml:4: .*undefined variable`,
 		fileHeader + "  - alert: A\n\texpr: up\n":                                `rules.yaml:[45]: .*tab`,
-		fileHeader + "  - alert: A\n    expr: up[5m]\n":                          `rules.yaml:4: .*range vector`,
 		"```yaml\n" + fileHeader:                                                 `rules.yaml:1: .*backtick`,
-		fileHeader + "---\n" + fileHeader:                                        `rules.yaml:4: a second YAML document`,
 		fileHeader + "  - {alert: A, expr: " + strings.Repeat("1+", 5000) + "1}": `rules.yaml:4: .*nests more than`,
-		fileHeader + "  - {record: a, expr: b}\n  - {record: b, expr: up + a}\n": `rules.yaml:4: recording rules form a cycle: a \(.*:4\) reads b \(.*:5\) reads a`,
 	} {
 		_, err := loadText(t, content)
 		require.ErrorIs(t, err, ErrInvalidRules, content)
@@ -52,7 +51,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 
 func TestFileVariantsLoadAlike(t *testing.T) {
 	clean := fileHeader + "  - alert: A\n    expr: up == 0\n    for: 5m\n"
-	for _, content := range []string{clean, "\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), clean + "---\n", clean + "  -\n"} {
+	for _, content := range []string{clean, "\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), clean + "---\n" + clean, clean + "  -\n"} {
 		definitions, err := loadText(t, content)
 		require.NoError(t, err, content)
 		require.Len(t, definitions, 1)
@@ -96,7 +95,18 @@ func TestWhichFilesBecomeTheRuleSet(t *testing.T) {
 	requireRule("Changed", "a bad file changes nothing")
 
 	f.startNodeWith(firstDirectory)
-	require.Empty(t, first.getRuleSet().rules, "removing --rules removes the rules")
+	requireRule("Changed", "a start without --rules changes nothing")
+
+	pattern := filepath.Join(filepath.Dir(f.path), "*.yaml")
+	require.NoError(t, os.Remove(f.path))
+	require.ErrorContains(t, f.startNodeWith(firstDirectory, pattern).Reload(t.Context()), "groups: []")
+	requireRule("Changed", "missing files change nothing")
+	f.startNodeWith(firstDirectory, pattern, otherPath)
+	requireRule("Changed", "one missing directory of two changes nothing")
+
+	f.writeRules("groups: []")
+	f.startNodeWith(firstDirectory, pattern)
+	require.Empty(t, first.getRuleSet().rules)
 }
 
 func TestOnlyTheRulesOfADeadNodeMove(t *testing.T) {
@@ -105,16 +115,66 @@ func TestOnlyTheRulesOfADeadNodeMove(t *testing.T) {
 	degraded.Nodes[2] = topology.Node{ID: 2}
 	set := &ruleSet{}
 	for metric := range 12 {
-		set.rules = append(set.rules, slices.Repeat([]*rule{{shardKey: fmt.Sprint("metric_", metric)}}, 10*(metric+1))...)
+		set.allRules = append(set.allRules, slices.Repeat([]*rule{{shardKey: fmt.Sprint("metric_", metric)}}, 10*(metric+1))...)
 	}
 	set.shardCosts = set.estimateShardCosts()
 	before, after := newAssignment(set, cluster, nil), newAssignment(set, degraded, nil)
 	countsBefore, countsAfter := map[topology.NodeID]int{}, map[topology.NodeID]int{}
-	for _, assigned := range set.rules {
+	for _, assigned := range set.allRules {
 		require.Equal(t, before.getOwner(assigned) != 2, before.getOwner(assigned) == after.getOwner(assigned))
 		countsBefore[before.getOwner(assigned)]++
 		countsAfter[after.getOwner(assigned)]++
 	}
 	require.InDeltaMapValues(t, map[topology.NodeID]int{1: 260, 2: 260, 3: 260}, countsBefore, 10)
 	require.InDeltaMapValues(t, map[topology.NodeID]int{1: 390, 3: 390}, countsAfter, 30)
+}
+
+func TestDocumentOfVersion1IsRead(t *testing.T) {
+	const ruleFile = "groups: [{name: a, rules: [{record: first, expr: second + 1}, {record: second, expr: load}]}]"
+	f := newFixture(t, ruleFile)
+	f.documents.Store(documentKey, []byte(`{"version":1,"digest":"x","rules":[
+		{"file":"f","line":1,"group":"a","name":"first","isRecording":true,"expression":"second + 1","hiddenNames":[]},
+		{"file":"f","line":1,"group":"a","name":"second","isRecording":true,"expression":"load"},
+		{"file":"f","line":1,"group":"a","name":"High","expression":"first > 1"}]}`))
+	f.write("load", "a", startTime, 1)
+	f.write("load", "a", startTime+pane, 7)
+	node := f.startNode()
+	node.advance(startTime + pane)
+	require.Equal(t, map[string]float64{`{__name__="first", instance="a"}`: 2}, node.queryInstant("first"))
+	require.Equal(t, []string{"a from 1"}, describeSent(node.dispatch()))
+}
+
+// countingMember is a memberView that counts its calls to the coordinator, and publishes an epoch for each wait.
+type countingMember struct {
+	memberView
+	syncCount *int
+	onEpoch   func()
+}
+
+func (m countingMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
+	*m.syncCount++
+	return m.fixture.SyncDocuments(ctx)
+}
+
+func (m countingMember) WaitPublished(ctx context.Context, afterNumber uint64) (topology.Published, error) {
+	if afterNumber > 0 {
+		m.onEpoch()
+	}
+	return m.WaitEpoch(ctx, 0)
+}
+
+func TestOneNodePublishesAtStart(t *testing.T) {
+	f, syncCount := newFixture(t, formatAlertRule("", "")), 0
+	cluster := topology.NewStaticMap(make([]string, 20), 1, 1)
+	// Each node starts while the node after it waits for its turn.
+	var startMember func(id topology.NodeID)
+	startMember = func(id topology.NodeID) {
+		member := countingMember{memberView{f, id, cluster}, &syncCount, sync.OnceFunc(func() { startMember(id - 1) })}
+		service, err := New(Config{Patterns: []string{f.path}, Directory: t.TempDir(), Cluster: member})
+		require.NoError(t, err)
+		service.publishAtStart(t.Context())
+		require.Len(t, service.getRuleSet().rules, 1)
+	}
+	startMember(20)
+	require.Equal(t, 1, syncCount)
 }

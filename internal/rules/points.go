@@ -6,226 +6,190 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
-// pointRequest asks for the points of one recorded name at the times in (after, through].
-type pointRequest struct {
-	recording      *recording
-	after, through int64
-
+// rulePoints is the output of one recording rule over a range of time. It is immutable.
+type rulePoints struct {
 	// series holds the points and stale markers, in label order.
 	series []summary.Series
+	// failures holds the errors by step time. As in Prometheus, a step that fails has
+	// neither points nor stale markers.
+	failures map[int64]error
+}
+
+// pointRequest asks for the points of a rule in (after, through].
+type pointRequest struct {
+	rule *rule
+	// text is the rule's text, or a restriction of it to some series.
+	text           string
+	after, through int64
+
+	rulePoints
 	// err is set if the points could not be determined.
 	err error
-	// ruleErrors holds the last error of each rule. As in Prometheus, a step whose
-	// expression fails has no points.
-	ruleErrors map[*rule]error
 }
 
-// maxChainLength bounds the recording rules that one evaluation passes through.
-const maxChainLength = 100
-
-// chain is the context value of the evaluation of a recording rule.
-type chain struct {
-	// reader is nil if the rule has no HiddenNames.
-	reader *rule
-	length int
-}
-
-func getChain(ctx context.Context) chain {
-	current, _ := ctx.Value(chain{}).(chain)
-	return current
+// listEvaluatedSteps returns the rule's steps in (after, through].
+func (r *rule) listEvaluatedSteps(after, through int64) matrix.Steps {
+	return listSteps(max(after, r.Since), min(through, cmp.Or(r.Until, through)), r.interval)
 }
 
 // computePoints answers the requests at one epoch. The result is a function of
 // the epoch's samples, and the same however a time range is split into requests.
 func (s *Service) computePoints(ctx context.Context, published topology.Published, requests []*pointRequest) {
-	batches, tasksByRequest := map[*rule][]*task{}, make([][]*task, len(requests))
-	for i, request := range requests {
-		for _, member := range request.recording.rules {
-			var reader *rule
-			if len(member.HiddenNames) > 0 {
-				reader = member
-			}
-			// The step before the first decides its stale markers.
-			steps := listSteps(max(request.after-member.interval, member.Since), min(request.through, cmp.Or(member.Until, request.through)), member.interval)
-			added := &task{rule: member, steps: steps}
-			tasksByRequest[i], batches[reader] = append(tasksByRequest[i], added), append(batches[reader], added)
+	current := getScope(ctx)
+	ctx = withScope(ctx, scope{isStrict: current.isStrict, depth: current.depth + 1})
+	var batched []*pointRequest
+	var tasks []*task
+	for _, request := range requests {
+		if request.rule.isSequential {
+			request.rulePoints, request.err = s.newSequence(published, request.through).getPoints(ctx, request.rule, request.after, request.through)
+			continue
+		}
+		// The step before the first decides its stale markers.
+		steps := request.rule.listEvaluatedSteps(request.after-request.rule.interval, request.through)
+		batched, tasks = append(batched, request), append(tasks, new(request.rule.newTask(request.text, steps)))
+	}
+	runTasks(ctx, s.engine, published, tasks...)
+	var extended []*task
+	for i, evaluated := range tasks {
+		// If that step has failed, the last successful one within the lookback decides.
+		if request := batched[i]; len(evaluated.parts) > 0 && isRuleFailure(evaluated.parts[0].Err) {
+			evaluated.steps = request.rule.listEvaluatedSteps(request.after-max(topology.LookbackDelta, request.rule.interval), request.through)
+			extended = append(extended, evaluated)
 		}
 	}
-	for reader, tasks := range batches {
-		runTasks(context.WithValue(ctx, chain{}, chain{reader, getChain(ctx).length + 1}), s.engine, published, tasks)
-	}
-	for i, request := range requests {
-		request.ruleErrors = map[*rule]error{}
-		for _, evaluated := range tasksByRequest[i] {
-			request.series = mergeSeries(request.series, request.convertTask(evaluated))
-		}
+	runTasks(ctx, s.engine, published, extended...)
+	for i, request := range batched {
+		request.rulePoints, request.err = convertTask(request.rule, tasks[i], request.after, request.through)
 	}
 }
 
-// convertTask returns the points of one rule, with a stale marker at the first
-// step at which a series is missing.
-func (r *pointRequest) convertTask(evaluated *task) []summary.Series {
-	definition := evaluated.rule
-	if evaluated.steps.Count == 0 {
-		return nil
-	}
+// convertTask returns the rule's samples in (after, through], given the results of its steps.
+func convertTask(definition *rule, evaluated *task, after, through int64) (points rulePoints, err error) {
 	steps := evaluated.steps
-	steps.Count = min(steps.Count+1, listSteps(steps.Start-1, r.through, steps.Interval).Count) // An ended rule has one more step, with no points.
-	points := matrix.New(steps, nil)
-	rowIndexes := map[string]int{}
-	for _, part := range evaluated.parts {
-		err := part.Err
-		if err == nil {
-			err = copyRecordedRows(definition, part.Matrix, points, rowIndexes)
-		}
-		if err != nil {
-			r.ruleErrors[definition] = err
-			if _, kind := errid.From(err); kind != errid.Execution && kind != errid.Invalid {
-				r.err = err
-			}
+	if steps.Count == 0 {
+		return points, nil
+	}
+	points.failures = map[int64]error{}
+	var results []*matrix.Matrix
+	for _, evaluatedPart := range evaluated.parts {
+		switch {
+		case evaluatedPart.Err == nil:
+			results = append(results, evaluatedPart.Matrix)
+		case isRuleFailure(evaluatedPart.Err):
+			results, points.failures[evaluatedPart.steps.Start] = append(results, matrix.New(evaluatedPart.steps, nil)), evaluatedPart.Err
+		default:
+			return points, evaluatedPart.Err
 		}
 	}
-	return convertRows(points.SortRows(), r.after)
+	if definition.Until != 0 && steps.Time(steps.Count) <= through { // An ended rule has one more step, with no points.
+		steps.Count++
+		results = append(results, matrix.New(steps.Slice(steps.Count-1, steps.Count), nil))
+	}
+	recorded := relabelRows(definition, matrix.Concatenate(steps, results), points.failures)
+	checkLimit(definition.Limit, recorded, points.failures)
+	points.series = convertRows(recorded, after, points.failures)
+	return points, nil
 }
 
-// copyRecordedRows copies result into points, under the rule's name and labels.
-// It leaves a step empty if that step breaks the limit or has equal label sets.
-func copyRecordedRows(definition *rule, result, points *matrix.Matrix, rowIndexes map[string]int) (err error) {
-	offset := points.Steps.CountThrough(result.Steps.Start - 1)
-	counts, isInvalid := make([]int, result.Steps.Count), map[int]bool{}
+// relabelRows returns result under the rule's name and labels, in label order. A step at
+// which two rows get equal labels is added to failures.
+func relabelRows(definition *rule, result *matrix.Matrix, failures map[int64]error) *matrix.Matrix {
+	relabeled := &matrix.Matrix{Steps: result.Steps, Labels: make([]labels.Labels, result.RowCount()), Values: result.Values, Histograms: result.Histograms}
 	builder := labels.NewBuilder(labels.EmptyLabels())
-	var key []byte
 	for row, source := range result.Labels {
 		builder.Reset(source)
-		for name, value := range definition.Labels {
-			builder.Set(name, value)
+		definition.recorded.Labels.Range(func(label labels.Label) { builder.Set(label.Name, label.Value) })
+		relabeled.Labels[row] = builder.Set(model.MetricNameLabel, definition.Name).Labels()
+	}
+	sorted := relabeled.SortRows()
+	var distinctRows []int
+	for row, set := range sorted.Labels {
+		if row == 0 || !labels.Equal(set, sorted.Labels[row-1]) {
+			distinctRows = append(distinctRows, row)
 		}
-		set := builder.Set(model.MetricNameLabel, definition.Name).Labels()
-		key = set.Bytes(key)
-		target, found := rowIndexes[string(key)]
-		if !found {
-			target, rowIndexes[string(key)] = points.RowCount(), points.RowCount()
-			points.AppendRow(set)
-		}
-		for step, value := range result.Row(row) {
-			if !result.HasPoint(row, step) {
-				continue
+	}
+	if len(distinctRows) == sorted.RowCount() {
+		return sorted
+	}
+	merged := sorted.SelectRows(distinctRows)
+	for row, set := range sorted.Labels {
+		next, isDistinct := slices.BinarySearch(distinctRows, row)
+		for step := 0; !isDistinct && step < sorted.Steps.Count; step++ {
+			switch {
+			case !sorted.HasPoint(row, step):
+			case merged.HasPoint(next-1, step):
+				failures[sorted.Steps.Time(step)] = errRuleResult.Errorf("vector contains metrics with the same labelset after applying rule labels: %s", set)
+			case sorted.Histogram(row, step) != nil:
+				merged.SetHistogram(next-1, step, sorted.Histogram(row, step))
+			default:
+				merged.Row(next - 1)[step] = sorted.Row(row)[step]
 			}
-			if counts[step]++; points.HasPoint(target, offset+step) {
-				isInvalid[step], err = true, errRuleResult.Errorf("vector contains metrics with the same labelset after applying rule labels: %s", set)
-			} else if definition.Limit > 0 && counts[step] > definition.Limit {
-				isInvalid[step], err = true, errRuleResult.Errorf("exceeded limit of %d with %d series", definition.Limit, counts[step])
-			}
-			if points.Row(target)[offset+step] = value; result.Histogram(row, step) != nil {
-				points.SetHistogram(target, offset+step, result.Histogram(row, step))
-			}
-		}
-	}
-	for step := range isInvalid {
-		for row := range points.Labels {
-			if points.Row(row)[offset+step] = matrix.Absent; points.Histograms != nil {
-				points.SetHistogram(row, offset+step, nil)
-			}
-		}
-	}
-	return err
-}
-
-// convertRows returns the samples of points after a time. The first missing point
-// after a present one is a sample too: matrix.Absent is the stale marker.
-func convertRows(points *matrix.Matrix, after int64) (converted []summary.Series) {
-	first := points.Steps.CountThrough(after)
-	for row, set := range points.Labels {
-		series := summary.Series{Labels: set, Timestamps: make([]int64, 0, points.Steps.Count-first), Values: make([]float64, 0, points.Steps.Count-first)}
-		for step := first; step < points.Steps.Count; step++ {
-			if points.HasPoint(row, step) || step > 0 && points.HasPoint(row, step-1) {
-				appendSample(&series, points.Steps.Time(step), points.Row(row)[step], points.Histogram(row, step))
-			}
-		}
-		if len(series.Timestamps) > 0 {
-			converted = append(converted, series)
-		}
-	}
-	return converted
-}
-
-func appendSample(series *summary.Series, timestamp int64, value float64, point *histogram.FloatHistogram) {
-	if point != nil {
-		if value = 0; series.Histograms == nil {
-			series.Histograms = make([]*histogram.FloatHistogram, len(series.Timestamps), len(series.Timestamps)+1)
-		}
-	}
-	if series.Histograms != nil {
-		series.Histograms = append(series.Histograms, point)
-	}
-	series.Timestamps, series.Values = append(series.Timestamps, timestamp), append(series.Values, value)
-}
-
-func getHistogram(series summary.Series, index int) *histogram.FloatHistogram {
-	if series.Histograms == nil {
-		return nil
-	}
-	return series.Histograms[index]
-}
-
-// mergeSeries merges two lists in label order, and modifies neither.
-func mergeSeries(first, second []summary.Series) []summary.Series {
-	merged := make([]summary.Series, 0, max(len(first), len(second)))
-	for len(first) > 0 && len(second) > 0 {
-		switch order := labels.Compare(first[0].Labels, second[0].Labels); {
-		case order < 0:
-			merged, first = append(merged, first[0]), first[1:]
-		case order > 0:
-			merged, second = append(merged, second[0]), second[1:]
-		default:
-			merged, first, second = append(merged, mergeSamples(first[0], second[0])), first[1:], second[1:]
-		}
-	}
-	return append(append(merged, first...), second...)
-}
-
-// mergeSamples keeps, at a timestamp that both have, the sample of first unless that is a stale marker.
-func mergeSamples(first, second summary.Series) summary.Series {
-	capacity := len(first.Timestamps) + len(second.Timestamps)
-	merged := summary.Series{Labels: first.Labels, Timestamps: make([]int64, 0, capacity), Values: make([]float64, 0, capacity)}
-	for i, j := 0, 0; i < len(first.Timestamps) || j < len(second.Timestamps); {
-		hasFirst := i < len(first.Timestamps) && (j == len(second.Timestamps) || first.Timestamps[i] <= second.Timestamps[j])
-		hasSecond := j < len(second.Timestamps) && (!hasFirst || first.Timestamps[i] == second.Timestamps[j])
-		source, index := first, i
-		if !hasFirst || hasSecond && getHistogram(first, i) == nil && matrix.IsAbsent(first.Values[i]) {
-			source, index = second, j
-		}
-		if appendSample(&merged, source.Timestamps[index], source.Values[index], getHistogram(source, index)); hasFirst {
-			i++
-		}
-		if hasSecond {
-			j++
 		}
 	}
 	return merged
 }
 
-// filterSeries returns the series that match all matchers of any of the sets, or all if there is no set.
-func filterSeries(series []summary.Series, matcherSets [][]*labels.Matcher) (selected []summary.Series) {
-	for _, candidate := range series {
-		if matchesAny(matcherSets, candidate.Labels.Get) {
-			selected = append(selected, candidate)
+// checkLimit adds the steps with over limit points to failures. A limit of 0 allows any number.
+func checkLimit(limit int, points *matrix.Matrix, failures map[int64]error) {
+	for step := 0; limit > 0 && points.RowCount() > limit && step < points.Steps.Count; step++ {
+		count := 0
+		for row := range points.Labels {
+			if points.HasPoint(row, step) {
+				count++
+			}
+		}
+		if count > limit {
+			failures[points.Steps.Time(step)] = newSeriesLimitError(limit, count)
 		}
 	}
-	return selected
 }
 
-func matchesAny(matcherSets [][]*labels.Matcher, getValue func(name string) string) bool {
-	return len(matcherSets) == 0 || slices.ContainsFunc(matcherSets, func(matchers []*labels.Matcher) bool {
-		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(getValue(m.Name)) })
-	})
+func newSeriesLimitError(limit, count int) error {
+	return errRuleResult.Errorf("exceeded limit of %d with %d series", limit, count)
+}
+
+// convertRows returns the samples of points after a time. The first missing point
+// after a present one is a sample too: matrix.Absent is the stale marker. A series
+// of consecutive floats shares the memory of points.
+func convertRows(points *matrix.Matrix, after int64, failures map[int64]error) []summary.Series {
+	timestamps, first := make([]int64, points.Steps.Count), points.Steps.CountThrough(after)
+	var successfulSteps, sampleSteps []int
+	for step := range timestamps {
+		timestamps[step] = points.Steps.Time(step)
+		if failures[timestamps[step]] == nil {
+			successfulSteps = append(successfulSteps, step)
+		}
+	}
+	converted := make([]summary.Series, 0, points.RowCount())
+	for row, set := range points.Labels {
+		sampleSteps = sampleSteps[:0]
+		hadPoint := false
+		for _, step := range successfulSteps {
+			hasPoint := points.HasPoint(row, step)
+			if step >= first && (hasPoint || hadPoint) {
+				sampleSteps = append(sampleSteps, step)
+			}
+			hadPoint = hasPoint
+		}
+		if len(sampleSteps) == 0 {
+			continue
+		}
+		series, from, to := summary.Series{Labels: set}, sampleSteps[0], sampleSteps[len(sampleSteps)-1]+1
+		if points.Histograms == nil && to-from == len(sampleSteps) {
+			series.Timestamps, series.Values = timestamps[from:to:to], points.Row(row)[from:to:to]
+		} else {
+			for _, step := range sampleSteps {
+				appendSample(&series, timestamps[step], points.Row(row)[step], points.Histogram(row, step))
+			}
+		}
+		converted = append(converted, series)
+	}
+	return converted
 }

@@ -1,188 +1,254 @@
 package rules
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"math"
-	"time"
+	"slices"
+	"sync"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest"
+	"panedb/internal/rules/rewrite"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
 const (
-	// boundaryMetric has a sample at each time through which the points of a recorded
-	// name, its ruleLabel, are stored. The value is an epoch that holds those points:
-	// barriers reach partitions at different moments, so an earlier epoch can hold
-	// this sample without them.
-	boundaryMetric = "panedb_rule_stored"
-	// Final points are stored in units of storeInterval, and at most maxStoreRange
-	// at a time. Both are milliseconds of event time.
-	storeInterval = 60_000
-	maxStoreRange = 600_000
+	// storeInterval is the range, in milliseconds of event time, of the points that are stored
+	// together. It spreads the cost of a series' labels over that many points.
+	storeInterval = 300_000
+	// maxStoreRange bounds that range while a name catches up.
+	maxStoreRange = 3 * storeInterval
+	// storeMemoryDivisor gives the memory of the points of one batch as a fraction of Config.MemoryLimit.
+	storeMemoryDivisor = 64
 )
 
-// ruleHealth is the health of one recording rule.
-type ruleHealth struct {
-	rule   *rule
-	health health
+// ownedRecording is the state of a recorded name on its evaluating node.
+type ownedRecording struct {
+	// boundary is the time through which the name is stored, or 0 if that is not known. Only the recorder uses it.
+	boundary int64
+	// probedThrough is the watermark of the last probe. Only the prober uses it.
+	probedThrough int64
+
+	mutex sync.Mutex
+	// seriesCount is the number of series of the last probe or batch.
+	seriesCount int
+	// ruleHealth holds the outcome of each rule's newest step, by its pointsKey.
+	ruleHealth  map[string]health
+	storeHealth health
 }
 
-// recorder stores the final points of this node's recording rules.
-type recorder struct {
-	service *Service
-	set     *ruleSet
-	owners  *assignment
-	owned   []*recording
-	// boundaries holds the time through which each owned name is stored, once that is known.
-	boundaries map[string]int64
-	// health holds the current rules of the owned names by ID.
-	health map[string]ruleHealth
+// getHealth returns the failure of either the rule or the storing of its name.
+func (o *ownedRecording) getHealth(member *rule) health {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if current := o.ruleHealth[member.pointsKey]; current.err != nil || o.storeHealth.err == nil {
+		return current
+	}
+	return o.storeHealth
+}
+
+// assignedRecording is a recorded name that this node evaluates.
+type assignedRecording struct {
+	*recording
+	*ownedRecording
+}
+
+// assignRecordings returns this node's recorded names, those of one shard together.
+func (s *Service) assignRecordings() (assigned []assignedRecording) {
+	owners := s.getAssignment()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	states := map[string]*ownedRecording{}
+	for _, name := range owners.set.recordedNames {
+		if candidate := owners.set.recordings[name]; owners.getOwner(candidate.rules[0]) == s.config.Cluster.LocalNode() {
+			states[name] = cmp.Or(s.ownedRecordings[name], &ownedRecording{ruleHealth: map[string]health{}})
+			assigned = append(assigned, assignedRecording{candidate, states[name]})
+		}
+	}
+	s.ownedRecordings = states
+	slices.SortStableFunc(assigned, func(a, b assignedRecording) int { return cmp.Compare(a.rules[0].shardKey, b.rules[0].shardKey) })
+	return assigned
+}
+
+// storeRequest asks for the points of a name in (after, through].
+type storeRequest struct {
+	assignedRecording
+	after, through int64
+
+	series []summary.Series
+	// failedAt is the time of the last step that failed, or 0.
+	failedAt int64
+	err      error
 }
 
 func (s *Service) runRecorder(ctx context.Context) {
-	r := recorder{service: s}
-	s.visitEpochs(ctx, func(published topology.Published) {
-		if r.assignRecordings(); published.Watermark != 0 && len(r.owned) > 0 {
-			r.storeFinalPoints(ctx, published)
-		}
-	})
+	s.visitEpochs(ctx, func(published topology.Published) { s.storeFinalPoints(ctx, published) })
 }
 
-func (r *recorder) assignRecordings() {
-	owners := r.service.getAssignment()
-	if owners == r.owners {
+// storeFinalPoints stores one batch of the points that late samples can no longer change.
+func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
+	if published.Watermark == 0 {
 		return
 	}
-	previous, set := *r, owners.set
-	r.set, r.owners, r.owned, r.boundaries, r.health = set, owners, nil, map[string]int64{}, map[string]ruleHealth{}
-	for name, candidate := range set.recordings {
-		if owners.getOwner(candidate.rules[0]) != r.service.config.Cluster.LocalNode() {
-			continue
-		}
-		r.owned = append(r.owned, candidate)
-		if boundary, found := previous.boundaries[name]; found {
-			r.boundaries[name] = boundary
-		}
-		for _, member := range candidate.rules {
-			if member.Until == 0 && set == previous.set {
-				r.health[member.id] = ruleHealth{member, previous.health[member.id].health}
-			} else if member.Until == 0 {
-				r.health[member.id] = ruleHealth{rule: member}
-			}
-		}
-	}
-	r.publishHealth()
-}
-
-func (r *recorder) publishHealth() { r.service.recordingHealth.Store(new(maps.Clone(r.health))) }
-
-func (r *recorder) storeFinalPoints(ctx context.Context, published topology.Published) {
-	start := time.Now()
+	start := s.getClock()
 	evaluationCtx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	if err := r.loadBoundaries(evaluationCtx, published); err != nil {
-		for _, failed := range r.owned {
-			r.updateHealth(&pointRequest{recording: failed, err: err}, start)
+	requests, bytes := s.listStoreRequests(evaluationCtx, published)
+	reservation := s.pointMemory.NewReservation()
+	defer reservation.Close()
+	if err := reservation.Grow(bytes); err != nil {
+		for _, request := range requests {
+			request.err = err
 		}
-		r.publishHealth()
+	}
+	s.computeRecordedSeries(evaluationCtx, published, requests)
+	var boundaries, irregularities []ingest.Sample
+	for _, request := range requests {
+		if request.err == nil {
+			request.err = s.savePoints(ctx, request.series)
+		}
+		request.mutex.Lock()
+		if request.err == nil {
+			request.boundary, request.seriesCount = request.through, len(request.series)
+			boundaries = append(boundaries, newMarker(boundaryMetric, request.name, request.through, 0))
+		}
+		s.updateHealth(request.rules[0], &request.storeHealth, start, request.err)
+		request.mutex.Unlock()
+		if request.failedAt != 0 {
+			irregularities = append(irregularities, newMarker(irregularMetric, request.name, request.failedAt, 1))
+		}
+	}
+	if len(boundaries) > 0 && s.saveSamples(ctx, irregularities) == nil {
+		s.saveBoundaries(ctx, boundaries)
+	}
+}
+
+// listStoreRequests returns the names that are due, the oldest first, as far as their estimated bytes fit one batch.
+func (s *Service) listStoreRequests(ctx context.Context, published topology.Published) (requests []*storeRequest, bytes int64) {
+	assigned, maxBytes := s.assignRecordings(), s.config.MemoryLimit/storeMemoryDivisor
+	slices.SortStableFunc(assigned, func(a, b assignedRecording) int { return cmp.Compare(a.boundary, b.boundary) })
+	for _, owned := range assigned {
+		request := &storeRequest{assignedRecording: owned}
+		if owned.boundary == 0 {
+			s.loadBoundary(ctx, published, request)
+		}
+		if owned.boundary == 0 { // The request writes the name's first marker, or has failed.
+			requests = append(requests, request)
+			continue
+		}
+		request.after = max(owned.boundary, published.GetSettledTime()-maxBacklog)
+		request.through, request.err = s.getFinalTime(ctx, published, owned.recording, request.after)
+		request.through = min(request.through, request.after+maxStoreRange)
+		for request.through > request.after+topology.PaneWidth && request.estimateBytes() > maxBytes {
+			request.through -= (request.through - request.after) / 2
+		}
+		if request.err != nil || request.through > request.after && (bytes == 0 || bytes+request.estimateBytes() <= maxBytes) {
+			requests, bytes = append(requests, request), bytes+request.estimateBytes()
+		}
+	}
+	return requests, bytes
+}
+
+func (r *storeRequest) estimateBytes() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return int64(r.seriesCount) * (seriesBytes + sampleBytes*max(r.through-r.after, 0)/r.rules[0].interval)
+}
+
+// loadBoundary continues from the name's marker. If there is none, it makes request write one at the name's start.
+func (s *Service) loadBoundary(ctx context.Context, published topology.Published, request *storeRequest) {
+	markers := s.markers.Load()
+	if markers == nil || markers.epoch.Number < published.Number {
+		markers, request.err = s.readMarkers(ctx, published)
+	}
+	if request.err != nil {
 		return
 	}
-	due, probes := r.listRequests(published.Watermark)
-	if len(due)+len(probes) == 0 {
-		return
-	}
-	r.service.computePoints(evaluationCtx, published, append(probes, due...))
-	for _, request := range append(probes, due...) {
-		r.updateHealth(request, start)
-	}
-	r.publishHealth()
-	var markers []ingest.Sample
-	for _, request := range due {
-		if request.err == nil && r.savePoints(ctx, request) == nil {
-			name := request.recording.name
-			r.boundaries[name] = request.through
-			markers = append(markers, ingest.Sample{Labels: labels.FromStrings(model.MetricNameLabel, boundaryMetric, ruleLabel, name), Timestamp: request.through})
+	request.boundary = markers.getStoredTime(request.name, math.MaxUint64)
+	start := int64(math.MaxInt64)
+	for i := 0; request.boundary == 0 && request.err == nil && i < len(request.rules); i++ {
+		var since int64
+		since, request.err = s.getBoundary(ctx, published, request.rules[i])
+		start = min(start, since)
+		if request.rules[i].Since == 0 && request.err == nil {
+			request.failedAt = start // The expression may have values before it, and the name has none.
 		}
 	}
-	if len(markers) > 0 {
-		r.saveMarkers(ctx, markers)
-	}
+	request.after, request.through = start, start
 }
 
-// listRequests returns the final points to store next. A name with none, whose
-// rules have no health yet, gets a probe of its newest step instead.
-func (r *recorder) listRequests(watermark int64) (due, probes []*pointRequest) {
-	finalTime := roundDown(topology.GetSettledTime(watermark), storeInterval)
-	for _, owned := range r.owned {
-		since, needsProbe := int64(math.MaxInt64), false
-		for _, member := range owned.rules {
-			since = min(since, member.Since)
-			needsProbe = needsProbe || member.Until == 0 && r.health[member.id].health.finishedAt.IsZero()
-		}
-		after := max(r.boundaries[owned.name], since, finalTime-maxRecordingBacklog)
-		if after < finalTime {
-			due = append(due, &pointRequest{recording: owned, after: after, through: min(finalTime, after+maxStoreRange)})
-		} else if needsProbe {
-			probes = append(probes, &pointRequest{recording: owned, after: watermark, through: watermark})
+// getFinalTime returns the time through which the points of a name are due. Shards are due at different times.
+func (s *Service) getFinalTime(ctx context.Context, published topology.Published, recorded *recording, after int64) (int64, error) {
+	final := published.GetSettledTime()
+	for _, member := range recorded.rules {
+		final = min(final, published.GetSettledTime()-member.lookahead)
+	}
+	phase := roundDown(int64(xxh3.HashString(recorded.rules[0].shardKey)%storeInterval), topology.PaneWidth)
+	final = roundDown(final-phase, storeInterval) + phase
+	if final <= after {
+		return final, nil
+	}
+	saved, err := s.readSavedTimes(ctx, published, recorded.rules, after)
+	if err != nil {
+		return after, err
+	}
+	markers, err := s.getMarkers(ctx, published)
+	if err != nil {
+		return after, err
+	}
+	for _, member := range recorded.rules {
+		// It waits for the alerts that it reads. If it reads long windows of other names, it
+		// also waits for those to be stored, so that the windows stay in the partitions.
+		limit, _ := saved.getLimit(member)
+		if limit < final || !member.isSequential && s.getLastPushedDownStep(member, markers, published) < final && final < after+maxStoreRange {
+			return after, nil
 		}
 	}
-	return due, probes
+	return final, nil
 }
 
-func (r *recorder) updateHealth(request *pointRequest, start time.Time) {
-	for _, member := range request.recording.rules {
-		if current, found := r.health[member.id]; found && member.Until == 0 {
-			err, hasOwnError := request.ruleErrors[member]
-			if !hasOwnError {
-				err = request.err
-			}
-			r.service.updateHealth(member, &current.health, start, err)
-			r.health[member.id] = current
-		}
-	}
+// getLastPushedDownStep returns the time through which a rule's steps need no Views.ReadSamples.
+func (s *Service) getLastPushedDownStep(member *rule, markers *recordingMarkers, published topology.Published) int64 {
+	expansion := s.expandQuery(s.getRuleSet(), member.text, member.tree, listSteps(0, member.interval, member.interval))
+	uses := slices.Clone(expansion.Remaining)
+	uses = slices.DeleteFunc(uses, func(use rewrite.Use) bool { return use.Rule.Name == member.Name || use.MinAge < 0 })
+	return getLastStoredStep(uses, markers, published)
 }
 
-func (r *recorder) loadBoundaries(ctx context.Context, published topology.Published) error {
-	if len(r.boundaries) == len(r.owned) {
-		return nil
-	}
-	stored, err := r.service.readBoundaries(ctx, published, maxRecordingBacklog)
-	for i := 0; err == nil && i < len(r.owned); i++ {
-		name := r.owned[i].name
-		r.boundaries[name] = max(r.boundaries[name], stored[name])
-	}
-	return err
-}
-
-// readBoundaries returns, by recorded name, the time through which the epoch
-// holds its points. It omits those more than maxAge before the final time.
-func (s *Service) readBoundaries(ctx context.Context, published topology.Published, maxAge int64) (map[string]int64, error) {
-	markers, err := s.readSeries(ctx, published, boundaryMetric, topology.GetSettledTime(published.Watermark)-maxAge)
-	boundaries := map[string]int64{}
-	for _, series := range markers {
-		for i, epochNumber := range series.Values {
-			if epochNumber <= float64(published.Number) {
-				boundaries[series.Labels.Get(ruleLabel)] = series.Timestamps[i]
-			}
+// computeRecordedSeries answers the requests that have no error yet.
+func (s *Service) computeRecordedSeries(ctx context.Context, published topology.Published, requests []*storeRequest) {
+	var ruleRequests []*pointRequest
+	var parents []*storeRequest
+	for _, request := range requests {
+		for i := 0; request.err == nil && request.through > request.after && i < len(request.rules); i++ {
+			member := request.rules[i]
+			ruleRequests, parents = append(ruleRequests, &pointRequest{rule: member, text: member.text, after: request.after, through: request.through}), append(parents, request)
 		}
 	}
-	return boundaries, err
+	s.computePoints(ctx, published, ruleRequests)
+	for i, computed := range ruleRequests {
+		request := parents[i]
+		request.series, request.err = mergeSeries(request.series, computed.series), cmp.Or(request.err, computed.err)
+		for time := range computed.failures {
+			request.failedAt = max(request.failedAt, time)
+		}
+	}
 }
 
 // savePoints may repeat the writes of an earlier evaluator. Final points are
 // deterministic, so the store discards those as duplicates.
-func (r *recorder) savePoints(ctx context.Context, request *pointRequest) error {
+func (s *Service) savePoints(ctx context.Context, points []summary.Series) error {
 	var samples []ingest.Sample
-	for i, series := range request.series {
+	for i, series := range points {
 		for index, timestamp := range series.Timestamps {
 			samples = append(samples, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
 		}
-		if len(samples) >= maxConcurrentWrites*appendBatchSize || i == len(request.series)-1 {
-			if err := r.service.saveSamples(ctx, samples); err != nil {
+		if len(samples) >= maxConcurrentWrites*appendBatchSize || i == len(points)-1 {
+			if err := s.saveSamples(ctx, samples); err != nil {
 				return err
 			}
 			samples = samples[:0]
@@ -191,16 +257,43 @@ func (r *recorder) savePoints(ctx context.Context, request *pointRequest) error 
 	return nil
 }
 
-// saveMarkers may fail without harm: views compute more until the next markers.
-func (r *recorder) saveMarkers(ctx context.Context, markers []ingest.Sample) {
+// saveBoundaries may fail without harm: views compute more until the next markers.
+func (s *Service) saveBoundaries(ctx context.Context, markers []ingest.Sample) {
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	published, err := r.service.config.Cluster.WaitEpoch(ctx, 0)
+	published, err := s.config.Cluster.WaitEpoch(ctx, 0)
 	if err != nil {
 		return
 	}
 	for i := range markers {
 		markers[i].Value = float64(published.Number)
 	}
-	_ = r.service.saveSamples(ctx, markers)
+	_ = s.saveSamples(ctx, markers)
+}
+
+// VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch
+// sees and the store lacks. The calls for one series are in time order.
+func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Published, visit func([]summary.Series) error) error {
+	set := s.getRuleSet()
+	for i := 0; published.Watermark != 0 && i < len(set.recordedNames); i++ {
+		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{newNameMatcher(set.recordedNames[i])}}, MaxTime: published.Watermark}
+		for _, member := range set.recordings[set.recordedNames[i]].rules {
+			boundary, err := s.getBoundary(ctx, published, member)
+			if err != nil {
+				return err
+			}
+			selection.MaxTime = min(selection.MaxTime, boundary)
+		}
+		for selection.MaxTime < published.Watermark {
+			selection.MinTime, selection.MaxTime = selection.MaxTime+1, selection.MaxTime+maxStoreRange
+			points, err := s.readUnstoredPoints(ctx, published, set, selection)
+			if err == nil && len(points) > 0 {
+				err = visit(points)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/store"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -22,6 +24,8 @@ const recordingRules = `groups:
 - name: a
   rules:
   - {record: "chain:sum", expr: "sum(host:high)"}
+- name: b
+  rules:
   - {record: "host:high", expr: load > 4}
   - {record: shared, expr: load < 3}
   - {record: shared, expr: load > 6}
@@ -33,7 +37,6 @@ func TestRecordedSeriesEqualTheirExpressions(t *testing.T) {
 	for seed := range uint64(3) {
 		f, random := newFixture(t, recordingRules), rand.New(rand.NewPCG(seed, 0))
 		node, late := f.startNode(), map[int64][]func(){}
-		node.recorder.assignRecordings()
 		for step := range int64(130) {
 			for host := range 4 {
 				value, arrival := float64(random.IntN(10)), step
@@ -62,14 +65,14 @@ func TestRecordedSeriesEqualTheirExpressions(t *testing.T) {
 				}
 			}
 		}
-		for range maxRecordingBacklog / maxStoreRange {
+		for range 3 {
 			node.advance(f.Epoch().Watermark)
 		}
 		require.Zero(t, f.outcomes[store.Conflict])
 		require.Zero(t, f.outcomes[store.Duplicate], "each point is written once")
-		stored, err := node.readSeries(t.Context(), topology.Published{Epoch: f.Epoch()}, "chain:sum", 0)
+		stored, err := node.readSeries(t.Context(), f.getPublished(), 0, newNameMatcher("chain:sum"))
 		require.NoError(t, err)
-		require.InDelta(t, topology.GetSettledTime(f.Epoch().Watermark)-storeInterval/2, stored[0].Timestamps[len(stored[0].Timestamps)-1], storeInterval/2+float64(pane))
+		require.InDelta(t, f.getPublished().GetSettledTime()-storeInterval/2, stored[0].Timestamps[len(stored[0].Timestamps)-1], storeInterval/2+float64(pane))
 		require.Equal(t, node.queryRange(`sum(load > 4)`), node.queryRange(`chain:sum + 0`))
 	}
 }
@@ -82,9 +85,9 @@ func TestBoundaryWaitsForTheEpochOfItsPoints(t *testing.T) {
 	f.Cluster.Append(marker, startTime-pane, float64(f.Epoch().Number+2))
 	for _, expected := range []int64{0, startTime - pane} {
 		f.Publish(startTime)
-		boundaries, err := node.getRecentBoundaries(t.Context(), topology.Published{Epoch: f.Epoch()})
+		markers, err := node.getMarkers(t.Context(), f.getPublished())
 		require.NoError(t, err)
-		require.Equal(t, expected, boundaries["shared"])
+		require.Equal(t, expected, markers.getStoredTime("shared", f.Epoch().Number))
 	}
 }
 
@@ -145,7 +148,7 @@ func TestReloadKeepsThePointsOfRulesThatReadEachOther(t *testing.T) {
 }
 
 func TestAlertReadsARecordedSeries(t *testing.T) {
-	f := newFixture(t, recordingRules+"  - {alert: High, expr: 'chain:sum > 10'}\n")
+	f := newFixture(t, recordingRules+"- {name: c, rules: [{alert: High, expr: 'chain:sum > 10'}]}\n")
 	node := f.startNode()
 	f.write("load", "a", startTime, 5)
 	f.write("load", "b", startTime, 6)
@@ -153,15 +156,90 @@ func TestAlertReadsARecordedSeries(t *testing.T) {
 	require.Equal(t, "1.1e+01", node.listAlerts()[0].Value)
 }
 
-func TestWildcardSelectorInARuleIsNoCycle(t *testing.T) {
-	f := newFixture(t, `groups: [{name: a, rules: [{record: series, expr: 'count({__name__=~"[lsd].*"})'}, {record: double, expr: load * 2}]}]`)
-	f.Publish(startTime - pane)
+func TestStoredPointsOfANegativeOffsetIncludeLateSamples(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: ahead, expr: sum(load offset -5m)}, {record: further, expr: ahead offset -5m}]}]`)
 	node := f.startNode()
-	for step := range int64(60) {
-		f.write("load", "a", startTime+step*pane, 5)
+	for step := range int64(160) {
+		f.write("load", "a", startTime+step*pane, 1)
+		if step >= 39 {
+			f.write("load", "late", startTime+(step-39)*pane, 100)
+		}
 		node.advance(startTime + step*pane)
 	}
-	require.Equal(t, node.queryRange("vector(2)"), node.queryRange("sum(series)"))
+	for _, name := range []string{"ahead", "further"} {
+		stored, err := node.readSeries(t.Context(), f.getPublished(), startTime, newNameMatcher(name))
+		require.NoError(t, err)
+		require.Greater(t, len(stored[0].Values), 50)
+		require.Equal(t, []float64{101}, slices.Compact(stored[0].Values), name)
+	}
+}
+
+// longLateness is a fixture whose lateness window is two hours.
+type longLateness struct{ *fixture }
+
+func (l longLateness) GuessEpoch() topology.Published {
+	return topology.Published{Epoch: l.Epoch(), Lateness: 7200_000}
+}
+func (l longLateness) ReadEpoch(context.Context) (topology.Published, error) {
+	return l.GuessEpoch(), nil
+}
+
+func TestPointsAreStoredOnlyAfterALongLatenessWindow(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`)
+	node, config := f.startNode(), f.NewConfig(0)
+	config.Summaries, config.Views, config.Epochs = node.GetCatalog(), node.GetViews(), longLateness{f}
+	node.queries = query.NewEngine(config)
+	for step := int64(0); step <= 1200; step += 10 {
+		f.write("load", "a", startTime+step*pane, 1)
+		if step >= 470 {
+			f.AppendWithFlags(labels.FromStrings("__name__", "load", "instance", "late"), startTime+(step-470)*pane, 100, store.BypassLateness)
+		}
+		f.Publish(startTime + step*pane)
+		node.storeFinalPoints(t.Context(), longLateness{f}.GuessEpoch())
+	}
+	stored, err := node.readSeries(t.Context(), f.getPublished(), startTime, newNameMatcher("r"))
+	require.NoError(t, err)
+	require.InDelta(t, 710, len(stored[0].Values), 10)
+	require.Equal(t, []float64{101}, slices.Compact(stored[0].Values))
+	require.Equal(t, node.queryRange("sum(load)"), node.queryRange("sum(r)"))
+	require.Equal(t, node.queryRange("sum_over_time(sum(load)[3h:15s])"), node.queryRange("sum_over_time(r[3h])"))
+}
+
+func TestStoredAndUnstoredPointsAreAllPoints(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`)
+	node := f.startNode()
+	var expected []float64
+	for step := range int64(100) {
+		f.write("load", "a", startTime+step*pane, float64(step))
+		node.advance(startTime + step*pane)
+		expected = append(expected, float64(step))
+	}
+	stored, err := node.readSeries(t.Context(), f.getPublished(), 0, newNameMatcher("r"))
+	require.NoError(t, err)
+	require.NoError(t, node.VisitUnstoredPoints(t.Context(), f.getPublished(), func(points []summary.Series) error {
+		stored[0].Values = append(stored[0].Values, points[0].Values...)
+		return nil
+	}))
+	require.Equal(t, expected, stored[0].Values)
+}
+
+func TestSeriesThatAClientWritesUnderARecordedNameAreSelected(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	for step := range int64(80) {
+		f.write("load", "a", startTime+step*pane, 1)
+		f.write("r", "client", startTime+step*pane, 10)
+		node.advance(startTime + step*pane)
+	}
+	require.Equal(t, node.queryRange("vector(11)"), node.queryRange("sum(r)"))
+}
+
+func TestRuleThatIsNoVectorLoadsAndFails(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'load[5m]', labels: {a: b}}, {alert: Text, expr: '"text"'}]}]`).startNode()
+	node.advance(startTime)
+	require.Contains(t, node.getEvaluation("r").LastError, "range vector")
+	require.Contains(t, node.getEvaluation("Text").LastError, "string")
+	require.Empty(t, node.queryInstant(`r{instance="a"}`))
 }
 
 func TestFailedStepHasNoPoints(t *testing.T) {
@@ -172,7 +250,8 @@ func TestFailedStepHasNoPoints(t *testing.T) {
 	f.write("load", "b", startTime+2*pane, matrix.Absent)
 	f.Publish(startTime + 3*pane)
 	for _, name := range []string{"r", "joined"} {
-		require.Equal(t, node.queryRange("count(load) == 1"), node.queryRange("sum("+name+")"))
+		require.Equal(t, node.queryRange("count(load) == 1"), node.queryRange("sum(count_over_time("+name+"[15s]))"))
+		require.Equal(t, node.queryRange("vector(1)"), node.queryRange("sum("+name+")"), "a failed step writes no stale marker")
 	}
 }
 

@@ -5,19 +5,23 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
+	"math/bits"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
-	"panedb/internal/syncutil"
+	"panedb/internal/retry"
 )
 
 const (
-	digestFileName      = "rules-digest"
-	publishTimeout      = 30 * time.Second
-	publishDelayPerNode = 20 * time.Millisecond
+	digestFileName = "rules-digest"
+	publishTimeout = 30 * time.Second
+	// epochsPerTurn is the number of epochs after which twice as many nodes try to publish their rules.
+	epochsPerTurn = 2
 )
+
+var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time.Second}
 
 // installedRuleSet is the decoded form of one version of the document.
 type installedRuleSet struct {
@@ -59,12 +63,15 @@ func (s *Service) getRuleSet() *ruleSet {
 func (s *Service) Reload(ctx context.Context) error {
 	s.reloadMutex.Lock()
 	defer s.reloadMutex.Unlock()
-	definitions, err := Load(s.config.Patterns)
-	if err == nil && len(s.config.Patterns) == 0 {
+	definitions, err := loadFiles(s.config.Patterns, s.config.Logger)
+	switch {
+	case err != nil:
+	case len(s.config.Patterns) == 0:
 		err = ErrInvalidRules.Errorf("this node has no --rules; reload a node that has the rule files")
-	}
-	if err == nil {
-		err = s.publish(ctx, newDocument(definitions, s.config.AlertmanagerURLs), func(document) bool { return true })
+	case len(listUnmatchedPatterns(s.config.Patterns)) == len(s.config.Patterns) && len(s.getRuleSet().rules) > 0:
+		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove all rules, load a file that holds \"groups: []\"", s.config.Patterns)
+	default:
+		err = s.publish(ctx, newDocument(definitions, s.config), func(*ruleSet) bool { return true })
 	}
 	if err != nil {
 		s.metrics.reloadSuccessful.Set(0)
@@ -86,65 +93,106 @@ func (s *Service) runReloads(ctx context.Context, reloads <-chan os.Signal) {
 	}
 }
 
+// listUnmatchedPatterns returns the patterns that match no file.
+func listUnmatchedPatterns(patterns []string) []string {
+	return slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool {
+		matches, _ := filepath.Glob(pattern) // Loading has reported a malformed pattern.
+		return len(matches) > 0
+	})
+}
+
+// lacksFiles reports whether this node has no rule file at all, or none for a pattern that rules of current came from.
+func (s *Service) lacksFiles(current *ruleSet) bool {
+	unmatched := listUnmatchedPatterns(s.config.Patterns)
+	return len(unmatched) == len(s.config.Patterns) || slices.ContainsFunc(unmatched, func(pattern string) bool {
+		return slices.ContainsFunc(current.rules, func(member *rule) bool {
+			isMatch, _ := filepath.Match(filepath.Clean(pattern), filepath.Clean(member.File))
+			return isMatch
+		})
+	})
+}
+
 // publishAtStart replaces the rule set if the cluster has none, or if this
 // node's files have changed since it last loaded them. So neither a restart nor
-// a new node with old files undoes a reload on another node.
+// a new node with old files undoes a reload on another node. Missing files remove no rule.
 func (s *Service) publishAtStart(ctx context.Context) {
-	loaded := newDocument(s.startDefinitions, s.config.AlertmanagerURLs)
-	// Nodes that start together would each commit the same document.
-	if !syncutil.Sleep(ctx, rand.N(time.Duration(1+len(s.config.Cluster.Map().Nodes))*publishDelayPerNode)) {
+	if _, err := os.Stat(s.getDigestPath()); err != nil && len(s.config.Patterns) == 0 {
+		_ = os.WriteFile(s.getDigestPath(), nil, 0o600) // It makes a later start with --rules a change. A reload does so too.
+	}
+	if len(s.config.Patterns) == 0 {
 		return
 	}
-	for {
-		if s.reloadMutex.Lock(); s.hasLoaded {
-			s.reloadMutex.Unlock()
-			return
-		}
-		lastDigest, readErr := os.ReadFile(filepath.Join(s.config.Directory, digestFileName))
-		err := s.publish(ctx, loaded, func(current document) bool {
-			hasChanged := readErr == nil && string(lastDigest) != s.getFilesDigest(loaded)
-			return hasChanged || current.Version == 0 && len(s.config.Patterns) > 0
-		})
-		s.reloadMutex.Unlock()
-		if err == nil || ctx.Err() != nil {
-			return
-		}
-		s.logLimiter.Do(func() { s.config.Logger.Warn("Publishing the rules failed; retrying", "err", err) })
-		syncutil.Sleep(ctx, retryInterval) // The next attempt tests ctx.
-	}
-}
-
-// getFilesDigest is empty on a node without --rules.
-func (s *Service) getFilesDigest(loaded document) string {
-	if len(s.config.Patterns) == 0 {
-		return ""
-	}
-	return loaded.Digest
-}
-
-// publish requires reloadMutex. It makes loaded the rule set if shouldReplace accepts the current one.
-func (s *Service) publish(ctx context.Context, loaded document, shouldReplace func(current document) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
-	defer cancel()
-	published, err := s.config.Cluster.SyncDocuments(ctx)
+	published, err := s.config.Cluster.WaitPublished(ctx, 0)
 	if err != nil {
-		return err
+		return
+	} else if s.lacksFiles(s.getRuleSet()) {
+		s.config.Logger.Warn("No file matches --rules, so the cluster's rule set stays", "patterns", listUnmatchedPatterns(s.config.Patterns))
+		return
 	}
-	switch current := s.getRuleSet(); {
-	case current.Digest == loaded.Digest:
-	case shouldReplace(current.document):
-		ruleCount := len(loaded.Rules)
-		if err := loaded.succeed(current, published.Watermark); err != nil {
+	loaded := newDocument(s.startDefinitions, s.config)
+	lastDigest, readErr := os.ReadFile(s.getDigestPath())
+	shouldReplace := func(current *ruleSet) bool {
+		return current.Digest != loaded.Digest && (current.Version == 0 || readErr == nil && string(lastDigest) != loaded.Digest)
+	}
+	// Turns are counted in epochs, so that no further node calls a coordinator that is in trouble.
+	for delay := epochsPerTurn * bits.Len(s.countPrecedingNodes()); delay > 0 && err == nil && shouldReplace(s.getRuleSet()); delay-- {
+		published, err = s.config.Cluster.WaitPublished(ctx, published.Number)
+	}
+	_ = publishRetryPolicy.Run(ctx, func() (err error) { // It fails only when ctx ends.
+		s.reloadMutex.Lock()
+		defer s.reloadMutex.Unlock()
+		if !s.hasLoaded {
+			err = s.publish(ctx, loaded, shouldReplace)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("Publishing the rules failed; retrying", "err", err)
+		}
+		return err
+	})
+}
+
+// countPrecedingNodes returns the number of live nodes with a lower ID than this one.
+func (s *Service) countPrecedingNodes() (count uint) {
+	for id, node := range s.config.Cluster.Map().Nodes {
+		if node.Alive && id < s.config.Cluster.LocalNode() {
+			count++
+		}
+	}
+	return count
+}
+
+// publish requires reloadMutex. It makes loaded the rule set if shouldReplace accepts
+// the current one, and calls the coordinator only if it accepts this node's copy.
+func (s *Service) publish(ctx context.Context, loaded document, shouldReplace func(current *ruleSet) bool) error {
+	if current := s.getRuleSet(); shouldReplace(current) {
+		if err := s.replaceRuleSet(ctx, loaded, shouldReplace); err != nil {
 			return err
 		}
-		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
-		if err := s.config.Cluster.PutDocument(ctx, documentKey, encoded); err != nil {
-			return fmt.Errorf("replicate the rule set: %w", err)
-		}
-		s.config.Logger.Info("Loaded the cluster's rules", "rules", ruleCount, "patterns", s.config.Patterns)
-	case len(s.config.Patterns) > 0:
+	} else if current.Digest != loaded.Digest {
 		s.config.Logger.Warn("This node's rule files differ from the cluster's rule set, which stays; reload this node to replace it")
 	}
 	s.hasLoaded = true
-	return os.WriteFile(filepath.Join(s.config.Directory, digestFileName), []byte(s.getFilesDigest(loaded)), 0o600)
+	return os.WriteFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)
 }
+
+func (s *Service) replaceRuleSet(ctx context.Context, loaded document, shouldReplace func(current *ruleSet) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	published, err := s.config.Cluster.SyncDocuments(ctx)
+	current, ruleCount := s.getRuleSet(), len(loaded.Rules)
+	if err != nil || current.Digest == loaded.Digest || !shouldReplace(current) {
+		return err
+	}
+	loaded.Rules = slices.Clone(loaded.Rules)
+	if err := loaded.prepareToReplace(current, published.Watermark, s.getClock()); err != nil {
+		return err
+	}
+	encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
+	if err := s.config.Cluster.PutDocument(ctx, documentKey, encoded); err != nil {
+		return fmt.Errorf("replicate the rule set: %w", err)
+	}
+	s.config.Logger.Info("Loaded the cluster's rules", "rules", ruleCount, "patterns", s.config.Patterns)
+	return nil
+}
+
+func (s *Service) getDigestPath() string { return filepath.Join(s.config.Directory, digestFileName) }

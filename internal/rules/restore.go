@@ -4,67 +4,66 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/matrix"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/serieskey"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
 const (
-	// maxStateAge is the age, in milliseconds of event time, up to which saved state is restored.
-	maxStateAge = 3600_000
+	// recentStateAge is the age, in milliseconds of event time, within which saved state is
+	// looked for first. Only the rules that have none are looked for within maxBacklog.
+	recentStateAge = 600_000
 	// maxRestoreBytes bounds one read of the saved state of several rules.
 	maxRestoreBytes = 256 << 20
 )
 
-// restoreAlertRules reads the saved state of the rules that are new on this
-// node. It returns the epoch to evaluate, which is at least published.
-func (s *Service) restoreAlertRules(ctx context.Context, published topology.Published, states []*alertRule) topology.Published {
+// restoreAlertRules reads the saved state of the rules that are new on this node.
+func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) {
 	pending := slices.DeleteFunc(slices.Clone(states), func(state *alertRule) bool { return state.isRestored })
 	if len(pending) == 0 {
-		return published
+		return
 	}
-	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	// This epoch holds everything that the previous evaluator saved.
-	current, err := s.config.Cluster.WaitEpoch(ctx, published.Watermark)
-	if err != nil {
-		s.failRestore(pending, start, err)
-		return published
+	firstWatermark := e.published.Watermark
+	if err := e.waitForSavedState(ctx); err != nil {
+		e.failRules(pending, err)
+		return
 	}
+	e.checkFence()
+	var started stateBatch
 	for size := len(pending); len(pending) > 0; {
 		chunk := pending[:min(size, len(pending))]
-		saved, err := s.readSavedState(ctx, current, chunk)
+		saved, err := e.readSavedState(ctx, e.published, chunk)
 		if errors.Is(err, summary.ErrMemoryLimit) && len(chunk) > 1 {
 			size = (len(chunk) + 3) / 4
 			continue
 		}
-		if pending = pending[len(chunk):]; err != nil {
-			s.failRestore(chunk, start, err)
+		pending = pending[len(chunk):]
+		if err != nil {
+			e.failRules(chunk, err)
 			continue
 		}
 		for _, state := range chunk {
-			state.restore(saved[state.rule.id], current.Watermark)
+			if saved[state.rule.id] != nil {
+				state.restore(saved[state.rule.id], e.getClock())
+				e.gate.noteFault()
+			} else {
+				started = append(started, state.start(firstWatermark))
+			}
 		}
 	}
-	return current
-}
-
-func (s *Service) failRestore(states []*alertRule, start time.Time, err error) {
-	for _, state := range states {
-		state.mutex.Lock()
-		s.updateHealth(state.rule, &state.health, start, err)
-		state.mutex.Unlock()
-	}
+	e.enqueueState(started)
 }
 
 // savedState is what a rule's previous evaluator left in the store.
@@ -73,27 +72,51 @@ type savedState struct {
 	alerts                        []summary.Series
 }
 
-func (s *Service) readSavedState(ctx context.Context, published topology.Published, states []*alertRule) (map[string]*savedState, error) {
+// readEvaluationMarkers returns, by ID and without alerts, the state of the rules whose last step at or before after is saved.
+func (s *Service) readEvaluationMarkers(ctx context.Context, published topology.Published, definitions []*rule, after int64) (map[string]*savedState, error) {
+	saved, intervals := map[string]*savedState{}, map[string]int64{}
+	if len(definitions) == 0 {
+		return saved, nil
+	}
 	var maxDelay int64
-	ids, intervals := make([]string, len(states)), map[string]int64{}
-	for i, state := range states {
-		ids[i], intervals[state.rule.id] = state.rule.id, state.rule.interval
-		maxDelay = max(maxDelay, state.rule.interval+state.rule.QueryOffset.Milliseconds())
+	for _, definition := range definitions {
+		intervals[definition.id], maxDelay = definition.interval, max(maxDelay, definition.interval+definition.QueryOffset.Milliseconds())
 	}
-	matcher := labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(ids, "|"))
-	markers, err := s.readSeries(ctx, published, evaluatedMetric, published.Watermark-maxStateAge-maxDelay, matcher)
-	if err != nil || len(markers) == 0 {
-		return nil, err
-	}
-	saved, oldest := map[string]*savedState{}, int64(math.MaxInt64)
+	ids := rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, slices.Collect(maps.Keys(intervals)))
+	markers, err := s.readSeries(ctx, published, after-maxDelay, newNameMatcher(evaluatedMetric), ids)
 	for _, marker := range markers {
 		if id, last := marker.Labels.Get(ruleLabel), len(marker.Timestamps)-1; last >= 0 {
-			stepCount := min(max(int64(marker.Values[last]), 1), maxUndeliveredSteps)
+			stepCount := min(max(int64(marker.Values[last]), 1), alertValidity.Milliseconds()/intervals[id]+1)
 			saved[id] = &savedState{evaluatedAt: marker.Timestamps[last], deliveredThrough: marker.Timestamps[last] - stepCount*intervals[id]}
-			oldest = min(oldest, saved[id].deliveredThrough)
 		}
 	}
-	selection := newSelection(published, stateMetric, oldest-2*stateRefreshInterval, matcher)
+	return saved, err
+}
+
+func (s *Service) readSavedState(ctx context.Context, published topology.Published, states []*alertRule) (map[string]*savedState, error) {
+	saved := map[string]*savedState{}
+	for _, age := range []int64{recentStateAge, maxBacklog} {
+		var missing []*rule
+		for _, state := range states {
+			if saved[state.rule.id] == nil {
+				missing = append(missing, state.rule)
+			}
+		}
+		found, err := s.readEvaluationMarkers(ctx, published, missing, published.Watermark-age)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(saved, found)
+	}
+	if len(saved) == 0 {
+		return nil, nil
+	}
+	oldest := int64(math.MaxInt64)
+	for _, state := range saved {
+		oldest = min(oldest, state.deliveredThrough)
+	}
+	ids := rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, slices.Collect(maps.Keys(saved)))
+	selection := newSelection(published, oldest-2*stateRefreshInterval, newNameMatcher(stateMetric), ids)
 	if len(states) > 1 {
 		selection.MaxBytes = maxRestoreBytes
 	}
@@ -106,76 +129,91 @@ func (s *Service) readSavedState(ctx context.Context, published topology.Publish
 	return saved, err
 }
 
-// newSelection selects the stored samples of a metric from minTime on.
-func newSelection(published topology.Published, metric string, minTime int64, matchers ...*labels.Matcher) summary.Selection {
-	matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric))
-	return summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: minTime, MaxTime: published.Watermark, IsForRules: true}
+func newNameMatcher(metric string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)
 }
 
-func (s *Service) readSeries(ctx context.Context, published topology.Published, metric string, minTime int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
-	return s.config.Summaries.ReadSamples(ctx, published.Epoch, newSelection(published, metric, minTime, matchers...))
+// newSelection selects stored samples from a time on.
+func newSelection(published topology.Published, from int64, matchers ...*labels.Matcher) summary.Selection {
+	return summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: from, MaxTime: published.Watermark, IsForRules: true}
 }
 
-// restore applies saved. A rule with no saved state starts far enough in
-// the past to recompute its timers from the samples.
-func (r *alertRule) restore(saved *savedState, watermark int64) {
+func (s *Service) readSeries(ctx context.Context, published topology.Published, from int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
+	return s.config.Summaries.ReadSamples(ctx, published.Epoch, newSelection(published, from, matchers...))
+}
+
+// start begins a rule that has no saved state: at its load or, if the cluster had no
+// watermark then, at firstWatermark. The output saves that time for the next evaluator.
+func (r *alertRule) start(firstWatermark int64) ruleOutput {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isRestored = true
-	if saved == nil {
-		history := min((r.rule.For + r.rule.KeepFiringFor + r.rule.Interval).Milliseconds(), (maxCatchUpSteps-1)*r.rule.interval)
-		if r.rule.For+r.rule.KeepFiringFor == 0 {
-			history = 0
-		}
-		r.evaluatedAt = roundDown(watermark-r.rule.QueryOffset.Milliseconds(), r.rule.interval) - history - 1
-		return
-	}
-	r.restoredAt, r.deliveredThrough, r.evaluatedAt = saved.evaluatedAt, saved.deliveredThrough, saved.deliveredThrough-r.rule.interval
-	r.resendAt = time.Now().Add(maxFailureDuration)
+	r.startedAt = max(cmp.Or(r.rule.Since, firstWatermark-r.rule.QueryOffset.Milliseconds()-1), firstWatermark-r.rule.QueryOffset.Milliseconds()-maxBacklog)
+	r.isRestored, r.evaluatedAt, r.deliveredThrough = true, r.startedAt, r.startedAt
+	return r.newOutput(nil)
+}
+
+// restore continues from the state that the previous evaluator has saved.
+func (r *alertRule) restore(saved *savedState, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRestored, r.startedAt = true, r.rule.Since
+	r.restoredAt, r.deliveredThrough, r.evaluatedAt = saved.evaluatedAt, saved.deliveredThrough, saved.evaluatedAt
+	r.resendAt = now.Add(maxFailureDuration)
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, series := range saved.alerts {
 		builder.Reset(series.Labels)
 		r.restoreAlert(newAlertWithLabels(builder.Del(model.MetricNameLabel, ruleLabel).Labels()), series)
 	}
 	if len(r.active)+len(r.changes) > 0 {
-		r.evaluatedAt -= r.rule.KeepFiringFor.Milliseconds()
+		r.evaluatedAt = saved.deliveredThrough - r.rule.interval - r.rule.KeepFiringFor.Milliseconds()
 	}
 }
 
 // restoreAlert replays the samples of stateMetric of one alert. It queues the changes
 // that the previous evaluator may not have delivered, and keeps the alert if it is active.
 func (r *alertRule) restoreAlert(restored *alert, series summary.Series) {
+	// The alert stayed pending, whatever its age, at the steps before heldUntil.
+	var heldUntil int64
+	getState := func(stepTime int64) alertState {
+		if stepTime < heldUntil {
+			return statePending
+		}
+		return r.rule.getActiveState(restored.activeAt, stepTime)
+	}
 	queueStart := func(lastStep int64) {
-		restored.state = r.rule.getActiveState(restored.activeAt, lastStep)
-		if restored.state == stateFiring && r.rule.getActiveState(restored.activeAt, r.deliveredThrough) != stateFiring {
+		restored.state, restored.firedAt = getState(lastStep), r.rule.getFiringTime(restored.activeAt)
+		if restored.state == stateFiring && getState(r.deliveredThrough) != stateFiring {
 			r.changes = append(r.changes, *restored)
 		}
 	}
 	count, _ := slices.BinarySearch(series.Timestamps, r.restoredAt+1)
-	for i, activeSince := range series.Values[:count] {
-		if !matrix.IsAbsent(activeSince) {
-			restored.activeAt = int64(activeSince) * 1000
+	for i, value := range series.Values[:count] {
+		heldUntil = min(heldUntil, series.Timestamps[i])
+		if value < 0 {
+			heldUntil = math.MaxInt64
+		}
+		if !matrix.IsAbsent(value) {
+			restored.activeAt, restored.savedValue = int64(math.Round(math.Abs(value)*1000)), value
 			continue
 		}
 		if endAt := series.Timestamps[i]; restored.activeAt != 0 && endAt > r.deliveredThrough {
-			if queueStart(endAt - r.rule.interval); restored.state == stateFiring {
+			queueStart(roundDown(endAt-1, r.rule.interval))
+			if restored.state == stateFiring {
 				r.changes = append(r.changes, restored.endAt(endAt))
 			}
 		}
 		restored.activeAt = 0
 	}
 	if restored.activeAt != 0 && series.Timestamps[count-1] >= r.restoredAt-2*stateRefreshInterval {
-		restored.seenAt = r.restoredAt
+		restored.seenAt, restored.appliedAt = r.restoredAt, r.restoredAt
 		queueStart(r.restoredAt)
-		r.active[restored.key] = restored
+		restored.savedState, r.active[restored.key] = restored.state, restored
 	}
 }
 
 // restoreValues replays a step of the previous evaluator. It gives the restored
-// alerts their samples, for the annotations, and their keep_firing_for timers.
+// alerts their samples, for the annotations, and their keep_firing_for timers. It requires the mutex.
 func (r *alertRule) restoreValues(stepTime int64, observations []observation) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for _, current := range r.active {
 		if current.keepFiringSince == 0 && stepTime > current.activeAt {
 			current.keepFiringSince = stepTime

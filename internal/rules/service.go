@@ -3,17 +3,18 @@
 // # Contract
 //
 // The cluster has one rule set, a replicated document. Each rule is assigned to
-// one live node, by the metric that it reads. Two nodes may evaluate a rule at
-// once while their maps differ; that repeats writes and notifications, which are
-// idempotent.
+// one live node, by the metric that it reads. A node that may have lost a rule stops
+// sending its alerts. Two nodes can still evaluate one step; that repeats writes and
+// notifications, which are idempotent.
 //
 // A node evaluates its alert rules together after each pane close, in event time,
-// and applies the steps in order. It saves their state as series, from which the
-// next evaluator continues. An evaluation that fails changes no state. Each start
-// and end of firing reaches Alertmanager at least once, in order for one alert.
+// and applies each step once, in order, when its samples are complete enough. It saves
+// their state as series, from which the next evaluator continues. An evaluation that
+// fails changes no state. Each start and end of firing reaches Alertmanager at least
+// once, in order for one alert.
 //
 // A recorded point is computed on demand while late samples can change it, and
-// stored when they no longer can. Both ways use one function, so they agree.
+// stored when they no longer can. Both give the same value.
 package rules
 
 import (
@@ -28,19 +29,22 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"panedb/internal/compiler"
+	"panedb/internal/budget"
 	"panedb/internal/ingest"
 	"panedb/internal/query"
 	"panedb/internal/rpc"
-	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // Cluster is the part of the coordinator that a Service uses.
 type Cluster interface {
 	topology.View
+	// GuessEpoch returns an epoch whose number is 0 if the node has not heard from a coordinator lately.
+	GuessEpoch() topology.Published
 	// WaitEpoch returns an epoch opened after the call, with at least minWatermark.
 	WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error)
 	// WaitPublished returns an epoch above afterNumber. It fails only when the node stops.
@@ -69,13 +73,17 @@ type Config struct {
 	AlertmanagerURLs []string
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
+	// ExternalLabels become part of the rule set that this node loads (--external-label).
+	ExternalLabels map[string]string
 	// Directory holds the digest of the rules that this node loaded last.
 	Directory string
 
 	// MemoryLimit is the node's --memory-limit, which bounds its active alerts.
 	MemoryLimit int64
+	Budget      *budget.Budget
 
 	Cluster    Cluster
+	Producers  Producers
 	Transport  *rpc.Transport
 	Summaries  query.Summaries
 	Logger     *slog.Logger
@@ -85,6 +93,7 @@ type Config struct {
 // Service runs on every node. It is safe for concurrent use.
 type Service struct {
 	config      Config
+	getClock    func() time.Time
 	alertBudget int // the active alerts that fit Config.MemoryLimit
 	engine      Engine
 	appender    Appender
@@ -106,9 +115,9 @@ type Service struct {
 	installMutex sync.Mutex
 
 	// alertRules holds this node's alert rules by ID. Each map is immutable.
-	alertRules atomic.Pointer[map[string]*alertRule]
-	// assigned, which only the evaluator uses, produced alertRules.
-	assigned         *assignment
+	alertRules       atomic.Pointer[map[string]*alertRule]
+	evaluator        evaluator
+	fence            fence
 	progress         progress
 	incomplete       *alertRule
 	dispatchRequests chan struct{}
@@ -116,17 +125,22 @@ type Service struct {
 	stateSaved       chan struct{}
 	isDroppingState  bool // only the evaluator uses it
 	queuedPoints     atomic.Int64
+	queuedBatches    atomic.Int64
 
-	// recordingHealth holds this node's recording rules by ID. Each map is immutable.
-	recordingHealth atomic.Pointer[map[string]ruleHealth]
-	viewCache       *compiler.Cache[viewKey, []summary.Series]
-	boundaryCache   *compiler.Cache[topology.Epoch, map[string]int64]
+	markers atomic.Pointer[recordingMarkers]
+	// markerReads lets one query at a time read the markers.
+	markerReads              *semaphore.Weighted
+	viewCache                *budget.Cache[viewKey, rulePoints]
+	rewriteCache             *budget.Cache[rewriteKey, *parsedQuery]
+	startCache               *budget.Cache[startKey, int64]
+	alertMemory, pointMemory *budget.Account
 
 	// mutex guards the fields below. Each map is immutable.
-	mutex      sync.Mutex
-	senders    map[string]*sender
-	sendersKey string
-	assignment *assignment
+	mutex           sync.Mutex
+	senders         map[string]*sender
+	sendersKey      string
+	assignment      *assignment
+	ownedRecordings map[string]*ownedRecording
 }
 
 type externalURL struct {
@@ -137,7 +151,7 @@ type externalURL struct {
 // New loads this node's rule files and returns a Service that is not started.
 func New(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	definitions, err := Load(config.Patterns)
+	definitions, err := loadFiles(config.Patterns, config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -154,11 +168,15 @@ func New(config Config) (*Service, error) {
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		stateSaved: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
-		viewCache:     compiler.NewCache[viewKey, []summary.Series](viewCacheBytes),
-		boundaryCache: compiler.NewCache[topology.Epoch, map[string]int64](boundaryCacheBytes),
+		getClock: time.Now, markerReads: semaphore.NewWeighted(1),
+		viewCache:    budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
+		rewriteCache: budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
+		startCache:   budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
+		alertMemory:  config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 	}
-	s.recordingHealth.Store(&map[string]ruleHealth{})
-	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.evaluator = evaluator{Service: s, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
+	s.incomplete.isRestored = true
+	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
 	s.alertRules.Store(&map[string]*alertRule{})
 	s.installed.Store(&installedRuleSet{set: &ruleSet{}})
 	s.progress.advancedAt = time.Now()
@@ -172,7 +190,7 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.engine, s.appender = engine, appender
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
-	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runRecorder, s.runSplitter} {
+	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runFence, s.runRecorder, s.runProber, s.runSplitter} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
 }
@@ -198,7 +216,7 @@ func (s *Service) visitEpochs(ctx context.Context, visit func(topology.Published
 }
 
 func (s *Service) newExpander(ctx context.Context) *expander {
-	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL}
+	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL, externalLabels: s.getRuleSet().ExternalLabels}
 }
 
 // visitHealth calls visit for each rule that this node evaluates.
@@ -209,7 +227,16 @@ func (s *Service) visitHealth(visit func(*rule, health)) {
 		state.mutex.Unlock()
 		visit(definition, current)
 	}
-	for _, current := range *s.recordingHealth.Load() {
-		visit(current.rule, current.health)
+	s.mutex.Lock()
+	owned := s.ownedRecordings
+	s.mutex.Unlock()
+	for _, member := range s.getRuleSet().rules {
+		if state := owned[member.Name]; state != nil && member.IsRecording {
+			visit(member, state.getHealth(member))
+		}
 	}
+}
+
+func withReservedCapacity(ctx context.Context) context.Context {
+	return work.WithOrigin(ctx, work.Origin{IsReserved: true})
 }

@@ -78,7 +78,8 @@ func (s *Service) updateSplits(ctx context.Context, now time.Time) {
 		encoded, _ := json.Marshal(next) // An integer and the present time always marshal.
 		putContext, cancel := context.WithTimeout(ctx, publishTimeout)
 		err := s.config.Cluster.PutDocument(putContext, splitDocumentPrefix+part.shardKey, encoded)
-		if cancel(); err == nil && next.PartCount != current.PartCount { // The next check repeats a failed write.
+		cancel()
+		if err == nil && next.PartCount != current.PartCount { // The next check repeats a failed write.
 			s.config.Logger.Info("Changed the number of nodes that evaluate the rules of a metric", "metric", part.shardKey, "alerts", alertCount, "parts", next.PartCount)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
+	"panedb/internal/retry"
 	"panedb/internal/syncutil"
 )
 
@@ -21,7 +22,8 @@ const (
 	alertsMetric    = "ALERTS"
 	forStateMetric  = "ALERTS_FOR_STATE"
 	alertStateLabel = "alertstate"
-	// stateMetric is forStateMetric with ruleLabel, which tells rules of one name apart.
+	// stateMetric is forStateMetric with ruleLabel, which tells rules of one name apart. It is in
+	// event time, and negative while the alert is pending only because its steps are deferred.
 	stateMetric = "panedb_alert_active_since_seconds"
 	// evaluatedMetric has a sample at a rule's last evaluation whose state is saved. Its value
 	// is the number of steps, through that one, whose changes Alertmanager may not have.
@@ -39,27 +41,38 @@ const (
 	// appendBatchSize is the number of samples, or of state points, in one write.
 	appendBatchSize     = 20_000
 	maxConcurrentWrites = 4
-	retryInterval       = time.Second
+	// maxFlushWait is how long the evaluator waits for its queued state before it reads saved state.
+	maxFlushWait = 5 * time.Second
 )
+
+// retryPolicy applies to writes and to notifications.
+var retryPolicy = retry.Policy{MinDelay: 250 * time.Millisecond, MaxDelay: 2 * time.Second}
 
 // statePoint is the state of one alert at one step. It becomes up to four samples.
 type statePoint struct {
 	alertLabels
-	time, activeAt  int64
+	time int64
+	// value is that of stateMetric.
+	value           float64
 	previous, state alertState
-	savesActiveAt   bool
+	savesValue      bool
 }
 
-func newStatePoint(current *alert, previous alertState, stepTime int64, isRefresh bool) statePoint {
-	return statePoint{
-		alertLabels: current.alertLabels, time: stepTime, activeAt: current.activeAt, previous: previous, state: current.state,
-		savesActiveAt: isRefresh || previous == stateInactive || current.state == stateInactive,
+func (r *alertRule) newStatePoint(current *alert, stepTime int64, isRefresh bool) statePoint {
+	point := statePoint{alertLabels: current.alertLabels, time: stepTime, value: float64(current.activeAt) / 1000, previous: current.savedState, state: current.state}
+	if current.state == stateInactive {
+		point.value = matrix.Absent
+	} else if current.state < r.rule.getActiveState(current.activeAt, stepTime) {
+		point.value = -point.value
 	}
+	point.savesValue = isRefresh || point.value != current.savedValue
+	return point
 }
 
-func (p statePoint) appendSamples(samples []ingest.Sample, builder *labels.Builder, ruleID string) []ingest.Sample {
+func (p statePoint) appendSamples(samples []ingest.Sample, builder *labels.Builder, definition *rule) []ingest.Sample {
 	addSample := func(metric, name, value string, point float64) {
-		if p.load(builder).Set(model.MetricNameLabel, metric); name != "" {
+		p.load(builder).Set(model.MetricNameLabel, metric)
+		if name != "" {
 			builder.Set(name, value)
 		}
 		samples = append(samples, ingest.Sample{Labels: builder.Labels(), Timestamp: p.time, Value: point})
@@ -70,21 +83,27 @@ func (p statePoint) appendSamples(samples []ingest.Sample, builder *labels.Build
 	activeSince := matrix.Absent
 	if p.state != stateInactive {
 		addSample(alertsMetric, alertStateLabel, p.state.String(), 1)
-		activeSince = math.Floor(float64(p.activeAt) / 1000)
+		activeSince = math.Floor(math.Abs(p.value) + definition.QueryOffset.Seconds())
 	}
-	if p.savesActiveAt {
+	if p.savesValue {
 		addSample(forStateMetric, "", "", activeSince)
-		addSample(stateMetric, ruleLabel, ruleID, activeSince)
+		addSample(stateMetric, ruleLabel, definition.id, p.value)
 	}
 	return samples
 }
 
 // ruleOutput is the state of one rule at the steps of one evaluation.
 type ruleOutput struct {
-	ruleID string
+	rule   *rule
 	points []statePoint
-	// appliedAt is the time of the marker, or 0 for none, and undeliveredSteps is its value.
-	appliedAt, undeliveredSteps int64
+	// evaluatedAt is the time of the marker, and undeliveredSteps is its value.
+	evaluatedAt, undeliveredSteps int64
+}
+
+// newOutput requires the mutex.
+func (r *alertRule) newOutput(points []statePoint) ruleOutput {
+	undelivered := min(r.evaluatedAt-r.deliveredThrough, alertValidity.Milliseconds())
+	return ruleOutput{r.rule, points, r.evaluatedAt, (undelivered-1)/r.rule.interval + 1}
 }
 
 // stateBatch is the output of one evaluation. Its markers are saved after all
@@ -103,10 +122,12 @@ func (s *Service) getMaxQueuedPoints() int64 { return 4 * int64(s.alertBudget) }
 
 // enqueueState waits for room, which slows a catch-up to the speed of writes. If
 // writes are stuck it drops batches without waiting, so that alerts stay on time.
-func (s *Service) enqueueState(batch stateBatch) {
+func (e *evaluator) enqueueState(batch stateBatch) {
 	if len(batch) == 0 {
 		return
 	}
+	s := e.Service
+	e.hasNewState = true
 	count, timeout := batch.countPoints(), time.After(maxQueueWait)
 	for queued := s.queuedPoints.Load(); len(s.stateBatches) == maxQueuedBatches || queued > 0 && queued+count > s.getMaxQueuedPoints(); queued = s.queuedPoints.Load() {
 		if s.isDroppingState {
@@ -123,7 +144,20 @@ func (s *Service) enqueueState(batch stateBatch) {
 	}
 	s.isDroppingState = false
 	s.queuedPoints.Add(count)
+	s.queuedBatches.Add(1)
 	s.stateBatches <- batch // The evaluator is the only sender, so there is room.
+}
+
+// flushState waits for the queued state to be saved, at most maxFlushWait.
+func (e *evaluator) flushState(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxFlushWait)
+	defer cancel()
+	for e.queuedBatches.Load() > 0 && ctx.Err() == nil {
+		select {
+		case <-e.stateSaved:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // dropState makes the next step of each rule save all its alerts, since a marker will vouch for them.
@@ -131,7 +165,7 @@ func (s *Service) dropState(batch stateBatch) {
 	s.metrics.droppedSamples.Add(float64(batch.countPoints()))
 	s.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", batch.countPoints())
 	for _, output := range batch {
-		if state := (*s.alertRules.Load())[output.ruleID]; state != nil {
+		if state := (*s.alertRules.Load())[output.rule.id]; state != nil {
 			state.refreshedAt = 0
 		}
 	}
@@ -158,6 +192,7 @@ func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 		_ = s.saveSamples(ctx, batch.buildMarkers()) // It fails only when ctx ends.
 	}
 	s.queuedPoints.Add(-batch.countPoints())
+	s.queuedBatches.Add(-1)
 	syncutil.Signal(s.stateSaved)
 }
 
@@ -170,7 +205,7 @@ func (b stateBatch) splitPoints(size int) (chunks []stateBatch) {
 				chunks, room = append(chunks, nil), size
 			}
 			count, last := min(room, len(points)), &chunks[len(chunks)-1]
-			*last = append(*last, ruleOutput{ruleID: output.ruleID, points: points[:count]})
+			*last = append(*last, ruleOutput{rule: output.rule, points: points[:count]})
 			points, room = points[count:], room-count
 		}
 	}
@@ -181,7 +216,7 @@ func (b stateBatch) buildSamples() []ingest.Sample {
 	samples, builder := make([]ingest.Sample, 0, b.countPoints()), labels.NewBuilder(labels.EmptyLabels())
 	for _, output := range b {
 		for _, point := range output.points {
-			samples = point.appendSamples(samples, builder, output.ruleID)
+			samples = point.appendSamples(samples, builder, output.rule)
 		}
 	}
 	return samples
@@ -189,10 +224,7 @@ func (b stateBatch) buildSamples() []ingest.Sample {
 
 func (b stateBatch) buildMarkers() (markers []ingest.Sample) {
 	for _, output := range b {
-		if output.appliedAt != 0 {
-			set := labels.FromStrings(model.MetricNameLabel, evaluatedMetric, ruleLabel, output.ruleID)
-			markers = append(markers, ingest.Sample{Labels: set, Timestamp: output.appliedAt, Value: float64(output.undeliveredSteps)})
-		}
+		markers = append(markers, newMarker(evaluatedMetric, output.rule.id, output.evaluatedAt, float64(output.undeliveredSteps)))
 	}
 	return markers
 }
@@ -208,18 +240,13 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample) erro
 }
 
 func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error {
-	for {
+	return retryPolicy.Run(ctx, func() error {
 		err := s.appender.Append(ctx, samples, ingest.AppendOptions{Recorded: true})
-		if err == nil {
-			return nil
-		}
 		if _, kind := errid.From(err); kind == errid.Invalid {
 			s.metrics.refusedWrites.Inc()
 			s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
 			return nil
 		}
-		if !syncutil.Sleep(ctx, retryInterval) {
-			return ctx.Err()
-		}
-	}
+		return err
+	})
 }

@@ -44,6 +44,8 @@ type Evaluation struct {
 	LastError      string    `json:"lastError,omitempty"`
 	EvaluationTime float64   `json:"evaluationTime"`
 	LastEvaluation time.Time `json:"lastEvaluation"`
+	// IsStateUnknown reports that the rule's alerts could not be read.
+	IsStateUnknown bool `json:"stateUnknown,omitempty"`
 }
 
 // RuleStatus is a rule in the format of the Prometheus API, with its evaluating node.
@@ -124,7 +126,7 @@ func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
 	alerts := []Alert{}
 	for _, group := range s.ListRules(ctx, Filter{Type: "alert"}) {
 		for _, status := range group.Rules {
-			if status.Health == "unknown" && status.LastError != "" {
+			if status.IsStateUnknown {
 				return nil, ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)
 			}
 			alerts = append(alerts, status.Alerts...)
@@ -167,7 +169,7 @@ func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids 
 				err = json.Unmarshal(encoded, &reply)
 			}
 			for i := 0; err != nil && i < len(nodeIDs); i++ {
-				reply[nodeIDs[i]] = Evaluation{LastError: fmt.Sprintf("node %d does not answer: %v", node, err)}
+				reply[nodeIDs[i]] = Evaluation{IsStateUnknown: true, LastError: fmt.Sprintf("node %d does not answer: %v", node, err)}
 			}
 		})
 	}
@@ -180,43 +182,38 @@ func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, err
 	if err := json.Unmarshal(encoded, &request); err != nil {
 		return nil, err
 	}
-	templates, owned := s.newExpander(ctx), *s.alertRules.Load()
-	reply := statusReply{IncompleteAlertName: s.incomplete.describe(templates, request.ExcludeAlerts)}
+	templates, owned, now := s.newExpander(ctx), *s.alertRules.Load(), s.getClock()
+	reply, stall := statusReply{IncompleteAlertName: s.incomplete.describe(templates, request.ExcludeAlerts, now, "")}, s.progress.describeStall(now)
+	recordingHealth := map[string]health{}
+	s.visitHealth(func(definition *rule, current health) { recordingHealth[definition.id] = current })
 	for _, id := range request.IDs {
 		if state := owned[id]; state != nil {
-			reply[id] = state.describe(templates, request.ExcludeAlerts)
-		} else if recorded, found := (*s.recordingHealth.Load())[id]; found {
-			reply[id] = recorded.health.describe()
+			reply[id] = state.describe(templates, request.ExcludeAlerts, now, stall)
+		} else if current, found := recordingHealth[id]; found {
+			reply[id] = current.describe(now, stall)
 		} else {
-			reply[id] = Evaluation{LastError: "its node has not taken the rule over yet"}
+			reply[id] = Evaluation{IsStateUnknown: true, LastError: "its node has not taken the rule over yet"}
 		}
 	}
 	return json.Marshal(reply)
 }
 
-func (h health) describe() Evaluation {
-	evaluation := Evaluation{Health: "ok", EvaluationTime: h.duration.Seconds(), LastEvaluation: h.finishedAt.UTC()}
-	if h.err != nil {
-		evaluation.Health, evaluation.LastError = "err", h.err.Error()
-	} else if h.finishedAt.IsZero() {
-		evaluation.Health = "unknown"
-	}
-	return evaluation
-}
-
-func (r *alertRule) describe(templates *expander, excludeAlerts bool) Evaluation {
+func (r *alertRule) describe(templates *expander, excludeAlerts bool, now time.Time, stall string) Evaluation {
 	r.mutex.Lock()
-	evaluation, definition, evaluatedAt, state := r.health.describe(), r.rule, r.evaluatedAt, stateInactive
+	evaluation, definition, evaluatedAt, state := r.health.describe(now, stall), r.rule, r.evaluatedAt, stateInactive
 	var alerts []alert
 	for _, current := range r.active {
-		if state = max(state, current.state); !excludeAlerts {
+		state = max(state, current.state)
+		if !excludeAlerts && current.state != stateInactive {
 			alerts = append(alerts, *current)
-		} else if state == stateFiring {
+		} else if excludeAlerts && state == stateFiring {
 			break
 		}
 	}
 	if !r.isRestored && r.health.err != nil {
-		evaluation.Health = "unknown"
+		evaluation.Health, evaluation.IsStateUnknown = "unknown", true
+	} else if r.isRetired.Load() {
+		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, "the rule waits, because its node has lost contact with the coordinator"
 	}
 	r.mutex.Unlock()
 	evaluation.State = state.String()
@@ -225,10 +222,10 @@ func (r *alertRule) describe(templates *expander, excludeAlerts bool) Evaluation
 		current := &alerts[i]
 		described := Alert{
 			Labels: current.load(builder).Labels(), Annotations: annotations, State: current.state.String(),
-			ActiveAt: time.UnixMilli(current.activeAt).UTC(), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
+			ActiveAt: definition.getReportedTime(current.activeAt), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
 		}
 		if current.keepFiringSince != 0 {
-			described.KeepFiringSince = time.UnixMilli(current.keepFiringSince).UTC()
+			described.KeepFiringSince = definition.getReportedTime(current.keepFiringSince)
 		}
 		evaluation.Alerts = append(evaluation.Alerts, described)
 	}

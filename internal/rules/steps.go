@@ -12,12 +12,18 @@ import (
 // errRuleResult reports a result that a rule cannot use.
 var errRuleResult = errid.Define("invalid-rule-result", errid.Execution)
 
-// task is the evaluation of one rule's expression at some steps.
+// task is the evaluation of one expression at some steps.
 type task struct {
-	rule  *rule
+	text  string
 	steps matrix.Steps
+	// needsSingleSteps asks for one query per step.
+	needsSingleSteps bool
 	// parts cover steps, in order.
 	parts []part
+}
+
+func (r *rule) newTask(text string, steps matrix.Steps) task {
+	return task{text: text, steps: steps, needsSingleSteps: r.dependsOnRange}
 }
 
 // part is the result of consecutive steps, or their error.
@@ -26,11 +32,49 @@ type part struct {
 	query.BatchResult
 }
 
+// getError returns the first error of the task's parts.
+func (t *task) getError() error {
+	for _, evaluated := range t.parts {
+		if evaluated.Err != nil {
+			return evaluated.Err
+		}
+	}
+	return nil
+}
+
+// visitPoints calls visit for each float point of the parts that succeeded.
+func (t *task) visitPoints(visit func(result *matrix.Matrix, row int, time int64, value float64)) {
+	for _, evaluated := range t.parts {
+		for row := 0; evaluated.Err == nil && row < evaluated.Matrix.RowCount(); row++ {
+			for step, value := range evaluated.Matrix.Row(row) {
+				if !matrix.IsAbsent(value) {
+					visit(evaluated.Matrix, row, evaluated.steps.Time(step), value)
+				}
+			}
+		}
+	}
+}
+
+// getMaxCount returns the largest value of a task whose text is a count.
+func (t *task) getMaxCount() (count int) {
+	t.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, value float64) { count = max(count, int(value)) })
+	return count
+}
+
 // listSteps returns the multiples of interval in (after, through].
 func listSteps(after, through, interval int64) matrix.Steps {
 	first, last := roundDown(after, interval)+interval, roundDown(through, interval)
 	return matrix.Steps{Start: first, Interval: interval, Count: int(max(0, (last-first)/interval+1))}
 }
+
+// listLookbackSteps returns the fewest steps, ending at through, whose lookback windows cover (after, through].
+func listLookbackSteps(after, through int64) matrix.Steps {
+	count := max(through-after-1, 0)/topology.LookbackDelta + 1
+	return matrix.Steps{Start: through - (count-1)*topology.LookbackDelta, Interval: topology.LookbackDelta, Count: int(count)}
+}
+
+// roundDown returns the greatest multiple of interval that is at most time.
+func roundDown(time, interval int64) int64 { return time - (time%interval+interval)%interval }
 
 // isTransient reports whether the same evaluation may succeed at a later epoch.
 func isTransient(err error) bool {
@@ -41,11 +85,21 @@ func isTransient(err error) bool {
 	return kind == errid.Unavailable || kind == errid.Timeout || kind == errid.Canceled
 }
 
-// runTasks evaluates all tasks as one batch. A range that fails for good is
+// isRuleFailure reports whether err follows from the expression and the samples alone.
+func isRuleFailure(err error) bool {
+	if err == nil {
+		return false
+	}
+	_, kind := errid.From(err)
+	return kind == errid.Execution || kind == errid.Invalid
+}
+
+// runTasks evaluates all tasks as one batch. A range that fails permanently is
 // halved and evaluated again, so that an error at one step spares the others.
-func runTasks(ctx context.Context, engine Engine, published topology.Published, tasks []*task) {
+func runTasks(ctx context.Context, engine Engine, published topology.Published, tasks ...*task) {
 	for _, pending := range tasks {
-		if pending.parts = nil; pending.steps.Count > 0 {
+		pending.parts = nil
+		if pending.steps.Count > 0 {
 			pending.parts = []part{{steps: pending.steps}}
 		}
 	}
@@ -53,20 +107,37 @@ func runTasks(ctx context.Context, engine Engine, published topology.Published, 
 		var queries []query.BatchQuery
 		var targets []*part
 		for _, pending := range tasks {
-			pending.parts = splitParts(pending.parts, pending.rule.dependsOnRange)
+			pending.parts = splitParts(pending.parts, pending.needsSingleSteps)
 			for i := range pending.parts {
 				if target := &pending.parts[i]; target.Matrix == nil && target.Err == nil {
-					queries, targets = append(queries, query.BatchQuery{Query: pending.rule.Expression, Steps: target.steps}), append(targets, target)
+					queries, targets = append(queries, query.BatchQuery{Query: pending.text, Steps: target.steps}), append(targets, target)
 				}
 			}
 		}
 		if len(queries) == 0 {
 			return
 		}
-		for i, result := range engine.RangeBatch(ctx, published, queries) {
+		for i, result := range runQueries(ctx, engine, published, queries) {
 			targets[i].BatchResult = result
 		}
 	}
+}
+
+// runQueries tells the views of a strict evaluation how many steps its longest query has.
+func runQueries(ctx context.Context, engine Engine, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
+	current := getScope(ctx)
+	current.stepSpan = 0
+	for _, batched := range queries {
+		current.stepSpan = max(current.stepSpan, batched.Steps.End()-batched.Steps.Start)
+	}
+	results := engine.RangeBatch(withScope(ctx, current), published, queries)
+	// A single step has been charged with the failures in the span of a longer query.
+	for i, result := range results {
+		if current.stepSpan > 0 && queries[i].Steps.Count == 1 && isInputFailure(result.Err) {
+			results[i] = query.BatchResult{}
+		}
+	}
+	return results
 }
 
 func splitParts(parts []part, needsSingleSteps bool) (split []part) {

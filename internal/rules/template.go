@@ -44,9 +44,12 @@ func quoteTemplate(text string) string {
 
 // expander expands Prometheus templates. It is not safe for concurrent use.
 type expander struct {
-	ctx         context.Context
-	engine      Engine
-	externalURL externalURL
+	ctx            context.Context
+	engine         Engine
+	externalURL    externalURL
+	externalLabels map[string]string
+	// transientErr is the error of a query that may succeed later.
+	transientErr error
 	// deadline is set by the first query.
 	deadline time.Time
 	results  map[templateQuery]templateResult
@@ -74,7 +77,7 @@ func (e *expander) expand(ruleName string, templates map[string]string, samples 
 			continue
 		}
 		for _, sample := range samples[len(data):] {
-			data = append(data, template.AlertTemplateData(sample.Metric.Map(), nil, e.externalURL.text, sample))
+			data = append(data, template.AlertTemplateData(sample.Metric.Map(), e.externalLabels, e.externalURL.text, sample))
 		}
 		outputs[name] = e.expandText(ruleName, text, data, time)
 	}
@@ -96,13 +99,13 @@ func (e *expander) expand(ruleName string, templates map[string]string, samples 
 	return sets
 }
 
-// annotate returns the annotations of alerts of a rule. Their queries run at time.
+// annotate returns the annotations of alerts of a rule. time is its last step.
 func (e *expander) annotate(definition *rule, alerts []alert, time int64) []labels.Labels {
 	samples := make([]promql.Sample, len(alerts))
 	for i := range alerts {
 		samples[i] = alerts[i].getSample()
 	}
-	return e.expand(definition.Name, definition.Annotations, samples, time)
+	return e.expand(definition.Name, definition.Annotations, samples, time+definition.QueryOffset.Milliseconds())
 }
 
 // expandText expands text for each element of data. Prometheus's expander
@@ -142,6 +145,9 @@ func (e *expander) runQuery(ctx context.Context, text string, evaluationTime tim
 	}
 	for row := 0; err == nil && row < result.Matrix.RowCount(); row++ {
 		vector = append(vector, promql.Sample{Metric: result.Matrix.Labels[row], T: key.time, F: result.Matrix.Values[row], H: result.Matrix.Histogram(row, 0)})
+	}
+	if isTransient(err) {
+		e.transientErr = err
 	}
 	e.results[key] = templateResult{vector, err}
 	return vector, err

@@ -2,29 +2,58 @@ package rules
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"errors"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/query"
+	"panedb/internal/errid"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
+// errInputFailed fails the step of an alert rule that reads a failing recording rule.
+var errInputFailed = errid.Define("rule-input-failed", errid.Execution)
+
+func isInputFailure(err error) bool { return errors.Is(err, errInputFailed) }
+
 const (
-	viewCacheBytes     = 128 << 20
-	boundaryCacheBytes = 4 << 20
-	// recentBoundaryAge is how far, in milliseconds, before the final time a view looks for boundaries.
-	recentBoundaryAge = 600_000
+	// maxDepth bounds the recording rules that one evaluation passes through.
+	maxDepth = 200
+	// minTime is before every sample, and far from overflowing.
+	minTime = -1 << 60
 )
 
+// scope is the context value that tells the views for which rule a query runs.
+type scope struct {
+	// depth is the number of recording rules that the query is nested in.
+	depth int
+	// isStrict makes a read fail if a recording rule has failed in the last stepSpan
+	// milliseconds of the read's range, or at its last step before them.
+	isStrict bool
+	stepSpan int64
+	// ignoresRules restricts the query to stored samples.
+	ignoresRules bool
+	// step is nil unless the query is one step of a sequential rule.
+	step *sequenceStep
+}
+
+type scopeKey struct{}
+
+func getScope(ctx context.Context) scope {
+	current, _ := ctx.Value(scopeKey{}).(scope)
+	return current
+}
+
+func withScope(ctx context.Context, current scope) context.Context {
+	return context.WithValue(ctx, scopeKey{}, current)
+}
+
 type viewKey struct {
-	version        uint64
-	epoch          topology.Epoch
-	name           string
+	rule           *rule
+	text           string
+	epoch          uint64
 	after, through int64
+	isStrict       bool
 }
 
 // Views implements query.Views. A recorded name is its stored samples, plus the
@@ -39,8 +68,7 @@ func (v Views) Version() uint64 { return v.service.getRuleSet().version }
 
 // IsView implements query.Views.
 func (v Views) IsView(matchers []*labels.Matcher) bool {
-	set := v.service.getRuleSet()
-	return len(set.recordings) > 0 && len(set.findRecordings(matchers)) > 0
+	return len(v.service.getRuleSet().findRecordingRules(matchers)) > 0
 }
 
 // ReadSamples implements query.Views.
@@ -50,150 +78,111 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 		return nil, err
 	}
 	set := v.service.getRuleSet()
-	selected := set.findRecordings(selection.MatcherSets...)
-	if reader := getChain(ctx).reader; reader != nil && isWildcard(selection.MatcherSets[0]) {
-		isHidden := func(name string) bool { return slices.Contains(reader.HiddenNames, name) }
-		selected = slices.DeleteFunc(selected, func(candidate *recording) bool { return isHidden(candidate.name) })
-		stored = slices.DeleteFunc(slices.Clone(stored), func(series summary.Series) bool { return isHidden(series.Labels.Get(model.MetricNameLabel)) })
+	if step := getScope(ctx).step; step != nil {
+		step.mutex.Lock()
+		defer step.mutex.Unlock()
+		stored = step.hideStoredPoints(stored, set.findRecordingRules(selection.MatcherSets[0]))
 	}
-	computed, err := v.service.readUnstoredPoints(ctx, published, set, selected, selection)
+	computed, err := v.service.readUnstoredPoints(ctx, published, set, selection)
 	return mergeSeries(stored, computed), err
 }
 
-// readUnstoredPoints returns the selected points after the boundaries of the recordings.
-func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Published, set *ruleSet, recordings []*recording, selection summary.Selection) (result []summary.Series, err error) {
-	if getChain(ctx).length > maxChainLength {
-		return nil, errRuleResult.Errorf("recording rules read each other through more than %d levels", maxChainLength)
+// viewRead is the part of a selection that one rule answers.
+type viewRead struct {
+	pointRequest
+	matchers []*labels.Matcher
+	// The request may cover more than (minTime, maxTime], for the sake of the cache.
+	minTime, maxTime int64
+}
+
+// readUnstoredPoints returns the selected points after the boundaries of their names.
+func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Published, set *ruleSet, selection summary.Selection) (result []summary.Series, err error) {
+	if getScope(ctx).depth > maxDepth {
+		return nil, errRuleResult.Errorf("recording rules read each other through more than %d levels", maxDepth)
 	}
-	finalTime := topology.GetSettledTime(published.Watermark)
-	var boundaries map[string]int64
-	if selection.MinTime <= finalTime && len(recordings) > 0 {
-		if boundaries, err = s.getRecentBoundaries(ctx, published); err != nil {
+	var reads []*viewRead
+	for _, matchers := range selection.MatcherSets {
+		for _, selected := range set.findRecordingRules(matchers) {
+			read := &viewRead{matchers: matchers, minTime: max(selection.MinTime, minTime) - 1, maxTime: min(selection.MaxTime, published.Watermark)}
+			read.rule = selected
+			if hasSteps, err := s.prepareRead(ctx, published, read); err != nil {
+				return nil, err
+			} else if hasSteps {
+				reads = append(reads, read)
+			}
+		}
+	}
+	s.answerReads(ctx, published, reads)
+	for _, read := range reads {
+		if err := read.checkFailures(getScope(ctx)); err != nil {
 			return nil, err
 		}
-	}
-	var requests []*pointRequest
-	for _, selected := range recordings {
-		// Points lie on the pane grid, so rounding changes nothing but the cache key.
-		after := roundDown(max(selection.MinTime-1, boundaries[selected.name], finalTime-maxRecordingBacklog), topology.PaneWidth)
-		through := roundDown(selection.MaxTime, topology.PaneWidth)
-		if cached, found := s.viewCache.Get(viewKey{set.version, published.Epoch, selected.name, after, through}); found {
-			result = mergeSeries(result, filterSeries(cached, selection.MatcherSets))
-		} else if after < through {
-			requests = append(requests, &pointRequest{recording: selected, after: after, through: through})
-		}
-	}
-	s.computePoints(ctx, published, requests)
-	for _, request := range requests {
-		if request.err != nil {
-			return nil, request.err
-		}
-		key := viewKey{set.version, published.Epoch, request.recording.name, request.after, request.through}
-		if size := estimateBytes(request.series); size <= viewCacheBytes {
-			s.viewCache.Put(key, request.series, size)
-		}
-		result = mergeSeries(result, filterSeries(request.series, selection.MatcherSets))
+		result = mergeSeries(result, sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime))
 	}
 	return result, nil
 }
 
-func estimateBytes(series []summary.Series) int {
-	const seriesOverhead, sampleBytes, histogramBytes = 256, 16, 512
-	size := seriesOverhead
-	for _, member := range series {
-		size += seriesOverhead + sampleBytes*cap(member.Timestamps) + histogramBytes*len(member.Histograms)
-	}
-	return size
-}
-
-// getRecentBoundaries may miss an old boundary. The view then computes points that are stored too.
-func (s *Service) getRecentBoundaries(ctx context.Context, published topology.Published) (map[string]int64, error) {
-	if boundaries, found := s.boundaryCache.Get(published.Epoch); found {
-		return boundaries, nil
-	}
-	boundaries, err := s.readBoundaries(ctx, published, recentBoundaryAge)
-	if err == nil {
-		const entryBytes = 128
-		s.boundaryCache.Put(published.Epoch, boundaries, entryBytes*(1+len(boundaries)))
-	}
-	return boundaries, err
-}
-
-// Catalog is a query.Summaries whose series and label lists include the recorded
-// series that are not stored yet.
-type Catalog struct {
-	query.Summaries
-	service *Service
-}
-
-// GetCatalog returns Config.Summaries, extended by the recording rules.
-func (s *Service) GetCatalog() Catalog { return Catalog{s.config.Summaries, s} }
-
-// ListSeries implements query.Summaries.
-func (c Catalog) ListSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error) {
-	stored, err := c.Summaries.ListSeries(ctx, epoch, selection)
+// prepareRead sets the request of read, and reports whether it has any step.
+func (s *Service) prepareRead(ctx context.Context, published topology.Published, read *viewRead) (hasSteps bool, err error) {
+	selected, step := read.rule, getScope(ctx).step
+	markers, err := s.getMarkers(ctx, published)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	unstored, err := c.listUnstoredSeries(ctx, epoch, selection)
-	if len(unstored) == 0 {
-		return stored, err
+	boundary, err := s.getBoundary(ctx, published, selected)
+	if step != nil {
+		read.maxTime = min(read.maxTime, step.getLastVisibleTime(selected))
 	}
-	return slices.CompactFunc(slices.SortedFunc(slices.Values(slices.Concat(stored, unstored)), labels.Compare), labels.Equal), nil
+	read.after, read.through = max(read.minTime, boundary), read.maxTime
+	if err != nil || listSteps(read.after, read.through, selected.interval).Count == 0 || selected.Until != 0 && read.after >= selected.Until+selected.interval {
+		return false, err
+	}
+	if selected.isSequential {
+		read.after = boundary
+	} else if step != nil { // All steps of the reader share one request.
+		read.after, read.through = max(read.minTime-(step.time-step.firstTime), boundary), step.through
+	}
+	read.after, read.through, read.text = roundDown(read.after, selected.interval), roundDown(read.through, selected.interval), selected.text
+	if !selected.isSequential && selected.Limit == 0 && read.after >= markers.getIrregularTime(selected.Name) {
+		read.text = selected.recorded.Restrict(read.matchers).String()
+	}
+	return true, nil
 }
 
-// ListLabelNames implements query.Summaries.
-func (c Catalog) ListLabelNames(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]string, error) {
-	stored, err := c.Summaries.ListLabelNames(ctx, epoch, selection)
-	if err != nil {
-		return nil, err
+func (s *Service) answerReads(ctx context.Context, published topology.Published, reads []*viewRead) {
+	current := getScope(ctx)
+	getKey := func(request *pointRequest) viewKey {
+		return viewKey{request.rule, request.text, published.Number, request.after, request.through, current.isStrict}
 	}
-	return c.addUnstoredTexts(ctx, epoch, selection, stored, func(label labels.Label) string { return label.Name })
-}
-
-// ListLabelValues implements query.Summaries.
-func (c Catalog) ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection summary.Selection) ([]string, error) {
-	stored, err := c.Summaries.ListLabelValues(ctx, epoch, name, selection)
-	if err != nil {
-		return nil, err
-	}
-	return c.addUnstoredTexts(ctx, epoch, selection, stored, func(label labels.Label) string {
-		if label.Name == name {
-			return label.Value
+	var requests []*pointRequest
+	for _, read := range reads {
+		if cached, found := s.viewCache.Get(getKey(&read.pointRequest)); found {
+			read.rulePoints = cached
+		} else if current.step != nil && read.rule.isSequential {
+			read.rulePoints, read.err = current.step.getPoints(ctx, read.rule, read.minTime, read.through)
+		} else {
+			requests = append(requests, &read.pointRequest)
 		}
-		return ""
-	})
+	}
+	s.computePoints(ctx, published, requests)
+	for _, request := range requests {
+		if request.err == nil {
+			s.viewCache.Put(getKey(request), request.rulePoints, estimateBytes(request.series))
+		}
+	}
 }
 
-// addUnstoredTexts adds to stored the non-empty results of getText for the labels of unstored series.
-func (c Catalog) addUnstoredTexts(ctx context.Context, epoch topology.Epoch, selection summary.Selection, stored []string, getText func(labels.Label) string) ([]string, error) {
-	unstored, err := c.listUnstoredSeries(ctx, epoch, selection)
-	if len(unstored) == 0 {
-		return stored, err
+func (r *viewRead) checkFailures(current scope) error {
+	if r.err != nil || !current.isStrict {
+		return r.err
 	}
-	texts := map[string]bool{}
-	for _, set := range unstored {
-		set.Range(func(label labels.Label) { texts[getText(label)] = true })
-	}
-	delete(texts, "")
-	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(stored), maps.Keys(texts))))), nil
-}
-
-// listUnstoredSeries evaluates the rules that the selection can match. With no
-// selector it evaluates none, and returns the name and labels of each rule.
-func (c Catalog) listUnstoredSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) (sets []labels.Labels, err error) {
-	set := c.service.getRuleSet()
-	if len(selection.MatcherSets) == 0 {
-		for _, member := range set.rules {
-			if member.IsRecording && member.Since < selection.MaxTime {
-				sets = append(sets, labels.NewBuilder(labels.FromMap(member.Labels)).Set(model.MetricNameLabel, member.Name).Labels())
+	for time, err := range r.failures {
+		if time >= roundDown(r.maxTime-current.stepSpan, r.rule.interval) && time <= r.maxTime {
+			if isInputFailure(err) {
+				return err
 			}
+			return errInputFailed.Errorf("the recording rule %s has failed: %s", r.rule, err.Error())
 		}
-		return sets, nil
 	}
-	series, err := c.service.readUnstoredPoints(ctx, topology.Published{Epoch: epoch}, set, set.findRecordings(selection.MatcherSets...), selection)
-	for _, member := range series {
-		sets = append(sets, member.Labels)
-	}
-	return sets, err
+	return nil
 }

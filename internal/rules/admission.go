@@ -1,0 +1,76 @@
+package rules
+
+import (
+	"sync"
+	"time"
+
+	"panedb/internal/errid"
+)
+
+// errAlertLimit reports a result with more alerts than the node has memory for.
+var errAlertLimit = errid.Define("alert-limit", errid.Limit)
+
+const (
+	// memoryPerAlert is the part of Config.MemoryLimit that allows one active alert. It is
+	// several times the size of the replicas of the alert's three or four series.
+	memoryPerAlert = 32 << 10
+	// At a step that is historyAge older than its rule, a rule may have maxHistoryAlerts,
+	// or twice the alerts that it has. While a history load has filled only part of a
+	// window, a rate is too low, and a rule on it can hold for every host.
+	historyAge       = 10 * time.Minute
+	maxHistoryAlerts = 10_000
+	// batchesPerBudget gives the rows of one batch as a fraction of the alert budget.
+	batchesPerBudget = 2
+)
+
+// getHistoryEnd returns the time through which the steps of an alert rule belong to a history load.
+func (r *rule) getHistoryEnd() int64 { return r.LoadedAt - historyAge.Milliseconds() }
+
+// admission bounds the active alerts of a node. A rule may grow while the node is
+// within budget, and up to its even share of the budget in any case. So a few huge
+// rules do not block the others, and the total stays under twice the budget.
+type admission struct {
+	budget, share int
+
+	mutex       sync.Mutex
+	activeCount int
+}
+
+func newAdmission(budget int, states map[string]*alertRule) *admission {
+	created := &admission{budget: budget, share: budget / max(1, len(states))}
+	for _, state := range states {
+		created.activeCount += len(state.active)
+	}
+	return created
+}
+
+// checkCount fails if a rule may not have count alerts at a step. It requires the
+// mutex while results are being applied.
+func (a *admission) checkCount(state *alertRule, count int, stepTime int64) error {
+	growth := count - len(state.active)
+	switch {
+	case growth <= 0:
+	case count > max(maxHistoryAlerts, 2*len(state.active)) && stepTime <= state.rule.getHistoryEnd():
+		return errAlertLimit.Errorf("the rule has %d alerts at a step over %s before it was loaded, where the limit is %d", count, historyAge, maxHistoryAlerts)
+	case count > a.share && a.activeCount+growth > a.budget:
+		return errAlertLimit.Errorf("the rule has %d alerts, and its node has memory for %d in all; make the rule more selective, or raise --memory-limit", count, a.budget)
+	}
+	return nil
+}
+
+// reserveAlerts is checkCount, and then counts the growth that it returns as active.
+func (a *admission) reserveAlerts(state *alertRule, count int, stepTime int64) (growth int, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err = a.checkCount(state, count, stepTime); err == nil {
+		growth = max(0, count-len(state.active))
+	}
+	a.activeCount += growth
+	return growth, err
+}
+
+func (a *admission) addAlerts(count int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.activeCount += count
+}

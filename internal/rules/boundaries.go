@@ -1,0 +1,140 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/rules/rewrite"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+const (
+	// boundaryMetric has a sample at each time through which the points of a recorded
+	// name, its ruleLabel, are stored. The value is an epoch that holds those points:
+	// barriers reach partitions at different moments, so an earlier epoch can hold
+	// this sample without them.
+	boundaryMetric = "panedb_rule_stored"
+	// irregularMetric has a sample at each time at which a recorded name is not just its
+	// expression: a rule has failed, or a client has written a series of that name.
+	irregularMetric = "panedb_rule_irregular"
+	// maxMarkerEpochs is the number of epochs for which markers are used while the watermark stands still.
+	maxMarkerEpochs = 8
+	startCacheBytes = 1 << 20
+)
+
+func newMarker(metric, key string, time int64, value float64) ingest.Sample {
+	return ingest.Sample{Labels: labels.FromStrings(model.MetricNameLabel, metric, ruleLabel, key), Timestamp: time, Value: value}
+}
+
+// recordingMarkers is the marker series of all recorded names at one epoch. It is
+// immutable, and gives valid boundaries for any other epoch too.
+type recordingMarkers struct {
+	epoch          topology.Epoch
+	boundaries     map[string]summary.Series
+	irregularTimes map[string]int64
+}
+
+// getStoredTime returns the time through which an epoch holds the points of a name, or 0.
+func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 {
+	series := m.boundaries[name]
+	for i, value := range slices.Backward(series.Values) {
+		if value <= float64(epochNumber) {
+			return series.Timestamps[i]
+		}
+	}
+	return 0
+}
+
+// getIrregularTime returns the time through which a selector of a name may differ from its expression.
+func (m *recordingMarkers) getIrregularTime(name string) int64 {
+	return m.irregularTimes[name] + topology.LookbackDelta
+}
+
+// getMarkers reads the markers once per pane.
+func (s *Service) getMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
+	isCurrent := func(markers *recordingMarkers) bool {
+		return markers != nil && markers.epoch.Watermark >= published.Watermark && markers.epoch.Number+maxMarkerEpochs > published.Number
+	}
+	if markers := s.markers.Load(); isCurrent(markers) {
+		return markers, nil
+	}
+	if err := s.markerReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.markerReads.Release(1)
+	if markers := s.markers.Load(); isCurrent(markers) {
+		return markers, nil
+	}
+	return s.readMarkers(ctx, published)
+}
+
+func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, irregularMetric})
+	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
+	if err != nil {
+		return nil, err
+	}
+	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}}
+	for _, series := range stored {
+		if name := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) == boundaryMetric {
+			markers.boundaries[name] = series
+		} else if len(series.Timestamps) > 0 {
+			markers.irregularTimes[name] = series.Timestamps[len(series.Timestamps)-1]
+		}
+	}
+	s.markers.Store(markers)
+	return markers, nil
+}
+
+// getBoundary returns the time after which the points of a rule are not stored in an epoch.
+func (s *Service) getBoundary(ctx context.Context, published topology.Published, definition *rule) (int64, error) {
+	markers, err := s.getMarkers(ctx, published)
+	if err != nil {
+		return 0, err
+	}
+	boundary := max(markers.getStoredTime(definition.Name, published.Number), definition.Since)
+	if boundary == 0 {
+		return s.findStartTime(ctx, published, definition)
+	}
+	return max(boundary, published.GetSettledTime()-maxBacklog), nil
+}
+
+type startKey struct {
+	source string
+	epoch  uint64
+}
+
+// findStartTime returns the Since of a rule that was loaded before the first watermark:
+// initialHistory before the first sample that it reads, or before the watermark.
+func (s *Service) findStartTime(ctx context.Context, published topology.Published, definition *rule) (int64, error) {
+	steps := listLookbackSteps(published.GetSettledTime()-maxBacklog, published.Watermark)
+	start := published.Watermark
+	var tasks []*task
+	for _, source := range slices.Sorted(maps.Keys(definition.sources)) {
+		text := "group(last_over_time(" + source + "[5m]))"
+		if cached, found := s.startCache.Get(startKey{text, published.Number}); found {
+			start = min(start, cached)
+		} else {
+			tasks = append(tasks, &task{text: text, steps: steps})
+		}
+	}
+	runTasks(withScope(ctx, scope{ignoresRules: true}), s.engine, published, tasks...)
+	var err error
+	for _, evaluated := range tasks {
+		first := published.Watermark
+		evaluated.visitPoints(func(_ *matrix.Matrix, _ int, time int64, _ float64) { first = min(first, time) })
+		start, err = min(start, first), cmp.Or(err, evaluated.getError())
+		if err == nil {
+			s.startCache.Put(startKey{evaluated.text, published.Number}, first, int64(len(evaluated.text)))
+		}
+	}
+	return start - initialHistory, err
+}

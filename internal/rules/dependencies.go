@@ -1,0 +1,223 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/rewrite"
+	"panedb/internal/topology"
+)
+
+// dependencies relates a rule to the others of its set.
+//
+// At a step, a rule sees the output of every rule at earlier times, and at that time
+// the output of the rules that precede it. In a group, precedence is file order. A
+// group precedes the groups that read it; of groups that read each other, the first does.
+type dependencies struct {
+	// inputs holds the rules, of either kind, whose output the rule's own selectors can match.
+	inputs []*rule
+	// isSequential reports that the steps must be evaluated one by one: the rule reads its
+	// own output, or no offset can hide the points of Definition.LaterRules from it.
+	isSequential bool
+	// sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
+	sources map[string][]*labels.Matcher
+	// lookahead is how far after a step, in milliseconds, negative offsets read samples.
+	lookahead int64
+	// prerequisites holds the alert rules whose state must be saved before a step is evaluated.
+	prerequisites []prerequisite
+}
+
+// prerequisite is an alert rule whose steps before a step, or up to it if isEarlier, come first.
+type prerequisite struct {
+	rule      *rule
+	isEarlier bool
+}
+
+func (s *ruleSet) resolveDependencies() {
+	for _, reader := range s.allRules {
+		for _, matchers := range reader.selectors {
+			reader.inputs = slices.Concat(reader.inputs, s.findRecordingRules(matchers), s.findAlertRules(matchers))
+		}
+		reader.inputs = slices.DeleteFunc(reader.inputs, func(input *rule) bool { return reader.Until != 0 && input.Since >= reader.Until })
+	}
+	order := newPrecedence(s.allRules)
+	for _, reader := range s.allRules {
+		reader.collectInputs(order)
+		s.hideLaterRules(reader)
+		if reader.IsRecording {
+			kind := reader.tree.Type()
+			// The value at a fixed time can change after the points that hold it are stored.
+			hasFixedTime := reader.dependsOnRange || strings.Contains(reader.query, " @ ")
+			reader.recorded.IsExpandable = !reader.isSequential && !hasFixedTime && reader.Limit == 0 &&
+				(kind == parser.ValueTypeVector || kind == parser.ValueTypeScalar)
+		} else if reader.isSequential {
+			reader.sharingKey, reader.bound = reader.id, nil
+		}
+	}
+}
+
+// findAlertRules returns the current rules whose ALERTS series a selector can match. A
+// selector that does not constrain the metric name depends on none.
+func (s *ruleSet) findAlertRules(matchers []*labels.Matcher) (found []*rule) {
+	if canSelectLabel(matchers, model.MetricNameLabel, stateMetric) ||
+		!canSelectLabel(matchers, model.MetricNameLabel, alertsMetric) && !canSelectLabel(matchers, model.MetricNameLabel, forStateMetric) {
+		return nil
+	}
+	for _, candidate := range s.rules {
+		canMatch := !candidate.IsRecording
+		for name, text := range candidate.alertLabelTemplates {
+			canMatch = canMatch && (strings.Contains(text, "{{") || canSelectLabel(matchers, name, text))
+		}
+		if canMatch {
+			found = append(found, candidate)
+		}
+	}
+	return found
+}
+
+// collectInputs follows the rule's inputs through recording rules.
+func (r *rule) collectInputs(order *precedence) {
+	r.sources = map[string][]*labels.Matcher{}
+	isVisited := map[*rule]bool{}
+	var visit func(current *rule)
+	visit = func(current *rule) {
+		r.lookahead += sumNegativeOffsets(current.tree)
+		for _, matchers := range current.selectors {
+			if !current.selectsOnlyOutput(matchers) {
+				r.sources[(&parser.VectorSelector{LabelMatchers: matchers}).String()] = matchers
+			}
+		}
+		for _, input := range current.inputs {
+			if isVisited[input] {
+				continue
+			}
+			isVisited[input] = true
+			if input.IsRecording {
+				visit(input)
+			} else {
+				r.addAlertInput(input, order)
+			}
+		}
+	}
+	visit(r)
+	r.isSequential = r.IsRecording && isVisited[r]
+}
+
+func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {
+	name := compiler.FindMetricName(matchers)
+	return name == alertsMetric || name == forStateMetric ||
+		slices.ContainsFunc(r.inputs, func(input *rule) bool { return input.IsRecording && input.Name == name })
+}
+
+// addAlertInput also makes a later rule wait for r, which must not see that rule's state at its own step.
+func (r *rule) addAlertInput(input *rule, order *precedence) {
+	isEarlier := r.IsRecording || order.precedes(input, r)
+	r.prerequisites = append(r.prerequisites, prerequisite{input, isEarlier})
+	if !isEarlier && input != r && r.Until == 0 {
+		input.prerequisites = append(input.prerequisites, prerequisite{r, true})
+	}
+}
+
+func sumNegativeOffsets(node parser.Node) (deepest int64) {
+	for _, child := range parser.Children(node) {
+		deepest = max(deepest, sumNegativeOffsets(child))
+	}
+	switch node := node.(type) {
+	case *parser.VectorSelector:
+		deepest -= node.OriginalOffset.Milliseconds()
+	case *parser.SubqueryExpr:
+		deepest -= node.OriginalOffset.Milliseconds()
+	}
+	return max(deepest, 0)
+}
+
+func (r *rule) isBefore(recordingRule *rule) bool {
+	return slices.Contains(r.LaterRules, recordingRule.pointsKey)
+}
+
+// hideLaterRules rewrites the rule so that a range query of it misses the same-step points of its LaterRules.
+func (s *ruleSet) hideLaterRules(reader *rule) {
+	if len(reader.LaterRules) == 0 || reader.isSequential {
+		return
+	}
+	tree := rewrite.ExcludeCurrentStep(reader.tree, func(matchers []*labels.Matcher) rewrite.Visibility {
+		selected := s.findRecordingRules(matchers)
+		switch {
+		case !slices.ContainsFunc(selected, reader.isBefore):
+			return rewrite.Visible
+		case rewrite.IsWildcard(matchers),
+			// The offset would extend the lookback to the previous point.
+			slices.ContainsFunc(selected, func(input *rule) bool { return !reader.isBefore(input) || input.interval >= topology.LookbackDelta }):
+			return rewrite.Mixed
+		}
+		return rewrite.Hidden
+	})
+	if tree == nil {
+		reader.isSequential = true
+	} else {
+		reader.setTree(tree)
+	}
+}
+
+// listLaterRules returns the Definition.LaterRules of each of allRules.
+func (s *ruleSet) listLaterRules() [][]string {
+	order, keys := newPrecedence(s.allRules), make([][]string, len(s.allRules))
+	for i, reader := range s.allRules {
+		isLater := map[string]bool{}
+		for _, input := range reader.inputs {
+			if input.IsRecording && !order.precedes(input, reader) {
+				isLater[input.pointsKey] = true
+			}
+		}
+		keys[i] = slices.Sorted(maps.Keys(isLater))
+	}
+	return keys
+}
+
+type groupKey struct{ file, name string }
+
+func (r *rule) getGroupKey() groupKey { return groupKey{r.File, r.Group} }
+
+// precedence orders a rule and its inputs.
+type precedence struct {
+	inputs map[groupKey]map[groupKey]bool
+	// reachable caches the transitive closure of inputs.
+	reachable map[groupKey]map[groupKey]bool
+}
+
+func newPrecedence(rules []*rule) *precedence {
+	p := &precedence{inputs: map[groupKey]map[groupKey]bool{}, reachable: map[groupKey]map[groupKey]bool{}}
+	for _, reader := range rules {
+		if p.inputs[reader.getGroupKey()] == nil {
+			p.inputs[reader.getGroupKey()] = map[groupKey]bool{}
+		}
+		for _, input := range reader.inputs {
+			p.inputs[reader.getGroupKey()][input.getGroupKey()] = true
+		}
+	}
+	return p
+}
+
+func (p *precedence) precedes(input, reader *rule) bool {
+	start := input.getGroupKey()
+	if p.reachable[start] == nil {
+		p.reachable[start] = map[groupKey]bool{}
+		p.addReachable(start, p.reachable[start])
+	}
+	return input.index < reader.index || !p.reachable[start][reader.getGroupKey()]
+}
+
+func (p *precedence) addReachable(group groupKey, reached map[groupKey]bool) {
+	reached[group] = true
+	for input := range p.inputs[group] {
+		if !reached[input] {
+			p.addReachable(input, reached)
+		}
+	}
+}

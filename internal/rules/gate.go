@@ -1,0 +1,173 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+const (
+	// producerSetLifetime is how long, in milliseconds of event time, the producers of a
+	// selector are remembered at most.
+	producerSetLifetime = 600_000
+	// faultMargin is how long after a fault a step waits for every producer, not just for most.
+	faultMargin = 30 * time.Second
+)
+
+// gate decides through which time the samples that a rule reads are complete enough for
+// its steps, each of which is applied once. Only the evaluator uses it, except for noteFault.
+type gate struct {
+	service *Service
+	lag     *lagReport
+	// sets and limits are keyed by the text of a selector. limits belongs to lag.
+	sets   map[string]*producerSet
+	limits map[string]sourceLimit
+	// faultEnd is the time through which steps may be affected by a fault that this node has seen.
+	faultEnd atomic.Int64
+}
+
+// producerSet holds the sorted hashes of the producers that one selector reads.
+type producerSet struct {
+	hashes              []uint64
+	listedAt, expiresAt int64
+}
+
+// sourceLimit describes the producers of one selector that are behind and still sending.
+type sourceLimit struct {
+	// behind holds indexes into lagReport.sending, in order.
+	behind        []int32
+	producerCount int
+	// through is the last time at which neither most producers nor a recovering one is behind.
+	through int64
+}
+
+// noteFault records that senders may have been unable to write until now.
+func (g *gate) noteFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
+
+// update reads the progress of the producers of some rules at an epoch.
+func (g *gate) update(ctx context.Context, published topology.Published, states []*alertRule) error {
+	if g.lag == nil || g.lag.epoch.Watermark != published.Watermark || len(g.lag.sending) > 0 && g.lag.epoch.Number != published.Number {
+		behind, err := g.service.config.Producers.ListBehind(ctx, published)
+		if err != nil {
+			return err
+		}
+		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag), map[string]sourceLimit{}
+		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt <= published.Watermark })
+	}
+	if len(g.lag.sending) == 0 {
+		return nil
+	}
+	outdated := map[string]*task{}
+	steps := listLookbackSteps(g.lag.sending[0].CompleteThrough-topology.LookbackDelta/2, published.Watermark)
+	for _, state := range states {
+		for source, matchers := range state.rule.sources {
+			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
+				continue
+			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
+				g.limits[source] = g.computeLimit(set)
+			} else {
+				outdated[source] = &task{text: "group by (job, instance) (" + source + ")", steps: steps}
+			}
+		}
+	}
+	runTasks(withScope(ctx, scope{ignoresRules: true}), g.service.engine, published, slices.Collect(maps.Values(outdated))...)
+	for source, evaluated := range outdated {
+		if err := evaluated.getError(); isTransient(err) {
+			return err
+		}
+		g.sets[source] = g.newProducerSet(source, evaluated)
+		g.limits[source] = g.computeLimit(g.sets[source])
+	}
+	return nil
+}
+
+// newProducerSet keeps the producers that have a series at the watermark, or had one and are behind.
+func (g *gate) newProducerSet(source string, evaluated *task) *producerSet {
+	now := g.lag.epoch.Watermark
+	set := &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))}
+	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, _ float64) {
+		if key := getProducerKey(result.Labels[row]); time == now || key == (producerKey{}) || g.lag.getLimits(key).completeThrough < now {
+			set.hashes = append(set.hashes, key.getHash())
+		}
+	})
+	slices.Sort(set.hashes)
+	set.hashes = slices.Clone(slices.Compact(set.hashes))
+	if len(set.hashes) == 0 {
+		set.expiresAt = now // Its first series may come from any producer, and the query is cheap.
+	}
+	return set
+}
+
+func (s *producerSet) contains(hash uint64) bool {
+	_, found := slices.BinarySearch(s.hashes, hash)
+	return found
+}
+
+// isConclusive reports whether the producers that are newer than set cannot change its limit.
+func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
+	behindCount, newCount := 0, 0
+	for _, producer := range g.lag.sending {
+		switch {
+		case set.contains(producer.hash):
+			behindCount++
+		case producer.FirstSeen < set.listedAt-topology.PaneWidth,
+			!canSelectLabel(matchers, model.JobLabel, producer.Job), !canSelectLabel(matchers, model.InstanceLabel, producer.Instance):
+		case producer.IsRecovering || producer.CompleteThrough < g.faultEnd.Load():
+			return set.listedAt == g.lag.epoch.Watermark
+		default:
+			newCount++
+		}
+	}
+	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.listedAt == g.lag.epoch.Watermark
+}
+
+func (g *gate) computeLimit(set *producerSet) sourceLimit {
+	limit := sourceLimit{producerCount: len(set.hashes), through: g.lag.epoch.Watermark}
+	for i, producer := range g.lag.sending {
+		if !set.contains(producer.hash) {
+			continue
+		}
+		limit.behind = append(limit.behind, int32(i))
+		if producer.IsRecovering || 2*len(limit.behind) > limit.producerCount {
+			limit.through = min(limit.through, producer.CompleteThrough)
+			break
+		}
+	}
+	return limit
+}
+
+// getLimit returns the last time at which a rule may be evaluated, and the cause if that
+// is before the watermark. It requires an update with that rule.
+func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
+	through = g.lag.epoch.Watermark
+	for source := range state.rule.sources {
+		limit := g.limits[source]
+		for _, index := range limit.behind {
+			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
+			producer := &g.lag.sending[index]
+			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && state.evaluatedAt < g.faultEnd.Load()
+			if producer.CompleteThrough >= through {
+				break
+			} else if isInterrupted || producer.CompleteThrough == limit.through {
+				through = producer.CompleteThrough
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from producers such as job=%q, instance=%q",
+					source, formatTime(through), producer.Job, producer.Instance)
+			}
+		}
+	}
+	return through, cause
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
+}

@@ -1,0 +1,209 @@
+package rules
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/watermark"
+)
+
+const (
+	hostRules = `
+  - {alert: High, expr: load > 1, for: 30s}
+  - {alert: Busy, expr: 'rate(requests[1m]) > 0.5', keep_firing_for: 30s}
+  - {alert: Idle, expr: 'sum by (instance) (rate(requests[1m])) < 0.5'}
+  - {alert: Gone, expr: 'load unless count_over_time(load[40s])', for: 15s}
+  - {alert: Missing, expr: 'absent_over_time(load{instance="0"}[1m])', for: 30s}`
+	fleetRules = `
+  - {alert: Steady, expr: 'sum(rate(requests[1m])) > 2', for: 30s}
+  - {alert: NoTraffic, expr: 'absent(rate(requests[1m]) > 0)'}
+  - {record: 'fleet:load', expr: sum(load)}
+  - {alert: Recorded, expr: 'fleet:load > 5'}`
+	// silentSteps is the number of panes after which a producer that sends nothing is silent.
+	silentSteps = 7
+)
+
+// simulatedFleet is hosts that are scraped at every pane, and send their samples in order but possibly late.
+type simulatedFleet struct {
+	*fixture
+	node *testNode
+	sent notificationSet
+	// nextSteps holds each host's first unsent step, and heardSteps the step at which it last sent.
+	nextSteps, heardSteps []int64
+	requests              []float64
+	isRecovering          bool
+}
+
+func newSimulatedFleet(t *testing.T, rules string, hostCount int) *simulatedFleet {
+	f := newFixture(t, "groups:\n- name: a\n  rules:"+rules)
+	return &simulatedFleet{
+		fixture: f, node: f.startNode(), sent: notificationSet{},
+		nextSteps: make([]int64, hostCount), heardSteps: make([]int64, hostCount), requests: make([]float64, hostCount),
+	}
+}
+
+// runStep closes a pane after each host has sent its steps through getLastSent(host).
+func (s *simulatedFleet) runStep(step int64, getLastSent func(host int) int64) {
+	s.behind = nil
+	for host := range s.nextSteps {
+		instance := strconv.Itoa(host)
+		for next := &s.nextSteps[host]; *next <= min(step, getLastSent(host)); *next++ {
+			level := float64(rand.New(rand.NewPCG(uint64(host), uint64(*next/7))).IntN(3))
+			s.requests[host], s.heardSteps[host] = s.requests[host]+15*min(level, 1), step
+			s.Cluster.Append(labels.FromStrings("__name__", "load", "instance", instance, "job", "node"), startTime+*next*pane, level)
+			s.Cluster.Append(labels.FromStrings("__name__", "requests", "instance", instance, "job", "node"), startTime+*next*pane, s.requests[host])
+		}
+		if s.nextSteps[host] <= step {
+			s.behind = append(s.behind, BehindProducer{watermark.BehindProducer{
+				CompleteThrough: startTime + s.nextSteps[host]*pane - 1, IsSilent: step-s.heardSteps[host] >= silentSteps, IsRecovering: s.isRecovering,
+			}, "node", instance})
+		}
+	}
+	s.node.advance(startTime + step*pane)
+	for _, alert := range s.node.dispatch() {
+		s.sent.add(alert, alert.EndsAt.UnixMilli() <= startTime+step*pane)
+	}
+}
+
+func (s *simulatedFleet) runPromptly(from, through int64) {
+	for step := from; step <= through; step++ {
+		s.runStep(step, func(int) int64 { return step })
+	}
+}
+
+// requireUndisturbedNotifications compares with a fleet whose samples were all on time.
+func (s *simulatedFleet) requireUndisturbedNotifications(t *testing.T, rules string, lastStep int64) {
+	expected := newSimulatedFleet(t, rules, len(s.nextSteps))
+	expected.runPromptly(0, lastStep)
+	require.Greater(t, len(expected.sent), 10)
+	require.Equal(t, slices.Sorted(maps.Keys(expected.sent)), slices.Sorted(maps.Keys(s.sent)))
+}
+
+func TestOutageChangesNoNotification(t *testing.T) {
+	for _, outageSteps := range []int64{5, 24} {
+		t.Run(fmt.Sprint(outageSteps, " panes"), func(t *testing.T) {
+			fleet := newSimulatedFleet(t, hostRules+fleetRules, 5)
+			fleet.runPromptly(0, 20)
+			restart := 20 + outageSteps
+			fleet.node, fleet.isRecovering, fleet.heardSteps = fleet.startNode(), true, slices.Repeat([]int64{restart}, 5)
+			for step := restart; step <= 80; step++ {
+				fleet.runStep(step, func(host int) int64 { return 20 + 10*(step-restart-int64(host)) })
+			}
+			fleet.requireUndisturbedNotifications(t, hostRules+fleetRules, 80)
+		})
+	}
+}
+
+func TestRulesWaitWhileMostProducersAreBehind(t *testing.T) {
+	for hostCount, slowCount := range map[int]int{1: 1, 5: 3} {
+		fleet := newSimulatedFleet(t, hostRules+fleetRules, hostCount)
+		fleet.runPromptly(0, 20)
+		for step := int64(21); step <= 50; step++ {
+			fleet.runStep(step, func(host int) int64 {
+				if host < slowCount {
+					return 20 + (step-20)/3
+				}
+				return step
+			})
+		}
+		evaluation := fleet.node.getEvaluation("Recorded")
+		require.Equal(t, "unknown", evaluation.Health)
+		require.Contains(t, evaluation.LastError, `waits for the samples of {__name__="load"} after 2023-11-14T22:21:44Z`)
+		fleet.runPromptly(51, 80)
+		require.Equal(t, "ok", fleet.node.getEvaluation("Recorded").Health)
+		fleet.requireUndisturbedNotifications(t, hostRules+fleetRules, 80)
+	}
+}
+
+func TestSlowMinorityDelaysOnlyItsOwnAlerts(t *testing.T) {
+	for seed := range uint64(3) {
+		fleet, random := newSimulatedFleet(t, hostRules, 5), rand.New(rand.NewPCG(seed, 0))
+		fleet.runPromptly(0, 10)
+		for step := int64(11); step <= 70; step++ {
+			fleet.runStep(step, func(host int) int64 {
+				if host < 2 {
+					return fleet.nextSteps[host] - 1 + step%2*(1+random.Int64N(2))
+				}
+				return step
+			})
+			for _, state := range *fleet.node.alertRules.Load() {
+				require.True(t, state.evaluatedAt == startTime+step*pane || state.rule.Name == "Missing", state.rule.Name)
+			}
+		}
+		fleet.runPromptly(71, 75)
+		fleet.requireUndisturbedNotifications(t, hostRules, 75)
+	}
+}
+
+func TestSilentProducer(t *testing.T) {
+	const rules = `
+  - {alert: Present, expr: 'count_over_time(load[30s])'}
+  - {alert: Missing, expr: 'absent_over_time(load[30s])'}`
+	for _, returns := range []bool{false, true} {
+		fleet := newSimulatedFleet(t, rules, 1)
+		fleet.runPromptly(0, 10)
+		listSent := func() []string { return slices.Sorted(maps.Keys(fleet.sent)) }
+		const present, missing = `{alertname="Present", instance="0", job="node"} from 0`, `{alertname="Missing"} from 180000`
+		for step := int64(11); step <= 30; step++ {
+			fleet.runStep(step, func(int) int64 { return 10 })
+			if step < 10+silentSteps {
+				require.Equal(t, []string{present}, listSent())
+			} else {
+				require.Equal(t, []string{missing, present}, listSent(), "absence fires, and the producer's own alert stays")
+			}
+		}
+		if returns {
+			fleet.runPromptly(31, 32)
+			require.Equal(t, []string{missing, missing + " to 465000", present}, listSent())
+		} else {
+			fleet.behind = nil
+			fleet.node.advance(startTime + 31*pane)
+			require.Equal(t, []string{"0 from 0 to 12"}, fleet.node.dispatchChanges(), "the end has its true time")
+		}
+	}
+}
+
+func TestDeferredAlertStaysPendingAcrossAFailover(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: Present, expr: 'load and on (instance) label_replace(vector(1), \"instance\", \"0\", \"\", \"\")', for: 1m}", 3)
+	for step := range int64(7) {
+		if step == 6 {
+			fleet.node = fleet.startNode()
+		}
+		fleet.runStep(step, func(host int) int64 { return []int64{1, step, step}[host] })
+	}
+	require.Empty(t, fleet.sent)
+}
+
+func TestFailedRecordingRuleChangesNoAlert(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [
+		{record: joined, expr: load * on () group_left () weight}, {record: above, expr: joined + 1},
+		{alert: Direct, expr: joined > 1}, {alert: Indirect, expr: above > 1}, {alert: Missing, expr: absent(joined)}]}]`)
+	node := f.startNode()
+	for step := range int64(70) {
+		f.write("load", "a", startTime+step*pane, 2)
+		f.write("weight", "a", startTime+step*pane, 1)
+		if step >= 10 {
+			f.write("weight", "b", startTime+step*pane, 1)
+		}
+		if step < 30 || step%8 == 0 {
+			node.advance(startTime + step*pane)
+		}
+		if sent := node.dispatchChanges(); step > 0 {
+			require.Empty(t, sent, "step %d", step)
+		}
+		if step < 10 {
+			require.Equal(t, "ok", node.getEvaluation("joined").Health)
+		} else if step > 10 {
+			require.Contains(t, node.getEvaluation("joined").LastError, "duplicate series", "step %d", step)
+			require.Contains(t, node.getEvaluation("Indirect").LastError, "the recording rule joined", "step %d", step)
+		}
+	}
+	require.Len(t, node.listAlerts(), 2)
+}

@@ -1,0 +1,136 @@
+package rules
+
+import (
+	"context"
+	"math"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+const (
+	// probeInterval is how often, in milliseconds of event time, the newest steps of a
+	// recording rule are evaluated for its health. Its points are stored much later.
+	probeInterval = 30_000
+	// maxProbeSteps bounds the steps of one probe. Storing finds the failures of the others.
+	maxProbeSteps = 8
+)
+
+// probe checks the newest steps of one recorded name.
+type probe struct {
+	assignedRecording
+	// counts holds the series count of each current rule. It has no steps if no samples can make the rule fail.
+	counts map[*rule]*task
+	// written gives the times of the samples that clients have written under the name.
+	written *task
+}
+
+func (s *Service) runProber(ctx context.Context) {
+	s.visitEpochs(ctx, func(published topology.Published) { s.probeRecordings(ctx, published) })
+}
+
+// probeRecordings updates the health of this node's recording rules, and marks the names that are irregular.
+func (s *Service) probeRecordings(ctx context.Context, published topology.Published) {
+	start := s.getClock()
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	var probes []probe
+	var counts, written []*task
+	for _, owned := range s.assignRecordings() {
+		phase := roundDown(int64(xxh3.HashString(owned.rules[0].shardKey)%probeInterval), topology.PaneWidth)
+		if published.Watermark == 0 || roundDown(published.Watermark-phase, probeInterval) <= owned.probedThrough-phase && owned.hasHealth() {
+			continue
+		}
+		added := newProbe(owned, published, s.markers.Load())
+		probes, written = append(probes, added), append(written, added.written)
+		for _, count := range added.counts {
+			counts = append(counts, count)
+		}
+	}
+	runTasks(ctx, s.engine, published, counts...)
+	runTasks(withScope(ctx, scope{ignoresRules: true}), s.engine, published, written...)
+	var markers []ingest.Sample
+	for _, finished := range probes {
+		if irregularAt := finished.getIrregularTime(); irregularAt != 0 {
+			markers = append(markers, newMarker(irregularMetric, finished.name, irregularAt, 1))
+		}
+		finished.mutex.Lock()
+		seriesCount := 0
+		for member, count := range finished.counts {
+			current := finished.ruleHealth[member.pointsKey]
+			s.updateHealth(member, &current, start, getLastError(member, count))
+			finished.ruleHealth[member.pointsKey], seriesCount = current, seriesCount+count.getMaxCount()
+		}
+		finished.seriesCount, finished.probedThrough = max(finished.seriesCount, seriesCount), published.Watermark
+		finished.mutex.Unlock()
+	}
+	_ = s.saveSamples(ctx, markers) // The next probe, or storing, marks the name again.
+}
+
+// hasHealth reports whether every current rule of the name has been probed to the end.
+func (a assignedRecording) hasHealth() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, member := range a.rules {
+		if current, found := a.ruleHealth[member.pointsKey]; member.Until == 0 && (!found || isTransient(current.err)) {
+			return false
+		}
+	}
+	return true
+}
+
+// newProbe accepts nil for markers.
+func newProbe(owned assignedRecording, published topology.Published, markers *recordingMarkers) probe {
+	created, isFirst := probe{assignedRecording: owned, counts: map[*rule]*task{}}, !owned.hasHealth()
+	for _, member := range owned.rules {
+		last := roundDown(published.Watermark, member.interval)
+		steps := listSteps(max(owned.probedThrough, last-maxProbeSteps*member.interval), last, member.interval)
+		switch {
+		case member.Until != 0 || steps.Count == 0 && !isFirst:
+			continue
+		case isFirst:
+			steps = listSteps(last-1, last, member.interval)
+		case member.Limit == 0 && !member.recorded.CanFail() && owned.getHealth(member).err == nil:
+			steps.Count = 0
+		}
+		created.counts[member] = new(member.newTask(member.recorded.FormatCount(), steps))
+	}
+	// The windows must hold no recorded point, not even one stored before the lateness window was raised.
+	after := published.Watermark - topology.MaxLateness - 1
+	if markers != nil {
+		after = min(after, max(published.GetSettledTime(), markers.getStoredTime(owned.name, math.MaxUint64)+maxStoreRange))
+	}
+	steps := listLookbackSteps(after+topology.LookbackDelta, published.Watermark)
+	created.written = &task{text: "max(timestamp({__name__=" + strconv.Quote(owned.name) + "}))", steps: steps}
+	return created
+}
+
+// getLastError returns the error of the last step of a probe of a rule.
+func getLastError(member *rule, count *task) (err error) {
+	if len(count.parts) > 0 {
+		err = count.parts[len(count.parts)-1].Err
+	}
+	count.visitPoints(func(_ *matrix.Matrix, _ int, time int64, value float64) {
+		if time == count.steps.End() && member.Limit > 0 && int(value) > member.Limit {
+			err = newSeriesLimitError(member.Limit, int(value))
+		}
+	})
+	return err
+}
+
+// getIrregularTime returns the time of the last failed step or client's sample, or 0.
+func (p probe) getIrregularTime() (last int64) {
+	for _, count := range p.counts {
+		for _, evaluated := range count.parts {
+			if isRuleFailure(evaluated.Err) {
+				last = max(last, evaluated.steps.Start)
+			}
+		}
+	}
+	p.written.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, seconds float64) { last = max(last, int64(seconds*1000)) })
+	return last
+}

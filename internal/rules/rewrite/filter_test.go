@@ -1,0 +1,74 @@
+package rewrite
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/compiler"
+	"panedb/internal/query"
+	"panedb/internal/query/querytest"
+)
+
+func parseExpression(t *testing.T, text string) parser.Expr {
+	tree, err := compiler.Parser().ParseExpr(text)
+	require.NoError(t, err, text)
+	return tree
+}
+
+func parseMatcher(t *testing.T, text string) *labels.Matcher {
+	return parseExpression(t, "x{"+text+"}").(*parser.VectorSelector).LabelMatchers[0]
+}
+
+func TestFilterMovesMatchersToTheSelectors(t *testing.T) {
+	for _, test := range []struct{ text, matcher, expected string }{
+		{`sum by (pod) (rate(x[5m])) / on (pod) y`, `pod="a"`, `sum by (pod) (rate(x{pod="a"}[5m])) / on (pod) y{pod="a"}`},
+		{`x * on (pod) group_left (node) y`, `node=~"a|b"`, `x * on (pod) group_left (node) y{node=~"a|b"}`},
+		{`x * on (pod) group_left (node) y`, `container!=""`, `x{container!=""} * on (pod) group_left (node) y`},
+		{`label_replace(x, "workload", "$1", "owner", "(.*)")`, `workload="a"`, `label_replace(x{owner="a"}, "workload", "$1", "owner", "(.*)")`},
+		{`sum(x) or y`, `pod="a"`, `y{pod="a"}`},
+		{`topk(1, x)`, `pod="a"`, `topk(1, x) and on (pod) label_replace(vector(1), "pod", "a", "", "")`},
+	} {
+		require.Equal(t, test.expected, Filter(parseExpression(t, test.text), parseMatcher(t, test.matcher)).String())
+	}
+	require.Nil(t, Filter(parseExpression(t, `sum by (node) (x)`), parseMatcher(t, `pod="a"`)))
+}
+
+// Prometheus's engine evaluates both sides.
+func TestFilterSelectsTheMatchingRows(t *testing.T) {
+	const duration = 600_000
+	random, reference := rand.New(rand.NewPCG(1, 0)), querytest.NewReference()
+	for _, write := range querytest.GenerateHistory(random, 3, duration) {
+		reference.Add(write.Labels, write.Timestamp, write.Value, nil)
+	}
+	reference.Publish(querytest.HistoryStart + duration)
+	matchers := []string{`service="api"`, `service!="db"`, `code=~"5..|"`, `code!~"2.*"`, `instance=~"host-[01]"`, `instance=""`, `zone="east"`, `host="1"`, `value!="1"`, `le=""`}
+	generator, partialCount := querytest.Generator{Random: random, IsComparable: true}, 0
+	for range 2000 {
+		request := query.Request{Query: generator.GenerateVector(1 + random.IntN(3)), Start: querytest.HistoryStart, End: querytest.HistoryStart + duration, Step: 200_000}
+		all, err := reference.Evaluate(t.Context(), request).Matrix()
+		if err != nil {
+			continue
+		}
+		matcher, original := parseMatcher(t, matchers[random.IntN(len(matchers))]), request.Query
+		expected := slices.DeleteFunc(slices.Clone(all), func(series promql.Series) bool { return !matcher.Matches(series.Metric.Get(matcher.Name)) })
+		filtered := Filter(parseExpression(t, original), matcher)
+		if filtered == nil {
+			require.Empty(t, expected, "%s with %s", original, matcher)
+			continue
+		}
+		request.Query = filtered.String()
+		actual, err := reference.Evaluate(t.Context(), request).Matrix()
+		require.NoError(t, err, request.Query)
+		require.NoError(t, querytest.CompareValues(expected, actual, 1e-12), "%s with %s is %s", original, matcher, request.Query)
+		if len(expected) > 0 && len(expected) < len(all) {
+			partialCount++
+		}
+	}
+	require.Greater(t, partialCount, 100)
+}

@@ -1,0 +1,75 @@
+package rewrite
+
+import (
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// Rule is one definition of a recording rule. Times are Unix milliseconds.
+type Rule struct {
+	Name   string
+	Labels labels.Labels
+	Tree   parser.Expr
+	// The rule has points at the multiples of Interval in (Since, Until]. Until is 0 for a current rule.
+	Interval, Since, Until int64
+	// IsExpandable reports that each point is the value of Tree at its time.
+	IsExpandable bool
+}
+
+// Restrict returns an expression for the rows of Tree whose recorded series pass
+// all matchers, or nil if none can.
+func (r *Rule) Restrict(matchers []*labels.Matcher) parser.Expr {
+	tree := r.Tree
+	if tree.Type() == parser.ValueTypeScalar {
+		tree = newCall("vector", tree)
+	}
+	for _, matcher := range matchers {
+		switch {
+		case tree == nil:
+		case matcher.Name == model.MetricNameLabel:
+			tree = filterConstant(tree, matcher, r.Name)
+		case r.Labels.Has(matcher.Name):
+			tree = filterConstant(tree, matcher, r.Labels.Get(matcher.Name))
+		case tree.Type() == parser.ValueTypeVector: // Any other type fails at each evaluation.
+			tree = Filter(tree, matcher)
+		}
+	}
+	return tree
+}
+
+// addLabels applies the rule's labels to a result of Restrict.
+func (r *Rule) addLabels(vector parser.Expr) parser.Expr {
+	r.Labels.Range(func(label labels.Label) { vector = setLabel(vector, label.Name, label.Value) })
+	return vector
+}
+
+// CanFail reports whether some samples can make an evaluation of the rule fail, through
+// an ambiguous join or through rows that end up with equal labels.
+func (r *Rule) CanFail() bool {
+	canFail := r.Tree.Type() != parser.ValueTypeVector && r.Tree.Type() != parser.ValueTypeScalar
+	parser.Inspect(r.Tree, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.BinaryExpr:
+			canFail = canFail || hasSeries(node.LHS) && hasSeries(node.RHS)
+		case *parser.Call:
+			canFail = canFail || node.Func.Name == "label_replace" || node.Func.Name == "label_join"
+		case *parser.AggregateExpr:
+			canFail = canFail || node.Param != nil
+		}
+		return nil
+	})
+	r.Labels.Range(func(label labels.Label) {
+		canFail = canFail || CanHaveLabel(r.Restrict(nil), label.Name)
+	})
+	return canFail || hasWildcard(r.Tree)
+}
+
+// FormatCount returns a query for the number of the rule's series. It fails where the rule does.
+func (r *Rule) FormatCount() string {
+	series := r.addLabels(r.Restrict(nil))
+	if hasWildcard(r.Tree) {
+		series = setLabel(series, model.MetricNameLabel, r.Name)
+	}
+	return (&parser.AggregateExpr{Op: parser.COUNT, Expr: series}).String()
+}

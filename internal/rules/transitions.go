@@ -1,0 +1,132 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// applyStep advances the alerts to stepTime, with Prometheus's transitions, as far as lag
+// allows for their producers. A step through r.appliedAt affects only the alerts for
+// which it was deferred. It requires the mutex.
+func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport) {
+	for _, observed := range observations {
+		current, appliedAt := observed.alert, observed.alert.appliedAt
+		if appliedAt == 0 && stepTime <= r.appliedAt {
+			appliedAt = r.lag.getRowLimits(observed.source).decidedThrough
+		}
+		if stepTime <= appliedAt || stepTime > lag.getRowLimits(observed.source).decidedThrough {
+			continue
+		}
+		if current.state == stateInactive {
+			current.activeAt, r.active[current.key] = stepTime, current
+		}
+		if observed.added != (labelSet{}) && !r.rule.hasVolatileLabels {
+			delete(r.bySource, current.source)
+			r.bySource[observed.source] = current
+		}
+		current.setObservation(observed, stepTime)
+	}
+	for _, current := range r.active {
+		if current.appliedAt < stepTime && (current.seenAt == stepTime || stepTime <= lag.getRowLimits(current.source).completeThrough) {
+			current.appliedAt = stepTime
+			r.changeState(current, r.getNextState(current, stepTime), stepTime)
+		}
+	}
+}
+
+// finishStep appends the points that save the state at a new step, and forgets the
+// inactive alerts. It requires the mutex.
+func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint {
+	r.appliedAt = stepTime
+	// A step of history repeats the ALERTS sample of an unchanged alert only as often as the lookback needs.
+	isRefresh := r.takeRefresh(stepTime)
+	savesUnchanged := isRefresh || stepTime > r.rule.getHistoryEnd()
+	if savesUnchanged {
+		points = slices.Grow(points, len(r.active))
+	}
+	for _, current := range r.active {
+		point := r.newStatePoint(current, stepTime, isRefresh)
+		if point.state != point.previous || point.state != stateInactive && (savesUnchanged || point.savesValue) {
+			points = append(points, point)
+		}
+		current.savedState, current.savedValue = point.state, point.value
+		if current.state == stateInactive {
+			r.removeAlert(current)
+		}
+	}
+	return points
+}
+
+func (r *alertRule) removeAlert(removed *alert) {
+	delete(r.active, removed.key)
+	if r.bySource[removed.source] == removed {
+		delete(r.bySource, removed.source)
+	}
+}
+
+// takeRefresh reports whether stepTime must save the start time of every alert. Rules
+// that start together refresh at different steps.
+func (r *alertRule) takeRefresh(stepTime int64) bool {
+	switch {
+	case r.refreshedAt == 0:
+		r.refreshedAt = stepTime - int64(xxh3.HashString(r.rule.id)%stateRefreshInterval)
+	case stepTime-r.refreshedAt >= stateRefreshInterval:
+		r.refreshedAt = stepTime
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *alertRule) getNextState(current *alert, stepTime int64) alertState {
+	if current.seenAt != stepTime {
+		if current.keepFiringSince == 0 {
+			current.keepFiringSince = stepTime
+		}
+		if current.state != stateFiring || stepTime-current.keepFiringSince >= r.rule.KeepFiringFor.Milliseconds() {
+			return stateInactive
+		}
+	}
+	return r.rule.getActiveState(current.activeAt, stepTime)
+}
+
+func (r *rule) getActiveState(activeAt, stepTime int64) alertState {
+	if stepTime-activeAt >= r.For.Milliseconds() {
+		return stateFiring
+	}
+	return statePending
+}
+
+// getFiringTime returns the first step at which an alert that stays active fires.
+func (r *rule) getFiringTime(activeAt int64) int64 {
+	return roundDown(activeAt+r.For.Milliseconds()-1, r.interval) + r.interval
+}
+
+// changeState requires the mutex. state may be the alert's current state.
+func (r *alertRule) changeState(current *alert, state alertState, stepTime int64) {
+	previous := current.state
+	current.state = state
+	if state != previous && state == stateFiring {
+		current.firedAt = stepTime
+		r.changes = append(r.changes, *current)
+	} else if state != previous && previous == stateFiring {
+		r.changes = append(r.changes, current.endAt(stepTime))
+	}
+}
+
+func (a alert) endAt(stepTime int64) alert {
+	a.resolvedAt = stepTime
+	return a
+}
+
+// resolveAll ends the alerts of a rule that a reload removed.
+func (r *alertRule) resolveAll(watermark int64) ruleOutput {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.evaluatedAt = max(watermark-r.rule.QueryOffset.Milliseconds(), r.evaluatedAt+1, r.restoredAt+1)
+	for _, current := range r.active {
+		r.changeState(current, stateInactive, r.evaluatedAt)
+	}
+	return r.newOutput(r.finishStep(r.evaluatedAt, nil))
+}
