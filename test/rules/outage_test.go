@@ -1,0 +1,88 @@
+package rules_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/rules"
+	"panedb/internal/syncutil"
+	"panedb/test/harness"
+)
+
+// The samples of "second" are at every second from %[1]d on, and their value is their time.
+const outageRules = `groups:
+- name: outage
+  rules:
+  - alert: Present
+    expr: count_over_time(second[5s])
+    annotations: {region: '{{ $externalLabels.region }}'}
+  - {alert: Absent, expr: 'absent_over_time(second[5s]) and on () vector(time()) > %[1]d'}
+  - {alert: EveryOtherPane, expr: 'sum(last_over_time(second[5s])) %% 30 == 0'}
+`
+
+// The only node is down for over a pane, and the sender returns over a pane after the restart.
+func TestOutageChangesNoNotification(t *testing.T) {
+	t.Parallel()
+	manager, start := startAlertmanager(t), time.Now().Unix()-30
+	cluster := harness.StartCluster(t, 1, map[string]any{
+		"rules": harness.WriteFile(t, "rules.yaml", fmt.Sprintf(outageRules, start)), "alertmanager-url": manager.proxyURL,
+		"external-label": []string{"region=north"}, "partitions": 4,
+	})
+	server := cluster.Nodes[0]
+	var isPaused atomic.Bool
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		for next := start; syncutil.Sleep(t.Context(), 500*time.Millisecond); {
+			var backlog strings.Builder
+			now := time.Now().Unix()
+			for second := next; second <= now && !isPaused.Load(); second++ {
+				fmt.Fprintf(&backlog, "second{job=\"clock\",instance=\"a\"} %d %d000\n", second, second)
+			}
+			reply, err := harness.Send(http.MethodPost, server.URL+"/api/v1/import/prometheus", backlog.String())
+			if err == nil && reply.Status == http.StatusNoContent && backlog.Len() > 0 {
+				next = now + 1
+			}
+		}
+	})
+	present := manager.waitActive(t, "Present", 1)[0]
+	require.Equal(t, model.LabelSet{"alertname": "Present", "job": "clock", "instance": "a", "region": "north"}, present.Labels)
+	require.Equal(t, model.LabelSet{"region": "north"}, present.Annotations)
+	require.Contains(t, harness.SendUntilAvailable(t, http.MethodGet, present.GeneratorURL, "").Header.Get("Content-Type"), "text/html")
+
+	server.Kill()
+	isPaused.Store(true)
+	killedAt := time.Now().UnixMilli()
+	time.Sleep(time.Duration(pane) * time.Millisecond)
+	require.NoError(t, server.Start())
+	harness.WaitReady(t, server)
+	time.Sleep(time.Duration(pane) * time.Millisecond)
+	isPaused.Store(false)
+
+	end := time.Now().UnixMilli()
+	harness.WaitUntil(t, func() error {
+		ends := map[int64]bool{}
+		for _, sent := range manager.listNotifications(t) {
+			require.NotEqual(t, "Absent", sent.Name())
+			if sent.isResolved() && sent.Name() != rules.IncompleteAlertName {
+				require.Equal(t, "EveryOtherPane", sent.Name())
+				require.Equal(t, pane, sent.EndsAt.Sub(sent.StartsAt).Milliseconds())
+				ends[sent.EndsAt.UnixMilli()] = true
+			}
+		}
+		for step := killedAt/(2*pane)*(2*pane) + 3*pane; step <= end+pane; step += 2 * pane {
+			if !ends[step] {
+				return fmt.Errorf("no alert has ended at %d", step)
+			}
+		}
+		return nil
+	})
+}
