@@ -136,7 +136,8 @@ func (f *benchmarkFleet) applyBatches(batches []*benchmarkBatch, watermark int64
 	for _, store := range f.stores {
 		store.ApplyBarrier(f.epoch)
 		store.writer.staggerSamples = 0
-		if store.NeedsCheckpoint() {
+		// Series are created ahead of their samples, and would be archived before the first scrape ends.
+		if f.epoch.Number > 16 && store.NeedsCheckpoint() {
 			// Compaction is held back until the seal has been measured.
 			store.background.Wait()
 			store.isCompacting = true
@@ -192,6 +193,7 @@ func BenchmarkPartition(b *testing.B) {
 			b.ReportMetric(float64(stats.HeadBytes)/float64(f.seriesCount), "head-B/series")
 			b.ReportMetric(float64(stats.IndexBytes)/float64(stats.IndexedSeries), "index-B/series")
 			b.ReportMetric(float64(oldest.file.Size())/float64(oldest.sampleCount), "block-B/sample")
+			b.ReportMetric(float64(stats.BlockBytes)/float64(stats.BlockSamples), "all-blocks-B/sample")
 			f.measureReads()
 			f.measureOpen()
 		})

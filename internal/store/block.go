@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sort"
 
@@ -16,15 +17,16 @@ import (
 // then ID, so the series of one metric are contiguous.
 const (
 	blockValues     = iota // for each row, codec frames of its values
-	blockRows              // []blockRow, with one extra final element
+	blockRows              // see rowGroupEntry; in version 1, []blockRow and a final element
 	blockTimelines         // distinct timelines: | count uvarint | last timestamp varint | codec frames |
-	blockLateRows          // []lateRow, ascending
+	blockLateRows          // []lateRows, ascending; in version 1, | row u32 | list u32 | for each row
 	blockLateLists         // distinct lists: | count uvarint | (timestamp varint, tag uvarint) ... |
 	blockMetrics           // []metricEntry, ascending, with one extra final element
 	blockSpans             // []seriesSpan: the IDs of the rows; in version 1, []runs.Run
 	blockFilter            // []uint64: see locateFilterBit
 	blockSummary           // one blockHeader
 	blockRowHeaders        // []ValueSummary, ascending by row; not in version 1
+	blockRowGroups         // []rowGroupEntry, and a final element whose ID is the row count; not in version 1
 	blockSectionCount
 )
 
@@ -44,15 +46,20 @@ type blockHeader struct {
 	_             [3]byte
 }
 
-// blockRow holds offsets into blockTimelines and blockValues. The next row's
-// valuesStart ends the values.
-type blockRow struct {
-	id                    SeriesID
-	timeline, valuesStart uint32
-}
+// lateRows is the rows [start, end), and the offset of their list in blockLateLists.
+type lateRows struct{ start, end, list uint32 }
 
-// lateRow holds the offset of a row's list in blockLateLists.
-type lateRow struct{ row, list uint32 }
+// noLateList is the list of rows without late samples.
+const noLateList = math.MaxUint32
+
+// appendLateRow adds a row that follows all rows of ranges.
+func appendLateRow(ranges []lateRows, row, list uint32) []lateRows {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].end == row && ranges[last].list == list {
+		ranges[last].end++
+		return ranges
+	}
+	return append(ranges, lateRows{row, row + 1, list})
+}
 
 type metricEntry struct{ metric, firstRow uint32 }
 
@@ -71,13 +78,17 @@ type block struct {
 	// deletionCount is the number of deletions that the block does not need. It is in the manifest.
 	deletionCount uint64
 	// endID follows the greatest ID.
-	endID SeriesID
+	endID    SeriesID
+	rowCount int
 
-	spans                        mapped.Array[seriesSpan]
-	filter                       mapped.Array[uint64]
-	metrics                      mapped.Array[metricEntry]
-	rows                         mapped.Array[blockRow]
-	lateRows                     mapped.Array[lateRow]
+	spans   mapped.Array[seriesSpan]
+	filter  mapped.Array[uint64]
+	metrics mapped.Array[metricEntry]
+	// A block has rowGroups and rowData or, in version 1, rowsV1.
+	rowGroups                    mapped.Array[rowGroupEntry]
+	rowData                      mapped.Array[byte]
+	rowsV1                       mapped.Array[blockRow]
+	lateRows                     mapped.Array[lateRows]
 	headers                      mapped.Array[ValueSummary]
 	timelines, lateLists, values mapped.Array[byte]
 }
@@ -88,24 +99,29 @@ func loadBlock(file *mapped.File) *block {
 		blockHeader: summary.Get(0),
 		filter:      mapped.GetSection[uint64](file, blockFilter),
 		metrics:     mapped.GetSection[metricEntry](file, blockMetrics),
-		rows:        mapped.GetSection[blockRow](file, blockRows),
 		timelines:   mapped.GetSection[byte](file, blockTimelines),
-		lateRows:    mapped.GetSection[lateRow](file, blockLateRows),
+		lateRows:    mapped.GetSection[lateRows](file, blockLateRows),
 		lateLists:   mapped.GetSection[byte](file, blockLateLists),
 		values:      mapped.GetSection[byte](file, blockValues),
 	}
 	if file.Version() == blockFormatV1.Version {
 		ids := mapped.GetSection[runs.Run](file, blockSpans)
 		b.spans.Unverified = buildSpans(ids.GetAll(), nil, b.maxTime)
+		b.rowsV1 = mapped.GetSection[blockRow](file, blockRows)
+		b.rowCount, b.lateRows = b.rowsV1.Len()-1, mapped.Array[lateRows]{}
+		late := mapped.GetSection[[2]uint32](file, blockLateRows)
+		for _, entry := range late.GetAll() {
+			b.lateRows.Unverified = appendLateRow(b.lateRows.Unverified, entry[0], entry[1])
+		}
 	} else {
+		b.rowGroups, b.rowData = mapped.GetSection[rowGroupEntry](file, blockRowGroups), mapped.GetSection[byte](file, blockRows)
+		b.rowCount = int(b.rowGroups.Get(b.rowGroups.Len() - 1).first.id)
 		b.spans, b.headers = mapped.GetSection[seriesSpan](file, blockSpans), mapped.GetSection[ValueSummary](file, blockRowHeaders)
 	}
 	b.endID = b.spans.Get(b.spans.Len() - 1).End
 	b.setFile(file)
 	return b
 }
-
-func (b *block) getRowCount() int { return b.rows.Len() - 1 }
 
 // overlaps is false only if the block has no sample in the range.
 func (b *block) overlaps(minTime, maxTime int64) bool {
@@ -121,39 +137,6 @@ func (b *block) findMetricRows(metric uint32) (start, end int) {
 		return 0, 0
 	}
 	return int(entries[index].firstRow), int(entries[index+1].firstRow)
-}
-
-// findRow returns the row of id among the rows [start, end) of one metric, or -1. It verifies nothing.
-// IDs are spread about evenly, so it extrapolates from the row near, and then searches
-// outward, which touches fewer cache lines than a binary search.
-func (b *block) findRow(id SeriesID, start, end, near int) int {
-	rows := b.rows.Unverified[start:end]
-	if len(rows) == 0 || id < rows[0].id || id > rows[len(rows)-1].id {
-		return -1
-	}
-	if near -= start; near < 0 || near >= len(rows) {
-		near = 0
-	}
-	density := float64(len(rows)) / (float64(rows[len(rows)-1].id-rows[0].id) + 1)
-	low := min(max(near+int((float64(id)-float64(rows[near].id))*density), 0), len(rows)-1)
-	high := low
-	for step := 4; rows[low].id > id; step *= 4 {
-		low, high = max(low-step, 0), low
-	}
-	for step := 4; rows[high].id < id; step *= 4 {
-		low, high = high, min(high+step, len(rows)-1)
-	}
-	for low < high {
-		if middle := (low + high) / 2; rows[middle].id < id {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	if rows[low].id != id {
-		return -1
-	}
-	return start + low
 }
 
 // readTimelineHeader returns the length and last timestamp of a timeline, and the offset of its frames.
@@ -209,15 +192,18 @@ func (b *block) readTimeline(decoder *codec.BatchDecoder, buffer []int64, count 
 	return buffer[:length], skipCount
 }
 
-// findLateList returns the offset of the late samples of a row.
-func (b *block) findLateList(row int) (list uint32, found bool) {
-	lateRows := b.lateRows.Unverified
-	index := sort.Search(len(lateRows), func(index int) bool { return int(lateRows[index].row) >= row })
+// findLateRows returns the rows from row on that have the same list as row.
+func (b *block) findLateRows(row uint32) lateRows {
+	ranges := b.lateRows.Unverified
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].end > row })
 	b.lateRows.SliceWithin(index-1, index+1)
-	if index == len(lateRows) || int(lateRows[index].row) != row {
-		return 0, false
+	switch {
+	case index == len(ranges):
+		return lateRows{row, math.MaxUint32, noLateList}
+	case ranges[index].start > row:
+		return lateRows{row, ranges[index].start, noLateList}
 	}
-	return lateRows[index].list, true
+	return ranges[index]
 }
 
 // visitLateList calls visit for each sample of a list with a tag of at least minTag.

@@ -74,7 +74,9 @@ func (b *block) listSeries(minTime int64) runs.List {
 	}
 	var expired []runs.Run
 	if b.minTime < minTime {
-		for _, row := range b.rows.Slice(0, b.getRowCount()) {
+		var group rowGroup
+		for index := range b.rowCount {
+			row := b.getRow(&group, index)
 			if _, maxTime, _ := b.readTimelineHeader(row.timeline); maxTime < minTime {
 				expired = append(expired, runs.Run{Start: row.id, End: row.id + 1})
 			}

@@ -26,7 +26,7 @@ type blockBuilder struct {
 	blockHeader
 	metrics              []metricEntry
 	rows                 []blockRow
-	lateRows             []lateRow
+	lateRows             []lateRows
 	headers              []ValueSummary
 	filter               []uint64
 	timelines, lateLists []byte
@@ -54,7 +54,7 @@ type blockBuilder struct {
 type metricGroup struct {
 	ids      runs.List
 	rows     []blockRow
-	lateRows []lateRow
+	lateRows []lateRows
 	headers  []ValueSummary
 	values   []byte
 }
@@ -180,7 +180,7 @@ func (b *blockBuilder) encodeRow(group *metricGroup, id SeriesID, samples *scann
 		b.lastToken, b.lastTimeline = samples.Token, b.internTimeline(samples.Timestamps)
 	}
 	if len(samples.late) > 0 {
-		group.lateRows = append(group.lateRows, lateRow{uint32(len(group.rows)), b.internLateList(samples.late)})
+		group.lateRows = appendLateRow(group.lateRows, uint32(len(group.rows)), b.internLateList(samples.late))
 	}
 	group.rows = append(index.Reserve(group.rows, 1), blockRow{id, b.lastTimeline, uint32(len(group.values))})
 	b.sampleCount += int64(len(samples.Values))
@@ -213,7 +213,7 @@ func (b *blockBuilder) flushGroup(metric uint32, group *metricGroup) {
 		b.metrics = append(b.metrics, metricEntry{metric, uint32(len(b.rows))})
 	}
 	for _, late := range group.lateRows {
-		b.lateRows = append(b.lateRows, lateRow{uint32(len(b.rows)) + late.row, late.list})
+		b.lateRows = append(b.lateRows, lateRows{uint32(len(b.rows)) + late.start, uint32(len(b.rows)) + late.end, late.list})
 	}
 	for _, summary := range group.headers {
 		summary.row += uint32(len(b.rows))
@@ -269,9 +269,11 @@ func (b *blockBuilder) internLateList(late []lateSample) uint32 {
 func (b *blockBuilder) writeSections(ids runs.List) {
 	b.metrics = append(b.metrics, metricEntry{firstRow: uint32(len(b.rows))})
 	b.rows = append(b.rows, blockRow{id: NoSeries, valuesStart: uint32(b.flushedSize)})
+	rowData, rowGroups := encodeRows(b.rows)
 	for _, section := range [blockSectionCount][]byte{
 		blockValues:     nil, // flushGroup has written them.
-		blockRows:       mapped.AsBytes(b.rows),
+		blockRows:       rowData,
+		blockRowGroups:  mapped.AsBytes(rowGroups),
 		blockTimelines:  b.timelines,
 		blockLateRows:   mapped.AsBytes(b.lateRows),
 		blockLateLists:  b.lateLists,

@@ -127,8 +127,8 @@ func (p *pieceScan) loadHeaders(b *block) {
 	cursor := &p.locator.blocks[0]
 	cursor.locate(&p.locator, p.ids, nil)
 	summaries, next := b.headers.Unverified, 0
-	for position, row := range cursor.rows[:len(p.ids)] {
-		header := &p.headers[position]
+	for position, located := range cursor.rows[:len(p.ids)] {
+		header, row := &p.headers[position], located.index
 		header.Count = 0
 		if next >= len(summaries) || int32(summaries[next].row) != row {
 			next = sort.Search(len(summaries), func(index int) bool { return int32(summaries[index].row) >= row })
@@ -137,7 +137,7 @@ func (p *pieceScan) loadHeaders(b *block) {
 		if next < len(summaries) && int32(summaries[next].row) == row {
 			var frames uint32
 			header.ValueSummary = b.headers.Get(next)
-			header.Count, header.LastTime, frames = b.readTimelineHeader(b.rows.Unverified[row].timeline)
+			header.Count, header.LastTime, frames = b.readTimelineHeader(located.timeline)
 			header.FirstTime, _ = b.readFirstTimestamp(frames)
 			next++
 		}

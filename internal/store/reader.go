@@ -207,8 +207,13 @@ func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
 		if block.maxTag < minTag {
 			continue
 		}
+		var group rowGroup
 		for _, late := range block.lateRows.GetAll() {
-			block.visitLateList(late.list, minTag, func(sample lateSample) { add(block.rows.Get(int(late.row)).id, sample) })
+			block.visitLateList(late.list, minTag, func(sample lateSample) {
+				for row := late.start; row < late.end; row++ {
+					add(block.getRow(&group, int(row)).id, sample)
+				}
+			})
 		}
 	}
 	return combineLateRuns(runs), nil

@@ -15,8 +15,7 @@ const (
 )
 
 // scannedSeries holds the samples of one batch from all sources, whatever their
-// late tags. Samples.Histograms is not set. A series with histograms, or with late
-// samples in a block, is a batch by itself.
+// late tags. Samples.Histograms is not set. A series with histograms is a batch by itself.
 type scannedSeries struct {
 	Samples
 	// histograms is nil, or holds the encoded histograms parallel to Timestamps.
@@ -175,10 +174,6 @@ func (s *scanner) selectBatch(offset, limit int) {
 	s.windows = s.windows[:0]
 	for index := range s.blocks {
 		s.blocks[index].selectWindow(s, offset)
-	}
-	// In a head, equal timelines imply equal late samples. A block lists them by row.
-	if len(batch.late) > 0 {
-		limit = 1
 	}
 	for index := range s.heads {
 		s.heads[index].selectWindow(s, offset)

@@ -2,10 +2,8 @@ package store
 
 import (
 	"slices"
-	"unsafe"
 
 	"panedb/internal/store/codec"
-	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
 )
 
@@ -22,8 +20,8 @@ type blockCursor struct {
 	block *block
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// rows holds the row, or -1, of each located series. Those rows, and the ones after them, are verified.
-	rows [locatedLength]int32
+	rows    [locatedLength]locatedRow
+	group   rowGroup
 	// The values of the first prefetchedCount of the locatedCount series have been prefetched.
 	locatedCount, prefetchedCount int
 	// gap holds IDs that the block is known to lack.
@@ -41,37 +39,42 @@ type blockCursor struct {
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
 	c.block, c.keyBase, c.nextRow, c.hasMetric, c.gap = source, keyBase, 0, false, runs.Run{}
+	c.group.start, c.group.end = 0, 0
 	c.cache.reset(source.deletionCount)
 }
 
-// locate finds and verifies the rows of ids, and prefetches their timelines.
+// locatedRow is the verified row of a located series. index is -1 if the block lacks it.
+type locatedRow struct {
+	index                            int32
+	timeline, valuesStart, valuesEnd uint32
+	// lateList is noLateList if the scanner lists no late sample of the row.
+	lateList uint32
+}
+
+// locate finds the rows of ids, and prefetches their timelines.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
-	rows, rowCount, located := c.block.rows.Unverified, c.block.getRowCount(), c.rows[:len(ids)]
-	isPrefetched := false
+	group, prefetchedTimeline := &c.group, ^uint32(timelinePrefetchBytes)
+	late := lateRows{list: noLateList}
 	for index, id := range ids {
 		row := c.nextRow
-		if row >= rowCount || rows[row].id != id {
+		if row < group.start || row >= group.end || group.rows[row-group.start].id != id {
 			row = c.searchRow(s.index, id, metrics[min(index, len(metrics)):])
 		}
-		if row >= 0 && !isPrefetched {
-			// The other rows are probably near, but not in an order that the hardware would follow.
-			isPrefetched = true
-			c.block.rows.Prefetch(row, min(row+(len(ids)-index)*3/2, rowCount))
-		}
-		located[index] = int32(row)
 		if row < 0 {
+			c.rows[index] = locatedRow{index: -1}
 			continue
 		}
-		if timeline := int(rows[row].timeline); timeline < c.block.timelines.Len() &&
-			(index == 0 || located[index-1] < 0 || rows[row].timeline != rows[located[index-1]].timeline) {
-			cpu.PrefetchRange(unsafe.Pointer(&c.block.timelines.Unverified[timeline]), timelinePrefetchBytes)
+		if c.block.maxTag >= s.minTag && (uint32(row) < late.start || uint32(row) >= late.end) {
+			late = c.block.findLateRows(uint32(row))
 		}
-		c.nextRow = row + 1
-	}
-	for index := 0; index < len(located); index++ {
-		if first := located[index]; first >= 0 {
-			index = findRunEnd(located, index) - 1
-			c.block.rows.Slice(int(first), int(located[index])+2)
+		found := group.rows[row-group.start:]
+		// A composite literal would be built on the stack and stall the copy that follows.
+		located := &c.rows[index]
+		located.index, located.timeline, located.lateList, c.nextRow = int32(row), found[0].timeline, late.list, row+1
+		located.valuesStart, located.valuesEnd = found[0].valuesStart, found[1].valuesStart
+		if found[0].timeline-prefetchedTimeline >= timelinePrefetchBytes {
+			prefetchedTimeline = found[0].timeline
+			c.block.timelines.Prefetch(int(prefetchedTimeline), int(prefetchedTimeline)+timelinePrefetchBytes)
 		}
 	}
 	if !s.skipValues {
@@ -80,29 +83,28 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
 	}
 }
 
-// findRunEnd returns the end of the consecutive rows from index on.
-func findRunEnd(rows []int32, index int) int {
-	for index++; index < len(rows) && rows[index] == rows[index-1]+1; {
-		index++
+// cutAdjacentValues returns the range of the values of the leading rows that are adjacent, and the other rows.
+func cutAdjacentValues(rows []locatedRow) (start, end int, rest []locatedRow) {
+	count := 1
+	for count < len(rows) && rows[count].valuesStart == rows[count-1].valuesEnd {
+		count++
 	}
-	return index
+	return int(rows[0].valuesStart), int(rows[count-1].valuesEnd), rows[count:]
 }
 
 // prefetchValues starts to load the values of the located series that follow those
 // before offset. The hardware prefetcher stops at the end of a 4 KiB page.
 func (c *blockCursor) prefetchValues(offset int) {
-	rows, located := c.block.rows.Unverified, c.rows[:min(offset+prefetchedSeriesCount, c.locatedCount)]
+	count := min(offset+prefetchedSeriesCount, c.locatedCount)
 	if c.prefetchedCount+prefetchedSeriesCount/4 > offset+prefetchedSeriesCount {
 		return
 	}
-	for index := c.prefetchedCount; index < len(located); index++ {
-		if first := located[index]; first >= 0 {
-			index = findRunEnd(located, index) - 1
-			start, end := rows[first].valuesStart, rows[located[index]+1].valuesStart
-			c.block.values.Prefetch(int(start), min(int(end), int(start)+maxValuePrefetchBytes))
-		}
+	for rows := c.rows[c.prefetchedCount:count]; len(rows) > 0; {
+		var start, end int
+		start, end, rows = cutAdjacentValues(rows)
+		c.block.values.Prefetch(start, min(end, start+maxValuePrefetchBytes))
 	}
-	c.prefetchedCount = len(located)
+	c.prefetchedCount = count
 }
 
 // searchRow returns the row of id, or -1. knownMetric is empty or starts with its metric.
@@ -115,7 +117,7 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 		c.selectMetric(knownMetric[0])
 	}
 	if c.hasMetric {
-		if row := c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow); row >= 0 {
+		if row := c.block.findRow(&c.group, id, c.metricStart, c.metricEnd); row >= 0 {
 			return row
 		}
 	}
@@ -129,7 +131,7 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 		return -1
 	}
 	c.selectMetric(metric)
-	row := c.block.findRow(id, c.metricStart, c.metricEnd, c.nextRow)
+	row := c.block.findRow(&c.group, id, c.metricStart, c.metricEnd)
 	if row < 0 {
 		panic(c.block.file.Errorf("the row of series %d is missing", id))
 	}
@@ -145,52 +147,36 @@ func (c *blockCursor) selectMetric(metric uint32) {
 
 // selectWindow adds the window of a located series to the scanner's batch.
 func (c *blockCursor) selectWindow(s *scanner, offset int) {
-	row := int(c.rows[offset])
-	if c.window = nil; row < 0 {
+	row := &c.rows[offset]
+	c.window = nil
+	if row.index < 0 {
 		return
 	}
-	timeline := c.block.rows.Unverified[row].timeline
-	window, found := c.cache.find(c.keyBase | uint64(timeline))
+	window, found := c.cache.find(c.keyBase | uint64(row.timeline))
 	if !found {
-		c.loadWindow(s, window, timeline)
+		c.loadWindow(s, window, row.timeline)
 	}
-	if c.window = s.addWindow(window); c.window != nil && c.block.maxTag >= s.minTag {
-		c.readLateSamples(s, row)
+	c.window = s.addWindow(window)
+	if c.window != nil && row.lateList != noLateList {
+		c.readLateSamples(s, row.lateList)
 	}
 }
 
 // countSimilar returns how many series from offset on, up to limit, can be one batch.
 func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
-	b, located := c.block, c.rows[offset:][:limit]
-	if located[0] < 0 {
-		for count, row := range located {
-			if row >= 0 {
-				return count
-			}
-		}
-		return limit
-	}
-	timeline := b.rows.Unverified[located[0]].timeline
-	mayBeSpecial := c.window != nil && (b.hasHistograms || b.maxTag >= s.minTag)
-	for count, row := range located {
-		if row < 0 || b.rows.Unverified[row].timeline != timeline || mayBeSpecial && c.isSpecial(s, int(row)) {
+	b, rows := c.block, c.rows[offset:][:limit]
+	readsHistograms := c.window != nil && b.hasHistograms && !s.skipValues
+	for count := range rows {
+		row := &rows[count]
+		if (row.index < 0) != (rows[0].index < 0) || row.timeline != rows[0].timeline || row.lateList != rows[0].lateList ||
+			readsHistograms && b.hasHistogramRow(*row) {
 			return max(count, 1)
 		}
 	}
 	return limit
 }
 
-// isSpecial reports whether a row has histograms, or late samples that the scanner may list.
-func (c *blockCursor) isSpecial(s *scanner, row int) bool {
-	if c.block.maxTag >= s.minTag {
-		if _, found := c.block.findLateList(row); found {
-			return true
-		}
-	}
-	return !s.skipValues && c.block.hasHistogramRow(row)
-}
-
-func (b *block) hasHistogramRow(row int) bool {
+func (b *block) hasHistogramRow(row locatedRow) bool {
 	if !b.hasHistograms {
 		return false
 	}
@@ -198,8 +184,8 @@ func (b *block) hasHistogramRow(row int) bool {
 	return frame.Count > 0 && frame.IsOpaque()
 }
 
-func (b *block) getFrames(row int) []byte {
-	return b.values.Slice(int(b.rows.Unverified[row].valuesStart), int(b.rows.Unverified[row+1].valuesStart))
+func (b *block) getFrames(row locatedRow) []byte {
+	return b.values.Slice(int(row.valuesStart), int(row.valuesEnd))
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
@@ -211,34 +197,33 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 	c.prefetchValues(offset + len(rows))
 	var err error
 	mayHaveNaN := true
-	if len(rows) == 1 && b.hasHistogramRow(int(rows[0])) {
-		err = decodeHistogramFrames(b.getFrames(int(rows[0])), c.window.skipCount, s.values[column:][:length], s.getHistograms()[column:])
+	if len(rows) == 1 && b.hasHistogramRow(rows[0]) {
+		err = decodeHistogramFrames(b.getFrames(rows[0]), c.window.skipCount, s.values[column:][:length], s.getHistograms()[column:])
 	} else {
 		positions := s.positions[:len(rows)]
-		for index, row := range rows {
-			positions[index] = b.rows.Unverified[row].valuesStart
+		for index := range rows {
+			positions[index] = rows[index].valuesStart
 		}
-		for index := 0; index < len(rows); {
-			start := positions[index]
-			index = findRunEnd(rows, index)
-			b.values.Slice(int(start), int(b.rows.Unverified[rows[index-1]+1].valuesStart))
+		for unverified := rows; len(unverified) > 0; {
+			var start, end int
+			start, end, unverified = cutAdjacentValues(unverified)
+			b.values.Slice(start, end)
 		}
 		mayHaveNaN, err = s.decoder.DecodeFloats(b.values.Unverified, positions, c.window.skipCount, length, s.values[column:], len(s.batch.Timestamps))
 	}
-	if s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN; err != nil {
-		s.setError(b.file.Errorf("one of %d series from %d on: %v", len(rows), b.rows.Unverified[rows[0]].id, err))
+	s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN
+	if err != nil {
+		s.setError(b.file.Errorf("one of %d rows from %d on: %v", len(rows), rows[0].index, err))
 	}
 	return length
 }
 
-func (c *blockCursor) readLateSamples(s *scanner, row int) {
-	if list, found := c.block.findLateList(row); found {
-		c.block.visitLateList(list, s.minTag, func(sample lateSample) {
-			if sample.timestamp >= s.minTime && sample.timestamp <= s.maxTime {
-				s.batch.late = append(s.batch.late, sample)
-			}
-		})
-	}
+func (c *blockCursor) readLateSamples(s *scanner, list uint32) {
+	c.block.visitLateList(list, s.minTag, func(sample lateSample) {
+		if sample.timestamp >= s.minTime && sample.timestamp <= s.maxTime {
+			s.batch.late = append(s.batch.late, sample)
+		}
+	})
 }
 
 func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline uint32) {

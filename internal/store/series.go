@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store/index"
+	"panedb/internal/store/runs"
 )
 
 // CreateSeries returns the ID of the series with the canonical key, creating it if needed.
@@ -87,6 +88,9 @@ func (v *view) findProducers(ids []SeriesID, producers []ProducerID) {
 	}
 }
 
+// minPredictedRun is the length from which a run repays the two serial cache misses of its start.
+const minPredictedRun = 16
+
 // Resolve sets ids[i] to the series with hashes[i], or to NoSeries. It predicts
 // consecutive IDs and overlaps cache misses, so pass whole batches. A damaged
 // index can give NoSeries for a series that exists, but never a wrong ID.
@@ -104,7 +108,7 @@ func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
 		if position >= nextAttempt && len(hashes)-position >= index.ResolveBatchLength {
 			count := current.resolveRun(hashes[position:], ids[position:])
 			backoff *= 8
-			if count > 1 {
+			if count >= minPredictedRun {
 				backoff = 2
 			}
 			nextAttempt = position + count + backoff
@@ -123,11 +127,20 @@ func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
 	current.resolve(&index.Lookup{Hashes: hashes, IDs: ids, Pending: pending[:pendingCount]})
 }
 
+// getActiveRetiredIDs returns a superset of the retired series of the active tier. It is
+// usually empty, which spares each lookup a search.
+func (v *view) getActiveRetiredIDs() runs.List {
+	if v.hasRetiredSeries {
+		return v.retired.ids
+	}
+	return nil
+}
+
 // resolveRun resolves the leading hashes that are consecutive rows of an active segment, and counts them.
 func (v *view) resolveRun(hashes []serieskey.Hash, ids []SeriesID) int {
 	for _, segment := range v.segments {
-		if _, row, found := segment.FindHash(hashes[0], v.retired.ids); found {
-			return segment.ResolveRun(row, hashes, ids, v.retired.ids)
+		if _, row, found := segment.FindHash(hashes[0], v.getActiveRetiredIDs()); found {
+			return segment.ResolveRun(row, hashes, ids, v.getActiveRetiredIDs())
 		}
 	}
 	return 0
@@ -135,13 +148,14 @@ func (v *view) resolveRun(hashes []serieskey.Hash, ids []SeriesID) int {
 
 // resolve searches the parts, those most likely to hold a written series first.
 func (v *view) resolve(lookup *index.Lookup) {
-	lookup.Retired = v.retired.ids
+	lookup.Retired = v.getActiveRetiredIDs()
 	for position := 0; position < len(v.segments) && len(lookup.Pending) > 0; position++ {
 		v.segments[position].Resolve(lookup)
 	}
 	for position := 0; position < len(v.memtables) && len(lookup.Pending) > 0; position++ {
 		v.memtables[position].Resolve(lookup)
 	}
+	lookup.Retired = v.retired.ids
 	for position := len(v.archives) - 1; position >= 0 && len(lookup.Pending) > 0; position-- {
 		v.archives[position].Resolve(lookup)
 	}

@@ -139,7 +139,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		staggerSamples:      3 + rand.IntN(2*chunkLength-2),
 	}
 	if count := len(initial.blocks); count > 0 {
-		s.writer.previousSeriesCount = initial.blocks[count-1].getRowCount()
+		s.writer.previousSeriesCount = initial.blocks[count-1].rowCount
 	}
 	s.refreshWriterView()
 	s.publishLoad()

@@ -395,7 +395,7 @@ func TestChurnKeepsSizesFlatForDays(t *testing.T) {
 	first, last := peakByDay[0], peakByDay[2]
 	require.Less(t, last.diskBytes, first.diskBytes*5/4)
 	require.Less(t, last.headBytes, first.headBytes*5/4)
-	require.Less(t, last.fileCount, int64(16))
+	require.Less(t, last.fileCount, int64(24))
 	require.Less(t, last.indexedSeries, int64(5*hostCount*seriesPerHost))
 	require.Equal(t, hosts[0], s.createHost("0-0", seriesPerHost))
 

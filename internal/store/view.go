@@ -43,6 +43,8 @@ type view struct {
 	deletions            deletionList
 
 	// The remaining fields are derived by activate.
+	// hasRetiredSeries is true if the active tier may still hold a retired series.
+	hasRetiredSeries bool
 	// sealedMaxTime is the newest timestamp outside the last head.
 	sealedMaxTime int64
 	// firstBlockEnd is the least maxTime of the blocks, or math.MaxInt64.
@@ -89,6 +91,8 @@ func (v *view) activate() *view {
 	}
 	slices.SortStableFunc(v.segments, func(a, b *segment) int { return cmp.Compare(b.CountSeries(), a.CountSeries()) })
 	slices.SortStableFunc(v.archives, func(a, b *segment) int { return cmp.Compare(a.MaxEndTime, b.MaxEndTime) })
+	v.hasRetiredSeries = runs.Overlap(v.retired.ids, runs.FromRange(v.memtables[0].GetFirstID(), NoSeries)) ||
+		slices.ContainsFunc(v.segments, func(g *segment) bool { return len(g.FilterSeries(v.retired.ids)) > 0 })
 	v.visitResources((*resource).retain)
 	v.free = func() { v.visitResources((*resource).release) }
 	v.retain()

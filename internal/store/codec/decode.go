@@ -138,3 +138,17 @@ func applyPatches(residuals []int64, body []byte, position int, shift uint64) in
 	}
 	return position
 }
+
+// ReadUvarint returns the uvarint at offset and the offset after it. Unlike binary.Uvarint
+// it has no overflow check, so that the compiler inlines it.
+func ReadUvarint(data []byte, offset int) (value uint64, next int) {
+	for shift := 0; offset < len(data); shift += 7 {
+		part := data[offset]
+		offset++
+		value |= uint64(part&0x7f) << (shift & 63)
+		if part < 0x80 {
+			break
+		}
+	}
+	return value, offset
+}

@@ -103,12 +103,19 @@ func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss b
 func (x *hashIndex) ResolveRun(firstRow int, hashes []serieskey.Hash, ids []uint32, retired runs.List) int {
 	stored := x.hashes.Unverified[min(firstRow, x.hashes.Len()):]
 	var live runs.Run
+	var cursor rowCursor
 	for index, hash := range hashes[:min(len(hashes), len(stored))] {
-		id, found := x.matchRow(firstRow+index, stored[index], hash)
-		if found && id >= live.End {
+		id := uint32(stored[index].Hi ^ hash.Hi)
+		if stored[index] != tagHash(hash, id) {
+			return index
+		}
+		if !cursor.contains(id) {
+			cursor = x.findCursor(id)
+		}
+		if id >= live.End {
 			live = retired.FindGap(id)
 		}
-		if !found || id >= live.End {
+		if !cursor.contains(id) || cursor.getRow(id) != firstRow+index || id >= live.End {
 			return index
 		}
 		ids[index] = id
@@ -118,10 +125,19 @@ func (x *hashIndex) ResolveRun(firstRow int, hashes []serieskey.Hash, ids []uint
 
 // Resolve completes the pending lookups of the series that it holds.
 func (x *hashIndex) Resolve(lookup *Lookup) {
-	x.prefetchHashes(lookup)
+	var rows [ResolveBatchLength]int32
+	x.findLikelyRows(lookup, &rows)
 	remainingCount := 0
-	for _, index := range lookup.Pending {
-		if id, _, found := x.probe(lookup.Hashes[index], lookup.Retired, lookup.VerifiesMisses); found {
+	for position, index := range lookup.Pending {
+		hash, row, id, found := lookup.Hashes[index], int(rows[position]), uint32(0), false
+		if uint(row) < uint(len(x.hashes.Unverified)) {
+			id, found = x.matchRow(row, x.hashes.Unverified[row], hash)
+			found = found && (len(lookup.Retired) == 0 || !lookup.Retired.Contains(id))
+		}
+		if !found && (row >= 0 || lookup.VerifiesMisses) {
+			id, _, found = x.probe(hash, lookup.Retired, lookup.VerifiesMisses)
+		}
+		if found {
 			lookup.IDs[index] = id
 		} else {
 			lookup.Pending[remainingCount] = index
@@ -131,33 +147,29 @@ func (x *hashIndex) Resolve(lookup *Lookup) {
 	lookup.Pending = lookup.Pending[:remainingCount]
 }
 
-// prefetchHashes loads what probe reads into the CPU cache.
-func (x *hashIndex) prefetchHashes(lookup *Lookup) {
-	table := &x.table
+// findLikelyRows sets rows[i] to the first row with the fingerprint of pending lookup i, or
+// to -1, and loads its hash into the CPU cache. Each loop is short, so that its misses overlap.
+func (x *hashIndex) findLikelyRows(lookup *Lookup, rows *[ResolveBatchLength]int32) {
+	table, hashes := x.table, lookup.Hashes
 	slots := table.slots.Unverified
 	var sum uint64
 	for _, index := range lookup.Pending {
-		if slot, _ := table.locate(lookup.Hashes[index]); lookup.VerifiesMisses {
-			table.slots.Prefetch(slot, slot+1)
-		} else {
-			sum += uint64(slots[slot])
-		}
+		slot, _ := table.locate(hashes[index])
+		sum += uint64(slots[slot])
 	}
-	var rows [ResolveBatchLength]uint32
-	rowCount := 0
-	for _, index := range lookup.Pending {
-		const maxProbeCount = 16
-		slot, fingerprint := table.locate(lookup.Hashes[index])
-		for count := 0; count < maxProbeCount && slots[slot] != 0; count, slot = count+1, table.getNextSlot(slot) {
-			if entry := slots[slot]; entry&^table.rowMask == fingerprint {
-				rows[rowCount] = entry&table.rowMask - 1
-				rowCount++
-				break
-			}
+	for position, index := range lookup.Pending {
+		slot, fingerprint := table.locate(hashes[index])
+		if lookup.VerifiesMisses {
+			x.table.slots.Prefetch(slot, slot+1)
 		}
+		// The count ends the search of a damaged table that has no empty slot.
+		for count := 0; slots[slot] != 0 && slots[slot]&^table.rowMask != fingerprint && count < len(slots); count++ {
+			slot = table.getNextSlot(slot)
+		}
+		rows[position] = int32(slots[slot]&table.rowMask) - 1
 	}
-	for _, row := range rows[:rowCount] {
-		if int(row) < x.hashes.Len() {
+	for _, row := range rows[:len(lookup.Pending)] {
+		if uint(row) < uint(len(x.hashes.Unverified)) {
 			sum += x.hashes.Unverified[row].Lo
 		}
 	}

@@ -13,6 +13,8 @@ import (
 type idSet struct {
 	bounds        runs.Run
 	groups, words mapped.Array[rankEntry]
+	// isMapped is false if groups and words are on the heap.
+	isMapped bool
 }
 
 // rankEntry is 64 bits of a bitmap, and the number of set bits before them.
@@ -57,11 +59,45 @@ func (s *idSet) findRow(id uint32) (row int, found bool) {
 	if !found || len(s.groups.Unverified) == 0 {
 		return int(offset), found
 	}
-	word, found := s.groups.Get(int(offset / groupSpan)).findRank(offset / 64)
+	if s.isMapped {
+		s.verifyOffset(offset)
+	}
+	word, found := s.groups.Unverified[offset/groupSpan].findRank(offset / 64)
 	if !found {
 		return 0, false
 	}
-	return s.words.Get(word).findRank(offset)
+	return s.words.Unverified[word].findRank(offset)
+}
+
+// rowCursor finds the rows of IDs that are mostly near each other. The length IDs from
+// firstID on have consecutive rows.
+type rowCursor struct {
+	firstID, length uint32
+	firstRow        int
+}
+
+func (c rowCursor) contains(id uint32) bool { return id-c.firstID < c.length }
+func (c rowCursor) getRow(id uint32) int    { return c.firstRow + int(id-c.firstID) }
+
+// findCursor returns a cursor that contains id only if the set does.
+func (s *idSet) findCursor(id uint32) rowCursor {
+	if s.groups.Len() == 0 {
+		return rowCursor{s.bounds.Start, s.bounds.End - s.bounds.Start, 0}
+	}
+	row, found := s.findRow(id)
+	if !found {
+		return rowCursor{}
+	}
+	offset := id - s.bounds.Start
+	word, _ := s.groups.Unverified[offset/groupSpan].findRank(offset / 64)
+	return rowCursor{id, uint32(bits.TrailingZeros64(^(s.words.Unverified[word].bits >> (offset % 64)))), row}
+}
+
+// verifyOffset verifies the entries that findRow reads.
+func (s *idSet) verifyOffset(offset uint32) {
+	if word, found := s.groups.Get(int(offset / groupSpan)).findRank(offset / 64); found {
+		s.words.Get(word)
+	}
 }
 
 // GetRange implements Part.

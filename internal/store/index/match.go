@@ -13,6 +13,9 @@ import (
 // label of one series takes to read.
 const postingsBytesPerRow = 16
 
+// skippedBytesPerRow is the same for postings that are verified and mostly skipped.
+const skippedBytesPerRow = 512
+
 func isEquality(matcher *labels.Matcher) bool {
 	return matcher.Type == labels.MatchEqual && matcher.Value != ""
 }
@@ -43,7 +46,7 @@ func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.Lis
 	}
 	slices.SortFunc(equalities, func(a, b equality) int { return cmp.Compare(a.size, b.size) })
 	for index, next := range equalities {
-		if index == 0 || next.size <= postingsBytesPerRow*candidates.Count() {
+		if index == 0 || next.size <= skippedBytesPerRow*candidates.Count() {
 			candidates = part.IntersectPostings(candidates, next.pair)
 		} else {
 			candidates = filterRows(part, candidates, next.name, func(pair uint32) bool { return pair == next.pair })

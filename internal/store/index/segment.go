@@ -126,7 +126,7 @@ func LoadSegment(file *mapped.File) *Segment {
 		fields:     mapped.GetSection[field](file, sectionFields),
 		nameStarts: mapped.GetSection[uint32](file, sectionNameStarts),
 	}
-	g.idSet = idSet{g.idBounds, mapped.GetSection[rankEntry](file, sectionIDGroups), mapped.GetSection[rankEntry](file, sectionIDWords)}
+	g.idSet = idSet{g.idBounds, mapped.GetSection[rankEntry](file, sectionIDGroups), mapped.GetSection[rankEntry](file, sectionIDWords), g.IsArchive}
 	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries())}
 	g.hashes = mapped.GetSection[taggedHash](file, sectionHashes)
 	if g.IsArchive {
@@ -208,13 +208,16 @@ func (g *Segment) FindMetric(id uint32) (uint32, bool) {
 // FindProducers implements Part. It runs for every written sample and verifies no row: a
 // producer decides only the order of a scan and who counts as lagging, never an answer.
 func (g *Segment) FindProducers(ids []uint32, producers []uint64) int {
-	count, width := 0, g.producerWidth
-	for ; count < len(ids); count++ {
-		row, found := g.findRow(ids[count])
-		if !found {
-			break
+	count, width, data := 0, g.producerWidth, g.rowProducers.Unverified
+	for cursor := (rowCursor{}); count < len(ids); count++ {
+		id := ids[count]
+		if !cursor.contains(id) {
+			cursor = g.findCursor(id)
+			if !cursor.contains(id) {
+				break
+			}
 		}
-		producers[count] = mapped.ReadBits(g.rowProducers.Unverified, uint64(row)*uint64(width), width)
+		producers[count] = mapped.ReadBits(data, uint64(cursor.getRow(id))*uint64(width), width)
 	}
 	var previous, producer uint64
 	for position, index := range producers[:count] {

@@ -1,12 +1,32 @@
 package runs
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
 
-// AppendEncoded appends the compressed form of l: for each run, the uvarint of twice its
-// distance from the previous run, plus 1 if the uvarint of its length follows. A run
-// with no length has one element.
+	"panedb/internal/store/codec"
+)
+
+// chunkLength is the number of runs that IntersectEncoded can skip at once.
+const chunkLength = 32
+
+// AppendEncoded appends the compressed form of l. All numbers are uvarints:
+//
+//	list  = chunk* 0 run*
+//	chunk = size span run*              size in bytes, and span from the end of the previous run to its own
+//	run   = 2*distance+hasLength length?     distance from the previous run; the default length is 1
 func (l List) AppendEncoded(buffer []byte) []byte {
 	var end uint32
+	for ; len(l) > chunkLength; l, end = l[chunkLength:], l[chunkLength-1].End {
+		chunk := l[:chunkLength].appendRuns(make([]byte, 0, 10*chunkLength), end)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(chunk))), uint64(l[chunkLength-1].End-end))
+		buffer = append(buffer, chunk...)
+	}
+	return l.appendRuns(append(buffer, 0), end)
+}
+
+func (l List) appendRuns(buffer []byte, end uint32) []byte {
 	for _, run := range l {
 		if distance := uint64(run.Start-end) << 1; run.End-run.Start == 1 {
 			buffer = binary.AppendUvarint(buffer, distance)
@@ -19,31 +39,35 @@ func (l List) AppendEncoded(buffer []byte) []byte {
 }
 
 // Decode is the inverse of AppendEncoded. The caller's checksum must have covered data.
-func Decode(data []byte) List {
-	if len(data) == 0 {
-		return nil
-	}
-	list := make(List, 0, len(data)/2+1)
-	var run Run
-	for offset := 0; offset < len(data); {
-		run, offset = decodeRun(data, offset, run.End)
-		list = append(list, run)
-	}
-	return list
-}
+func Decode(data []byte) List { return IntersectEncoded(List{{0, math.MaxUint32}}, data) }
 
-// IntersectEncoded is Intersect(l, Decode(data)). It stops decoding after the end of l.
+// IntersectEncoded is Intersect(l, Decode(data)). It decodes only the chunks that l overlaps.
 func IntersectEncoded(l List, data []byte) (result List) {
 	var run Run
 	for offset := 0; offset < len(data) && len(l) > 0; {
-		run, offset = decodeRun(data, offset, run.End)
-		if l[0].End <= run.Start {
-			l = l.skipTo(run.Start)
+		var size, span uint64
+		chunkEnd := len(data)
+		size, offset = codec.ReadUvarint(data, offset)
+		if size > 0 {
+			span, offset = codec.ReadUvarint(data, offset)
+			chunkEnd = offset + int(min(size, uint64(len(data)-offset)))
+			if end := run.End + uint32(span); end <= l[0].Start {
+				run.End, offset = end, chunkEnd
+			}
 		}
-		for ; len(l) > 0 && l[0].Start < run.End; l = l[1:] {
-			result = append(result, Run{max(run.Start, l[0].Start), min(run.End, l[0].End)})
-			if l[0].End > run.End {
-				break
+		for offset < chunkEnd && len(l) > 0 {
+			run, offset = decodeRun(data, offset, run.End)
+			if l[0].End <= run.Start {
+				l = l.skipTo(run.Start)
+			}
+			for ; len(l) > 0 && l[0].Start < run.End; l = l[1:] {
+				if len(result) == cap(result) {
+					result = slices.Grow(result, min(3*len(result)+8, len(data)-offset+1))
+				}
+				result = append(result, Run{max(run.Start, l[0].Start), min(run.End, l[0].End)})
+				if l[0].End > run.End {
+					break
+				}
 			}
 		}
 	}
@@ -51,24 +75,11 @@ func IntersectEncoded(l List, data []byte) (result List) {
 }
 
 func decodeRun(data []byte, offset int, previousEnd uint32) (Run, int) {
-	distance, offset := readUvarint(data, offset)
+	distance, offset := codec.ReadUvarint(data, offset)
 	length := uint64(1)
 	if distance&1 != 0 {
-		length, offset = readUvarint(data, offset)
+		length, offset = codec.ReadUvarint(data, offset)
 	}
 	start := previousEnd + uint32(distance>>1)
 	return Run{start, start + uint32(length)}, offset
-}
-
-// readUvarint has no overflow check, so that the compiler inlines it.
-func readUvarint(data []byte, offset int) (value uint64, next int) {
-	for shift := 0; offset < len(data); shift += 7 {
-		part := data[offset]
-		offset++
-		value |= uint64(part&0x7f) << (shift & 63)
-		if part < 0x80 {
-			break
-		}
-	}
-	return value, offset
 }
