@@ -11,7 +11,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"panedb/internal/buildinfo"
-	"panedb/internal/node"
 )
 
 type commandLine struct {
@@ -38,12 +37,6 @@ func newParser(commands *commandLine) *kong.Kong {
 		kong.Vars{"version": buildinfo.Version},
 		getOptionDefaults(),
 	)
-}
-
-func init() {
-	if len(os.Args) > 1 && os.Args[1] == "serve" {
-		node.ReexecuteWithSteadyMonitor()
-	}
 }
 
 func main() {

@@ -25,6 +25,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/querylog"
 	"panedb/internal/rpc"
+	"panedb/internal/rpc/rawsocket"
 	"panedb/internal/rules"
 	"panedb/internal/store"
 	"panedb/internal/summary"
@@ -96,7 +97,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.server = api.NewServer(api.Config{
 		Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Budget: n.memory, QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
 	})
-	n.startHTTP(listener)
+	n.startHTTP(rawsocket.WrapListener(listener))
 
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
@@ -124,7 +125,7 @@ func (n *Node) start(ctx context.Context) error {
 func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err error) {
 	n.transport, err = rpc.Listen(rpc.Config{
 		Address: n.config.PeerListenAddress, AdvertiseAddress: n.config.PeerAdvertiseAddress, ClusterKey: n.config.ClusterKey,
-		Budget: n.memory, Logger: n.config.Logger,
+		WrapSocket: rawsocket.Wrap, Budget: n.memory, Logger: n.config.Logger,
 	})
 	if err != nil {
 		return err
