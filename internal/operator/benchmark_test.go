@@ -47,8 +47,6 @@ type partitionBenchmark struct {
 	epochs   []topology.Epoch
 	// evicting is written before each measured call, to empty the CPU caches.
 	evicting []byte
-	// lastWork is the counted work of the last measured call.
-	lastWork work.Counts
 }
 
 type sampleBatch struct {
@@ -164,30 +162,53 @@ func (p *partitionBenchmark) loadRecentScrapes() {
 	p.applyBatch(late, recentStart+4*minute)
 }
 
-// measureCall returns the process's CPU time for one call at the last epoch, with cold CPU
-// caches, and the number of series that it read.
-func (p *partitionBenchmark) measureCall(b *testing.B, evaluator *operator.Evaluator, requests []operator.Request) (cpu time.Duration, seriesCount int) {
-	reader, err := p.store.OpenReader(p.epochs[1])
+// measurement is the process's CPU time for some calls, and what they have counted.
+type measurement struct {
+	cpu         time.Duration
+	work        work.Counts
+	seriesCount int
+}
+
+func (m *measurement) add(other measurement) {
+	m.cpu, m.seriesCount = m.cpu+other.cpu, m.seriesCount+other.seriesCount
+	m.work.Add(other.work)
+}
+
+// reportCost compares the cost of the counted work with the CPU time. -v prints the counts.
+func (m measurement) reportCost(b *testing.B) {
+	b.ReportMetric(float64(m.work.GetCost())/float64(m.cpu), "cost/CPU")
+	if testing.Verbose() {
+		b.Log(b.Name(), m.cpu.Nanoseconds(), m.work)
+	}
+}
+
+func measureCalls(b *testing.B, evaluator *operator.Evaluator, partition operator.Partition, calls ...[]operator.Request) (m measurement) {
+	var before, after unix.Timespec
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &before))
+	for _, requests := range calls {
+		for _, result := range evaluator.EvaluateRequests(b.Context(), []operator.Partition{partition}, requests) {
+			require.NoError(b, result.Err)
+			m.add(measurement{work: result.Work, seriesCount: result.SeriesCount})
+			m.work.Add(result.CorrectionWork)
+		}
+	}
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
+	m.cpu = time.Duration(after.Nano() - before.Nano())
+	return m
+}
+
+// measureColdCalls measures calls at the last epoch, after it has emptied the CPU caches.
+func (p *partitionBenchmark) measureColdCalls(b *testing.B, evaluator *operator.Evaluator, calls ...[]operator.Request) measurement {
+	reader, err := p.store.OpenReader(p.epochs[len(p.epochs)-1])
 	require.NoError(b, err)
 	defer reader.Close()
-	previous, err := p.store.OpenReader(p.epochs[0])
+	previous, err := p.store.OpenReader(p.epochs[len(p.epochs)-2])
 	require.NoError(b, err)
 	defer previous.Close()
 	for i := 0; i < len(p.evicting); i += 64 {
 		p.evicting[i]++
 	}
-	var before, after unix.Timespec
-	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &before))
-	results := evaluator.EvaluateRequests(b.Context(), []operator.Partition{{Reader: reader, Previous: previous}}, requests)
-	require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
-	p.lastWork = work.Counts{}
-	for _, result := range results {
-		p.lastWork.Add(result.Work)
-		p.lastWork.Add(result.CorrectionWork)
-		require.NoError(b, result.Err)
-		seriesCount += result.SeriesCount
-	}
-	return time.Duration(after.Nano() - before.Nano()), seriesCount
+	return measureCalls(b, evaluator, operator.Partition{Reader: reader, Previous: previous}, calls...)
 }
 
 // listSummaries returns the distinct summaries of the full-size mix's queries of
@@ -213,57 +234,78 @@ func (p *partitionBenchmark) listSummaries(b *testing.B, isShared bool, classes 
 
 // listPanes returns count steps, the last of which is age panes before the watermark.
 func (p *partitionBenchmark) listPanes(age, count int) matrix.Steps {
-	return matrix.Steps{Start: p.epochs[1].Watermark - int64(age+count-1)*pane, Interval: pane, Count: count}
+	return matrix.Steps{Start: p.epochs[len(p.epochs)-1].Watermark - int64(age+count-1)*pane, Interval: pane, Count: count}
 }
 
-func getMean(durations []time.Duration) (mean float64) {
-	for _, duration := range durations {
-		mean += float64(duration) / float64(len(durations))
+// runPanes makes the calls that listCalls returns for each pane in turn.
+func (p *partitionBenchmark) runPanes(b *testing.B, listCalls func(pane matrix.Steps) [][]operator.Request) {
+	evaluator := operator.New(operator.Config{Workers: 1})
+	defer evaluator.Close()
+	// The last panes are one cycle of the lookaheads, after the allocation of their memory.
+	var steady measurement
+	for age := measuredPaneCount - 1; age >= 0; age-- {
+		measured := p.measureColdCalls(b, evaluator, listCalls(p.listPanes(age, 1))...)
+		if age == measuredPaneCount-1 {
+			b.ReportMetric(float64(measured.cpu)/1e6, "first-ms")
+		} else if age < lookaheadPaneCount {
+			steady.add(measured)
+		}
 	}
-	return mean
-}
-
-func getMedian(durations []time.Duration) float64 {
-	slices.Sort(durations)
-	return float64(durations[len(durations)/2])
+	_, cacheBytes := evaluator.SweepCache(0)
+	b.ReportMetric(float64(steady.cpu)/lookaheadPaneCount/1e6, "ms/pane")
+	b.ReportMetric(float64(steady.cpu)/float64(steady.seriesCount), "ns/series-evaluation")
+	b.ReportMetric(float64(evaluator.GetLookaheadBytes())/1e6, "lookahead-MB")
+	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")
+	steady.reportCost(b)
 }
 
 func (p *partitionBenchmark) runPaneCloses(b *testing.B, summaries []compiler.Summary) {
-	evaluator := operator.New(operator.Config{Workers: 1})
-	defer evaluator.Close()
-	var durations, costs []time.Duration
-	var seriesCount int
-	for age := measuredPaneCount - 1; age >= 0; age-- {
-		var cpu time.Duration
-		cpu, seriesCount = p.measureCall(b, evaluator, newRequests(summaries, operator.Request{Steps: p.listPanes(age, 1), Recurring: true}))
-		durations, costs = append(durations, cpu), append(costs, p.lastWork.GetCost())
-	}
-	// The last panes are one cycle of the lookaheads, after the allocation of their memory.
-	steady := getMean(durations[len(durations)-lookaheadPaneCount:])
-	_, cacheBytes := evaluator.SweepCache(0)
-	b.ReportMetric(float64(len(summaries)), "summaries")
-	b.ReportMetric(float64(durations[0])/1e6, "first-ms")
-	b.ReportMetric(steady/1e6, "ms/pane")
-	b.ReportMetric(getMean(costs[len(costs)-lookaheadPaneCount:])/steady, "cost/CPU")
-	b.ReportMetric(steady/float64(seriesCount), "ns/series-evaluation")
-	b.ReportMetric(float64(evaluator.GetLookaheadBytes())/1e6, "lookahead-MB")
-	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")
+	p.runPanes(b, func(pane matrix.Steps) [][]operator.Request {
+		return [][]operator.Request{newRequests(summaries, operator.Request{Steps: pane, Recurring: true})}
+	})
 }
 
+// runInstantQueries sends each alert as a query of its own, every second one a minute in the past.
+func (p *partitionBenchmark) runInstantQueries(b *testing.B, isRecurring bool) {
+	var queries [][]compiler.Summary
+	for _, alert := range querymix.New(p.fleet, querymix.Config{Seed: 1, Alerts: 800}).Alerts {
+		queries = append(queries, compileSummaries(b, alert.Text))
+	}
+	p.runPanes(b, func(newest matrix.Steps) (calls [][]operator.Request) {
+		for index, summaries := range queries {
+			steps := newest
+			steps.Start -= int64(index%2) * (minute - pane*int64(index)/int64(len(queries)))
+			calls = append(calls, newRequests(summaries, operator.Request{Steps: steps, Recurring: isRecurring}))
+		}
+		return calls
+	})
+}
+
+func compileSummaries(b *testing.B, query string) []compiler.Summary {
+	plan, err := compiler.Compile(query, compiler.Options{})
+	require.NoError(b, err)
+	return plan.ListSummaries()
+}
+
+// runRepeatedly reports the median of at least five calls.
 func (p *partitionBenchmark) runRepeatedly(b *testing.B, requests []operator.Request) {
 	evaluator := operator.New(operator.Config{Workers: 1})
 	defer evaluator.Close()
-	var durations []time.Duration
-	var seriesCount int
-	for begin := time.Now(); len(durations) < 5 || time.Since(begin) < 2*time.Second; {
-		var cpu time.Duration
-		cpu, seriesCount = p.measureCall(b, evaluator, requests)
-		durations = append(durations, cpu)
+	var measurements []measurement
+	for begin := time.Now(); len(measurements) < 5 || time.Since(begin) < time.Second/2; {
+		measurements = append(measurements, p.measureColdCalls(b, evaluator, requests))
 	}
-	b.ReportMetric(getMedian(durations)/1e3, "us/call")
-	b.ReportMetric(float64(p.lastWork.GetCost())/getMedian(durations), "cost/CPU")
-	if seriesCount > 0 {
-		b.ReportMetric(getMedian(durations)/float64(seriesCount*requests[0].Steps.Count), "ns/series-step")
+	slices.SortFunc(measurements, func(a, b measurement) int { return cmp.Compare(a.cpu, b.cpu) })
+	median := measurements[len(measurements)/2]
+	b.ReportMetric(float64(median.cpu)/1e3, "us/call")
+	median.reportCost(b)
+	if median.seriesCount > 0 {
+		b.ReportMetric(float64(median.cpu)/float64(median.seriesCount*requests[0].Steps.Count), "ns/series-step")
+	}
+	if len(requests) == 1 {
+		estimate, err := evaluator.EstimateWork(requests[0], median.seriesCount, start)
+		require.NoError(b, err)
+		b.ReportMetric(float64(estimate.GetCost())/float64(median.cpu), "estimate/CPU")
 	}
 }
 
@@ -276,6 +318,8 @@ func BenchmarkPartition(b *testing.B) {
 	b.Run("pane/exact-rules", func(b *testing.B) { p.runPaneCloses(b, p.listSummaries(b, false, querymix.Alert)) })
 	b.Run("pane/alerts", func(b *testing.B) { p.runPaneCloses(b, alerts) })
 	b.Run("pane/mix", func(b *testing.B) { p.runPaneCloses(b, all) })
+	b.Run("off-grid/first-seen", func(b *testing.B) { p.runInstantQueries(b, false) })
+	b.Run("off-grid/recurring", func(b *testing.B) { p.runInstantQueries(b, true) })
 	b.Run("correction", func(b *testing.B) {
 		panels := p.listSummaries(b, true, querymix.Service, querymix.Fleet)
 		p.runRepeatedly(b, newRequests(panels, operator.Request{CorrectionSteps: p.listPanes(0, 241)}))
@@ -298,12 +342,22 @@ func BenchmarkPartition(b *testing.B) {
 		{"maximum", `max by (zone) (max_over_time(rpc_latency_seconds[30m]))`},
 		{"topk", `topk(5, rate(http_requests_total[5m]))`},
 		{"join", `sum by (instance) (rate(http_requests_total{code=~"5.."}[5m])) / sum by (instance) (rate(http_requests_total[5m])) > 0.05`},
+		{"prediction", `max by (zone) (predict_linear(node_filesystem_avail_bytes[10m], 3600))`},
+		{"deviation", `max by (zone) (stddev_over_time(node_filesystem_avail_bytes[10m]))`},
+		{"quantile", `max by (zone) (quantile_over_time(0.9, rpc_latency_seconds[30m]))`},
+		{"sketch", `quantile_over_time_by(0.9, rpc_latency_seconds[1m], "zone")`},
+		{"extreme", `max by (service) (irate(http_requests_total[1m]))`},
+		{"hosts", `sum by (instance, handler) (rate(http_requests_total[1h]))`},
+		{"rows", `rate(http_requests_total[5m])`},
+		{"pairs", `count(rate(http_requests_total[5m]) / http_requests_total > 0.001)`},
 		{"host", fmt.Sprintf(`sum by (handler) (rate(http_requests_total{instance=%q}[5m]))`, host)},
 	} {
+		summaries := compileSummaries(b, rebuild[1])
 		b.Run("rebuild/"+rebuild[0], func(b *testing.B) {
-			plan, err := compiler.Compile(rebuild[1], compiler.Options{})
-			require.NoError(b, err)
-			p.runRepeatedly(b, newRequests(plan.ListSummaries(), operator.Request{Steps: p.listPanes(0, 241)}))
+			p.runRepeatedly(b, newRequests(summaries, operator.Request{Steps: p.listPanes(0, 241)}))
+		})
+		b.Run("instant/"+rebuild[0], func(b *testing.B) {
+			p.runRepeatedly(b, newRequests(summaries, operator.Request{Steps: p.listPanes(0, 1)}))
 		})
 	}
 }

@@ -67,3 +67,31 @@ func BenchmarkCorrection(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBacklog compares the correction of a 90 s backlog of half of the hosts with
+// closing those panes on time for all. Run it as BenchmarkPartition.
+func BenchmarkBacklog(b *testing.B) {
+	const backlogPaneCount, scrapeCount = 6, 5
+	p := loadPartition(b)
+	summaries := p.listSummaries(b, true, querymix.Alert, querymix.Service, querymix.Fleet)
+	first := recentStart/scrapeInterval + recentScrapes
+	watermark := (first + scrapeCount) * scrapeInterval / pane * pane
+	// The phase of its scrapes identifies a host.
+	isLate := func(timestamp int64) bool {
+		return timestamp > watermark-backlogPaneCount*pane && timestamp%scrapeInterval < scrapeInterval/2
+	}
+	var late sampleBatch
+	for _, batch := range p.generateScrapes(first, scrapeCount, isLate, &late) {
+		p.applyBatch(batch, p.store.LastBarrier().Watermark)
+	}
+	p.epochs = nil
+	p.applyBatch(sampleBatch{}, watermark)
+	p.applyBatch(late, watermark)
+	b.Run("on-time", func(b *testing.B) { p.runPaneCloses(b, summaries) })
+	b.Run("corrected", func(b *testing.B) {
+		p.runRepeatedly(b, newRequests(summaries, operator.Request{CorrectionSteps: p.listPanes(0, 241), Recurring: true}))
+	})
+	b.Run("recomputed", func(b *testing.B) {
+		p.runRepeatedly(b, newRequests(summaries, operator.Request{Steps: p.listPanes(0, backlogPaneCount), Recurring: true}))
+	})
+}

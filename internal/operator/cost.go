@@ -14,7 +14,7 @@ import (
 )
 
 // This file is the cost model. An evaluation applies it to what it has read, and an
-// estimate to a number of series. BenchmarkWork compares both with the CPU time.
+// estimate to a number of series. BenchmarkPartition compares both with the CPU time.
 
 // The weights of label work, in work.SeriesBound per series or row.
 const (

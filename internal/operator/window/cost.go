@@ -34,7 +34,7 @@ type Cost struct {
 	PerSample, PerWindowSample float64
 }
 
-// GetCost returns the Cost of f. BenchmarkWork in package operator checks the figures.
+// GetCost returns the Cost of f. BenchmarkPartition in package operator checks the figures.
 func (f Function) GetCost() Cost {
 	switch f {
 	case Rate, Increase, Delta:
