@@ -75,6 +75,7 @@ type binder struct {
 	rows               []shapeRows
 	buffer             []labels.Label
 	hashes             []identity
+	builder            labels.ScratchBuilder
 	encodedLabels      []byte
 	hasher             vector.Hasher
 	labelTable         store.LabelTable
@@ -124,6 +125,9 @@ func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels
 	case binaryShape:
 		return bound.binary.ReadLabels(buffer, row, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
 	}
+	if s.storedNames != nil {
+		return b.readStoredLabels(buffer, s, bound.mapping.FirstInput(row))
+	}
 	return s.transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
 }
 
@@ -167,7 +171,12 @@ func (b *binder) bindRelabel(s *programShape) *binding {
 	if s.isOneToOne() || input.RowCount() <= 1 {
 		return getIdentityBinding(input.RowCount())
 	}
-	mapping := vector.BindMapping(input, s.transform)
+	var mapping vector.Mapping
+	if s.storedNames != nil {
+		mapping = vector.BindMapping(storedRows{b, s}, vector.KeepAll)
+	} else {
+		mapping = vector.BindMapping(input, s.transform)
+	}
 	return &binding{rowCount: mapping.OutputCount, mapping: mapping}
 }
 

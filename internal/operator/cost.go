@@ -3,13 +3,9 @@ package operator
 import (
 	"math"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
-	"panedb/internal/panics"
-	"panedb/internal/store"
 	"panedb/internal/work"
 )
 
@@ -18,10 +14,12 @@ import (
 
 // The weights of label work, in work.SeriesBound per series or row.
 const (
-	selectionWeight   = 0.05 // listing a series and assigning it to a shard
-	labelTableWeight  = 0.1  // decoding its label numbers
-	labelColumnWeight = 0.03 // matching or hashing one label, by its number
-	labelSetWeight    = 0.7  // reading, transforming and hashing all its labels
+	selectionWeight    = 0.05 // listing a series and assigning it to a shard
+	labelTableWeight   = 0.1  // decoding its label numbers
+	labelColumnWeight  = 0.03 // matching or hashing one label, by its number
+	storedLabelsWeight = 0.2  // collecting and hashing a few labels from their columns
+	newGroupWeight     = 1    // copying the labels of a group to a dictionary
+	labelSetWeight     = 0.7  // reading, transforming and hashing all its labels
 )
 
 // The weights of points, in work.SeriesSteps.
@@ -172,20 +170,4 @@ func (e *Evaluator) EstimateWork(request Request, seriesCount int, oldestTime in
 	}
 	counter := x.predictWork(request.Steps, seriesCount, !request.isRebuild(), timeRange{oldestTime, math.MaxInt64})
 	return counter.toCounts(), nil
-}
-
-// CountSeries predicts Result.SeriesCount of a request in one partition. It reads only the index.
-func (e *Evaluator) CountSeries(reader *store.Reader, request Request) (seriesCount int, err error) {
-	x, err := e.getExpression(request.Summary)
-	if err != nil || request.Steps.Count == 0 {
-		return 0, err
-	}
-	samples := emptyAges.include(x.leaves).getSampleRange(request.Steps)
-	err = panics.Catch(func() error {
-		for _, base := range x.selectors.bases {
-			seriesCount += baseSet{bases: [][]*labels.Matcher{base}}.selectSeries(reader, samples).Count()
-		}
-		return nil
-	})
-	return seriesCount, err
 }

@@ -31,14 +31,8 @@ func TestWorkIsCountedEstimatedAndDivided(t *testing.T) {
 	require.EqualValues(t, 2*40, alone.Work[work.CellsMerged])
 	require.GreaterOrEqual(t, alone.Work[work.SamplesDecoded], int64(hostCount*paneCount))
 
-	reader, err := f.Stores[0].OpenReader(f.Epoch())
-	require.NoError(t, err)
-	defer reader.Close()
 	for _, request := range []operator.Request{cheap, expensive} {
-		seriesCount, err := f.evaluator.CountSeries(reader, request)
-		require.NoError(t, err)
-		require.Equal(t, hostCount, seriesCount)
-		estimate, err := f.evaluator.EstimateWork(request, seriesCount, start)
+		estimate, err := f.evaluator.EstimateWork(request, hostCount, start)
 		require.NoError(t, err)
 		require.InEpsilon(t, f.evaluate(request).Work.GetCost().Seconds(), estimate.GetCost().Seconds(), 0.75)
 	}

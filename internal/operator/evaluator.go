@@ -23,7 +23,6 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,8 +67,6 @@ type Config struct {
 	CacheBytes int64
 	// LookaheadBytes is added to CacheBytes.
 	LookaheadBytes int64
-	// MemoryLimit is the size of a private budget, if Budget is nil.
-	MemoryLimit int64
 	// Budget holds the tables of running calls, and the caches. nil has no limit.
 	Budget *budget.Budget
 	// Queue admits the calls that are not reserved. nil admits all at once.
@@ -121,8 +118,6 @@ type Result struct {
 	// Work was done for Table, and CorrectionWork for Corrections. Work that
 	// several requests share is divided among them.
 	Work, CorrectionWork work.Counts
-	// CPU and CorrectionCPU are their costs. Only Evaluate sets them.
-	CPU, CorrectionCPU time.Duration
 	// SeriesCount is the number of series read for Table, once per selector.
 	SeriesCount int
 }
@@ -137,8 +132,6 @@ type Evaluator struct {
 	workers     sync.Pool // of *worker
 	// The tables of queries and of reserved calls are reserved from different accounts.
 	queryTables, reservedTables *budget.Account
-	// correctionTime is the cost of every Result.CorrectionWork.
-	correctionTime atomic.Int64
 
 	elapsedSeconds, costSeconds *prometheus.CounterVec
 	seriesSteps                 prometheus.Counter
@@ -152,9 +145,6 @@ func New(config Config) *Evaluator {
 	config.PartitionLabel = cmp.Or(config.PartitionLabel, topology.DefaultPartitionLabel)
 	config.LookbackDelta = cmp.Or(config.LookbackDelta, topology.LookbackDelta)
 	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
-	if config.Budget == nil && config.MemoryLimit > 0 {
-		config.Budget = budget.New(2 * config.MemoryLimit)
-	}
 	config.CacheBytes = cmp.Or(config.CacheBytes+config.LookaheadBytes, config.Budget.GetLimit()/5)
 	e := &Evaluator{
 		config:         config,
@@ -187,11 +177,6 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 	addGauge("panedb_operator_lookahead_bytes", "The part of panedb_operator_cache_bytes that lookaheads take.", e.cache.lookaheadBytes.Load)
 	addGauge("panedb_operator_waiting_workers", "Evaluations with work that waits for a worker.",
 		func() int64 { return int64(e.pool.CountWaiters()) })
-}
-
-// GetCorrectionTime returns the time spent on all corrections, per worker.
-func (e *Evaluator) GetCorrectionTime() time.Duration {
-	return time.Duration(e.correctionTime.Load() / int64(e.config.Workers))
 }
 
 // Close drops the cache and stops its timer.

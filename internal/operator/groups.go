@@ -9,14 +9,45 @@ import (
 	"panedb/internal/sliceutil"
 )
 
+// getSelector returns the binding of the selector under a shape with storedNames.
+func (b *binder) getSelector(group *programShape) *binding {
+	index := group.inputIndexes[0]
+	if input := &b.program.shapes[index]; input.kind != selectShape {
+		index = input.inputIndexes[0]
+	}
+	return b.getBinding(index)
+}
+
+// readStoredLabels overwrites buffer with the storedNames of an input row of s. It reads no other label.
+func (b *binder) readStoredLabels(buffer []labels.Label, s *programShape, inputRow int) []labels.Label {
+	buffer = buffer[:0]
+	position := b.getSelector(s).getPosition(inputRow)
+	for _, name := range s.storedNames {
+		column := b.getLabelColumn(name)
+		if value := column.Values[column.Indexes[position]]; value != "" {
+			buffer = append(buffer, labels.Label{Name: name, Value: value})
+		}
+	}
+	b.work.addLabelWork(1, storedLabelsWeight)
+	return buffer
+}
+
+// storedRows is the input of a shape with storedNames, with only those labels.
+type storedRows struct {
+	binder *binder
+	shape  *programShape
+}
+
+func (r storedRows) RowCount() int { return r.binder.getSelector(r.shape).rowCount }
+
+func (r storedRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
+	return r.binder.readStoredLabels(buffer, r.shape, row)
+}
+
 // hashStoredLabels sets b.hashes for a group whose labels are those of its series.
 // The hash of a row is the sum of the hashes of its labels.
 func (b *binder) hashStoredLabels(group *programShape) {
-	selectorIndex := group.inputIndexes[0]
-	if input := &b.program.shapes[selectorIndex]; input.kind != selectShape {
-		selectorIndex = input.inputIndexes[0]
-	}
-	selector := b.getBinding(selectorIndex)
+	selector := b.getSelector(group)
 	clear(b.hashes)
 	for _, name := range group.storedNames {
 		column := b.getLabelColumn(name)
@@ -78,7 +109,15 @@ func (b *binder) renumberGroups(old *binding, target *dictionary) {
 
 // encodeLabels returns the labels.Labels.Bytes of a row, valid until the next call.
 func (b *binder) encodeLabels(shapeIndex, row int) []byte {
-	b.encodedLabels = b.copyLabels(shapeIndex, row).Bytes(b.encodedLabels)
+	b.builder.Reset()
+	b.buffer = b.readLabels(b.buffer, shapeIndex, row)
+	for _, label := range b.buffer {
+		b.builder.Add(label.Name, label.Value)
+	}
+	var set labels.Labels
+	b.builder.Overwrite(&set)
+	b.encodedLabels = set.Bytes(b.encodedLabels)
+	b.work.addLabelWork(1, newGroupWeight)
 	return b.encodedLabels
 }
 

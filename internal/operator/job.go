@@ -208,9 +208,7 @@ func (j *job) report() {
 		r.Err = *err
 	}
 	if j.isCorrection {
-		counts := j.work.toCounts()
-		r.CorrectionWork.Add(counts)
-		j.call.correctionTime.Add(int64(counts.GetCost()))
+		r.CorrectionWork.Add(j.work.toCounts())
 	} else {
 		r.Work, r.SeriesCount = j.work.toCounts(), j.seriesCount
 	}

@@ -49,7 +49,7 @@ type shape struct {
 	transform vector.Transform
 	// isNameDrop marks vector.DropName. It is one-to-one if the input has one name.
 	isNameDrop bool
-	// storedNames, for a group, lists its labels if they are those of the series.
+	// storedNames, for a group or an aggregation, lists its labels if they are those of the series.
 	storedNames []string
 
 	operation vector.Operation
@@ -103,6 +103,7 @@ func (s *shape) aggregate(grouping []string, without bool) *shape {
 	grouping = slices.Sorted(slices.Values(grouping))
 	result := s.newRelabel(fmt.Sprintf("aggregate %t %q", without, grouping), vector.NewGrouping(grouping, without))
 	result.keyNames = s.keyNames.intersect(nameSet{grouping, !without})
+	result.storedNames = s.listStoredNames(grouping, without)
 	if !without && slices.Contains(grouping, model.MetricNameLabel) {
 		result.name, result.hasMixedNames = s.name, s.hasMixedNames
 	}
@@ -113,10 +114,16 @@ func (s *shape) aggregate(grouping []string, without bool) *shape {
 func (s *shape) group(grouping []string, without bool) *shape {
 	result := s.newRelabel(fmt.Sprintf("group %t %q", without, grouping), vector.NewGrouping(grouping, without))
 	result.kind = groupShape
-	if s.isPerSeries() && !without && !slices.ContainsFunc(grouping, schema.IsMetadataLabel) {
-		result.storedNames = append([]string{}, slices.Compact(slices.Sorted(slices.Values(grouping)))...)
-	}
+	result.storedNames = s.listStoredNames(grouping, without)
 	return result
+}
+
+// listStoredNames returns the storedNames of a grouping of s, or nil.
+func (s *shape) listStoredNames(grouping []string, without bool) []string {
+	if !s.isPerSeries() || without || slices.ContainsFunc(grouping, schema.IsMetadataLabel) {
+		return nil
+	}
+	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(grouping)))...)
 }
 
 func newBinaryShape(operation vector.Operation, matching *parser.VectorMatching, left, right *shape) *shape {
