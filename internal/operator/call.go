@@ -38,8 +38,8 @@ type call struct {
 	// widestSelectors lets a request share the scan of one whose series include its own.
 	widestSelectors map[familyKey][]baseSet
 	// changes is parallel to partitions, if any request has correction steps.
-	changes         []lateChanges
-	lateChangeLists sync.Map // from lateChangeKey to []store.LateChange
+	changes      []lateChanges
+	knownChanges sync.Map // from lateChangeKey to lateChanges
 }
 
 type familyMode uint8

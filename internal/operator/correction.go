@@ -109,15 +109,14 @@ func (f *family) splitByStepCount(changes []store.LateChange, steps matrix.Steps
 }
 
 // dropExpensiveCorrections marks as stale the families whose steps cost less to compute
-// again than to correct, and returns the plans of the others. A correction evaluates
-// its series at two epochs, so that is from about half of the series on.
+// again than to correct, and returns the plans of the others.
 func (c *call) dropExpensiveCorrections(plans []partitionPlan) []partitionPlan {
 	// A cheaper correction is not worth counting the series of its family.
 	const minCost = time.Millisecond
 	costs := map[*family]time.Duration{}
 	for _, plan := range plans {
 		for i := 0; i < len(plan.units) && plan.family.mayReportStale; i++ {
-			costs[plan.family] += 2 * plan.family.predictCost(plan.units[i].steps, len(plan.units[i].shard.ids), unboundedRange)
+			costs[plan.family] += correctionWeight * plan.family.predictCost(plan.units[i].steps, len(plan.units[i].shard.ids), unboundedRange)
 		}
 	}
 	for f, cost := range costs {

@@ -34,6 +34,10 @@ const (
 	comparisonWeight = 1
 )
 
+// correctionWeight is the cost of correcting a series over that of computing the same steps:
+// it is evaluated at two epochs, and each changed point is added to two tables.
+const correctionWeight = 3
+
 var nodeWeights = [...]float64{leafNode: 0, relabelNode: 0, functionNode: 5, scalarNode: 1, binaryNode: 2, aggregateNode: 1.5}
 
 // getMergeWeight returns the weight of adding a point to the cells of a summary.

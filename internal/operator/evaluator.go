@@ -65,8 +65,6 @@ type Config struct {
 	Workers int
 	// CacheBytes bounds the bindings and lookaheads kept between calls. The default is a fifth of Budget.
 	CacheBytes int64
-	// LookaheadBytes is added to CacheBytes.
-	LookaheadBytes int64
 	// Budget holds the tables of running calls, and the caches. nil has no limit.
 	Budget *budget.Budget
 	// Queue admits the calls that are not reserved. nil admits all at once.
@@ -145,7 +143,7 @@ func New(config Config) *Evaluator {
 	config.PartitionLabel = cmp.Or(config.PartitionLabel, topology.DefaultPartitionLabel)
 	config.LookbackDelta = cmp.Or(config.LookbackDelta, topology.LookbackDelta)
 	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
-	config.CacheBytes = cmp.Or(config.CacheBytes+config.LookaheadBytes, config.Budget.GetLimit()/5)
+	config.CacheBytes = cmp.Or(config.CacheBytes, config.Budget.GetLimit()/5)
 	e := &Evaluator{
 		config:         config,
 		pool:           pool.New(config.Workers),

@@ -20,7 +20,7 @@ const lateChangeCacheBytes = 64 << 20
 
 // lateChangeCache reads each list of late changes once, for all calls between the same two epochs.
 type lateChangeCache struct {
-	lists *budget.Cache[lateChangeKey, []store.LateChange]
+	lists *budget.Cache[lateChangeKey, lateChanges]
 	// readMutexes, by partition, make concurrent units wait for one read.
 	readMutexes [64]sync.Mutex
 }
@@ -31,29 +31,35 @@ type lateChangeKey struct {
 }
 
 func newLateChangeCache(memory *budget.Budget) *lateChangeCache {
-	return &lateChangeCache{lists: budget.NewCache[lateChangeKey, []store.LateChange](memory, "late changes", lateChangeCacheBytes)}
+	return &lateChangeCache{lists: budget.NewCache[lateChangeKey, lateChanges](memory, "late changes", lateChangeCacheBytes)}
 }
 
-// listLateChanges is reader.LateChanges. The call keeps the list too, in case it does not fit the cache.
-func (c *call) listLateChanges(partition topology.PartitionID, reader *store.Reader, from topology.Epoch) (changes []store.LateChange, err error) {
+// getLateChanges returns the changes between from and the epoch of reader, which no caller
+// may modify. The call keeps them too, in case they do not fit the cache.
+func (c *call) getLateChanges(partition topology.PartitionID, reader *store.Reader, from topology.Epoch) (lateChanges, error) {
 	key, cache := lateChangeKey{partition, from, reader.Epoch()}, c.lateChanges
 	mutex := &cache.readMutexes[int(partition)%len(cache.readMutexes)]
 	mutex.Lock()
 	defer mutex.Unlock()
-	if known, found := c.lateChangeLists.Load(key); found {
-		return known.([]store.LateChange), nil
+	if known, found := c.knownChanges.Load(key); found {
+		return known.(lateChanges), nil
 	}
-	changes, found := cache.lists.Get(key)
+	index, found := cache.lists.Get(key)
 	if !found {
-		if changes, err = reader.LateChanges(from); err != nil {
+		changes, err := reader.LateChanges(from)
+		if err != nil {
+			return nil, err
+		}
+		index = indexLateChanges(reader, changes)
+		if err := reader.Err(); err != nil {
 			return nil, err
 		}
 		// The minimum keeps the lists of old epochs, most of them empty, from accumulating.
-		const changeBytes, minListBytes = 24, 8 << 10
-		cache.lists.Put(key, changes, max(int64(changeBytes*cap(changes)), minListBytes))
+		const changeBytes, minListBytes = 64, 8 << 10
+		cache.lists.Put(key, index, max(int64(changeBytes*len(changes)), minListBytes))
 	}
-	c.lateChangeLists.Store(key, changes)
-	return changes, nil
+	c.knownChanges.Store(key, index)
+	return index, nil
 }
 
 // changeList is late changes, ascending by series, and the range of their samples.
@@ -77,18 +83,16 @@ func (c *call) readLateChanges(requests []Request) error {
 	c.changes = make([]lateChanges, len(c.partitions))
 	errs := make([]error, len(c.partitions))
 	err := c.task.Run(c.ctx, len(c.partitions), func(index int) {
-		c.changes[index], errs[index] = c.indexLateChanges(&c.partitions[index])
+		if partition := &c.partitions[index]; partition.Previous != nil {
+			c.changes[index], errs[index] = c.getLateChanges(partition.ID, partition.Reader, partition.Previous.Epoch())
+		}
 	})
 	return errors.Join(append(errs, err)...)
 }
 
-func (c *call) indexLateChanges(partition *Partition) (lateChanges, error) {
-	if partition.Previous == nil {
-		return nil, nil
-	}
-	changes, err := c.listLateChanges(partition.ID, partition.Reader, partition.Previous.Epoch())
-	if err != nil || len(changes) == 0 {
-		return nil, err
+func indexLateChanges(reader *store.Reader, changes []store.LateChange) lateChanges {
+	if len(changes) == 0 {
+		return nil
 	}
 	index := lateChanges{"": {changes: changes}}
 	getList := func(name string) *changeList {
@@ -99,7 +103,7 @@ func (c *call) indexLateChanges(partition *Partition) (lateChanges, error) {
 		}
 		return index[name]
 	}
-	visitLabelValues(partition.Reader, listChangedSeries(changes), model.MetricNameLabel, getList, func(position int, list *changeList) {
+	visitLabelValues(reader, listChangedSeries(changes), model.MetricNameLabel, getList, func(position int, list *changeList) {
 		if list != nil {
 			list.changes = append(list.changes, changes[position])
 		}
@@ -107,7 +111,7 @@ func (c *call) indexLateChanges(partition *Partition) (lateChanges, error) {
 	for _, list := range index {
 		list.samples = getChangedRange(list.changes)
 	}
-	return index, nil
+	return index
 }
 
 func listChangedSeries(changes []store.LateChange) []store.SeriesID {

@@ -314,17 +314,20 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
 		return
 	}
-	changes, err := l.call.listLateChanges(l.partition, l.reader, cached.checkedEpoch)
+	byName, err := l.call.getLateChanges(l.partition, l.reader, cached.checkedEpoch)
 	if err != nil || cached.generation != l.reader.HistoryGeneration() {
 		for row := range cached.ids {
 			cached.Invalidate(row, math.MinInt64)
 		}
 		return
 	}
+	if byName == nil {
+		return
+	}
+	changes := byName[""].changes
 	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
 	var unchangedFrom, unchangedTo store.SeriesID
-	for row := 0; row < len(cached.ids) && len(changes) > 0; row++ {
-		id := cached.ids[row]
+	for row, id := range cached.ids {
 		if id >= unchangedFrom && id < unchangedTo {
 			continue
 		}
