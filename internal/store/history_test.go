@@ -419,11 +419,13 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	var column LabelColumn
 	table.Load(reader, exact)
 	table.ReadColumn(&column, "pod")
+	rows, ends := table.ReadRows(nil, []int32{0})
 	for position, id := range exact {
 		set := h.model.series[id].labels
 		require.Equal(h.t, set, reader.Labels(id))
 		require.Equal(h.t, set.Get("pod"), reader.LabelValue(id, "pod"))
 		require.Equal(h.t, set.Get("pod"), column.Values[column.Indexes[position]])
+		require.Equal(h.t, set, labels.New(rows[ends[position]:ends[position+1]]...))
 		set.Range(func(label labels.Label) { names[label.Name] = true })
 		pods[set.Get("pod")] = true
 	}

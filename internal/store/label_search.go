@@ -22,8 +22,9 @@ func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, 
 			if known[name] {
 				continue
 			}
-			for _, ids := range s.iterateValues(name, nil) {
-				s.candidates = append(s.candidates, labelCandidate{name, ids})
+			for candidate := range s.iterateValues(name, nil) {
+				candidate.text = name
+				s.candidates = append(s.candidates, candidate)
 				s.confirmCandidates()
 				if known[name] {
 					break
@@ -37,8 +38,8 @@ func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, 
 func (r *Reader) LabelValues(name string, matchers []*labels.Matcher, minTime, maxTime int64, known map[string]bool) ([]string, error) {
 	s := labelSearch{reader: r, matchers: matchers, minTime: minTime, maxTime: maxTime, known: known}
 	return s.searchParts(func() {
-		for value, ids := range s.iterateValues(name, known) {
-			s.candidates = append(s.candidates, labelCandidate{value, ids})
+		for candidate := range s.iterateValues(name, known) {
+			s.candidates = append(s.candidates, candidate)
 			if len(s.candidates) == valueBatchLength {
 				s.confirmCandidates()
 			}
@@ -64,9 +65,11 @@ type labelSearch struct {
 }
 
 // labelCandidate is a text, which may point into a mapped file, and some of its series.
+// Unless pair is index.NoPair, its postings hold the others.
 type labelCandidate struct {
 	text string
 	ids  runs.List
+	pair uint32
 }
 
 // searchParts calls search while s.current is each index part in turn.
@@ -91,29 +94,33 @@ func (s *labelSearch) selectSeries() runs.List {
 	return s.selected
 }
 
-// confirmCandidates empties s.candidates. It tries the newest series of each, and
-// all series of those that remain.
+// confirmCandidates empties s.candidates. It tries one series of each, and all
+// series of those that remain.
 func (s *labelSearch) confirmCandidates() {
-	s.confirmWith(func(picked []runs.Run, ids runs.List) []runs.Run {
-		return append(picked, runs.Run{Start: ids[len(ids)-1].End - 1, End: ids[len(ids)-1].End})
-	})
-	s.confirmWith(func(picked []runs.Run, ids runs.List) []runs.Run { return append(picked, ids...) })
+	s.removeSampledCandidates()
+	for position, candidate := range s.candidates {
+		s.candidates[position].ids = nil
+		if candidate.pair != index.NoPair {
+			s.candidates[position].ids = s.current.part.IntersectPostings(s.selected, candidate.pair)
+		}
+	}
+	s.removeSampledCandidates()
 	s.candidates = s.candidates[:0]
 }
 
-// confirmWith removes the candidates for which a series that appendPicked chooses has a sample.
-func (s *labelSearch) confirmWith(appendPicked func(picked []runs.Run, ids runs.List) []runs.Run) {
+// removeSampledCandidates moves the candidates with a sample to s.found.
+func (s *labelSearch) removeSampledCandidates() {
 	if len(s.candidates) == 0 || s.err != nil {
 		return
 	}
 	picked := make([]runs.Run, 0, len(s.candidates))
 	for _, candidate := range s.candidates {
-		picked = appendPicked(picked, candidate.ids)
+		picked = append(picked, candidate.ids...)
 	}
 	var sampled runs.List
 	sampled, s.err = s.reader.keepSampled(runs.Normalize(picked), s.minTime, s.maxTime)
 	s.candidates = slices.DeleteFunc(s.candidates, func(candidate labelCandidate) bool {
-		if !s.known[candidate.text] && runs.Overlap(sampled, appendPicked(picked[len(picked):], candidate.ids)) {
+		if !s.known[candidate.text] && runs.Overlap(sampled, candidate.ids) {
 			text := strings.Clone(candidate.text)
 			s.known[text], s.found = true, append(s.found, text)
 		}
@@ -122,9 +129,9 @@ func (s *labelSearch) confirmWith(appendPicked func(picked []runs.Run, ids runs.
 }
 
 // iterateValues yields, with repeats, the values of a label in the selected series that
-// are not in skipped. Each comes with a non-empty set of its series.
-func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(yield func(string, runs.List) bool) {
-	return func(yield func(string, runs.List) bool) {
+// are not in skipped. Each comes with one of its series.
+func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(yield func(labelCandidate) bool) {
+	return func(yield func(labelCandidate) bool) {
 		part := s.current.part
 		pairCount, getPair := part.ListPairs(name)
 		if pairCount > 0 && len(s.matchers) > 0 && s.selectSeries().Count() < pairCount {
@@ -132,7 +139,7 @@ func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(y
 				if pair == index.NoPair {
 					continue
 				}
-				if value := part.GetPairValue(pair); !skipped[value] && !yield(value, runs.FromRange(id, id+1)) {
+				if value := part.GetPairValue(pair); !skipped[value] && !yield(labelCandidate{value, runs.FromRange(id, id+1), index.NoPair}) {
 					return
 				}
 			}
@@ -141,7 +148,12 @@ func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(y
 		for position := 0; position < pairCount && (!s.isSelected || len(s.selected) > 0); position++ {
 			pair := getPair(position)
 			if value := part.GetPairValue(pair); !skipped[value] {
-				if ids := part.IntersectPostings(s.selectSeries(), pair); len(ids) > 0 && !yield(value, ids) {
+				ids := part.SamplePostings(s.selectSeries(), pair)
+				if len(ids) == 0 {
+					continue
+				}
+				ids[0].End = ids[0].Start + 1
+				if !yield(labelCandidate{value, ids[:1], pair}) {
 					return
 				}
 			}

@@ -91,6 +91,15 @@ type LabelTable struct {
 	locations   []index.Location
 	pairs       []uint32
 	texts       textBuffer
+	// values caches the copies of ReadRows, which gives each part a new number in each call.
+	values    *[4096]cachedValue
+	partCount uint64
+}
+
+type cachedValue struct {
+	value      string
+	partNumber uint64
+	pair       uint32
 }
 
 // labelSpan is the series [from, to), which are in one part or, if that is nil, in none.
@@ -160,4 +169,50 @@ func (t *LabelTable) readSpans(column *LabelColumn, name string) {
 			column.Indexes = append(column.Indexes, entry.index)
 		}
 	}
+}
+
+// ReadRows appends the labels of each series to rows, and the end of each series in rows
+// to ends. It copies a value about once, however many series have it.
+func (t *LabelTable) ReadRows(rows []labels.Label, ends []int32) ([]labels.Label, []int32) {
+	endCount := len(ends) + t.seriesCount
+	if t.seriesCount > 0 {
+		t.appendRows(&rows, &ends)
+	}
+	for len(ends) < endCount {
+		ends = append(ends, int32(len(rows)))
+	}
+	return rows, ends
+}
+
+// appendRows changes its arguments only if it succeeds.
+func (t *LabelTable) appendRows(outputRows *[]labels.Label, outputEnds *[]int32) {
+	defer t.reader.guardFaults().finish(nil)
+	if t.values == nil {
+		t.values = new([4096]cachedValue)
+	}
+	rows, ends, firstNumber := *outputRows, *outputEnds, t.partCount+1
+	var parts []index.Part
+	for _, span := range t.spans {
+		if span.part == nil {
+			ends = append(ends, int32(len(rows)))
+			continue
+		}
+		if !slices.Contains(parts, span.part) {
+			parts, t.partCount = append(parts, span.part), t.partCount+1
+		}
+		partNumber := firstNumber + uint64(slices.Index(parts, span.part))
+		for _, location := range t.locations[span.from:span.to] {
+			start := len(rows)
+			rows, t.pairs = span.part.AppendRow(rows, t.pairs[:0], location)
+			for position, pair := range t.pairs {
+				entry := &t.values[(uint64(pair)+partNumber*hashMultiplier)%uint64(len(t.values))]
+				if entry.pair != pair || entry.partNumber != partNumber {
+					*entry = cachedValue{t.texts.copyText(span.part.GetPairValue(pair)), partNumber, pair}
+				}
+				rows[start+position].Value = entry.value
+			}
+			ends = append(ends, int32(len(rows)))
+		}
+	}
+	*outputRows, *outputEnds = rows, ends
 }

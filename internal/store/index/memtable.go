@@ -371,3 +371,18 @@ func (m *Memtable) getPostingsSize(pair uint32) int {
 func (m *Memtable) IntersectPostings(candidates runs.List, pair uint32) runs.List {
 	return runs.Intersect(candidates, m.GetPostings(pair))
 }
+
+// SamplePostings implements Part.
+func (m *Memtable) SamplePostings(candidates runs.List, pair uint32) runs.List {
+	return m.IntersectPostings(candidates, pair)
+}
+
+// AppendRow implements Part.
+func (m *Memtable) AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, pair := range m.getRowPairs(uint32(location)) {
+		names, pairs = append(names, labels.Label{Name: m.names[m.pairs[pair].name]}), append(pairs, pair)
+	}
+	return names, pairs
+}

@@ -61,12 +61,16 @@ type Part interface {
 	LocateLabels(locations []Location, ids []uint32) []Location
 	// ReadPairs sets pairs[i] to the pair with name of locations[i], or to NoPair.
 	ReadPairs(name string, locations []Location, pairs []uint32)
+	// AppendRow appends the labels of a series without their values, and their pairs.
+	AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32)
 
 	findPair(name, value string) (pair uint32, found bool)
 	// getPostingsSize returns the approximate bytes of the encoded postings of a pair.
 	getPostingsSize(pair uint32) int
 	// IntersectPostings returns the candidates that have a pair.
 	IntersectPostings(candidates runs.List, pair uint32) runs.List
+	// SamplePostings returns a part of IntersectPostings that is empty only if that is.
+	SamplePostings(candidates runs.List, pair uint32) runs.List
 }
 
 // Location is the position of the labels of a series in its Part.

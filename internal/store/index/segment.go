@@ -246,7 +246,11 @@ func (g *Segment) findRecord(id uint32) record {
 	if !found {
 		return record{}
 	}
-	schemaIndex, recordIndex := g.splitLocation(g.getLocation(row))
+	return g.loadRecord(g.getLocation(row))
+}
+
+func (g *Segment) loadRecord(location Location) record {
+	schemaIndex, recordIndex := g.splitLocation(location)
 	s := g.schemas.Get(schemaIndex)
 	start := s.firstBit + recordIndex*uint64(s.recordWidth)
 	data := g.labelBits.Slice(int(start/8), int((start+uint64(s.recordWidth))/8)+8)
@@ -365,4 +369,18 @@ func (g *Segment) GetPostings(pair uint32) runs.List {
 // IntersectPostings implements Part.
 func (g *Segment) IntersectPostings(candidates runs.List, pair uint32) runs.List {
 	return runs.IntersectEncoded(candidates, g.postings.Slice(g.getPostingsRange(pair)))
+}
+
+// SamplePostings implements Part.
+func (g *Segment) SamplePostings(candidates runs.List, pair uint32) runs.List {
+	return runs.IntersectEncodedPrefix(candidates, g.postings.Slice(g.getPostingsRange(pair)), 1)
+}
+
+// AppendRow implements Part.
+func (g *Segment) AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32) {
+	r, table := g.loadRecord(location), g.getNames()
+	for index := range r.fields {
+		names, pairs = append(names, labels.Label{Name: table.names[r.fields[index].name]}), append(pairs, r.getPair(&r.fields[index]))
+	}
+	return names, pairs
 }

@@ -42,7 +42,10 @@ func (l List) appendRuns(buffer []byte, end uint32) []byte {
 func Decode(data []byte) List { return IntersectEncoded(List{{0, math.MaxUint32}}, data) }
 
 // IntersectEncoded is Intersect(l, Decode(data)). It decodes only the chunks that l overlaps.
-func IntersectEncoded(l List, data []byte) (result List) {
+func IntersectEncoded(l List, data []byte) List { return IntersectEncodedPrefix(l, data, math.MaxInt) }
+
+// IntersectEncodedPrefix returns up to the first runCount runs of IntersectEncoded.
+func IntersectEncodedPrefix(l List, data []byte, runCount int) (result List) {
 	var run Run
 	for offset := 0; offset < len(data) && len(l) > 0; {
 		var size, span uint64
@@ -62,9 +65,12 @@ func IntersectEncoded(l List, data []byte) (result List) {
 			}
 			for ; len(l) > 0 && l[0].Start < run.End; l = l[1:] {
 				if len(result) == cap(result) {
-					result = slices.Grow(result, min(3*len(result)+8, len(data)-offset+1))
+					result = slices.Grow(result, min(3*len(result)+8, len(data)-offset+1, runCount))
 				}
 				result = append(result, Run{max(run.Start, l[0].Start), min(run.End, l[0].End)})
+				if len(result) == runCount {
+					return result
+				}
 				if l[0].End > run.End {
 					break
 				}
