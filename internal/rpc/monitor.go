@@ -27,6 +27,8 @@ var errIdle = errors.New("the connection was idle")
 type monitorState struct {
 	sentCount, ackedCount   uint32
 	idleTicks, stalledTicks int
+	// ackedCountAtCheck is the count when the last check of the route began.
+	ackedCountAtCheck uint32
 }
 
 func (t *Transport) runMonitor() {

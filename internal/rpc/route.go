@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -85,6 +86,10 @@ func (t *Transport) startRouteCheck(address string, hasFailed bool) {
 	}
 	r.isChecking = true
 	t.routes[address] = r
+	connections := t.listConnections(address)
+	for _, c := range connections {
+		c.ackedCountAtCheck = c.queue.ackedCount.Load()
+	}
 	t.goroutines.Go(func() {
 		relay, startedAt := r.relay, time.Now()
 		if hasFailed {
@@ -95,11 +100,22 @@ func (t *Transport) startRouteCheck(address string, hasFailed bool) {
 			}
 		}
 		// The direct path is tried last, so a peer that has just started or resumed is not relayed.
-		if t.canReach(address, "", max(minDirectCheckTimeout, 2*time.Since(startedAt))) {
+		hasRecovered := func(c *connection) bool { return c.isDialed && c.queue.ackedCount.Load() != c.ackedCountAtCheck }
+		if t.canReach(address, "", max(minDirectCheckTimeout, 2*time.Since(startedAt))) || (r.relay == "" && slices.ContainsFunc(connections, hasRecovered)) {
 			relay = ""
 		}
 		t.finishRouteCheck(address, relay, true)
 	})
+}
+
+// listConnections requires t.mutex.
+func (t *Transport) listConnections(address string) (connections []*connection) {
+	for key, c := range t.connections {
+		if key.address == address {
+			connections = append(connections, c)
+		}
+	}
+	return connections
 }
 
 // canReach reports whether a handshake, which needs both directions, completes over a path.
@@ -127,16 +143,15 @@ func (t *Transport) finishRouteCheck(address, relay string, isReachable bool) {
 	} else if relay != "" && relay != previous.relay && t.ctx.Err() == nil {
 		t.logger.Warn("The direct link to a peer has failed; using a relay", "peer", address, "relay", relay)
 	}
-	for key, c := range t.connections {
+	for _, c := range t.listConnections(address) {
 		// A shared lane has only small frames, so its stall is no congestion.
-		isBroken := isReachable && c.stalledTicks > stallTicks && t.lanes[key.lane].IsShared
+		isBroken := isReachable && c.stalledTicks > stallTicks && t.lanes[c.key.lane].IsShared
 		switch {
-		case key.address != address:
 		case isHealed && c.isDialed:
-			delete(t.connections, key)
+			delete(t.connections, c.key)
 			t.drainingConnections = append(t.drainingConnections, c)
 		case isBroken || (relay != previous.relay && !isHealed):
-			delete(t.connections, key)
+			delete(t.connections, c.key)
 			c.cancel(errRouteChanged)
 		}
 	}
