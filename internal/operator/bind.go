@@ -81,7 +81,12 @@ type binder struct {
 	labelTable         store.LabelTable
 	labelColumns       []labelColumn
 	positions, numbers []int32
-	isMatched          []bool
+	// labelRows has all labels of the shard, or none. Those of a series end at labelEnds[position].
+	labelRows []labels.Label
+	labelEnds []int32
+	// singleReadCount counts the label sets that were read one by one.
+	singleReadCount int
+	isMatched       []bool
 }
 
 // shapeRows is the vector.Rows of one shape.
@@ -111,7 +116,8 @@ func (b *binder) detach() {
 	for _, column := range b.labelColumns {
 		clear(column.Values)
 	}
-	b.labelColumns = b.labelColumns[:0]
+	clear(b.labelRows)
+	b.labelColumns, b.labelRows, b.labelEnds, b.singleReadCount = b.labelColumns[:0], b.labelRows[:0], b.labelEnds[:0], 0
 	b.labelTable.Clear()
 }
 
@@ -120,8 +126,7 @@ func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels
 	s, bound := &b.program.shapes[shapeIndex], b.getBinding(shapeIndex)
 	switch s.kind {
 	case selectShape:
-		b.work.addLabelWork(1, labelSetWeight)
-		return b.reader.AppendLabels(buffer[:0], b.ids[bound.getPosition(row)])
+		return b.appendSeriesLabels(buffer[:0], bound.getPosition(row))
 	case binaryShape:
 		return bound.binary.ReadLabels(buffer, row, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
 	}

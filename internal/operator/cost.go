@@ -14,12 +14,13 @@ import (
 
 // The weights of label work, in work.SeriesBound per series or row.
 const (
-	selectionWeight    = 0.05 // listing a series and assigning it to a shard
-	labelTableWeight   = 0.1  // decoding its label numbers
-	labelColumnWeight  = 0.03 // matching or hashing one label, by its number
-	storedLabelsWeight = 0.2  // collecting and hashing a few labels from their columns
-	newGroupWeight     = 1    // copying the labels of a group to a dictionary
-	labelSetWeight     = 0.7  // reading, transforming and hashing all its labels
+	selectionWeight      = 0.05 // listing a series and assigning it to a shard
+	labelTableWeight     = 0.1  // decoding its label numbers
+	labelColumnWeight    = 0.03 // matching or hashing one label, by its number
+	storedLabelsWeight   = 0.2  // collecting and hashing a few labels from their columns
+	newGroupWeight       = 1    // copying the labels of a group to a dictionary
+	singleLabelSetWeight = 4    // reading all labels of one series by itself
+	labelSetWeight       = 0.7  // reading, transforming and hashing all its labels
 )
 
 // The weights of points, in work.SeriesSteps.

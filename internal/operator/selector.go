@@ -18,15 +18,43 @@ type labelColumn struct {
 	hashes []identity
 }
 
+// loadLabelTable locates the labels of the shard, unless an earlier read has.
+func (b *binder) loadLabelTable() {
+	if len(b.labelColumns) == 0 && len(b.labelEnds) == 0 {
+		b.labelTable.Load(b.reader, b.ids)
+		b.work.addLabelWork(len(b.ids), labelTableWeight)
+	}
+}
+
+// appendSeriesLabels appends all labels of one series of the shard. Reading those of
+// all series together is several times cheaper per series, so it does that after a few calls.
+func (b *binder) appendSeriesLabels(buffer []labels.Label, position int) []labels.Label {
+	// maxRowCount bounds the memory for a shard with one very large key.
+	const singleReadDivisor, maxRowCount = 16, 8 * maxShardSeries
+	if len(b.labelEnds) == 0 {
+		if b.singleReadCount <= len(b.ids)/singleReadDivisor || len(b.ids) > maxRowCount {
+			b.singleReadCount++
+			b.work.addLabelWork(1, singleLabelSetWeight)
+			return b.reader.AppendLabels(buffer, b.ids[position])
+		}
+		b.loadLabelTable()
+		b.labelRows, b.labelEnds = b.labelTable.ReadRows(b.labelRows, b.labelEnds)
+		b.work.addLabelWork(len(b.ids), labelSetWeight)
+	}
+	var start int32
+	if position > 0 {
+		start = b.labelEnds[position-1]
+	}
+	b.work.addLabelWork(1, labelSetWeight)
+	return append(buffer, b.labelRows[start:b.labelEnds[position]]...)
+}
+
 // getLabelColumn returns a column that is valid until the next call.
 func (b *binder) getLabelColumn(name string) *labelColumn {
 	if index := slices.IndexFunc(b.labelColumns, func(column labelColumn) bool { return column.name == name }); index >= 0 {
 		return &b.labelColumns[index]
 	}
-	if len(b.labelColumns) == 0 {
-		b.labelTable.Load(b.reader, b.ids)
-		b.work.addLabelWork(len(b.ids), labelTableWeight)
-	}
+	b.loadLabelTable()
 	b.labelColumns = sliceutil.Resize(b.labelColumns, len(b.labelColumns)+1)
 	c := &b.labelColumns[len(b.labelColumns)-1]
 	c.name, c.hashes = name, c.hashes[:0]

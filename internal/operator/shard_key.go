@@ -83,12 +83,19 @@ func (k *shardKey) hashSeries(reader *store.Reader, ids []store.SeriesID) []keyH
 		}
 		return hashes
 	}
-	var set []labels.Label
+	var table store.LabelTable
+	var rows []labels.Label
+	var ends []int32
 	keepKeyLabels := vector.NewGrouping(k.names, true)
-	for position, id := range ids {
-		set = keepKeyLabels(reader.AppendLabels(set[:0], id))
-		for seed, label := range set {
-			hashes[position] += k.hashLabel(label.Name, label.Value, seed)
+	for first := 0; first < len(ids); first += maxKeyedShardSeries {
+		table.Load(reader, ids[first:min(first+maxKeyedShardSeries, len(ids))])
+		rows, ends = table.ReadRows(rows[:0], ends[:0])
+		var start int32
+		for offset, end := range ends {
+			for seed, label := range keepKeyLabels(rows[start:end]) {
+				hashes[first+offset] += k.hashLabel(label.Name, label.Value, seed)
+			}
+			start = end
 		}
 	}
 	return hashes
