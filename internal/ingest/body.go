@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -27,23 +26,10 @@ const (
 
 var supportedEncodings = []string{encodingSnappy, encodingZstd, encodingGzip, encodingIdentity}
 
-const (
-	minReadBytes = 16 << 10
-	// maxZstdConcurrency bounds the zstd output that is not yet charged, because
-	// a frame need not declare its size.
-	maxZstdConcurrency = 8
-)
-
-func newZstdDecoder(limits Limits) *zstd.Decoder {
-	// With no reader it starts no goroutine, and these options cannot fail.
-	decoder, _ := zstd.NewReader(nil,
-		zstd.WithDecoderConcurrency(min(runtime.GOMAXPROCS(0), maxZstdConcurrency)),
-		zstd.WithDecoderMaxMemory(uint64(max(limits.MaxDecompressedBytes, 1))))
-	return decoder
-}
+const minReadBytes = 16 << 10
 
 // readBody sets r.batch.Buffer to the decompressed body of httpRequest.
-func (r *request) readBody(httpRequest *http.Request, defaultEncoding string) (err error) {
+func (r *request) readBody(writer http.ResponseWriter, httpRequest *http.Request, defaultEncoding string) (err error) {
 	encoding := strings.ToLower(strings.TrimSpace(httpRequest.Header.Get("Content-Encoding")))
 	if encoding == "" {
 		encoding = defaultEncoding
@@ -53,12 +39,13 @@ func (r *request) readBody(httpRequest *http.Request, defaultEncoding string) (e
 	}
 	limit := r.service.config.Limits.MaxRequestBytes
 	destination := &r.body
-	if r.encoding = encoding; encoding == encodingIdentity {
+	r.encoding, r.isRestorable = encoding, encoding == encodingSnappy
+	if encoding == encodingIdentity {
 		r.acquireBuffer()
 		destination = &r.batch.Buffer
 	}
 	if httpRequest.ContentLength <= limit {
-		*destination, err = r.readUpTo((*destination)[:0], httpRequest.Body, limit+1)
+		*destination, err = r.receiveBody(writer, (*destination)[:0], httpRequest.Body, limit+1)
 	}
 	switch {
 	case r.batch.Err() != nil:
@@ -74,17 +61,31 @@ func (r *request) readBody(httpRequest *http.Request, defaultEncoding string) (e
 	return r.decompressBody()
 }
 
-// readUpTo appends up to limit bytes of source to buffer. It charges them as
-// they arrive, so a declared length alone reserves nothing.
+func (r *request) receiveBody(writer http.ResponseWriter, buffer []byte, body io.Reader, limit int64) ([]byte, error) {
+	r.reservation.startUpload(writer)
+	defer r.reservation.finishUpload()
+	return r.readUpTo(buffer, body, limit)
+}
+
+// readUpTo reads up to limit bytes of source into the memory of buffer. It charges the
+// capacity as the bytes arrive, so a declared length alone reserves nothing.
 func (r *request) readUpTo(buffer []byte, source io.Reader, limit int64) ([]byte, error) {
+	if int64(cap(buffer)) > r.service.memory.limit/smallRequestDivisor/2 {
+		buffer = nil
+	}
+	if !r.batch.Charge(cap(buffer)) {
+		return buffer, r.batch.Err()
+	}
 	for int64(len(buffer)) < limit {
 		if len(buffer) == cap(buffer) {
-			buffer = slices.Grow(buffer, max(len(buffer)/2, minReadBytes))
+			growth := max(len(buffer)/2, minReadBytes)
+			if !r.batch.Charge(growth) {
+				return buffer, r.batch.Err()
+			}
+			buffer = append(make([]byte, 0, len(buffer)+growth), buffer...)
 		}
 		size, err := source.Read(buffer[len(buffer):min(int64(cap(buffer)), limit)])
-		if buffer = buffer[:len(buffer)+size]; !r.batch.Charge(size) {
-			return buffer, r.batch.Err()
-		}
+		buffer = buffer[:len(buffer)+size]
 		if err == io.EOF {
 			break
 		}
@@ -106,9 +107,7 @@ func (r *request) decompressBody() error {
 			output.Buffer, err = snappy.Decode(sliceutil.Resize(output.Buffer, size), r.body)
 		}
 	case encodingZstd:
-		output.Buffer, err = r.service.zstdDecoder.DecodeAll(r.body, output.Buffer[:0])
-		size = len(output.Buffer)
-		output.Charge(size)
+		size, err = r.decompressZstd(limit)
 	case encodingGzip:
 		var reader *gzip.Reader
 		if reader, err = gzip.NewReader(bytes.NewReader(r.body)); err == nil {

@@ -29,8 +29,8 @@ func (r *request) releaseBuffer() {
 // restoreBuffer can reproduce it: it is still the decompressed body, of bodySize
 // bytes, and no metadata refers to it. Its memory stays reserved.
 func (r *request) evictBuffer(bodySize int) {
-	isRestorable := r.encoding == encodingSnappy || r.encoding == encodingZstd
-	if isRestorable && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0 {
+	if r.isRestorable && !r.batch.HasSenders && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0 {
+		r.evictedBytes = bodySize
 		r.releaseBuffer()
 	}
 }
@@ -41,9 +41,10 @@ func (r *request) restoreBuffer() {
 	if r.pooledBuffer != nil {
 		return
 	}
-	if r.acquireBuffer(); r.encoding == encodingSnappy {
+	r.acquireBuffer()
+	if r.encoding == encodingSnappy {
 		r.batch.Buffer, _ = snappy.Decode(r.batch.Buffer[:cap(r.batch.Buffer)], r.body)
 	} else {
-		r.batch.Buffer, _ = r.service.zstdDecoder.DecodeAll(r.body, r.batch.Buffer)
+		r.batch.Buffer, _ = r.service.zstdDecoders.decodeSized(r.body, r.batch.Buffer, r.evictedBytes)
 	}
 }

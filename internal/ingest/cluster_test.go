@@ -135,6 +135,13 @@ func (n *testNode) stop() {
 	_ = n.Close()
 }
 
+func (c *testCluster) countCommands() (count int64) {
+	for _, node := range c.nodes {
+		count += node.enqueuedCount.Load()
+	}
+	return count
+}
+
 // closeEpoch appends a barrier to every partition.
 func (c *testCluster) closeEpoch(watermark int64) {
 	c.epoch = topology.Epoch{Number: c.epoch.Number + 1, Watermark: watermark}

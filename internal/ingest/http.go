@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,7 @@ const (
 	samplesWrittenHeader    = "X-Prometheus-Remote-Write-Samples-Written"
 	histogramsWrittenHeader = "X-Prometheus-Remote-Write-Histograms-Written"
 	exemplarsWrittenHeader  = "X-Prometheus-Remote-Write-Exemplars-Written"
+	deduplicatedHeader      = "X-Panedb-Samples-Deduplicated"
 
 	retryAfterSeconds = "1"
 
@@ -48,19 +50,22 @@ type format struct {
 // writeOutcome is the result of one request.
 type writeOutcome struct {
 	savedFloats, savedHistograms int
-	refusals                     batch.Refusals
+	// deduplicatedCount is part of the saved counts: Prometheus fails a remote write 2.0
+	// request of which no sample is reported as written.
+	deduplicatedCount int
+	refusals          batch.Refusals
 	// err is set if the request failed as a whole.
 	err error
 }
 
 // ServeRemoteWrite handles Prometheus remote write 1.0 and 2.0.
 func (s *Service) ServeRemoteWrite(writer http.ResponseWriter, httpRequest *http.Request) {
-	writePlainReply(writer, s.serveWrite(httpRequest, selectRemoteWriteFormat(httpRequest.Header)))
+	writePlainReply(writer, s.serveWrite(writer, httpRequest, selectRemoteWriteFormat(httpRequest.Header)))
 }
 
 // ServeTextImport handles the text exposition format and OpenMetrics.
 func (s *Service) ServeTextImport(writer http.ResponseWriter, httpRequest *http.Request) {
-	writePlainReply(writer, s.serveWrite(httpRequest, selectTextFormat(httpRequest.Header)))
+	writePlainReply(writer, s.serveWrite(writer, httpRequest, selectTextFormat(httpRequest.Header)))
 }
 
 // ServeOTLP handles OTLP/HTTP metrics, in protobuf and JSON.
@@ -76,7 +81,7 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 		selected.err = newContentTypeError(httpRequest.Header, string(otlp.Protobuf+" or "+otlp.JSON))
 		encoding = otlp.JSON
 	}
-	writeOTLPReply(writer, s.serveWrite(httpRequest, selected), encoding, dataPointCount)
+	writeOTLPReply(writer, s.serveWrite(writer, httpRequest, selected), encoding, dataPointCount)
 }
 
 // RefuseWrite answers a write that is not decoded, in the error format of its endpoint.
@@ -150,7 +155,7 @@ func selectTextFormat(header http.Header) format {
 	return selected
 }
 
-func (s *Service) serveWrite(httpRequest *http.Request, selected format) *writeOutcome {
+func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Request, selected format) *writeOutcome {
 	start := time.Now()
 	outcome := &writeOutcome{err: selected.err}
 	defer s.telemetry.recordRequest(selected.protocol, outcome, start, httpRequest.RemoteAddr)
@@ -162,18 +167,30 @@ func (s *Service) serveWrite(httpRequest *http.Request, selected format) *writeO
 		return outcome
 	}
 	defer request.release()
-	outcome.err = request.decodeAndSave(httpRequest, selected)
+	outcome.err = request.decodeAndSave(writer, httpRequest, selected)
 	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
+	outcome.deduplicatedCount = request.deduplicatedCount
 	return outcome
 }
 
-func (r *request) decodeAndSave(httpRequest *http.Request, selected format) error {
+func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Request, selected format) error {
 	ctx := httpRequest.Context()
-	if err := r.readBody(httpRequest, selected.defaultEncoding); err != nil {
+	extraLabels, err := parseExtraLabels(httpRequest.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	r.batch.ReplicaLabels = r.service.config.Limits.ReplicaLabels
+	if err := r.readBody(writer, httpRequest, selected.defaultEncoding); err != nil {
 		return err
 	}
 	bodySize := len(r.batch.Buffer)
 	if err := selected.decode(ctx, &r.batch); err != nil {
+		return err
+	}
+	if len(extraLabels) > 0 {
+		r.batch.SetLabels(extraLabels)
+	}
+	if err := r.batch.Err(); err != nil {
 		return err
 	}
 	if selected.protocol == protocolRemoteWrite1 {
@@ -183,6 +200,26 @@ func (r *request) decodeAndSave(httpRequest *http.Request, selected format) erro
 		return err
 	}
 	return r.saveMetadata(ctx)
+}
+
+// parseExtraLabels returns the labels of the extra_label=name=value parameters of a URL.
+func parseExtraLabels(rawQuery string) (extra map[string]string, err error) {
+	if rawQuery == "" {
+		return extra, nil
+	}
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, batch.ErrMalformedRequest.Errorf("the URL parameters: %v", err)
+	}
+	extra = map[string]string{}
+	for _, pair := range parameters["extra_label"] {
+		name, value, hasValue := strings.Cut(pair, "=")
+		if previous, isRepeated := extra[name]; name == "" || !hasValue || (isRepeated && previous != value) {
+			return nil, batch.ErrMalformedRequest.Errorf("extra_label %.128q must be name=value, with one value for each name", pair)
+		}
+		extra[name] = value
+	}
+	return extra, nil
 }
 
 // getErrorStatus returns 503 unless the request itself is at fault, because
@@ -210,6 +247,9 @@ func SetWrittenHeaders(header http.Header, floatCount, histogramCount int) {
 func writeHeaders(writer http.ResponseWriter, outcome *writeOutcome, status int, contentType string) {
 	header := writer.Header()
 	SetWrittenHeaders(header, outcome.savedFloats, outcome.savedHistograms)
+	if outcome.deduplicatedCount > 0 {
+		header.Set(deduplicatedHeader, strconv.Itoa(outcome.deduplicatedCount))
+	}
 	if contentType != "" {
 		header.Set("Content-Type", contentType)
 		header.Set("X-Content-Type-Options", "nosniff")

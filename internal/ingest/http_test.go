@@ -115,13 +115,13 @@ func TestRequestsRefusedAsAWhole(t *testing.T) {
 	requireReply(t, sendStream(bytes.NewReader(make([]byte, 256<<10))), http.StatusBadRequest, 0, 0, "--max-write-size")
 	requireReply(t, sendStream(iotest.ErrReader(io.ErrUnexpectedEOF)), http.StatusServiceUnavailable, 0, 0, "was not received")
 	require.Empty(t, cluster.readSamples())
-	require.Zero(t, service.inFlightBytes.Load())
+	require.Zero(t, service.memory.usedBytes.Load())
 }
 
 func TestMemoryAdmission(t *testing.T) {
 	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 1 << 20}}).nodes[0]
-	otherWrites := reservation{service: node.service}
-	require.NoError(t, otherWrites.Reserve(1<<20-100))
+	otherWrites := reservation{memory: &node.service.memory}
+	require.NoError(t, otherWrites.Reserve(node.service.memory.getRequestLimit()))
 	requireReply(t, node.writeSeries(newSeries(0, 1, "__name__", "m")), http.StatusServiceUnavailable, 0, 0, "--write-memory", "(write-overloaded)")
 	otherWrites.release()
 	requireReply(t, node.writeSeries(newSeries(0, 1, "__name__", "m")), http.StatusNoContent, 1, 0)
@@ -137,19 +137,13 @@ func TestOTLPPartialSuccess(t *testing.T) {
 
 func TestMetadataIsWrittenOnceAndReadAnywhere(t *testing.T) {
 	cluster := startCluster(t, clusterOptions{nodeCount: 4, partitionCount: 1})
-	countCommands := func() (count int64) {
-		for _, node := range cluster.nodes {
-			count += node.enqueuedCount.Load()
-		}
-		return count
-	}
 	for _, help := range []string{"Old.", "New."} {
 		for _, node := range append(cluster.nodes, cluster.nodes...) {
 			text := fmt.Appendf(nil, "# HELP a %s\n# TYPE a counter\n# TYPE b gauge\n", help)
 			requireReply(t, sendRequest(node.service.ServeTextImport, text), http.StatusNoContent, 0, 0)
 		}
 	}
-	require.EqualValues(t, 2, countCommands())
+	require.EqualValues(t, 2, cluster.countCommands())
 	for _, node := range cluster.nodes {
 		families, err := node.service.ReadMetadata(t.Context(), "")
 		require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
+	"panedb/internal/store"
 )
 
 var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEncoder) }}
@@ -26,6 +27,12 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 	case <-ctx.Done():
 		return
 	}
+	defer func() {
+		for _, share := range shares {
+			s.seriesQuota.releaseSeries(share.admitted)
+			share.admitted = partition.SeriesCounts{}
+		}
+	}()
 	completions := acquireCompletionSet(len(shares))
 	enqueuedCount := s.enqueueShares(shares, supplyKeys, completions)
 	completions.wait(ctx, enqueuedCount, func(index int, completed completion) { s.setCompletion(shares[index], completed) })
@@ -66,6 +73,9 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		s.setFailure(share, err)
 		return nil
 	}
+	if len(share.command) > 0 {
+		return share.command
+	}
 	if len(share.metadata) > 0 {
 		command := local.EncodeNewMetadata(share.metadata)
 		if command == nil {
@@ -78,27 +88,29 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 	return s.encodeSamples(encoder, local, share, local.LastBarrier().Watermark)
 }
 
-// encodeSamples returns the command of a share, or nil after it has set a replyNewSeries.
+// encodeSamples returns the command of a share, or nil after it has set the reply.
 func (s *Service) encodeSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share, watermark int64) []byte {
 	samples := &share.samples
 	newSeriesIndexes := encoder.FindNewSeries(local, samples)
 	lacksKey := func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }
-	var command []byte
-	newSeriesCount := 0
-	if !slices.ContainsFunc(newSeriesIndexes, lacksKey) {
-		if command, newSeriesCount = encoder.Encode(samples, newSeriesIndexes); newSeriesCount == 0 {
-			return command
+	switch {
+	case encoder.AreAllStandby(local, samples):
+		share.reply = shareReply{kind: replyApplied, result: partition.WriteResult{Deduplicated: len(samples.Hashes)}}
+		return nil
+	case slices.ContainsFunc(newSeriesIndexes, lacksKey):
+		share.reply = shareReply{
+			kind: replyNewSeries, indexes: newSeriesIndexes, result: partition.WriteResult{Watermark: watermark, Lateness: local.GetLateness()},
 		}
+		return nil
+	case len(newSeriesIndexes) > 0 && samples.Flags&store.Imported == 0:
+		admitted, refused, explanation := s.seriesQuota.admitSeries(samples, newSeriesIndexes)
+		if len(refused) > 0 {
+			share.reply = shareReply{kind: replyOverLimit, indexes: refused, explanation: explanation}
+			return nil
+		}
+		share.admitted = admitted
 	}
-	availableSeries := s.seriesQuota.admitSeries(newSeriesCount)
-	if command != nil && newSeriesCount <= availableSeries {
-		return command
-	}
-	share.reply = shareReply{
-		kind: replyNewSeries, newSeriesIndexes: newSeriesIndexes, result: partition.WriteResult{Watermark: watermark},
-		availableSeries: availableSeries, seriesLimit: s.seriesQuota.limit,
-	}
-	return nil
+	return encoder.Encode(samples, newSeriesIndexes)
 }
 
 // getLeaderReplica returns the local replica if it can take the share now.

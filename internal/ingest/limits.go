@@ -2,11 +2,10 @@ package ingest
 
 import (
 	"cmp"
-	"sync"
+	"slices"
 	"time"
 
 	"panedb/internal/ingest/batch"
-	"panedb/internal/partition"
 )
 
 // The flags that set Limits, as refusals name them.
@@ -18,11 +17,17 @@ const (
 	FlagMaxLabelNameBytes    = batch.FlagMaxLabelNameBytes
 	FlagMaxLabelValueBytes   = batch.FlagMaxLabelValueBytes
 	FlagMaxActiveSeries      = "--max-active-series"
+	FlagMaxSeriesPerValue    = "--max-series-per-label-value"
 	FlagTimeout              = "--write-timeout"
 )
 
+// seriesBytes is the node memory that the default series limit allows for each series.
+const seriesBytes = 640
+
 // Limits bound the write path of one node. A zero field selects its default.
 type Limits struct {
+	// NodeMemoryBytes is --memory-limit, from which the default series limits derive.
+	NodeMemoryBytes int64
 	// MaxRequestBytes bounds a request body as it is sent.
 	MaxRequestBytes int64
 	// MaxDecompressedBytes bounds a request body after decompression.
@@ -36,6 +41,12 @@ type Limits struct {
 	// MaxActiveSeries bounds the active series in all the replicas on the node.
 	// At the limit, the partitions that it leads refuse new series.
 	MaxActiveSeries int
+	// MaxSeriesPerValue bounds those with one value of partition.Config.SeriesLimitLabel. The
+	// default leaves the other values a fifth of what memory or MaxActiveSeries allows.
+	MaxSeriesPerValue int
+	// ReplicaLabels names the labels in which redundant senders differ. nil selects
+	// DefaultReplicaLabels. Empty names are ignored.
+	ReplicaLabels []string
 	// Timeout bounds the wait for a quorum, retries included. A large request is
 	// saved in segments, and each segment gets this much time.
 	Timeout time.Duration
@@ -45,73 +56,26 @@ type Limits struct {
 func DefaultLimits() Limits { return Limits{}.applyDefaults() }
 
 func (l Limits) applyDefaults() Limits {
+	memoryBytes := cmp.Or(l.NodeMemoryBytes, 32<<30)
+	seriesCapacity := int(memoryBytes / seriesBytes)
+	if l.ReplicaLabels == nil {
+		l.ReplicaLabels = DefaultReplicaLabels
+	}
 	return Limits{
+		ReplicaLabels:        slices.DeleteFunc(slices.Clone(l.ReplicaLabels), func(name string) bool { return name == "" }),
+		NodeMemoryBytes:      memoryBytes,
 		MaxRequestBytes:      cmp.Or(l.MaxRequestBytes, 128<<20),
 		MaxDecompressedBytes: cmp.Or(l.MaxDecompressedBytes, 256<<20),
 		MaxInFlightBytes:     cmp.Or(l.MaxInFlightBytes, 2<<30),
 		MaxLabels:            cmp.Or(l.MaxLabels, 256),
 		MaxLabelNameBytes:    cmp.Or(l.MaxLabelNameBytes, 1<<10),
 		MaxLabelValueBytes:   cmp.Or(l.MaxLabelValueBytes, 16<<10),
-		MaxActiveSeries:      cmp.Or(l.MaxActiveSeries, 60_000_000),
+		MaxActiveSeries:      cmp.Or(l.MaxActiveSeries, seriesCapacity),
+		MaxSeriesPerValue:    cmp.Or(l.MaxSeriesPerValue, max(seriesCapacity, l.MaxActiveSeries)/5*4),
 		Timeout:              cmp.Or(l.Timeout, 8*time.Second),
 	}
 }
 
 func (l *Limits) getLabelLimits() batch.LabelLimits {
 	return batch.LabelLimits{MaxLabels: l.MaxLabels, MaxLabelNameBytes: l.MaxLabelNameBytes, MaxLabelValueBytes: l.MaxLabelValueBytes}
-}
-
-// reservation is the part of MaxInFlightBytes that one request holds.
-type reservation struct {
-	service   *Service
-	sizeBytes int64
-}
-
-// Reserve implements batch.Reserver. It never waits: the sender is the queue.
-func (r *reservation) Reserve(size int64) error {
-	limit := r.service.config.Limits.MaxInFlightBytes
-	if r.sizeBytes+size > limit {
-		return batch.ErrRequestTooLarge.Errorf("the request needs more memory than %s, which is %d bytes; split it",
-			FlagMaxInFlightBytes, limit)
-	}
-	if r.service.inFlightBytes.Add(size) > limit {
-		r.service.inFlightBytes.Add(-size)
-		return ErrOverloaded.Errorf("the writes in progress use all of %s, which is %d bytes", FlagMaxInFlightBytes, limit)
-	}
-	r.sizeBytes += size
-	return nil
-}
-
-func (r *reservation) release() {
-	r.service.inFlightBytes.Add(-r.sizeBytes)
-	r.sizeBytes = 0
-}
-
-// seriesCountMaxAge is how long a seriesQuota relies on one count.
-const seriesCountMaxAge = time.Second
-
-// seriesQuota enforces MaxActiveSeries. Series that other leaders create here,
-// and those in flight at a recount, can exceed it for one second's worth.
-type seriesQuota struct {
-	limit      int
-	partitions *partition.Set
-
-	mutex     sync.Mutex
-	usedCount int // the last count plus the series admitted since
-	countedAt time.Time
-}
-
-// admitSeries admits all of count new series or none, and returns how many
-// were available before the call.
-func (q *seriesQuota) admitSeries(count int) (availableCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if time.Since(q.countedAt) > seriesCountMaxAge {
-		q.usedCount, q.countedAt = q.partitions.SumStats().ActiveSeries, time.Now()
-	}
-	availableCount = max(q.limit-q.usedCount, 0)
-	if count <= availableCount {
-		q.usedCount += count
-	}
-	return availableCount
 }

@@ -13,15 +13,16 @@ import (
 
 // The messages of writeMethod. Unmarked integers are uvarints.
 //
-//	request      = version:byte count (partition samples metadata)*     see package partition
+//	request      = version:byte count (partition samples metadata length command)*     see package partition
 //	response     = version:byte (kind:byte reply)*                      one for each share
 //	failed       = errorID errorText leaderHint
-//	applied      = hasRefusals:byte [watermark:varint counts counts counts]
+//	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
-//	newSeries    = watermark:varint availableSeries seriesLimit count indexDelta*
+//	newSeries    = watermark:varint lateness:varint count indexDelta*
+//	overLimit    = length explanation count indexDelta*
 const (
 	writeMethod = "ingest.write"
-	peerVersion = 1
+	peerVersion = 2
 )
 
 // peerExpansion is the memory of a forwarded write for each byte of its message.
@@ -39,6 +40,7 @@ func (s *Service) forwardShares(ctx context.Context, peer topology.NodeID, share
 		encoder.Uvarint(uint64(share.partition))
 		share.samples.Encode(encoder)
 		partition.EncodeMetadataList(encoder, share.metadata)
+		encoder.Blob(share.command)
 	}
 	decoder, err := s.callPeer(ctx, peer, writeMethod, encoder.Bytes)
 	if err != nil {
@@ -81,7 +83,7 @@ func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
 		share := r.shares[index]
 		share.partition = topology.PartitionID(decoder.Uvarint())
 		share.samples.Decode(decoder)
-		share.metadata = partition.DecodeMetadataList(decoder)
+		share.metadata, share.command = partition.DecodeMetadataList(decoder), decoder.Blob()
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, err
@@ -90,8 +92,8 @@ func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
 }
 
 func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, error) {
-	memory := reservation{service: s}
-	if err := memory.Reserve(min(peerExpansion*int64(len(request)), s.config.Limits.MaxInFlightBytes)); err != nil {
+	memory := reservation{memory: &s.memory}
+	if err := memory.Reserve(min(peerExpansion*int64(len(request)), s.memory.getRequestLimit())); err != nil {
 		return nil, err
 	}
 	defer memory.release()
@@ -104,7 +106,7 @@ func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, 
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, 1+2*len(shares)), peerVersion)}
 	for _, share := range shares {
 		encodeReply(&encoder, &share.reply)
-		share.samples.Keys, share.samples.Histograms, share.metadata, share.reply = nil, nil, nil, shareReply{}
+		share.samples.Keys, share.samples.Histograms, share.metadata, share.command, share.reply = nil, nil, nil, nil, shareReply{}
 	}
 	receivedSharesPool.Put(received)
 	return encoder.Bytes, nil
@@ -126,6 +128,8 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		hasRefusals := reply.result != partition.WriteResult{}
 		if encoder.Bool(hasRefusals); hasRefusals {
 			encoder.Varint(reply.result.Watermark)
+			encoder.Varint(reply.result.Lateness)
+			encoder.Count(reply.result.Deduplicated)
 			for _, count := range listSampleCounts(&reply.result) {
 				encoder.Count(count.Total)
 				encoder.Count(count.Histograms)
@@ -134,14 +138,20 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		}
 	case replyNewSeries:
 		encoder.Varint(reply.result.Watermark)
-		encoder.Count(reply.availableSeries)
-		encoder.Count(reply.seriesLimit)
-		encoder.Count(len(reply.newSeriesIndexes))
-		previous := 0
-		for _, index := range reply.newSeriesIndexes {
-			encoder.Count(index - previous)
-			previous = index
-		}
+		encoder.Varint(reply.result.Lateness)
+		encodeIndexes(encoder, reply.indexes)
+	case replyOverLimit:
+		encoder.Text(reply.explanation)
+		encodeIndexes(encoder, reply.indexes)
+	}
+}
+
+func encodeIndexes(encoder *wire.Encoder, indexes []int) {
+	encoder.Count(len(indexes))
+	previous := 0
+	for _, index := range indexes {
+		encoder.Count(index - previous)
+		previous = index
 	}
 }
 
@@ -155,6 +165,14 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 		}
 		return base + int(delta)
 	}
+	decodeIndexes := func() []int {
+		indexes, previous := make([]int, decoder.Count()), 0
+		for position := range indexes {
+			previous = decodeIndex(previous)
+			indexes[position] = previous
+		}
+		return indexes
+	}
 	reply := shareReply{kind: replyKind(decoder.Byte())}
 	switch reply.kind {
 	case replyFailed:
@@ -162,20 +180,16 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 		reply.leaderHint = topology.NodeID(decoder.Uvarint())
 	case replyApplied:
 		if decoder.Bool() {
-			reply.result.Watermark = decoder.Varint()
+			reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint(), Deduplicated: int(decoder.Uvarint())}
 			for _, count := range listSampleCounts(&reply.result) {
 				*count = partition.SampleCount{Total: int(decoder.Uvarint()), Histograms: int(decoder.Uvarint()), FirstIndex: decodeIndex(0)}
 			}
 		}
 	case replyNewSeries:
-		reply.result.Watermark = decoder.Varint()
-		reply.availableSeries, reply.seriesLimit = int(decoder.Uvarint()), int(decoder.Uvarint())
-		reply.newSeriesIndexes = make([]int, decoder.Count())
-		previous := 0
-		for position := range reply.newSeriesIndexes {
-			previous = decodeIndex(previous)
-			reply.newSeriesIndexes[position] = previous
-		}
+		reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint()}
+		reply.indexes = decodeIndexes()
+	case replyOverLimit:
+		reply.explanation, reply.indexes = decoder.Text(), decodeIndexes()
 	default:
 		decoder.Failf("unknown reply kind %d", reply.kind)
 	}

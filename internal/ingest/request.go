@@ -22,8 +22,9 @@ const (
 	maxSegmentBytes = 16 << 20 // of keys and histograms
 )
 
-// maxPooledBytes bounds the memory that an idle request keeps.
-const maxPooledBytes = 32 << 20
+// maxPooledBytes bounds the memory of a request or buffer that is reused. Its next
+// user reserves only what it fills.
+const maxPooledBytes = 8 << 20
 
 // request is the state of one write on the node that received it. Its slices
 // are reused through requestPool.
@@ -37,8 +38,12 @@ type request struct {
 	batch       batch.Batch
 	// pooledBuffer is the origin of batch.Buffer, or nil while the batch has none.
 	pooledBuffer *[]byte
+	// isRestorable is set if restoreBuffer can decompress body again.
+	isRestorable bool
+	evictedBytes int // length of the buffer before evictBuffer
 
 	savedFloats, savedHistograms int
+	deduplicatedCount            int // part of the saved counts
 
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
@@ -56,8 +61,8 @@ func (s *Service) startRequest() (*request, error) {
 		return nil, ErrUnavailable.Errorf("this node has not joined a cluster yet")
 	}
 	r := requestPool.Get().(*request)
-	r.service, r.cluster, r.reservation = s, cluster, reservation{service: s}
-	r.flags, r.savedFloats, r.savedHistograms = 0, 0, 0
+	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
+	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	return r, nil
 }
@@ -175,6 +180,21 @@ func (r *request) splitSegment(rowIndexes []uint32) {
 	}
 	if r.batch.HasHistograms() {
 		r.attachHistograms()
+	}
+	if r.batch.HasSenders {
+		r.attachSenders()
+	}
+}
+
+func (r *request) attachSenders() {
+	r.columns.Senders = sliceutil.Resize(r.columns.Senders, len(r.rowIndexes))
+	senders := r.columns.Senders
+	for position, rowIndex := range r.rowIndexes {
+		senders[position] = r.batch.Rows[rowIndex].Sender
+	}
+	for index := range r.shares {
+		count := len(r.shares[index].rowIndexes)
+		r.shares[index].samples.Senders, senders = senders[:count], senders[count:]
 	}
 }
 

@@ -9,16 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"panedb/internal/syncutil"
+	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
 
-const (
-	// leaderCheckInterval is how often an unanswered attempt checks for a new leader.
-	leaderCheckInterval = 100 * time.Millisecond
-	// The delay before a retry doubles between these bounds.
-	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 160 * time.Millisecond
+// leaderCheckInterval is how often an unanswered attempt checks for a new leader.
+const leaderCheckInterval = 100 * time.Millisecond
+
+var (
+	deliveryPolicy   = retry.Policy{MinDelay: 5 * time.Millisecond, MaxDelay: 160 * time.Millisecond}
+	errAttemptFailed = errors.New("a leader did not confirm its share")
 )
 
 // route is the routing state of one share.
@@ -37,29 +37,30 @@ func (r *request) deliverShares(ctx context.Context, shares []share, timeout tim
 	for index := range shares {
 		pending[index] = &shares[index]
 	}
-	for retryDelay := minRetryDelay; ; {
-		for _, share := range pending {
-			r.chooseTarget(share)
+	err := deliveryPolicy.Run(ctx, func() error {
+		// A reply that asks for keys or refuses samples is answered with no delay.
+		for len(pending) > 0 {
+			for _, share := range pending {
+				r.chooseTarget(share)
+			}
+			r.sendToTargets(ctx, pending)
+			pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
+			if r.recordFailures(ctx, pending) {
+				return errAttemptFailed
+			}
 		}
-		r.sendToTargets(ctx, pending)
-		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
-		if len(pending) == 0 {
-			return nil
-		}
-		if r.recordFailures(ctx, pending) {
-			syncutil.Sleep(ctx, retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay)
-		}
-		if errors.Is(ctx.Err(), context.Canceled) {
-			return ErrUnavailable.Errorf("the sender disconnected before %d partitions confirmed the write", len(pending))
-		}
-		if ctx.Err() != nil {
-			first := pending[0]
-			return ErrUnavailable.Errorf(
-				"%d partitions did not confirm the write within %s (%s); sending it again is safe; partition %d on node %d: %v",
-				len(pending), timeout, FlagTimeout, first.partition, first.route.target, cmp.Or(first.route.lastErr, ctx.Err()))
-		}
+		return nil
+	})
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(ctx.Err(), context.Canceled):
+		return ErrUnavailable.Errorf("the sender disconnected before %d partitions confirmed the write", len(pending))
 	}
+	first := pending[0]
+	return ErrUnavailable.Errorf(
+		"%d partitions did not confirm the write within %s (%s); sending it again is safe; partition %d on node %d: %v",
+		len(pending), timeout, FlagTimeout, first.partition, first.route.target, cmp.Or(first.route.lastErr, ctx.Err()))
 }
 
 // recordFailures reports whether any attempt failed.

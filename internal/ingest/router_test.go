@@ -74,12 +74,12 @@ func TestWriteWithoutAQuorumIsUnavailable(t *testing.T) {
 	series = append(series, newSeries(3_600_000, 1, "__name__", "m"))
 	requireReply(t, cluster.nodes[0].writeSeries(series...), http.StatusServiceUnavailable, 0, 0,
 		"3 partitions did not confirm", "--write-timeout", "(write-unavailable)")
-	require.Zero(t, cluster.nodes[0].service.inFlightBytes.Load())
+	require.Zero(t, cluster.nodes[0].service.memory.usedBytes.Load())
 }
 
 func drawReply(t *rapid.T) shareReply {
 	indexes := rapid.IntRange(0, 99)
-	reply := shareReply{kind: replyKind(rapid.IntRange(0, 2).Draw(t, "kind"))}
+	reply := shareReply{kind: replyKind(rapid.IntRange(0, 3).Draw(t, "kind"))}
 	switch reply.kind {
 	case replyFailed:
 		reply.err = replica.ErrNotLeader.WithText(rapid.String().Draw(t, "text"))
@@ -88,11 +88,15 @@ func drawReply(t *rapid.T) shareReply {
 		for _, count := range listSampleCounts(&reply.result) {
 			*count = partition.SampleCount{Total: indexes.Draw(t, "total"), Histograms: indexes.Draw(t, "histograms"), FirstIndex: indexes.Draw(t, "first")}
 		}
-		reply.result.Watermark = rapid.Int64().Draw(t, "watermark")
+		reply.result.Deduplicated = indexes.Draw(t, "deduplicated")
+		fallthrough
 	case replyNewSeries:
-		reply.availableSeries, reply.seriesLimit = rapid.IntMin(0).Draw(t, "available"), rapid.IntMin(0).Draw(t, "limit")
-		reply.newSeriesIndexes = rapid.SliceOfNDistinct(indexes, 1, 50, rapid.ID).Draw(t, "indexes")
-		slices.Sort(reply.newSeriesIndexes)
+		reply.result.Watermark, reply.result.Lateness = rapid.Int64().Draw(t, "watermark"), rapid.Int64().Draw(t, "lateness")
+	case replyOverLimit:
+		reply.explanation = rapid.String().Draw(t, "explanation")
+	}
+	if reply.kind == replyNewSeries || reply.kind == replyOverLimit {
+		reply.indexes = slices.Sorted(slices.Values(rapid.SliceOfNDistinct(indexes, 1, 50, rapid.ID).Draw(t, "indexes")))
 	}
 	return reply
 }
@@ -122,7 +126,7 @@ func FuzzPeerMessages(f *testing.F) {
 			require.Len(t, share.samples.Hashes, len(share.samples.Values))
 			require.Len(t, share.samples.Timestamps, len(share.samples.Values))
 		}
-		for _, index := range decodeReply(wire.NewDecoder(message), 100).newSeriesIndexes {
+		for _, index := range decodeReply(wire.NewDecoder(message), 100).indexes {
 			require.True(t, index >= 0 && index < 100)
 		}
 	})

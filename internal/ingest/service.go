@@ -16,14 +16,13 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
-	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
@@ -43,6 +42,9 @@ var (
 	ErrUnavailable = errid.Define("write-unavailable", errid.Unavailable)
 )
 
+// DefaultReplicaLabels are those of the Prometheus operator and of Mimir.
+var DefaultReplicaLabels = []string{"prometheus_replica", "__replica__"}
+
 // Host is the part of replica.Host that a Service uses.
 type Host interface {
 	CheckCapacity(group replica.GroupID) error
@@ -59,6 +61,8 @@ type Config struct {
 	Host       Host
 	Partitions *partition.Set
 	Limits     Limits
+	// Budget, optional, is the memory of the node.
+	Budget *budget.Budget
 
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
@@ -70,14 +74,14 @@ type Config struct {
 // Service is the write path of one node. It is safe for concurrent use. No
 // goroutine outlives a request, so it needs no Close.
 type Service struct {
-	config        Config
-	inFlightBytes atomic.Int64
+	config Config
+	memory writeMemory
 	// prepareSlots bounds the goroutines that resolve series. They share a lock with the
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots  chan struct{}
 	seriesQuota   seriesQuota
 	metadataCache metadataCache
-	zstdDecoder   *zstd.Decoder
+	zstdDecoders  zstdDecoders
 	telemetry     *telemetry
 }
 
@@ -88,10 +92,11 @@ func New(config Config) *Service {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	s := &Service{config: config, zstdDecoder: newZstdDecoder(config.Limits)}
+	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
-	s.seriesQuota = seriesQuota{limit: config.Limits.MaxActiveSeries, partitions: config.Partitions}
-	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.inFlightBytes)
+	s.seriesQuota = seriesQuota{maxTotal: config.Limits.MaxActiveSeries, maxPerGroup: config.Limits.MaxSeriesPerValue, partitions: config.Partitions}
+	s.memory = writeMemory{limit: config.Limits.MaxInFlightBytes, account: config.Budget.NewAccount("writes", budget.ClassWrite)}
+	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.memory.usedBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)
 	return s
@@ -110,9 +115,12 @@ type AppendOptions struct {
 	// Recorded marks the points of a recording rule, or restored samples. They are
 	// accepted at any age within retention, and do not count as a producer's progress.
 	Recorded bool
+	// Imported marks history. It implies Recorded, and its series do not count as active.
+	Imported bool
 }
 
-// Append saves samples as a write request would. After an error of kind
+// Append saves samples as a write request would, but keeps replica labels.
+// After an error of kind
 // errid.Invalid the samples that it does not count are saved, and a retry is
 // useless. After any other error a retry is safe.
 func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOptions) error {
@@ -124,6 +132,9 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	request.acquireBuffer()
 	if options.Recorded {
 		request.flags = store.BypassLateness
+	}
+	if options.Imported {
+		request.flags = store.BypassLateness | store.Imported
 	}
 	var series batch.Series
 	for index, sample := range samples {
@@ -143,4 +154,20 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		return err
 	}
 	return request.batch.Refusals.Err()
+}
+
+// DeleteSeries deletes the samples from minTime to maxTime, inclusive, of the series that
+// match any of matcherSets. It returns once every partition has applied that. After an
+// error some may have, and a retry is safe.
+func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	request, err := s.startRequest()
+	if err != nil {
+		return err
+	}
+	defer request.release()
+	command, shares := partition.EncodeDeletion(matcherSets, minTime, maxTime), make([]share, len(request.cluster.Partitions))
+	for id := range shares {
+		shares[id] = share{partition: topology.PartitionID(id), command: command}
+	}
+	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
 }

@@ -1,18 +1,25 @@
 package ingest
 
 import (
+	"time"
+
+	"github.com/prometheus/common/model"
+
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
-	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
-// share is the part of a request that one partition receives: samples or metadata.
+// share is the part of a request that one partition receives: samples, metadata
+// or a whole command.
 type share struct {
 	partition topology.PartitionID
 	samples   partition.Samples
 	metadata  []partition.MetricMetadata
+	command   []byte
+	// admitted is the part of the series quota that the share holds on its leader.
+	admitted partition.SeriesCounts
 	// reply is the outcome of the last attempt.
 	reply shareReply
 
@@ -29,20 +36,21 @@ const (
 	// replyApplied means that the command was applied: see result.
 	replyApplied
 	// replyNewSeries means that nothing was proposed, because the samples at
-	// newSeriesIndexes lack keys or are of more than availableSeries series.
-	// result.Watermark is the leader's.
+	// indexes lack keys. result has the leader's lateness window.
 	replyNewSeries
+	// replyOverLimit means that nothing was proposed, because the samples at indexes
+	// are of new series over the limit that explanation names.
+	replyOverLimit
 )
 
 // shareReply is what the presumed leader answers to one share.
 type shareReply struct {
-	kind             replyKind
-	err              error
-	leaderHint       topology.NodeID
-	result           partition.WriteResult
-	newSeriesIndexes []int // ascending
-	availableSeries  int
-	seriesLimit      int
+	kind        replyKind
+	err         error
+	leaderHint  topology.NodeID
+	result      partition.WriteResult
+	indexes     []int // ascending
+	explanation string
 }
 
 // processReply updates the request and the share from share.reply, and reports
@@ -58,6 +66,8 @@ func (r *request) processReply(share *share) (isPending bool) {
 		return true
 	case replyNewSeries:
 		r.attachKeys(share)
+	case replyOverLimit:
+		r.refuseOverLimit(share)
 	case replyFailed:
 		return true
 	}
@@ -77,21 +87,22 @@ func (r *request) countOutcomes(share *share) {
 		}
 	}
 	savedHistograms := histogramCount - result.Conflict.Histograms - result.TooLate.Histograms
+	r.deduplicatedCount += result.Deduplicated
 	r.savedHistograms += savedHistograms
 	r.savedFloats += len(share.rowIndexes) - result.Conflict.Total - result.TooLate.Total - savedHistograms
 }
 
 func (r *request) refuseTooLate(share *share, firstIndex, count int) {
 	if refusals := &r.batch.Refusals; refusals.Add(batch.TooLate, count) {
-		refusals.SetExample(batch.TooLate, "%s; the watermark is %s",
-			r.describeSample(share, firstIndex), batch.FormatTime(share.reply.result.Watermark))
+		refusals.SetExample(batch.TooLate, "%s; the watermark is %s, and --max-lateness is %s", r.describeSample(share, firstIndex),
+			batch.FormatTime(share.reply.result.Watermark), model.Duration(time.Duration(share.reply.result.Lateness)*time.Millisecond))
 	}
 }
 
 // isTooLate reports whether the log will refuse a sample that is not yet saved.
 func (s *share) isTooLate(index int) bool {
 	watermark := s.reply.result.Watermark
-	return s.samples.Flags&store.BypassLateness == 0 && watermark != 0 && s.samples.Timestamps[index] < watermark-topology.MaxLateness
+	return s.samples.Flags&store.BypassLateness == 0 && watermark != 0 && s.samples.Timestamps[index] < watermark-s.reply.result.Lateness
 }
 
 func (r *request) getKey(share *share, index int) []byte {
@@ -104,52 +115,51 @@ func (r *request) describeSample(share *share, index int) string {
 }
 
 // attachKeys adds the keys that the leader asked for. It refuses the samples of
-// series that are invalid or over the leader's limit, and too-late samples,
-// which would create an empty series.
+// invalid series, and too-late samples, which would create an empty series.
 func (r *request) attachKeys(share *share) {
-	reply, samples, refusals := &share.reply, &share.samples, &r.batch.Refusals
+	samples, refusals := &share.samples, &r.batch.Refusals
 	labelLimits := r.service.config.Limits.getLabelLimits()
 	if len(samples.Keys) == 0 {
 		samples.Keys = make([][]byte, len(samples.Hashes))
 	}
-	admitted := make(map[serieskey.Hash]bool, len(reply.newSeriesIndexes))
-	isRefused := make([]bool, len(samples.Hashes))
-	for _, index := range reply.newSeriesIndexes {
-		if isRefused[index] = share.isTooLate(index); isRefused[index] {
+	var refused []int
+	for _, index := range share.reply.indexes {
+		if share.isTooLate(index) {
+			refused = append(refused, index)
 			r.refuseTooLate(share, index, 1)
 			continue
 		}
-		hash, key := samples.Hashes[index], r.getKey(share, index)
-		samples.Keys[index] = key
-		if admitted[hash] {
-			continue
-		}
-		if reason, err := labelLimits.ValidateKey(key); err != nil {
-			if isRefused[index] = true; refusals.Add(reason, 1) {
+		samples.Keys[index] = r.getKey(share, index)
+		if reason, err := labelLimits.ValidateKey(samples.Keys[index]); err != nil {
+			refused = append(refused, index)
+			if refusals.Add(reason, 1) {
 				refusals.SetExample(reason, "%s: %v", r.describeSample(share, index), err)
 			}
-		} else if len(admitted) == reply.availableSeries {
-			if isRefused[index] = true; refusals.Add(batch.TooManySeries, 1) {
-				refusals.SetExample(batch.TooManySeries, "%s: %s is %d on node %d",
-					r.describeSample(share, index), FlagMaxActiveSeries, reply.seriesLimit, share.route.target)
-			}
-		} else {
-			admitted[hash] = true
 		}
 	}
-	share.removeSamples(func(index int) bool { return isRefused[index] })
+	share.removeSamples(refused)
 }
 
-// removeSamples removes the samples whose index satisfies shouldRemove.
-func (s *share) removeSamples(shouldRemove func(index int) bool) {
+func (r *request) refuseOverLimit(share *share) {
+	reply, refusals := &share.reply, &r.batch.Refusals
+	if refusals.Add(batch.TooManySeries, len(reply.indexes)) {
+		refusals.SetExample(batch.TooManySeries, "%s: %s on node %d", r.describeSample(share, reply.indexes[0]), reply.explanation, share.route.target)
+	}
+	share.removeSamples(reply.indexes)
+}
+
+// removeSamples removes the samples at the ascending indexes.
+func (s *share) removeSamples(indexes []int) {
+	if len(indexes) == 0 {
+		return
+	}
 	kept := make([]int, 0, len(s.rowIndexes))
 	for index := range s.rowIndexes {
-		if !shouldRemove(index) {
+		if len(indexes) > 0 && indexes[0] == index {
+			indexes = indexes[1:]
+		} else {
 			kept = append(kept, index)
 		}
-	}
-	if len(kept) == len(s.rowIndexes) {
-		return
 	}
 	s.rowIndexes = keepElements(s.rowIndexes, kept)
 	s.samples = partition.Samples{
@@ -158,6 +168,7 @@ func (s *share) removeSamples(shouldRemove func(index int) bool) {
 		Timestamps: keepElements(s.samples.Timestamps, kept),
 		Values:     keepElements(s.samples.Values, kept),
 		Histograms: keepElements(s.samples.Histograms, kept),
+		Senders:    keepElements(s.samples.Senders, kept),
 		Keys:       keepElements(s.samples.Keys, kept),
 	}
 }

@@ -35,6 +35,7 @@ type telemetry struct {
 	failures       *prometheus.CounterVec
 	refusedSamples *prometheus.CounterVec
 	savedSamples   prometheus.Counter
+	deduplicated   prometheus.Counter
 	retries        prometheus.Counter
 }
 
@@ -60,6 +61,9 @@ func newTelemetry(logger *slog.Logger, registerer prometheus.Registerer, inFligh
 		savedSamples: factory.NewCounter(prometheus.CounterOpts{
 			Name: "panedb_ingest_samples_total", Help: "Samples that this node received and confirmed as saved, duplicates included.",
 		}),
+		deduplicated: factory.NewCounter(prometheus.CounterOpts{
+			Name: "panedb_ingest_deduplicated_samples_total", Help: "Samples of standby senders that this node received and did not save.",
+		}),
 		retries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "panedb_ingest_failed_attempts_total", Help: "Failed attempts to deliver samples to the leader of a partition.",
 		}),
@@ -72,7 +76,8 @@ func newTelemetry(logger *slog.Logger, registerer prometheus.Registerer, inFligh
 
 func (t *telemetry) recordRequest(protocol protocol, outcome *writeOutcome, start time.Time, client string) {
 	t.duration.WithLabelValues(string(protocol)).Observe(time.Since(start).Seconds())
-	t.savedSamples.Add(float64(outcome.savedFloats + outcome.savedHistograms))
+	t.savedSamples.Add(float64(outcome.savedFloats + outcome.savedHistograms - outcome.deduplicatedCount))
+	t.deduplicated.Add(float64(outcome.deduplicatedCount))
 	if outcome.err != nil {
 		id, _ := errid.From(outcome.err)
 		t.failures.WithLabelValues(string(id)).Inc()

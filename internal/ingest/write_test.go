@@ -61,7 +61,7 @@ func TestPartialRefusalSavesTheRest(t *testing.T) {
 			"invalid-labels: 2 refused", "too-many-labels: 1 refused", "--max-labels-per-series is 3",
 			"label-too-long: 1 refused", "--max-label-value-length is 10", "saved: 2\n")
 		require.Equal(t, []string{`{__name__="ahead"} @600000 5`, `{__name__="late"} @-600000 4`, `{__name__="m"} @-3600000 1`}, cluster.readSamples())
-		require.Zero(t, node.service.inFlightBytes.Load())
+		require.Zero(t, node.service.memory.usedBytes.Load())
 	})
 }
 

@@ -14,6 +14,7 @@ func (n *Node) startWritePath() {
 		Host:       n.coordinator.Host(),
 		Partitions: n.partitions,
 		Limits:     n.config.WriteLimits,
+		Budget:     n.memory,
 		Logger:     n.config.Logger,
 		Registerer: n.registry,
 	})

@@ -1,17 +1,18 @@
 package partition
 
 import (
-	"cmp"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/value"
 
-	"panedb/internal/panics"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
 )
+
+// deduplicated is the outcome of a sample of a standby sender.
+const deduplicated = ^store.Outcome(0)
 
 // applyScratch is the working memory of one write. Replicas share it through a
 // pool, which keeps it in the CPU cache.
@@ -31,8 +32,8 @@ func (r *Replica) Apply(index uint64, command []byte) (result any) {
 	if err := r.state.Load().err; err != nil {
 		return err
 	}
-	err := cmp.Or(panics.CatchFault(func() { result = r.applyCommand(index, command) }), r.store.Err())
-	if err != nil {
+	result = r.applyCommand(index, command)
+	if err := r.store.Err(); err != nil {
 		r.publishState(r.LastBarrier(), err)
 		return err
 	}
@@ -43,8 +44,12 @@ func (r *Replica) applyCommand(index uint64, command []byte) any {
 	decoder := wire.NewDecoder(command)
 	decoder.Version("the command", commandVersion)
 	switch kind := decoder.Byte(); kind {
-	case kindWrite:
-		if result := r.applyWrite(decoder); result != nil {
+	case kindDeletion:
+		if err := r.applyDeletion(decoder); err != nil {
+			return err
+		}
+	case kindWrite, kindPairWrite:
+		if result := r.applyWrite(decoder, kind); result != nil {
 			return result
 		}
 	case kindBarrier, kindOldBarrier:
@@ -69,7 +74,7 @@ func (r *Replica) applyCommand(index uint64, command []byte) any {
 }
 
 // applyWrite returns nil if every sample is saved or the command is malformed.
-func (r *Replica) applyWrite(decoder *wire.Decoder) *WriteResult {
+func (r *Replica) applyWrite(decoder *wire.Decoder, kind byte) *WriteResult {
 	scratch := applyScratchPool.Get().(*applyScratch)
 	write := &scratch.command
 	defer func() {
@@ -77,7 +82,7 @@ func (r *Replica) applyWrite(decoder *wire.Decoder) *WriteResult {
 		write.histograms = nil
 		applyScratchPool.Put(scratch)
 	}()
-	write.decode(decoder)
+	write.decode(decoder, kind)
 	if decoder.Finish() != nil {
 		return nil
 	}
@@ -85,7 +90,16 @@ func (r *Replica) applyWrite(decoder *wire.Decoder) *WriteResult {
 		r.createSeries(scratch)
 	}
 	scratch.outcomes = sliceutil.Resize(scratch.outcomes, len(write.values))
+	clear(scratch.outcomes)
+	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
+	r.store.FindProducers(write.references, scratch.producers)
+	if len(write.senders) > 0 {
+		r.elections.markStandbySamples(write, scratch.producers, scratch.outcomes)
+	}
 	r.appendSamples(write, scratch.outcomes)
+	if write.flags&store.Imported == 0 {
+		r.active.observeWrite(write, scratch.outcomes)
+	}
 	r.appliedSamples.Add(uint64(len(write.values)))
 	// Recorded points say nothing about the progress of a producer.
 	if write.flags&store.BypassLateness == 0 {
@@ -110,7 +124,7 @@ func (r *Replica) createSeries(scratch *applyScratch) {
 }
 
 // appendSamples appends in the order of the command, so that the first of two
-// samples with one series and timestamp stays.
+// samples with one series and timestamp stays. It skips those that are deduplicated.
 func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 	start := 0
 	appendFloats := func(end int) {
@@ -120,10 +134,12 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 		}
 		start = end + 1
 	}
-	for index, sample := range write.histograms {
-		if sample != nil {
+	for index := range max(len(write.histograms), len(write.senders)) {
+		if outcomes[index] == deduplicated {
 			appendFloats(index)
-			outcomes[index] = r.store.AppendHistogram(write.references[index], write.timestamps[index], sample, write.flags)
+		} else if write.isHistogram(index) {
+			appendFloats(index)
+			outcomes[index] = r.store.AppendHistogram(write.references[index], write.timestamps[index], write.histograms[index], write.flags)
 		}
 	}
 	appendFloats(len(outcomes))
@@ -132,8 +148,6 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 // observeProgress reports each run of saved or too-late samples with one producer and timestamp.
 func (r *Replica) observeProgress(scratch *applyScratch) {
 	write, runs := &scratch.command, scratch.progress[:0]
-	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
-	r.store.FindProducers(write.references, scratch.producers)
 	var run watermark.Write
 	for index, id := range write.references {
 		isRefused := scratch.outcomes[index] == store.TooLate
@@ -183,9 +197,11 @@ func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcom
 			continue
 		}
 		if result == nil {
-			result = &WriteResult{Watermark: r.LastBarrier().Watermark}
+			result = &WriteResult{Watermark: r.LastBarrier().Watermark, Lateness: r.GetLateness()}
 		}
 		switch outcome {
+		case deduplicated:
+			result.Deduplicated++
 		case store.Conflict:
 			result.Conflict.addSample(index, write.isHistogram(index))
 		case store.TooLate:

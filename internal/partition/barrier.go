@@ -46,11 +46,25 @@ func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
 }
 
 func (r *Replica) applyBarrier(applied barrier) {
-	if applied.number <= r.LastBarrier().Number {
+	previous := r.LastBarrier()
+	if applied.number <= previous.Number {
 		return
+	}
+	r.setLateness(applied.request.Lateness)
+	r.active.advanceClock(applied.request.Clock)
+	if applied.request.Watermark != previous.Watermark {
+		r.elections.expire(applied.request.Watermark, applied.request.Lateness)
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)
 	r.store.ApplyBarrier(topology.Epoch{Number: applied.number, Watermark: applied.request.Watermark})
 	r.producers.ApplyBarrier(applied.number, applied.request)
 	r.publishState(r.store.LastBarrier(), nil)
 }
+
+func (r *Replica) setLateness(lateness int64) {
+	r.lateness.Store(lateness)
+	r.store.SetLateness(lateness)
+}
+
+// GetLateness returns the width of the lateness window since the last barrier, in milliseconds.
+func (r *Replica) GetLateness() int64 { return r.lateness.Load() }

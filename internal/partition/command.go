@@ -15,11 +15,14 @@ import (
 
 // The log holds commands in this format. Unmarked integers are uvarints.
 //
-//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier)
+//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion)
 //	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
 //	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
 //	metadata   = count (family type help unit)*            each a length and bytes
 //	write      = flags:byte keys sampleCount values timestamps references histograms
+//	pairWrite  = write senders
+//	deletion   = count matchers* minTime:varint maxTime:varint
+//	senders    = (delta:varint runLength)*                 equal sender IDs
 //	keys       = length s2(keyCount (length key)*)         length 0 if there are none
 //	values     = (lengths:byte bytes bytes)*               two values, see appendValues
 //	timestamps = (delta:varint runLength)*                 equal timestamps
@@ -35,6 +38,8 @@ const (
 	kindOldBarrier      // only in logs of release 0.1
 	kindMetadata
 	kindBarrier
+	kindPairWrite
+	kindDeletion
 )
 
 func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
@@ -51,10 +56,15 @@ type writeCommand struct {
 	timestamps []int64
 	values     []float64
 	histograms []*histogram.FloatHistogram
+	senders    []SenderID // empty or parallel too
 }
 
 func (w *writeCommand) appendTo(buffer []byte) []byte {
-	encoder := appendCommandHeader(buffer, kindWrite)
+	kind := kindWrite
+	if len(w.senders) > 0 {
+		kind = kindPairWrite
+	}
+	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(w.flags))
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
@@ -62,11 +72,12 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encodeRuns(encoder, w.timestamps, 0)
 	encodeRuns(encoder, w.references, 1)
 	EncodeHistograms(encoder, w.histograms)
+	encodeRuns(encoder, w.senders, 0)
 	return encoder.Bytes
 }
 
 // decode reads the fields after the header.
-func (w *writeCommand) decode(decoder *wire.Decoder) {
+func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	w.flags = store.Flags(decoder.Byte())
 	w.keys = decodeKeys(decoder)
 	count := decodeValueCount(decoder)
@@ -77,6 +88,17 @@ func (w *writeCommand) decode(decoder *wire.Decoder) {
 	decodeRuns(decoder, w.timestamps, 0)
 	decodeRuns(decoder, w.references, 1)
 	w.histograms = DecodeHistograms(decoder, count)
+	w.senders = decodeSenders(decoder, w.senders, count, kind == kindPairWrite)
+}
+
+// decodeSenders returns the column in the memory of buffer. It is empty unless isPresent.
+func decodeSenders(decoder *wire.Decoder, buffer []SenderID, count int, isPresent bool) []SenderID {
+	if !isPresent {
+		return buffer[:0]
+	}
+	buffer = sliceutil.Resize(buffer, count)
+	decodeRuns(decoder, buffer, 0)
+	return buffer
 }
 
 // encodeRuns appends numbers as runs in which each one is the previous plus step.

@@ -35,6 +35,9 @@ func drawWriteCommand(t *rapid.T) *writeCommand {
 		write.histograms[0] = tsdbutil.GenerateTestCustomBucketsFloatHistogram(3)
 		write.histograms[len(write.values)/2] = tsdbutil.GenerateTestGaugeFloatHistogram(int64(len(write.values)))
 	}
+	if rapid.Bool().Draw(t, "hasSenders") {
+		write.senders = rapid.SliceOfN(rapid.Uint32(), len(write.values), len(write.values)).Draw(t, "senders")
+	}
 	return write
 }
 
@@ -52,13 +55,13 @@ func formatColumns(timestamps []int64, values []float64, histograms []*histogram
 }
 
 func formatCommand(write *writeCommand) string {
-	return fmt.Sprint(write.flags, write.keys, write.references, formatColumns(write.timestamps, write.values, write.histograms))
+	return fmt.Sprint(write.flags, write.keys, write.references, write.senders, formatColumns(write.timestamps, write.values, write.histograms))
 }
 
 func decodeCommand(command []byte) (*writeCommand, error) {
 	write, decoder := new(writeCommand), wire.NewDecoder(command)
-	decoder.Next(2)
-	write.decode(decoder)
+	decoder.Byte()
+	write.decode(decoder, decoder.Byte())
 	return write, decoder.Finish()
 }
 
@@ -78,7 +81,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 	var decoded Samples // reused, as a peer does
 	rapid.Check(t, func(t *rapid.T) {
 		write := drawWriteCommand(t)
-		samples := Samples{Flags: write.flags, Timestamps: write.timestamps, Values: write.values, Histograms: write.histograms}
+		samples := Samples{Flags: write.flags, Timestamps: write.timestamps, Values: write.values, Histograms: write.histograms, Senders: write.senders}
 		for _, reference := range write.references {
 			key := fmt.Append(nil, reference)
 			samples.Hashes = append(samples.Hashes, serieskey.Sum(key))
@@ -92,7 +95,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 		decoded.Decode(decoder)
 		require.NoError(t, decoder.Finish())
 		formatSamples := func(s *Samples) string {
-			return fmt.Sprint(s.Flags, s.Hashes, s.Keys, formatColumns(s.Timestamps, s.Values, s.Histograms))
+			return fmt.Sprint(s.Flags, s.Hashes, s.Keys, s.Senders, formatColumns(s.Timestamps, s.Values, s.Histograms))
 		}
 		require.Equal(t, formatSamples(&samples), formatSamples(&decoded))
 	})

@@ -14,8 +14,10 @@ import (
 
 // The manifest of a checkpoint (invariant I5). The host checksums it.
 //
-//	manifest = version:byte producers metadata length storeManifest
-const manifestVersion = 1
+//	manifest = version:byte producers metadata lateness:varint elections length storeManifest
+//
+// Version 1 lacks lateness and elections.
+const manifestVersion = 2
 
 // Replica is the local copy of one partition. It implements
 // replica.StateMachine; its other methods are safe for concurrent use.
@@ -26,6 +28,9 @@ type Replica struct {
 	store     *store.Store
 	producers watermark.Tracker
 	metadata  metadataTable
+	elections electionTable
+	active    activeSeries
+	lateness  atomic.Int64
 
 	appliedSamples atomic.Uint64
 	lateSamples    atomic.Uint64
@@ -42,11 +47,19 @@ type readState struct {
 func openReplica(set *Set, group replica.GroupID, directory string, manifest []byte) (*Replica, error) {
 	r := &Replica{id: group.Partition(), set: set, logger: set.config.Logger.With("partition", group.Partition())}
 	var storeManifest []byte
+	lateness := topology.MaxLateness
 	if manifest != nil {
 		decoder := wire.NewDecoder(manifest)
-		decoder.Version("the partition manifest", manifestVersion)
+		version := decoder.Byte()
+		if version != 1 && version != manifestVersion {
+			decoder.Failf("format version %d, this release reads versions 1 and %d", version, manifestVersion)
+		}
 		r.producers.Decode(decoder)
 		r.metadata.addEntries(DecodeMetadataList(decoder))
+		if version > 1 {
+			lateness = decoder.Varint()
+			r.elections.decode(decoder)
+		}
 		storeManifest = decoder.Blob()
 		if err := decoder.Finish(); err != nil {
 			return nil, store.ErrCorrupt.Errorf("manifest of partition %d: %w", r.id, err)
@@ -59,6 +72,8 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	if r.store, err = store.Open(directory, storeManifest, options); err != nil {
 		return nil, err
 	}
+	r.setLateness(lateness)
+	r.active = activeSeries{set: set, store: r.store}
 	r.state.Store(&readState{lastBarrier: r.store.LastBarrier(), replaced: make(chan struct{})})
 	return r, nil
 }
@@ -81,6 +96,8 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 	encoder := &wire.Encoder{Bytes: []byte{manifestVersion}}
 	r.producers.Encode(encoder)
 	EncodeMetadataList(encoder, r.metadata.listEntries(""))
+	encoder.Varint(r.GetLateness())
+	r.elections.encode(encoder)
 	writeStore := r.store.Checkpoint()
 	return func() (replica.Snapshot, error) {
 		storeManifest, files, err := writeStore()
@@ -95,6 +112,7 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 // Close implements replica.StateMachine. Open readers stay valid.
 func (r *Replica) Close() error {
 	r.set.removeReplica(r)
+	r.active.removeAll()
 	r.publishState(r.LastBarrier(), r.newClosedError())
 	return r.store.Close()
 }

@@ -37,16 +37,20 @@ func openTestReplica(t *testing.T, directory string, manifest []byte) *Replica {
 	return machine.(*Replica)
 }
 
-func encodeSamples(local *Replica, flags store.Flags, list ...testSample) []byte {
+func newSamples(flags store.Flags, list ...testSample) Samples {
 	samples := Samples{Flags: flags}
 	for _, sample := range list {
 		key := serieskey.Append(nil, labels.FromStrings("__name__", "m", "job", "j", "instance", sample.instance))
 		samples.Keys, samples.Hashes = append(samples.Keys, key), append(samples.Hashes, serieskey.Sum(key))
 		samples.Timestamps, samples.Values = append(samples.Timestamps, startTime+sample.offset), append(samples.Values, sample.value)
 	}
+	return samples
+}
+
+func encodeSamples(local *Replica, flags store.Flags, list ...testSample) []byte {
+	samples := newSamples(flags, list...)
 	var encoder WriteEncoder
-	command, _ := encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
-	return command
+	return encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
 }
 
 func applySamples(local *Replica, list ...testSample) any {
@@ -75,13 +79,13 @@ func readSamples(t *testing.T, local *Replica, epoch topology.Epoch) []testSampl
 
 func TestApplyDecidesDuplicatesThenConflictsThenLateness(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
-	require.Equal(t, &WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 3}},
+	require.Equal(t, &WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 3}, Lateness: topology.MaxLateness},
 		applySamples(local, testSample{"a", 2, 20}, testSample{"a", 1, 10}, testSample{"a", 2, 20}, testSample{"a", 1, 11}))
 	const offset = 3_600_000
 	first := applyBarrier(t, local, 1, offset)
 	require.Nil(t, applySamples(local, testSample{"a", 1, 10}))
 	require.Equal(t,
-		&WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 1}, TooLate: SampleCount{Total: 2, FirstIndex: 2}, Watermark: first.Watermark},
+		&WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 1}, TooLate: SampleCount{Total: 2, FirstIndex: 2}, Watermark: first.Watermark, Lateness: topology.MaxLateness},
 		applySamples(local, testSample{"b", offset - topology.MaxLateness, 1}, testSample{"a", 2, 21},
 			testSample{"a", 3, 30}, testSample{"b", offset - topology.MaxLateness - 1, 1}))
 	require.Nil(t, local.Apply(1, encodeSamples(local, store.BypassLateness, testSample{"a", 4, 40})))
@@ -213,4 +217,21 @@ func TestMetadataTableEvictsTheOldest(t *testing.T) {
 	require.Equal(t, newEntry("2999", help), table.listEntries("2999"))
 	require.InDelta(t, maxMetadataBytes-2500, table.sizeBytes, 2500)
 	require.Len(t, table.families, len(table.queue))
+}
+
+func TestLatenessWindowFollowsTheBarriersAndSurvivesACheckpoint(t *testing.T) {
+	const hour = 3_600_000
+	directory := t.TempDir()
+	local := openTestReplica(t, directory, nil)
+	require.Nil(t, local.Apply(1, EncodeEpochBarrier(topology.Epoch{Number: 1, Watermark: startTime}, math.MinInt64, watermark.Request{Lateness: hour})))
+	snapshot, err := local.Checkpoint()()
+	require.NoError(t, err)
+	require.NoError(t, local.Close())
+
+	restored := openTestReplica(t, directory, snapshot.Manifest)
+	require.Equal(t, &WriteResult{TooLate: SampleCount{Total: 1, FirstIndex: 1}, Watermark: startTime, Lateness: hour},
+		applySamples(restored, testSample{"a", -hour, 1}, testSample{"a", -hour - 1, 2}))
+	applyBarrier(t, restored, 2, 0)
+	require.NotNil(t, applySamples(restored, testSample{"a", -hour + 1, 3}))
+	require.Equal(t, []testSample{{"a", -hour, 1}}, readSamples(t, restored, applyBarrier(t, restored, 3, 0)))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"panedb/internal/panics"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -92,13 +91,11 @@ func (s *Set) ListLagging(partition topology.PartitionID, request watermark.Requ
 	}
 	defer reader.Close()
 	lagging := local.producers.ListLagging(request, limit)
-	err = panics.CatchFault(func() {
-		for index := range lagging {
-			set := reader.Labels(lagging[index].Series)
-			lagging[index].Job, lagging[index].Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
-		}
-	})
-	if err != nil {
+	for index := range lagging {
+		set := reader.Labels(lagging[index].Series)
+		lagging[index].Job, lagging[index].Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
+	}
+	if reader.Err() != nil {
 		return nil
 	}
 	return lagging

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"panedb/internal/panics"
 	"panedb/internal/serieskey"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
@@ -16,7 +15,7 @@ import (
 const hashBytes = 16
 
 // Samples are the samples of one request for one partition, before their series
-// are resolved. The slices are parallel; Histograms and Keys may be empty.
+// are resolved. The slices are parallel; Histograms, Senders and Keys may be empty.
 type Samples struct {
 	Flags      store.Flags
 	Hashes     []serieskey.Hash
@@ -24,6 +23,7 @@ type Samples struct {
 	Values     []float64
 	// Histograms holds nil for a float sample.
 	Histograms []*histogram.FloatHistogram
+	Senders    []SenderID
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
@@ -31,7 +31,7 @@ type Samples struct {
 
 // Encode appends the samples, with the columns encoded as in a write command:
 //
-//	samples = flags:byte count values timestamps (low:8 high:8)* histograms keys
+//	samples = flags:byte count values timestamps (low:8 high:8)* histograms hasSenders:byte [senders] keys
 func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Byte(byte(s.Flags))
 	encoder.Count(len(s.Values))
@@ -43,6 +43,8 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	}
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
+	encoder.Bool(len(s.Senders) > 0)
+	encodeRuns(encoder, s.Senders, 0)
 	encodeKeys(encoder, s.Keys)
 }
 
@@ -59,7 +61,9 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
 	}
 	s.Histograms = DecodeHistograms(decoder, count)
-	if s.Keys = decodeKeys(decoder); s.Keys != nil && len(s.Keys) != count {
+	s.Senders = decodeSenders(decoder, s.Senders, count, decoder.Bool())
+	s.Keys = decodeKeys(decoder)
+	if s.Keys != nil && len(s.Keys) != count {
 		decoder.Failf("%d keys for %d samples", len(s.Keys), count)
 	}
 }
@@ -78,7 +82,8 @@ type WriteEncoder struct {
 // too many.
 func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexes []int) {
 	e.ids = sliceutil.Resize(e.ids, len(samples.Hashes))
-	if panics.CatchFault(func() { replica.store.Resolve(samples.Hashes, e.ids) }) != nil {
+	replica.store.Resolve(samples.Hashes, e.ids)
+	if replica.store.Err() != nil {
 		// A key is valid for a known series too, so the other replicas still apply the write.
 		for index := range e.ids {
 			e.ids[index] = store.NoSeries
@@ -92,20 +97,26 @@ func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexe
 	return indexes
 }
 
+// AreAllStandby reports whether every sample of the last FindNewSeries is from a standby
+// sender. Such a write would change nothing, so it need not enter the log.
+func (e *WriteEncoder) AreAllStandby(replica *Replica, samples *Samples) bool {
+	return len(samples.Senders) > 0 && replica.elections.areAllStandby(e.ids, samples)
+}
+
 // Encode returns the command for the samples of the last FindNewSeries, which
 // need a key at each index that it returned. The command is valid until the
 // next call. Its result is nil if every sample is saved, else a *WriteResult.
-func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) (command []byte, newSeriesCount int) {
+func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	e.command = writeCommand{
 		flags: samples.Flags, references: e.ids,
-		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms,
+		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)
 	}
 	e.buffer = e.command.appendTo(e.buffer[:0])
-	newSeriesCount, e.command = len(e.command.keys), writeCommand{}
-	return e.buffer, newSeriesCount
+	e.command = writeCommand{}
+	return e.buffer
 }
 
 // referToKeys lists each new series once, and turns e.ids into references.
@@ -148,6 +159,8 @@ type WriteResult struct {
 	Conflict, TooLate SampleCount
 	// Retry counts the samples that must be resolved and written again.
 	Retry SampleCount
-	// Watermark is the one against which lateness was measured.
-	Watermark int64
+	// Deduplicated counts the samples of standby senders.
+	Deduplicated int
+	// Watermark and Lateness define the window that a too-late sample is outside of.
+	Watermark, Lateness int64
 }

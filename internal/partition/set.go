@@ -1,11 +1,11 @@
 // Package partition is the replicated state machine of one partition: a
 // store.Store, the progress of its producers, and metric metadata.
 //
-// The log holds three commands: writes (WriteEncoder), barriers (EncodeBarrier)
-// and metadata (Replica.EncodeNewMetadata). Apply decides from the log alone
-// whether a sample is new, a duplicate, a conflict or too late, so every replica
-// reaches the same samples and series IDs. Producer progress also uses local
-// arrival times; it never affects the result of a command.
+// The log holds writes (WriteEncoder), barriers (EncodeEpochBarrier), deletions
+// (EncodeDeletion) and metadata (Replica.EncodeNewMetadata). Apply decides from the log
+// alone whether a sample is new, a duplicate, a conflict, too late or from a standby
+// sender, so every replica reaches the same samples and series IDs. Producer progress
+// also uses local arrival times; it never affects the result of a command.
 //
 // A Set holds the replicas of one node. The replica.Host opens and closes them,
 // and replaces one when it installs a snapshot, so callers look a Replica up for
@@ -13,6 +13,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/common/model"
 
 	"panedb/internal/errid"
 	"panedb/internal/replica"
@@ -41,15 +43,18 @@ var (
 // Config configures a Set. Every field is optional.
 type Config struct {
 	// Store holds the options of every store. Its OnCorruption is not used.
-	Store      store.Options
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Store store.Options
+	// SeriesLimitLabel is the label by whose values active series are counted. The default is job.
+	SeriesLimitLabel string
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Set holds the open replicas of one node. It is safe for concurrent use.
 type Set struct {
 	config       Config
 	onCorruption atomic.Pointer[func(replica.GroupID, error)]
+	activeCounts nodeSeriesCounts
 
 	mutex    sync.RWMutex
 	replicas map[topology.PartitionID]*Replica
@@ -60,6 +65,7 @@ func NewSet(config Config) *Set {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.SeriesLimitLabel = cmp.Or(config.SeriesLimitLabel, model.JobLabel)
 	s := &Set{config: config, replicas: map[topology.PartitionID]*Replica{}}
 	addGauge := func(name, help string, getValue func(store.Stats) int64) {
 		promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
@@ -142,9 +148,9 @@ func (s *Set) List() []*Replica {
 // SumStats returns the total sizes of the open replicas.
 func (s *Set) SumStats() store.Stats {
 	var total store.Stats
+	total.ActiveSeries, _ = s.CountActiveSeries(0)
 	for _, open := range s.List() {
 		stats := open.store.Stats()
-		total.ActiveSeries += stats.ActiveSeries
 		total.IndexedSeries += stats.IndexedSeries
 		total.HeadBytes += stats.HeadBytes
 		total.BlockBytes += stats.BlockBytes

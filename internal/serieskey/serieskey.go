@@ -59,6 +59,16 @@ func Next(key []byte) (name, value, rest []byte, ok bool) {
 	return name, value, rest, hasLabel && hasName && hasValue && len(label) == 0
 }
 
+// FindValue returns the value of one label of a key, or nil. The result aliases key.
+func FindValue(key []byte, labelName string) []byte {
+	for name, value, rest, ok := Next(key); ok; name, value, rest, ok = Next(rest) {
+		if string(name) == labelName {
+			return value
+		}
+	}
+	return nil
+}
+
 func splitField(data []byte, tag byte) (field, rest []byte, ok bool) {
 	if len(data) < 2 || data[0] != tag {
 		return nil, nil, false

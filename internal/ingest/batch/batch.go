@@ -10,6 +10,7 @@ package batch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -35,6 +36,7 @@ const (
 type Series struct {
 	Hash      serieskey.Hash
 	Partition topology.PartitionID
+	Sender    uint32 // hash of the replica labels that were removed, or 0
 	key       Span
 }
 
@@ -44,6 +46,7 @@ type Row struct {
 	Timestamp       int64
 	Value           float64
 	Partition       topology.PartitionID
+	Sender          uint32
 	key             Span
 	histogramNumber uint32 // index into Batch.histograms plus 1; 0 for a float sample
 }
@@ -72,6 +75,10 @@ type Batch struct {
 	Now int64
 	// SeriesMajor is set if consecutive rows belong to the same series.
 	SeriesMajor bool
+	// ReplicaLabels names the labels that identify a sender and are no part of a series.
+	ReplicaLabels []string
+	// HasSenders is set once one was removed, which may have changed the body in Buffer.
+	HasSenders bool
 
 	cluster       *topology.Map
 	histograms    []*histogram.FloatHistogram
@@ -131,10 +138,14 @@ func (b *Batch) BindKey(series *Series, offset, length int, instance []byte) {
 		series.Partition = b.cluster.PartitionOfKey(key)
 		return
 	}
+	b.selectInstance(instance)
+	series.Partition = b.lastPartition
+}
+
+func (b *Batch) selectInstance(instance []byte) {
 	if string(instance) != string(b.lastInstance) {
 		b.lastInstance, b.lastPartition = append(b.lastInstance[:0], instance...), b.cluster.PartitionOfInstance(instance)
 	}
-	series.Partition = b.lastPartition
 }
 
 // BindLabels returns the series of a sorted label set.
@@ -144,11 +155,17 @@ func (b *Batch) BindLabels(set labels.Labels) Series {
 	}
 	offset := len(b.Buffer)
 	b.Buffer = serieskey.Append(b.Buffer, set)
-	key := b.Buffer[offset:]
-	return Series{
-		Hash: serieskey.Sum(key), Partition: b.cluster.PartitionOfLabels(set),
-		key: Span{uint32(offset), uint32(len(key))},
+	return b.bindLastKey(offset, serieskey.FindValue(b.Buffer[offset:], b.PartitionLabel()), slices.ContainsFunc(b.ReplicaLabels, set.Has))
+}
+
+// bindLastKey returns the series whose key is Buffer[offset:].
+func (b *Batch) bindLastKey(offset int, instance []byte, hasReplicaLabel bool) (series Series) {
+	if hasReplicaLabel {
+		b.BindReplicaKey(&series, offset, len(b.Buffer)-offset, 0, instance)
+	} else {
+		b.BindKey(&series, offset, len(b.Buffer)-offset, instance)
 	}
+	return series
 }
 
 // AddFloat adds a float sample, or counts it as refused.
@@ -204,6 +221,7 @@ func (b *Batch) addRow(series *Series, timestamp int64, value float64, histogram
 	row := &b.Rows[count]
 	row.Hash.Hi, row.Hash.Lo, row.Timestamp, row.Value = series.Hash.Hi, series.Hash.Lo, timestamp, value
 	row.Partition, row.key.Offset, row.key.Length, row.histogramNumber = series.Partition, series.key.Offset, series.key.Length, histogramNumber
+	row.Sender = series.Sender
 }
 
 func (b *Batch) refuseFutureSample(series *Series, timestamp int64) {

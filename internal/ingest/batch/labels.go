@@ -58,19 +58,19 @@ func (b *Batch) BindAddedLabels() Series {
 	buffer = buffer[:cap(buffer)]
 	sortLabels(added, buffer)
 
-	end := start
+	end, hasReplicaLabel := start, false
 	var instance []byte
 	for index := range added {
 		label := &added[index]
 		end = writeLabel(buffer, end, label)
-		if string(label.name.getBytes(buffer)) == b.cluster.PartitionLabel {
+		name := label.name.getBytes(buffer)
+		hasReplicaLabel = hasReplicaLabel || b.IsReplicaLabel(name)
+		if string(name) == b.cluster.PartitionLabel {
 			instance = label.value.getBytes(buffer)
 		}
 	}
 	b.Buffer = buffer[:end]
-	var series Series
-	b.BindKey(&series, start, end-start, instance)
-	return series
+	return b.bindLastKey(start, instance, hasReplicaLabel)
 }
 
 func sortLabels(list []label, buffer []byte) {

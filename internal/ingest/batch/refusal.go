@@ -36,13 +36,13 @@ var reasons = [ReasonCount]struct {
 	id          errid.ID
 	description string
 }{
-	TooLate:          {errid.Define("sample-too-late", errid.Invalid), "more than 10 minutes behind the watermark"},
+	TooLate:          {errid.Define("sample-too-late", errid.Invalid), "further behind the watermark than the lateness window"},
 	TooFarAhead:      {errid.Define("sample-too-far-ahead", errid.Invalid), "more than 10 minutes ahead of the clock"},
 	Conflict:         {errid.Define("sample-conflict", errid.Invalid), "another value is saved at that timestamp, and it stays"},
 	InvalidLabels:    {errid.Define("invalid-labels", errid.Invalid), "invalid labels"},
 	TooManyLabels:    {errid.Define("too-many-labels", errid.Invalid), "over the limit on labels per series"},
 	LabelTooLong:     {errid.Define("label-too-long", errid.Invalid), "over a limit on label length"},
-	TooManySeries:    {errid.Define("too-many-series", errid.Invalid), "new series over the limit on active series"},
+	TooManySeries:    {errid.Define("too-many-series", errid.Invalid), "new series over a limit on active series"},
 	InvalidHistogram: {errid.Define("invalid-histogram", errid.Invalid), "invalid native histogram"},
 	Untranslatable:   {errid.Define("otlp-untranslatable", errid.Invalid), "the OTLP data point has no Prometheus equivalent"},
 }

@@ -1,17 +1,20 @@
 // Package otlp decodes OTLP/HTTP metrics requests into a batch.Batch, with
-// Prometheus's translator at its default settings, and encodes the replies.
+// Prometheus's translator, and encodes the replies.
 //
-// Data points that have no Prometheus equivalent (delta temporality, no
-// timestamp, an unusable name) are counted as refused; the others are kept.
+// Resources that differ get different labels. A delta is stored as it is, so that a
+// resent or late one counts once. Data points that have no Prometheus equivalent (no
+// timestamp or temporality, an unusable name) are counted as refused; the others are kept.
 package otlp
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -33,7 +36,10 @@ const (
 	JSON     Encoding = "application/json"
 )
 
-// Memory charged for the unmarshaled request, and for one translated histogram.
+// maxAttributes bounds a resource or data point, whose translation takes quadratic time.
+const maxAttributes = 1024
+
+// Memory charged for each byte of the body (a packed varint grows eightfold), and for one translated histogram.
 const (
 	bodyExpansion  = 8
 	histogramBytes = 512
@@ -42,6 +48,8 @@ const (
 
 var translatorSettings = prometheusremotewrite.Settings{
 	AddMetricSuffixes:                    true,
+	AllowDeltaTemporality:                true,
+	PromoteResourceAttributes:            prometheusremotewrite.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: promotedAttributes}),
 	LookbackDelta:                        time.Duration(topology.LookbackDelta) * time.Millisecond,
 	LabelNameUnderscoreSanitization:      true,
 	LabelNamePreserveMultipleUnderscores: true,
@@ -50,28 +58,18 @@ var translatorSettings = prometheusremotewrite.Settings{
 // Decode decodes the ExportMetricsServiceRequest in output.Buffer and returns
 // its number of data points.
 func (e Encoding) Decode(ctx context.Context, output *batch.Batch) (dataPointCount int, err error) {
-	if !output.Charge(bodyExpansion * len(output.Buffer)) {
-		return 0, output.Err()
-	}
 	request := pmetricotlp.NewExportRequest()
-	if err := e.unmarshalRequest(request, output.Buffer); err != nil {
+	if err := e.unmarshalRequest(request, output); err != nil {
 		return 0, batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s",
 			e, batch.TruncateText(err.Error(), 300))
 	}
 	metrics := request.Metrics()
 	dataPointCount = metrics.DataPointCount()
-	removeUntranslatable(metrics, &output.Refusals)
-	if err = translateMetrics(ctx, metrics, output); errors.Is(err, batch.ErrMalformedRequest) {
+	prepareMetrics(metrics, &output.Refusals)
+	if err := translateMetrics(ctx, metrics, output); err != nil {
 		return 0, err
 	}
-	if output.Err() != nil || ctx.Err() != nil {
-		return 0, errors.Join(output.Err(), ctx.Err())
-	}
-	// The translator does not say how many data points an error affects.
-	if output.Refusals.Add(batch.Untranslatable, countErrors(err)) {
-		output.Refusals.SetExample(batch.Untranslatable, "%.300q", err.Error())
-	}
-	return dataPointCount, nil
+	return dataPointCount, errors.Join(output.Err(), ctx.Err())
 }
 
 // translateMetrics turns a panic of the translator into an error. It panics for a
@@ -82,46 +80,74 @@ func translateMetrics(ctx context.Context, metrics pmetric.Metrics, output *batc
 			err = batch.ErrMalformedRequest.Errorf("the request cannot be translated: %v", cause)
 		}
 	}()
-	_, err = prometheusremotewrite.NewPrometheusConverter(&appender{output: output}).FromMetrics(ctx, metrics, translatorSettings)
-	return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, failures := prometheusremotewrite.NewPrometheusConverter(&appender{output: output, cancel: cancel}).FromMetrics(ctx, metrics, translatorSettings)
+	// The translator does not say how many data points an error affects.
+	count, first := countErrors(failures)
+	if output.Refusals.Add(batch.Untranslatable, count) {
+		output.Refusals.SetExample(batch.Untranslatable, "%.300q", first.Error())
+	}
+	return nil
 }
 
-// unmarshalRequest bounds the nesting first, because pdata recurses without a limit.
-func (e Encoding) unmarshalRequest(request pmetricotlp.ExportRequest, body []byte) error {
+// unmarshalRequest bounds the nesting and the memory first, because pdata limits neither.
+// It leaves request empty if output refuses the memory.
+func (e Encoding) unmarshalRequest(request pmetricotlp.ExportRequest, output *batch.Batch) error {
+	body := output.Buffer
+	var structBytes int
+	unmarshal := request.UnmarshalProto
 	if e == JSON {
 		if err := json.Unmarshal(body, &struct{}{}); err != nil {
 			return err
 		}
-		return request.UnmarshalJSON(body)
+		// pdata makes a struct of a null element too.
+		structBytes, unmarshal = jsonObjectBytes*(bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("null"))), request.UnmarshalJSON
+	} else {
+		var isTooDeep bool
+		if structBytes, isTooDeep = measureMessage(body, 0); isTooDeep {
+			return fmt.Errorf("messages are nested more than %d deep", maxNesting)
+		}
 	}
-	if exceedsNesting(body, maxNesting) {
-		return fmt.Errorf("messages are nested more than %d deep", maxNesting)
+	if !output.Charge(max(bodyExpansion*len(body), structBytes+len(body))) {
+		return nil
 	}
-	return request.UnmarshalProto(body)
+	return unmarshal(body)
 }
 
-// countErrors returns the number of leaves in a tree made by errors.Join.
-func countErrors(err error) int {
-	count := 0
+// countErrors returns the number of leaves in a tree made by errors.Join, and the first.
+// The text of the whole tree takes quadratic time.
+func countErrors(err error) (count int, first error) {
 	for pending := []error{err}; len(pending) > 0; {
 		err, pending = pending[len(pending)-1], pending[:len(pending)-1]
 		if joined, ok := err.(interface{ Unwrap() []error }); ok {
 			pending = append(pending, joined.Unwrap()...)
 		} else if err != nil {
-			count++
+			count, first = count+1, err
 		}
 	}
-	return count
+	return count, first
 }
 
-// removeUntranslatable removes the data points that are not cumulative or have
-// no timestamp, and counts them exactly.
-func removeUntranslatable(metrics pmetric.Metrics, refusals *batch.Refusals) {
-	for _, resource := range metrics.ResourceMetrics().All() {
+// prepareMetrics gives each resource its hash, and removes and counts the data points
+// that cannot be translated.
+func prepareMetrics(metrics pmetric.Metrics, refusals *batch.Refusals) {
+	metrics.ResourceMetrics().RemoveIf(func(resource pmetric.ResourceMetrics) bool {
+		attributes := resource.Resource().Attributes()
+		if attributeCount := attributes.Len(); attributeCount > maxAttributes {
+			removed := pmetric.NewMetrics()
+			resource.MoveTo(removed.ResourceMetrics().AppendEmpty())
+			if refusals.Add(batch.TooManyLabels, removed.DataPointCount()) {
+				refusals.SetExample(batch.TooManyLabels, "a resource has %d attributes, and the limit is %d", attributeCount, maxAttributes)
+			}
+			return true
+		}
+		addResourceHash(attributes)
 		for _, scope := range resource.ScopeMetrics().All() {
 			scope.Metrics().RemoveIf(func(metric pmetric.Metric) bool { return filterMetric(metric, refusals) == 0 })
 		}
-	}
+		return false
+	})
 }
 
 // filterMetric returns the number of data points that remain in metric.
@@ -143,7 +169,10 @@ func filterMetric(metric pmetric.Metric, refusals *batch.Refusals) int {
 	return 0
 }
 
-type dataPoint interface{ Timestamp() pcommon.Timestamp }
+type dataPoint interface {
+	Timestamp() pcommon.Timestamp
+	Attributes() pcommon.Map
+}
 
 type dataPointSlice[Point dataPoint] interface {
 	Len() int
@@ -154,16 +183,20 @@ func filterDataPoints[Point dataPoint](
 	metric pmetric.Metric, points dataPointSlice[Point], temporality pmetric.AggregationTemporality, refusals *batch.Refusals,
 ) int {
 	count := points.Len()
-	if temporality != pmetric.AggregationTemporalityCumulative {
+	if temporality != pmetric.AggregationTemporalityCumulative && temporality != pmetric.AggregationTemporalityDelta {
 		if refusals.Add(batch.Untranslatable, count) {
-			refusals.SetExample(batch.Untranslatable, "metric %.128q has temporality %s; configure the exporter for cumulative temporality",
-				metric.Name(), temporality)
+			refusals.SetExample(batch.Untranslatable, "metric %.128q is neither cumulative nor delta", metric.Name())
 		}
 		return 0
 	}
 	points.RemoveIf(func(point Point) bool { return point.Timestamp() == 0 })
 	if refusals.Add(batch.Untranslatable, count-points.Len()) {
 		refusals.SetExample(batch.Untranslatable, "a data point of metric %.128q has no time_unix_nano", metric.Name())
+	}
+	count = points.Len()
+	points.RemoveIf(func(point Point) bool { return point.Attributes().Len() > maxAttributes })
+	if refusals.Add(batch.TooManyLabels, count-points.Len()) {
+		refusals.SetExample(batch.TooManyLabels, "a data point of metric %.128q has over %d attributes", metric.Name(), maxAttributes)
 	}
 	return points.Len()
 }
@@ -172,6 +205,8 @@ func filterDataPoints[Point dataPoint](
 type appender struct {
 	output     *batch.Batch
 	lastFamily string
+	// cancel stops the translator, which otherwise continues after an error.
+	cancel context.CancelFunc
 }
 
 func (a *appender) Append(
@@ -190,6 +225,9 @@ func (a *appender) Append(
 		a.output.AddFloat(&series, timestamp, value)
 	} else if a.output.Charge(histogramBytes + bucketBytes*(len(floatHistogram.PositiveBuckets)+len(floatHistogram.NegativeBuckets))) {
 		a.output.AddHistogram(&series, timestamp, floatHistogram)
+	}
+	if a.output.Err() != nil {
+		a.cancel()
 	}
 	return 0, a.output.Err()
 }

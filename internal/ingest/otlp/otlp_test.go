@@ -2,17 +2,20 @@ package otlp
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
+	"panedb/internal/serieskey"
 )
 
 const exampleJSON = `{"resourceMetrics": [{
@@ -24,7 +27,7 @@ const exampleJSON = `{"resourceMetrics": [{
     {"name": "http.requests", "description": "Requests.", "sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [
       {"asInt": "7", "timeUnixNano": "5000000000", "attributes": [{"key": "http.method", "value": {"stringValue": "GET"}}]},
       {"asInt": "8"}]}},
-    {"name": "delta", "sum": {"aggregationTemporality": 1, "dataPoints": [{"asInt": "1", "timeUnixNano": "1"}, {"asInt": "1", "timeUnixNano": "2"}]}},
+    {"name": "unspecified", "sum": { "dataPoints": [{"asInt": "1", "timeUnixNano": "1"}, {"asInt": "1", "timeUnixNano": "2"}]}},
     {"name": "latency", "unit": "s", "histogram": {"aggregationTemporality": 2, "dataPoints": [
       {"timeUnixNano": "5000000000", "count": "3", "sum": 4, "explicitBounds": [0.5], "bucketCounts": ["1", "2"]}]}},
     {"name": "size", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [
@@ -42,7 +45,7 @@ func getExampleProtobuf(t require.TestingT) []byte {
 
 func TestDecodeTranslatesAsPrometheusDoes(t *testing.T) {
 	formatSample := func(name string, value float64, sample *histogram.FloatHistogram, pairs ...string) string {
-		return batchtest.FormatSample(labels.FromStrings(append(pairs, "__name__", name, "job", "shop", "instance", "h1")...), 5000, value, sample)
+		return batchtest.FormatSample(labels.FromStrings(append(pairs, "__name__", name, "job", "shop", "instance", "h1", "otel_resource_hash", "1047c4fc8ed52e5b")...), 5000, value, sample)
 	}
 	for encoding, body := range map[Encoding][]byte{JSON: []byte(exampleJSON), Protobuf: getExampleProtobuf(t)} {
 		output := batchtest.NewBatch(body)
@@ -63,6 +66,44 @@ func TestDecodeTranslatesAsPrometheusDoes(t *testing.T) {
 		require.ErrorContains(t, output.Refusals.Err(), "otlp-untranslatable: 4 refused")
 		require.Equal(t, "http_requests_total", output.Metadata[0].Family)
 		require.Equal(t, "Requests.", output.Metadata[0].Help)
+	}
+}
+
+func TestResourcesThatDifferBecomeDifferentSeries(t *testing.T) {
+	metrics := pmetric.NewMetrics()
+	for _, pairs := range [][]string{
+		{}, {"k8s.pod.name", "a"}, {"k8s.pod.name", "b"}, {"rack", "1", "slot", "2"}, {"rack", "2", "slot", "1"}, {"slot", "2", "rack", "1"},
+	} {
+		resource := metrics.ResourceMetrics().AppendEmpty()
+		for index := 0; index < len(pairs); index += 2 {
+			resource.Resource().Attributes().PutStr(pairs[index], pairs[index+1])
+		}
+		metric := resource.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+		metric.SetName("m")
+		metric.SetEmptyGauge().DataPoints().AppendEmpty().SetTimestamp(1e9)
+	}
+	body, err := pmetricotlp.NewExportRequestFromMetrics(metrics).MarshalProto()
+	require.NoError(t, err)
+	output := batchtest.NewBatch(body)
+	_, err = Protobuf.Decode(t.Context(), output)
+	require.NoError(t, err)
+	var series []string
+	for index := range output.Rows {
+		series = append(series, serieskey.ToLabels(output.GetKey(&output.Rows[index])).String())
+	}
+	require.Equal(t, `{__name__="m"}`, series[0])
+	require.Contains(t, series[1], `k8s_pod_name="a"`)
+	require.Equal(t, series[3], series[5], "the order of attributes is no difference")
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(series))), 5)
+}
+
+func TestEmptyElementsAreChargedBeforeTheyAreUnmarshaled(t *testing.T) {
+	for encoding, body := range map[Encoding]string{
+		Protobuf: strings.Repeat("\x0a\x00", 1<<20),
+		JSON:     `{"resourceMetrics":[{}` + strings.Repeat(",{}", 1<<20) + "]}",
+	} {
+		_, err := encoding.Decode(t.Context(), batchtest.NewBatch([]byte(body)))
+		require.ErrorIs(t, err, batch.ErrRequestTooLarge)
 	}
 }
 

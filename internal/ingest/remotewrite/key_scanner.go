@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"panedb/internal/ingest/batch"
 	"panedb/internal/serieskey"
 )
 
@@ -26,10 +27,23 @@ var namePrefixMasks = func() (masks [math.MaxUint8 + 1]uint64) {
 type keyScanner struct {
 	partitionLabel  string
 	partitionPrefix uint64
+	output          *batch.Batch
+	// mayBeReplica is indexed by hashPrefix, and set for the names of replica labels.
+	mayBeReplica [1 << prefixHashBits]bool
+	// firstReplica is the offset of the first replica label in the last key, or -1.
+	firstReplica int
 }
 
-func newKeyScanner(partitionLabel string) keyScanner {
-	return keyScanner{partitionLabel, getNamePrefix(partitionLabel)}
+const prefixHashBits = 10
+
+func hashPrefix(prefix uint64) uint64 { return prefix * 0x9e3779b97f4a7c15 >> (64 - prefixHashBits) }
+
+func newKeyScanner(output *batch.Batch) keyScanner {
+	scanner := keyScanner{partitionLabel: output.PartitionLabel(), partitionPrefix: getNamePrefix(output.PartitionLabel()), output: output}
+	for _, name := range output.ReplicaLabels {
+		scanner.mayBeReplica[hashPrefix(getNamePrefix(name))] = true
+	}
+	return scanner
 }
 
 // scanKey returns the length of the longest prefix of message that is a series
@@ -37,8 +51,9 @@ func newKeyScanner(partitionLabel string) keyScanner {
 // ignores, the capacity of message beyond its length.
 func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
 	var previousName []byte
+	s.firstReplica = -1
 	for previousPrefix := uint64(0); ; previousPrefix = getNamePrefix(previousName) {
-		end, lastStart, candidateStart := skipPlainLabels(message, keyLength, previousPrefix, s.partitionPrefix)
+		end, lastStart, candidateStart := s.skipPlainLabels(message, keyLength, previousPrefix)
 		if candidateStart >= 0 {
 			if name, value := splitShortLabel(message[candidateStart:]); string(name) == s.partitionLabel {
 				instance = value
@@ -57,15 +72,19 @@ func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
 		if string(name) == s.partitionLabel {
 			instance = value
 		}
+		if s.firstReplica < 0 && s.output.IsReplicaLabel(name) {
+			s.firstReplica = end
+		}
 		previousName, keyLength = name, next
 	}
 }
 
 // skipPlainLabels is the inner loop of scanKey, and makes no calls. From
 // message[start], it skips the canonical labels that are under 128 bytes and whose
-// order shows in the first 8 bytes of their names. It returns where it stopped,
-// the start of the last label skipped, and that of the label with soughtPrefix or -1.
-func skipPlainLabels(message []byte, start int, previousPrefix, soughtPrefix uint64) (end, lastStart, soughtStart int) {
+// order shows in the first 8 bytes of their names. It stops before a possible replica
+// label. It returns where it stopped, the start of the last label skipped, and that of
+// the label with s.partitionPrefix or -1.
+func (s *keyScanner) skipPlainLabels(message []byte, start int, previousPrefix uint64) (end, lastStart, soughtStart int) {
 	const windowBytes = len(labelWindow{})
 	limit := min(len(message), cap(message)-windowBytes)
 	soughtStart = -1
@@ -75,10 +94,10 @@ func skipPlainLabels(message []byte, start int, previousPrefix, soughtPrefix uin
 		valueLength, next := size-4-nameLength, start+2+size
 		prefix := binary.BigEndian.Uint64(window[4:]) & namePrefixMasks[nameLength]
 		if binary.LittleEndian.Uint32(window[:])&shortLabelMask != shortLabelHeader || valueLength <= 0 || next > len(message) || prefix <= previousPrefix ||
-			window[4+nameLength] != serieskey.ValueTag || int(window[5+nameLength]) != valueLength {
+			window[4+nameLength] != serieskey.ValueTag || int(window[5+nameLength]) != valueLength || s.mayBeReplica[hashPrefix(prefix)] {
 			break
 		}
-		if prefix == soughtPrefix {
+		if prefix == s.partitionPrefix {
 			soughtStart = start
 		}
 		previousPrefix, lastStart, start = prefix, start, next

@@ -38,7 +38,7 @@ var errUnexpectedVersion2 = errors.New(
 // DecodeV1 decodes the prometheus.WriteRequest in output.Buffer.
 func DecodeV1(output *batch.Batch) error {
 	body := output.Buffer
-	reader, scanner := fieldReader{rest: body}, newKeyScanner(output.PartitionLabel())
+	reader, scanner := fieldReader{rest: body}, newKeyScanner(output)
 	for reader.readField() {
 		switch reader.tag {
 		case v1SeriesTag:
@@ -59,9 +59,12 @@ func addV1Series(output *batch.Batch, scanner *keyScanner, message []byte, offse
 	keyLength, instance := scanner.scanKey(message)
 	rest := message[keyLength:]
 	var series batch.Series
-	if isOneSample(rest) || !hasLabelField(rest) {
+	switch isWholeKey := isOneSample(rest) || !hasLabelField(rest); {
+	case isWholeKey && scanner.firstReplica < 0:
 		output.BindKey(&series, offset, keyLength, instance)
-	} else {
+	case isWholeKey:
+		output.BindReplicaKey(&series, offset, keyLength, scanner.firstReplica, instance)
+	default:
 		var err error
 		if rest, err = addV1Labels(output, message, offset); err != nil {
 			return err

@@ -25,6 +25,8 @@ const (
 	byteOrderMark  = "\ufeff"
 	whitespace     = " \t\r\n"
 	maxParserError = 300 // bytes of the parser's message that a reply repeats
+	// lineExpansion bounds the parser's memory per byte of a line of very short labels.
+	lineExpansion = 32
 )
 
 var (
@@ -91,13 +93,16 @@ func (d *decoder) normalizeLines() {
 		return
 	}
 	d.text = make([]byte, 0, len(body)+1)
+	longestLine := 0
 	for line := range bytes.Lines(body) {
+		longestLine = max(longestLine, len(line))
 		if line = bytes.Trim(line, whitespace); len(line) > 0 && !isEmptyDescription(line) {
 			d.text = append(append(d.text, line...), '\n')
 		} else if d.output.Charge(8) {
 			d.removedLines = append(d.removedLines, uint32(len(d.text)))
 		}
 	}
+	d.output.Charge(lineExpansion * longestLine)
 	d.output.Buffer = d.output.Buffer[:0]
 }
 

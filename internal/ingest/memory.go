@@ -1,0 +1,140 @@
+package ingest
+
+import (
+	"container/list"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/budget"
+	"panedb/internal/ingest/batch"
+)
+
+const (
+	// A request that holds over 1/smallRequestDivisor of the write memory leaves
+	// 1/headroomDivisor of it free, for the ordinary ones.
+	smallRequestDivisor = 32
+	headroomDivisor     = 4
+	// uploadTimeout bounds the time to receive a request body.
+	uploadTimeout = 5 * time.Minute
+	// An upload that has taken slowUploadTime is aborted if another write needs its memory.
+	slowUploadTime = time.Second
+	// abortTimeout bounds the wait for an aborted upload to release its memory.
+	abortTimeout = 250 * time.Millisecond
+)
+
+// writeMemory is the part of the node's budget that the writes in progress hold.
+type writeMemory struct {
+	limit     int64
+	account   *budget.Account
+	usedBytes atomic.Int64
+
+	mutex   sync.Mutex
+	uploads list.List // of *upload, oldest first
+}
+
+// upload is a request body that is being received.
+type upload struct {
+	startedAt  time.Time
+	controller *http.ResponseController
+	// released is made when the upload is aborted, and closed when its memory is free.
+	released chan struct{}
+}
+
+// getRequestLimit returns the most that one request can hold.
+func (m *writeMemory) getRequestLimit() int64 { return m.limit - m.limit/headroomDivisor }
+
+// reservation is the part of a writeMemory that one request holds.
+type reservation struct {
+	memory    *writeMemory
+	sizeBytes int64
+	upload    *list.Element // nil unless the request has an HTTP body
+}
+
+// Reserve implements batch.Reserver. It waits for no other write: the sender is the queue.
+func (r *reservation) Reserve(size int64) error {
+	if limit := r.memory.getRequestLimit(); r.sizeBytes+size > limit {
+		return batch.ErrRequestTooLarge.Errorf("the request needs over %d bytes of memory, three quarters of %s; split it", limit, FlagMaxInFlightBytes)
+	}
+	err := r.grow(size)
+	for err != nil && r.memory.abortSlowUpload(r.upload) {
+		err = r.grow(size)
+	}
+	return err
+}
+
+func (r *reservation) grow(size int64) error {
+	memory := r.memory
+	limit := memory.limit
+	if r.sizeBytes+size > limit/smallRequestDivisor {
+		limit = memory.getRequestLimit()
+	}
+	for {
+		usedBytes := memory.usedBytes.Load()
+		if usedBytes+size > limit {
+			return ErrOverloaded.Errorf("the writes in progress hold %d bytes, and %s is %d", usedBytes, FlagMaxInFlightBytes, memory.limit)
+		}
+		if memory.usedBytes.CompareAndSwap(usedBytes, usedBytes+size) {
+			break
+		}
+	}
+	if err := memory.account.Reserve(size); err != nil {
+		memory.usedBytes.Add(-size)
+		return err
+	}
+	r.sizeBytes += size
+	return nil
+}
+
+// release must follow finishUpload, if there was an upload.
+func (r *reservation) release() {
+	r.memory.account.Release(r.sizeBytes)
+	r.memory.usedBytes.Add(-r.sizeBytes)
+	if r.upload != nil && r.upload.Value.(*upload).released != nil {
+		close(r.upload.Value.(*upload).released)
+	}
+	r.sizeBytes, r.upload = 0, nil
+}
+
+func (r *reservation) startUpload(writer http.ResponseWriter) {
+	started := &upload{startedAt: time.Now(), controller: http.NewResponseController(writer)}
+	_ = started.controller.SetReadDeadline(started.startedAt.Add(uploadTimeout)) // A closed connection fails the read too.
+	r.memory.mutex.Lock()
+	defer r.memory.mutex.Unlock()
+	r.upload = r.memory.uploads.PushBack(started)
+}
+
+func (r *reservation) finishUpload() {
+	r.memory.mutex.Lock()
+	defer r.memory.mutex.Unlock()
+	r.memory.uploads.Remove(r.upload)
+}
+
+// abortSlowUpload fails the oldest upload if it is slow and older than own, which may be
+// nil. It reports whether that has freed memory.
+func (m *writeMemory) abortSlowUpload(own *list.Element) bool {
+	released := m.interruptOldestUpload(own)
+	if released == nil {
+		return false
+	}
+	select {
+	case <-released:
+		return true
+	case <-time.After(abortTimeout):
+		return false
+	}
+}
+
+func (m *writeMemory) interruptOldestUpload(own *list.Element) (released <-chan struct{}) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	oldest := m.uploads.Front()
+	if oldest == nil || oldest == own || time.Since(oldest.Value.(*upload).startedAt) < slowUploadTime {
+		return nil
+	}
+	aborted := m.uploads.Remove(oldest).(*upload)
+	aborted.released = make(chan struct{})
+	_ = aborted.controller.SetReadDeadline(aborted.startedAt) // A closed connection fails the read too.
+	return aborted.released
+}

@@ -1,0 +1,140 @@
+package ingest
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/stretchr/testify/require"
+)
+
+func requireDeduplicated(t *testing.T, reply *httptest.ResponseRecorder, sampleCount int, expected string) {
+	t.Helper()
+	requireReply(t, reply, http.StatusNoContent, sampleCount, 0)
+	require.Equal(t, expected, reply.Header().Get(deduplicatedHeader))
+}
+
+func TestStandbySamplesAreCountedAndNotLogged(t *testing.T) {
+	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		// Enough series that most are read by the decoder's fast loop.
+		sendScrape := func(replica string, offset int64) *httptest.ResponseRecorder {
+			var scrape []prompb.TimeSeries
+			for host := range 20 {
+				scrape = append(scrape,
+					newSeries(offset, 1, "__name__", "m", "__replica__", replica, "instance", fmt.Sprint(host)),
+					newSeries(offset, 1, "__name__", "n", "prometheus", "k8s", "prometheus_replica", replica, "zone", fmt.Sprint(host)))
+			}
+			return node.writeSeries(scrape...)
+		}
+		var expected []string
+		sendSavedScrape := func(replica string, offset int64) {
+			requireDeduplicated(t, sendScrape(replica, offset), 40, "")
+			for host := range 20 {
+				expected = append(expected, formatSample(fmt.Sprintf(`{__name__="m", instance="%d"}`, host), offset, 1),
+					formatSample(fmt.Sprintf(`{__name__="n", prometheus="k8s", zone="%d"}`, host), offset, 1))
+			}
+		}
+		sendSavedScrape("a", 0)
+		requireDeduplicated(t, sendScrape("b", 3_000), 40, "40")
+		sendSavedScrape("a", 10_000)
+
+		commandCount := cluster.countCommands()
+		requireDeduplicated(t, sendScrape("b", 13_000), 40, "40")
+		requireDeduplicated(t, node.writeSeries(newSeries(13_000, 1, "instance", "0", "__replica__", "b", "__name__", "m")), 1, "1")
+		requireDeduplicated(t, sendRequest(node.service.ServeTextImport, []byte(`m{instance="0",prometheus_replica="b"} 2`)), 1, "1")
+		version2 := marshalMessage(&writev2.Request{
+			Symbols:    []string{"", "__name__", "m", "__replica__", "b", "instance", "0"},
+			Timeseries: []writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4, 5, 6}, Samples: []writev2.Sample{{Timestamp: testNow}}}},
+		})
+		requireDeduplicated(t, sendRequest(node.service.ServeRemoteWrite, snappy.Encode(nil, version2), "Content-Type", remoteWrite2ContentType), 1, "1")
+		require.Equal(t, commandCount, cluster.countCommands())
+
+		sendSavedScrape("b", 33_000)
+		requireDeduplicated(t, sendScrape("a", 30_000), 40, "40")
+		require.ElementsMatch(t, expected, cluster.readSamples())
+	})
+}
+
+func TestSendersOfDifferentSeriesAreNoPair(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 4}).nodes[0]
+	for offset := range int64(3) {
+		for _, site := range []string{"east", "west"} {
+			series := newSeries(offset*1000, 1, "__name__", "m", "cluster", site, "instance", "localhost", "prometheus_replica", site+"-0")
+			requireDeduplicated(t, node.writeSeries(series), 1, "")
+		}
+	}
+}
+
+func TestInterleavedFirstScrapesElectOneSenderForAHistogram(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 4}).nodes[0]
+	newBucket := func(replica, bound string, offset int64) prompb.TimeSeries {
+		return newSeries(offset, 1, "__name__", "m_bucket", "__replica__", replica, "instance", "h", "le", bound)
+	}
+	reply := node.writeSeries(newBucket("a", "1", 0), newBucket("b", "2", 1000), newBucket("a", "2", 0), newBucket("b", "1", 1000))
+	requireDeduplicated(t, reply, 4, "2")
+	requireDeduplicated(t, node.writeSeries(newBucket("b", "1", 16_000), newBucket("b", "2", 16_000)), 2, "2")
+	requireDeduplicated(t, node.writeSeries(newBucket("a", "1", 15_000), newBucket("a", "2", 15_000)), 2, "")
+}
+
+func TestExtraLabelsKeepSourcesApart(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 8})
+	importText := func(query, text string) *httptest.ResponseRecorder {
+		reply := httptest.NewRecorder()
+		cluster.nodes[0].service.ServeTextImport(reply, httptest.NewRequest(http.MethodPost, "/?"+query, strings.NewReader(text)))
+		return reply
+	}
+	requireReply(t, importText("extra_label=instance=a", "m 1\nn 2"), http.StatusNoContent, 2, 0)
+	requireReply(t, importText("extra_label=instance%3Db&extra_label=dc=x=y", `m{instance="replaced",z="1"} 3`), http.StatusNoContent, 1, 0)
+	for _, query := range []string{"extra_label=instance", "extra_label==a", "extra_label=a=1&extra_label=a=2", "extra_label=a=%zz"} {
+		requireReply(t, importText(query, "m 4"), http.StatusBadRequest, 0, 0, "(write-malformed)")
+	}
+	require.Equal(t, []string{
+		`{__name__="m", dc="x=y", instance="b", z="1"} @0 3`, `{__name__="m", instance="a"} @0 1`, `{__name__="n", instance="a"} @0 2`,
+	}, cluster.readSamples())
+}
+
+func TestSeriesExplosionIsRefusedOnlyInItsJob(t *testing.T) {
+	runOnEachRoute(t, Limits{MaxActiveSeries: 15, MaxSeriesPerValue: 10}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		nextID := 0
+		sendNewSeries := func(job string, count int) *httptest.ResponseRecorder {
+			var list []prompb.TimeSeries
+			for range count {
+				nextID++
+				list = append(list, newSeries(0, 1, "__name__", "m", "id", fmt.Sprint(nextID), "job", job))
+			}
+			return node.writeSeries(list...)
+		}
+		cluster.closeEpoch(testNow)
+		requireReply(t, sendNewSeries("bad", 12), http.StatusBadRequest, 10, 0, `for job="bad", --max-series-per-label-value is 10`)
+		requireReply(t, sendNewSeries("bad", 1), http.StatusBadRequest, 0, 0, "too-many-series: 1 refused")
+		requireReply(t, sendNewSeries("good", 6), http.StatusBadRequest, 5, 0, "--max-active-series is 15")
+		imported := []Sample{{Labels: labels.FromStrings("__name__", "old", "job", "bad"), Timestamp: 1}}
+		require.NoError(t, node.service.Append(t.Context(), imported, AppendOptions{Imported: true}))
+		for minute := range int64(3) {
+			cluster.closeEpoch(testNow + (minute+1)*60_000)
+		}
+		requireReply(t, sendNewSeries("good", 10), http.StatusNoContent, 10, 0)
+	})
+}
+
+func TestDeletionReachesEveryPartition(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 4})
+	var expected []string
+	for offset := range int64(3) {
+		series, lines := newFleetScrape(20, offset, 1)
+		requireReply(t, cluster.nodes[0].writeSeries(series...), http.StatusNoContent, 20, 0)
+		if offset == 1 {
+			lines = lines[:10]
+		}
+		expected = append(expected, lines...)
+	}
+	matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "instance", "1.")}}
+	require.NoError(t, cluster.nodes[1].service.DeleteSeries(t.Context(), matcherSets, testNow+1, testNow+1))
+	require.ElementsMatch(t, expected, cluster.readSamples())
+}

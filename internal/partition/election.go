@@ -1,0 +1,263 @@
+package partition
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"panedb/internal/store"
+	"panedb/internal/wire"
+)
+
+// Redundant senders scrape the same series, and differ only in a replica label. Each
+// series takes the samples of one of them at a time. The election is per series because
+// nothing else shows which senders are redundant: two pairs can share a job, an
+// instance and their replica names. It uses only timestamps, so it follows from the log.
+
+// SenderID is a hash of the replica labels of a sample, or 0 if it had none.
+type SenderID = uint32
+
+// Durations in milliseconds.
+const (
+	// takeoverDelay is how long after its expected timestamp a sample of the elected
+	// sender is awaited. It exceeds Prometheus's batch_send_deadline.
+	takeoverDelay = 6_000
+	// assumedInterval applies until a series has two samples.
+	assumedInterval   = 20_000
+	maxSeriesInterval = 300_000
+	// newSeriesWindow is how long the new series of a producer prefer one sender.
+	newSeriesWindow = 60_000
+)
+
+const electionPageLength = 128
+
+// election is the state of one series. The zero value has no sender.
+type election struct {
+	// sender supplies the timestamps after since, and previousSender those from
+	// previousSince, exclusive, to since.
+	since, previousSince   int64
+	newest                 int64 // newest accepted timestamp
+	sender, previousSender SenderID
+	interval               int32 // 0 until the series has two samples
+}
+
+func (e *election) isElected(sender SenderID, timestamp int64) bool {
+	if timestamp > e.since {
+		return sender == e.sender
+	}
+	return sender == e.previousSender && timestamp > e.previousSince
+}
+
+func (e *election) getInterval() int64 {
+	if e.interval == 0 {
+		return assumedInterval
+	}
+	return int64(e.interval)
+}
+
+// isOverdueAt reports whether the elected sender has missed a sample before timestamp.
+func (e *election) isOverdueAt(timestamp int64) bool {
+	return timestamp > e.newest+e.getInterval()+takeoverDelay
+}
+
+// transferTo accepts the new sender only after a gap, so that no scrape is saved
+// twice and a small offset between the senders' clocks cannot make a counter decrease.
+func (e *election) transferTo(sender SenderID, gap int64) {
+	e.previousSender, e.previousSince = e.sender, e.since
+	e.sender, e.since = sender, e.newest+gap
+}
+
+// acceptSample reports whether to save a sample, and records it if so.
+func (e *election) acceptSample(sender SenderID, timestamp int64) bool {
+	gap := timestamp - e.newest
+	switch {
+	case e.isElected(sender, timestamp):
+	case e.isOverdueAt(timestamp):
+		e.transferTo(sender, e.getInterval()/2)
+		// If both senders are alive, the interval is longer than was known.
+		gap *= 2
+	default:
+		return false
+	}
+	if timestamp > e.newest {
+		if e.interval != 0 {
+			gap = min(gap, 2*int64(e.interval))
+		}
+		e.newest, e.interval = timestamp, int32(min(max(gap, 1), maxSeriesInterval))
+	}
+	return true
+}
+
+type electionPage struct {
+	newest int64
+	series [electionPageLength]election
+}
+
+// preferredSender is the sender that first created a series of a producer at timestamp.
+type preferredSender struct {
+	timestamp int64
+	sender    SenderID
+}
+
+// electionTable holds the elections of a partition. The zero value is empty.
+type electionTable struct {
+	mutex sync.RWMutex
+	pages []*electionPage // by SeriesID / electionPageLength; nil if unused
+	// preferred makes series that start together, such as a histogram's buckets,
+	// elect one sender even if the parts of two senders' scrapes interleave.
+	preferred map[store.ProducerID]preferredSender
+}
+
+// getOrCreatePage returns (*pages)[index], which it first allocates if needed.
+func getOrCreatePage[Page any](pages *[]*Page, index uint32) *Page {
+	if missing := int(index) + 1 - len(*pages); missing > 0 {
+		*pages = append(*pages, make([]*Page, missing)...)
+	}
+	if (*pages)[index] == nil {
+		(*pages)[index] = new(Page)
+	}
+	return (*pages)[index]
+}
+
+// markStandbySamples sets the outcome of each sample that is not to be saved to deduplicated.
+func (t *electionTable) markStandbySamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, sender := range write.senders {
+		id, timestamp := write.references[index], write.timestamps[index]
+		if sender == 0 || id == store.NoSeries {
+			continue
+		}
+		page := getOrCreatePage(&t.pages, id/electionPageLength)
+		series := &page.series[id%electionPageLength]
+		if series.interval == 0 {
+			t.electFirstSender(series, producers[index], sender, timestamp)
+		}
+		if !series.acceptSample(sender, timestamp) {
+			outcomes[index] = deduplicated
+		}
+		page.newest = max(page.newest, series.newest)
+	}
+}
+
+// electFirstSender handles a sample of a series that has at most one.
+func (t *electionTable) electFirstSender(series *election, producer store.ProducerID, sender SenderID, timestamp int64) {
+	preferred, hasPreference := t.preferred[producer]
+	if series.sender != 0 {
+		if sender != series.sender && sender == preferred.sender {
+			series.transferTo(sender, takeoverDelay)
+		}
+		return
+	}
+	*series = election{sender: sender, since: math.MinInt64, newest: timestamp}
+	if t.preferred == nil {
+		t.preferred = map[store.ProducerID]preferredSender{}
+	}
+	if !hasPreference {
+		t.preferred[producer] = preferredSender{timestamp, sender}
+	}
+}
+
+// areAllStandby reports whether markStandbySamples would mark every sample and change nothing.
+func (t *electionTable) areAllStandby(ids []store.SeriesID, samples *Samples) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for index, id := range ids {
+		pageIndex, sender, timestamp := int(id/electionPageLength), samples.Senders[index], samples.Timestamps[index]
+		if sender == 0 || pageIndex >= len(t.pages) || t.pages[pageIndex] == nil {
+			return false
+		}
+		series := &t.pages[pageIndex].series[id%electionPageLength]
+		if series.interval == 0 || series.isElected(sender, timestamp) || series.isOverdueAt(timestamp) {
+			return false
+		}
+	}
+	return true
+}
+
+// expire forgets the series with no sample in the lateness window.
+func (t *electionTable) expire(watermark, lateness int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, page := range t.pages {
+		if page != nil && page.newest < watermark-lateness {
+			t.pages[index] = nil
+		}
+	}
+	maps.DeleteFunc(t.preferred, func(_ store.ProducerID, entry preferredSender) bool {
+		return entry.timestamp < watermark-newSeriesWindow
+	})
+}
+
+// encode appends the table. Times are varints, and other unmarked fields uvarints.
+//
+//	elections = count (producer:8 timestamp sender:4)* (pageIndex+1 run*)* 0
+//	run       = length sender:4 previousSender:4 interval newest since previousSince
+func (t *electionTable) encode(encoder *wire.Encoder) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	encoder.Count(len(t.preferred))
+	for _, producer := range slices.Sorted(maps.Keys(t.preferred)) {
+		encoder.Uint64(producer)
+		encoder.Varint(t.preferred[producer].timestamp)
+		encoder.Uint32(t.preferred[producer].sender)
+	}
+	for index, page := range t.pages {
+		if page != nil {
+			encoder.Count(index + 1)
+			page.encode(encoder)
+		}
+	}
+	encoder.Count(0)
+}
+
+func (p *electionPage) encode(encoder *wire.Encoder) {
+	for rest := p.series[:]; len(rest) > 0; {
+		first, length := rest[0], 1
+		for length < len(rest) && rest[length] == first {
+			length++
+		}
+		encoder.Count(length)
+		encoder.Uint32(first.sender)
+		encoder.Uint32(first.previousSender)
+		for _, time := range [...]int64{int64(first.interval), first.newest, first.since, first.previousSince} {
+			encoder.Varint(time)
+		}
+		rest = rest[length:]
+	}
+}
+
+// decode fills an empty table that is not yet shared.
+func (t *electionTable) decode(decoder *wire.Decoder) {
+	t.preferred = map[store.ProducerID]preferredSender{}
+	for range decoder.Count() {
+		producer := decoder.Uint64()
+		t.preferred[producer] = preferredSender{timestamp: decoder.Varint(), sender: decoder.Uint32()}
+	}
+	for number := decoder.Uvarint(); number != 0; number = decoder.Uvarint() {
+		if number-1 > math.MaxUint32/electionPageLength {
+			decoder.Failf("election page %d is beyond the last series ID", number-1)
+			return
+		}
+		getOrCreatePage(&t.pages, uint32(number-1)).decode(decoder)
+	}
+}
+
+func (p *electionPage) decode(decoder *wire.Decoder) {
+	for rest := p.series[:]; len(rest) > 0; {
+		length := decoder.Uvarint()
+		state := election{
+			sender: decoder.Uint32(), previousSender: decoder.Uint32(), interval: int32(decoder.Varint()),
+			newest: decoder.Varint(), since: decoder.Varint(), previousSince: decoder.Varint(),
+		}
+		if length == 0 || length > uint64(len(rest)) {
+			decoder.Failf("run length %d with %d elections remaining", length, len(rest))
+			return
+		}
+		for index := range rest[:length] {
+			rest[index] = state
+		}
+		p.newest, rest = max(p.newest, state.newest), rest[length:]
+	}
+}
