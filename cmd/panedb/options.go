@@ -31,6 +31,7 @@ type nodeOptions struct {
 	Partitions     int            `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
 	Replicas       int            `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
 	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
+	ReplicaLabel   []string       `group:"Storage" default:"prometheus_replica,__replica__" help:"Label in which redundant senders differ. It is dropped, and one sender's samples are saved at a time. May be repeated. An empty name turns that off."`
 	MaxLateness    model.Duration `group:"Storage" default:"10m" help:"Lateness window, from 10m to 24h. The longest of any node applies."`
 	Retention      model.Duration `group:"Storage" default:"15d" help:"How long samples are kept."`
 	RetentionSize  byteSize       `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
@@ -50,7 +51,9 @@ type nodeOptions struct {
 	MaxLabelsPerSeries       int            `group:"Limits" default:"${maxLabels}" help:"Labels of a series."`
 	MaxLabelNameLength       byteSize       `group:"Limits" default:"${maxLabelNameSize}" help:"Size of a label name."`
 	MaxLabelValueLength      byteSize       `group:"Limits" default:"${maxLabelValueSize}" help:"Size of a label value."`
-	MaxActiveSeries          int            `group:"Limits" default:"${maxActiveSeries}" help:"Active series in the replicas of one node."`
+	MaxActiveSeries          int            `group:"Limits" placeholder:"N" help:"Active series in the replicas of one node. Default: one per 640 bytes of --memory-limit."`
+	MaxSeriesPerLabelValue   int            `group:"Limits" placeholder:"N" help:"Active series with one value of --series-limit-label, in the replicas of one node. Default: 80% of --max-active-series or of its default, whichever is larger."`
+	SeriesLimitLabel         string         `group:"Limits" default:"job" help:"Label whose values each have a series limit."`
 	WriteTimeout             model.Duration `group:"Limits" default:"${writeTimeout}" help:"How long a write waits for a quorum."`
 
 	LogLevel           slog.Level     `group:"Logging" default:"info" help:"debug, info, warn or error."`
@@ -76,7 +79,6 @@ func getOptionDefaults() kong.Vars {
 		"maxLabels":           strconv.Itoa(write.MaxLabels),
 		"maxLabelNameSize":    humanize.IBytes(uint64(write.MaxLabelNameBytes)),
 		"maxLabelValueSize":   humanize.IBytes(uint64(write.MaxLabelValueBytes)),
-		"maxActiveSeries":     strconv.Itoa(write.MaxActiveSeries),
 		"writeTimeout":        model.Duration(write.Timeout).String(),
 	}
 }
@@ -117,6 +119,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 		MaxMemoryBytes: o.QueryMaxMemory.getOr(config.RebuildMemory / 2),
 		Timeout:        time.Duration(o.QueryTimeout),
 	}
+	config.SeriesLimitLabel = o.SeriesLimitLabel
 	config.WriteLimits = ingest.Limits{
 		MaxRequestBytes:      int64(o.MaxWriteSize),
 		MaxDecompressedBytes: int64(o.MaxWriteDecompressedSize),
@@ -124,6 +127,9 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 		MaxLabels:            o.MaxLabelsPerSeries,
 		MaxLabelNameBytes:    int(o.MaxLabelNameLength),
 		MaxLabelValueBytes:   int(o.MaxLabelValueLength),
+		NodeMemoryBytes:      config.MemoryLimit,
+		MaxSeriesPerValue:    o.MaxSeriesPerLabelValue,
+		ReplicaLabels:        append([]string{}, o.ReplicaLabel...), // nil would select the default.
 		MaxActiveSeries:      o.MaxActiveSeries,
 		Timeout:              time.Duration(o.WriteTimeout),
 	}

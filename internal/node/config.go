@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
+
+	"github.com/prometheus/common/model"
 
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
@@ -42,6 +45,7 @@ type Config struct {
 	RebuildMemory      int64
 	QueryLimits        query.Limits
 	SlowQueryThreshold time.Duration
+	SeriesLimitLabel   string
 	WriteLimits        ingest.Limits
 
 	RulePatterns     []string
@@ -67,6 +71,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("the key in --cluster-key-file has %d bytes, at least %d are required", len(c.ClusterKey), rpc.MinClusterKeyLength)
 	case c.Cluster.PartitionCount < 0 || c.Cluster.ReplicaCount < 1:
 		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
+	case slices.Contains(c.WriteLimits.ReplicaLabels, model.MetricNameLabel) || slices.Contains(c.WriteLimits.ReplicaLabels, c.Cluster.PartitionLabel):
+		return fmt.Errorf("--replica-label is %q; it must not name __name__ or the partition label", c.WriteLimits.ReplicaLabels)
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:
 		return fmt.Errorf("%s and %s must be at most %d bytes", batch.FlagMaxLabelNameBytes, batch.FlagMaxLabelValueBytes, batch.MaxLabelBytes)
 	}

@@ -133,7 +133,8 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	n.addCloser(n.transport.Close)
 
 	n.partitions = partition.NewSet(partition.Config{
-		Store: store.Options{EpochRetention: n.config.EpochRetention, Memory: store.NewMemory(n.memory)}, Logger: n.config.Logger, Registerer: n.registry,
+		Store:            store.Options{EpochRetention: n.config.EpochRetention, Memory: store.NewMemory(n.memory)},
+		SeriesLimitLabel: n.config.SeriesLimitLabel, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	config := n.config.Cluster
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
