@@ -26,6 +26,7 @@ func (n *Node) startReadPath() error {
 		SummaryMemory: n.config.SummaryMemory,
 		Budget:        n.memory,
 		Queue:         n.queue,
+		CoreCount:     n.workerCount,
 		Directory:     filepath.Join(n.config.DataDirectory, "tiles"),
 		ClusterID:     n.coordinator.ClusterID(),
 		Logger:        n.config.Logger,

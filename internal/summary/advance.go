@@ -36,13 +36,24 @@ func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 	}
 }
 
+// lane separates the transitions that must not delay each other. Each transition lists all late
+// samples between its epochs, so a lane other than the main one starts more only when it is idle.
+type lane int
+
+const (
+	// laneMain takes the sets that are current to the next epoch.
+	laneMain lane = iota
+	// laneBinding is for the first pane close of a summary, which binds all series of its metrics.
+	laneBinding
+	// laneCatchUp is for the sets that are behind.
+	laneCatchUp
+	laneCount
+)
+
 // transition is the move of some sets between two epochs.
 type transition struct {
 	from, to topology.Epoch
-	isLive   bool
-	// scanKey is empty for live sets with cached bindings. The others, which can be
-	// far slower, advance apart from those and by metric.
-	scanKey string
+	lane     lane
 }
 
 // The functions from here to runTransition require o.mutex.
@@ -59,10 +70,10 @@ func (o *owner) isAdvancingTo(epoch topology.Epoch) bool {
 }
 
 // chooseTarget returns the next epoch of a set. Its number is 0 if there is none.
-func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
+func (o *owner) chooseTarget(t *tileSet, now time.Time) (target topology.Epoch) {
 	index := slices.IndexFunc(o.epochs, func(epoch topology.Epoch) bool { return epoch.Number > t.epoch.Number })
 	// A set from disk has the epoch 0 until it has been validated.
-	if index >= 0 && (t.isLive() || t.epoch.Number == 0) {
+	if index >= 0 && (t.isLive() || t.epoch.Number == 0 || now.Sub(t.readAt) < correctionTime) {
 		if len(o.epochs)-index > maxEpochLag {
 			index = len(o.epochs) - 2
 		}
@@ -82,43 +93,56 @@ func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
 	return target
 }
 
+func (o *owner) chooseLane(t *tileSet, target topology.Epoch) lane {
+	switch {
+	case t.isLive() && !t.isBound && cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark:
+		return laneBinding
+	case t.epoch.Number >= max(o.sharedEpoch, 1):
+		return laneMain
+	}
+	return laneCatchUp
+}
+
 func (o *owner) startAdvances() {
-	setsByTransition := map[transition][]*tileSet{}
+	setsByTransition, now := map[transition][]*tileSet{}, time.Now()
 	for _, e := range o.entries {
 		for _, t := range e.sets {
 			if t.isBusy || t.isSuperseded() {
 				continue
 			}
-			move := transition{from: t.epoch, to: o.chooseTarget(t), isLive: e.isLive()}
-			if !move.isLive || !t.isBound && move.from.Watermark != move.to.Watermark {
-				move.scanKey = e.scanKey
-			}
-			if move.to.Number != 0 {
+			target := o.chooseTarget(t, now)
+			move := transition{t.epoch, target, o.chooseLane(t, target)}
+			if target.Number != 0 && (move.lane == laneMain || o.transitionCounts[move.lane] == 0) {
 				setsByTransition[move] = append(setsByTransition[move], t)
 			}
 		}
 	}
 	for move, sets := range setsByTransition {
 		batch := evaluation{epoch: move.to, previous: move.from, hedgeDelay: advanceHedgeDelay}
-		if move.scanKey == "" && move.isLive && move.to.Number > o.sharedEpoch {
+		if move.lane == laneMain && move.to.Number > o.sharedEpoch {
 			batch.isShared, o.sharedEpoch = true, move.to.Number
 		}
 		for _, t := range sets {
 			t.isBusy = true
 			batch.requests = append(batch.requests, o.newAdvanceRequest(t, move))
 		}
+		o.transitionCounts[move.lane]++
 		o.service.tasks.start(func(ctx context.Context) {
-			o.runTransition(work.WithOrigin(ctx, work.Origin{Shape: uint64(sets[0].family.fingerprint), IsReserved: move.isLive}), batch, sets)
+			o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true}), move.lane, batch, sets)
 		})
 	}
 }
 
+// newAdvanceRequest asks only for the corrections of a set that is not live. Its next read computes the new panes.
 func (o *owner) newAdvanceRequest(t *tileSet, move transition) operator.Request {
-	request := operator.Request{Summary: t.summary, Partitions: t.partitions, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes}
-	// Cached bindings cover the whole metric. A read of a small part does not wait for them.
-	request.Recurring = !t.isSelective || move.isLive && (t.isBound || len(t.waiters) == 0)
+	request := operator.Request{
+		Summary: t.summary, Partitions: t.partitions, Recurring: t.isLive(), MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
+	}
 	if move.from.Number != 0 && move.from.Watermark <= move.to.Watermark {
 		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.to, max(t.maxAge, t.getRetainedAge()))
+	}
+	if !request.Recurring {
+		request.Steps.Count = 0
 	}
 	return request
 }
@@ -174,19 +198,10 @@ func uniteRuns(a, b []matrix.Steps) (united []matrix.Steps) {
 
 // runTransition pulls the new panes and the corrections of sets, with one request
 // per node, and commits them (I7).
-func (o *owner) runTransition(ctx context.Context, batch evaluation, sets []*tileSet) {
+func (o *owner) runTransition(ctx context.Context, lane lane, batch evaluation, sets []*tileSet) {
 	start := time.Now()
 	changes := o.service.evaluate(ctx, batch)
-	results := changes.results
-	if changes.isChainBroken || batch.requests[0].CorrectionSteps.Count == 0 {
-		for i, t := range sets {
-			if results[i].Err == nil {
-				t.history.Rebase(batch.epoch, getSettledTime(batch.previous, t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
-			}
-		}
-	} else {
-		o.commitChanges(ctx, batch, sets, results)
-	}
+	o.commitChanges(ctx, batch, sets, changes)
 	isStalled := o.finishTransition(batch, sets, changes)
 	if batch.isShared {
 		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
@@ -199,6 +214,7 @@ func (o *owner) runTransition(ctx context.Context, batch evaluation, sets []*til
 	for _, t := range sets {
 		t.isBusy = false
 	}
+	o.transitionCounts[lane]--
 	o.dispatch()
 }
 
@@ -207,24 +223,34 @@ func getSettledTime(epoch topology.Epoch, d *descriptor) int64 {
 	return epoch.Watermark - store.SettledAge - 1 + d.minSampleAge
 }
 
-// commitChanges applies results to sets, and records the failures in results.
-func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*tileSet, results []operator.Result) {
-	recomputed := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) { request.Steps = findStaleSteps(results[i]) })
-	updates := make([]*cell.Update, len(sets))
+// commitChanges applies changes to sets, and records the failures in its results.
+func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*tileSet, changes outcome) {
+	results, updates := changes.results, make([]*cell.Update, len(sets))
+	recomputed := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) {
+		if request.Recurring && !changes.isChainBroken {
+			request.Steps = findStaleSteps(results[i])
+		}
+	})
 	runParallel(len(sets), maxConcurrentMerges, func(i int) {
-		if results[i].Err == nil {
-			updates[i] = sets[i].history.Prepare(batch.epoch, cell.Delta{
-				Watched: batch.requests[i].CorrectionSteps, Appended: results[i].Table, Corrections: results[i].Corrections, Recomputed: recomputed[i],
-			})
+		switch t, watched, result := sets[i], batch.requests[i].CorrectionSteps, results[i]; {
+		case result.Err != nil:
+		case changes.isChainBroken || watched.Count == 0 || result.StaleSteps.Count > 0 && recomputed[i] == nil:
+			t.history.Rebase(batch.epoch, getSettledTime(batch.previous, t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
+		default:
+			updates[i] = t.history.Prepare(batch.epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
 		}
 	})
 	// A correction may have retracted the extreme of a min, max or top-k cell.
-	repaired := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) { request.Groups, request.Steps = updates[i].ListDirty() })
+	repaired := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) {
+		if updates[i] != nil {
+			request.Groups, request.Steps = updates[i].ListDirty()
+		}
+	})
 	runParallel(len(sets), maxConcurrentMerges, func(i int) {
 		if repaired[i] != nil {
 			updates[i].Repair(repaired[i])
 		}
-		if results[i].Err == nil {
+		if results[i].Err == nil && updates[i] != nil {
 			sets[i].history.Commit(updates[i])
 		}
 	})
@@ -252,7 +278,7 @@ func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results 
 		if results[i].Err != nil {
 			continue
 		}
-		request.CorrectionSteps.Count = 0
+		request.Steps.Count, request.CorrectionSteps.Count = 0, 0
 		selectCells(i, &request)
 		if request.Steps.Count > 0 {
 			batch.requests, indexes = append(batch.requests, request), append(indexes, i)

@@ -2,104 +2,75 @@ package summary
 
 import (
 	"context"
-	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
 )
 
 // batcher joins concurrent requests with equal keys into one call of run. A request runs
-// at once if no batch of its key is running. Otherwise it waits for that batch to end,
-// but no longer than its own delay, so batches grow with the load.
-type batcher[Key comparable, Request any] struct {
+// at once if no batch of its key is running, and otherwise with the next one, so
+// batches grow with the load.
+type batcher[Key, Request comparable] struct {
 	tasks *taskGroup
 	run   func(ctx context.Context, requests []Request)
 
-	mutex  sync.Mutex
-	queues map[Key]*batchQueue[Request]
+	mutex sync.Mutex
+	// next has the waiting batch of each key that has a running one.
+	next map[Key]*batch[Request]
 }
 
-type batchQueue[Request any] struct {
-	runningCount int
-	waiting      []*batchMember[Request]
+type batch[Request any] struct {
+	requests []Request
+	done     chan struct{}
 }
 
-type batchMember[Request any] struct {
-	request Request
-	delay   time.Duration
-	// done is closed when run has returned.
-	done chan struct{}
+func newBatcher[Key, Request comparable](tasks *taskGroup, run func(context.Context, []Request)) *batcher[Key, Request] {
+	return &batcher[Key, Request]{tasks: tasks, run: run, next: map[Key]*batch[Request]{}}
 }
-
-// maxDelayRatio keeps a request from being joined with far slower ones when its delay ends.
-const maxDelayRatio = 4
 
 // submit returns once run has handled request. If ctx ends first, a batch that has started goes on.
-func (b *batcher[Key, Request]) submit(ctx context.Context, key Key, request Request, delay time.Duration) error {
+func (b *batcher[Key, Request]) submit(ctx context.Context, key Key, request Request) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	member := &batchMember[Request]{request, delay, make(chan struct{})}
 	b.mutex.Lock()
-	if b.queues[key] == nil {
-		b.queues[key] = &batchQueue[Request]{}
+	if b.next[key] == nil {
+		b.next[key] = &batch[Request]{done: make(chan struct{})}
+		b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, key) })
 	}
-	queue := b.queues[key]
-	queue.waiting = append(queue.waiting, member)
-	b.startIdleQueue(key, queue)
+	joined := b.next[key]
+	joined.requests = append(joined.requests, request)
 	b.mutex.Unlock()
-	for expired := time.After(delay); ; {
-		select {
-		case <-member.done:
-			return nil
-		case <-expired:
-			b.mutex.Lock()
-			if slices.Contains(queue.waiting, member) {
-				b.startBatch(key, queue, maxDelayRatio*delay)
-			}
-			b.mutex.Unlock()
-		case <-b.tasks.ctx.Done():
-			return errClosed
-		case <-ctx.Done():
-			b.mutex.Lock()
-			queue.waiting = slices.DeleteFunc(queue.waiting, func(other *batchMember[Request]) bool { return other == member })
-			b.mutex.Unlock()
-			return ctx.Err()
-		}
+	select {
+	case <-joined.done:
+		return nil
+	case <-b.tasks.ctx.Done():
+		return errClosed
+	case <-ctx.Done():
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next[key] == joined {
+		joined.requests = slices.DeleteFunc(joined.requests, func(other Request) bool { return other == request })
+	}
+	return ctx.Err()
 }
 
-// startIdleQueue requires the mutex.
-func (b *batcher[Key, Request]) startIdleQueue(key Key, queue *batchQueue[Request]) {
-	switch {
-	case queue.runningCount > 0:
-	case len(queue.waiting) > 0:
-		b.startBatch(key, queue, math.MaxInt64)
-	default:
-		delete(b.queues, key)
-	}
-}
-
-// startBatch runs the waiting requests with delays up to maxDelay. It requires the mutex.
-func (b *batcher[Key, Request]) startBatch(key Key, queue *batchQueue[Request], maxDelay time.Duration) {
-	var members, others []*batchMember[Request]
-	var requests []Request
-	for _, member := range queue.waiting {
-		if member.delay <= maxDelay {
-			members, requests = append(members, member), append(requests, member.request)
-		} else {
-			others = append(others, member)
-		}
-	}
-	queue.waiting, queue.runningCount = others, queue.runningCount+1
-	b.tasks.start(func(ctx context.Context) {
-		b.run(ctx, requests)
+func (b *batcher[Key, Request]) runBatches(ctx context.Context, key Key) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for current := b.next[key]; len(current.requests) > 0; current = b.next[key] {
+		b.next[key] = &batch[Request]{done: make(chan struct{})}
+		b.mutex.Unlock()
+		b.run(ctx, current.requests)
+		close(current.done)
 		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		queue.runningCount--
-		b.startIdleQueue(key, queue)
-		for _, member := range members {
-			close(member.done)
-		}
-	})
+	}
+	delete(b.next, key)
+}
+
+// getCostTier is equal for costs within a factor of 16, so that no request is batched with a far slower one.
+func getCostTier(cost time.Duration) int {
+	return (bits.Len64(uint64(cost/(4*time.Millisecond))) + 3) / 4
 }

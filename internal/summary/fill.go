@@ -19,10 +19,6 @@ const (
 	// read. A larger read takes several, and keeps their tiles even if it times out.
 	maxFillBytes = 512 << 20
 	maxFillCost  = 30 * time.Second
-	// A read waits for a running scan of its metrics for up to 1/fillDelayDivisor of its own
-	// cost, and at most maxFillDelay, to share the next one.
-	fillDelayDivisor = 2
-	maxFillDelay     = 5 * time.Second
 	// maxBackgroundFills bounds the scans that no read waits for.
 	maxBackgroundFills = 2
 )
@@ -31,6 +27,7 @@ const (
 type fillKey struct {
 	scanKey   string
 	paneWidth int64
+	costTier  int
 }
 
 // fillRequest asks for tiles that cover the steps of usage at epoch.
@@ -39,13 +36,13 @@ type fillRequest struct {
 	epoch topology.Epoch
 	// shape is that of the work.Origin. A fill is never reserved, since its size is unbounded.
 	shape    uint64
+	usage    Usage
 	excluded []*tileSet
 	// cost and bytes are estimates, and maxBytes limits the table.
 	cost            time.Duration
 	bytes, maxBytes int64
 
 	// o.mutex guards these. The request is among the waiters of selected, unless it was abandoned before.
-	usage       Usage
 	selected    selectedSet
 	isAbandoned bool
 	counts      work.Counts
@@ -86,7 +83,14 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 		}
 		*usage, request.cost, request.bytes = half, cost, bytes
 	}
-	if err := o.fills.submit(ctx, fillKey{r.scanKey, usage.PaneWidth}, request, min(request.cost/fillDelayDivisor, maxFillDelay)); err != nil {
+	s := o.service
+	release, err := o.backlog.admit(ctx, request.cost, s.config.CoreCount*s.peers.countNodes()/max(len(s.routing.Load().Owners), 1))
+	if err != nil {
+		return err
+	}
+	err = o.fills.submit(ctx, fillKey{r.scanKey, usage.PaneWidth, getCostTier(request.cost)}, request)
+	release(err == nil && request.err == nil)
+	if err != nil {
 		return err
 	}
 	return request.err
@@ -274,6 +278,7 @@ func (o *owner) startPlannedFills() {
 	}
 	for _, e := range o.entries {
 		e.isRetiring = e.isRetiring && isWarming[e.family]
+		e.isBound = e.isBound && e.isLive()
 	}
 	for len(due) > 0 && o.backgroundFillCount < maxBackgroundFills {
 		epoch, scanKey := o.getNewestEpoch(), due[0].entry.scanKey

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // sharingPolicy computes every read from one source, and lets reads wait for each other.
@@ -34,11 +35,10 @@ func TestFirstReadLeavesTilesThatThePlanKeeps(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
 	c.setOwners(2)
 	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
-	fillCost := c.nodes[1].ListStatuses()[0].Costs.Fills
-	c.countOpens()
 	c.closePanes(2)
-	require.Zero(t, c.countOpens(), "a summary that was read once does not advance")
-	requireConstant(t, c.nodes[2].readLast(summary, 10), 0, sumsByService...)
+	require.Zero(t, c.nodes[1].ListStatuses()[0].Costs.PaneCount, "a summary that was read once has no live tail")
+	requireConstant(t, c.nodes[2].readLast(summary, 10), 2, sumsByService...)
+	fillCost := c.nodes[1].ListStatuses()[0].Costs.Fills
 	c.maintain(2, 10, summary)
 	require.Equal(t, fillCost, c.nodes[1].ListStatuses()[0].Costs.Fills)
 }
@@ -56,7 +56,7 @@ func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
 	waitUntil(t, func() bool { return len(c.nodes[1].ListStatuses()) > 0 })
 	cancel()
 	require.ErrorIs(t, (<-canceled).Err, context.Canceled)
-	c.applyBarrier(1)
+	c.applyBarrier(0)
 	unblock()
 	waitUntil(t, func() bool { return c.nodes[1].ListStatuses()[0].Bytes > 0 })
 	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum by (service) (load)`), 10), 0, sumsByService...)
@@ -67,18 +67,42 @@ func TestBatcherJoinsTheRequestsThatArriveDuringABatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks, batches := newTaskGroup(), make(chan []int, 4)
 		defer tasks.stop()
-		b := batcher[string, int]{tasks: tasks, queues: map[string]*batchQueue[int]{}, run: func(_ context.Context, requests []int) {
+		b := newBatcher[int](tasks, func(_ context.Context, requests []int) {
 			batches <- requests
 			time.Sleep(time.Second)
-		}}
+		})
 		var submissions sync.WaitGroup
-		for request, delay := range []time.Duration{time.Minute, time.Minute, time.Millisecond, time.Minute} {
-			submissions.Go(func() { _ = b.submit(t.Context(), "load", request, delay) })
+		for request, cost := range []time.Duration{time.Minute, time.Minute, time.Millisecond, time.Minute} {
+			submissions.Go(func() { _ = b.submit(t.Context(), getCostTier(cost), request) })
 			synctest.Wait()
 		}
 		submissions.Wait()
 		require.Equal(t, [][]int{{0}, {2}, {1, 3}}, [][]int{<-batches, <-batches, <-batches})
-		require.Empty(t, b.queues)
+		synctest.Wait()
+		require.Empty(t, b.next)
+	})
+}
+
+// Reads take three times their estimate, and arrive at ten times the capacity.
+func TestBacklogRefusesTheExcessAndAdmitsCheaperReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b backlog
+		var waiting []func(bool)
+		for tick := range 3000 {
+			if release, err := b.admit(t.Context(), time.Second/3, 1); err == nil {
+				waiting = append(waiting, release)
+			} else {
+				require.ErrorIs(t, err, work.ErrOverloaded)
+			}
+			time.Sleep(time.Second / 10)
+			if tick%10 == 9 {
+				waiting[0](true)
+				waiting = waiting[1:]
+			}
+		}
+		require.InDelta(t, maxFillDelay.Seconds(), len(waiting), 3)
+		_, err := b.admit(t.Context(), time.Millisecond, 1)
+		require.NoError(t, err)
 	})
 }
 

@@ -23,6 +23,8 @@ const (
 	maxKnownEpochs = 16
 	// idleTimeout is how long unread tiles outside the plan stay, memory permitting.
 	idleTimeout = 15 * time.Minute
+	// correctionTime is how long after their last read tiles outside the plan get corrections at every epoch.
+	correctionTime = 70 * time.Second
 	// supersededTime is how long a tile set stays readable after another has absorbed it.
 	supersededTime = 10 * time.Second
 	// demotionTime is how long no tile of a summary is computed after a failure.
@@ -32,7 +34,8 @@ const (
 // owner holds the tiles of this node.
 type owner struct {
 	service *Service
-	fills   batcher[fillKey, *fillRequest]
+	fills   *batcher[fillKey, *fillRequest]
+	backlog backlog
 	// wake asks for a call of dispatch.
 	wake chan struct{}
 	// isLoaded is closed once the tile files have been read.
@@ -54,6 +57,8 @@ type owner struct {
 	// sharedEpoch is the number of the last epoch whose advance could join those of other owners.
 	sharedEpoch         uint64
 	backgroundFillCount int
+	// transitionCounts counts the running transitions of each lane.
+	transitionCounts [laneCount]int
 	// dispatched is closed and replaced by each dispatch.
 	dispatched chan struct{}
 }
@@ -70,6 +75,8 @@ type entry struct {
 	retainedPanes int
 	// isRetiring keeps the entry live after it has left the plan, while its family has planned panes to compute.
 	isRetiring bool
+	// isBound reports that the nodes have cached the summary's series bindings.
+	isBound bool
 	// failure stops scans until demotionTime after failedAt.
 	failure  error
 	failedAt time.Time
@@ -82,7 +89,7 @@ type entry struct {
 }
 
 // tileSet is a cell.History that moves from epoch to epoch: by itself if its entry
-// is live, and otherwise when a read waits for it.
+// is live or was read recently, and otherwise when a read waits for it.
 type tileSet struct {
 	*entry
 	history *cell.History
@@ -101,9 +108,7 @@ type tileSet struct {
 	// fillCost is the estimated cost of the fill.
 	fillCost time.Duration
 	// isBlocked reports that the next advance waits for a read of an earlier epoch.
-	isBlocked bool
-	// isBound reports that the nodes have cached the summary's series bindings.
-	isBound      bool
+	isBlocked    bool
 	supersededAt time.Time
 	// waiters counts the reads that wait for each epoch. The set visits all of them.
 	waiters map[topology.Epoch]int
@@ -123,7 +128,7 @@ func newOwner(s *Service) *owner {
 		service: s, wake: make(chan struct{}, 1), isLoaded: make(chan struct{}),
 		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
 	}
-	o.fills = batcher[fillKey, *fillRequest]{tasks: s.tasks, run: o.runFills, queues: map[fillKey]*batchQueue[*fillRequest]{}}
+	o.fills = newBatcher[fillKey](s.tasks, o.runFills)
 	o.liveAccount = s.config.Budget.NewAccount("live tiles", budget.ClassWrite)
 	o.cacheAccount = s.config.Budget.NewCacheAccount("cached tiles", func(bytes int64) {
 		o.mutex.Lock()

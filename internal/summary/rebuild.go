@@ -12,12 +12,14 @@ import (
 	"panedb/internal/work"
 )
 
-const (
-	// Rebuilds that cost less than their fan-out wait up to rebuildDelayPerNode for each
-	// node, and at most maxRebuildDelay, to travel with others.
-	rebuildDelayPerNode = 100 * time.Microsecond
-	maxRebuildDelay     = 20 * time.Millisecond
-)
+// A rebuild that costs under smallRebuildCost for each node is mostly its fan-out, so it shares one with others.
+const smallRebuildCost = 500 * time.Microsecond
+
+// rebuildKey is equal for the rebuilds that can share a fan-out.
+type rebuildKey struct {
+	epoch    topology.Epoch
+	costTier int
+}
 
 // rebuildRequest is one of the rebuilds that share a fan-out.
 type rebuildRequest struct {
@@ -45,10 +47,10 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 		}
 		requests[i] = &rebuildRequest{epoch: r.epoch, origin: work.GetOrigin(ctx), request: request}
 	}
-	nodeCount, cost := s.peers.countNodes(), time.Duration(first.rebuildCost.Load())
-	if delay := time.Duration(nodeCount) * rebuildDelayPerNode; len(reads) > 1 || first.partitions != nil || cost == 0 || cost > maxDelayRatio*delay {
+	cost := time.Duration(first.rebuildCost.Load())
+	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > time.Duration(s.peers.countNodes())*smallRebuildCost {
 		s.runRebuilds(ctx, requests)
-	} else if err := s.rebuilds.submit(ctx, first.epoch, requests[0], min(delay, maxRebuildDelay)); err != nil {
+	} else if err := s.rebuilds.submit(ctx, rebuildKey{first.epoch, getCostTier(cost)}, requests[0]); err != nil {
 		first.result.Err = err
 		return
 	}

@@ -27,50 +27,69 @@ type selectedSet struct {
 	derivation compiler.Derivation
 }
 
-// serveRead sets the result of r. From the newest step back, it takes each step from
-// exactly one source (I8): tiles, which it computes if they are missing, or else a rebuild.
+// serveRead sets the result of r. It takes each step from exactly one source (I8):
+// existing tiles, then tiles that it computes, or else a rebuild.
 func (o *owner) serveRead(ctx context.Context, r *activeRead) {
-	var parts []*matrix.Matrix
-	rebuild := func(steps matrix.Steps) {
-		if steps.Count == 0 || r.result.Err != nil {
-			return
-		}
-		part := &activeRead{Read: Read{Summary: r.summary, Steps: steps, Output: r.Output}, descriptor: r.descriptor, epoch: r.epoch, options: r.options, isRepeated: r.isRepeated}
-		o.service.rebuildReads(ctx, []*activeRead{part})
-		r.counts.Add(part.counts)
-		r.result.Generation, r.result.MinTime = part.result.Generation, part.result.MinTime
-		parts, r.result.RebuiltSteps, r.result.Err = append(parts, part.result.Matrix), r.result.RebuiltSteps+steps.Count, part.result.Err
+	// No tile lies past the watermark.
+	closedCount := r.Steps.CountThrough(r.epoch.Watermark)
+	if r.epoch.Number == 0 {
+		closedCount = 0
 	}
-	// No tile lies past the watermark. The steps in [heldCount, end) remain to be read.
-	heldCount, end := 0, r.Steps.CountThrough(r.epoch.Watermark)
-	rebuild(r.Steps.Slice(end, r.Steps.Count))
+	heldCount, parts, uncovered := o.readTiles(ctx, r, r.Steps.Slice(0, closedCount))
+	for _, steps := range append(uncovered, r.Steps.Slice(closedCount, r.Steps.Count)) {
+		if steps.Count > 0 && r.result.Err == nil {
+			parts = append(parts, o.service.rebuildSteps(ctx, r, steps))
+		}
+	}
+	r.joinParts(r.Steps.Slice(heldCount, r.Steps.Count), parts)
+	o.service.recordRead(r, true)
+}
+
+// readTiles divides steps into the first heldCount, which the caller of the read has,
+// parts from tiles, and uncovered runs that can have none.
+func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps) (heldCount int, parts []*matrix.Matrix, uncovered []matrix.Steps) {
 	var failedSets []*tileSet
-	for heldCount < end && r.result.Err == nil && r.epoch.Number > 0 {
-		selected, isComputed, err := o.acquireSet(ctx, r, r.Steps.Slice(heldCount, end), failedSets)
+	for pending := []matrix.Steps{steps}; len(pending) > 0 && r.result.Err == nil; pending = pending[1:] {
+		steps := pending[0]
+		if steps.Count == 0 {
+			continue
+		}
+		selected, isComputed, err := o.acquireSet(ctx, r, steps, failedSets)
 		var part *matrix.Matrix
 		if err == nil {
-			if end == r.Steps.Count && heldCount == 0 {
-				heldCount = selected.readChanges(r)
+			if steps == r.Steps {
+				heldCount = selected.readChanges(r, min(r.Held.Count, steps.Count))
+				steps = steps.Slice(heldCount, steps.Count)
 			}
-			part = selected.readSteps(r, r.Steps.Slice(heldCount, end))
+			part = selected.readSteps(r, steps)
 			o.releaseSet(selected.tileSet, r.epoch)
 		}
-		if part != nil {
-			parts, end, failedSets = append(parts, part), end-part.Steps.Count, nil
+		switch {
+		case part != nil:
+			parts = append(parts, part)
+			pending = append(pending, steps.Slice(0, steps.CountThrough(part.Steps.Start-1)), steps.Slice(steps.CountThrough(part.Steps.End()), steps.Count))
 			if isComputed {
 				r.result.RebuiltSteps += part.Steps.Count
 			}
-		} else if isTransient(err) {
+		case isTransient(err):
 			r.result.Err = err
-		} else if isComputed {
-			break
-		} else {
-			failedSets = append(failedSets, selected.tileSet)
+		case isComputed:
+			uncovered = append(uncovered, steps)
+		default:
+			failedSets, pending = append(failedSets, selected.tileSet), append(pending, steps)
 		}
 	}
-	rebuild(r.Steps.Slice(heldCount, end))
-	r.joinParts(r.Steps.Slice(heldCount, r.Steps.Count), parts)
-	o.service.recordRead(r, true)
+	return heldCount, parts, uncovered
+}
+
+// rebuildSteps returns some steps of r, or sets its error.
+func (s *Service) rebuildSteps(ctx context.Context, r *activeRead, steps matrix.Steps) *matrix.Matrix {
+	part := &activeRead{Read: Read{Summary: r.summary, Steps: steps, Output: r.Output}, descriptor: r.descriptor, epoch: r.epoch, options: r.options, isRepeated: r.isRepeated}
+	s.rebuildReads(ctx, []*activeRead{part})
+	r.counts.Add(part.counts)
+	r.result.RebuiltSteps += steps.Count
+	r.result.Generation, r.result.MinTime, r.result.Err = part.result.Generation, part.result.MinTime, part.result.Err
+	return part.result.Matrix
 }
 
 func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
@@ -102,7 +121,7 @@ func exceedsLimit(parts []*matrix.Matrix, maxRows int64) bool {
 // errNoTiles sends a read to a rebuild.
 var errNoTiles = errors.New("the steps can have no tiles")
 
-// acquireSet returns a set that should cover the last of steps at the read's epoch. Unless
+// acquireSet returns a set that should cover some of steps at the read's epoch. Unless
 // it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
 func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
 	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, usage: r.describe(steps), excluded: excluded}
@@ -190,44 +209,33 @@ func (o *owner) listRoutes(d *descriptor) []route {
 	return d.routes
 }
 
-// selectSet assigns request the best set that covers its last step. If there is none, it
-// shortens the request to the steps after the last covered one. It requires o.mutex.
+// selectSet assigns request the best set that covers any of its steps. It requires o.mutex.
 func (o *owner) selectSet(request *fillRequest, routes []route) {
 	var best selectedSet
-	var bestRank []int
-	steps, coveredEnd := request.usage.Steps, 0
+	var bestRank [5]int
 	for _, route := range routes {
 		for _, t := range route.entry.sets {
-			from, to := t.findCovered(request.epoch, steps, getReach(route.derivation))
+			from, to := t.findCovered(request.epoch, request.usage.Steps, getReach(route.derivation))
 			// A cheap read does not wait for a far larger scan.
-			if from >= to || slices.Contains(request.excluded, t) || t.isFilling && t.fillCost > maxDelayRatio*request.cost {
+			if from >= to || slices.Contains(request.excluded, t) || t.isFilling && getCostTier(t.fillCost) > getCostTier(request.cost) {
 				continue
 			}
-			coveredEnd = max(coveredEnd, to)
-			rank := []int{t.countStages(request.epoch), from, t.groupCount}
-			if to == steps.Count && (bestRank == nil || slices.Compare(rank, bestRank) < 0) {
+			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()), from, t.groupCount}
+			if best.tileSet == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestRank = selectedSet{t, route.derivation}, rank
 			}
 		}
 	}
 	if best.tileSet != nil {
 		request.assign(best)
-	} else {
-		request.usage.Steps = steps.Slice(coveredEnd, steps.Count)
 	}
 }
 
-// countStages orders sets by what a read of epoch has to wait for.
-func (t *tileSet) countStages(epoch topology.Epoch) int {
-	switch {
-	case t.isFilling:
-		return 3
-	case t.epoch.Number >= epoch.Number && t.retainedPanes > 0:
-		return 0
-	case t.epoch.Number >= epoch.Number || t.isLive():
+func countTrue(condition bool) int {
+	if condition {
 		return 1
 	}
-	return 2
+	return 0
 }
 
 // findCovered predicts the last part [from, to) of steps that the set covers once it has reached epoch.
@@ -238,7 +246,7 @@ func (t *tileSet) findCovered(epoch topology.Epoch, steps matrix.Steps, reach in
 	}
 	for _, run := range slices.Backward(t.panes) {
 		end := run.End()
-		if isBehind && end+t.paneWidth > t.epoch.Watermark {
+		if isBehind && t.isLive() && end+t.paneWidth > t.epoch.Watermark {
 			end = epoch.Watermark
 		}
 		if from, to = steps.CountThrough(run.Start+reach-1), steps.CountThrough(end); from < to {
@@ -256,12 +264,12 @@ func (r *activeRead) getOutput() cell.Output {
 	return r.Output
 }
 
-// readChanges returns how many of the held steps of r are current, given the Changed rows that it sets.
-func (s selectedSet) readChanges(r *activeRead) int {
-	if r.Held.Count == 0 {
+// readChanges returns how many of the first heldCount steps of r are current, given the Changed rows that it sets.
+func (s selectedSet) readChanges(r *activeRead, heldCount int) int {
+	if heldCount == 0 {
 		return 0
 	}
-	validCount, changed := s.getView(r.descriptor).ReadChanges(r.Held.Epoch, r.epoch.Number, r.Steps.Slice(0, min(r.Held.Count, r.Steps.Count)), r.getOutput())
+	validCount, changed := s.getView(r.descriptor).ReadChanges(r.Held.Epoch, r.epoch.Number, r.Steps.Slice(0, heldCount), r.getOutput())
 	if changed != nil {
 		s.applyThreshold(r, changed)
 		r.result.Changed = changed
@@ -269,13 +277,10 @@ func (s selectedSet) readChanges(r *activeRead) int {
 	return validCount
 }
 
-// readSteps returns a suffix of steps, or nil. Whatever the cells cannot answer, a rebuild answers or refuses.
+// readSteps returns a contiguous part of steps, or nil. Whatever the cells cannot answer, a rebuild answers or refuses.
 func (s selectedSet) readSteps(r *activeRead, steps matrix.Steps) *matrix.Matrix {
-	if steps.Count == 0 {
-		return matrix.New(steps, nil)
-	}
 	part, err := s.getView(r.descriptor).Read(r.epoch.Number, steps, r.getOutput(), getTableLimit(r.options.MaxBytes))
-	if err != nil || part == nil || part.Steps.End() != steps.End() {
+	if err != nil || part == nil {
 		return nil
 	}
 	s.applyThreshold(r, part)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
 	"panedb/internal/rpc"
-	"panedb/internal/topology"
 	"panedb/internal/work"
 )
 
@@ -26,7 +26,7 @@ type Service struct {
 	replyAccount, reservedReplyAccount *budget.Account
 
 	descriptors *budget.Cache[compiler.Fingerprint, *descriptor]
-	rebuilds    batcher[topology.Epoch, *rebuildRequest]
+	rebuilds    *batcher[rebuildKey, *rebuildRequest]
 	owner       *owner
 	coalescer   *coalescer
 
@@ -38,6 +38,7 @@ type Service struct {
 // New starts a Service and registers its handlers with the transport.
 func New(config Config) *Service {
 	config.UnavailableTimeout = cmp.Or(config.UnavailableTimeout, 10*time.Second)
+	config.CoreCount = cmp.Or(config.CoreCount, runtime.GOMAXPROCS(0))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
 		config: config, tasks: newTaskGroup(), replyAccount: config.Budget.NewAccount("merged replies", budget.ClassRead),
@@ -46,7 +47,7 @@ func New(config Config) *Service {
 	}
 	s.routing.Store(&Routing{})
 	s.SetPolicy(exactPolicy{})
-	s.rebuilds = batcher[topology.Epoch, *rebuildRequest]{tasks: s.tasks, run: s.runRebuilds, queues: map[topology.Epoch]*batchQueue[*rebuildRequest]{}}
+	s.rebuilds = newBatcher[rebuildKey](s.tasks, s.runRebuilds)
 	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
 	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, arrivals: map[string]*arrivals{}}
 	s.metrics = newMetrics(config.Registerer, s)

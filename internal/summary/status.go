@@ -13,7 +13,7 @@ type State string
 
 // The states of a Source.
 const (
-	// StateCached means that the summary is not in the Plan. Its tiles advance only for a read, and may be evicted.
+	// StateCached means that the summary is not in the Plan. Only reads add panes to its tiles, which may be evicted.
 	StateCached State = "cached"
 	// StateWarming means that the summary does not cover its retained panes yet.
 	StateWarming State = "warming"

@@ -69,6 +69,8 @@ type Config struct {
 	// Budget and Queue may be nil.
 	Budget *budget.Budget
 	Queue  *work.Queue
+	// CoreCount is the number of cores of a node. The default is GOMAXPROCS.
+	CoreCount int
 	// Directory, unless it is empty, holds the tile files of the cluster with ClusterID.
 	Directory, ClusterID string
 
