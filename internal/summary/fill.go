@@ -202,7 +202,12 @@ func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []
 			batch.expectedBytes += f.bytes
 			batch.requests = append(batch.requests, operator.Request{Summary: f.entry.summary, Steps: f.panes, Partitions: f.entry.partitions, MaxBytes: f.maxBytes})
 		}
+		start := time.Now()
 		merged := o.service.evaluate(ctx, batch)
+		for i, f := range fills[:len(batch.requests)] {
+			o.service.config.Logger.Debug("Computed missing tiles", "summary", f.entry.summary, "panes", f.panes, "reads", len(f.requests),
+				"index", i, "cost", merged.results[i].Work.GetCost().Seconds(), "elapsed", time.Since(start).Seconds(), "err", merged.results[i].Err)
+		}
 		runParallel(len(batch.requests), maxConcurrentMerges, func(i int) { o.finishFill(fills[i], epoch, merged.results[i], merged.epochBounds) })
 		fills = fills[len(batch.requests):]
 	}
