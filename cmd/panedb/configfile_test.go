@@ -30,7 +30,7 @@ func TestConfigFileSetsFlagsAndCommandLineOverridesIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 48*time.Hour, config.Cluster.Retention)
 		require.Zero(t, config.SummaryMemory)
-		require.EqualValues(t, 2e9, config.RebuildMemory)
+		require.EqualValues(t, 1e9, config.QueryLimits.MaxMemoryBytes)
 		require.Equal(t, 3, config.Cluster.PartitionCount)
 		require.Equal(t, "b", config.Cluster.Zone)
 		require.Equal(t, []string{"127.0.0.1:1"}, config.Cluster.InitialPeers)

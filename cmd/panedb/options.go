@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -21,7 +23,7 @@ import (
 // nodeOptions are the flags that serve and cluster share. Each has a group.
 type nodeOptions struct {
 	Placement     string    `group:"Queries" enum:"auto,maintain-all,rebuild-all" default:"auto" help:"Which summaries to maintain: ${enum}."`
-	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 10% of --memory-limit."`
+	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 20% of --memory-limit."`
 
 	Rules           []string `group:"Rules" type:"path" placeholder:"GLOB" help:"Prometheus rule files. May be repeated."`
 	AlertmanagerURL []string `group:"Rules" placeholder:"URL" help:"Alertmanager that receives the alerts. May be repeated."`
@@ -31,7 +33,7 @@ type nodeOptions struct {
 	Partitions     int            `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
 	Replicas       int            `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
 	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
-	ReplicaLabel   []string       `group:"Storage" default:"prometheus_replica,__replica__" help:"Label in which redundant senders differ. It is dropped, and one sender's samples are saved at a time. May be repeated. An empty name turns that off."`
+	ReplicaLabel   []string       `group:"Storage" default:"${replicaLabels}" help:"Label in which redundant senders differ. It is dropped, and one sender's samples are saved at a time. May be repeated. An empty name turns that off."`
 	MaxLateness    model.Duration `group:"Storage" default:"10m" help:"Lateness window, from 10m to 24h. The longest of any node applies."`
 	Retention      model.Duration `group:"Storage" default:"15d" help:"How long samples are kept."`
 	RetentionSize  byteSize       `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
@@ -39,8 +41,8 @@ type nodeOptions struct {
 	ReplaceAfter   model.Duration `group:"Storage" default:"10m" help:"How long a node is unreachable before its replicas move to other nodes."`
 
 	MemoryLimit              *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory that each node may use. Default: the cgroup limit or the machine's memory."`
-	RebuildMemory            *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for all running queries. Default: 20% of --memory-limit."`
-	QueryMaxMemory           *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for one query. Default: half of --rebuild-memory."`
+	RebuildMemory            *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for all running queries. Default: what --memory-limit leaves free."`
+	QueryMaxMemory           *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for one query. Default: half of --rebuild-memory, or 10% of --memory-limit."`
 	QueryMaxTextBytes        byteSize       `group:"Limits" default:"${queryMaxText}" help:"Size of a query's text."`
 	QueryMaxDepth            int            `group:"Limits" default:"${queryMaxDepth}" help:"Nesting depth of a query."`
 	QueryMaxSteps            int            `group:"Limits" default:"${queryMaxSteps}" help:"Steps of a range query or subquery."`
@@ -67,6 +69,7 @@ func getOptionDefaults() kong.Vars {
 	return kong.Vars{
 		"partitions":          strconv.Itoa(topology.DefaultPartitionCount),
 		"replicas":            strconv.Itoa(topology.DefaultReplicaCount),
+		"replicaLabels":       strings.Join(ingest.DefaultReplicaLabels, ","),
 		"partitionLabel":      topology.DefaultPartitionLabel,
 		"epochRetention":      model.Duration(store.DefaultEpochRetention).String(),
 		"queryMaxText":        humanize.IBytes(uint64(read.MaxTextBytes)),
@@ -96,8 +99,8 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	}
 	config.MemoryLimit = o.MemoryLimit.getOr(machineMemory)
 	config.Placement = o.Placement
-	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 10)
-	config.RebuildMemory = o.RebuildMemory.getOr(config.MemoryLimit / 5)
+	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 5)
+	config.RebuildMemory = o.RebuildMemory.getOr(0)
 
 	config.RulePatterns, config.AlertmanagerURLs, config.ExternalURL = o.Rules, o.AlertmanagerURL, o.ExternalURL
 	config.ExternalLabels = o.ExternalLabel
@@ -116,7 +119,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 		MaxTextBytes:   int(o.QueryMaxTextBytes),
 		MaxDepth:       o.QueryMaxDepth,
 		MaxSteps:       o.QueryMaxSteps,
-		MaxMemoryBytes: o.QueryMaxMemory.getOr(config.RebuildMemory / 2),
+		MaxMemoryBytes: o.QueryMaxMemory.getOr(cmp.Or(config.RebuildMemory/2, config.MemoryLimit/10)),
 		Timeout:        time.Duration(o.QueryTimeout),
 	}
 	config.SeriesLimitLabel = o.SeriesLimitLabel

@@ -82,24 +82,43 @@ const guaranteedBytes = 64 << 10
 // Grow adds bytes, or fails with ErrExhausted if the Reservation would then hold
 // more than it leaves free.
 func (r *Reservation) Grow(bytes int64) error {
-	totalBytes := r.bytes.Load() + bytes
-	if totalBytes <= min(guaranteedBytes, r.account.budget.limit/1024) {
+	b, totalBytes := r.account.budget, r.bytes.Load()+bytes
+	switch {
+	case bytes <= 0 || totalBytes <= min(guaranteedBytes, b.limit/1024):
 		r.account.Add(bytes)
-	} else if err := r.account.reserve(bytes, totalBytes); err != nil {
-		return err
+	case r.account.class == ClassRead && b.MaxQueryBytes > 0 && b.queryBytes.Load()+bytes > b.MaxQueryBytes:
+		r.account.refusalCount.Add(1)
+		return ErrExhausted.Errorf("%d more bytes for %s do not fit: running queries hold %d of %d; retry later, or raise --rebuild-memory",
+			bytes, r.account.name, b.queryBytes.Load(), b.MaxQueryBytes)
+	default:
+		if err := r.account.reserve(bytes, totalBytes); err != nil {
+			return err
+		}
 	}
 	r.bytes.Add(bytes)
+	r.countQueryBytes(bytes)
 	return nil
 }
 
 // Shrink returns bytes of Grow.
 func (r *Reservation) Shrink(bytes int64) {
 	r.bytes.Add(-bytes)
-	r.account.Release(bytes)
+	r.release(bytes)
 }
 
 // GetBytes returns the size of the Reservation.
 func (r *Reservation) GetBytes() int64 { return r.bytes.Load() }
 
 // Close returns all bytes. It may be called again.
-func (r *Reservation) Close() { r.account.Release(r.bytes.Swap(0)) }
+func (r *Reservation) Close() { r.release(r.bytes.Swap(0)) }
+
+func (r *Reservation) release(bytes int64) {
+	r.account.Release(bytes)
+	r.countQueryBytes(-bytes)
+}
+
+func (r *Reservation) countQueryBytes(bytes int64) {
+	if r.account.class == ClassRead {
+		r.account.budget.queryBytes.Add(bytes)
+	}
+}

@@ -46,11 +46,17 @@ const writeShareDivisor = 10
 
 // Budget is the memory of one node.
 type Budget struct {
+	// MaxQueryBytes, if positive, bounds all Reservations of ClassRead together
+	// (--rebuild-memory). Set it before the first one.
+	MaxQueryBytes int64
+
 	limit int64
 	// requiredBytes is held by ClassWrite and ClassRead, and cachedBytes by classCache.
 	requiredBytes, cachedBytes atomic.Int64
 	peakBytes                  atomic.Int64
-	isEvicting                 atomic.Bool
+	// queryBytes is held by the Reservations of ClassRead.
+	queryBytes atomic.Int64
+	isEvicting atomic.Bool
 
 	mutex    sync.Mutex
 	accounts []*Account
@@ -86,6 +92,14 @@ func (b *Budget) getUsedBytes() int64 { return b.requiredBytes.Load() + b.cached
 
 // TakePeakBytes returns the largest total of all accounts since the previous call.
 func (b *Budget) TakePeakBytes() int64 { return b.peakBytes.Swap(b.getUsedBytes()) }
+
+// CountRefusals returns the number of reservations that have failed.
+func (b *Budget) CountRefusals() (count int64) {
+	for _, account := range b.listAccounts() {
+		count += account.refusalCount.Load()
+	}
+	return count
+}
 
 // NewAccount registers a consumer. The name labels its metrics and refusals.
 func (b *Budget) NewAccount(name string, class Class) *Account {

@@ -57,3 +57,15 @@ func TestNilBudgetHasNoLimit(t *testing.T) {
 	var memory *Budget
 	require.NoError(t, memory.NewAccount("queries", ClassRead).NewReservation().Grow(1<<50))
 }
+
+func TestMaxQueryBytesBoundsOnlyRunningReads(t *testing.T) {
+	memory := New(1000)
+	memory.MaxQueryBytes = 100
+	reads := memory.NewAccount("queries", ClassRead)
+	first, second := reads.NewReservation(), reads.NewReservation()
+	require.NoError(t, first.Grow(60))
+	require.ErrorContains(t, second.Grow(60), "--rebuild-memory")
+	require.NoError(t, memory.NewAccount("writes", ClassWrite).NewReservation().Grow(200))
+	first.Close()
+	require.NoError(t, second.Grow(100))
+}

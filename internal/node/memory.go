@@ -55,8 +55,12 @@ func computeGCPercent(liveBytes, allocationRate float64, memoryLimit int64) int 
 	return min(max(percent, minGCPercent), maxGCPercent)
 }
 
-// newBudget leaves three tenths of memoryLimit to garbage and to the runtime.
-func newBudget(memoryLimit int64) *budget.Budget { return budget.New(memoryLimit / 10 * 7) }
+// newBudget leaves three tenths of the memory limit to garbage and to the runtime.
+func newBudget(config Config) *budget.Budget {
+	memory := budget.New(config.MemoryLimit / 10 * 7)
+	memory.MaxQueryBytes = config.RebuildMemory
+	return memory
+}
 
 // memoryUsage is one reading of the process's memory.
 type memoryUsage struct {
@@ -89,16 +93,17 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
 	unreserved := memory.NewAccount("other", budget.ClassWrite)
 	var previous memoryUsage
+	var previousRefusalCount int64
 	var allocationRate float64
 	gcPercent := maxGCPercent
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, gcTuningInterval) {
-		usage := readMemoryUsage()
+		usage, refusalCount := readMemoryUsage(), memory.CountRefusals()
 		// A limit below the live heap would only make the collector run without pause.
 		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/20*17-usage.offHeapBytes, usage.liveBytes/10*11)))
 		if usage.collectionCount != previous.collectionCount {
 			reservedBytes := memory.TakePeakBytes() - unreserved.GetUsedBytes()
 			unreserved.Set(max(usage.liveBytes+usage.offHeapBytes-reservedBytes, 0))
-		} else if memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 {
+		} else if refusalCount > previousRefusalCount && memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 {
 			// Refused requests allocate little, so nothing else would renew the reading.
 			runtime.GC()
 		}
@@ -107,6 +112,6 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 			debug.SetGCPercent(percent)
 			gcPercent = percent
 		}
-		previous = usage
+		previous, previousRefusalCount = usage, refusalCount
 	}
 }

@@ -65,7 +65,7 @@ type Node struct {
 func Run(ctx context.Context, config Config) error {
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	n := &Node{config: config, registry: newRegistry(), fail: fail, memory: newBudget(config.MemoryLimit)}
+	n := &Node{config: config, registry: newRegistry(), fail: fail, memory: newBudget(config)}
 	n.workerCount = limitWorkers(addSpareProcessors(), config.MemoryLimit)
 	n.queue = work.NewQueue(n.workerCount)
 	n.registry.MustRegister(n.memory, n.queue)
