@@ -51,9 +51,9 @@ func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 
 // pendingAnswer is an answer and its expected next request.
 type pendingAnswer struct {
-	*answer
-	request  Request
-	rowCount int64
+	answer  *answer
+	nodes   []*node
+	request Request
 }
 
 // listPaneWork returns all nodes, and the answers to advance, the largest first. It
@@ -67,15 +67,11 @@ func (g *Graph) listPaneWork(epoch topology.Epoch) (nodes []*node, pending []pen
 	g.watermark = epoch.Watermark
 	for _, current := range g.answers {
 		request, isLive := predictRequest(current.lastRequest, epoch)
-		next := pendingAnswer{answer: current, request: request}
-		for _, member := range current.nodes {
-			next.rowCount += member.rowCount.Load()
-		}
-		if isLive && current.usage.interval > 0 && !current.isRebuilt && next.rowCount >= minAdvancedRowCount {
-			pending = append(pending, next)
+		if isLive && current.usage.interval > 0 && !current.isRebuilt && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
+			pending = append(pending, pendingAnswer{current, current.nodes, request})
 		}
 	}
-	slices.SortFunc(pending, func(a, b pendingAnswer) int { return cmp.Compare(b.rowCount, a.rowCount) })
+	slices.SortFunc(pending, func(a, b pendingAnswer) int { return cmp.Compare(b.answer.rowCount, a.answer.rowCount) })
 	return slices.Collect(maps.Values(g.nodes)), pending
 }
 
@@ -95,7 +91,7 @@ func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) error 
 		return err
 	}
 	var reads []summary.Read
-	refresh := g.newRefresh(pending.answer, pending.request, false, func(read summary.Read) int {
+	refresh := g.newRefresh(pending.answer, pending.nodes, pending.request, false, func(read summary.Read) int {
 		reads = append(reads, read)
 		return len(reads) - 1
 	})

@@ -77,7 +77,7 @@ func isOperatorSupported(plan *compiler.Node) bool {
 	return true
 }
 
-// builder creates the nodes of one supported plan. Graph.addAnswer then replaces those
+// builder creates the nodes of one supported plan. Graph.placeNodes then replaces those
 // that exist already.
 type builder struct{ err error }
 

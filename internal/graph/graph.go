@@ -17,10 +17,12 @@
 // epochs, and serve any order of them.
 //
 // An answer is a root node on one grid of steps. It keeps its whole result. The nodes
-// keep only the steps that late samples can still change.
+// keep only the steps that late samples can still change. The two are placed separately:
+// an answer whose nodes were dropped evaluates those steps on temporary ones.
 package graph
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -65,6 +67,8 @@ type Graph struct {
 	answers map[answerKey]*answer
 	// watermark is that of the last Advance.
 	watermark int64
+	// minValue is the saving, in cores per byte, that the last selectAnswers required.
+	minValue float64
 }
 
 // Request asks for the points of a supported plan node.
@@ -78,6 +82,8 @@ type Request struct {
 	Span int64
 	// IsRule marks a request that repeats at every pane, and that no client waits for.
 	IsRule bool
+	// ReadCost, for BeginAnswer, is the counted work of reading all steps of the summaries.
+	ReadCost time.Duration
 }
 
 // answerKey is equal for the refreshes of one panel or rule.
@@ -95,15 +101,21 @@ func (r Request) getKey() answerKey {
 
 // answer is one maintained result.
 type answer struct {
-	key  answerKey
-	root *node
-	// nodes lists root and the distinct nodes below it.
-	nodes   []*node
-	version atomic.Pointer[version]
+	key answerKey
+	// readCost is that of the Request that created the answer.
+	readCost time.Duration
+	version  atomic.Pointer[version]
 
 	// Graph.mutex guards the rest. lastRequest has no Plan.
 	lastRequest Request
 	usage       usage
+	// nodes lists the distinct nodes, with the root last. It is nil since detachedAt, when
+	// they had detachedValue.
+	nodes         []*node
+	detachedAt    time.Time
+	detachedValue float64
+	// rowCount is the total of all nodes at the last refresh, and sourceRowCount that of the sources.
+	rowCount, sourceRowCount int64
 	// isRebuilt reports that the last refresh computed summaries from raw samples.
 	isRebuilt    bool
 	countedBytes int64
@@ -131,7 +143,7 @@ func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *R
 	if found == nil {
 		return nil
 	}
-	return g.newRefresh(found, request, false, addRead)
+	return g.beginRequest(found, request, false, addRead)
 }
 
 // BeginAnswer is called after all steps of the plan's summaries have been read, as inputs.
@@ -142,57 +154,81 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 	if !isChosen {
 		return nil
 	}
-	var b builder
-	root := b.buildNode(request.Plan)
-	if b.err != nil {
-		return nil
+	key := request.getKey()
+	g.mutex.Lock()
+	added := g.answers[key]
+	if added == nil {
+		added = &answer{key: key, usage: previous, readCost: request.ReadCost}
+		added.recordRequest(request, g.config.Now())
+		added.version.Store(emptyVersion)
+		g.answers[key] = added
 	}
-	return g.newRefresh(g.addAnswer(request, root, previous), request, true, findRead)
+	g.mutex.Unlock()
+	return g.beginRequest(added, request, true, findRead)
 }
 
-func (g *Graph) addAnswer(request Request, root *node, previous usage) *answer {
+func (g *Graph) beginRequest(requested *answer, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
+	g.mutex.Lock()
+	nodes := requested.nodes
+	g.mutex.Unlock()
+	if nodes == nil {
+		var b builder
+		root := b.buildNode(request.Plan)
+		if b.err != nil {
+			return nil
+		}
+		nodes = g.placeNodes(requested, root)
+	}
+	return g.newRefresh(requested, nodes, request, readsAllSteps, addRead)
+}
+
+// placeNodes returns the nodes of a built tree, or their shared equivalents. It attaches
+// them to user, unless they were recently found not to be worth their memory.
+func (g *Graph) placeNodes(user *answer, root *node) (nodes []*node) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	key := request.getKey()
-	if existing := g.answers[key]; existing != nil {
-		return existing
+	listed := map[compiler.NodeID]*node{}
+	var listNode func(built *node) *node
+	listNode = func(built *node) *node {
+		if listed[built.id] == nil {
+			for i, input := range built.inputs {
+				built.inputs[i] = listNode(input)
+			}
+			listed[built.id] = cmp.Or(g.nodes[built.id], built)
+			nodes = append(nodes, listed[built.id])
+		}
+		return listed[built.id]
 	}
-	added := &answer{key: key, usage: previous}
-	added.root = g.addNodes(root, added, map[*node]bool{})
-	added.version.Store(emptyVersion)
-	added.recordRequest(request, g.config.Now())
-	g.answers[key] = added
-	return added
+	listNode(root)
+	mayAttach := user.detachedAt.IsZero() || g.config.Now().Sub(user.detachedAt) > rejectionTime && user.detachedValue > g.minValue
+	if mayAttach && user.nodes == nil && g.answers[user.key] == user {
+		user.nodes = nodes
+		for _, member := range nodes {
+			member.answerCount++
+			g.nodes[member.id] = member
+		}
+	}
+	return nodes
 }
 
-// addNodes returns the shared equivalent of built, and makes user refer to its tree.
-func (g *Graph) addNodes(built *node, user *answer, isListed map[*node]bool) *node {
-	shared := g.nodes[built.id]
-	if isListed[shared] {
-		return shared
-	}
-	for i, input := range built.inputs {
-		built.inputs[i] = g.addNodes(input, user, isListed)
-	}
-	if shared == nil {
-		shared, g.nodes[built.id] = built, built
-	}
-	shared.answerCount++
-	isListed[shared], user.nodes = true, append(user.nodes, shared)
-	return shared
-}
-
-// removeAnswer requires the mutex. A refresh in progress is not affected.
-func (g *Graph) removeAnswer(removed *answer) {
-	delete(g.answers, removed.key)
-	g.account.Release(removed.countedBytes)
-	for _, member := range removed.nodes {
+// detachNodes requires the mutex. A refresh in progress is not affected.
+func (g *Graph) detachNodes(user *answer) {
+	for _, member := range user.nodes {
 		member.answerCount--
 		if member.answerCount == 0 {
 			delete(g.nodes, member.id)
 			g.account.Release(member.countedBytes)
 		}
 	}
+	user.nodes = nil
+}
+
+// removeAnswer requires the mutex. It may be called again.
+func (g *Graph) removeAnswer(removed *answer) {
+	g.detachNodes(removed)
+	delete(g.answers, removed.key)
+	g.account.Release(removed.countedBytes)
+	removed.countedBytes = 0
 }
 
 // countBytes updates the account with the sizes of an answer and its nodes. It requires the mutex.
@@ -221,6 +257,7 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, isUnsupported, isRebu
 		if next != nil && next.epoch.Number >= finished.version.Load().epoch.Number {
 			finished.version.Store(next)
 			finished.isRebuilt = isRebuilt
+			finished.rowCount, finished.sourceRowCount = countRows(run.nodes)
 		}
 		g.countBytes(finished)
 	}

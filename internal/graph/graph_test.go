@@ -64,9 +64,9 @@ func TestRandomHistory(t *testing.T) {
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			const paneCount, smallLimit = 130, 3 << 20
+			const paneCount, smallLimit = 124, 2 << 20
 			random := rand.New(rand.NewPCG(seed, 1))
-			f := newFleet(random, []int{1500, 300}[seed%2], paneCount)
+			f := newFleet(random, []int{700, 300}[seed%2], paneCount)
 			reference, ample, limited := f.newEngine(0, 0), f.newEngine(math.MaxInt64, 0), f.newEngine(smallLimit, 0)
 			f.publishEpoch(90, 0, 1)
 			for f.epoch.Watermark < (paneCount-4)*pane && !t.Failed() {

@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer, g *Graph) *metrics {
 			Help: "Evaluations on the graph: of the unsettled steps, of all steps, or failed.",
 		}, []string{"outcome"}),
 		reusedSteps: factory.NewCounter(prometheus.CounterOpts{Name: "panedb_query_cached_steps_total", Help: "Steps of queries that a maintained answer supplied."}),
-		evictions:   factory.NewCounter(prometheus.CounterOpts{Name: "panedb_graph_evictions_total", Help: "Answers in use that were dropped for their memory."}),
+		evictions:   factory.NewCounter(prometheus.CounterOpts{Name: "panedb_graph_evictions_total", Help: "Results, or the nodes of answers, that were dropped because the memory limit was reached."}),
 		advanceDurations: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "panedb_graph_advance_duration_seconds",
 			Help:    "Time to compute the new steps of large answers at a pane close.",

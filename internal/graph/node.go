@@ -108,3 +108,13 @@ func (n *node) dropSteps(watermark int64) {
 		n.bytes.Store(n.state.measureBytes())
 	}
 }
+
+func countRows(nodes []*node) (rowCount, sourceRowCount int64) {
+	for _, member := range nodes {
+		rowCount += member.rowCount.Load()
+		if member.newOperator == nil {
+			sourceRowCount += member.rowCount.Load()
+		}
+	}
+	return rowCount, sourceRowCount
+}

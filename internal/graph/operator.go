@@ -109,7 +109,7 @@ func (s *operatorState) updateStep(step *stepState, inputs []*column, counts *wo
 	}
 	for i, input := range inputs {
 		if i >= len(step.inputs) || step.inputs[i] != input {
-			counts[work.CellsMerged] += input.ownBytes / 8
+			counts[work.CellsMerged] += cellsPerPoint * input.ownBytes / 8
 		}
 	}
 	bytes := 8*int64(len(inputs)) + groupStateBytes*int64(len(step.groupStates))

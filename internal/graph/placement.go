@@ -22,6 +22,11 @@ const (
 	// labelPassCount is how many times the ordinary evaluator hashes, builds or
 	// compares the labels of a row in one operator.
 	labelPassCount = 5
+	// cellsPerPoint converts the points that an operator evaluates to work.CellsMerged.
+	cellsPerPoint = 6
+	// The part of a client's refresh above slowRefreshCost counts slowRefreshWeight times.
+	slowRefreshCost   = 5 * time.Millisecond
+	slowRefreshWeight = 3
 	// An answer is dropped after idleIntervalCount intervals without a request. An
 	// interval is assumedInterval until the second request, and at most maxInterval.
 	idleIntervalCount = 3
@@ -91,55 +96,100 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	return previous, isLarge || isRepeated && !isRejected && limit > 0
 }
 
-// estimateValue returns the cores that an answer saves per byte. It requires the mutex.
-// Besides work, it saves the settled steps of its summaries, which have the given price.
-func (a *answer) estimateValue(coresPerByte float64) float64 {
-	steps, bytes := a.lastRequest.Steps, a.countedBytes
-	settledCount := int64(steps.CountThrough(topology.GetSettledTime(a.lastRequest.Epoch.Watermark)))
-	var saved work.Counts
-	var savedBytes int64
-	for _, member := range a.nodes {
-		rowCount := member.rowCount.Load()
-		bytes += member.countedBytes / int64(member.answerCount)
-		saved.Add(work.Counts{work.SeriesBound: labelPassCount * rowCount, work.CellsMerged: rowCount * int64(steps.Count-1)})
-		if member.newOperator == nil {
-			savedBytes += 8 * rowCount * settledCount
-		}
+func (a *answer) countSettledSteps() int64 {
+	steps := a.lastRequest.Steps
+	if a.lastRequest.Span == 0 {
+		return 0
 	}
-	savedCores := saved.GetCost().Seconds() / cmp.Or(a.usage.interval, assumedInterval).Seconds()
-	return (savedCores + coresPerByte*float64(savedBytes)) / float64(max(bytes, 1))
+	return int64(min(steps.CountThrough(topology.GetSettledTime(a.lastRequest.Epoch.Watermark)), steps.Count-1))
 }
 
-// selectAnswers drops the answers that are idle or not worth their price, and then the
-// least valuable ones until the graph is within limit.
-func (g *Graph) selectAnswers(limit int64, coresPerByte float64) {
-	type rankedAnswer struct {
-		*answer
-		value float64
+// estimateSteps returns the cost of reading and evaluating that many steps.
+func (a *answer) estimateSteps(count int64) time.Duration {
+	return work.Counts{work.CellsMerged: cellsPerPoint * a.rowCount * count}.GetCost() + a.readCost*time.Duration(count)/time.Duration(a.lastRequest.Steps.Count)
+}
+
+func (a *answer) convertToCores(costPerRequest time.Duration) float64 {
+	if !a.lastRequest.IsRule {
+		costPerRequest += (slowRefreshWeight - 1) * max(costPerRequest-slowRefreshCost, 0)
 	}
+	return costPerRequest.Seconds() / cmp.Or(a.usage.interval, assumedInterval).Seconds()
+}
+
+// estimateNodeValue returns the cores that the nodes of an answer save per byte: the
+// label work, and all unsettled steps but the new one.
+func (a *answer) estimateNodeValue() float64 {
+	var bytes int64
+	for _, member := range a.nodes {
+		bytes += member.countedBytes / int64(member.answerCount)
+	}
+	labelCost := work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost()
+	return a.convertToCores(labelCost+a.estimateSteps(int64(a.lastRequest.Steps.Count-1)-a.countSettledSteps())) / float64(max(bytes, 1))
+}
+
+// estimateResultValue returns the cores that the kept result saves per byte: the settled
+// steps, and the memory that its summaries would need for them.
+func (a *answer) estimateResultValue(coresPerByte float64) float64 {
+	count := a.countSettledSteps()
+	return (a.convertToCores(a.estimateSteps(count)) + coresPerByte*float64(8*a.sourceRowCount*count)) / float64(a.countedBytes)
+}
+
+// selectAnswers drops idle answers, whatever is not worth its price, and then the least
+// valuable nodes and results until the graph is within limit.
+func (g *Graph) selectAnswers(limit int64, coresPerByte float64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := g.config.Now()
-	ranked := make([]rankedAnswer, 0, len(g.answers))
-	for _, current := range g.answers {
-		if current.usage.isIdle(now) {
-			g.removeAnswer(current)
-		} else {
-			g.countBytes(current)
-			ranked = append(ranked, rankedAnswer{current, current.estimateValue(coresPerByte)})
-		}
-	}
+	parts := g.listParts(now, coresPerByte)
 	if g.account.GetUsedBytes() > limit {
 		limit -= limit / 16 // The next few answers then cause no sorting.
-		slices.SortFunc(ranked, func(a, b rankedAnswer) int { return cmp.Compare(a.value, b.value) })
+		slices.SortFunc(parts, func(a, b answerPart) int { return cmp.Compare(a.value, b.value) })
+	} else if g.account.GetUsedBytes() < limit-limit/4 {
+		g.minValue = coresPerByte
 	}
-	for _, current := range ranked {
-		// The value of an answer is unknown until its first refresh has finished.
-		isTooExpensive := current.value < coresPerByte && current.version.Load().epoch.Number > 0
-		if isTooExpensive || g.account.GetUsedBytes() > limit {
-			g.removeAnswer(current.answer)
-			g.candidates.Put(current.key, candidate{usage: current.usage, rejectedAt: now}, candidateBytes)
+	for _, part := range parts {
+		if part.value >= coresPerByte && g.account.GetUsedBytes() <= limit {
+			continue
+		}
+		if part.isResult {
+			g.removeAnswer(part.answer)
+			g.candidates.Put(part.answer.key, candidate{usage: part.answer.usage, rejectedAt: now}, candidateBytes)
+		} else {
+			g.detachNodes(part.answer)
+			part.answer.detachedAt, part.answer.detachedValue = now, part.value
+		}
+		if part.value >= coresPerByte {
+			g.minValue = part.value
 			g.metrics.evictions.Inc()
 		}
 	}
+}
+
+// answerPart is the nodes of an answer, or its result.
+type answerPart struct {
+	answer   *answer
+	isResult bool
+	value    float64
+}
+
+// listParts removes the idle answers, and values the others. It requires the mutex.
+func (g *Graph) listParts(now time.Time, coresPerByte float64) []answerPart {
+	parts := make([]answerPart, 0, 2*len(g.answers))
+	for _, current := range g.answers {
+		if current.usage.isIdle(now) {
+			g.removeAnswer(current)
+			continue
+		} else if current.countedBytes == 0 { // Its first refresh is running.
+			continue
+		}
+		g.countBytes(current)
+		resultValue := current.estimateResultValue(coresPerByte)
+		if current.nodes != nil {
+			nodeValue := current.estimateNodeValue()
+			// The nodes cannot stay without the result.
+			parts, resultValue = append(parts, answerPart{current, false, nodeValue}), max(resultValue, nodeValue)
+		}
+		parts = append(parts, answerPart{current, true, resultValue})
+	}
+	return parts
 }

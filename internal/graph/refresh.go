@@ -46,6 +46,9 @@ type Refresh struct {
 	graph   *Graph
 	answer  *answer
 	request Request
+	// nodes ends with root.
+	nodes []*node
+	root  *node
 	// previous supplies the first settledCount steps.
 	previous     *version
 	settledCount int
@@ -62,8 +65,8 @@ type tableKey struct {
 	request stepRequest
 }
 
-func (g *Graph) newRefresh(answer *answer, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
-	r := &Refresh{graph: g, answer: answer, request: request, previous: answer.version.Load(), tables: map[tableKey]table{}}
+func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
+	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: answer.version.Load(), tables: map[tableKey]table{}}
 	steps, held := request.Steps, r.previous.points.Steps
 	switch {
 	case readsAllSteps || held.Start > steps.Start || (steps.Start-held.Start)%steps.Interval != 0:
@@ -75,7 +78,7 @@ func (g *Graph) newRefresh(answer *answer, request Request, readsAllSteps bool, 
 		// The last step is always read, for the generations.
 		r.settledCount = min(steps.CountThrough(min(settledTime, held.End())), steps.Count-1)
 	}
-	r.planReads(answer.root, r.getStepRequest(r.settledCount, steps.Count), readsAllSteps, addRead)
+	r.planReads(r.root, r.getStepRequest(r.settledCount, steps.Count), readsAllSteps, addRead)
 	return r
 }
 
@@ -102,12 +105,12 @@ func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, by
 		for _, index := range read.readIndexes {
 			points := results[index].Matrix
 			newRowCount := max(int64(points.RowCount())-read.node.rowCount.Load(), 0)
-			counts.Add(work.Counts{work.SeriesBound: newRowCount, work.CellsMerged: int64(len(points.Values))})
+			counts.Add(work.Counts{work.SeriesBound: newRowCount, work.CellsMerged: cellsPerPoint * int64(len(points.Values))})
 			bytes += boundRowBytes*newRowCount + 8*int64(points.RowCount()*min(points.Steps.Count, minChunkStepCount))
 		}
 	}
 	// Each source passes through about as many nodes as the answer has per source.
-	factor := int64(len(r.answer.nodes) / max(len(r.reads), 1))
+	factor := int64(len(r.nodes) / max(len(r.reads), 1))
 	return counts.Scale(float64(factor)), bytes * factor
 }
 
@@ -181,10 +184,10 @@ func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, 
 		return nil, ErrNeedsAllSteps
 	}
 	// The windows of adjacent chunks overlap by at most a third.
-	chunkStepCount := max(chunkPointCount/rowCount, minChunkStepCount, int(2*r.answer.root.reach/steps.Interval))
+	chunkStepCount := max(chunkPointCount/rowCount, minChunkStepCount, int(2*r.root.reach/steps.Interval))
 	for from := r.settledCount; from < steps.Count; from += chunkStepCount {
 		request := r.getStepRequest(from, min(from+chunkStepCount, steps.Count))
-		result, err := r.evaluateNode(ctx, r.answer.root, request)
+		result, err := r.evaluateNode(ctx, r.root, request)
 		if err != nil {
 			return nil, err
 		}
@@ -200,7 +203,7 @@ func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, 
 func (r *Refresh) listGenerations() []uint64 {
 	generations := make([]uint64, len(r.reads))
 	for i, read := range r.reads {
-		if read.stamp.generation == 0 || read.stamp.minTime > r.request.Steps.Start-r.answer.root.reach {
+		if read.stamp.generation == 0 || read.stamp.minTime > r.request.Steps.Start-r.root.reach {
 			return nil
 		}
 		generations[i] = read.stamp.generation

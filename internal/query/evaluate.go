@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -30,7 +31,9 @@ type evaluation struct {
 	readIndexes map[*compiler.Node]int
 	readsByKey  map[readKey]int
 	results     []summary.Result
-	subtrees    map[*compiler.Node]*subtree
+	// readCost is the counted work of results. It is 0 in a batch.
+	readCost time.Duration
+	subtrees map[*compiler.Node]*subtree
 
 	annotations annotations.Annotations
 	memory      *budget.Reservation

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -60,6 +61,7 @@ func (v *evaluation) evaluateSubtree(node *compiler.Node, part *subtree) (*matri
 	if len(inputs) == 0 {
 		return nil, nil
 	}
+	part.request.ReadCost = v.readCost * time.Duration(len(inputs)) / time.Duration(len(v.readIndexes))
 	refresh := v.engine.graph.BeginAnswer(part.request, inputs, v.addRead)
 	if refresh == nil {
 		return nil, nil

@@ -74,7 +74,10 @@ func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) erro
 		if v.request.Step > 0 && v.request.At == nil {
 			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
 		}
-		v.results = v.engine.config.Summaries.Read(v.ctx, v.published.Epoch, v.reads, options)
+		var meter work.Meter
+		v.results = v.engine.config.Summaries.Read(work.WithMeter(v.ctx, &meter), v.published.Epoch, v.reads, options)
+		v.readCost = meter.GetCounts().GetCost()
+		work.Record(v.ctx, meter.GetCounts())
 	}
 	return v.checkResults()
 }
