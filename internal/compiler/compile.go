@@ -21,7 +21,7 @@ var ErrQueryTooComplex = errid.Define("query-too-complex", errid.Limit)
 // Compile cuts a query into summaries and final operators. Check untrusted text
 // with MeasureText first.
 func Compile(text string, options Options) (*Plan, error) {
-	root, err := promQLParser.ParseExpr(text)
+	root, err := parseExpression(text)
 	if err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", err)
 	}

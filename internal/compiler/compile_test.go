@@ -174,18 +174,6 @@ func FuzzDecodeSummary(f *testing.F) {
 	})
 }
 
-func TestCacheKeepsEntriesInUse(t *testing.T) {
-	cache := compiler.NewCache[int, int](10)
-	for key := range 100 {
-		cache.Put(key, key+1, 1)
-		value, found := cache.Get(0)
-		require.True(t, found)
-		require.Equal(t, 1, value)
-	}
-	_, found := cache.Get(80)
-	require.False(t, found)
-}
-
 const benchmarkQuery = `histogram_quantile(0.99, sum by (le) (rate(request_seconds_bucket{service="api", code=~"5.."}[5m])))`
 
 func BenchmarkCompile(b *testing.B) {

@@ -5,8 +5,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/budget"
 )
 
 // PooledQuantileFunction is panedb's one extension to PromQL.
@@ -28,6 +31,31 @@ func newParser() parser.Parser {
 // Parser returns the parser of panedb's dialect: stable PromQL and
 // PooledQuantileFunction.
 func Parser() parser.Parser { return promQLParser }
+
+// regexMatchers holds recent matchers, by their text. One that was compiled takes about
+// 10 KB, and occurs in the trees of many summaries and their candidates.
+var regexMatchers = budget.NewCache[string, *labels.Matcher](nil, "regex-matchers", 8<<20)
+
+// parseExpression returns a tree that shares its regular expressions with earlier ones.
+func parseExpression(text string) (parser.Expr, error) {
+	root, err := promQLParser.ParseExpr(text)
+	if err != nil {
+		return nil, err
+	}
+	for _, selector := range listSelectors(root) {
+		for i, matcher := range selector.LabelMatchers {
+			if matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
+				continue
+			}
+			if shared, found := regexMatchers.Get(matcher.String()); found {
+				selector.LabelMatchers[i] = shared
+			} else {
+				regexMatchers.Put(matcher.String(), matcher, TextSize{PatternSize: measurePattern(matcher.Value)}.EstimateBytes())
+			}
+		}
+	}
+	return root, nil
+}
 
 // durationResolver replaces duration expressions, such as [2 * step()], by
 // their values.

@@ -127,7 +127,7 @@ func (s Summary) ParseLocal() (parser.Expr, error) {
 	if expression, found := localTrees.Load().Get(s.Local); found {
 		return expression, nil
 	}
-	expression, err := promQLParser.ParseExpr(s.Local)
+	expression, err := parseExpression(s.Local)
 	if err != nil {
 		return nil, fmt.Errorf("parse local expression %q: %w", s.Local, err)
 	}
