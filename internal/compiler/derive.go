@@ -73,7 +73,7 @@ func Derive(needed, maintained Summary) (Derivation, bool) {
 	}
 	neededTree, neededErr := needed.ParseLocal()
 	maintainedTree, maintainedErr := maintained.ParseLocal()
-	if neededErr != nil || maintainedErr != nil {
+	if neededErr != nil || maintainedErr != nil || !isShareable(neededTree) || !isShareable(maintainedTree) {
 		return Derivation{}, false
 	}
 	derivation := Derivation{Regroup: regroup}
@@ -92,6 +92,16 @@ func Derive(needed, maintained Summary) (Derivation, bool) {
 		return Derivation{}, false
 	}
 	return derivation, true
+}
+
+// isShareable excludes the expressions whose matchers are too many to compare in pairs.
+func isShareable(tree parser.Expr) bool {
+	const maxMatcherCount = 256
+	count := 0
+	for _, selector := range listSelectors(tree) {
+		count += len(selector.LabelMatchers)
+	}
+	return count <= maxMatcherCount
 }
 
 // formatShape returns the normal form of a local expression without the
@@ -129,10 +139,14 @@ func (s Summary) Family() Fingerprint {
 // first. They are the ones that related queries are likely to have in common.
 func Candidates(needed Summary) []Summary {
 	candidates := []Summary{needed}
+	// Each candidate is parsed, which compiles its regular expressions again.
+	if MeasureText(needed.Local).PatternSize > MaxPatternSize/16 {
+		return candidates
+	}
 	for _, rewrite := range []func(Summary, parser.Expr) []Summary{liftMatchers, removeThreshold, splitIntoPanes} {
 		for _, source := range candidates { // The range excludes what the loop appends.
 			tree, err := source.ParseLocal()
-			if err != nil {
+			if err != nil || !isShareable(tree) {
 				continue
 			}
 			for _, candidate := range rewrite(source, tree) {

@@ -47,7 +47,7 @@ func BenchmarkPanel(b *testing.B) {
 		run("raw", cluster.NewEngineAtLevel(compiler.LevelRaw))
 		run("per-series", cluster.NewEngineAtLevel(compiler.LevelSeries))
 		run("rebuilt", cluster.Engines[0])
-		plan, err := cluster.Engines[0].Compile(panel.text)
+		plan, err := cluster.Engines[0].Compile(b.Context(), panel.text)
 		require.NoError(b, err)
 		var shared []compiler.Summary
 		for _, needed := range plan.ListSummaries() {

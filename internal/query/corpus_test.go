@@ -88,7 +88,7 @@ func checkCorpusExpression(t *testing.T, text string) (isNonEmpty, isNative bool
 		cluster.WaitWarm()
 		require.Equal(t, querytest.FormatData(result, err), querytest.FormatData(querytest.Run(t.Context(), cluster.Engines[0], request)), text)
 
-		plan, err := cluster.Engines[0].Compile(text)
+		plan, err := cluster.Engines[0].Compile(t.Context(), text)
 		require.NoError(t, err)
 		isNative = !plan.ReadsRawSamples()
 	}

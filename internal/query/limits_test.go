@@ -35,6 +35,8 @@ func TestComplexQueriesAreRefusedBeforeEvaluation(t *testing.T) {
 	} {
 		_, err := engine.Instant(t.Context(), query.Request{Query: text})
 		require.ErrorIs(t, err, compiler.ErrQueryTooComplex, name)
+		_, err = engine.Compile(t.Context(), text)
+		require.ErrorIs(t, err, compiler.ErrQueryTooComplex, name)
 	}
 	// A chain that removes one dash at each level never lengthens the value.
 	text := nestCalls(30, `label_replace(`, `label_replace(vector(1), "a", "x-y-z", "", "")`, `, "a", "$1$2", "a", "(.*)-(.*)")`)

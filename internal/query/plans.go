@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
 )
@@ -46,11 +48,30 @@ type rememberedLevel struct {
 	expiry time.Time
 }
 
-// Compile returns the plan that an instant query with this text would run now.
-// Its Explain method describes it.
-func (e *Engine) Compile(text string) (*compiler.Plan, error) {
+// maxExplainedSummaries bounds the summaries whose candidates one explanation prices.
+const maxExplainedSummaries = 256
+
+// Compile returns the plan that an instant query with this text would run now, with
+// recorded names expanded, under the limits of a query. Its Explain method describes it.
+func (e *Engine) Compile(ctx context.Context, text string) (_ *compiler.Plan, err error) {
+	ctx, finish := e.beginRequest(ctx, Consistency{}, "explain")
+	defer finish(&err)
 	plan, err := e.getPlan(Request{Query: text}, e.getLevel(text))
-	return plan.Plan, err
+	if err != nil {
+		return nil, err
+	}
+	published := e.config.Epochs.GuessEpoch()
+	segments, err := e.listSegments(ctx, published, text, matrix.Steps{Start: published.Watermark, Interval: topology.PaneWidth, Count: 1})
+	if err == nil && (segments[0].Text != text || !segments[0].UsesViews) {
+		plan, err = e.getPlan(Request{Query: segments[0].Text, ignoresViews: !segments[0].UsesViews}, e.getLevel(segments[0].Text))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if count := len(plan.ListSummaries()); count > maxExplainedSummaries {
+		return nil, compiler.ErrQueryTooComplex.Errorf("the query reads %d summaries, and at most %d can be explained; explain its parts", count, maxExplainedSummaries)
+	}
+	return plan.Plan, nil
 }
 
 // FormatQuery returns text in Prometheus's canonical layout.
