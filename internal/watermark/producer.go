@@ -45,10 +45,11 @@ type producer struct {
 
 	// steps holds the last advances of newest from one barrier to the next, and longStep the second
 	// largest. They exceed interval if several scrape paths share the producer.
-	longStep  int32
-	steppedTo int64 // event time
-	steppedAt int64 // serving time
-	steps     [8]int32
+	longStep   int32
+	longestGap int32 // between scrapes since steppedTo
+	steppedTo  int64 // event time
+	steppedAt  int64 // serving time
+	steps      [8]int32
 
 	// Event times.
 	previous      int64 // timestamp of the scrape before newest
@@ -133,21 +134,26 @@ func (p *producer) learnInterval(gap, elapsed int64) {
 	if p.interval == 0 || interval < p.interval || (!p.hasBacklog() && gap < elapsed+batchDeadline) {
 		p.interval = interval
 	}
-	p.lastGap = int32(gap)
+	p.lastGap, p.longestGap = int32(gap), max(p.longestGap, int32(gap))
 }
 
-// recordStep is called at each barrier. It ignores a step that outran the clock, as in a catch-up.
+// recordStep is called at each barrier. A step that outran the clock, as in a history load, counts
+// as its longest gap, unless a backlog may still fill that.
 func (p *producer) recordStep(servingTime int64) {
 	step := p.newest.timestamp - p.steppedTo
 	if step == 0 {
 		return
 	}
-	if step <= min(servingTime-p.steppedAt+steadyMaxDrift, maxInterval) {
+	isLive := step <= min(servingTime-p.steppedAt+steadyMaxDrift, maxInterval)
+	if !isLive {
+		step = int64(p.longestGap)
+	}
+	if isLive || !p.hasBacklog() {
 		copy(p.steps[1:], p.steps[:])
 		p.steps[0] = int32(step)
 		p.updateLongStep()
 	}
-	p.steppedTo, p.steppedAt = p.newest.timestamp, servingTime
+	p.steppedTo, p.steppedAt, p.longestGap = p.newest.timestamp, servingTime, 0
 }
 
 func (p *producer) updateLongStep() {
