@@ -16,26 +16,36 @@ var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEnc
 // errNotConfirmed is the reply of a share whose command is still in flight.
 var errNotConfirmed = errors.New("the leader has not reached a majority of the replicas in time")
 
-// proposeShares proposes each share to the local replica, and sets its reply by
-// the time ctx ends. supplyKeys, if not nil, resolves a replyNewSeries at once.
-func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys func(*share) bool) {
+// proposal is the shares of one message, some of whose commands may be in flight.
+type proposal struct {
+	service       *Service
+	shares        []*share
+	completions   *completionSet
+	enqueuedCount int
+}
+
+// proposeShares proposes each share to the local replica. supplyKeys, if not nil,
+// resolves a replyNewSeries at once. The caller must call wait on the result.
+func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys func(*share) bool) proposal {
 	for _, share := range shares {
 		share.reply = shareReply{err: errNotConfirmed}
 	}
+	started := proposal{service: s, shares: shares, completions: acquireCompletionSet(len(shares))}
 	select {
 	case s.prepareSlots <- struct{}{}:
+		started.enqueuedCount = s.enqueueShares(shares, supplyKeys, started.completions)
 	case <-ctx.Done():
-		return
 	}
-	defer func() {
-		for _, share := range shares {
-			s.seriesQuota.releaseSeries(share.admitted)
-			share.admitted = partition.SeriesCounts{}
-		}
-	}()
-	completions := acquireCompletionSet(len(shares))
-	enqueuedCount := s.enqueueShares(shares, supplyKeys, completions)
-	completions.wait(ctx, enqueuedCount, func(index int, completed completion) { s.setCompletion(shares[index], completed) })
+	return started
+}
+
+// wait replaces each replyInFlight whose command completes before ctx ends.
+func (p proposal) wait(ctx context.Context) {
+	p.completions.wait(ctx, p.enqueuedCount, func(index int, completed completion) { p.service.setCompletion(p.shares[index], completed) })
+	for _, share := range p.shares {
+		p.service.seriesQuota.releaseSeries(share.admitted)
+		share.admitted = partition.SeriesCounts{}
+	}
 }
 
 // enqueueShares releases the caller's prepare slot, and returns the number of
@@ -46,12 +56,8 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 	defer writeEncoderPool.Put(encoder)
 	for index, share := range shares {
 		command := s.prepareCommand(encoder, share)
-		if share.reply.kind == replyNewSeries && supplyKeys != nil {
-			if supplyKeys(share) {
-				command = s.prepareCommand(encoder, share)
-			} else {
-				share.reply = shareReply{kind: replyApplied}
-			}
+		if share.reply.kind == replyNewSeries && supplyKeys != nil && supplyKeys(share) {
+			command = s.prepareCommand(encoder, share)
 		}
 		if command == nil {
 			continue
@@ -60,6 +66,7 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 			s.setFailure(share, err)
 			continue
 		}
+		share.reply = shareReply{kind: replyInFlight}
 		enqueuedCount++
 	}
 	return enqueuedCount

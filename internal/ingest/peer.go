@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 
 	"panedb/internal/errid"
@@ -13,8 +15,9 @@ import (
 
 // The messages of writeMethod. Unmarked integers are uvarints.
 //
-//	request      = version:byte count (partition samples metadata length command)*     see package partition
-//	response     = version:byte (kind:byte reply)*                      one for each share
+//	request      = version:byte isSecond:byte ticket count (partition samples metadata length command)*
+//	response     = version:byte ticket (kind:byte reply)*     one for each share, and then for each share
+//	                                                          of the message that got the request's ticket
 //	failed       = errorID errorText leaderHint
 //	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
@@ -30,11 +33,40 @@ const peerExpansion = 4
 
 var messageEncoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
-// forwardShares sends shares to a peer and sets their replies.
-func (s *Service) forwardShares(ctx context.Context, peer topology.NodeID, shares []*share) error {
+// forwardShares sends shares to a peer and sets their replies. If the peer asks for keys,
+// a second message brings those of supplyKeys; see continuation.go.
+func (s *Service) forwardShares(ctx context.Context, peer topology.NodeID, shares []*share, supplyKeys func(*share) bool) error {
+	ticket, err := s.exchangeShares(ctx, peer, messageHeader{}, shares, nil)
+	if err != nil {
+		return err
+	}
+	var keyed []*share
+	for _, share := range shares {
+		if share.reply.kind == replyNewSeries && supplyKeys(share) {
+			keyed = append(keyed, share)
+		}
+	}
+	if ticket == 0 {
+		shares = nil
+	}
+	if len(keyed)+len(shares) > 0 {
+		_, err = s.exchangeShares(ctx, peer, messageHeader{isSecond: true, ticket: ticket}, keyed, shares)
+	}
+	return err
+}
+
+type messageHeader struct {
+	isSecond bool
+	ticket   uint64 // 0 if no command of the first message is in flight
+}
+
+// exchangeShares sends one message. earlier holds the shares of the message that got header.ticket.
+func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, header messageHeader, shares, earlier []*share) (ticket uint64, err error) {
 	encoder := messageEncoderPool.Get().(*wire.Encoder)
 	defer messageEncoderPool.Put(encoder)
 	encoder.Bytes = append(encoder.Bytes[:0], peerVersion)
+	encoder.Bool(header.isSecond)
+	encoder.Uvarint(header.ticket)
 	encoder.Count(len(shares))
 	for _, share := range shares {
 		encoder.Uvarint(uint64(share.partition))
@@ -44,12 +76,20 @@ func (s *Service) forwardShares(ctx context.Context, peer topology.NodeID, share
 	}
 	decoder, err := s.callPeer(ctx, peer, writeMethod, encoder.Bytes)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	ticket = decoder.Uvarint()
 	for _, share := range shares {
 		share.reply = decodeReply(decoder, len(share.rowIndexes))
 	}
-	return decoder.Finish()
+	for _, share := range earlier {
+		if share.reply.kind == replyInFlight && !slices.Contains(shares, share) {
+			share.reply = decodeReply(decoder, len(share.rowIndexes))
+		} else {
+			decodeReply(decoder, math.MaxInt)
+		}
+	}
+	return ticket, decoder.Finish()
 }
 
 // callPeer returns a decoder of the response, after its version.
@@ -68,13 +108,17 @@ func (s *Service) callPeer(ctx context.Context, peer topology.NodeID, method str
 }
 
 // receivedShares holds the decoded shares of one message, for reuse.
-type receivedShares struct{ shares []*share }
+type receivedShares struct {
+	header messageHeader
+	shares []*share
+}
 
 var receivedSharesPool = sync.Pool{New: func() any { return new(receivedShares) }}
 
 func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
 	decoder := wire.NewDecoder(request)
 	decoder.Version(writeMethod, peerVersion)
+	r.header = messageHeader{isSecond: decoder.Bool(), ticket: decoder.Uvarint()}
 	count := decoder.Count()
 	for index := 0; index < count && decoder.Err() == nil; index++ {
 		if index == len(r.shares) {
@@ -102,8 +146,31 @@ func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	s.proposeShares(ctx, shares, nil)
-	encoder := wire.Encoder{Bytes: append(make([]byte, 0, 1+2*len(shares)), peerVersion)}
+	var earlier *proposal
+	if ticket := received.header.ticket; ticket != 0 {
+		earlier = s.continuations.take(ticket)
+		if earlier == nil {
+			return nil, ErrUnavailable.Errorf("the leader no longer has the outcome of the write")
+		}
+	}
+	started := s.proposeShares(ctx, shares, nil)
+	encoder := wire.Encoder{Bytes: append(make([]byte, 0, 2+2*len(shares)), peerVersion)}
+	lacksKeys := func(share *share) bool { return share.reply.kind == replyNewSeries }
+	if !received.header.isSecond && started.enqueuedCount > 0 && slices.ContainsFunc(shares, lacksKeys) {
+		var replies wire.Encoder
+		for _, share := range shares {
+			encodeReply(&replies, &share.reply)
+		}
+		encoder.Uvarint(s.continuations.add(new(started), s.config.Limits.Timeout))
+		return append(encoder.Bytes, replies.Bytes...), nil
+	}
+	started.wait(ctx)
+	if earlier != nil {
+		earlier.wait(ctx)
+		shares = slices.Concat(shares, earlier.shares)
+		defer receivedSharesPool.Put(&receivedShares{shares: slices.Clip(earlier.shares)})
+	}
+	encoder.Uvarint(0)
 	for _, share := range shares {
 		encodeReply(&encoder, &share.reply)
 		share.samples.Keys, share.samples.Histograms, share.metadata, share.command, share.reply = nil, nil, nil, nil, shareReply{}
@@ -119,6 +186,7 @@ func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
 func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 	encoder.Byte(byte(reply.kind))
 	switch reply.kind {
+	case replyInFlight:
 	case replyFailed:
 		id, _ := errid.From(reply.err)
 		encoder.Text(string(id))
@@ -175,6 +243,7 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 	}
 	reply := shareReply{kind: replyKind(decoder.Byte())}
 	switch reply.kind {
+	case replyInFlight:
 	case replyFailed:
 		reply.err = errid.ID(decoder.Text()).WithText(decoder.Text())
 		reply.leaderHint = topology.NodeID(decoder.Uvarint())

@@ -42,6 +42,9 @@ type request struct {
 	isRestorable bool
 	evictedBytes int // length of the buffer before evictBuffer
 
+	// keyMutex serializes attachKeys, which the concurrent attempts of a round call.
+	keyMutex sync.Mutex
+
 	savedFloats, savedHistograms int
 	deduplicatedCount            int // part of the saved counts
 
@@ -164,7 +167,7 @@ func (r *request) splitSegment(rowIndexes []uint32) {
 			r.shares = append(r.shares, share{
 				partition: topology.PartitionID(id), rowIndexes: r.rowIndexes[start:end],
 				samples: partition.Samples{
-					Flags: r.flags, Hashes: columns.Hashes[start:end],
+					Flags: r.flags, HasRepeats: r.batch.SeriesMajor, Hashes: columns.Hashes[start:end],
 					Timestamps: columns.Timestamps[start:end], Values: columns.Values[start:end],
 				},
 			})

@@ -125,18 +125,21 @@ func (r *request) sendToTarget(ctx context.Context, shares []*share) {
 	ctx, stop := service.watchLeaders(ctx, shares)
 	defer stop()
 	if target == service.config.View.LocalNode() {
-		service.proposeShares(ctx, shares, r.supplyKeys)
-	} else if err := service.forwardShares(ctx, target, shares); err != nil {
+		service.proposeShares(ctx, shares, r.supplyKeys).wait(ctx)
+	} else if err := service.forwardShares(ctx, target, shares, r.supplyKeys); err != nil {
 		for _, share := range shares {
 			share.reply = shareReply{err: err}
 		}
 	}
 }
 
-// supplyKeys answers the local leader's request for keys without a further
-// round. Only the attempt of the local node calls it, so it needs no lock.
+// supplyKeys answers a replyNewSeries within the attempt. If no sample remains, it
+// completes the share.
 func (r *request) supplyKeys(share *share) (hasSamples bool) {
 	r.attachKeys(share)
+	if len(share.rowIndexes) == 0 {
+		share.reply = shareReply{kind: replyApplied}
+	}
 	return len(share.rowIndexes) > 0
 }
 

@@ -1,12 +1,15 @@
 package ingest
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -145,4 +148,33 @@ func TestOverloadedLeaderRefusesBeforeItBuildsACommand(t *testing.T) {
 	leader.isOverloaded.Store(false)
 	requireReply(t, <-replies, http.StatusNoContent, 10, 0)
 	require.Equal(t, expected, cluster.readSamples())
+}
+
+func TestKeysAreSentWhileTheOtherSharesCommit(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 2})
+	leader, receiver := cluster.nodes[0], cluster.nodes[1]
+	known, _ := newFleetScrape(20, 0, 1)
+	requireReply(t, receiver.writeSeries(known...), http.StatusNoContent, 20, 0)
+	cluster.transferLeadership(0, leader)
+	cluster.transferLeadership(1, leader)
+	conflicting, _ := newFleetScrape(20, 0, 2)
+	requireReply(t, receiver.writeSeries(append(conflicting, newSeries(0, 1, "__name__", "new"))...), http.StatusBadRequest, 1, 0, "sample-conflict: 20 refused")
+	requireReply(t, receiver.writeSeries(append(known, newSeries(0, 1, "job", "unnamed"))...), http.StatusBadRequest, 20, 0, "invalid-labels: 1 refused")
+	require.Empty(t, leader.service.continuations.byTicket)
+
+	for _, node := range cluster.nodes {
+		node.dropsCommands.Store(true)
+	}
+	samples := []Sample{{Labels: labels.FromStrings("__name__", "newer"), Timestamp: testNow}}
+	for host := range 20 {
+		samples = append(samples, Sample{Labels: labels.FromStrings("__name__", "m", "instance", strconv.Itoa(host)), Timestamp: testNow + 1})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- receiver.service.Append(ctx, samples, AppendOptions{}) }()
+	require.Eventually(t, func() bool {
+		return leader.droppedCount.Load()+receiver.droppedCount.Load()+cluster.nodes[2].droppedCount.Load() >= 2
+	}, waitTimeout, time.Millisecond, "both commands are proposed although neither completes")
+	cancel()
+	require.ErrorIs(t, <-result, ErrUnavailable)
 }

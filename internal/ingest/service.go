@@ -80,6 +80,7 @@ type Service struct {
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots  chan struct{}
 	seriesQuota   seriesQuota
+	continuations continuations
 	metadataCache metadataCache
 	zstdDecoders  zstdDecoders
 	telemetry     *telemetry

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
+	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -41,6 +42,8 @@ const (
 	// replyOverLimit means that nothing was proposed, because the samples at indexes
 	// are of new series over the limit that explanation names.
 	replyOverLimit
+	// replyInFlight means that the command is proposed, and its outcome is not yet known.
+	replyInFlight
 )
 
 // shareReply is what the presumed leader answers to one share.
@@ -68,6 +71,8 @@ func (r *request) processReply(share *share) (isPending bool) {
 		r.attachKeys(share)
 	case replyOverLimit:
 		r.refuseOverLimit(share)
+	case replyInFlight:
+		share.reply = shareReply{err: errNotConfirmed}
 	case replyFailed:
 		return true
 	}
@@ -117,12 +122,15 @@ func (r *request) describeSample(share *share, index int) string {
 // attachKeys adds the keys that the leader asked for. It refuses the samples of
 // invalid series, and too-late samples, which would create an empty series.
 func (r *request) attachKeys(share *share) {
+	r.keyMutex.Lock()
+	defer r.keyMutex.Unlock()
 	samples, refusals := &share.samples, &r.batch.Refusals
 	labelLimits := r.service.config.Limits.getLabelLimits()
 	if len(samples.Keys) == 0 {
 		samples.Keys = make([][]byte, len(samples.Hashes))
 	}
 	var refused []int
+	validHashes := map[serieskey.Hash]bool{}
 	for _, index := range share.reply.indexes {
 		if share.isTooLate(index) {
 			refused = append(refused, index)
@@ -130,7 +138,14 @@ func (r *request) attachKeys(share *share) {
 			continue
 		}
 		samples.Keys[index] = r.getKey(share, index)
-		if reason, err := labelLimits.ValidateKey(samples.Keys[index]); err != nil {
+		if validHashes[samples.Hashes[index]] {
+			continue
+		}
+		reason, err := labelLimits.ValidateKey(samples.Keys[index])
+		if samples.HasRepeats {
+			validHashes[samples.Hashes[index]] = err == nil
+		}
+		if err != nil {
 			refused = append(refused, index)
 			if refusals.Add(reason, 1) {
 				refusals.SetExample(reason, "%s: %v", r.describeSample(share, index), err)

@@ -88,11 +88,11 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	decodeRuns(decoder, w.timestamps, 0)
 	decodeRuns(decoder, w.references, 1)
 	w.histograms = DecodeHistograms(decoder, count)
-	w.senders = decodeSenders(decoder, w.senders, count, kind == kindPairWrite)
+	w.senders = decodeOptionalRuns(decoder, w.senders, count, kind == kindPairWrite)
 }
 
-// decodeSenders returns the column in the memory of buffer. It is empty unless isPresent.
-func decodeSenders(decoder *wire.Decoder, buffer []SenderID, count int, isPresent bool) []SenderID {
+// decodeOptionalRuns returns the column in the memory of buffer. It is empty unless isPresent.
+func decodeOptionalRuns(decoder *wire.Decoder, buffer []uint32, count int, isPresent bool) []uint32 {
 	if !isPresent {
 		return buffer[:0]
 	}

@@ -82,7 +82,10 @@ func TestSamplesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		write := drawWriteCommand(t)
 		samples := Samples{Flags: write.flags, Timestamps: write.timestamps, Values: write.values, Histograms: write.histograms, Senders: write.senders}
+		samples.HasRepeats = rapid.Bool().Draw(t, "hasRepeats")
+		seriesCount := rapid.Uint32Min(1).Draw(t, "seriesCount")
 		for _, reference := range write.references {
+			reference %= seriesCount
 			key := fmt.Append(nil, reference)
 			samples.Hashes = append(samples.Hashes, serieskey.Sum(key))
 			if len(write.keys) > 0 {

@@ -27,44 +27,61 @@ type Samples struct {
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
+	// HasRepeats is a hint that series have several samples. They must then have equal Keys.
+	HasRepeats bool
 }
 
 // Encode appends the samples, with the columns encoded as in a write command:
 //
-//	samples = flags:byte count values timestamps (low:8 high:8)* histograms hasSenders:byte [senders] keys
+//	samples = flags:byte count values timestamps hasRepeats:byte [distances] (low:8 high:8)*
+//	          histograms hasSenders:byte [senders] keys
+//
+// With distances, the hashes and keys are those of each series' first sample.
 func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Byte(byte(s.Flags))
 	encoder.Count(len(s.Values))
 	encoder.Bytes = appendValues(encoder.Bytes, s.Values)
 	encodeRuns(encoder, s.Timestamps, 0)
-	buffer := slices.Grow(encoder.Bytes, hashBytes*len(s.Hashes))
-	for _, hash := range s.Hashes {
+	var distances []uint32
+	if s.HasRepeats {
+		distances = findRepeatDistances(s.Hashes)
+	}
+	encoder.Bool(s.HasRepeats)
+	encodeRuns(encoder, distances, 0)
+	hashes := selectFirsts(s.Hashes, distances)
+	buffer := slices.Grow(encoder.Bytes, hashBytes*len(hashes))
+	for _, hash := range hashes {
 		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, hash.Lo), hash.Hi)
 	}
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encoder.Bool(len(s.Senders) > 0)
 	encodeRuns(encoder, s.Senders, 0)
-	encodeKeys(encoder, s.Keys)
+	encodeKeys(encoder, selectFirsts(s.Keys, distances))
 }
 
 // Decode reads what Encode wrote, reusing the slices of s.
 func (s *Samples) Decode(decoder *wire.Decoder) {
 	s.Flags = store.Flags(decoder.Byte())
-	count := decoder.Count()
+	count := decodeValueCount(decoder)
 	s.Values, s.Timestamps, s.Hashes = sliceutil.Resize(s.Values, count), sliceutil.Resize(s.Timestamps, count), sliceutil.Resize(s.Hashes, count)
 	decodeValues(decoder, s.Values)
 	decodeRuns(decoder, s.Timestamps, 0)
-	data := decoder.Next(hashBytes * count)
+	distances := decodeOptionalRuns(decoder, nil, count, decoder.Bool())
+	seriesCount := countFirsts(decoder, distances, count)
+	data := decoder.Next(hashBytes * seriesCount)
 	for index := range len(data) / hashBytes {
 		hash := data[index*hashBytes:][:hashBytes]
 		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
 	}
 	s.Histograms = DecodeHistograms(decoder, count)
-	s.Senders = decodeSenders(decoder, s.Senders, count, decoder.Bool())
+	s.Senders = decodeOptionalRuns(decoder, s.Senders, count, decoder.Bool())
 	s.Keys = decodeKeys(decoder)
-	if s.Keys != nil && len(s.Keys) != count {
-		decoder.Failf("%d keys for %d samples", len(s.Keys), count)
+	if s.Keys != nil && len(s.Keys) != seriesCount {
+		decoder.Failf("%d keys for %d series", len(s.Keys), seriesCount)
+	}
+	if decoder.Err() == nil {
+		s.Hashes, s.Keys = expandFirsts(s.Hashes[:seriesCount], distances), expandFirsts(s.Keys, distances)
 	}
 }
 

@@ -1,0 +1,72 @@
+package partition
+
+import (
+	"panedb/internal/serieskey"
+	"panedb/internal/wire"
+)
+
+// A backlog or an import has many samples of each series. A peer message then holds the
+// hash and the key only for the first. Each other sample has the distance to an earlier
+// one of its series, which is constant from scrape to scrape and so forms runs.
+
+// findRepeatDistances returns a distance for each sample: 0 for the first of a series.
+func findRepeatDistances(hashes []serieskey.Hash) []uint32 {
+	distances, firstIndexes := make([]uint32, len(hashes)), map[serieskey.Hash]int{}
+	distance := 0
+	for index, hash := range hashes {
+		if distance == 0 || hashes[index-distance] != hash {
+			firstIndex, isRepeat := firstIndexes[hash]
+			if !isRepeat {
+				firstIndex, firstIndexes[hash] = index, index
+			}
+			distance = index - firstIndex
+		}
+		distances[index] = uint32(distance)
+	}
+	return distances
+}
+
+// selectFirsts returns the elements of column whose distance is 0, or all without distances.
+func selectFirsts[T any](column []T, distances []uint32) (firsts []T) {
+	if len(distances) == 0 {
+		return column
+	}
+	for index := range column {
+		if distances[index] == 0 {
+			firsts = append(firsts, column[index])
+		}
+	}
+	return firsts
+}
+
+// countFirsts returns the length that selectFirsts gives sampleCount elements. It fails
+// decoder for a distance that precedes the first sample.
+func countFirsts(decoder *wire.Decoder, distances []uint32, sampleCount int) int {
+	for index, distance := range distances {
+		if int(distance) > index {
+			decoder.Failf("repeat distance %d at sample %d", distance, index)
+		}
+		if distance != 0 {
+			sampleCount--
+		}
+	}
+	return sampleCount
+}
+
+// expandFirsts is the inverse of selectFirsts. It reuses the memory of firsts.
+func expandFirsts[T any](firsts []T, distances []uint32) []T {
+	if len(distances) == 0 || len(firsts) == 0 {
+		return firsts
+	}
+	column := append(firsts, make([]T, len(distances)-len(firsts))...)
+	unplaced := column[len(column)-len(firsts):]
+	copy(unplaced, firsts)
+	for index, distance := range distances {
+		if distance == 0 {
+			column[index], unplaced = unplaced[0], unplaced[1:]
+		} else {
+			column[index] = column[index-int(distance)]
+		}
+	}
+	return column
+}
