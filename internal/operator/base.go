@@ -129,12 +129,3 @@ func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel str
 	}
 	return newBaseSet(selectors)
 }
-
-func matchSeries(reader *store.Reader, id store.SeriesID, matchers []*labels.Matcher) bool {
-	for _, matcher := range matchers {
-		if !matcher.Matches(reader.LabelValue(id, matcher.Name)) {
-			return false
-		}
-	}
-	return true
-}

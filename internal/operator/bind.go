@@ -5,6 +5,7 @@ import (
 
 	"panedb/internal/operator/vector"
 	"panedb/internal/store"
+	"panedb/internal/work"
 )
 
 // binding is the rows of one shape in one shard. It is immutable and holds no labels.
@@ -152,6 +153,7 @@ func (b *binder) getBinding(shapeIndex int) *binding {
 
 func (b *binder) bindShape(shapeIndex int) *binding {
 	s := &b.program.shapes[shapeIndex]
+	b.work[work.OperatorCalls] += shapeWeight
 	var bound *binding
 	switch s.kind {
 	case selectShape:

@@ -38,8 +38,12 @@ type call struct {
 	// widestSelectors lets a request share the scan of one whose series include its own.
 	widestSelectors map[familyKey][]baseSet
 	// changes is parallel to partitions, if any request has correction steps.
-	changes      []lateChanges
-	knownChanges sync.Map // from lateChangeKey to lateChanges
+	changes      []*lateChanges
+	knownChanges sync.Map // from lateChangeKey to *lateChanges
+	// roundingError is the work that roundWork has left for its next result.
+	roundingError workCounter
+	// sharedWork is divided equally among the requests.
+	sharedWork sharedCounter
 }
 
 type familyMode uint8
@@ -70,6 +74,8 @@ type family struct {
 	state    *familyState // nil unless mode is recurringMode and the cache has room
 	// seriesCount is the number of selected series in all partitions.
 	seriesCount int
+	// sharedWork, that of selections, is divided equally among the jobs.
+	sharedWork sharedCounter
 	// isStale says that the jobs of a correction report their steps instead of running.
 	isStale bool
 }
@@ -132,6 +138,15 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 		j.report()
 		if !j.isCorrection {
 			c.seriesSteps.Add(float64(j.seriesCount * j.steps.Count))
+		}
+	}
+	for i := range results {
+		var share workCounter
+		share.addScaled(&c.sharedWork.work, 1/float64(len(results)))
+		if requests[i].CorrectionSteps.Count > 0 {
+			results[i].CorrectionWork.Add(c.roundWork(share))
+		} else {
+			results[i].Work.Add(c.roundWork(share))
 		}
 	}
 	return nil

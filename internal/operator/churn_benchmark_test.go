@@ -71,6 +71,7 @@ func BenchmarkChurn(b *testing.B) {
 	for index, query := range queries {
 		_, cacheBytes := evaluators[index].SweepCache(0)
 		b.ReportMetric(float64(totals[index].cpu)/steadyPaneCount/podCount, query[0]+"-ns/pod")
+		b.ReportMetric(float64(totals[index].work.GetCost())/float64(totals[index].cpu), query[0]+"-cost/CPU")
 		b.ReportMetric(float64(cacheBytes+evaluators[index].GetLookaheadBytes())/podCount, query[0]+"-B/pod")
 	}
 }

@@ -17,11 +17,11 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 	}
 	samples := emptyRange
 	for i, changes := range c.changes {
-		if len(changes) == 0 || !request.readsPartition(c.partitions[i].ID) {
+		if !request.readsPartition(c.partitions[i].ID) {
 			continue
 		}
 		for _, leaf := range x.leaves {
-			if list := changes[leaf.shape.name]; list != nil {
+			if list := changes.findMetric(leaf.shape.name); list != nil {
 				samples = samples.unite(list.samples)
 			}
 		}
@@ -70,6 +70,7 @@ func (f *family) planKeyedCorrections(partition *Partition, changes []store.Late
 	selected := f.program.bases.selectSeries(reader, f.ages.getSampleRange(steps), key.narrowSelection(reader, changedIDs)...)
 	candidates := &shard{ids: reader.GroupByProducer(selected.Expand())}
 	candidates.keys = key.hashSeries(reader, candidates.ids)
+	f.sharedWork.addSelection(len(f.program.bases.bases), len(changedIDs)+len(candidates.ids), key.getWeight())
 	classes := make([]shard, bits.Len(uint(steps.Count))+1)
 	for position, hash := range candidates.keys {
 		if samples, found := changedRanges[hash]; found {
@@ -126,7 +127,8 @@ func (c *call) dropExpensiveCorrections(plans []partitionPlan) []partitionPlan {
 		seriesCount := 0
 		for _, partition := range c.partitions {
 			if f.readsPartition(partition.ID) {
-				seriesCount += len(f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps)))
+				seriesCount += f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps)).Count()
+				f.sharedWork.addSelection(len(f.program.bases.bases), 0, 0)
 			}
 		}
 		f.isStale = cost > f.predictCost(f.allSteps, seriesCount, unboundedRange)

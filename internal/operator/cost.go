@@ -2,6 +2,7 @@ package operator
 
 import (
 	"math"
+	"sync"
 
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
@@ -18,9 +19,21 @@ const (
 	labelTableWeight     = 0.1  // decoding its label numbers
 	labelColumnWeight    = 0.03 // matching or hashing one label, by its number
 	storedLabelsWeight   = 0.2  // collecting and hashing a few labels from their columns
+	labelValueWeight     = 1    // reading one distinct value of a label
+	lateChangeWeight     = 0.4  // listing a late change, or finding its metric
+	cachedRunWeight      = 0.2  // checking a run of consecutive IDs of a cached selection
 	newGroupWeight       = 1    // copying the labels of a group to a dictionary
 	singleLabelSetWeight = 4    // reading all labels of one series by itself
 	labelSetWeight       = 0.7  // reading, transforming and hashing all its labels
+)
+
+// The weights of fixed costs, in work.OperatorCalls. One job in one shard is 1.
+const (
+	shapeWeight = 0.3
+	unitWeight  = 10
+	// storeCallWeight is for the first cache misses of a scan, or of reading labels.
+	storeCallWeight = 20
+	jobWeight       = 20
 )
 
 // The weights of points, in work.SeriesSteps.
@@ -71,9 +84,46 @@ func (c *workCounter) addScaled(other *workCounter, factor float64) {
 
 func (c *workCounter) toCounts() (counts work.Counts) {
 	for kind, count := range c {
-		counts[kind] = int64(math.Round(count))
+		counts[kind] = int64(count + 0.5)
 	}
 	return counts
+}
+
+// roundWork carries its rounding error to the next call, so that small shares add up to their total.
+func (c *call) roundWork(counter workCounter) work.Counts {
+	c.roundingError.addScaled(&counter, 1)
+	counts := c.roundingError.toCounts()
+	for kind, count := range counts {
+		c.roundingError[kind] -= float64(count)
+	}
+	return counts
+}
+
+// sharedCounter is a workCounter for concurrent units.
+type sharedCounter struct {
+	mutex sync.Mutex
+	work  workCounter
+}
+
+func (c *sharedCounter) add(other *workCounter) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.work.addScaled(other, 1)
+}
+
+func (c *sharedCounter) addSelection(searchCount, seriesCount int, weight float64) {
+	c.add(&workCounter{work.IndexSearches: float64(searchCount), work.SeriesBound: float64(seriesCount) * weight})
+}
+
+// getWeight returns the weight of assigning a series to a shard by k, which may be nil.
+func (k *shardKey) getWeight() float64 {
+	switch {
+	case k == nil:
+		return selectionWeight
+	case k.isListed:
+		return selectionWeight + float64(len(k.names))*(labelTableWeight+labelColumnWeight)
+	}
+	return 2 * labelSetWeight
 }
 
 func (c *workCounter) addLabelWork(rowCount int, weight float64) {
@@ -85,6 +135,9 @@ func (c *workCounter) addPoints(pointCount int, weight float64) {
 }
 
 func (c *workCounter) addScan(size window.ScanSize) {
+	if size.SeriesCount > 0 {
+		c[work.OperatorCalls] += storeCallWeight
+	}
 	c[work.SeriesScanned] += float64(size.SeriesCount)
 	c[work.BatchesScanned] += float64(size.BatchCount)
 	c[work.SamplesDecoded] += float64(size.SampleCount + 2*size.TimestampCount)

@@ -60,7 +60,7 @@ func TestBusyQueueRefusesQueriesButNotReservedCalls(t *testing.T) {
 }
 
 func TestCorrectionOfMostSeriesReportsStaleSteps(t *testing.T) {
-	const hostCount = 8000
+	const hostCount = 16_000
 	f := newFixture(t, 1, operator.Config{})
 	f.appendHosts(start, 0, hostCount)
 	f.Publish(start + 8*pane)
@@ -74,7 +74,7 @@ func TestCorrectionOfMostSeriesReportsStaleSteps(t *testing.T) {
 		f.Publish(previous.Watermark)
 		return f.evaluateAt([]operator.Request{request}, f.Epoch(), previous)[0]
 	}
-	few := correct(start+pane, hostCount/10)
+	few := correct(start+pane, hostCount/5)
 	require.Zero(t, few.StaleSteps.Count)
 	require.NotZero(t, few.Corrections)
 	most := correct(start+3*pane, hostCount)

@@ -15,6 +15,7 @@ import (
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // smallTableBytes is the size up to which each worker has a table of its own.
@@ -204,13 +205,15 @@ func (j *job) mergeTables() {
 // report fills the job's part of its Result.
 func (j *job) report() {
 	r := j.result
+	j.work.addScaled(&j.family.sharedWork.work, 1/float64(len(j.family.jobs)))
+	j.work[work.OperatorCalls] += jobWeight
 	if err := j.err.Load(); err != nil && r.Err == nil {
 		r.Err = *err
 	}
 	if j.isCorrection {
-		r.CorrectionWork.Add(j.work.toCounts())
+		r.CorrectionWork.Add(j.call.roundWork(j.work))
 	} else {
-		r.Work, r.SeriesCount = j.work.toCounts(), j.seriesCount
+		r.Work, r.SeriesCount = j.call.roundWork(j.work), j.seriesCount
 	}
 	switch {
 	case r.Err != nil:

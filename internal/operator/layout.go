@@ -72,11 +72,11 @@ func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples t
 	return isChanged
 }
 
-// updateShards makes the shards hold every series of bases in the time range.
-func (l *layout) updateShards(reader *store.Reader, bases baseSet, s sharder, samples timeRange) {
+// updateShards makes the shards hold every series of bases in the time range. It returns the number of new series.
+func (l *layout) updateShards(reader *store.Reader, bases baseSet, s sharder, samples timeRange) int {
 	l.newestEpochNumber = max(l.newestEpochNumber, reader.Epoch().Number)
 	if !l.updateSelections(reader, bases, samples) {
-		return
+		return 0
 	}
 	lists := make([]runs.List, len(l.selections))
 	for i, selection := range l.selections {
@@ -88,7 +88,7 @@ func (l *layout) updateShards(reader *store.Reader, bases baseSet, s sharder, sa
 	// An older epoch lacks the newest series, which have not ended.
 	isReviewDue := reader.Epoch().Number == l.newestEpochNumber && l.members.Count()-selected.Count()-l.reviewedEndedCount > l.members.Count()/reviewDivisor
 	if len(added) == 0 && !isReviewDue {
-		return
+		return 0
 	}
 	edit := layoutEdit{sharder: s, shards: slices.Clone(l.shards)}
 	if isReviewDue {
@@ -105,6 +105,7 @@ func (l *layout) updateShards(reader *store.Reader, bases baseSet, s sharder, sa
 		}
 	}
 	l.shards = edit.shards
+	return added.Count()
 }
 
 // measureBytes returns the size without bindings and lookaheads.

@@ -314,17 +314,14 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
 		return
 	}
-	byName, err := l.call.getLateChanges(l.partition, l.reader, cached.checkedEpoch)
+	late, err := l.call.getLateChanges(l.partition, l.reader, cached.checkedEpoch)
 	if err != nil || cached.generation != l.reader.HistoryGeneration() {
 		for row := range cached.ids {
 			cached.Invalidate(row, math.MinInt64)
 		}
 		return
 	}
-	if byName == nil {
-		return
-	}
-	changes := byName[""].changes
+	changes := late.all
 	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
 	var unchangedFrom, unchangedTo store.SeriesID
 	for row, id := range cached.ids {

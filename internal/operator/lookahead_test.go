@@ -182,7 +182,7 @@ func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
 				request.Recurring = false
 				requireEqualResults(t, request.Summary, f.evaluate(request), result)
 				if index > 20 {
-					require.Zero(t, result.Work[work.SeriesScanned]+result.Work[work.SeriesBound], "%s in pane %d", local, index)
+					require.Zero(t, result.Work[work.SeriesScanned], "%s in pane %d", local, index)
 				}
 			}
 		}

@@ -42,6 +42,7 @@ func (c *call) selectSeries() ([]partitionPlan, error) {
 			plan.units = c.planCachedShards(f, partition)
 		default:
 			plan.ids = f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps))
+			f.sharedWork.addSelection(len(f.program.bases.bases), plan.ids.Count(), selectionWeight)
 		}
 	})
 }
@@ -54,8 +55,10 @@ func (c *call) planCachedShards(f *family, partition *Partition) []unit {
 	if cached.selections != nil {
 		oldBytes = cached.measureBytes()
 	}
-	cached.updateShards(partition.Reader, f.program.bases, f.newSharder(1), f.ages.getSampleRange(f.allSteps))
+	addedCount := cached.updateShards(partition.Reader, f.program.bases, f.newSharder(1), f.ages.getSampleRange(f.allSteps))
 	c.cache.checkReader(partition.Reader)
+	f.sharedWork.addSelection(len(f.program.bases.bases), len(cached.members), cachedRunWeight)
+	f.sharedWork.addSelection(0, addedCount, f.jobs[0].shardKey.getWeight())
 	c.cache.account.Add(cached.measureBytes() - oldBytes)
 	return f.newUnits(partition, cached.shards, cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)))
 }

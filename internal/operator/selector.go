@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/work"
 )
 
 // labelColumn is one label of all series of a shard. Every selector and grouping
@@ -23,6 +24,7 @@ func (b *binder) loadLabelTable() {
 	if len(b.labelColumns) == 0 && len(b.labelEnds) == 0 {
 		b.labelTable.Load(b.reader, b.ids)
 		b.work.addLabelWork(len(b.ids), labelTableWeight)
+		b.work[work.OperatorCalls] += storeCallWeight
 	}
 }
 
@@ -60,6 +62,7 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 	c.name, c.hashes = name, c.hashes[:0]
 	b.work.addLabelWork(len(b.ids), labelColumnWeight)
 	b.labelTable.ReadColumn(&c.LabelColumn, name)
+	b.work.addLabelWork(len(c.Values), labelValueWeight)
 	return c
 }
 

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/work"
 )
 
 const (
@@ -63,7 +64,6 @@ func (c *call) runUnit(u *unit) {
 	} else {
 		w.privateBindings = sliceutil.Resize(w.privateBindings, u.family.program.slotCount)
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, w.privateBindings)
-		w.binder.work.addLabelWork(len(u.shard.ids), selectionWeight)
 		w.evaluateShard(c, u)
 		clear(w.privateBindings)
 	}
@@ -93,7 +93,9 @@ func (w *worker) listActiveJobs(u *unit) (total float64) {
 // evaluateShard charges each job its own work, and its share of the selectors and scans.
 func (w *worker) evaluateShard(c *call, u *unit) {
 	totalWeight := w.listActiveJobs(u)
+	w.binder.work[work.OperatorCalls] += unitWeight
 	if len(w.jobs) == 0 {
+		u.family.sharedWork.add(w.binder.work)
 		return
 	}
 	passStepCount := max(maxPassPointCount/len(u.shard.ids), 1)
@@ -125,6 +127,7 @@ func (w *worker) evaluateJobs(u *unit, steps matrix.Steps) {
 	for i := range w.jobs {
 		j := &w.jobs[i]
 		w.binder.work = &j.work
+		j.work[work.OperatorCalls]++
 		if err := w.evaluateJob(j.job, u, steps); err != nil && j.isCorrection && !errors.Is(err, ErrMemoryLimit) {
 			suspects = append(suspects, j.job)
 		} else if err != nil {

@@ -11,8 +11,12 @@ type Kind uint8
 
 // The kinds of work.
 const (
+	// IndexSearches counts selectors applied to the index of one partition.
+	IndexSearches Kind = iota
+	// OperatorCalls counts the fixed part of running an operator on a set of series, weighted by operator.
+	OperatorCalls
 	// SeriesBound counts series whose labels were matched, grouped or joined.
-	SeriesBound Kind = iota
+	SeriesBound
 	// SeriesScanned counts series whose samples were located.
 	SeriesScanned
 	// BatchesScanned counts the sets of scanned series that share their timestamps.
@@ -39,6 +43,8 @@ var kinds = [kindCount]struct {
 	name        string
 	nanoseconds float64
 }{
+	IndexSearches:     {"indexSearches", 50_000},
+	OperatorCalls:     {"operatorCalls", 500},
 	SeriesBound:       {"seriesBound", 200},
 	SeriesScanned:     {"seriesScanned", 40},
 	BatchesScanned:    {"batchesScanned", 400},
