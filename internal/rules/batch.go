@@ -59,20 +59,6 @@ func (s *taskSet) addRule(state *alertRule, key sharingKey, filter *labels.Match
 	}
 }
 
-// addDeferredSteps reports whether lag allows the rule any deferred steps.
-func (s *taskSet) addDeferredSteps(state *alertRule, lag *lagReport) bool {
-	steps, filter := state.listDeferredSteps(lag)
-	if steps.Count == 0 || filter != nil && rewrite.Filter(state.rule.tree, filter) == nil {
-		return false
-	}
-	key := sharingKey{expression: state.rule.sharingKey, steps: steps}
-	if filter != nil {
-		key.filter = filter.Value
-	}
-	s.addRule(state, key, filter)
-	return true
-}
-
 // splitByThreshold returns a task for each distinct expression, so that they fail alone.
 func (t *sharedTask) splitByThreshold() []*sharedTask {
 	var split taskSet

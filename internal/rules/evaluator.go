@@ -46,7 +46,7 @@ func (s *Service) runAlertEvaluator(ctx context.Context) {
 
 func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Published) {
 	e.start = e.getClock()
-	e.progress.observeWatermark(published.Watermark, e.start)
+	isNewPane := e.progress.observeWatermark(published.Watermark, e.start)
 	if published.Number > e.published.Number {
 		e.published = published
 	}
@@ -75,7 +75,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 		hasEvaluated = hasEvaluated || hasSteps
 		states = slices.DeleteFunc(states, func(state *alertRule) bool { return hasSteps && isTransient(state.health.err) })
 	}
-	if hasEvaluated {
+	if hasEvaluated && isNewPane {
 		e.metrics.evaluationDelay.Observe(e.getClock().Sub(e.start).Seconds())
 	}
 }
@@ -90,17 +90,17 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	}
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
 	stepLimit := max(1, min(maxBatchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
-	var deferred, due taskSet
+	deferred, due := newDeferredTasks(&e.gate), taskSet{}
 	allowed := map[*alertRule]matrix.Steps{}
 	for _, state := range states {
 		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
 			allowed[state] = steps
-			if !deferred.addDeferredSteps(state, e.gate.lag) {
+			if !deferred.addSteps(state) {
 				state.lag = e.gate.lag
 			}
 		}
 	}
-	e.runTaskSet(ctx, deferred, admitted)
+	e.runTaskSet(ctx, deferred.taskSet, admitted)
 	for _, state := range states {
 		if steps, isAllowed := allowed[state]; isAllowed && state.lag == e.gate.lag {
 			due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)

@@ -113,6 +113,26 @@ func (s *producerSet) contains(hash uint64) bool {
 	return found
 }
 
+// isOlderThan reports whether a producer that was first seen at a time can be missing from the set.
+func (s *producerSet) isOlderThan(firstSeen int64) bool {
+	return firstSeen >= s.listedAt-topology.PaneWidth
+}
+
+// mayReadInstance is false only if no selector of a rule is known to read a producer of an instance.
+func (g *gate) mayReadInstance(reader *rule, instance string, firstSeen int64) bool {
+	prefix := producerKey{instance: instance}.getHash() >> jobHashBits
+	for source := range reader.sources {
+		set := g.sets[source]
+		if set == nil || set.isOlderThan(firstSeen) {
+			return true
+		}
+		if index, _ := slices.BinarySearch(set.hashes, prefix<<jobHashBits); index < len(set.hashes) && set.hashes[index]>>jobHashBits == prefix {
+			return true
+		}
+	}
+	return false
+}
+
 // isConclusive reports whether the producers that are newer than set cannot change its limit.
 func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 	behindCount, newCount := 0, 0
@@ -120,7 +140,7 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		switch {
 		case set.contains(producer.hash):
 			behindCount++
-		case producer.FirstSeen < set.listedAt-topology.PaneWidth,
+		case !set.isOlderThan(producer.FirstSeen),
 			!canSelectLabel(matchers, model.JobLabel, producer.Job), !canSelectLabel(matchers, model.InstanceLabel, producer.Instance):
 		case producer.IsRecovering || producer.CompleteThrough < g.faultEnd.Load():
 			return set.listedAt == g.lag.epoch.Watermark

@@ -192,7 +192,7 @@ func TestFailedRecordingRuleChangesNoAlert(t *testing.T) {
 		if step >= 10 {
 			f.write("weight", "b", startTime+step*pane, 1)
 		}
-		if step < 30 || step%8 == 0 {
+		if step < 13 || step%16 == 0 {
 			node.advance(startTime + step*pane)
 		}
 		if sent := node.dispatchChanges(); step > 0 {

@@ -89,13 +89,15 @@ type progress struct {
 	advancedAt time.Time
 }
 
-func (p *progress) observeWatermark(watermark int64, now time.Time) {
+func (p *progress) observeWatermark(watermark int64, now time.Time) (hasAdvanced bool) {
 	p.hasEpoch.Store(true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if watermark > p.watermark || watermark == 0 {
+	hasAdvanced = watermark > p.watermark
+	if hasAdvanced || watermark == 0 {
 		p.watermark, p.advancedAt = watermark, now
 	}
+	return hasAdvanced
 }
 
 // describeStall returns "" while the evaluator sees the watermark move.

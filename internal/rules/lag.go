@@ -9,13 +9,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
-	"panedb/internal/matrix"
-	"panedb/internal/rules/rewrite"
 	"panedb/internal/topology"
 )
 
-// maxFilteredInstances is the number of instances up to which deferred steps read only their rows.
-const maxFilteredInstances = 500
+const (
+	// maxFilteredInstances is the number of instances up to which deferred steps read only their rows.
+	maxFilteredInstances = 2000
+	jobHashBits          = 20
+)
 
 // producerKey is the labels of a producer. In a row of a result, either may be empty.
 type producerKey struct{ job, instance string }
@@ -24,7 +25,10 @@ func getProducerKey(set labels.Labels) producerKey {
 	return producerKey{set.Get(model.JobLabel), set.Get(model.InstanceLabel)}
 }
 
-func (k producerKey) getHash() uint64 { return xxh3.HashStringSeed(k.instance, xxh3.HashString(k.job)) }
+// getHash orders the producers of one instance together.
+func (k producerKey) getHash() uint64 {
+	return xxh3.HashString(k.instance)<<jobHashBits | xxh3.HashString(k.job)>>(64-jobHashBits)
+}
 
 // producerLimits bounds the steps that apply to the alerts with one producer's labels.
 // Later steps are deferred for those alerts alone.
@@ -34,7 +38,10 @@ type producerLimits struct {
 	// A present row counts through decidedThrough, which follows the watermark while the
 	// producer is silent, and never decreases.
 	decidedThrough int64
+	firstSeen      int64
 }
+
+var noLimits = producerLimits{completeThrough: math.MaxInt64, decidedThrough: math.MaxInt64}
 
 // lagReport is the producers that are behind at one epoch. It is immutable.
 type lagReport struct {
@@ -68,6 +75,7 @@ func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagRe
 			if previous != nil {
 				limits.decidedThrough = max(limits.decidedThrough, min(previous.getLimits(key).decidedThrough, previous.epoch.Watermark))
 			}
+			limits.firstSeen = max(limits.firstSeen, producer.FirstSeen)
 			report.limits[key] = limits
 		}
 	}
@@ -79,54 +87,12 @@ func (r *lagReport) getLimits(key producerKey) producerLimits {
 	if limits, found := r.limits[key]; found {
 		return limits
 	}
-	return producerLimits{math.MaxInt64, math.MaxInt64}
+	return noLimits
 }
 
 func (r *lagReport) getRowLimits(row labelSet) producerLimits {
 	if len(r.limits) == 0 {
-		return producerLimits{math.MaxInt64, math.MaxInt64}
+		return noLimits
 	}
 	return r.getLimits(getProducerKey(row.Value()))
-}
-
-// deferral is steps that can now be applied to the alerts of some instances.
-type deferral struct {
-	after, through int64
-	instances      []string
-}
-
-func (d *deferral) addSteps(instance string, after, through, interval int64) {
-	if listSteps(after, through, interval).Count == 0 {
-		return
-	}
-	if len(d.instances) == 0 {
-		d.after = after
-	}
-	d.after, d.through = min(d.after, after), max(d.through, through)
-	if len(d.instances) <= maxFilteredInstances && !slices.Contains(d.instances, instance) {
-		d.instances = append(d.instances, instance)
-	}
-}
-
-// listDeferredSteps returns the past steps that lag allows and the rule's last report did
-// not, and a matcher for the rows that they concern, which is nil for all rows.
-func (r *alertRule) listDeferredSteps(lag *lagReport) (matrix.Steps, *labels.Matcher) {
-	if r.lag == nil || r.lag == lag || len(r.lag.limits) == 0 || !r.rule.hasProducerLabels {
-		return matrix.Steps{}, nil
-	}
-	var due deferral
-	for key, limits := range r.lag.limits {
-		due.addSteps(key.instance, limits.decidedThrough, min(lag.getLimits(key).decidedThrough, r.appliedAt), r.rule.interval)
-	}
-	for _, current := range r.active {
-		if current.appliedAt < r.appliedAt {
-			key := getProducerKey(current.source.Value())
-			due.addSteps(key.instance, current.appliedAt, min(lag.getLimits(key).completeThrough, r.appliedAt), r.rule.interval)
-		}
-	}
-	steps := listSteps(max(due.after, r.startedAt), due.through, r.rule.interval)
-	if steps.Count == 0 || len(due.instances) > maxFilteredInstances {
-		return steps, nil
-	}
-	return steps, rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, due.instances)
 }

@@ -23,10 +23,18 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		service.visitHealth(func(*rule, health) { count++ })
 		return count
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "panedb_rules_waiting", Help: "Alert rules of this node whose next step waits for samples or for another rule."}, func() (count float64) {
+		service.visitHealth(func(_ *rule, current health) {
+			if current.waitCause != "" {
+				count++
+			}
+		})
+		return count
+	})
 	m := &metrics{
 		evaluationDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "panedb_rule_evaluation_delay_seconds",
-			Help:    "Time from the publication of a new watermark until all alert rules of this node are evaluated.",
+			Help:    "Time from the publication of a new watermark until all alert rules of this node are evaluated or waiting.",
 			Buckets: []float64{0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30},
 		}),
 		evaluations:        newCounter("panedb_rule_evaluations_total", "Evaluations of one rule, over one or more steps."),

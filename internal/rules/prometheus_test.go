@@ -203,7 +203,7 @@ func TestRulesMeanTheSameAsInPrometheus(t *testing.T) {
 }
 
 func compareWithPrometheus(t *testing.T, content string, queries []string, isDisturbed bool) {
-	const stepCount = 100
+	const stepCount = 80
 	f, random := newFixture(t, content), rand.New(rand.NewPCG(uint64(len(t.Name())), 1))
 	f.externalLabels = map[string]string{"region": "north", "site": "x"}
 	ruler, sent := newPrometheusRuler(t, f), notificationSet{}

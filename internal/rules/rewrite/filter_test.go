@@ -72,3 +72,20 @@ func TestFilterSelectsTheMatchingRows(t *testing.T) {
 	}
 	require.Greater(t, partialCount, 100)
 }
+
+func TestCanFail(t *testing.T) {
+	for text, expected := range map[string]bool{
+		`sum by (a) (x) / sum by (a) (y)`:                              false,
+		`sum by (a) (x or y)`:                                          false,
+		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (1, y)`: false,
+		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (2, y)`: true,
+		`sum by (a, b) (x) * on (a) group_left (b) topk by (a) (1, y)`: true,
+		`sum by (a, b) (x) * on (a) max by (a) (y)`:                    true,
+		`sum(x * on (a) group_left () y)`:                              true,
+		`sum(rate({job="a"}[5m]))`:                                     true,
+		`sum by (added) (x)`:                                           true,
+	} {
+		recorded := Rule{Tree: parseExpression(t, text), Labels: labels.FromStrings("added", "1")}
+		require.Equal(t, expected, recorded.CanFail(), text)
+	}
+}
