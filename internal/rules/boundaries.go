@@ -22,8 +22,9 @@ const (
 	// barriers reach partitions at different moments, so an earlier epoch can hold
 	// this sample without them.
 	boundaryMetric = "panedb_rule_stored"
-	// irregularMetric has a sample at each time at which a recorded name is not just its
-	// expression: a rule has failed, or a client has written a series of that name.
+	// failedMetric has a sample at each failed step of the recording rule whose points key is its ruleLabel.
+	failedMetric = "panedb_rule_failed"
+	// irregularMetric has a sample at the start of a recorded name, and at samples that a client has written under that name.
 	irregularMetric = "panedb_rule_irregular"
 	// maxMarkerEpochs is the number of epochs for which markers are used while the watermark stands still.
 	maxMarkerEpochs = 8
@@ -40,6 +41,7 @@ type recordingMarkers struct {
 	epoch          topology.Epoch
 	boundaries     map[string]summary.Series
 	irregularTimes map[string]int64
+	failedSteps    map[string][]int64
 }
 
 // getStoredTime returns the time through which an epoch holds the points of a name, or 0.
@@ -56,6 +58,14 @@ func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 
 // getIrregularTime returns the time through which a selector of a name may differ from its expression.
 func (m *recordingMarkers) getIrregularTime(name string) int64 {
 	return m.irregularTimes[name] + topology.LookbackDelta
+}
+
+// getLastTime returns 0 for no times.
+func getLastTime(times []int64) int64 {
+	if len(times) == 0 {
+		return 0
+	}
+	return times[len(times)-1]
 }
 
 // getMarkers reads the markers once per pane.
@@ -77,17 +87,20 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 }
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, irregularMetric})
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, irregularMetric, failedMetric})
 	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
 	if err != nil {
 		return nil, err
 	}
-	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}}
+	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}, map[string][]int64{}}
 	for _, series := range stored {
-		if name := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) == boundaryMetric {
-			markers.boundaries[name] = series
-		} else if len(series.Timestamps) > 0 {
-			markers.irregularTimes[name] = series.Timestamps[len(series.Timestamps)-1]
+		switch key := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) {
+		case boundaryMetric:
+			markers.boundaries[key] = series
+		case failedMetric:
+			markers.failedSteps[key] = series.Timestamps
+		default:
+			markers.irregularTimes[key] = getLastTime(series.Timestamps)
 		}
 	}
 	s.markers.Store(markers)

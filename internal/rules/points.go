@@ -28,6 +28,8 @@ type pointRequest struct {
 	// text is the rule's text, or a restriction of it to some series.
 	text           string
 	after, through int64
+	// failedSteps holds the sorted times at which the rule has failed, though its restriction may not.
+	failedSteps []int64
 
 	rulePoints
 	// err is set if the points could not be determined.
@@ -59,24 +61,29 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 	var extended []*task
 	for i, evaluated := range tasks {
 		// If that step has failed, the last successful one within the lookback decides.
-		if request := batched[i]; len(evaluated.parts) > 0 && isRuleFailure(evaluated.parts[0].Err) {
+		if request := batched[i]; len(evaluated.parts) > 0 && (isRuleFailure(evaluated.parts[0].Err) || slices.Contains(request.failedSteps, evaluated.steps.Start)) {
 			evaluated.steps = request.rule.listEvaluatedSteps(request.after-max(topology.LookbackDelta, request.rule.interval), request.through)
 			extended = append(extended, evaluated)
 		}
 	}
 	runTasks(ctx, s.engine, published, extended...)
 	for i, request := range batched {
-		request.rulePoints, request.err = convertTask(request.rule, tasks[i], request.after, request.through)
+		request.rulePoints, request.err = request.convertTask(tasks[i])
 	}
 }
 
-// convertTask returns the rule's samples in (after, through], given the results of its steps.
-func convertTask(definition *rule, evaluated *task, after, through int64) (points rulePoints, err error) {
-	steps := evaluated.steps
+// convertTask returns the requested samples, given the results of the rule's steps.
+func (r *pointRequest) convertTask(evaluated *task) (points rulePoints, err error) {
+	definition, steps := r.rule, evaluated.steps
 	if steps.Count == 0 {
 		return points, nil
 	}
 	points.failures = map[int64]error{}
+	for _, time := range r.failedSteps {
+		if time >= steps.Start && time <= steps.End() {
+			points.failures[time] = errRuleResult
+		}
+	}
 	var results []*matrix.Matrix
 	for _, evaluatedPart := range evaluated.parts {
 		switch {
@@ -88,13 +95,13 @@ func convertTask(definition *rule, evaluated *task, after, through int64) (point
 			return points, evaluatedPart.Err
 		}
 	}
-	if definition.Until != 0 && steps.Time(steps.Count) <= through { // An ended rule has one more step, with no points.
+	if definition.Until != 0 && steps.Time(steps.Count) <= r.through { // An ended rule has one more step, with no points.
 		steps.Count++
 		results = append(results, matrix.New(steps.Slice(steps.Count-1, steps.Count), nil))
 	}
 	recorded := relabelRows(definition, matrix.Concatenate(steps, results), points.failures)
 	checkLimit(definition.Limit, recorded, points.failures)
-	points.series = convertRows(recorded, after, points.failures)
+	points.series = convertRows(recorded, r.after, points.failures)
 	return points, nil
 }
 

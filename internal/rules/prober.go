@@ -17,7 +17,7 @@ const (
 	// recording rule are evaluated for its health. Its points are stored much later.
 	probeInterval = 30_000
 	// maxProbeSteps bounds the steps of one probe. Storing finds the failures of the others.
-	maxProbeSteps = 8
+	maxProbeSteps = 40
 )
 
 // probe checks the newest steps of one recorded name.
@@ -33,7 +33,7 @@ func (s *Service) runProber(ctx context.Context) {
 	s.visitEpochs(ctx, func(published topology.Published) { s.probeRecordings(ctx, published) })
 }
 
-// probeRecordings updates the health of this node's recording rules, and marks the names that are irregular.
+// probeRecordings updates the health of this node's recording rules, and writes their markers.
 func (s *Service) probeRecordings(ctx context.Context, published topology.Published) {
 	start := s.getClock()
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
@@ -55,9 +55,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	runTasks(withScope(ctx, scope{ignoresRules: true}), s.engine, published, written...)
 	var markers []ingest.Sample
 	for _, finished := range probes {
-		if irregularAt := finished.getIrregularTime(); irregularAt != 0 {
-			markers = append(markers, newMarker(irregularMetric, finished.name, irregularAt, 1))
-		}
+		markers = finished.appendMarkers(markers)
 		finished.mutex.Lock()
 		seriesCount := 0
 		for member, count := range finished.counts {
@@ -88,13 +86,14 @@ func newProbe(owned assignedRecording, published topology.Published, markers *re
 	created, isFirst := probe{assignedRecording: owned, counts: map[*rule]*task{}}, !owned.hasHealth()
 	for _, member := range owned.rules {
 		last := roundDown(published.Watermark, member.interval)
-		steps := listSteps(max(owned.probedThrough, last-maxProbeSteps*member.interval), last, member.interval)
+		steps := listSteps(max(owned.probedThrough, member.Since, published.Watermark-topology.MaxLateness, last-maxProbeSteps*member.interval), last, member.interval)
+		cannotFail := member.Limit == 0 && !member.recorded.CanFail()
 		switch {
 		case member.Until != 0 || steps.Count == 0 && !isFirst:
 			continue
-		case isFirst:
+		case isFirst && (cannotFail || steps.Count == 0):
 			steps = listSteps(last-1, last, member.interval)
-		case member.Limit == 0 && !member.recorded.CanFail() && owned.getHealth(member).err == nil:
+		case cannotFail && owned.getHealth(member).err == nil:
 			steps.Count = 0
 		}
 		created.counts[member] = new(member.newTask(member.recorded.FormatCount(), steps))
@@ -122,15 +121,17 @@ func getLastError(member *rule, count *task) (err error) {
 	return err
 }
 
-// getIrregularTime returns the time of the last failed step or client's sample, or 0.
-func (p probe) getIrregularTime() (last int64) {
-	for _, count := range p.counts {
+// appendMarkers marks the steps that have failed, and the last sample of a client.
+func (p probe) appendMarkers(markers []ingest.Sample) []ingest.Sample {
+	for member, count := range p.counts {
 		for _, evaluated := range count.parts {
 			if isRuleFailure(evaluated.Err) {
-				last = max(last, evaluated.steps.Start)
+				markers = append(markers, newMarker(failedMetric, member.pointsKey, evaluated.steps.Start, 1))
 			}
 		}
 	}
-	p.written.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, seconds float64) { last = max(last, int64(seconds*1000)) })
-	return last
+	p.written.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, seconds float64) {
+		markers = append(markers, newMarker(irregularMetric, p.name, int64(math.Round(seconds*1000)), 1))
+	})
+	return markers
 }

@@ -100,7 +100,7 @@ var comparedRuleFiles = map[string]struct {
   limit: 2
   rules:
   - {record: limited, expr: load > 5}
-`, []string{`collided`, `joined`, `above`, `limited`, `count_over_time(joined[1m])`}},
+`, []string{`collided`, `joined`, `joined{job="odd"}`, `collided{job="odd"}`, `above`, `limited`, `count_over_time(joined[1m])`}},
 	"alerts": {`groups:
 - name: other
   interval: 30s

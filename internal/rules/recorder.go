@@ -80,9 +80,9 @@ type storeRequest struct {
 	after, through int64
 
 	series []summary.Series
-	// failedAt is the time of the last step that failed, or 0.
-	failedAt int64
-	err      error
+	// markers precede the boundary.
+	markers []ingest.Sample
+	err     error
 }
 
 func (s *Service) runRecorder(ctx context.Context) {
@@ -106,7 +106,7 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		}
 	}
 	s.computeRecordedSeries(evaluationCtx, published, requests)
-	var boundaries, irregularities []ingest.Sample
+	var boundaries, markers []ingest.Sample
 	for _, request := range requests {
 		if request.err == nil {
 			request.err = s.savePoints(ctx, request.series)
@@ -118,11 +118,9 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		}
 		s.updateHealth(request.rules[0], &request.storeHealth, start, request.err)
 		request.mutex.Unlock()
-		if request.failedAt != 0 {
-			irregularities = append(irregularities, newMarker(irregularMetric, request.name, request.failedAt, 1))
-		}
+		markers = append(markers, request.markers...)
 	}
-	if len(boundaries) > 0 && s.saveSamples(ctx, irregularities) == nil {
+	if len(boundaries) > 0 && s.saveSamples(ctx, markers) == nil {
 		s.saveBoundaries(ctx, boundaries)
 	}
 }
@@ -175,7 +173,8 @@ func (s *Service) loadBoundary(ctx context.Context, published topology.Published
 		since, request.err = s.getBoundary(ctx, published, request.rules[i])
 		start = min(start, since)
 		if request.rules[i].Since == 0 && request.err == nil {
-			request.failedAt = start // The expression may have values before it, and the name has none.
+			// The expression may have values before the start, where the name has none.
+			request.markers = []ingest.Sample{newMarker(irregularMetric, request.name, start, 1)}
 		}
 	}
 	request.after, request.through = start, start
@@ -234,7 +233,7 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 		request := parents[i]
 		request.series, request.err = mergeSeries(request.series, computed.series), cmp.Or(request.err, computed.err)
 		for time := range computed.failures {
-			request.failedAt = max(request.failedAt, time)
+			request.markers = append(request.markers, newMarker(failedMetric, computed.rule.pointsKey, time, 1))
 		}
 	}
 }

@@ -123,7 +123,8 @@ func newRule(definition Definition) (*rule, error) {
 	if definition.IsRecording {
 		compiled.pointsKey = definition.getPointsKey()
 		compiled.recorded = &rewrite.Rule{
-			Name: definition.Name, Labels: labels.FromMap(definition.Labels), Interval: compiled.interval, Since: definition.Since, Until: definition.Until,
+			Key: compiled.pointsKey, Name: definition.Name, Labels: labels.FromMap(definition.Labels),
+			Interval: compiled.interval, Since: definition.Since, Until: definition.Until,
 		}
 	} else {
 		compiled.hasVolatileLabels, compiled.alertLabelTemplates = isVolatile(definition.Labels), map[string]string{}

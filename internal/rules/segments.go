@@ -64,7 +64,7 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	if storedCount < steps.Count && v.service.selectsNoUnstoredPoint(ctx, published, set, parsed.uses, steps) {
 		storedCount = steps.Count
 	}
-	firstExpanded := steps.CountThrough(getFirstExpandedStep(expansion.Expanded, markers) - 1)
+	firstExpanded := steps.CountThrough(getFirstExpandedStep(expansion.Expanded, markers, current) - 1)
 	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
 	// A recent panel is one query, and so one graph, although some of its points are stored.
 	isRecent := steps.Start >= published.GetSettledTime()-rewrite.MaxExpandedAge && storedCount < steps.Count
@@ -125,9 +125,10 @@ func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published 
 }
 
 // getFirstExpandedStep returns the time from which the expansion of these uses is exact.
-func getFirstExpandedStep(uses []rewrite.Use, markers *recordingMarkers) (first int64) {
+func getFirstExpandedStep(uses []rewrite.Use, markers *recordingMarkers, current scope) (first int64) {
 	for _, use := range uses {
 		after := max(use.Rule.Since, use.Rule.Until+use.Rule.Interval, markers.getIrregularTime(use.Rule.Name))
+		after = max(after, getLastTime(current.listFailedSteps(markers, use.Rule)))
 		first = max(first, after+use.MaxAge+1)
 	}
 	return first

@@ -88,7 +88,8 @@ func (q *sequence) getPoints(ctx context.Context, definition *rule, after, throu
 func (q *sequence) addStep(ctx context.Context, definition *rule, progress *sequenceProgress, time int64) (err error) {
 	var added rulePoints
 	if definition.Until == 0 || time <= definition.Until {
-		added, err = convertTask(definition, q.evaluateStep(ctx, definition, definition.text, time, progress.boundary), time-1, time)
+		request := pointRequest{rule: definition, after: time - 1, through: time}
+		added, err = request.convertTask(q.evaluateStep(ctx, definition, definition.text, time, progress.boundary))
 	}
 	if err != nil || len(added.failures) > 0 {
 		maps.Copy(progress.failures, added.failures)

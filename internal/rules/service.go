@@ -129,11 +129,11 @@ type Service struct {
 
 	markers atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.
-	markerReads              *semaphore.Weighted
-	viewCache                *budget.Cache[viewKey, rulePoints]
-	rewriteCache             *budget.Cache[rewriteKey, *parsedQuery]
-	startCache               *budget.Cache[startKey, int64]
-	alertMemory, pointMemory *budget.Account
+	markerReads                          *semaphore.Weighted
+	viewCache                            *budget.Cache[viewKey, rulePoints]
+	rewriteCache                         *budget.Cache[rewriteKey, *parsedQuery]
+	startCache                           *budget.Cache[startKey, int64]
+	alertMemory, pointMemory, viewMemory *budget.Account
 
 	// mutex guards the fields below. Each map is immutable.
 	mutex           sync.Mutex
@@ -173,6 +173,7 @@ func New(config Config) (*Service, error) {
 		rewriteCache: budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		startCache:   budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		alertMemory:  config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
+		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
 	}
 	s.evaluator = evaluator{Service: s, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
 	s.incomplete.isRestored = true

@@ -3,12 +3,15 @@ package rules
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // errInputFailed fails the step of an alert rule that reads a failing recording rule.
@@ -19,6 +22,8 @@ func isInputFailure(err error) bool { return errors.Is(err, errInputFailed) }
 const (
 	// maxDepth bounds the recording rules that one evaluation passes through.
 	maxDepth = 200
+	// maxBatchReads bounds the rules whose points a query computes before it reserves their memory.
+	maxBatchReads = 16
 	// minTime is before every sample, and far from overflowing.
 	minTime = -1 << 60
 )
@@ -35,6 +40,16 @@ type scope struct {
 	ignoresRules bool
 	// step is nil unless the query is one step of a sequential rule.
 	step *sequenceStep
+}
+
+// listFailedSteps returns the steps at which a rule is known to have failed, perhaps on
+// series that the query does not select. A strict query ignores them, so that an alert
+// does not depend on when a failure was noticed.
+func (s scope) listFailedSteps(markers *recordingMarkers, recorded *rewrite.Rule) []int64 {
+	if s.isStrict {
+		return nil
+	}
+	return markers.failedSteps[recorded.Key]
 }
 
 type scopeKey struct{}
@@ -112,14 +127,50 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 			}
 		}
 	}
-	s.answerReads(ctx, published, reads)
-	for _, read := range reads {
-		if err := read.checkFailures(getScope(ctx)); err != nil {
-			return nil, err
+	if err := s.checkNewestSteps(ctx, published, reads); err != nil {
+		return nil, err
+	}
+	reservation := s.viewMemory.NewReservation()
+	if work.GetOrigin(ctx).IsReserved {
+		reservation = s.pointMemory.NewReservation()
+	}
+	defer reservation.Close()
+	for batch := range slices.Chunk(reads, maxBatchReads) {
+		s.answerReads(ctx, published, batch)
+		for _, read := range batch {
+			if err := read.checkFailures(getScope(ctx)); err != nil {
+				return nil, err
+			}
+			if err := reservation.Grow(estimateBytes(read.series)); err != nil {
+				return nil, err
+			}
+			result = mergeSeries(result, sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime))
 		}
-		result = mergeSeries(result, sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime))
 	}
 	return result, nil
+}
+
+// checkNewestSteps fails a strict read early. Finding each failed step of a longer range takes many queries.
+func (s *Service) checkNewestSteps(ctx context.Context, published topology.Published, reads []*viewRead) error {
+	current := getScope(ctx)
+	for _, read := range reads {
+		if !current.isStrict || current.step != nil || read.rule.isSequential || !read.rule.recorded.CanFail() && len(read.rule.inputs) == 0 {
+			continue
+		}
+		newest := read.rule.newTask("count("+read.rule.recorded.Restrict(read.matchers).String()+")", read.rule.listEvaluatedSteps(read.through-1, read.through))
+		runTasks(withScope(ctx, scope{isStrict: true, depth: current.depth + 1}), s.engine, published, &newest)
+		if err := newest.getError(); isRuleFailure(err) {
+			return newInputError(read.rule, err)
+		}
+	}
+	return nil
+}
+
+func newInputError(input *rule, cause error) error {
+	if isInputFailure(cause) {
+		return cause
+	}
+	return errInputFailed.Errorf("the recording rule %s has failed: %s", input, cause.Error())
 }
 
 // prepareRead sets the request of read, and reports whether it has any step.
@@ -143,8 +194,11 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 		read.after, read.through = max(read.minTime-(step.time-step.firstTime), boundary), step.through
 	}
 	read.after, read.through, read.text = roundDown(read.after, selected.interval), roundDown(read.through, selected.interval), selected.text
-	if !selected.isSequential && selected.Limit == 0 && read.after >= markers.getIrregularTime(selected.Name) {
+	if !selected.isSequential && selected.Limit == 0 {
 		read.text = selected.recorded.Restrict(read.matchers).String()
+	}
+	if read.text != selected.text {
+		read.failedSteps = getScope(ctx).listFailedSteps(markers, selected.recorded)
 	}
 	return true, nil
 }
@@ -178,10 +232,7 @@ func (r *viewRead) checkFailures(current scope) error {
 	}
 	for time, err := range r.failures {
 		if time >= roundDown(r.maxTime-current.stepSpan, r.rule.interval) && time <= r.maxTime {
-			if isInputFailure(err) {
-				return err
-			}
-			return errInputFailed.Errorf("the recording rule %s has failed: %s", r.rule, err.Error())
+			return newInputError(r.rule, err)
 		}
 	}
 	return nil

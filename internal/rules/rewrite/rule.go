@@ -13,6 +13,8 @@ import (
 
 // Rule is one definition of a recording rule. Times are Unix milliseconds.
 type Rule struct {
+	// Key identifies the definition to the caller.
+	Key    string
 	Name   string
 	Labels labels.Labels
 	Tree   parser.Expr
