@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -187,4 +188,40 @@ func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The series of one scrape end, with or without a stale marker, and some resume.
+func TestLookaheadKeepsEndedSeriesInTheirRun(t *testing.T) {
+	summaries := []compiler.Summary{{Local: "m", Merge: cell.Rows}, {Local: "sum_over_time(m[2m])", Merge: cell.Sum}}
+	for _, function := range []string{"rate", "delta", "sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time"} {
+		for _, width := range []string{"40s", "4m", "2h"} {
+			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf("%s(m[%s])", function, width), Merge: cell.Rows})
+		}
+	}
+	runSeeds(t, 3, func(t *testing.T, random *rand.Rand) {
+		f := newFixture(t, 1, operator.Config{})
+		var values [40]float64
+		var silentUntil [len(values)]int64
+		for now := start; now < start+30*minute; now += pane {
+			for index := range values {
+				values[index] = pick(random, 1.0, 1, 1, 1, 1, 1, 0.25)*math.Floor(values[index]) + float64(random.IntN(5))
+				value := values[index]
+				if now < silentUntil[index] {
+					continue
+				} else if random.IntN(50) == 0 {
+					silentUntil[index], value = now+pick(random, 2*pane, 3*minute, 8*minute, hour), pick(random, value, matrix.Absent)
+				}
+				f.Append(newLabels("m", "instance", "a", "index", fmt.Sprint(index)), now-3, value)
+			}
+			f.Publish(now)
+			for range pick(random, 0, 1, 2, 2) {
+				steps := matrix.Steps{Start: now - pick(random, 0, 0, 0, 4, pane, 50_000), Interval: pane, Count: 1}
+				expected := f.evaluateAt(newRequests(summaries, operator.Request{Steps: steps}), f.Epoch())
+				for i, result := range f.evaluateAt(newRequests(summaries, operator.Request{Steps: steps, Recurring: true}), f.Epoch()) {
+					require.NoError(t, result.Err)
+					requireEqualResults(t, summaries[i], expected[i], result)
+				}
+			}
+		}
+	})
 }

@@ -3,12 +3,13 @@ package window
 import (
 	"slices"
 
+	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
 // extendRuns adds the new samples up to through to the recorded runs. A run becomes
-// stale if its rows do not all get the same timestamps, or a value does not fit.
+// stale if its rows get different timestamps, an ended row resumes, or a value does not fit.
 func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, through int64) error {
 	r.runIndex, r.filledCount = 0, 0
 	for i := range prefetchedRunCount {
@@ -19,13 +20,10 @@ func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, throug
 		switch {
 		case batch.Histograms != nil:
 			r.target.findRun(first).state = unsupportedRun
-		case !batch.MayHaveNaN || r.target.key.Kind == instantKind:
+		case !batch.MayHaveNaN:
 			r.extendRows(first, batch.Timestamps, batch.Values)
 		default:
-			for index := range batch.SeriesCount {
-				r.series.Reset(batch.Timestamps, batch.GetValues(index), 0, true)
-				r.extendRows(first+index, r.series.live.timestamps, r.series.live.values)
-			}
+			r.extendAroundMarkers(first, batch)
 		}
 	})
 	r.finishRun()
@@ -44,31 +42,78 @@ func (r *Recorder) prefetchRun(index int) {
 	}
 }
 
+// extendAroundMarkers is extendRows for a batch that may have stale markers.
+func (r *Recorder) extendAroundMarkers(row int, batch *store.Samples) {
+	timestamps, values := batch.Timestamps, batch.Values
+	for {
+		index := slices.IndexFunc(values, matrix.IsAbsent)
+		if index < 0 {
+			r.extendRows(row, timestamps, values)
+			return
+		}
+		cleanCount := index / len(timestamps)
+		r.extendRows(row, timestamps, values[:cleanCount*len(timestamps)])
+		row, values = row+cleanCount, values[cleanCount*len(timestamps):]
+		if isInstant := r.target.key.Kind == instantKind; isInstant && len(timestamps) == 1 {
+			r.addMarker(row, timestamps[0])
+		} else {
+			r.series.Reset(timestamps, values[:len(timestamps)], 0, !isInstant)
+			r.extendRows(row, r.series.live.timestamps, r.series.live.values)
+		}
+		row, values = row+1, values[len(timestamps):]
+	}
+}
+
+// addMarker ends a row of an instantKind whose only new sample is a stale marker.
+func (r *Recorder) addMarker(row int, timestamp int64) {
+	current := r.seekRun(row)
+	if current.state != recordedRun {
+		return
+	}
+	keptCount := len(current.samples)
+	if r.filledCount > 0 {
+		keptCount -= r.addedCount
+	}
+	r.endRow(current, row-current.firstRow, keptCount, timestamp)
+}
+
+// seekRun finishes the runs before row, and returns the one that holds it.
+func (r *Recorder) seekRun(row int) *run {
+	for ; r.target.runs[r.runIndex].getEndRow() <= row; r.runIndex++ {
+		r.finishRun()
+		r.prefetchRun(r.runIndex + prefetchedRunCount)
+	}
+	return &r.target.runs[r.runIndex]
+}
+
 // finishRun ends the extension of the current run.
 func (r *Recorder) finishRun() {
-	if current := &r.target.runs[r.runIndex]; r.filledCount != 0 && r.filledCount != current.rowCount {
+	current := &r.target.runs[r.runIndex]
+	if current.state == recordedRun && r.filledCount > 0 && !r.padRows(current, current.rowCount) {
 		current.state = staleRun
 	}
-	r.filledCount = 0
+	r.filledCount, r.endedIndex = 0, 0
 }
 
 // extendRows adds samples to the rows from row on. values has those of each row in turn.
 func (r *Recorder) extendRows(row int, timestamps []int64, values []float64) {
 	for len(values) > 0 {
-		for ; r.target.runs[r.runIndex].getEndRow() <= row; r.runIndex++ {
-			r.finishRun()
-			r.prefetchRun(r.runIndex + prefetchedRunCount)
-		}
-		current := &r.target.runs[r.runIndex]
+		current := r.seekRun(row)
 		count := min(len(values)/len(timestamps), current.getEndRow()-row)
-		if current.state == recordedRun {
-			if row != current.firstRow+r.filledCount || !r.addTimestamps(current, timestamps) || !r.addValues(current, count, values) {
-				current.state = staleRun
-			}
-			r.filledCount += count
+		if current.state == recordedRun && !r.extendRun(current, row-current.firstRow, count, timestamps, values) {
+			current.state = staleRun
 		}
 		row, values = row+count, values[count*len(timestamps):]
 	}
+}
+
+// extendRun adds samples to rowCount rows of one run, and reports whether they fit.
+func (r *Recorder) extendRun(current *run, firstRow, rowCount int, timestamps []int64, values []float64) bool {
+	index, _ := r.findEndedRow(current, firstRow)
+	hasResumed := index < len(current.endedRows) && int(current.endedRows[index].row) < firstRow+rowCount
+	isAdded := !hasResumed && r.addTimestamps(current, timestamps) && r.padRows(current, firstRow) && r.addValues(current, rowCount, values)
+	r.filledCount += rowCount
+	return isAdded
 }
 
 // addTimestamps appends the samples of a run's first row, and compares those of later rows.

@@ -173,6 +173,6 @@ func (r *Recorder) addLongRow(d *digest, left, right samples) {
 		r.series.resets = slices.Delete(resets, from, to)
 		r.interiorResets = d.resets
 	}
-	r.addRow(omitted, d.isUnsupported)
+	r.addRow(rowTraits{omitted, d.isUnsupported, noMarker})
 	r.interiorResets = nil
 }

@@ -113,6 +113,8 @@ type run struct {
 	values packedValues
 	// resets is in time order within each row.
 	resets []counterReset
+	// endedRows ascends by row.
+	endedRows []endedRow
 }
 
 func (r *run) getEndRow() int { return r.firstRow + r.rowCount }
@@ -213,7 +215,7 @@ func (l *Lookahead) Bytes() int {
 	total := l.long.measureBytes() + 8*len(l.memory.words) + cap(l.runs)*int(unsafe.Sizeof(run{}))
 	for i := range l.runs {
 		r := &l.runs[i]
-		total += measureOutside(&l.memory, r.samples) + measureOutside(&l.memory, r.resets) +
+		total += measureOutside(&l.memory, r.samples) + measureOutside(&l.memory, r.resets) + measureOutside(&l.memory, r.endedRows) +
 			measureOutside(&l.memory, r.values.floats) + measureOutside(&l.memory, r.values.deltas)
 	}
 	return total

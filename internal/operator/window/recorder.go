@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"panedb/internal/exactsum"
+	"panedb/internal/matrix"
 	"panedb/internal/store"
 )
 
@@ -30,6 +31,9 @@ type Recorder struct {
 	// its rows that have received the last addedCount samples.
 	runIndex, filledCount, addedCount int
 	values, previous                  []float64
+
+	// endedIndex is the last result of findEndedRow.
+	endedIndex int
 
 	// These are the buffers of recordLongRows. interiorResets are those of the current row's digest.
 	leftEdge, rightEdge edgeBuffer
@@ -91,7 +95,7 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 // recordRuns appends to r.runs the replacements of consecutive stale runs.
 func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale []run, firstEnd int64) error {
 	l, firstRow, endRow := r.target, stale[0].firstRow, stale[len(stale)-1].getEndRow()
-	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets}
+	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets, endedRows: r.open.endedRows}
 	defer r.closeRun()
 	if l.key.LongWidth > 0 {
 		for chunk := range slices.Chunk(ids[firstRow:endRow], maxRunLength) {
@@ -105,13 +109,13 @@ func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale 
 	err := reader.ScanBatches(ids[firstRow:endRow], minTime, l.through, func(first int, batch *store.Samples) {
 		r.scanned.AddBatch(batch)
 		r.addEmptyRows(firstRow + first)
-		skipCount := 0
 		if l.key.Kind == instantKind {
-			skipCount = max(searchThrough(batch.Timestamps, firstEnd)-1, 0)
+			r.addInstantRows(batch)
+			return
 		}
 		for index := range batch.SeriesCount {
-			r.series.Reset(batch.Timestamps[skipCount:], batch.GetValues(index)[skipCount:], batch.Token, batch.MayHaveNaN && l.key.Kind != instantKind)
-			r.addRow(omission{}, batch.Histograms != nil)
+			r.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)
+			r.addRow(rowTraits{isUnsupported: batch.Histograms != nil, markerTime: noMarker})
 		}
 	})
 	r.addEmptyRows(endRow)
@@ -121,36 +125,71 @@ func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale 
 func (r *Recorder) addEmptyRows(endRow int) {
 	for r.open.getEndRow() < endRow {
 		r.series.Reset(nil, nil, 0, false)
-		r.addRow(omission{}, false)
+		r.addRow(rowTraits{markerTime: noMarker})
 	}
 }
 
+// addInstantRows records the series of a batch from their last sample of the past on.
+func (r *Recorder) addInstantRows(batch *store.Samples) {
+	skipCount, last := max(searchThrough(batch.Timestamps, r.open.firstEnd)-1, 0), len(batch.Timestamps)-1
+	for index := range batch.SeriesCount {
+		values, traits := batch.GetValues(index), rowTraits{isUnsupported: batch.Histograms != nil, markerTime: noMarker}
+		if matrix.IsAbsent(values[last]) {
+			traits.markerTime = batch.Timestamps[last]
+			r.series.Reset(batch.Timestamps[skipCount:last], values[skipCount:last], 0, false)
+		} else {
+			r.series.Reset(batch.Timestamps[skipCount:], values[skipCount:], batch.Token, false)
+		}
+		r.addRow(traits)
+	}
+}
+
+// rowTraits is what a recording needs to know of a row besides its samples.
+type rowTraits struct {
+	omitted       omission
+	isUnsupported bool
+	markerTime    int64 // see endedRow
+}
+
 // addRow adds r.series to the open run, or to a new one.
-func (r *Recorder) addRow(omitted omission, isUnsupported bool) {
+func (r *Recorder) addRow(traits rowTraits) {
 	live := &r.series.live
-	if r.open.rowCount == 0 || r.open.rowCount == maxRunLength || omitted != r.omitted || isUnsupported != (r.open.state == unsupportedRun) ||
+	if r.canPadRow(traits) {
+		r.stageEndedRow(traits.markerTime)
+		r.stageValues(r.padValues())
+		return
+	}
+	if r.open.rowCount == 0 || r.open.rowCount == maxRunLength || traits.omitted != r.omitted || traits.isUnsupported != (r.open.state == unsupportedRun) ||
 		(live.token == 0 || live.token != r.token) && !slices.Equal(live.timestamps, r.timestamps) {
 		r.closeRun()
-		r.omitted = omitted
+		r.omitted = traits.omitted
 		r.openRun(live.timestamps)
 	}
-	if isUnsupported {
+	if traits.isUnsupported {
 		r.open.state = unsupportedRun
 	}
+	if traits.markerTime != noMarker && len(live.values) > 0 {
+		r.stageEndedRow(traits.markerTime)
+	}
 	r.token = live.token
+	r.stageValues(live.values)
+}
+
+// stageValues adds a row with the timestamps of the open run.
+func (r *Recorder) stageValues(values []float64) {
 	start := len(r.staged)
 	r.staged = slices.Grow(r.staged, 2*len(r.keptIndexes))[:start+r.target.key.Kind.getColumnCount()*len(r.keptIndexes)]
 	kept := r.staged[start:]
 	for i, index := range r.keptIndexes {
-		kept[i] = live.values[index]
+		kept[i] = values[index]
 	}
 	switch r.target.key.Kind {
 	case counterKind:
-		r.stageResets(live.values)
+		r.stageResets(values)
 	case sumKind:
-		r.stageSums(live.values, kept[:len(r.keptIndexes)], kept[len(r.keptIndexes):])
+		r.stageSums(values, kept[:len(r.keptIndexes)], kept[len(r.keptIndexes):])
 	case minimumKind, maximumKind:
-		r.stageExtremes(live.values, kept)
+		r.stageExtremes(values, kept)
 	}
 	r.open.rowCount++
 }
@@ -209,7 +248,7 @@ func (r *Recorder) stageExtremes(values, extremes []float64) {
 // firstEnd to the first of that at the last end; and those from the last of the past on.
 func (r *Recorder) openRun(timestamps []int64) {
 	l, open := r.target, &r.open
-	open.state, open.samples, open.resets = recordedRun, open.samples[:0], open.resets[:0]
+	open.state, open.samples, open.resets, open.endedRows = recordedRun, open.samples[:0], open.resets[:0], open.endedRows[:0]
 	r.timestamps, r.keptIndexes, r.staged = append(r.timestamps[:0], timestamps...), r.keptIndexes[:0], r.staged[:0]
 	next := 0
 	keepNext := func() {
@@ -245,11 +284,12 @@ func (r *Recorder) closeRun() {
 	}
 	r.open.firstRow, r.open.rowCount = closed.getEndRow(), 0
 	if closed.state == unsupportedRun {
-		closed.samples, closed.resets = nil, nil
+		closed.samples, closed.resets, closed.endedRows = nil, nil, nil
 	} else {
 		capacity := len(closed.samples) + r.predictSampleCount()
 		closed.samples = append(allocate[keptSample](&l.memory, capacity), closed.samples...)
 		closed.resets = append(allocate[counterReset](&l.memory, len(closed.resets)), closed.resets...)
+		closed.endedRows = append(allocate[endedRow](&l.memory, len(closed.endedRows)), closed.endedRows...)
 		closed.values = packValues(r.staged, closed.rowCount*l.key.Kind.getColumnCount(), capacity, &l.memory, &r.packed)
 	}
 	r.runs = append(r.runs, closed)

@@ -34,9 +34,9 @@ type Replayer struct {
 	// bounds has, by run and step, the last kept sample and then the first of each column.
 	bounds []int
 
-	buffers      [3][]float64
-	lastValues   []float64
-	points, lows []float64
+	buffers                 [3][]float64
+	firstValues, lastValues []float64
+	points, lows            []float64
 }
 
 // selectedRun is a run and the requested rows in it.
@@ -78,7 +78,7 @@ func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, en
 		}
 	}
 	clear(p.selected)
-	p.lookahead, p.run, p.lastValues = nil, nil, nil
+	p.lookahead, p.run, p.firstValues, p.lastValues = nil, nil, nil, nil
 	return missing
 }
 
@@ -177,10 +177,13 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 			points[row] = float64(count)
 		}
 	case kind == sumKind:
-		return p.evaluateSums(spec.Function == Average, first, count, points)
+		if !p.evaluateSums(spec.Function == Average, first, count, points) {
+			return false
+		}
 	default:
 		p.evaluateExtremes(first, points)
 	}
+	p.repairEndedRows(spec, first, points)
 	return true
 }
 
@@ -188,7 +191,8 @@ func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points
 	r, lastEnd, divisor := p.run, p.lookahead.lastEnd, spec.getRateDivisor()
 	from, to := r.samples[first], r.samples[p.last]
 	x := newExtension(p.end-spec.Width, lastEnd-from.getAge(), lastEnd-to.getAge(), p.end, gapCount, divisor)
-	firsts, lasts := r.values.getValues(first, 0, p.buffers[1])[:len(points)], p.lastValues[:len(points)]
+	p.firstValues = r.values.getValues(first, 0, p.buffers[1])
+	firsts, lasts := p.firstValues[:len(points)], p.lastValues[:len(points)]
 	if spec.Function == Delta {
 		for row := range points {
 			points[row] = (lasts[row] - firsts[row]) * x.factor
