@@ -79,6 +79,10 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 	if selector, ok := expression.(*parser.VectorSelector); ok {
 		return &Node{Kind: KindSelector, Expression: selector}
 	}
+	if operand, matcher := splitFilter(expression); matcher != nil {
+		input := c.compile(operand)
+		return &Node{Kind: KindFilter, Expression: expression, Matcher: matcher, Inputs: []*Node{input}, IsOrdered: input.IsOrdered}
+	}
 	var inputs []*Node
 	for _, operand := range listOperands(expression) {
 		inputs = append(inputs, c.compile(operand))

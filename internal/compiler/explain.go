@@ -38,6 +38,8 @@ func explainNode(node *Node) Explanation {
 		explanation = explainSummary(node)
 	case KindOperator:
 		explanation = Explanation{Kind: "operator", Description: getShortString(node.Expression)}
+	case KindFilter:
+		explanation = Explanation{Kind: "operator", Description: "filter " + node.Matcher.String()}
 	case KindShift:
 		explanation = Explanation{Kind: "shift", Description: node.Shift.String()}
 	case KindSelector, KindRangeSelector:

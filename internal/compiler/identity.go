@@ -38,6 +38,8 @@ func describeNode(node *Node) string {
 		return node.Text
 	case KindSummary:
 		return fmt.Sprintf("%#v %v", node.Summary, node.Output)
+	case KindFilter:
+		return node.Matcher.String()
 	case KindSubquery:
 		return fmt.Sprint(node.GetSubquery())
 	}

@@ -76,6 +76,8 @@ const (
 	KindRangeSelector
 	// KindSubquery is the points of its one input, for the subquery Expression.
 	KindSubquery
+	// KindFilter is the rows of its one input that pass Matcher.
+	KindFilter
 )
 
 // Node is one final operator, or one of their inputs.
@@ -86,8 +88,9 @@ type Node struct {
 	Expression parser.Expr
 	Inputs     []*Node
 
-	Value float64
-	Text  string
+	Value   float64
+	Text    string
+	Matcher *labels.Matcher
 
 	Summary Summary
 	Output  cell.Output

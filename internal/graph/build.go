@@ -27,7 +27,7 @@ func isTreeSupported(plan *compiler.Node) bool {
 
 func isNodeSupported(plan *compiler.Node) bool {
 	switch plan.Kind {
-	case compiler.KindNumber, compiler.KindString, compiler.KindSummary:
+	case compiler.KindNumber, compiler.KindString, compiler.KindSummary, compiler.KindFilter:
 		return true
 	case compiler.KindSubquery:
 		// Each step refers to all columns of its window. A Note belongs to one step of the answer.
@@ -88,6 +88,9 @@ func (b *builder) buildNode(plan *compiler.Node) *node {
 	case compiler.KindNumber:
 		value := plan.Value
 		return newScalarNode(plan.ID, func(int64, []*column) float64 { return value })
+	case compiler.KindFilter:
+		input, matcher := b.buildNode(plan.Inputs[0]), plan.Matcher
+		return newOperatorNode(plan.ID, input.isNameless, func() operator { return &filterOperator{matcher: matcher} }, input)
 	case compiler.KindString:
 		return nil
 	case compiler.KindSubquery:

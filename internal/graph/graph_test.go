@@ -38,6 +38,8 @@ var queries = []string{
 	`topk(3, avg_over_time((+usage)[3m:30s]))`, `sum(last_over_time((+usage)[30s:30s]))`, `max(deriv((+usage)[70s:45s] offset 1m))`,
 	`sum(sum_over_time((+usage)[1m:15s]))`, `stddev(max by (namespace) (+usage))`, `max(count_over_time((+usage)[15s:1m]))`,
 	`scalar(+usage > 7.99)`,
+	`sum by (pod) (usage and on (container) label_replace(vector(1), "container", "1", "", ""))`,
+	`label_replace(label_replace(+usage, "__match__", "1", "pod", "pod-..+") unless on (__match__) label_replace(vector(1), "__match__", "1", "", ""), "__match__", "", "", "")`,
 	// These fail at some steps, or at all.
 	`count((+usage > 7.5) > on (pod) group_left (container) info)`, `sum(info * on (pod) (+usage > 7.97))`, `sum(label_replace(+usage, "container", "", "", ""))`,
 }

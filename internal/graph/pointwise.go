@@ -117,3 +117,45 @@ func (o *relabelOperator) evaluateGroup(group int32, update *stepUpdate) (groupS
 	}
 	return nil, nil
 }
+
+// filterOperator keeps the rows that pass a matcher. It has no state for the others, so
+// many small filters can share one large input.
+type filterOperator struct {
+	matcher    *labels.Matcher
+	output     mappedRows
+	boundCount int
+}
+
+func (o *filterOperator) bindInputs(inputs []vector.Rows) error {
+	o.output.input, o.output.transform = inputs[0], vector.KeepAll
+	var set []labels.Label
+	for rowCount := inputs[0].RowCount(); o.boundCount < rowCount; o.boundCount++ {
+		set = inputs[0].ReadLabels(set, o.boundCount)
+		if o.matcher.Matches(vector.GetLabel(set, o.matcher.Name)) {
+			o.output.inputRows = append(o.output.inputRows, int32(o.boundCount))
+		}
+	}
+	return nil
+}
+
+func (o *filterOperator) getRows() vector.Rows { return o.output }
+
+func (o *filterOperator) measureBytes() int64 { return 4 * int64(cap(o.output.inputRows)) }
+
+func (o *filterOperator) updateStep(step *stepState, inputs []*column) error {
+	output, kept := newColumnWriter(step.output), o.output.inputRows
+	if step.isCopied || len(kept) <= len(inputs[0].pages) {
+		for row, inputRow := range kept {
+			output.setPoint(int32(row), inputs[0].getPoint(inputRow))
+		}
+	} else {
+		visitChanges(step.inputs[0], inputs[0], func(inputRow int32, _, point float64) bool {
+			if row, isKept := slices.BinarySearch(kept, inputRow); isKept {
+				output.setPoint(int32(row), point)
+			}
+			return true
+		})
+	}
+	step.output = output.finishColumn(step.output)
+	return nil
+}

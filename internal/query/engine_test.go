@@ -261,3 +261,20 @@ func TestLimitTruncatesWithWarning(t *testing.T) {
 	require.Equal(t, []string{"a"}, values.Values)
 	require.Equal(t, result.Warnings, values.Warnings)
 }
+
+func TestFiltersAgreeWithPrometheus(t *testing.T) {
+	cluster := newSmallCluster(t)
+	for _, form := range []string{
+		`clock %s on (instance) label_replace(vector(1), "instance", %q, "", "")`,
+		`label_replace(label_replace(clock, "__match__", "1", "instance", %[2]q) %[1]s on (__match__) label_replace(vector(1), "__match__", "1", "", ""), "__match__", "", "", "")`,
+	} {
+		for _, arguments := range [][]any{{"and", "a"}, {"unless", "a"}, {"and", ""}, {"unless", ""}, {"and", "b|c"}, {"unless", "."}} {
+			request := query.Request{Query: fmt.Sprintf(form, arguments...)}
+			plan, err := cluster.Engines[0].Compile(t.Context(), request.Query)
+			require.NoError(t, err)
+			require.Equal(t, compiler.KindFilter, plan.Root.Kind, request.Query)
+			result, err := cluster.Engines[0].Instant(t.Context(), request)
+			require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), result, err, 0), request.Query)
+		}
+	}
+}

@@ -176,10 +176,21 @@ func (v *evaluation) computeNode(node *compiler.Node, steps matrix.Steps) (*matr
 		return newScalar(steps, func(int) float64 { return node.Value }), nil
 	case compiler.KindShift:
 		return v.evaluateShift(node, steps)
+	case compiler.KindFilter:
+		return v.evaluateFilter(node, steps)
 	case compiler.KindSelector:
 		return v.evaluateSelector(node, node, steps)
 	}
 	return v.evaluateOperator(node, steps)
+}
+
+func (v *evaluation) evaluateFilter(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	input, err := v.evaluate(node.Inputs[0], steps)
+	if err != nil {
+		return nil, err
+	}
+	isRejected := func(row int) bool { return !node.Matcher.Matches(input.Labels[row].Get(node.Matcher.Name)) }
+	return input.SelectRows(slices.DeleteFunc(listIndexes(input.RowCount()), isRejected)), nil
 }
 
 func (v *evaluation) evaluateShift(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
