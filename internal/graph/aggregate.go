@@ -2,6 +2,7 @@ package graph
 
 import (
 	"math"
+	"sync"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -35,6 +36,42 @@ func (o *sumOperator) evaluateGroup(group int32, update *stepUpdate) (kept group
 	}
 	update.output.setPoint(group, state.getPoint())
 	return kept, nil
+}
+
+// sumBuffer is the scratch space of sumOperator.evaluateRows. Between uses its sums are empty.
+type sumBuffer struct {
+	sums   exactsum.Vector
+	points []float64
+}
+
+var sumBuffers = sync.Pool{New: func() any { return new(sumBuffer) }}
+
+func (o *sumOperator) evaluateRows(update *stepUpdate) (isDone bool, err error) {
+	if o.function != parser.SUM && o.function != parser.AVG {
+		return false, nil
+	}
+	buffer, groupCount := sumBuffers.Get().(*sumBuffer), o.getGroupCount()
+	if missingCount := groupCount - len(buffer.points); missingCount > 0 {
+		buffer.sums.Grow(missingCount)
+		buffer.points = matrix.Extend(buffer.points, missingCount)
+	}
+	for index, page := range update.inputs[0].pages {
+		if page != nil {
+			groups := o.groups[index*pageLength : min(index*pageLength+len(page), len(o.groups))]
+			buffer.sums.AddScattered(0, 1, groups, page[:len(groups)])
+		}
+	}
+	if o.function == parser.SUM {
+		buffer.sums.Round(buffer.points[:groupCount], 0, 1)
+	} else {
+		buffer.sums.Mean(buffer.points[:groupCount], 0, 1)
+	}
+	for group, point := range buffer.points[:groupCount] {
+		update.output.setPoint(int32(group), point)
+	}
+	buffer.sums.Clear(0, groupCount)
+	sumBuffers.Put(buffer)
+	return true, nil
 }
 
 // sumState retracts old points, which an exact sum permits (invariant I6).

@@ -33,6 +33,7 @@ func (c *column) getPage(index int) []float64 {
 	return nil
 }
 
+// getPoint returns matrix.Absent for any row without a point, and for noRow.
 func (c *column) getPoint(row int32) float64 {
 	return getPagePoint(c.getPage(int(uint32(row)/pageLength)), int(uint32(row)%pageLength))
 }
@@ -73,6 +74,21 @@ func visitChanges(before, after *column, visit func(row int32, oldPoint, newPoin
 		}
 	}
 	return true
+}
+
+// visitPresenceChanges calls visit for each row that has a point in exactly one column.
+func visitPresenceChanges(before, after *column, visit func(row int32)) {
+	for index := range max(len(before.pages), len(after.pages)) {
+		oldPage, newPage := before.getPage(index), after.getPage(index)
+		if isSharedPage(oldPage, newPage) {
+			continue
+		}
+		for offset := range max(len(oldPage), len(newPage)) {
+			if isPresent(getPagePoint(oldPage, offset)) != isPresent(getPagePoint(newPage, offset)) {
+				visit(int32(index*pageLength + offset))
+			}
+		}
+	}
 }
 
 // rowMask is a set of rows.
@@ -136,6 +152,10 @@ func newColumnWriter(base *column) *columnWriter {
 
 func (w *columnWriter) setPoint(row int32, point float64) {
 	index, offset := int(uint32(row)/pageLength), int(uint32(row)%pageLength)
+	if w.base == emptyColumn && index < len(w.pages) && offset < len(w.pages[index]) {
+		w.pages[index][offset] = point
+		return
+	}
 	page := w.getPage(index)
 	if isSamePoint(getPagePoint(page, offset), point) {
 		return

@@ -134,28 +134,76 @@ func (o *joinOperator) evaluateGroup(group int32, update *stepUpdate) (groupStat
 	return &joinState{o, one[0]}, nil
 }
 
+// evaluateRows checks for duplicates only in the groups that have gained or lost a point
+// since the last evaluation.
+func (o *joinOperator) evaluateRows(update *stepUpdate) (isDone bool, err error) {
+	previous := update.step.inputs
+	if previous == nil {
+		previous = []*column{emptyColumn, emptyColumn}
+	}
+	changedGroups := findPresentRows(nil, o.getGroupCount())
+	for side, input := range update.inputs {
+		visitPresenceChanges(previous[side], input, func(row int32) { changedGroups.addRow(o.findGroup(side, row)) })
+	}
+	for index, page := range update.inputs[0].pages {
+		o.joinPage(int32(index*pageLength), page, update)
+	}
+	for _, group := range changedGroups.listRows() {
+		if _, err := o.evaluateGroup(group, update); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+// joinPage applies the operation to the "many" rows of one page, from firstRow on.
+func (o *joinOperator) joinPage(firstRow int32, page []float64, update *stepUpdate) {
+	var manyPoints, onePoints, results [pageLength]float64
+	var outputRows [pageLength]int32
+	count := 0
+	for offset, point := range page {
+		if !isPresent(point) {
+			continue
+		}
+		row := firstRow + int32(offset)
+		onePoint := update.inputs[1].getPoint(o.pairs[row].oneRow)
+		if !isPresent(onePoint) {
+			o.members[1] = o.sides[1].listMembers(o.members[1], o.findGroup(0, row), update.inputs[1])
+			if len(o.members[1]) == 0 {
+				continue
+			}
+			onePoint = o.members[1][0].point
+			o.bindPair([2]int32{row, o.members[1][0].row})
+		}
+		manyPoints[count], onePoints[count], outputRows[count] = point, onePoint, o.pairs[row].outputRow
+		count++
+	}
+	left, right := vector.OrderSides(o.output.clause, manyPoints[:count], onePoints[:count])
+	o.operation.ApplyPairs(results[:count], left, right)
+	for i, row := range outputRows[:count] {
+		update.output.setPoint(row, results[i])
+	}
+}
+
 // setPair applies the operation to a pair, and returns its output row.
 func (o *joinOperator) setPair(many, one member, output *columnWriter) int32 {
 	matched := &o.pairs[many.row]
 	if matched.oneRow != one.row {
-		*matched = pair{one.row, o.bindPair([2]int32{many.row, one.row})}
+		o.bindPair([2]int32{many.row, one.row})
 	}
-	left, right := many.point, one.point
-	if o.output.clause.Card == parser.CardOneToMany {
-		left, right = right, left
-	}
+	left, right := vector.OrderSides(o.output.clause, many.point, one.point)
 	output.setPoint(matched.outputRow, o.operation.ApplyPair(left, right))
 	return matched.outputRow
 }
 
-func (o *joinOperator) bindPair(rows [2]int32) int32 {
+func (o *joinOperator) bindPair(rows [2]int32) {
 	o.buffer = o.output.readPairLabels(o.buffer, rows)
 	row := o.outputIndex.Insert(o.hasher.Hash(o.buffer))
 	if int(row) == len(o.lastVisits) {
 		o.output.inputRows, o.lastVisits = append(o.output.inputRows, rows), append(o.lastVisits, 0)
 		o.outputs.appendRow(o.findGroup(0, rows[0]))
 	}
-	return row
+	o.pairs[rows[0]] = pair{rows[1], row}
 }
 
 func (o *joinOperator) measureBytes() int64 {

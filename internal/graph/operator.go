@@ -36,7 +36,8 @@ type stepState struct {
 	repairs     map[int32]vector.BucketRepair
 	// isCopied reports that inputs and output are still those of another time.
 	isCopied bool
-	// expiry is the last watermark at which the step is kept.
+	// With isKept, the step stays through the watermark expiry.
+	isKept bool
 	expiry int64
 	bytes  int64
 }
@@ -88,13 +89,13 @@ func (s *operatorState) updateSteps(request stepRequest, getInputs func(index in
 			step = &stepState{time: time, inputs: s.latest.inputs, output: s.latest.output, repairs: maps.Clone(s.latest.repairs), isCopied: true}
 			s.latest = step
 		}
+		if expiry, isKept := request.getExpiry(time); isKept {
+			s.steps[time], step.expiry, step.isKept = step, max(step.expiry, expiry), true
+		}
 		if step.isCopied || !slices.Equal(step.inputs, inputs) {
 			if err := s.updateStep(step, inputs, counts); err != nil {
 				return nil, err
 			}
-		}
-		if expiry, isKept := request.getExpiry(time); isKept {
-			s.steps[time], step.expiry = step, max(step.expiry, expiry)
 		}
 		steps[index] = step
 	}
@@ -150,6 +151,13 @@ type groupOperator interface {
 	// evaluateGroup sets all output rows of a group. It returns a state only for a
 	// group of at least largeGroupSize members.
 	evaluateGroup(group int32, update *stepUpdate) (groupState, error)
+}
+
+// rowOperator is a groupOperator that can evaluate a whole column in the order of its
+// rows, which is several times faster, but creates no groupState.
+type rowOperator interface {
+	// evaluateRows reports false if it has done nothing.
+	evaluateRows(update *stepUpdate) (isDone bool, err error)
 }
 
 // largeGroupSize is the number of members from which a group keeps a groupState.
@@ -210,6 +218,13 @@ func listChanges(operator groupOperator, before, after []*column) (changes []cha
 
 func (u *stepUpdate) evaluateAllGroups(operator groupOperator) error {
 	u.output, u.step.groupStates = newColumnWriter(emptyColumn), nil
+	hasSmallGroups := len(u.inputs[0].pages)*pageLength < operator.getGroupCount()*largeGroupSize
+	if byRows, isRowOperator := operator.(rowOperator); isRowOperator && (hasSmallGroups || !u.step.isKept) {
+		isDone, err := byRows.evaluateRows(u)
+		if isDone || err != nil {
+			return err
+		}
+	}
 	for group := range int32(operator.getGroupCount()) {
 		if err := u.evaluateGroup(operator, group); err != nil {
 			return err

@@ -182,8 +182,8 @@ func (o Operation) ApplyPair(left, right float64) float64 {
 	return keepIf(newComparison(o.Op).holds(left, right), left)
 }
 
-// applyPairs applies the operation between aligned points.
-func (o Operation) applyPairs(output, left, right []float64) {
+// ApplyPairs applies the operation between aligned points.
+func (o Operation) ApplyPairs(output, left, right []float64) {
 	output, right = output[:len(left)], right[:len(left)]
 	switch {
 	case !o.DropsName():

@@ -80,8 +80,8 @@ type join struct {
 	conflicts, results Mapping
 }
 
-// orderSides returns the "many" side and the "one" side.
-func orderSides[T any](matching *parser.VectorMatching, left, right T) (many, one T) {
+// OrderSides returns the "many" side and the "one" side.
+func OrderSides[T any](matching *parser.VectorMatching, left, right T) (many, one T) {
 	if matching.Card == parser.CardOneToMany {
 		return right, left
 	}
@@ -89,7 +89,7 @@ func orderSides[T any](matching *parser.VectorMatching, left, right T) (many, on
 }
 
 func bindJoin(operation Operation, matching *parser.VectorMatching, signature Transform, left, right Rows) (*join, error) {
-	many, one := orderSides(matching, left, right)
+	many, one := OrderSides(matching, left, right)
 	j := &join{matching: matching, dropsName: operation.DropsName()}
 	var index *LabelIndex
 	j.oneSignatures, index = bindIndexedMapping(one, signature)
@@ -245,7 +245,7 @@ func JoinLabels(set []labels.Label, matching *parser.VectorMatching, dropsName b
 func (j *join) RowCount() int { return j.results.OutputCount }
 
 func (j *join) ReadLabels(buffer []labels.Label, row int, left, right Rows) []labels.Label {
-	many, one := orderSides(j.matching, left, right)
+	many, one := OrderSides(j.matching, left, right)
 	return j.readPairLabels(buffer, j.results.FirstInput(row), many, one)
 }
 
@@ -254,7 +254,7 @@ func (j *join) Bytes() int {
 }
 
 func (j *join) Apply(operation Operation, left, right Operand, arena *Arena) (Points, error) {
-	many, one := orderSides(j.matching, left, right)
+	many, one := OrderSides(j.matching, left, right)
 	if err := j.checkOneSide(many, one, arena); err != nil {
 		return Points{}, err
 	}
@@ -263,9 +263,9 @@ func (j *join) Apply(operation Operation, left, right Operand, arena *Arena) (Po
 	if err := j.checkConflicts(manyPoints, onePoints, arena); err != nil {
 		return Points{}, err
 	}
-	leftPoints, rightPoints := orderSides(j.matching, manyPoints, onePoints)
+	leftPoints, rightPoints := OrderSides(j.matching, manyPoints, onePoints)
 	pairs := Points{arena.Allocate(len(manyPoints.Values)), left.StepCount}
-	operation.applyPairs(pairs.Values, leftPoints.Values, rightPoints.Values)
+	operation.ApplyPairs(pairs.Values, leftPoints.Values, rightPoints.Values)
 	return j.results.Merge(pairs, arena)
 }
 
@@ -313,7 +313,7 @@ func (j *join) formatDuplicate(one Operand, signature, step int) error {
 	}
 	slices.Sort(texts)
 	group := labels.New(NewGrouping(j.matching.MatchingLabels, !j.matching.On)(set)...)
-	_, side := orderSides(j.matching, "left", "right")
+	_, side := OrderSides(j.matching, "left", "right")
 	return ErrDuplicateMatch.Errorf("found duplicate series for the match group %s on the %s hand-side of the operation: [%s, %s]"+
 		";many-to-many matching not allowed: matching labels must be unique on one side", group, side, texts[0], texts[1])
 }
