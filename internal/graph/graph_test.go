@@ -16,7 +16,6 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
-	"panedb/internal/topology"
 )
 
 const joinQuery = `sum by (node) (usage * on (namespace, pod) group_left (node) topk by (namespace, pod) (1, max by (namespace, pod, node) (+info)))`
@@ -178,39 +177,4 @@ func TestEndedRowsLeaveMemory(t *testing.T) {
 		peakBytes = max(peakBytes, engine.GetGraphSize().Bytes)
 	}
 	require.Less(t, engine.GetGraphSize().Bytes, peakBytes/6)
-}
-
-// BenchmarkPanel measures the final operators of a one-hour panel over 100,000 pods. The
-// times include the fixture's reads. A maintained refresh follows 20 changed series.
-func BenchmarkPanel(b *testing.B) {
-	const paneCount, maxRefreshCount = 240, 30
-	f := newFleet(rand.New(rand.NewPCG(1, 5)), 100_000, paneCount+maxRefreshCount+2)
-	for _, panel := range [][2]string{{"join", joinQuery}, {"topk", `topk(10, +usage)`}, {"quantile", `quantile by (namespace) (0.9, usage)`}} {
-		var engine *query.Engine
-		runPhase := func(name string, prepare, measure func()) {
-			b.Run(panel[0]+"/"+name, func(b *testing.B) {
-				for b.Loop() {
-					b.StopTimer()
-					prepare()
-					b.StartTimer()
-					measure()
-				}
-				b.ReportMetric(float64(engine.GetGraphSize().Bytes)/1e6, "kept-MB")
-			})
-		}
-		refresh := func() { refreshPanel(b, f, engine, panel[1], paneCount) }
-		restart := func() {
-			engine, f.epoch = f.newEngine(math.MaxInt64, 0), topology.Epoch{Number: f.epoch.Number + 1, Watermark: paneCount * pane}
-		}
-		runPhase("first", restart, refresh)
-		runPhase("pane", func() {
-			if f.epoch.Watermark > (paneCount+maxRefreshCount)*pane {
-				restart()
-				refresh()
-			}
-			refresh()
-			f.publishEpoch(1, 20, 40)
-		}, func() { engine.Advance(b.Context(), f.epoch) })
-		runPhase("refresh", func() { f.publishEpoch(0, 20, 40) }, refresh)
-	}
 }
