@@ -45,7 +45,7 @@ func (r *request) readBody(writer http.ResponseWriter, httpRequest *http.Request
 		destination = &r.batch.Buffer
 	}
 	if httpRequest.ContentLength <= limit {
-		*destination, err = r.receiveBody(writer, (*destination)[:0], httpRequest.Body, limit+1)
+		*destination, err = r.receiveBody(writer, (*destination)[:0], httpRequest, limit+1)
 	}
 	switch {
 	case r.batch.Err() != nil:
@@ -61,10 +61,14 @@ func (r *request) readBody(writer http.ResponseWriter, httpRequest *http.Request
 	return r.decompressBody()
 }
 
-func (r *request) receiveBody(writer http.ResponseWriter, buffer []byte, body io.Reader, limit int64) ([]byte, error) {
+func (r *request) receiveBody(writer http.ResponseWriter, buffer []byte, httpRequest *http.Request, limit int64) ([]byte, error) {
+	// A small request must not count as a large one because of the buffer that it reuses.
+	if int64(cap(buffer)) > max(smallUploadBytes/2, 4*httpRequest.ContentLength) {
+		buffer = nil
+	}
 	r.reservation.startUpload(writer)
 	defer r.reservation.finishUpload()
-	return r.readUpTo(buffer, body, limit)
+	return r.readUpTo(buffer, httpRequest.Body, limit)
 }
 
 // readUpTo reads up to limit bytes of source into the memory of buffer. It charges the

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// A request that holds over 1/smallRequestDivisor of the write memory leaves
-	// 1/headroomDivisor of it free, for the ordinary ones.
+	// A request that holds over 1/smallRequestDivisor of the write memory, or over
+	// smallUploadBytes while its body arrives, leaves 1/headroomDivisor of it free.
+	smallUploadBytes    = 512 << 10
 	smallRequestDivisor = 32
 	headroomDivisor     = 4
 	// uploadTimeout bounds the time to receive a request body.
@@ -47,9 +48,10 @@ func (m *writeMemory) getRequestLimit() int64 { return m.limit - m.limit/headroo
 
 // reservation is the part of a writeMemory that one request holds.
 type reservation struct {
-	memory    *writeMemory
-	sizeBytes int64
-	upload    *list.Element // nil unless the request has an HTTP body
+	memory      *writeMemory
+	sizeBytes   int64
+	upload      *list.Element // nil unless the request has an HTTP body
+	isUploading bool
 }
 
 // Reserve implements batch.Reserver. It waits for no other write: the sender is the queue.
@@ -67,7 +69,7 @@ func (r *reservation) Reserve(size int64) error {
 func (r *reservation) grow(size int64) error {
 	memory := r.memory
 	limit := memory.limit
-	if r.sizeBytes+size > limit/smallRequestDivisor {
+	if r.sizeBytes+size > limit/smallRequestDivisor || (r.isUploading && r.sizeBytes+size > smallUploadBytes) {
 		limit = memory.getRequestLimit()
 	}
 	for {
@@ -102,13 +104,14 @@ func (r *reservation) startUpload(writer http.ResponseWriter) {
 	_ = started.controller.SetReadDeadline(started.startedAt.Add(uploadTimeout)) // A closed connection fails the read too.
 	r.memory.mutex.Lock()
 	defer r.memory.mutex.Unlock()
-	r.upload = r.memory.uploads.PushBack(started)
+	r.upload, r.isUploading = r.memory.uploads.PushBack(started), true
 }
 
 func (r *reservation) finishUpload() {
 	r.memory.mutex.Lock()
 	defer r.memory.mutex.Unlock()
 	r.memory.uploads.Remove(r.upload)
+	r.isUploading = false
 }
 
 // abortSlowUpload fails the oldest upload if it is slow and older than own, which may be
