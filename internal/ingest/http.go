@@ -239,9 +239,9 @@ func getErrorStatus(err error) int {
 // SetWrittenHeaders sets the three headers that every reply of a write endpoint
 // carries. Exemplars are not stored, so their count is always 0.
 func SetWrittenHeaders(header http.Header, floatCount, histogramCount int) {
-	header.Set(samplesWrittenHeader, strconv.Itoa(floatCount))
-	header.Set(histogramsWrittenHeader, strconv.Itoa(histogramCount))
-	header.Set(exemplarsWrittenHeader, "0")
+	// The names are canonical, and one array holds all values.
+	counts := []string{strconv.Itoa(floatCount), strconv.Itoa(histogramCount), "0"}
+	header[samplesWrittenHeader], header[histogramsWrittenHeader], header[exemplarsWrittenHeader] = counts[0:1:1], counts[1:2:2], counts[2:]
 }
 
 func writeHeaders(writer http.ResponseWriter, outcome *writeOutcome, status int, contentType string) {

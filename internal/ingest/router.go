@@ -37,17 +37,35 @@ func (r *request) deliverShares(ctx context.Context, shares []share, timeout tim
 	for index := range shares {
 		pending[index] = &shares[index]
 	}
+	// Nearly every write succeeds at once, and then allocates no retry state.
+	pending = r.attemptDelivery(ctx, pending)
+	if len(pending) == 0 {
+		return nil
+	}
+	return r.retryDelivery(ctx, pending, timeout)
+}
+
+// attemptDelivery returns the shares that are pending after the first failure. A reply
+// that asks for keys or refuses samples is no failure, and is answered with no delay.
+func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*share {
+	for hasFailure := false; len(pending) > 0 && !hasFailure; {
+		for _, share := range pending {
+			r.chooseTarget(share)
+		}
+		r.sendToTargets(ctx, pending)
+		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
+		hasFailure = r.recordFailures(ctx, pending)
+	}
+	return pending
+}
+
+func (r *request) retryDelivery(ctx context.Context, pending []*share, timeout time.Duration) error {
 	err := deliveryPolicy.Run(ctx, func() error {
-		// A reply that asks for keys or refuses samples is answered with no delay.
-		for len(pending) > 0 {
-			for _, share := range pending {
-				r.chooseTarget(share)
-			}
-			r.sendToTargets(ctx, pending)
-			pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
-			if r.recordFailures(ctx, pending) {
-				return errAttemptFailed
-			}
+		if ctx.Err() == nil {
+			pending = r.attemptDelivery(ctx, pending)
+		}
+		if len(pending) > 0 {
+			return errAttemptFailed
 		}
 		return nil
 	})
