@@ -49,28 +49,38 @@ func runBackupOperation(options clientOptions, verb string, run func(api.Client,
 	if err != nil {
 		return err
 	}
-	var progress backup.Progress
-	var printer sync.WaitGroup
-	start, done := time.Now(), make(chan struct{})
-	printer.Go(func() {
-		for {
-			select {
-			case <-time.After(backupProgressInterval):
-				printBackupProgress(&progress)
-			case <-done:
-				return
-			}
-		}
-	})
-	manifest, err := run(client, &progress)
-	close(done)
-	if printer.Wait(); err != nil {
+	start := time.Now()
+	progress, stopPrinter := startProgressPrinter()
+	manifest, err := run(client, progress)
+	stopPrinter()
+	if err != nil {
 		return err
 	}
 	sampleCount, size := manifest.SumFiles()
 	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(sampleCount), humanize.IBytes(uint64(size)),
 		manifest.Epoch, time.UnixMilli(manifest.Watermark).UTC().Format(time.RFC3339), time.Since(start).Round(100*time.Millisecond))
 	return nil
+}
+
+// startProgressPrinter prints progress to standard error until stop is called.
+func startProgressPrinter() (progress *backup.Progress, stop func()) {
+	progress = new(backup.Progress)
+	var printer sync.WaitGroup
+	done := make(chan struct{})
+	printer.Go(func() {
+		for {
+			select {
+			case <-time.After(backupProgressInterval):
+				printBackupProgress(progress)
+			case <-done:
+				return
+			}
+		}
+	})
+	return progress, func() {
+		close(done)
+		printer.Wait()
+	}
 }
 
 func printBackupProgress(progress *backup.Progress) {

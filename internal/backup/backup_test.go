@@ -27,12 +27,12 @@ type comparableSeries struct {
 	histograms map[int]string
 }
 
-func convertSeries(source series) comparableSeries {
-	converted := comparableSeries{labels: source.labels.String(), timestamps: slices.Clone(source.timestamps), histograms: map[int]string{}}
-	for index, sample := range source.values {
+func convertSeries(source Series) comparableSeries {
+	converted := comparableSeries{labels: source.Labels.String(), timestamps: slices.Clone(source.Timestamps), histograms: map[int]string{}}
+	for index, sample := range source.Values {
 		converted.bits = append(converted.bits, math.Float64bits(sample))
-		if source.histograms != nil && source.histograms[index] != nil {
-			converted.histograms[index] = source.histograms[index].TestExpression()
+		if source.Histograms != nil && source.Histograms[index] != nil {
+			converted.histograms[index] = source.Histograms[index].TestExpression()
 		}
 	}
 	return converted
@@ -48,14 +48,14 @@ func generatePage(random *rand.Rand) (page []byte, expected []comparableSeries) 
 				timestamps = append(timestamps, timestamps[len(timestamps)-1]+1+random.Int64N(30_000))
 			}
 		}
-		added := series{labels: labels.FromStrings("__name__", "metric", "größe", strconv.Itoa(index)), timestamps: timestamps}
+		added := Series{Labels: labels.FromStrings("__name__", "metric", "größe", strconv.Itoa(index)), Timestamps: timestamps}
 		for range timestamps {
 			choices := []float64{float64(random.IntN(1000)) / 100, math.Float64frombits(value.StaleNaN), math.Float64frombits(random.Uint64())}
-			added.values = append(added.values, choices[random.IntN(1+index%3)])
+			added.Values = append(added.Values, choices[random.IntN(1+index%3)])
 		}
 		if index%4 == 3 {
-			added.histograms = make([]*histogram.FloatHistogram, len(timestamps))
-			added.histograms[random.IntN(len(timestamps))] = &histogram.FloatHistogram{
+			added.Histograms = make([]*histogram.FloatHistogram, len(timestamps))
+			added.Histograms[random.IntN(len(timestamps))] = &histogram.FloatHistogram{
 				Schema: 1, Count: 3, Sum: random.Float64(), PositiveSpans: []histogram.Span{{Offset: 2, Length: 2}}, PositiveBuckets: []float64{1, 2},
 			}
 		}
@@ -70,7 +70,7 @@ func TestPagesRoundTripAndDetectCorruption(t *testing.T) {
 	for range 500 {
 		page, expected := generatePage(random)
 		var actual []comparableSeries
-		collect := func(decoded series) error {
+		collect := func(decoded Series) error {
 			actual = append(actual, convertSeries(decoded))
 			return nil
 		}
@@ -94,8 +94,8 @@ func FuzzDecodePage(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_ = decodePage(getCompressor().EncodeAll(body, []byte{pageVersion}), func(decoded series) error {
-			require.Len(t, decoded.values, len(decoded.timestamps))
+		_ = decodePage(getCompressor().EncodeAll(body, []byte{pageVersion}), func(decoded Series) error {
+			require.Len(t, decoded.Values, len(decoded.Timestamps))
 			return nil
 		})
 	})
@@ -127,9 +127,9 @@ func TestPagesCoverEverySeriesOnceAtTheirEpoch(t *testing.T) {
 		reply, err := decodeExportReply(exported.encode())
 		require.NoError(t, err)
 		require.Equal(t, []int64{0, epoch.Watermark}, []int64{reply.oldestTime, reply.newestTime})
-		require.NoError(t, decodePage(reply.page, func(decoded series) error {
-			require.Equal(t, strconv.Itoa(nextIndex), decoded.labels.Get("index"))
-			require.True(t, slices.Equal(slices.Repeat(values[nextIndex:nextIndex+1], scrapeCount), decoded.values))
+		require.NoError(t, decodePage(reply.page, func(decoded Series) error {
+			require.Equal(t, strconv.Itoa(nextIndex), decoded.Labels.Get("index"))
+			require.True(t, slices.Equal(slices.Repeat(values[nextIndex:nextIndex+1], scrapeCount), decoded.Values))
 			nextIndex++
 			return nil
 		}))

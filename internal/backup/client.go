@@ -10,16 +10,18 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/errid"
+	"panedb/internal/retry"
 )
 
 const (
 	// requestTimeout bounds one request, and retryTimeout the attempts for one page.
 	requestTimeout = 2 * time.Minute
 	retryTimeout   = 5 * time.Minute
-	retryDelay     = 500 * time.Millisecond
 	// clientConcurrency is the number of requests in flight.
 	clientConcurrency = 2 * maxConcurrentPages
 )
+
+var retryPolicy = retry.Policy{MinDelay: 250 * time.Millisecond, MaxDelay: 2 * time.Second}
 
 // Progress tells how far a command has come. It may be read while the command runs.
 type Progress struct {
@@ -31,13 +33,14 @@ type Progress struct {
 	RetryCause atomic.Pointer[error]
 }
 
-func (p *Progress) startStage(stage string, total int64) {
+// StartStage begins a step of total units.
+func (p *Progress) StartStage(stage string, total int64) {
 	p.Done.Store(0)
 	p.Total.Store(total)
 	p.Stage.Store(&stage)
 }
 
-// session is one run of Create or Restore.
+// session is one run of Create, Restore or an Uploader.
 type session struct {
 	client    api.Client
 	directory string
@@ -46,27 +49,24 @@ type session struct {
 
 // retry repeats call while the node is unreachable or answers that a retry may succeed.
 func (s *session) retry(ctx context.Context, call func(context.Context) error) error {
-	for start := time.Now(); ; {
+	retryContext, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	defer s.progress.RetryCause.Store(nil)
+	err := retryPolicy.Run(retryContext, func() error {
 		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
 		err := call(callContext)
-		if cancel(); err == nil {
-			s.progress.RetryCause.Store(nil)
-			return nil
-		}
 		var id errid.ID
-		if errors.As(err, &id) && id.Kind() != errid.Unavailable && id.Kind() != errid.Timeout && id.Kind() != errid.Canceled {
-			return err
-		}
-		if time.Since(start) > retryTimeout {
-			return fmt.Errorf("no success in %s: %w", retryTimeout, err)
+		if err == nil || (errors.As(err, &id) && id.Kind() != errid.Unavailable && id.Kind() != errid.Timeout && id.Kind() != errid.Canceled) {
+			return retry.MarkPermanent(err)
 		}
 		s.progress.RetryCause.Store(&err)
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return err
+	})
+	if err != nil && ctx.Err() == nil && retryContext.Err() != nil {
+		return fmt.Errorf("no success in %s: %w", retryTimeout, err)
 	}
+	return err
 }
 
 // send makes one request with retries and returns the body of its response.

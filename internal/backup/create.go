@@ -14,16 +14,14 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/disk"
 	"panedb/internal/store"
-	"panedb/internal/topology"
 )
 
 const (
 	// sliceWidth is the time range of a file.
 	sliceWidth = int64(time.Hour / time.Millisecond)
-	// recentWidth is the range that later epochs can still add to: the lateness
-	// window, and a margin for the points of recording rules, which are stored as
-	// they leave it.
-	recentWidth = topology.MaxLateness + int64(5*time.Minute/time.Millisecond)
+	// recordedMargin and the lateness window are the range that later epochs can still add
+	// to. The points of recording rules are stored shortly after they leave the window.
+	recordedMargin = int64(5 * time.Minute / time.Millisecond)
 )
 
 // Create writes a backup of a new epoch to directory, which must be empty or absent.
@@ -41,15 +39,25 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 	}
 	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark}
 
-	recentStart := epoch.Watermark - recentWidth + 1
-	progress.startStage("reading the newest samples", int64(epoch.PartitionCount))
-	recentFiles, oldestTime, err := s.copySlice(ctx, epoch.PartitionCount, epoch.Epoch, recentStart, epoch.Watermark)
-	if err != nil {
+	// These points come first: they are computed, which only a recent epoch allows.
+	progress.StartStage("reading the newest points of recording rules", 1)
+	if manifest.Files, err = s.copyRecorded(ctx, epoch); err != nil {
 		return manifest, err
+	}
+	recentStart := epoch.Watermark - epoch.Lateness - recordedMargin + 1
+	progress.StartStage("reading the newest samples", ((epoch.Watermark-recentStart)/sliceWidth+1)*int64(epoch.PartitionCount))
+	var recentFiles []File
+	oldestTime := recentStart
+	for start := recentStart; start <= epoch.Watermark; start += sliceWidth {
+		files, sliceOldestTime, err := s.copySlice(ctx, epoch.PartitionCount, epoch.Epoch, start, min(start+sliceWidth-1, epoch.Watermark))
+		if err != nil {
+			return manifest, err
+		}
+		recentFiles, oldestTime = append(recentFiles, files...), min(oldestTime, sliceOldestTime)
 	}
 	// The oldest slice comes first, because retention removes it first.
 	sliceCount := (recentStart - min(oldestTime, recentStart) + sliceWidth - 1) / sliceWidth
-	progress.startStage("reading older samples", sliceCount*int64(epoch.PartitionCount))
+	progress.StartStage("reading older samples", sliceCount*int64(epoch.PartitionCount))
 	for start := recentStart - sliceCount*sliceWidth; start < recentStart; start += sliceWidth {
 		files, _, err := s.copySlice(ctx, epoch.PartitionCount, 0, start, start+sliceWidth-1)
 		if err != nil {
@@ -90,15 +98,19 @@ func (s *session) copySlice(ctx context.Context, partitionCount int, epoch uint6
 	return files, slices.Min(append(oldestTimes, minTime)), errors.Join(copyErr, err)
 }
 
-// fetchPage also decodes the page, so that a backup holds only pages that can be restored.
 func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (exportReply, error) {
 	body, err := s.send(ctx, http.MethodGet, exportPath, parameters, nil)
 	if err != nil {
 		return exportReply{}, err
 	}
+	return decodeVerifiedReply(body)
+}
+
+// decodeVerifiedReply also decodes the page, so that a backup holds only pages that can be restored.
+func decodeVerifiedReply(body []byte) (exportReply, error) {
 	reply, err := decodeExportReply(body)
 	if err == nil && reply.sampleCount > 0 {
-		err = decodePage(reply.page, func(series) error { return nil })
+		err = decodePage(reply.page, func(Series) error { return nil })
 	}
 	return reply, err
 }

@@ -4,10 +4,9 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
+	"panedb/internal/backup/anyreplica"
 	"panedb/internal/errid"
-	"panedb/internal/panics"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -27,8 +26,6 @@ const (
 	targetPageSamples = 512 << 10
 	targetPageBytes   = 4 << 20
 	seriesPerScan     = 64
-	// replicaTimeout is how long one replica may take before the next is asked.
-	replicaTimeout = 15 * time.Second
 )
 
 // ErrPartitionUnavailable reports that no replica could export a page.
@@ -71,7 +68,6 @@ func decodeExportReply(data []byte) (exportReply, error) {
 	return reply, decoder.Finish()
 }
 
-// exportFromAnyReplica tries the live replicas, the local one first, and then the others.
 func (s *Service) exportFromAnyReplica(ctx context.Context, request exportRequest) ([]byte, error) {
 	encoder := wire.Encoder{Bytes: []byte{exportVersion}}
 	encoder.Uint32(uint32(request.partition))
@@ -81,27 +77,11 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	encoder.Varint(request.minTime)
 	encoder.Varint(request.maxTime)
 
-	cluster := s.config.Coordinator.Map()
-	getRank := func(node topology.NodeID) int {
-		if node == s.config.Coordinator.LocalNode() {
-			return 0
-		} else if cluster.Nodes[node].Alive {
-			return 1
-		}
-		return 2
+	reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, request.partition, exportMethod, encoder.Bytes)
+	if err != nil {
+		return nil, ErrPartitionUnavailable.Errorf("no replica can export partition %d at epoch %d: %v", request.partition, request.epoch.Number, err)
 	}
-	replicas := slices.Clone(cluster.Partitions[request.partition].Replicas)
-	slices.SortStableFunc(replicas, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
-	err := ErrPartitionUnavailable.Errorf("partition %d has no replica", request.partition)
-	for _, node := range replicas {
-		callContext, cancel := context.WithTimeout(ctx, replicaTimeout)
-		reply, callErr := s.config.Transport.Call(callContext, cluster.Nodes[node].PeerAddress, exportMethod, encoder.Bytes)
-		if cancel(); callErr == nil {
-			return reply, nil
-		}
-		err = ErrPartitionUnavailable.Errorf("no replica can export partition %d at epoch %d; node %d: %v", request.partition, request.epoch.Number, node, callErr)
-	}
-	return nil, err
+	return reply, nil
 }
 
 func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, error) {
@@ -124,11 +104,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 		return nil, err
 	}
 	defer release()
-	var reply exportReply
-	err = panics.Catch(func() (err error) {
-		reply, err = exportPage(reader, request)
-		return err
-	})
+	reply, err := exportPage(reader, request)
 	return reply.encode(), err
 }
 
@@ -143,7 +119,7 @@ func exportPage(reader *store.Reader, request exportRequest) (exportReply, error
 				reply.nextID = min(reply.nextID, batch[index])
 				return
 			}
-			encoder.addSeries(series{reader.Labels(batch[index]), samples.Timestamps, samples.Values, samples.Histograms})
+			encoder.addSeries(Series{reader.Labels(batch[index]), samples.Timestamps, samples.Values, samples.Histograms})
 			reply.sampleCount += int64(len(samples.Timestamps))
 			reply.newestTime = max(reply.newestTime, samples.Timestamps[len(samples.Timestamps)-1])
 		})
@@ -160,5 +136,5 @@ func exportPage(reader *store.Reader, request exportRequest) (exportReply, error
 	if reply.sampleCount > 0 {
 		reply.page = encoder.finish()
 	}
-	return reply, nil
+	return reply, reader.Err()
 }

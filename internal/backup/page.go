@@ -45,12 +45,20 @@ var (
 	})
 )
 
-// series holds at least one sample. histograms is nil or parallel to timestamps.
-type series struct {
-	labels     labels.Labels
-	timestamps []int64
-	values     []float64
-	histograms []*histogram.FloatHistogram
+// Series holds samples of one label set. Histograms is nil or parallel to Timestamps, with nil for a float.
+type Series struct {
+	Labels     labels.Labels
+	Timestamps []int64
+	Values     []float64
+	Histograms []*histogram.FloatHistogram
+}
+
+func (s Series) slice(start, end int) Series {
+	s.Timestamps, s.Values = s.Timestamps[start:end], s.Values[start:end]
+	if len(s.Histograms) > 0 {
+		s.Histograms = s.Histograms[start:end]
+	}
+	return s
 }
 
 // pageEncoder builds one page. The zero value is an empty page.
@@ -61,17 +69,17 @@ type pageEncoder struct {
 	timestamps []int64
 }
 
-func (e *pageEncoder) addSeries(added series) {
-	e.body.Labels(added.labels)
+func (e *pageEncoder) addSeries(added Series) {
+	e.body.Labels(added.Labels)
 	e.frames = e.frames[:0]
-	if !slices.Equal(added.timestamps, e.timestamps) {
-		e.timestamps = append(e.timestamps[:0], added.timestamps...)
-		e.frames = e.codec.AppendIntegers(e.frames, added.timestamps)
+	if !slices.Equal(added.Timestamps, e.timestamps) {
+		e.timestamps = append(e.timestamps[:0], added.Timestamps...)
+		e.frames = e.codec.AppendIntegers(e.frames, added.Timestamps)
 	}
 	e.body.Blob(e.frames)
-	e.frames = e.codec.AppendFloats(e.frames[:0], added.values)
+	e.frames = e.codec.AppendFloats(e.frames[:0], added.Values)
 	e.body.Blob(e.frames)
-	partition.EncodeHistograms(&e.body, added.histograms)
+	partition.EncodeHistograms(&e.body, added.Histograms)
 }
 
 func (e *pageEncoder) finish() []byte {
@@ -79,7 +87,7 @@ func (e *pageEncoder) finish() []byte {
 }
 
 // decodePage calls visit for each series. visit must not keep timestamps or values.
-func decodePage(page []byte, visit func(series) error) error {
+func decodePage(page []byte, visit func(Series) error) error {
 	header := wire.NewDecoder(page)
 	if header.Version("backup page", pageVersion); header.Err() != nil {
 		return ErrInvalid.Errorf("%w", header.Err())
@@ -88,20 +96,20 @@ func decodePage(page []byte, visit func(series) error) error {
 	if err != nil {
 		return ErrInvalid.Errorf("decompress a backup page: %w", err)
 	}
-	var current series
+	var current Series
 	for decoder := wire.NewDecoder(body); len(decoder.Rest()) > 0; {
-		current.labels = decoder.Labels()
+		current.Labels = decoder.Labels()
 		if frames := decoder.Blob(); len(frames) > 0 {
-			current.timestamps = decodeFrames(decoder, frames, current.timestamps, codec.Frame.DecodeIntegers)
+			current.Timestamps = decodeFrames(decoder, frames, current.Timestamps, codec.Frame.DecodeIntegers)
 		}
-		current.values = decodeFrames(decoder, decoder.Blob(), current.values, func(frame codec.Frame, output []float64) error {
+		current.Values = decodeFrames(decoder, decoder.Blob(), current.Values, func(frame codec.Frame, output []float64) error {
 			_, err := frame.DecodeFloats(output)
 			return err
 		})
-		if len(current.values) != len(current.timestamps) || len(current.values) == 0 {
-			decoder.Failf("a series has %d timestamps and %d values", len(current.timestamps), len(current.values))
+		if len(current.Values) != len(current.Timestamps) || len(current.Values) == 0 {
+			decoder.Failf("a series has %d timestamps and %d values", len(current.Timestamps), len(current.Values))
 		}
-		if current.histograms = partition.DecodeHistograms(decoder, len(current.values)); decoder.Err() != nil {
+		if current.Histograms = partition.DecodeHistograms(decoder, len(current.Values)); decoder.Err() != nil {
 			return ErrInvalid.Errorf("decode a backup page: %w", decoder.Err())
 		}
 		if err := visit(current); err != nil {

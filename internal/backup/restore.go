@@ -3,15 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
 )
@@ -27,7 +22,7 @@ func Verify(ctx context.Context, directory string, progress *Progress) (Manifest
 		return manifest, err
 	}
 	_, size := manifest.SumFiles()
-	progress.startStage("verifying", size)
+	progress.StartStage("verifying", size)
 	for _, file := range manifest.Files {
 		err := readPages(directory, file, func(page []byte) error {
 			progress.Done.Add(4 + int64(len(page)))
@@ -64,38 +59,21 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	if refusal = cmp.Or(refusal, newestRefusal); refusal != nil {
 		return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
 	}
-	progress.startStage("waiting for the watermark", 1)
-	return manifest, s.retry(ctx, func(ctx context.Context) error {
-		_, err := s.openEpoch(ctx, newestTime)
-		return err
-	})
+	return manifest, s.waitForWatermark(ctx, newestTime)
 }
 
 // sendRange restores the samples in [minTime, maxTime]. refusal is one ErrSamplesRefused, or nil.
 func (s *session) sendRange(ctx context.Context, stage string, files []File, minTime, maxTime, isProgress int64) (refusal, err error) {
 	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.NewestTime < minTime || file.MinTime > maxTime })
 	_, size := Manifest{Files: files}.SumFiles()
-	s.progress.startStage(stage, size)
-	var lastRefusal atomic.Pointer[error]
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(clientConcurrency)
-	sendPage := func(page []byte) error {
-		group.Go(func() error {
-			_, err := s.send(groupContext, http.MethodPost, restorePath, map[string]int64{"min_time": minTime, "max_time": maxTime, "progress": isProgress}, page)
-			if s.progress.Done.Add(4 + int64(len(page))); errors.Is(err, ErrSamplesRefused) {
-				lastRefusal.Store(&err)
-				return nil
-			}
-			return err
-		})
-		return groupContext.Err()
-	}
-	for index := 0; index < len(files) && err == nil; index++ {
-		err = readPages(s.directory, files[index], sendPage)
-	}
-	err = cmp.Or(group.Wait(), err)
-	if stored := lastRefusal.Load(); stored != nil {
-		refusal = *stored
-	}
-	return refusal, err
+	s.progress.StartStage(stage, size)
+	return s.sendPages(ctx, minTime, maxTime, isProgress, func(send func([]byte) error) (err error) {
+		for index := 0; index < len(files) && err == nil; index++ {
+			err = readPages(s.directory, files[index], func(page []byte) error {
+				defer s.progress.Done.Add(4 + int64(len(page)))
+				return send(page)
+			})
+		}
+		return err
+	})
 }

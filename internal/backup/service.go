@@ -24,14 +24,16 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
 	"panedb/internal/rpc"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
 // The admin endpoints.
 const (
-	epochPath   = "/api/v1/admin/backup/epoch"
-	exportPath  = "/api/v1/admin/backup/export"
-	restorePath = "/api/v1/admin/backup/restore"
+	epochPath    = "/api/v1/admin/backup/epoch"
+	exportPath   = "/api/v1/admin/backup/export"
+	recordedPath = "/api/v1/admin/backup/recorded"
+	restorePath  = "/api/v1/admin/backup/restore"
 )
 
 // maxConcurrentPages bounds the pages that a node encodes, and those that it
@@ -44,6 +46,8 @@ type Config struct {
 	Transport   *rpc.Transport
 	Partitions  *partition.Set
 	Ingest      *ingest.Service
+	// VisitUnstoredPoints is the method of rules.Service, or nil for a node without one.
+	VisitUnstoredPoints func(context.Context, topology.Published, func([]summary.Series) error) error
 }
 
 // Service exports and restores pages. No goroutine outlives a request.
@@ -57,6 +61,8 @@ type epochInfo struct {
 	Epoch          uint64 `json:"epoch"`
 	Watermark      int64  `json:"watermark"`
 	PartitionCount int    `json:"partitionCount"`
+	Lateness       int64  `json:"lateness"`
+	ClusterID      string `json:"clusterId"`
 }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
@@ -76,6 +82,7 @@ func Register(server *api.Server, config Config) {
 		}))
 	}
 	handleBytes("GET "+exportPath, s.serveExport)
+	handleBytes("GET "+recordedPath, s.serveRecorded)
 	handleBytes("POST "+restorePath, s.serveRestore)
 }
 
@@ -92,7 +99,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return epochInfo{published.Number, published.Watermark, len(s.config.Coordinator.Map().Partitions)}, nil
+	return epochInfo{published.Number, published.Watermark, len(s.config.Coordinator.Map().Partitions), published.GetLateness(), s.config.Coordinator.ClusterID()}, nil
 }
 
 // serveExport reads at the given epoch or, if that is 0, at the published one.

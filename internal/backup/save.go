@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 
+	"github.com/prometheus/common/model"
+
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
 )
@@ -19,24 +21,27 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 	var refusal error
 	pending := make([]ingest.Sample, 0, samplesPerWrite)
 	flush := func() error {
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Recorded: !isProgress})
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !isProgress})
 		if isProgress && isRefusal(err) {
 			// The watermark may already be past the lateness window of these samples.
-			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Recorded: true})
+			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true})
 		}
 		if pending = pending[:0]; isRefusal(err) {
 			refusal, err = ErrSamplesRefused.Errorf("%v", err), nil
 		}
 		return err
 	}
-	err := decodePage(page, func(decoded series) error {
-		for index, timestamp := range decoded.timestamps {
+	err := decodePage(page, func(decoded Series) error {
+		if decoded.Labels.Get(model.MetricNameLabel) == ruleProgressMetric {
+			return nil
+		}
+		for index, timestamp := range decoded.Timestamps {
 			if timestamp < minTime || timestamp > maxTime {
 				continue
 			}
-			sample := ingest.Sample{Labels: decoded.labels, Timestamp: timestamp, Value: decoded.values[index]}
-			if decoded.histograms != nil {
-				sample.Histogram = decoded.histograms[index]
+			sample := ingest.Sample{Labels: decoded.Labels, Timestamp: timestamp, Value: decoded.Values[index]}
+			if decoded.Histograms != nil {
+				sample.Histogram = decoded.Histograms[index]
 			}
 			if pending = append(pending, sample); len(pending) == samplesPerWrite {
 				if err := flush(); err != nil {

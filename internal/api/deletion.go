@@ -1,0 +1,44 @@
+package api
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// HandleDeletion adds Prometheus's delete_series and clean_tombstones. The second does
+// nothing, because compaction removes deleted samples by itself.
+func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error) {
+	for _, method := range []string{http.MethodPost, http.MethodPut} {
+		s.handleForm(Admin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
+			p := parameters{form: e.request.Form}
+			matcherSets, start, end := p.getSelectors(), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
+			if len(matcherSets) == 0 || slices.ContainsFunc(matcherSets, matchesEmptyLabels) {
+				p.fail("match[]", `selectors that each require a label; for all series, use {__name__=~".+"}`)
+			}
+			if end < start {
+				p.fail("end", `a time that is not before "start"`)
+			}
+			if p.err != nil {
+				return p.err
+			}
+			if err := deleteSeries(e.request.Context(), matcherSets, start, end); err != nil {
+				return err
+			}
+			e.response.WriteHeader(http.StatusNoContent)
+			return nil
+		})
+		s.handleForm(Admin, method+" /api/v1/admin/tsdb/clean_tombstones", func(e exchange) error {
+			e.response.WriteHeader(http.StatusNoContent)
+			return nil
+		})
+	}
+}
+
+// matchesEmptyLabels is true for a selector such as {job=""}, which an unset variable gives.
+func matchesEmptyLabels(matchers []*labels.Matcher) bool {
+	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches("") })
+}

@@ -1,0 +1,27 @@
+package backfill
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/api"
+	"panedb/internal/coordinator"
+	"panedb/internal/ingest"
+)
+
+const deletionTimeout = time.Minute
+
+// RegisterDeletion serves delete_series. It replies once every later query omits the samples.
+func RegisterDeletion(server *api.Server, epochs *coordinator.Service, writes *ingest.Service) {
+	server.HandleDeletion(func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+		ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
+		defer cancel()
+		if err := writes.DeleteSeries(ctx, matcherSets, minTime, maxTime); err != nil {
+			return err
+		}
+		_, err := epochs.WaitEpoch(ctx, 0)
+		return err
+	})
+}
