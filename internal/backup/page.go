@@ -89,7 +89,8 @@ func (e *pageEncoder) finish() []byte {
 // decodePage calls visit for each series. visit must not keep timestamps or values.
 func decodePage(page []byte, visit func(Series) error) error {
 	header := wire.NewDecoder(page)
-	if header.Version("backup page", pageVersion); header.Err() != nil {
+	header.Version("backup page", pageVersion)
+	if header.Err() != nil {
 		return ErrInvalid.Errorf("%w", header.Err())
 	}
 	body, err := getDecompressor().DecodeAll(header.Rest(), nil)
@@ -109,7 +110,8 @@ func decodePage(page []byte, visit func(Series) error) error {
 		if len(current.Values) != len(current.Timestamps) || len(current.Values) == 0 {
 			decoder.Failf("a series has %d timestamps and %d values", len(current.Timestamps), len(current.Values))
 		}
-		if current.Histograms = partition.DecodeHistograms(decoder, len(current.Values)); decoder.Err() != nil {
+		current.Histograms = partition.DecodeHistograms(decoder, len(current.Values))
+		if decoder.Err() != nil {
 			return ErrInvalid.Errorf("decode a backup page: %w", decoder.Err())
 		}
 		if err := visit(current); err != nil {

@@ -56,7 +56,8 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	if err != nil {
 		return manifest, err
 	}
-	if refusal = cmp.Or(refusal, newestRefusal); refusal != nil {
+	refusal = cmp.Or(refusal, newestRefusal)
+	if refusal != nil {
 		return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
 	}
 	return manifest, s.waitForWatermark(ctx, newestTime)

@@ -26,7 +26,8 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 			// The watermark may already be past the lateness window of these samples.
 			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true})
 		}
-		if pending = pending[:0]; isRefusal(err) {
+		pending = pending[:0]
+		if isRefusal(err) {
 			refusal, err = ErrSamplesRefused.Errorf("%v", err), nil
 		}
 		return err
@@ -43,7 +44,8 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 			if decoded.Histograms != nil {
 				sample.Histogram = decoded.Histograms[index]
 			}
-			if pending = append(pending, sample); len(pending) == samplesPerWrite {
+			pending = append(pending, sample)
+			if len(pending) == samplesPerWrite {
 				if err := flush(); err != nil {
 					return err
 				}

@@ -52,12 +52,29 @@ type rowGroup struct {
 	rows       [rowGroupLength + 1]blockRow
 }
 
-// loadRowGroup sets group to the one that holds row.
-func (b *block) loadRowGroup(group *rowGroup, row int) {
-	if row >= group.start && row < group.end {
-		return
+// rowCache holds the decoded groups of one block. The order of GroupByProducer returns
+// to the same few groups many times.
+type rowCache struct {
+	groups [32]rowGroup
+	// validMask has a bit for each group. recentIndex is that of the last loadRowGroup.
+	validMask, recentIndex uint32
+}
+
+// getRecent returns the group of the last loadRowGroup, or an empty one.
+func (c *rowCache) getRecent() *rowGroup { return &c.groups[c.recentIndex%uint32(len(c.groups))] }
+
+func (c *rowCache) reset() {
+	c.validMask = 0
+	c.getRecent().start, c.getRecent().end = 0, 0
+}
+
+// loadRowGroup returns the group that holds row.
+func (b *block) loadRowGroup(cache *rowCache, row int) *rowGroup {
+	cache.recentIndex = uint32(row / rowGroupLength % len(cache.groups))
+	group, start := cache.getRecent(), row-row%rowGroupLength
+	if cache.validMask>>cache.recentIndex&1 != 0 && group.start == start {
+		return group
 	}
-	start := row - row%rowGroupLength
 	end := min(start+rowGroupLength, b.rowCount)
 	if b.rowsV1.Len() > 0 {
 		copy(group.rows[:], b.rowsV1.Slice(start, end+1))
@@ -65,7 +82,8 @@ func (b *block) loadRowGroup(group *rowGroup, row int) {
 		entries := b.rowGroups.Slice(start/rowGroupLength, start/rowGroupLength+2)
 		decodeRows(group.rows[:end-start+1], entries[0].first, b.rowData.Slice(int(entries[0].offset), int(entries[1].offset)))
 	}
-	group.start, group.end = start, end
+	group.start, group.end, cache.validMask = start, end, cache.validMask|1<<cache.recentIndex
+	return group
 }
 
 func decodeRows(rows []blockRow, first blockRow, data []byte) {
@@ -93,14 +111,15 @@ func (b *block) getFirstID(groupIndex int) SeriesID {
 	return b.rowGroups.Unverified[groupIndex].first.id
 }
 
-// findRow returns the row of id among the rows [start, end) of one metric, and leaves it in
-// group, or returns -1. Damage can cause a miss, but no wrong row.
-func (b *block) findRow(group *rowGroup, id SeriesID, start, end int) int {
+// findRow returns the row of id among the rows [start, end) of one metric, and leaves it in the
+// recent group, or returns -1. Damage can cause a miss, but no wrong row.
+func (b *block) findRow(cache *rowCache, id SeriesID, start, end int) int {
 	if start == end {
 		return -1
 	}
 	// The row is in one of the groups from low to high. Scans mostly ascend, so the
 	// search widens from the loaded group.
+	group := cache.getRecent()
 	low, high := start/rowGroupLength, (end-1)/rowGroupLength
 	if loaded := group.start / rowGroupLength; loaded > low && loaded <= high && group.rows[0].id <= id {
 		low = loaded
@@ -113,7 +132,7 @@ func (b *block) findRow(group *rowGroup, id SeriesID, start, end int) int {
 		}
 	}
 	low += sort.Search(high-low, func(index int) bool { return b.getFirstID(low+1+index) > id })
-	b.loadRowGroup(group, low*rowGroupLength)
+	group = b.loadRowGroup(cache, low*rowGroupLength)
 	for row := max(start, group.start); row < min(end, group.end); row++ {
 		if group.rows[row-group.start].id == id {
 			return row
@@ -122,8 +141,8 @@ func (b *block) findRow(group *rowGroup, id SeriesID, start, end int) int {
 	return -1
 }
 
-// getRow returns a verified row, through group.
-func (b *block) getRow(group *rowGroup, row int) blockRow {
-	b.loadRowGroup(group, row)
+// getRow returns a verified row.
+func (b *block) getRow(cache *rowCache, row int) blockRow {
+	group := b.loadRowGroup(cache, row)
 	return group.rows[row-group.start]
 }

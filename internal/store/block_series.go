@@ -74,9 +74,9 @@ func (b *block) listSeries(minTime int64) runs.List {
 	}
 	var expired []runs.Run
 	if b.minTime < minTime {
-		var group rowGroup
+		var cache rowCache
 		for index := range b.rowCount {
-			row := b.getRow(&group, index)
+			row := b.getRow(&cache, index)
 			if _, maxTime, _ := b.readTimelineHeader(row.timeline); maxTime < minTime {
 				expired = append(expired, runs.Run{Start: row.id, End: row.id + 1})
 			}

@@ -45,13 +45,31 @@ type checkpointState struct {
 }
 
 // getActiveSeries estimates the number of series that receive samples.
-func (w *writerState) getActiveSeries() int { return max(w.head.seriesCount, w.previousSeriesCount) }
+func (s *Store) getActiveSeries() int {
+	return max(s.writer.head.seriesCount, int(s.sealedActiveSeries.Load()))
+}
+
+// activeWidth exceeds the usual scrape intervals.
+const activeWidth = int64(2 * time.Minute / time.Millisecond)
+
+// countSealedActiveSeries counts by time and not by head, because a head that receives
+// many samples of each series at once is full before it has seen all series.
+func (s *Store) countSealedActiveSeries(watermark int64) {
+	current := s.acquireView()
+	defer current.release()
+	defer s.guardFaults(current).finish(nil)
+	now := max(current.sealedMaxTime, minTimestamp+activeWidth)
+	if watermark != 0 {
+		now = min(now, watermark)
+	}
+	s.sealedActiveSeries.Store(int64(listBlockSeries(current.blocks, now-activeWidth).Count()))
+}
 
 // hasReached reports whether the head or the memtable is at a loadLevel, by its own size or
 // because those of all stores take too much of the node's memory.
 func (s *Store) hasReached(level loadLevel) bool {
 	w, memory, factor := &s.writer, s.options.Memory, 1+int(level)
-	headSize, memtableSize, seriesCount := w.head.getSize(), w.memtable.charge.size, w.getActiveSeries()
+	headSize, memtableSize, seriesCount := w.head.getSize(), w.memtable.charge.size, s.getActiveSeries()
 	isHeadFull := 8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
 	isMemtableFull := int(w.nextID-w.memtable.GetFirstID()) >= maxMemtableSeries<<(2*level) || memtableSize >= maxMemtableBytes<<(2*level)
 	return (isHeadFull && headSize >= s.options.MinHeadBytes<<(3*level)) || isMemtableFull ||
@@ -66,7 +84,7 @@ func (s *Store) publishLoad() {
 		w.head.publishedSize.Store(size)
 		w.head.charge.setSize(int(size))
 	}
-	if count := int64(w.getActiveSeries()); count != s.activeSeries.Load() {
+	if count := int64(s.getActiveSeries()); count != s.activeSeries.Load() {
 		s.activeSeries.Store(count)
 	}
 	if overloaded := s.hasReached(levelOverloaded); overloaded != s.overloaded.Load() {
@@ -89,7 +107,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if s.hasReached(levelFull) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
-	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*w.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
+	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*s.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
 		return true
 	}
 	// Retirement and deletion freeze heads between checkpoints.
@@ -113,7 +131,7 @@ func (s *Store) NeedsCheckpoint() bool {
 func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error) {
 	s.refreshWriterView()
 	w := &s.writer
-	if w.head.sampleCount >= max(w.staggerSamples*w.getActiveSeries(), 1) {
+	if w.head.sampleCount >= max(w.staggerSamples*s.getActiveSeries(), 1) {
 		w.staggerSamples = 0
 	}
 	w.checkpointSequence++
@@ -142,8 +160,7 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 func (s *Store) freezeHead() {
 	w := &s.writer
 	frozen := w.head
-	// A head that was frozen early may not have seen every active series.
-	w.previousSeriesCount = frozen.seriesCount + max(w.previousSeriesCount-frozen.sampleCount, 0)/2
+	s.sealedActiveSeries.Store(int64(s.getActiveSeries()))
 	frozen.branches = nil
 	started := s.newHead(w.checkpointSequence, w.deletionCount)
 	started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
@@ -179,9 +196,11 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 	if err := s.saveRetiredSet(state.retired); err != nil {
 		return nil, nil, fmt.Errorf("write the retired series: %w", err)
 	}
+	s.countSealedActiveSeries(state.epochs.getLast().watermark)
 	s.dropAppliedDeletions(limit.deletionCount)
 	names := s.listCheckpointFiles(limit)
-	if files = names.listAll(); len(files) > 0 {
+	files = names.listAll()
+	if len(files) > 0 {
 		if err := disk.SyncDirectory(s.directory); err != nil {
 			return nil, nil, err
 		}

@@ -16,6 +16,9 @@ const (
 	// smallBlockBytes. Retention deletes whole blocks.
 	maxBlockSpan    = int64(36 * time.Hour / time.Millisecond)
 	smallBlockBytes = 256 << 10
+	// recentWidth is the range that most queries read. A read verifies whole rows, so
+	// blocks in that range stay short.
+	recentWidth = int64(70 * time.Minute / time.Millisecond)
 )
 
 // compactionSlots limits the compactions of all stores in the process to a quarter
@@ -70,7 +73,7 @@ func (s *Store) mergeNext(current *view, limit horizon, watermark int64) (hasMer
 	if plan := planSegmentMerge(current, limit.retiredIDs, watermark); len(plan.inputs) > 0 {
 		return true, s.mergeSegments(plan, limit.retiredIDs)
 	}
-	if blocks := planBlockMerge(current.blocks, limit, s.compactionPhase, getBlockSpanLimit(watermark, limit.cutoff)); len(blocks) > 0 {
+	if blocks := planBlockMerge(current.blocks, limit, s.compactionPhase, watermark); len(blocks) > 0 {
 		return true, s.mergeBlocks(current, blocks, limit)
 	}
 	return false, nil
@@ -99,7 +102,7 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 // The first merge of a level takes 2 to 5 blocks, chosen by two bits of phase.
 // Otherwise all partitions would merge in the same minutes, and the inputs, which
 // stay on disk until the next checkpoint, would double the node's disk use.
-func planBlockMerge(blocks []*block, limit horizon, phase uint64, spanLimit int64) []*block {
+func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int64) []*block {
 	var topLevel uint32
 	for _, member := range blocks {
 		topLevel = max(topLevel, member.level)
@@ -117,7 +120,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, spanLimit int6
 		}
 		group := append(groups[key], member)
 		if len(group) == fanIn {
-			if canMergeBlocks(group, spanLimit) {
+			if canMergeBlocks(group, watermark, limit.cutoff) {
 				return group
 			}
 			group = group[1:]
@@ -130,12 +133,14 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, spanLimit int6
 	return nil
 }
 
-func canMergeBlocks(group []*block, spanLimit int64) bool {
+func canMergeBlocks(group []*block, watermark, cutoff int64) bool {
 	size, minTime, maxTime := int64(0), group[0].minTime, group[0].maxTime
 	for _, member := range group {
 		size, minTime, maxTime = size+member.file.Size(), min(minTime, member.minTime), max(maxTime, member.maxTime)
 	}
-	return size <= maxMergedBytes && (uint64(maxTime-minTime) <= uint64(spanLimit) || size <= smallBlockBytes)
+	span, isRecent := uint64(maxTime-minTime), max(watermark-maxTime, maxTime-watermark) < recentWidth
+	return size <= smallBlockBytes ||
+		(size <= maxMergedBytes && span <= uint64(getBlockSpanLimit(watermark, cutoff)) && (!isRecent || span <= uint64(2*recentWidth)))
 }
 
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {

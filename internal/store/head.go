@@ -163,7 +163,8 @@ func (h *head) loadCells(states []cellState, ids []SeriesID) {
 		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
 			page = (*[cellPageLength]atomic.Uint64)(unsafe.Pointer(h.findCell(id &^ (cellPageLength - 1))))
 		}
-		if states[index] = 0; page != nil {
+		states[index] = 0
+		if page != nil {
 			states[index] = cellState(page[id%cellPageLength].Load())
 		}
 	}

@@ -33,7 +33,8 @@ func encodeHistogram(value *histogram.FloatHistogram) []byte {
 
 func decodeHistogram(encoded []byte) (*histogram.FloatHistogram, error) {
 	buffer, value := encoding.Decbuf{B: encoded}, new(histogram.FloatHistogram)
-	if record.DecodeFloatHistogram(&buffer, value); buffer.Err() != nil {
+	record.DecodeFloatHistogram(&buffer, value)
+	if buffer.Err() != nil {
 		return nil, ErrCorrupt.Errorf("stored histogram: %w", buffer.Err())
 	}
 	return value, nil
@@ -44,7 +45,8 @@ func decodeHistogram(encoded []byte) (*histogram.FloatHistogram, error) {
 func encodeHistogramFrame(values []float64, histograms [][]byte) []byte {
 	var encoder wire.Encoder
 	for index, encoded := range histograms {
-		if encoder.Blob(encoded); encoded == nil {
+		encoder.Blob(encoded)
+		if encoded == nil {
 			encoder.Float64(values[index])
 		}
 	}

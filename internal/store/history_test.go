@@ -398,7 +398,7 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 		require.ErrorIs(h.t, err, ErrEpochUnavailable, "the result depends on the cutoff of a skipped barrier")
 		return
 	}
-	for _, scanned := range [][]SeriesID{ids, h.selections[selector].IDs} {
+	for _, scanned := range [][]SeriesID{ids, h.selections[selector].Runs.Expand()} {
 		require.True(h.t, slices.IsSorted(scanned))
 		if scanned = slices.Clone(scanned); h.random.IntN(3) == 0 {
 			scanned = append(scanned, NoSeries, SeriesID(len(h.model.series)))

@@ -70,9 +70,6 @@ func (r *Reader) LabelValue(id SeriesID, name string) string {
 	return ""
 }
 
-// PrefetchLabels does nothing: the labels of one metric are consecutive in the index.
-func (r *Reader) PrefetchLabels([]SeriesID) {}
-
 // LabelColumn is one label of several series.
 type LabelColumn struct {
 	// Values has few repeated elements. They share allocations of up to 4 KiB, so clone one to keep it.

@@ -145,7 +145,8 @@ func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime in
 	state.setError(r.Err())
 	return r.store.recordError(state.scanBatches(ids, nil, func(index int, series *scannedSeries) {
 		if len(series.late) > 0 {
-			if series = state.lateFilter.hideLateSamples(series); len(series.Timestamps) == 0 {
+			series = state.lateFilter.hideLateSamples(series)
+			if len(series.Timestamps) == 0 {
 				return
 			}
 		}
@@ -207,11 +208,11 @@ func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
 		if block.maxTag < minTag {
 			continue
 		}
-		var group rowGroup
+		var cache rowCache
 		for _, late := range block.lateRows.GetAll() {
 			block.visitLateList(late.list, minTag, func(sample lateSample) {
 				for row := late.start; row < late.end; row++ {
-					add(block.getRow(&group, int(row)).id, sample)
+					add(block.getRow(&cache, int(row)).id, sample)
 				}
 			})
 		}

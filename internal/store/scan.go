@@ -200,7 +200,8 @@ func (s *scanner) selectBatch(offset, limit int) {
 func (s *scanner) readValues(offset int) {
 	batch := &s.batch
 	s.values = sliceutil.Resize(s.values, batch.SeriesCount*len(batch.Timestamps))
-	if batch.Values = s.values; s.skipValues {
+	batch.Values = s.values
+	if s.skipValues {
 		return
 	}
 	column := 0

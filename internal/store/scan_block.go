@@ -21,7 +21,7 @@ type blockCursor struct {
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
 	rows    [locatedLength]locatedRow
-	group   rowGroup
+	groups  rowCache
 	// The values of the first prefetchedCount of the locatedCount series have been prefetched.
 	locatedCount, prefetchedCount int
 	// gap holds IDs that the block is known to lack.
@@ -39,7 +39,7 @@ type blockCursor struct {
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
 	c.block, c.keyBase, c.nextRow, c.hasMetric, c.gap = source, keyBase, 0, false, runs.Run{}
-	c.group.start, c.group.end = 0, 0
+	c.groups.reset()
 	c.cache.reset(source.deletionCount)
 }
 
@@ -53,12 +53,13 @@ type locatedRow struct {
 
 // locate finds the rows of ids, and prefetches their timelines.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
-	group, prefetchedTimeline := &c.group, ^uint32(timelinePrefetchBytes)
+	group, prefetchedTimeline := c.groups.getRecent(), ^uint32(timelinePrefetchBytes)
 	late := lateRows{list: noLateList}
 	for index, id := range ids {
 		row := c.nextRow
 		if row < group.start || row >= group.end || group.rows[row-group.start].id != id {
 			row = c.searchRow(s.index, id, metrics[min(index, len(metrics)):])
+			group = c.groups.getRecent()
 		}
 		if row < 0 {
 			c.rows[index] = locatedRow{index: -1}
@@ -117,7 +118,7 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 		c.selectMetric(knownMetric[0])
 	}
 	if c.hasMetric {
-		if row := c.block.findRow(&c.group, id, c.metricStart, c.metricEnd); row >= 0 {
+		if row := c.block.findRow(&c.groups, id, c.metricStart, c.metricEnd); row >= 0 {
 			return row
 		}
 	}
@@ -131,7 +132,7 @@ func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) 
 		return -1
 	}
 	c.selectMetric(metric)
-	row := c.block.findRow(&c.group, id, c.metricStart, c.metricEnd)
+	row := c.block.findRow(&c.groups, id, c.metricStart, c.metricEnd)
 	if row < 0 {
 		panic(c.block.file.Errorf("the row of series %d is missing", id))
 	}
@@ -248,7 +249,8 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 func decodeHistogramFrames(frames []byte, skipCount int, values []float64, histograms [][]byte) (err error) {
 	for len(values) > 0 && err == nil {
 		var frame codec.Frame
-		if frame, frames = codec.NextFrame(frames); frame.Count == 0 || !frame.IsOpaque() {
+		frame, frames = codec.NextFrame(frames)
+		if frame.Count == 0 || !frame.IsOpaque() {
 			return codec.ErrMalformed
 		}
 		if skipCount >= frame.Count {

@@ -74,14 +74,16 @@ func (c *headCursor) prefetchTimelines(nodes []uint32, minTime int64) (length in
 // selectWindow adds the window of a located series to the scanner's batch.
 func (c *headCursor) selectWindow(s *scanner, offset int) {
 	node := c.states[offset].getNode()
-	if c.window = nil; node == 0 {
+	c.window = nil
+	if node == 0 {
 		return
 	}
 	window, found := c.cache.find(c.keyBase | uint64(node))
 	if !found {
 		c.loadWindow(s, window, node)
 	}
-	if c.window = s.addWindow(window); len(window.late) > 0 {
+	c.window = s.addWindow(window)
+	if len(window.late) > 0 {
 		s.batch.late = append(s.batch.late, window.late...)
 	}
 }
@@ -141,7 +143,8 @@ func (c *headCursor) copySpan(output []float64, stride int, references []uint32,
 	for index, reference := range references {
 		row := output[index*stride:][:span.length]
 		for i, value := range chunks.Get(reference).values[span.slot:][:span.length] {
-			if row[i] = value; value != value {
+			row[i] = value
+			if value != value {
 				hasNaN = true
 			}
 		}

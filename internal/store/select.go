@@ -160,9 +160,7 @@ const maxSelectionSlack = uint64(3 * time.Minute / time.Millisecond)
 // Selection caches the result of Select between readers of one partition, on any
 // replica and in any order of epochs. It is not safe for concurrent use.
 type Selection struct {
-	// IDs is the result of the last UpdateSelection. A change allocates a new slice.
-	IDs []SeriesID
-	// Runs is IDs as runs. It is immutable, and replaced by a change.
+	// Runs is the result of the last UpdateSelection. It is immutable, and replaced by a change.
 	Runs runs.List
 
 	matchers []*labels.Matcher
@@ -209,10 +207,8 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 		s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, present}), runs.Subtract(s.absent, present)
 	}
 	hasChanged = !slices.Equal(s.Runs, selection.Runs)
-	if hasChanged {
-		s.IDs = s.Runs.Expand()
-	} else {
-		s.IDs, s.Runs = selection.IDs, selection.Runs
+	if !hasChanged {
+		s.Runs = selection.Runs
 	}
 	*selection = s
 	return hasChanged

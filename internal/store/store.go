@@ -51,6 +51,8 @@ type Store struct {
 	// compactedAt is the time of the first compaction since the last checkpoint, or nil.
 	compactedAt atomic.Pointer[time.Time]
 
+	// sealedActiveSeries is the number of active series as of the last checkpoint.
+	sealedActiveSeries atomic.Int64
 	// lateness is in milliseconds.
 	lateness     atomic.Int64
 	activeSeries atomic.Int64
@@ -86,8 +88,6 @@ type writerState struct {
 	checkpointSequence uint64
 	// checkpointWatermark is the watermark at the last checkpoint.
 	checkpointWatermark int64
-	// previousSeriesCount is the number of series in the last frozen head.
-	previousSeriesCount int
 	// staggerSamples, if not 0, is the number of samples per series at which the
 	// first head is sealed. It is random, so that partitions seal at different times.
 	staggerSamples int
@@ -138,9 +138,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		checkpointWatermark: state.epochs.getLast().watermark,
 		staggerSamples:      3 + rand.IntN(2*chunkLength-2),
 	}
-	if count := len(initial.blocks); count > 0 {
-		s.writer.previousSeriesCount = initial.blocks[count-1].rowCount
-	}
+	s.countSealedActiveSeries(state.epochs.getLast().watermark)
 	s.refreshWriterView()
 	s.publishLoad()
 	return s, nil

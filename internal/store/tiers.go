@@ -25,8 +25,9 @@ const (
 	archiveAge = int64(30 * time.Minute / time.Millisecond)
 	// A segment is rewritten once 1/rewriteDivisor of its series have ended or are retired.
 	rewriteDivisor = 4
-	// segmentSizeRatio is the least ratio between the sizes of neighboring segments.
-	segmentSizeRatio = 4
+	// activeSizeRatio and archiveSizeRatio are the least ratios between the sizes of neighboring
+	// segments. A higher one gives fewer segments to search, and more rewrites of each series.
+	activeSizeRatio, archiveSizeRatio = 4.0, 1.5
 	// maxMergedSeries bounds the memory of a segment merge.
 	maxMergedSeries = 2 << 20
 )
@@ -176,7 +177,7 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 		}
 		return ended
 	}
-	plan.inputs = findSimilarSegments(v.segments, watermark)
+	plan.inputs = findSimilarSegments(v.segments, activeSizeRatio, watermark)
 	if len(plan.inputs) > 0 {
 		plan.ended = listEnded(plan.inputs)
 		return plan
@@ -190,20 +191,20 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 			return plan
 		}
 	}
-	plan.inputs = findSimilarSegments(v.archives, watermark)
+	plan.inputs = findSimilarSegments(v.archives, archiveSizeRatio, watermark)
 	return plan
 }
 
 // findSimilarSegments returns neighbors of similar size. Archives merge only while their
 // end times differ by less than their age, so a query of the last n hours matches only
 // series that ended in the last 2n.
-func findSimilarSegments(segments []*segment, watermark int64) []*segment {
+func findSimilarSegments(segments []*segment, sizeRatio float64, watermark int64) []*segment {
 	for end := len(segments); end > 1; end-- {
 		start, last := end-1, segments[end-1]
 		seriesCount, size := last.CountSeries(), last.file.Size()
 		for ; start > 0; start-- {
 			previous := segments[start-1]
-			if previous.CountSeries() > segmentSizeRatio*seriesCount || previous.CountSeries()+seriesCount > maxMergedSeries ||
+			if float64(previous.CountSeries()) > sizeRatio*float64(seriesCount) || previous.CountSeries()+seriesCount > maxMergedSeries ||
 				previous.file.Size()+size > maxMergedBytes/4 || (last.IsArchive && last.MaxEndTime-previous.MinEndTime > watermark-last.MaxEndTime) {
 				break
 			}

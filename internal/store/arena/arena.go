@@ -66,7 +66,8 @@ func (a *Arena[T]) Free() {
 
 func (a *Arena[T]) addSlab() {
 	var element T
-	if a.capacity += slabSize / uint64(unsafe.Sizeof(element)); a.capacity > math.MaxUint32 {
+	a.capacity += slabSize / uint64(unsafe.Sizeof(element))
+	if a.capacity > math.MaxUint32 {
 		panic("arena: the element count exceeds 2^32")
 	}
 	mapping := acquireSlab(a.StartsHuge || len(a.mappings) > 0)

@@ -41,13 +41,15 @@ func (f Frame) decode(output []int64, asFloats bool) (mayHaveNaN bool, err error
 		job.divisor = powersOfTen[scale]
 	}
 	if job.order >= 1 {
-		if job.value, position = readVarint(body, position); len(output) > 0 {
+		job.value, position = readVarint(body, position)
+		if len(output) > 0 {
 			output[0] = convertInteger(job.value, job.divisor)
 		}
 	}
 	if job.order == 2 {
 		job.delta, position = readVarint(body, position)
-		if job.value += job.delta; len(output) > 1 {
+		job.value += job.delta
+		if len(output) > 1 {
 			output[1] = convertInteger(job.value, job.divisor)
 		}
 	}
@@ -132,7 +134,8 @@ func applyPatches(residuals []int64, body []byte, position int, shift uint64) in
 		}
 		index := int(body[position])
 		var offset int64
-		if offset, position = readVarint(body, position+1); index < len(residuals) {
+		offset, position = readVarint(body, position+1)
+		if index < len(residuals) {
 			residuals[index] += offset << (shift & 63)
 		}
 	}

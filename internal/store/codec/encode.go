@@ -67,7 +67,8 @@ func (e *Encoder) convertFloats(values []float64) int {
 func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int) int {
 	e.exceptions = e.exceptions[:0]
 	for index := 0; index < len(values); index++ {
-		if index += scaleDecimals(integers[index:], values[index:], powersOfTen[scale]); index == len(values) {
+		index += scaleDecimals(integers[index:], values[index:], powersOfTen[scale])
+		if index == len(values) {
 			break
 		}
 		value := values[index]
@@ -80,7 +81,8 @@ func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int)
 			return scaleBits
 		}
 		e.exceptions = binary.LittleEndian.AppendUint64(append(e.exceptions, byte(index)), math.Float64bits(value))
-		if integers[index] = 0; index > 0 {
+		integers[index] = 0
+		if index > 0 {
 			integers[index] = integers[index-1]
 		}
 	}
@@ -205,7 +207,8 @@ func (e *Encoder) choosePacking(integers []int64) packing {
 	if count >= 32 && best.width > 2 {
 		computeDifferences(e.differences[1][:], deltas, &second)
 		smooth := packRange(2, second.minDelta, second.maxDelta, shift, count-2)
-		if smooth.cost += 8 * (varintSize(smooth.base) + varintSize(deltas[0])); smooth.cost < best.cost {
+		smooth.cost += 8 * (varintSize(smooth.base) + varintSize(deltas[0]))
+		if smooth.cost < best.cost {
 			best = smooth
 		}
 	}

@@ -88,7 +88,8 @@ func (l List) Contains(id uint32) bool {
 // FindGap returns the greatest interval from id on that has no element. It is empty
 // if id is an element.
 func (l List) FindGap(id uint32) Run {
-	if l = l.skipTo(id); len(l) == 0 {
+	l = l.skipTo(id)
+	if len(l) == 0 {
 		return Run{id, math.MaxUint32}
 	}
 	return Run{id, max(id, l[0].Start)}
@@ -191,7 +192,8 @@ func Subtract(a, b List) List {
 	var result List
 	for len(a) > 0 {
 		// Whole runs of a before, and within, the next run of b are copied or skipped together.
-		if b = b.skipTo(a[0].Start); len(b) == 0 {
+		b = b.skipTo(a[0].Start)
+		if len(b) == 0 {
 			return append(result, a...)
 		}
 		if rest := a.skipTo(b[0].Start); len(rest) < len(a) {
@@ -207,7 +209,8 @@ func Subtract(a, b List) List {
 			if run.Start < b[0].Start {
 				result = append(result, Run{run.Start, b[0].Start})
 			}
-			if run.Start = b[0].End; run.Start >= run.End {
+			run.Start = b[0].End
+			if run.Start >= run.End {
 				break
 			}
 		}
