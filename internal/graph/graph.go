@@ -24,6 +24,7 @@ package graph
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,6 +106,8 @@ type answer struct {
 	// readCost is that of the Request that created the answer.
 	readCost time.Duration
 	version  atomic.Pointer[version]
+	// delegatedUntil is the Unix time, in nanoseconds, until which the nodes are not tried.
+	delegatedUntil atomic.Int64
 
 	// Graph.mutex guards the rest. lastRequest has no Plan.
 	lastRequest Request
@@ -200,8 +203,9 @@ func (g *Graph) placeNodes(user *answer, root *node) (nodes []*node) {
 		return listed[built.id]
 	}
 	listNode(root)
-	mayAttach := user.detachedAt.IsZero() || g.config.Now().Sub(user.detachedAt) > rejectionTime && user.detachedValue > g.minValue
-	if mayAttach && user.nodes == nil && g.answers[user.key] == user {
+	now := g.config.Now()
+	mayAttach := user.detachedAt.IsZero() || now.Sub(user.detachedAt) > rejectionTime && user.detachedValue > g.minValue
+	if mayAttach && now.UnixNano() >= user.delegatedUntil.Load() && user.nodes == nil && g.answers[user.key] == user {
 		user.nodes = nodes
 		for _, member := range nodes {
 			member.answerCount++
@@ -244,20 +248,19 @@ func (g *Graph) countBytes(counted *answer) {
 }
 
 // finishRefresh stores the result of a refresh, which is nil after a failure.
-func (g *Graph) finishRefresh(run *Refresh, next *version, isUnsupported, isRebuilt bool) {
+func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt bool) {
 	g.metrics.countRefresh(run, next != nil)
 	limit, price := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
 	g.mutex.Lock()
-	switch finished := run.answer; {
-	case g.answers[finished.key] != finished:
-	case isUnsupported:
-		g.removeAnswer(finished)
-		g.candidates.Put(finished.key, candidate{rejectedAt: g.config.Now(), isUnsupported: true}, candidateBytes)
-	default:
+	if finished := run.answer; g.answers[finished.key] == finished {
+		finished.rowCount, finished.sourceRowCount = countRows(run.nodes)
+		if errors.Is(err, errUnsupported) {
+			g.detachNodes(finished)
+			finished.delegatedUntil.Store(g.config.Now().Add(rejectionTime).UnixNano())
+		}
 		if next != nil && next.epoch.Number >= finished.version.Load().epoch.Number {
 			finished.version.Store(next)
 			finished.isRebuilt = isRebuilt
-			finished.rowCount, finished.sourceRowCount = countRows(run.nodes)
 		}
 		g.countBytes(finished)
 	}

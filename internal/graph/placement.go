@@ -65,8 +65,6 @@ func (a *answer) recordRequest(request Request, now time.Time) {
 type candidate struct {
 	usage      usage
 	rejectedAt time.Time
-	// isUnsupported reports that the cause of the rejection was the data, not the price.
-	isUnsupported bool
 }
 
 // chooseCandidate reports whether to run a request on the graph, given its inputs.
@@ -85,9 +83,6 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	}
 	known, _ := g.candidates.Get(key)
 	isRejected := now.Sub(known.rejectedAt) < rejectionTime
-	if isRejected && known.isUnsupported {
-		return usage{}, false
-	}
 	previous = known.usage
 	known.usage.recordRequest(now)
 	g.candidates.Put(key, known, candidateBytes)

@@ -53,6 +53,7 @@ type Refresh struct {
 	previous     *version
 	settledCount int
 	reads        []*sourceRead
+	isDelegated  bool
 
 	// tables holds the results of the nodes for the current chunk of steps.
 	tables map[tableKey]table
@@ -68,17 +69,19 @@ type tableKey struct {
 func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
 	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: answer.version.Load(), tables: map[tableKey]table{}}
 	steps, held := request.Steps, r.previous.points.Steps
+	r.isDelegated = g.config.Now().UnixNano() < answer.delegatedUntil.Load()
 	switch {
+	case r.isDelegated && len(r.previous.notes) > 0:
 	case readsAllSteps || held.Start > steps.Start || (steps.Start-held.Start)%steps.Interval != 0:
 	case r.previous.epoch == request.Epoch && held.End() >= steps.End():
-		r.settledCount = steps.Count
+		r.settledCount, r.isDelegated = steps.Count, false
 		return r
 	case r.previous.generations != nil:
 		settledTime := topology.GetSettledTime(min(r.previous.epoch.Watermark, request.Epoch.Watermark))
 		// The last step is always read, for the generations.
 		r.settledCount = min(steps.CountThrough(min(settledTime, held.End())), steps.Count-1)
 	}
-	r.planReads(r.root, r.getStepRequest(r.settledCount, steps.Count), readsAllSteps, addRead)
+	r.planReads(r.root, r.getStepRequest(r.settledCount, steps.Count), readsAllSteps || r.isDelegated, addRead)
 	return r
 }
 
@@ -130,7 +133,7 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	}
 	next, err := r.computeVersion(ctx, results, parts)
 	work.Record(ctx, r.counts)
-	r.graph.finishRefresh(r, r.getStoredVersion(next), errors.Is(err, errUnsupported), r.hasRebuiltSteps(results))
+	r.graph.finishRefresh(r, r.getStoredVersion(next), err, r.hasRebuiltSteps(results))
 	if errors.Is(err, errUnsupported) {
 		return nil, nil, ErrNeedsAllSteps
 	} else if err != nil {
@@ -178,10 +181,9 @@ func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, 
 			rowCount += len(part.Values) / (steps.Count - r.settledCount)
 		}
 	}
-	next := &version{epoch: r.request.Epoch, order: r.previous.order, generations: r.listGenerations()}
-	if r.settledCount > 0 && !slices.Equal(next.generations, r.previous.generations) {
-		r.answer.version.CompareAndSwap(r.previous, emptyVersion)
-		return nil, ErrNeedsAllSteps
+	next, err := r.beginVersion()
+	if err != nil {
+		return nil, err
 	}
 	// The windows of adjacent chunks overlap by at most a third.
 	chunkStepCount := max(chunkPointCount/rowCount, minChunkStepCount, int(2*r.root.reach/steps.Interval))
@@ -196,6 +198,16 @@ func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, 
 		parts = append(parts, next.order.collectPoints(result, request.Steps))
 	}
 	next.points, next.notes = matrix.Concatenate(steps, parts), r.notes
+	return next, nil
+}
+
+// beginVersion returns a version without points, unless the settled steps have changed.
+func (r *Refresh) beginVersion() (*version, error) {
+	next := &version{epoch: r.request.Epoch, order: r.previous.order, generations: r.listGenerations()}
+	if r.settledCount > 0 && !slices.Equal(next.generations, r.previous.generations) {
+		r.answer.version.CompareAndSwap(r.previous, emptyVersion)
+		return nil, ErrNeedsAllSteps
+	}
 	return next, nil
 }
 

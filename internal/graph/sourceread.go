@@ -75,14 +75,25 @@ func findLongestRun(columns []*column) (from, to int) {
 	return from, to
 }
 
-// acceptResults maps the rows of the results to those of the source.
-func (r *sourceRead) acceptResults(results []summary.Result, epoch uint64) error {
+// acceptStamp takes the generation of the results. It reports false if they have histograms.
+func (r *sourceRead) acceptStamp(results []summary.Result, epoch uint64) (hasOnlyFloats bool) {
+	hasOnlyFloats = true
 	for _, index := range r.readIndexes {
 		result := results[index]
-		if result.Matrix.Histograms != nil || result.Changed != nil && result.Changed.Histograms != nil {
-			return errUnsupported
-		}
+		hasOnlyFloats = hasOnlyFloats && result.Matrix.Histograms == nil && (result.Changed == nil || result.Changed.Histograms == nil)
 		r.stamp = &readStamp{epoch, result.Generation, result.MinTime}
+		r.node.rowCount.CompareAndSwap(0, int64(result.Matrix.RowCount()))
+	}
+	return hasOnlyFloats
+}
+
+// acceptResults maps the rows of the results to those of the source.
+func (r *sourceRead) acceptResults(results []summary.Result, epoch uint64) error {
+	if !r.acceptStamp(results, epoch) {
+		return errUnsupported
+	}
+	for _, index := range r.readIndexes {
+		result := results[index]
 		r.parts = append(r.parts, matrixPart{result.Matrix, r.source.findRows(result.Matrix.Labels, true)})
 		if result.Changed != nil {
 			r.changed = matrixPart{result.Changed, r.source.findRows(result.Changed.Labels, false)}

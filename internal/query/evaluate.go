@@ -176,6 +176,8 @@ func (v *evaluation) computeNode(node *compiler.Node, steps matrix.Steps) (*matr
 		return newScalar(steps, func(int) float64 { return node.Value }), nil
 	case compiler.KindShift:
 		return v.evaluateShift(node, steps)
+	case compiler.KindSummary:
+		return v.getSummaryResult(node, steps), nil
 	case compiler.KindFilter:
 		return v.evaluateFilter(node, steps)
 	case compiler.KindSelector:

@@ -22,6 +22,9 @@ type subtree struct {
 	request graph.Request
 	// refresh is nil if the graph had no answer. All steps of its summaries are then read.
 	refresh *graph.Refresh
+	// With isDelegated, the ordinary evaluator computes delegatedSteps.
+	isDelegated    bool
+	delegatedSteps matrix.Steps
 }
 
 // Advance prepares the maintained answers for an epoch. Call it after the summaries have
@@ -74,6 +77,9 @@ func (v *evaluation) evaluateSubtree(node *compiler.Node, part *subtree) (*matri
 }
 
 func (v *evaluation) finishRefresh(node *compiler.Node, refresh *graph.Refresh) (*matrix.Matrix, error) {
+	if steps, isDelegated := refresh.GetDelegatedSteps(); isDelegated {
+		return v.finishDelegated(node, refresh, steps)
+	}
 	counts, bytes := refresh.EstimateCost(v.results)
 	if err := v.reserveMemory(bytes); err != nil {
 		return nil, err
@@ -94,6 +100,19 @@ func (v *evaluation) finishRefresh(node *compiler.Node, refresh *graph.Refresh) 
 		return selectRanked(node.Expression.(*parser.AggregateExpr), []float64{node.Inputs[1].Value}, points)
 	}
 	return points, nil
+}
+
+func (v *evaluation) finishDelegated(node *compiler.Node, refresh *graph.Refresh, steps matrix.Steps) (*matrix.Matrix, error) {
+	earlier := v.annotations
+	v.annotations = nil
+	points, err := v.computeRows(node, steps)
+	added := v.annotations
+	v.annotations = earlier
+	if err != nil {
+		return nil, err
+	}
+	v.annotations.Merge(added)
+	return refresh.FinishDelegated(points, len(added) > 0, v.results)
 }
 
 // annotateSubtree adds the annotations of notes, in the order of ordinary evaluation.

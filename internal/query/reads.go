@@ -26,8 +26,14 @@ func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps, enclo
 	if enclosing == nil && v.isSubtreeRoot(node, steps) {
 		enclosing = v.beginSubtree(node, steps)
 		v.subtrees[node] = enclosing
+		if enclosing.refresh != nil {
+			enclosing.delegatedSteps, enclosing.isDelegated = enclosing.refresh.GetDelegatedSteps()
+		}
+		if enclosing.isDelegated {
+			steps = enclosing.delegatedSteps
+		}
 	}
-	if node.Kind == compiler.KindSummary && (enclosing == nil || enclosing.refresh == nil) {
+	if node.Kind == compiler.KindSummary && (enclosing == nil || enclosing.refresh == nil || enclosing.isDelegated) {
 		v.readIndexes[node] = v.addRead(summary.Read{Summary: node.Summary, Steps: steps, Output: node.Output})
 	}
 	if node.IsSumOfWindowSums() { // The two operators are evaluated as one.

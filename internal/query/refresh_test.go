@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +49,8 @@ func TestHistoryOfRefreshedPanels(t *testing.T) {
 				require.Equal(t, expected.Infos, actual.Infos, text)
 			}
 		}
+		require.Zero(t, rebuilding.Engines[0].GetGraphSize())
+		require.Greater(t, countAnswers(maintaining), len(texts)/2)
 	})
 }
 
@@ -94,6 +97,7 @@ func TestRefreshedPanelsSurviveDisruptions(t *testing.T) {
 			lookaheadBytes += cluster.SumOperatorGauge("panedb_operator_lookahead_bytes")
 		}
 		require.Positive(t, lookaheadBytes)
+		require.Positive(t, countAnswers(cluster))
 		require.Positive(t, cluster.ForwardedQueries.Load())
 	})
 }
@@ -184,4 +188,33 @@ func TestRefreshedAnswerKeepsItsMonotonicityInfo(t *testing.T) {
 			require.Equal(t, expected.Infos, actual.Infos)
 		}
 	}
+}
+
+func countAnswers(cluster *querytest.Cluster) (count int) {
+	for _, engine := range cluster.Engines {
+		count += engine.GetGraphSize().AnswerCount
+	}
+	return count
+}
+
+func TestAnswerOverNativeHistogramsIsKeptOncePerCluster(t *testing.T) {
+	const text, start, minute = `histogram_quantile(0.5, sum(rate(latency_total[3m])))`, querytest.HistoryStart, 60_000
+	cluster := querytest.NewCluster(t, querytest.Options{PartitionCount: 2})
+	for index := range int64(50) {
+		low, high := float64(index), float64(index*index)
+		cluster.AppendHistogram(newLabels("latency_total", "a"), start+index*minute, &histogram.FloatHistogram{
+			Count: low + high, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{low, high},
+		})
+	}
+	cluster.SetMaintained(200, querytest.ListSummaries(text)[0])
+	for refresh := range int64(6) {
+		now := start + (40+refresh)*minute
+		cluster.Publish(now)
+		cluster.WaitWarm()
+		cluster.MaintainedSteps.Store(0)
+		request := query.Request{Query: text, Start: now - 30*minute, End: now, Step: minute}
+		requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[refresh%3])
+	}
+	require.EqualValues(t, 12, cluster.MaintainedSteps.Load())
+	require.Equal(t, 1, countAnswers(cluster))
 }

@@ -42,10 +42,16 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 	return matrix.Concatenate(steps, parts), nil
 }
 
-// evaluateSlice reads and evaluates some steps, and then releases their memory.
-func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
-	usedBefore := v.memory.GetBytes()
+// evaluateSlice reads and evaluates some steps, and then releases their memory. After an
+// error it leaves no annotation, because some annotations count their occurrences.
+func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (_ *matrix.Matrix, err error) {
+	usedBefore, earlier := v.memory.GetBytes(), v.annotations
+	v.annotations = nil
 	defer func() {
+		if err == nil {
+			earlier.Merge(v.annotations)
+		}
+		v.annotations = earlier
 		v.reads, v.results, v.subtrees = nil, nil, nil
 		v.memory.Shrink(v.memory.GetBytes() - usedBefore)
 	}()
