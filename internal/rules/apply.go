@@ -20,6 +20,9 @@ func (a *application) applyToMembers() (batch stateBatch) {
 		}
 	}
 	for _, state := range a.task.members {
+		if a.task.steps.Start > state.evaluatedAt && state.lag != a.gate.lag {
+			continue // Its deferred steps have failed, and must come first.
+		}
 		previous := max(state.evaluatedAt, state.restoredAt)
 		if output := a.applyToRule(state); output.evaluatedAt > previous && !state.isRetired.Load() {
 			batch = append(batch, output)

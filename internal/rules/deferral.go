@@ -95,3 +95,13 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 	d.addRule(state, key, d.filters[key.filter])
 	return true
 }
+
+// listSmallTasks returns the tasks that can run beside a batch of new steps.
+func (d *deferredTasks) listSmallTasks() (small []*task) {
+	for _, shared := range d.tasks {
+		if shared.filter != nil && !shared.loosest.isSequential {
+			small = append(small, &shared.task)
+		}
+	}
+	return small
+}

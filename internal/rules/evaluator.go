@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,24 +92,24 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
 	stepLimit := max(1, min(maxBatchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
 	deferred, due := newDeferredTasks(&e.gate), taskSet{}
-	allowed := map[*alertRule]matrix.Steps{}
 	for _, state := range states {
 		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
-			allowed[state] = steps
+			due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)
 			if !deferred.addSteps(state) {
 				state.lag = e.gate.lag
 			}
 		}
 	}
-	e.runTaskSet(ctx, deferred.taskSet, admitted)
-	for _, state := range states {
-		if steps, isAllowed := allowed[state]; isAllowed && state.lag == e.gate.lag {
-			due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)
-		}
-	}
-	e.runTaskSet(ctx, due, admitted)
+	var prefetch sync.WaitGroup
+	prefetch.Go(func() { runTasks(ctx, e.engine, e.published, deferred.listSmallTasks()...) })
+	applyDeferredSteps := sync.OnceFunc(func() {
+		prefetch.Wait()
+		e.runTaskSet(ctx, deferred.taskSet, admitted, func() {})
+	})
+	e.runTaskSet(ctx, due, admitted, applyDeferredSteps)
+	prefetch.Wait()
 	e.alertMemory.Set(int64(admitted.activeCount) * alertBytes)
-	return len(allowed) > 0, nil
+	return len(due.tasks) > 0, nil
 }
 
 // listAllowedSteps returns at most limit due steps, and records what holds the rule, if anything.
@@ -138,11 +139,12 @@ func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
 	return listSteps(max(r.evaluatedAt, r.rule.Since, skippedHistory, through-max(maxBacklog, r.rule.interval), 0), through, r.rule.interval)
 }
 
-func (e *evaluator) runTaskSet(ctx context.Context, set taskSet, admitted *admission) {
+func (e *evaluator) runTaskSet(ctx context.Context, set taskSet, admitted *admission, beforeApply func()) {
 	for tasks := set.tasks; len(tasks) > 0; {
 		e.countRows(ctx, tasks)
 		batch, remaining := takeBatch(tasks, admitted, e.alertBudget/batchesPerBudget)
 		finished, repeated := e.runBatch(ctx, batch)
+		beforeApply()
 		output := e.applyTasks(ctx, finished, admitted)
 		syncutil.Signal(e.dispatchRequests)
 		e.enqueueState(output)

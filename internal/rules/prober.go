@@ -4,11 +4,13 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -18,6 +20,8 @@ const (
 	probeInterval = 30_000
 	// maxProbeSteps bounds the steps of one probe. Storing finds the failures of the others.
 	maxProbeSteps = 40
+	// catchUpProbeDelay spaces the probes while the watermark is old, and may move much faster than the clock.
+	catchUpProbeDelay = 5 * time.Second
 )
 
 // probe checks the newest steps of one recorded name.
@@ -30,7 +34,12 @@ type probe struct {
 }
 
 func (s *Service) runProber(ctx context.Context) {
-	s.visitEpochs(ctx, func(published topology.Published) { s.probeRecordings(ctx, published) })
+	s.visitQuietEpochs(ctx, func(published topology.Published) {
+		s.probeRecordings(ctx, published)
+		if s.getClock().Sub(time.UnixMilli(published.Watermark)) > maxWatermarkAge {
+			syncutil.Sleep(ctx, catchUpProbeDelay)
+		}
+	})
 }
 
 // probeRecordings updates the health of this node's recording rules, and writes their markers.

@@ -86,7 +86,7 @@ type storeRequest struct {
 }
 
 func (s *Service) runRecorder(ctx context.Context) {
-	s.visitEpochs(ctx, func(published topology.Published) { s.storeFinalPoints(ctx, published) })
+	s.visitQuietEpochs(ctx, func(published topology.Published) { s.storeFinalPoints(ctx, published) })
 }
 
 // storeFinalPoints stores one batch of the points that late samples can no longer change.

@@ -216,6 +216,18 @@ func (s *Service) visitEpochs(ctx context.Context, visit func(topology.Published
 	}
 }
 
+// visitQuietEpochs is visitEpochs without the epochs that close a current pane, at which alert rules need the cores.
+func (s *Service) visitQuietEpochs(ctx context.Context, visit func(topology.Published)) {
+	var watermark int64
+	hasSkipped := false
+	s.visitEpochs(ctx, func(published topology.Published) {
+		hasSkipped, watermark = !hasSkipped && published.Watermark == watermark+topology.PaneWidth, published.Watermark
+		if !hasSkipped {
+			visit(published)
+		}
+	})
+}
+
 func (s *Service) newExpander(ctx context.Context) *expander {
 	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL, externalLabels: s.getRuleSet().ExternalLabels}
 }
