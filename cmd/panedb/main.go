@@ -22,6 +22,7 @@ type commandLine struct {
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
 	Backup  backupCommand  `cmd:"" help:"Copy the samples of one epoch to a directory."`
 	Restore restoreCommand `cmd:"" help:"Load a backup into a cluster of any size."`
+	Import  importCommand  `cmd:"" help:"Load Prometheus blocks or OpenMetrics files into a running cluster."`
 	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`
 	Loadgen loadgenCommand `cmd:"" help:"Run a synthetic fleet and its queries against any Prometheus-compatible server."`
 	Bench   benchCommand   `cmd:"" help:"Benchmark this binary beside given Prometheus and VictoriaMetrics binaries."`

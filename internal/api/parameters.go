@@ -1,7 +1,6 @@
 package api
 
 import (
-	"fmt"
 	"math"
 	"net/url"
 	"strconv"
@@ -140,7 +139,11 @@ func (p *parameters) getSelectors() [][]*labels.Matcher {
 func (p *parameters) parseSelectors(parse func(texts []string) ([][]*labels.Matcher, error)) [][]*labels.Matcher {
 	selectors, err := parse(p.form["match[]"])
 	if err != nil && p.err == nil {
-		p.err = fmt.Errorf(`invalid parameter "match[]": %w`, err)
+		id, kind := errid.From(err)
+		if kind == errid.Internal {
+			id = ErrInvalidParameter
+		}
+		p.err = id.Errorf(`invalid parameter "match[]": %w`, err)
 	}
 	return selectors
 }

@@ -16,9 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"panedb/internal/api"
+	"panedb/internal/backfill"
 	"panedb/internal/backup"
 	"panedb/internal/budget"
 	"panedb/internal/buildinfo"
+	"panedb/internal/cardinality"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
@@ -109,7 +111,11 @@ func (n *Node) start(ctx context.Context) error {
 	n.startWritePath()
 	n.startRules(hangups)
 	n.handleClusterEndpoints()
-	backup.Register(n.server, backup.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest})
+	backup.Register(n.server, backup.Config{
+		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, VisitUnstoredPoints: n.rules.VisitUnstoredPoints,
+	})
+	backfill.RegisterDeletion(n.server, n.coordinator, n.ingest)
+	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))

@@ -70,6 +70,8 @@ func TestPagesShowClusterAndKeepLabelValuesAsText(t *testing.T) {
 	page.requirePage("alerts", "firing", "The queue of "+markup+" is long", "job:queue_length:sum")
 	page.clickLink("costs")
 	page.requirePage("costs", "max(queue_length) * 2", "bytes sent")
+	page.clickLink("cardinality")
+	page.requirePage("cardinality", "Active series", "mail", "queue_length")
 	page.clickLink("producers")
 	page.requirePage("producers", "Producers behind the watermark", markup)
 	page.clickLink("cluster")
