@@ -58,9 +58,16 @@ func (a *accumulator) createGroup(j *job, set labels.Labels) (int, error) {
 // appendSurvivors reads the labels of only those rows that have a point. index is
 // that of the first point.
 func (w *worker) appendSurvivors(j *job, a *accumulator, rows value, index, firstStep int) error {
+	var known groupList
 	for ; index < len(rows.Values); index += vector.FindPoint(rows.Values[index:]) {
 		row := index / rows.StepCount
-		group, err := a.createGroup(j, w.binder.copyLabels(j.rowsIndex, row))
+		var set labels.Labels
+		if j.family.state != nil {
+			set = w.binder.getResultLabels(j.groupsIndex, row, &known)
+		} else {
+			set = w.binder.copyLabels(j.rowsIndex, row)
+		}
+		group, err := a.createGroup(j, set)
 		if err != nil {
 			return err
 		}

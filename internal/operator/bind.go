@@ -8,12 +8,14 @@ import (
 	"panedb/internal/work"
 )
 
-// binding is the rows of one shape in one shard. It is immutable and holds no labels.
+// binding is the rows of one shape in one shard. It holds no labels, and is
+// immutable except for a resultShape.
 type binding struct {
 	rowCount int
 	// indexes has, for a selector, the position in the shard of each row, or nil
 	// if the rows are the whole shard. For a group it has each row's number in
-	// the dictionary, unless narrowNumbers can hold them.
+	// the dictionary, unless narrowNumbers can hold them. For a result it has that
+	// number plus one, or 0 until the row is first returned.
 	indexes       []int32
 	narrowNumbers []uint16
 	dictionary    *dictionary
@@ -164,6 +166,8 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 		bound = b.bindBinary(s)
 	case groupShape:
 		bound = b.bindGroups(shapeIndex)
+	case resultShape:
+		bound = b.bindResults(s)
 	}
 	if bound.rowCount == 0 && bound.err == nil && bound.binary == nil && bound.dictionary == nil {
 		bound = emptyBinding

@@ -239,9 +239,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 		j.rootIndex = f.program.addNode(j.root)
 	}
 	j.rowsIndex = f.program.addShape(j.root.shape)
-	if j.groups != nil {
-		j.groupsIndex = f.program.addShape(j.groups)
-	}
+	j.groupsIndex = f.program.addShape(j.groups)
 	for _, leaf := range j.leaves {
 		j.selectorIndexes = appendDistinct(j.selectorIndexes, f.program.addShape(leaf.shape))
 	}

@@ -20,6 +20,7 @@ func BenchmarkChurn(b *testing.B) {
 	queries := [][2]string{
 		{"namespaces", `sum by (namespace) (rate(usage[5m]))`},
 		{"pods", `sum by (namespace, pod) (rate(usage[5m]))`},
+		{"rows", `rate(usage[5m])`},
 		{"join", `count by (namespace) (usage / limit > 0.9)`},
 	}
 	opened, err := store.Open(b.TempDir(), nil, store.Options{})

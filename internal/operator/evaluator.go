@@ -10,7 +10,7 @@
 // Within a shard, all label work is in bindings: immutable index arrays, one per
 // distinct label structure (shape). Recurring requests keep their shards and
 // bindings between calls, so a pane close reads no labels, except those of new
-// series and of the rows that it returns.
+// series and of the rows that it returns for the first time.
 //
 // The cells of a result depend only on the summary, the step and the samples of
 // the epoch: never on the other requests or steps, on how series are spread over

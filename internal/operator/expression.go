@@ -59,7 +59,7 @@ type expression struct {
 	summary compiler.Summary
 	spec    cell.Spec
 	root    *node
-	// groups is nil for cell.Rows.
+	// groups is a resultShape for cell.Rows, else a groupShape.
 	groups *shape
 	leaves []*node
 	// shardKey is nil if each row is one series.
@@ -106,7 +106,9 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 	if err != nil {
 		return nil, err
 	}
-	if c.spec.Merge != cell.Rows {
+	if c.spec.Merge == cell.Rows {
+		c.groups = c.root.shape.newResultShape()
+	} else {
 		c.groups = c.root.shape.group(summary.Grouping, summary.Without)
 	}
 	if !c.root.shape.isPerSeries() {

@@ -22,7 +22,7 @@ type shapeSlot struct {
 	// userCount counts the running calls that use the index.
 	userCount int
 	lastUsed  time.Time
-	// dictionary is set only for a groupShape. settledGroupCount is 0, or its size
+	// dictionary is set only for a groupShape or a resultShape. settledGroupCount is 0, or its size
 	// when the first call that used it ended.
 	dictionary        *dictionary
 	settledGroupCount int

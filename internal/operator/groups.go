@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/sliceutil"
 )
@@ -136,4 +137,27 @@ func (b *binder) widenNumbers(bound *binding) []int32 {
 		b.numbers[row] = int32(number)
 	}
 	return b.numbers
+}
+
+func (b *binder) bindResults(s *programShape) *binding {
+	if old := b.bindings[s.slot]; old != nil {
+		b.addedBytes -= old.measureBytes()
+	}
+	rowCount := b.getBinding(s.inputIndexes[0]).rowCount
+	return &binding{rowCount: rowCount, indexes: make([]int32, rowCount), dictionary: s.dictionary}
+}
+
+// getResultLabels returns the labels of a row of a resultShape from its dictionary, to which
+// it adds them at their first use. known is the caller's copy of the groups, which it updates.
+func (b *binder) getResultLabels(shapeIndex, row int, known *groupList) labels.Labels {
+	bound := b.getBinding(shapeIndex)
+	if bound.indexes[row] == 0 {
+		encoded := b.encodeLabels(shapeIndex, row)
+		b.addedGroupBytes += bound.dictionary.numberGroups(bound.indexes[row:], []identity{xxh3.Hash128(encoded)}, func(int) []byte { return encoded })
+		bound.indexes[row]++
+	}
+	if int(bound.indexes[row]) > len(known.entries) {
+		*known = bound.dictionary.listGroups()
+	}
+	return known.getLabels(bound.indexes[row] - 1)
 }

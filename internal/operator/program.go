@@ -36,7 +36,7 @@ type programShape struct {
 	inputIndexes [2]int
 	slot         int
 	filter       []*labels.Matcher // for a selector: what the family's bases leave to check
-	dictionary   *dictionary       // for a group
+	dictionary   *dictionary       // for a group or a result
 }
 
 // sourceKey identifies the leaves that share a scan.
@@ -76,7 +76,7 @@ func (p *program) addShape(s *shape) int {
 	switch s.kind {
 	case selectShape:
 		added.filter = p.bases.removeImplied(s.matchers)
-	case groupShape:
+	case groupShape, resultShape:
 		added.dictionary = &dictionary{}
 	}
 	added.slot = len(p.shapes)

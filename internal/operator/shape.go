@@ -29,6 +29,7 @@ const (
 	relabelShape                  // the distinct label sets of the input after transform
 	binaryShape                   // the result rows of a vector-vector operator
 	groupShape                    // the rows of the input, each with its group of the summary
+	resultShape                   // the rows of the input, with the labels of those that a summary of rows has returned
 )
 
 // shape is the label structure of a vector: what is left of an expression
@@ -115,6 +116,13 @@ func (s *shape) group(grouping []string, without bool) *shape {
 	result := s.newRelabel(fmt.Sprintf("group %t %q", without, grouping), vector.NewGrouping(grouping, without))
 	result.kind = groupShape
 	result.storedNames = s.listStoredNames(grouping, without)
+	return result
+}
+
+// newResultShape returns the shape that keeps the labels of the rows of s.
+func (s *shape) newResultShape() *shape {
+	result := s.newRelabel("result", vector.KeepAll)
+	result.kind = resultShape
 	return result
 }
 
