@@ -68,7 +68,7 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
 	// A recent panel is one query, and so one graph, although some of its points are stored.
 	isRecent := steps.Start >= published.GetSettledTime()-rewrite.MaxExpandedAge && storedCount < steps.Count
-	if !isRecent || usesViews || expansion.MaxAge > rewrite.MaxExpandedAge {
+	if !isRecent || usesViews || expansion.DiscardsRows || expansion.MaxAge > rewrite.MaxExpandedAge {
 		firstExpanded = max(firstExpanded, storedCount)
 	}
 	storedCount = min(storedCount, firstExpanded)

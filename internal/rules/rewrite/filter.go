@@ -11,8 +11,19 @@ import (
 	"panedb/internal/compiler"
 )
 
-// matchLabel marks, inside a filter, the rows that match a regular expression.
-const matchLabel = "__match__"
+// selectiveRow is the vector(1) in each result of filterResult that probably keeps few rows. Its address identifies those.
+var selectiveRow = newCall("vector", &parser.NumberLiteral{Val: 1})
+
+// countSelectiveFilters returns the number of selective matchers that Filter could not move to a selector.
+func countSelectiveFilters(vector parser.Expr) (count int) {
+	parser.Inspect(vector, func(node parser.Node, _ []parser.Node) error {
+		if node == parser.Node(selectiveRow) {
+			count++
+		}
+		return nil
+	})
+	return count
+}
 
 // Filter returns an expression for the rows of a vector that pass matcher, or nil if
 // no row can. The matcher moves as close to the selectors as the operators allow.
@@ -73,11 +84,14 @@ func filterResult(vector parser.Expr, matcher *labels.Matcher) parser.Expr {
 		operator = parser.LUNLESS
 	}
 	row := newCall("vector", &parser.NumberLiteral{Val: 1})
+	if operator == parser.LAND && matcher.Value != ".+" {
+		row = selectiveRow
+	}
 	if matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
 		return newSetOperation(vector, operator, setLabel(row, matcher.Name, matcher.Value), matcher.Name)
 	}
-	marked := newCall("label_replace", vector, matchLabel, "1", matcher.Name, matcher.Value)
-	return setLabel(newSetOperation(marked, operator, setLabel(row, matchLabel, "1"), matchLabel), matchLabel, "")
+	marked := newCall("label_replace", vector, compiler.MatchLabel, "1", matcher.Name, matcher.Value)
+	return setLabel(newSetOperation(marked, operator, setLabel(row, compiler.MatchLabel, "1"), compiler.MatchLabel), compiler.MatchLabel, "")
 }
 
 func filterSelector(selector *parser.VectorSelector, matcher *labels.Matcher) parser.Expr {
@@ -121,7 +135,11 @@ func filterBinary(binary *parser.BinaryExpr, matcher *labels.Matcher) parser.Exp
 	case matching.Card == parser.CardOneToOne:
 		return filterConstant(binary, matcher, "")
 	case slices.Contains(matching.Include, matcher.Name):
-		return filterOperand(binary, one, matcher)
+		filtered := Filter(one, matcher)
+		if filtered != nil && countSelectiveFilters(filtered) > countSelectiveFilters(one) {
+			return filterResult(binary, matcher) // Both sides are read whole, so all values of the label can share the join.
+		}
+		return replaceOperand(binary, one, filtered)
 	}
 	return filterOperand(binary, many, matcher)
 }
