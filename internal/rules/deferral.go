@@ -7,8 +7,12 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
 )
+
+// maxFilterBytes bounds the instance matchers in one query. Beyond it, deferred steps read all rows.
+const maxFilterBytes = min(64<<10, compiler.MaxPatternSize/4)
 
 // deferredRange is the times (after, through] that were deferred for the alerts of an instance, and no longer are.
 type deferredRange struct {
@@ -81,11 +85,12 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 	slices.Sort(instances)
 	instances = slices.Compact(instances)
 	key := sharingKey{expression: state.rule.sharingKey, steps: listSteps(max(after, state.startedAt), min(through, state.appliedAt), state.rule.interval)}
-	if len(instances) > maxFilteredInstances {
+	key.filter = strings.Join(instances, outputSeparator) + outputSeparator
+	if len(key.filter)*max(len(state.rule.selectors), len(state.rule.sources)) > maxFilterBytes {
+		key.filter = ""
 		d.addRule(state, key, nil)
 		return true
 	}
-	key.filter = strings.Join(instances, outputSeparator) + outputSeparator
 	if d.filters[key.filter] == nil {
 		d.filters[key.filter] = rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, instances)
 	}

@@ -49,7 +49,7 @@ type Definition struct {
 	// reload removed, or whose recorded points it changed.
 	Since int64 `json:"since,omitempty"`
 	Until int64 `json:"until,omitempty"`
-	// LoadedAt is the clock when an alert rule was first loaded. Much earlier steps are history.
+	// LoadedAt is the clock when the rule was first loaded. Much earlier steps are history.
 	LoadedAt int64 `json:"loadedAt,omitempty"`
 	// LaterRules holds the points keys of the recording rules that the rule reads, and that
 	// do not precede it. A reload that changes them ends a recording rule, so that its
@@ -148,12 +148,12 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 	for i, id := range listIDs(d.Rules) {
 		definition := &d.Rules[i]
 		key := definition.getContinuityKey(id)
-		isKept[key] = true
+		isKept[key], definition.LoadedAt = true, now.UnixMilli()
 		switch unchanged := current[key]; {
 		case unchanged != nil:
 			definition.Since, definition.LoadedAt = unchanged.Since, unchanged.LoadedAt
 		case !definition.IsRecording:
-			definition.Since, definition.LoadedAt = max(0, watermark-definition.QueryOffset.Milliseconds()), now.UnixMilli()
+			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
 		case previous.recordings[definition.Name] != nil || previous.isReadByRecording(definition.Name):
 			definition.Since = watermark // Earlier points would change those of other rules.
 		default:

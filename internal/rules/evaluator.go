@@ -42,7 +42,7 @@ type evaluator struct {
 }
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
-	s.visitEpochs(ctx, func(published topology.Published) { s.evaluator.evaluateEpoch(ctx, published) })
+	s.visitEpochs(ctx, s.throttleDuringHistory(func(published topology.Published) { s.evaluator.evaluateEpoch(ctx, published) }))
 }
 
 func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Published) {

@@ -12,11 +12,8 @@ import (
 	"panedb/internal/topology"
 )
 
-const (
-	// maxFilteredInstances is the number of instances up to which deferred steps read only their rows.
-	maxFilteredInstances = 2000
-	jobHashBits          = 20
-)
+// jobHashBits is the number of low bits of a producer's hash that come from its job.
+const jobHashBits = 20
 
 // producerKey is the labels of a producer. In a row of a result, either may be empty.
 type producerKey struct{ job, instance string }

@@ -66,8 +66,8 @@ func (g groupLayout) check(report func(line int, cause error)) {
 			For           yaml.Node
 			KeepFiringFor yaml.Node `yaml:"keep_firing_for"`
 		}
-		if limit := query.DefaultLimits.MaxDepth; rule.Decode(&fields) == nil && compiler.MeasureDepth(fields.Expr) > limit {
-			report(rule.Line, fmt.Errorf("the expression nests more than %d levels of operators and parentheses", limit))
+		if rule.Decode(&fields) == nil {
+			report(rule.Line, checkExpressionSize(fields.Expr))
 		}
 		durations = append(durations, fields.For, fields.KeepFiringFor)
 	}
@@ -81,6 +81,16 @@ func (g groupLayout) check(report func(line int, cause error)) {
 			report(name.Line, fmt.Errorf("invalid label name %q", name.Value))
 		}
 	}
+}
+
+func checkExpressionSize(text string) error {
+	switch size := compiler.MeasureText(text); {
+	case size.Depth > query.DefaultLimits.MaxDepth:
+		return fmt.Errorf("the expression nests more than %d levels of operators and parentheses", query.DefaultLimits.MaxDepth)
+	case size.PatternSize > compiler.MaxPatternSize:
+		return fmt.Errorf("the regular expressions of the expression have more than %d instructions", compiler.MaxPatternSize)
+	}
+	return nil
 }
 
 // positionPattern matches the position at the start of a message of yaml or rulefmt.

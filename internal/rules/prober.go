@@ -4,13 +4,11 @@ import (
 	"context"
 	"math"
 	"strconv"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
-	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -20,8 +18,6 @@ const (
 	probeInterval = 30_000
 	// maxProbeSteps bounds the steps of one probe. Storing finds the failures of the others.
 	maxProbeSteps = 40
-	// catchUpProbeDelay spaces the probes while the watermark is old, and may move much faster than the clock.
-	catchUpProbeDelay = 5 * time.Second
 )
 
 // probe checks the newest steps of one recorded name.
@@ -34,12 +30,7 @@ type probe struct {
 }
 
 func (s *Service) runProber(ctx context.Context) {
-	s.visitQuietEpochs(ctx, func(published topology.Published) {
-		s.probeRecordings(ctx, published)
-		if s.getClock().Sub(time.UnixMilli(published.Watermark)) > maxWatermarkAge {
-			syncutil.Sleep(ctx, catchUpProbeDelay)
-		}
-	})
+	s.visitQuietEpochs(ctx, s.throttleDuringHistory(func(published topology.Published) { s.probeRecordings(ctx, published) }))
 }
 
 // probeRecordings updates the health of this node's recording rules, and writes their markers.

@@ -24,6 +24,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -226,6 +227,23 @@ func (s *Service) visitQuietEpochs(ctx context.Context, visit func(topology.Publ
 			visit(published)
 		}
 	})
+}
+
+// historyIdleFactor is the ratio of idle to busy time of an evaluation loop during a history load.
+const historyIdleFactor = 9
+
+// throttleDuringHistory leaves the cores to a history load, by skipping some of its epochs.
+func (s *Service) throttleDuringHistory(visit func(topology.Published)) func(topology.Published) {
+	var resumeAt time.Time
+	return func(published topology.Published) {
+		start, rules := s.getClock(), s.getRuleSet().rules
+		isCurrent := func(member *rule) bool { return published.Watermark > member.getHistoryEnd() }
+		if start.Before(resumeAt) && !slices.ContainsFunc(rules, isCurrent) {
+			return
+		}
+		visit(published)
+		resumeAt = s.getClock().Add(historyIdleFactor * s.getClock().Sub(start))
+	}
 }
 
 func (s *Service) newExpander(ctx context.Context) *expander {
