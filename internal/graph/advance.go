@@ -67,7 +67,7 @@ func (g *Graph) listPaneWork(epoch topology.Epoch) (nodes []*node, pending []pen
 	g.watermark = epoch.Watermark
 	for _, current := range g.answers {
 		request, isLive := predictRequest(current.lastRequest, epoch)
-		if isLive && current.usage.interval > 0 && !current.isRebuilt && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
+		if isLive && current.usage.interval > 0 && !current.hasSlowInputs && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
 			pending = append(pending, pendingAnswer{current, current.nodes, request})
 		}
 	}
@@ -98,6 +98,9 @@ func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) error 
 	results := g.config.Summaries.Read(ctx, pending.request.Epoch, reads, summary.ReadOptions{MaxBytes: g.config.MaxReadBytes})
 	for _, result := range results {
 		if result.Err != nil {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			pending.answer.hasSlowInputs = true
 			return result.Err
 		}
 	}

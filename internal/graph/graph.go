@@ -106,6 +106,8 @@ type answer struct {
 	// readCost is that of the Request that created the answer.
 	readCost time.Duration
 	version  atomic.Pointer[version]
+	// computing has an element while a Refresh evaluates nodes.
+	computing chan struct{}
 	// delegatedUntil is the Unix time, in nanoseconds, until which the nodes are not tried.
 	delegatedUntil atomic.Int64
 
@@ -119,9 +121,10 @@ type answer struct {
 	detachedValue float64
 	// rowCount is the total of all nodes at the last refresh, and sourceRowCount that of the sources.
 	rowCount, sourceRowCount int64
-	// isRebuilt reports that the last refresh computed summaries from raw samples.
-	isRebuilt    bool
-	countedBytes int64
+	// hasSlowInputs reports that the last refresh computed summaries from raw samples, or
+	// that Advance could not read them in time.
+	hasSlowInputs bool
+	countedBytes  int64
 }
 
 // New returns an empty Graph.
@@ -161,7 +164,7 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 	g.mutex.Lock()
 	added := g.answers[key]
 	if added == nil {
-		added = &answer{key: key, usage: previous, readCost: request.ReadCost}
+		added = &answer{key: key, usage: previous, readCost: request.ReadCost, computing: make(chan struct{}, 1)}
 		added.recordRequest(request, g.config.Now())
 		added.version.Store(emptyVersion)
 		g.answers[key] = added
@@ -260,7 +263,7 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 		}
 		if next != nil && next.epoch.Number >= finished.version.Load().epoch.Number {
 			finished.version.Store(next)
-			finished.isRebuilt = isRebuilt
+			finished.hasSlowInputs = isRebuilt
 		}
 		g.countBytes(finished)
 	}

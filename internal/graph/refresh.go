@@ -41,6 +41,15 @@ type version struct {
 
 var emptyVersion = &version{points: &matrix.Matrix{}}
 
+// startsBy reports whether v lies on the grid of steps, and begins no later.
+func (v *version) startsBy(steps matrix.Steps) bool {
+	return v.points.Steps.Start <= steps.Start && (steps.Start-v.points.Steps.Start)%steps.Interval == 0
+}
+
+func (v *version) coversRequest(request Request) bool {
+	return v.epoch == request.Epoch && v.points.Steps.Count > 0 && v.startsBy(request.Steps) && v.points.Steps.End() >= request.Steps.End()
+}
+
 // Refresh is one evaluation of an answer: its reads, and then Finish.
 type Refresh struct {
 	graph   *Graph
@@ -72,8 +81,8 @@ func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, reads
 	r.isDelegated = g.config.Now().UnixNano() < answer.delegatedUntil.Load()
 	switch {
 	case r.isDelegated && len(r.previous.notes) > 0:
-	case readsAllSteps || held.Start > steps.Start || (steps.Start-held.Start)%steps.Interval != 0:
-	case r.previous.epoch == request.Epoch && held.End() >= steps.End():
+	case readsAllSteps || !r.previous.startsBy(steps):
+	case r.previous.coversRequest(request):
 		r.settledCount, r.isDelegated = steps.Count, false
 		return r
 	case r.previous.generations != nil:
@@ -121,6 +130,18 @@ func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, by
 // reads, none of which has failed.
 func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix.Matrix, []Note, error) {
 	steps := r.request.Steps
+	if r.settledCount < steps.Count {
+		// The viewers of one panel often ask together, and the first computes for all.
+		select {
+		case r.answer.computing <- struct{}{}:
+			defer func() { <-r.answer.computing }()
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+	if current := r.answer.version.Load(); current.coversRequest(r.request) {
+		r.previous, r.settledCount = current, steps.Count
+	}
 	var parts []*matrix.Matrix
 	if r.settledCount > 0 {
 		settled := steps.Slice(0, r.settledCount)

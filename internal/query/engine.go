@@ -20,7 +20,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -96,8 +95,6 @@ type Engine struct {
 	levels  *budget.Cache[string, rememberedLevel]
 	metrics *metrics
 	graph   *graph.Graph
-	// runningPanels maps a panelKey to a channel that is closed when its evaluation ends.
-	runningPanels sync.Map
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
 	// memory holds the reservations of running evaluations, and ruleMemory those of reserved work.
@@ -272,11 +269,6 @@ func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compil
 	if result, err := run.forwardQuery(plan, steps); result != nil || err != nil {
 		return result, err
 	}
-	finish, err := run.waitForEqualQuery()
-	if err != nil {
-		return nil, err
-	}
-	defer finish()
 	return run.evaluatePlan(plan, steps)
 }
 

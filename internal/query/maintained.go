@@ -131,31 +131,3 @@ func (v *evaluation) annotateSubtree(node *compiler.Node, notes []graph.Note) {
 		}
 	}
 }
-
-// panelKey is equal for the requests of all viewers of one panel.
-type panelKey struct {
-	text       string
-	step, span int64
-}
-
-// waitForEqualQuery lets a running evaluation of the same panel finish, so that this one
-// can use its answer. The caller must call finish, unless there is an error.
-func (v *evaluation) waitForEqualQuery() (finish func(), err error) {
-	key, done := panelKey{v.request.Query, v.request.Step, v.request.span}, make(chan struct{})
-	if v.isInstant() || v.request.At != nil {
-		return func() {}, nil
-	}
-	running, isRunning := v.engine.runningPanels.LoadOrStore(key, done)
-	if !isRunning {
-		return func() {
-			v.engine.runningPanels.Delete(key)
-			close(done)
-		}, nil
-	}
-	select {
-	case <-running.(chan struct{}):
-		return func() {}, nil
-	case <-v.ctx.Done():
-		return nil, v.ctx.Err()
-	}
-}
