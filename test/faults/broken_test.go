@@ -1,22 +1,28 @@
 package faults
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
+	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/test/faults/history"
+	"panedb/test/faults/injector"
 	"panedb/test/harness"
 )
 
-// The broken builds test the checker, not the product, and take five more builds and clusters. Turn
-// them on after a change to the checker or the workload. See journal/fault-checker.md.
+// The broken builds test the checker, not the product, and each takes a build and a cluster, so CI
+// runs them as a step of their own. Turn them on after a change to the checker, the workload or an
+// edited line. See journal/fault-checker.md.
 var runsBrokenBuilds = flag.Bool("broken-builds", false, "require that the checker fails on deliberately broken builds")
 
 // sourceEdit changes one product file in an overlay. The repository's files stay as they are.
@@ -80,34 +86,72 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 }
 `
 
-var brokenBuilds = map[string]struct {
+type brokenBuild struct {
 	edit     sourceEdit
-	faults   []string
+	run      scenario
 	expected history.Rule
-}{
+}
+
+func newWitnessScenario(faults ...string) scenario { return scenario{"maintain-all", faults, false} }
+func newFleetScenario(faults ...string) scenario   { return scenario{"auto", faults, true} }
+
+// newReturnEdit makes the function whose declaration ends with signature return result at once.
+func newReturnEdit(path, signature, result string) sourceEdit {
+	return sourceEdit{path, []string{signature + " {", signature + " { return " + result + ";"}, ""}
+}
+
+var brokenBuilds = map[string]brokenBuild{
 	"no-fsync": {
 		sourceEdit{"internal/replica/wal/wal.go", []string{
 			`"sync"`, `"sync"; "time"`,
 			"segment.file.WriteAt(", "writeUnsynced(segment.file, ",
 			"file.ReadAt(", "readUnsynced(file, ",
 		}, unsyncedWrites},
-		[]string{"partition", "kill-all"}, history.RuleLost,
+		newWitnessScenario("partition", "kill-all"), history.RuleLost,
 	},
 	"no-deduplication": {
 		sourceEdit{"internal/store/append.go", []string{"if step.existing != nil {", "if false {", "if step.mayBeSealed {", "if false {"}, ""},
-		[]string{"kill"}, history.RuleCountedOnce,
+		newWitnessScenario("kill"), history.RuleCountedOnce,
 	},
 	"cached-epoch": {
 		sourceEdit{"internal/coordinator/epochs.go", []string{"func (s *Service) ReadEpoch(", "func (s *Service) readUncachedEpoch("}, cachedEpoch},
-		[]string{"partition"}, history.RuleMonotonic,
+		newWitnessScenario("partition"), history.RuleMonotonic,
 	},
 	"no-I1": {
 		sourceEdit{"internal/replica/consensus/recovery.go", []string{"return g.recovery.reports[node].Report != nil", "return true"}, ""},
-		[]string{"kill", "rollback-majority"}, history.RuleLost,
+		newWitnessScenario("kill", "rollback-majority"), history.RuleLost,
 	},
 	"delta-applied-twice": {
-		sourceEdit{"internal/cell/update.go", []string{"if !u.after.correct(", "if u.after.correct(run.offset+pane, retracted, added, from+pane); !u.after.correct("}, ""},
-		[]string{"partition", "pause"}, history.RuleCountedOnce,
+		sourceEdit{"internal/cell/update.go", []string{"if !u.after.correct(", "if u.after.correct(index, removed, added, index); !u.after.correct("}, ""},
+		newWitnessScenario("partition", "pause"), history.RuleCountedOnce,
+	},
+	"graph-ignores-corrections": {
+		sourceEdit{"internal/graph/sourceread.go", []string{"if r.changed.Matrix != nil {", "if false {"}, ""},
+		newWitnessScenario("cut-link"), history.RuleRecomputation,
+	},
+	"no-tile-checksum": {
+		sourceEdit{"internal/summary/disk.go", []string{"|| xxh3.Hash(data[:size])", "|| false && xxh3.Hash(data[:size])"}, ""},
+		newWitnessScenario("cut-link", "tiles-corrupt"), history.RuleRecomputation,
+	},
+	"no-relay": {
+		newReturnEdit("internal/coordinator/remote.go", "ChooseRelay(target string) string", `""`),
+		newFleetScenario("cut-link"), history.RuleAvailability,
+	},
+	"rules-never-wait": {
+		newReturnEdit("internal/rules/gate.go", "getLimit(state *alertRule) (through int64, cause string)", `g.lag.epoch.Watermark, ""`),
+		newFleetScenario("cut-link"), history.RuleFalseNotification,
+	},
+	"no-deferred-steps": {
+		newReturnEdit("internal/rules/lag.go", "listDeferredSteps(lag *lagReport) (matrix.Steps, *labels.Matcher)", "matrix.Steps{}, nil"),
+		newFleetScenario("cut-link"), history.RuleMissedNotification,
+	},
+	"wait-not-reported": {
+		sourceEdit{"internal/rules/health.go", []string{"h.waitCause = cause", ""}, ""},
+		newFleetScenario("cut-link", "cut-link"), history.RuleHealthReported,
+	},
+	"both-replicas-saved": {
+		newReturnEdit("internal/partition/election.go", "isElected(sender SenderID, timestamp int64) bool", "true"),
+		newFleetScenario(), history.RuleReplicaPair,
 	},
 }
 
@@ -123,21 +167,37 @@ func buildBroken(t *testing.T, edit sourceEdit) string {
 	edited := harness.WriteFile(t, "edited.go", strings.NewReplacer(edit.replacements...).Replace(string(source))+edit.appended)
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
 	require.NoError(t, err)
-	executable := filepath.Join(t.TempDir(), "panedb")
-	output, err := exec.Command("go", "build", "-overlay", harness.WriteFile(t, "overlay.json", string(overlay)), "-o", executable, "panedb/cmd/panedb").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return executable
+	return buildExecutable(t, "-overlay", harness.WriteFile(t, "overlay.json", string(overlay)))
 }
+
+// violationWatcher is a log that ends the run at the first violation of a rule.
+type violationWatcher struct {
+	rule   history.Rule
+	cancel context.CancelFunc
+}
+
+func (w violationWatcher) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("VIOLATION "+w.rule)) {
+		w.cancel()
+	}
+	return len(line), nil
+}
+
+// faultRepeatCount repeats the faults of a broken build, because one can miss the moment that shows the bug.
+const faultRepeatCount = 6
 
 func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	if !*runsBrokenBuilds {
 		t.Skip("pass -broken-builds to run it")
 	}
-	for name, broken := range brokenBuilds {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			report := runFaults(t, buildBroken(t, broken.edit), "maintain-all", broken.faults...)
-			require.Positive(t, report.Violations[broken.expected], "violations of %s among %v", broken.expected, report.Violations)
-		})
-	}
+	runSubtests(t, brokenBuilds, func(t *testing.T, broken brokenBuild) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		broken.run.faults = slices.Repeat(broken.run.faults, faultRepeatCount)
+		config := newConfig(t, broken.run, buildBroken(t, broken.edit))
+		config.MaxInterruption = 15 * time.Second
+		config.Log = io.MultiWriter(config.Log, violationWatcher{broken.expected, cancel})
+		report, err := injector.Run(ctx, config)
+		require.Positive(t, report.Violations[broken.expected], "violations of %s among %v, error: %v", broken.expected, report.Violations, err)
+	})
 }

@@ -28,20 +28,24 @@ type commands struct {
 }
 
 type workloadOptions struct {
-	Duration time.Duration `default:"5m" help:"How long faults may occur. The cluster must be healed within 3 minutes after that."`
-	Seed     uint64        `default:"1" help:"Seed of the workload and the faults."`
-	Shards   int           `default:"50" help:"Size of the load, in units of 120 series and 24 samples a second."`
+	Duration  time.Duration `default:"5m" help:"How long faults may occur. The cluster must be healed within 3 minutes after that."`
+	Seed      uint64        `default:"1" help:"Seed of the workload and the faults."`
+	Shards    int           `default:"50" help:"Size of the load, in units of 120 series and 24 samples a second."`
+	FleetOnly bool          `help:"Send only the fleet, so that no other backlog holds the watermark for its senders."`
 }
 
 type runCommand struct {
-	Binary    string            `arg:"" type:"existingfile" help:"The panedb binary."`
-	Directory string            `arg:"" type:"path" help:"New directory for the nodes' files and the record."`
-	BasePort  int               `default:"19000" help:"First of 18 ports."`
-	Nodes     int               `default:"3" help:"Initial number of nodes, from 3 to 5."`
-	Option    map[string]string `help:"Flag of every node, such as placement=maintain-all. Without placement, the mode changes at random times."`
-	Tmpfs     bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
-	Faults    []string          `help:"Faults to run first, in order: ${faults}. Random ones follow until --duration has passed."`
-	Workload  workloadOptions   `embed:""`
+	Binary          string            `arg:"" type:"existingfile" help:"The panedb binary."`
+	Directory       string            `arg:"" type:"path" help:"New directory for the nodes' files and the record."`
+	BasePort        int               `default:"19000" help:"First of 19 ports."`
+	Nodes           int               `default:"3" help:"Initial number of nodes, from 3 to 5."`
+	Option          map[string]string `help:"Flag of every node, such as placement=maintain-all. Without placement, the mode changes at random times."`
+	Tmpfs           bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
+	NextBinary      string            `type:"existingfile" help:"The binary to which the first rolling-restart upgrades."`
+	Outage          time.Duration     `default:"1m" help:"Length of each outage."`
+	MaxInterruption time.Duration     `default:"10s" help:"How long one cut link or stopped node may interrupt the running nodes."`
+	Faults          []string          `help:"Faults to run first, in order: ${faults}. Random ones follow until --duration has passed."`
+	Workload        workloadOptions   `embed:""`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -51,6 +55,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	return printReport(injector.Run(ctx, injector.Config{
 		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, NodeOptions: options, UseTmpfs: c.Tmpfs,
+		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, Faults: c.Faults, Duration: c.Workload.Duration, Log: os.Stdout,
 	}))
 }
@@ -58,6 +63,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 type driveCommand struct {
 	URLs           []string        `arg:"" name:"url" help:"Client address of each node."`
 	HasRules       bool            `help:"The nodes have loaded the file that the command rules prints. Check its recorded points."`
+	Receiver       string          `help:"Address to listen on as the nodes' Alertmanager, such as :9093. Check the notifications of --has-rules."`
 	AdminTokenFile string          `type:"existingfile" help:"File with the admin token. If set, the placement mode changes at random times."`
 	Record         string          `default:"record.jsonl.zst" help:"File that receives the record."`
 	Workload       workloadOptions `embed:""`
@@ -69,26 +75,28 @@ func (c *driveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := workload.Config{
-		HasRules: c.HasRules, AdminToken: adminToken,
+		HasRules: c.HasRules, AdminToken: adminToken, ReceiverAddress: c.Receiver, OmitsWitnesses: c.Workload.FleetOnly,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, RecordPath: c.Record, Log: os.Stdout,
 		GetURLs: func() []string { return c.URLs },
 	}
-	return printReport(workload.Run(ctx, config, func(*history.Recorder) { workload.Sleep(ctx, c.Workload.Duration) }))
+	return printReport(workload.Run(ctx, config, func(*workload.Workload) { workload.Sleep(ctx, c.Workload.Duration) }))
 }
 
 type rulesCommand struct{}
 
 func (rulesCommand) Run() error {
-	_, err := fmt.Print(history.RuleFile)
+	_, err := fmt.Print(history.FormatRuleFile())
 	return err
 }
 
 type checkCommand struct {
-	Record string `arg:"" type:"existingfile" help:"A record of drive or run."`
+	Record     string `arg:"" type:"existingfile" help:"A record of drive or run."`
+	MaxPrinted int    `default:"5" help:"How many violations of each rule to print."`
 }
 
 func (c *checkCommand) Run() error {
 	checker := history.NewChecker(os.Stdout)
+	checker.MaxPrintedPerRule = c.MaxPrinted
 	err := history.ReadFile(c.Record, checker.Check)
 	return printReport(checker.Report, err)
 }

@@ -22,9 +22,6 @@ const maxQuantileError = 0.01
 // maxDataHashes bounds the answers that are remembered for RuleSameBytes.
 const maxDataHashes = 4096
 
-// maxPrintedPerRule bounds the log when one bug repeats in every answer.
-const maxPrintedPerRule = 5
-
 // Rule names a requirement that a record can violate.
 type Rule string
 
@@ -40,6 +37,13 @@ const (
 	RuleRecomputation Rule = "recomputation"     // P4, P5: the expression equals a recomputation
 	RuleSameBytes     Rule = "same-bytes"        // P4: one query and epoch have one data, on any node and under any placement
 	RuleLiveness      Rule = "liveness"          // no crash, and convergence after the faults
+
+	RuleSenderLoss         Rule = "sender-loss"         // every sample of a sender with default settings is saved
+	RuleReplicaPair        Rule = "replica-pair"        // one of two redundant senders is saved at a time, and the other takes over
+	RuleFalseNotification  Rule = "false-notification"  // A1 to A3: the final samples give each notified transition
+	RuleMissedNotification Rule = "missed-notification" // A1 to A3: each transition of the final samples is notified
+	RuleHealthReported     Rule = "rule-health"         // A3: the rules API shows a failure or a wait within a minute
+	RuleAvailability       Rule = "availability"        // one cut link or stopped node interrupts the nodes only briefly
 )
 
 // Report sums up a record.
@@ -55,11 +59,18 @@ type Report struct {
 	// BarePoints are those of RecomputedPoints that had no witness. ComparedAnswers had the query
 	// and epoch of an earlier answer.
 	BarePoints, ComparedAnswers, ListedSeries int
+	// FleetSamples counts the final samples of the fleet, and ExpectedTransitions the starts and ends
+	// of alerts that they give. Notifications includes resends.
+	FleetSamples, ExpectedTransitions, Notifications, RuleHealthChecks int
+	// MaxBacklogSeconds is the greatest age of a sample of the fleet at its final reply.
+	MaxBacklogSeconds, MaxInterruptionMilliseconds int64
 }
 
 // Checker checks the events of one record, in order.
 type Checker struct {
 	Report Report
+	// MaxPrintedPerRule bounds the log when one bug repeats in every answer.
+	MaxPrintedPerRule int
 
 	log     io.Writer
 	layout  Layout
@@ -73,6 +84,9 @@ type Checker struct {
 	serviceWatermarks [ServiceCount]timeline
 	watermarkByEpoch  map[int64]int64
 	dataHashes        map[answerKey]uint64
+
+	fleet  fleetState
+	alerts alertState
 }
 
 // NewChecker returns a checker that prints notes and violations to log.
@@ -80,7 +94,8 @@ func NewChecker(log io.Writer) *Checker {
 	return &Checker{
 		Report: Report{Violations: map[Rule]int{}, Writes: map[int]int{}, Queries: map[int]int{}},
 		log:    log, flagged: map[Rule]bool{}, scrapes: map[Scrape]*scrapeState{}, watermarkByEpoch: map[int64]int64{},
-		dataHashes: map[answerKey]uint64{},
+		dataHashes: map[answerKey]uint64{}, MaxPrintedPerRule: 5,
+		alerts: alertState{notified: map[transition]notification{}, latest: map[string]notification{}},
 	}
 }
 
@@ -99,6 +114,20 @@ func (c *Checker) Check(event Event) {
 		c.checkReply(event.Reply)
 	case event.Answer != nil:
 		c.checkAnswer(event.Answer)
+	case event.Fleet != nil:
+		c.startFleet(*event.Fleet)
+	case event.Delivery != nil:
+		c.checkDelivery(event.Delivery)
+	case event.FleetRead != nil:
+		c.checkFleetRead(event.FleetRead)
+	case event.RuleHealth != nil:
+		c.checkRuleHealth(event.RuleHealth)
+	case event.Interruption != nil:
+		c.checkInterruption(event.Interruption)
+	case event.Alerts != nil:
+		c.addNotifications(event.Alerts)
+	case event.EndsNotifications:
+		c.checkNotifications()
 	case event.Failure != "":
 		c.reportViolation(RuleLiveness, "%s", event.Failure)
 	default:
@@ -111,7 +140,7 @@ func (c *Checker) reportViolation(rule Rule, format string, arguments ...any) {
 		return
 	}
 	c.flagged[rule] = true
-	if c.Report.Violations[rule]++; c.Report.Violations[rule] > maxPrintedPerRule && rule != RuleLiveness {
+	if c.Report.Violations[rule]++; c.Report.Violations[rule] > c.MaxPrintedPerRule && rule != RuleLiveness {
 		return
 	}
 	fmt.Fprintf(c.log, "%s VIOLATION %s: %s\n", formatTime(c.event.Time), rule, fmt.Sprintf(format, arguments...))

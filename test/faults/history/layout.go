@@ -63,7 +63,7 @@ type Layout struct {
 	Origin int64
 	// ShardCount is the number of series per host and metric.
 	ShardCount int
-	// RecordedSince is the time from which RuleFile has points, or 0 if the cluster lacks it.
+	// RecordedSince is the time from which the recording rules have points, or 0 if the cluster lacks them.
 	RecordedSince int64
 }
 

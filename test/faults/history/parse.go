@@ -103,8 +103,10 @@ func (a *parsedAnswer) addPoints(data json.RawMessage) error {
 	if err := json.Unmarshal(data, &decoded); err != nil {
 		return err
 	}
+	// The rows of an instant topk are in order of rank.
+	isRanked := a.Query.Start == 0 && Expressions[a.Query.Expression].TopCount != 0
 	for index, row := range decoded.Result {
-		if index > 0 && labels.Compare(decoded.Result[index-1].Metric, row.Metric) >= 0 {
+		if !isRanked && index > 0 && labels.Compare(decoded.Result[index-1].Metric, row.Metric) >= 0 {
 			return fmt.Errorf("row %s follows %s", row.Metric, decoded.Result[index-1].Metric)
 		}
 		points, metric := a.witnesses, toMetric(row.Metric)

@@ -24,29 +24,14 @@ type Expression struct {
 	// SumBy, if set, wraps Text in `sum by (SumBy)`. The checker computes that sum
 	// itself, because Prometheus's is not exact.
 	SumBy string
-	// Recorded, if set, is sent in place of Text. It reads $recorded or another series of RuleFile,
+	// TopCount, if set, wraps Text in `topk`. The checker ranks too, because Prometheus breaks ties in any order.
+	TopCount int
+	// Recorded, if set, is sent in place of Text. It reads $recorded, $rates or another output of the rules,
 	// and equals Text on the pane grid.
 	Recorded string
 	// Quantile, if not 0, means that Text pools the samples of $left by service, and is approximate.
 	Quantile float64
 }
-
-const recordedName = "fault:left:sum"
-
-// RuleFile has a recording rule, whose points are computed at first and stored later, an alert whose
-// timer no failover may reset, and an alert that is only load.
-const RuleFile = `groups:
-  - name: faults
-    rules:
-      - record: ` + recordedName + `
-        expr: sum by (job, service, shard) (sum_over_time(fault_left[15s]))
-      - alert: FaultValueHigh
-        expr: max_over_time(fault_right{shard="0"}[30s]) > 1e12
-        for: 30s
-      - alert: FaultAlwaysActive
-        expr: vector(1)
-        for: 1m
-`
 
 // Expressions are the expressions under test. Records refer to them by index. The first is empty.
 var Expressions = []Expression{
@@ -82,6 +67,13 @@ var Expressions = []Expression{
 		Text:     `vector(0) > 0`,
 		Recorded: `changes(ALERTS_FOR_STATE{alertname="FaultAlwaysActive"}[10m]) > 0`,
 	},
+	{Text: `rate($left[1m])`, Window: 60_000, TopCount: 5},
+	{Text: `count_over_time($right[30s])`, Window: 30_000, TopCount: 3},
+	{Text: `quantile(0.9, rate($right[1m]))`, Window: 60_000},
+	{Text: `rate($left[1m]) * on (instance, host, shard) group_left () max by (instance, host, shard) (count_over_time($right[30s]))`, Window: 60_000, SumBy: "service"},
+	{Text: `sum_over_time($left[30s]) / on (service) group_left () sum by (service) (sum_over_time($right[30s]))`, Window: 30_000, TopCount: 4},
+	{Text: `rate($left[1m])`, Window: 60_000, SumBy: "service", Recorded: `$rates`},
+	{Text: `rate($left[1m])`, Window: 60_000, TopCount: 3, Recorded: `1 * $rates`},
 }
 
 // Kind selects what a Query sends.
@@ -141,6 +133,7 @@ func (l Layout) expandSelectors(query Query, text string) string {
 		"$right", l.formatSelector(query, metricNames[1]),
 		"$host", l.formatSelector(query, metricNames[0], fmt.Sprintf(`instance="host-%d"`, max(query.Service, 0)*HostsPerService)),
 		"$recorded", l.formatSelector(query, recordedName),
+		"$rates", l.formatSelector(query, recordedRateName),
 	).Replace(text)
 }
 
@@ -150,6 +143,9 @@ func (l Layout) FormatQuery(query Query) string {
 	text := l.expandSelectors(query, cmp.Or(expression.Recorded, expression.Text))
 	if expression.SumBy != "" {
 		text = fmt.Sprintf(`sum by (%s) (%s)`, expression.SumBy, text)
+	}
+	if expression.TopCount != 0 {
+		text = fmt.Sprintf(`topk(%d, %s)`, expression.TopCount, text)
 	}
 	switch query.Kind {
 	case Bare:

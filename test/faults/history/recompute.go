@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -56,8 +57,8 @@ func (l Layout) recomputeExpression(answer *parsedAnswer, steps []int64) (expect
 	if expression.Quantile != 0 {
 		return l.recomputeQuantiles(answer.visible, expression, steps), maxQuantileError, nil
 	}
-	text := l.expandSelectors(answer.Query, expression.Text)
-	expected, err = recompute(l.buildSeries(answer.visible), text, expression.SumBy, steps[0], steps[len(steps)-1], answer.Query.GetStep())
+	expression.Text = l.expandSelectors(answer.Query, expression.Text)
+	expected, err = recompute(l.buildSeries(answer.visible), expression, steps[0], steps[len(steps)-1], answer.Query.GetStep())
 	return expected, 0, err
 }
 
@@ -95,24 +96,27 @@ func (l Layout) buildSeries(samples []visibleSample) []promql.Series {
 	return series
 }
 
-// recompute evaluates text with Prometheus's engine, then sums exactly by the label sumBy if it is set.
-func recompute(series []promql.Series, text, sumBy string, start, end, step int64) (map[point]float64, error) {
+// recompute evaluates the Text of expression with Prometheus's engine, then applies its SumBy or TopCount.
+func recompute(series []promql.Series, expression Expression, start, end, step int64) (map[point]float64, error) {
 	queryable := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			return &seriesSet{remaining: series, selector: matchers}
 		},
 	}}
 	ctx := context.Background()
-	query, err := referenceEngine.NewRangeQuery(ctx, queryable, nil, text, time.UnixMilli(start), time.UnixMilli(end), time.Duration(step)*time.Millisecond)
+	query, err := referenceEngine.NewRangeQuery(ctx, queryable, nil, expression.Text, time.UnixMilli(start), time.UnixMilli(end), time.Duration(step)*time.Millisecond)
 	if err != nil {
 		return nil, err
 	}
 	defer query.Close()
 	rows, err := query.Exec(ctx).Matrix()
+	if expression.TopCount != 0 {
+		return selectTopPoints(rows, expression.TopCount), err
+	}
 	sums := map[point]*big.Float{}
 	for _, row := range rows {
-		if sumBy != "" {
-			row.Metric = row.Metric.MatchLabels(true, sumBy)
+		if expression.SumBy != "" {
+			row.Metric = row.Metric.MatchLabels(true, expression.SumBy)
 		}
 		printed := toMetric(row.Metric).String()
 		for _, sample := range row.Floats {
@@ -128,6 +132,24 @@ func recompute(series []promql.Series, text, sumBy string, start, end, step int6
 		points[key], _ = sum.Float64()
 	}
 	return points, err
+}
+
+// selectTopPoints keeps the count largest points of each step. The lower label set wins a tie.
+func selectTopPoints(rows promql.Matrix, count int) map[point]float64 {
+	samplesByTime := map[int64]promql.Vector{}
+	for _, row := range rows {
+		for _, sample := range row.Floats {
+			samplesByTime[sample.T] = append(samplesByTime[sample.T], promql.Sample{Metric: row.Metric, F: sample.F})
+		}
+	}
+	points := map[point]float64{}
+	for time, samples := range samplesByTime {
+		slices.SortFunc(samples, func(a, b promql.Sample) int { return cmp.Or(cmp.Compare(b.F, a.F), labels.Compare(a.Metric, b.Metric)) })
+		for _, sample := range samples[:min(count, len(samples))] {
+			points[point{toMetric(sample.Metric).String(), time}] = sample.F
+		}
+	}
+	return points
 }
 
 // seriesSet iterates over the series that match selector.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/prometheus/common/model"
 )
 
 // Event is one line of a record, a zstd stream of JSON lines. It has one field besides Time.
@@ -22,10 +23,23 @@ type Event struct {
 	Write  *Write  `json:",omitempty"`
 	Reply  *Reply  `json:",omitempty"`
 	Answer *Answer `json:",omitempty"`
+	// Fleet marks the start of the fleet's senders.
+	Fleet        *Fleet        `json:",omitempty"`
+	Delivery     *Delivery     `json:",omitempty"`
+	FleetRead    *FleetRead    `json:",omitempty"`
+	RuleHealth   *RuleHealth   `json:",omitempty"`
+	Interruption *Interruption `json:",omitempty"`
+	// Alerts is one request to Alertmanager.
+	Alerts []model.Alert `json:",omitempty"`
+	// EndsNotifications follows FleetRead, once the notifications of its samples are due.
+	EndsNotifications bool `json:",omitempty"`
 	// Note describes a fault or a phase. It is only for the reader.
 	Note string `json:",omitempty"`
 	// Failure is a crash, a hang or a failure to converge.
 	Failure string `json:",omitempty"`
+
+	// inspect marks a call of Recorder.Inspect, which is not recorded.
+	inspect func()
 }
 
 // Write is one attempt to send one variant of some scrapes.
@@ -98,6 +112,10 @@ func NewRecorder(path string, layout Layout, log io.Writer) (*Recorder, error) {
 		var err error
 		encoder := json.NewEncoder(compressor)
 		for event := range r.events {
+			if event.inspect != nil {
+				event.inspect()
+				continue
+			}
 			if err == nil {
 				err = encoder.Encode(event)
 			}
@@ -120,6 +138,13 @@ func (r *Recorder) Record(event Event) {
 	defer r.mutex.Unlock()
 	event.Time = r.GetTime()
 	r.events <- event
+}
+
+// Inspect returns the result of predicate, once the checker has seen all earlier events.
+func (r *Recorder) Inspect(predicate func(*Checker) bool) bool {
+	result := make(chan bool)
+	r.events <- Event{inspect: func() { result <- predicate(r.checker) }}
+	return <-result
 }
 
 // RecordNote appends a Note.

@@ -55,10 +55,10 @@ func startCluster(config Config) (*cluster, error) {
 	rulePath := filepath.Join(config.Directory, "rules.yaml")
 	local, err := localcluster.Configure(localcluster.Config{
 		Executable: config.Executable, Directory: config.Directory, NodeCount: maxNodeCount, BasePort: config.BasePort,
-		Options: map[string]any{"rules": rulePath},
+		Options: map[string]any{"rules": rulePath, "alertmanager-url": "http://" + config.getReceiverAddress()},
 	})
 	if err == nil {
-		err = os.WriteFile(rulePath, []byte(history.RuleFile), 0o644)
+		err = os.WriteFile(rulePath, []byte(history.FormatRuleFile()), 0o644)
 	}
 	if err != nil {
 		return nil, err
@@ -105,10 +105,11 @@ func (c *cluster) listMembers() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.isMember.Load() })
 }
 
-func (c *cluster) listURLs() []string {
-	var urls []string
-	for _, member := range c.listMembers() {
-		urls = append(urls, member.URL)
+func (c *cluster) listURLs() []string { return listNodeURLs(c.listMembers()) }
+
+func listNodeURLs(nodes []*node) (urls []string) {
+	for _, n := range nodes {
+		urls = append(urls, n.URL)
 	}
 	return urls
 }

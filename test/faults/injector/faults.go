@@ -32,6 +32,15 @@ var faults = map[string]func(*injector) error{
 	"membership":          (*injector).changeMembership,
 	"replace":             (*injector).replaceDeadNode,
 	"force-remove":        (*injector).forceRemoveDeadNode,
+	"dead-and-restart":    (*injector).restartBesideDeadNode,
+	"cut-link":            (*injector).cutOneLink,
+	"outage":              (*injector).stopCluster,
+	"outage-network":      (*injector).cutAllLinks,
+	"outage-pause":        (*injector).pauseCluster,
+	"outage-full-disks":   (*injector).fillTwoDisks,
+	"tiles-missing":       (*injector).deleteTiles,
+	"tiles-old":           (*injector).restoreOldTiles,
+	"tiles-corrupt":       (*injector).corruptTiles,
 }
 
 func (i *injector) killNodes(nodes ...*node) {
@@ -128,17 +137,6 @@ func (i *injector) killDuringInstall() error {
 	}
 	i.recordStep("force_remove the old ID %d of %v", lost.ID, wiped)
 	return errors.Join(i.restartNodes(interrupted), i.callAdminByID("force_remove", lost.ID))
-}
-
-func (i *injector) restartEach() error {
-	for _, member := range i.shuffleMembers() {
-		i.recordStep("stop %v", member)
-		i.stopNodes(syscall.SIGTERM, member)
-		if err := i.healFaults(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (i *injector) pauseNodes(nodes ...*node) {

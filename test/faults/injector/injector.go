@@ -25,11 +25,11 @@ import (
 
 // Config describes a run.
 type Config struct {
-	// Executable is the panedb binary.
-	Executable string
+	// Executable is the panedb binary. The first rolling-restart upgrades to NextExecutable, if that is set.
+	Executable, NextExecutable string
 	// Directory receives the nodes' files and the record. It must not hold an earlier run.
 	Directory string
-	// BasePort is the first of 18 ports.
+	// BasePort is the first of 19 ports.
 	BasePort int
 	// NodeCount is the initial number of members, from 3 to 5.
 	NodeCount int
@@ -39,12 +39,21 @@ type Config struct {
 	// UseTmpfs puts each node's data on its own tmpfs, which full-disk needs. It requires root.
 	UseTmpfs bool
 
-	Seed       uint64
-	ShardCount int
+	Seed           uint64
+	ShardCount     int
+	OmitsWitnesses bool
+	// OutageDuration is the length of each fault whose name starts with `outage`.
+	OutageDuration time.Duration
+	// MaxInterruption is the limit of the rule `availability`.
+	MaxInterruption time.Duration
 	// Faults are run once each, in order. Then random faults follow until Duration has passed.
 	Faults   []string
 	Duration time.Duration
 	Log      io.Writer
+}
+
+func (c Config) getReceiverAddress() string {
+	return fmt.Sprintf("127.0.0.1:%d", c.BasePort+3*maxNodeCount)
 }
 
 // injector is the state of a run. Its faults run on one goroutine.
@@ -52,6 +61,9 @@ type injector struct {
 	*cluster
 	ctx    context.Context
 	random *rand.Rand
+	load   *workload.Workload
+	// oldTiles holds the contents of tile files by name.
+	oldTiles map[string][]byte
 	// corruptible is the only node whose files get bit flips. A flip is found only by a read or a
 	// scrub, so flips on several nodes could accumulate until no intact copy is left.
 	corruptible *node
@@ -74,12 +86,13 @@ func Run(ctx context.Context, config Config) (history.Report, error) {
 	if err != nil {
 		return history.Report{}, err
 	}
-	i := &injector{cluster: started, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 1<<32))}
+	i := &injector{cluster: started, ctx: ctx, oldTiles: map[string][]byte{}, random: rand.New(rand.NewPCG(config.Seed, 1<<32))}
 	i.corruptible = i.pickMember()
 	var report history.Report
 	if err = i.waitHealthy(); err == nil {
 		load := workload.Config{
 			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs, HasRules: true,
+			OmitsWitnesses: config.OmitsWitnesses, ReceiverAddress: config.getReceiverAddress(),
 			RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
 		}
 		if config.NodeOptions["placement"] == nil {
@@ -90,7 +103,9 @@ func Run(ctx context.Context, config Config) (history.Report, error) {
 	return report, errors.Join(err, i.close())
 }
 
-func (i *injector) injectFaults(recorder *history.Recorder) {
+func (i *injector) injectFaults(load *workload.Workload) {
+	i.load = load
+	recorder := load.Recorder
 	i.recorder.Store(recorder)
 	defer i.recorder.Store(nil)
 	deadline, names := time.Now().Add(i.config.Duration), ListFaults()
@@ -102,11 +117,13 @@ func (i *injector) injectFaults(recorder *history.Recorder) {
 			name = i.config.Faults[index]
 		}
 		i.sleepUpTo(4 * time.Second)
+		i.archiveTiles()
 		recorder.RecordNote("fault %d: %s", index, name)
 		if err := errors.Join(faults[name](i), i.healFaults()); err != nil && i.ctx.Err() == nil {
 			recorder.RecordFailure("fault %d, %s: %v", index, name, err)
 			return
 		}
+		load.WaitSenders(i.ctx)
 	}
 }
 

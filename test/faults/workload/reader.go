@@ -23,6 +23,8 @@ const (
 	maxHealthyAge = 30 * time.Second
 	// rangeSteps covers the lateness window.
 	rangeSteps = 48
+
+	formContentType = "application/x-www-form-urlencoded"
 )
 
 // bareSteps are steps that Grafana uses, in milliseconds. Two are off the pane grid.
@@ -120,7 +122,7 @@ func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.
 	}
 	answer := history.Answer{URL: nodeURL, Query: query, SentAt: w.Recorder.GetTime()}
 	var header http.Header
-	answer.Status, header, answer.Body = w.post(ctx, nodeURL+path, "application/x-www-form-urlencoded", strings.NewReader(form.Encode()))
+	answer.Status, header, answer.Body = w.post(ctx, nodeURL+path, formContentType, strings.NewReader(form.Encode()))
 	answer.Watermark, answer.Epoch = header.Get("X-Panedb-Watermark"), header.Get("X-Panedb-Epoch")
 	answer.QuantileError = header.Get("X-Panedb-Quantile-Error")
 	w.Recorder.Record(history.Event{Answer: &answer})
@@ -132,18 +134,7 @@ func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.
 
 // waitFreshWatermark requires that the watermark catches up with the clock.
 func (w *Workload) waitFreshWatermark(ctx context.Context) {
-	deadline := time.Now().Add(ConvergenceTimeout)
-	for ctx.Err() == nil {
-		age := time.Since(time.UnixMilli(w.watermark.Load()))
-		if age <= maxHealthyAge {
-			return
-		}
-		if time.Now().After(deadline) {
-			w.Recorder.RecordFailure("the watermark is %s old after %s with no fault", age, ConvergenceTimeout)
-			return
-		}
-		Sleep(ctx, retryDelay)
-	}
+	w.requireCondition(ctx, "the watermark is over 30 s old", func() bool { return time.Since(time.UnixMilli(w.watermark.Load())) <= maxHealthyAge })
 }
 
 // readEverything reads every series over the whole run, with a min_watermark after the last write.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -33,10 +34,14 @@ type Config struct {
 	Seed uint64
 	// ShardCount scales the load: there are 120 series, and 24 samples a second, per shard.
 	ShardCount int
+	// OmitsWitnesses sends no witnessed sample. The watermark then depends on the fleet alone.
+	OmitsWitnesses bool
 	// GetURLs returns the client addresses of the current nodes.
 	GetURLs func() []string
-	// HasRules is set if the cluster has loaded history.RuleFile.
+	// HasRules is set if the cluster has loaded the file of history.FormatRuleFile.
 	HasRules bool
+	// ReceiverAddress, if set, is where the workload listens as the cluster's Alertmanager.
+	ReceiverAddress string
 	// AdminToken, if set, makes the workload change the cluster's placement mode at random times.
 	AdminToken string
 	// RecordPath is the file that receives the record.
@@ -55,12 +60,20 @@ type Workload struct {
 	client *http.Client
 	// watermark is that of a recent answer.
 	watermark atomic.Int64
+
+	fleet          history.Fleet
+	fleetStartTime time.Time
+	outages        outageDetector
+	// longBackoffCount is the number of workers in a backoff of at least longBackoff.
+	longBackoffCount atomic.Int64
+	// isDraining ends the lag of the Delayed sender.
+	isDraining atomic.Bool
 }
 
 // Run loads history, and keeps writing and querying while injectFaults runs. That function returns
 // with all faults healed. Run then requires that every write completes, and that every node
 // returns every acknowledged sample.
-func Run(ctx context.Context, config Config, injectFaults func(*history.Recorder)) (history.Report, error) {
+func Run(ctx context.Context, config Config, injectFaults func(*Workload)) (history.Report, error) {
 	now := time.Now()
 	w := &Workload{
 		config: config,
@@ -79,20 +92,47 @@ func Run(ctx context.Context, config Config, injectFaults func(*history.Recorder
 	if w.Recorder, err = history.NewRecorder(config.RecordPath, w.layout, config.Log); err != nil {
 		return history.Report{}, err
 	}
-	w.runPhases(ctx, injectFaults)
+	stopReceiver, receiverError := w.startReceiver()
+	if receiverError == nil {
+		w.runPhases(ctx, injectFaults)
+		receiverError = stopReceiver()
+	}
 	report, err := w.Recorder.Close()
-	return report, errors.Join(err, ctx.Err())
+	return report, errors.Join(receiverError, err, ctx.Err())
 }
 
-func (w *Workload) runPhases(ctx context.Context, injectFaults func(*history.Recorder)) {
+// startReceiver returns a function that stops the receiver, and waits for its requests.
+func (w *Workload) startReceiver() (stop func() error, err error) {
+	server := &http.Server{Handler: http.HandlerFunc(w.receiveAlerts), ReadTimeout: requestTimeout, IdleTimeout: time.Hour}
+	if w.config.ReceiverAddress != "" {
+		listener, err := net.Listen("tcp", w.config.ReceiverAddress)
+		if err != nil {
+			return nil, err
+		}
+		go func() { _ = server.Serve(listener) }() // A failure shows as missed notifications.
+	}
+	return func() error { return server.Shutdown(context.Background()) }, nil
+}
+
+func (w *Workload) runPhases(ctx context.Context, injectFaults func(*Workload)) {
+	var clients, senders sync.WaitGroup
+	defer senders.Wait()
+	ctx, stopSenders := context.WithCancel(ctx)
+	defer stopSenders()
 	requests, abortRequests := context.WithCancel(ctx)
 	defer abortRequests()
 	load, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 
-	var clients sync.WaitGroup
 	historyLoaded := make(chan struct{})
-	clients.Go(func() { w.runWriters(load, requests, historyLoaded) })
+	if w.config.OmitsWitnesses {
+		close(historyLoaded)
+	} else {
+		clients.Go(func() { w.runWriters(load, requests, historyLoaded) })
+		for index := range dashboards {
+			clients.Go(func() { w.runDashboard(load, index) })
+		}
+	}
 	if w.config.AdminToken != "" {
 		clients.Go(func() { w.flipPlacement(load) })
 	}
@@ -101,11 +141,14 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*history.Rec
 	}
 	select {
 	case <-historyLoaded:
+		w.startFleet(ctx, &senders)
 		w.waitFreshWatermark(ctx)
 		w.Recorder.RecordNote("history is loaded")
-		injectFaults(w.Recorder)
+		injectFaults(w)
 		w.Recorder.RecordNote("the faults have ended")
+		w.isDraining.Store(true)
 		w.waitFreshWatermark(ctx)
+		w.finishFleet(ctx)
 	case <-time.After(ConvergenceTimeout):
 		w.Recorder.RecordFailure("history was not accepted within %s", ConvergenceTimeout)
 	case <-ctx.Done():
@@ -117,7 +160,28 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*history.Rec
 	if !timer.Stop() {
 		w.Recorder.RecordFailure("writes were still refused %s after the faults", ConvergenceTimeout)
 	}
-	w.readEverything(ctx)
+	if !w.config.OmitsWitnesses {
+		w.readEverything(ctx)
+	}
+}
+
+// waitUntil reports whether isDone returned true within ConvergenceTimeout.
+func waitUntil(ctx context.Context, isDone func() bool) bool {
+	for deadline := time.Now().Add(ConvergenceTimeout); !isDone(); {
+		if time.Now().After(deadline) || !Sleep(ctx, retryDelay) {
+			return false
+		}
+	}
+	return true
+}
+
+// requireCondition is waitUntil, and records failure at its timeout.
+func (w *Workload) requireCondition(ctx context.Context, failure string, isDone func() bool) bool {
+	isMet := waitUntil(ctx, isDone)
+	if !isMet && ctx.Err() == nil {
+		w.Recorder.RecordFailure("%s after %s with no fault", failure, ConvergenceTimeout)
+	}
+	return isMet
 }
 
 func (w *Workload) pickURL(random *rand.Rand) string {
