@@ -70,6 +70,9 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		}
 		return
 	}
+	if p.recoveryEnd != 0 && write.Timestamp <= p.backlogEnd {
+		p.restartGapTimeouts(servingTime)
+	}
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
@@ -78,6 +81,14 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		p.insertUnsettled(index, scrape{write.Timestamp, servingTime, write.Samples, write.StaleMarkers})
 	}
 	p.settleScrapes(servingTime)
+}
+
+// restartGapTimeouts keeps every gap open while the sender fills any of them.
+func (p *producer) restartGapTimeouts(servingTime int64) {
+	for index := range p.unsettled {
+		p.unsettled[index].heardAt = servingTime
+	}
+	p.newest.heardAt = servingTime
 }
 
 // settleScrapes moves p.settled over contiguous scrapes, and over gaps that have timed out.

@@ -153,6 +153,23 @@ func TestBacklogIsAcceptedNewestFirst(t *testing.T) {
 	}
 }
 
+func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
+	for _, outage := range []int64{20 * minute, 2 * hour} {
+		f := newLiveFleet(8)
+		f.stopCluster(outage)
+		shuffled := f.senders[0]
+		oldest := shuffled.next
+		shuffled.next += outage
+		for _, index := range f.random.Perm(int(outage / shuffled.interval)) {
+			f.run(6 * minute * shuffled.interval / outage)
+			f.save(Write{Timestamp: oldest + int64(index)*shuffled.interval, Samples: scrapeSize})
+		}
+		f.run(2 * minute)
+		require.Empty(t, f.refusedIDs, "outage of %d s", outage/second)
+		require.Less(t, f.getAge(), 30*second)
+	}
+}
+
 func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
 	f := newLiveFleet(20)
 	f.senders[0].end = f.clock
