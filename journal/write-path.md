@@ -130,3 +130,25 @@ take an HTTP server of our own.
 A backlog on three machines is bound by their links: a sample crosses them as 14 bytes to its leader
 and 10 to the followers. A receiving node with a replica could send series IDs instead of hashes, and
 save two fifths. That was not built: after a forced recovery a stale replica's IDs can name other series.
+
+## Second pass
+
+Profiles of one node at 78,000 samples/s, and of three at 695,000, are flat. In the second, system calls
+are 17%, apply 14%, the scheduler 11%, block writing 10%, decoding 7%, and snappy 3%. Each row below ran
+its variants side by side on four cores of a busy shared machine, once.
+
+| Change | Load | Control, variant | Outcome |
+|---|---|---|---|
+| Pause 4 ms; 10 ms after each write to a peer, to batch forwarded requests | 3 nodes, 1,340 requests/s | 0.839 cores; 0.829 and 0.811 | Within the noise. A throwaway patch |
+| No retry state for a first attempt; one array for the reply's headers | 1 node, 78,000 samples/s | 0.133, 0.129 cores | Within the noise. Kept |
+| Flushes every 75 ms instead of 40 | The same | 0.129, 0.109 cores; p99 52, 84 ms | The only clear gain in CPU |
+| Ask for keys while the other shares commit | 3 nodes, Kubernetes with high churn | p99 90, 54 ms | Kept |
+
+Under churn most batches have a new series, and the leader's request for its key came only after the
+batch's other partitions had committed. Those two commits were what ruled out a longer flush interval.
+Proposing nothing until all keys are there would resolve most batches twice. A call back from the leader
+needs a second connection or risks a deadlock on the first. The leader instead replies at once with a
+ticket, and the message that brings the keys collects the earlier outcomes.
+
+A bulk load has 12 to 16 samples per series in a request, and sent the 16-byte hash and the key for
+each. A message now has them once per series. That was not timed by itself.

@@ -1,0 +1,33 @@
+# Pairs of senders
+
+## Problem
+
+Most teams run two Prometheus servers on the same targets. With a replica label, 100 requests/s read as 200. Without one, interleaved samples made false counter resets and read 91.
+
+## What to elect
+
+Only the last option was built. The others were rejected by the case in their row.
+
+| Unit | State | Failure |
+|---|---|---|
+| A `cluster` label | One entry per pair | The label is a convention. Without it, all pairs are one, and all but one lose their data |
+| A producer | One entry per target | Two pairs that both scrape `localhost:9090` share a producer. With different replica names, one pair is dropped. With equal names, one pair's live replica hides the death of the other's |
+| A series | 40 bytes each | Series of one histogram can elect different senders |
+
+That last failure needs the parts of two first scrapes to interleave, which Prometheus's shards and 5 s batch deadline allow. A series with one sample therefore yields to the sender that created the producer's other new series. Series of one scrape have equal state, so a checkpoint stores them as runs.
+
+## When to take over
+
+Arrival times differ between replicas, so the rule uses timestamps only: a standby's sample that is newer than the last one by the series' interval plus 6 s.
+
+- A fixed 20 s fails for a 60 s interval: with phases 30 s apart, every sample is a takeover and all are saved.
+- A margin under the batch deadline lets a live sender lose single series at random.
+- Preferring the lower replica name gives a second gap whenever that replica returns.
+
+Until the second sample the interval is unknown. A takeover then sets it to twice the gap, which ends the alternation after one extra sample. A property test covers intervals from 1 to 120 s, with delays up to 5 s.
+
+The gap at a takeover is at most two intervals plus 6 s: 36 s at a 15 s interval, of which 21 s follow the missing sample. Keeping the standby's last sample would close it, but then standby traffic would have to enter the log. As it is, the leader answers it from the election table.
+
+## Deltas
+
+OTLP deltas raised a similar choice. Accumulating them makes `rate` work, but a late delta would change every later sample, and saved samples are immutable. They are stored as sent.

@@ -1,0 +1,27 @@
+# Memory of writes, and series limits
+
+## Problem
+
+`--write-memory` counted bytes after they were allocated, or too few of them. At a 2 GiB limit, 16 zstd bodies of 10 KB took over 6 GB, and 300 stalled uploads made every write fail.
+
+## Requests
+
+One node with `--memory-limit 2GiB` on a shared machine, one run each, beside a small write every 50 ms. Memory is the peak `RssAnon`.
+
+| Input | Reply | Memory | Small writes |
+|---|---|---|---|
+| 16 zstd bodies that expand to 300 MiB | 400 or 503, within 1.8 s | 502 MiB | all saved |
+| 8 MB of empty OTLP data points | 400 in 0.1 s | 43 MiB | all saved |
+| 8 MB of OTLP with 90,000 real points | saved in 0.6 s | 141 MiB | all saved |
+| 2.4 million new series with 1,000-byte labels, in 15 s | saved | 772 MiB | all saved |
+| 300 stalled uploads | aborted as needed | 223 MiB | all saved |
+
+- **zstd.** The first design doubled the capacity given to `DecodeAll` until the output fit. The library does not always report a short buffer as such: a valid body failed with "output bigger than max block size", which would have become a 400 and lost its samples. A body that declares its size is now decoded in one call, and any other through one of two stream decoders.
+- **Stalled uploads.** A timeout alone fails other writes for its whole length, and a minimum rate refuses slow links on an idle node. So an upload is aborted only when its memory is needed, once it is 1 s old. By itself that still failed 9 of 91 small writes, in that first second. Keeping large uploads out of the last quarter of the memory removed those.
+- **OTLP.** An empty element takes 2 bytes and becomes a struct of about 200, so no multiple of the body's size is a bound. The pass that already limited the nesting now counts elements by depth.
+
+## Active series
+
+The limit used the size of the store's head, recounted each second. A seal empties the head, so a limit of 200,000 admitted 890,000. After an explosion nothing was sealed, so the count stayed high for over 15 minutes.
+
+Each replica now keeps three bits per series, one per minute, and counts a series when it turns active or inactive. Labels are read only then, once per producer if the limit is by `job`. Setting the bits is 1.9% of a node's profile at 695,000 samples/s. The bits are not in checkpoints: they decide no outcome of apply, and one scrape restores them.
