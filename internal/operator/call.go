@@ -38,8 +38,8 @@ type call struct {
 	// widestSelectors lets a request share the scan of one whose series include its own.
 	widestSelectors map[familyKey][]baseSet
 	// changes is parallel to partitions, if any request has correction steps.
-	changes      []*lateChanges
-	knownChanges sync.Map // from lateChangeKey to *lateChanges
+	changes      []changeChain
+	knownChanges sync.Map // from lateChangeKey to changeChain
 	// roundingError is the work that roundWork has left for its next result.
 	roundingError workCounter
 	// sharedWork is divided equally among the requests.
@@ -72,8 +72,6 @@ type family struct {
 	allSteps matrix.Steps
 	ages     ageRange
 	state    *familyState // nil unless mode is recurringMode and the cache has room
-	// seriesCount is the number of selected series in all partitions.
-	seriesCount int
 	// sharedWork, that of selections, is divided equally among the jobs.
 	sharedWork sharedCounter
 	// isStale says that the jobs of a correction report their steps instead of running.
@@ -92,10 +90,8 @@ type unit struct {
 	isRepeated bool
 }
 
-func (c *call) evaluate(requests []Request, results []Result) error {
-	if err := c.readLateChanges(requests); err != nil {
-		return err
-	}
+// addStepJobs adds a job for the steps of each request, and returns their expressions, with nil for a failure.
+func (c *call) addStepJobs(requests []Request, results []Result) []*expression {
 	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]baseSet{}
 	expressions := make([]*expression, len(requests))
 	for i := range requests {
@@ -106,31 +102,55 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 	}
 	for i, x := range expressions {
 		if x != nil {
-			c.addRequest(x, &requests[i], &results[i])
+			c.addStepJob(x, &requests[i], &results[i])
 		}
 	}
-	plans, err := c.selectSeries()
-	if err != nil {
+	return expressions
+}
+
+func (c *call) evaluate(requests []Request, results []Result) error {
+	expressions := c.addStepJobs(requests, results)
+	plans := c.listPlans(c.families)
+	if err := c.task.Run(c.ctx, len(plans), func(index int) { c.selectSeries(&plans[index]) }); err != nil {
 		return err
 	}
-	plans = c.dropExpensiveCorrections(plans)
-	cost := c.estimateCost(plans)
+	cost := c.estimateCost(plans, requests)
 	ticket, err := c.config.Queue.Admit(c.ctx, cost)
 	if err != nil {
 		return err
 	}
 	defer ticket.Release()
 	c.task.SetTag(ticket.GetTag(), cost)
+
+	if err := c.readLateChanges(requests); err != nil {
+		return err
+	}
+	stepFamilyCount := len(c.families)
+	for i, x := range expressions {
+		if x != nil {
+			c.addCorrectionJobs(x, &requests[i], &results[i])
+		}
+	}
+	if err := c.runPlans(append(plans, c.listPlans(c.families[stepFamilyCount:])...)); err != nil {
+		return err
+	}
+	c.reportResults(requests, results)
+	return nil
+}
+
+func (c *call) runPlans(plans []partitionPlan) error {
 	units, err := c.listUnits(plans)
 	if err != nil {
 		return err
 	}
+	units = c.dropExpensiveCorrections(units)
 	if err := c.task.Run(c.ctx, len(units), func(index int) { c.runUnit(&units[index]) }); err != nil {
 		return err
 	}
-	if err := c.task.Run(c.ctx, len(c.jobs), func(index int) { c.jobs[index].mergeTables() }); err != nil {
-		return err
-	}
+	return c.task.Run(c.ctx, len(c.jobs), func(index int) { c.jobs[index].mergeTables() })
+}
+
+func (c *call) reportResults(requests []Request, results []Result) {
 	for _, partition := range c.partitions {
 		c.cache.checkReader(partition.Reader)
 	}
@@ -149,7 +169,6 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 			results[i].Work.Add(c.roundWork(share))
 		}
 	}
-	return nil
 }
 
 func (c *call) releaseResources() {
@@ -198,7 +217,7 @@ func (c *call) addSelectors(x *expression, request *Request) {
 	c.widestSelectors[key] = widest
 }
 
-func (c *call) addRequest(x *expression, request *Request, result *Result) {
+func (c *call) addStepJob(x *expression, request *Request, result *Result) {
 	switch {
 	case request.Steps.Count == 0:
 	case request.Groups != nil:
@@ -209,6 +228,9 @@ func (c *call) addRequest(x *expression, request *Request, result *Result) {
 		bases := widest[slices.IndexFunc(widest, func(other baseSet) bool { return other.includes(x.widest) })]
 		c.addJob(newJob(c, x, request, result, request.Steps), bases, key)
 	}
+}
+
+func (c *call) addCorrectionJobs(x *expression, request *Request, result *Result) {
 	affected := c.findCorrectionSteps(x, request)
 	if affected.Count == 0 {
 		return

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 )
 
 // findCorrectionSteps returns the steps of a request that late samples of its
@@ -21,9 +22,7 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 			continue
 		}
 		for _, leaf := range x.leaves {
-			if list := changes.findMetric(leaf.shape.name); list != nil {
-				samples = samples.unite(list.samples)
-			}
+			samples = samples.unite(changes.getMetricRange(leaf.shape.name))
 		}
 	}
 	if samples.isEmpty() {
@@ -35,7 +34,7 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 // planCorrections returns units for the series, or the keys, with late samples.
 func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 	partition := &c.partitions[partitionIndex]
-	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases)
+	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases, partition.Previous.Epoch().Watermark)
 	if len(changes) == 0 {
 		return nil
 	}
@@ -70,7 +69,7 @@ func (f *family) planKeyedCorrections(partition *Partition, changes []store.Late
 	selected := f.program.bases.selectSeries(reader, f.ages.getSampleRange(steps), key.narrowSelection(reader, changedIDs)...)
 	candidates := &shard{ids: reader.GroupByProducer(selected.Expand())}
 	candidates.keys = key.hashSeries(reader, candidates.ids)
-	f.sharedWork.addSelection(len(f.program.bases.bases), len(changedIDs)+len(candidates.ids), key.getWeight())
+	f.sharedWork.addSelection(float64(len(f.program.bases.bases)), len(changedIDs)+len(candidates.ids), key.getWeight())
 	classes := make([]shard, bits.Len(uint(steps.Count))+1)
 	for position, hash := range candidates.keys {
 		if samples, found := changedRanges[hash]; found {
@@ -110,28 +109,46 @@ func (f *family) splitByStepCount(changes []store.LateChange, steps matrix.Steps
 }
 
 // dropExpensiveCorrections marks as stale the families whose steps cost less to compute
-// again than to correct, and returns the plans of the others.
-func (c *call) dropExpensiveCorrections(plans []partitionPlan) []partitionPlan {
-	// A cheaper correction is not worth counting the series of its family.
+// again than to correct, and returns the units of the others.
+func (c *call) dropExpensiveCorrections(units []unit) []unit {
+	// A cheaper correction, per partition, is not worth counting the series of its family.
 	const minCost = time.Millisecond
 	costs := map[*family]time.Duration{}
-	for _, plan := range plans {
-		for i := 0; i < len(plan.units) && plan.family.mayReportStale; i++ {
-			costs[plan.family] += correctionWeight * plan.family.predictCost(plan.units[i].steps, len(plan.units[i].shard.ids), unboundedRange)
+	for _, u := range units {
+		if u.family.mayReportStale {
+			costs[u.family] += correctionWeight * u.family.predictCost(u.steps, len(u.shard.ids), false, unboundedRange)
 		}
 	}
 	for f, cost := range costs {
-		if cost < minCost {
+		f.isStale = cost > minCost*time.Duration(len(c.partitions)) && cost > f.predictCost(f.allSteps, c.countSeries(f), false, unboundedRange)
+	}
+	return slices.DeleteFunc(units, func(u unit) bool { return u.family.isStale })
+}
+
+// seriesCountCacheBytes bounds the counts of series that are kept, and seriesCountLifetime,
+// in milliseconds of the watermark, their age.
+const seriesCountCacheBytes, seriesCountLifetime = 4 << 20, 5 * 60_000
+
+type seriesCountKey struct {
+	bases     identity
+	partition topology.PartitionID
+	period    int64
+}
+
+// countSeries returns about the number of series of a family in all its partitions.
+func (c *call) countSeries(f *family) (total int) {
+	for _, partition := range c.partitions {
+		if !f.readsPartition(partition.ID) {
 			continue
 		}
-		seriesCount := 0
-		for _, partition := range c.partitions {
-			if f.readsPartition(partition.ID) {
-				seriesCount += f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps)).Count()
-				f.sharedWork.addSelection(len(f.program.bases.bases), 0, 0)
-			}
+		key := seriesCountKey{f.bases, partition.ID, partition.Reader.Epoch().Watermark / seriesCountLifetime}
+		count, found := c.seriesCounts.Get(key)
+		if !found {
+			count = f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps)).Count()
+			c.seriesCounts.Put(key, count, 0)
+			f.sharedWork.addSelection(float64(len(f.program.bases.bases)), 0, 0)
 		}
-		f.isStale = cost > f.predictCost(f.allSteps, seriesCount, unboundedRange)
+		total += count
 	}
-	return slices.DeleteFunc(plans, func(plan partitionPlan) bool { return plan.family.isStale })
+	return total
 }

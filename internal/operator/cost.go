@@ -27,12 +27,15 @@ const (
 	labelSetWeight       = 0.7  // reading, transforming and hashing all its labels
 )
 
+// cachedSearchWeight is for updating a cached selection, in work.IndexSearches.
+const cachedSearchWeight = 0.2
+
 // The weights of fixed costs, in work.OperatorCalls. One job in one shard is 1.
 const (
 	shapeWeight = 0.3
 	unitWeight  = 10
 	// storeCallWeight is for the first cache misses of a scan, or of reading labels.
-	storeCallWeight = 20
+	storeCallWeight = 15
 	jobWeight       = 20
 )
 
@@ -69,7 +72,7 @@ func getMergeWeight(merge cell.Merge, stepCount int) float64 {
 
 // The work of adding windows to sketches, and of rates of native histograms.
 var (
-	sketchCost        = window.Cost{PerStep: 10, PerWindowSample: 8}
+	sketchCost        = window.Cost{PerStep: 60, PerWindowSample: 25}
 	histogramRateCost = window.Cost{PerStep: 1000, PerSample: 500, PerWindowSample: 50}
 )
 
@@ -111,8 +114,8 @@ func (c *sharedCounter) add(other *workCounter) {
 	c.work.addScaled(other, 1)
 }
 
-func (c *sharedCounter) addSelection(searchCount, seriesCount int, weight float64) {
-	c.add(&workCounter{work.IndexSearches: float64(searchCount), work.SeriesBound: float64(seriesCount) * weight})
+func (c *sharedCounter) addSelection(searchCount float64, seriesCount int, weight float64) {
+	c.add(&workCounter{work.IndexSearches: searchCount, work.SeriesBound: float64(seriesCount) * weight})
 }
 
 // getWeight returns the weight of assigning a series to a shard by k, which may be nil.

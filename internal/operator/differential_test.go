@@ -182,6 +182,12 @@ func TestCorrectionsEqualTheDifferenceOfRebuilds(t *testing.T) {
 				steps := f.listLastPanes(pick(random, 1, 7, 30))
 				held[i], corrections[i] = operator.Request{Summary: summary, Steps: steps}, operator.Request{Summary: summary, CorrectionSteps: steps}
 			}
+			// Calls between the epochs in between leave their lists of late changes in the cache.
+			for _, delay := range pick(random, nil, []int64{minute, pane}) {
+				from := f.Epoch()
+				writes = f.Replay(writes, now-delay)
+				f.evaluateAt(corrections[:1], f.Epoch(), from)
+			}
 			writes = f.Replay(writes, now)
 			before, after := f.evaluateAt(held, previous), f.evaluateAt(held, f.Epoch())
 			for i, correction := range f.evaluateAt(corrections, f.Epoch(), previous) {

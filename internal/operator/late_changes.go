@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -9,80 +10,15 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
-const (
-	// lateChangeCacheBytes bounds the lists of late changes that are kept.
-	lateChangeCacheBytes = 64 << 20
-	// keptEpochCount is the number of newest epochs whose lists are kept.
-	keptEpochCount = 3
-)
-
-// lateChangeCache reads each list of late changes once, for all calls between the same two epochs.
-type lateChangeCache struct {
-	lists *budget.Cache[lateChangeKey, *lateChanges]
-	// stripes, by partition, make concurrent units wait for one read.
-	stripes [64]lateChangeStripe
-}
-
-type lateChangeStripe struct {
-	mutex sync.Mutex
-	keys  []lateChangeKey
-}
-
-type lateChangeKey struct {
-	partition topology.PartitionID
-	from, to  topology.Epoch
-}
-
-func newLateChangeCache(memory *budget.Budget) *lateChangeCache {
-	return &lateChangeCache{lists: budget.NewCache[lateChangeKey, *lateChanges](memory, "late changes", lateChangeCacheBytes)}
-}
-
-// addList also removes the lists of old epochs. It requires the mutex of stripe.
-func (c *lateChangeCache) addList(stripe *lateChangeStripe, key lateChangeKey, changes *lateChanges) {
-	stripe.keys = append(slices.DeleteFunc(stripe.keys, func(old lateChangeKey) bool {
-		isOld := old.to.Number+keptEpochCount <= key.to.Number
-		if isOld {
-			c.lists.Remove(old)
-		}
-		return isOld || old == key
-	}), key)
-	const changeBytes = 32 // including its entry in byName
-	c.lists.Put(key, changes, int64(changeBytes*len(changes.all)))
-}
-
-// getLateChanges returns the changes between from and the epoch of reader. The call
-// keeps them too, in case they do not fit the cache.
-func (c *call) getLateChanges(partition topology.PartitionID, reader *store.Reader, from topology.Epoch) (*lateChanges, error) {
-	key, cache := lateChangeKey{partition, from, reader.Epoch()}, c.lateChanges
-	stripe := &cache.stripes[int(partition)%len(cache.stripes)]
-	stripe.mutex.Lock()
-	defer stripe.mutex.Unlock()
-	if known, found := c.knownChanges.Load(key); found {
-		return known.(*lateChanges), nil
-	}
-	changes, found := cache.lists.Get(key)
-	if !found {
-		all, err := reader.LateChanges(from)
-		if err != nil {
-			return nil, err
-		}
-		changes = &lateChanges{all: all}
-		cache.addList(stripe, key, changes)
-		c.sharedWork.addSelection(1, len(all), lateChangeWeight)
-	}
-	c.knownChanges.Store(key, changes)
-	return changes, nil
-}
-
 // lateChanges is the changes of one partition between two epochs.
 type lateChanges struct {
 	all []store.LateChange // ascending by series
+	to  topology.Epoch
 
 	indexMutex sync.Mutex
 	// byName is set once, by indexByName. The empty name maps to the changes of all metrics.
@@ -95,23 +31,55 @@ type changeList struct {
 	samples   timeRange
 }
 
-// findMetric returns nil if the metric has no change. It requires indexByName, unless l is nil.
-func (l *lateChanges) findMetric(name string) *changeList {
-	if l == nil {
-		return nil
+// changeChain is the changes between consecutive epochs. A series can be in several
+// elements, and the later ones include samples after the watermark of the first epoch.
+type changeChain []*lateChanges
+
+// getMetricRange returns the range of the late samples of a metric. It requires indexByName.
+func (c changeChain) getMetricRange(name string) timeRange {
+	samples := emptyRange
+	for _, changes := range c {
+		if list := changes.byName[name]; list != nil {
+			samples = samples.unite(list.samples)
+		}
 	}
-	return l.byName[name]
+	return samples
 }
 
-func (l *lateChanges) affects(bases baseSet) bool {
-	return slices.ContainsFunc(bases.bases, func(base []*labels.Matcher) bool { return l.findMetric(compiler.FindMetricName(base)) != nil })
+func (c changeChain) affects(bases baseSet) bool {
+	return slices.ContainsFunc(bases.bases, func(base []*labels.Matcher) bool { return !c.getMetricRange(compiler.FindMetricName(base)).isEmpty() })
+}
+
+// listMetricChanges returns, ascending, one change for each series of a metric that has a late sample up to maxTime.
+func (c changeChain) listMetricChanges(name string, maxTime int64) (result []store.LateChange) {
+	for _, changes := range c {
+		list := changes.byName[name]
+		for i := 0; list != nil && i < len(list.positions); i++ {
+			if change := changes.all[list.positions[i]]; change.MinTime <= maxTime {
+				result = append(result, change)
+			}
+		}
+	}
+	if len(c) == 1 {
+		return result
+	}
+	slices.SortFunc(result, func(a, b store.LateChange) int { return cmp.Compare(a.ID, b.ID) })
+	merged := result[:0]
+	for _, change := range result {
+		if last := len(merged) - 1; last >= 0 && merged[last].ID == change.ID {
+			merged[last].MinTime, merged[last].MaxTime = min(merged[last].MinTime, change.MinTime), max(merged[last].MaxTime, change.MaxTime)
+		} else {
+			merged = append(merged, change)
+		}
+	}
+	return merged
 }
 
 func (c *call) readLateChanges(requests []Request) error {
 	if !slices.ContainsFunc(requests, func(request Request) bool { return request.CorrectionSteps.Count > 0 }) {
 		return nil
 	}
-	c.changes = make([]*lateChanges, len(c.partitions))
+	c.changes = make([]changeChain, len(c.partitions))
 	errs := make([]error, len(c.partitions))
 	err := c.task.Run(c.ctx, len(c.partitions), func(index int) {
 		partition := &c.partitions[index]
@@ -119,8 +87,8 @@ func (c *call) readLateChanges(requests []Request) error {
 			return
 		}
 		c.changes[index], errs[index] = c.getLateChanges(partition.ID, partition.Reader, partition.Previous.Epoch())
-		if errs[index] == nil {
-			errs[index] = c.changes[index].indexByName(partition.Reader, &c.sharedWork)
+		for _, changes := range c.changes[index] {
+			errs[index] = cmp.Or(errs[index], changes.indexByName(partition.Reader, &c.sharedWork))
 		}
 	})
 	return errors.Join(append(errs, err)...)
@@ -171,17 +139,10 @@ func getChangedRange(changes []store.LateChange) timeRange {
 }
 
 // listChanges returns the changes of the series of bases. Those of one base are ascending.
-func (l *lateChanges) listChanges(reader *store.Reader, bases baseSet) (result []store.LateChange) {
+func (c changeChain) listChanges(reader *store.Reader, bases baseSet, maxTime int64) (result []store.LateChange) {
 	for _, base := range bases.bases {
 		name := compiler.FindMetricName(base)
-		list := l.findMetric(name)
-		if list == nil {
-			continue
-		}
-		changes := make([]store.LateChange, len(list.positions))
-		for i, position := range list.positions {
-			changes[i] = l.all[position]
-		}
+		changes := c.listMetricChanges(name, maxTime)
 		for _, matcher := range base {
 			if name == "" || matcher.Name != model.MetricNameLabel {
 				changes = filterChanges(reader, changes, matcher)

@@ -29,6 +29,10 @@ type layout struct {
 
 	mutex      sync.Mutex
 	selections []*store.Selection
+	// selected is the union of selections, and assigned the last list that updateShards has received.
+	selected, assigned runs.List
+	// accountedBytes is the last result of measureBytes that the cache has counted.
+	accountedBytes int64
 	// shards is replaced, never modified, because running calls read it.
 	shards  []*shard
 	members runs.List // the series of all shards
@@ -53,8 +57,13 @@ func (l *layout) recordStep(step int64) bool {
 	return l.lastSteps[0]-l.lastSteps[1] <= lookaheadIdleTimeout.Milliseconds()
 }
 
-// updateSelections selects at least the series with samples in the range, and reports any change.
-func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples timeRange) (isChanged bool) {
+// isWarm reports whether two earlier calls, the last of them recent, have probably left lookaheads for step.
+func (l *layout) isWarm(step int64) bool {
+	return l.lastSteps[1] != 0 && step-l.lastSteps[0] <= lookaheadIdleTimeout.Milliseconds()
+}
+
+// updateSelections returns at least the series of bases with samples in the range.
+func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples timeRange) runs.List {
 	watermark := reader.Epoch().Watermark
 	if l.selections == nil {
 		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, emptyAges}, watermark
@@ -66,23 +75,25 @@ func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples t
 	}
 	l.recentAges[0] = l.recentAges[0].unite(ageRange{watermark - samples.maxTime, watermark - samples.minTime})
 	ages := l.recentAges[0].unite(l.recentAges[1])
-	for _, selection := range l.selections {
-		isChanged = reader.UpdateSelection(selection, watermark-ages.maxAge-selectionMargin, watermark-ages.minAge) || isChanged
-	}
-	return isChanged
-}
-
-// updateShards makes the shards hold every series of bases in the time range. It returns the number of new series.
-func (l *layout) updateShards(reader *store.Reader, bases baseSet, s sharder, samples timeRange) int {
-	l.newestEpochNumber = max(l.newestEpochNumber, reader.Epoch().Number)
-	if !l.updateSelections(reader, bases, samples) {
-		return 0
-	}
-	lists := make([]runs.List, len(l.selections))
+	isChanged, lists := false, make([]runs.List, len(l.selections))
 	for i, selection := range l.selections {
+		isChanged = reader.UpdateSelection(selection, watermark-ages.maxAge-selectionMargin, watermark-ages.minAge) || isChanged
 		lists[i] = selection.Runs
 	}
-	selected := runs.Unite(lists)
+	if isChanged {
+		l.selected = runs.Unite(lists)
+	}
+	return l.selected
+}
+
+// updateShards makes the shards hold all of selected, a result of updateSelections for
+// reader. It returns the number of new series.
+func (l *layout) updateShards(reader *store.Reader, s sharder, selected runs.List) int {
+	l.newestEpochNumber = max(l.newestEpochNumber, reader.Epoch().Number)
+	if slices.Equal(selected, l.assigned) {
+		return 0
+	}
+	l.assigned = selected
 	added := runs.Subtract(selected, l.members)
 	l.members = runs.Unite([]runs.List{l.members, added})
 	// An older epoch lacks the newest series, which have not ended.

@@ -314,23 +314,30 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
 		return
 	}
-	late, err := l.call.getLateChanges(l.partition, l.reader, cached.checkedEpoch)
+	chain, err := l.call.getLateChanges(l.partition, l.reader, cached.checkedEpoch)
 	if err != nil || cached.generation != l.reader.HistoryGeneration() {
 		for row := range cached.ids {
 			cached.Invalidate(row, math.MinInt64)
 		}
 		return
 	}
-	changes := late.all
+	for _, changes := range chain {
+		if len(changes.all) > 0 {
+			cached.invalidateRows(changes.all)
+		}
+	}
+}
+
+func (c *cachedLookahead) invalidateRows(changes []store.LateChange) {
 	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
 	var unchangedFrom, unchangedTo store.SeriesID
-	for row, id := range cached.ids {
+	for row, id := range c.ids {
 		if id >= unchangedFrom && id < unchangedTo {
 			continue
 		}
 		index, found := slices.BinarySearchFunc(changes, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
 		if found {
-			cached.Invalidate(row, changes[index].MinTime)
+			c.Invalidate(row, changes[index].MinTime)
 		}
 		unchangedFrom, unchangedTo = 0, store.NoSeries
 		if index > 0 {

@@ -8,21 +8,22 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/store/runs"
+	"panedb/internal/work"
 )
 
-// partitionPlan is the series of one family in one partition, and then their units.
+// partitionPlan is the series of one family in one partition.
 type partitionPlan struct {
 	family         *family
 	partitionIndex int
-	// ids holds the selected series until they are split into units. A cached family has none.
-	ids   runs.List
-	units []unit
+	// ids holds the selected series, unless the family is a correction.
+	ids runs.List
+	// isWarm says that earlier calls have left bindings and lookaheads for them.
+	isWarm bool
 }
 
-// selectSeries returns a plan for every family in every partition that it reads.
-func (c *call) selectSeries() ([]partitionPlan, error) {
-	var plans []partitionPlan
-	for _, f := range c.families {
+// listPlans returns a plan for each of families in every partition that it reads.
+func (c *call) listPlans(families []*family) (plans []partitionPlan) {
+	for _, f := range families {
 		f.sortJobs()
 		if f.mode == recurringMode {
 			f.state = c.cache.acquireState(f.stateKey, f.program)
@@ -33,33 +34,80 @@ func (c *call) selectSeries() ([]partitionPlan, error) {
 			}
 		}
 	}
-	return plans, c.task.Run(c.ctx, len(plans), func(index int) {
-		plan := &plans[index]
-		switch f, partition := plan.family, &c.partitions[plan.partitionIndex]; {
-		case f.mode == correctionMode:
-			plan.units = c.planCorrections(f, plan.partitionIndex)
-		case f.state != nil:
-			plan.units = c.planCachedShards(f, partition)
-		default:
-			plan.ids = f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps))
-			f.sharedWork.addSelection(len(f.program.bases.bases), plan.ids.Count(), selectionWeight)
-		}
-	})
+	return plans
 }
 
-func (c *call) planCachedShards(f *family, partition *Partition) []unit {
+// selectSeries reads only the index, since it precedes admission.
+func (c *call) selectSeries(plan *partitionPlan) {
+	f, partition := plan.family, &c.partitions[plan.partitionIndex]
+	bases, samples := f.program.bases, f.ages.getSampleRange(f.allSteps)
+	if f.state == nil {
+		plan.ids = bases.selectSeries(partition.Reader, samples)
+		f.sharedWork.addSelection(float64(len(bases.bases)), plan.ids.Count(), selectionWeight)
+		return
+	}
 	cached := f.state.getLayout(partition.ID)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	var oldBytes int64
-	if cached.selections != nil {
-		oldBytes = cached.measureBytes()
-	}
-	addedCount := cached.updateShards(partition.Reader, f.program.bases, f.newSharder(1), f.ages.getSampleRange(f.allSteps))
+	plan.ids, plan.isWarm = cached.updateSelections(partition.Reader, bases, samples), cached.isWarm(f.allSteps.End())
 	c.cache.checkReader(partition.Reader)
-	f.sharedWork.addSelection(len(f.program.bases.bases), len(cached.members), cachedRunWeight)
+	f.sharedWork.addSelection(cachedSearchWeight*float64(len(bases.bases)), len(plan.ids), cachedRunWeight)
+}
+
+// estimateCost predicts the CPU time of plans, and of the corrections of requests.
+func (c *call) estimateCost(plans []partitionPlan, requests []Request) (total time.Duration) {
+	stored := timeRange{math.MaxInt64, math.MaxInt64}
+	for _, partition := range c.partitions {
+		stored.minTime = min(stored.minTime, partition.Reader.GetOldestTime())
+	}
+	for _, plan := range plans {
+		total += plan.family.predictCost(plan.family.allSteps, plan.ids.Count(), plan.isWarm, stored)
+	}
+	// Only reading the late changes would tell, and that is much of the work.
+	for _, request := range requests {
+		if request.CorrectionSteps.Count > 0 {
+			total += work.Counts{work.IndexSearches: int64(len(c.partitions))}.GetCost()
+		}
+	}
+	return total
+}
+
+// predictCost counts the most expensive job of f in full, and the points of the
+// others, which share its scans.
+func (f *family) predictCost(steps matrix.Steps, seriesCount int, isWarm bool, stored timeRange) time.Duration {
+	largest := slices.MaxFunc(f.jobs, func(a, b *job) int { return cmp.Compare(a.scanWeight, b.scanWeight) })
+	counter := largest.predictWork(steps, seriesCount, isWarm, stored)
+	counter.addPoints((len(f.jobs)-1)*seriesCount*steps.Count, getMergeWeight(largest.spec.Merge, steps.Count))
+	return counter.toCounts().GetCost()
+}
+
+// listUnits splits the series of plans into shards.
+func (c *call) listUnits(plans []partitionPlan) ([]unit, error) {
+	units := make([][]unit, len(plans))
+	err := c.task.Run(c.ctx, len(plans), func(index int) {
+		plan := &plans[index]
+		switch f, partition := plan.family, &c.partitions[plan.partitionIndex]; {
+		case f.mode == correctionMode:
+			units[index] = c.planCorrections(f, plan.partitionIndex)
+		case f.state != nil:
+			units[index] = c.planCachedShards(f, partition, plan.ids)
+		case len(plan.ids) > 0:
+			units[index] = f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, plan.ids.Expand()), false)
+		}
+	})
+	return slices.Concat(units...), err
+}
+
+func (c *call) planCachedShards(f *family, partition *Partition, selected runs.List) []unit {
+	cached := f.state.getLayout(partition.ID)
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	addedCount := cached.updateShards(partition.Reader, f.newSharder(1), selected)
+	c.cache.checkReader(partition.Reader)
 	f.sharedWork.addSelection(0, addedCount, f.jobs[0].shardKey.getWeight())
-	c.cache.account.Add(cached.measureBytes() - oldBytes)
+	bytes := cached.measureBytes()
+	c.cache.account.Add(bytes - cached.accountedBytes)
+	cached.accountedBytes = bytes
 	return f.newUnits(partition, cached.shards, cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)))
 }
 
@@ -69,50 +117,4 @@ func (f *family) newUnits(partition *Partition, shards []*shard, isRepeated bool
 		units[i] = unit{family: f, partition: partition, shard: shard, steps: f.allSteps, isRepeated: isRepeated}
 	}
 	return units
-}
-
-// estimateCost predicts the CPU time of plans.
-func (c *call) estimateCost(plans []partitionPlan) (total time.Duration) {
-	stored := timeRange{math.MaxInt64, math.MaxInt64}
-	for _, partition := range c.partitions {
-		stored.minTime = min(stored.minTime, partition.Reader.GetOldestTime())
-	}
-	for _, plan := range plans {
-		plan.family.seriesCount += plan.ids.Count()
-		for _, u := range plan.units {
-			plan.family.seriesCount += len(u.shard.ids)
-		}
-	}
-	for _, f := range c.families {
-		total += f.predictCost(f.allSteps, f.seriesCount, stored)
-	}
-	return total
-}
-
-// predictCost counts the most expensive job of f in full, and the points of the
-// others, which share its scans.
-func (f *family) predictCost(steps matrix.Steps, seriesCount int, stored timeRange) time.Duration {
-	largest := slices.MaxFunc(f.jobs, func(a, b *job) int { return cmp.Compare(a.scanWeight, b.scanWeight) })
-	counter := largest.predictWork(steps, seriesCount, f.state != nil, stored)
-	counter.addPoints((len(f.jobs)-1)*seriesCount*steps.Count, 1)
-	return counter.toCounts().GetCost()
-}
-
-// listUnits splits the selected series into shards, and returns the units of all plans.
-func (c *call) listUnits(plans []partitionPlan) (units []unit, err error) {
-	var unsplit []*partitionPlan
-	for i := range plans {
-		if len(plans[i].ids) > 0 {
-			unsplit = append(unsplit, &plans[i])
-		}
-	}
-	err = c.task.Run(c.ctx, len(unsplit), func(index int) {
-		plan := unsplit[index]
-		f, partition := plan.family, &c.partitions[plan.partitionIndex]
-		plan.units = f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, plan.ids.Expand()), false)
-	})
-	for _, plan := range plans {
-		units = append(units, plan.units...)
-	}
-	return units, err
 }

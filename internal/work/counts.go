@@ -43,16 +43,16 @@ var kinds = [kindCount]struct {
 	name        string
 	nanoseconds float64
 }{
-	IndexSearches:     {"indexSearches", 50_000},
-	OperatorCalls:     {"operatorCalls", 500},
-	SeriesBound:       {"seriesBound", 200},
-	SeriesScanned:     {"seriesScanned", 40},
-	BatchesScanned:    {"batchesScanned", 400},
-	SamplesDecoded:    {"samplesDecoded", 0.8},
-	SamplesAggregated: {"samplesAggregated", 1},
-	SeriesSteps:       {"seriesSteps", 1},
+	IndexSearches:     {"indexSearches", 100_000},
+	OperatorCalls:     {"operatorCalls", 800},
+	SeriesBound:       {"seriesBound", 320},
+	SeriesScanned:     {"seriesScanned", 80},
+	BatchesScanned:    {"batchesScanned", 1600},
+	SamplesDecoded:    {"samplesDecoded", 0.7},
+	SamplesAggregated: {"samplesAggregated", 2},
+	SeriesSteps:       {"seriesSteps", 1.3},
 	GroupsCreated:     {"groupsCreated", 60},
-	CellsMerged:       {"cellsMerged", 4},
+	CellsMerged:       {"cellsMerged", 8},
 	BytesSent:         {"bytesSent", 2},
 	Calls:             {"calls", 40_000},
 }

@@ -40,13 +40,13 @@ func (f Function) GetCost() Cost {
 	case Rate, Increase, Delta:
 		return Cost{PerStep: 0.7, PerSample: 0.1}
 	case Sum:
-		return Cost{PerStep: 3, PerSample: 2}
+		return Cost{PerStep: 8, PerSample: 2}
 	case Average:
-		return Cost{PerStep: 7, PerSample: 2}
+		return Cost{PerStep: 5, PerSample: 2}
 	case Minimum, Maximum, Changes, Resets:
 		return Cost{PerStep: 3, PerSample: 2}
 	case Quantile:
-		return Cost{PerStep: 10, PerSample: 60}
+		return Cost{PerStep: 35, PerSample: 20}
 	case Derivative, PredictLinear, StandardDeviation, StandardVariance:
 		return Cost{PerStep: 10, PerWindowSample: 7}
 	}
