@@ -17,7 +17,7 @@ const (
 	// At a step that is historyAge older than its rule, a rule may have maxHistoryAlerts,
 	// or twice the alerts that it has. While a history load has filled only part of a
 	// window, a rate is too low, and a rule on it can hold for every host.
-	historyAge       = 10 * time.Minute
+	historyAge       = 2 * time.Minute
 	maxHistoryAlerts = 10_000
 	// batchesPerBudget gives the rows of one batch as a fraction of the alert budget.
 	batchesPerBudget = 2

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -23,8 +24,11 @@ const (
 // probe checks the newest steps of one recorded name.
 type probe struct {
 	assignedRecording
-	// counts holds the series count of each current rule. It has no steps if no samples can make the rule fail.
+	// counts holds the series count of each current rule. It is evaluated only if one of risks is not empty.
 	counts map[*rule]*task
+	risks  map[*rule][]*task
+	// isFirst asks for the count at the last step in any case.
+	isFirst bool
 	// written gives the times of the samples that clients have written under the name.
 	written *task
 }
@@ -39,7 +43,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
 	var probes []probe
-	var counts, written []*task
+	var risks, counts, written []*task
 	for _, owned := range s.assignRecordings() {
 		phase := roundDown(int64(xxh3.HashString(owned.rules[0].shardKey)%probeInterval), topology.PaneWidth)
 		if published.Watermark == 0 || roundDown(published.Watermark-phase, probeInterval) <= owned.probedThrough-phase && owned.hasHealth() {
@@ -47,9 +51,13 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 		}
 		added := newProbe(owned, published, s.markers.Load())
 		probes, written = append(probes, added), append(written, added.written)
-		for _, count := range added.counts {
-			counts = append(counts, count)
+		for _, tasks := range added.risks {
+			risks = append(risks, tasks...)
 		}
+	}
+	runTasks(ctx, s.engine, published, risks...)
+	for _, pending := range probes {
+		counts = pending.appendNeededCounts(counts)
 	}
 	runTasks(ctx, s.engine, published, counts...)
 	runTasks(withScope(ctx, scope{ignoresRules: true}), s.engine, published, written...)
@@ -83,20 +91,19 @@ func (a assignedRecording) hasHealth() bool {
 
 // newProbe accepts nil for markers.
 func newProbe(owned assignedRecording, published topology.Published, markers *recordingMarkers) probe {
-	created, isFirst := probe{assignedRecording: owned, counts: map[*rule]*task{}}, !owned.hasHealth()
+	created := probe{assignedRecording: owned, counts: map[*rule]*task{}, risks: map[*rule][]*task{}, isFirst: !owned.hasHealth()}
 	for _, member := range owned.rules {
 		last := roundDown(published.Watermark, member.interval)
 		steps := listSteps(max(owned.probedThrough, member.Since, published.Watermark-topology.MaxLateness, last-maxProbeSteps*member.interval), last, member.interval)
-		cannotFail := member.Limit == 0 && !member.recorded.CanFail()
-		switch {
-		case member.Until != 0 || steps.Count == 0 && !isFirst:
+		if member.Until != 0 || steps.Count == 0 && !created.isFirst {
 			continue
-		case isFirst && (cannotFail || steps.Count == 0):
+		} else if steps.Count == 0 {
 			steps = listSteps(last-1, last, member.interval)
-		case cannotFail && owned.getHealth(member).err == nil:
-			steps.Count = 0
 		}
 		created.counts[member] = new(member.newTask(member.recorded.FormatCount(), steps))
+		for _, text := range member.getRisks() {
+			created.risks[member] = append(created.risks[member], new(member.newTask(text, steps)))
+		}
 	}
 	// The windows must hold no recorded point, not even one stored before the lateness window was raised.
 	after := published.Watermark - topology.MaxLateness - 1
@@ -106,6 +113,22 @@ func newProbe(owned assignedRecording, published topology.Published, markers *re
 	steps := listLookbackSteps(after+topology.LookbackDelta, published.Watermark)
 	created.written = &task{text: "max(timestamp({__name__=" + strconv.Quote(owned.name) + "}))", steps: steps}
 	return created
+}
+
+// appendNeededCounts removes from the counts the steps that the evaluated risks have cleared.
+func (p probe) appendNeededCounts(counts []*task) []*task {
+	isPresent := func(risk *task) bool { return risk.getError() != nil || risk.getMaxCount() > 0 }
+	for member, count := range p.counts {
+		switch {
+		case member.Limit > 0 || slices.ContainsFunc(p.risks[member], isPresent):
+		case p.isFirst || p.needsSeriesCount() || p.getHealth(member).err != nil:
+			count.steps = count.steps.Slice(count.steps.Count-1, count.steps.Count)
+		default:
+			count.steps.Count = 0
+		}
+		counts = append(counts, count)
+	}
+	return counts
 }
 
 // getLastError returns the error of the last step of a probe of a rule.

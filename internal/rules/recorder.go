@@ -34,8 +34,10 @@ type ownedRecording struct {
 	probedThrough int64
 
 	mutex sync.Mutex
-	// seriesCount is the number of series of the last probe or batch.
+	// seriesCount estimates the number of series, from probes and batches.
 	seriesCount int
+	// storedRange is the event time that this node has stored.
+	storedRange int64
 	// ruleHealth holds the outcome of each rule's newest step, by its pointsKey.
 	ruleHealth  map[string]health
 	storeHealth health
@@ -49,6 +51,13 @@ func (o *ownedRecording) getHealth(member *rule) health {
 		return current
 	}
 	return o.storeHealth
+}
+
+// needsSeriesCount reports that the batches so far may only have covered the time before the name's first samples.
+func (o *ownedRecording) needsSeriesCount() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.seriesCount == 0 && o.storedRange <= initialHistory
 }
 
 // assignedRecording is a recorded name that this node evaluates.
@@ -113,7 +122,8 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		}
 		request.mutex.Lock()
 		if request.err == nil {
-			request.boundary, request.seriesCount = request.through, len(request.series)
+			request.boundary, request.seriesCount = request.through, max(len(request.series), request.seriesCount*3/4)
+			request.storedRange += request.through - request.after
 			boundaries = append(boundaries, newMarker(boundaryMetric, request.name, request.through, 0))
 		}
 		s.updateHealth(request.rules[0], &request.storeHealth, start, request.err)

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -45,6 +46,8 @@ type rule struct {
 	recorded *rewrite.Rule
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
+	// getRisks returns the result of recorded.ListRisks.
+	getRisks func() []string
 
 	// Alert rules with equal sharingKey differ at most in bound, their final comparison, which may be nil.
 	sharingKey string
@@ -126,6 +129,7 @@ func newRule(definition Definition) (*rule, error) {
 			Key: compiled.pointsKey, Name: definition.Name, Labels: labels.FromMap(definition.Labels),
 			Interval: compiled.interval, Since: definition.Since, Until: definition.Until,
 		}
+		compiled.getRisks = sync.OnceValue(compiled.recorded.ListRisks)
 	} else {
 		compiled.hasVolatileLabels, compiled.alertLabelTemplates = isVolatile(definition.Labels), map[string]string{}
 		maps.Copy(compiled.alertLabelTemplates, definition.Labels)

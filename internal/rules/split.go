@@ -63,7 +63,7 @@ func (s *Service) updateSplits(ctx context.Context, now time.Time) {
 	for _, state := range *s.alertRules.Load() {
 		state.mutex.Lock()
 		// No split helps a rule that is too large by itself, and a history load is not typical.
-		isCurrent := now.Sub(time.UnixMilli(state.evaluatedAt)) < historyAge+state.rule.QueryOffset+state.rule.Interval
+		isCurrent := now.Sub(time.UnixMilli(state.evaluatedAt)) < maxWaitDuration+state.rule.QueryOffset+state.rule.Interval
 		if isCurrent && state.rowCount <= maxAlerts && owners.getOwner(state.rule) == s.config.Cluster.LocalNode() {
 			alertCounts[owners.getPart(state.rule)] += max(state.rowCount, 0)
 		}

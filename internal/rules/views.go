@@ -154,7 +154,7 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 func (s *Service) checkNewestSteps(ctx context.Context, published topology.Published, reads []*viewRead) error {
 	current := getScope(ctx)
 	for _, read := range reads {
-		if !current.isStrict || current.step != nil || read.rule.isSequential || !read.rule.recorded.CanFail() && len(read.rule.inputs) == 0 {
+		if !current.isStrict || current.step != nil || read.rule.isSequential || len(read.rule.getRisks()) == 0 && len(read.rule.inputs) == 0 {
 			continue
 		}
 		newest := read.rule.newTask("count("+read.rule.recorded.Restrict(read.matchers).String()+")", read.rule.listEvaluatedSteps(read.through-1, read.through))

@@ -40,14 +40,21 @@ func TestFilterMovesMatchersToTheSelectors(t *testing.T) {
 	require.Nil(t, Filter(parseExpression(t, `sum by (node) (x)`), parseMatcher(t, `pod="a"`)))
 }
 
-// Prometheus's engine evaluates both sides.
-func TestFilterSelectsTheMatchingRows(t *testing.T) {
-	const duration = 600_000
-	random, reference := rand.New(rand.NewPCG(1, 0)), querytest.NewReference()
+const duration = 600_000
+
+func newReference(random *rand.Rand) *querytest.Reference {
+	reference := querytest.NewReference()
 	for _, write := range querytest.GenerateHistory(random, 3, duration) {
 		reference.Add(write.Labels, write.Timestamp, write.Value, nil)
 	}
 	reference.Publish(querytest.HistoryStart + duration)
+	return reference
+}
+
+// Prometheus's engine evaluates both sides.
+func TestFilterSelectsTheMatchingRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	reference := newReference(random)
 	matchers := []string{`service="api"`, `service!="db"`, `code=~"5..|"`, `code!~"2.*"`, `instance=~"host-[01]"`, `instance=""`, `zone="east"`, `host="1"`, `value!="1"`, `le=""`}
 	generator, partialCount := querytest.Generator{Random: random, IsComparable: true}, 0
 	for range 2000 {
@@ -74,19 +81,35 @@ func TestFilterSelectsTheMatchingRows(t *testing.T) {
 	require.Greater(t, partialCount, 100)
 }
 
-func TestCanFail(t *testing.T) {
-	for text, expected := range map[string]bool{
-		`sum by (a) (x) / sum by (a) (y)`:                              false,
-		`sum by (a) (x or y)`:                                          false,
-		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (1, y)`: false,
-		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (2, y)`: true,
-		`sum by (a, b) (x) * on (a) group_left (b) topk by (a) (1, y)`: true,
-		`sum by (a, b) (x) * on (a) max by (a) (y)`:                    true,
-		`sum(x * on (a) group_left () y)`:                              true,
-		`sum(rate({job="a"}[5m]))`:                                     true,
-		`sum by (added) (x)`:                                           true,
+func TestListRisks(t *testing.T) {
+	for text, expected := range map[string][]string{
+		`sum by (a) (x) / sum by (a) (y)`:                              nil,
+		`sum by (a) (x or y)`:                                          nil,
+		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (1, y)`: nil,
+		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (2, y)`: {`count(count by (a) (topk by (a) (2, y)) > 1)`},
+		`sum by (a, b) (x) * on (a) max by (a) (y)`:                    {`count(count by (a) (sum by (a, b) (x)) > 1)`},
+		`sum(x * on (a) group_left (b) y)`:                             {`count(x{b!=""})`, `count(count by (a) (y) > 1)`},
+		`sum(rate({job="a"}[5m]))`:                                     {permanentRisk},
+		`sum by (added) (x)`:                                           {`count(sum by (added) (x{added!=""}))`},
 	} {
 		recorded := Rule{Tree: parseExpression(t, text), Labels: labels.FromStrings("added", "1")}
-		require.Equal(t, expected, recorded.CanFail(), text)
+		require.Equal(t, expected, recorded.ListRisks(), text)
 	}
+}
+
+func TestRuleFailsOnlyWithARisk(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	reference, generator, failureCount := newReference(random), querytest.Generator{Random: random, IsComparable: true}, 0
+	for range 3000 {
+		recorded := Rule{Tree: parseExpression(t, generator.GenerateVector(1+random.IntN(3))), Labels: labels.FromStrings([]string{"code", "added"}[random.IntN(2)], "1")}
+		if reference.Evaluate(t.Context(), query.Request{Query: recorded.FormatCount()}).Err == nil {
+			continue
+		}
+		failureCount++
+		require.True(t, slices.ContainsFunc(recorded.ListRisks(), func(text string) bool {
+			rows, err := reference.Evaluate(t.Context(), query.Request{Query: text}).Vector()
+			return err != nil || len(rows) > 0
+		}), recorded.FormatCount())
+	}
+	require.Greater(t, failureCount, 100)
 }
