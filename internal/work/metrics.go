@@ -1,6 +1,10 @@
 package work
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 var (
 	jobsMetric    = prometheus.NewDesc("panedb_queue_jobs", "Jobs of queries in the node's queue.", []string{"state"}, nil)
@@ -17,7 +21,11 @@ func (q *Queue) Describe(descriptions chan<- *prometheus.Desc) {
 func (q *Queue) Collect(metrics chan<- prometheus.Metric) {
 	q.mutex.Lock()
 	jobCount, waitingCount, refusalCount := len(q.jobs), q.waitingCount, q.refusalCount
-	backlog := q.predictDuration(sumCosts(q.jobs))
+	var totalCost time.Duration
+	for _, job := range q.jobs {
+		totalCost += job.cost
+	}
+	backlog := q.predictDuration(totalCost)
 	q.mutex.Unlock()
 	metrics <- prometheus.MustNewConstMetric(jobsMetric, prometheus.GaugeValue, float64(waitingCount), "waiting")
 	metrics <- prometheus.MustNewConstMetric(jobsMetric, prometheus.GaugeValue, float64(jobCount-waitingCount), "running")

@@ -16,7 +16,7 @@ var ErrOverloaded = errid.Define("query-overload", errid.Unavailable)
 const (
 	// maxDelay bounds the predicted wait of a job, whatever its deadline. Clients
 	// seldom state their timeout, and Grafana's is 30 s.
-	maxDelay = 20 * time.Second
+	maxDelay = 30 * time.Second
 	// maxJobCount bounds the length of the queue.
 	maxJobCount = 8192
 	// The throughput is a moving average over calibrationTime of saturation.
@@ -54,55 +54,77 @@ type Ticket struct {
 	queue     *Queue
 	shape     uint64
 	cost, tag time.Duration
-	// started is closed, and then set to nil, when the job may run.
-	started chan struct{}
+	// A job must start by latestStart, and finish by deadline.
+	latestStart, deadline time.Time
+	// decision gets nil when the job may run, or its refusal. It is nil afterwards.
+	decision chan error
 }
 
 // Admit waits until a job of the estimated cost may run for the Origin of ctx. It
-// fails at once with ErrOverloaded if the jobs ahead of it leave too little time
+// fails with ErrOverloaded as soon as the jobs ahead of it leave too little time
 // before the deadline of ctx. The caller must Release the Ticket.
 func (q *Queue) Admit(ctx context.Context, cost time.Duration) (*Ticket, error) {
 	origin := GetOrigin(ctx)
 	if q == nil || origin.IsReserved {
 		return nil, nil
 	}
-	started := make(chan struct{})
-	ticket := &Ticket{queue: q, shape: origin.Shape, cost: min(max(cost, time.Microsecond), time.Hour), started: started}
-	timeout := time.Hour
+	now, decision := time.Now(), make(chan error, 1)
+	ticket := &Ticket{
+		queue: q, shape: origin.Shape, cost: min(max(cost, time.Microsecond), time.Hour),
+		latestStart: now.Add(maxDelay), deadline: now.Add(time.Hour), decision: decision,
+	}
 	if deadline, found := ctx.Deadline(); found {
-		timeout = time.Until(deadline)
+		ticket.deadline = deadline
 	}
-	if err := q.insertJob(ticket, timeout); err != nil {
-		return nil, err
-	}
+	q.insertJob(ticket)
 	select {
-	case <-started:
-		return ticket, nil
+	case err := <-decision:
+		return ticket, err
 	case <-ctx.Done():
 		ticket.Release()
 		return nil, ctx.Err()
 	}
 }
 
-func (q *Queue) insertJob(ticket *Ticket, timeout time.Duration) error {
+func (q *Queue) insertJob(ticket *Ticket) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.updateThroughput()
 	ticket.tag = q.findVirtualStart(ticket.shape) + ticket.cost
 	index := sort.Search(len(q.jobs), func(index int) bool { return q.jobs[index].tag > ticket.tag })
-	if index >= q.coreCount {
-		// Cheaper jobs that arrive later will overtake it, so the delay counts twice.
-		delay := q.predictDuration(sumCosts(q.jobs[:index]))
-		if delay > maxDelay || 2*delay+q.predictDuration(ticket.cost) > timeout || len(q.jobs) >= maxJobCount {
-			q.refusalCount++
-			return ErrOverloaded.Errorf("the node is too busy to finish the query in time: %d jobs that need %s are ahead of it; retry later",
-				index, delay.Round(time.Millisecond))
-		}
-	}
 	q.jobs = slices.Insert(q.jobs, index, ticket)
 	q.waitingCount++
 	q.startJobs()
-	return nil
+	q.refuseLateJobs(ticket)
+}
+
+// refuseLateJobs removes the waiting jobs that would miss their times. Cheaper jobs
+// will overtake newJob, so its delay counts twice. It requires the mutex.
+func (q *Queue) refuseLateJobs(newJob *Ticket) {
+	costAhead, countAhead := time.Duration(0), 0
+	q.jobs = slices.DeleteFunc(q.jobs, func(job *Ticket) bool {
+		delay := q.predictDuration(costAhead)
+		start := q.updatedAt.Add(delay)
+		if job == newJob {
+			start = start.Add(delay)
+		}
+		isLate := start.After(job.latestStart) || start.Add(q.predictDuration(job.cost)).After(job.deadline)
+		if job.decision == nil || !isLate && countAhead < maxJobCount {
+			countAhead++
+			costAhead += job.cost
+			return false
+		}
+		q.refusalCount++
+		q.decideJob(job, ErrOverloaded.Errorf("the node is too busy to finish the query in time: %s of work is ahead of it; retry later", delay.Round(time.Millisecond)))
+		return true
+	})
+}
+
+// decideJob ends the wait of job. It requires the mutex.
+func (q *Queue) decideJob(job *Ticket, err error) {
+	job.decision <- err
+	job.decision = nil
+	q.waitingCount--
 }
 
 // findVirtualStart requires the mutex.
@@ -118,20 +140,11 @@ func (q *Queue) findVirtualStart(shape uint64) (start time.Duration) {
 	return start
 }
 
-func sumCosts(jobs []*Ticket) (total time.Duration) {
-	for _, job := range jobs {
-		total += job.cost
-	}
-	return total
-}
-
 // startJobs requires the mutex.
 func (q *Queue) startJobs() {
 	for _, job := range q.jobs[:min(len(q.jobs), q.coreCount)] {
-		if job.started != nil {
-			close(job.started)
-			job.started = nil
-			q.waitingCount--
+		if job.decision != nil {
+			q.decideJob(job, nil)
 		}
 	}
 }
@@ -177,7 +190,7 @@ func (t *Ticket) Release() {
 	}
 	q.updateThroughput()
 	switch {
-	case t.started != nil:
+	case t.decision != nil:
 		q.waitingCount--
 	case q.waitingCount > 0:
 		q.servedCost += t.cost

@@ -91,3 +91,20 @@ func TestMeterAddsUpTheWorkOfItsContext(t *testing.T) {
 	Record(t.Context(), Counts{Calls: 1})
 	require.Equal(t, Counts{SeriesBound: 5, Calls: 1}, meter.GetCounts())
 }
+
+func TestOvertakenJobIsRefusedBeforeItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := admitShape(ctx, queue, 0, time.Second)
+		require.NoError(t, err)
+		time.AfterFunc(time.Millisecond, func() {
+			for shape := range uint64(3) {
+				go func() { _, _ = admitShape(t.Context(), queue, 2+shape, 2*time.Second) }()
+			}
+		})
+		_, err = admitShape(ctx, queue, 1, 5*time.Second)
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
+}
