@@ -88,6 +88,9 @@ func printBackupProgress(progress *backup.Progress) {
 	if stage := progress.Stage.Load(); stage != nil {
 		line = fmt.Sprintf("%s: %d%%", *stage, 100*progress.Done.Load()/max(progress.Total.Load(), 1))
 	}
+	if count := progress.SampleCount.Load(); count > 0 {
+		line += fmt.Sprintf(", %s samples", humanize.Comma(count))
+	}
 	if cause := progress.RetryCause.Load(); cause != nil {
 		line += fmt.Sprintf(", retrying after: %v", *cause)
 	}

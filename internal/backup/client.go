@@ -29,6 +29,8 @@ type Progress struct {
 	Stage atomic.Pointer[string]
 	// Done and Total measure the stage, in a unit of its own.
 	Done, Total atomic.Int64
+	// SampleCount counts the samples that an Uploader has read.
+	SampleCount atomic.Int64
 	// RetryCause is the error of the last request if it is being repeated, else nil.
 	RetryCause atomic.Pointer[error]
 }

@@ -42,6 +42,7 @@ func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) erro
 		err := read(func(series Series) error {
 			count := len(series.Timestamps)
 			sampleCount += int64(count)
+			u.progress.SampleCount.Add(int64(count))
 			if u.epoch.Watermark != 0 || count == 0 || (u.newest.Timestamps != nil && slices.Max(series.Timestamps) <= u.newest.Timestamps[0]) {
 				return pages.addSeries(series)
 			}

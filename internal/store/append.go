@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -45,10 +46,10 @@ func (s *Store) AppendBatch(timestamps []int64, ids []SeriesID, values []float64
 // AppendHistogram stores one native histogram sample.
 func (s *Store) AppendHistogram(id SeriesID, timestamp int64, value *histogram.FloatHistogram, flags Flags) (outcome Outcome) {
 	s.refreshWriterView()
-	outcome = Retry
+	outcome, s.writer.hasResetPages = Retry, false
 	defer s.guardFaults(s.writer.view).finish(nil)
 	defer s.publishLoad()
-	step := s.prepareStep(timestamp, flags)
+	step := s.prepareStep(timestamp, flags, true)
 	step.key.attributes |= 1
 	return s.appendSample(&step, id, 0, encodeHistogram(value))
 }
@@ -62,7 +63,10 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 	fill(outcomes[:len(ids)], Retry)
 	defer s.guardFaults(s.writer.view).finish(nil)
 	head := s.writer.head
-	step := s.prepareStep(timestamps[0], flags)
+	s.writer.hasResetPages = false
+	searchesSealed := flags&BypassLateness == 0 || stride == 0 ||
+		s.hasSealedSamples(ids, slices.Min(timestamps[:len(ids)]), slices.Max(timestamps[:len(ids)]))
+	step := s.prepareStep(timestamps[0], flags, searchesSealed)
 	var cells [appendBatchLength]*atomic.Uint64
 	for start := 0; start < len(ids); start += appendBatchLength {
 		batch := ids[start:min(start+appendBatchLength, len(ids))]
@@ -70,7 +74,7 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 		for offset, cell := range cells[:len(batch)] {
 			index := start + offset
 			if timestamp := timestamps[index*stride]; timestamp != step.key.timestamp {
-				step = s.prepareStep(timestamp, flags)
+				step = s.prepareStep(timestamp, flags, searchesSealed)
 			}
 			if step.isRepeatable && cell != nil {
 				if state := cellState(cell.Load()); state.getNode() == step.parent {
@@ -84,6 +88,32 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 		}
 	}
 	s.publishLoad()
+}
+
+func (v *view) getSealedSources() sources {
+	return sources{v, v.blocks, v.heads[:len(v.heads)-1], v.deletions}
+}
+
+// hasSealedSamples is false only if no block or frozen head has a sample of ids in the range.
+// An import has many samples of each series, so this usually spares it a search for each.
+func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) (found bool) {
+	w := &s.writer
+	if minTime > w.view.sealedMaxTime {
+		return false
+	}
+	s.verified.Reset()
+	w.sealedScanner.reset(w.view.getSealedSources(), minTime, maxTime, math.MaxUint64)
+	w.sealedScanner.skipValues = true
+	var recent [256]SeriesID
+	fill(recent[:], NoSeries)
+	var distinct []SeriesID // It may have repeats.
+	for _, id := range ids {
+		if slot := uint64(id) * hashMultiplier >> 56; recent[slot] != id {
+			recent[slot], distinct = id, append(distinct, id)
+		}
+	}
+	err := w.sealedScanner.scanBatches(distinct, nil, func(int, *scannedSeries) { found = true })
+	return found || err != nil
 }
 
 // prefetchForAppend finds the cells of ids and loads them, their nodes and their
@@ -114,7 +144,7 @@ func (h *head) prefetchForAppend(ids []SeriesID, cells *[appendBatchLength]*atom
 }
 
 // prepareStep decides, from the last barrier, how samples at timestamp are treated.
-func (s *Store) prepareStep(timestamp int64, flags Flags) appendStep {
+func (s *Store) prepareStep(timestamp int64, flags Flags, searchesSealed bool) appendStep {
 	w, last := &s.writer, s.epochs.getLast()
 	step := appendStep{key: sampleKey{timestamp: timestamp}, isExpired: timestamp < last.cutoff}
 	if last.number > 0 && timestamp <= last.watermark {
@@ -123,9 +153,12 @@ func (s *Store) prepareStep(timestamp int64, flags Flags) appendStep {
 		step.isSettled = uint64(last.watermark-timestamp) > uint64(SettledAge)
 		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.lateness.Load())
 	}
-	if timestamp <= w.view.sealedMaxTime {
-		s.verified.Reset()
-		w.sealedScanner.reset(sources{w.view, w.view.blocks, w.view.heads[:len(w.view.heads)-1], w.view.deletions}, timestamp, timestamp, math.MaxUint64)
+	if timestamp <= w.view.sealedMaxTime && searchesSealed {
+		if !w.hasResetPages {
+			s.verified.Reset()
+			w.hasResetPages = true
+		}
+		w.sealedScanner.reset(w.view.getSealedSources(), timestamp, timestamp, math.MaxUint64)
 		step.mayBeSealed = w.sealedScanner.hasSources()
 	}
 	return step

@@ -72,7 +72,11 @@ func (s *Store) hasReached(level loadLevel) bool {
 	headSize, memtableSize, seriesCount := w.head.getSize(), w.memtable.charge.size, s.getActiveSeries()
 	isHeadFull := 8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
 	isMemtableFull := int(w.nextID-w.memtable.GetFirstID()) >= maxMemtableSeries<<(2*level) || memtableSize >= maxMemtableBytes<<(2*level)
-	return (isHeadFull && headSize >= s.options.MinHeadBytes<<(3*level)) || isMemtableFull ||
+	minHeadSize := s.options.MinHeadBytes << (3 * level)
+	if w.head.maxImportedTime != minTimestamp {
+		minHeadSize *= 8 // An import would otherwise cause several checkpoints a second.
+	}
+	return (isHeadFull && headSize >= minHeadSize) || isMemtableFull ||
 		(headSize >= s.options.MinHeadBytes && memory.exceedsShare(memory.heads, headSharePercent[level])) ||
 		(memtableSize >= s.options.MinHeadBytes && memory.exceedsShare(memory.memtables, memtableSharePercent[level]))
 }

@@ -84,6 +84,8 @@ type writerState struct {
 	settledMetrics map[uint32]bool
 	// sealedScanner looks for duplicates in blocks and frozen heads.
 	sealedScanner scanner
+	// hasResetPages is true once the current append call has reset Store.verified.
+	hasResetPages bool
 
 	checkpointSequence uint64
 	// checkpointWatermark is the watermark at the last checkpoint.

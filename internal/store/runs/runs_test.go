@@ -53,3 +53,20 @@ func TestOperationsMatchBooleanArrays(t *testing.T) {
 		require.Equal(t, a, filterUniverse(func(id uint32) bool { return slices.Contains(ids, id) }))
 	}
 }
+
+// FuzzEncoding takes the gaps and lengths of a list from data, which it also decodes as it is.
+func FuzzEncoding(f *testing.F) {
+	f.Add(slices.Repeat([]byte{0, 200, 3, 0, 255}, 100), uint32(500_000))
+	f.Fuzz(func(t *testing.T, data []byte, start uint32) {
+		Decode(data)
+		var list List
+		for end := uint32(0); len(data) > 1 && end < 1<<31; data = data[2:] {
+			first := end + 1 + uint32(data[0])*uint32(data[0])
+			end = first + 1 + uint32(data[1])
+			list = append(list, Run{first, end})
+		}
+		encoded, part := list.AppendEncoded(nil), FromRange(start, start+1<<20)
+		require.Equal(t, list, Decode(encoded))
+		require.Equal(t, Intersect(part, list), IntersectEncoded(part, encoded))
+	})
+}

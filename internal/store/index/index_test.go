@@ -1,0 +1,94 @@
+package index
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
+)
+
+func writeTestSegment(t *testing.T, inputs []Input, isArchive bool) *Segment {
+	writer, err := mapped.Create(filepath.Join(t.TempDir(), "segment"), Format, new(mapped.VerifiedPages))
+	require.NoError(t, err)
+	require.NoError(t, WriteSegment(writer, inputs, Tier{IsArchive: isArchive}))
+	file, err := writer.Finish()
+	require.NoError(t, err)
+	t.Cleanup(file.Close)
+	return LoadSegment(file)
+}
+
+var testNames = []string{metricNameLabel, jobLabel, "a", instanceLabel, "größe", "z"}
+
+// generateValue gives later names more values.
+func generateValue(random *rand.Rand, nameIndex int) string {
+	return fmt.Sprint(random.IntN(2 << (2 * nameIndex)))
+}
+
+// generateMemtable returns a memtable, and a random subset of its series, which it adds to sets.
+func generateMemtable(random *rand.Rand, firstID uint32, sets map[uint32]labels.Labels) Input {
+	memtable, keptPercent := NewMemtable(firstID), 1+random.IntN(150)
+	var ids runs.List
+	for range 1 + random.IntN(1<<random.IntN(13)) {
+		builder := labels.NewBuilder(labels.FromStrings("memtable", fmt.Sprint(firstID)))
+		for nameIndex, name := range testNames {
+			if random.IntN(5) > 0 {
+				builder.Set(name, generateValue(random, nameIndex))
+			}
+		}
+		key, nextID := serieskey.Append(nil, builder.Labels()), memtable.GetRange().End
+		if id, _ := memtable.AddSeries(key, serieskey.Sum(key), nil); id == nextID && (id == firstID || random.IntN(100) < keptPercent) {
+			sets[id], ids = builder.Labels(), ids.AppendID(id)
+		}
+	}
+	return Input{memtable, ids}
+}
+
+func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[uint32]labels.Labels) {
+	ids, all := slices.Sorted(maps.Keys(sets)), runs.FromRange(0, 1<<32-1)
+	for _, id := range ids {
+		require.True(t, labels.Equal(sets[id], labels.New(segment.AppendLabels(nil, id)...)))
+		hash := serieskey.Sum(serieskey.Append(nil, sets[id]))
+		lookup := Lookup{Hashes: []serieskey.Hash{hash, {Hi: hash.Hi ^ 1, Lo: hash.Lo}}, IDs: []uint32{0, 0}, Pending: []int32{0, 1}}
+		segment.Resolve(&lookup)
+		require.True(t, lookup.IDs[0] == id && slices.Equal(lookup.Pending, []int32{1}))
+	}
+	for range 40 {
+		var matchers []*labels.Matcher
+		for range random.IntN(4) {
+			nameIndex := random.IntN(len(testNames))
+			value := []string{generateValue(random, nameIndex), generateValue(random, nameIndex), "", ".+", "1.*", "0|3", "|1"}[random.IntN(7)]
+			matchers = append(matchers, labels.MustNewMatcher(labels.MatchType(random.IntN(4)), testNames[nameIndex], value))
+		}
+		expected := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
+			return slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(sets[id].Get(matcher.Name)) })
+		})
+		require.Equal(t, expected, Match(segment, matchers, all).Expand(), matchers)
+	}
+}
+
+func FuzzSegmentsKeepTheirSeriesThroughBothTiers(f *testing.F) {
+	for seed := range uint64(20) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		random, sets := rand.New(rand.NewPCG(seed, 1)), map[uint32]labels.Labels{}
+		var inputs []Input
+		for _, firstID := range []uint32{3, 9000, 1<<32 - 5000}[:1+random.IntN(3)] {
+			inputs = append(inputs, generateMemtable(random, firstID, sets))
+		}
+		for _, isArchive := range []bool{false, true, false} {
+			segment := writeTestSegment(t, inputs, isArchive)
+			checkSegment(t, random, segment, sets)
+			inputs = []Input{{segment, segment.FilterSeries(runs.List{segment.GetRange()})}}
+		}
+	})
+}
