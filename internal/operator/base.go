@@ -12,8 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/compiler"
-	"panedb/internal/store"
-	"panedb/internal/store/runs"
 )
 
 // baseSet is the selectors whose series, together, are the series of a family.
@@ -76,15 +74,25 @@ func (s baseSet) removeIncluded() baseSet {
 	}))
 }
 
-// selectSeries returns the series that also satisfy extra.
-func (s baseSet) selectSeries(reader *store.Reader, samples timeRange, extra ...*labels.Matcher) runs.List {
-	lists := make([]runs.List, len(s.bases))
-	for i, base := range s.bases {
-		selection := store.NewSelection(slices.Concat(base, extra))
-		reader.UpdateSelection(selection, samples.minTime, samples.maxTime)
-		lists[i] = selection.Runs
+// addMatchers returns the series of s that also satisfy extra.
+func (s baseSet) addMatchers(extra []*labels.Matcher) baseSet {
+	var selectors [][]*labels.Matcher
+	for _, base := range s.bases {
+		selectors = append(selectors, slices.Concat(base, extra))
 	}
-	return runs.Unite(lists)
+	return newBaseSet(selectors)
+}
+
+// measureBytes returns about the memory of a selection of s without series, compiled patterns included.
+func (s baseSet) measureBytes() (total int) {
+	const baseBytes, patternBytesPerCharacter = 512, 64
+	for _, base := range s.bases {
+		total += baseBytes
+		for _, matcher := range base {
+			total += len(matcher.Value) + patternBytesPerCharacter*len(matcher.GetRegexString())
+		}
+	}
+	return total
 }
 
 // appendSetMatcher appends a matcher of the given values. It omits one whose pattern
@@ -123,9 +131,5 @@ func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel str
 		}
 		extra = appendSetMatcher(extra, name, values)
 	}
-	var selectors [][]*labels.Matcher
-	for _, base := range x.selectors.bases {
-		selectors = append(selectors, slices.Concat(base, extra))
-	}
-	return newBaseSet(selectors)
+	return x.selectors.addMatchers(extra)
 }

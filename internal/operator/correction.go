@@ -7,7 +7,6 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/store"
-	"panedb/internal/topology"
 )
 
 // findCorrectionSteps returns the steps of a request that late samples of its
@@ -66,7 +65,7 @@ func (f *family) planKeyedCorrections(partition *Partition, changes []store.Late
 		}
 		changedRanges[hash] = samples
 	}
-	selected := f.program.bases.selectSeries(reader, f.ages.getSampleRange(steps), key.narrowSelection(reader, changedIDs)...)
+	selected := new(selection).updateSeries(reader, f.program.bases.addMatchers(key.narrowSelection(reader, changedIDs)), f.ages.getSampleRange(steps))
 	candidates := &shard{ids: reader.GroupByProducer(selected.Expand())}
 	candidates.keys = key.hashSeries(reader, candidates.ids)
 	f.sharedWork.addSelection(float64(len(f.program.bases.bases)), len(changedIDs)+len(candidates.ids), key.getWeight())
@@ -120,35 +119,16 @@ func (c *call) dropExpensiveCorrections(units []unit) []unit {
 		}
 	}
 	for f, cost := range costs {
-		f.isStale = cost > minCost*time.Duration(len(c.partitions)) && cost > f.predictCost(f.allSteps, c.countSeries(f), false, unboundedRange)
+		f.isStale = cost > minCost*time.Duration(len(c.partitions)) && cost > f.predictCost(f.allSteps, c.countFamilySeries(f), false, unboundedRange)
 	}
 	return slices.DeleteFunc(units, func(u unit) bool { return u.family.isStale })
 }
 
-// seriesCountCacheBytes bounds the counts of series that are kept, and seriesCountLifetime,
-// in milliseconds of the watermark, their age.
-const seriesCountCacheBytes, seriesCountLifetime = 4 << 20, 5 * 60_000
-
-type seriesCountKey struct {
-	bases     identity
-	partition topology.PartitionID
-	period    int64
-}
-
-// countSeries returns about the number of series of a family in all its partitions.
-func (c *call) countSeries(f *family) (total int) {
-	for _, partition := range c.partitions {
-		if !f.readsPartition(partition.ID) {
-			continue
+func (c *call) countFamilySeries(f *family) (total int) {
+	for i := range c.partitions {
+		if f.readsPartition(c.partitions[i].ID) {
+			total += c.countSeries(f, &c.partitions[i])
 		}
-		key := seriesCountKey{f.bases, partition.ID, partition.Reader.Epoch().Watermark / seriesCountLifetime}
-		count, found := c.seriesCounts.Get(key)
-		if !found {
-			count = f.program.bases.selectSeries(partition.Reader, f.ages.getSampleRange(f.allSteps)).Count()
-			c.seriesCounts.Put(key, count, 0)
-			f.sharedWork.addSelection(float64(len(f.program.bases.bases)), 0, 0)
-		}
-		total += count
 	}
 	return total
 }

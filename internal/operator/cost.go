@@ -21,7 +21,7 @@ const (
 	storedLabelsWeight   = 0.2  // collecting and hashing a few labels from their columns
 	labelValueWeight     = 1    // reading one distinct value of a label
 	lateChangeWeight     = 0.4  // listing a late change, or finding its metric
-	cachedRunWeight      = 0.2  // checking a run of consecutive IDs of a cached selection
+	runWeight            = 0.2  // checking a run of consecutive IDs of a selection
 	newGroupWeight       = 1    // copying the labels of a group to a dictionary
 	singleLabelSetWeight = 4    // reading all labels of one series by itself
 	labelSetWeight       = 0.7  // reading, transforming and hashing all its labels

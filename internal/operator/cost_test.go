@@ -25,7 +25,8 @@ func TestWorkIsCountedEstimatedAndDivided(t *testing.T) {
 		f.appendHosts(start+index*pane, 0, hostCount)
 	}
 	cheap, expensive := f.newSumRequest("rate(m[1m])", 40), f.newSumRequest("predict_linear(m[30d], 60)", 40)
-	alone := f.evaluate(expensive)
+	first, alone := f.evaluate(expensive), f.evaluate(expensive)
+	require.Less(t, alone.Work[work.IndexSearches], first.Work[work.IndexSearches], "the selection is kept")
 	require.Equal(t, alone.Work, f.evaluate(expensive).Work, "counts do not depend on timing")
 	require.EqualValues(t, hostCount, alone.Work[work.SeriesScanned])
 	require.EqualValues(t, 2*40, alone.Work[work.CellsMerged])

@@ -122,13 +122,13 @@ type Result struct {
 
 // Evaluator evaluates summaries. It is safe for concurrent use.
 type Evaluator struct {
-	config       Config
-	pool         *pool.Pool
-	expressions  *budget.Cache[compiler.Fingerprint, *expression]
-	cache        *bindingCache
-	lateChanges  *lateChangeCache
-	seriesCounts *budget.Cache[seriesCountKey, int]
-	workers      sync.Pool // of *worker
+	config      Config
+	pool        *pool.Pool
+	expressions *budget.Cache[compiler.Fingerprint, *expression]
+	cache       *bindingCache
+	lateChanges *lateChangeCache
+	selections  *budget.Cache[selectionKey, *cachedSelection]
+	workers     sync.Pool // of *worker
 	// The tables of queries and of reserved calls are reserved from different accounts.
 	queryTables, reservedTables *budget.Account
 
@@ -153,7 +153,7 @@ func New(config Config) *Evaluator {
 		reservedTables: config.Budget.NewAccount("evaluation tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
 		lateChanges:    newLateChangeCache(config.Budget),
-		seriesCounts:   budget.NewCache[seriesCountKey, int](config.Budget, "series counts", seriesCountCacheBytes),
+		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", selectionCacheBytes),
 	}
 	e.workers.New = func() any { return new(worker) }
 	e.registerMetrics(promauto.With(config.Registerer))

@@ -27,10 +27,10 @@ type layout struct {
 	// lastUsed is guarded by familyState.mutex, and the other fields by mutex.
 	lastUsed time.Time
 
-	mutex      sync.Mutex
-	selections []*store.Selection
-	// selected is the union of selections, and assigned the last list that updateShards has received.
-	selected, assigned runs.List
+	mutex     sync.Mutex
+	selection selection
+	// assigned is the last list that updateShards has received.
+	assigned runs.List
 	// accountedBytes is the last result of measureBytes that the cache has counted.
 	accountedBytes int64
 	// shards is replaced, never modified, because running calls read it.
@@ -65,25 +65,14 @@ func (l *layout) isWarm(step int64) bool {
 // updateSelections returns at least the series of bases with samples in the range.
 func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples timeRange) runs.List {
 	watermark := reader.Epoch().Watermark
-	if l.selections == nil {
+	if l.selection.parts == nil {
 		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, emptyAges}, watermark
-		for _, base := range bases.bases {
-			l.selections = append(l.selections, store.NewSelection(base))
-		}
 	} else if watermark-l.rotatedAt > idleTimeout.Milliseconds() {
 		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, l.recentAges[0]}, watermark
 	}
 	l.recentAges[0] = l.recentAges[0].unite(ageRange{watermark - samples.maxTime, watermark - samples.minTime})
 	ages := l.recentAges[0].unite(l.recentAges[1])
-	isChanged, lists := false, make([]runs.List, len(l.selections))
-	for i, selection := range l.selections {
-		isChanged = reader.UpdateSelection(selection, watermark-ages.maxAge-selectionMargin, watermark-ages.minAge) || isChanged
-		lists[i] = selection.Runs
-	}
-	if isChanged {
-		l.selected = runs.Unite(lists)
-	}
-	return l.selected
+	return l.selection.updateSeries(reader, bases, timeRange{watermark - ages.maxAge - selectionMargin, watermark - ages.minAge})
 }
 
 // updateShards makes the shards hold all of selected, a result of updateSelections for

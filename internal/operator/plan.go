@@ -15,7 +15,8 @@ import (
 type partitionPlan struct {
 	family         *family
 	partitionIndex int
-	// ids holds the selected series, unless the family is a correction.
+	seriesCount    int
+	// ids holds the selected series of a family with cached shards.
 	ids runs.List
 	// isWarm says that earlier calls have left bindings and lookaheads for them.
 	isWarm bool
@@ -37,21 +38,21 @@ func (c *call) listPlans(families []*family) (plans []partitionPlan) {
 	return plans
 }
 
-// selectSeries reads only the index, since it precedes admission.
-func (c *call) selectSeries(plan *partitionPlan) {
+// measurePlan reads at most the index, since it precedes admission.
+func (c *call) measurePlan(plan *partitionPlan) {
 	f, partition := plan.family, &c.partitions[plan.partitionIndex]
-	bases, samples := f.program.bases, f.ages.getSampleRange(f.allSteps)
 	if f.state == nil {
-		plan.ids = bases.selectSeries(partition.Reader, samples)
-		f.sharedWork.addSelection(float64(len(bases.bases)), plan.ids.Count(), selectionWeight)
+		plan.seriesCount = c.countSeries(f, partition)
 		return
 	}
+	bases, samples := f.program.bases, f.ages.getSampleRange(f.allSteps)
 	cached := f.state.getLayout(partition.ID)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	plan.ids, plan.isWarm = cached.updateSelections(partition.Reader, bases, samples), cached.isWarm(f.allSteps.End())
+	plan.seriesCount = plan.ids.Count()
 	c.cache.checkReader(partition.Reader)
-	f.sharedWork.addSelection(cachedSearchWeight*float64(len(bases.bases)), len(plan.ids), cachedRunWeight)
+	f.sharedWork.addSelection(cachedSearchWeight*float64(len(bases.bases)), len(plan.ids), runWeight)
 }
 
 // estimateCost predicts the CPU time of plans, and of the corrections of requests.
@@ -61,7 +62,7 @@ func (c *call) estimateCost(plans []partitionPlan, requests []Request) (total ti
 		stored.minTime = min(stored.minTime, partition.Reader.GetOldestTime())
 	}
 	for _, plan := range plans {
-		total += plan.family.predictCost(plan.family.allSteps, plan.ids.Count(), plan.isWarm, stored)
+		total += plan.family.predictCost(plan.family.allSteps, plan.seriesCount, plan.isWarm, stored)
 	}
 	// Only reading the late changes would tell, and that is much of the work.
 	for _, request := range requests {
@@ -91,8 +92,10 @@ func (c *call) listUnits(plans []partitionPlan) ([]unit, error) {
 			units[index] = c.planCorrections(f, plan.partitionIndex)
 		case f.state != nil:
 			units[index] = c.planCachedShards(f, partition, plan.ids)
-		case len(plan.ids) > 0:
-			units[index] = f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, plan.ids.Expand()), false)
+		default:
+			ids := c.selectSeries(f, partition).Expand()
+			f.sharedWork.addSelection(0, len(ids), selectionWeight)
+			units[index] = f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), false)
 		}
 	})
 	return slices.Concat(units...), err
