@@ -79,6 +79,7 @@ type binder struct {
 	buffer             []labels.Label
 	hashes             []identity
 	builder            labels.ScratchBuilder
+	newGroups          newGroups
 	encodedLabels      []byte
 	hasher             vector.Hasher
 	labelTable         store.LabelTable

@@ -84,23 +84,65 @@ func (d *dictionary) appendGroup(hash identity, encoded []byte) {
 	d.groups.entries = append(d.groups.entries, groupEntry{hash, uint32(chunk), uint32(start), uint32(start + len(encoded))})
 }
 
-// numberGroups sets numbers[row] to the group with hashes[row], and returns the growth in bytes.
-// For a new group it first calls encodeLabels, whose result it copies.
-func (d *dictionary) numberGroups(numbers []int32, hashes []identity, encodeLabels func(row int) []byte) int64 {
+// newGroups is the groups of some rows that a dictionary lacks. It reuses its buffers.
+type newGroups struct {
+	rows []int32
+	// The labels of rows[i] end at ends[i] in encoded. They are empty if an earlier row has the same group.
+	encoded []byte
+	ends    []int
+	isSeen  map[identity]bool
+}
+
+// numberGroups sets numbers[row] to the group with hashes[row], and returns the growth in
+// bytes. It calls encodeLabels for each new group without the lock, which all workers share.
+func (d *dictionary) numberGroups(numbers []int32, hashes []identity, added *newGroups, encodeLabels func(row int) []byte) int64 {
+	added.rows = d.findGroups(numbers, hashes, added.rows[:0])
+	if len(added.rows) == 0 {
+		return 0
+	}
+	if added.isSeen == nil {
+		added.isSeen = map[identity]bool{}
+	}
+	added.encoded, added.ends = added.encoded[:0], added.ends[:0]
+	for _, row := range added.rows {
+		if !added.isSeen[hashes[row]] {
+			added.isSeen[hashes[row]], added.encoded = true, append(added.encoded, encodeLabels(int(row))...)
+		}
+		added.ends = append(added.ends, len(added.encoded))
+	}
+	for _, row := range added.rows {
+		delete(added.isSeen, hashes[row])
+	}
+	return d.addGroups(numbers, hashes, added)
+}
+
+// findGroups sets the numbers of the known groups, and appends the other rows to missingRows.
+func (d *dictionary) findGroups(numbers []int32, hashes []identity, missingRows []int32) []int32 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	oldBytes := d.computeBytes()
 	d.reserveSlot()
 	for row, hash := range hashes {
-		slot := d.findSlot(hash)
-		if *slot != 0 {
-			numbers[row] = *slot - 1
-			continue
+		if slot := *d.findSlot(hash); slot != 0 {
+			numbers[row] = slot - 1
+		} else {
+			missingRows = append(missingRows, int32(row))
 		}
-		d.appendGroup(hash, encodeLabels(row))
-		*slot = int32(len(d.groups.entries))
-		numbers[row] = *slot - 1
+	}
+	return missingRows
+}
+
+func (d *dictionary) addGroups(numbers []int32, hashes []identity, added *newGroups) (addedBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	oldBytes, start := d.computeBytes(), 0
+	for i, row := range added.rows {
 		d.reserveSlot()
+		slot := d.findSlot(hashes[row])
+		if *slot == 0 {
+			d.appendGroup(hashes[row], added.encoded[start:added.ends[i]])
+			*slot = int32(len(d.groups.entries))
+		}
+		numbers[row], start = *slot-1, added.ends[i]
 	}
 	return d.computeBytes() - oldBytes
 }

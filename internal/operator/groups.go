@@ -74,7 +74,7 @@ func (b *binder) bindGroups(shapeIndex int) *binding {
 		b.renumberGroups(old, s.dictionary)
 	} else {
 		b.hashGroups(shapeIndex)
-		b.addedGroupBytes += s.dictionary.numberGroups(b.numbers, b.hashes, func(row int) []byte { return b.encodeLabels(shapeIndex, row) })
+		b.addedGroupBytes += s.dictionary.numberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte { return b.encodeLabels(shapeIndex, row) })
 	}
 	b.work.addLabelWork(bound.rowCount, labelColumnWeight)
 	if bound.rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
@@ -105,7 +105,7 @@ func (b *binder) renumberGroups(old *binding, target *dictionary) {
 	for row, number := range oldNumbers {
 		b.hashes[row] = groups.entries[number].hash
 	}
-	b.addedGroupBytes += target.numberGroups(b.numbers, b.hashes, func(row int) []byte { return groups.getLabelBytes(oldNumbers[row]) })
+	b.addedGroupBytes += target.numberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte { return groups.getLabelBytes(oldNumbers[row]) })
 }
 
 // encodeLabels returns the labels.Labels.Bytes of a row, valid until the next call.
@@ -153,7 +153,7 @@ func (b *binder) getResultLabels(shapeIndex, row int, known *groupList) labels.L
 	bound := b.getBinding(shapeIndex)
 	if bound.indexes[row] == 0 {
 		encoded := b.encodeLabels(shapeIndex, row)
-		b.addedGroupBytes += bound.dictionary.numberGroups(bound.indexes[row:], []identity{xxh3.Hash128(encoded)}, func(int) []byte { return encoded })
+		b.addedGroupBytes += bound.dictionary.numberGroups(bound.indexes[row:], []identity{xxh3.Hash128(encoded)}, &b.newGroups, func(int) []byte { return encoded })
 		bound.indexes[row]++
 	}
 	if int(bound.indexes[row]) > len(known.entries) {

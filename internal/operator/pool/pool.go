@@ -23,6 +23,9 @@ const (
 	turnDuration = time.Millisecond
 	// reservedTurnCount is the number of turns of reserved loops for each turn of a query.
 	reservedTurnCount = 3
+	// While other queries wait, one that costs over longQueryCost gets longQueryWorkerCount
+	// workers. More would block each other at its tables.
+	longQueryCost, longQueryWorkerCount = 200 * time.Millisecond, 2
 )
 
 // Pool is the loops that have units left, and the workers that run them.
@@ -75,11 +78,14 @@ func (p *Pool) takeTurn() *loop {
 	if len(loops) == 0 {
 		return nil
 	}
-	next := slices.MinFunc(loops, func(a, b *loop) int { return cmp.Compare(a.getTag(), b.getTag()) })
+	next := slices.MinFunc(loops, func(a, b *loop) int {
+		return cmp.Or(cmp.Compare(a.getSaturation(), b.getSaturation()), cmp.Compare(a.getTag(), b.getTag()))
+	})
 	index := slices.Index(loops, next)
 	copy(loops[index:], loops[index+1:])
 	loops[len(loops)-1] = next
 	next.workers.Add(1)
+	next.workerCount.Add(1)
 	return next
 }
 
@@ -116,9 +122,18 @@ type loop struct {
 	unit      func(index int)
 	nextIndex atomic.Int64
 	// finished ends when no unit is left to start.
-	finished context.Context
-	finish   context.CancelFunc
-	workers  sync.WaitGroup
+	finished    context.Context
+	finish      context.CancelFunc
+	workers     sync.WaitGroup
+	workerCount atomic.Int32
+}
+
+// getSaturation is 0 unless l is a long query that has its share of workers.
+func (l *loop) getSaturation() int32 {
+	if l.isReserved || l.cost <= longQueryCost {
+		return 0
+	}
+	return l.workerCount.Load() / longQueryWorkerCount
 }
 
 // Run calls unit for each index below count, in parallel, and returns when all

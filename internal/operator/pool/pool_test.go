@@ -61,7 +61,9 @@ func TestReservedLoopsShareTurnsWithTheQueryOfTheLowestTag(t *testing.T) {
 	}
 	listTurns := func(count int) (order []string) {
 		for range count {
-			order = append(order, names[p.takeTurn()])
+			next := p.takeTurn()
+			next.workerCount.Add(-1)
+			order = append(order, names[next])
 		}
 		return order
 	}
@@ -74,6 +76,8 @@ func TestReservedLoopsShareTurnsWithTheQueryOfTheLowestTag(t *testing.T) {
 	require.Equal(t, []string{"cheap", "cheap"}, listTurns(2))
 	cheap.elapsed.Store(int64(2 * time.Minute))
 	require.Equal(t, []string{"expensive"}, listTurns(1), "a query that exceeds its estimate loses its position")
+	expensive.workerCount.Store(longQueryWorkerCount)
+	require.Equal(t, []string{"cheap"}, listTurns(1))
 }
 
 func TestQueryStartsWhileEveryWorkerIsBusy(t *testing.T) {

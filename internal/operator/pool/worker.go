@@ -52,6 +52,7 @@ func (w *worker) run() {
 	}
 	for l := w.waitTurn(); l != nil; l = w.waitTurn() {
 		w.busyTime += l.runUnits(turnDuration)
+		l.workerCount.Add(-1)
 		l.workers.Done()
 		if !w.isLowPriority {
 			runtime.Gosched() // Go would run other goroutines only after 10 ms.
