@@ -38,7 +38,11 @@ func (n *Node) startPlacement() {
 	})
 	for _, method := range []string{"GET ", "POST "} {
 		n.server.HandleData(api.Read, method+ExplainPath, func(r *http.Request) (any, error) {
-			return service.Explain(r.Context(), r.Form.Get("query"))
+			plan, err := n.engine.Compile(r.Context(), r.Form.Get("query"))
+			if err != nil {
+				return nil, err
+			}
+			return service.Explain(r.Context(), plan)
 		})
 	}
 }

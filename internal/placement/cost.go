@@ -33,10 +33,10 @@ const (
 
 // estimator predicts the sizes and costs of summaries. It is safe for concurrent use.
 type estimator struct {
-	summaries      Summaries
-	evaluator      Evaluator
-	partitionLabel string
-	nodeCount      atomic.Int64
+	summaries                 Summaries
+	evaluator                 Evaluator
+	partitionLabel            string
+	nodeCount, partitionCount atomic.Int64
 
 	statistics *budget.Cache[string, *statistics]
 	samplings  singleflight.Group
@@ -171,13 +171,10 @@ func (e *estimator) estimateScan(p *profile, s size, g grid) float64 {
 	counts := e.countOperatorWork(p, s.seriesCount, g, false)
 	counts.Add(e.countCellWork(p, s, g.paneCount))
 	if !p.isPinned {
-		counts[work.Calls] = e.nodeCount.Load() + callsPerFanOut
+		counts[work.Calls], counts[work.IndexSearches] = e.nodeCount.Load(), e.partitionCount.Load()*int64(len(p.populations))
 	}
 	return counts.GetCost().Seconds()
 }
-
-// callsPerFanOut is the work of opening the partitions and searching their indexes.
-const callsPerFanOut = 16
 
 // estimateUpkeep returns the cores that the pane closes of a summary take, and those of
 // the scan of its metrics, which all their live summaries share.

@@ -116,7 +116,7 @@ type demandSet struct {
 
 	mutex   sync.Mutex
 	demands map[demandKey]*demand
-	// isChanged reports that a demand has begun, repeated or resumed since the last call of listActive.
+	// isChanged reports that a demand has repeated or resumed since the last call of listActive.
 	isChanged atomic.Bool
 }
 
@@ -138,10 +138,11 @@ func (s *demandSet) addRead(usage summary.Usage, now time.Time) {
 		}
 		s.demands[key] = d
 	}
-	if key.paneWidth > 0 && (!d.isActive(now) || !d.isRepeated()) {
+	wasPlanned := d.isActive(now) && d.isRepeated()
+	d.addRead(usage, now)
+	if key.paneWidth > 0 && !wasPlanned && d.isRepeated() {
 		s.isChanged.Store(true)
 	}
-	d.addRead(usage, now)
 }
 
 // listActive returns copies of the demands of which more reads are expected, in a fixed order.

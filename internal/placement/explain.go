@@ -113,7 +113,7 @@ func (r *round) explainNoOption(d *pricedDemand) string {
 	case d.last.IsRule:
 		return "a rule is rebuilt at the cost of a pane close"
 	case !d.last.IsOwned:
-		return fmt.Sprintf("it pins %s, and a rebuild costs under %s", r.partitionLabel, minPinnedCost)
+		return fmt.Sprintf("it pins %s, and a rebuild costs under %s", r.partitionLabel, minTileCost)
 	case d.last.PaneWidth == 0:
 		return "its times lie on no grid, so no later read repeats them"
 	case status != nil && status.State == summary.StateDemoted:

@@ -50,12 +50,10 @@ func (s *Service) GetStatus(ctx context.Context, request StatusRequest) (Status,
 	return total, nil
 }
 
-// Explain compiles a query and returns the decisions of the owners of its summaries.
-func (s *Service) Explain(ctx context.Context, query string) (Explanation, error) {
-	plan, err := compiler.Compile(query, compiler.Options{PartitionLabel: s.config.Cluster.Map().PartitionLabel})
-	if err != nil {
-		return Explanation{}, err
-	}
+// Explain returns the decisions of the owners of the summaries of a plan.
+func (s *Service) Explain(ctx context.Context, plan *compiler.Plan) (Explanation, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
 	explanation := Explanation{Graph: plan.Explain()}
 	for _, read := range plan.ListSummaries() {
 		var decisions []Decision

@@ -178,7 +178,7 @@ func TestDemandsStayWithinTheirShareOfTheBudget(t *testing.T) {
 
 func TestOwnersAreTheLiveNodesThatStay(t *testing.T) {
 	cluster := &topology.Map{Nodes: map[topology.NodeID]topology.Node{1: {Alive: true}, 2: {}, 3: {Alive: true, Draining: true}}}
-	require.Equal(t, summary.Routing{Owners: []topology.NodeID{1}, MinPinnedCost: minPinnedCost}, chooseRouting(cluster, ModeAuto))
+	require.Equal(t, summary.Routing{Owners: []topology.NodeID{1}, MinTileCost: minTileCost}, chooseRouting(cluster, ModeAuto))
 	require.Zero(t, chooseRouting(cluster, ModeRebuildAll))
 	delete(cluster.Nodes, 1)
 	require.Equal(t, summary.Routing{Owners: []topology.NodeID{3}}, chooseRouting(cluster, ModeMaintainAll))

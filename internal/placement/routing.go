@@ -11,8 +11,8 @@ import (
 	"panedb/internal/topology"
 )
 
-// minPinnedCost is summary.Routing.MinPinnedCost under ModeAuto.
-const minPinnedCost = 5 * time.Millisecond
+// minTileCost is summary.Routing.MinTileCost under ModeAuto.
+const minTileCost = 5 * time.Millisecond
 
 // obsoleteDocumentKeys held the central plan of earlier releases.
 var obsoleteDocumentKeys = []string{"placement/base", "placement/delta", "placement/sizes"}
@@ -24,7 +24,7 @@ func chooseRouting(cluster *topology.Map, mode Mode) (routing summary.Routing) {
 		return routing
 	}
 	if mode == ModeAuto {
-		routing.MinPinnedCost = minPinnedCost
+		routing.MinTileCost = minTileCost
 	}
 	routing.Owners = slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.Nodes)), func(id topology.NodeID) bool { return !cluster.Nodes[id].Alive })
 	isUnsuited := func(id topology.NodeID) bool { return !cluster.Nodes[id].Role.CanOwn() || cluster.Nodes[id].Draining }

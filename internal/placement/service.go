@@ -153,7 +153,7 @@ func (s *Service) ChooseSources(usages []summary.Usage) []summary.Source {
 func (s *Service) runPlanLoop(ctx context.Context) {
 	for pause := tickInterval; syncutil.Sleep(ctx, pause); {
 		start, last := time.Now(), s.last.Load()
-		if s.demands.isChanged.Load() || s.getMode() != last.mode || start.Sub(last.plannedAt) >= planInterval {
+		if s.demands.isChanged.Load() || s.getMode() != last.mode || last.mode == ModeMaintainAll || start.Sub(last.plannedAt) >= planInterval {
 			s.updatePlan(ctx)
 			start = s.last.Load().plannedAt
 		}
@@ -183,6 +183,7 @@ func (s *Service) updatePlan(ctx context.Context) {
 	demands := s.demands.listActive(time.Now())
 	s.renewStatistics(ctx, demands)
 	s.estimator.nodeCount.Store(int64(max(len(s.config.Cluster.Map().Nodes), 1)))
+	s.estimator.partitionCount.Store(int64(len(s.config.Cluster.Map().Partitions)))
 	next, statuses := &round{mode: s.getMode(), plannedAt: time.Now()}, s.config.Summaries.ListStatuses()
 	next.problem = s.estimator.makePlan(next.mode, demands, statuses, s.config.Summaries.GetTileBudget())
 	plan, flipCount := next.getPlan()

@@ -36,17 +36,18 @@ func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 	}
 }
 
-// lane separates the transitions that must not delay each other. Each transition lists all late
-// samples between its epochs, so a lane other than the main one starts more only when it is idle.
+// lane separates the transitions that must not delay each other. A lane other than
+// the main one starts more only when it is idle, so that under load they share their scans.
 type lane int
 
 const (
 	// laneMain takes the sets that are current to the next epoch.
 	laneMain lane = iota
-	// laneBinding is for the first pane close of a summary, which binds all series of its metrics.
-	laneBinding
-	// laneCatchUp is for the sets that are behind.
-	laneCatchUp
+	// laneCorrections is for the other sets, if they append no pane.
+	laneCorrections
+	// The last two append panes with no cached bindings or lookaheads.
+	laneLightPanes
+	laneHeavyPanes
 	laneCount
 )
 
@@ -58,11 +59,13 @@ type transition struct {
 
 // The functions from here to runTransition require o.mutex.
 
+// isAdvancingTo ignores the new sets that reads of earlier epochs hold back.
 func (o *owner) isAdvancingTo(epoch topology.Epoch) bool {
+	isAdvancing := func(t *tileSet) bool {
+		return !t.isFilling && !t.isSuperseded() && max(t.epoch.Number, t.failedEpoch) < epoch.Number && (t.epoch.Number+1 == epoch.Number || len(t.waiters) == 0)
+	}
 	for _, e := range o.entries {
-		if e.isLive() && slices.ContainsFunc(e.sets, func(t *tileSet) bool {
-			return !t.isFilling && !t.isSuperseded() && max(t.epoch.Number, t.failedEpoch) < epoch.Number
-		}) {
+		if e.isLive() && slices.ContainsFunc(e.sets, isAdvancing) {
 			return true
 		}
 	}
@@ -70,10 +73,10 @@ func (o *owner) isAdvancingTo(epoch topology.Epoch) bool {
 }
 
 // chooseTarget returns the next epoch of a set. Its number is 0 if there is none.
-func (o *owner) chooseTarget(t *tileSet, now time.Time) (target topology.Epoch) {
+func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
 	index := slices.IndexFunc(o.epochs, func(epoch topology.Epoch) bool { return epoch.Number > t.epoch.Number })
 	// A set from disk has the epoch 0 until it has been validated.
-	if index >= 0 && (t.isLive() || t.epoch.Number == 0 || now.Sub(t.readAt) < correctionTime) {
+	if index >= 0 && (t.isLive() || t.epoch.Number == 0) {
 		if len(o.epochs)-index > maxEpochLag {
 			index = len(o.epochs) - 2
 		}
@@ -94,23 +97,25 @@ func (o *owner) chooseTarget(t *tileSet, now time.Time) (target topology.Epoch) 
 }
 
 func (o *owner) chooseLane(t *tileSet, target topology.Epoch) lane {
-	switch {
-	case t.isLive() && !t.isBound && cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark:
-		return laneBinding
-	case t.epoch.Number >= max(o.sharedEpoch, 1):
+	switch hasNewPanes := cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark; {
+	case t.isLive() && t.epoch.Number >= max(o.sharedEpoch, 1) && (t.isBound || !hasNewPanes):
 		return laneMain
+	case !hasNewPanes:
+		return laneCorrections
+	case t.tier < heavyTier:
+		return laneLightPanes
 	}
-	return laneCatchUp
+	return laneHeavyPanes
 }
 
 func (o *owner) startAdvances() {
-	setsByTransition, now := map[transition][]*tileSet{}, time.Now()
+	setsByTransition := map[transition][]*tileSet{}
 	for _, e := range o.entries {
 		for _, t := range e.sets {
 			if t.isBusy || t.isSuperseded() {
 				continue
 			}
-			target := o.chooseTarget(t, now)
+			target := o.chooseTarget(t)
 			move := transition{t.epoch, target, o.chooseLane(t, target)}
 			if target.Number != 0 && (move.lane == laneMain || o.transitionCounts[move.lane] == 0) {
 				setsByTransition[move] = append(setsByTransition[move], t)
@@ -133,16 +138,12 @@ func (o *owner) startAdvances() {
 	}
 }
 
-// newAdvanceRequest asks only for the corrections of a set that is not live. Its next read computes the new panes.
 func (o *owner) newAdvanceRequest(t *tileSet, move transition) operator.Request {
 	request := operator.Request{
 		Summary: t.summary, Partitions: t.partitions, Recurring: t.isLive(), MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
 	}
 	if move.from.Number != 0 && move.from.Watermark <= move.to.Watermark {
 		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.to, max(t.maxAge, t.getRetainedAge()))
-	}
-	if !request.Recurring {
-		request.Steps.Count = 0
 	}
 	return request
 }

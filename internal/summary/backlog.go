@@ -2,7 +2,6 @@ package summary
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 type backlog struct {
 	mutex sync.Mutex
 	// costs is by cost tier.
-	costs map[int]time.Duration
+	costs map[costTier]time.Duration
 	// servedCost was served during busyTime. Their ratio includes the gain of shared scans.
 	servedCost, busyTime time.Duration
 	updatedAt            time.Time
@@ -33,7 +32,7 @@ func (b *backlog) admit(ctx context.Context, cost time.Duration, coreCount int) 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.costs == nil {
-		b.costs, b.servedCost, b.busyTime = map[int]time.Duration{}, time.Duration(coreCount)*throughputTime, throughputTime
+		b.costs, b.servedCost, b.busyTime = map[costTier]time.Duration{}, time.Duration(coreCount)*throughputTime, throughputTime
 	}
 	b.updateBusyTime()
 	tier, timeout := getCostTier(cost), maxFillDelay
@@ -55,9 +54,16 @@ func (b *backlog) admit(ctx context.Context, cost time.Duration, coreCount int) 
 	}, nil
 }
 
+// isLong reports that optional scans should wait.
+func (b *backlog) isLong() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.predictDelay(tierCount) > time.Second
+}
+
 // The methods below require the mutex.
 
-func (b *backlog) predictDelay(maxTier int) time.Duration {
+func (b *backlog) predictDelay(maxTier costTier) time.Duration {
 	var total time.Duration
 	for tier, cost := range b.costs {
 		if tier <= maxTier {
@@ -68,7 +74,7 @@ func (b *backlog) predictDelay(maxTier int) time.Duration {
 }
 
 // isBusy excludes the short scans of an idle cluster, whose duration is mostly round trips.
-func (b *backlog) isBusy() bool { return b.predictDelay(math.MaxInt) > 100*time.Millisecond }
+func (b *backlog) isBusy() bool { return b.predictDelay(tierCount) > 100*time.Millisecond }
 
 func (b *backlog) updateBusyTime() {
 	now := time.Now()

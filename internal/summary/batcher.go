@@ -8,42 +8,56 @@ import (
 	"time"
 )
 
-// batcher joins concurrent requests with equal keys into one call of run. A request runs
-// at once if no batch of its key is running, and otherwise with the next one, so
-// batches grow with the load.
-type batcher[Key, Request comparable] struct {
+// costTier groups costs within a factor of 16, so that no work waits for far slower work.
+type costTier int
+
+const (
+	// Work from heavyTier on costs over 64 ms, far more than its fan-out.
+	heavyTier costTier = 2
+	tierCount costTier = 4
+)
+
+func getCostTier(cost time.Duration) costTier {
+	return min(costTier(bits.Len64(uint64(cost/(4*time.Millisecond)))+3)/4, tierCount-1)
+}
+
+// batchable is a request of a batcher.
+type batchable[Request any] interface {
+	getTier() costTier
+	// canJoin reports whether the request gains from running in the batch of first.
+	canJoin(first Request) bool
+}
+
+// batcher runs one batch of each tier at a time: the oldest waiting request of the tier, and
+// all that can join it. A request to an idle tier runs at once, and batches grow with the load.
+type batcher[Request batchable[Request]] struct {
 	tasks *taskGroup
 	run   func(ctx context.Context, requests []Request)
 
-	mutex sync.Mutex
-	// next has the waiting batch of each key that has a running one.
-	next map[Key]*batch[Request]
+	mutex     sync.Mutex
+	waiting   []*batchMember[Request]
+	isRunning [tierCount]bool
 }
 
-type batch[Request any] struct {
-	requests []Request
-	done     chan struct{}
-}
-
-func newBatcher[Key, Request comparable](tasks *taskGroup, run func(context.Context, []Request)) *batcher[Key, Request] {
-	return &batcher[Key, Request]{tasks: tasks, run: run, next: map[Key]*batch[Request]{}}
+type batchMember[Request any] struct {
+	request Request
+	done    chan struct{}
 }
 
 // submit returns once run has handled request. If ctx ends first, a batch that has started goes on.
-func (b *batcher[Key, Request]) submit(ctx context.Context, key Key, request Request) error {
+func (b *batcher[Request]) submit(ctx context.Context, request Request) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	member, tier := &batchMember[Request]{request, make(chan struct{})}, request.getTier()
 	b.mutex.Lock()
-	if b.next[key] == nil {
-		b.next[key] = &batch[Request]{done: make(chan struct{})}
-		b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, key) })
+	b.waiting = append(b.waiting, member)
+	if !b.isRunning[tier] {
+		b.isRunning[tier] = b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, tier) })
 	}
-	joined := b.next[key]
-	joined.requests = append(joined.requests, request)
 	b.mutex.Unlock()
 	select {
-	case <-joined.done:
+	case <-member.done:
 		return nil
 	case <-b.tasks.ctx.Done():
 		return errClosed
@@ -51,26 +65,47 @@ func (b *batcher[Key, Request]) submit(ctx context.Context, key Key, request Req
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.next[key] == joined {
-		joined.requests = slices.DeleteFunc(joined.requests, func(other Request) bool { return other == request })
-	}
+	b.waiting = slices.DeleteFunc(b.waiting, func(other *batchMember[Request]) bool { return other == member })
 	return ctx.Err()
 }
 
-func (b *batcher[Key, Request]) runBatches(ctx context.Context, key Key) {
+// wouldJoin reports whether request would run in the batch of a waiting one.
+func (b *batcher[Request]) wouldJoin(request Request) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for current := b.next[key]; len(current.requests) > 0; current = b.next[key] {
-		b.next[key] = &batch[Request]{done: make(chan struct{})}
-		b.mutex.Unlock()
-		b.run(ctx, current.requests)
-		close(current.done)
-		b.mutex.Lock()
-	}
-	delete(b.next, key)
+	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return request.canJoin(member.request) })
 }
 
-// getCostTier is equal for costs within a factor of 16, so that no request is batched with a far slower one.
-func getCostTier(cost time.Duration) int {
-	return (bits.Len64(uint64(cost/(4*time.Millisecond))) + 3) / 4
+func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
+	for members := b.takeBatch(tier); len(members) > 0; members = b.takeBatch(tier) {
+		requests := make([]Request, len(members))
+		for i, member := range members {
+			requests[i] = member.request
+		}
+		b.run(ctx, requests)
+		for _, member := range members {
+			close(member.done)
+		}
+	}
+}
+
+// takeBatch returns nothing, and marks the tier as idle, if none of its requests waits.
+func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Request]) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return member.request.getTier() == tier })
+	if index < 0 {
+		b.isRunning[tier] = false
+		return nil
+	}
+	first, all := b.waiting[index], b.waiting
+	members, b.waiting = append(members, first), nil
+	for _, member := range slices.Delete(all, index, index+1) {
+		if member.request.canJoin(first.request) {
+			members = append(members, member)
+		} else {
+			b.waiting = append(b.waiting, member)
+		}
+	}
+	return members
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
@@ -30,8 +31,8 @@ type descriptor struct {
 	partitions []topology.PartitionID
 	// A cell reads samples from minSampleAge to maxSampleAge milliseconds before its step.
 	minSampleAge, maxSampleAge int64
-	// isSelective reports that every selector has a matcher besides the metric name.
-	isSelective bool
+	// matcherBits is a Bloom filter of the matchers. A source has no matcher that its readers lack.
+	matcherBits uint64
 	// paneForm is nil, or a sketch summary with a window of one pane from which this one
 	// follows. It inserts each sample into one sketch, instead of one per window.
 	paneForm *Source
@@ -69,7 +70,12 @@ func (s *Service) getDescriptor(summary compiler.Summary) *descriptor {
 	d.partitions, d.scanKey = listPartitions(cluster, pinnedValues), strings.Join(slices.Concat(d.metricNames, pinnedValues), " ")
 	d.family = family{summary.Family(), d.scanKey}
 	d.minSampleAge, d.maxSampleAge = getSampleAges(summary)
-	d.isSelective = !slices.ContainsFunc(summary.Selectors(), func(selector *parser.VectorSelector) bool { return len(selector.LabelMatchers) == 1 })
+	for _, selector := range summary.Selectors() {
+		for _, matcher := range selector.LabelMatchers {
+			hash := xxh3.HashString(matcher.Value)
+			d.matcherBits |= 1<<(hash%64) | 1<<(hash>>32%64)
+		}
+	}
 	const overheadBytes = 1024
 	s.descriptors.Put(fingerprint, d, int64(2*len(summary.Local)+overheadBytes))
 	return d

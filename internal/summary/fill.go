@@ -19,16 +19,9 @@ const (
 	// read. A larger read takes several, and keeps their tiles even if it times out.
 	maxFillBytes = 512 << 20
 	maxFillCost  = 30 * time.Second
-	// maxBackgroundFills bounds the scans that no read waits for.
-	maxBackgroundFills = 2
+	// A read that joins the scan of another adds about 1/sharingFactor of its own cost.
+	sharingFactor = 6
 )
-
-// fillKey is equal for the requests that can share a scan.
-type fillKey struct {
-	scanKey   string
-	paneWidth int64
-	costTier  int
-}
 
 // fillRequest asks for tiles that cover the steps of usage at epoch.
 type fillRequest struct {
@@ -49,8 +42,22 @@ type fillRequest struct {
 	err         error
 }
 
+func (r *fillRequest) getTier() costTier { return getCostTier(r.cost) }
+
+// canJoin lets light requests share a fan-out, and any request a heavy scan of its metrics.
+func (r *fillRequest) canJoin(first *fillRequest) bool {
+	if first.getTier() < heavyTier {
+		return r.getTier() == first.getTier()
+	}
+	return r.getTier() <= first.getTier() && r.scanKey == first.scanKey && r.usage.PaneWidth == first.usage.PaneWidth
+}
+
+// assign requires o.mutex.
 func (r *fillRequest) assign(selected selectedSet) {
 	r.selected = selected
+	if selected.repeatedAt.IsZero() && selected.epoch.Watermark < r.usage.Steps.End() {
+		selected.repeatedAt, selected.isOnProbation = time.Now(), true
+	}
 	if !r.isAbandoned {
 		selected.waiters[r.epoch]++
 	}
@@ -73,6 +80,9 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	}
 	request.shape, request.maxBytes = work.GetOrigin(ctx).Shape, getTableLimit(r.options.MaxBytes)
 	request.cost, request.bytes = o.service.getPolicy().EstimateScan(ctx, r.epoch, *usage)
+	if !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
+		return nil
+	}
 	for usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
 		half := *usage
 		half.Steps = half.Steps.Slice(half.Steps.Count/2, half.Steps.Count)
@@ -83,12 +93,15 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 		}
 		*usage, request.cost, request.bytes = half, cost, bytes
 	}
-	s := o.service
-	release, err := o.backlog.admit(ctx, request.cost, s.config.CoreCount*s.peers.countNodes()/max(len(s.routing.Load().Owners), 1))
+	s, addedCost := o.service, request.cost
+	if request.getTier() >= heavyTier && o.fills.wouldJoin(request) {
+		addedCost /= sharingFactor
+	}
+	release, err := o.backlog.admit(ctx, addedCost, s.config.CoreCount*s.peers.countNodes())
 	if err != nil {
 		return err
 	}
-	err = o.fills.submit(ctx, fillKey{r.scanKey, usage.PaneWidth, getCostTier(request.cost)}, request)
+	err = o.fills.submit(ctx, request)
 	release(err == nil && request.err == nil)
 	if err != nil {
 		return err
@@ -149,9 +162,9 @@ func (o *owner) planFills(epoch topology.Epoch, requests []*fillRequest, sources
 	}
 	fills = uniteFills(fills)
 	for _, f := range fills {
-		f.createSet(epoch, 0)
+		f.createSet(epoch)
 		for _, r := range f.requests {
-			f.set.fillCost = max(f.set.fillCost, r.cost)
+			f.entry.tier = max(f.entry.tier, r.getTier())
 			f.entry.markAge(r.epoch.Watermark-f.panes.Start, time.Now())
 			r.assign(selectedSet{f.set, derivations[r]})
 		}
@@ -186,15 +199,23 @@ func uniteFills(fills []*fill) (united []*fill) {
 }
 
 // createSet requires o.mutex.
-func (f *fill) createSet(epoch topology.Epoch, cost time.Duration) {
+func (f *fill) createSet(epoch topology.Epoch) {
 	f.set = f.entry.addSet(epoch, f.panes.Count)
-	f.set.panes, f.set.isBusy, f.set.isFilling, f.set.fillCost = []matrix.Steps{f.panes}, true, true, cost
+	f.set.panes, f.set.isBusy, f.set.isFilling = []matrix.Steps{f.panes}, true, true
+}
+
+// isHeavy reports a scan that is slow on every replica, or that no read waits for.
+func (f *fill) isHeavy() bool {
+	return len(f.requests) == 0 || slices.ContainsFunc(f.requests, func(r *fillRequest) bool { return r.getTier() >= heavyTier })
 }
 
 // computeFills evaluates fills, in as few scans as memory allows, and loads their sets.
 func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
 	for len(fills) > 0 {
-		batch := evaluation{epoch: epoch, hedgeDelay: readHedgeDelay}
+		batch := evaluation{epoch: epoch}
+		if !slices.ContainsFunc(fills, (*fill).isHeavy) {
+			batch.hedgeDelay = readHedgeDelay
+		}
 		for _, f := range fills {
 			if len(batch.requests) > 0 && batch.expectedBytes+f.bytes > o.getFillBytes() {
 				break
@@ -285,29 +306,32 @@ func (o *owner) startPlannedFills() {
 		e.isRetiring = e.isRetiring && isWarming[e.family]
 		e.isBound = e.isBound && e.isLive()
 	}
-	for len(due) > 0 && o.backgroundFillCount < maxBackgroundFills {
-		epoch, scanKey := o.getNewestEpoch(), due[0].entry.scanKey
-		fills := uniteFills(slices.DeleteFunc(slices.Clone(due), func(f *fill) bool { return f.entry.scanKey != scanKey }))
-		due = slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey == scanKey })
-		for _, f := range fills {
-			f.createSet(epoch, maxFillCost)
-		}
-		o.backgroundFillCount++
-		o.service.tasks.start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
+	// Reads compute what they lack themselves, so these scans give way to theirs.
+	if len(due) == 0 || o.isFillingPlan || o.backlog.isLong() {
+		return
 	}
+	epoch, scanKey := o.getNewestEpoch(), due[0].entry.scanKey
+	fills := uniteFills(slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey != scanKey }))
+	for _, f := range fills {
+		f.createSet(epoch)
+	}
+	o.isFillingPlan = o.service.tasks.start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
 }
 
 // runPlannedFills acquires o.mutex.
 func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
 	for _, f := range fills {
-		_, f.bytes = o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
+		cost, bytes := o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
+		o.mutex.Lock()
+		f.entry.tier, f.bytes = max(f.entry.tier, getCostTier(cost)), bytes
+		o.mutex.Unlock()
 	}
 	o.computeFills(ctx, epoch, fills)
 	if len(fills[0].set.history.ListPanes()) == 0 {
-		syncutil.Sleep(ctx, failureDelay)
+		syncutil.Sleep(ctx, 5*failureDelay)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.backgroundFillCount--
+	o.isFillingPlan = false
 	syncutil.Signal(o.wake)
 }

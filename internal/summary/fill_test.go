@@ -37,7 +37,7 @@ func TestFirstReadLeavesTilesThatThePlanKeeps(t *testing.T) {
 	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
 	c.closePanes(2)
 	require.Zero(t, c.nodes[1].ListStatuses()[0].Costs.PaneCount, "a summary that was read once has no live tail")
-	requireConstant(t, c.nodes[2].readLast(summary, 10), 2, sumsByService...)
+	requireConstant(t, c.nodes[2].readLast(summary, 10), 0, sumsByService...)
 	fillCost := c.nodes[1].ListStatuses()[0].Costs.Fills
 	c.maintain(2, 10, summary)
 	require.Equal(t, fillCost, c.nodes[1].ListStatuses()[0].Costs.Fills)
@@ -63,23 +63,25 @@ func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
 	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum(load{zone="1"})`), 10), 0, 144)
 }
 
-func TestBatcherJoinsTheRequestsThatArriveDuringABatch(t *testing.T) {
+func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks, batches := newTaskGroup(), make(chan []int, 4)
+		tasks, batches := newTaskGroup(), make(chan []*fillRequest, 4)
 		defer tasks.stop()
-		b := newBatcher[int](tasks, func(_ context.Context, requests []int) {
+		b := batcher[*fillRequest]{tasks: tasks, run: func(_ context.Context, requests []*fillRequest) {
 			batches <- requests
 			time.Sleep(time.Second)
-		})
+		}}
 		var submissions sync.WaitGroup
-		for request, cost := range []time.Duration{time.Minute, time.Minute, time.Millisecond, time.Minute} {
-			submissions.Go(func() { _ = b.submit(t.Context(), getCostTier(cost), request) })
+		submitRequest := func(metric string, cost time.Duration) *fillRequest {
+			request := &fillRequest{descriptor: &descriptor{scanKey: metric}, cost: cost}
+			submissions.Go(func() { _ = b.submit(t.Context(), request) })
 			synctest.Wait()
+			return request
 		}
+		first, second, other := submitRequest("a", time.Minute), submitRequest("a", 2*time.Minute), submitRequest("b", time.Minute)
+		light, third := submitRequest("a", time.Millisecond), submitRequest("a", 3*time.Minute)
 		submissions.Wait()
-		require.Equal(t, [][]int{{0}, {2}, {1, 3}}, [][]int{<-batches, <-batches, <-batches})
-		synctest.Wait()
-		require.Empty(t, b.next)
+		require.Equal(t, [][]*fillRequest{{first}, {light}, {second, third}, {other}}, [][]*fillRequest{<-batches, <-batches, <-batches, <-batches})
 	})
 }
 

@@ -23,8 +23,8 @@ const (
 	maxKnownEpochs = 16
 	// idleTimeout is how long unread tiles outside the plan stay, memory permitting.
 	idleTimeout = 15 * time.Minute
-	// correctionTime is how long after their last read tiles outside the plan get corrections at every epoch.
-	correctionTime = 70 * time.Second
+	// probationTime is how long a summary is live from its first repeated read, while the planner decides.
+	probationTime = 40 * time.Second
 	// supersededTime is how long a tile set stays readable after another has absorbed it.
 	supersededTime = 10 * time.Second
 	// demotionTime is how long no tile of a summary is computed after a failure.
@@ -34,7 +34,7 @@ const (
 // owner holds the tiles of this node.
 type owner struct {
 	service *Service
-	fills   *batcher[fillKey, *fillRequest]
+	fills   batcher[*fillRequest]
 	backlog backlog
 	// wake asks for a call of dispatch.
 	wake chan struct{}
@@ -55,8 +55,8 @@ type owner struct {
 	// epochs is ascending by number.
 	epochs []topology.Epoch
 	// sharedEpoch is the number of the last epoch whose advance could join those of other owners.
-	sharedEpoch         uint64
-	backgroundFillCount int
+	sharedEpoch   uint64
+	isFillingPlan bool
 	// transitionCounts counts the running transitions of each lane.
 	transitionCounts [laneCount]int
 	// dispatched is closed and replaced by each dispatch.
@@ -75,6 +75,11 @@ type entry struct {
 	retainedPanes int
 	// isRetiring keeps the entry live after it has left the plan, while its family has planned panes to compute.
 	isRetiring bool
+	// isOnProbation keeps the entry live for probationTime after repeatedAt.
+	isOnProbation bool
+	repeatedAt    time.Time
+	// tier is that of the most expensive read that has computed tiles.
+	tier costTier
 	// isBound reports that the nodes have cached the summary's series bindings.
 	isBound bool
 	// failure stops scans until demotionTime after failedAt.
@@ -89,7 +94,7 @@ type entry struct {
 }
 
 // tileSet is a cell.History that moves from epoch to epoch: by itself if its entry
-// is live or was read recently, and otherwise when a read waits for it.
+// is live, and otherwise when a read waits for it.
 type tileSet struct {
 	*entry
 	history *cell.History
@@ -105,8 +110,6 @@ type tileSet struct {
 	firstEpoch uint64
 	// isBusy reports that a fill, an advance or a merge is running.
 	isBusy, isFilling bool
-	// fillCost is the estimated cost of the fill.
-	fillCost time.Duration
 	// isBlocked reports that the next advance waits for a read of an earlier epoch.
 	isBlocked    bool
 	supersededAt time.Time
@@ -128,7 +131,7 @@ func newOwner(s *Service) *owner {
 		service: s, wake: make(chan struct{}, 1), isLoaded: make(chan struct{}),
 		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
 	}
-	o.fills = newBatcher[fillKey](s.tasks, o.runFills)
+	o.fills.tasks, o.fills.run = s.tasks, o.runFills
 	o.liveAccount = s.config.Budget.NewAccount("live tiles", budget.ClassWrite)
 	o.cacheAccount = s.config.Budget.NewCacheAccount("cached tiles", func(bytes int64) {
 		o.mutex.Lock()
@@ -213,7 +216,7 @@ func (o *owner) addEntry(d *descriptor, paneWidth int64) *entry {
 
 func (e *entry) getSource() Source { return Source{e.summary, e.paneWidth} }
 
-func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isRetiring }
+func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isRetiring || e.isOnProbation }
 
 // markAge records a read that reaches maxAge milliseconds behind the watermark. The
 // longest range stays for as long as it spans, since an incremental reader seldom asks again.

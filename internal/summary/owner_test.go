@@ -98,7 +98,7 @@ func TestNextOwnerTakesOverWhenOneDies(t *testing.T) {
 	require.NoError(t, first.transport.Close())
 	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
 	c.closePanes(1)
-	requireConstant(t, c.nodes[0].readLast(summary, 10), 1, sumsByService...)
+	requireConstant(t, c.nodes[0].readLast(summary, 10), 0, sumsByService...)
 	require.Empty(t, c.nodes[0].ListStatuses())
 }
 
@@ -213,7 +213,7 @@ func TestHeldStepsGetOnlyTheChangedRows(t *testing.T) {
 	c.append(newHostSeries("load", 4), c.epoch.Watermark-paneWidth, 1004)
 	c.closePanes(1)
 	second := c.nodes[0].readAt(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(10), Held: held})
-	requireConstant(t, second, 1, sumsByService...)
+	requireConstant(t, second, 0, sumsByService...)
 	require.Equal(t, c.getLastSteps(1), second.Matrix.Steps)
 	require.Equal(t, []labels.Labels{labels.FromStrings("service", "1")}, second.Changed.Labels)
 	require.Equal(t, []float64{1092, 92}, second.Changed.Values)

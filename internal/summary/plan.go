@@ -41,10 +41,11 @@ type Placement struct {
 // Routing says where reads go. Nodes need not change it at the same time. With the
 // zero value every read is rebuilt by the node that received it.
 type Routing struct {
-	// Owners lists the nodes that hold tiles. Each compiler.Summary.Family is hashed to one of them.
+	// Owners lists the nodes that hold tiles. Each metric is hashed to one of them.
 	Owners []topology.NodeID
-	// MinPinnedCost is the cost of a rebuild below which a read that pins the partition label skips the owner.
-	MinPinnedCost time.Duration
+	// MinTileCost is the cost of a rebuild below which a first read leaves no tiles, and a
+	// read that pins the partition label skips the owner.
+	MinTileCost time.Duration
 }
 
 // Plan is what one node maintains.
@@ -125,6 +126,7 @@ func (s *Service) SetPlan(plan Plan) {
 		if e.retainedPanes == 0 {
 			o.planned = append(o.planned, e)
 		}
+		e.repeatedAt = time.Unix(0, 0) // The probation is over.
 		e.retainedPanes, e.isRetiring = max(e.retainedPanes, placement.RetainedPanes, 1), false
 	}
 	o.dispatch()
@@ -145,15 +147,20 @@ func (s *Service) ShareMemory(graphBytes int64) (limit int64, coresPerByte float
 // GetTileBudget returns the part of Config.SummaryMemory that upper graph nodes leave.
 func (s *Service) GetTileBudget() int64 { return max(s.config.SummaryMemory-s.graphBytes.Load(), 0) }
 
+// ownersPerMetricShard spreads the windows of one metric over several owners of a large
+// cluster. In a small one they stay together, because then their missing tiles share a scan.
+const ownersPerMetricShard = 8
+
 // rankOwners returns the owners of a summary, by rendezvous hashing: the first that
 // is available serves it. It returns none if the reads of the summary are rebuilt.
 func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
 	routing := s.routing.Load()
-	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinPinnedCost {
+	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinTileCost {
 		return nil
 	}
+	shard := uint64(d.family.fingerprint) % uint64(1+len(routing.Owners)/ownersPerMetricShard)
 	getWeight := func(node topology.NodeID) uint64 {
-		return xxh3.HashStringSeed(d.scanKey, uint64(d.family.fingerprint)+uint64(node))
+		return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node))
 	}
 	owners := slices.DeleteFunc(slices.Clone(routing.Owners), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
 	slices.SortFunc(owners, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })

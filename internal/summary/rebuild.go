@@ -15,19 +15,21 @@ import (
 // A rebuild that costs under smallRebuildCost for each node is mostly its fan-out, so it shares one with others.
 const smallRebuildCost = 500 * time.Microsecond
 
-// rebuildKey is equal for the rebuilds that can share a fan-out.
-type rebuildKey struct {
-	epoch    topology.Epoch
-	costTier int
-}
-
 // rebuildRequest is one of the rebuilds that share a fan-out.
 type rebuildRequest struct {
-	epoch   topology.Epoch
-	origin  work.Origin
+	epoch  topology.Epoch
+	origin work.Origin
+	// cost is that of the last rebuild of the summary.
+	cost    time.Duration
 	request operator.Request
 	result  operator.Result
 	bounds  epochBounds
+}
+
+func (r *rebuildRequest) getTier() costTier { return getCostTier(r.cost) }
+
+func (r *rebuildRequest) canJoin(first *rebuildRequest) bool {
+	return r.epoch == first.epoch && r.getTier() == first.getTier()
 }
 
 // rebuildReads computes reads of one epoch from samples, in one fan-out, and keeps no tiles.
@@ -39,18 +41,18 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 	requests := make([]*rebuildRequest, len(reads))
 	for i, r := range reads {
 		request := operator.Request{Summary: r.summary, Steps: r.Steps, Partitions: r.partitions, MaxBytes: getTableLimit(r.options.MaxBytes)}
-		// Cached bindings cover whole metrics, which a read of one instance does not repay.
-		request.Recurring = r.options.Recurring || r.isRepeated && r.partitions == nil && r.Steps.Count == 1
+		// A cheap read of one instance does not repay cached bindings.
+		request.Recurring = r.options.Recurring || r.isRepeated && r.Steps.Count == 1 && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
 		if form := r.getPaneForm(r.Steps); form != nil {
 			derivation, _ := r.deriveFrom(*form)
 			request.Summary, request.Steps = form.Summary, cell.GetPanes(r.Steps.Start-getReach(derivation), r.Steps.End(), form.PaneWidth)
 		}
-		requests[i] = &rebuildRequest{epoch: r.epoch, origin: work.GetOrigin(ctx), request: request}
+		requests[i] = &rebuildRequest{epoch: r.epoch, origin: work.GetOrigin(ctx), cost: time.Duration(r.rebuildCost.Load()), request: request}
 	}
-	cost := time.Duration(first.rebuildCost.Load())
+	cost := requests[0].cost
 	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > time.Duration(s.peers.countNodes())*smallRebuildCost {
 		s.runRebuilds(ctx, requests)
-	} else if err := s.rebuilds.submit(ctx, rebuildKey{first.epoch, getCostTier(cost)}, requests[0]); err != nil {
+	} else if err := s.rebuilds.submit(ctx, requests[0]); err != nil {
 		first.result.Err = err
 		return
 	}
@@ -62,9 +64,10 @@ func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest) {
 	batch, origin := evaluation{epoch: requests[0].epoch, hedgeDelay: readHedgeDelay}, requests[0].origin
 	for _, r := range requests {
 		batch.requests, origin.IsReserved = append(batch.requests, r.request), origin.IsReserved || r.origin.IsReserved
-	}
-	if origin.IsReserved {
-		batch.hedgeDelay = 0
+		// Other replicas have no cached bindings, and a heavy rebuild is slow on all of them.
+		if r.request.Recurring || r.getTier() >= heavyTier {
+			batch.hedgeDelay = 0
+		}
 	}
 	merged := s.evaluate(work.WithOrigin(ctx, origin), batch)
 	for i, r := range requests {

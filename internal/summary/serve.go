@@ -202,6 +202,9 @@ func (o *owner) listRoutes(d *descriptor) []route {
 	d.scannedSequence = o.sequence
 	o.mutex.Unlock()
 	for _, e := range added {
+		if e.matcherBits&^d.matcherBits != 0 {
+			continue
+		}
 		if derivation, isDerivable := d.deriveFrom(e.getSource()); isDerivable {
 			d.routes = append(slices.DeleteFunc(slices.Clone(d.routes), func(r route) bool { return r.entry.isRemoved.Load() }), route{e, derivation})
 		}
@@ -217,10 +220,10 @@ func (o *owner) selectSet(request *fillRequest, routes []route) {
 		for _, t := range route.entry.sets {
 			from, to := t.findCovered(request.epoch, request.usage.Steps, getReach(route.derivation))
 			// A cheap read does not wait for a far larger scan.
-			if from >= to || slices.Contains(request.excluded, t) || t.isFilling && getCostTier(t.fillCost) > getCostTier(request.cost) {
+			if from >= to || slices.Contains(request.excluded, t) || t.isFilling && request.getTier() < min(t.tier, heavyTier) {
 				continue
 			}
-			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()), from, t.groupCount}
+			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()) + 2*countTrue(t.epoch.Number < request.epoch.Number), from, t.groupCount}
 			if best.tileSet == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestRank = selectedSet{t, route.derivation}, rank
 			}
@@ -246,7 +249,7 @@ func (t *tileSet) findCovered(epoch topology.Epoch, steps matrix.Steps, reach in
 	}
 	for _, run := range slices.Backward(t.panes) {
 		end := run.End()
-		if isBehind && t.isLive() && end+t.paneWidth > t.epoch.Watermark {
+		if isBehind && end+t.paneWidth > t.epoch.Watermark {
 			end = epoch.Watermark
 		}
 		if from, to = steps.CountThrough(run.Start+reach-1), steps.CountThrough(end); from < to {

@@ -26,7 +26,7 @@ type Service struct {
 	replyAccount, reservedReplyAccount *budget.Account
 
 	descriptors *budget.Cache[compiler.Fingerprint, *descriptor]
-	rebuilds    *batcher[rebuildKey, *rebuildRequest]
+	rebuilds    batcher[*rebuildRequest]
 	owner       *owner
 	coalescer   *coalescer
 
@@ -47,7 +47,7 @@ func New(config Config) *Service {
 	}
 	s.routing.Store(&Routing{})
 	s.SetPolicy(exactPolicy{})
-	s.rebuilds = newBatcher[rebuildKey](s.tasks, s.runRebuilds)
+	s.rebuilds.tasks, s.rebuilds.run = s.tasks, s.runRebuilds
 	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
 	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, arrivals: map[string]*arrivals{}}
 	s.metrics = newMetrics(config.Registerer, s)
