@@ -80,7 +80,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	}
 	request.shape, request.maxBytes = work.GetOrigin(ctx).Shape, getTableLimit(r.options.MaxBytes)
 	request.cost, request.bytes = o.service.getPolicy().EstimateScan(ctx, r.epoch, *usage)
-	if !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
+	if o.findSet(request) || !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
 		return nil
 	}
 	for usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
@@ -109,23 +109,26 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	return request.err
 }
 
+// findSet assigns request an existing set, which may still be filling, and reports whether there is one.
+func (o *owner) findSet(request *fillRequest) bool {
+	routes := o.listRoutes(request.descriptor)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.selectSet(request, routes)
+	return request.selected.tileSet != nil
+}
+
 // getFillBytes returns the size of the tables of one scan.
 func (o *owner) getFillBytes() int64 { return min(maxFillBytes, o.service.config.Budget.GetLimit()/32) }
 
 // runFills computes the tiles of requests in one scan, at the oldest of their epochs.
 // The new sets then advance through the others.
 func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
-	var usages []Usage
-	requests = slices.DeleteFunc(requests, func(r *fillRequest) bool {
-		routes := o.listRoutes(r.descriptor)
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		o.selectSet(r, routes)
-		if r.selected.tileSet == nil {
-			usages = append(usages, r.usage)
-		}
-		return r.selected.tileSet != nil
-	})
+	requests = slices.DeleteFunc(requests, o.findSet)
+	usages := make([]Usage, len(requests))
+	for i, r := range requests {
+		usages[i] = r.usage
+	}
 	if len(requests) == 0 {
 		return
 	}
