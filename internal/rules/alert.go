@@ -59,7 +59,7 @@ type alert struct {
 	appliedAt int64
 	// resolvedAt is set in the copy that stands for the end of the alert's firing.
 	resolvedAt int64
-	// savedValue and savedState are those of the alert's last statePoint.
+	// savedValue and savedState are those of the alert's last samples.
 	savedValue        float64
 	state, savedState alertState
 }
@@ -86,6 +86,8 @@ type alertRule struct {
 	lag *lagReport
 	// deliveredThrough is a step up to which every change has left the senders' queues.
 	deliveredThrough int64
+	// hasUnconfirmedChanges reports changes that the saved state does not know as delivered.
+	hasUnconfirmedChanges bool
 	// refreshedAt is the step that last saved the start time of every alert; 0 if it must be saved.
 	refreshedAt int64
 	// active also holds the alerts that a deferred step has ended, until the next step saves that.

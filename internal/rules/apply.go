@@ -24,11 +24,30 @@ func (a *application) applyToMembers() (batch stateBatch) {
 			continue // Its deferred steps have failed, and must come first.
 		}
 		previous := max(state.evaluatedAt, state.restoredAt)
-		if output := a.applyToRule(state); output.evaluatedAt > previous && !state.isRetired.Load() {
+		output := a.applyToRule(state)
+		if state.evaluatedAt <= previous {
+			output.markers = nil
+		} else if age := a.getDeferredAge(state); age > 0 {
+			output.markers = append(output.markers, newMarker(deferredMetric, state.rule.id, state.evaluatedAt, float64(age)))
+		}
+		if len(output.points)+len(output.markers) > 0 && !state.isRetired.Load() {
 			batch = append(batch, output)
 		}
 	}
 	return batch
+}
+
+// getDeferredAge returns the value of deferredMetric, or 0 if the rule needs none.
+func (a *application) getDeferredAge(state *alertRule) int64 {
+	if !state.rule.hasReaders || !state.rule.hasProducerLabels || state.rule.waitsForAllProducers() {
+		return 0
+	}
+	for _, producer := range a.gate.lag.sending {
+		if a.gate.mayReadInstance(state.rule, producer.Instance, producer.FirstSeen) {
+			return max(0, state.evaluatedAt-producer.CompleteThrough)
+		}
+	}
+	return 0
 }
 
 // applyToRule applies the steps in order, up to the first that may succeed later.
@@ -92,8 +111,6 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 		return nil
 	}
 	state.applyStep(stepTime, observations, a.gate.lag)
-	if stepTime > state.evaluatedAt {
-		*points = state.finishStep(stepTime, *points)
-	}
+	*points = state.finishStep(stepTime, *points)
 	return nil
 }

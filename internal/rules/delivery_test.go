@@ -192,3 +192,18 @@ func TestNodeThatWasCutOffSendsNothingOld(t *testing.T) {
 	isolated.advance(startTime + 4*pane)
 	require.Equal(t, []string{"a from 2"}, describeSent(isolated.dispatch()))
 }
+
+func TestNextEvaluatorRepeatsNoDeliveredChange(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	for step, load := range []float64{2, 0, 2} {
+		f.write("load", "a", startTime+int64(step)*pane, load)
+	}
+	node.advance(startTime)
+	node.advance(startTime + 2*pane)
+	require.Equal(t, []string{"a from 0", "a from 0 to 1", "a from 2"}, describeSent(node.dispatch()))
+	node.advance(startTime + 2*pane)
+	node = f.startNode()
+	node.advance(startTime + 2*pane)
+	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()))
+}

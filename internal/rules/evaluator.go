@@ -58,6 +58,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	ctx = withScope(ctx, scope{isStrict: true})
 	e.restoreAlertRules(ctx, states)
 	e.resolveEndedRules(states)
+	e.confirmDeliveries(states)
 	hasEvaluated := false
 	for e.getClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {

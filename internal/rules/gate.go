@@ -178,7 +178,7 @@ func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && state.evaluatedAt < g.faultEnd.Load()
 			if producer.CompleteThrough >= through {
 				break
-			} else if isInterrupted || producer.CompleteThrough == limit.through {
+			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {
 				through = producer.CompleteThrough
 				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from producers such as job=%q, instance=%q",
 					source, formatTime(through), producer.Job, producer.Instance)

@@ -84,6 +84,7 @@ func (s *simulatedFleet) requireUndisturbedNotifications(t *testing.T, rules str
 	expected.runPromptly(0, lastStep)
 	require.Greater(t, len(expected.sent), 10)
 	require.Equal(t, slices.Sorted(maps.Keys(expected.sent)), slices.Sorted(maps.Keys(s.sent)))
+	require.Equal(t, expected.node.queryRange("ALERTS"), s.node.queryRange("ALERTS"))
 }
 
 func TestOutageChangesNoNotification(t *testing.T) {
@@ -206,4 +207,20 @@ func TestFailedRecordingRuleChangesNoAlert(t *testing.T) {
 		}
 	}
 	require.Len(t, node.listAlerts(), 2)
+}
+
+func TestRulesThatReadAlertsSeeThoseOfASlowMinority(t *testing.T) {
+	const rules = `
+  - {alert: Early, expr: 'load < 1 and on (instance) ALERTS{alertname="Late"}'}
+  - {alert: High, expr: load > 1}
+  - {alert: Medium, expr: 'load > 0 unless on (job, instance) ALERTS{alertname="High"}'}
+  - {alert: Repeated, expr: 'count_over_time(ALERTS{alertname="High"}[2m]) > 3'}
+  - {alert: Late, expr: 'load > 1 or load > 0 and on (instance) ALERTS{alertname="Late"}'}`
+	fleet := newSimulatedFleet(t, rules, 5)
+	fleet.runPromptly(0, 10)
+	for step := int64(11); step <= 60; step++ {
+		fleet.runStep(step, func(host int) int64 { return step - []int64{step % 4, (step - 10) / 5, 0, 0, 0}[host] })
+	}
+	fleet.runPromptly(61, 65)
+	fleet.requireUndisturbedNotifications(t, rules, 65)
 }

@@ -3,14 +3,15 @@ package rules
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"panedb/internal/topology"
 )
 
-// savedTimes holds, by rule ID, the time through which an epoch has the ALERTS series of an alert rule.
-type savedTimes map[string]int64
+// savedTimes holds, by rule ID, how far an epoch has the ALERTS series of an alert rule.
+type savedTimes map[string]*savedState
 
 // readSavedTimes returns the times of the prerequisites of readers that can matter after a time.
 func (s *Service) readSavedTimes(ctx context.Context, published topology.Published, readers []*rule, after int64) (savedTimes, error) {
@@ -20,19 +21,20 @@ func (s *Service) readSavedTimes(ctx context.Context, published topology.Publish
 			inputs = append(inputs, input.rule)
 		}
 	}
-	states, err := s.readEvaluationMarkers(ctx, published, inputs, after)
-	times := savedTimes{}
-	for id, state := range states {
-		times[id] = state.evaluatedAt
-	}
-	return times, err
+	return s.readEvaluationMarkers(ctx, published, inputs, after)
 }
 
 // getLimit returns the last time at which the prerequisites of a rule allow a step, and the rule that sets it.
 func (t savedTimes) getLimit(reader *rule) (through int64, limiting *rule) {
 	through = math.MaxInt64
 	for _, input := range reader.prerequisites {
-		limit := roundDown(max(t[input.rule.id], input.rule.Since), input.rule.interval) + input.rule.interval
+		savedAt := input.rule.Since
+		if saved := t[input.rule.id]; saved != nil && (reader.IsRecording || reader.hasProducerLabels) {
+			savedAt = max(savedAt, saved.completeThrough)
+		} else if saved != nil {
+			savedAt = max(savedAt, saved.evaluatedAt)
+		}
+		limit := roundDown(savedAt, input.rule.interval) + input.rule.interval
 		if input.isEarlier {
 			limit--
 		}
@@ -88,9 +90,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	if e.waitForSavedState(ctx) != nil {
 		return false
 	}
-	for id, time := range times {
-		e.savedTimes[id] = time
-	}
+	maps.Copy(e.savedTimes, times)
 	return true
 }
 

@@ -69,7 +69,9 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 // savedState is what a rule's previous evaluator left in the store.
 type savedState struct {
 	evaluatedAt, deliveredThrough int64
-	alerts                        []summary.Series
+	// completeThrough is the time through which no step is deferred.
+	completeThrough int64
+	alerts          []summary.Series
 }
 
 // readEvaluationMarkers returns, by ID and without alerts, the state of the rules whose last step at or before after is saved.
@@ -83,11 +85,22 @@ func (s *Service) readEvaluationMarkers(ctx context.Context, published topology.
 		intervals[definition.id], maxDelay = definition.interval, max(maxDelay, definition.interval+definition.QueryOffset.Milliseconds())
 	}
 	ids := rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, slices.Collect(maps.Keys(intervals)))
-	markers, err := s.readSeries(ctx, published, after-maxDelay, newNameMatcher(evaluatedMetric), ids)
-	for _, marker := range markers {
-		if id, last := marker.Labels.Get(ruleLabel), len(marker.Timestamps)-1; last >= 0 {
-			stepCount := min(max(int64(marker.Values[last]), 1), alertValidity.Milliseconds()/intervals[id]+1)
-			saved[id] = &savedState{evaluatedAt: marker.Timestamps[last], deliveredThrough: marker.Timestamps[last] - stepCount*intervals[id]}
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{evaluatedMetric, deliveredMetric, deferredMetric})
+	markers, err := s.readSeries(ctx, published, after-maxDelay, names, ids)
+	for _, marker := range slices.Backward(markers) { // In label order, evaluatedMetric is last.
+		id, last := marker.Labels.Get(ruleLabel), len(marker.Timestamps)-1
+		if last < 0 {
+			continue
+		}
+		switch name, time, value := marker.Labels.Get(model.MetricNameLabel), marker.Timestamps[last], int64(marker.Values[last]); {
+		case name == evaluatedMetric:
+			stepCount := min(max(value, 1), alertValidity.Milliseconds()/intervals[id]+1)
+			saved[id] = &savedState{evaluatedAt: time, completeThrough: time, deliveredThrough: time - stepCount*intervals[id]}
+		case saved[id] == nil || saved[id].evaluatedAt != time:
+		case name == deliveredMetric:
+			saved[id].deliveredThrough = time
+		default:
+			saved[id].completeThrough = time - value
 		}
 	}
 	return saved, err
@@ -183,7 +196,7 @@ func (r *alertRule) restoreAlert(restored *alert, series summary.Series) {
 	queueStart := func(lastStep int64) {
 		restored.state, restored.firedAt = getState(lastStep), r.rule.getFiringTime(restored.activeAt)
 		if restored.state == stateFiring && getState(r.deliveredThrough) != stateFiring {
-			r.changes = append(r.changes, *restored)
+			r.addChange(*restored)
 		}
 	}
 	count, _ := slices.BinarySearch(series.Timestamps, r.restoredAt+1)
@@ -199,7 +212,7 @@ func (r *alertRule) restoreAlert(restored *alert, series summary.Series) {
 		if endAt := series.Timestamps[i]; restored.activeAt != 0 && endAt > r.deliveredThrough {
 			queueStart(roundDown(endAt-1, r.rule.interval))
 			if restored.state == stateFiring {
-				r.changes = append(r.changes, restored.endAt(endAt))
+				r.addChange(restored.endAt(endAt))
 			}
 		}
 		restored.activeAt = 0

@@ -28,7 +28,12 @@ const (
 	// evaluatedMetric has a sample at a rule's last evaluation whose state is saved. Its value
 	// is the number of steps, through that one, whose changes Alertmanager may not have.
 	evaluatedMetric = "panedb_rule_evaluated"
-	ruleLabel       = "panedb_rule"
+	// deliveredMetric has a sample at such an evaluation once Alertmanager has its changes.
+	deliveredMetric = "panedb_rule_delivered"
+	// deferredMetric accompanies a sample of evaluatedMetric if other rules read the rule's ALERTS, and
+	// some of its steps are deferred. Its value is the age, in milliseconds, of the last complete time.
+	deferredMetric = "panedb_rule_deferred"
+	ruleLabel      = "panedb_rule"
 	// stateRefreshInterval is the longest time, in milliseconds, between an
 	// evaluation and the last sample of stateMetric of each active alert.
 	stateRefreshInterval = 120_000
@@ -48,7 +53,8 @@ const (
 // retryPolicy applies to writes and to notifications.
 var retryPolicy = retry.Policy{MinDelay: 250 * time.Millisecond, MaxDelay: 2 * time.Second}
 
-// statePoint is the state of one alert at one step. It becomes up to four samples.
+// statePoint is the state of one alert at one step. It becomes up to two samples
+// of alertsMetric, from previous and state, and two of its start time if savesValue.
 type statePoint struct {
 	alertLabels
 	time int64
@@ -58,14 +64,17 @@ type statePoint struct {
 	savesValue      bool
 }
 
-func (r *alertRule) newStatePoint(current *alert, stepTime int64, isRefresh bool) statePoint {
-	point := statePoint{alertLabels: current.alertLabels, time: stepTime, value: float64(current.activeAt) / 1000, previous: current.savedState, state: current.state}
+func (r *alertRule) newStatePoint(current *alert, stepTime int64, isNew, isRefresh bool) statePoint {
+	point := statePoint{alertLabels: current.alertLabels, time: stepTime, value: float64(current.activeAt) / 1000}
+	if current.appliedAt == stepTime {
+		point.previous, point.state = current.savedState, current.state
+	}
 	if current.state == stateInactive {
 		point.value = matrix.Absent
 	} else if current.state < r.rule.getActiveState(current.activeAt, stepTime) {
 		point.value = -point.value
 	}
-	point.savesValue = isRefresh || point.value != current.savedValue
+	point.savesValue = isNew && (isRefresh || point.value != current.savedValue)
 	return point
 }
 
@@ -80,9 +89,11 @@ func (p statePoint) appendSamples(samples []ingest.Sample, builder *labels.Build
 	if p.previous != p.state && p.previous != stateInactive {
 		addSample(alertsMetric, alertStateLabel, p.previous.String(), matrix.Absent)
 	}
-	activeSince := matrix.Absent
 	if p.state != stateInactive {
 		addSample(alertsMetric, alertStateLabel, p.state.String(), 1)
+	}
+	activeSince := matrix.Absent
+	if !matrix.IsAbsent(p.value) {
 		activeSince = math.Floor(math.Abs(p.value) + definition.QueryOffset.Seconds())
 	}
 	if p.savesValue {
@@ -94,16 +105,30 @@ func (p statePoint) appendSamples(samples []ingest.Sample, builder *labels.Build
 
 // ruleOutput is the state of one rule at the steps of one evaluation.
 type ruleOutput struct {
-	rule   *rule
-	points []statePoint
-	// evaluatedAt is the time of the marker, and undeliveredSteps is its value.
-	evaluatedAt, undeliveredSteps int64
+	rule    *rule
+	points  []statePoint
+	markers []ingest.Sample
 }
 
 // newOutput requires the mutex.
 func (r *alertRule) newOutput(points []statePoint) ruleOutput {
 	undelivered := min(r.evaluatedAt-r.deliveredThrough, alertValidity.Milliseconds())
-	return ruleOutput{r.rule, points, r.evaluatedAt, (undelivered-1)/r.rule.interval + 1}
+	marker := newMarker(evaluatedMetric, r.rule.id, r.evaluatedAt, float64(max(undelivered-1, 0)/r.rule.interval+1))
+	return ruleOutput{r.rule, points, []ingest.Sample{marker}}
+}
+
+// confirmDeliveries saves that changes have been delivered, so that the next evaluator does not repeat them.
+func (e *evaluator) confirmDeliveries(states []*alertRule) {
+	var batch stateBatch
+	for _, state := range states {
+		state.updateDeliveredThrough()
+		// The queues drop the changes of a retired state, so the fence is checked after them.
+		if state.hasUnconfirmedChanges && state.deliveredThrough == state.evaluatedAt && !state.isRetired.Load() && e.ctx.Err() == nil {
+			state.hasUnconfirmedChanges = false
+			batch = append(batch, ruleOutput{rule: state.rule, markers: []ingest.Sample{newMarker(deliveredMetric, state.rule.id, state.evaluatedAt, 1)}})
+		}
+	}
+	e.enqueueState(batch)
 }
 
 // stateBatch is the output of one evaluation. Its markers are saved after all
@@ -224,7 +249,7 @@ func (b stateBatch) buildSamples() []ingest.Sample {
 
 func (b stateBatch) buildMarkers() (markers []ingest.Sample) {
 	for _, output := range b {
-		markers = append(markers, newMarker(evaluatedMetric, output.rule.id, output.evaluatedAt, float64(output.undeliveredSteps)))
+		markers = append(markers, output.markers...)
 	}
 	return markers
 }

@@ -35,23 +35,30 @@ func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *l
 	}
 }
 
-// finishStep appends the points that save the state at a new step, and forgets the
-// inactive alerts. It requires the mutex.
+// finishStep appends the points of a step. ALERTS has each alert at the steps that were
+// applied to it. The start times, from which the next evaluator continues, are saved at
+// new steps only, which also forget the inactive alerts. It requires the mutex.
 func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint {
-	r.appliedAt = stepTime
+	isNew := stepTime > r.appliedAt
+	r.appliedAt = max(r.appliedAt, stepTime)
 	// A step of history repeats the ALERTS sample of an unchanged alert only as often as the lookback needs.
-	isRefresh := r.takeRefresh(stepTime)
+	isRefresh := isNew && r.takeRefresh(stepTime)
 	savesUnchanged := isRefresh || stepTime > r.rule.getHistoryEnd()
-	if savesUnchanged {
+	if savesUnchanged && isNew {
 		points = slices.Grow(points, len(r.active))
 	}
 	for _, current := range r.active {
-		point := r.newStatePoint(current, stepTime, isRefresh)
-		if point.state != point.previous || point.state != stateInactive && (savesUnchanged || point.savesValue) {
+		point := r.newStatePoint(current, stepTime, isNew, isRefresh)
+		if point.savesValue || point.state != point.previous || point.state != stateInactive && savesUnchanged {
 			points = append(points, point)
 		}
-		current.savedState, current.savedValue = point.state, point.value
-		if current.state == stateInactive {
+		if current.appliedAt == stepTime {
+			current.savedState = current.state
+		}
+		if point.savesValue {
+			current.savedValue = point.value
+		}
+		if isNew && current.state == stateInactive {
 			r.removeAlert(current)
 		}
 	}
@@ -109,10 +116,14 @@ func (r *alertRule) changeState(current *alert, state alertState, stepTime int64
 	current.state = state
 	if state != previous && state == stateFiring {
 		current.firedAt = stepTime
-		r.changes = append(r.changes, *current)
+		r.addChange(*current)
 	} else if state != previous && previous == stateFiring {
-		r.changes = append(r.changes, current.endAt(stepTime))
+		r.addChange(current.endAt(stepTime))
 	}
+}
+
+func (r *alertRule) addChange(change alert) {
+	r.changes, r.hasUnconfirmedChanges = append(r.changes, change), true
 }
 
 func (a alert) endAt(stepTime int64) alert {
@@ -126,6 +137,7 @@ func (r *alertRule) resolveAll(watermark int64) ruleOutput {
 	defer r.mutex.Unlock()
 	r.evaluatedAt = max(watermark-r.rule.QueryOffset.Milliseconds(), r.evaluatedAt+1, r.restoredAt+1)
 	for _, current := range r.active {
+		current.appliedAt = r.evaluatedAt
 		r.changeState(current, stateInactive, r.evaluatedAt)
 	}
 	return r.newOutput(r.finishStep(r.evaluatedAt, nil))

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,4 +86,41 @@ func TestOutageChangesNoNotification(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The alert ends and starts again in every pane, so a node that continued from its own
+// state after the pause would send the ends of earlier panes.
+func TestPausedEvaluatorSendsNothingOld(t *testing.T) {
+	t.Parallel()
+	manager := startAlertmanager(t)
+	cluster := harness.StartCluster(t, 3, map[string]any{
+		"rules": harness.WriteFile(t, "rules.yaml", "groups: [{name: a, interval: 5s, rules: [{alert: Flapping, expr: vector(time()) % 15 != 5}]}]"),
+		"alertmanager-url": manager.proxyURL, "partitions": 4,
+	})
+	harness.Import(t, cluster.Nodes[0].URL, "up 1\n")
+	victim := findNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "Flapping").Node)
+	waitForStartAfter := func(after int64) (start int64) {
+		harness.WaitUntil(t, func() error {
+			for _, sent := range manager.listNotifications(t) {
+				if sent.Name() == "Flapping" {
+					start = max(start, sent.StartsAt.UnixMilli())
+				}
+			}
+			if start <= after {
+				return fmt.Errorf("the last start is at %d, expected one after %d", start, after)
+			}
+			return nil
+		})
+		return start
+	}
+	waitForStartAfter(0)
+	victim.Signal(syscall.SIGSTOP)
+	pausedStart := waitForStartAfter(0)
+	resumedStart := waitForStartAfter(waitForStartAfter(pausedStart))
+	sentCount := len(manager.listNotifications(t))
+	victim.Signal(syscall.SIGCONT)
+	waitForStartAfter(resumedStart)
+	for _, sent := range manager.listNotifications(t)[sentCount:] {
+		require.False(t, sent.Name() == "Flapping" && sent.StartsAt.UnixMilli() <= pausedStart, "%+v", sent)
+	}
 }
