@@ -42,29 +42,33 @@ func (b *block) findGap(id SeriesID) runs.Run {
 
 // filterSeries returns the candidates that may have a sample at or after minTime. For
 // minTimestamp it returns exactly those that the block holds.
-func (b *block) filterSeries(candidates runs.List, minTime int64) (result runs.List) {
+func (b *block) filterSeries(candidates runs.List, minTime int64) runs.List {
+	return runs.Subtract(candidates, b.findAbsentSeries(candidates, minTime))
+}
+
+// findAbsentSeries returns the other candidates, which are few in a recent range.
+func (b *block) findAbsentSeries(candidates runs.List, minTime int64) (absent runs.List) {
 	maxEndAge := uint64(b.maxTime-min(minTime, b.maxTime)) / 1000
 	var span seriesSpan
 	position := -1
-	for candidateIndex, run := range candidates {
+	for _, run := range candidates {
 		for run.Start < run.End {
 			if span.End <= run.Start {
-				position = b.seekSpan(position+1, run.Start)
-				if position == b.spans.Len() {
-					return result
+				position, span = b.seekSpan(position+1, run.Start), seriesSpan{Run: runs.Run{Start: NoSeries, End: NoSeries}}
+				if position < b.spans.Len() {
+					span = b.spans.Unverified[position]
 				}
-				span = b.spans.Unverified[position]
+				if uint64(span.endAge) > maxEndAge {
+					span.Start = span.End
+				}
 			}
-			if span.Start < run.End && uint64(span.endAge) <= maxEndAge {
-				if result == nil {
-					result = make(runs.List, 0, len(candidates)-candidateIndex)
-				}
-				result = result.AppendRun(runs.Run{Start: max(span.Start, run.Start), End: min(span.End, run.End)})
+			if run.Start < span.Start {
+				absent = absent.AppendRun(runs.Run{Start: run.Start, End: min(span.Start, run.End)})
 			}
 			run.Start = span.End
 		}
 	}
-	return result
+	return absent
 }
 
 // listSeries returns exactly the series with a sample at or after minTime.

@@ -2,9 +2,7 @@ package store
 
 import (
 	"errors"
-	"runtime"
 	"runtime/debug"
-	"slices"
 
 	"panedb/internal/store/mapped"
 )
@@ -54,14 +52,6 @@ func (v *view) findDamage(cause any) error {
 	for _, stored := range v.listFiles() {
 		if err := stored.file.ExplainPanic(cause); err != nil {
 			return err
-		}
-	}
-	// A search of the index reads offsets before it verifies its result, so a damaged one can be out of range.
-	if _, isRuntimeError := cause.(runtime.Error); isRuntimeError {
-		for _, stored := range slices.Concat(v.segments, v.archives) {
-			if err := stored.file.VerifyAll(); err != nil {
-				return err
-			}
 		}
 	}
 	if err, _ := cause.(error); errors.Is(err, mapped.ErrInvalid) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -161,7 +162,7 @@ func (h *head) loadCells(states []cellState, ids []SeriesID) {
 	var page *[cellPageLength]atomic.Uint64
 	for index, id := range ids {
 		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
-			page = (*[cellPageLength]atomic.Uint64)(unsafe.Pointer(h.findCell(id &^ (cellPageLength - 1))))
+			page = h.findCellPage(id)
 		}
 		states[index] = 0
 		if page != nil {
@@ -205,19 +206,26 @@ func (h *head) listSeries(minTime int64) runs.List {
 	return list
 }
 
-// filterSeries returns the candidates that have a sample in the head.
-func (h *head) filterSeries(candidates runs.List) runs.List {
-	var list runs.List
+// findAbsentSeries returns the candidates that have no sample in the head.
+func (h *head) findAbsentSeries(candidates runs.List) (absent runs.List) {
 	for _, run := range candidates {
-		for id := run.Start; id < run.End; id++ {
-			if cell := h.findCell(id); cell == nil {
-				id = min(id|(cellPageLength-1), run.End-1) // The whole page is absent.
-			} else if cell.Load() != 0 {
-				list = list.AppendID(id)
+		for id := run.Start; id < run.End; {
+			end, page := min(id|(cellPageLength-1), run.End-1)+1, h.findCellPage(id)
+			if page == nil {
+				absent, id = absent.AppendRun(runs.Run{Start: id, End: end}), end
+			}
+			for ; id < end; id++ {
+				if page[id%cellPageLength].Load() == 0 {
+					absent = absent.AppendID(id)
+				}
 			}
 		}
 	}
-	return list
+	return absent
+}
+
+func (h *head) findCellPage(id SeriesID) *[cellPageLength]atomic.Uint64 {
+	return (*[cellPageLength]atomic.Uint64)(unsafe.Pointer(h.findCell(id &^ (cellPageLength - 1))))
 }
 
 // findTimestamp returns the node with timestamp in the sequence that ends at node, or nil.
@@ -299,11 +307,18 @@ func (h *head) addLateEntry(id SeriesID, node uint32) {
 	h.lateCount.Store(reference)
 }
 
-// visitLateSamples calls visit for each late sample with a tag of at least minTag.
-func (h *head) visitLateSamples(minTag uint64, visit func(SeriesID, lateSample)) {
-	for reference := h.lateCount.Load(); reference > 0; reference-- {
+// visitLateSamples calls visit for each late sample with a tag in [minTag, endTag).
+func (h *head) visitLateSamples(minTag, endTag uint64, visit func(SeriesID, lateSample)) {
+	count := sort.Search(int(h.lateCount.Load()), func(index int) bool {
+		return h.nodes.Get(h.lateLog.Get(uint32(index+1)).node).getTag() >= endTag
+	})
+	var node uint32
+	var key sampleKey
+	for reference := uint32(count); reference > 0; reference-- {
 		entry := h.lateLog.Get(reference)
-		key := h.nodes.Get(entry.node).sampleKey
+		if entry.node != node {
+			node, key = entry.node, h.nodes.Get(entry.node).sampleKey
+		}
 		if key.getTag() < minTag {
 			return
 		}

@@ -202,7 +202,7 @@ func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
 	}
 	minTag := max(from.Number, 1)
 	for _, head := range r.view.heads {
-		head.visitLateSamples(minTag, add)
+		head.visitLateSamples(minTag, r.epoch.Number, add)
 	}
 	for _, block := range r.view.blocks {
 		if block.maxTag < minTag {

@@ -98,7 +98,7 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		return
 	}
 	// Appends check the retired set only for a series that is not in the head.
-	if len(w.head.filterSeries(runs.Subtract(expired, w.view.retired.ids))) > 0 {
+	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.findAbsentSeries(added), added) {
 		s.freezeHead()
 	}
 	s.updateView(func(updated *view) { updated.retired = &retiredSet{epoch: next.number, ids: expired} })

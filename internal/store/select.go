@@ -93,33 +93,31 @@ func matchParts(parts []partSeries, matchers []*labels.Matcher) runs.List {
 
 // matchSeries returns the matching series of parts that are not retired.
 func (r *Reader) matchSeries(parts []partSeries, matchers []*labels.Matcher) runs.List {
-	if len(r.retired.ids) > 0 {
-		return runs.Subtract(matchParts(parts, matchers), r.retired.ids)
-	}
-	return matchParts(parts, matchers)
+	return runs.Subtract(matchParts(parts, matchers), r.retired.ids)
 }
 
 // filterByTime returns the candidates that a block or a head may hold in the range.
 func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
+	return runs.Subtract(candidates, r.findAbsentSeries(candidates, minTime, maxTime))
+}
+
+// findAbsentSeries returns the other candidates.
+func (r *Reader) findAbsentSeries(candidates runs.List, minTime, maxTime int64) runs.List {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	if minTime > maxTime {
-		return nil
+		return candidates
 	}
-	absent := candidates
 	for _, block := range slices.Backward(r.view.blocks) {
-		if len(absent) > 0 && block.overlaps(minTime, maxTime) {
-			absent = runs.Subtract(absent, block.filterSeries(absent, minTime))
+		if len(candidates) > 0 && block.overlaps(minTime, maxTime) {
+			candidates = block.findAbsentSeries(candidates, minTime)
 		}
 	}
 	for _, head := range r.view.heads {
-		if len(absent) > 0 && head.overlaps(minTime, maxTime) {
-			absent = runs.Subtract(absent, head.filterSeries(absent))
+		if head.overlaps(minTime, maxTime) {
+			candidates = head.findAbsentSeries(candidates)
 		}
 	}
-	if len(absent) == 0 {
-		return candidates
-	}
-	return runs.Subtract(candidates, absent)
+	return candidates
 }
 
 // keepSampled returns the candidates that have a sample in the range.
@@ -128,7 +126,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	uncertain := candidates
 	for _, block := range slices.Backward(r.sources.blocks) {
 		if len(uncertain) > 0 && r.showsWholeBlock(block, minTime, maxTime) {
-			uncertain = runs.Subtract(uncertain, block.filterSeries(uncertain, minTimestamp))
+			uncertain = block.findAbsentSeries(uncertain, minTimestamp)
 		}
 	}
 	if len(uncertain) == 0 {
@@ -201,11 +199,9 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 		s.absent = runs.Unite([]runs.List{s.absent, runs.Subtract(matched, s.Runs)})
 	}
 	s.matchedEnd, s.absentRange, s.absentEpoch = max(s.matchedEnd, r.barrier.seriesCount), s.selectedRange, r.epoch
-	present := r.filterByTime(s.absent, s.absentRange.minTime, s.absentRange.maxTime)
-	present = runs.Intersect(present, runs.FromRange(0, r.barrier.seriesCount))
-	if len(present) > 0 {
-		s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, present}), runs.Subtract(s.absent, present)
-	}
+	absent := r.findAbsentSeries(s.absent, s.absentRange.minTime, s.absentRange.maxTime)
+	absent = runs.Unite([]runs.List{absent, runs.Intersect(s.absent, runs.FromRange(r.barrier.seriesCount, NoSeries))})
+	s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, runs.Subtract(s.absent, absent)}), absent
 	hasChanged = !slices.Equal(s.Runs, selection.Runs)
 	if !hasChanged {
 		s.Runs = selection.Runs

@@ -170,7 +170,7 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 		ids := runs.Unite(lists)
 		ended := runs.Subtract(ids, live)
 		for _, h := range v.heads {
-			ended = runs.Subtract(ended, h.filterSeries(ended))
+			ended = h.findAbsentSeries(ended)
 		}
 		if rewriteDivisor*ended.Count() < ids.Count() {
 			return nil

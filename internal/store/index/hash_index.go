@@ -82,7 +82,7 @@ func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss b
 		if entry == 0 {
 			break
 		}
-		if entry&^table.rowMask == fingerprint {
+		if entry&^table.rowMask == fingerprint && entry&table.rowMask-1 < table.capacity {
 			row, found = int(entry&table.rowMask)-1, false
 			if x.loadArchivedHash == nil {
 				id, found = x.matchRow(row, x.hashes.Unverified[row], hash)
@@ -181,12 +181,14 @@ func (x *hashIndex) findLikelyRows(lookup *Lookup, rows *[ResolveBatchLength]int
 type hashTable struct {
 	slots   mapped.Array[uint32]
 	rowMask uint32
+	// Only a damaged slot has a row at or above capacity.
+	capacity uint32
 }
 
 func getRowMask(rowCount int) uint32 { return 1<<bits.Len(uint(rowCount)) - 1 }
 
 func newHashTable(rowCount, slotCount int) hashTable {
-	return hashTable{mapped.Array[uint32]{Unverified: make([]uint32, slotCount+1)}, getRowMask(rowCount)}
+	return hashTable{mapped.Array[uint32]{Unverified: make([]uint32, slotCount+1)}, getRowMask(rowCount), uint32(rowCount)}
 }
 
 func (t *hashTable) insert(row int, hash taggedHash) {

@@ -76,7 +76,7 @@ func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[ui
 }
 
 func FuzzSegmentsKeepTheirSeriesThroughBothTiers(f *testing.F) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -127,7 +127,7 @@ func LoadSegment(file *mapped.File) *Segment {
 		nameStarts: mapped.GetSection[uint32](file, sectionNameStarts),
 	}
 	g.idSet = idSet{g.idBounds, mapped.GetSection[rankEntry](file, sectionIDGroups), mapped.GetSection[rankEntry](file, sectionIDWords), g.IsArchive}
-	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries())}
+	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries()), g.rowCount}
 	g.hashes = mapped.GetSection[taggedHash](file, sectionHashes)
 	if g.IsArchive {
 		g.loadArchivedHash = func(row int) taggedHash {
@@ -188,7 +188,8 @@ func (g *Segment) getNames() *nameTable {
 }
 
 func (g *Segment) getLocation(row int) Location {
-	return Location(mapped.GetBits(&g.locations, uint64(row)*uint64(g.locationWidth), g.locationWidth))
+	reader := mapped.BitReader{Data: &g.locations}
+	return Location(reader.Read(uint64(row)*uint64(g.locationWidth), g.locationWidth))
 }
 
 func (g *Segment) splitLocation(location Location) (schemaIndex int, recordIndex uint64) {
@@ -222,7 +223,7 @@ func (g *Segment) FindProducers(ids []uint32, producers []uint64) int {
 	var previous, producer uint64
 	for position, index := range producers[:count] {
 		if index != previous || position == 0 {
-			previous, producer = index, g.producers.Get(int(index))
+			previous, producer = index, g.producers.Get(min(int(index), g.producers.Len()-1))
 		}
 		producers[position] = producer
 	}
@@ -288,22 +289,39 @@ func (g *Segment) FindLabelValue(id uint32, name string) string {
 
 // LocateLabels implements Part.
 func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
+	// The first loop leaves bit offsets, and loads their pages so that the cache misses overlap.
+	var cursor rowCursor
+	first, prefetched := len(locations), -prefetchDistance
 	for _, id := range ids {
-		row, found := g.findRow(id)
-		if !found {
-			break
+		if !cursor.contains(id) {
+			cursor = g.findCursor(id)
+			if !cursor.contains(id) {
+				break
+			}
 		}
-		locations = append(locations, g.getLocation(row))
+		offset := cursor.getRow(id) * int(g.locationWidth)
+		if uint(offset/8-prefetched) >= prefetchDistance {
+			prefetched = offset / 8
+			g.locations.Prefetch(prefetched, prefetched+1)
+		}
+		locations = append(locations, Location(offset))
+	}
+	reader := mapped.BitReader{Data: &g.locations}
+	for index, offset := range locations[first:] {
+		locations[first+index] = Location(reader.Read(uint64(offset), g.locationWidth))
 	}
 	return locations
 }
+
+// prefetchDistance is the distance in bytes from which a location probably has another page.
+const prefetchDistance = 256
 
 // ReadPairs implements Part.
 func (g *Segment) ReadPairs(name string, locations []Location, pairs []uint32) {
 	nameIndex, _, _ := g.getNames().findPairs(name)
 	var s schema
 	var f field
-	loadedSchema := -1
+	loadedSchema, reader := -1, mapped.BitReader{Data: &g.labelBits}
 	for index, location := range locations {
 		schemaIndex, recordIndex := g.splitLocation(location)
 		if schemaIndex != loadedSchema {
@@ -316,7 +334,7 @@ func (g *Segment) ReadPairs(name string, locations []Location, pairs []uint32) {
 		}
 		pairs[index] = f.minPair
 		if f.width > 0 {
-			pairs[index] += uint32(mapped.GetBits(&g.labelBits, s.firstBit+recordIndex*uint64(s.recordWidth)+uint64(f.offset), f.width))
+			pairs[index] += uint32(reader.Read(s.firstBit+recordIndex*uint64(s.recordWidth)+uint64(f.offset), f.width))
 		}
 	}
 }
@@ -333,7 +351,8 @@ func (g *Segment) findPair(name, value string) (uint32, bool) {
 	_, first, count := g.getNames().findPairs(name)
 	pairs := g.pairs.Unverified[first:]
 	index := sort.Search(count, func(index int) bool {
-		return string(g.values.Unverified[pairs[index].valueStart:pairs[index+1].valueStart]) >= value
+		end := min(int(pairs[index+1].valueStart), g.values.Len())
+		return string(g.values.Unverified[min(int(pairs[index].valueStart), end):end]) >= value
 	})
 	pair := first + uint32(index)
 	if index < count && g.GetPairValue(pair) == value {

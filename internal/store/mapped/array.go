@@ -78,7 +78,24 @@ func SetBits(data []byte, offset, value uint64) {
 // NewBits returns zeroed room for bitCount bits, with the padding that ReadBits needs.
 func NewBits(bitCount uint64) []byte { return make([]byte, bitCount/8+8) }
 
-// GetBits is ReadBits with verification.
-func GetBits(data *Array[byte], offset uint64, width uint8) uint64 {
-	return ReadBits(data.Slice(int(offset/8), int(offset/8)+8), offset%8, width)
+// BitReader is ReadBits with verification, for reads that are mostly in the page of the previous one.
+type BitReader struct {
+	Data *Array[byte]
+	// A read of 8 bytes is verified if it starts within length bytes from start.
+	start, length uint64
+}
+
+// Read returns the width bits at a bit offset.
+func (r *BitReader) Read(offset uint64, width uint8) uint64 {
+	if offset/8-r.start >= r.length {
+		r.verifyPages(int(offset / 8))
+	}
+	return ReadBits(r.Data.Unverified, offset, width)
+}
+
+func (r *BitReader) verifyPages(position int) {
+	r.Data.Slice(position, position+8)
+	base := int(r.Data.offset)
+	start, end := max((base+position)&^(pageSize-1)-base, 0), ((base+position+7)|(pageSize-1))+1-base
+	r.start, r.length = uint64(start), uint64(end-7-start)
 }

@@ -187,8 +187,11 @@ func Unite(lists []List) List {
 	return result
 }
 
-// Subtract returns a new List of the elements of a that are not in b.
+// Subtract returns the elements of a that are not in b. The result is a itself if b is empty.
 func Subtract(a, b List) List {
+	if len(b) == 0 {
+		return slices.Clip(a)
+	}
 	var result List
 	for len(a) > 0 {
 		// Whole runs of a before, and within, the next run of b are copied or skipped together.
