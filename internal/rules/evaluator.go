@@ -39,6 +39,8 @@ type evaluator struct {
 	gate        gate
 	// start is when the present epoch was received.
 	start time.Time
+	// restoreAt is the earliest time of the next attempt to restore rules.
+	restoreAt time.Time
 }
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
@@ -121,7 +123,11 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 		cause = ""
 	}
 	state.mutex.Lock()
-	state.health.setWaitCause(cause, e.getClock())
+	since := e.getClock()
+	if steps.End()-through > topology.PaneWidth {
+		since = since.Add(-minReportedWait) // The wait began before this node took the rule over.
+	}
+	state.health.setWaitCause(cause, since)
 	state.mutex.Unlock()
 	if state.restoredAt == 0 && state.rowCount < 0 {
 		limit = 1 // The limit does not reflect this rule's alerts yet.

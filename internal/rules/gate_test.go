@@ -114,6 +114,8 @@ func TestRulesWaitWhileMostProducersAreBehind(t *testing.T) {
 				return step
 			})
 		}
+		fleet.node = fleet.startNode()
+		fleet.node.advance(startTime + 50*pane)
 		evaluation := fleet.node.getEvaluation("Recorded")
 		require.Equal(t, "unknown", evaluation.Health)
 		require.Contains(t, evaluation.LastError, `waits for the samples of {__name__="load"} after 2023-11-14T22:21:44Z`)

@@ -37,9 +37,9 @@ type health struct {
 	waitingSince time.Time
 }
 
-func (h *health) setWaitCause(cause string, now time.Time) {
+func (h *health) setWaitCause(cause string, since time.Time) {
 	if h.waitCause == "" {
-		h.waitingSince = now
+		h.waitingSince = since
 	}
 	h.waitCause = cause
 	if cause != "" && isTransient(h.err) {

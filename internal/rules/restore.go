@@ -25,12 +25,14 @@ const (
 	recentStateAge = 600_000
 	// maxRestoreBytes bounds one read of the saved state of several rules.
 	maxRestoreBytes = 256 << 20
+	// restoreRetryDelay keeps a failing restore, which asks for an epoch, from being started by that epoch.
+	restoreRetryDelay = 3 * time.Second
 )
 
 // restoreAlertRules reads the saved state of the rules that are new on this node.
 func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) {
 	pending := slices.DeleteFunc(slices.Clone(states), func(state *alertRule) bool { return state.isRestored })
-	if len(pending) == 0 {
+	if len(pending) == 0 || e.start.Before(e.restoreAt) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
@@ -52,6 +54,7 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 		pending = pending[len(chunk):]
 		if err != nil {
 			e.failRules(chunk, err)
+			e.restoreAt = e.getClock().Add(restoreRetryDelay)
 			continue
 		}
 		for _, state := range chunk {
