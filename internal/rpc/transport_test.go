@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -111,10 +112,14 @@ func TestCallFailsWhenPeerCloses(t *testing.T) {
 func BenchmarkCall(b *testing.B) {
 	caller, callee := rpctest.NewTransport(b), rpctest.NewTransport(b)
 	callee.Handle("test.echo", echoRequest)
-	request := make([]byte, 1024)
-	b.ReportAllocs()
-	for b.Loop() {
-		_, err := caller.Call(b.Context(), callee.Address(), "test.echo", request)
-		require.NoError(b, err)
+	for _, size := range []int{1 << 10, 128 << 10, 1 << 20} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			request := make([]byte, size)
+			b.ReportAllocs()
+			for b.Loop() {
+				_, err := caller.Call(b.Context(), callee.Address(), "test.echo", request)
+				require.NoError(b, err)
+			}
+		})
 	}
 }
