@@ -91,7 +91,7 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) serveSocket(socket net.Conn) {
-	stream := tls.Server(&coalescingSocket{Conn: t.wrapSocket(socket)}, t.tlsConfigs.server)
+	stream := tls.Server(t.wrapSocket(socket), t.tlsConfigs.server)
 	switch err := completeHandshake(t.ctx, stream); {
 	case t.ctx.Err() != nil:
 		socket.Close()
@@ -112,7 +112,7 @@ func (t *Transport) serveSocket(socket net.Conn) {
 func (c *connection) exchangeFrames(stream *tls.Conn) error {
 	context.AfterFunc(c.ctx, func() { closeSocket(stream) })
 	var writer sync.WaitGroup
-	writer.Go(func() { c.cancel(c.queue.writeTo(c.ctx, coalescingWriter{stream})) })
+	writer.Go(func() { c.cancel(c.queue.writeTo(c.ctx, stream)) })
 	c.cancel(readFrames(stream, c.receiveFrame))
 	writer.Wait()
 	return context.Cause(c.ctx)

@@ -95,13 +95,6 @@ func readFrames(stream io.Reader, receive func(frame)) error {
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-func recycleBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledBufferBytes {
-		*buffer = (*buffer)[:0]
-		bufferPool.Put(buffer)
-	}
-}
-
 // frameQueue holds the encoded frames that wait for a connection's writer.
 type frameQueue struct {
 	nonEmpty chan struct{}
@@ -213,6 +206,9 @@ func (q *frameQueue) writeTo(ctx context.Context, stream io.Writer) error {
 		if err != nil {
 			return err
 		}
-		recycleBuffer(buffer)
+		if cap(*buffer) <= maxPooledBufferBytes {
+			*buffer = (*buffer)[:0]
+			bufferPool.Put(buffer)
+		}
 	}
 }

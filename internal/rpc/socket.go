@@ -48,7 +48,7 @@ func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls
 	if err != nil {
 		return nil, err
 	}
-	stream := tls.Client(&coalescingSocket{Conn: t.wrapSocket(socket)}, t.tlsConfigs.client)
+	stream := tls.Client(t.wrapSocket(socket), t.tlsConfigs.client)
 	return stream, completeHandshake(ctx, stream)
 }
 
@@ -65,12 +65,9 @@ func completeHandshake(ctx context.Context, stream *tls.Conn) error {
 
 // closeSocket closes the TCP socket under stream. It sends no TLS alert, which could block.
 func closeSocket(stream net.Conn) {
-	switch layer := stream.(type) {
-	case *tls.Conn:
-		closeSocket(layer.NetConn())
-	case *coalescingSocket:
-		closeSocket(layer.Conn)
-	default:
-		stream.Close()
+	if encrypted, isEncrypted := stream.(*tls.Conn); isEncrypted {
+		closeSocket(encrypted.NetConn())
+		return
 	}
+	stream.Close()
 }
