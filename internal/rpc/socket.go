@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -18,6 +19,10 @@ const (
 	// userTimeout ends a connection whose data stays unacknowledged. Without it,
 	// retransmission backoff keeps a link silent long after a partition heals.
 	userTimeout = 5 * time.Second
+	// A new coordinator dials every node. Only maxConcurrentDials run at once, so that its Raft
+	// heartbeats do not queue behind all the handshakes. A dial that waits gives up its slot after dialSlotTimeout.
+	maxConcurrentDials = 32
+	dialSlotTimeout    = 250 * time.Millisecond
 )
 
 // keepAlive also keeps the path to a quiet peer in the tables of firewalls and
@@ -39,6 +44,13 @@ func dialSocket(ctx context.Context, address string) (net.Conn, error) {
 
 // dialPeer returns an authenticated stream to address, through relay unless that is "".
 func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls.Conn, err error) {
+	if err := t.dialSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(func() { t.dialSlots.Release(1) })
+	defer releaseSlot()
+	defer time.AfterFunc(dialSlotTimeout, releaseSlot).Stop()
+
 	var socket net.Conn
 	if relay == "" {
 		socket, err = t.dial(ctx, address)

@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"panedb/internal/budget"
@@ -75,6 +76,7 @@ type Transport struct {
 	listener   net.Listener
 	dial       func(ctx context.Context, address string) (net.Conn, error)
 	wrapSocket func(net.Conn) net.Conn
+	dialSlots  *semaphore.Weighted
 	tlsConfigs tlsConfigs
 	memory     *budget.Account
 	logger     *slog.Logger
@@ -114,6 +116,7 @@ func Listen(config Config) (*Transport, error) {
 		listener:        listener,
 		dial:            config.Dial,
 		wrapSocket:      config.WrapSocket,
+		dialSlots:       semaphore.NewWeighted(maxConcurrentDials),
 		tlsConfigs:      newTLSConfigs(tlsConfig),
 		memory:          config.Budget.NewAccount("peer-messages", budget.ClassRead),
 		logger:          config.Logger,
