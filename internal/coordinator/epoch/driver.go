@@ -27,6 +27,9 @@ const (
 	epochInterval = 2_000
 	// catchUpEpochInterval is the least time between the epochs of a watermark that is catching up.
 	catchUpEpochInterval = 1_000
+	// Epochs on demand are demandInterval apart on average over demandWindow. Each costs fsyncs on every node.
+	demandInterval = 50
+	demandWindow   = 2_000
 	// barrierTimeout and publishTimeout bound the waits of an epoch, from its opening. A new
 	// coordinator cannot serve until it has published, so its first epoch waits firstPublishTimeout.
 	barrierTimeout      = 3_000
@@ -108,6 +111,7 @@ type Driver struct {
 	openedAt          int64 // when Open was proposed
 	committedAt       int64 // when it was committed
 	publishedOpenedAt int64 // the openedAt of the published epoch
+	nextDemandAt      int64
 	// awaitedPartitions (by group) and awaitedOwners are what the current phase still waits for.
 	awaitedPartitions map[int]bool
 	awaitedOwners     map[topology.NodeID]bool
@@ -215,8 +219,10 @@ func (d *Driver) getNextOpenTime() int64 {
 	switch {
 	case !d.hasPublished:
 		return d.startedAt
-	case d.isDemanded, next == d.opened.Watermark+topology.PaneWidth && d.getClock(d.steppedAt)-next < topology.PaneWidth:
+	case next == d.opened.Watermark+topology.PaneWidth && d.getClock(d.steppedAt)-next < topology.PaneWidth:
 		return d.openedAt + minInterval
+	case d.isDemanded:
+		return max(d.openedAt+minInterval, d.nextDemandAt)
 	case next != d.opened.Watermark:
 		return d.openedAt + max(catchUpEpochInterval, minInterval)
 	default:
@@ -234,6 +240,9 @@ func (d *Driver) openEpoch(now int64) {
 	if state.Watermark != 0 && d.calibratedRound != 0 {
 		timeCutoff := min(state.Watermark-opened.RetentionLag, d.getClock(now)) - max(d.getLongestRetention(), opened.Lateness+topology.LookbackDelta)
 		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-max(minRetention, opened.Lateness+topology.LookbackDelta)))
+	}
+	if d.isDemanded {
+		d.nextDemandAt = max(d.nextDemandAt, now-demandWindow) + demandInterval
 	}
 	d.phase, d.openedAt, d.wasDemanded, d.isDemanded = phaseOpening, now, d.isDemanded, false
 	d.propose(metadata.Command{Open: &opened})

@@ -112,6 +112,17 @@ func TestEpochsOpenPeriodicallyAndOnDemand(t *testing.T) {
 	require.Equal(t, Freshness{Number: 4, OpenedAt: 4_500}, s.driver.Freshness())
 }
 
+func TestContinuousDemandIsRateLimited(t *testing.T) {
+	s := newScenario(t)
+	s.wait(10_500)
+	before := s.state.Published.Number
+	for range 1000 {
+		s.driver.Demand()
+		s.wait(0)
+	}
+	require.EqualValues(t, demandWindow/demandInterval+1, s.state.Published.Number-before)
+}
+
 func TestMissingBarrierDelaysOnlyOneEpoch(t *testing.T) {
 	s := newScenario(t)
 	s.failsBarriers[2] = true
