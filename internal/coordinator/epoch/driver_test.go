@@ -119,8 +119,9 @@ func TestContinuousDemandIsRateLimited(t *testing.T) {
 	for range 1000 {
 		s.driver.Demand()
 		s.wait(0)
+		s.now += 5
 	}
-	require.EqualValues(t, demandWindow/demandInterval+1, s.state.Published.Number-before)
+	require.EqualValues(t, (demandWindow+5_000)/demandInterval, s.state.Published.Number-before)
 }
 
 func TestMissingBarrierDelaysOnlyOneEpoch(t *testing.T) {
