@@ -70,9 +70,6 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		}
 		return
 	}
-	if p.recoveryEnd != 0 && write.Timestamp <= p.backlogEnd {
-		p.restartGapTimeouts(servingTime)
-	}
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
@@ -83,8 +80,17 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	p.settleScrapes(servingTime)
 }
 
-// restartGapTimeouts keeps every gap open while the sender fills any of them.
-func (p *producer) restartGapTimeouts(servingTime int64) {
+// extendGapTimeouts is called for a write to an older scrape that an outage, which ended at
+// outageEnd, has delayed. Every gap stays open while such writes follow each other closely. A
+// producer's ordinary late scrapes do not, and would keep each other's gaps open.
+func (p *producer) extendGapTimeouts(timestamp, outageEnd, servingTime int64) {
+	isRecent := func(s scrape) bool {
+		isOtherScrape := max(s.timestamp-timestamp, timestamp-s.timestamp) >= sameScrapeSpan
+		return isOtherScrape && s.timestamp <= outageEnd && servingTime-s.heardAt < int64(p.interval)/2
+	}
+	if !slices.ContainsFunc(p.unsettled, isRecent) {
+		return
+	}
 	for index := range p.unsettled {
 		p.unsettled[index].heardAt = servingTime
 	}

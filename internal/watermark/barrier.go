@@ -86,7 +86,7 @@ func (t *Tracker) advanceServingTime(request Request) {
 // recordOutage gives each producer that was sending the whole silenceTimeout to return. It does so
 // once per silence, so that repeated outages do not keep a dead producer expected.
 func (t *Tracker) recordOutage(request Request, length int64) {
-	t.outageLength += length
+	t.outageLength, t.outageEnd = t.outageLength+length, request.Clock
 	floor, lastWatermark := int64(Unbounded), cmp.Or(t.watermark, request.LiveWatermark)
 	for index := range t.producers {
 		p := &t.producers[index]
@@ -123,7 +123,10 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 	for index := range t.producers {
 		p := &t.producers[index]
 		p.recordStep(t.servingTime)
-		if p.isPeriodic() && p.isLagging(request.Watermark) {
+		if request.LiveWatermark == 0 {
+			// The gaps of history are not delays, and its age says nothing about a backoff.
+			p.settled, p.unsettled = p.newest, nil
+		} else if p.isPeriodic() && p.isLagging(request.Watermark) {
 			p.extendBacklog(request.Clock, request.Clock-p.getDueTime())
 		}
 		p.settleScrapes(t.servingTime)

@@ -24,9 +24,11 @@ type sender struct {
 	end      int64 // if not 0, the sender has nothing after this timestamp
 	skew     int64 // the producer's clock minus the true one
 	maxDelay int64 // a scrape arrives in two parts, each up to this long after it was taken
-	speed    float64
-	credit   float64 // event time that the sender may still send; speed refills it
-	resumeAt int64   // the sender is silent before this clock
+	// lateShare of the scrapes are sent with those of up to 9 minutes later.
+	lateShare float64
+	speed     float64
+	credit    float64 // event time that the sender may still send; speed refills it
+	resumeAt  int64   // the sender is silent before this clock
 }
 
 type delayedWrite struct {
@@ -130,8 +132,13 @@ func (f *fleet) send(s *sender) {
 	s.credit = min(s.credit, float64(s.interval)) + s.speed*roundTime
 	for ; s.next-s.skew <= f.clock && (s.end == 0 || s.next <= s.end) && s.credit >= float64(s.interval); s.next += s.interval {
 		s.credit -= float64(s.interval)
+		sentAt := s.next - s.skew
+		if s.lateShare > 0 && f.random.Float64() < s.lateShare {
+			delay := f.random.Int64N(9 * minute)
+			sentAt = max(sentAt+delay, f.clock+int64(float64(delay)/s.speed))
+		}
 		for range 2 {
-			arrival := s.next - s.skew + f.random.Int64N(s.maxDelay+1)
+			arrival := sentAt + f.random.Int64N(s.maxDelay+1)
 			f.inFlight = append(f.inFlight, delayedWrite{arrival, Write{Producer: s.id, Series: uint32(s.id), Timestamp: s.next, Samples: scrapeSize / 2}})
 		}
 	}

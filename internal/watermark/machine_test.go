@@ -170,6 +170,20 @@ func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
 	}
 }
 
+func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
+	for outage, maxRecoveryTime := range map[int64]int64{minute: 10 * second, 20 * minute: 4 * minute} {
+		f := newFleet()
+		f.addSenders(60, sender{interval: 5 * second, next: startClock - 15*minute, speed: 50, lateShare: 0.15})
+		f.runUntil(hour, func() bool { return f.getAge() < 30*second })
+		f.run(second)
+		f.stopCluster(outage)
+		require.Less(t, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), maxRecoveryTime, "outage of %d s", outage/second)
+		f.resetStatistics()
+		f.run(10 * minute)
+		require.LessOrEqual(t, f.maxAge, 30*second)
+	}
+}
+
 func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
 	f := newLiveFleet(20)
 	f.senders[0].end = f.clock

@@ -217,7 +217,7 @@ func (p *producer) isOverdue(now int64) bool {
 // getHold returns the highest watermark that protects the producer's backlog, or Unbounded if it
 // is not sending one.
 func (p *producer) getHold(request Request, now, servingTime int64) int64 {
-	mayRetry := request.LiveWatermark != 0 && p.hasBacklog() && p.getSilence(servingTime) < maxHoldTimeout
+	mayRetry := p.hasBacklog() && p.getSilence(servingTime) < maxHoldTimeout
 	if mayRetry && p.hasGap() {
 		return request.getRefusalLimit(p.settled.timestamp)
 	}

@@ -203,3 +203,20 @@ func TestVersion1CheckpointOpens(t *testing.T) {
 	tracker.ApplyBarrier(1, request)
 	require.Equal(t, request.getRefusalLimit(startClock), tracker.Progress(request, 0).hold)
 }
+
+func TestGapsOfLoadedHistoryAreNoBacklog(t *testing.T) {
+	var tracker Tracker
+	request := Request{Clock: startClock - 16*second, Lateness: lateness, ServingFor: hour}
+	for offset := -15 * minute; offset <= 0; offset += 10 * second {
+		if offset != -10*minute {
+			tracker.Observe(0, []Write{{Producer: 1, Timestamp: startClock + offset, Samples: 4}})
+		}
+		if offset%minute == 0 {
+			request.Clock, request.Watermark = request.Clock+second, startClock+offset
+			tracker.ApplyBarrier(uint64(request.Clock), request)
+		}
+	}
+	request = Request{Clock: startClock + minute, Watermark: startClock, LiveWatermark: startClock, Lateness: lateness}
+	tracker.ApplyBarrier(uint64(request.Clock), request)
+	require.Equal(t, request.getRefusalLimit(startClock), tracker.Progress(request, minute).hold)
+}
