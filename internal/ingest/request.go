@@ -104,7 +104,8 @@ func (r *request) saveSamples(ctx context.Context) error {
 func (r *request) orderRows() {
 	rows := r.batch.Rows
 	r.order = sliceutil.Resize(r.order, len(rows))
-	if !r.batch.SeriesMajor && len(rows) <= maxSegmentRows {
+	// An import cannot be too late, and its series seldom share timestamps.
+	if r.flags&store.Imported != 0 || (!r.batch.SeriesMajor && len(rows) <= maxSegmentRows) {
 		for index := range r.order {
 			r.order[index] = uint32(index)
 		}
