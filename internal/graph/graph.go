@@ -132,7 +132,8 @@ func New(config Config) *Graph {
 	const maxCandidateBytes = 32 << 20
 	g := &Graph{config: config, nodes: map[compiler.NodeID]*node{}, answers: map[answerKey]*answer{}}
 	g.candidates = budget.NewCache[answerKey, candidate](config.Budget, "graph-candidates", min(maxCandidateBytes, config.Budget.GetLimit()/128))
-	g.account = config.Budget.NewCacheAccount("graph", func(bytes int64) { g.selectAnswers(g.account.GetUsedBytes()-bytes, 0) })
+	// ShareMemory bounds it. As a cache it would give way to tiles that are far less valuable.
+	g.account = config.Budget.NewAccount("graph", budget.ClassRead)
 	g.metrics = newMetrics(config.Registerer, g)
 	return g
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,9 +92,9 @@ func TestMetadataRangeKeepsItsLengthPastTheWatermark(t *testing.T) {
 		}
 	}
 	cluster.Publish(watermark)
-	engine := newEngine(cluster, func(config *query.Config) { config.Now = func() time.Time { return time.UnixMilli(now) } })
+	engine := cluster.Engines[0]
 	for _, test := range []struct{ start, end, expected int64 }{
-		{now - 60_000, now, targetCount}, {now - 60_000, math.MaxInt64, targetCount}, {now - 70_000, now - 10_000, targetCount}, {now + 1, math.MaxInt64, 0},
+		{now - 60_000, now, targetCount}, {now - 60_000, math.MaxInt64, targetCount}, {now - 70_000, now - 10_000, targetCount}, {now + 120_000, math.MaxInt64, 0},
 	} {
 		request := query.MetadataRequest{Start: test.start, End: test.end}
 		series, err := engine.Series(t.Context(), request)

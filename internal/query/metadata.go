@@ -48,7 +48,7 @@ func (e *Engine) readMetadata(ctx context.Context, request MetadataRequest, read
 func (e *Engine) executeMetadata(ctx context.Context, request MetadataRequest, published topology.Published, read metadataReader) (*MetadataResult, error) {
 	result := &MetadataResult{Coverage: Coverage{Published: published}}
 	result.Infos = result.Coverage.listInfos()
-	minTime, maxTime := e.getMetadataRange(request, published.Watermark)
+	minTime, maxTime := getMetadataRange(request, published.Watermark)
 	selection := summary.Selection{
 		MatcherSets: request.Selectors,
 		MinTime:     minTime,
@@ -72,15 +72,13 @@ func (e *Engine) executeMetadata(ctx context.Context, request MetadataRequest, p
 	return result, nil
 }
 
-// getMetadataRange returns the inclusive range that a request reads. The part of the
-// requested range that has elapsed keeps its length: if it ends after the watermark,
-// both ends move back, as an instant query's time does.
-func (e *Engine) getMetadataRange(request MetadataRequest, watermark int64) (start, end int64) {
-	start, end = max(request.Start, -maxTime), min(request.End, max(e.config.Now().UnixMilli(), watermark))
-	if end > watermark {
-		return start - (end - watermark), watermark
-	}
-	return start, end
+// getMetadataRange returns the inclusive range that a request reads. If it ends after the
+// watermark, both ends move back, as an instant query's time does, so that it still spans
+// a scrape. Only maxWatermarkAge of that excess can have elapsed. No clock is read, because
+// an answer depends only on the request and the epoch.
+func getMetadataRange(request MetadataRequest, watermark int64) (start, end int64) {
+	excess := min(max(request.End, watermark)-watermark, maxWatermarkAge.Milliseconds())
+	return max(request.Start, -maxTime) - excess, min(request.End, watermark)
 }
 
 // truncate applies a positive limit to values, with a warning if it removes any.
