@@ -96,6 +96,9 @@ func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, reads
 
 func (r *Refresh) getStepRequest(from, to int) stepRequest {
 	steps, watermark := r.request.Steps, r.request.Epoch.Watermark
+	if r.request.IsRule { // It never asks for a step again.
+		return stepRequest{steps.Slice(from, to), watermark, topology.PaneWidth}
+	}
 	// The next refresh begins at the settled time of this one, usually a pane later.
 	return stepRequest{steps.Slice(from, to), watermark, min(watermark-steps.Start, topology.MaxLateness+topology.PaneWidth) + topology.PaneWidth}
 }

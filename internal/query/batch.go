@@ -93,18 +93,22 @@ func (e *Engine) compileBatchMember(ctx context.Context, published topology.Publ
 	return member
 }
 
-// readBatchSummaries sets the results of every member's reads.
+// readBatchSummaries sets the results of every member's reads. Members share equal ones.
 func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Published, members []*batchMember) {
-	var reads []summary.Read
+	var all readSet
 	for _, member := range members {
-		reads = append(reads, member.reads...)
+		for _, read := range member.reads {
+			all.addRead(read)
+		}
 	}
-	if len(reads) == 0 || published.Watermark == 0 {
+	if len(all.reads) == 0 || published.Watermark == 0 {
 		return
 	}
-	results := e.config.Summaries.Read(ctx, published.Epoch, reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: true})
+	results := e.config.Summaries.Read(ctx, published.Epoch, all.reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: true})
 	for _, member := range members {
-		member.results, results = results[:len(member.reads)], results[len(member.reads):]
+		for _, read := range member.reads {
+			member.results = append(member.results, results[all.addRead(read)])
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/summary"
@@ -277,4 +278,13 @@ func TestFiltersAgreeWithPrometheus(t *testing.T) {
 			require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), result, err, 0), request.Query)
 		}
 	}
+}
+
+func TestBatchReadsEachSummaryOnce(t *testing.T) {
+	cluster := newSmallCluster(t)
+	steps := matrix.Steps{Start: watermark - 15_000, Interval: 15_000, Count: 2}
+	results := cluster.Engines[0].RangeBatch(t.Context(), cluster.GuessEpoch(), []query.BatchQuery{{Query: `sum(clock) / 2`, Steps: steps}, {Query: `-sum(clock)`, Steps: steps}})
+	require.Equal(t, []float64{585, 600}, results[0].Matrix.Values)
+	require.Equal(t, []float64{-1170, -1200}, results[1].Matrix.Values)
+	require.EqualValues(t, 2, cluster.RebuiltSteps.Load())
 }

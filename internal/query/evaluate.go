@@ -27,9 +27,8 @@ type evaluation struct {
 	request   Request
 	published topology.Published
 
-	reads       []summary.Read
+	readSet
 	readIndexes map[*compiler.Node]int
-	readsByKey  map[readKey]int
 	results     []summary.Result
 	// readCost is the counted work of results. It is 0 in a batch.
 	readCost time.Duration

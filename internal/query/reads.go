@@ -13,7 +13,7 @@ import (
 
 // listReads sets v.reads to the summaries that root needs.
 func (v *evaluation) listReads(root *compiler.Node, steps matrix.Steps) error {
-	v.readIndexes, v.readsByKey, v.subtrees = map[*compiler.Node]int{}, map[readKey]int{}, map[*compiler.Node]*subtree{}
+	v.readIndexes, v.subtrees = map[*compiler.Node]int{}, map[*compiler.Node]*subtree{}
 	return v.collectReads(root, steps, nil)
 }
 
@@ -57,15 +57,24 @@ type readKey struct {
 	held         summary.HeldSteps
 }
 
+// readSet lists distinct reads. The zero value is empty.
+type readSet struct {
+	reads   []summary.Read
+	indexes map[readKey]int
+}
+
 // addRead returns the index of a read, which equal reads share.
-func (v *evaluation) addRead(read summary.Read) int {
+func (s *readSet) addRead(read summary.Read) int {
 	var encoder wire.Encoder
 	read.Summary.Encode(&encoder)
 	key := readKey{string(encoder.Bytes), read.Steps, read.Output.Function, math.Float64bits(read.Output.Quantile), read.Held}
-	index, found := v.readsByKey[key]
+	if s.indexes == nil {
+		s.indexes = map[readKey]int{}
+	}
+	index, found := s.indexes[key]
 	if !found {
-		index, v.reads = len(v.reads), append(v.reads, read)
-		v.readsByKey[key] = index
+		index, s.reads = len(s.reads), append(s.reads, read)
+		s.indexes[key] = index
 	}
 	return index
 }

@@ -52,7 +52,7 @@ func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (_ *
 			earlier.Merge(v.annotations)
 		}
 		v.annotations = earlier
-		v.reads, v.results, v.subtrees = nil, nil, nil
+		v.readSet, v.results, v.subtrees = readSet{}, nil, nil
 		v.memory.Shrink(v.memory.GetBytes() - usedBefore)
 	}()
 	if err := v.readSummaries(root, steps); err != nil {
