@@ -74,7 +74,10 @@ type demand struct {
 	// last is the newest read.
 	last summary.Usage
 	grid
-	firstReadAt, readAt time.Time
+	readAt time.Time
+	// refreshCount counts the reads that came at least a second after the last counted one, at refreshedAt.
+	refreshCount int
+	refreshedAt  time.Time
 	// These decay together: the reads after the first, the seconds between them, and the squares of those.
 	readCount, seconds, squaredSeconds float64
 	// rebuildCost is the counted cost of the last read that computed all its steps, or 0.
@@ -86,7 +89,10 @@ func (d *demand) addRead(usage summary.Usage, now time.Time) {
 		decay := math.Exp2(-interval / rateHalfLife.Seconds())
 		d.readCount, d.seconds, d.squaredSeconds = d.readCount*decay+1, d.seconds*decay+interval, d.squaredSeconds*decay+interval*interval
 	}
-	d.last, d.firstReadAt, d.readAt = usage, cmp.Or(d.firstReadAt, now), now
+	d.last, d.readAt = usage, now
+	if now.Sub(d.refreshedAt) >= time.Second {
+		d.refreshCount, d.refreshedAt = d.refreshCount+1, now
+	}
 	if usage.RebuiltSteps == usage.Steps.Count {
 		d.rebuildCost = usage.Work.GetCost().Seconds()
 	}
@@ -97,9 +103,10 @@ func (d *demand) getRate() float64 {
 	return (d.readCount + 1) / (d.seconds + assumedInterval.Seconds())
 }
 
-// isRepeated excludes the equal reads of one refresh.
+// isRepeated waits for the third refresh of a range that is longer than the live tail: the query
+// engine keeps most answers from their second one, and then reads only that tail.
 func (d *demand) isRepeated() bool {
-	return d.last.IsIncremental || d.readAt.Sub(d.firstReadAt) >= time.Second
+	return d.last.IsIncremental || d.refreshCount > 2 || d.refreshCount == 2 && d.last.MaxAge <= store.SettledAge
 }
 
 func (d *demand) isActive(now time.Time) bool {

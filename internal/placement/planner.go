@@ -13,7 +13,7 @@ const (
 	fillFraction = 0.9
 	// A change of the plan must repay its missing tiles within planHorizon. The source
 	// of a waiting read must do so within scanHorizon.
-	planHorizon = 30 * time.Minute
+	planHorizon = 10 * time.Minute
 	scanHorizon = 2 * time.Minute
 	// priceMargin lowers the price of a member, and raises that of a newcomer. A wholly
 	// different plan must also save minSaving of the total cost.

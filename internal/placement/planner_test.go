@@ -96,11 +96,12 @@ func TestSizesComeFromTheSample(t *testing.T) {
 	}
 }
 
-func TestPanelIsLiveFromItsSecondReadUntilItEnds(t *testing.T) {
+func TestPanelIsLiveOnceItRepeatsUntilItEnds(t *testing.T) {
 	for _, step := range []int64{5000, 15_000, 20_000, 60_000} {
 		p := newTestPlanner(t)
 		panel := p.describePanel(`sum by (zone) (rate(requests[5m]))`, step)
 		p.refreshPanels(ModeAuto, 1<<30, panel, panel)
+		p.refreshPanels(ModeAuto, 1<<30, panel)
 		require.Empty(t, p.statuses)
 		p.refreshPanels(ModeAuto, 1<<30, panel)
 		require.Len(t, p.statuses, 1)
@@ -154,7 +155,9 @@ func TestTightBudgetKeepsWhatSavesMostPerByteAndExplainsTheRest(t *testing.T) {
 	small, large := p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth), p.describePanel(`sum by (instance) (rate(requests[1m]))`, topology.PaneWidth)
 	offGrid := small
 	offGrid.PaneWidth, offGrid.RebuiltSteps, offGrid.Work = 0, small.Steps.Count, work.Counts{work.Calls: 1000}
-	p.refreshPanels(ModeAuto, 10<<20, small, large, offGrid)
+	for range 2 {
+		p.refreshPanels(ModeAuto, 10<<20, small, large, offGrid)
+	}
 	solved, _ := p.refreshPanels(ModeAuto, 10<<20, small, large, offGrid)
 	status := solved.getStatus(1, StatusRequest{Limit: 10, HasCurve: true})
 	require.Len(t, status.Summaries, 1)

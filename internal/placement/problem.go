@@ -196,18 +196,25 @@ func (e *estimator) listWideForms(lifted *profile) (forms []compiler.Summary) {
 	return forms
 }
 
-// getMeasuredSize is getSize, with the groups of existing tiles if there are any.
-func (p *problem) getMeasuredSize(target *profile, paneWidth int64) size {
-	result := p.getSize(target)
+// getSizes returns the size that prices a summary, and that of its existing tiles, if there are any.
+// The first stays the estimate unless that is far off: the estimates of similar summaries
+// have the same bias, so a measured one would always be replaced by one that is not.
+func (p *problem) getSizes(target *profile, paneWidth int64) (priced, measured size) {
+	const maxBias = 3
+	priced = p.getSize(target)
+	measured = priced
 	if status := p.statuses[summary.Key{Fingerprint: target.fingerprint, PaneWidth: paneWidth}]; status != nil && status.Bytes > 0 && status.HeldPanes > 0 {
-		result.groupCount = float64(max(status.GroupCount, 1))
+		measured.groupCount = float64(max(status.GroupCount, 1))
 	}
-	return result
+	if ratio := measured.groupCount / priced.groupCount; max(ratio, 1/ratio) > maxBias {
+		return measured, measured
+	}
+	return priced, measured
 }
 
 // priceDemand prices the rebuilds of d, and adds it to the readers of every proposal that it derives from.
 func (p *problem) priceDemand(d *pricedDemand, sharingCount float64) {
-	d.size = p.getMeasuredSize(d.profile, d.paneWidth)
+	d.size, _ = p.getSizes(d.profile, d.paneWidth)
 	d.cost = p.estimateScan(d.profile, d.size, grid{d.last.Steps.Interval, d.last.Steps.Count})
 	_, d.scanCores = p.estimateUpkeep(d.profile, d.size, d.paneWidth)
 	d.scanCores /= sharingCount
@@ -266,11 +273,13 @@ func (p *problem) addCandidate(proposed *proposal, g grid, horizon time.Duration
 	if status != nil && status.State == summary.StateDemoted || slices.ContainsFunc(proposed.candidates, func(c *candidate) bool { return c.grid == g }) {
 		return
 	}
-	c := &candidate{profile: proposed.profile, grid: g, index: len(p.candidates), size: p.getMeasuredSize(proposed.profile, g.paneWidth), status: status}
+	pricedSize, measuredSize := p.getSizes(proposed.profile, g.paneWidth)
+	c := &candidate{profile: proposed.profile, grid: g, index: len(p.candidates), size: pricedSize, status: status}
 	c.UpkeepCores, _ = p.estimateUpkeep(c.profile, c.size, g.paneWidth)
-	c.WarmUpCPU, c.Bytes = p.estimateScan(c.profile, c.size, g), estimateBytes(c.profile, c.size, g.paneCount)
+	c.WarmUpCPU, c.Bytes = p.estimateScan(c.profile, c.size, g), estimateBytes(c.profile, measuredSize, g.paneCount)
 	priced := solver.Candidate{
-		Cost: c.UpkeepCores + placementOverhead + minCoresPerByte*float64(c.Bytes), EntryCost: c.WarmUpCPU / horizon.Seconds(), Bytes: c.Bytes,
+		Cost:      c.UpkeepCores + placementOverhead + minCoresPerByte*float64(estimateBytes(c.profile, c.size, g.paneCount)),
+		EntryCost: c.WarmUpCPU / horizon.Seconds(), Bytes: c.Bytes,
 	}
 	if status != nil {
 		priced.IsCurrent = status.Placement.RetainedPanes == g.paneCount

@@ -42,7 +42,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 	for i, r := range reads {
 		request := operator.Request{Summary: r.summary, Steps: r.Steps, Partitions: r.partitions, MaxBytes: getTableLimit(r.options.MaxBytes)}
 		// A cheap read of one instance does not repay cached bindings.
-		request.Recurring = r.options.Recurring || r.isRepeated && r.Steps.Count == 1 && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
+		request.Recurring = r.options.Recurring || r.isRepeated && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
 		if form := r.getPaneForm(r.Steps); form != nil {
 			derivation, _ := r.deriveFrom(*form)
 			request.Summary, request.Steps = form.Summary, cell.GetPanes(r.Steps.Start-getReach(derivation), r.Steps.End(), form.PaneWidth)
