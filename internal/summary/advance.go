@@ -123,9 +123,9 @@ func (o *owner) startAdvances() {
 		}
 	}
 	for move, sets := range setsByTransition {
-		batch := evaluation{epoch: move.to, previous: move.from, hedgeDelay: advanceHedgeDelay}
+		batch := evaluation{epoch: move.to, previous: move.from}
 		if move.lane == laneMain && move.to.Number > o.sharedEpoch {
-			batch.isShared, o.sharedEpoch = true, move.to.Number
+			batch.isShared, batch.hedgeDelay, o.sharedEpoch = true, advanceHedgeDelay, move.to.Number
 		}
 		for _, t := range sets {
 			t.isBusy = true
@@ -203,20 +203,28 @@ func (o *owner) runTransition(ctx context.Context, lane lane, batch evaluation, 
 	start := time.Now()
 	changes := o.service.evaluate(ctx, batch)
 	o.commitChanges(ctx, batch, sets, changes)
-	isStalled := o.finishTransition(batch, sets, changes)
+	for i, t := range sets {
+		// Retention removes samples with no correction, so the cells that read them go too.
+		if changes.results[i].Err == nil && changes.hidesSamples {
+			t.history.ExpirePanesBefore(changes.getValidity(t.descriptor).minTime)
+		}
+	}
 	if batch.isShared {
 		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
 	}
-	if isStalled {
-		syncutil.Sleep(ctx, failureDelay)
-	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.finishTransition(batch, sets, changes) {
+		syncutil.Signal(o.wake)
+		o.mutex.Unlock()
+		syncutil.Sleep(ctx, failureDelay)
+		o.mutex.Lock()
+	}
 	for _, t := range sets {
 		t.isBusy = false
 	}
 	o.transitionCounts[lane]--
-	o.dispatch()
+	syncutil.Signal(o.wake)
 }
 
 // getSettledTime returns the time of the last cell whose changes after epoch raise its validity.changeEpoch.
@@ -273,7 +281,7 @@ func findStaleSteps(result operator.Result) matrix.Steps {
 // recomputeCells evaluates, at the epoch of an advance, the steps and groups that
 // selectCells sets for each result that has not failed.
 func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results []operator.Result, selectCells func(i int, request *operator.Request)) []*cell.Table {
-	batch, tables := evaluation{epoch: advance.epoch, hedgeDelay: advanceHedgeDelay}, make([]*cell.Table, len(results))
+	batch, tables := evaluation{epoch: advance.epoch, hedgeDelay: advance.hedgeDelay}, make([]*cell.Table, len(results))
 	var indexes []int
 	for i, request := range advance.requests {
 		if results[i].Err != nil {
@@ -298,15 +306,8 @@ func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results 
 }
 
 // finishTransition publishes the outcome for each set, and reports whether any should be retried.
+// It requires o.mutex.
 func (o *owner) finishTransition(batch evaluation, sets []*tileSet, changes outcome) (isStalled bool) {
-	for i, t := range sets {
-		// Retention removes samples with no correction, so the cells that read them go too.
-		if changes.results[i].Err == nil && changes.hidesSamples {
-			t.history.ExpirePanesBefore(changes.getValidity(t.descriptor).minTime)
-		}
-	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	for i, t := range sets {
 		request, result := batch.requests[i], changes.results[i]
 		t.publishState(result.Err)

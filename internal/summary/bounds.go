@@ -31,10 +31,10 @@ type validity struct {
 
 func newEpochBounds() epochBounds { return epochBounds{retentionCutoff: math.MinInt64} }
 
-func readEpochBounds(partitions []operator.Partition, requests []operator.Request) epochBounds {
+func (s *Service) readEpochBounds(partitions []operator.Partition, requests []operator.Request) epochBounds {
 	var names []string
 	for _, request := range requests {
-		names = append(names, request.Summary.MetricNames()...)
+		names = append(names, s.getDescriptor(request.Summary).metricNames...)
 	}
 	slices.Sort(names)
 	bounds, names := newEpochBounds(), slices.Compact(names)

@@ -242,7 +242,7 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 	readers := s.openReaders(ctx, assigned, batch.epoch)
 	defer readers.close()
 	isChainBroken := batch.previous.Number != 0 && !s.openPrevious(ctx, readers, batch.previous)
-	local := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: readEpochBounds(readers.partitions, batch.requests)}
+	local := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: s.readEpochBounds(readers.partitions, batch.requests)}
 	local.isChainBroken = isChainBroken
 	if !isChainBroken {
 		local.results = s.config.Evaluator.EvaluateRequests(ctx, readers.partitions, batch.requests)
@@ -279,6 +279,9 @@ func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, e
 	assigned, batch := decodeAssignment(decoder), decodeEvaluation(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
+	}
+	if s.config.View.Map() == nil {
+		return nil, errNotJoined
 	}
 	local, failed, err := s.serveEvaluation(ctx, batch, assigned)
 	if err != nil {

@@ -142,16 +142,19 @@ func newOwner(s *Service) *owner {
 	return o
 }
 
+// runDispatchLoop holds the mutex for at most a quarter of the time.
 func (o *owner) runDispatchLoop(ctx context.Context) {
 	for {
 		select {
 		case <-o.wake:
-			o.mutex.Lock()
-			o.dispatch()
-			o.mutex.Unlock()
 		case <-ctx.Done():
 			return
 		}
+		o.mutex.Lock()
+		start := time.Now()
+		o.dispatch()
+		o.mutex.Unlock()
+		syncutil.Sleep(ctx, min(3*time.Since(start), failureDelay))
 	}
 }
 

@@ -73,7 +73,7 @@ type Usage struct {
 
 // Policy prices reads and chooses what they compute. *placement.Service implements it.
 type Policy interface {
-	// RecordRead reports a read that has succeeded.
+	// RecordRead reports a read that has succeeded, or that may if it is repeated.
 	RecordRead(usage Usage)
 	// EstimateScan predicts the cost of computing a read from samples, and the bytes of its table.
 	EstimateScan(ctx context.Context, epoch topology.Epoch, usage Usage) (cost time.Duration, bytes int64)

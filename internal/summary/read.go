@@ -88,12 +88,17 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 	return results
 }
 
+// recordRead also reports refused and canceled reads, or an overload would empty the plan.
 func (s *Service) recordRead(r *activeRead, isOwned bool) {
+	usage := r.describe(r.Steps)
+	usage.IsOwned = isOwned
 	if r.result.Err == nil {
-		usage := r.describe(r.Steps)
-		usage.IsOwned = isOwned
-		s.getPolicy().RecordRead(usage)
 		s.metrics.countRead(r.Steps.Count, r.result.RebuiltSteps)
+	} else {
+		usage.RebuiltSteps = 0
+	}
+	if r.result.Err == nil || isTransient(r.result.Err) {
+		s.getPolicy().RecordRead(usage)
 	}
 }
 

@@ -73,7 +73,7 @@ func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps
 			}
 		case isTransient(err):
 			r.result.Err = err
-		case isComputed:
+		case isComputed || errors.Is(err, errNoTiles):
 			uncovered = append(uncovered, steps)
 		default:
 			failedSets, pending = append(failedSets, selected.tileSet), append(pending, steps)
@@ -143,7 +143,7 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	selected, request.isAbandoned = request.selected, true
 	if selected.tileSet != nil && err == nil {
 		selected.markAge(r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
-		err = o.waitReadable(ctx, selected.tileSet, r.epoch)
+		err = o.waitReadable(ctx, selected.tileSet, request)
 	}
 	if selected.tileSet != nil && err == nil {
 		r.setValidity(selected.validity)
@@ -172,9 +172,33 @@ func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 	}
 }
 
-// waitReadable waits until a set has reached epoch. It requires o.mutex.
-func (o *owner) waitReadable(ctx context.Context, t *tileSet, epoch topology.Epoch) error {
-	for t.isFilling || t.epoch.Number < epoch.Number {
+// A light read waits for a set that is behind for minAdvanceTimeout, and advanceTimeoutFactor
+// times its own cost. Heavier ones wait on, since their rebuilds would starve the advance.
+const minAdvanceTimeout, advanceTimeoutFactor = 250 * time.Millisecond, 100
+
+// limitWait returns a context that ends with the cause errNoTiles once request had better be rebuilt.
+func (o *owner) limitWait(parent context.Context, request *fillRequest) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(minAdvanceTimeout, func() {
+		cost, _ := o.service.getPolicy().EstimateScan(ctx, request.epoch, request.usage)
+		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) {
+			cancel(errNoTiles)
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// waitReadable waits until a set has reached the epoch of request. It requires o.mutex.
+func (o *owner) waitReadable(ctx context.Context, t *tileSet, request *fillRequest) error {
+	for isLimited := false; t.isFilling || t.epoch.Number < request.epoch.Number; {
+		if !t.isFilling && !isLimited {
+			limited, stop := o.limitWait(ctx, request)
+			defer stop()
+			ctx, isLimited = limited, true
+		}
 		if !t.isListed() {
 			return errSetRemoved
 		}
@@ -182,7 +206,10 @@ func (o *owner) waitReadable(ctx context.Context, t *tileSet, epoch topology.Epo
 			syncutil.Signal(o.wake)
 		}
 		event := t.next
-		if err := o.waitFor(ctx, event.done); err != nil {
+		err := o.waitFor(ctx, event.done)
+		if errors.Is(context.Cause(ctx), errNoTiles) {
+			return errNoTiles
+		} else if err != nil {
 			return err
 		}
 		if event.err != nil {
