@@ -1,0 +1,34 @@
+# The cost of the peer transport and of socket calls
+
+Unless stated, runs alternate three times on 8 cores of an otherwise idle AMD EPYC virtual machine.
+
+## Against a library
+
+`rpc` is our own framing over TLS. Commit f094b6a compares it with gRPC 1.84, given the same TLS settings, a pass-through codec, fixed 16 MiB windows and stream workers. The figures are for one echo call at a time, both ends included.
+
+| Payload | `rpc`, µs of CPU | gRPC, µs of CPU | Allocations |
+|---|---|---|---|
+| 100 bytes | 69, 70, 74 | 116, 134, 160 | 11; 137 |
+| 16 KiB | 166, 175, 182 | 294, 308, 325 | 11; 141 |
+| 1 MiB | 5,900, 6,000, 7,300 | 7,200, 7,300, 8,400 | 96; 287 |
+
+`rpc` stays. gRPC would also still need our code for [cut links](cut-links.md), and a second connection for calls in the other direction.
+
+## One write for many TLS records: lost
+
+crypto/tls writes each 16 KiB record by itself. Commit 74ea79b held them back, and e19d42c removed that. For calls of 128 KiB, CPU fell by 15% with rare garbage collections and rose by 25% with the default ones. Latency rose by 8% and 33%, probably because the receiver no longer decrypts while the sender encrypts.
+
+## The runtime's monitor thread
+
+`serve` [executed itself again](write-path.md#live-ingest) with `GODEBUG=schedtrace`, under which the monitor thread never parks. The root cause is that package net announces each non-blocking socket call to the scheduler, which wakes a parked monitor and resets its poll interval to 20 µs. `rawsocket` makes those calls unannounced.
+
+| One node, 150 writes and 13 queries a second; one run, side by side on a shared machine | Monitor wake-ups/s | Its cores |
+|---|---|---|
+| Neither | 1,004 | 0.019 |
+| `schedtrace` | 104 | 0.002 |
+| **`rawsocket`** | 424 | 0.008 |
+| Also unannounced log writes and fsyncs, a throwaway patch | 100 | 0.002 |
+
+The last row is rejected: a slow fsync would hold every stop-the-world pause. So a lightly loaded node keeps about two thirds of the monitor's saving. The whole process differed by more than the monitor did: 0.144 to 0.165 cores with `rawsocket` against 0.129 to 0.150 with `schedtrace` and 0.149 to 0.170 with neither, in three such runs. Those sums miss threads that exited.
+
+At the request rate of full Moraine (three nodes, 60,000 hosts of 60 series, no queries), the two are equal: 1.11, 1.19 and 1.23 cores with `schedtrace`, and 1.07, 1.10 and 1.21 with `rawsocket`.
