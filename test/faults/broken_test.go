@@ -127,11 +127,11 @@ var brokenBuilds = map[string]brokenBuild{
 	},
 	"graph-ignores-corrections": {
 		sourceEdit{"internal/graph/sourceread.go", []string{"if r.changed.Matrix != nil {", "if false {"}, ""},
-		newWitnessScenario("cut-link"), history.RuleRecomputation,
+		newWitnessScenario("none"), history.RuleRecomputation,
 	},
 	"no-tile-checksum": {
 		sourceEdit{"internal/summary/disk.go", []string{"|| xxh3.Hash(data[:size])", "|| false && xxh3.Hash(data[:size])"}, ""},
-		newWitnessScenario("cut-link", "tiles-corrupt"), history.RuleRecomputation,
+		newWitnessScenario("none", "tiles-corrupt"), history.RuleRecomputation,
 	},
 	"no-relay": {
 		newReturnEdit("internal/coordinator/remote.go", "ChooseRelay(target string) string", `""`),
@@ -139,15 +139,15 @@ var brokenBuilds = map[string]brokenBuild{
 	},
 	"rules-never-wait": {
 		newReturnEdit("internal/rules/gate.go", "getLimit(state *alertRule) (through int64, cause string)", `g.lag.epoch.Watermark, ""`),
-		newFleetScenario("cut-link"), history.RuleFalseNotification,
+		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"no-deferred-steps": {
 		newReturnEdit("internal/rules/lag.go", "listDeferredSteps(lag *lagReport) (matrix.Steps, *labels.Matcher)", "matrix.Steps{}, nil"),
-		newFleetScenario("cut-link"), history.RuleMissedNotification,
+		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"wait-not-reported": {
 		sourceEdit{"internal/rules/health.go", []string{"h.waitCause = cause", ""}, ""},
-		newFleetScenario("cut-link", "cut-link"), history.RuleHealthReported,
+		newFleetScenario("none", "none"), history.RuleHealthReported,
 	},
 	"both-replicas-saved": {
 		newReturnEdit("internal/partition/election.go", "isElected(sender SenderID, timestamp int64) bool", "true"),

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -73,6 +74,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"auto":         {"auto", []string{"rollback-majority", "corrupt", "partition"}, false},
 		"tiles":        {"maintain-all", []string{"tiles-corrupt", "rolling-restart", "tiles-missing", "tiles-old"}, false},
 		"dead-node":    {"auto", []string{"cut-link", "dead-and-restart", "cut-link", "partition"}, true},
+		"no-fault":     {"auto", slices.Repeat([]string{"none"}, 6), true},
 		"outage":       {"auto", []string{"cut-link", "outage"}, true},
 	}, func(t *testing.T, run scenario) {
 		config := newConfig(t, run, harness.Executable)

@@ -32,6 +32,7 @@ type workloadOptions struct {
 	Seed      uint64        `default:"1" help:"Seed of the workload and the faults."`
 	Shards    int           `default:"50" help:"Size of the load, in units of 120 series and 24 samples a second."`
 	FleetOnly bool          `help:"Send only the fleet, so that no other backlog holds the watermark for its senders."`
+	Senders   []string      `help:"Senders of the fleet: sharded, parallel, returning, delayed, pair, stopped. Default: all."`
 }
 
 type runCommand struct {
@@ -55,7 +56,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	return printReport(injector.Run(ctx, injector.Config{
 		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, NodeOptions: options, UseTmpfs: c.Tmpfs,
-		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly,
+		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, Faults: c.Faults, Duration: c.Workload.Duration, Log: os.Stdout,
 	}))
 }
@@ -75,7 +76,7 @@ func (c *driveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := workload.Config{
-		HasRules: c.HasRules, AdminToken: adminToken, ReceiverAddress: c.Receiver, OmitsWitnesses: c.Workload.FleetOnly,
+		HasRules: c.HasRules, AdminToken: adminToken, ReceiverAddress: c.Receiver, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, RecordPath: c.Record, Log: os.Stdout,
 		GetURLs: func() []string { return c.URLs },
 	}

@@ -60,6 +60,15 @@ func (c *Checker) addNotifications(alerts []model.Alert) {
 func (c *Checker) addNotified(next notification) {
 	if _, found := c.alerts.notified[next.transition]; !found {
 		c.alerts.notified[next.transition] = next
+		c.checkNotified(next)
+	}
+}
+
+// checkNotified does nothing before the final samples are read. Each wrong transition counts as one violation.
+func (c *Checker) checkNotified(notified notification) {
+	if c.isDetermined(notified.rule, notified.time) && !c.alerts.expected[notified.transition] {
+		clear(c.flagged)
+		c.reportViolation(RuleFalseNotification, "%v was notified at %s, but the final samples do not give it", notified.transition, formatTime(notified.receivedAt*1000))
 	}
 }
 
@@ -90,6 +99,9 @@ func (c *Checker) recomputeAlerts(series []promql.Series, through int64) {
 		}
 	}
 	c.Report.ExpectedTransitions = len(c.alerts.expected)
+	for _, key := range slices.SortedFunc(maps.Keys(c.alerts.notified), compareTransitions) {
+		c.checkNotified(c.alerts.notified[key])
+	}
 }
 
 // listMissedTransitions returns the expected transitions that were not notified, or that a later
@@ -107,14 +119,7 @@ func (c *Checker) listMissedTransitions() (missed []transition) {
 // HasAllNotifications reports whether every recomputed transition was notified.
 func (c *Checker) HasAllNotifications() bool { return len(c.listMissedTransitions()) == 0 }
 
-// checkNotifications runs at the end of the record. Each wrong transition counts as one violation.
-func (c *Checker) checkNotifications() {
-	for _, key := range slices.SortedFunc(maps.Keys(c.alerts.notified), compareTransitions) {
-		if notified := c.alerts.notified[key]; c.isDetermined(notified.rule, key.time) && !c.alerts.expected[key] {
-			clear(c.flagged)
-			c.reportViolation(RuleFalseNotification, "%v was notified at %s, but the final samples do not give it", key, formatTime(notified.receivedAt*1000))
-		}
-	}
+func (c *Checker) checkMissedNotifications() {
 	for _, missed := range c.listMissedTransitions() {
 		clear(c.flagged)
 		if _, found := c.alerts.notified[missed]; found {
@@ -138,10 +143,10 @@ func (c *Checker) checkRuleHealth(health *RuleHealth) {
 		}
 	}
 	periodStart := watermark - (watermark-c.fleet.Origin)%failurePeriod
-	if watermark >= periodStart+failureStart+SlotWidth && c.event.Time/1000+maxClockSkew < periodStart+failureEnd {
+	if slices.Contains(c.fleet.Senders, Sharded) && watermark >= periodStart+failureStart+SlotWidth && c.event.Time/1000+maxClockSkew < periodStart+failureEnd {
 		requireUnhealthy(failingName, "has a duplicate match")
 	}
-	if watermark > c.fleet.delayedThrough+maxBlockSpan+SlotWidth {
+	if slices.Contains(c.fleet.Senders, Delayed) && watermark > c.fleet.delayedThrough+maxBlockSpan+SlotWidth {
 		requireUnhealthy(delayedAlertName, "lacks samples")
 	}
 }

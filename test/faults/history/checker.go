@@ -127,7 +127,7 @@ func (c *Checker) Check(event Event) {
 	case event.Alerts != nil:
 		c.addNotifications(event.Alerts)
 	case event.EndsNotifications:
-		c.checkNotifications()
+		c.checkMissedNotifications()
 	case event.Failure != "":
 		c.reportViolation(RuleLiveness, "%s", event.Failure)
 	default:

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/common/model"
@@ -11,7 +13,7 @@ import (
 // programs send it, so none of its samples may be refused, and its alerts have one right outcome.
 
 // Sender is the kind of program that sends one job of the fleet.
-type Sender uint8
+type Sender int
 
 // The senders.
 const (
@@ -25,11 +27,28 @@ const (
 	Delayed
 	// Pair is two senders that differ in a replica label. They stop in turns.
 	Pair
-	SenderCount
+	// Stopped has a metric of its own, and stops for good with no stale marker.
+	Stopped
 )
 
-func (s Sender) String() string {
-	return [SenderCount]string{"sharded", "parallel", "returning", "delayed", "pair"}[s]
+var senderNames = [...]string{"sharded", "parallel", "returning", "delayed", "pair", "stopped"}
+
+func (s Sender) String() string { return senderNames[s] }
+
+// ParseSenders returns the named senders, or all if there is no name.
+func ParseSenders(names []string) (senders []Sender, err error) {
+	if len(names) == 0 {
+		names = senderNames[:]
+	}
+	for _, name := range names {
+		index := slices.Index(senderNames[:], name)
+		if index < 0 {
+			return nil, fmt.Errorf("unknown sender %q, expected one of %v", name, senderNames)
+		}
+		senders = append(senders, Sender(index))
+	}
+	slices.Sort(senders)
+	return slices.Compact(senders), nil
 }
 
 // CountReplicas returns the number of programs that send the job.
@@ -49,19 +68,23 @@ const (
 	// replicaTurnSlots is the length of each of four turns: both of a pair run, the first is
 	// stopped, both run, the second is stopped.
 	replicaTurnSlots = 12
+	// stopSlot is the first slot that the Stopped sender does not scrape.
+	stopSlot = 12
 	// MaxBlockLength is the most samples in one request, and maxBlockSpan bounds the milliseconds
 	// by which one request advances a sender with one queue.
 	MaxBlockLength = 50
-	maxBlockSpan   = int64(MaxBlockLength/(hostsPerSender*len(fleetMetricNames))+1) * SlotWidth
+	maxBlockSpan   = int64(MaxBlockLength/(hostsPerSender*(len(fleetMetricNames)-1))+1) * SlotWidth
 )
 
 // Indexes into fleetMetricNames.
 const (
 	upMetric = iota
 	levelMetric
+	_
+	heartbeatMetric
 )
 
-var fleetMetricNames = [...]string{"fleet_up", "fleet_level", "fleet_requests_total"}
+var fleetMetricNames = [...]string{"fleet_up", "fleet_level", "fleet_requests_total", "fleet_heartbeat"}
 
 // FleetSample names one sample of the fleet. Slot 0 starts at Fleet.Origin.
 type FleetSample struct {
@@ -74,19 +97,22 @@ type Fleet struct {
 	// Run is the `run` label, and a prefix of each job.
 	Run string
 	// Origin is in Unix milliseconds, a multiple of SlotWidth.
-	Origin int64
+	Origin  int64
+	Senders []Sender
 	// HasReceiver reports that the cluster sends its notifications to the workload.
 	HasReceiver bool
 }
 
 // ListSamples returns what one replica of a sender scrapes in a slot, in time order.
 func (Fleet) ListSamples(sender Sender, replica, slot int) (samples []FleetSample) {
-	if isStopped := sender == Pair && slot/replicaTurnSlots%4 == 1+2*replica; isStopped {
+	if (sender == Pair && slot/replicaTurnSlots%4 == 1+2*replica) || (sender == Stopped && slot >= stopSlot) {
 		return nil
 	}
 	for host := range hostsPerSender {
 		for metric := range fleetMetricNames {
-			samples = append(samples, FleetSample{sender, replica, host, metric, slot})
+			if (metric == heartbeatMetric) == (sender == Stopped) {
+				samples = append(samples, FleetSample{sender, replica, host, metric, slot})
+			}
 		}
 	}
 	return samples
@@ -95,7 +121,7 @@ func (Fleet) ListSamples(sender Sender, replica, slot int) (samples []FleetSampl
 // listSamplesThrough returns the samples of all senders with a timestamp of at most end.
 func (f Fleet) listSamplesThrough(end int64) (samples []FleetSample) {
 	for slot := 0; f.Origin+int64(slot)*SlotWidth <= end; slot++ {
-		for sender := range SenderCount {
+		for _, sender := range f.Senders {
 			for replica := range sender.CountReplicas() {
 				for _, sample := range f.ListSamples(sender, replica, slot) {
 					if f.GetTimestamp(sample) <= end {
@@ -114,7 +140,7 @@ func (f Fleet) GetTimestamp(sample FleetSample) int64 {
 }
 
 // GetValue returns 1 for fleet_up, a digit that changes every 20 to 45 s for fleet_level, and the
-// milliseconds since Origin for fleet_requests_total.
+// milliseconds since Origin for the others.
 func (f Fleet) GetValue(sample FleetSample) float64 {
 	switch sample.Metric {
 	case upMetric:

@@ -70,8 +70,9 @@ func listFleetAlerts() []fleetAlert {
 		{name: "FleetTotalHigh", text: `sum by (run) (fleet_level{sender!="delayed"}) > 108`},
 		{name: "FleetRecordedHigh", text: `fleet:level:sum > 27`, reference: `sum by (run, sender) (fleet_level{sender="parallel"}) > 27`},
 		{name: "FleetJoined", text: failingName + ` > 0`, reference: `fleet_up{sender="sharded"} > 0`},
+		{name: "FleetStopped", text: `absent_over_time(fleet_heartbeat[30s])`},
 	}
-	for sender := range SenderCount {
+	for sender := range Stopped {
 		addAlert := func(name, format string) {
 			alerts = append(alerts, fleetAlert{name: name + "_" + sender.String(), text: fmt.Sprintf(format, sender)})
 		}

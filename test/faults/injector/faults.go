@@ -12,6 +12,7 @@ import (
 
 // faults maps names to faults. The caller heals the network and restarts stopped members.
 var faults = map[string]func(*injector) error{
+	"none":                (*injector).waitWithoutFault,
 	"kill":                (*injector).killOne,
 	"kill-majority":       (*injector).killMajority,
 	"kill-all":            (*injector).killAll,
@@ -41,6 +42,12 @@ var faults = map[string]func(*injector) error{
 	"tiles-missing":       (*injector).deleteTiles,
 	"tiles-old":           (*injector).restoreOldTiles,
 	"tiles-corrupt":       (*injector).corruptTiles,
+}
+
+// waitWithoutFault lets rules leave the state after a fault, in which they wait for every producer.
+func (i *injector) waitWithoutFault() error {
+	workload.Sleep(i.ctx, 25*time.Second)
+	return nil
 }
 
 func (i *injector) killNodes(nodes ...*node) {

@@ -26,9 +26,9 @@ const (
 // startFleet starts the senders in clients, and returns when all their producers are current.
 func (w *Workload) startFleet(ctx context.Context, clients *sync.WaitGroup) {
 	origin := time.Now().Add(-fleetHistorySpan).UnixMilli()
-	w.fleet = history.Fleet{Run: w.layout.Run, Origin: origin - origin%history.SlotWidth, HasReceiver: w.config.ReceiverAddress != ""}
+	w.fleet.Origin = origin - origin%history.SlotWidth
 	w.Recorder.Record(history.Event{Fleet: &w.fleet})
-	for sender := range history.SenderCount {
+	for _, sender := range w.fleet.Senders {
 		for replica := range sender.CountReplicas() {
 			clients.Go(func() { w.runSender(ctx, sender, replica) })
 		}
@@ -103,7 +103,7 @@ func (w *Workload) pollRuleHealth(ctx context.Context) {
 func (w *Workload) IsServing(ctx context.Context, nodeURL string) bool {
 	watermark := w.watermark.Load()
 	query := history.Query{Service: history.All, End: watermark, MinWatermark: watermark}
-	return w.deliverBlock(ctx, nodeURL, w.fleet.ListSamples(history.Sharded, 0, 0)) == http.StatusNoContent &&
+	return w.deliverBlock(ctx, nodeURL, w.fleet.ListSamples(w.fleet.Senders[0], 0, 0)) == http.StatusNoContent &&
 		w.sendQuery(ctx, nodeURL, query).Status == http.StatusOK
 }
 

@@ -129,6 +129,9 @@ func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.
 	if watermark, err := strconv.ParseInt(answer.Watermark, 10, 64); err == nil {
 		w.watermark.Store(watermark)
 	}
+	if answer.Status == http.StatusOK && query.MinWatermark != 0 && query.Service == history.All {
+		w.outages.addAcknowledgement() // Every partition has committed a new barrier.
+	}
 	return answer
 }
 

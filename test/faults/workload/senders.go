@@ -49,7 +49,7 @@ func getSettings(sender history.Sender) senderSettings {
 	return senderSettings{1, 1, history.MaxBlockLength, 30 * time.Millisecond, 5 * time.Second}
 }
 
-// outageDetector finds the outages of the cluster from the acknowledgements of all senders.
+// outageDetector finds the outages of the cluster from the writes that it acknowledges.
 type outageDetector struct {
 	mutex          sync.Mutex
 	acknowledgedAt time.Time

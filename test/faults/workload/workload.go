@@ -36,6 +36,8 @@ type Config struct {
 	ShardCount int
 	// OmitsWitnesses sends no witnessed sample. The watermark then depends on the fleet alone.
 	OmitsWitnesses bool
+	// Senders names the senders of the fleet. Empty means all.
+	Senders []string
 	// GetURLs returns the client addresses of the current nodes.
 	GetURLs func() []string
 	// HasRules is set if the cluster has loaded the file of history.FormatRuleFile.
@@ -88,7 +90,11 @@ func Run(ctx context.Context, config Config, injectFaults func(*Workload)) (hist
 		w.layout.RecordedSince = now.Add(-recordedSpan).UnixMilli()
 	}
 	defer w.client.CloseIdleConnections()
-	var err error
+	senders, err := history.ParseSenders(config.Senders)
+	if err != nil {
+		return history.Report{}, err
+	}
+	w.fleet = history.Fleet{Run: w.layout.Run, Senders: senders, HasReceiver: config.ReceiverAddress != ""}
 	if w.Recorder, err = history.NewRecorder(config.RecordPath, w.layout, config.Log); err != nil {
 		return history.Report{}, err
 	}
