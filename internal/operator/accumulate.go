@@ -159,6 +159,7 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 			}
 		}
 	case rows.hasResiduals():
+		w.binder.work.addPoints(len(rows.Values), unroundedWeight)
 		w.addUnrounded(table, rows, firstStep)
 	case j.spec.Merge == cell.Sum && rows.StepCount > maxFixedStepCount:
 		for group, groupRows := range w.listGroupRows(table.GroupCount()) {

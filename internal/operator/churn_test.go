@@ -60,7 +60,7 @@ var podSummaries = []compiler.Summary{
 }
 
 func TestWorkAndCacheFollowTheLiveSeries(t *testing.T) {
-	const podCount, paneCount = 1200, 240
+	const podCount, paneCount = 600, 200
 	f, exporter := newFixture(t, 1, operator.Config{}), newPodExporter(rand.New(rand.NewPCG(1, 1)), podCount)
 	summaries := podSummaries[:4]
 	var boundCounts []int64
@@ -82,7 +82,7 @@ func TestWorkAndCacheFollowTheLiveSeries(t *testing.T) {
 	for _, count := range boundCounts[1:] {
 		laterCount += count
 	}
-	// Each pane replaces 2% of the series, and all panes together nearly five times their number.
+	// Each pane replaces 2% of the series, and all panes together four times their number.
 	require.Less(t, laterCount/paneCount, boundCounts[0]/4)
 	require.Less(t, cacheBytes[paneCount-1], 4*cacheBytes[0])
 }

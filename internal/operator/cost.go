@@ -47,6 +47,8 @@ const (
 	replayWeight, replayRunWeight = 1, 40
 	// recordingWeight is for thinning and packing one scanned sample.
 	recordingWeight = 1
+	// unroundedWeight is for adding a point with its rounding error.
+	unroundedWeight = 25
 	// comparisonWeight is for comparing a point at two epochs.
 	comparisonWeight = 1
 )
@@ -72,7 +74,7 @@ func getMergeWeight(merge cell.Merge, stepCount int) float64 {
 
 // The work of adding windows to sketches, and of rates of native histograms.
 var (
-	sketchCost        = window.Cost{PerStep: 60, PerWindowSample: 25}
+	sketchCost        = window.Cost{PerStep: 70, PerWindowSample: 30}
 	histogramRateCost = window.Cost{PerStep: 1000, PerSample: 500, PerWindowSample: 50}
 )
 
@@ -215,7 +217,9 @@ func (x *expression) predictWork(steps matrix.Steps, seriesCount int, isCached b
 		}
 	})
 	c.addPoints(rowCount*steps.Count, getMergeWeight(x.spec.Merge, steps.Count))
+	c[work.OperatorCalls] += jobWeight + float64(seriesCount*steps.Count/shardPointCount)*(unitWeight+storeCallWeight)
 	if !isCached {
+		c[work.IndexSearches] += float64(len(x.widest.bases))
 		c.addLabelWork(seriesCount, selectionWeight+labelTableWeight+labelColumnWeight*float64(len(x.summary.Grouping)))
 	}
 	return c

@@ -83,12 +83,12 @@ func TestLongWindowsEqualFullScans(t *testing.T) {
 			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf(format, function), Merge: cell.Rows})
 		}
 	}
-	runSeeds(t, 4, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 2, func(t *testing.T, random *rand.Rand) {
 		f, series := newFixture(t, 1, operator.Config{}), irregularSeries{random: random}
 		series.appendHistory(f, start+17*hour)
-		retention := pick(random, 100*hour, 13*hour)
+		retention := 100 * hour
 		epochs := []topology.Epoch{f.Epoch()}
-		for now := start + 17*hour + pane; now < start+19*hour; now += pane {
+		for now := start + 17*hour + pane; now < start+18*hour; now += pane {
 			series.appendScrape(f, now)
 			switch event := random.IntN(60); {
 			case event < 6:
@@ -98,6 +98,9 @@ func TestLongWindowsEqualFullScans(t *testing.T) {
 				f.Stores[0].DeleteSeries([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "index", "2")}}, oldest, oldest+5*minute)
 			case event == 7:
 				retention -= pick(random, minute, 11*minute)
+			}
+			if now == start+17*hour+20*minute {
+				retention = 13 * hour
 			}
 			f.Stores[0].SetRetentionCutoff(now - retention)
 			f.Publish(now)

@@ -60,9 +60,9 @@ func (k *Kernel) evaluateEachWindow(input *samples, output []float64) {
 		case InstantRate:
 			point = computeStepIncrease(values[to-2], values[to-1]) / (float64(timestamps[to-1]-timestamps[to-2]) / 1000)
 		case Derivative:
-			point, _ = fitLine(timestamps[from:to], values[from:to], timestamps[from])
+			point, _ = fitLine(timestamps[from:to], values[from:to], timestamps[from], &k.timeSums[step])
 		case PredictLinear:
-			slope, intercept := fitLine(timestamps[from:to], values[from:to], k.steps.Time(step))
+			slope, intercept := fitLine(timestamps[from:to], values[from:to], k.steps.Time(step), &k.timeSums[step])
 			point = float64(slope*k.spec.Parameter) + intercept
 		case StandardVariance:
 			point = computeVariance(values[from:to])
@@ -90,8 +90,23 @@ func (s compensatedSum) add(term float64) compensatedSum {
 
 func (s compensatedSum) round() float64 { return s.sum + s.compensation }
 
+// timeSums is the part of a regression that depends only on timestamps.
+type timeSums struct {
+	seconds, squares float64
+	isComputed       bool
+}
+
+func computeTimeSums(timestamps []int64, origin int64) timeSums {
+	var seconds, squares compensatedSum
+	for _, timestamp := range timestamps {
+		x := float64(timestamp-origin) / 1000
+		seconds, squares = seconds.add(x), squares.add(float64(x*x))
+	}
+	return timeSums{seconds.round(), squares.round(), true}
+}
+
 // fitLine returns the least-squares slope per second, and the value at origin.
-func fitLine(timestamps []int64, values []float64, origin int64) (slope, intercept float64) {
+func fitLine(timestamps []int64, values []float64, origin int64, times *timeSums) (slope, intercept float64) {
 	isConstant := true
 	for _, value := range values[1:] {
 		isConstant = isConstant && value == values[0]
@@ -101,13 +116,16 @@ func fitLine(timestamps []int64, values []float64, origin int64) (slope, interce
 	} else if isConstant {
 		return 0, values[0]
 	}
-	var xs, ys, products, squares compensatedSum
+	if !times.isComputed {
+		*times = computeTimeSums(timestamps, origin)
+	}
+	var ys, products compensatedSum
 	for i, y := range values {
 		x := float64(timestamps[i]-origin) / 1000
-		xs, ys, products, squares = xs.add(x), ys.add(y), products.add(float64(x*y)), squares.add(float64(x*x))
+		ys, products = ys.add(y), products.add(float64(x*y))
 	}
-	count, x, y := float64(len(values)), xs.round(), ys.round()
-	slope = (products.round() - x*y/count) / (squares.round() - x*x/count)
+	count, x, y := float64(len(values)), times.seconds, ys.round()
+	slope = (products.round() - x*y/count) / (times.squares - x*x/count)
 	return slope, y/count - slope*x/count
 }
 

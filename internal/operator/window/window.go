@@ -103,6 +103,7 @@ type Kernel struct {
 	// The window of step i is the samples with indexes in [from[i], to[i]).
 	from, to      []int32
 	extrapolation extrapolation
+	timeSums      []timeSums
 
 	scratch []int64
 	point   [1]float64
@@ -186,6 +187,10 @@ func (k *Kernel) computeBounds(input *samples) {
 	}
 	if k.spec.Function.IsExtrapolated() && !k.computeFactorVectors(timestamps) {
 		k.computeFactors(timestamps)
+	}
+	if k.spec.Function == Derivative || k.spec.Function == PredictLinear {
+		k.timeSums = sliceutil.Resize(k.timeSums, len(k.from))
+		clear(k.timeSums)
 	}
 }
 
