@@ -219,7 +219,7 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 		head.returnCount.Add(1)
 	}
 	if step.key.getTag() != 0 {
-		head.addLateEntry(id, step.child)
+		head.addLateEntry(id, step.parent, step.child)
 	}
 	if timestamp := step.key.timestamp; step.changesHistory {
 		w.pendingChange.extend(timestamp, timestamp)

@@ -111,7 +111,7 @@ func buildSpans(ids runs.List, ended []timedRun, maxTime int64) (spans []seriesS
 	for _, run := range ids {
 		for ; len(ended) > 0 && ended[0].start < run.End; ended = ended[1:] {
 			add(run.Start, ended[0].start, 0)
-			add(ended[0].start, ended[0].end, uint32(min(uint64(maxTime-ended[0].timestamp)/1000, math.MaxUint32)))
+			add(ended[0].start, ended[0].end, uint32(min(uint64(maxTime-ended[0].maxTime)/1000, math.MaxUint32)))
 			run.Start = ended[0].end
 		}
 		add(run.Start, run.End, 0)

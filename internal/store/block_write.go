@@ -185,7 +185,7 @@ func (b *blockBuilder) encodeRow(group *metricGroup, id SeriesID, samples *scann
 	group.rows = append(index.Reserve(group.rows, 1), blockRow{id, b.lastTimeline, uint32(len(group.values))})
 	b.sampleCount += int64(len(samples.Values))
 	if lastTime := samples.Timestamps[len(samples.Timestamps)-1]; uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
-		b.ended = appendTimedID(b.ended, id, lastTime)
+		b.ended = appendTimedID(b.ended, id, timeRange{lastTime, lastTime})
 	}
 	if samples.histograms == nil && len(samples.Values) >= minHeaderSamples {
 		if summary, isValid := summarizeValues(samples.Values); isValid {

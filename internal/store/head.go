@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -40,7 +39,8 @@ type head struct {
 	cellPages arena.Arena[[cellPageLength]atomic.Uint64]
 	nodes     arena.Arena[timelineNode]
 	chunks    arena.Arena[valueChunk]
-	// lateLog lists the late samples in arrival order, and so by ascending tag.
+	// lateLog lists the late samples in arrival order, and so by ascending tag. Of consecutive
+	// samples of a series with one tag, it lists only the first.
 	lateLog   arena.Arena[lateEntry]
 	lateCount atomic.Uint32
 
@@ -91,6 +91,8 @@ type timelineNode struct {
 	position uint32
 	// firstChild is used only by the writer.
 	firstChild uint32
+	// isContinued is 1 once a child has the same late tag. It is read and written atomically.
+	isContinued uint32
 }
 
 // sampleKey is everything that series share about a sample.
@@ -299,31 +301,6 @@ func (h *head) addValue(cell *atomic.Uint64, state cellState, node, slot uint32,
 	}
 	h.chunks.Get(chunk).values[slot] = value
 	cell.Store(uint64(newCellState(node, chunk)))
-}
-
-func (h *head) addLateEntry(id SeriesID, node uint32) {
-	reference := h.lateLog.Allocate()
-	*h.lateLog.Get(reference) = lateEntry{id, node}
-	h.lateCount.Store(reference)
-}
-
-// visitLateSamples calls visit for each late sample with a tag in [minTag, endTag).
-func (h *head) visitLateSamples(minTag, endTag uint64, visit func(SeriesID, lateSample)) {
-	count := sort.Search(int(h.lateCount.Load()), func(index int) bool {
-		return h.nodes.Get(h.lateLog.Get(uint32(index+1)).node).getTag() >= endTag
-	})
-	var node uint32
-	var key sampleKey
-	for reference := uint32(count); reference > 0; reference-- {
-		entry := h.lateLog.Get(reference)
-		if entry.node != node {
-			node, key = entry.node, h.nodes.Get(entry.node).sampleKey
-		}
-		if key.getTag() < minTag {
-			return
-		}
-		visit(entry.id, lateSample{key.timestamp, key.getTag()})
-	}
 }
 
 // addHistogram stores an encoded histogram and returns the value that refers to it.

@@ -2,8 +2,11 @@ package store
 
 import (
 	"slices"
+	"sort"
+	"sync/atomic"
 
 	"panedb/internal/store/index"
+	"panedb/internal/topology"
 )
 
 // lateFilter removes from scanned batches the late samples that an epoch does not show.
@@ -55,15 +58,106 @@ func appendExcept[T any](output, input []T, indexes []int) []T {
 	return append(output, input[start:]...)
 }
 
-// timedRun is one timestamp of each of the series from start up to end, as a scrape gives.
+// LateChanges returns, ascending by ID, the series with samples at or before
+// from.Watermark that are visible to this Reader and not at from. Its cost follows
+// the series, not their samples.
+func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
+	defer r.guardFaults().finish(&err)
+	if r.expiredNumber > 0 && from.Number <= r.expiredNumber {
+		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
+	}
+	search := lateSearch{minTag: max(from.Number, 1), endTag: r.epoch.Number}
+	search.minTime, search.maxTime = r.clampRange(r.barrier.cutoff, from.Watermark)
+	for _, head := range r.view.heads {
+		search.addHead(head)
+	}
+	for _, block := range r.view.blocks {
+		if block.maxTag >= search.minTag {
+			search.addBlock(block)
+		}
+	}
+	return combineLateRuns(search.runs), nil
+}
+
+// lateSearch collects the series with a sample in a time range and a tag in [minTag, endTag).
+type lateSearch struct {
+	timeRange
+	minTag, endTag uint64
+	runs           []timedRun
+}
+
+func (s *lateSearch) extendIfMatching(bounds *timeRange, sample lateSample) {
+	if sample.tag >= s.minTag && sample.tag < s.endTag && sample.timestamp >= s.minTime && sample.timestamp <= s.maxTime {
+		bounds.extend(sample.timestamp, sample.timestamp)
+	}
+}
+
+// addLateEntry records that a late sample has moved a series from parent to node.
+func (h *head) addLateEntry(id SeriesID, parent, node uint32) {
+	if previous := h.nodes.Get(parent); previous.getTag() == h.nodes.Get(node).getTag() {
+		if atomic.LoadUint32(&previous.isContinued) == 0 {
+			atomic.StoreUint32(&previous.isContinued, 1)
+		}
+		return
+	}
+	reference := h.lateLog.Allocate()
+	*h.lateLog.Get(reference) = lateEntry{id, node}
+	h.lateCount.Store(reference)
+}
+
+func (s *lateSearch) addHead(h *head) {
+	findEntry := func(tag uint64) uint32 {
+		return 1 + uint32(sort.Search(int(h.lateCount.Load()), func(index int) bool {
+			return h.nodes.Get(h.lateLog.Get(uint32(index+1)).node).getTag() >= tag
+		}))
+	}
+	// bounds covers the nodes from first to last, which the series of a scrape share.
+	var first, last uint32
+	var bounds timeRange
+	for reference, end := findEntry(s.minTag), findEntry(s.endTag); reference < end; reference++ {
+		entry := h.lateLog.Get(reference)
+		node, newest := h.nodes.Get(entry.node), entry.node
+		if atomic.LoadUint32(&node.isContinued) != 0 {
+			newest = cellState(h.findCell(entry.id).Load()).getNode()
+		}
+		if entry.node != first || newest != last {
+			first, last, bounds = entry.node, newest, emptyTimeRange
+			for ; newest != node.parent; newest = h.nodes.Get(newest).parent {
+				key := h.nodes.Get(newest).sampleKey
+				s.extendIfMatching(&bounds, lateSample{key.timestamp, key.getTag()})
+			}
+		}
+		if bounds != emptyTimeRange {
+			s.runs = appendTimedID(s.runs, entry.id, bounds)
+		}
+	}
+}
+
+func (s *lateSearch) addBlock(b *block) {
+	var cache rowCache
+	boundsByList := map[uint32]timeRange{}
+	for _, late := range b.lateRows.GetAll() {
+		bounds, found := boundsByList[late.list]
+		if !found {
+			bounds = emptyTimeRange
+			b.visitLateList(late.list, s.minTag, func(sample lateSample) { s.extendIfMatching(&bounds, sample) })
+			boundsByList[late.list] = bounds
+		}
+		for row := late.start; row < late.end && bounds != emptyTimeRange; row++ {
+			s.runs = appendTimedID(s.runs, b.getRow(&cache, int(row)).id, bounds)
+		}
+	}
+}
+
+// timedRun is one time range of each of the series from start up to end, as scrapes give.
 type timedRun struct {
-	timestamp  int64
+	timeRange
 	start, end SeriesID
 }
 
-// appendTimedID adds a sample to runs. It extends the last run at either end if it can.
-func appendTimedID(runs []timedRun, id SeriesID, timestamp int64) []timedRun {
-	if len(runs) > 0 && runs[len(runs)-1].timestamp == timestamp {
+// appendTimedID adds a series to runs. It extends the last run at either end if it can.
+func appendTimedID(runs []timedRun, id SeriesID, bounds timeRange) []timedRun {
+	if len(runs) > 0 && runs[len(runs)-1].timeRange == bounds {
 		switch last := &runs[len(runs)-1]; id {
 		case last.start - 1:
 			last.start--
@@ -73,7 +167,7 @@ func appendTimedID(runs []timedRun, id SeriesID, timestamp int64) []timedRun {
 			return runs
 		}
 	}
-	return append(index.Reserve(runs, 1), timedRun{timestamp, id, id + 1})
+	return append(index.Reserve(runs, 1), timedRun{bounds, id, id + 1})
 }
 
 // combineLateRuns returns one change per series, ascending by ID. It overwrites runs.
@@ -92,10 +186,10 @@ func combineLateRuns(runs []timedRun) []LateChange {
 		// The series from run.start up to end are the last of changes.
 		for id := run.start; id < min(run.end, end); id++ {
 			change := &changes[len(changes)-int(end-id)]
-			change.MinTime, change.MaxTime = min(change.MinTime, run.timestamp), max(change.MaxTime, run.timestamp)
+			change.MinTime, change.MaxTime = min(change.MinTime, run.minTime), max(change.MaxTime, run.maxTime)
 		}
 		for end = max(end, run.start); end < run.end; end++ {
-			changes = append(changes, LateChange{end, run.timestamp, run.timestamp})
+			changes = append(changes, LateChange{end, run.minTime, run.maxTime})
 		}
 	}
 	return changes

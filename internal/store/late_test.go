@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -24,7 +26,7 @@ func TestLateRunsCombineIntoOneChangePerSeries(t *testing.T) {
 				slices.Reverse(ids)
 			}
 			for _, id := range ids {
-				runs = appendTimedID(runs, id, timestamp)
+				runs = appendTimedID(runs, id, timeRange{timestamp, timestamp})
 				if change, found := expected[id]; found {
 					expected[id] = LateChange{id, min(change.MinTime, timestamp), max(change.MaxTime, timestamp)}
 				} else {
@@ -34,5 +36,32 @@ func TestLateRunsCombineIntoOneChangePerSeries(t *testing.T) {
 		}
 		require.LessOrEqual(t, len(runs), 200)
 		require.Equal(t, slices.SortedFunc(maps.Values(expected), func(a, b LateChange) int { return cmp.Compare(a.ID, b.ID) }), combineLateRuns(runs))
+	}
+}
+
+// BenchmarkLateChanges lists a backlog of 20 scrapes of 100,000 series.
+func BenchmarkLateChanges(b *testing.B) {
+	s := openTestStore(b, Options{})
+	s.advance(testStartTime + 9*minute)
+	from := s.epoch
+	for host := range int64(2000) {
+		ids := s.createHost(fmt.Sprint(host), 50)
+		rand.New(rand.NewPCG(1, 2)).Shuffle(len(ids), reflect.Swapper(ids))
+		for scrape := range int64(20) {
+			s.appendScrape(testStartTime+scrape*15_000+host, ids, Saved)
+		}
+	}
+	s.advance(from.Watermark)
+	for _, source := range []string{"head", "block"} {
+		b.Run(source, func(b *testing.B) {
+			reader, err := s.OpenReader(s.epoch)
+			require.NoError(b, err)
+			defer reader.Close()
+			for b.Loop() {
+				changes, err := reader.LateChanges(from)
+				require.True(b, err == nil && len(changes) == 100_000)
+			}
+		})
+		s.checkpoint()
 	}
 }

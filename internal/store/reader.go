@@ -185,37 +185,3 @@ func (r *Reader) MayHaveHistograms(minTime, maxTime int64) bool {
 	return slices.ContainsFunc(r.view.blocks, func(b *block) bool { return b.hasHistograms && b.overlaps(minTime, maxTime) }) ||
 		slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.hasHistograms.Load() && h.overlaps(minTime, maxTime) })
 }
-
-// LateChanges returns, ascending by ID, the series with samples at or before
-// from.Watermark that are visible to this Reader and not at from.
-func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
-	defer r.guardFaults().finish(&err)
-	if r.expiredNumber > 0 && from.Number <= r.expiredNumber {
-		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
-	}
-	minTime, maxTime := r.clampRange(r.barrier.cutoff, from.Watermark)
-	var runs []timedRun
-	add := func(id SeriesID, sample lateSample) {
-		if sample.tag < r.epoch.Number && sample.timestamp >= minTime && sample.timestamp <= maxTime {
-			runs = appendTimedID(runs, id, sample.timestamp)
-		}
-	}
-	minTag := max(from.Number, 1)
-	for _, head := range r.view.heads {
-		head.visitLateSamples(minTag, r.epoch.Number, add)
-	}
-	for _, block := range r.view.blocks {
-		if block.maxTag < minTag {
-			continue
-		}
-		var cache rowCache
-		for _, late := range block.lateRows.GetAll() {
-			block.visitLateList(late.list, minTag, func(sample lateSample) {
-				for row := late.start; row < late.end; row++ {
-					add(block.getRow(&cache, int(row)).id, sample)
-				}
-			})
-		}
-	}
-	return combineLateRuns(runs), nil
-}
