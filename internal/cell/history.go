@@ -26,9 +26,13 @@ type History struct {
 
 	mutex sync.RWMutex
 	// tiles is ascending by time.
-	tiles        []*tile
-	groups       []labels.Labels
-	groupIndexes map[labels.Labels]int
+	tiles      []*tile
+	groups     []labels.Labels
+	labelBytes int
+	labelIndex labelIndex
+	// successors has, per group, the one that followed it in the last table. Tables of
+	// consecutive panes have nearly the same order, so this spares most lookups.
+	successors []int32
 	// correctedEpochs has, per group, the number of the last epoch that corrected it.
 	correctedEpochs []uint64
 	// hasHistograms reports that a cell may hold a native histogram.
@@ -64,7 +68,7 @@ type patchRun struct {
 func NewHistory(spec Spec, paneWidth int64, expectedPanes int, epoch topology.Epoch) *History {
 	return &History{
 		spec: spec, paneWidth: paneWidth, tilePanes: chooseTilePanes(expectedPanes),
-		groupIndexes: map[labels.Labels]int{}, versions: []version{{epoch: epoch}}, index: &groupIndex{},
+		versions: []version{{epoch: epoch}}, index: &groupIndex{},
 	}
 }
 
@@ -110,7 +114,8 @@ func (h *History) Bytes() (current, undo int) {
 }
 
 func (h *History) getCurrentBytes() int {
-	total := groupOverheadBytes * len(h.groups)
+	const groupBytes = 56
+	total := h.labelBytes + groupBytes*len(h.groups)
 	for _, t := range h.tiles {
 		total += t.cells.getBytes() + 4*cap(t.rows) + 8*len(t.heldSince)
 	}
@@ -156,11 +161,13 @@ func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 	// from and to are indexes of panes.
 	type row struct{ source, group, from, to int }
 	offset, rows := table.steps.CountThrough(panes.Start-1), make([]row, 0, len(table.groups))
+	group := -1
 	for source, set := range table.groups {
 		from, to := table.getOccupiedRange(source)
 		from, to = max(from-offset, 0), min(to-offset, panes.Count)
 		if from < to {
-			rows = append(rows, row{source, h.addGroup(set), from, to})
+			group = h.addGroupAfter(group, set)
+			rows = append(rows, row{source, group, from, to})
 		}
 	}
 	h.hasHistograms = h.hasHistograms || slices.ContainsFunc(table.cells.pages, hasHistograms)
@@ -191,14 +198,30 @@ func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 
 // addGroup returns the group with the given labels, which it creates if necessary.
 func (h *History) addGroup(set labels.Labels) int {
-	group, found := h.groupIndexes[set]
-	if !found {
-		// The labels of a table may share memory with those of many other groups.
-		group, set = len(h.groups), set.Copy()
-		h.groupIndexes[set] = group
-		h.groups, h.correctedEpochs = append(h.groups, set), append(h.correctedEpochs, 0)
+	if group := h.labelIndex.find(h.groups, set); group >= 0 {
+		return group
 	}
-	return group
+	// The labels of a table may share memory with those of many other groups.
+	return h.appendGroup(set.Copy())
+}
+
+func (h *History) appendGroup(set labels.Labels) int {
+	h.groups, h.correctedEpochs, h.successors = append(h.groups, set), append(h.correctedEpochs, 0), append(h.successors, 0)
+	h.labelBytes += int(set.ByteSize())
+	h.labelIndex.extend(h.groups)
+	return len(h.groups) - 1
+}
+
+// addGroupAfter is addGroup for the row of a table that follows one of the group previous, or -1.
+func (h *History) addGroupAfter(previous int, set labels.Labels) int {
+	if previous < 0 {
+		return h.addGroup(set)
+	}
+	if h.groups[h.successors[previous]] != set {
+		group := h.addGroup(set)
+		h.successors[previous] = int32(group)
+	}
+	return int(h.successors[previous])
 }
 
 // Export returns a copy of consecutive panes at the newest epoch, or nil unless h holds them all.
@@ -290,11 +313,11 @@ func (h *History) removeDeadGroups() {
 		return
 	}
 	groups, correctedEpochs, renumbered := h.groups, h.correctedEpochs, make([]int, len(h.groups))
-	h.groups, h.correctedEpochs, h.groupIndexes, h.index = nil, nil, make(map[labels.Labels]int, liveCount), &groupIndex{}
+	h.groups, h.correctedEpochs, h.successors, h.labelBytes, h.labelIndex, h.index = nil, nil, nil, 0, labelIndex{}, &groupIndex{}
 	for group, set := range groups {
 		// View.ReadChanges must still find a group that a remembered update corrected.
 		if isLive[group] || len(h.changes) > 0 && correctedEpochs[group] > h.changes[0].from {
-			renumbered[group] = h.addGroup(set)
+			renumbered[group] = h.appendGroup(set)
 			h.correctedEpochs[renumbered[group]] = correctedEpochs[group]
 		}
 	}

@@ -139,6 +139,7 @@ func (m *historyModel) checkRead() {
 		projection.Panes = []int{1, 2, 7}[m.random.IntN(3)]
 	}
 	steps := matrix.Steps{Start: epoch.Watermark - 18*testPaneWidth, Interval: (1 + m.random.Int64N(3)) * testPaneWidth, Count: 20}
+	steps = steps.Slice(m.random.IntN(2)*(steps.CountThrough(epoch.Watermark)-3), steps.Count)
 	result, err := m.history.NewView(projection).Read(epoch.Number, steps, getOutput(spec), math.MaxInt64)
 	require.NoError(m.t, err)
 	if position == len(m.epochs)-1 && projection.Panes == 1 {

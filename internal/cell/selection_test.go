@@ -2,11 +2,16 @@ package cell
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
 )
 
 func TestExtendedSelectionEqualsANewOne(t *testing.T) {
@@ -31,4 +36,57 @@ func TestExtendedSelectionEqualsANewOne(t *testing.T) {
 		}
 		require.NotEmpty(t, extended.sources)
 	}
+}
+
+func TestRowOrderChangesNoResult(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	var hint *RowOrder
+	for round := range 50 {
+		table := NewTable(Spec{Merge: Sum}, matrix.Steps{Interval: 1, Count: 1})
+		for range random.IntN(300) {
+			table.Add(table.AppendGroups(newSeries(random.IntN(400))), 0, random.Float64())
+		}
+		expected, err := table.Finalize(Output{})
+		require.NoError(t, err)
+		actual, err := table.FinalizeInOrder(Output{}, hint)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		if round%5 == 0 {
+			slices.Reverse(actual.Labels)
+		}
+		hint = NewRowOrder(actual.Labels)
+	}
+}
+
+func BenchmarkManyGroups(b *testing.B) {
+	table := NewTable(Spec{Merge: Max}, GetPanes(0, 0, testPaneWidth))
+	for _, pod := range rand.New(rand.NewPCG(3, 3)).Perm(300_000) {
+		table.Add(table.AppendGroups(labels.FromStrings("cluster", "production", "namespace", fmt.Sprint("namespace-", pod%300), "pod", fmt.Sprint("pod-", pod))), 0, 1)
+	}
+	sorted, _ := table.Finalize(Output{})
+	for name, hint := range map[string]*RowOrder{"Finalize": nil, "FinalizeInOrder": NewRowOrder(sorted.Labels)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = table.FinalizeInOrder(Output{}, hint)
+			}
+		})
+	}
+	epoch := topology.Epoch{Number: 1}
+	history := NewHistory(table.spec, testPaneWidth, 44, epoch)
+	history.Load(table, 1)
+	b.Run("AppendPane", func(b *testing.B) {
+		for b.Loop() {
+			epoch = topology.Epoch{Number: epoch.Number + 1, Watermark: epoch.Watermark + testPaneWidth}
+			table.steps.Start = epoch.Watermark
+			watched, _ := history.SplitSteps(epoch, 44*testPaneWidth)
+			history.Commit(history.Prepare(epoch, Delta{Watched: watched, Appended: table}))
+		}
+	})
+	view := history.NewView(Projection{})
+	view.MeasureBytes()
+	b.Run("ReadPane", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = view.Read(epoch.Number, table.steps, Output{}, math.MaxInt64)
+		}
+	})
 }

@@ -1,8 +1,6 @@
 package cell
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -19,10 +17,9 @@ type Table struct {
 	spec   Spec
 	steps  matrix.Steps
 	groups []labels.Labels
-	// groupIndexes covers groups[:indexedCount]. Group extends it on demand.
-	groupIndexes map[labels.Labels]int
-	indexedCount int
-	cells        pagedRows
+	// Group extends labelIndex on demand.
+	labelIndex labelIndex
+	cells      pagedRows
 }
 
 // NewTable returns a table with no groups.
@@ -58,13 +55,8 @@ func (t *Table) CellBytes() int { return t.cells.getBytes() }
 // Group returns the group with the given labels, and creates it if necessary.
 // In a Rows table, create a group only for a series that has a point.
 func (t *Table) Group(set labels.Labels) int {
-	if t.groupIndexes == nil {
-		t.groupIndexes = make(map[labels.Labels]int, len(t.groups))
-	}
-	for ; t.indexedCount < len(t.groups); t.indexedCount++ {
-		t.groupIndexes[t.groups[t.indexedCount]] = t.indexedCount
-	}
-	if group, found := t.groupIndexes[set]; found {
+	t.labelIndex.extend(t.groups)
+	if group := t.labelIndex.find(t.groups, set); group >= 0 {
 		return group
 	}
 	return t.AppendGroups(set)
@@ -275,13 +267,18 @@ func MergeTables(a, b *Table) *Table {
 // Finalize rounds the cells. The rows of the result are non-empty and in label
 // order. For TopK and BottomK they are the member series, not the groups.
 func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
+	return t.FinalizeInOrder(output, nil)
+}
+
+// FinalizeInOrder is Finalize, sped up by the order of a similar result, which may be nil.
+func (t *Table) FinalizeInOrder(output Output, hint *RowOrder) (*matrix.Matrix, error) {
 	order := make([]int, 0, len(t.groups))
 	for group := range t.groups {
 		if from, to := t.getOccupiedRange(group); from < to {
 			order = append(order, group)
 		}
 	}
-	slices.SortFunc(order, func(a, b int) int { return labels.Compare(t.groups[a], t.groups[b]) })
+	hint.sortGroups(order, t.groups)
 	for i := 1; i < len(order); i++ {
 		if t.groups[order[i-1]] == t.groups[order[i]] {
 			distinct := NewTable(t.spec, t.steps)

@@ -118,7 +118,7 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 		target.merge(run.offset+int((row.table.steps.Time(row.from)-run.start)/h.paneWidth), page, first+row.from, 1, row.to-row.from)
 	}
 	for _, run := range u.runs {
-		if group, found := h.groupIndexes[run.labels]; found {
+		if group := h.labelIndex.find(h.groups, run.labels); group >= 0 {
 			copyRow(u.before, run.offset, group, h.listSegments(u.getPanes(run.patchRun)), 1)
 		}
 		if delta.Recomputed == nil {

@@ -217,9 +217,12 @@ func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matr
 	count := r.steps.Count
 	result := &matrix.Matrix{Steps: r.steps, Labels: make([]labels.Labels, 0, len(selected.labels))}
 	result.Values = make([]float64, len(selected.labels)*count)
+	isFinalized := r.finalizeColumns(result.Values, selected, output)
 	for group, set := range selected.labels {
 		row := result.Row(len(result.Labels))
-		if !r.finalizeRow(row, selected.getSources(group), output) {
+		if isFinalized && !r.hasUndo(int(selected.sources[group])) {
+			copy(row, result.Row(group))
+		} else if !r.finalizeRow(row, selected.getSources(group), output) {
 			return nil, newDuplicateError(set)
 		}
 		if !r.keepsEmptyRows && !slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
@@ -236,6 +239,39 @@ func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matr
 		result.Histograms = result.Histograms[:len(result.Values)]
 	}
 	return result, nil
+}
+
+// finalizeColumns computes all rows at the newest epoch, unless it reports false. It serves a
+// few steps of most groups: in label order each cell would be a cache miss, so it reads them in memory order.
+func (r *rowReader) finalizeColumns(values []float64, selected *selection, output Output) bool {
+	const maxStepCount, minSelectedShare = 4, 8
+	h, count := r.history, r.steps.Count
+	if count > maxStepCount || len(selected.sources) != len(selected.labels) || len(selected.sources) < len(h.groups)/minSelectedShare ||
+		r.projection.Panes > 1 || r.hasHistograms || h.spec.Merge == Sketch {
+		return false
+	}
+	var column []float64
+	for _, s := range r.segments {
+		// Index 0 stands for the groups without a row.
+		column = append(column[:0], matrix.Absent)
+		column = slices.Grow(column, s.rowCount)[:1+s.rowCount]
+		for step := range s.count {
+			for i, page := range s.cells.pages {
+				rows := column[1+i<<s.cells.pageShift : 1+min((i+1)<<s.cells.pageShift, s.rowCount)]
+				if len(rows) > 0 && !page.finalize(rows, s.firstPane+step*r.stepStride, h.tilePanes, output) {
+					return false
+				}
+			}
+			for row, source := range selected.sources {
+				index := int32(0)
+				if int(source) < len(s.rows) {
+					index = s.rows[source]
+				}
+				values[row*count+s.firstStep+step] = column[index]
+			}
+		}
+	}
+	return true
 }
 
 func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
