@@ -30,6 +30,10 @@ type fleet struct {
 	// metrics holds the series of each name, in label order.
 	metrics        map[string][]*series
 	readPointCount atomic.Int64
+	// readsAllowed, unless it is nil, blocks reads until it is closed.
+	readsAllowed chan struct{}
+	// clockOffset is the lead of the clock over the watermark, in milliseconds.
+	clockOffset int64
 }
 
 type series struct {
@@ -110,6 +114,9 @@ func (f *fleet) readPoints(name string, steps matrix.Steps, isSelected func(*ser
 }
 
 func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, _ summary.ReadOptions) (results []summary.Result) {
+	if f.readsAllowed != nil {
+		<-f.readsAllowed
+	}
 	for _, read := range reads {
 		name, steps := read.Summary.Local, read.Steps
 		results = append(results, summary.Result{
@@ -141,7 +148,7 @@ type placement struct {
 func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
 
 func (f *fleet) newEngine(limit int64, coresPerByte float64) *query.Engine {
-	return query.NewEngine(query.Config{Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+	return query.NewEngine(query.Config{Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark + f.clockOffset) }})
 }
 
 // newRequest returns an instant query if step is 0.

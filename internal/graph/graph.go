@@ -25,6 +25,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,13 +139,15 @@ func New(config Config) *Graph {
 	return g
 }
 
-// BeginRefresh returns nil unless the request has a maintained answer. Otherwise it
+// BeginRefresh returns nil unless the request has an answer, or a large source. Otherwise it
 // calls addRead, which returns the index of a read's result, for what has changed.
 func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
 	g.mutex.Lock()
 	found := g.answers[request.getKey()]
 	if found != nil {
 		found.recordRequest(request, g.config.Now())
+	} else if request.Plan.Kind != compiler.KindSummary && g.hasLargeSource(request.Plan) {
+		found = g.addAnswer(request, usage{})
 	}
 	g.mutex.Unlock()
 	if found == nil {
@@ -161,17 +164,30 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 	if !isChosen {
 		return nil
 	}
-	key := request.getKey()
 	g.mutex.Lock()
-	added := g.answers[key]
+	added := g.answers[request.getKey()]
 	if added == nil {
-		added = &answer{key: key, usage: previous, readCost: request.ReadCost, computing: make(chan struct{}, 1)}
-		added.recordRequest(request, g.config.Now())
-		added.version.Store(emptyVersion)
-		g.answers[key] = added
+		added = g.addAnswer(request, previous)
 	}
 	g.mutex.Unlock()
 	return g.beginRequest(added, request, true, findRead)
+}
+
+// addAnswer requires the mutex.
+func (g *Graph) addAnswer(request Request, previous usage) *answer {
+	added := &answer{key: request.getKey(), usage: previous, readCost: request.ReadCost, computing: make(chan struct{}, 1)}
+	added.recordRequest(request, g.config.Now())
+	added.version.Store(emptyVersion)
+	g.answers[added.key] = added
+	return added
+}
+
+// hasLargeSource requires the mutex.
+func (g *Graph) hasLargeSource(plan *compiler.Node) bool {
+	if shared := g.nodes[plan.ID]; shared != nil && plan.Kind == compiler.KindSummary {
+		return shared.rowCount.Load() >= minLabeledRowCount
+	}
+	return slices.ContainsFunc(plan.Inputs, g.hasLargeSource)
 }
 
 func (g *Graph) beginRequest(requested *answer, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {

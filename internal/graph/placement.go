@@ -14,9 +14,11 @@ import (
 // This file decides which answers are maintained.
 
 const (
-	// A request over largePointCount input points runs on the graph when first seen, for
-	// its bounded memory, and because reading them again would be expensive.
+	// From largePointCount input points, a request runs on the graph even if nothing may
+	// be kept, for its bounded memory.
 	largePointCount = 1 << 20
+	// From expensivePointCount, it is kept when first seen, to avoid a second read.
+	expensivePointCount = 1 << 17
 	// minLabeledRowCount is the number of input rows from which kept mappings pay by themselves.
 	minLabeledRowCount = 256
 	// labelPassCount is how many times the ordinary evaluator hashes, builds or
@@ -87,8 +89,8 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	known.usage.recordRequest(now)
 	g.candidates.Put(key, known, candidateBytes)
 	limit, _ := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
-	isRepeated := request.IsRule || now.Sub(previous.requestedAt) <= maxInterval
-	return previous, isLarge || isRepeated && !isRejected && limit > 0
+	mayRepeat := request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
+	return previous, isLarge || mayRepeat && !isRejected && limit > 0
 }
 
 func (a *answer) countSettledSteps() int64 {

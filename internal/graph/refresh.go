@@ -113,6 +113,9 @@ func (r *Refresh) planReads(current *node, request stepRequest, readsAllSteps bo
 	}
 }
 
+// IsFirst reports that the answer has no result yet.
+func (r *Refresh) IsFirst() bool { return r.previous == emptyVersion }
+
 // EstimateCost returns the work of Finish, and the memory that it allocates.
 func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, bytes int64) {
 	const boundRowBytes = 64

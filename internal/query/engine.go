@@ -94,6 +94,7 @@ type Engine struct {
 	plans   *budget.Cache[planKey, preparedPlan]
 	levels  *budget.Cache[string, rememberedLevel]
 	metrics *metrics
+	loads   loadTable
 	graph   *graph.Graph
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
@@ -124,6 +125,7 @@ func NewEngine(config Config) *Engine {
 		graph: graph.New(graph.Config{
 			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
 		}),
+		loads:    loadTable{loads: map[loadKey]*load{}},
 		metrics:  newMetrics(config.Registerer),
 		fallback: newFallbackEngine(config),
 	}

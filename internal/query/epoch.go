@@ -2,18 +2,29 @@ package query
 
 import (
 	"context"
+	"errors"
 
 	"panedb/internal/errid"
 	"panedb/internal/topology"
 )
 
 // runAtEpoch returns the result of execute at the epoch that consistency selects.
+func runAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
+	for {
+		result, err := tryAtEpoch(ctx, e, consistency, execute)
+		if !errors.Is(err, errEpochOutdated) {
+			return result, err
+		}
+	}
+}
+
+// tryAtEpoch is one attempt of runAtEpoch.
 //
 // Reading the newest epoch takes a round trip, so execute starts meanwhile at the
 // epoch that this node expects. Its result, or its error, is used only if the read
 // returns that same epoch. Otherwise it is canceled and runs again
 // (journal/tail-latency.md).
-func runAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
+func tryAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
 	var guessed, published topology.Published
 	if consistency.At == nil && consistency.MinWatermark == nil {
 		guessed = e.config.Epochs.GuessEpoch()

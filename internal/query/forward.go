@@ -27,6 +27,8 @@ import (
 //	          varint(lagging producers) bool(ignores views)
 //	reply   = counts text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
+//
+// A reply without a matrix stands for errEpochOutdated.
 const forwardVersion = 3
 
 // Forwarder reaches the home nodes of queries. *summary.Service implements it.
@@ -61,8 +63,10 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		return nil, errid.ID(id).WithText(decoder.Text())
 	}
 	result.Matrix, result.Warnings, result.Infos = summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
-	if decoder.Finish() != nil || result.Matrix == nil {
+	if decoder.Finish() != nil {
 		return nil, nil
+	} else if result.Matrix == nil {
+		return nil, errEpochOutdated
 	}
 	v.engine.metrics.forwarded.Inc()
 	return result, nil
@@ -84,6 +88,9 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &meter), request.Timeout)
 	defer cancel()
 	result, err := e.executeText(ctx, request, published, steps)
+	if errors.Is(err, errEpochOutdated) {
+		result, err = &Result{}, nil
+	}
 	var encoder wire.Encoder
 	meter.GetCounts().Encode(&encoder)
 	switch {

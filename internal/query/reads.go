@@ -79,11 +79,8 @@ func (s *readSet) addRead(read summary.Read) int {
 	return index
 }
 
-// readSummaries sets v.results to the summaries that root needs.
-func (v *evaluation) readSummaries(root *compiler.Node, steps matrix.Steps) error {
-	if err := v.listReads(root, steps); err != nil {
-		return err
-	}
+// readSummaries sets v.results to those of v.reads.
+func (v *evaluation) readSummaries() error {
 	if len(v.reads) > 0 && v.published.Watermark != 0 {
 		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved}
 		if v.request.Step > 0 && v.request.At == nil {

@@ -55,7 +55,12 @@ func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (_ *
 		v.readSet, v.results, v.subtrees = readSet{}, nil, nil
 		v.memory.Shrink(v.memory.GetBytes() - usedBefore)
 	}()
-	if err := v.readSummaries(root, steps); err != nil {
+	finish, err := v.listReadsAfterLoads(root, steps)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	if err := v.readSummaries(); err != nil {
 		return nil, err
 	}
 	return v.evaluate(root, steps)

@@ -1,0 +1,43 @@
+package graph_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/query"
+	"panedb/internal/query/querytest"
+)
+
+func TestNewPanelsShareOneSlowLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const paneCount = 40
+		f := newFleet(rand.New(rand.NewPCG(1, 7)), 22_000, paneCount+3)
+		engine := f.newEngine(math.MaxInt64, 0)
+		f.publishEpoch(paneCount, 0, 1)
+		f.readsAllowed = make(chan struct{})
+		requests, results := make([]query.Request, 6), make([]*query.Result, 6)
+		var group sync.WaitGroup
+		for i := range requests {
+			requests[i] = f.newRequest(fmt.Sprintf(`topk(%d, +usage)`, i+1), paneCount, pane)
+			group.Go(func() {
+				var err error
+				results[i], err = engine.Range(t.Context(), requests[i])
+				assert.NoError(t, err)
+			})
+			synctest.Wait()
+			f.clockOffset += 2000
+		}
+		close(f.readsAllowed)
+		group.Wait()
+		require.EqualValues(t, len(f.metrics["usage"])*(paneCount+1), f.readPointCount.Load())
+		expected, err := f.newEngine(0, 0).Range(t.Context(), requests[5])
+		require.Equal(t, querytest.FormatData(expected, err), querytest.FormatData(results[5], nil))
+	})
+}

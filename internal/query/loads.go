@@ -1,0 +1,113 @@
+package query
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// A load is the first evaluation of a subtree. After a cold start, hundreds of panels
+// need the same large inputs at once. A query therefore waits for a slow load that will
+// leave most of its own steps in the graph, and then reads only the changes.
+const (
+	// slowLoadTime is the age from which a load is worth waiting for.
+	slowLoadTime = 100 * time.Millisecond
+	// After maxLoadWait the summaries may have left the query's epoch, so it takes a new one.
+	maxLoadWait = time.Second
+)
+
+// errEpochOutdated makes a request start again at the newest epoch.
+var errEpochOutdated = errors.New("the query has waited, and needs a newer epoch")
+
+// loadKey identifies an answer or, with a span of 0, the recent steps of a summary.
+type loadKey struct {
+	node           compiler.NodeID
+	interval, span int64
+}
+
+type load struct {
+	startedAt time.Time
+	done      chan struct{}
+}
+
+// loadTable holds the running loads of an Engine.
+type loadTable struct {
+	mutex sync.Mutex
+	loads map[loadKey]*load
+}
+
+// beginLoad returns a slow load that provides one of the required keys. If there is none,
+// it registers the provided keys until finish is called.
+func (t *loadTable) beginLoad(required, provided []loadKey, now time.Time) (running *load, finish func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range required {
+		if other := t.loads[key]; other != nil && now.Sub(other.startedAt) >= slowLoadTime {
+			return other, nil
+		}
+	}
+	added := &load{now, make(chan struct{})}
+	provided = slices.DeleteFunc(provided, func(key loadKey) bool { return t.loads[key] != nil })
+	for _, key := range provided {
+		t.loads[key] = added
+	}
+	return nil, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		for _, key := range provided {
+			delete(t.loads, key)
+		}
+		close(added.done)
+	}
+}
+
+// listLoadKeys describes the subtrees that have no result yet.
+func (v *evaluation) listLoadKeys() (required, provided []loadKey) {
+	for root, part := range v.subtrees {
+		steps := part.request.Steps
+		if v.request.At != nil || steps.Count == 1 || root.Kind == compiler.KindSummary || part.refresh != nil && !part.refresh.IsFirst() {
+			continue
+		}
+		key := loadKey{root.ID, steps.Interval, part.request.Span}
+		required, provided = append(required, key), append(provided, key)
+		isMostlyRecent := 2*steps.CountThrough(topology.GetSettledTime(v.published.Watermark)) < steps.Count
+		root.Walk(func(node *compiler.Node) {
+			if node.Kind != compiler.KindSummary {
+				return
+			}
+			provided = append(provided, loadKey{node: node.ID, interval: steps.Interval})
+			if isMostlyRecent {
+				required = append(required, loadKey{node: node.ID, interval: steps.Interval}, loadKey{node: node.ID, interval: topology.PaneWidth})
+			}
+		})
+	}
+	return required, provided
+}
+
+// listReadsAfterLoads is listReads, once the loads that it depends on have ended. Unless
+// it fails, the caller calls finish after the evaluation.
+func (v *evaluation) listReadsAfterLoads(root *compiler.Node, steps matrix.Steps) (finish func(), err error) {
+	getTime := v.engine.config.Now
+	for start := getTime(); getTime().Sub(start) <= maxLoadWait; {
+		if err := v.listReads(root, steps); err != nil {
+			return nil, err
+		}
+		required, provided := v.listLoadKeys()
+		running, finish := v.engine.loads.beginLoad(required, provided, getTime())
+		if running == nil {
+			return finish, nil
+		}
+		v.engine.metrics.loadWaits.Inc()
+		select {
+		case <-running.done:
+		case <-v.ctx.Done():
+			return nil, v.ctx.Err()
+		}
+	}
+	return nil, errEpochOutdated
+}
