@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -23,6 +24,8 @@ type History struct {
 	spec      Spec
 	paneWidth int64
 	tilePanes int
+	// keptEpoch, unless it is 0, is the number of an epoch that must stay readable.
+	keptEpoch atomic.Uint64
 
 	mutex sync.RWMutex
 	// tiles is ascending by time.
@@ -80,6 +83,9 @@ func (h *History) Epoch() topology.Epoch {
 	defer h.mutex.RUnlock()
 	return h.getEpoch()
 }
+
+// KeepEpoch keeps the epochs from that number on readable, until the next call.
+func (h *History) KeepEpoch(number uint64) { h.keptEpoch.Store(number) }
 
 // ListPanes returns the runs of panes that h holds, ascending.
 func (h *History) ListPanes() []matrix.Steps {

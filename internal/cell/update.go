@@ -259,6 +259,9 @@ func (h *History) Commit(update *Update) {
 	}
 	h.dropPanesBefore(update.watched.Start)
 	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.getUndoBytes() > h.getCurrentBytes()/16+4096 {
+		if kept := h.keptEpoch.Load(); kept != 0 && h.versions[0].epoch.Number >= kept {
+			break
+		}
 		h.versions = slices.Delete(h.versions, 0, 1)
 		h.versions[0].undo = nil
 	}

@@ -155,10 +155,10 @@ func (v *View) MeasureBytes() int {
 	return size
 }
 
-// GetFanIn returns the mean number of source groups per output group at the last read.
-func (v *View) GetFanIn() float64 {
+// CountGroups returns the output groups, and the source groups that they merge, at the last read.
+func (v *View) CountGroups() (outputCount, sourceCount int) {
 	selected := v.selection.Load()
-	return float64(len(selected.sources)) / float64(max(len(selected.labels), 1))
+	return len(selected.labels), len(selected.sources)
 }
 
 // rowReader computes the rows of one read. The History is locked for reading.

@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,11 +42,11 @@ func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 type lane int
 
 const (
-	// laneMain takes the sets that are current to the next epoch.
+	// laneMain takes the sets that are live and current to the next epoch. Only it uses cached
+	// bindings and lookaheads, which cover whole metrics and serve only the newest epoch.
 	laneMain lane = iota
 	// laneCorrections is for the other sets, if they append no pane.
 	laneCorrections
-	// The last two append panes with no cached bindings or lookaheads.
 	laneLightPanes
 	laneHeavyPanes
 	laneCount
@@ -59,10 +60,10 @@ type transition struct {
 
 // The functions from here to runTransition require o.mutex.
 
-// isAdvancingTo ignores the new sets that reads of earlier epochs hold back.
+// isAdvancingTo ignores the sets that are catching up.
 func (o *owner) isAdvancingTo(epoch topology.Epoch) bool {
 	isAdvancing := func(t *tileSet) bool {
-		return !t.isFilling && !t.isSuperseded() && max(t.epoch.Number, t.failedEpoch) < epoch.Number && (t.epoch.Number+1 == epoch.Number || len(t.waiters) == 0)
+		return !t.isFilling && !t.isSuperseded() && max(t.epoch.Number, t.failedEpoch) < epoch.Number && (t.lane == laneMain || t.epoch.Number >= min(o.sharedEpoch, epoch.Number-1))
 	}
 	for _, e := range o.entries {
 		if e.isLive() && slices.ContainsFunc(e.sets, isAdvancing) {
@@ -82,23 +83,17 @@ func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
 		}
 		target = o.epochs[index]
 	}
-	t.isBlocked = false
 	for epoch := range t.waiters {
-		// Another advance could end the version that a read is about to use.
-		t.isBlocked = t.isBlocked || epoch.Number < t.epoch.Number
 		if epoch.Number > t.epoch.Number && (target.Number == 0 || epoch.Number < target.Number) {
 			target = epoch
 		}
-	}
-	if t.isBlocked {
-		return topology.Epoch{}
 	}
 	return target
 }
 
 func (o *owner) chooseLane(t *tileSet, target topology.Epoch) lane {
 	switch hasNewPanes := cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark; {
-	case t.isLive() && t.epoch.Number >= max(o.sharedEpoch, 1) && (t.isBound || !hasNewPanes):
+	case t.isLive() && t.epoch.Number >= max(o.sharedEpoch, 1):
 		return laneMain
 	case !hasNewPanes:
 		return laneCorrections
@@ -128,7 +123,7 @@ func (o *owner) startAdvances() {
 			batch.isShared, batch.hedgeDelay, o.sharedEpoch = true, advanceHedgeDelay, move.to.Number
 		}
 		for _, t := range sets {
-			t.isBusy = true
+			t.isBusy, t.lane = true, move.lane
 			batch.requests = append(batch.requests, o.newAdvanceRequest(t, move))
 		}
 		o.transitionCounts[move.lane]++
@@ -140,10 +135,13 @@ func (o *owner) startAdvances() {
 
 func (o *owner) newAdvanceRequest(t *tileSet, move transition) operator.Request {
 	request := operator.Request{
-		Summary: t.summary, Partitions: t.partitions, Recurring: t.isLive(), MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
+		Summary: t.summary, Partitions: t.partitions, Recurring: move.lane == laneMain, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
 	}
+	// The reads that are using the set keep their epoch and their oldest panes.
+	oldest := slices.MinFunc(append(slices.Collect(maps.Keys(t.waiters)), move.from), compareEpochs)
+	t.history.KeepEpoch(oldest.Number)
 	if move.from.Number != 0 && move.from.Watermark <= move.to.Watermark {
-		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.to, max(t.maxAge, t.getRetainedAge()))
+		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.to, max(t.maxAge, t.getRetainedAge())+move.from.Watermark-oldest.Watermark)
 	}
 	return request
 }
@@ -179,7 +177,7 @@ func (o *owner) startMerge(target, source *tileSet) {
 		target.history.Absorb(source.history)
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		target.isBusy, target.isBound = false, target.isBound || source.isBound
+		target.isBusy = false
 		target.publishState(nil)
 		syncutil.Signal(o.wake)
 	})
@@ -236,14 +234,14 @@ func getSettledTime(epoch topology.Epoch, d *descriptor) int64 {
 func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*tileSet, changes outcome) {
 	results, updates := changes.results, make([]*cell.Update, len(sets))
 	recomputed := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) {
-		if request.Recurring && !changes.isChainBroken {
+		if !changes.isChainBroken {
 			request.Steps = findStaleSteps(results[i])
 		}
 	})
 	runParallel(len(sets), maxConcurrentMerges, func(i int) {
 		switch t, watched, result := sets[i], batch.requests[i].CorrectionSteps, results[i]; {
 		case result.Err != nil:
-		case changes.isChainBroken || watched.Count == 0 || result.StaleSteps.Count > 0 && recomputed[i] == nil:
+		case changes.isChainBroken || watched.Count == 0:
 			t.history.Rebase(batch.epoch, getSettledTime(batch.previous, t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
 		default:
 			updates[i] = t.history.Prepare(batch.epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
@@ -314,7 +312,6 @@ func (o *owner) finishTransition(batch evaluation, sets []*tileSet, changes outc
 		switch {
 		case result.Err == nil:
 			t.setValidity(changes.getValidity(t.descriptor))
-			t.isBound = t.isBound || request.Recurring && request.Steps.Count > 0
 			t.costs.PaneCount += request.Steps.Count
 			t.costs.Panes += result.Work.GetCost()
 			t.costs.Corrections += result.CorrectionWork.GetCost()

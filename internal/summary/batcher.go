@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -23,9 +24,9 @@ func getCostTier(cost time.Duration) costTier {
 
 // batchable is a request of a batcher.
 type batchable[Request any] interface {
-	getTier() costTier
-	// canJoin reports whether the request gains from running in the batch of first.
-	canJoin(first Request) bool
+	getCost() time.Duration
+	// canJoin reports whether the request gains from running in the batch of first, which has that cost so far.
+	canJoin(first Request, batchCost time.Duration) bool
 }
 
 // batcher runs one batch of each tier at a time: the oldest waiting request of the tier, and
@@ -49,7 +50,7 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	member, tier := &batchMember[Request]{request, make(chan struct{})}, request.getTier()
+	member, tier := &batchMember[Request]{request, make(chan struct{})}, getCostTier(request.getCost())
 	b.mutex.Lock()
 	b.waiting = append(b.waiting, member)
 	if !b.isRunning[tier] {
@@ -73,7 +74,7 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request) error {
 func (b *batcher[Request]) wouldJoin(request Request) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return request.canJoin(member.request) })
+	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return request.canJoin(member.request, math.MaxInt64) })
 }
 
 func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
@@ -93,16 +94,17 @@ func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Request]) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index := slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return member.request.getTier() == tier })
+	index := slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return getCostTier(member.request.getCost()) == tier })
 	if index < 0 {
 		b.isRunning[tier] = false
 		return nil
 	}
 	first, all := b.waiting[index], b.waiting
 	members, b.waiting = append(members, first), nil
+	batchCost := first.request.getCost()
 	for _, member := range slices.Delete(all, index, index+1) {
-		if member.request.canJoin(first.request) {
-			members = append(members, member)
+		if member.request.canJoin(first.request, batchCost) {
+			members, batchCost = append(members, member), batchCost+member.request.getCost()
 		} else {
 			b.waiting = append(b.waiting, member)
 		}

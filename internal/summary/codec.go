@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ import (
 //	error      = text(ID) text(message)                  (an empty ID, and no message, for none)
 //	failures   = uvarint(n) n*( uvarint(partition) error )
 //	matrix     = false | true steps uvarint(rows) rows*labels points histograms
-//	points     = per 64 points, uint64(a bit per present point) and the float64 of each
+//	points     = per 64 points, uint64(a bit per point that differs from the one before) and the float64 of each
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
 const protocolVersion = 4
 
@@ -154,40 +155,41 @@ func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
 	return m
 }
 
-// encodePoints leaves out absent points, which are most of a top-k result.
+// encodePoints leaves out repeated points, which are most of a top-k result or an info series.
 func encodePoints(encoder *wire.Encoder, points []float64) {
-	encoder.Bytes = slices.Grow(encoder.Bytes, 8*(len(points)+len(points)/64+2))
+	previous := math.Float64bits(matrix.Absent)
 	for chunk := range slices.Chunk(points, 64) {
-		var present [64]float64
+		var changed [64]float64
 		mask, count := uint64(0), 0
 		for i, point := range chunk {
-			if !matrix.IsAbsent(point) {
-				present[count], mask, count = point, mask|1<<i, count+1
+			if math.Float64bits(point) != previous {
+				changed[count], mask, count, previous = point, mask|1<<i, count+1, math.Float64bits(point)
 			}
 		}
+		if cap(encoder.Bytes)-len(encoder.Bytes) < 8*(count+1) {
+			encoder.Bytes = slices.Grow(encoder.Bytes, min(max(len(encoder.Bytes), 1<<20), 9*len(points)))
+		}
 		encoder.Uint64(mask)
-		encoder.Float64s(present[:count])
+		encoder.Float64s(changed[:count])
 	}
 }
 
 func decodePoints(decoder *wire.Decoder, points []float64) {
+	var changed [65]float64
+	changed[0] = matrix.Absent
 	for chunk := range slices.Chunk(points, 64) {
 		mask := decoder.Uint64()
 		if mask>>len(chunk) != 0 {
 			decoder.Failf("mask %#x has bits beyond its %d points", mask, len(chunk))
 			return
 		}
-		count := bits.OnesCount64(mask)
-		decoder.Float64s(chunk[:count])
-		// The first count points are not yet at their indexes.
-		for i := len(chunk) - 1; i >= count; i-- {
-			if mask>>i&1 == 0 {
-				chunk[i] = matrix.Absent
-			} else {
-				count--
-				chunk[i] = chunk[count]
-			}
+		decoder.Float64s(changed[1 : 1+bits.OnesCount64(mask)])
+		index := uint64(0)
+		for i := range chunk {
+			index += mask >> i & 1
+			chunk[i] = changed[index]
 		}
+		changed[0] = changed[index]
 	}
 }
 

@@ -27,10 +27,11 @@ const (
 type fillRequest struct {
 	*descriptor
 	epoch topology.Epoch
-	// shape is that of the work.Origin. A fill is never reserved, since its size is unbounded.
-	shape    uint64
-	usage    Usage
-	excluded []*tileSet
+	// shape is that of the work.Origin.
+	shape      uint64
+	usage      Usage
+	isRepeated bool
+	excluded   []*tileSet
 	// cost and bytes are estimates, and maxBytes limits the table.
 	cost            time.Duration
 	bytes, maxBytes int64
@@ -44,13 +45,17 @@ type fillRequest struct {
 
 func (r *fillRequest) getTier() costTier { return getCostTier(r.cost) }
 
-// canJoin lets light requests share a fan-out, and any request a heavy scan of its metrics.
-func (r *fillRequest) canJoin(first *fillRequest) bool {
-	if first.getTier() < heavyTier {
-		return r.getTier() == first.getTier()
+func (r *fillRequest) getCost() time.Duration { return r.cost }
+
+// canJoin lets a request share the scan of its metrics, or the fan-out of a small batch.
+func (r *fillRequest) canJoin(first *fillRequest, batchCost time.Duration) bool {
+	if r.scanKey == first.scanKey && r.usage.PaneWidth == first.usage.PaneWidth {
+		return r.getTier() <= first.getTier()
 	}
-	return r.getTier() <= first.getTier() && r.scanKey == first.scanKey && r.usage.PaneWidth == first.usage.PaneWidth
+	return r.getTier() == first.getTier() && getCostTier(batchCost/4) < heavyTier
 }
+
+func (r *fillRequest) isUrgent() bool { return r.isRepeated || r.getTier() < heavyTier }
 
 // assign requires o.mutex.
 func (r *fillRequest) assign(selected selectedSet) {
@@ -134,7 +139,10 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	}
 	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
-	o.computeFills(work.WithOrigin(ctx, work.Origin{Shape: requests[0].shape}), epoch, fills)
+	// The nodes' queues would put a batch behind every smaller job, yet only the tiles of
+	// repeated reads can end an overload. The batcher bounds such scans.
+	origin := work.Origin{Shape: requests[0].shape, IsReserved: len(requests) > 1 && slices.ContainsFunc(requests, (*fillRequest).isUrgent)}
+	o.computeFills(work.WithOrigin(ctx, origin), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
 
@@ -307,7 +315,6 @@ func (o *owner) startPlannedFills() {
 	}
 	for _, e := range o.entries {
 		e.isRetiring = e.isRetiring && isWarming[e.family]
-		e.isBound = e.isBound && e.isLive()
 	}
 	// Reads compute what they lack themselves, so these scans give way to theirs.
 	if len(due) == 0 || o.isFillingPlan || o.backlog.isLong() {

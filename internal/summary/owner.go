@@ -80,8 +80,6 @@ type entry struct {
 	repeatedAt    time.Time
 	// tier is that of the most expensive read that has computed tiles.
 	tier costTier
-	// isBound reports that the nodes have cached the summary's series bindings.
-	isBound bool
 	// failure stops scans until demotionTime after failedAt.
 	failure  error
 	failedAt time.Time
@@ -110,8 +108,8 @@ type tileSet struct {
 	firstEpoch uint64
 	// isBusy reports that a fill, an advance or a merge is running.
 	isBusy, isFilling bool
-	// isBlocked reports that the next advance waits for a read of an earlier epoch.
-	isBlocked    bool
+	// lane is that of the last transition.
+	lane         lane
 	supersededAt time.Time
 	// waiters counts the reads that wait for each epoch. The set visits all of them.
 	waiters map[topology.Epoch]int
@@ -236,7 +234,7 @@ func (e *entry) getRetainedAge() int64 { return int64(e.retainedPanes) * e.paneW
 func (e *entry) addSet(epoch topology.Epoch, paneCount int) *tileSet {
 	history := cell.NewHistory(getSpec(e.summary), e.paneWidth, max(paneCount, e.retainedPanes), epoch)
 	e.sets = append(e.sets, &tileSet{
-		entry: e, history: history, views: viewCache{views: map[compiler.Fingerprint]*cachedView{}}, epoch: epoch, firstEpoch: epoch.Number,
+		entry: e, history: history, views: viewCache{views: map[compiler.Fingerprint]*cachedView{}}, epoch: epoch, firstEpoch: epoch.Number, lane: laneCorrections,
 		waiters: map[topology.Epoch]int{}, next: &setEvent{done: make(chan struct{})},
 	})
 	return e.sets[len(e.sets)-1]

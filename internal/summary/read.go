@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
@@ -33,8 +34,10 @@ type activeRead struct {
 	options ReadOptions
 	// isRepeated reports that the summary has been read recently, so its bindings are worth keeping.
 	isRepeated bool
-	result     Result
-	counts     work.Counts
+	// memory holds the parts of the result while the owner serves the read.
+	memory *budget.Reservation
+	result Result
+	counts work.Counts
 }
 
 func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {

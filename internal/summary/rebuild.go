@@ -28,10 +28,10 @@ type rebuildRequest struct {
 	bounds  epochBounds
 }
 
-func (r *rebuildRequest) getTier() costTier { return getCostTier(r.cost) }
+func (r *rebuildRequest) getCost() time.Duration { return r.cost }
 
-func (r *rebuildRequest) canJoin(first *rebuildRequest) bool {
-	return r.epoch == first.epoch && r.getTier() == first.getTier()
+func (r *rebuildRequest) canJoin(first *rebuildRequest, _ time.Duration) bool {
+	return r.epoch == first.epoch && getCostTier(r.cost) == getCostTier(first.cost)
 }
 
 // rebuildReads computes reads of one epoch from samples, in one fan-out, and keeps no tiles.
@@ -67,7 +67,7 @@ func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest) {
 	for _, r := range requests {
 		batch.requests, origin.IsReserved = append(batch.requests, r.request), origin.IsReserved || r.origin.IsReserved
 		// Other replicas have no cached bindings, and a heavy rebuild is slow on all of them.
-		if r.request.Recurring || r.getTier() >= heavyTier {
+		if r.request.Recurring || getCostTier(r.cost) >= heavyTier {
 			batch.hedgeDelay = 0
 		}
 	}

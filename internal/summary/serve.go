@@ -30,6 +30,8 @@ type selectedSet struct {
 // serveRead sets the result of r. It takes each step from exactly one source (I8):
 // existing tiles, then tiles that it computes, or else a rebuild.
 func (o *owner) serveRead(ctx context.Context, r *activeRead) {
+	r.memory = o.service.newReservation(ctx)
+	defer r.memory.Close()
 	// No tile lies past the watermark.
 	closedCount := r.Steps.CountThrough(r.epoch.Watermark)
 	if r.epoch.Number == 0 {
@@ -61,7 +63,7 @@ func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps
 				heldCount = selected.readChanges(r, min(r.Held.Count, steps.Count))
 				steps = steps.Slice(heldCount, steps.Count)
 			}
-			part = selected.readSteps(r, steps)
+			part, err = o.readSteps(ctx, r, selected, steps)
 			o.releaseSet(selected.tileSet, r.epoch)
 		}
 		switch {
@@ -124,7 +126,7 @@ var errNoTiles = errors.New("the steps can have no tiles")
 // acquireSet returns a set that should cover some of steps at the read's epoch. Unless
 // it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
 func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
-	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, usage: r.describe(steps), excluded: excluded}
+	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
 	select {
 	case <-o.isLoaded:
 	case <-ctx.Done():
@@ -167,7 +169,7 @@ func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 		return
 	}
 	delete(t.waiters, epoch)
-	if t.isBlocked || len(t.sets) > 1 || o.liveAccount.GetUsedBytes()+o.cacheAccount.GetUsedBytes() > o.service.GetTileBudget() {
+	if len(t.sets) > 1 || o.liveAccount.GetUsedBytes()+o.cacheAccount.GetUsedBytes() > o.service.GetTileBudget() {
 		syncutil.Signal(o.wake)
 	}
 }
@@ -308,21 +310,35 @@ func (s selectedSet) readChanges(r *activeRead, heldCount int) int {
 }
 
 // readSteps returns a contiguous part of steps, or nil. Whatever the cells cannot answer, a rebuild answers or refuses.
-func (s selectedSet) readSteps(r *activeRead, steps matrix.Steps) *matrix.Matrix {
-	part, err := s.getView(r.descriptor).Read(r.epoch.Number, steps, r.getOutput(), getTableLimit(r.options.MaxBytes))
-	if err != nil || part == nil {
-		return nil
+func (o *owner) readSteps(ctx context.Context, r *activeRead, s selectedSet, steps matrix.Steps) (*matrix.Matrix, error) {
+	view := s.getView(r.descriptor)
+	rowCount, sourceCount := view.CountGroups()
+	if cost := (work.Counts{work.CellsMerged: int64(sourceCount) * int64(steps.Count)}).GetCost(); getCostTier(cost) > 0 {
+		ticket, err := o.service.config.Queue.Admit(ctx, cost)
+		if err != nil {
+			return nil, err
+		}
+		defer ticket.Release()
+	}
+	maxBytes := getTableLimit(r.options.MaxBytes)
+	if err := cmp.Or(ctx.Err(), r.memory.Grow(min(8*int64(rowCount)*int64(steps.Count), maxBytes))); err != nil {
+		return nil, err
+	}
+	part, _ := view.Read(r.epoch.Number, steps, r.getOutput(), maxBytes)
+	if part == nil {
+		return nil, nil
 	}
 	s.applyThreshold(r, part)
 	if s.derivation.Threshold != nil {
-		return part.SortRows()
+		part = part.SortRows()
 	}
-	return part
+	return part, nil
 }
 
 // applyThreshold completes points that were read from the set, and counts their work.
 func (s selectedSet) applyThreshold(r *activeRead, points *matrix.Matrix) {
-	r.counts[work.CellsMerged] += int64(float64(len(points.Values)) * s.getView(r.descriptor).GetFanIn())
+	rowCount, sourceCount := s.getView(r.descriptor).CountGroups()
+	r.counts[work.CellsMerged] += int64(len(points.Values)) * int64(sourceCount) / int64(max(rowCount, 1))
 	for i := 0; s.derivation.Threshold != nil && i < len(points.Values); i++ {
 		if !s.derivation.Threshold.Passes(points.Values[i]) {
 			points.Values[i] = matrix.Absent
