@@ -120,6 +120,8 @@ func (d *sender) encodeAlerts(ctx context.Context, deliveries []delivery) (paylo
 			posted := postableAlert{builder.Labels(), annotations, sent.rule.getReportedTime(current.firedAt), validUntil, generatorURL}
 			if current.resolvedAt != 0 {
 				posted.EndsAt = sent.rule.getReportedTime(max(current.resolvedAt, current.firedAt))
+			} else if sent.state == d.service.incomplete {
+				posted.EndsAt = validUntil.Add(incompleteAlertValidity - alertValidity)
 			}
 			encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
 			payloads = append(payloads, payload{sent.state, encoded})

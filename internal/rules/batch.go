@@ -17,8 +17,8 @@ import (
 type sharedTask struct {
 	task
 	loosest *rule
-	// filter, if not nil, selects the rows to evaluate.
-	filter  *labels.Matcher
+	// filter, if not nil, holds alternatives for the rows to evaluate.
+	filter  []*labels.Matcher
 	members []*alertRule
 	// rowCount is the expected size of the result, which was counted if isCounted.
 	rowCount  int
@@ -28,8 +28,8 @@ type sharedTask struct {
 }
 
 type sharingKey struct {
-	expression, filter string
-	steps              matrix.Steps
+	expression string
+	steps      matrix.Steps
 }
 
 // taskSet groups rules into tasks.
@@ -38,7 +38,7 @@ type taskSet struct {
 	byKey map[sharingKey]*sharedTask
 }
 
-func (s *taskSet) addRule(state *alertRule, key sharingKey, filter *labels.Matcher) {
+func (s *taskSet) addRule(state *alertRule, key sharingKey, filter []*labels.Matcher) {
 	if s.byKey == nil {
 		s.byKey = map[sharingKey]*sharedTask{}
 	}
@@ -50,7 +50,7 @@ func (s *taskSet) addRule(state *alertRule, key sharingKey, filter *labels.Match
 	if bound := state.rule.bound; shared.loosest == nil || bound != nil && !shared.loosest.bound.Includes(*bound) {
 		shared.loosest, shared.task = state.rule, state.rule.newTask(state.rule.text, key.steps)
 		if filter != nil {
-			shared.text = rewrite.Filter(state.rule.tree, filter).String()
+			shared.text = rewrite.FilterAny(state.rule.tree, filter).String()
 		}
 	}
 	shared.members = append(shared.members, state)

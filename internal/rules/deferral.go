@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,10 +10,19 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/topology"
 )
 
-// maxFilterBytes bounds the instance matchers in one query. Beyond it, deferred steps read all rows.
-const maxFilterBytes = min(64<<10, compiler.MaxPatternSize/4)
+const (
+	// maxFilterBytes bounds the instance matchers in one query. Beyond it, deferred steps read all rows.
+	maxFilterBytes = compiler.MaxPatternSize / 4
+	// maxMatcherValues is the size up to which a matcher is looked up in the index, not tried on each value.
+	maxMatcherValues = 200
+	// In a large fleet, reordered scrapes put hundreds of producers behind at each pane. If over
+	// maxMatcherValues have progressed at once, those that have caught up from at most
+	// maxBriefLag milliseconds skip their deferred steps.
+	maxBriefLag = 2 * topology.PaneWidth
+)
 
 // deferredRange is the times (after, through] that were deferred for the alerts of an instance, and no longer are.
 type deferredRange struct {
@@ -23,15 +33,21 @@ type deferredRange struct {
 
 // deferredTasks collects the deferred steps that the gate's report allows.
 type deferredTasks struct {
-	taskSet
 	gate *gate
-	// ranges holds the progress since each earlier report, and filters the matcher for each list of instances.
-	ranges  map[*lagReport][]deferredRange
-	filters map[string]*labels.Matcher
+	// ranges holds the progress since each earlier report.
+	ranges map[*lagReport][]deferredRange
+	groups map[sharingKey]*deferredGroup
+}
+
+// deferredGroup is the union of the ranges of rules that can share a query. A step is harmless where it was not deferred.
+type deferredGroup struct {
+	members        []*alertRule
+	after, through int64
+	instances      map[string]bool
 }
 
 func newDeferredTasks(g *gate) *deferredTasks {
-	return &deferredTasks{gate: g, ranges: map[*lagReport][]deferredRange{}, filters: map[string]*labels.Matcher{}}
+	return &deferredTasks{gate: g, ranges: map[*lagReport][]deferredRange{}, groups: map[sharingKey]*deferredGroup{}}
 }
 
 func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
@@ -50,12 +66,16 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 
 // listRanges returns the ranges with a step of the rule that may start, continue or end an alert.
 func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
+	progress := d.listProgress(state.lag)
 	hasSteps := func(candidate deferredRange) bool {
+		if len(progress) > maxMatcherValues && candidate.through >= state.appliedAt && state.appliedAt-candidate.after <= maxBriefLag {
+			return false
+		}
 		return listSteps(max(candidate.after, state.startedAt), min(candidate.through, state.appliedAt), state.rule.interval).Count > 0
 	}
-	for _, progress := range d.listProgress(state.lag) {
-		if hasSteps(progress) && d.gate.mayReadInstance(state.rule, progress.instance, progress.firstSeen) {
-			ranges = append(ranges, progress)
+	for _, candidate := range progress {
+		if hasSteps(candidate) && d.gate.mayReadInstance(state.rule, candidate.instance, candidate.firstSeen) {
+			ranges = append(ranges, candidate)
 		}
 	}
 	for _, current := range state.active {
@@ -78,35 +98,43 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 	if len(ranges) == 0 {
 		return false
 	}
-	after, through, instances := ranges[0].after, ranges[0].through, make([]string, len(ranges))
-	for i, due := range ranges {
-		after, through, instances[i] = min(after, due.after), max(through, due.through), due.instance
+	key := sharingKey{state.rule.sharingKey, listSteps(state.startedAt, state.appliedAt, state.rule.interval)}
+	if d.groups[key] == nil {
+		d.groups[key] = &deferredGroup{after: state.appliedAt, instances: map[string]bool{}}
 	}
-	slices.Sort(instances)
-	instances = slices.Compact(instances)
-	key := sharingKey{expression: state.rule.sharingKey, steps: listSteps(max(after, state.startedAt), min(through, state.appliedAt), state.rule.interval)}
-	key.filter = strings.Join(instances, outputSeparator) + outputSeparator
-	if len(key.filter)*max(len(state.rule.selectors), len(state.rule.sources)) > maxFilterBytes {
-		key.filter = ""
-		d.addRule(state, key, nil)
-		return true
+	group := d.groups[key]
+	group.members = append(group.members, state)
+	for _, due := range ranges {
+		group.after, group.through = min(group.after, max(due.after, state.startedAt)), max(group.through, min(due.through, state.appliedAt))
+		group.instances[due.instance] = true
 	}
-	if d.filters[key.filter] == nil {
-		d.filters[key.filter] = rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, instances)
-	}
-	if rewrite.Filter(state.rule.tree, d.filters[key.filter]) == nil {
-		return false
-	}
-	d.addRule(state, key, d.filters[key.filter])
 	return true
 }
 
-// listSmallTasks returns the tasks that can run beside a batch of new steps.
-func (d *deferredTasks) listSmallTasks() (small []*task) {
-	for _, shared := range d.tasks {
-		if shared.filter != nil && !shared.loosest.isSequential {
-			small = append(small, &shared.task)
+// buildTasks also returns the tasks that are small enough to run beside a batch of new steps.
+func (d *deferredTasks) buildTasks() (set taskSet, small []*task) {
+	matchers := map[string]*labels.Matcher{}
+	for key, group := range d.groups {
+		definition, instances := group.members[0].rule, slices.Sorted(maps.Keys(group.instances))
+		var filter []*labels.Matcher
+		if len(strings.Join(instances, "|"))*max(len(definition.selectors), len(definition.sources)) <= maxFilterBytes {
+			for chunk := range slices.Chunk(instances, maxMatcherValues) {
+				text := strings.Join(chunk, outputSeparator)
+				if matchers[text] == nil {
+					matchers[text] = rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, chunk)
+				}
+				filter = append(filter, matchers[text])
+			}
+		}
+		key.steps = listSteps(group.after, group.through, definition.interval)
+		var shared taskSet
+		for _, member := range group.members {
+			shared.addRule(member, key, filter)
+		}
+		set.tasks = append(set.tasks, shared.tasks[0])
+		if filter != nil && !definition.isSequential {
+			small = append(small, &shared.tasks[0].task)
 		}
 	}
-	return small
+	return set, small
 }

@@ -16,6 +16,8 @@ const (
 	// alertValidity is how long Alertmanager keeps an alert firing without a
 	// resend. An outage of the cluster that is shorter resolves no alert.
 	alertValidity = time.Hour
+	// incompleteAlertValidity is that of the node's own alert, which nothing resolves if the node stops.
+	incompleteAlertValidity = 150 * time.Second
 	// resolvedResendPeriod is how long the end of an alert is sent again, in milliseconds
 	// of event time, so that a restart of Alertmanager loses no resolved notification.
 	resolvedResendPeriod = 900_000

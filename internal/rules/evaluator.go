@@ -39,6 +39,8 @@ type evaluator struct {
 	gate        gate
 	// start is when the present epoch was received.
 	start time.Time
+	// batchSteps bounds the steps of the next batch.
+	batchSteps int
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
 }
@@ -93,7 +95,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 		return false, err
 	}
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
-	stepLimit := max(1, min(maxBatchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
+	stepLimit := max(1, min(e.batchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
 	deferred, due := newDeferredTasks(&e.gate), taskSet{}
 	for _, state := range states {
 		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
@@ -103,16 +105,28 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 			}
 		}
 	}
+	deferredSet, smallTasks := deferred.buildTasks()
+	start := e.getClock()
 	var prefetch sync.WaitGroup
-	prefetch.Go(func() { runTasks(ctx, e.engine, e.published, deferred.listSmallTasks()...) })
+	prefetch.Go(func() { runTasks(ctx, e.engine, e.published, smallTasks...) })
 	applyDeferredSteps := sync.OnceFunc(func() {
 		prefetch.Wait()
-		e.runTaskSet(ctx, deferred.taskSet, admitted, func() {})
+		e.runTaskSet(ctx, deferredSet, admitted, func() {})
 	})
 	e.runTaskSet(ctx, due, admitted, applyDeferredSteps)
 	prefetch.Wait()
+	e.adaptBatchSteps(due, e.getClock().Sub(start))
 	e.alertMemory.Set(int64(admitted.activeCount) * alertBytes)
 	return len(due.tasks) > 0, nil
+}
+
+// adaptBatchSteps keeps the batches of a catch-up well below evaluationTimeout. One that times out makes no progress.
+func (e *evaluator) adaptBatchSteps(batch taskSet, duration time.Duration) {
+	if duration > evaluationTimeout/3 {
+		e.batchSteps = max(1, e.batchSteps/2)
+	} else if duration < evaluationTimeout/6 && slices.ContainsFunc(batch.tasks, func(shared *sharedTask) bool { return shared.steps.Count == e.batchSteps }) {
+		e.batchSteps = min(maxBatchSteps, 2*e.batchSteps)
+	}
 }
 
 // listAllowedSteps returns at most limit due steps, and records what holds the rule, if anything.

@@ -20,8 +20,13 @@ const (
 	// producerSetLifetime is how long, in milliseconds of event time, the producers of a
 	// selector are remembered at most.
 	producerSetLifetime = 600_000
-	// faultMargin is how long after a fault a step waits for every producer, not just for most.
-	faultMargin = 30 * time.Second
+	// A producer that falls behind within faultMargin after a fault is interrupted. For
+	// recoveryPeriod after that, a step waits for every interrupted producer. Then it waits only
+	// for the recovering ones, and not for the last 1/stragglerDivisor of its producers: a large
+	// fleet always has a few whose scrapes are late for other reasons.
+	faultMargin      = 30 * time.Second
+	recoveryPeriod   = time.Minute
+	stragglerDivisor = 100
 )
 
 // gate decides through which time the samples that a rule reads are complete enough for
@@ -47,12 +52,16 @@ type sourceLimit struct {
 	// behind holds indexes into lagReport.sending, in order.
 	behind        []int32
 	producerCount int
-	// through is the last time at which neither most producers nor a recovering one is behind.
+	// through is the last time at which neither most producers nor too many recovering ones are behind.
 	through int64
 }
 
 // noteFault records that senders may have been unable to write until now.
 func (g *gate) noteFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
+
+func (g *gate) isInRecoveryPeriod() bool {
+	return g.service.getClock().Add(-recoveryPeriod).UnixMilli() < g.faultEnd.Load()
+}
 
 // update reads the progress of the producers of some rules at an epoch.
 func (g *gate) update(ctx context.Context, published topology.Published, states []*alertRule) error {
@@ -61,7 +70,11 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 		if err != nil {
 			return err
 		}
+		wasRecovering := g.lag != nil && g.lag.isRecovering
 		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag), map[string]sourceLimit{}
+		if g.lag.isRecovering && !wasRecovering {
+			g.noteFault()
+		}
 		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt <= published.Watermark })
 	}
 	if len(g.lag.sending) == 0 {
@@ -142,7 +155,7 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 			behindCount++
 		case !set.isOlderThan(producer.FirstSeen),
 			!canSelectLabel(matchers, model.JobLabel, producer.Job), !canSelectLabel(matchers, model.InstanceLabel, producer.Instance):
-		case producer.IsRecovering || producer.CompleteThrough < g.faultEnd.Load():
+		case producer.IsRecovering || g.isInRecoveryPeriod():
 			return set.listedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
@@ -153,12 +166,19 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 
 func (g *gate) computeLimit(set *producerSet) sourceLimit {
 	limit := sourceLimit{producerCount: len(set.hashes), through: g.lag.epoch.Watermark}
+	toleratedCount := limit.producerCount / stragglerDivisor
+	if g.isInRecoveryPeriod() {
+		toleratedCount = 0
+	}
 	for i, producer := range g.lag.sending {
 		if !set.contains(producer.hash) {
 			continue
 		}
 		limit.behind = append(limit.behind, int32(i))
-		if producer.IsRecovering || 2*len(limit.behind) > limit.producerCount {
+		if producer.IsRecovering {
+			toleratedCount--
+		}
+		if toleratedCount < 0 || 2*len(limit.behind) > limit.producerCount {
 			limit.through = min(limit.through, producer.CompleteThrough)
 			break
 		}
@@ -170,12 +190,13 @@ func (g *gate) computeLimit(set *producerSet) sourceLimit {
 // is before the watermark. It requires an update with that rule.
 func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 	through = g.lag.epoch.Watermark
+	isAffected := state.evaluatedAt < g.faultEnd.Load() && g.isInRecoveryPeriod()
 	for source := range state.rule.sources {
 		limit := g.limits[source]
 		for _, index := range limit.behind {
 			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
 			producer := &g.lag.sending[index]
-			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && state.evaluatedAt < g.faultEnd.Load()
+			isInterrupted := isAffected && state.evaluatedAt <= producer.CompleteThrough
 			if producer.CompleteThrough >= through {
 				break
 			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {

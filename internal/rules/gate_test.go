@@ -226,3 +226,28 @@ func TestRulesThatReadAlertsSeeThoseOfASlowMinority(t *testing.T) {
 	fleet.runPromptly(61, 65)
 	fleet.requireUndisturbedNotifications(t, rules, 65)
 }
+
+func TestManySlowProducersKeepTheirAlerts(t *testing.T) {
+	const rules, slowCount = "\n  - {alert: High, expr: load > 1}\n  - {alert: Raised, expr: load > 0}", maxMatcherValues + 10
+	fleet := newSimulatedFleet(t, rules, 2*slowCount+1)
+	fleet.runPromptly(0, 3)
+	for step := int64(4); step <= 16; step++ {
+		fleet.runStep(step, func(host int) int64 { return step - 4*int64(host%2) })
+	}
+	fleet.runPromptly(17, 17)
+	fleet.requireUndisturbedNotifications(t, rules, 17)
+}
+
+func TestLargeFleetWaitsForItsLastRecoveringProducerOnlyAtFirst(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", stragglerDivisor)
+	fleet.runPromptly(0, 0)
+	fleet.isRecovering = true
+	var delays []int64
+	for step := int64(1); step <= 8; step++ {
+		fleet.runStep(step, func(host int) int64 { return step / int64(max(2-host, 1)) })
+		for _, state := range *fleet.node.alertRules.Load() {
+			delays = append(delays, step-(state.evaluatedAt-startTime)/pane)
+		}
+	}
+	require.Equal(t, []int64{1, 1, 2, 2, 3, 3, 0, 0}, delays)
+}

@@ -46,6 +46,8 @@ type lagReport struct {
 	// sending holds those that are not silent, the furthest behind first.
 	sending []sendingProducer
 	limits  map[producerKey]producerLimits
+	// isRecovering reports that any of them is.
+	isRecovering bool
 }
 
 type sendingProducer struct {
@@ -59,6 +61,7 @@ func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagRe
 	slices.SortFunc(behind, func(a, b BehindProducer) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) })
 	for _, producer := range behind {
 		key := producerKey{producer.Job, producer.Instance}
+		report.isRecovering = report.isRecovering || producer.IsRecovering && !producer.IsSilent
 		if !producer.IsSilent && !isListed[key.getHash()] { // One producer can be in several partitions.
 			report.sending, isListed[key.getHash()] = append(report.sending, sendingProducer{producer, key.getHash()}), true
 		}

@@ -126,6 +126,9 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 			request.storedRange += request.through - request.after
 			boundaries = append(boundaries, newMarker(boundaryMetric, request.name, request.through, 0))
 		}
+		if evaluationCtx.Err() != nil && request.err != nil {
+			request.seriesCount = min(2*request.seriesCount+1000, int(s.config.MemoryLimit/storeMemoryDivisor/seriesBytes)) // The next batch is smaller.
+		}
 		s.updateHealth(request.rules[0], &request.storeHealth, start, request.err)
 		request.mutex.Unlock()
 		markers = append(markers, request.markers...)

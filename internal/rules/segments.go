@@ -31,7 +31,33 @@ type parsedQuery struct {
 	tree           parser.Expr
 	uses           []rewrite.Use
 	dependsOnRange bool
-	expansion      rewrite.Expansion
+	expansion      expandedQuery
+}
+
+type expandedQuery struct {
+	rewrite.Expansion
+	// isCheap reports that a step of the expansion costs about as much as one of stored points.
+	isCheap bool
+}
+
+// isCheapExpansion accepts short windows, and final operators that take no more rows than they return.
+func isCheapExpansion(expansion rewrite.Expansion, partitionLabel string) bool {
+	plan, err := compiler.Compile(expansion.Text, compiler.Options{PartitionLabel: partitionLabel})
+	if err != nil || expansion.MaxAge > rewrite.MaxExpandedAge {
+		return false
+	}
+	isCheap := true
+	plan.Root.Walk(func(node *compiler.Node) {
+		switch operator := node.Expression.(type) {
+		case *parser.AggregateExpr:
+			isCheap = isCheap && node.Kind == compiler.KindSummary
+		case *parser.BinaryExpr:
+			isCheap = isCheap && (node.Kind == compiler.KindSummary || operator.VectorMatching == nil || operator.VectorMatching.Card == parser.CardOneToOne)
+		default:
+			isCheap = isCheap && node.Kind != compiler.KindFilter
+		}
+	})
+	return isCheap
 }
 
 func (s *ruleSet) findRewriteRules(matchers []*labels.Matcher) (found []*rewrite.Rule) {
@@ -66,9 +92,9 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	}
 	firstExpanded := steps.CountThrough(getFirstExpandedStep(expansion.Expanded, markers, current) - 1)
 	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
-	// A recent panel is one query, and so one graph, although some of its points are stored.
+	// A recent panel with a cheap expansion is one query, although some of its points are stored.
 	isRecent := steps.Start >= published.GetSettledTime()-rewrite.MaxExpandedAge && storedCount < steps.Count
-	if !isRecent || usesViews || expansion.DiscardsRows || expansion.MaxAge > rewrite.MaxExpandedAge {
+	if !isRecent || usesViews || !expansion.isCheap {
 		firstExpanded = max(firstExpanded, storedCount)
 	}
 	storedCount = min(storedCount, firstExpanded)
@@ -99,7 +125,7 @@ func (s *Service) parseQuery(set *ruleSet, text string) *parsedQuery {
 	return parsed
 }
 
-func (s *Service) expandQuery(set *ruleSet, text string, tree parser.Expr, steps matrix.Steps) rewrite.Expansion {
+func (s *Service) expandQuery(set *ruleSet, text string, tree parser.Expr, steps matrix.Steps) expandedQuery {
 	key := rewriteKey{set.version, text, rewrite.GetCommonGrid(steps.Start, steps.Interval)}
 	if key.grid%1000 != 0 {
 		key.grid = 1 // Instant queries at arbitrary times share one entry.
@@ -107,7 +133,8 @@ func (s *Service) expandQuery(set *ruleSet, text string, tree parser.Expr, steps
 	if cached, found := s.rewriteCache.Get(key); found {
 		return cached.expansion
 	}
-	expansion := rewrite.Expand(tree, key.grid, set.findRewriteRules)
+	expansion := expandedQuery{Expansion: rewrite.Expand(tree, key.grid, set.findRewriteRules)}
+	expansion.isCheap = isCheapExpansion(expansion.Expansion, s.config.Cluster.Map().PartitionLabel)
 	s.rewriteCache.Put(key, &parsedQuery{expansion: expansion}, int64(len(text)+2*len(expansion.Text)))
 	return expansion
 }

@@ -45,8 +45,6 @@ type Expansion struct {
 	Remaining []Use
 	// MaxAge is the age of the oldest sample that a step of Text reads.
 	MaxAge int64
-	// DiscardsRows reports that Text computes all series of a rule to select a few.
-	DiscardsRows bool
 }
 
 // ListUses returns the uses of recording rules by the selectors of a query.
@@ -258,9 +256,7 @@ func (e *expander) expandName(rules []*Rule, selector *parser.VectorSelector, le
 	needsName := at.needsName || slices.ContainsFunc(rules, func(member *Rule) bool { return !dropsName(member.Tree) })
 	var operands []parser.Expr
 	for _, member := range rules {
-		restricted := member.Restrict(selector.LabelMatchers)
-		e.DiscardsRows = e.DiscardsRows || countSelectiveFilters(restricted) > 0
-		operand := member.addLabels(roundSums(e.expand(restricted, inner)))
+		operand := member.addLabels(roundSums(e.expand(member.Restrict(selector.LabelMatchers), inner)))
 		if needsName {
 			operand = setLabel(operand, model.MetricNameLabel, member.Name)
 		}
