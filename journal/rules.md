@@ -1,12 +1,14 @@
 # Rule evaluation
 
+See also [when a step may run](rule-completeness.md) and [queries over recorded names](recorded-names.md).
+
 ## Where alert state comes from after a failover
 
 The first plan was to recompute it from the raw samples alone. I did not build that, for three
 reasons: `for: 24h` needs 5,760 steps of a fleet-wide expression; `activeAt` is lost beyond the
 replayed range; and a late sample inside that range turns a firing alert back to pending, which is
 a false resolve. `ALERTS` must be written anyway, so the state is saved beside it, and only the
-steps after a per-rule marker are recomputed. Recomputation remains for a rule with no marker.
+steps after a per-rule marker are recomputed. A rule with no marker starts at its load.
 `ALERTS_FOR_STATE` cannot be that state, because two rules of one name share its series.
 
 Wrong guess: a restored alert can be sent as it is. The first failover test got the annotation

@@ -1,0 +1,64 @@
+# When a step of an alert rule may run
+
+## The problem
+
+The watermark stays within 30 s of the clock however many producers stall, and a step is applied
+once. On da79500, a 6-minute outage with a sender that returned 20 s after the restart resolved
+`x > 0` and fired `absent(x)`, although no sample was lost. A sole sender that fell 2 minutes behind
+did the same to rates.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Hold the watermark | It breaks the freshness of every panel for one sender |
+| A fixed `query_offset` | It delays every alert, and no value covers an outage |
+| Revise applied steps | A notification cannot be withdrawn |
+| Wait for every producer that a rule reads | Full Moraine had 800 lagging producers in a healthy run, so fleet rules would always be late |
+| Freeze the alerts of lagging producers | A producer that stays 2 minutes behind would never fire or resolve |
+| Wait for most, for all after a fault, and defer steps per producer | Chosen |
+
+The majority is taken per selector, not over their union: a join with one `kube-state-metrics` must wait
+for it, however many kubelets are current.
+
+The producers of a selector come from `group by (job, instance)`, cached for 5 to 10 minutes, and read
+only while some producer is behind. The set is read again sooner only if producers that are newer than
+it could change the outcome.
+
+A deferred producer needs no state per rule. A rule keeps a pointer to the last report of lagging
+producers, and the difference to the next report gives the steps to replay. Per-rule cursors would be
+7 million entries when 30% of Moraine stalls.
+
+A silent producer has two limits. Rows that are present count at once, so `absent()` fires. Rows that
+are missing count only when it returns or is forgotten, because a delay of 2 minutes begins as silence.
+
+## Wrong guesses
+
+- **`ALERTS` can record a deferred decision at the current step.** The fault checker showed 11 false and 4
+  missed transitions of `x > 3 unless ALERTS{alertname="High"}` with no fault at all. Deferred steps now
+  write `ALERTS` at their own times, and a reader with producer labels waits for every producer.
+- **A query restricted to the lagging instances is nearly free.** At 4 million series it took 70 to 700 ms a
+  pane. At 60,000 hosts, 2% reordered scrapes made 35,000 to 55,000 distinct summaries per node in 5 minutes,
+  and 6.3 of the operators' 27 CPU-seconds went to parsing and matching their regular expressions (one run).
+  Above 256 values a matcher is no longer an index lookup. Now rules that share a query share one list, a
+  matcher has at most 200 values, and brief lags of a large fleet skip their steps.
+- **Waiting for all producers after a fault ends quickly.** At 60,000 hosts, over 580 of 800 rules were still waiting
+  100 s after a restart, because some scrape is always late. After 90 s the last 1% is no longer awaited.
+
+The gain of each of these changes was not measured alone.
+
+## Fencing
+
+A node that returned from isolation continued from its own state, and sent ends that another evaluator had
+superseded. Comparing markers and keeping the state when nobody else had evaluated would need queued
+notifications to wait for that check. Instead, any doubt retires the state with its queue, and the rule is
+restored like one that moved. An isolated node therefore no longer keeps its alerts alive, so their validity
+went from 15 minutes to an hour. Longer would delay a dead man's switch further.
+
+## Publishing at a start
+
+On 992 nodes, each retried against the coordinator every second. A node now compares its own copy of the
+rule set first. If it must publish, it waits for its turn, counted in published epochs and not in
+seconds, so that a coordinator in trouble gets no further callers.
