@@ -35,9 +35,9 @@ import (
 const (
 	// A node plans every tickInterval while demands change, and otherwise every planInterval.
 	tickInterval = time.Second
-	planInterval = 10 * time.Second
+	planInterval = 15 * time.Second
 	// The pause after a plan is at least dutyFactor times its duration, up to planInterval.
-	dutyFactor  = 30
+	dutyFactor  = 200
 	callTimeout = 10 * time.Second
 )
 

@@ -102,7 +102,7 @@ const maxListedReaders = 8
 // curveFractions are the budgets of Status.Curve, relative to the bytes of maintain-all.
 var curveFractions = []float64{0, 0.01, 0.02, 0.05, 0.1, 0.2, 0.35, 0.5, 0.75, 1}
 
-// Totals are the expected costs of a plan.
+// Totals are the expected costs of a plan. UpkeepCores is counted for the summaries that exist.
 type Totals struct {
 	SummaryCount int     `json:"summaryCount"`
 	Bytes        int64   `json:"bytes"`
@@ -161,11 +161,20 @@ func (s *Status) keepLargest(limit int) {
 	s.Summaries, s.Rebuilt = s.Summaries[:min(max(limit, 0), len(s.Summaries))], s.Rebuilt[:min(max(limit, 0), len(s.Rebuilt))]
 }
 
+// getCountedUpkeep returns the cores that pane closes and corrections have taken so far, or 0.
+func (c *candidate) getCountedUpkeep() float64 {
+	if c.status == nil || c.status.Costs.PaneCount == 0 {
+		return 0
+	}
+	costs := c.status.Costs
+	return (costs.Panes + costs.Corrections).Seconds() * 1000 / float64(int64(costs.PaneCount)*c.paneWidth)
+}
+
 func (p *problem) sumSolution(solution solver.Solution) Totals {
 	totals, totalRate := Totals{Bytes: solution.Bytes, Cost: solution.Cost}, 0.0
 	for index, c := range p.candidates {
 		if solution.IsChosen[index] {
-			totals.SummaryCount, totals.UpkeepCores = totals.SummaryCount+1, totals.UpkeepCores+c.UpkeepCores
+			totals.SummaryCount, totals.UpkeepCores = totals.SummaryCount+1, totals.UpkeepCores+cmp.Or(c.getCountedUpkeep(), c.UpkeepCores)
 		}
 	}
 	for i, d := range p.demands {
@@ -174,7 +183,10 @@ func (p *problem) sumSolution(solution solver.Solution) Totals {
 			totals.RebuildCores, totals.RebuiltShare = totals.RebuildCores+rate*cost, totals.RebuiltShare+rate
 		} else {
 			cost = d.options[position].readCost
-			totals.ReadCores, totals.UpkeepCores = totals.ReadCores+rate*cost, totals.UpkeepCores+d.scanCores
+			totals.ReadCores += rate * cost
+			if d.options[position].getCountedUpkeep() == 0 {
+				totals.UpkeepCores += d.scanCores
+			}
 		}
 		totalRate += rate
 		if cost > latencyThreshold && !d.last.IsRule {
@@ -253,9 +265,7 @@ func (p *problem) describeCandidate(node topology.NodeID, c *candidate, readers 
 	}
 	if status := c.status; status != nil {
 		described.State, described.Measured = status.State, Price{WarmUpCPU: status.Costs.Fills.Seconds(), Bytes: status.Bytes}
-		if costs := status.Costs; costs.PaneCount > 0 {
-			described.Measured.UpkeepCores = (costs.Panes + costs.Corrections).Seconds() * 1000 / float64(int64(costs.PaneCount)*c.paneWidth)
-		}
+		described.Measured.UpkeepCores = c.getCountedUpkeep()
 	}
 	return described
 }

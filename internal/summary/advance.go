@@ -312,9 +312,7 @@ func (o *owner) finishTransition(batch evaluation, sets []*tileSet, changes outc
 		switch {
 		case result.Err == nil:
 			t.setValidity(changes.getValidity(t.descriptor))
-			t.costs.PaneCount += request.Steps.Count
-			t.costs.Panes += result.Work.GetCost()
-			t.costs.Corrections += result.CorrectionWork.GetCost()
+			t.costs.addAdvance(request, result)
 			o.service.metrics.paneCost.Add(result.Work.GetCost().Seconds())
 			o.service.metrics.correctionCost.Add(result.CorrectionWork.GetCost().Seconds())
 		case isTransient(result.Err):

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"panedb/internal/operator"
 )
 
 // State is the state of a Source on its owner.
@@ -28,11 +30,21 @@ const (
 
 // Costs is the cumulative counted work for one Source, on all nodes.
 type Costs struct {
-	// PaneCount counts the panes that advances appended, and Panes is their cost.
+	// PaneCount counts the panes of the live tail, and Panes is their cost.
 	PaneCount int
 	Panes     time.Duration
-	// Corrections is the cost of late samples, and Fills that of missing tiles.
+	// Corrections is the cost of late samples, and Fills that of missing tiles and of catching up.
 	Corrections, Fills time.Duration
+}
+
+func (c *Costs) addAdvance(request operator.Request, result operator.Result) {
+	if !request.Recurring {
+		c.Fills += result.Work.GetCost() + result.CorrectionWork.GetCost()
+		return
+	}
+	c.PaneCount += request.Steps.Count
+	c.Panes += result.Work.GetCost()
+	c.Corrections += result.CorrectionWork.GetCost()
 }
 
 // Status describes one Source on its owner.
