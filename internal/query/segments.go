@@ -15,6 +15,8 @@ type Segment struct {
 	Steps matrix.Steps
 	// UsesViews is false if all selectors of Text read stored samples.
 	UsesViews bool
+	// ExactFrom, if not 0, is the time from which Text equals the query. It may be before Steps.
+	ExactFrom int64
 }
 
 // Rewriter is an optional interface of Views. It replaces selectors of views by

@@ -90,7 +90,8 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	if storedCount < steps.Count && v.service.selectsNoUnstoredPoint(ctx, published, set, parsed.uses, steps) {
 		storedCount = steps.Count
 	}
-	firstExpanded := steps.CountThrough(getFirstExpandedStep(expansion.Expanded, markers, current) - 1)
+	exactFrom := getFirstExpandedStep(expansion.Expanded, markers, current)
+	firstExpanded := steps.CountThrough(exactFrom - 1)
 	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
 	// A recent panel with a cheap expansion is one query, although some of its points are stored.
 	isRecent := steps.Start >= published.GetSettledTime()-rewrite.MaxExpandedAge && storedCount < steps.Count
@@ -101,7 +102,7 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	segments := slices.DeleteFunc([]query.Segment{
 		{Text: text, Steps: steps.Slice(0, storedCount)},
 		{Text: text, Steps: steps.Slice(storedCount, firstExpanded), UsesViews: true},
-		{Text: expansion.Text, Steps: steps.Slice(firstExpanded, steps.Count), UsesViews: usesViews},
+		{Text: expansion.Text, Steps: steps.Slice(firstExpanded, steps.Count), UsesViews: usesViews, ExactFrom: exactFrom},
 	}, func(segment query.Segment) bool { return segment.Steps.Count == 0 })
 	if len(segments) > 1 && parsed.dependsOnRange {
 		return nil, nil
