@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -10,71 +11,87 @@ import (
 
 const (
 	// maxFillDelay bounds the predicted wait for missing tiles. Grafana's timeout is 30 s.
-	maxFillDelay = 25 * time.Second
+	maxFillDelay = 20 * time.Second
+	// maxBatchTime bounds the predicted duration of one scan for many reads.
+	maxBatchTime = 6 * time.Second
 	// The throughput is a moving average over throughputTime with a backlog.
 	throughputTime = 10 * time.Second
 )
+
+// flow is the reads of one query shape and cost tier. Flows share the scans of an owner equally.
+type flow struct {
+	shape uint64
+	tier  costTier
+}
 
 // backlog is the estimated cost of the reads that wait for scans on this owner. The
 // nodes' queues see only the scans that run, so they cannot refuse these reads in time.
 type backlog struct {
 	mutex sync.Mutex
-	// costs is by cost tier.
-	costs map[costTier]time.Duration
+	costs map[flow]time.Duration
 	// servedCost was served during busyTime. Their ratio includes the gain of shared scans.
 	servedCost, busyTime time.Duration
 	updatedAt            time.Time
 }
 
-// admit adds a read until the caller calls release, or refuses it if the reads of up to
-// its cost will take too long. coreCount is the first estimate of the throughput.
-func (b *backlog) admit(ctx context.Context, cost time.Duration, coreCount int) (release func(isServed bool), err error) {
+// admit adds a read until the caller calls release, or refuses it if the reads ahead of it
+// will take too long. The throughput is first assumed to be half of coreCount.
+func (b *backlog) admit(ctx context.Context, own flow, cost time.Duration, coreCount int) (_ batchOrder, release func(isServed bool), err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.costs == nil {
-		b.costs, b.servedCost, b.busyTime = map[costTier]time.Duration{}, time.Duration(coreCount)*throughputTime, throughputTime
+		b.costs, b.servedCost, b.busyTime = map[flow]time.Duration{}, time.Duration(coreCount)*throughputTime/2, throughputTime
 	}
 	b.updateBusyTime()
-	tier, timeout := getCostTier(cost), maxFillDelay
+	delay, timeout := b.predictDelay(b.costs[own]+cost), maxFillDelay
 	if deadline, found := ctx.Deadline(); found {
 		timeout = min(timeout, max(time.Until(deadline), 0))
 	}
-	if delay := b.predictDelay(tier); delay > timeout {
-		return nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
+	if delay > timeout {
+		return batchOrder{}, nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
-	b.costs[tier] += cost
-	return func(isServed bool) {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.updateBusyTime()
-		if isServed && b.isBusy() {
-			b.servedCost += cost
-		}
-		b.costs[tier] -= cost
-	}, nil
+	b.costs[own] += cost
+	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(maxBatchTime) * b.getThroughput())}
+	return order, func(isServed bool) { b.removeRead(own, cost, isServed) }, nil
+}
+
+func (b *backlog) removeRead(own flow, cost time.Duration, isServed bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.updateBusyTime()
+	if isServed && b.isBusy() {
+		b.servedCost += cost
+	}
+	b.costs[own] -= cost
+	if b.costs[own] == 0 {
+		delete(b.costs, own)
+	}
 }
 
 // isLong reports that optional scans should wait.
 func (b *backlog) isLong() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.predictDelay(tierCount) > time.Second
+	return b.predictDelay(math.MaxInt64) > time.Second
 }
 
 // The methods below require the mutex.
 
-func (b *backlog) predictDelay(maxTier costTier) time.Duration {
-	var total time.Duration
-	for tier, cost := range b.costs {
-		if tier <= maxTier {
-			total += cost
-		}
+func (b *backlog) getThroughput() float64 {
+	return float64(max(b.servedCost, time.Second)) / float64(b.busyTime)
+}
+
+// predictDelay returns the time until every flow has been served up to cost.
+func (b *backlog) predictDelay(cost time.Duration) time.Duration {
+	var total float64
+	for _, waiting := range b.costs {
+		total += float64(min(waiting, cost))
 	}
-	return time.Duration(min(float64(total)*float64(b.busyTime)/float64(max(b.servedCost, time.Second)), float64(time.Hour)))
+	return time.Duration(min(total/b.getThroughput(), float64(time.Hour)))
 }
 
 // isBusy excludes the short scans of an idle cluster, whose duration is mostly round trips.
-func (b *backlog) isBusy() bool { return b.predictDelay(tierCount) > 100*time.Millisecond }
+func (b *backlog) isBusy() bool { return b.predictDelay(math.MaxInt64) > 100*time.Millisecond }
 
 func (b *backlog) updateBusyTime() {
 	now := time.Now()

@@ -2,9 +2,9 @@ package summary
 
 import (
 	"context"
-	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -22,14 +22,22 @@ func getCostTier(cost time.Duration) costTier {
 	return min(costTier(bits.Len64(uint64(cost/(4*time.Millisecond)))+3)/4, tierCount-1)
 }
 
+// batchOrder places a request in a batcher.
+type batchOrder struct {
+	tier costTier
+	// Requests run by ascending dueAt, and then in the order of their arrival.
+	dueAt time.Time
+	// addedCost is what the request adds to a batch. One that it starts takes up to maxBatchCost.
+	addedCost, maxBatchCost time.Duration
+}
+
 // batchable is a request of a batcher.
 type batchable[Request any] interface {
-	getCost() time.Duration
 	// canJoin reports whether the request gains from running in the batch of first, which has that cost so far.
 	canJoin(first Request, batchCost time.Duration) bool
 }
 
-// batcher runs one batch of each tier at a time: the oldest waiting request of the tier, and
+// batcher runs one batch of each tier at a time: the first waiting request of the tier, and
 // all that can join it. A request to an idle tier runs at once, and batches grow with the load.
 type batcher[Request batchable[Request]] struct {
 	tasks *taskGroup
@@ -41,18 +49,19 @@ type batcher[Request batchable[Request]] struct {
 }
 
 type batchMember[Request any] struct {
+	batchOrder
 	request Request
 	done    chan struct{}
 }
 
 // submit returns once run has handled request. If ctx ends first, a batch that has started goes on.
-func (b *batcher[Request]) submit(ctx context.Context, request Request) error {
+func (b *batcher[Request]) submit(ctx context.Context, request Request, order batchOrder) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	member, tier := &batchMember[Request]{request, make(chan struct{})}, getCostTier(request.getCost())
+	member, tier := &batchMember[Request]{order, request, make(chan struct{})}, order.tier
 	b.mutex.Lock()
-	b.waiting = append(b.waiting, member)
+	b.waiting = slices.Insert(b.waiting, sort.Search(len(b.waiting), func(i int) bool { return b.waiting[i].dueAt.After(order.dueAt) }), member)
 	if !b.isRunning[tier] {
 		b.isRunning[tier] = b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, tier) })
 	}
@@ -70,11 +79,11 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request) error {
 	return ctx.Err()
 }
 
-// wouldJoin reports whether request would run in the batch of a waiting one.
-func (b *batcher[Request]) wouldJoin(request Request) bool {
+// hasWaiting reports whether isMatch is true of a waiting request.
+func (b *batcher[Request]) hasWaiting(isMatch func(Request) bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return request.canJoin(member.request, math.MaxInt64) })
+	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return isMatch(member.request) })
 }
 
 func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
@@ -94,17 +103,17 @@ func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Request]) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index := slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return getCostTier(member.request.getCost()) == tier })
+	index := slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return member.tier == tier })
 	if index < 0 {
 		b.isRunning[tier] = false
 		return nil
 	}
 	first, all := b.waiting[index], b.waiting
 	members, b.waiting = append(members, first), nil
-	batchCost := first.request.getCost()
+	batchCost := first.addedCost
 	for _, member := range slices.Delete(all, index, index+1) {
-		if member.request.canJoin(first.request, batchCost) {
-			members, batchCost = append(members, member), batchCost+member.request.getCost()
+		if batchCost <= first.maxBatchCost && member.request.canJoin(first.request, batchCost) {
+			members, batchCost = append(members, member), batchCost+member.addedCost
 		} else {
 			b.waiting = append(b.waiting, member)
 		}

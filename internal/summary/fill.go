@@ -19,8 +19,8 @@ const (
 	// read. A larger read takes several, and keeps their tiles even if it times out.
 	maxFillBytes = 512 << 20
 	maxFillCost  = 30 * time.Second
-	// A read that joins the scan of another adds about 1/sharingFactor of its own cost.
-	sharingFactor = 6
+	// A read that shares a scan adds 1/scanSharing of its cost, or 1/windowSharing if it shares the window function too.
+	scanSharing, windowSharing = 2, 10
 )
 
 // fillRequest asks for tiles that cover the steps of usage at epoch.
@@ -45,14 +45,17 @@ type fillRequest struct {
 
 func (r *fillRequest) getTier() costTier { return getCostTier(r.cost) }
 
-func (r *fillRequest) getCost() time.Duration { return r.cost }
+func (r *fillRequest) sharesScan(other *fillRequest) bool {
+	return r.scanKey == other.scanKey && r.usage.PaneWidth == other.usage.PaneWidth && r.getTier() <= other.getTier()
+}
+
+func (r *fillRequest) sharesWindow(other *fillRequest) bool {
+	return r.sharesScan(other) && r.family == other.family
+}
 
 // canJoin lets a request share the scan of its metrics, or the fan-out of a small batch.
 func (r *fillRequest) canJoin(first *fillRequest, batchCost time.Duration) bool {
-	if r.scanKey == first.scanKey && r.usage.PaneWidth == first.usage.PaneWidth {
-		return r.getTier() <= first.getTier()
-	}
-	return r.getTier() == first.getTier() && getCostTier(batchCost/4) < heavyTier
+	return r.sharesScan(first) || r.getTier() == first.getTier() && getCostTier(batchCost/4) < heavyTier
 }
 
 func (r *fillRequest) isUrgent() bool { return r.isRepeated || r.getTier() < heavyTier }
@@ -99,14 +102,16 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 		*usage, request.cost, request.bytes = half, cost, bytes
 	}
 	s, addedCost := o.service, request.cost
-	if request.getTier() >= heavyTier && o.fills.wouldJoin(request) {
-		addedCost /= sharingFactor
+	if o.fills.hasWaiting(request.sharesWindow) {
+		addedCost /= windowSharing
+	} else if o.fills.hasWaiting(request.sharesScan) {
+		addedCost /= scanSharing
 	}
-	release, err := o.backlog.admit(ctx, addedCost, s.config.CoreCount*s.peers.countNodes())
+	order, release, err := o.backlog.admit(ctx, flow{request.shape, request.getTier()}, addedCost, s.config.CoreCount*s.peers.countNodes())
 	if err != nil {
 		return err
 	}
-	err = o.fills.submit(ctx, request)
+	err = o.fills.submit(ctx, request, order)
 	release(err == nil && request.err == nil)
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 		var submissions sync.WaitGroup
 		submitRequest := func(metric string, cost time.Duration) *fillRequest {
 			request := &fillRequest{descriptor: &descriptor{scanKey: metric}, cost: cost}
-			submissions.Go(func() { _ = b.submit(t.Context(), request) })
+			submissions.Go(func() { _ = b.submit(t.Context(), request, batchOrder{tier: request.getTier(), addedCost: cost, maxBatchCost: time.Hour}) })
 			synctest.Wait()
 			return request
 		}
@@ -86,12 +86,12 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 }
 
 // Reads take three times their estimate, and arrive at ten times the capacity.
-func TestBacklogRefusesTheExcessAndAdmitsCheaperReads(t *testing.T) {
+func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backlog
 		var waiting []func(bool)
 		for tick := range 3000 {
-			if release, err := b.admit(t.Context(), time.Second/3, 1); err == nil {
+			if _, release, err := b.admit(t.Context(), flow{shape: 1}, time.Second/3, 1); err == nil {
 				waiting = append(waiting, release)
 			} else {
 				require.ErrorIs(t, err, work.ErrOverloaded)
@@ -103,8 +103,9 @@ func TestBacklogRefusesTheExcessAndAdmitsCheaperReads(t *testing.T) {
 			}
 		}
 		require.InDelta(t, maxFillDelay.Seconds(), len(waiting), 3)
-		_, err := b.admit(t.Context(), time.Millisecond, 1)
+		order, _, err := b.admit(t.Context(), flow{shape: 2}, time.Second/3, 1)
 		require.NoError(t, err)
+		require.Less(t, time.Until(order.dueAt), 2*time.Second)
 	})
 }
 

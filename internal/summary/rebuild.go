@@ -28,8 +28,6 @@ type rebuildRequest struct {
 	bounds  epochBounds
 }
 
-func (r *rebuildRequest) getCost() time.Duration { return r.cost }
-
 func (r *rebuildRequest) canJoin(first *rebuildRequest, _ time.Duration) bool {
 	return r.epoch == first.epoch && getCostTier(r.cost) == getCostTier(first.cost)
 }
@@ -54,7 +52,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 	cost := requests[0].cost
 	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > time.Duration(s.peers.countNodes())*smallRebuildCost {
 		s.runRebuilds(ctx, requests)
-	} else if err := s.rebuilds.submit(ctx, requests[0]); err != nil {
+	} else if err := s.rebuilds.submit(ctx, requests[0], batchOrder{tier: getCostTier(cost)}); err != nil {
 		first.result.Err = err
 		return
 	}
