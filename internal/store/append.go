@@ -116,6 +116,19 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) (found 
 	return found || err != nil
 }
 
+// HasSample reports whether a series has a stored sample in [minTime, maxTime], whatever the
+// watermark. Expired and deleted samples do not count. It is a writer method.
+func (s *Store) HasSample(id SeriesID, minTime, maxTime int64) (found bool) {
+	s.refreshWriterView()
+	w := &s.writer
+	defer s.guardFaults(w.view).finish(nil)
+	s.verified.Reset()
+	w.sealedScanner.reset(sources{w.view, w.view.blocks, w.view.heads, w.view.deletions}, max(minTime, s.epochs.getLast().cutoff), maxTime, math.MaxUint64)
+	w.sealedScanner.skipValues = true
+	err := w.sealedScanner.scanBatches([]SeriesID{id}, nil, func(int, *scannedSeries) { found = true })
+	return s.recordError(err) == nil && found
+}
+
 // prefetchForAppend finds the cells of ids and loads them, their nodes and their
 // chunks into the CPU cache. Each loop is short, so that its misses overlap.
 func (h *head) prefetchForAppend(ids []SeriesID, cells *[appendBatchLength]*atomic.Uint64) {

@@ -145,6 +145,7 @@ func (h *history) run(operationCount int) {
 			h.appendScrape()
 		case choice < 60:
 			h.appendScattered()
+			h.checkHasSample()
 		case choice < 75:
 			h.applyBarrier()
 		case choice < 85:
@@ -286,6 +287,24 @@ func (h *history) appendScattered() {
 		batch = append(batch, sample)
 	}
 	h.appendSamples(batch, []Flags{0, 0, 0, BypassLateness, BypassLateness | Imported}[h.random.IntN(5)])
+}
+
+func (h *history) checkHasSample() {
+	if len(h.sent) == 0 {
+		return
+	}
+	sample := h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(16)))]
+	minTime, cutoff, expected := sample.timestamp+h.random.Int64N(3)-1, int64(math.MinInt64), false
+	maxTime := minTime + h.random.Int64N(2)*h.random.Int64N(4*h.interval)
+	if barriers := h.model.barriers; len(barriers) > 0 {
+		cutoff = barriers[len(barriers)-1].cutoff
+	}
+	if int(sample.id) < len(h.model.series) {
+		for timestamp := range h.model.series[sample.id].samples {
+			expected = expected || timestamp >= max(minTime, cutoff) && timestamp <= maxTime
+		}
+	}
+	h.applyAndLog(func() { require.Equal(h.t, expected, h.store.HasSample(sample.id, minTime, maxTime)) })
 }
 
 func (h *history) deleteSeries() {
