@@ -11,6 +11,9 @@ import (
 // maxHealthDelay is how soon the rules API must show that a rule fails or waits, in milliseconds.
 const maxHealthDelay = 60_000
 
+// incompleteAlertName is the alert that a node raises about itself.
+const incompleteAlertName = "PanedbRuleEvaluationIncomplete"
+
 // RuleHealth is a successful reply of the rules API.
 type RuleHealth struct {
 	URL    string
@@ -27,6 +30,8 @@ type alertState struct {
 	// expected is the recomputed transitions up to through. It is nil until the final samples are read.
 	expected map[transition]bool
 	through  int64
+	// incompleteUntil holds the last endsAt of each alert named incompleteAlertName.
+	incompleteUntil map[string]int64
 }
 
 type notification struct {
@@ -38,6 +43,9 @@ type notification struct {
 
 func (c *Checker) addNotifications(alerts []model.Alert) {
 	for _, alert := range alerts {
+		if alert.Name() == incompleteAlertName {
+			c.alerts.incompleteUntil[alert.Labels.String()] = alert.EndsAt.UnixMilli()
+		}
 		index := slices.IndexFunc(fleetAlerts, func(rule fleetAlert) bool { return rule.name == alert.Name() })
 		if run, hasRun := alert.Labels["run"]; index < 0 || (hasRun && string(run) != c.layout.Run) {
 			continue
@@ -116,10 +124,22 @@ func (c *Checker) listMissedTransitions() (missed []transition) {
 	return missed
 }
 
-// HasAllNotifications reports whether every recomputed transition was notified.
-func (c *Checker) HasAllNotifications() bool { return len(c.listMissedTransitions()) == 0 }
+func (c *Checker) listFiringIncompleteAlerts() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.alerts.incompleteUntil)), func(labelSet string) bool {
+		return c.alerts.incompleteUntil[labelSet] <= c.event.Time/1000+maxClockSkew
+	})
+}
+
+// HasAllNotifications reports whether every recomputed transition was notified, and no node's alert
+// about itself still fires.
+func (c *Checker) HasAllNotifications() bool {
+	return len(c.listMissedTransitions())+len(c.listFiringIncompleteAlerts()) == 0
+}
 
 func (c *Checker) checkMissedNotifications() {
+	if firing := c.listFiringIncompleteAlerts(); len(firing) > 0 {
+		c.reportViolation(RuleHealthReported, "%v still fire after the faults", firing)
+	}
 	for _, missed := range c.listMissedTransitions() {
 		clear(c.flagged)
 		if _, found := c.alerts.notified[missed]; found {
