@@ -142,7 +142,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"no-deferred-steps": {
-		newReturnEdit("internal/rules/lag.go", "listDeferredSteps(lag *lagReport) (matrix.Steps, *labels.Matcher)", "matrix.Steps{}, nil"),
+		newReturnEdit("internal/rules/deferral.go", "listRanges(state *alertRule) (ranges []deferredRange)", "nil"),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"wait-not-reported": {

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/api"
 	"panedb/test/faults/history"
 	"panedb/test/harness"
 )
@@ -63,9 +62,13 @@ func TestOldTilesDoNotUndoADeletion(t *testing.T) {
 		}
 		return nil
 	})
-	client := api.Client{URL: cluster.Nodes[0].URL, Token: cluster.AdminToken, HTTP: http.DefaultClient}
+	deleteURL := cluster.Nodes[0].URL + "/api/v1/admin/tsdb/delete_series?match[]=" + url.QueryEscape(`tiled{instance="2"}`)
 	harness.WaitUntil(t, func() error {
-		return client.Call(t.Context(), http.MethodPost, "/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {`tiled{instance="2"}`}}, nil)
+		reply, err := harness.Send(http.MethodPost, deleteURL, "", "Authorization", "Bearer "+cluster.AdminToken)
+		if err == nil && reply.Status != http.StatusNoContent {
+			return fmt.Errorf("status %d: %s", reply.Status, reply.Body)
+		}
+		return err
 	})
 	requireSum(0b1011)
 

@@ -99,7 +99,7 @@ func (w *Workload) runSender(ctx context.Context, sender history.Sender, replica
 			workers.Go(func() { w.runWorker(ctx, &queues[index], settings, int(sender)+replica+index+worker) })
 		}
 	}
-	for slot := 0; ; slot++ {
+	for slot := 0; Sleep(ctx, time.Until(time.UnixMilli(w.fleet.Origin+int64(slot)*history.SlotWidth))); slot++ {
 		for _, sample := range w.fleet.ListSamples(sender, replica, slot) {
 			for time.Now().Before(w.getSendTime(sample)) && Sleep(ctx, min(time.Until(w.getSendTime(sample)), time.Second)) {
 			}
