@@ -95,6 +95,9 @@ func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) error 
 		reads = append(reads, read)
 		return len(reads) - 1
 	})
+	if refresh.LacksPrefix() {
+		return ErrNeedsAllSteps
+	}
 	results := g.config.Summaries.Read(ctx, pending.request.Epoch, reads, summary.ReadOptions{MaxBytes: g.config.MaxReadBytes})
 	for _, result := range results {
 		if result.Err != nil {

@@ -84,6 +84,12 @@ type Request struct {
 	Span int64
 	// IsRule marks a request that repeats at every pane, and that no client waits for.
 	IsRule bool
+	// IsOneOff marks a request for which nothing is kept.
+	IsOneOff bool
+	// A Variant other than 0 identifies the steps of PrependSteps that begin the result. Plan
+	// has the same values only from the time ExactFrom.
+	Variant   uint64
+	ExactFrom int64
 	// ReadCost, for BeginAnswer, is the counted work of reading all steps of the summaries.
 	ReadCost time.Duration
 }
@@ -92,13 +98,14 @@ type Request struct {
 type answerKey struct {
 	root                  compiler.NodeID
 	interval, phase, span int64
+	variant               uint64
 }
 
 func (r Request) getKey() answerKey {
 	if r.Span == 0 {
 		return answerKey{root: r.Plan.ID, interval: r.Steps.Interval}
 	}
-	return answerKey{r.Plan.ID, r.Steps.Interval, r.Steps.Start % r.Steps.Interval, r.Span}
+	return answerKey{r.Plan.ID, r.Steps.Interval, r.Steps.Start % r.Steps.Interval, r.Span, r.Variant}
 }
 
 // answer is one maintained result.
@@ -142,6 +149,9 @@ func New(config Config) *Graph {
 // BeginRefresh returns nil unless the request has an answer, or a large source. Otherwise it
 // calls addRead, which returns the index of a read's result, for what has changed.
 func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
+	if request.IsOneOff {
+		return nil
+	}
 	g.mutex.Lock()
 	found := g.answers[request.getKey()]
 	if found != nil {
@@ -166,7 +176,7 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 	}
 	g.mutex.Lock()
 	added := g.answers[request.getKey()]
-	if added == nil {
+	if added == nil || request.IsOneOff {
 		added = g.addAnswer(request, previous)
 	}
 	g.mutex.Unlock()
@@ -178,8 +188,27 @@ func (g *Graph) addAnswer(request Request, previous usage) *answer {
 	added := &answer{key: request.getKey(), usage: previous, readCost: request.ReadCost, computing: make(chan struct{}, 1)}
 	added.recordRequest(request, g.config.Now())
 	added.version.Store(emptyVersion)
-	g.answers[added.key] = added
+	if !request.IsOneOff {
+		g.answers[added.key] = added
+	}
 	return added
+}
+
+// PrependSteps extends the result of a request that has just been evaluated by the steps before it.
+func (g *Graph) PrependSteps(request Request, points *matrix.Matrix) {
+	g.mutex.Lock()
+	extended := g.answers[request.getKey()]
+	g.mutex.Unlock()
+	if extended == nil || points.Histograms != nil {
+		return
+	}
+	if current := extended.version.Load(); current.startsBy(request.Steps) && current.points.Steps.End() >= request.Steps.End() && current.confirmedSince <= request.Epoch.Number {
+		held, next := current.points.Steps, *current
+		held = held.Slice(held.CountThrough(points.Steps.End()), held.Count)
+		next.points = matrix.Concatenate(points.Steps.Unite(held), []*matrix.Matrix{points, current.points.SelectSteps(held)})
+		next.bytes += next.points.MeasureBytes() - current.points.MeasureBytes()
+		extended.version.CompareAndSwap(current, &next)
+	}
 }
 
 // hasLargeSource requires the mutex.

@@ -1,6 +1,7 @@
 package graph_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -23,17 +24,22 @@ func TestNewPanelsShareOneSlowLoad(t *testing.T) {
 		f.publishEpoch(paneCount, 0, 1)
 		f.readsAllowed = make(chan struct{})
 		requests, results := make([]query.Request, 6), make([]*query.Result, 6)
+		var cancels []func()
 		var group sync.WaitGroup
 		for i := range requests {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancels = append(cancels, cancel)
 			requests[i] = f.newRequest(fmt.Sprintf(`topk(%d, +usage)`, i+1), paneCount, pane)
 			group.Go(func() {
 				var err error
-				results[i], err = engine.Range(t.Context(), requests[i])
+				results[i], err = engine.Range(ctx, requests[i])
 				assert.NoError(t, err)
 			})
 			synctest.Wait()
 			f.clockOffset += 2000
 		}
+		cancels[0]() // The client of the load disconnects.
+		synctest.Wait()
 		close(f.readsAllowed)
 		group.Wait()
 		require.EqualValues(t, len(f.metrics["usage"])*(paneCount+1), f.readPointCount.Load())

@@ -136,12 +136,24 @@ type stepRequest struct {
 	watermark int64
 	// retention is how far behind the watermark the next refresh will ask for steps.
 	retention int64
+	isFirst   bool
 }
+
+// New panels come together, and those over recorded names need the steps that are not stored
+// yet. So a first evaluation leaves its steps up to sharedStepAge for sharedStepTime.
+const (
+	sharedStepAge  = 16 * 60_000
+	sharedStepTime = 60_000
+)
 
 // getExpiry returns the last watermark at which a step is useful, and whether to keep
 // it. Steps that are not multiples of their interval are unlikely to repeat.
 func (r stepRequest) getExpiry(time int64) (expiry int64, isKept bool) {
-	return time + r.retention, time+r.retention >= r.watermark && time%r.Interval == 0
+	expiry = time + r.retention
+	if r.isFirst && time >= r.watermark-sharedStepAge {
+		expiry = max(expiry, r.watermark+sharedStepTime)
+	}
+	return expiry, expiry >= r.watermark && time%r.Interval == 0
 }
 
 // groupOperator is an operator whose input and output rows fall into independent groups.

@@ -83,6 +83,9 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	if isUseful := hasOperators && rowCount >= minLabeledRowCount || isConfirmable && !request.IsRule && (hasOperators || !isLarge); !isUseful {
 		return usage{}, false
 	}
+	if request.IsOneOff {
+		return usage{}, isLarge
+	}
 	known, _ := g.candidates.Get(key)
 	isRejected := now.Sub(known.rejectedAt) < rejectionTime
 	previous = known.usage

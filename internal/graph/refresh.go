@@ -36,7 +36,9 @@ type version struct {
 	// generations has one element per sourceRead. It is nil if the summaries cannot
 	// confirm the settled steps of points.
 	generations []uint64
-	bytes       int64
+	// confirmedSince is the number of the oldest epoch whose settled steps are known to be unchanged.
+	confirmedSince uint64
+	bytes          int64
 }
 
 var emptyVersion = &version{points: &matrix.Matrix{}}
@@ -96,11 +98,11 @@ func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, reads
 
 func (r *Refresh) getStepRequest(from, to int) stepRequest {
 	steps, watermark := r.request.Steps, r.request.Epoch.Watermark
-	if r.request.IsRule { // It never asks for a step again.
-		return stepRequest{steps.Slice(from, to), watermark, topology.PaneWidth}
+	if r.request.IsRule || r.request.IsOneOff { // It never asks for a step again.
+		return stepRequest{steps.Slice(from, to), watermark, topology.PaneWidth, false}
 	}
 	// The next refresh begins at the settled time of this one, usually a pane later.
-	return stepRequest{steps.Slice(from, to), watermark, min(watermark-steps.Start, topology.MaxLateness+topology.PaneWidth) + topology.PaneWidth}
+	return stepRequest{steps.Slice(from, to), watermark, min(watermark-steps.Start, topology.MaxLateness+topology.PaneWidth) + topology.PaneWidth, r.IsFirst() && steps.Count > 1}
 }
 
 func (r *Refresh) planReads(current *node, request stepRequest, readsAllSteps bool, addRead func(summary.Read) int) {
@@ -115,6 +117,11 @@ func (r *Refresh) planReads(current *node, request stepRequest, readsAllSteps bo
 
 // IsFirst reports that the answer has no result yet.
 func (r *Refresh) IsFirst() bool { return r.previous == emptyVersion }
+
+// LacksPrefix reports that the kept result does not have the steps of PrependSteps.
+func (r *Refresh) LacksPrefix() bool {
+	return r.request.Variant != 0 && r.settledCount < max(r.request.Steps.CountThrough(r.request.ExactFrom-1), 1)
+}
 
 // EstimateCost returns the work of Finish, and the memory that it allocates.
 func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, bytes int64) {
@@ -234,6 +241,10 @@ func (r *Refresh) beginVersion() (*version, error) {
 	if r.settledCount > 0 && !slices.Equal(next.generations, r.previous.generations) {
 		r.answer.version.CompareAndSwap(r.previous, emptyVersion)
 		return nil, ErrNeedsAllSteps
+	}
+	next.confirmedSince = next.epoch.Number
+	if next.generations != nil && slices.Equal(next.generations, r.previous.generations) {
+		next.confirmedSince = min(r.previous.confirmedSince, next.epoch.Number)
 	}
 	return next, nil
 }

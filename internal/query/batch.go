@@ -23,6 +23,8 @@ const maxBatchConcurrency = 4
 type BatchQuery struct {
 	Query string
 	Steps matrix.Steps
+	// IsOneOff marks a query that does not repeat at every pane, so nothing is kept for it.
+	IsOneOff bool
 	// These are as in Request.
 	ignoresViews, readsAllSteps bool
 }
@@ -79,7 +81,7 @@ func (e *Engine) executeBatch(ctx context.Context, published topology.Published,
 func (e *Engine) compileBatchMember(ctx context.Context, published topology.Published, query BatchQuery, result *BatchResult) *batchMember {
 	request := Request{Query: query.Query, Start: query.Steps.Start, End: query.Steps.End(), Step: query.Steps.Interval}
 	request.At, request.ignoresViews = &published, query.ignoresViews
-	request.isBatched, request.readsAllSteps = true, query.readsAllSteps
+	request.isBatched, request.readsAllSteps, request.isOneOff = true, query.readsAllSteps, query.IsOneOff
 	plan, err := e.getPlan(request, e.getLevel(query.Query))
 	member := &batchMember{evaluation: e.newEvaluation(ctx, request, published), plan: plan.Plan, steps: query.Steps, result: result}
 	result.Err = err
@@ -104,7 +106,8 @@ func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Publ
 	if len(all.reads) == 0 || published.Watermark == 0 {
 		return
 	}
-	results := e.config.Summaries.Read(ctx, published.Epoch, all.reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: true})
+	isRecurring := slices.ContainsFunc(members, func(member *batchMember) bool { return !member.request.isOneOff })
+	results := e.config.Summaries.Read(ctx, published.Epoch, all.reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: isRecurring})
 	for _, member := range members {
 		for _, read := range member.reads {
 			member.results = append(member.results, results[all.addRead(read)])

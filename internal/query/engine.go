@@ -238,7 +238,7 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 
 // executeAndTruncate applies request.Limit to the result of all segments.
 func (e *Engine) executeAndTruncate(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
-	result, err := e.executeSegments(ctx, request, published, steps)
+	result, err := e.executeWithPrefix(ctx, request, published, steps)
 	if err != nil {
 		return nil, err
 	}
@@ -270,6 +270,9 @@ func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compil
 	defer run.memory.Close()
 	if result, err := run.forwardQuery(plan, steps); result != nil || err != nil {
 		return result, err
+	}
+	if request.prefix.stepCount > 0 {
+		return run.evaluateWithPrefix(plan, steps)
 	}
 	return run.evaluatePlan(plan, steps)
 }

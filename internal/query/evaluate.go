@@ -65,6 +65,11 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	default:
 		result.Matrix, err = v.evaluateSlices(plan.Root, steps)
 	}
+	return v.finishResult(result, err)
+}
+
+// finishResult adds the annotations, unless there is an error.
+func (v *evaluation) finishResult(result *Result, err error) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}

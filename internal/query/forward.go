@@ -24,7 +24,8 @@ import (
 //
 //	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta)
 //	          varint(span) varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
-//	          varint(lagging producers) bool(ignores views)
+//	          varint(lagging producers) bool(ignores views) bool(is one-off) prefix
+//	prefix  = text(query) uvarint(steps) varint(exact from)
 //	reply   = counts text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
 //
@@ -121,6 +122,10 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 		encoder.Varint(number)
 	}
 	encoder.Bool(request.ignoresViews)
+	encoder.Bool(request.isOneOff)
+	encoder.Text(request.prefix.query)
+	encoder.Count(request.prefix.stepCount)
+	encoder.Varint(request.prefix.exactFrom)
 	return encoder.Bytes
 }
 
@@ -135,7 +140,8 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	steps = cell.DecodeSteps(decoder)
 	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
-	request.ignoresViews = decoder.Bool()
+	request.ignoresViews, request.isOneOff = decoder.Bool(), decoder.Bool()
+	request.prefix = prefix{decoder.Text(), int(min(decoder.Uvarint(), uint64(steps.Count))), decoder.Varint()}
 	return request, steps, published, decoder.Finish()
 }
 

@@ -1,9 +1,11 @@
 package query
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/compiler"
@@ -31,8 +33,10 @@ type loadKey struct {
 }
 
 type load struct {
-	startedAt time.Time
-	done      chan struct{}
+	startedAt  time.Time
+	done       chan struct{}
+	keys       []loadKey
+	hasWaiters atomic.Bool
 }
 
 // loadTable holds the running loads of an Engine.
@@ -42,27 +46,52 @@ type loadTable struct {
 }
 
 // beginLoad returns a slow load that provides one of the required keys. If there is none,
-// it registers the provided keys until finish is called.
-func (t *loadTable) beginLoad(required, provided []loadKey, now time.Time) (running *load, finish func()) {
+// it adds a load of the provided keys, which the caller passes to finishLoad.
+func (t *loadTable) beginLoad(required, provided []loadKey, now time.Time) (_ *load, isAdded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, key := range required {
 		if other := t.loads[key]; other != nil && now.Sub(other.startedAt) >= slowLoadTime {
-			return other, nil
+			other.hasWaiters.Store(true)
+			return other, false
 		}
 	}
-	added := &load{now, make(chan struct{})}
-	provided = slices.DeleteFunc(provided, func(key loadKey) bool { return t.loads[key] != nil })
-	for _, key := range provided {
+	added := &load{startedAt: now, done: make(chan struct{}), keys: slices.DeleteFunc(provided, func(key loadKey) bool { return t.loads[key] != nil })}
+	for _, key := range added.keys {
 		t.loads[key] = added
 	}
-	return nil, func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		for _, key := range provided {
-			delete(t.loads, key)
+	return added, true
+}
+
+func (t *loadTable) finishLoad(finished *load) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range finished.keys {
+		delete(t.loads, key)
+	}
+	close(finished.done)
+}
+
+// protectLoad lets the evaluation outlive a client that disconnects, up to its deadline, if
+// others wait for it. Otherwise a load that takes longer than the clients wait would never end.
+func (v *evaluation) protectLoad(added *load) (finish func()) {
+	parent := v.ctx
+	deadline, _ := parent.Deadline() // Every request has one.
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(parent), deadline)
+	stop := context.AfterFunc(parent, func() {
+		if !added.hasWaiters.Load() || !errors.Is(context.Cause(parent), context.Canceled) {
+			cancel()
 		}
-		close(added.done)
+	})
+	v.ctx = ctx
+	return func() {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			<-parent.Done() // Its cause explains the timeout.
+		}
+		stop()
+		cancel()
+		v.ctx = parent
+		v.engine.loads.finishLoad(added)
 	}
 }
 
@@ -70,7 +99,7 @@ func (t *loadTable) beginLoad(required, provided []loadKey, now time.Time) (runn
 func (v *evaluation) listLoadKeys() (required, provided []loadKey) {
 	for root, part := range v.subtrees {
 		steps := part.request.Steps
-		if v.request.At != nil || steps.Count == 1 || root.Kind == compiler.KindSummary || part.refresh != nil && !part.refresh.IsFirst() {
+		if v.request.At != nil || v.request.isOneOff || steps.Count == 1 || root.Kind == compiler.KindSummary || part.refresh != nil && !part.refresh.IsFirst() {
 			continue
 		}
 		key := loadKey{root.ID, steps.Interval, part.request.Span}
@@ -98,9 +127,12 @@ func (v *evaluation) listReadsAfterLoads(root *compiler.Node, steps matrix.Steps
 			return nil, err
 		}
 		required, provided := v.listLoadKeys()
-		running, finish := v.engine.loads.beginLoad(required, provided, getTime())
-		if running == nil {
-			return finish, nil
+		if len(provided) == 0 {
+			return func() {}, nil
+		}
+		running, isAdded := v.engine.loads.beginLoad(required, provided, getTime())
+		if isAdded {
+			return v.protectLoad(running), nil
 		}
 		v.engine.metrics.loadWaits.Inc()
 		select {

@@ -42,8 +42,15 @@ func (v *evaluation) isSubtreeRoot(node *compiler.Node, steps matrix.Steps) bool
 	return v.published.Watermark != 0 && steps.End() <= v.published.Watermark && node.Kind != compiler.KindNumber && !needsOrder && graph.IsSupported(node)
 }
 
+func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) graph.Request {
+	return graph.Request{
+		Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, Variant: v.request.prefix.getVariant(),
+		ExactFrom: v.request.prefix.exactFrom, IsRule: v.request.isBatched, IsOneOff: v.request.isOneOff,
+	}
+}
+
 func (v *evaluation) beginSubtree(node *compiler.Node, steps matrix.Steps) *subtree {
-	added := &subtree{request: graph.Request{Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, IsRule: v.request.isBatched}}
+	added := &subtree{request: v.newGraphRequest(node, steps)}
 	if !v.request.readsAllSteps {
 		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addRead)
 	}

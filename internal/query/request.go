@@ -39,7 +39,10 @@ type Request struct {
 	// ignoresViews marks a text that Views has rewritten: all its selectors read stored samples.
 	ignoresViews bool
 	// span is the length of the range that the client asked for, before any segments.
-	span int64
+	span   int64
+	prefix prefix
+	// isOneOff marks a request that will not repeat, so the graph keeps nothing for it.
+	isOneOff bool
 	// isBatched marks a member of a batch.
 	isBatched bool
 	// readsAllSteps ignores maintained answers, after graph.ErrNeedsAllSteps.

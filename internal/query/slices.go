@@ -21,7 +21,7 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 	var parts []*matrix.Matrix
 	for from, length := 0, steps.Count; from < steps.Count; {
 		slice := steps.Slice(from, min(from+length, steps.Count))
-		part, err := v.evaluateSlice(root, slice)
+		part, err := v.runIsolated(func() (*matrix.Matrix, error) { return v.evaluateSlice(root, slice) })
 		switch {
 		case errors.Is(err, graph.ErrNeedsAllSteps):
 			v.request.readsAllSteps = true
@@ -42,9 +42,21 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 	return matrix.Concatenate(steps, parts), nil
 }
 
-// evaluateSlice reads and evaluates some steps, and then releases their memory. After an
+func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	finish, err := v.listReadsAfterLoads(root, steps)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	if err := v.readSummaries(); err != nil {
+		return nil, err
+	}
+	return v.evaluate(root, steps)
+}
+
+// runIsolated calls evaluate, and then releases its reads and their memory. After an
 // error it leaves no annotation, because some annotations count their occurrences.
-func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (_ *matrix.Matrix, err error) {
+func (v *evaluation) runIsolated(evaluate func() (*matrix.Matrix, error)) (_ *matrix.Matrix, err error) {
 	usedBefore, earlier := v.memory.GetBytes(), v.annotations
 	v.annotations = nil
 	defer func() {
@@ -55,13 +67,5 @@ func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (_ *
 		v.readSet, v.results, v.subtrees = readSet{}, nil, nil
 		v.memory.Shrink(v.memory.GetBytes() - usedBefore)
 	}()
-	finish, err := v.listReadsAfterLoads(root, steps)
-	if err != nil {
-		return nil, err
-	}
-	defer finish()
-	if err := v.readSummaries(); err != nil {
-		return nil, err
-	}
-	return v.evaluate(root, steps)
+	return evaluate()
 }

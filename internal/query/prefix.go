@@ -1,0 +1,97 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/compiler"
+	"panedb/internal/graph"
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// A panel over a recorded name reads stored points for its first steps, the prefix, and the
+// rule's expression for the others. Steps move into the prefix without changing their
+// values. So the prefix is evaluated once, and becomes the start of the expression's answer.
+
+// prefix describes the first steps of a request, which its own text need not be right for.
+type prefix struct {
+	// query is the client's text. It gives the first stepCount steps.
+	query     string
+	stepCount int
+	// exactFrom is the time from which both texts have the same result.
+	exactFrom int64
+}
+
+// getVariant separates the answers that begin with different prefixes.
+func (p prefix) getVariant() uint64 {
+	if p.stepCount == 0 {
+		return 0
+	}
+	return xxh3.HashStringSeed(p.query, uint64(p.exactFrom))
+}
+
+// executeWithPrefix is executeSegments, and makes several segments one maintained answer.
+func (e *Engine) executeWithPrefix(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
+	if request.span == 0 || request.At != nil || request.getLookbackDelta() != topology.LookbackDelta {
+		return e.executeSegments(ctx, request, published, steps)
+	}
+	segments, err := e.listSegments(ctx, published, request.Query, steps)
+	if err != nil {
+		return nil, err
+	}
+	if last := segments[len(segments)-1]; len(segments) > 1 && !last.UsesViews {
+		expanded := request
+		expanded.Query, expanded.ignoresViews, expanded.prefix = last.Text, true, prefix{request.Query, steps.Count - last.Steps.Count, last.ExactFrom}
+		result, err := e.executeText(ctx, expanded, published, steps)
+		if !last.needsOriginal(request.Query, err) {
+			return result, err
+		}
+	}
+	return e.executeSegments(ctx, request, published, steps)
+}
+
+// evaluateWithPrefix is evaluatePlan for a request that has a prefix.
+func (v *evaluation) evaluateWithPrefix(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
+	root := plan.Root
+	if root.IsCallOf("sort") || root.IsCallOf("sort_desc") { // They change nothing in a range query.
+		root = root.Inputs[0]
+	}
+	points, err := v.refreshWithPrefix(plan.Root, root, steps)
+	if !errors.Is(err, graph.ErrNeedsAllSteps) {
+		result := v.newResult(plan, steps)
+		result.Matrix = points
+		return v.finishResult(result, err)
+	}
+	tail, err := v.evaluatePlan(plan, steps.Slice(v.request.prefix.stepCount, steps.Count))
+	if err != nil {
+		return nil, err
+	}
+	original := Request{Query: v.request.prefix.query, Start: v.request.Start, End: v.request.End, Step: v.request.Step, span: v.request.span, isOneOff: graph.IsSupported(root)}
+	head, err := v.engine.executeSegments(v.ctx, original, v.published, steps.Slice(0, v.request.prefix.stepCount))
+	if err != nil {
+		return nil, err
+	}
+	v.engine.graph.PrependSteps(v.newGraphRequest(root, tail.Matrix.Steps), head.Matrix)
+	return concatenateResults(steps, []*Result{head, tail}), nil
+}
+
+// refreshWithPrefix fails with graph.ErrNeedsAllSteps unless the answer of maintained, which
+// is root or its input, holds the prefix.
+func (v *evaluation) refreshWithPrefix(root, maintained *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	return v.runIsolated(func() (*matrix.Matrix, error) {
+		if !graph.IsSupported(maintained) || v.listReads(root, steps) != nil {
+			return nil, graph.ErrNeedsAllSteps
+		}
+		part := v.subtrees[maintained]
+		if part == nil || part.refresh == nil || part.refresh.LacksPrefix() {
+			return nil, graph.ErrNeedsAllSteps
+		}
+		if err := v.readSummaries(); err != nil {
+			return nil, err
+		}
+		return v.evaluate(root, steps)
+	})
+}

@@ -1,0 +1,78 @@
+package query_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/matrix"
+	"panedb/internal/query"
+	"panedb/internal/query/querytest"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+const expandedQuery = `sort(sum(load) * 2)`
+
+// recordedViews expands every query to expandedQuery after the boundary.
+type recordedViews struct {
+	constantViews
+	boundary, exactFrom int64
+}
+
+func (v *recordedViews) Rewrite(_ context.Context, _ topology.Published, text string, steps matrix.Steps) ([]query.Segment, error) {
+	count := steps.CountThrough(v.boundary)
+	segments := []query.Segment{{Text: text, Steps: steps.Slice(0, count)}}
+	if count < steps.Count {
+		segments = append(segments, query.Segment{Text: expandedQuery, Steps: steps.Slice(count, steps.Count), ExactFrom: v.exactFrom})
+	}
+	return segments, nil
+}
+
+func TestStoredPrefixIsReadOnce(t *testing.T) {
+	const text, start, minute = `sort(sum(recorded))`, querytest.HistoryStart, 60_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 2})
+	for index := range int64(70) {
+		cluster.Append(newLabels("load", "a"), start+index*minute, float64(index))
+	}
+	// The rule had another expression before minute 25. Later its step at minute 44 turns out irregular.
+	getRecorded := func(index int64) float64 {
+		if index < 25 || index == 44 {
+			return -1
+		}
+		return float64(2 * index)
+	}
+	views, engines := &recordedViews{boundary: start - minute, exactFrom: start + 25*minute}, make([]*query.Engine, 2)
+	for node := range engines {
+		config := cluster.NewConfig(node)
+		config.Views = views
+		engines[node] = query.NewEngine(config)
+		cluster.Services[node].HandleForwarded(engines[node].ServeForwarded)
+	}
+	cluster.SetMaintained(200, querytest.ListSummaries(expandedQuery)...)
+	for now := int64(45); now < 62; now++ {
+		for now%5 == 0 && views.boundary < start+(now-11)*minute {
+			views.boundary += minute
+			cluster.AppendWithFlags(newLabels("recorded", "a"), views.boundary, getRecorded((views.boundary-start)/minute), store.BypassLateness)
+		}
+		if now == 55 {
+			views.exactFrom = start + 45*minute
+		}
+		cluster.Publish(start + now*minute)
+		cluster.WaitWarm()
+		result, err := engines[now%2].Range(t.Context(), query.Request{Query: text, Start: start + (now-40)*minute, End: start + now*minute, Step: minute})
+		require.NoError(t, err)
+		require.Len(t, result.Matrix.Values, 41)
+		for step, actual := range result.Matrix.Values {
+			index := now - 40 + int64(step)
+			if start+index*minute <= views.boundary {
+				require.Equal(t, getRecorded(index), actual, "minute %d at %d", index, now)
+			} else {
+				require.EqualValues(t, 2*index, actual, "minute %d at %d", index, now)
+			}
+		}
+		readCount := cluster.MaintainedSteps.Swap(0) + cluster.RebuiltSteps.Swap(0)
+		require.Equal(t, now%10 != 5 && now%10 != 6, readCount == 12, "%d steps were read at %d", readCount, now)
+	}
+}
