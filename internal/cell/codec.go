@@ -2,12 +2,15 @@ package cell
 
 import (
 	"math"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
 
-const tableFormatVersion = 1
+const tableFormatVersion = 2
 
 // maxDecodedCells bounds the allocation that a malformed table can cause.
 const maxDecodedCells = 1 << 28
@@ -28,11 +31,16 @@ func (t *Table) Encode(encoder *wire.Encoder) {
 	encoder.Byte(byte(t.spec.Merge))
 	encoder.Count(max(t.spec.K, 0))
 	EncodeSteps(encoder, t.steps)
+	labelBytes := 0
+	for _, set := range t.groups {
+		labelBytes += int(set.ByteSize())
+	}
+	ReserveBytes(encoder, labelBytes+len(t.groups)*(8+t.CellBytes()/max(t.cells.rowCount, 1)))
 	for group, set := range t.groups {
 		if from, to := t.getOccupiedRange(group); from < to {
 			encoder.Count(to - from)
 			encoder.Count(from)
-			encoder.Labels(set)
+			EncodeLabels(encoder, set)
 			page, first := t.cells.locate(group)
 			page.encode(encoder, first+from, first+to)
 		}
@@ -82,11 +90,11 @@ func (t *Table) decodeRows(decoder *wire.Decoder, maxCells int) {
 			return
 		}
 		if isAppending {
-			page, first := t.cells.locate(t.AppendGroups(decoder.Labels()))
+			page, first := t.cells.locate(t.AppendGroups(DecodeLabels(decoder)))
 			page.decode(decoder, first+int(offset), first+int(offset)+count)
 			continue
 		}
-		page, first := t.cells.locate(t.Group(decoder.Labels()))
+		page, first := t.cells.locate(t.Group(DecodeLabels(decoder)))
 		if resetScratch(&scratch, t.spec, stepCount).decode(decoder, 0, count); decoder.Err() == nil {
 			page.merge(first+int(offset), scratch, 0, 1, count)
 		}
@@ -111,4 +119,40 @@ func DecodeSteps(decoder *wire.Decoder) matrix.Steps {
 		return matrix.Steps{Interval: 1}
 	}
 	return matrix.Steps{Start: start, Interval: interval, Count: int(count)}
+}
+
+// ReserveBytes makes room for that many more bytes. It at least doubles the buffer, where append
+// would allocate five times the size of a large message.
+func ReserveBytes(encoder *wire.Encoder, bytes int) {
+	if cap(encoder.Bytes)-len(encoder.Bytes) < bytes {
+		encoder.Bytes = matrix.Extend(encoder.Bytes, max(bytes, len(encoder.Bytes)))[:len(encoder.Bytes)]
+	}
+}
+
+// This fails to compile unless labels.Labels has the size of one string.
+var _ = [1]bool{}[unsafe.Sizeof(labels.Labels{})-unsafe.Sizeof("")]
+
+// EncodeLabels appends a label set as it is in memory.
+//
+//	labels = uvarint(bytes) ( size name size value )*
+//	size   = 1 byte below 255 | 255 and 3 bytes, little-endian
+func EncodeLabels(encoder *wire.Encoder, set labels.Labels) {
+	encoder.Text(*(*string)(unsafe.Pointer(&set)))
+}
+
+// DecodeLabels reads what EncodeLabels wrote.
+func DecodeLabels(decoder *wire.Decoder) labels.Labels {
+	data, offset, textCount := decoder.Text(), 0, 0
+	for ; offset < len(data); textCount++ {
+		if size := int(data[offset]); size < 255 || offset+4 > len(data) {
+			offset += 1 + size
+		} else {
+			offset += 4 + (int(data[offset+1]) | int(data[offset+2])<<8 | int(data[offset+3])<<16)
+		}
+	}
+	if offset != len(data) || textCount%2 != 0 {
+		decoder.Failf("a label set of %d bytes has %d texts that end at byte %d", len(data), textCount, offset)
+		return labels.EmptyLabels()
+	}
+	return *(*labels.Labels)(unsafe.Pointer(&data))
 }

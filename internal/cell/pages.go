@@ -51,7 +51,7 @@ func (r *pagedRows) growTo(rowCount int) {
 func (r *pagedRows) growByPages(rowCount int) {
 	if pageRows := 1 << r.pageShift; rowCount > pageRows {
 		rowCount = (rowCount + pageRows - 1) &^ (pageRows - 1)
-	} else if rowCount == r.rowCount+1 && 2*r.rowCount*r.rowLength <= maxPageCells {
+	} else if rowCount == r.rowCount+1 {
 		rowCount = 1 << bits.Len(uint(r.rowCount))
 	}
 	r.growTo(rowCount)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,6 +13,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 func TestExtendedSelectionEqualsANewOne(t *testing.T) {
@@ -88,5 +90,20 @@ func BenchmarkManyGroups(b *testing.B) {
 		for b.Loop() {
 			_, _ = view.Read(epoch.Number, table.steps, Output{}, math.MaxInt64)
 		}
+	})
+}
+
+func FuzzLabelsRoundTrip(f *testing.F) {
+	for _, length := range []int{1, 254, 255, 70_000} {
+		f.Add(strings.Repeat("v", length))
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		var encoder wire.Encoder
+		set := labels.FromStrings("a", value, "b", "c")
+		EncodeLabels(&encoder, set)
+		encoder.Text(value)
+		decoder := wire.NewDecoder(encoder.Bytes)
+		require.Equal(t, set, DecodeLabels(decoder))
+		require.NotPanics(t, func() { _ = DecodeLabels(decoder).String() })
 	})
 }

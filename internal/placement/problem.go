@@ -14,7 +14,7 @@ import (
 )
 
 // A wide summary also groups by the labels that other reads of its metric use, for as long
-// as it has one of these numbers of series per group.
+// as it has one of these numbers of series per group, or gains no group.
 var wideSeriesPerGroup = [...]float64{2000, 200}
 
 // wideDiscount is the share of its price that a wide summary is expected to repay by serving future reads.
@@ -180,10 +180,7 @@ func (e *estimator) listWideForms(lifted *profile) (forms []compiler.Summary) {
 	})
 	slices.SortStableFunc(names, func(a, b string) int { return len(sample.columns[a].values) - len(sample.columns[b].values) })
 	for _, seriesPerGroup := range wideSeriesPerGroup {
-		wide, maxGroups := lifted.summary, liftedSize.seriesCount/seriesPerGroup
-		if liftedSize.groupCount > maxGroups {
-			continue
-		}
+		wide, maxGroups := lifted.summary, max(liftedSize.seriesCount/seriesPerGroup, liftedSize.groupCount)
 		for _, name := range names {
 			wider := wide
 			wider.Grouping = slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(wide.Grouping), name))))

@@ -21,7 +21,8 @@ import (
 const (
 	// sampleSize series give the size of a metric within about 2%.
 	sampleSize = 4096
-	// Statistics are renewed after minSampleAge, and then at twice their last age, up to maxSampleAge.
+	// Statistics are renewed after minSampleAge, and then at twice their last age. Those of a
+	// metric with more series than that last for maxSampleAge, as do all in the end.
 	minSampleAge = 15 * time.Second
 	maxSampleAge = 10 * time.Minute
 	// A series is sampled if it was active within activeTime of the watermark.
@@ -160,6 +161,9 @@ func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, ta
 			s.sampledAt = time.Now()
 			if found {
 				s.lifetime, s.usedLabels = min(2*old.lifetime, maxSampleAge), old.usedLabels
+			}
+			if s.rowCount == sampleSize {
+				s.lifetime = maxSampleAge
 			}
 			e.statistics.Put(p.key, s, s.getBytes()+int64(len(p.key)))
 			return nil, nil

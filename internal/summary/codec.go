@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -132,7 +133,10 @@ func decodeFailures(decoder *wire.Decoder) failures {
 func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	if encoder.Bool(m != nil); m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
-		encodeList(encoder, m.Labels, (*wire.Encoder).Labels)
+		encodeList(encoder, m.Labels, func(encoder *wire.Encoder, set labels.Labels) {
+			cell.ReserveBytes(encoder, int(set.ByteSize())+binary.MaxVarintLen64)
+			cell.EncodeLabels(encoder, set)
+		})
 		encodePoints(encoder, m.Values)
 		encodeHistograms(encoder, m.Histograms)
 	}
@@ -166,9 +170,7 @@ func encodePoints(encoder *wire.Encoder, points []float64) {
 				changed[count], mask, count, previous = point, mask|1<<i, count+1, math.Float64bits(point)
 			}
 		}
-		if cap(encoder.Bytes)-len(encoder.Bytes) < 8*(count+1) {
-			encoder.Bytes = slices.Grow(encoder.Bytes, min(max(len(encoder.Bytes), 1<<20), 9*len(points)))
-		}
+		cell.ReserveBytes(encoder, 8*(count+1))
 		encoder.Uint64(mask)
 		encoder.Float64s(changed[:count])
 	}
@@ -194,7 +196,7 @@ func decodePoints(decoder *wire.Decoder, points []float64) {
 }
 
 func decodeLabelSets(decoder *wire.Decoder) []labels.Labels {
-	return decodeList(decoder, (*wire.Decoder).Labels)
+	return decodeList(decoder, cell.DecodeLabels)
 }
 
 // encodeHistograms appends nil, or the histograms that are parallel to some floats.

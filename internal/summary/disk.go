@@ -50,7 +50,7 @@ func formatTileName(summary compiler.Summary, panes matrix.Steps) string {
 }
 
 func encodeTile(clusterID string, summary compiler.Summary, epoch uint64, table *cell.Table) []byte {
-	encoder := wire.Encoder{Bytes: append(make([]byte, 0, table.Bytes()), tileFileVersion)}
+	encoder := wire.Encoder{Bytes: []byte{tileFileVersion}}
 	encoder.Text(clusterID)
 	summary.Encode(&encoder)
 	encoder.Uvarint(epoch)

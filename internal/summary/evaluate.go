@@ -317,7 +317,7 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 	encoder.Bool(request.Recurring)
 	encoder.Bool(request.MayReportStale)
 	encoder.Varint(request.MaxBytes)
-	encodeList(encoder, request.Groups, (*wire.Encoder).Labels)
+	encodeList(encoder, request.Groups, cell.EncodeLabels)
 }
 
 func decodeRequest(decoder *wire.Decoder) operator.Request {
@@ -329,13 +329,6 @@ func decodeRequest(decoder *wire.Decoder) operator.Request {
 }
 
 func (o outcome) encode(encoder *wire.Encoder) {
-	largeBytes := 0
-	for _, result := range o.results {
-		if result.Table != nil && result.Table.Bytes() >= largeTableBytes {
-			largeBytes += result.Table.Bytes()
-		}
-	}
-	encoder.Bytes = slices.Grow(encoder.Bytes, largeBytes)
 	o.epochBounds.encode(encoder)
 	encodeList(encoder, o.results, encodeResult)
 }

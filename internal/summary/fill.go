@@ -46,7 +46,8 @@ type fillRequest struct {
 func (r *fillRequest) getTier() costTier { return getCostTier(r.cost) }
 
 func (r *fillRequest) sharesScan(other *fillRequest) bool {
-	return r.scanKey == other.scanKey && r.usage.PaneWidth == other.usage.PaneWidth && r.getTier() <= other.getTier()
+	return r.scanKey == other.scanKey && (r.usage.PaneWidth == other.usage.PaneWidth || r.family == other.family && r.usage.PaneWidth%other.usage.PaneWidth == 0) &&
+		r.getTier() <= other.getTier()
 }
 
 func (r *fillRequest) sharesWindow(other *fillRequest) bool {

@@ -74,7 +74,9 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 		var submissions sync.WaitGroup
 		submitRequest := func(metric string, cost time.Duration) *fillRequest {
 			request := &fillRequest{descriptor: &descriptor{scanKey: metric}, cost: cost}
-			submissions.Go(func() { _ = b.submit(t.Context(), request, batchOrder{tier: request.getTier(), addedCost: cost, maxBatchCost: time.Hour}) })
+			submissions.Go(func() {
+				_ = b.submit(t.Context(), request, batchOrder{tier: request.getTier(), addedCost: cost, maxBatchCost: time.Hour})
+			})
 			synctest.Wait()
 			return request
 		}

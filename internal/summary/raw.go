@@ -20,7 +20,7 @@ import (
 // rawQuery is a kind of read whose result is a sorted set of items, each of
 // which comes straight from the store.
 //
-//	request = header assignment epoch text(label name) varint(min time) varint(max time)
+//	request = header assignment epoch text(label name) uvarint(max rank) varint(min time) varint(max time)
 //	          uvarint(limit) varint(max bytes) uvarint(n) n*matchers
 //	reply   = failures uvarint(n) n*item
 type rawQuery[Item any] struct {
@@ -39,6 +39,8 @@ type rawRequest struct {
 	Selection
 	epoch     topology.Epoch
 	labelName string
+	// maxRank bounds the ranks of a sample of series.
+	maxRank uint64
 	// knownTexts holds label names or values that this node has already gathered.
 	knownTexts map[string]bool
 }
@@ -243,6 +245,7 @@ func (q *rawQuery[Item]) register(s *Service) {
 func (r rawRequest) encode(encoder *wire.Encoder) {
 	encodeEpoch(encoder, r.epoch)
 	encoder.Text(r.labelName)
+	encoder.Uvarint(r.maxRank)
 	encoder.Varint(r.MinTime)
 	encoder.Varint(r.MaxTime)
 	encoder.Count(max(r.Limit, 0))
@@ -251,7 +254,7 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
-	return rawRequest{epoch: decodeEpoch(decoder), labelName: decoder.Text(), Selection: Selection{
+	return rawRequest{epoch: decodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
 		MatcherSets: decodeList(decoder, (*wire.Decoder).Matchers),
 	}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/cell"
 	"panedb/internal/operator"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -42,7 +43,7 @@ var samplesQuery = rawQuery[Series]{
 }
 
 var seriesQuery = rawQuery[labels.Labels]{
-	method: "summary.series", gather: gatherSeries, size: getLabelsSize, encode: (*wire.Encoder).Labels, decode: (*wire.Decoder).Labels,
+	method: "summary.series", gather: gatherSeries, size: getLabelsSize, encode: cell.EncodeLabels, decode: cell.DecodeLabels,
 	compare: labels.Compare,
 }
 
@@ -136,7 +137,7 @@ func getSeriesSize(series Series) int {
 //
 //	series = labels uvarint(n) n*varint(timestamp delta) n*float64 histograms
 func encodeSeries(encoder *wire.Encoder, series Series) {
-	encoder.Labels(series.Labels)
+	cell.EncodeLabels(encoder, series.Labels)
 	encoder.Count(len(series.Timestamps))
 	var previous int64
 	for _, timestamp := range series.Timestamps {
@@ -148,7 +149,7 @@ func encodeSeries(encoder *wire.Encoder, series Series) {
 }
 
 func decodeSeries(decoder *wire.Decoder) Series {
-	series := Series{Labels: decoder.Labels(), Timestamps: make([]int64, decoder.Count())}
+	series := Series{Labels: cell.DecodeLabels(decoder), Timestamps: make([]int64, decoder.Count())}
 	var timestamp int64
 	for i := range series.Timestamps {
 		timestamp += decoder.Varint()

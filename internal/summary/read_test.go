@@ -92,7 +92,7 @@ func TestLargeReadsNameTheirLimit(t *testing.T) {
 }
 
 func TestSampleEstimatesTheSeriesCount(t *testing.T) {
-	c := newTestCluster(t, nil)
+	c := newSizedCluster(t, 4, 8, nil)
 	// One instance, and so one partition, holds nearly all series.
 	for pod := range 20_000 - testHostCount {
 		c.append(withLabel(newHostSeries("load", 0), "pod", strconv.Itoa(pod)), c.epoch.Watermark+1, 1)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/cell"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -33,14 +34,28 @@ var sampledSeriesQuery = rawQuery[sampledSeries]{
 	size:    func(series sampledSeries) int { return getLabelsSize(series.labels) },
 	encode: func(encoder *wire.Encoder, series sampledSeries) {
 		encoder.Uint64(series.rank)
-		encoder.Labels(series.labels)
+		cell.EncodeLabels(encoder, series.labels)
 	},
-	decode: func(decoder *wire.Decoder) sampledSeries { return sampledSeries{decoder.Uint64(), decoder.Labels()} },
+	decode: func(decoder *wire.Decoder) sampledSeries {
+		return sampledSeries{decoder.Uint64(), cell.DecodeLabels(decoder)}
+	},
 }
 
 // SampleSeries returns up to selection.Limit of the selected series. It reads only the index.
 func (s *Service) SampleSeries(ctx context.Context, epoch topology.Epoch, selection Selection) (sample SeriesSample, err error) {
-	items, err := sampledSeriesQuery.run(ctx, s, rawRequest{Selection: selection, epoch: epoch})
+	request := rawRequest{Selection: selection, epoch: epoch, maxRank: math.MaxUint64}
+	// Every node would send a whole sample, so with many nodes a small one first bounds the ranks.
+	const pilotSize, minPilotNodes = 64, 4
+	if s.peers.countNodes() >= minPilotNodes && selection.Limit > pilotSize {
+		pilot := selection
+		pilot.Limit = pilotSize
+		small, err := s.SampleSeries(ctx, epoch, pilot)
+		if err != nil {
+			return sample, err
+		}
+		request.maxRank /= uint64(max(small.TotalCount/float64(2*selection.Limit), 1))
+	}
+	items, err := sampledSeriesQuery.run(ctx, s, request)
 	for _, item := range items {
 		sample.Series = append(sample.Series, item.labels)
 	}
@@ -54,9 +69,9 @@ func (s *Service) SampleSeries(ctx context.Context, epoch topology.Epoch, select
 func gatherSampledSeries(partition operator.Partition, request rawRequest, collected *collector[sampledSeries]) error {
 	ids := partition.Reader.Select(request.MatcherSets[0], request.MinTime, request.MaxTime)
 	// Labels are read only for the series that can be in the sample.
-	maxRank := uint64(math.MaxUint64)
+	maxRank := request.maxRank
 	if len(ids) > 2*request.Limit {
-		maxRank = maxRank / uint64(len(ids)) * uint64(2*request.Limit)
+		maxRank = min(maxRank, math.MaxUint64/uint64(len(ids))*uint64(2*request.Limit))
 	}
 	var key [8]byte
 	for _, id := range ids {
