@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/rules"
 	"panedb/test/harness"
 )
 
@@ -43,25 +44,33 @@ func startVmagent(t *testing.T, config, nodeURL string) {
 		"-httpListenAddr="+harness.FormatAddress(harness.ReservePorts(t)), "-remoteWrite.tmpDataPath=queue", "-remoteWrite.url="+nodeURL+"/api/v1/write")
 }
 
+type webhookAlert struct {
+	Status      string
+	Labels      map[string]string
+	StartsAt    time.Time
+	Fingerprint string
+}
+
 // pager records the notifications of a real Alertmanager as "status alertname job".
 type pager struct {
 	mutex    sync.Mutex
 	received map[string]bool
+	// ownAlerts holds the notifications of panedb's alert about itself, which is no rule of the user.
+	ownAlerts []webhookAlert
 }
 
 func startAlertmanager(t *testing.T) (alertmanagerURL string, receiver *pager) {
 	receiver = &pager{received: map[string]bool{}}
 	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var message struct {
-			Alerts []struct {
-				Status string
-				Labels map[string]string
-			}
-		}
+		var message struct{ Alerts []webhookAlert }
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&message))
 		receiver.mutex.Lock()
 		defer receiver.mutex.Unlock()
 		for _, alert := range message.Alerts {
+			if alert.Labels["alertname"] == rules.IncompleteAlertName {
+				receiver.ownAlerts = append(receiver.ownAlerts, alert)
+				continue
+			}
 			receiver.received[alert.Status+" "+alert.Labels["alertname"]+" "+alert.Labels["job"]] = true
 		}
 	}))
@@ -76,7 +85,7 @@ func startAlertmanager(t *testing.T) (alertmanagerURL string, receiver *pager) {
 }
 
 // requireOnlyFiring waits until the named alerts have fired for every job, and requires
-// that nothing else was ever notified.
+// that no rule ever notified anything else.
 func (p *pager) requireOnlyFiring(t *testing.T, names ...string) {
 	var expected, received []string
 	for _, name := range names {
@@ -94,6 +103,25 @@ func (p *pager) requireOnlyFiring(t *testing.T, names ...string) {
 		return nil
 	})
 	require.ElementsMatch(t, expected, received)
+}
+
+// requireOwnAlertsWithin requires that each of panedb's own alerts began between start and
+// end, waits until all have resolved, and returns their number.
+func (p *pager) requireOwnAlertsWithin(t *testing.T, start, end time.Time) int {
+	statuses := map[string]string{}
+	harness.WaitUntil(t, func() error {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		for _, alert := range p.ownAlerts {
+			require.WithinRange(t, alert.StartsAt, start, end)
+			statuses[alert.Fingerprint] = alert.Status
+		}
+		if slices.Contains(slices.Collect(maps.Values(statuses)), "firing") {
+			return fmt.Errorf("%s has not resolved: %v", rules.IncompleteAlertName, p.ownAlerts)
+		}
+		return nil
+	})
+	return len(statuses)
 }
 
 // checkScrapes returns an error unless each series holds the scrapes numbered from 1 to
@@ -142,6 +170,7 @@ func TestOutageLosesNoSampleAndSendsNoFalseNotification(t *testing.T) {
 		node.Kill()
 	}
 	time.Sleep(*outage)
+	restartedAt := time.Now()
 	require.NoError(t, cluster.Start())
 	harness.WaitReady(t, cluster)
 	phase.Store(2)
@@ -155,4 +184,10 @@ func TestOutageLosesNoSampleAndSendsNoFalseNotification(t *testing.T) {
 	t.Logf("scrapes %v were readable %s after the cluster was ready", scrapeCounts, time.Since(readyAt))
 	receiver.requireOnlyFiring(t, "Present", "Traffic", "Finished")
 	t.Logf("the rules had caught up after %s", time.Since(readyAt))
+
+	ownAlertCount := receiver.requireOwnAlertsWithin(t, restartedAt, time.Now())
+	if *outage >= 12*time.Minute {
+		require.Positive(t, ownAlertCount, "the watermark was over 2 minutes old while it waited for the senders")
+	}
+	receiver.requireOnlyFiring(t, "Present", "Traffic", "Finished")
 }
