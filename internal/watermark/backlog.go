@@ -114,6 +114,13 @@ func (p *producer) settleScrapes(servingTime int64) {
 	}
 }
 
+// settleHistory is called at the barriers of a cluster that has never been current. History outruns
+// the serving time, so its gaps are final and its silences are measured in event time.
+func (p *producer) settleHistory(watermark, servingTime int64) {
+	p.settled, p.unsettled = p.newest, nil
+	p.heardAt = min(p.heardAt, servingTime-(watermark-p.newest.timestamp))
+}
+
 func (p *producer) hasTimedOut(next scrape, servingTime int64) bool {
 	if p.hasBacklog() {
 		// The serving time of a write is that of the barrier before it, hence the margin.

@@ -124,8 +124,7 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 		p := &t.producers[index]
 		p.recordStep(t.servingTime)
 		if request.LiveWatermark == 0 {
-			// The gaps of history are not delays, and its age says nothing about a backoff.
-			p.settled, p.unsettled = p.newest, nil
+			p.settleHistory(request.Watermark, t.servingTime)
 		} else if p.isPeriodic() && p.isLagging(request.Watermark) {
 			p.extendBacklog(request.Clock, request.Clock-p.getDueTime())
 		}

@@ -41,7 +41,7 @@ type producer struct {
 	isRefused       bool   // the last write was too late
 
 	lastHeard int64 // cluster clock
-	heardAt   int64 // serving time
+	heardAt   int64 // serving time of the last write from settled on
 
 	// steps holds the last advances of newest from one barrier to the next, and longStep the second
 	// largest. They exceed interval if several scrape paths share the producer.
@@ -101,7 +101,11 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 		}
 	}
 	p.low = min(p.low, timestamp)
-	p.lastArrival, p.heardAt, p.isInterrupted = now, servingTime, false
+	p.lastArrival = now
+	// A late sample of a settled span does not show that the producer goes on.
+	if timestamp > p.settled.timestamp-sameScrapeSpan {
+		p.heardAt, p.isInterrupted = servingTime, false
+	}
 }
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
@@ -229,6 +233,9 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	silence := now - p.lastArrival
 	if low := min(p.low, p.priorLow); silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
 		return low - 1
+	}
+	if request.LiveWatermark != 0 {
+		silence = now - p.scrapeArrival
 	}
 	isSending := silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout)
 	if p.isSignedOff() || !isSending && !mayRetry {

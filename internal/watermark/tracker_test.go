@@ -204,12 +204,15 @@ func TestVersion1CheckpointOpens(t *testing.T) {
 	require.Equal(t, request.getRefusalLimit(startClock), tracker.Progress(request, 0).hold)
 }
 
-func TestGapsOfLoadedHistoryAreNoBacklog(t *testing.T) {
+func TestGapsAndEndedProducersOfLoadedHistoryAreNoBacklog(t *testing.T) {
 	var tracker Tracker
 	request := Request{Clock: startClock - 16*second, Lateness: lateness, ServingFor: hour}
 	for offset := -15 * minute; offset <= 0; offset += 10 * second {
 		if offset != -10*minute {
 			tracker.Observe(0, []Write{{Producer: 1, Timestamp: startClock + offset, Samples: 4}})
+		}
+		if offset < -9*minute {
+			tracker.Observe(0, []Write{{Producer: 2, Timestamp: startClock + offset, Samples: 4}})
 		}
 		if offset%minute == 0 {
 			request.Clock, request.Watermark = request.Clock+second, startClock+offset
@@ -218,5 +221,6 @@ func TestGapsOfLoadedHistoryAreNoBacklog(t *testing.T) {
 	}
 	request = Request{Clock: startClock + minute, Watermark: startClock, LiveWatermark: startClock, Lateness: lateness}
 	tracker.ApplyBarrier(uint64(request.Clock), request)
+	tracker.Observe(minute, []Write{{Producer: 2, Timestamp: startClock - 595*second, Samples: 1}})
 	require.Equal(t, request.getRefusalLimit(startClock), tracker.Progress(request, minute).hold)
 }
