@@ -11,9 +11,6 @@ import (
 	"panedb/internal/wire"
 )
 
-// deduplicated is the outcome of a sample of a standby sender.
-const deduplicated = ^store.Outcome(0)
-
 // applyScratch is the working memory of one write. Replicas share it through a
 // pool, which keeps it in the CPU cache.
 type applyScratch struct {
@@ -94,7 +91,7 @@ func (r *Replica) applyWrite(decoder *wire.Decoder, kind byte) *WriteResult {
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
 	r.store.FindProducers(write.references, scratch.producers)
 	if len(write.senders) > 0 {
-		r.elections.markStandbySamples(write, scratch.producers, scratch.outcomes)
+		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
 	}
 	r.appendSamples(write, scratch.outcomes)
 	if write.flags&store.Imported == 0 {
@@ -135,6 +132,13 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 		start = end + 1
 	}
 	for index := range max(len(write.histograms), len(write.senders)) {
+		if outcomes[index] == contested {
+			appendFloats(index)
+			start = index
+			if !r.elections.resolveContest(r.store, write.references[index], write.senders[index], write.timestamps[index]) {
+				outcomes[index] = deduplicated
+			}
+		}
 		if outcomes[index] == deduplicated {
 			appendFloats(index)
 		} else if write.isHistogram(index) {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -34,19 +35,41 @@ const electionPageLength = 128
 
 // election is the state of one series. The zero value has no sender.
 type election struct {
-	// sender supplies the timestamps after since, and previousSender those from
-	// previousSince, exclusive, to since.
-	since, previousSince   int64
-	newest                 int64 // newest accepted timestamp
-	sender, previousSender SenderID
-	interval               int32 // 0 until the series has two samples
+	newest int64 // newest accepted timestamp
+	// Before gapEnd the series may have gaps, which a standby can fill. Before mixedEnd it
+	// may have samples of other senders, which the elected one must not double.
+	gapEnd, mixedEnd int64
+	sender           SenderID
+	// The last and the shortest time between two samples of a sender; 0 until known.
+	interval, minInterval int32
 }
 
-func (e *election) isElected(sender SenderID, timestamp int64) bool {
-	if timestamp > e.since {
-		return sender == e.sender
+func newElection(sender SenderID, timestamp int64) election {
+	return election{sender: sender, newest: timestamp, gapEnd: math.MinInt64, mixedEnd: math.MinInt64}
+}
+
+// The outcomes of an election, besides store.Saved. They are not those of a store.
+const (
+	deduplicated = ^store.Outcome(iota)
+	// A contested sample is saved unless the series has one within getMinSpacing.
+	contested
+)
+
+// classifySample changes nothing.
+func (e *election) classifySample(sender SenderID, timestamp int64) store.Outcome {
+	switch {
+	case sender == e.sender && timestamp < e.mixedEnd, sender != e.sender && timestamp < e.gapEnd:
+		return contested
+	case sender == e.sender || e.isOverdueAt(timestamp):
+		return store.Saved
 	}
-	return sender == e.previousSender && timestamp > e.previousSince
+	return deduplicated
+}
+
+// getMinSpacing exceeds half an interval, so that no scrape is saved twice and a small
+// offset between the senders' clocks cannot make a counter decrease. It allows for jitter.
+func (e *election) getMinSpacing() int64 {
+	return cmp.Or(int64(e.minInterval), e.getInterval()) * 3 / 4
 }
 
 func (e *election) getInterval() int64 {
@@ -61,32 +84,30 @@ func (e *election) isOverdueAt(timestamp int64) bool {
 	return timestamp > e.newest+e.getInterval()+takeoverDelay
 }
 
-// transferTo accepts the new sender only after a gap, so that no scrape is saved
-// twice and a small offset between the senders' clocks cannot make a counter decrease.
-func (e *election) transferTo(sender SenderID, gap int64) {
-	e.previousSender, e.previousSince = e.sender, e.since
-	e.sender, e.since = sender, e.newest+gap
-}
-
-// acceptSample reports whether to save a sample, and records it if so.
-func (e *election) acceptSample(sender SenderID, timestamp int64) bool {
+// recordSample is called for a sample that is saved.
+func (e *election) recordSample(sender SenderID, timestamp int64) {
 	gap := timestamp - e.newest
-	switch {
-	case e.isElected(sender, timestamp):
-	case e.isOverdueAt(timestamp):
-		e.transferTo(sender, e.getInterval()/2)
+	if gap <= 0 {
+		if sender != e.sender {
+			e.mixedEnd = max(e.mixedEnd, timestamp+e.getMinSpacing())
+		}
+		return
+	}
+	if e.isOverdueAt(timestamp) {
+		e.gapEnd = timestamp
+	}
+	gap = min(gap, maxSeriesInterval)
+	if sender == e.sender {
+		e.minInterval = min(cmp.Or(e.minInterval, maxSeriesInterval), int32(gap))
+	} else {
+		e.sender, e.mixedEnd = sender, e.newest+e.getMinSpacing()
 		// If both senders are alive, the interval is longer than was known.
 		gap *= 2
-	default:
-		return false
 	}
-	if timestamp > e.newest {
-		if e.interval != 0 {
-			gap = min(gap, 2*int64(e.interval))
-		}
-		e.newest, e.interval = timestamp, int32(min(max(gap, 1), maxSeriesInterval))
+	if e.interval != 0 {
+		gap = min(gap, 2*int64(e.interval))
 	}
-	return true
+	e.newest, e.interval = timestamp, int32(gap)
 }
 
 type electionPage struct {
@@ -120,8 +141,8 @@ func getOrCreatePage[Page any](pages *[]*Page, index uint32) *Page {
 	return (*pages)[index]
 }
 
-// markStandbySamples sets the outcome of each sample that is not to be saved to deduplicated.
-func (t *electionTable) markStandbySamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
+// classifySamples sets the outcomes of the samples that have a sender.
+func (t *electionTable) classifySamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index, sender := range write.senders {
@@ -134,11 +155,27 @@ func (t *electionTable) markStandbySamples(write *writeCommand, producers []stor
 		if series.interval == 0 {
 			t.electFirstSender(series, producers[index], sender, timestamp)
 		}
-		if !series.acceptSample(sender, timestamp) {
-			outcomes[index] = deduplicated
+		outcomes[index] = series.classifySample(sender, timestamp)
+		if outcomes[index] == store.Saved {
+			series.recordSample(sender, timestamp)
 		}
 		page.newest = max(page.newest, series.newest)
 	}
+}
+
+// resolveContest reports whether a contested sample is saved. Every earlier sample of
+// the log must be in samples.
+func (t *electionTable) resolveContest(samples *store.Store, id store.SeriesID, sender SenderID, timestamp int64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	page := t.pages[id/electionPageLength]
+	series := &page.series[id%electionPageLength]
+	if spacing := series.getMinSpacing(); samples.HasSample(id, timestamp-spacing, timestamp+spacing) {
+		return false
+	}
+	series.recordSample(sender, timestamp)
+	page.newest = max(page.newest, series.newest)
+	return true
 }
 
 // electFirstSender handles a sample of a series that has at most one.
@@ -146,11 +183,11 @@ func (t *electionTable) electFirstSender(series *election, producer store.Produc
 	preferred, hasPreference := t.preferred[producer]
 	if series.sender != 0 {
 		if sender != series.sender && sender == preferred.sender {
-			series.transferTo(sender, takeoverDelay)
+			series.sender, series.mixedEnd = sender, series.newest+takeoverDelay
 		}
 		return
 	}
-	*series = election{sender: sender, since: math.MinInt64, newest: timestamp}
+	*series = newElection(sender, timestamp)
 	if t.preferred == nil {
 		t.preferred = map[store.ProducerID]preferredSender{}
 	}
@@ -159,7 +196,7 @@ func (t *electionTable) electFirstSender(series *election, producer store.Produc
 	}
 }
 
-// areAllStandby reports whether markStandbySamples would mark every sample and change nothing.
+// areAllStandby reports whether classifySamples would deduplicate every sample and change nothing.
 func (t *electionTable) areAllStandby(ids []store.SeriesID, samples *Samples) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -169,7 +206,7 @@ func (t *electionTable) areAllStandby(ids []store.SeriesID, samples *Samples) bo
 			return false
 		}
 		series := &t.pages[pageIndex].series[id%electionPageLength]
-		if series.interval == 0 || series.isElected(sender, timestamp) || series.isOverdueAt(timestamp) {
+		if series.interval == 0 || series.classifySample(sender, timestamp) != deduplicated {
 			return false
 		}
 	}
@@ -193,7 +230,7 @@ func (t *electionTable) expire(watermark, lateness int64) {
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
 //	elections = count (producer:8 timestamp sender:4)* (pageIndex+1 run*)* 0
-//	run       = length sender:4 previousSender:4 interval newest since previousSince
+//	run       = length sender:4 interval minInterval newest gapEnd mixedEnd
 func (t *electionTable) encode(encoder *wire.Encoder) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -220,8 +257,7 @@ func (p *electionPage) encode(encoder *wire.Encoder) {
 		}
 		encoder.Count(length)
 		encoder.Uint32(first.sender)
-		encoder.Uint32(first.previousSender)
-		for _, time := range [...]int64{int64(first.interval), first.newest, first.since, first.previousSince} {
+		for _, time := range [...]int64{int64(first.interval), int64(first.minInterval), first.newest, first.gapEnd, first.mixedEnd} {
 			encoder.Varint(time)
 		}
 		rest = rest[length:]
@@ -248,8 +284,8 @@ func (p *electionPage) decode(decoder *wire.Decoder) {
 	for rest := p.series[:]; len(rest) > 0; {
 		length := decoder.Uvarint()
 		state := election{
-			sender: decoder.Uint32(), previousSender: decoder.Uint32(), interval: int32(decoder.Varint()),
-			newest: decoder.Varint(), since: decoder.Varint(), previousSince: decoder.Varint(),
+			sender: decoder.Uint32(), interval: int32(decoder.Varint()), minInterval: int32(decoder.Varint()),
+			newest: decoder.Varint(), gapEnd: decoder.Varint(), mixedEnd: decoder.Varint(),
 		}
 		if length == 0 || length > uint64(len(rest)) {
 			decoder.Failf("run length %d with %d elections remaining", length, len(rest))

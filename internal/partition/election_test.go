@@ -2,12 +2,14 @@ package partition
 
 import (
 	"cmp"
-	"math"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"panedb/internal/store"
 )
 
 // sendFrom applies samples of one sender as a leader would, and returns how many are deduplicated.
@@ -43,8 +45,18 @@ func TestOneSenderOfAPairIsSavedAtATime(t *testing.T) {
 			}
 		}
 		slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.arrival, b.arrival) })
-		series := election{sender: deliveries[0].sender, newest: deliveries[0].timestamp, since: math.MinInt64}
-		saved := slices.DeleteFunc(deliveries, func(d delivery) bool { return !series.acceptSample(d.sender, d.timestamp) })
+		series := newElection(deliveries[0].sender, deliveries[0].timestamp)
+		var saved []delivery
+		for _, d := range deliveries {
+			isNear := func(other delivery) bool {
+				return max(other.timestamp-d.timestamp, d.timestamp-other.timestamp) <= series.getMinSpacing()
+			}
+			outcome := series.classifySample(d.sender, d.timestamp)
+			if outcome == store.Saved || (outcome == contested && !slices.ContainsFunc(saved, isNear)) {
+				series.recordSample(d.sender, d.timestamp)
+				saved = append(saved, d)
+			}
+		}
 
 		require.GreaterOrEqual(t, saved[len(saved)-1].timestamp, (scrapeCount-1)*interval)
 		takeoverCount := 0
@@ -62,6 +74,42 @@ func TestOneSenderOfAPairIsSavedAtATime(t *testing.T) {
 	})
 }
 
+func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
+	const interval, scrapeCount = 10_000, 50
+	local, epochNumber := openTestReplica(t, t.TempDir(), nil), uint64(0)
+	rapid.Check(t, func(draws *rapid.T) {
+		epochNumber++
+		instance := strconv.FormatUint(epochNumber, 10)
+		sendFrom(local, 1, testSample{instance, -2 * interval, 1}, testSample{instance, -interval, 1})
+		// Each sender was down for a while. A sample's value is its sender.
+		var backlog []testSample
+		phase, firstDownStart := rapid.Int64Range(0, interval-1).Draw(draws, "phase"), rapid.Int64Range(0, 10).Draw(draws, "downStart")
+		for scrape := range int64(scrapeCount) {
+			if scrape < firstDownStart || scrape > 20 {
+				backlog = append(backlog, testSample{instance, scrape * interval, 1})
+			}
+			if scrape < 30 || scrape > 40 {
+				backlog = append(backlog, testSample{instance, scrape*interval + phase, 2})
+			}
+		}
+		if rapid.Bool().Draw(draws, "isShuffled") {
+			backlog = rapid.Permutation(backlog).Draw(draws, "order")
+		} else {
+			slices.SortStableFunc(backlog, func(a, b testSample) int { return cmp.Compare(a.value, b.value) })
+		}
+		for _, sample := range backlog {
+			sendFrom(local, SenderID(sample.value), sample)
+		}
+		saved := readSamples(t, local, applyBarrier(t, local, epochNumber, scrapeCount*interval))
+		saved = slices.DeleteFunc(saved, func(sample testSample) bool { return sample.instance != instance })
+		require.Greater(draws, saved[len(saved)-1].offset, int64((scrapeCount-2)*interval))
+		for index, sample := range saved[1:] {
+			require.Greater(draws, sample.offset-saved[index].offset, int64(interval*3/4))
+			require.LessOrEqual(draws, sample.offset-saved[index].offset, int64(3*interval+takeoverDelay))
+		}
+	})
+}
+
 func TestElectionsSurviveACheckpoint(t *testing.T) {
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
@@ -75,7 +123,6 @@ func TestElectionsSurviveACheckpoint(t *testing.T) {
 	restored := openTestReplica(t, directory, snapshot.Manifest)
 	require.Equal(t, local.elections.pages, restored.elections.pages)
 	require.Equal(t, local.elections.preferred, restored.elections.preferred)
-	// Each sender can still fill its own period.
 	require.Equal(t, 2, sendFrom(restored, 1, testSample{"a", 0, 1}, testSample{"a", 50_000, 1}, testSample{"a", 60_000, 1}))
 	require.Equal(t, 1, sendFrom(restored, 2, testSample{"a", 13_000, 2}, testSample{"a", 43_000, 2}))
 	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 10_000, 1}, {"a", 20_000, 1}, {"a", 43_000, 2}, {"a", 53_000, 2}},
