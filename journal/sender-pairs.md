@@ -28,6 +28,12 @@ Until the second sample the interval is unknown. A takeover then sets it to twic
 
 The gap at a takeover is at most two intervals plus 6 s: 36 s at a 15 s interval, of which 21 s follow the missing sample. Keeping the standby's last sample would close it, but then standby traffic would have to enter the log. As it is, the leader answers it from the election table.
 
+## Backlogs
+
+The first design gave each span of time to one sender. The fault checker broke it: one replica was stopped for a minute during an outage of the cluster. Its backlog then jumped over that minute, and the other's samples in it were dropped.
+
+A series now remembers where its last gap ends. Before that time, a standby's sample is saved unless the store has one within three quarters of an interval. The elected sender gets the same test only where another's samples may be, so a lone sender never loses one to it. Live traffic needs no lookup.
+
 ## Deltas
 
 OTLP deltas raised a similar choice. Accumulating them makes `rate` work, but a late delta would change every later sample, and saved samples are immutable. They are stored as sent.

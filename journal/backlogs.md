@@ -1,0 +1,58 @@
+# Senders that are behind
+
+## Problem
+
+Real senders lost samples in four ways:
+
+1. After a 90 s pause, half of the fleet fell further behind, from 95 to 155 s in three minutes. The [throttle on late samples](late-samples.md) admitted them more slowly than they were produced.
+2. vmagent's workers each hold one block in a backoff of up to 60 s, so its backlog arrives newest first. The hold followed a producer's newest sample.
+3. After a 9-minute outage the watermark could reach the clock with every hold satisfied. That ended the catch-up, and holds apply only during one.
+4. A leader whose followers had full disks counted as serving.
+
+## Admission
+
+Any limit in samples per second is below the rate of some share of the fleet. A limit per producer, as a multiple of its own rate, would let all gain, but it spreads a backlog over many epochs that each correct the same panes. The throttle was deleted, and corrections bound their own cost.
+
+Three nodes and the generator on four cores of a shared machine, `panedb loadgen --workload moraine`, one run each. No query missed and no answer was wrong.
+
+| Scenario | Hosts | Result |
+|---|---|---|
+| Half of the senders pause for 90 s | 4,000 | Current again after 11.7 s |
+| 20 million late samples at once | 6,000 | Acknowledged after 8.2 s, corrected after 13.6 s. In the worst 10 s, the p99 of service panels was 641 ms and that of writes 383 ms |
+
+The burst saturates those cores, which the throttle used to prevent. That is its price.
+
+## What is missing
+
+| Option | Verdict |
+|---|---|
+| Hold the watermark for a fixed time after an outage | Fails a backlog that takes longer to drain newest first |
+| Hold until 90 s after a producer's last old write | Safe, but delays rules by 90 s after every hiccup |
+| Compare the sample count of the whole span with the expected one | A producer that grew hides a missing block |
+| Keep the scrapes after the first gap, each with its size | Chosen. Stale markers make the size test exact for Prometheus and vmagent |
+
+Only the last was built. A series that starts during the outage leaves no gap, so a fixed hold of 100 s stays beside it. Its price: after an outage longer than the lateness window, the watermark returns to the clock no sooner than that.
+
+Kubelets have gaps and uneven scrapes all the time. A gap therefore counts only in a span that was delayed, and its timeout follows the delay, as a sender's backoff does.
+
+## Which clock
+
+Timeouts on the monotonic clock are wrong after a restart: log replay makes a dead producer look just heard. Barriers now carry the cluster clock and how long the cluster has been serving. Each replica derives a serving time from them that stands still in outages, so the state follows from the log and fits in a checkpoint. A partition that commits no barrier for 15 s reports an outage whatever its leader believes, which covers the fourth case.
+
+Restarting every timeout at each outage would let a flapping cluster wait forever for one dead host. A producer gets one extension per silence.
+
+## Wrong guesses
+
+- The interval was first protected from a backlog's gaps by a flag that a barrier sets. The property test found that writes can precede the first barrier after a restart. Now only scrapes that arrive at the clock's rate lengthen it.
+- A kubelet's three scrape paths made its shortest gap its interval, so it lagged on most answers. The second longest of its last eight steps fixed that in tests. On a running node, kubelets still lagged for a minute after a history load, because steps that outran the clock were ignored.
+- A gap first timed out from the last write to the scrape after it. That passed the newest-first test, but lost samples of a backlog that arrived in random order over 6 minutes. Writes into gaps now restart the timeouts of all, if they follow each other faster than the scrapes do.
+- The fault checker saw the watermark stand for 100 s after an outage of one minute. I blamed gaps in the history that had just been loaded, fixed those, and it stood again. Printing the holding producer showed one that had ended within that history: heard seconds ago, with a newest sample 10 minutes old. During a history load, silence is now measured in event time. The first [watermark](watermark.md) work had taught the same lesson: log the holder first.
+
+## Real senders
+
+`test/senders` runs three nodes with Prometheus, vmagent and Alertmanager, and kills every node. One run each:
+
+| Outage | Commit da79500 | Now |
+|---|---|---|
+| 9 minutes | not run | Nothing lost; readable and evaluated 57 s after the restart |
+| 12 minutes | vmagent's oldest 11 scrapes refused | Nothing lost; readable 102 s after the restart |
