@@ -15,6 +15,8 @@ const (
 	// of a waiting read must do so within scanHorizon.
 	planHorizon = 10 * time.Minute
 	scanHorizon = 2 * time.Minute
+	// maxSharedScanBytes bounds the shared summaries of one scan. Their tables are merged by one node while reads wait.
+	maxSharedScanBytes = 192 << 20
 	// priceMargin lowers the price of a member, and raises that of a newcomer. A wholly
 	// different plan must also save minSaving of the total cost.
 	priceMargin = 0.15

@@ -147,7 +147,7 @@ func (s *Service) EstimateScan(ctx context.Context, epoch topology.Epoch, usage 
 // ChooseSources implements summary.Policy.
 func (s *Service) ChooseSources(usages []summary.Usage) []summary.Source {
 	last := s.last.Load()
-	return s.estimator.chooseSources(usages, last.demoted, last.prices.Budget/2, last.solution.BytePrice)
+	return s.estimator.chooseSources(usages, last.demoted, min(last.prices.Budget/2, maxSharedScanBytes), last.solution.BytePrice)
 }
 
 func (s *Service) runPlanLoop(ctx context.Context) {
