@@ -8,10 +8,10 @@ On a node of 2 GiB, short queries took up to 4.4 GB and ignored their timeout: r
 
 | Subject | Chosen | Rejected |
 |---|---|---|
-| Patterns | One pass of the lexer estimates their instructions, and the parse reserves that memory | A length limit: `a{1000}` is 7 bytes, and Grafana sends lists of 100 KB |
+| Patterns | One pass of the lexer estimates their instructions, and the parse reserves that memory | A length limit: `a{1000}` is 7 bytes, while a harmless list of hosts can have 100 KB |
 | Label growth | A static bound per label, through the tree | A check in each transform, which would need an error path through every binding. Counting each `$` as a copy, which refuses the common chain of `"$1$2"` over `"(.*)-(.*)"`; groups overlap only if nested |
 | Inputs over the memory limit | Evaluate the range in quarters, and join them into one maintained answer | Refusing: a panel that is cheap to refresh would never get its first answer |
-| `lookback_delta` | Instant selectors read raw samples | A field in every summary, for a parameter that Grafana's panels do not send |
+| `lookback_delta` | Instant selectors read raw samples | A field in every summary, for a parameter that none of the workloads sends |
 
 A queue ticket covers one operator, whose inputs are complete, so none is held during a read.
 

@@ -42,11 +42,35 @@ func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(max(runtime.GOMAXPROCS(0)/3, 2))
-	for _, next := range pending {
-		group.Go(func() error { return panics.Catch(func() error { return g.advanceAnswer(ctx, next) }) })
+	for _, related := range groupBySource(pending) {
+		group.Go(func() error {
+			for _, next := range related {
+				_ = panics.Catch(func() error { return g.advanceAnswer(ctx, next) }) // The next request reports the error.
+			}
+			return nil
+		})
 	}
-	_ = group.Wait() // The next request meets the same error, and reports it.
+	_ = group.Wait()
 	g.metrics.advanceDurations.Observe(time.Since(start).Seconds())
+}
+
+// groupBySource puts the answers with the same largest source in one list, so that only
+// the first of them reads it.
+func groupBySource(pending []pendingAnswer) (groups [][]pendingAnswer) {
+	indexes := map[*node]int{}
+	for _, next := range pending {
+		largest := next.nodes[0]
+		for _, member := range next.nodes {
+			if member.newOperator == nil && member.rowCount.Load() > largest.rowCount.Load() {
+				largest = member
+			}
+		}
+		if _, found := indexes[largest]; !found {
+			indexes[largest], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[largest]] = append(groups[indexes[largest]], next)
+	}
+	return groups
 }
 
 // pendingAnswer is an answer and its expected next request.
