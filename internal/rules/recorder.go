@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/ingest"
 	"panedb/internal/rules/rewrite"
@@ -24,6 +25,9 @@ const (
 	maxStoreRange = 3 * storeInterval
 	// storeMemoryDivisor gives the memory of the points of one batch as a fraction of Config.MemoryLimit.
 	storeMemoryDivisor = 64
+	// maxWritePoints and maxWriteSeries bound one write. It is spread over all partitions, so a smaller one makes tiny log entries.
+	maxWritePoints = 100_000
+	maxWriteSeries = 10_000
 )
 
 // ownedRecording is the state of a recorded name on its evaluating node.
@@ -254,19 +258,22 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 // savePoints may repeat the writes of an earlier evaluator. Final points are
 // deterministic, so the store discards those as duplicates.
 func (s *Service) savePoints(ctx context.Context, points []summary.Series) error {
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentWrites)
 	var samples []ingest.Sample
+	seriesCount := 0
 	for i, series := range points {
 		for index, timestamp := range series.Timestamps {
 			samples = append(samples, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
 		}
-		if len(samples) >= maxConcurrentWrites*appendBatchSize || i == len(points)-1 {
-			if err := s.saveSamples(ctx, samples); err != nil {
-				return err
-			}
-			samples = samples[:0]
+		seriesCount++
+		if len(samples) >= maxWritePoints || seriesCount == maxWriteSeries || i == len(points)-1 {
+			chunk := samples
+			writes.Go(func() error { return s.saveChunk(ctx, chunk) })
+			samples, seriesCount = make([]ingest.Sample, 0, min(len(chunk), (len(points)-i-1)*len(series.Timestamps))), 0
 		}
 	}
-	return nil
+	return writes.Wait()
 }
 
 // saveBoundaries may fail without harm: views compute more until the next markers.

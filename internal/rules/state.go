@@ -254,7 +254,7 @@ func (b stateBatch) buildMarkers() (markers []ingest.Sample) {
 	return markers
 }
 
-// saveSamples retries until each sample is saved or refused for good, or ctx ends.
+// saveSamples retries until each sample is saved or refused permanently, or ctx ends.
 func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample) error {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)

@@ -94,7 +94,7 @@ func TestPausedEvaluatorSendsNothingOld(t *testing.T) {
 	t.Parallel()
 	manager := startAlertmanager(t)
 	cluster := harness.StartCluster(t, 3, map[string]any{
-		"rules": harness.WriteFile(t, "rules.yaml", "groups: [{name: a, interval: 5s, rules: [{alert: Flapping, expr: vector(time()) % 15 != 5}]}]"),
+		"rules":            harness.WriteFile(t, "rules.yaml", "groups: [{name: a, interval: 5s, rules: [{alert: Flapping, expr: vector(time()) % 15 != 5}]}]"),
 		"alertmanager-url": manager.proxyURL, "partitions": 4,
 	})
 	harness.Import(t, cluster.Nodes[0].URL, "up 1\n")
