@@ -50,7 +50,7 @@ func (s *taskSet) addRule(state *alertRule, key sharingKey, filter []*labels.Mat
 	if bound := state.rule.bound; shared.loosest == nil || bound != nil && !shared.loosest.bound.Includes(*bound) {
 		shared.loosest, shared.task = state.rule, state.rule.newTask(state.rule.text, key.steps)
 		if filter != nil {
-			shared.text = rewrite.FilterAny(state.rule.tree, filter).String()
+			shared.text, shared.isOneOff = rewrite.FilterAny(state.rule.tree, filter).String(), true
 		}
 	}
 	shared.members = append(shared.members, state)
@@ -103,7 +103,9 @@ func (e *evaluator) countRows(ctx context.Context, tasks []*sharedTask) {
 	var counts []*task
 	for _, shared := range tasks {
 		if shared.needsCount() {
-			counted, counts = append(counted, shared), append(counts, new(shared.loosest.newTask("count("+shared.text+")", shared.steps)))
+			count := shared.loosest.newTask("count("+shared.text+")", shared.steps)
+			count.isOneOff = true
+			counted, counts = append(counted, shared), append(counts, &count)
 		}
 	}
 	runTasks(ctx, e.engine, e.published, counts...)

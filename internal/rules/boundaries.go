@@ -136,7 +136,7 @@ func (s *Service) findStartTime(ctx context.Context, published topology.Publishe
 		if cached, found := s.startCache.Get(startKey{text, published.Number}); found {
 			start = min(start, cached)
 		} else {
-			tasks = append(tasks, &task{text: text, steps: steps})
+			tasks = append(tasks, &task{text: text, steps: steps, isOneOff: true})
 		}
 	}
 	runTasks(withScope(ctx, scope{ignoresRules: true}), s.engine, published, tasks...)

@@ -89,7 +89,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
 				g.limits[source] = g.computeLimit(set)
 			} else {
-				outdated[source] = &task{text: "group by (job, instance) (" + source + ")", steps: steps}
+				outdated[source] = &task{text: "group by (job, instance) (" + source + ")", steps: steps, isOneOff: true}
 			}
 		}
 	}

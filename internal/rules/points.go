@@ -55,7 +55,9 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 		}
 		// The step before the first decides its stale markers.
 		steps := request.rule.listEvaluatedSteps(request.after-request.rule.interval, request.through)
-		batched, tasks = append(batched, request), append(tasks, new(request.rule.newTask(request.text, steps)))
+		added := request.rule.newTask(request.text, steps)
+		added.isOneOff = request.through <= published.GetSettledTime()
+		batched, tasks = append(batched, request), append(tasks, &added)
 	}
 	runTasks(ctx, s.engine, published, tasks...)
 	var extended []*task

@@ -122,7 +122,7 @@ func (p probe) appendNeededCounts(counts []*task) []*task {
 		switch {
 		case member.Limit > 0 || slices.ContainsFunc(p.risks[member], isPresent):
 		case p.isFirst || p.needsSeriesCount() || p.getHealth(member).err != nil:
-			count.steps = count.steps.Slice(count.steps.Count-1, count.steps.Count)
+			count.steps, count.isOneOff = count.steps.Slice(count.steps.Count-1, count.steps.Count), true
 		default:
 			count.steps.Count = 0
 		}

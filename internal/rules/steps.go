@@ -18,6 +18,8 @@ type task struct {
 	steps matrix.Steps
 	// needsSingleSteps asks for one query per step.
 	needsSingleSteps bool
+	// isOneOff reports that the text is not evaluated again soon.
+	isOneOff bool
 	// parts cover steps, in order.
 	parts []part
 }
@@ -110,7 +112,8 @@ func runTasks(ctx context.Context, engine Engine, published topology.Published, 
 			pending.parts = splitParts(pending.parts, pending.needsSingleSteps)
 			for i := range pending.parts {
 				if target := &pending.parts[i]; target.Matrix == nil && target.Err == nil {
-					queries, targets = append(queries, query.BatchQuery{Query: pending.text, Steps: target.steps}), append(targets, target)
+					queries = append(queries, query.BatchQuery{Query: pending.text, Steps: target.steps, IsOneOff: pending.isOneOff})
+					targets = append(targets, target)
 				}
 			}
 		}
