@@ -179,10 +179,10 @@ func TestDemandsStayWithinTheirShareOfTheBudget(t *testing.T) {
 	require.Zero(t, demands.account.GetUsedBytes())
 }
 
-func TestOwnersAreTheLiveNodesThatStay(t *testing.T) {
+func TestOwnersAreTheNodesThatStay(t *testing.T) {
 	cluster := &topology.Map{Nodes: map[topology.NodeID]topology.Node{1: {Alive: true}, 2: {}, 3: {Alive: true, Draining: true}}}
-	require.Equal(t, summary.Routing{Owners: []topology.NodeID{1}, MinTileCost: minTileCost}, chooseRouting(cluster, ModeAuto))
+	require.Equal(t, summary.Routing{Owners: []topology.NodeID{1, 2}, MinTileCost: minTileCost}, chooseRouting(cluster, ModeAuto))
 	require.Zero(t, chooseRouting(cluster, ModeRebuildAll))
 	delete(cluster.Nodes, 1)
-	require.Equal(t, summary.Routing{Owners: []topology.NodeID{3}}, chooseRouting(cluster, ModeMaintainAll))
+	require.Equal(t, summary.Routing{Owners: []topology.NodeID{2, 3}}, chooseRouting(cluster, ModeMaintainAll))
 }

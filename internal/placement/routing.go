@@ -17,8 +17,8 @@ const minTileCost = 5 * time.Millisecond
 // obsoleteDocumentKeys held the central plan of earlier releases.
 var obsoleteDocumentKeys = []string{"placement/base", "placement/delta", "placement/sizes"}
 
-// chooseRouting gives every node with the same map the same owners: the live nodes
-// whose role allows it or, if there are none, all live nodes.
+// chooseRouting gives every node with the same map the same owners: the nodes whose
+// role allows it or, if none of them is alive, all nodes. Reads skip the dead ones.
 func chooseRouting(cluster *topology.Map, mode Mode) (routing summary.Routing) {
 	if mode == ModeRebuildAll {
 		return routing
@@ -26,9 +26,9 @@ func chooseRouting(cluster *topology.Map, mode Mode) (routing summary.Routing) {
 	if mode == ModeAuto {
 		routing.MinTileCost = minTileCost
 	}
-	routing.Owners = slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.Nodes)), func(id topology.NodeID) bool { return !cluster.Nodes[id].Alive })
-	isUnsuited := func(id topology.NodeID) bool { return !cluster.Nodes[id].Role.CanOwn() || cluster.Nodes[id].Draining }
-	if suited := slices.DeleteFunc(slices.Clone(routing.Owners), isUnsuited); len(suited) > 0 {
+	routing.Owners = slices.Sorted(maps.Keys(cluster.Nodes))
+	suited := slices.DeleteFunc(slices.Clone(routing.Owners), func(id topology.NodeID) bool { return !cluster.Nodes[id].Role.CanOwn() || cluster.Nodes[id].Draining })
+	if slices.ContainsFunc(suited, func(id topology.NodeID) bool { return cluster.Nodes[id].Alive }) {
 		routing.Owners = suited
 	}
 	return routing

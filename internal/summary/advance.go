@@ -117,7 +117,12 @@ func (o *owner) startAdvances() {
 			}
 		}
 	}
-	for move, sets := range setsByTransition {
+	// The oldest sets go first, and then share the scans of those that they have reached.
+	for _, move := range slices.SortedFunc(maps.Keys(setsByTransition), func(a, b transition) int { return compareEpochs(a.to, b.to) }) {
+		if move.lane >= laneLightPanes && o.transitionCounts[move.lane] > 0 {
+			continue
+		}
+		sets := setsByTransition[move]
 		batch := evaluation{epoch: move.to, previous: move.from}
 		if move.lane == laneMain && move.to.Number > o.sharedEpoch {
 			batch.isShared, batch.hedgeDelay, o.sharedEpoch = true, advanceHedgeDelay, move.to.Number

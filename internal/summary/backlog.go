@@ -31,7 +31,8 @@ type backlog struct {
 	costs map[flow]time.Duration
 	// servedCost was served during busyTime. Their ratio includes the gain of shared scans.
 	servedCost, busyTime time.Duration
-	updatedAt            time.Time
+	// congestedAt is when the backlog last exceeded maxBatchTime/2.
+	updatedAt, congestedAt time.Time
 }
 
 // admit adds a read until the caller calls release, or refuses it if the reads ahead of it
@@ -68,11 +69,12 @@ func (b *backlog) removeRead(own flow, cost time.Duration, isServed bool) {
 	}
 }
 
-// isLong reports that optional scans should wait.
-func (b *backlog) isLong() bool {
+// wasCongested reports that reads have had a long wait recently.
+func (b *backlog) wasCongested() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.predictDelay(math.MaxInt64) > time.Second
+	b.updateBusyTime()
+	return time.Since(b.congestedAt) < maxFillDelay
 }
 
 // The methods below require the mutex.
@@ -97,6 +99,9 @@ func (b *backlog) updateBusyTime() {
 	now := time.Now()
 	if b.isBusy() {
 		b.busyTime += now.Sub(b.updatedAt)
+	}
+	if b.predictDelay(math.MaxInt64) > maxBatchTime/2 {
+		b.congestedAt = now
 	}
 	b.updatedAt = now
 	if b.busyTime > 3*throughputTime {

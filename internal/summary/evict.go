@@ -13,7 +13,7 @@ import (
 func (o *owner) removeExpired(now time.Time) {
 	isOwnerless := len(o.service.routing.Load().Owners) == 0
 	for key, e := range o.entries {
-		e.isOnProbation = !isOwnerless && now.Sub(e.repeatedAt) < probationTime
+		e.isInUse = !isOwnerless && e.hasRepeated && now.Sub(e.readAt) < useTime
 		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > idleTimeout)
 		for _, t := range slices.Backward(e.sets) {
 			if isIdle && len(t.waiters) == 0 || t.isSuperseded() && now.Sub(t.supersededAt) > supersededTime {

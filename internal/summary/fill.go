@@ -17,7 +17,7 @@ import (
 const (
 	// One scan computes at most about maxFillBytes of tables, and maxFillCost for one
 	// read. A larger read takes several, and keeps their tiles even if it times out.
-	maxFillBytes = 512 << 20
+	maxFillBytes = 256 << 20
 	maxFillCost  = 30 * time.Second
 	// A read that shares a scan adds 1/scanSharing of its cost, or 1/windowSharing if it shares the window function too.
 	scanSharing, windowSharing = 2, 10
@@ -64,8 +64,8 @@ func (r *fillRequest) isUrgent() bool { return r.isRepeated || r.getTier() < hea
 // assign requires o.mutex.
 func (r *fillRequest) assign(selected selectedSet) {
 	r.selected = selected
-	if selected.repeatedAt.IsZero() && selected.epoch.Watermark < r.usage.Steps.End() {
-		selected.repeatedAt, selected.isOnProbation = time.Now(), true
+	if selected.epoch.Watermark < r.usage.Steps.End() {
+		selected.hasRepeated, selected.isInUse, selected.readAt = true, true, time.Now()
 	}
 	if !r.isAbandoned {
 		selected.waiters[r.epoch]++
@@ -146,8 +146,8 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
 	// The nodes' queues would put a batch behind every smaller job, yet only the tiles of
-	// repeated reads can end an overload. The batcher bounds such scans.
-	origin := work.Origin{Shape: requests[0].shape, IsReserved: len(requests) > 1 && slices.ContainsFunc(requests, (*fillRequest).isUrgent)}
+	// repeated or similar reads can end an overload. The batcher bounds such scans.
+	origin := work.Origin{Shape: requests[0].shape, IsReserved: len(fills) < len(requests) || len(requests) > 1 && slices.ContainsFunc(requests, (*fillRequest).isUrgent)}
 	o.computeFills(work.WithOrigin(ctx, origin), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
@@ -305,25 +305,19 @@ func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 	}
 }
 
-// startPlannedFills computes the missing panes of the plan, most valuable first, and ends
-// the retirement of the entries whose family has none.
+// startPlannedFills computes the missing panes of the plan, most valuable first. Reads
+// compute what they lack themselves, so these scans give way to theirs.
 func (o *owner) startPlannedFills() {
+	if o.isFillingPlan || len(o.epochs) == 0 || o.backlog.wasCongested() {
+		return
+	}
 	var due []*fill
-	isWarming := map[family]bool{}
 	for _, e := range o.planned {
-		if o.getState(e) != StateWarming {
-			continue
-		}
-		isWarming[e.family] = true
-		if !e.isFilling() && len(o.epochs) > 0 {
+		if !e.isFilling() && o.getState(e) == StateWarming {
 			due = append(due, &fill{entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
 		}
 	}
-	for _, e := range o.entries {
-		e.isRetiring = e.isRetiring && isWarming[e.family]
-	}
-	// Reads compute what they lack themselves, so these scans give way to theirs.
-	if len(due) == 0 || o.isFillingPlan || o.backlog.isLong() {
+	if len(due) == 0 {
 		return
 	}
 	epoch, scanKey := o.getNewestEpoch(), due[0].entry.scanKey
@@ -342,10 +336,14 @@ func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills
 		f.entry.tier, f.bytes = max(f.entry.tier, getCostTier(cost)), bytes
 		o.mutex.Unlock()
 	}
+	start := time.Now()
 	o.computeFills(ctx, epoch, fills)
+	// These scans take at most a third of the time.
+	pause := 2 * time.Since(start)
 	if len(fills[0].set.history.ListPanes()) == 0 {
-		syncutil.Sleep(ctx, 5*failureDelay)
+		pause = max(pause, time.Second)
 	}
+	syncutil.Sleep(ctx, pause)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.isFillingPlan = false

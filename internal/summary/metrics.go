@@ -31,7 +31,7 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 	}, func() float64 {
 		return float64(s.owner.liveAccount.GetUsedBytes() + s.owner.cacheAccount.GetUsedBytes())
 	})
-	for _, state := range []State{StateCached, StateWarming, StateWarm, StateRetiring, StateDemoted} {
+	for _, state := range []State{StateCached, StateWarming, StateWarm, StateInUse, StateDemoted} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "panedb_summaries", Help: "Summaries that this node owns, by state.", ConstLabels: prometheus.Labels{"state": string(state)},
 		}, func() float64 { return s.owner.countEntries(state) })

@@ -23,8 +23,8 @@ const (
 	maxKnownEpochs = 16
 	// idleTimeout is how long unread tiles outside the plan stay, memory permitting.
 	idleTimeout = 15 * time.Minute
-	// probationTime is how long a summary is live from its first repeated read, while the planner decides.
-	probationTime = 40 * time.Second
+	// useTime is how long after its last read a summary that has repeated is live without being in the plan.
+	useTime = 40 * time.Second
 	// supersededTime is how long a tile set stays readable after another has absorbed it.
 	supersededTime = 10 * time.Second
 	// demotionTime is how long no tile of a summary is computed after a failure.
@@ -73,11 +73,9 @@ type entry struct {
 	isRemoved atomic.Bool
 	// retainedPanes is 0 unless the entry is in the plan.
 	retainedPanes int
-	// isRetiring keeps the entry live after it has left the plan, while its family has planned panes to compute.
-	isRetiring bool
-	// isOnProbation keeps the entry live for probationTime after repeatedAt.
-	isOnProbation bool
-	repeatedAt    time.Time
+	// hasRepeated reports that a read has needed a later pane than the tiles had. isInUse
+	// then keeps the entry live, memory permitting, until useTime after its last read.
+	hasRepeated, isInUse bool
 	// tier is that of the most expensive read that has computed tiles.
 	tier costTier
 	// failure stops scans until demotionTime after failedAt.
@@ -217,7 +215,7 @@ func (o *owner) addEntry(d *descriptor, paneWidth int64) *entry {
 
 func (e *entry) getSource() Source { return Source{e.summary, e.paneWidth} }
 
-func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isRetiring || e.isOnProbation }
+func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isInUse }
 
 // markAge records a read that reaches maxAge milliseconds behind the watermark. The
 // longest range stays for as long as it spans, since an incremental reader seldom asks again.

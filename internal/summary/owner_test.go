@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
@@ -149,15 +150,19 @@ func TestFailingSummaryIsDemotedAlone(t *testing.T) {
 	requireConstant(t, c.nodes[1].readLast(total, 5), 0, 276)
 }
 
-func TestReplacedSummaryRetiresAndThenStaysCached(t *testing.T) {
+func TestReplacedSummaryAdvancesForAsLongAsItIsRead(t *testing.T) {
 	c, old := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
 	c.maintain(2, 10, old)
 	unblock := c.blockOpens()
 	c.nodes[1].SetPlan(newPlan(10, compileSummary(t, `sum by (service, zone) (load)`)))
-	require.Equal(t, []State{StateRetiring, StateWarming}, listStates(c.nodes[1]))
+	require.Equal(t, []State{StateInUse, StateWarming}, listStates(c.nodes[1]))
 	requireConstant(t, c.nodes[0].readLast(old, 10), 0, sumsByService...)
 	unblock()
 	c.waitWarm()
+	o := c.nodes[1].owner
+	o.mutex.Lock()
+	o.entries[Source{old, paneWidth}.Key()].readAt = time.Now().Add(-useTime)
+	o.mutex.Unlock()
 	c.closePanes(1)
 	require.Equal(t, []State{StateCached, StateWarm}, listStates(c.nodes[1]))
 	require.Zero(t, c.nodes[1].ListStatuses()[0].Costs.PaneCount)

@@ -24,7 +24,7 @@ const (
 	coldProbeTimeout = 3 * time.Second
 	coldPeerAge      = rpc.IdleTimeout
 	// ownerTimeout is how long an owner may fail its probes before the next one computes its tiles.
-	ownerTimeout = 1500 * time.Millisecond
+	ownerTimeout = 4 * time.Second
 )
 
 // peers calls other nodes and tracks which of them respond.
@@ -107,14 +107,14 @@ func (p *peers) isResponsive(node topology.NodeID) bool {
 	return !state.isSuspect
 }
 
-// isAvailable is isResponsive, but tolerates the missed probes of a busy node.
+// isAvailable is isResponsive, but tolerates a short pause of the node.
 func (p *peers) isAvailable(node topology.NodeID) bool {
 	if p.isResponsive(node) {
 		return true
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.isAlive(node) && time.Since(p.getState(node).repliedAt) < ownerTimeout
+	return time.Since(p.getState(node).repliedAt) < ownerTimeout
 }
 
 // startProbe requires p.mutex. It does nothing if a probe runs or is recent.
@@ -182,7 +182,7 @@ func (p *peers) call(ctx context.Context, node topology.NodeID, method string, r
 	if err == nil {
 		p.getState(node).repliedAt = time.Now()
 	} else if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
-		p.getState(node).isSuspect = true
+		p.getState(node).isSuspect, p.getState(node).repliedAt = true, time.Time{}
 	}
 	return reply, err
 }

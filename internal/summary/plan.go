@@ -118,7 +118,7 @@ func (s *Service) SetPlan(plan Plan) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, e := range o.planned {
-		e.retainedPanes, e.isRetiring = 0, true
+		e.retainedPanes = 0
 	}
 	o.planned, o.coresPerByte = nil, plan.CoresPerByte
 	for i, placement := range plan.Placements {
@@ -126,8 +126,7 @@ func (s *Service) SetPlan(plan Plan) {
 		if e.retainedPanes == 0 {
 			o.planned = append(o.planned, e)
 		}
-		e.repeatedAt = time.Unix(0, 0) // The probation is over.
-		e.retainedPanes, e.isRetiring = max(e.retainedPanes, placement.RetainedPanes, 1), false
+		e.retainedPanes, e.hasRepeated = max(e.retainedPanes, placement.RetainedPanes, 1), true
 	}
 	o.dispatch()
 }

@@ -21,8 +21,8 @@ const (
 	StateWarming State = "warming"
 	// StateWarm means that the summary covers its retained panes and advances at every epoch.
 	StateWarm State = "warm"
-	// StateRetiring means that the summary has left the Plan, and advances until its replacements are warm.
-	StateRetiring State = "retiring"
+	// StateInUse means that the summary is not in the Plan, and advances for as long as it is read and memory is free.
+	StateInUse State = "in-use"
 	// StateDemoted means that the owner dropped the summary because its
 	// evaluation failed or it exceeded the memory budget.
 	StateDemoted State = "demoted"
@@ -67,8 +67,8 @@ func (o *owner) getState(e *entry) State {
 	switch {
 	case e.failure != nil:
 		return StateDemoted
-	case e.isRetiring:
-		return StateRetiring
+	case e.isInUse && e.retainedPanes == 0:
+		return StateInUse
 	case e.retainedPanes == 0:
 		return StateCached
 	case e.isFilling() || o.findMissingPanes(e).Count > 0:
