@@ -106,6 +106,13 @@ func (p *profile) keepsLabel(name string) bool {
 	return p.summary.Merge == compiler.MergeRows || slices.Contains(p.summary.Grouping, name) != p.summary.Without
 }
 
+// thresholdSelectivity is the share of rows that are assumed to pass a comparison, until tiles show it.
+const thresholdSelectivity = 0.02
+
+func (p *profile) hasThreshold() bool {
+	return p.summary.Merge == compiler.MergeRows && slices.ContainsFunc(p.listGeneralizations(), func(g generalization) bool { return g.derivation.Threshold != nil })
+}
+
 // getSize returns the size of a summary by the present statistics. A metric without any counts as empty.
 func (e *estimator) getSize(p *profile) size {
 	result := size{groupCount: 1, samples: make([]*statistics, len(p.populations))}
@@ -122,6 +129,9 @@ func (e *estimator) getSize(p *profile) size {
 			result.metricSeries += sample.totalCount
 			result.groupCount = max(result.groupCount, groupCount)
 		}
+	}
+	if p.hasThreshold() {
+		result.groupCount = max(result.groupCount*thresholdSelectivity, 1)
 	}
 	p.size.Store(&result)
 	return result

@@ -150,6 +150,17 @@ func TestScanIsSharedOnlyIfEnoughReadsWait(t *testing.T) {
 	}
 }
 
+func TestAlertsKeepTheirThresholds(t *testing.T) {
+	p := newTestPlanner(t)
+	var alerts []summary.Usage
+	for threshold := range 5 {
+		alerts = append(alerts, p.describePanel(fmt.Sprint("rate(requests[5m]) > ", threshold), topology.PaneWidth))
+	}
+	for i, source := range p.chooseSources(alerts, nil, 1<<40, 0) {
+		require.Equal(t, alerts[i].Source, source)
+	}
+}
+
 func TestTightBudgetKeepsWhatSavesMostPerByteAndExplainsTheRest(t *testing.T) {
 	p := newTestPlanner(t)
 	small, large := p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth), p.describePanel(`sum by (instance) (rate(requests[1m]))`, topology.PaneWidth)
