@@ -18,18 +18,28 @@ type faultGuard struct {
 	// view is nil for the current view.
 	view            *view
 	wasPanicOnFault bool
+	// reader, unless it is nil, keeps its view until finish.
+	reader *Reader
 }
 
 func (s *Store) guardFaults(v *view) faultGuard {
-	return faultGuard{s, v, debug.SetPanicOnFault(true)}
+	return faultGuard{s, v, debug.SetPanicOnFault(true), nil}
 }
 
-func (r *Reader) guardFaults() faultGuard { return r.store.guardFaults(r.view) }
+func (r *Reader) guardFaults() faultGuard {
+	r.mutex.RLock()
+	guard := r.store.guardFaults(r.view)
+	guard.reader = r
+	return guard
+}
 
 // finish recovers from a panic that a damaged file caused, and sets *result, unless
 // result is nil. Any other panic continues.
 func (g faultGuard) finish(result *error) {
 	debug.SetPanicOnFault(g.wasPanicOnFault)
+	if g.reader != nil {
+		defer g.reader.mutex.RUnlock()
+	}
 	cause := recover()
 	if cause == nil {
 		return

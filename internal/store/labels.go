@@ -109,6 +109,7 @@ type labelSpan struct {
 func (t *LabelTable) Load(reader *Reader, ids []SeriesID) {
 	defer reader.guardFaults().finish(nil)
 	t.Clear()
+	reader.labelTableCount.Add(1)
 	t.reader, t.seriesCount, t.locations = reader, len(ids), slices.Grow(t.locations[:0], len(ids))
 	for from := 0; from < len(ids); from = len(t.locations) {
 		part := reader.view.findIndexPart(ids[from])
@@ -124,6 +125,9 @@ func (t *LabelTable) Load(reader *Reader, ids []SeriesID) {
 
 // Clear drops every reference to the Reader.
 func (t *LabelTable) Clear() {
+	if t.reader != nil {
+		t.reader.labelTableCount.Add(-1)
+	}
 	clear(t.spans)
 	t.reader, t.seriesCount, t.spans = nil, 0, t.spans[:0]
 }

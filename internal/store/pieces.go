@@ -54,14 +54,18 @@ func (r *Reader) ScanPieces(ids []SeriesID, minTime, maxTime int64,
 	visitHeader func(index int, header *RowHeader) (isAccepted bool), visitSamples func(index int, samples *Samples),
 ) (err error) {
 	defer r.guardFaults().finish(&err)
+	blocks := slices.DeleteFunc(slices.Clone(r.sources.blocks), func(b *block) bool {
+		return b.headers.Len() == 0 || !r.showsWholeBlock(b, minTime, maxTime) || b.maxTime == math.MaxInt64
+	})
+	if len(blocks) == 0 {
+		return r.Scan(ids, minTime, maxTime, visitSamples)
+	}
 	scan := pieceScan{reader: r, visitHeader: visitHeader, visitSamples: visitSamples}
 	for first := 0; first < len(ids) && scan.err == nil; first += locatedLength {
 		scan.first, scan.ids = first, ids[first:min(first+locatedLength, len(ids))]
 		fill(scan.startTimes[:], minTime)
-		for _, b := range r.sources.blocks {
-			if b.headers.Len() > 0 && r.showsWholeBlock(b, minTime, maxTime) && b.maxTime < math.MaxInt64 {
-				scan.visitBlock(b)
-			}
+		for _, b := range blocks {
+			scan.visitBlock(b)
 		}
 		for position := range scan.ids {
 			scan.pending = append(scan.pending, position)

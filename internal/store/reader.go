@@ -13,13 +13,18 @@ import (
 )
 
 // Reader reads one epoch. It is safe for concurrent use. Time ranges are inclusive.
-// It keeps heads and files alive that the Store has replaced, so close it soon.
+// Between its calls it follows the Store to new heads and files, until its epoch expires.
 //
 // A method that has no error result returns an empty result if it meets a damaged
 // file. Call Err before trusting such results.
 type Reader struct {
 	store *Store
-	view  *view
+	// mutex guards view, sources and expiredNumber. Calls share it, also recursively,
+	// so it is acquired exclusively only with TryLock.
+	mutex sync.RWMutex
+	// labelTableCount counts the LabelTables that point into view.
+	labelTableCount atomic.Int32
+	view            *view
 	// sources holds the parts of view that the epoch can show.
 	sources sources
 	changes historyChanges
@@ -49,15 +54,39 @@ func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
 	}
 	s.verified.Reset()
 	current := s.current.Load()
-	current.retain()
-	reader := &Reader{
-		store: s, view: current, sources: current.selectSources(epoch.Number), changes: s.epochs.changes, minCutoff: minCutoff,
-		epoch: epoch, barrier: found, expiredNumber: s.epochs.expiredNumber, retired: current.retired,
-	}
+	reader := &Reader{store: s, changes: s.epochs.changes, minCutoff: minCutoff, epoch: epoch, barrier: found, retired: current.retired}
+	reader.setView(current)
+	s.readers[reader] = struct{}{}
 	if epoch.Number < current.retired.epoch {
 		reader.retired = &retiredSet{}
 	}
 	return reader, nil
+}
+
+// setView requires Store.mutex.
+func (r *Reader) setView(current *view) {
+	current.retain()
+	r.view, r.sources, r.expiredNumber = current, current.selectSources(r.epoch.Number), r.store.epochs.expiredNumber
+}
+
+// moveIdleReaders gives the current view to the readers that could be opened again and are
+// not in a call, so that a queued query keeps no sealed head in memory. It requires the
+// mutex, and returns the views that the caller must release.
+func (s *Store) moveIdleReaders() (replaced []*view) {
+	if s.checkUsable() != nil {
+		return nil
+	}
+	for reader := range s.readers {
+		if _, _, err := s.epochs.find(reader.epoch); err != nil || !reader.mutex.TryLock() {
+			continue
+		}
+		if reader.labelTableCount.Load() == 0 {
+			replaced = append(replaced, reader.view)
+			reader.setView(s.current.Load())
+		}
+		reader.mutex.Unlock()
+	}
+	return replaced
 }
 
 // selectSources returns the sources of an epoch. Those that follow a later deletion are
@@ -78,6 +107,9 @@ func (r *Reader) Err() error { return r.store.Err() }
 // Close releases the Reader. No other method may be running or be called afterwards.
 func (r *Reader) Close() {
 	if !r.isClosed.Swap(true) {
+		r.store.mutex.Lock()
+		delete(r.store.readers, r)
+		r.store.mutex.Unlock()
 		r.view.release()
 		r.view = nil
 	}
@@ -93,6 +125,8 @@ func (r *Reader) RetentionCutoff() int64 { return r.barrier.cutoff }
 // GetOldestTime returns a lower bound of the timestamps that the epoch shows. It
 // is math.MaxInt64 if the Store has no samples.
 func (r *Reader) GetOldestTime() int64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
 	oldest := int64(math.MaxInt64)
 	for _, block := range r.view.blocks {
 		oldest = min(oldest, block.minTime)
@@ -132,6 +166,8 @@ func (r *Reader) Scan(ids []SeriesID, minTime, maxTime int64, visit func(index i
 // ScanBatches is Scan for several series at once: those from ids[first] on that have
 // the same timestamps. How series are divided into batches is unspecified.
 func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(first int, batch *Samples)) error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
 	return r.scanVisible(r.sources, ids, minTime, maxTime, false, visit)
 }
 

@@ -28,6 +28,7 @@ type Store struct {
 	// held during I/O.
 	mutex   sync.Mutex
 	current atomic.Pointer[view]
+	readers map[*Reader]struct{}
 	// epochs and settled are changed only by the writer, which may read them without the mutex.
 	epochs  epochHistory
 	settled settledChanges
@@ -117,7 +118,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	}
 	s := &Store{
 		directory: directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
-		savedRetired: state.retired, retiredFileName: names.retired,
+		savedRetired: state.retired, retiredFileName: names.retired, readers: map[*Reader]struct{}{},
 	}
 	initial := new(view)
 	s.resetView(initial, state)
@@ -219,6 +220,7 @@ func (s *Store) updateView(change func(next *view)) {
 			obsolete[file] = true
 		}
 	}
+	replaced := append(s.moveIdleReaders(), previous)
 	s.mutex.Unlock()
 
 	for _, file := range next.listFiles() {
@@ -229,7 +231,9 @@ func (s *Store) updateView(change func(next *view)) {
 			s.options.Logger.Warn("cannot delete an obsolete file", "error", err)
 		}
 	}
-	previous.release()
+	for _, old := range replaced {
+		old.release()
+	}
 }
 
 // refreshWriterView moves the writer to the current view.
