@@ -175,8 +175,9 @@ func (c *workCounter) addTable(table *cell.Table) {
 // An estimate assumes this interval between samples, in milliseconds, and this many series in a batch.
 const assumedScrapeInterval, assumedBatchLength = 20_000, 6
 
-// assumedEdgeLength, in milliseconds, is the part of a long window that block headers do not cover.
-const assumedEdgeLength = 24 * 3600_000
+// Block headers do not cover assumedEdgeLength milliseconds of a long window, nor the
+// 1/assumedResetDivisor of its blocks that hold a counter reset.
+const assumedEdgeLength, assumedResetDivisor = 24 * 3600_000, 8
 
 // predictScan returns the size of a scan of seriesCount series over a time range.
 func predictScan(seriesCount int, samples timeRange) window.ScanSize {
@@ -196,7 +197,7 @@ func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached
 			c.addReplay(seriesCount, seriesCount/assumedBatchLength, steps.Count)
 			continue
 		} else if leaf.window.GetLookaheadKey().PrefersEdges(steps, samples.minTime+leaf.window.Offset) {
-			samples.minTime = max(samples.minTime, samples.maxTime-assumedEdgeLength)
+			samples.minTime = max(samples.minTime, samples.maxTime-assumedEdgeLength-samples.getLength()/assumedResetDivisor)
 		}
 		size := predictScan(seriesCount, samples)
 		c.addScan(size)

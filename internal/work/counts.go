@@ -38,21 +38,22 @@ const (
 	kindCount
 )
 
-// kinds has the name of each Kind, and the CPU time of one unit on the reference machine.
+// kinds has the name of each Kind, and the CPU time of one unit on the reference machine:
+// one thread of a Zen 5 core whose other thread is busy (journal/counted-work.md).
 var kinds = [kindCount]struct {
 	name        string
 	nanoseconds float64
 }{
-	IndexSearches:     {"indexSearches", 100_000},
-	OperatorCalls:     {"operatorCalls", 800},
-	SeriesBound:       {"seriesBound", 320},
-	SeriesScanned:     {"seriesScanned", 80},
-	BatchesScanned:    {"batchesScanned", 1600},
-	SamplesDecoded:    {"samplesDecoded", 0.7},
-	SamplesAggregated: {"samplesAggregated", 2},
-	SeriesSteps:       {"seriesSteps", 1.3},
+	IndexSearches:     {"indexSearches", 120_000},
+	OperatorCalls:     {"operatorCalls", 1000},
+	SeriesBound:       {"seriesBound", 400},
+	SeriesScanned:     {"seriesScanned", 110},
+	BatchesScanned:    {"batchesScanned", 2100},
+	SamplesDecoded:    {"samplesDecoded", 0.9},
+	SamplesAggregated: {"samplesAggregated", 2.5},
+	SeriesSteps:       {"seriesSteps", 1.7},
 	GroupsCreated:     {"groupsCreated", 60},
-	CellsMerged:       {"cellsMerged", 8},
+	CellsMerged:       {"cellsMerged", 10},
 	BytesSent:         {"bytesSent", 2},
 	Calls:             {"calls", 40_000},
 }
