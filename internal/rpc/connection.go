@@ -136,7 +136,7 @@ func (c *connection) receiveFrame(f frame) {
 	case kindRequest:
 		c.markUsed()
 		c.startHandler(f)
-	case kindReply, kindError:
+	case kindReply, kindFragment, kindError:
 		c.deliverReply(f)
 	case kindCancel:
 		c.cancelHandler(f.callID)

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +40,31 @@ func TestOnlyLargeRepliesAreRefusedByTheBudget(t *testing.T) {
 	require.NoError(t, reader.Close())
 	require.ErrorIs(t, second.writeTo(t.Context(), writer), io.ErrClosedPipe)
 	require.Zero(t, memory.GetUsedBytes())
+}
+
+func TestSmallFramesPassBetweenTheFragmentsOfLargeReplies(t *testing.T) {
+	memory := (*budget.Budget)(nil).NewAccount("test", budget.ClassWrite)
+	queue, payloads := newFrameQueue(memory), map[uint64][]byte{}
+	for callID, size := range []int{5*maxFragmentBytes + 1, 2 * maxFragmentBytes, maxFragmentBytes} {
+		payloads[uint64(callID)] = make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(callID)}).Read(payloads[uint64(callID)])
+		require.NoError(t, queue.pushReply(frame{kind: kindReply, callID: uint64(callID), payload: payloads[uint64(callID)]}))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var stream bytes.Buffer
+	require.ErrorIs(t, queue.writeTo(ctx, &stream), context.Canceled)
+	require.Zero(t, memory.GetUsedBytes())
+
+	var order []uint64
+	peer := newFrameQueue(memory)
+	require.ErrorIs(t, readFrames(&stream, func(f frame) {
+		peer.recordReceived(f)
+		if f.kind != kindLargeReply {
+			require.True(t, bytes.Equal(payloads[f.callID], f.payload))
+			order = append(order, f.callID)
+		}
+	}), io.EOF)
+	require.Equal(t, []uint64{2, 1, 0}, order)
+	require.Equal(t, queue.sentCount.Load(), peer.receivedCount.Load())
 }

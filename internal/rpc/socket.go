@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	connectTimeout   = 2 * time.Second
+	// connectTimeout allows for an overlay network that takes seconds to set up a path.
+	connectTimeout   = 5 * time.Second
 	handshakeTimeout = 10 * time.Second
 	// userTimeout ends a connection whose data stays unacknowledged. Without it,
 	// retransmission backoff keeps a link silent long after a partition heals.
@@ -22,7 +23,7 @@ const (
 	// A new coordinator dials every node. Only maxConcurrentDials run at once, so that its Raft
 	// heartbeats do not queue behind all the handshakes. A dial that waits gives up its slot after dialSlotTimeout.
 	maxConcurrentDials = 32
-	dialSlotTimeout    = 250 * time.Millisecond
+	dialSlotTimeout    = 100 * time.Millisecond
 )
 
 // keepAlive also keeps the path to a quiet peer in the tables of firewalls and

@@ -36,7 +36,8 @@ var (
 )
 
 // Handler serves one call. It must not modify request or keep it after it
-// returns. ctx ends when the caller's context ends or the connection breaks.
+// returns, nor modify the reply afterwards.
+// ctx ends when the caller's context ends or the connection breaks.
 type Handler func(ctx context.Context, request []byte) ([]byte, error)
 
 // MessageHandler receives a one-way message and owns payload. It runs on the
@@ -118,7 +119,7 @@ func Listen(config Config) (*Transport, error) {
 		wrapSocket:      config.WrapSocket,
 		dialSlots:       semaphore.NewWeighted(maxConcurrentDials),
 		tlsConfigs:      newTLSConfigs(tlsConfig),
-		memory:          config.Budget.NewAccount("peer-messages", budget.ClassRead),
+		memory:          config.Budget.NewAccount("peer-messages", budget.ClassWrite),
 		logger:          config.Logger,
 		logLimiter:      rate.Sometimes{Interval: 10 * time.Second},
 		handlers:        map[string]Handler{},
