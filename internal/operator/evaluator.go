@@ -132,6 +132,7 @@ type Evaluator struct {
 	// The tables of queries and of reserved calls are reserved from different accounts.
 	queryTables, reservedTables *budget.Account
 
+	scannedSeries               [scanCauseCount]prometheus.Counter
 	elapsedSeconds, costSeconds *prometheus.CounterVec
 	seriesSteps                 prometheus.Counter
 }
@@ -153,7 +154,7 @@ func New(config Config) *Evaluator {
 		reservedTables: config.Budget.NewAccount("evaluation tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
 		lateChanges:    newLateChangeCache(config.Budget),
-		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", selectionCacheBytes),
+		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor),
 	}
 	e.workers.New = func() any { return new(worker) }
 	e.registerMetrics(promauto.With(config.Registerer))
@@ -170,6 +171,12 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 	e.seriesSteps = factory.NewCounter(prometheus.CounterOpts{
 		Name: "panedb_operator_series_steps_total", Help: "Series times steps evaluated, once per summary and selector.",
 	})
+	scannedSeries := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_operator_scanned_series_total", Help: "Series whose whole windows were decoded, by the cause that no lookahead served them.",
+	}, []string{"cause"})
+	for cause, name := range scanCauseNames {
+		e.scannedSeries[cause] = scannedSeries.WithLabelValues(name)
+	}
 	addGauge := func(name, help string, read func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}

@@ -102,6 +102,11 @@ type sink struct {
 // getAccumulatorLimit keeps a family of many large tables from holding a copy of
 // each per worker. Its workers are mostly at different jobs, so they rarely wait.
 func (j *job) getAccumulatorLimit() int {
+	// Merging these tables hashes the labels of each group, which costs more than waiting for one table.
+	const maxMergedGroupCount = 8192
+	if merge := j.spec.Merge; (merge == cell.Count || merge == cell.Min || merge == cell.Max) && len(j.listGroups().entries) > maxMergedGroupCount {
+		return 1
+	}
 	if workers := j.call.config.Workers; j.memory.GetBytes() > smallTableBytes && j.spec.Merge != cell.Sketch {
 		return max(2*workers/len(j.family.jobs), 2)
 	}

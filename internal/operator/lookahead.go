@@ -44,6 +44,8 @@ type cachedLookahead struct {
 	ids          []store.SeriesID
 	idleRestarts []uint8
 	isInherited  bool
+	// lacksSeries says that a request at an older epoch, which cannot add series, has missed some.
+	lacksSeries  bool
 	checkedEpoch topology.Epoch
 	// checkedCutoff is the retention cutoff of checkedEpoch. LateChanges omits older samples.
 	checkedCutoff int64
@@ -96,6 +98,9 @@ type lookaheadScanner struct {
 	// isRepeated is that of the unit.
 	isRepeated bool
 
+	// cause explains the rows that the last evaluation has left. Without a shard it is uncachedCause.
+	cause, uncachedCause scanCause
+
 	// The remaining fields describe one evaluation. ends are the ends of the windows.
 	work    *workCounter
 	reader  *store.Reader
@@ -130,6 +135,14 @@ func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKe
 
 // findLookahead returns a lookahead that covers ids, l.ends and l.columns, or nil. It sets l.rows.
 func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*window.Lookahead, error) {
+	switch {
+	case l.shard == nil:
+		l.cause = l.uncachedCause
+	case key.Kind == window.NoLookahead:
+		l.cause = causeFunction
+	default:
+		l.cause = causeSteps
+	}
 	if key.Kind == window.NoLookahead || l.ends.End() > l.reader.Epoch().Watermark || !l.isRetained(key, l.reader.RetentionCutoff()) {
 		return nil, nil
 	}
@@ -174,12 +187,15 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		return l.createLookahead(key, source, ids)
 	}
 	cached := l.shard.lookaheads[index]
+	l.cause = causeDelay
 	if cached.newestEnd-l.ends.Start > maxLookaheadDelay {
 		return nil, nil
 	}
 	cached.delays[0] = max(cached.delays[0], cached.newestEnd-l.ends.Start)
 	isCovered := l.findRows(cached, ids) && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	l.recordWidths(cached)
 	if l.reader.Epoch().Number < cached.checkedEpoch.Number {
+		l.cause, cached.lacksSeries = causeOldEpoch, cached.lacksSeries || len(l.rows) < len(ids)
 		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
@@ -194,10 +210,11 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 	// An update that fails, or panics, leaves the lookahead out of the shard.
 	l.shard.lookaheads = slices.Delete(l.shard.lookaheads, index, index+1)
 	l.call.cache.addLookaheadBytes(-cached.bytes)
-	l.recordUse(cached)
+	cached.newestEnd = max(cached.newestEnd, l.ends.End())
 	l.invalidateChangedRows(cached)
 	switch isExpired := l.ends.End() > lastEnd; {
-	case (isExpired || !isCovered) && !l.call.cache.hasRoomForLookaheads():
+	case (isExpired || !isCovered) && l.call.cache.getFreeBytes() <= 0:
+		l.cause = causeFullCache
 		return nil, nil
 	case isExpired:
 		for row := range cached.idleRestarts {
@@ -235,11 +252,16 @@ func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesI
 
 // createLookahead returns nil if there is no room, or if it would probably not be used again.
 func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
-	if !l.isRepeated && key.LongWidth == 0 || len(l.shard.lookaheads) >= maxShardLookaheads || !l.call.cache.hasRoomForLookaheads() {
+	if !l.isRepeated && key.LongWidth == 0 {
+		l.cause = causeFirstCall
+		return nil, nil
+	}
+	if len(l.shard.lookaheads) >= maxShardLookaheads || !l.call.cache.hasRoomForLookaheads() {
+		l.cause = causeFullCache
 		return nil, nil
 	}
 	cached := &cachedLookahead{Lookahead: window.NewLookahead(key, 0), source: source, lastUses: map[int64]int64{}, newestEnd: l.ends.End()}
-	l.recordUse(cached)
+	l.recordWidths(cached)
 	// A random first length spreads the later recordings evenly over the panes.
 	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
 	return l.updateLookahead(cached)
@@ -272,10 +294,9 @@ func (l *lookaheadScanner) replaceSeries(cached *cachedLookahead, ids []store.Se
 	cached.ReplaceRows(sourceRows)
 }
 
-func (l *lookaheadScanner) recordUse(cached *cachedLookahead) {
-	cached.newestEnd = max(cached.newestEnd, l.ends.End())
+func (l *lookaheadScanner) recordWidths(cached *cachedLookahead) {
 	for _, c := range l.columns {
-		cached.lastUses[c.Spec.Width] = cached.newestEnd
+		cached.lastUses[c.Spec.Width] = max(cached.newestEnd, l.ends.End())
 	}
 }
 
@@ -287,6 +308,10 @@ func (l *lookaheadScanner) getFirstEnd(cached *cachedLookahead) int64 {
 // restartLookahead keeps the series and widths that any request has used lately, because
 // summaries with wide panes skip most pane closes.
 func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store.SeriesID, lastEnd int64) {
+	if cached.lacksSeries {
+		l.replaceSeries(cached, l.shard.ids)
+		cached.lacksSeries = false
+	}
 	if !l.findRows(cached, ids) || slices.Max(cached.idleRestarts) >= maxIdleRestarts {
 		l.replaceSeries(cached, ids)
 		l.findRows(cached, ids)

@@ -225,3 +225,19 @@ func TestLookaheadKeepsEndedSeriesInTheirRun(t *testing.T) {
 		}
 	})
 }
+
+// Under load, the pane close of the next epoch always precedes the queries at the published one.
+func TestLookaheadAddsTheWidthsOfReadsAtOlderEpochs(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	var scannedCount int64
+	for index := range int64(60) {
+		published := f.Epoch()
+		f.appendHosts(start+index*pane, 0, 1)
+		require.NoError(t, f.evaluate(newRecurringRequest("rate(m[1m])", start+index*pane)).Err)
+		result := f.evaluateAt([]operator.Request{newRecurringRequest("rate(m[3m])", start+(index-1)*pane)}, published)[0]
+		if index >= 20 {
+			scannedCount += result.Work[work.SeriesScanned]
+		}
+	}
+	require.EqualValues(t, 40/lookaheadPaneCount, scannedCount, "only the read that follows a recording is scanned")
+}

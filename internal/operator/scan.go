@@ -3,6 +3,8 @@ package operator
 import (
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
@@ -52,6 +54,7 @@ type scanner struct {
 	indexes                  []int32
 
 	work      *workCounter
+	counters  *[scanCauseCount]prometheus.Counter
 	lookahead lookaheadScanner
 }
 
@@ -82,6 +85,7 @@ func (c *columnScan) getSampleRange(steps matrix.Steps) timeRange {
 // scans the columns and the rows that none serves. It empties s.needed.
 func (s *scanner) evaluateSource(reader *store.Reader, source sourceKey, steps matrix.Steps) error {
 	allRows := window.RowRange{To: len(s.current.ids)}
+	var cause scanCause
 	s.unserved = s.unserved[:0]
 	for len(s.needed) > 0 {
 		key := s.needed[0].kernel.GetSpec().GetLookaheadKey()
@@ -90,9 +94,10 @@ func (s *scanner) evaluateSource(reader *store.Reader, source sourceKey, steps m
 		s.needed = slices.DeleteFunc(s.needed, hasKey)
 		missing, err := s.lookahead.evaluateColumns(reader, source, s.current.ids, s.active, steps)
 		if len(missing) == 1 && missing[0] == allRows {
-			s.unserved, missing = append(s.unserved, s.active...), nil
+			s.unserved, missing, cause = append(s.unserved, s.active...), nil, s.lookahead.cause
 		}
 		for i := 0; i < len(missing) && err == nil; i++ {
+			s.counters[causeRows].Add(float64(missing[i].To - missing[i].From))
 			err = s.scanRows(reader, steps, missing[i])
 		}
 		if err != nil {
@@ -102,6 +107,7 @@ func (s *scanner) evaluateSource(reader *store.Reader, source sourceKey, steps m
 	if len(s.unserved) == 0 {
 		return nil
 	}
+	s.counters[cause].Add(float64(allRows.To))
 	s.active = append(s.active[:0], s.unserved...)
 	return s.scanRows(reader, steps, allRows)
 }

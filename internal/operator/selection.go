@@ -32,8 +32,8 @@ func (s *selection) updateSeries(reader *store.Reader, bases baseSet, samples ti
 	return s.ids
 }
 
-// selectionCacheBytes bounds the selections that are kept for families without cached shards.
-const selectionCacheBytes = 64 << 20
+// selectionCacheDivisor gives the share of the budget for the selections of families without cached shards.
+const selectionCacheDivisor = 128
 
 // cachedSelection serves the requests that differ only in their functions and windows,
 // and gives a retry its estimate without a search of the index.

@@ -101,6 +101,7 @@ func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
 // It converts a value that neighboring series repeat only once.
 func visitLabelValues[T any](reader *store.Reader, ids []store.SeriesID, name string, convert func(value string) T, visit func(position int, converted T)) {
 	var table store.LabelTable
+	defer table.Clear()
 	var column store.LabelColumn
 	var converted []T
 	for start := 0; start < len(ids); start += maxShardSeries {

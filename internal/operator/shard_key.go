@@ -84,6 +84,7 @@ func (k *shardKey) hashSeries(reader *store.Reader, ids []store.SeriesID) []keyH
 		return hashes
 	}
 	var table store.LabelTable
+	defer table.Clear()
 	var rows []labels.Label
 	var ends []int32
 	keepKeyLabels := vector.NewGrouping(k.names, true)
