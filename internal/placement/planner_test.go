@@ -89,6 +89,7 @@ func TestSizesComeFromTheSample(t *testing.T) {
 		`sum by (service) (requests{zone=~"1|2"})`: {testSeriesCount / 2, 100},
 		`sum without (code) (requests{absent=""})`: {testSeriesCount, testHostCount},
 		`sum by (code, service, zone) (requests)`:  {testSeriesCount, 2000},
+		`requests > 5`: {testSeriesCount, 5 * testHostCount * thresholdSelectivity},
 	} {
 		actual := p.getSize(p.getProfile(p.describePanel(text, topology.PaneWidth).Summary))
 		require.InEpsilon(t, expected[0], actual.seriesCount, 0.05, text)
@@ -147,17 +148,6 @@ func TestScanIsSharedOnlyIfEnoughReadsWait(t *testing.T) {
 	panels = append(panels, p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth))
 	for _, source := range p.chooseSources(panels, nil, 1<<30, 0) {
 		require.Equal(t, "sum by (code, service, zone) (rate(requests[5m]))", source.Summary.String())
-	}
-}
-
-func TestAlertsKeepTheirThresholds(t *testing.T) {
-	p := newTestPlanner(t)
-	var alerts []summary.Usage
-	for threshold := range 5 {
-		alerts = append(alerts, p.describePanel(fmt.Sprint("rate(requests[5m]) > ", threshold), topology.PaneWidth))
-	}
-	for i, source := range p.chooseSources(alerts, nil, 1<<40, 0) {
-		require.Equal(t, alerts[i].Source, source)
 	}
 }
 

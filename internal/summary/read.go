@@ -115,7 +115,11 @@ func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 			return
 		}
 	}
-	s.owner.serveRead(ctx, r)
+	// A canceled read must not become a demand of this node, which would duplicate the owner's tiles.
+	r.result.Err = ctx.Err()
+	if r.result.Err == nil {
+		s.owner.serveRead(ctx, r)
+	}
 }
 
 // readRemotely sets the result of r, unless the call fails.
