@@ -21,7 +21,7 @@ const (
 	cheapHeapBytes = 1 << 30
 	// Garbage grows the heap only up to the memory limit over heapShareDivisor.
 	// More would evict blocks from the page cache.
-	heapShareDivisor = 5
+	heapShareDivisor = 2
 	// The percentages of the live heap take precedence.
 	minGCPercent = 30
 	maxGCPercent = 100

@@ -18,8 +18,8 @@ func TestComputeGCPercent(t *testing.T) {
 		"during the burst":            {400 * mebibyte, 200 * mebibyte, 50},
 		"large heap":                  {3 * gibibyte, 64 * mebibyte, 40},
 		"large and busy heap":         {3 * gibibyte, gibibyte, 80},
-		"heap near its share":         {4 * gibibyte, gibibyte, 50},
-		"heap over its share":         {8 * gibibyte, gibibyte, 30},
+		"heap near its share":         {10 * gibibyte, gibibyte, 50},
+		"heap over its share":         {16 * gibibyte, gibibyte, 30},
 	} {
 		require.Equal(t, test.expected, computeGCPercent(test.liveBytes, test.allocationRate, 30*gibibyte), name)
 	}
