@@ -10,6 +10,7 @@ const compareStates = (a, b) => Object.keys(stateClasses).indexOf(a.state) - Obj
 
 // A rule that fails, waits, or whose node does not answer is never shown as inactive.
 function getState(rule) {
+  if (rule.stateUnknown) return "unknown";
   if (rule.state === "firing" || rule.health === "ok") return rule.state ?? "recording";
   return rule.health === "err" ? "failing" : "unknown";
 }
