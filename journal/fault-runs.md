@@ -1,0 +1,88 @@
+# Runs of the fault checker
+
+[The checker](fault-checker.md) has the design and the findings.
+
+## Up to da79500
+
+### Separate machines
+
+Both runs used `faultcheck drive --shards 100` and 24 partitions. Power loss dropped unsynced writes.
+Both are of commits before `3bc5fac`. The later code, which changes the epoch read and the writing of
+blocks among much else, has not been checked on separate machines or under real power loss.
+
+- **Zones**, 9 minutes: six nodes of 2 cores in three zones, 20 ms apart. Power loss of one node, of
+  one zone and three times of all nodes; a zone cut off for 60 s and for 50 s; a one-way cut, a cut
+  between all zones and a paused zone, 35 s each; and the coordinator's disk wiped.
+- **Rules and flips**, 7 minutes, commit `eb1855c`: three nodes of 8 cores, with rules running and the
+  placement changing every 5 to 40 s. Power loss of each node and of all; one node cut off, one cut
+  one way, all cut apart; one paused, one rolled back and one wiped.
+
+| Run | Violations | Samples acknowledged | Late | Refused as too late | Refused as conflicts | Answers checked | Epochs |
+|---|---|---|---|---|---|---|---|
+| Zones | 0 | 3,212,400 | 222,000 | 47,400 | 114,200 | 6,482 | 553 |
+| Rules and flips | 0 | 2,928,800 | 148,400 | 31,800 | 91,000 | 6,387 | 534 |
+
+### Random faults
+
+`faultcheck run --tmpfs --shards 10`, with three to five nodes on one shared 32-core AMD EPYC virtual
+machine. The last row is the code of that release.
+
+| Commit | Runs | Faults | Samples acknowledged | Answers checked | Violations |
+|---|---|---|---|---|---|
+| `3bc5fac`, with the checker of that commit | 5 of one hour | 1,415 | 5,211,060 | 201,272 | 0 |
+| `125e5e3` | 4 of one hour | 1,206 | 4,165,139 | 220,757 | 0 |
+| `cbceb99` | 1 of 48 minutes | 223 | 868,768 | 37,950 | 0 |
+| `e91f44f` | 2 of 25 minutes | 232 | 1,130,061 | 49,026 | 0 |
+
+The cluster was healthy about 1 s after a fault ended, and at most 39 s after. Two other runs failed, and
+the [journal](fault-checker.md) has both: one of `bcb1685` lost points of a recording rule,
+which `125e5e3` fixes, and a fifth of `125e5e3` stopped on a mistake of the runner.
+
+Both simulators pass seeds 1 to 10,000 on that release. A cluster of `3bc5fac` that was killed and
+restarted as `bcb1685`, under `faultcheck drive`, had no violation.
+
+### An outage of 20 minutes
+
+Three processes on one shared 32-core AMD EPYC virtual machine were killed with `SIGKILL` for
+1,200 s, under `panedb loadgen --hosts 6000 --series-per-host 60 --late 0`. One run.
+
+| Backlog | Refused requests | Backlog accepted after | Watermark within 30 s of the clock after | Wrong answers |
+|---|---|---|---|---|
+| 22 million samples | 0 | under 40 s | under 40 s | 0 of 406 checked |
+
+`TestBacklogOfTwentyMinuteOutageIsAccepted` simulates the outage through timestamps in CI. Its
+cluster has held only history, so the rules for a cluster that was current are covered by the
+simulator instead.
+
+### Stalled producers
+
+Two clusters ran at the same time on three machines of 4 cores, each with 60,000 producers of 60
+series and the same 400 panels: one under `panedb loadgen --scenario stall --phase-duration 2m`, and
+one with no stall. One run.
+
+| Stalled | Most lagging producers | Peak anonymous memory, GiB | With no stall, GiB | Ratio |
+|---|---|---|---|---|
+| None | 855, from reordered scrapes | 4.10 | 4.41 | 0.93 |
+| One | 940 | 4.19 | 4.56 | 0.92 |
+| 30% | 18,724 | 3.93 | 4.24 | 0.93 |
+| 60% | 36,516 | 3.92 | 4.26 | 0.92 |
+
+A stall adds no memory: the ratio is that of the phase before it. The watermark was never over
+25.3 s old, and no query of these phases was missed or wrong.
+
+### Late bursts
+
+The same fleet and panels under `--scenario late-burst`, with 187,000 on-time samples/s. One run
+each. No query was missed or wrong, no write was refused, and the on-time senders had no backlog.
+
+| Burst | Nodes | All acknowledged after | Last acknowledgement to corrected | Repeated p99: host, service, fleet | Disk bytes per late; on-time sample |
+|---|---|---|---|---|---|
+| 200,000 | 3 machines of 8 cores | 0.8 s | 1.7 s | 36, 28, 32 ms in the next 45 s | |
+| 20 million | 3 machines of 8 cores | 38.6 s | 2.0 s | 37, 51, 58 ms until corrected | 48; 41 |
+| 20 million | 3 processes of 5 cores, on one shared machine | 127 s | 0.9 s | 17, 35, 57 ms until corrected | 39; 38 |
+
+The first two rows are of commit `bd8aadb`, which admitted 1 s of
+corrections per epoch. The last has 0.3 s, and 152 of its requests got a 503 and were
+sent again. Single late samples were corrected within 3.9 s during either large burst.
+
+The fleet class misses the goal of 50 ms. In the last run only the first 5 s miss it: afterwards its p99 is 18 ms.
