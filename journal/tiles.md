@@ -50,5 +50,5 @@ Counted upkeep is 2 to 5 times the prediction, which omits corrections.
 
 ## Layout
 
-- Tiles of 8 panes lost to tiles of 32: `BenchmarkRead600` took 6.2 ms against 1.6 ms.
+- Tiles of 8 panes lost to tiles of 32: a read of 600 groups in `BenchmarkHistory` took 6.2 ms against 1.6 ms.
 - With 300,000 groups, sorting labels dominated each read. With the previous result's order as a hint, `Finalize` fell from 899 to 270 ms. Reading rows in memory order took `ReadPane` from 113 to 14 ms.

@@ -29,6 +29,8 @@ type batchOrder struct {
 	dueAt time.Time
 	// addedCost is what the request adds to a batch. One that it starts takes up to maxBatchCost.
 	addedCost, maxBatchCost time.Duration
+	// If maxWait is set, a request that no batch has taken by then runs alone.
+	maxWait time.Duration
 }
 
 // batchable is a request of a batcher.
@@ -66,17 +68,35 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request, order ba
 		b.isRunning[tier] = b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, tier) })
 	}
 	b.mutex.Unlock()
-	select {
-	case <-member.done:
-		return nil
-	case <-b.tasks.ctx.Done():
-		return errClosed
-	case <-ctx.Done():
+	var timeout <-chan time.Time
+	if order.maxWait > 0 {
+		timeout = time.After(order.maxWait)
 	}
+	for {
+		select {
+		case <-member.done:
+			return nil
+		case <-b.tasks.ctx.Done():
+			return errClosed
+		case <-ctx.Done():
+			b.removeMember(member)
+			return ctx.Err()
+		case <-timeout:
+			if b.removeMember(member) {
+				b.run(ctx, []Request{request})
+				return nil
+			}
+		}
+	}
+}
+
+// removeMember reports whether member was still waiting.
+func (b *batcher[Request]) removeMember(member *batchMember[Request]) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	count := len(b.waiting)
 	b.waiting = slices.DeleteFunc(b.waiting, func(other *batchMember[Request]) bool { return other == member })
-	return ctx.Err()
+	return len(b.waiting) < count
 }
 
 // hasWaiting reports whether isMatch is true of a waiting request.

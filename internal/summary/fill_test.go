@@ -88,6 +88,25 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 }
 
 // Reads take three times their estimate, and arrive at ten times the capacity.
+func TestRebuildRunsAloneIfTheRunningBatchExceedsMaxWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks, blocked, second := newTaskGroup(), &rebuildRequest{}, &rebuildRequest{}
+		defer tasks.stop()
+		var served []*rebuildRequest
+		b := batcher[*rebuildRequest]{tasks: tasks, run: func(ctx context.Context, requests []*rebuildRequest) {
+			if requests[0] == blocked {
+				<-ctx.Done()
+				return
+			}
+			served = append(served, requests...)
+		}}
+		go func() { _ = b.submit(t.Context(), blocked, batchOrder{maxWait: time.Millisecond}) }()
+		synctest.Wait()
+		require.NoError(t, b.submit(t.Context(), second, batchOrder{maxWait: time.Millisecond}))
+		require.Len(t, served, 1)
+	})
+}
+
 func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backlog

@@ -15,7 +15,9 @@ import (
 )
 
 // A rebuild that costs under smallRebuildCost for each node is mostly its fan-out, so it shares one with others.
-const smallRebuildCost = 500 * time.Microsecond
+// It waits for them at most rebuildWait for each node. A batch has one epoch, so
+// without that bound, batches that take longer than an epoch would never catch up.
+const smallRebuildCost, rebuildWait = 500 * time.Microsecond, 2 * time.Millisecond
 
 // rebuildRequest is one of the rebuilds that share a fan-out.
 type rebuildRequest struct {
@@ -49,10 +51,10 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 		}
 		requests[i] = &rebuildRequest{epoch: r.epoch, origin: work.GetOrigin(ctx), cost: time.Duration(r.rebuildCost.Load()), request: request}
 	}
-	cost := requests[0].cost
-	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > time.Duration(s.peers.countNodes())*smallRebuildCost {
+	cost, nodeCount := requests[0].cost, time.Duration(s.peers.countNodes())
+	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > nodeCount*smallRebuildCost {
 		s.runRebuilds(ctx, requests)
-	} else if err := s.rebuilds.submit(ctx, requests[0], batchOrder{tier: getCostTier(cost)}); err != nil {
+	} else if err := s.rebuilds.submit(ctx, requests[0], batchOrder{tier: getCostTier(cost), maxWait: nodeCount * rebuildWait}); err != nil {
 		first.result.Err = err
 		return
 	}
