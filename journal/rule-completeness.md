@@ -39,6 +39,9 @@ are missing count only when it returns or is forgotten, because a delay of 2 min
 - **`ALERTS` can record a deferred decision at the current step.** The fault checker showed 11 false and 4
   missed transitions of `x > 3 unless ALERTS{alertname="High"}` with no fault at all. Deferred steps now
   write `ALERTS` at their own times, and a reader with producer labels waits for every producer.
+- **A failover rarely meets deferred steps.** The fault checker found transitions one step late after a restart. Saving a
+  cursor per producer would make a series of each. The marker now has only the oldest deferred time; the next evaluator
+  repeats the steps from there for all rows, and each alert's last `ALERTS` sample tells which it has had.
 - **A query restricted to the lagging instances is nearly free.** At 4 million series it took 70 to 700 ms a
   pane. At 60,000 hosts, 2% reordered scrapes made 35,000 to 55,000 distinct summaries per node in 5 minutes,
   and 6.3 of the operators' 27 CPU-seconds went to parsing and matching their regular expressions (one run).

@@ -84,6 +84,8 @@ type alertRule struct {
 	evaluatedAt, appliedAt, startedAt int64
 	// lag says which steps through appliedAt are deferred.
 	lag *lagReport
+	// deferredAfter, if not 0, is the time after which the previous evaluator may have deferred the steps of any producer.
+	deferredAfter int64
 	// deliveredThrough is a step up to which every change has left the senders' queues.
 	deliveredThrough int64
 	// hasUnconfirmedChanges reports changes that the saved state does not know as delivered.

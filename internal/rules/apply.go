@@ -20,7 +20,7 @@ func (a *application) applyToMembers() (batch stateBatch) {
 		}
 	}
 	for _, state := range a.task.members {
-		if a.task.steps.Start > state.evaluatedAt && state.lag != a.gate.lag {
+		if !a.task.isDeferred && state.lag != a.gate.lag {
 			continue // Its deferred steps have failed, and must come first.
 		}
 		previous := max(state.evaluatedAt, state.restoredAt)
@@ -39,7 +39,7 @@ func (a *application) applyToMembers() (batch stateBatch) {
 
 // getDeferredAge returns the value of deferredMetric, or 0 if the rule needs none.
 func (a *application) getDeferredAge(state *alertRule) int64 {
-	if !state.rule.hasReaders || !state.rule.hasProducerLabels || state.rule.waitsForAllProducers() {
+	if !state.rule.hasProducerLabels || state.rule.waitsForAllProducers() {
 		return 0
 	}
 	for _, producer := range a.gate.lag.sending {
@@ -74,8 +74,8 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 	if isTransient(err) {
 		a.gate.noteFault()
 		rowCount = state.rowCount
-	} else {
-		state.lag = a.gate.lag
+	} else if a.task.isDeferred {
+		state.lag, state.deferredAfter = a.gate.lag, 0
 	}
 	a.updateHealth(state.rule, &state.health, a.start, err)
 	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
@@ -92,7 +92,7 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 	if limit := state.rule.Limit; limit > 0 && len(observations) > limit {
 		return errRuleResult.Errorf("exceeded limit of %d with %d alerts", limit, len(observations))
 	}
-	isReplay := stepTime <= state.restoredAt && stepTime > state.evaluatedAt
+	isReplay := stepTime <= state.restoredAt && !a.task.isDeferred
 	if !isReplay {
 		growth, err := a.admitted.reserveAlerts(state, len(observations), stepTime)
 		if err != nil {

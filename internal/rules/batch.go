@@ -25,6 +25,8 @@ type sharedTask struct {
 	isCounted bool
 	// isSuspect reports that the task is a part of one that was too large or failed.
 	isSuspect bool
+	// isDeferred reports that the steps have been applied, except to the alerts of some producers.
+	isDeferred bool
 }
 
 type sharingKey struct {
@@ -50,7 +52,7 @@ func (s *taskSet) addRule(state *alertRule, key sharingKey, filter []*labels.Mat
 	if bound := state.rule.bound; shared.loosest == nil || bound != nil && !shared.loosest.bound.Includes(*bound) {
 		shared.loosest, shared.task = state.rule, state.rule.newTask(state.rule.text, key.steps)
 		if filter != nil {
-			shared.text, shared.isOneOff = rewrite.FilterAny(state.rule.tree, filter).String(), true
+			shared.text = rewrite.FilterAny(state.rule.tree, filter).String()
 		}
 	}
 	shared.members = append(shared.members, state)
@@ -66,7 +68,7 @@ func (t *sharedTask) splitByThreshold() []*sharedTask {
 		split.addRule(member, sharingKey{expression: member.rule.text, steps: t.steps}, t.filter)
 	}
 	for _, single := range split.tasks {
-		single.isSuspect = true
+		single.isSuspect, single.isDeferred = true, t.isDeferred
 	}
 	return split.tasks
 }

@@ -44,6 +44,7 @@ type deferredGroup struct {
 	members        []*alertRule
 	after, through int64
 	instances      map[string]bool
+	needsAllRows   bool
 }
 
 func newDeferredTasks(g *gate) *deferredTasks {
@@ -91,10 +92,19 @@ func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
 
 // addSteps reports whether the rule has any deferred steps to apply now.
 func (d *deferredTasks) addSteps(state *alertRule) bool {
-	if state.lag == nil || state.lag == d.gate.lag || len(state.lag.limits) == 0 || !state.rule.hasProducerLabels {
+	if state.lag == nil {
+		state.lag = d.gate.lag
+	}
+	if !state.rule.hasProducerLabels || listSteps(state.evaluatedAt, state.restoredAt, state.rule.interval).Count > 0 {
 		return false
 	}
-	ranges := d.listRanges(state)
+	var ranges []deferredRange
+	if state.lag != d.gate.lag && len(state.lag.limits) > 0 {
+		ranges = d.listRanges(state)
+	}
+	if state.deferredAfter != 0 {
+		ranges = append(ranges, deferredRange{after: state.deferredAfter, through: state.appliedAt})
+	}
 	if len(ranges) == 0 {
 		return false
 	}
@@ -103,7 +113,7 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 		d.groups[key] = &deferredGroup{after: state.appliedAt, instances: map[string]bool{}}
 	}
 	group := d.groups[key]
-	group.members = append(group.members, state)
+	group.members, group.needsAllRows = append(group.members, state), group.needsAllRows || state.deferredAfter != 0
 	for _, due := range ranges {
 		group.after, group.through = min(group.after, max(due.after, state.startedAt)), max(group.through, min(due.through, state.appliedAt))
 		group.instances[due.instance] = true
@@ -117,7 +127,7 @@ func (d *deferredTasks) buildTasks() (set taskSet, small []*task) {
 	for key, group := range d.groups {
 		definition, instances := group.members[0].rule, slices.Sorted(maps.Keys(group.instances))
 		var filter []*labels.Matcher
-		if len(strings.Join(instances, "|"))*max(len(definition.selectors), len(definition.sources)) <= maxFilterBytes {
+		if !group.needsAllRows && len(strings.Join(instances, "|"))*max(len(definition.selectors), len(definition.sources)) <= maxFilterBytes {
 			for chunk := range slices.Chunk(instances, maxMatcherValues) {
 				text := strings.Join(chunk, outputSeparator)
 				if matchers[text] == nil {
@@ -131,6 +141,7 @@ func (d *deferredTasks) buildTasks() (set taskSet, small []*task) {
 		for _, member := range group.members {
 			shared.addRule(member, key, filter)
 		}
+		shared.tasks[0].isDeferred, shared.tasks[0].isOneOff = true, true
 		set.tasks = append(set.tasks, shared.tasks[0])
 		if filter != nil && !definition.isSequential {
 			small = append(small, &shared.tasks[0].task)

@@ -31,8 +31,6 @@ type dependencies struct {
 	lookahead int64
 	// prerequisites holds the alert rules whose state must be saved before a step is evaluated.
 	prerequisites []prerequisite
-	// hasReaders reports that the rule is a prerequisite of another.
-	hasReaders bool
 }
 
 // waitsForAllProducers reports that a rule cannot defer the steps of single producers,
@@ -124,7 +122,7 @@ func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {
 // addAlertInput also makes a later rule wait for r, which must not see that rule's state at its own step.
 func (r *rule) addAlertInput(input *rule, order *precedence) {
 	isEarlier := r.IsRecording || order.precedes(input, r)
-	r.prerequisites, input.hasReaders = append(r.prerequisites, prerequisite{input, isEarlier}), true
+	r.prerequisites = append(r.prerequisites, prerequisite{input, isEarlier})
 	if !isEarlier && input != r && r.Until == 0 {
 		input.prerequisites = append(input.prerequisites, prerequisite{r, true})
 	}

@@ -146,6 +146,9 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 	if state.restoredAt == 0 && state.rowCount < 0 {
 		limit = 1 // The limit does not reflect this rule's alerts yet.
 	}
+	if state.deferredAfter != 0 && steps.Start <= state.restoredAt {
+		through = state.restoredAt // The deferred steps come between the replayed and the new ones.
+	}
 	steps.Count = min(steps.CountThrough(through), limit)
 	return steps
 }

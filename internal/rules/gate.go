@@ -193,7 +193,7 @@ func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 	isAffected := state.evaluatedAt < g.faultEnd.Load() && g.isInRecoveryPeriod()
 	for source := range state.rule.sources {
 		limit := g.limits[source]
-		for _, index := range limit.behind {
+		for rank, index := range limit.behind {
 			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
 			producer := &g.lag.sending[index]
 			isInterrupted := isAffected && state.evaluatedAt <= producer.CompleteThrough
@@ -201,8 +201,8 @@ func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 				break
 			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {
 				through = producer.CompleteThrough
-				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from producers such as job=%q, instance=%q",
-					source, formatTime(through), producer.Job, producer.Instance)
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",
+					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance)
 			}
 		}
 	}

@@ -126,10 +126,13 @@ func TestRulesWaitWhileMostProducersAreBehind(t *testing.T) {
 }
 
 func TestSlowMinorityDelaysOnlyItsOwnAlerts(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(5) {
 		fleet, random := newSimulatedFleet(t, hostRules, 5), rand.New(rand.NewPCG(seed, 0))
 		fleet.runPromptly(0, 10)
 		for step := int64(11); step <= 70; step++ {
+			if seed > 0 && random.IntN(5) == 0 {
+				fleet.node = fleet.startNode()
+			}
 			fleet.runStep(step, func(host int) int64 {
 				if host < 2 {
 					return fleet.nextSteps[host] - 1 + step%2*(1+random.Int64N(2))
@@ -137,7 +140,7 @@ func TestSlowMinorityDelaysOnlyItsOwnAlerts(t *testing.T) {
 				return step
 			})
 			for _, state := range *fleet.node.alertRules.Load() {
-				require.True(t, state.evaluatedAt == startTime+step*pane || state.rule.Name == "Missing", state.rule.Name)
+				require.True(t, seed > 0 || state.evaluatedAt == startTime+step*pane || state.rule.Name == "Missing", state.rule.Name)
 			}
 		}
 		fleet.runPromptly(71, 75)

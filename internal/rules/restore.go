@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,10 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/matrix"
-	"panedb/internal/rules/rewrite"
 	"panedb/internal/serieskey"
 	"panedb/internal/summary"
-	"panedb/internal/topology"
 )
 
 const (
@@ -69,95 +66,6 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 	e.enqueueState(started)
 }
 
-// savedState is what a rule's previous evaluator left in the store.
-type savedState struct {
-	evaluatedAt, deliveredThrough int64
-	// completeThrough is the time through which no step is deferred.
-	completeThrough int64
-	alerts          []summary.Series
-}
-
-// readEvaluationMarkers returns, by ID and without alerts, the state of the rules whose last step at or before after is saved.
-func (s *Service) readEvaluationMarkers(ctx context.Context, published topology.Published, definitions []*rule, after int64) (map[string]*savedState, error) {
-	saved, intervals := map[string]*savedState{}, map[string]int64{}
-	if len(definitions) == 0 {
-		return saved, nil
-	}
-	var maxDelay int64
-	for _, definition := range definitions {
-		intervals[definition.id], maxDelay = definition.interval, max(maxDelay, definition.interval+definition.QueryOffset.Milliseconds())
-	}
-	ids := rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, slices.Collect(maps.Keys(intervals)))
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{evaluatedMetric, deliveredMetric, deferredMetric})
-	markers, err := s.readSeries(ctx, published, after-maxDelay, names, ids)
-	for _, marker := range slices.Backward(markers) { // In label order, evaluatedMetric is last.
-		id, last := marker.Labels.Get(ruleLabel), len(marker.Timestamps)-1
-		if last < 0 {
-			continue
-		}
-		switch name, time, value := marker.Labels.Get(model.MetricNameLabel), marker.Timestamps[last], int64(marker.Values[last]); {
-		case name == evaluatedMetric:
-			stepCount := min(max(value, 1), alertValidity.Milliseconds()/intervals[id]+1)
-			saved[id] = &savedState{evaluatedAt: time, completeThrough: time, deliveredThrough: time - stepCount*intervals[id]}
-		case saved[id] == nil || saved[id].evaluatedAt != time:
-		case name == deliveredMetric:
-			saved[id].deliveredThrough = time
-		default:
-			saved[id].completeThrough = time - value
-		}
-	}
-	return saved, err
-}
-
-func (s *Service) readSavedState(ctx context.Context, published topology.Published, states []*alertRule) (map[string]*savedState, error) {
-	saved := map[string]*savedState{}
-	for _, age := range []int64{recentStateAge, maxBacklog} {
-		var missing []*rule
-		for _, state := range states {
-			if saved[state.rule.id] == nil {
-				missing = append(missing, state.rule)
-			}
-		}
-		found, err := s.readEvaluationMarkers(ctx, published, missing, published.Watermark-age)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(saved, found)
-	}
-	if len(saved) == 0 {
-		return nil, nil
-	}
-	oldest := int64(math.MaxInt64)
-	for _, state := range saved {
-		oldest = min(oldest, state.deliveredThrough)
-	}
-	ids := rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, slices.Collect(maps.Keys(saved)))
-	selection := newSelection(published, oldest-2*stateRefreshInterval, newNameMatcher(stateMetric), ids)
-	if len(states) > 1 {
-		selection.MaxBytes = maxRestoreBytes
-	}
-	alerts, err := s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
-	for _, series := range alerts {
-		if state := saved[series.Labels.Get(ruleLabel)]; state != nil {
-			state.alerts = append(state.alerts, series)
-		}
-	}
-	return saved, err
-}
-
-func newNameMatcher(metric string) *labels.Matcher {
-	return labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)
-}
-
-// newSelection selects stored samples from a time on.
-func newSelection(published topology.Published, from int64, matchers ...*labels.Matcher) summary.Selection {
-	return summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: from, MaxTime: published.Watermark, IsForRules: true}
-}
-
-func (s *Service) readSeries(ctx context.Context, published topology.Published, from int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
-	return s.config.Summaries.ReadSamples(ctx, published.Epoch, newSelection(published, from, matchers...))
-}
-
 // start begins a rule that has no saved state: at its load or, if the cluster had no
 // watermark then, at firstWatermark. The output saves that time for the next evaluator.
 func (r *alertRule) start(firstWatermark int64) ruleOutput {
@@ -172,16 +80,58 @@ func (r *alertRule) start(firstWatermark int64) ruleOutput {
 func (r *alertRule) restore(saved *savedState, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isRestored, r.startedAt = true, r.rule.Since
+	r.isRestored, r.startedAt, r.appliedAt = true, r.rule.Since, saved.evaluatedAt
 	r.restoredAt, r.deliveredThrough, r.evaluatedAt = saved.evaluatedAt, saved.deliveredThrough, saved.evaluatedAt
 	r.resendAt = now.Add(maxFailureDuration)
-	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, series := range saved.alerts {
-		builder.Reset(series.Labels)
-		r.restoreAlert(newAlertWithLabels(builder.Del(model.MetricNameLabel, ruleLabel).Labels()), series)
+		r.restoreAlert(newAlertOfSeries(series), series)
+	}
+	r.restoreEndTimes(saved.applied)
+	if r.rule.hasProducerLabels && listSteps(saved.completeThrough, r.restoredAt, r.rule.interval).Count > 0 {
+		r.restoreDeferral(saved)
 	}
 	if len(r.active)+len(r.changes) > 0 {
-		r.evaluatedAt = saved.deliveredThrough - r.rule.interval - r.rule.KeepFiringFor.Milliseconds()
+		r.evaluatedAt = min(saved.deliveredThrough, saved.completeThrough) - r.rule.interval - r.rule.KeepFiringFor.Milliseconds()
+	}
+}
+
+func newAlertOfSeries(series summary.Series) *alert {
+	return newAlertWithLabels(labels.NewBuilder(series.Labels).Del(model.MetricNameLabel, alertStateLabel, ruleLabel).Labels())
+}
+
+// restoreEndTimes moves the undelivered ends of deferred steps from the time of their saving to that of their step.
+func (r *alertRule) restoreEndTimes(applied []summary.Series) {
+	ends := map[serieskey.Hash][]*alert{}
+	for i, change := range r.changes {
+		if change.resolvedAt != 0 {
+			ends[change.key] = append(ends[change.key], &r.changes[i])
+		}
+	}
+	for i := 0; len(ends) > 0 && i < len(applied); i++ {
+		if applied[i].Labels.Get(alertStateLabel) != stateFiring.String() {
+			continue
+		}
+		for _, end := range ends[newAlertOfSeries(applied[i]).key] {
+			for index, time := range applied[i].Timestamps {
+				if time > end.firedAt && isStaleMarker(applied[i], index) {
+					end.resolvedAt = min(end.resolvedAt, time)
+				}
+			}
+		}
+	}
+}
+
+// restoreDeferral prepares to repeat the steps that may have been deferred, for all producers.
+// The last ALERTS sample of an alert, active or not, tells which of them it has had.
+func (r *alertRule) restoreDeferral(saved *savedState) {
+	r.deferredAfter = saved.completeThrough
+	for _, current := range r.active {
+		current.appliedAt, current.seenAt = r.deferredAfter, r.deferredAfter
+	}
+	for _, series := range sliceSeries(saved.applied, r.deferredAfter, r.restoredAt) {
+		current := newAlertOfSeries(series)
+		current = cmp.Or(r.active[current.key], current)
+		r.active[current.key], current.appliedAt = current, max(current.appliedAt, getLastTime(series.Timestamps))
 	}
 }
 
@@ -231,13 +181,13 @@ func (r *alertRule) restoreAlert(restored *alert, series summary.Series) {
 // alerts their samples, for the annotations, and their keep_firing_for timers. It requires the mutex.
 func (r *alertRule) restoreValues(stepTime int64, observations []observation) {
 	for _, current := range r.active {
-		if current.keepFiringSince == 0 && stepTime > current.activeAt {
+		if current.keepFiringSince == 0 && stepTime > current.activeAt && stepTime <= current.appliedAt {
 			current.keepFiringSince = stepTime
 		}
 	}
 	byKey := map[serieskey.Hash]observation{}
 	for _, observed := range observations {
-		if current := r.active[observed.alert.key]; current != nil {
+		if current := r.active[observed.alert.key]; current != nil && stepTime <= current.appliedAt {
 			current.setObservation(observed, stepTime)
 		}
 		if len(r.changes) > 0 {

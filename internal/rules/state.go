@@ -30,8 +30,8 @@ const (
 	evaluatedMetric = "panedb_rule_evaluated"
 	// deliveredMetric has a sample at such an evaluation once Alertmanager has its changes.
 	deliveredMetric = "panedb_rule_delivered"
-	// deferredMetric accompanies a sample of evaluatedMetric if other rules read the rule's ALERTS, and
-	// some of its steps are deferred. Its value is the age, in milliseconds, of the last complete time.
+	// deferredMetric accompanies a sample of evaluatedMetric if some steps of the rule are
+	// deferred. Its value is the age, in milliseconds, of the last time that is complete for all sending producers.
 	deferredMetric = "panedb_rule_deferred"
 	ruleLabel      = "panedb_rule"
 	// stateRefreshInterval is the longest time, in milliseconds, between an

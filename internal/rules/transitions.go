@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -13,7 +14,7 @@ func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *l
 	for _, observed := range observations {
 		current, appliedAt := observed.alert, observed.alert.appliedAt
 		if appliedAt == 0 && stepTime <= r.appliedAt {
-			appliedAt = r.lag.getRowLimits(observed.source).decidedThrough
+			appliedAt = min(r.lag.getRowLimits(observed.source).decidedThrough, cmp.Or(r.deferredAfter, r.appliedAt))
 		}
 		if stepTime <= appliedAt || stepTime > lag.getRowLimits(observed.source).decidedThrough {
 			continue
