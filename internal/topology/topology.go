@@ -57,7 +57,7 @@ type Published struct {
 func (p Published) GetLateness() int64 { return max(p.Lateness, MaxLateness) }
 
 // GetSettledTime returns the latest time that is outside the epoch's lateness window.
-// It decreases when the window is raised.
+// It never decreases.
 func (p Published) GetSettledTime() int64 { return p.Watermark - p.GetLateness() - 1 }
 
 // Node is one member of the cluster.

@@ -234,7 +234,7 @@ func (d *Driver) openEpoch(now int64) {
 	state := d.machine.State()
 	opened := metadata.Opened{
 		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
-		Lateness:      d.getLateness(),
+		Lateness:      d.getLateness(state.Watermark),
 		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff, RetentionLag: d.getRetentionLag(state.Watermark, now),
 	}
 	if state.Watermark != 0 && d.calibratedRound != 0 {
@@ -271,14 +271,18 @@ func (d *Driver) getLongestRetention() int64 {
 }
 
 // getLateness returns the longest lateness window that any member has. A shorter one refuses
-// samples, so it applies only once every member has reported in this term.
-func (d *Driver) getLateness() int64 {
+// samples, so it applies only once every member has reported in this term. A longer one grows
+// with the watermark, so that no settled time becomes unsettled.
+func (d *Driver) getLateness(nextWatermark int64) int64 {
 	lateness := max(d.config.Lateness.Milliseconds(), topology.MaxLateness)
 	for _, member := range d.memberList {
 		lateness = max(lateness, member.report.Lateness)
 		if member.report.Round == 0 {
 			lateness = max(lateness, d.opened.Lateness)
 		}
+	}
+	if d.opened.Watermark != 0 {
+		lateness = min(lateness, max(d.opened.Lateness, topology.MaxLateness)+nextWatermark-d.opened.Watermark)
 	}
 	return min(lateness, topology.MaxLatenessLimit)
 }

@@ -306,3 +306,16 @@ func TestLongestLatenessApplies(t *testing.T) {
 	s.wait(10_000)
 	require.Equal(t, topology.MaxLateness, s.state.Published.Lateness)
 }
+
+func TestRaisedLatenessGrowsWithTheWatermark(t *testing.T) {
+	s := newScenario(t)
+	s.state.Opened.Watermark, s.state.Opened.LiveWatermark = testClock, testClock
+	s.driver = NewDriver(Config{Term: 2, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock)
+	s.wait(20_000)
+	settledTime := s.state.Published.GetSettledTime()
+	s.latenesses[3] = 2 * topology.MaxLateness
+	s.wait(topology.MaxLateness / 2)
+	require.Equal(t, settledTime, s.state.Published.GetSettledTime())
+	s.wait(topology.MaxLateness)
+	require.Equal(t, s.latenesses[3], s.state.Published.Lateness)
+}
