@@ -49,7 +49,7 @@ type fanOut[Reply any] struct {
 	partitions []topology.PartitionID
 	// preferLocal picks a local replica over the leader.
 	preferLocal bool
-	// preferZone picks a replica in this node's zone over the leader.
+	// preferZone picks a replica in this node's zone over the leader, unless its node is dedicated to another job.
 	preferZone bool
 	// isRecurring marks advances and rules, for which a replica keeps caches.
 	isRecurring bool
@@ -232,7 +232,7 @@ func (f *fanOut[Reply]) choosePreferredReplica(partition topology.PartitionID, r
 	if f.preferZone {
 		nodes := f.peers.view.Map().Nodes
 		isInZone := func(node topology.NodeID) bool { return nodes[node].Zone == nodes[local].Zone }
-		if index := slices.IndexFunc(replicas, isInZone); index >= 0 && !isInZone(leader) {
+		if index := slices.IndexFunc(replicas, isInZone); index >= 0 && !isInZone(leader) && !nodes[replicas[index]].Role.IsDedicated() {
 			return replicas[index]
 		}
 	}

@@ -83,6 +83,8 @@ func TestFanOutPrefersReplicasInItsZone(t *testing.T) {
 	require.EqualValues(t, 3, f.chooseReplica(2, []topology.NodeID{1, 3, 4}, &partitionState{}), "the leader is in the zone")
 	require.EqualValues(t, 4, f.chooseReplica(3, []topology.NodeID{2, 4}, &partitionState{}), "no replica is in the zone")
 	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3}, &partitionState{tried: []topology.NodeID{3}}))
+	nodes[3] = topology.Node{ID: 3, Zone: "a", Alive: true, Role: topology.RoleGateway}
+	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}), "the replica in the zone is dedicated")
 }
 
 func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {

@@ -56,6 +56,7 @@ type peerState struct {
 }
 
 func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *peers {
+	transport.ConfigureLane("probe", rpc.Lane{IsShared: true})
 	transport.Handle(probeMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 	return &peers{view: view, transport: transport, tasks: tasks, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}}
 }
@@ -117,9 +118,10 @@ func (p *peers) isAvailable(node topology.NodeID) bool {
 	return time.Since(p.getState(node).repliedAt) < ownerTimeout
 }
 
-// startProbe requires p.mutex. It does nothing if a probe runs or is recent.
+// startProbe requires p.mutex. It does nothing if a probe runs, or if a probe or another reply is recent.
 func (p *peers) startProbe(node topology.NodeID, state *peerState) {
-	if state.probeDone != nil || time.Since(state.probedAt) < p.getProbeInterval() {
+	interval := p.getProbeInterval()
+	if state.probeDone != nil || time.Since(state.probedAt) < interval || (!state.isSuspect && time.Since(state.repliedAt) < interval) {
 		return
 	}
 	done, timeout := make(chan struct{}), probeTimeout
