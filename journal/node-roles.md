@@ -29,3 +29,9 @@ Wrong guess, caught in review: taking leases with the first probe. In an ordinar
 The last row is a likely cause of the repeated elections: each new coordinator dials every node, on a quarter of a core.
 
 In the last of those 100-process runs, on five shared cores, all were ready in 4.3 s, the coordinator took 0.02 cores, and nine steady epochs took 172 ms on average. A relay tree for rounds was not built: at these rates it saves little, and it would put busy storage nodes on the path of every epoch.
+
+## 128 machines
+
+One run of 44d828f on 128 one-core machines in three zones, with 3.7 million series and 4,000 panels sent to 16 nodes, and four nodes killed. All were ready in 4 s, the coordinator never changed after founding, and no query was missed or wrong. The coordinator took 0.06 cores. In two windows of 15 s, epochs took 1.9 and 0.5 s on average. The p99 of writes and of all panels was mostly 200 to 700 ms, against 61 ms for writes alone.
+
+A gateway's mean write latency followed the bytes that it received: about 25 ms below 40 MB in 15 s, and 49 to 67 ms above 230 MB. The profiles point to the planner's samples of series, for which every node sent a whole sample. That has been bounded since, without a new run. Finding it took profiles, so `panedb_peer_*_total` now counts traffic by method. Gateways also ran rebuilds on their followers, because reads preferred the caller's zone; they now skip dedicated nodes.

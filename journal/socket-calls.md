@@ -32,3 +32,7 @@ crypto/tls writes each 16 KiB record by itself. Commit 74ea79b held them back, a
 The last row is rejected: a slow fsync would hold every stop-the-world pause. So a lightly loaded node keeps about two thirds of the monitor's saving. The whole process differed by more than the monitor did: 0.144 to 0.165 cores with `rawsocket` against 0.129 to 0.150 with `schedtrace` and 0.149 to 0.170 with neither, in three such runs. Those sums miss threads that exited.
 
 At the request rate of full Moraine (three nodes, 60,000 hosts of 60 series, no queries), the two are equal: 1.11, 1.19 and 1.23 cores with `schedtrace`, and 1.07, 1.10 and 1.21 with `rawsocket`.
+
+## Large replies
+
+In a full-size Kubernetes run, copying frames into the send queue took 21 of 531 CPU-seconds and allocated 28.6 GB for 16 GB sent. A copy of hundreds of megabytes cannot be preempted, so it also held up the garbage collector, and every frame behind it. A reply over 256 KiB is now queued by reference and sent in fragments, between which other frames pass. The gain was not measured by itself.

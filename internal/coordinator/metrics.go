@@ -14,6 +14,9 @@ type metrics struct {
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
+	if registerer != nil {
+		registerer.MustRegister(prometheus.CollectorFunc(s.config.Transport.CollectMetrics))
+	}
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)

@@ -75,11 +75,14 @@ func (c *connection) startHandler(request frame) {
 	} else {
 		ctx, c.incomingCalls[request.callID] = context.WithCancel(c.ctx)
 	}
+	served := t.getEndpoint(request.name)
+	served.countRequest(request.payload)
 	t.memory.Add(int64(len(request.payload)))
 	t.goroutines.Go(func() {
 		defer c.cancelHandler(request.callID)
 		reply, err := t.runHandler(ctx, request.name, request.payload)
 		t.memory.Release(int64(len(request.payload)))
+		served.replyBytes.Add(int64(len(reply)))
 		if err == nil && len(reply) > reservedReplyBytes {
 			err = ctx.Err() // the caller no longer waits for it
 		}

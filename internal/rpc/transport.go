@@ -87,11 +87,10 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex           sync.RWMutex
-	handlers        map[string]Handler
-	messageHandlers map[string]MessageHandler
-	lanes           map[string]Lane
-	connections     map[connectionKey]*connection
+	mutex       sync.RWMutex
+	endpoints   map[string]*endpoint
+	lanes       map[string]Lane
+	connections map[connectionKey]*connection
 	// drainingConnections have been replaced, and are closed when their calls have ended.
 	drainingConnections []*connection
 	directory           Directory
@@ -113,21 +112,20 @@ func Listen(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("open the peer listener: %w", err)
 	}
 	t := &Transport{
-		address:         config.AdvertiseAddress,
-		listener:        listener,
-		dial:            config.Dial,
-		wrapSocket:      config.WrapSocket,
-		dialSlots:       semaphore.NewWeighted(maxConcurrentDials),
-		tlsConfigs:      newTLSConfigs(tlsConfig),
-		memory:          config.Budget.NewAccount("peer-messages", budget.ClassWrite),
-		logger:          config.Logger,
-		logLimiter:      rate.Sometimes{Interval: 10 * time.Second},
-		handlers:        map[string]Handler{},
-		messageHandlers: map[string]MessageHandler{},
-		lanes:           map[string]Lane{},
-		connections:     map[connectionKey]*connection{},
-		routes:          map[string]route{},
-		checkLimiter:    rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
+		address:      config.AdvertiseAddress,
+		listener:     listener,
+		dial:         config.Dial,
+		wrapSocket:   config.WrapSocket,
+		dialSlots:    semaphore.NewWeighted(maxConcurrentDials),
+		tlsConfigs:   newTLSConfigs(tlsConfig),
+		memory:       config.Budget.NewAccount("peer-messages", budget.ClassWrite),
+		logger:       config.Logger,
+		logLimiter:   rate.Sometimes{Interval: 10 * time.Second},
+		endpoints:    map[string]*endpoint{},
+		lanes:        map[string]Lane{},
+		connections:  map[connectionKey]*connection{},
+		routes:       map[string]route{},
+		checkLimiter: rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
 	}
 	if t.address == "" {
 		t.address = listener.Addr().String()
@@ -161,14 +159,14 @@ func (t *Transport) ConfigureLane(name string, lane Lane) {
 func (t *Transport) Handle(method string, handler Handler) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.handlers[method] = handler
+	t.endpoints[method] = &endpoint{handler: handler}
 }
 
 // HandleMessage registers the receiver of a one-way method.
 func (t *Transport) HandleMessage(method string, handler MessageHandler) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.messageHandlers[method] = handler
+	t.endpoints[method] = &endpoint{messageHandler: handler}
 }
 
 // Call runs a method on the node at address and returns its reply, which the
@@ -205,10 +203,18 @@ func (t *Transport) Close() error {
 	return err
 }
 
-func (t *Transport) runHandler(ctx context.Context, method string, request []byte) ([]byte, error) {
+// getEndpoint returns an endpoint without a handler if method is not registered.
+func (t *Transport) getEndpoint(method string) *endpoint {
 	t.mutex.RLock()
-	handler := t.handlers[method]
-	t.mutex.RUnlock()
+	defer t.mutex.RUnlock()
+	if e := t.endpoints[method]; e != nil {
+		return e
+	}
+	return &endpoint{}
+}
+
+func (t *Transport) runHandler(ctx context.Context, method string, request []byte) ([]byte, error) {
+	handler := t.getEndpoint(method).handler
 	if handler == nil {
 		return nil, ErrUnreachable.Errorf("peer %s does not serve %s yet", t.address, method)
 	}
@@ -216,11 +222,9 @@ func (t *Transport) runHandler(ctx context.Context, method string, request []byt
 }
 
 func (t *Transport) runMessageHandler(method string, payload []byte) {
-	t.mutex.RLock()
-	handler := t.messageHandlers[method]
-	t.mutex.RUnlock()
-	if handler != nil {
-		handler(payload)
+	if e := t.getEndpoint(method); e.messageHandler != nil {
+		e.countRequest(payload)
+		e.messageHandler(payload)
 	}
 }
 

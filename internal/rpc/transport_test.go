@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +36,11 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	for i, reply := range replies {
 		require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(i)}, i*i), reply), "call %d", i)
 	}
+	expected := `# HELP panedb_peer_reply_bytes_total Size of the replies to peers.
+# TYPE panedb_peer_reply_bytes_total counter
+panedb_peer_reply_bytes_total{method="test.echo"} 2646700
+`
+	require.NoError(t, testutil.CollectAndCompare(prometheus.CollectorFunc(callee.CollectMetrics), strings.NewReader(expected), "panedb_peer_reply_bytes_total"))
 }
 
 func TestErrorKeepsIDAndText(t *testing.T) {
