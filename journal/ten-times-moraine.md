@@ -3,7 +3,7 @@
 The target is Moraine's service levels with 300 million series, 15 million samples/s, 40,000 panels
 and 8,000 rules on 40 nodes of 8 cores. **It was missed.** The write path held; the panels never
 reached a steady state in the time that the machines were available, and the rules ran only in the
-attempt that failed first. [docs/scaling.md](../docs/scaling.md#ten-times-moraine) has the set-up and
+attempt that failed first. [cluster-runs.md](cluster-runs.md#ten-times-moraine) has the set-up and
 the figures. Each attempt is one run.
 
 ## 1. With rules, during the history load: ingest stalled

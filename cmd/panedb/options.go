@@ -23,7 +23,7 @@ import (
 // nodeOptions are the flags that serve and cluster share. Each has a group.
 type nodeOptions struct {
 	Placement     string    `group:"Queries" enum:"auto,maintain-all,rebuild-all" default:"auto" help:"Which summaries to maintain: ${enum}."`
-	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 20% of --memory-limit."`
+	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 30% of --memory-limit."`
 
 	Rules           []string `group:"Rules" type:"path" placeholder:"GLOB" help:"Prometheus rule files. May be repeated."`
 	AlertmanagerURL []string `group:"Rules" placeholder:"URL" help:"Alertmanager that receives the alerts. May be repeated."`
@@ -99,7 +99,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	}
 	config.MemoryLimit = o.MemoryLimit.getOr(machineMemory)
 	config.Placement = o.Placement
-	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 5)
+	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 10 * 3)
 	config.RebuildMemory = o.RebuildMemory.getOr(0)
 
 	config.RulePatterns, config.AlertmanagerURLs, config.ExternalURL = o.Rules, o.AlertmanagerURL, o.ExternalURL
