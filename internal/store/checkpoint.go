@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"time"
@@ -111,7 +112,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if s.hasReached(levelFull) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
-	if w.staggerSamples > 0 && w.head.sampleCount >= w.staggerSamples*s.getActiveSeries() && w.head.getSize() >= s.options.MinHeadBytes {
+	if w.staggerSamples > 0 && s.hasStaggerSamples() && w.head.getSize() >= s.options.MinHeadBytes {
 		return true
 	}
 	// Retirement and deletion freeze heads between checkpoints.
@@ -135,9 +136,7 @@ func (s *Store) NeedsCheckpoint() bool {
 func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error) {
 	s.refreshWriterView()
 	w := &s.writer
-	if w.head.sampleCount >= max(w.staggerSamples*s.getActiveSeries(), 1) {
-		w.staggerSamples = 0
-	}
+	s.staggerNextHead()
 	w.checkpointSequence++
 	w.checkpointWatermark = s.epochs.getLast().watermark
 	s.freezeHead()
@@ -158,6 +157,22 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 		manifest, files, err := s.writeCheckpoint(state)
 		return manifest, files, s.recordError(err)
 	}
+}
+
+func (s *Store) hasStaggerSamples() bool {
+	return float64(s.writer.head.sampleCount) >= max(s.writer.staggerSamples*float64(s.getActiveSeries()), 1)
+}
+
+// staggerNextHead keeps a limit that the sealed head has not reached.
+func (s *Store) staggerNextHead() {
+	w, now := &s.writer, time.Now()
+	if s.hasStaggerSamples() {
+		w.staggerSamples = 0
+		if s.options.Memory.seals.recordSeal(w.headStartedAt, now) {
+			w.staggerSamples = getStaggerSamples(rand.Float64())
+		}
+	}
+	w.headStartedAt = now
 }
 
 // freezeHead starts a new head.

@@ -2,10 +2,11 @@ package store
 
 import "panedb/internal/budget"
 
-// Memory counts what the stores of one node take from its budget.
+// Memory counts what the stores of one node take from its budget, and staggers their seals.
 type Memory struct {
 	budget                    *budget.Budget
 	heads, memtables, writers *budget.Account
+	seals                     sealSchedule
 }
 
 // NewMemory registers the accounts of a node's stores. limit may be nil.

@@ -92,8 +92,9 @@ type writerState struct {
 	// checkpointWatermark is the watermark at the last checkpoint.
 	checkpointWatermark int64
 	// staggerSamples, if not 0, is the number of samples per series at which the
-	// first head is sealed. It is random, so that partitions seal at different times.
-	staggerSamples int
+	// head is sealed. It is random for the first head and after a burst: see sealSchedule.
+	staggerSamples float64
+	headStartedAt  time.Time
 }
 
 // Open opens the checkpoint that manifest describes; nil opens an empty Store.
@@ -139,8 +140,9 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
 		deletionCount: state.deletionCount, pendingChange: state.pendingChange, settledMetrics: map[uint32]bool{},
 		checkpointWatermark: state.epochs.getLast().watermark,
-		staggerSamples:      3 + rand.IntN(2*chunkLength-2),
+		staggerSamples:      getStaggerSamples(rand.Float64()), headStartedAt: time.Now(),
 	}
+	options.Memory.seals.addStores(1)
 	s.countSealedActiveSeries(state.epochs.getLast().watermark)
 	s.refreshWriterView()
 	s.publishLoad()
@@ -151,6 +153,9 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 // listed. Open readers stay valid until they are closed.
 func (s *Store) Close() error {
 	s.mutex.Lock()
+	if s.lifetime.Err() == nil {
+		s.options.Memory.seals.addStores(-1)
+	}
 	s.cancel()
 	s.mutex.Unlock()
 	s.checkpointMutex.Lock()
