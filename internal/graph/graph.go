@@ -122,8 +122,8 @@ type answer struct {
 	// Graph.mutex guards the rest. lastRequest has no Plan.
 	lastRequest Request
 	usage       usage
-	// nodes lists the distinct nodes, with the root last. It is nil since detachedAt, when
-	// they had detachedValue.
+	// nodes lists the distinct nodes, with the root last. It is nil since detachedAt.
+	// detachedValue is then the value of the last temporary ones.
 	nodes         []*node
 	detachedAt    time.Time
 	detachedValue float64
@@ -310,6 +310,9 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 		if next != nil && next.epoch.Number >= finished.version.Load().epoch.Number {
 			finished.version.Store(next)
 			finished.hasSlowInputs = isRebuilt
+		}
+		if finished.nodes == nil && next != nil {
+			finished.detachedValue = finished.estimateNodeValue(run.nodes)
 		}
 		g.countBytes(finished)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -158,6 +159,23 @@ func TestAnswersShareNodesAndExpire(t *testing.T) {
 	f.publishEpoch(10, 0, 1)
 	engine.Advance(t.Context(), f.epoch)
 	require.Zero(t, engine.GetGraphSize())
+}
+
+func TestNodesReturnWhenMemoryIsCheaper(t *testing.T) {
+	f := newFleet(rand.New(rand.NewPCG(1, 8)), 500, 140)
+	prices := &placement{f, math.MaxInt64, 1e-7}
+	engine := query.NewEngine(query.Config{Epochs: f, Summaries: prices, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+	f.publishEpoch(100, 0, 1)
+	for _, expectedNodeCount := range []int{0, 2} {
+		for range 12 {
+			checkAnswer(t, f.newRequest(`sum(+usage)`, 80, pane), f.newEngine(0, 0), engine)
+			f.publishEpoch(1, 2, 40)
+			engine.Advance(t.Context(), f.epoch)
+		}
+		size := engine.GetGraphSize()
+		require.Equal(t, graph.Size{AnswerCount: 1, NodeCount: expectedNodeCount, Bytes: size.Bytes}, size)
+		prices.coresPerByte = 1e-12
+	}
 }
 
 func TestEndedRowsLeaveMemory(t *testing.T) {

@@ -118,10 +118,14 @@ func (a *answer) convertToCores(costPerRequest time.Duration) float64 {
 
 // estimateNodeValue returns the cores that the nodes of an answer save per byte: the
 // label work, and all unsettled steps but the new one.
-func (a *answer) estimateNodeValue() float64 {
+func (a *answer) estimateNodeValue(nodes []*node) float64 {
 	var bytes int64
-	for _, member := range a.nodes {
-		bytes += member.countedBytes / int64(member.answerCount)
+	for _, member := range nodes {
+		userCount := member.answerCount
+		if a.nodes == nil {
+			userCount++
+		}
+		bytes += (nodeOverheadBytes + member.bytes.Load()) / int64(userCount)
 	}
 	labelCost := work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost()
 	return a.convertToCores(labelCost+a.estimateSteps(int64(a.lastRequest.Steps.Count-1)-a.countSettledSteps())) / float64(max(bytes, 1))
@@ -185,7 +189,7 @@ func (g *Graph) listParts(now time.Time, coresPerByte float64) []answerPart {
 		g.countBytes(current)
 		resultValue := current.estimateResultValue(coresPerByte)
 		if current.nodes != nil {
-			nodeValue := current.estimateNodeValue()
+			nodeValue := current.estimateNodeValue(current.nodes)
 			// The nodes cannot stay without the result.
 			parts, resultValue = append(parts, answerPart{current, false, nodeValue}), max(resultValue, nodeValue)
 		}
