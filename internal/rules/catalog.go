@@ -85,7 +85,8 @@ func (c Catalog) listUnstoredSeries(ctx context.Context, epoch topology.Epoch, s
 		}
 		return sets, nil
 	}
-	series, err := c.service.readUnstoredPoints(ctx, topology.Published{Epoch: epoch}, set, selection)
+	published := topology.Published{Epoch: epoch, Lateness: c.service.config.Cluster.GuessEpoch().Lateness}
+	series, err := c.service.readUnstoredPoints(ctx, published, set, selection)
 	for _, member := range series {
 		sets = append(sets, member.Labels)
 	}

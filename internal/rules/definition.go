@@ -20,9 +20,8 @@ const (
 	// Version 1 had no LaterRules, no ExternalLabels, and no times in alert rules.
 	documentVersion = 2
 	// maxBacklog bounds, in milliseconds of event time, the missed steps that a rule evaluates afterwards.
-	maxBacklog = 24 * 3600_000
-	// endedRuleLifetime is maxBacklog plus the longest lateness window.
-	endedRuleLifetime = maxBacklog + 24*3600_000
+	maxBacklog        = 24 * 3600_000
+	endedRuleLifetime = maxBacklog + topology.MaxLatenessLimit
 	// initialHistory is how far before its load, in milliseconds, a new recorded name has points.
 	initialHistory = 600_000
 )

@@ -49,7 +49,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 		if published.Watermark == 0 || roundDown(published.Watermark-phase, probeInterval) <= owned.probedThrough-phase && owned.hasHealth() {
 			continue
 		}
-		added := newProbe(owned, published, s.markers.Load())
+		added := newProbe(owned, published)
 		probes, written = append(probes, added), append(written, added.written)
 		for _, tasks := range added.risks {
 			risks = append(risks, tasks...)
@@ -89,8 +89,7 @@ func (a assignedRecording) hasHealth() bool {
 	return true
 }
 
-// newProbe accepts nil for markers.
-func newProbe(owned assignedRecording, published topology.Published, markers *recordingMarkers) probe {
+func newProbe(owned assignedRecording, published topology.Published) probe {
 	created := probe{assignedRecording: owned, counts: map[*rule]*task{}, risks: map[*rule][]*task{}, isFirst: !owned.hasHealth()}
 	for _, member := range owned.rules {
 		last := roundDown(published.Watermark, member.interval)
@@ -105,12 +104,8 @@ func newProbe(owned assignedRecording, published topology.Published, markers *re
 			created.risks[member] = append(created.risks[member], new(member.newTask(text, steps)))
 		}
 	}
-	// The windows must hold no recorded point, not even one stored before the lateness window was raised.
-	after := published.Watermark - topology.MaxLateness - 1
-	if markers != nil {
-		after = min(after, max(published.GetSettledTime(), markers.getStoredTime(owned.name, math.MaxUint64)+maxStoreRange))
-	}
-	steps := listLookbackSteps(after+topology.LookbackDelta, published.Watermark)
+	// The first window starts after the settled time, so it holds no recorded point.
+	steps := listLookbackSteps(published.GetSettledTime()+topology.LookbackDelta, published.Watermark)
 	created.written = &task{text: "max(timestamp({__name__=" + strconv.Quote(owned.name) + "}))", steps: steps}
 	return created
 }
