@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
@@ -48,7 +50,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		return nil, nil
 	}
 	var reads []summary.Read
-	for _, needed := range plan.ListSummaries() {
+	for _, needed := range orderByHome(plan.ListSummaries()) {
 		reads = append(reads, summary.Read{Summary: needed, Steps: steps})
 	}
 	if deadline, found := v.ctx.Deadline(); found {
@@ -72,6 +74,29 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	v.engine.metrics.forwarded.Inc()
 	return result, nil
 }
+
+// orderByHome puts first the summary whose owner should evaluate the query. The left operands
+// of many joins are a few metrics, so the matchers that the first two summaries have in common,
+// such as a namespace, choose between their owners. Queries with one join still meet.
+func orderByHome(summaries []compiler.Summary) []compiler.Summary {
+	if len(summaries) < 2 {
+		return summaries
+	}
+	var hash uint64
+	others := summaries[1].Selectors()[0].LabelMatchers
+	for _, matcher := range summaries[0].Selectors()[0].LabelMatchers {
+		if matcher.Type == labels.MatchEqual && compiler.ContainsMatcher(others[:min(len(others), maxHomeMatchers)], matcher) {
+			hash = xxh3.HashStringSeed(matcher.Value, hash)
+		}
+	}
+	if hash%2 == 1 {
+		summaries[0], summaries[1] = summaries[1], summaries[0]
+	}
+	return summaries
+}
+
+// maxHomeMatchers keeps orderByHome linear.
+const maxHomeMatchers = 32
 
 // isFinalError reports whether another node would only repeat err, or add to an overload.
 func isFinalError(err error) bool {

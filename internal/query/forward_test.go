@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,6 +11,7 @@ import (
 
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
+	"panedb/internal/summary"
 )
 
 func TestForwardedQuery(t *testing.T) {
@@ -47,6 +49,28 @@ func TestForwardedQuery(t *testing.T) {
 	}
 	checkEveryNode()
 	require.EqualValues(t, 2, cluster.ForwardedQueries.Load())
+}
+
+// homeRecorder records the first metric of the last call, and forwards nothing.
+type homeRecorder struct{ metric string }
+
+func (r *homeRecorder) Forward(_ context.Context, reads []summary.Read, _ []byte) []byte {
+	r.metric = reads[0].Summary.MetricNames()[0]
+	return nil
+}
+
+func TestJoinsAreSpreadByTheirMatchers(t *testing.T) {
+	var recorder homeRecorder
+	engine, counts := newEngine(newSmallCluster(t), func(config *query.Config) { config.Forwarder = &recorder }), map[string]int{}
+	for namespace := range 100 {
+		join := fmt.Sprintf(`usage{namespace="%d"} * on (namespace) group_left max by (namespace) (info)`, namespace)
+		requireData(t, engine, query.Request{Query: join}, ``)
+		home := recorder.metric
+		requireData(t, engine, query.Request{Query: "sum(" + join + ") / sum(quota)"}, ``)
+		require.Equal(t, home, recorder.metric)
+		counts[home]++
+	}
+	require.InDelta(t, 50, counts["info"], 15)
 }
 
 func FuzzServeForwarded(f *testing.F) {
