@@ -46,7 +46,8 @@ type estimator struct {
 func newEstimator(config Config, partitionLabel string) *estimator {
 	e := &estimator{
 		summaries: config.Summaries, evaluator: config.Evaluator, partitionLabel: partitionLabel,
-		statistics: budget.NewCache[string, *statistics](config.Budget, "placement", estimatorCacheBytes),
+		// The budget must not evict statistics, since they bound the scans that fill it.
+		statistics: budget.NewCache[string, *statistics](nil, "placement", min(estimatorCacheBytes, config.Budget.GetLimit()/64)),
 		profiles:   budget.NewCache[compiler.Fingerprint, *profile](config.Budget, "placement", estimatorCacheBytes),
 	}
 	e.nodeCount.Store(1)

@@ -103,9 +103,12 @@ func (d *demand) getRate() float64 {
 	return (d.readCount + 1) / (d.seconds + assumedInterval.Seconds())
 }
 
-// isRepeated waits for the third refresh of a range that is longer than the live tail: the query
-// engine keeps most answers from their second one, and then reads only that tail.
-func (d *demand) isRepeated() bool {
+// needsLiveTail waits for the third refresh of a range that is longer than the live tail: the query
+// engine keeps most answers from their second one, and then reads only that tail. Settled steps need no tail.
+func (d *demand) needsLiveTail() bool {
+	if minAge := d.last.MaxAge - (d.last.Steps.End() - d.last.Steps.Start); minAge > store.SettledAge {
+		return false
+	}
 	return d.last.IsIncremental || d.refreshCount > 2 || d.refreshCount == 2 && d.last.MaxAge <= store.SettledAge
 }
 
@@ -145,9 +148,9 @@ func (s *demandSet) addRead(usage summary.Usage, now time.Time) {
 		}
 		s.demands[key] = d
 	}
-	wasPlanned := d.isActive(now) && d.isRepeated()
+	wasPlanned := d.isActive(now) && d.needsLiveTail()
 	d.addRead(usage, now)
-	if key.paneWidth > 0 && !wasPlanned && d.isRepeated() {
+	if key.paneWidth > 0 && !wasPlanned && d.needsLiveTail() {
 		s.isChanged.Store(true)
 	}
 }

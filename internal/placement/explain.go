@@ -133,7 +133,7 @@ func (r *round) explainOption(d *pricedDemand, best *candidate, isMaintained boo
 		return fmt.Sprintf("a summary needs %d bytes, and --summary-memory allows one at most %d", best.Bytes, r.prices.Budget)
 	case r.solution.Bytes+best.Bytes > r.prices.Budget || r.mode == ModeAuto && benefit < 1e3*r.prices.GetPrice(best.index, r.solution.BytePrice):
 		return fmt.Sprintf("a summary would save a net %.3g millicores, but its %d bytes of --summary-memory save more elsewhere", benefit-charge, best.Bytes)
-	case !d.isRepeated():
+	case !d.needsLiveTail():
 		return "it has not repeated; as a dashboard panel it would be maintained"
 	}
 	return "a summary would pay, and waits for the next plan"

@@ -26,7 +26,7 @@ const (
 // makePlan chooses the live summaries for demands within budget bytes.
 func (e *estimator) makePlan(mode Mode, demands []demand, statuses []summary.Status, budget int64) *problem {
 	if mode == ModeAuto {
-		demands = slices.DeleteFunc(demands, func(d demand) bool { return !d.isRepeated() })
+		demands = slices.DeleteFunc(demands, func(d demand) bool { return !d.needsLiveTail() })
 	}
 	p := e.newPlanProblem(demands, statuses, budget)
 	switch mode {

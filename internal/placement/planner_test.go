@@ -122,6 +122,28 @@ func TestIncrementalReadRetainsOnlyTheLiveTail(t *testing.T) {
 	require.InDelta(t, 44, p.statuses[0].Placement.RetainedPanes, 4)
 }
 
+func TestIncrementalReadsOfSeveralStepsShareOneLiveTail(t *testing.T) {
+	p := newTestPlanner(t)
+	var panels []summary.Usage
+	for _, step := range []int64{15_000, 30_000, 60_000} {
+		panel := p.describePanel(`sum by (instance) (rate(requests[5m]))`, step)
+		panel.IsIncremental = true
+		panels = append(panels, panel)
+	}
+	p.refreshPanels(ModeAuto, 1<<30, panels...)
+	require.Len(t, p.statuses, 1)
+}
+
+func TestSettledStepsGetNoLiveTail(t *testing.T) {
+	p := newTestPlanner(t)
+	panel := p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth)
+	panel.MaxAge += time.Hour.Milliseconds()
+	for range 4 {
+		p.refreshPanels(ModeAuto, 1<<30, panel)
+	}
+	require.Empty(t, p.statuses)
+}
+
 func TestSimilarPanelsShareASummaryAndThePlanStays(t *testing.T) {
 	p := newTestPlanner(t)
 	panels, totalFlips := p.listServicePanels(80), 0

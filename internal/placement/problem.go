@@ -249,6 +249,16 @@ func (p *problem) addCandidates(proposed *proposal, horizon time.Duration) {
 			}
 		}
 	}
+	// A slightly longer grid can also serve the readers of a coarser one.
+	exact := proposed.candidates
+	for _, fine := range exact {
+		for _, coarse := range exact {
+			longer := grid{fine.paneWidth, int(coarse.getHistory() / fine.paneWidth)}
+			if longer.covers(coarse.grid) && longer.paneCount > fine.paneCount && longer.paneCount <= fine.paneCount+coarse.paneCount*3/2 {
+				p.addCandidate(proposed, longer, horizon)
+			}
+		}
+	}
 	for _, r := range proposed.readers {
 		stepCount := r.last.Steps.Count
 		if r.last.IsIncremental {

@@ -134,12 +134,18 @@ func (s *Service) Close() {
 // RecordRead implements summary.Policy.
 func (s *Service) RecordRead(usage summary.Usage) { s.demands.addRead(usage, time.Now()) }
 
+// unknownScanCost is assumed if the sample of a metric has failed, so that the scan does not pass as a light one.
+const unknownScanCost = time.Second
+
 // EstimateScan implements summary.Policy.
 func (s *Service) EstimateScan(ctx context.Context, epoch topology.Epoch, usage summary.Usage) (cost time.Duration, bytes int64) {
 	e := s.estimator
 	e.loadStatistics(ctx, epoch, usage.Summary, maxSampleAge)
 	read := e.getProfile(usage.Summary)
 	readSize := e.getSize(read)
+	if !read.isPinned && slices.Contains(readSize.samples, nil) {
+		return unknownScanCost, maxSharedScanBytes
+	}
 	seconds := e.estimateScan(read, readSize, grid{usage.Steps.Interval, usage.Steps.Count})
 	return time.Duration(seconds * float64(time.Second)), estimateBytes(read, readSize, usage.Steps.Count)
 }

@@ -16,6 +16,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -151,7 +152,8 @@ func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, ta
 			continue
 		}
 		_, _, _ = e.samplings.Do(p.key, func() (any, error) {
-			sample, err := e.summaries.SampleSeries(ctx, epoch, summary.Selection{
+			// With the origin of its read, a sample would wait behind all scans of that shape.
+			sample, err := e.summaries.SampleSeries(work.WithOrigin(ctx, work.Origin{}), epoch, summary.Selection{
 				MatcherSets: [][]*labels.Matcher{p.matchers}, MinTime: epoch.Watermark - activeTime.Milliseconds(), MaxTime: epoch.Watermark, Limit: sampleSize,
 			})
 			if err != nil {

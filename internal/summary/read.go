@@ -105,21 +105,24 @@ func (s *Service) recordRead(r *activeRead, isOwned bool) {
 	}
 }
 
-// readFromOwner asks the owners in turn. If none answers, this node takes their role.
+// readFromOwner asks the owners in turn, and rebuilds the read if none answers.
 func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 	for _, owner := range s.rankOwners(r.descriptor) {
-		if s.peers.isLocal(owner) || ctx.Err() != nil {
-			break
+		if s.peers.isLocal(owner) {
+			s.owner.serveRead(ctx, r)
+			return
 		}
-		if s.readRemotely(ctx, owner, r) == nil {
+		err := s.readRemotely(ctx, owner, r)
+		if err == nil {
+			return
+		}
+		// A canceled or refused read must not become a demand of the next owner, which would duplicate the tiles.
+		if ctx.Err() != nil || isTransient(err) && !isRetryable(err) {
+			r.result.Err = cmp.Or(ctx.Err(), err)
 			return
 		}
 	}
-	// A canceled read must not become a demand of this node, which would duplicate the owner's tiles.
-	r.result.Err = ctx.Err()
-	if r.result.Err == nil {
-		s.owner.serveRead(ctx, r)
-	}
+	s.rebuildReads(ctx, []*activeRead{r})
 }
 
 // readRemotely sets the result of r, unless the call fails.

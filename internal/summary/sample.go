@@ -42,25 +42,32 @@ var sampledSeriesQuery = rawQuery[sampledSeries]{
 }
 
 // SampleSeries returns up to selection.Limit of the selected series. It reads only the index.
-func (s *Service) SampleSeries(ctx context.Context, epoch topology.Epoch, selection Selection) (sample SeriesSample, err error) {
-	request := rawRequest{Selection: selection, epoch: epoch, maxRank: math.MaxUint64}
+func (s *Service) SampleSeries(ctx context.Context, epoch topology.Epoch, selection Selection) (SeriesSample, error) {
 	// Every node would send a whole sample, so with many nodes a small one first bounds the ranks.
 	const pilotSize, minPilotNodes = 64, 4
-	if s.peers.countNodes() >= minPilotNodes && selection.Limit > pilotSize {
-		pilot := selection
-		pilot.Limit = pilotSize
-		small, err := s.SampleSeries(ctx, epoch, pilot)
+	request, cluster := rawRequest{Selection: selection, epoch: epoch, maxRank: math.MaxUint64}, s.config.View.Map()
+	if cluster != nil && s.peers.countNodes() >= minPilotNodes && selection.Limit > pilotSize && findPinnedValues(selection.MatcherSets, cluster.PartitionLabel) == nil {
+		pilot := request
+		pilot.Limit, pilot.maxRank = pilotSize, pilotMaxRank
+		small, err := s.gatherSample(ctx, pilot)
 		if err != nil {
-			return sample, err
+			return SeriesSample{}, err
 		}
 		request.maxRank /= uint64(max(small.TotalCount/float64(2*selection.Limit), 1))
 	}
+	return s.gatherSample(ctx, request)
+}
+
+// pilotMaxRank marks a request for ranks without labels.
+const pilotMaxRank = math.MaxUint64 - 1
+
+func (s *Service) gatherSample(ctx context.Context, request rawRequest) (sample SeriesSample, err error) {
 	items, err := sampledSeriesQuery.run(ctx, s, request)
 	for _, item := range items {
 		sample.Series = append(sample.Series, item.labels)
 	}
 	sample.TotalCount = float64(len(items))
-	if len(items) == selection.Limit {
+	if len(items) == request.Limit {
 		sample.TotalCount = max(sample.TotalCount, float64(len(items)-1)*math.MaxUint64/float64(items[len(items)-1].rank))
 	}
 	return sample, err
@@ -76,7 +83,14 @@ func gatherSampledSeries(partition operator.Partition, request rawRequest, colle
 	var key [8]byte
 	for _, id := range ids {
 		binary.LittleEndian.PutUint64(key[:], uint64(id)^uint64(partition.ID)<<40)
-		if rank := xxh3.Hash(key[:]); rank <= maxRank && !collected.isPastLimit(sampledSeries{rank: rank}) && !collected.add(sampledSeries{rank, partition.Reader.Labels(id)}) {
+		series := sampledSeries{rank: xxh3.Hash(key[:])}
+		if series.rank > maxRank || collected.isPastLimit(series) {
+			continue
+		}
+		if request.maxRank != pilotMaxRank {
+			series.labels = partition.Reader.Labels(id)
+		}
+		if !collected.add(series) {
 			break
 		}
 	}

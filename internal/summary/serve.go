@@ -76,6 +76,9 @@ func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps
 		case isTransient(err):
 			r.result.Err = err
 		case isComputed || errors.Is(err, errNoTiles):
+			if selected.tileSet != nil {
+				o.service.config.Logger.Debug("A read rebuilds steps that its tiles did not cover", "summary", r.summary, "steps", steps, "err", err)
+			}
 			uncovered = append(uncovered, steps)
 		default:
 			failedSets, pending = append(failedSets, selected.tileSet), append(pending, steps)
