@@ -152,3 +152,14 @@ ticket, and the message that brings the keys collects the earlier outcomes.
 
 A bulk load has 12 to 16 samples per series in a request, and sent the 16-byte hash and the key for
 each. A message now has them once per series. That was not timed by itself.
+
+On an idle machine, the whole of this pass is no measurable gain in CPU. One node on 8 cores took 78,000
+samples/s from 600 hosts scraped every 4 s, alternating with commit da79500, for 16 s each:
+
+| Build | Cores | Write p99, ms |
+|---|---|---|
+| da79500 | 0.097, 0.097, 0.088 | 43 to 44 |
+| 77ab4b8, with flushes every 70 ms | 0.094, 0.097, 0.092 | 73 |
+
+The newer build also counts active series, looks for replica labels, and has [no `schedtrace`](socket-calls.md).
+Which of those used up the gain of the longer flush was not measured.

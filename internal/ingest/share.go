@@ -99,7 +99,7 @@ func (r *request) countOutcomes(share *share) {
 
 func (r *request) refuseTooLate(share *share, firstIndex, count int) {
 	if refusals := &r.batch.Refusals; refusals.Add(batch.TooLate, count) {
-		refusals.SetExample(batch.TooLate, "%s; the watermark is %s, and --max-lateness is %s", r.describeSample(share, firstIndex),
+		refusals.SetExample(batch.TooLate, "%s; the watermark is %s, and the window (--max-lateness) is now %s", r.describeSample(share, firstIndex),
 			batch.FormatTime(share.reply.result.Watermark), model.Duration(time.Duration(share.reply.result.Lateness)*time.Millisecond))
 	}
 }

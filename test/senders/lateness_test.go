@@ -31,6 +31,6 @@ func TestWiderLatenessWindowCorrectsOldAnswersOnEveryNode(t *testing.T) {
 
 	reply := harness.TryImport(t, urls[2], formatSample("c", 100, 61*time.Minute))
 	require.Equal(t, http.StatusBadRequest, reply.Status)
-	require.Contains(t, reply.Body, "--max-lateness is 1h")
+	require.Contains(t, reply.Body, "(--max-lateness) is now 1h")
 	requireSum(11)
 }
