@@ -2,7 +2,6 @@ package summary
 
 import (
 	"context"
-	"strconv"
 
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -25,15 +24,6 @@ func (s *Service) Forward(ctx context.Context, reads []Read, request []byte) []b
 	for i := 0; i < len(reads) && owner == 0; i++ {
 		owner = s.FindOwner(reads[i].Summary)
 	}
-	return s.forwardTo(ctx, owner, request)
-}
-
-// ForwardByKey is Forward to the available owner that rendezvous hashing assigns to key.
-func (s *Service) ForwardByKey(ctx context.Context, key uint64, request []byte) []byte {
-	return s.forwardTo(ctx, append(s.rankNodes(s.routing.Load().Owners, strconv.FormatUint(key, 16), 0), 0)[0], request)
-}
-
-func (s *Service) forwardTo(ctx context.Context, owner topology.NodeID, request []byte) []byte {
 	if owner == 0 || s.peers.isLocal(owner) {
 		return nil
 	}

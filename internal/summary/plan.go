@@ -157,13 +157,11 @@ func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
 	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinTileCost {
 		return nil
 	}
-	return s.rankNodes(routing.Owners, d.scanKey, uint64(d.family.fingerprint)%uint64(1+len(routing.Owners)/ownersPerMetricShard))
-}
-
-// rankNodes orders the available nodes for one shard of key.
-func (s *Service) rankNodes(nodes []topology.NodeID, key string, shard uint64) []topology.NodeID {
-	getWeight := func(node topology.NodeID) uint64 { return xxh3.HashStringSeed(key, shard<<32+uint64(node)) }
-	owners := slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
+	shard := uint64(d.family.fingerprint) % uint64(1+len(routing.Owners)/ownersPerMetricShard)
+	getWeight := func(node topology.NodeID) uint64 {
+		return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node))
+	}
+	owners := slices.DeleteFunc(slices.Clone(routing.Owners), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
 	slices.SortFunc(owners, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })
 	return owners
 }
