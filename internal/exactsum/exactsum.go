@@ -102,7 +102,8 @@ func addTerm(high, low, term float64) (newHigh, newLow float64, exact bool) {
 // AddToWords adds terms to the two-word sum high+low, and reports whether the result is exact.
 func AddToWords(high, low float64, terms []float64) (newHigh, newLow float64, isExact bool) {
 	for _, term := range terms {
-		if high, low, isExact = addTerm(high, low, term); !isExact {
+		high, low, isExact = addTerm(high, low, term)
+		if !isExact {
 			return high, low, false
 		}
 	}

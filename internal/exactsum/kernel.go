@@ -69,7 +69,8 @@ func roundRange(results []float64, source *elements, stride int) int {
 		i = roundVectors(results, source)
 	}
 	for ; i < len(results); i++ {
-		if results[i] = source.highs[i*stride] + source.lows[i*stride]; source.counts[i*stride] == 0 {
+		results[i] = source.highs[i*stride] + source.lows[i*stride]
+		if source.counts[i*stride] == 0 {
 			results[i] = matrix.Absent
 		} else if math.IsNaN(results[i]) {
 			return i

@@ -86,7 +86,8 @@ func (v *Vector) AddRows(first int, terms []float64, width int, rows []int32) {
 		target := v.slice(first+done, first+width)
 		count, isSupported := addRowVectors(&target, terms[done:], width, rows)
 		end := width
-		if done += count; isSupported {
+		done += count
+		if isSupported {
 			end = min(done+scalarLength, width)
 		}
 		for i := 0; i < len(rows) && done < end; i++ {

@@ -86,7 +86,8 @@ func (w *wide) addDigits(first int, digits []int64, sign int64, pending int) {
 	for i, digit := range digits {
 		target[i] += sign * digit
 	}
-	if w.pending += pending; w.pending >= carryInterval {
+	w.pending += pending
+	if w.pending >= carryInterval {
 		w.propagateCarries()
 	}
 }
@@ -145,7 +146,8 @@ func (w *wide) toWords() (high, low float64, exact bool) {
 	var words [3]float64
 	for i := range words {
 		consumed := rest
-		if words[i] = consumed.divide(1); math.IsInf(words[i], 0) {
+		words[i] = consumed.divide(1)
+		if math.IsInf(words[i], 0) {
 			return 0, 0, false
 		}
 		rest.addFloat(-words[i])

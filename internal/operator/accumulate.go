@@ -111,7 +111,8 @@ func (r *groupResolver) resolveGroup(row int) (int32, error) {
 		return *entry - 1, nil
 	}
 	group, err := r.accumulator.createGroup(r.job, r.dictionary.getLabels(r.numbers[row]))
-	if *entry = int32(group + 1); group < 0 {
+	*entry = int32(group + 1)
+	if group < 0 {
 		*entry = -1
 	}
 	return int32(group), err
@@ -124,7 +125,8 @@ func (w *worker) lookUpGroups(j *job, a *accumulator, rows value) (isComplete bo
 	w.groups, isComplete = sliceutil.Resize(w.groups, len(numbers)), true
 	groups, tableGroups := w.groups[:len(numbers)], a.tableGroups
 	for row, number := range numbers {
-		if groups[row] = -1; int(number) < len(tableGroups) {
+		groups[row] = -1
+		if int(number) < len(tableGroups) {
 			groups[row] = tableGroups[number] - 1
 		}
 		if groups[row] == -1 && isComplete {
@@ -189,7 +191,8 @@ func (w *worker) listGroupRows(groupCount int) iter.Seq2[int, []int32] {
 			for next := w.firstRows[group]; next != 0; next = w.nextRows[next-1] {
 				w.groupRows = append(w.groupRows, next-1)
 			}
-			if w.firstRows[group] = 0; !yield(int(group), w.groupRows) {
+			w.firstRows[group] = 0
+			if !yield(int(group), w.groupRows) {
 				return
 			}
 		}

@@ -139,7 +139,8 @@ func (w *worker) addPoints(j *job, s *sink, points changedPoints) error {
 	var err error
 	for point := from; point < to && err == nil; point++ {
 		row := int(points.rows[point])
-		if w.groups[point] = a.tableGroups[resolver.numbers[row]] - 1; w.groups[point] == -1 {
+		w.groups[point] = a.tableGroups[resolver.numbers[row]] - 1
+		if w.groups[point] == -1 {
 			w.groups[point], err = resolver.resolveGroup(row)
 		}
 	}
@@ -164,7 +165,8 @@ func (w *worker) expandPoints(points changedPoints) (rows value) {
 	for step := range stepCount {
 		for point := points.starts[step]; point < points.starts[step+1]; point++ {
 			row := int(points.rows[point])
-			if rows.Values[row*stepCount+step] = points.values[point]; input.residuals != nil {
+			rows.Values[row*stepCount+step] = points.values[point]
+			if input.residuals != nil {
 				rows.residuals.Low[row*stepCount+step] = input.residuals.Low[row*input.StepCount+points.firstStep+step]
 			}
 		}

@@ -39,7 +39,8 @@ func (f *fixedTerms) convert(j *job, rows value) {
 		return
 	}
 	f.terms, f.scale, f.source = sliceutil.Resize(f.terms, len(rows.Values)), scale, nil
-	if f.rejected = scale.Convert(f.terms, rows.Values, f.rejected[:0]); rows.isShared {
+	f.rejected = scale.Convert(f.terms, rows.Values, f.rejected[:0])
+	if rows.isShared {
 		f.source = &rows.Values[0]
 	}
 }

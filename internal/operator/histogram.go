@@ -97,7 +97,8 @@ func visitHistogramRates(call *parser.Call, spec window.Spec, samples *store.Sam
 		if len(annotations) > 0 {
 			return newHistogramError()
 		}
-		if helper.Out = result; len(result) > 0 {
+		helper.Out = result
+		if len(result) > 0 {
 			visit(step, result[0])
 		}
 	}

@@ -133,7 +133,8 @@ func numberKeys(keys []keyHash) (numbers []int32, counts []int) {
 	for position, key := range keys {
 		if position == 0 || key != keys[position-1] {
 			var found bool
-			if number, found = numbersByKey[key]; !found {
+			number, found = numbersByKey[key]
+			if !found {
 				number, counts = int32(len(counts)), append(counts, 0)
 				numbersByKey[key] = number
 			}

@@ -75,7 +75,8 @@ func (w *worker) waitTurn() *loop {
 		p.starvedAt = time.Now()
 	}
 	if isReviewDue {
-		if w.busyTime = 0; w.isLowPriority != p.shouldLowerPriority() {
+		w.busyTime = 0
+		if w.isLowPriority != p.shouldLowerPriority() {
 			p.workerCount--
 			p.wakeWorker()
 			return nil

@@ -54,7 +54,8 @@ func (p *packedValues) packColumns(values []float64, columnCount int, divisor fl
 			delta, changedBits := packValue(value, base, divisor)
 			deltas[row*columnCount], difference = delta, difference|changedBits
 		}
-		if p.floats[column] = base; difference != 0 {
+		p.floats[column] = base
+		if difference != 0 {
 			return false
 		}
 	}
@@ -96,7 +97,8 @@ func (p *packedValues) prefetchRow(row int) {
 
 // addRows appends count rows with undefined values.
 func (p *packedValues) addRows(count int) {
-	if count *= p.columnCount; p.divisor == 0 {
+	count *= p.columnCount
+	if p.divisor == 0 {
 		p.floats = slices.Grow(p.floats, count)[:len(p.floats)+count]
 	} else {
 		p.deltas = slices.Grow(p.deltas, count)[:len(p.deltas)+count]

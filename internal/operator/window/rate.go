@@ -121,7 +121,8 @@ func (k *Kernel) ExtrapolateBatch(timestamps []int64, values []float64, token ui
 
 // extrapolateSeries evaluates seriesCount series as if no counter had a reset.
 func (k *Kernel) extrapolateSeries(values []float64, seriesCount int, output []float64) {
-	if output = output[:seriesCount*len(k.from)]; k.extrapolateVectors(values, seriesCount, nil, 0, len(k.from), output) {
+	output = output[:seriesCount*len(k.from)]
+	if k.extrapolateVectors(values, seriesCount, nil, 0, len(k.from), output) {
 		return
 	}
 	for index := range seriesCount {
@@ -141,7 +142,8 @@ func (k *Kernel) extrapolateSteps(values, output []float64) {
 		}
 		first := values[from]
 		increase := values[last] - first
-		if output[step] = increase * factors[step]; isCounter && isNearZero(first, increase, sampled[step], toStart[step]) {
+		output[step] = increase * factors[step]
+		if isCounter && isNearZero(first, increase, sampled[step], toStart[step]) {
 			output[step] = e.extrapolateCounter(step, first, increase)
 		}
 	}

@@ -228,7 +228,8 @@ func (r *Recorder) stageSums(values, highs, lows []float64) {
 	for kept := r.open.pastCount - 1; kept >= 0; kept-- {
 		from, to := r.getSkippedRange(kept)
 		var isExact bool
-		if high, low, isExact = exactsum.AddToWords(high, low, values[from:to]); !isExact {
+		high, low, isExact = exactsum.AddToWords(high, low, values[from:to])
+		if !isExact {
 			r.open.state = unsupportedRun
 		}
 		highs[kept], lows[kept] = high, low
@@ -267,7 +268,8 @@ func (r *Recorder) openRun(timestamps []int64) {
 			keepNext()
 		}
 	}
-	if next = pastCount; pastCount > 0 && (len(r.keptIndexes) == 0 || int(r.keptIndexes[len(r.keptIndexes)-1]) < pastCount-1) {
+	next = pastCount
+	if pastCount > 0 && (len(r.keptIndexes) == 0 || int(r.keptIndexes[len(r.keptIndexes)-1]) < pastCount-1) {
 		next--
 		keepNext()
 	}

@@ -225,7 +225,8 @@ func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points [
 		values := p.run.values.getValues(sample, 0, p.buffers[1])
 		for i := 0; i < len(words); i += 2 {
 			var isExact bool
-			if words[i], words[i+1], isExact = exactsum.AddToWords(words[i], words[i+1], values[i:i+1]); !isExact {
+			words[i], words[i+1], isExact = exactsum.AddToWords(words[i], words[i+1], values[i:i+1])
+			if !isExact {
 				return false
 			}
 		}
@@ -236,7 +237,8 @@ func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points [
 		if !isExact {
 			return false
 		}
-		if points[row], p.lows[row] = sum, residual; isAverage {
+		points[row], p.lows[row] = sum, residual
+		if isAverage {
 			points[row] = exactsum.DivideWords(sum, residual, int64(count))
 		}
 	}

@@ -48,7 +48,8 @@ func (s *Series) Reset(timestamps []int64, values []float64, token uint64, mayHa
 	}
 	if index := slices.IndexFunc(values, matrix.IsAbsent); index >= 0 && index == len(values)-1 {
 		// The series of a scrape mostly end together, so they still share a token.
-		if s.live = (samples{timestamps[:index], values[:index], 0}); token != 0 {
+		s.live = samples{timestamps[:index], values[:index], 0}
+		if token != 0 {
 			s.live.token = token ^ endedTokenBit
 		}
 	} else if index >= 0 {

@@ -26,7 +26,8 @@ func (p *prefixSums) compute(values []float64) {
 	}
 	// Every magnitude is below 2^(exponent-1023). The limits keep both grids normal.
 	exponent, countBits := max(int(largest>>53)+1, 200), bits.Len(uint(len(values)))
-	if p.isExact = exponent < 1900; !p.isExact {
+	p.isExact = exponent < 1900
+	if !p.isExact {
 		return
 	}
 	// Adding and subtracting 1.5*2^e rounds to a multiple of 2^(e-52).
