@@ -14,8 +14,6 @@ const (
 	maxFillDelay = 20 * time.Second
 	// maxBatchTime bounds the predicted duration of one scan for many reads.
 	maxBatchTime = 6 * time.Second
-	// The throughput is a moving average over throughputTime with a backlog.
-	throughputTime = 10 * time.Second
 )
 
 // flow is the reads of one query shape and cost tier. Flows share the scans of an owner equally.
@@ -29,8 +27,8 @@ type flow struct {
 type backlog struct {
 	mutex sync.Mutex
 	costs map[flow]time.Duration
-	// servedCost was served during busyTime. Their ratio includes the gain of shared scans.
-	servedCost, busyTime time.Duration
+	// throughput includes the gain of shared scans.
+	throughput work.Throughput
 	// congestedAt is when the backlog last exceeded maxBatchTime/2.
 	updatedAt, congestedAt time.Time
 }
@@ -41,7 +39,7 @@ func (b *backlog) admit(ctx context.Context, own flow, cost time.Duration, coreC
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.costs == nil {
-		b.costs, b.servedCost, b.busyTime = map[flow]time.Duration{}, time.Duration(coreCount)*throughputTime/2, throughputTime
+		b.costs, b.throughput = map[flow]time.Duration{}, work.Throughput{ServedCost: time.Duration(coreCount) * maxBatchTime, BusyTime: 2 * maxBatchTime}
 	}
 	b.updateBusyTime()
 	delay, timeout := b.predictDelay(b.costs[own]+cost), maxFillDelay
@@ -52,7 +50,7 @@ func (b *backlog) admit(ctx context.Context, own flow, cost time.Duration, coreC
 		return batchOrder{}, nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
 	b.costs[own] += cost
-	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(maxBatchTime) * b.getThroughput())}
+	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(maxBatchTime) * b.throughput.GetCores())}
 	return order, func(isServed bool) { b.removeRead(own, cost, isServed) }, nil
 }
 
@@ -61,7 +59,7 @@ func (b *backlog) removeRead(own flow, cost time.Duration, isServed bool) {
 	defer b.mutex.Unlock()
 	b.updateBusyTime()
 	if isServed && b.isBusy() {
-		b.servedCost += cost
+		b.throughput.ServedCost += cost
 	}
 	b.costs[own] -= cost
 	if b.costs[own] == 0 {
@@ -79,17 +77,13 @@ func (b *backlog) wasCongested() bool {
 
 // The methods below require the mutex.
 
-func (b *backlog) getThroughput() float64 {
-	return float64(max(b.servedCost, time.Second)) / float64(b.busyTime)
-}
-
 // predictDelay returns the time until every flow has been served up to cost.
 func (b *backlog) predictDelay(cost time.Duration) time.Duration {
-	var total float64
+	var total time.Duration
 	for _, waiting := range b.costs {
-		total += float64(min(waiting, cost))
+		total += min(waiting, cost)
 	}
-	return time.Duration(min(total/b.getThroughput(), float64(time.Hour)))
+	return b.throughput.PredictDuration(total)
 }
 
 // isBusy excludes the short scans of an idle cluster, whose duration is mostly round trips.
@@ -98,13 +92,10 @@ func (b *backlog) isBusy() bool { return b.predictDelay(math.MaxInt64) > 100*tim
 func (b *backlog) updateBusyTime() {
 	now := time.Now()
 	if b.isBusy() {
-		b.busyTime += now.Sub(b.updatedAt)
+		b.throughput.AddBusyTime(now.Sub(b.updatedAt))
 	}
 	if b.predictDelay(math.MaxInt64) > maxBatchTime/2 {
 		b.congestedAt = now
 	}
 	b.updatedAt = now
-	if b.busyTime > 3*throughputTime {
-		b.servedCost, b.busyTime = b.servedCost/2, b.busyTime/2
-	}
 }

@@ -25,7 +25,7 @@ func (q *Queue) Collect(metrics chan<- prometheus.Metric) {
 	for _, job := range q.jobs {
 		totalCost += job.cost
 	}
-	backlog := q.predictDuration(totalCost)
+	backlog := q.throughput.PredictDuration(totalCost)
 	q.mutex.Unlock()
 	metrics <- prometheus.MustNewConstMetric(jobsMetric, prometheus.GaugeValue, float64(waitingCount), "waiting")
 	metrics <- prometheus.MustNewConstMetric(jobsMetric, prometheus.GaugeValue, float64(jobCount-waitingCount), "running")

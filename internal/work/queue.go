@@ -19,8 +19,10 @@ const (
 	maxDelay = 30 * time.Second
 	// maxJobCount bounds the length of the queue.
 	maxJobCount = 8192
-	// The throughput is a moving average over calibrationTime of saturation.
-	calibrationTime = 10 * time.Second
+	// A queue that has had waiting jobs for saturationTime without a break does not hold a mere burst.
+	// A query passes it several times, so long waits would only spend work on queries that time out.
+	// A job then waits at most saturatedDelay, plus delayPerCost times its cost.
+	saturationTime, saturatedDelay, delayPerCost = 10 * time.Second, 4 * time.Second, 10
 )
 
 // Queue admits jobs by fair queueing. In virtual time, a job begins with the earliest
@@ -36,17 +38,15 @@ type Queue struct {
 	// jobs holds the waiting and running jobs, by tag. The first coreCount run.
 	jobs         []*Ticket
 	waitingCount int
-	// servedCost was finished during saturatedTime, in which some job was waiting.
-	// Their ratio is the throughput. It corrects for the speed of the machine, for
-	// reserved work, and for a bias of the estimates.
-	servedCost, saturatedTime time.Duration
-	updatedAt                 time.Time
-	refusalCount              int64
+	// throughput counts the time in which some job was waiting. emptyAt is when none last was.
+	throughput         Throughput
+	updatedAt, emptyAt time.Time
+	refusalCount       int64
 }
 
 // NewQueue returns a Queue for that many cores.
 func NewQueue(coreCount int) *Queue {
-	return &Queue{coreCount: coreCount, servedCost: time.Duration(coreCount) * time.Second, saturatedTime: time.Second}
+	return &Queue{coreCount: coreCount, throughput: Throughput{ServedCost: time.Duration(coreCount) * time.Second, BusyTime: time.Second}}
 }
 
 // Ticket is the admission of one job. A nil *Ticket is that of reserved work.
@@ -90,6 +90,9 @@ func (q *Queue) insertJob(ticket *Ticket) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.updateThroughput()
+	if q.isSaturated() {
+		ticket.latestStart = q.updatedAt.Add(min(saturatedDelay+delayPerCost*ticket.cost, maxDelay))
+	}
 	ticket.tag = q.findVirtualStart(ticket.shape) + ticket.cost
 	index := sort.Search(len(q.jobs), func(index int) bool { return q.jobs[index].tag > ticket.tag })
 	q.jobs = slices.Insert(q.jobs, index, ticket)
@@ -103,12 +106,12 @@ func (q *Queue) insertJob(ticket *Ticket) {
 func (q *Queue) refuseLateJobs(newJob *Ticket) {
 	costAhead, countAhead := time.Duration(0), 0
 	q.jobs = slices.DeleteFunc(q.jobs, func(job *Ticket) bool {
-		delay := q.predictDuration(costAhead)
+		delay := q.throughput.PredictDuration(costAhead)
 		start := q.updatedAt.Add(delay)
 		if job == newJob {
 			start = start.Add(delay)
 		}
-		isLate := start.After(job.latestStart) || start.Add(q.predictDuration(job.cost)).After(job.deadline)
+		isLate := start.After(job.latestStart) || start.Add(q.throughput.PredictDuration(job.cost)).After(job.deadline)
 		if job.decision == nil || !isLate && countAhead < maxJobCount {
 			countAhead++
 			costAhead += job.cost
@@ -153,18 +156,26 @@ func (q *Queue) startJobs() {
 func (q *Queue) updateThroughput() {
 	now := time.Now()
 	if q.waitingCount > 0 {
-		q.saturatedTime += now.Sub(q.updatedAt)
+		q.throughput.AddBusyTime(now.Sub(q.updatedAt))
+	} else {
+		q.emptyAt = now
 	}
 	q.updatedAt = now
-	if q.saturatedTime > 2*calibrationTime {
-		q.servedCost, q.saturatedTime = q.servedCost/2, q.saturatedTime/2
-	}
 }
 
-// predictDuration requires the mutex.
-func (q *Queue) predictDuration(cost time.Duration) time.Duration {
-	seconds := cost.Seconds() * q.saturatedTime.Seconds() / max(q.servedCost, time.Millisecond).Seconds()
-	return time.Duration(min(seconds, 1e6) * float64(time.Second))
+// isSaturated requires the mutex.
+func (q *Queue) isSaturated() bool {
+	return q.waitingCount > 0 && time.Since(q.emptyAt) > saturationTime
+}
+
+// IsSaturated reports that jobs have been waiting for a long time without a break.
+func (q *Queue) IsSaturated() bool {
+	if q == nil {
+		return false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isSaturated()
 }
 
 // GetTag orders running jobs: the one with the lowest tag should get the next core.
@@ -193,8 +204,34 @@ func (t *Ticket) Release() {
 	case t.decision != nil:
 		q.waitingCount--
 	case q.waitingCount > 0:
-		q.servedCost += t.cost
+		q.throughput.ServedCost += t.cost
 	}
 	q.jobs = slices.Delete(q.jobs, index, index+1)
 	q.startJobs()
+}
+
+// calibrationTime is the busy time over which a Throughput averages.
+const calibrationTime = 10 * time.Second
+
+// Throughput is a moving average of the cost that is served per time with a backlog. It corrects
+// for the speed of the machine, for reserved work, and for a bias of the estimates.
+// Its fields start at an assumption, and must not be 0.
+type Throughput struct {
+	ServedCost, BusyTime time.Duration
+}
+
+// AddBusyTime adds to BusyTime, and lets older measurements decay.
+func (t *Throughput) AddBusyTime(elapsed time.Duration) {
+	t.BusyTime += elapsed
+	if t.BusyTime > 2*calibrationTime {
+		t.ServedCost, t.BusyTime = max(t.ServedCost/2, time.Second), t.BusyTime/2
+	}
+}
+
+// GetCores returns the cost that is served per unit of time.
+func (t *Throughput) GetCores() float64 { return float64(t.ServedCost) / float64(t.BusyTime) }
+
+// PredictDuration returns the time that serving cost takes.
+func (t *Throughput) PredictDuration(cost time.Duration) time.Duration {
+	return time.Duration(min(float64(cost)/t.GetCores(), float64(1000*time.Hour)))
 }

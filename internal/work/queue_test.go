@@ -108,3 +108,25 @@ func TestOvertakenJobIsRefusedBeforeItsDeadline(t *testing.T) {
 		require.ErrorIs(t, err, ErrOverloaded)
 	})
 }
+
+func TestSaturatedQueueRefusesWaitsThatABurstMayHave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 100 * time.Millisecond
+		queue := NewQueue(1)
+		var jobs sync.WaitGroup
+		for range 140 {
+			jobs.Go(func() {
+				ticket, err := admitShape(t.Context(), queue, 1, cost)
+				assert.NoError(t, err)
+				time.Sleep(cost)
+				ticket.Release()
+			})
+		}
+		time.Sleep(saturationTime + cost)
+		require.True(t, queue.IsSaturated())
+		_, err := admitShape(t.Context(), queue, 1, cost)
+		require.ErrorIs(t, err, ErrOverloaded)
+		jobs.Wait()
+		require.False(t, queue.IsSaturated())
+	})
+}
