@@ -14,7 +14,7 @@ func (o *owner) removeExpired(now time.Time) {
 	isOwnerless := len(o.service.routing.Load().Owners) == 0
 	for key, e := range o.entries {
 		e.isInUse = !isOwnerless && e.hasRepeated && now.Sub(e.readAt) < useTime
-		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > idleTimeout)
+		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > o.getIdleTimeout(e))
 		for _, t := range slices.Backward(e.sets) {
 			if isIdle && len(t.waiters) == 0 || t.isSuperseded() && now.Sub(t.supersededAt) > supersededTime {
 				t.remove()

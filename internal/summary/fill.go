@@ -182,7 +182,7 @@ func (o *owner) planFills(epoch topology.Epoch, requests []*fillRequest, sources
 		f.createSet(epoch)
 		for _, r := range f.requests {
 			f.entry.tier = max(f.entry.tier, r.getTier())
-			f.entry.markAge(r.epoch.Watermark-f.panes.Start, time.Now())
+			o.markAge(f.entry, r.epoch.Watermark-f.panes.Start, time.Now())
 			r.assign(selectedSet{f.set, derivations[r]})
 		}
 	}

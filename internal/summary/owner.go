@@ -21,7 +21,7 @@ import (
 const (
 	// maxKnownEpochs bounds the epochs that an owner remembers as targets.
 	maxKnownEpochs = 16
-	// idleTimeout is how long unread tiles outside the plan stay, memory permitting.
+	// idleTimeout is the longest that unread tiles outside the plan stay.
 	idleTimeout = 15 * time.Minute
 	// useTime is how long after its last read a summary that has repeated is live without being in the plan.
 	useTime = 40 * time.Second
@@ -217,11 +217,24 @@ func (e *entry) getSource() Source { return Source{e.summary, e.paneWidth} }
 
 func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isInUse }
 
-// markAge records a read that reaches maxAge milliseconds behind the watermark. The
-// longest range stays for as long as it spans, since an incremental reader seldom asks again.
-func (e *entry) markAge(maxAge int64, now time.Time) {
+// getIdleTimeout returns how long unread tiles stay: until their memory has cost as much as their scans.
+func (o *owner) getIdleTimeout(e *entry) time.Duration {
+	cores := o.coresPerByte * float64(e.getBytes())
+	if e.costs.Fills == 0 || cores*idleTimeout.Seconds() < e.costs.Fills.Seconds() {
+		return idleTimeout
+	}
+	return max(time.Duration(float64(e.costs.Fills)/cores), useTime)
+}
+
+// markAge records a read of e that reaches maxAge milliseconds behind the watermark. An incremental
+// reader seldom asks again for its whole range, so a small one stays for as long as it spans.
+func (o *owner) markAge(e *entry, maxAge int64, now time.Time) {
+	timeout := o.getIdleTimeout(e)
+	if timeout == idleTimeout {
+		timeout = max(timeout, time.Duration(e.maxAge)*time.Millisecond)
+	}
 	e.readAt = now
-	if maxAge >= e.maxAge-e.paneWidth || now.Sub(e.maxAgeAt).Milliseconds() > max(idleTimeout.Milliseconds(), e.maxAge) {
+	if maxAge >= e.maxAge-e.paneWidth || now.Sub(e.maxAgeAt) > timeout {
 		e.maxAge, e.maxAgeAt = maxAge+e.paneWidth, now
 	}
 }

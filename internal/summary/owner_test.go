@@ -136,6 +136,19 @@ func TestSummaryOverBudgetIsDemoted(t *testing.T) {
 	require.Len(t, c.nodes[1].readLast(growing, 1).Matrix.Labels, testHostCount+100)
 }
 
+func TestUnreadTilesStayUntilTheirMemoryCostsAsMuchAsTheirScan(t *testing.T) {
+	o, now := &owner{coresPerByte: 1.0 / (1 << 30)}, time.Unix(1e9, 0)
+	for bytes, expected := range map[int64]time.Duration{1 << 10: idleTimeout, 1 << 23: 128 * time.Second, 1 << 30: useTime} {
+		e := &entry{sets: []*tileSet{{bytes: bytes}}, costs: Costs{Fills: time.Second}}
+		require.Equal(t, expected, o.getIdleTimeout(e))
+		o.markAge(e, 1000, now)
+		o.markAge(e, 10, now.Add(expected))
+		require.EqualValues(t, 1000, e.maxAge)
+		o.markAge(e, 10, now.Add(expected+time.Second))
+		require.EqualValues(t, 10, e.maxAge)
+	}
+}
+
 func TestFailingSummaryIsDemotedAlone(t *testing.T) {
 	c := newTestCluster(t, nil)
 	join, total := compileSummary(t, `sum(load * on (instance) weight)`), compileSummary(t, `sum(load)`)

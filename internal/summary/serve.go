@@ -147,7 +147,7 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	}
 	selected, request.isAbandoned = request.selected, true
 	if selected.tileSet != nil && err == nil {
-		selected.markAge(r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
+		o.markAge(selected.entry, r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
 		err = o.waitReadable(ctx, selected.tileSet, request)
 	}
 	if selected.tileSet != nil && err == nil {
@@ -178,7 +178,7 @@ func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 }
 
 // A light read waits for a set that is behind for minAdvanceTimeout, and advanceTimeoutFactor
-// times its own cost. Heavier ones wait on, since their rebuilds would starve the advance.
+// times its own cost. Heavier ones wait on, as do all on a saturated node: their rebuilds would starve the advance.
 const minAdvanceTimeout, advanceTimeoutFactor = 250 * time.Millisecond, 100
 
 // limitWait returns a context that ends with the cause errNoTiles once request had better be rebuilt.
@@ -186,7 +186,7 @@ func (o *owner) limitWait(parent context.Context, request *fillRequest) (_ conte
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(minAdvanceTimeout, func() {
 		cost, _ := o.service.getPolicy().EstimateScan(ctx, request.epoch, request.usage)
-		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) {
+		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) && !o.service.config.Queue.IsSaturated() {
 			cancel(errNoTiles)
 		}
 	})
