@@ -26,9 +26,8 @@ const (
 // fillRequest asks for tiles that cover the steps of usage at epoch.
 type fillRequest struct {
 	*descriptor
-	epoch topology.Epoch
-	// shape is that of the work.Origin.
-	shape      uint64
+	epoch      topology.Epoch
+	origin     work.Origin
 	usage      Usage
 	isRepeated bool
 	excluded   []*tileSet
@@ -87,7 +86,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	if usage.PaneWidth == 0 {
 		return nil
 	}
-	request.shape, request.maxBytes = work.GetOrigin(ctx).Shape, getTableLimit(r.options.MaxBytes)
+	request.maxBytes = getTableLimit(r.options.MaxBytes)
 	request.cost, request.bytes = o.service.getPolicy().EstimateScan(ctx, r.epoch, *usage)
 	if o.findSet(request) || !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
 		return nil
@@ -102,22 +101,30 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 		}
 		*usage, request.cost, request.bytes = half, cost, bytes
 	}
+	if err := o.submitFill(ctx, request); err != nil {
+		return err
+	}
+	return request.err
+}
+
+// submitFill returns once a scan has handled request, unless the backlog refuses it.
+func (o *owner) submitFill(ctx context.Context, request *fillRequest) error {
+	if request.origin.IsReserved {
+		return o.reservedFills.submit(ctx, request, batchOrder{tier: request.getTier()})
+	}
 	s, addedCost := o.service, request.cost
 	if o.fills.hasWaiting(request.sharesWindow) {
 		addedCost /= windowSharing
 	} else if o.fills.hasWaiting(request.sharesScan) {
 		addedCost /= scanSharing
 	}
-	order, release, err := o.backlog.admit(ctx, flow{request.shape, request.getTier()}, addedCost, s.config.CoreCount*s.peers.countNodes())
+	order, release, err := o.backlog.admit(ctx, flow{request.origin.Shape, request.getTier()}, addedCost, s.config.CoreCount*s.peers.countNodes())
 	if err != nil {
 		return err
 	}
 	err = o.fills.submit(ctx, request, order)
 	release(err == nil && request.err == nil)
-	if err != nil {
-		return err
-	}
-	return request.err
+	return err
 }
 
 // findSet assigns request an existing set, which may still be filling, and reports whether there is one.
@@ -147,7 +154,8 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
 	// The nodes' queues would put a batch behind every smaller job, yet only the tiles of
 	// repeated or similar reads can end an overload. The batcher bounds such scans.
-	origin := work.Origin{Shape: requests[0].shape, IsReserved: len(fills) < len(requests) || len(requests) > 1 && slices.ContainsFunc(requests, (*fillRequest).isUrgent)}
+	origin := requests[0].origin
+	origin.IsReserved = origin.IsReserved || len(fills) < len(requests) || len(requests) > 1 && slices.ContainsFunc(requests, (*fillRequest).isUrgent)
 	o.computeFills(work.WithOrigin(ctx, origin), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }

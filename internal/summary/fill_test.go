@@ -63,6 +63,29 @@ func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
 	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum(load{zone="1"})`), 10), 0, 144)
 }
 
+func TestScanOfARuleStartsBesideThatOfAPanel(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c.setOwners(2)
+	unblock, results, o := c.blockOpens(), make(chan Result), c.nodes[1].owner
+	for i, stepCount := range []int{10, 1} {
+		ctx := work.WithOrigin(t.Context(), work.Origin{IsReserved: stepCount == 1})
+		go func() {
+			results <- c.nodes[0].Read(ctx, c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(stepCount)}}, ReadOptions{})[0]
+		}()
+		waitUntil(t, func() bool {
+			o.mutex.Lock()
+			defer o.mutex.Unlock()
+			e := o.entries[Source{summary, paneWidth}.Key()]
+			return e != nil && len(e.sets) == i+1
+		})
+	}
+	unblock()
+	for range 2 {
+		result := <-results
+		requireConstant(t, result, result.RebuiltSteps, sumsByService...)
+	}
+}
+
 func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks, batches := newTaskGroup(), make(chan []*fillRequest, 4)

@@ -129,7 +129,7 @@ var errNoTiles = errors.New("the steps can have no tiles")
 // acquireSet returns a set that should cover some of steps at the read's epoch. Unless
 // it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
 func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
-	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
+	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, origin: work.GetOrigin(ctx), usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
 	select {
 	case <-o.isLoaded:
 	case <-ctx.Done():
@@ -251,8 +251,9 @@ func (o *owner) selectSet(request *fillRequest, routes []route) {
 	for _, route := range routes {
 		for _, t := range route.entry.sets {
 			from, to := t.findCovered(request.epoch, request.usage.Steps, getReach(route.derivation))
-			// A cheap read does not wait for a far larger scan.
-			if from >= to || slices.Contains(request.excluded, t) || t.isFilling && request.getTier() < min(t.tier, heavyTier) {
+			// A cheap read does not wait for a far larger scan, nor a rule for that of a longer range.
+			isTooSlow := t.isFilling && (request.getTier() < min(t.tier, heavyTier) || request.origin.IsReserved && t.panes[0].Count > 4*request.usage.Steps.Count)
+			if from >= to || slices.Contains(request.excluded, t) || isTooSlow {
 				continue
 			}
 			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()) + 2*countTrue(t.epoch.Number < request.epoch.Number), from, t.groupCount}
