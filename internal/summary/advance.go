@@ -37,8 +37,8 @@ func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 	}
 }
 
-// lane separates the transitions that must not delay each other. A lane other than
-// the main one starts more only when it is idle, so that under load they share their scans.
+// lane separates the transitions that must not delay each other. A lane
+// starts more only when it is idle, so that under load they share their scans.
 type lane int
 
 const (
@@ -112,14 +112,15 @@ func (o *owner) startAdvances() {
 			}
 			target := o.chooseTarget(t)
 			move := transition{t.epoch, target, o.chooseLane(t, target)}
-			if target.Number != 0 && (move.lane == laneMain || o.transitionCounts[move.lane] == 0) {
+			if target.Number != 0 && o.transitionCounts[move.lane] == 0 {
 				setsByTransition[move] = append(setsByTransition[move], t)
 			}
 		}
 	}
 	// The oldest sets go first, and then share the scans of those that they have reached.
+	// A set that overtook them in laneMain would deprive them of its caches.
 	for _, move := range slices.SortedFunc(maps.Keys(setsByTransition), func(a, b transition) int { return compareEpochs(a.to, b.to) }) {
-		if move.lane >= laneLightPanes && o.transitionCounts[move.lane] > 0 {
+		if move.lane != laneCorrections && o.transitionCounts[move.lane] > 0 {
 			continue
 		}
 		sets := setsByTransition[move]
