@@ -6,8 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
-	"slices"
-	"sync"
 
 	"panedb/internal/disk"
 )
@@ -28,12 +26,6 @@ type Writer struct {
 // syncBytes is the most that a Writer leaves unsynced. The log's fsyncs wait behind
 // that writeback: 50 to 70 ms behind 128 MiB (journal/write-path.md).
 const syncBytes = 4 << 20
-
-// writeBytes is the size and alignment of each write: a huge page. A file system with large
-// folios then caches and maps the file in huge pages, which spares random reads most TLB misses.
-const writeBytes = 2 << 20
-
-var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
 // pageChecksummer writes to a file, checksums each page, and syncs every syncBytes.
 type pageChecksummer struct {
@@ -74,18 +66,14 @@ func Create(path string, format Format, verified *VerifiedPages) (*Writer, error
 		return nil, err
 	}
 	writer := &Writer{format: format, verified: verified, file: file, pages: pageChecksummer{file: file}, sectionStart: headerSize}
-	writer.buffer = bufferPool.Get().(*bufio.Writer)
-	writer.buffer.Reset(&writer.pages)
+	writer.buffer = bufio.NewWriterSize(&writer.pages, 256<<10)
 	writer.Append(append([]byte(format.Magic), format.Version))
 	return writer, nil
 }
 
 // Append adds data to the current section.
 func (w *Writer) Append(data []byte) {
-	// A larger part would bypass the buffer, and end at an unaligned offset.
-	for part := range slices.Chunk(data, writeBytes) {
-		_, _ = w.buffer.Write(part) // The buffer keeps the error for Flush.
-	}
+	_, _ = w.buffer.Write(data) // The buffer keeps the error for Flush.
 	w.size += uint64(len(data))
 }
 
@@ -108,9 +96,6 @@ func (w *Writer) EndSection(data []byte) {
 // After an error the file is deleted.
 func (w *Writer) Finish() (*File, error) {
 	err := w.buffer.Flush()
-	w.buffer.Reset(nil)
-	bufferPool.Put(w.buffer)
-	w.buffer = nil
 	if err == nil {
 		tail := append(append([]byte(nil), AsBytes(w.pages.checksums)...), AsBytes(w.sections)...)
 		tail = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(tail, w.size), uint32(len(w.sections))|pageShift<<16)
