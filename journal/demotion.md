@@ -30,3 +30,5 @@ Without demotion, all 50 default seeds of the last history fail.
 ## Full disks on followers
 
 A leader whose two followers had full disks heard their heartbeats, and reported that it was serving. The watermark stayed current, and after 10 minutes the backlog was refused. Reporting each follower's disk state would cover only that cause. Every partition commits a barrier every 2 s, so the coordinator now takes 5 s without one as not serving, whatever the cause.
+
+Five processes, two of them on full disks for 11 minutes, refused no sample afterwards, and `panedb status` exited 1 meanwhile. That was run once with two metadata voters among the full nodes, and once with none.
