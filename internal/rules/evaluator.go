@@ -123,7 +123,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 // adaptBatchSteps keeps the batches of a catch-up well below evaluationTimeout. One that times out makes no progress.
 func (e *evaluator) adaptBatchSteps(batch taskSet, duration time.Duration) {
 	if duration > evaluationTimeout/3 {
-		e.batchSteps = max(1, e.batchSteps/2)
+		e.batchSteps = max(1, e.batchSteps/4)
 	} else if duration < evaluationTimeout/6 && slices.ContainsFunc(batch.tasks, func(shared *sharedTask) bool { return shared.steps.Count == e.batchSteps }) {
 		e.batchSteps = min(maxBatchSteps, 2*e.batchSteps)
 	}

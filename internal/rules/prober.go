@@ -46,7 +46,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	var risks, counts, written []*task
 	for _, owned := range s.assignRecordings() {
 		phase := roundDown(int64(xxh3.HashString(owned.rules[0].shardKey)%probeInterval), topology.PaneWidth)
-		if published.Watermark == 0 || roundDown(published.Watermark-phase, probeInterval) <= owned.probedThrough-phase && owned.hasHealth() {
+		if published.Watermark == 0 || roundDown(published.Watermark-phase, probeInterval) <= owned.probedThrough-phase && owned.isProbed(isTransient) {
 			continue
 		}
 		added := newProbe(owned, published)
@@ -77,12 +77,12 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	_ = s.saveSamples(ctx, markers) // The next probe, or storing, marks the name again.
 }
 
-// hasHealth reports whether every current rule of the name has been probed to the end.
-func (a assignedRecording) hasHealth() bool {
+// isProbed reports whether every current rule of the name has an outcome that needsRetry does not accept.
+func (a assignedRecording) isProbed(needsRetry func(error) bool) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, member := range a.rules {
-		if current, found := a.ruleHealth[member.pointsKey]; member.Until == 0 && (!found || isTransient(current.err)) {
+		if current, found := a.ruleHealth[member.pointsKey]; member.Until == 0 && (!found || needsRetry(current.err)) {
 			return false
 		}
 	}
@@ -90,7 +90,7 @@ func (a assignedRecording) hasHealth() bool {
 }
 
 func newProbe(owned assignedRecording, published topology.Published) probe {
-	created := probe{assignedRecording: owned, counts: map[*rule]*task{}, risks: map[*rule][]*task{}, isFirst: !owned.hasHealth()}
+	created := probe{assignedRecording: owned, counts: map[*rule]*task{}, risks: map[*rule][]*task{}, isFirst: !owned.isProbed(func(error) bool { return false })}
 	for _, member := range owned.rules {
 		last := roundDown(published.Watermark, member.interval)
 		steps := listSteps(max(owned.probedThrough, member.Since, published.Watermark-topology.MaxLateness, last-maxProbeSteps*member.interval), last, member.interval)
@@ -116,7 +116,7 @@ func (p probe) appendNeededCounts(counts []*task) []*task {
 	for member, count := range p.counts {
 		switch {
 		case member.Limit > 0 || slices.ContainsFunc(p.risks[member], isPresent):
-		case p.isFirst || p.needsSeriesCount() || p.getHealth(member).err != nil:
+		case p.isFirst || p.needsSeriesCount() || isRuleFailure(p.getHealth(member).err):
 			count.steps, count.isOneOff = count.steps.Slice(count.steps.Count-1, count.steps.Count), true
 		default:
 			count.steps.Count = 0

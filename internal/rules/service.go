@@ -176,7 +176,7 @@ func New(config Config) (*Service, error) {
 		alertMemory:  config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
 	}
-	s.evaluator = evaluator{Service: s, batchSteps: maxBatchSteps, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
+	s.evaluator = evaluator{Service: s, batchSteps: 1, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
 	s.incomplete.isRestored = true
 	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
 	s.alertRules.Store(&map[string]*alertRule{})
