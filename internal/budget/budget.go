@@ -128,15 +128,20 @@ func (b *Budget) listAccounts() []*Account {
 	return slices.Clone(b.accounts)
 }
 
-// evictCaches returns the caches to their share, each in proportion to its size.
+// evictCaches returns the caches to their share. Each may keep an equal part of it, and
+// what the smaller ones leave, so a large cache does not displace the compiled queries.
 func (b *Budget) evictCaches() {
 	cachedBytes := b.cachedBytes.Load()
-	share := min(float64(-b.GetFreeBytes(classCache))/float64(max(cachedBytes, 1)), 1)
-	for _, account := range b.listAccounts() {
-		bytes := int64(math.Ceil(share * float64(account.GetUsedBytes())))
-		if account.class == classCache && bytes > 0 {
-			account.evict(bytes)
+	remainingBytes := max(cachedBytes+b.GetFreeBytes(classCache), 0)
+	caches := slices.DeleteFunc(b.listAccounts(), func(account *Account) bool { return account.class != classCache })
+	slices.SortFunc(caches, func(a, b *Account) int { return cmp.Compare(a.GetUsedBytes(), b.GetUsedBytes()) })
+	for index, cache := range caches {
+		usedBytes := cache.GetUsedBytes()
+		keptBytes := min(usedBytes, remainingBytes/int64(len(caches)-index))
+		if keptBytes < usedBytes {
+			cache.evict(usedBytes - keptBytes)
 		}
+		remainingBytes -= keptBytes
 	}
 	b.isEvicting.Store(false)
 	if b.cachedBytes.Load() < cachedBytes {

@@ -69,3 +69,17 @@ func TestMaxQueryBytesBoundsOnlyRunningReads(t *testing.T) {
 	first.Close()
 	require.NoError(t, second.Grow(100))
 }
+
+func TestLargeCacheGivesWayBeforeSmallOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := New(1000)
+		var large, small *Account
+		large = memory.NewCacheAccount("large", func(bytes int64) { large.Release(bytes) })
+		small = memory.NewCacheAccount("small", func(bytes int64) { small.Release(bytes) })
+		large.Add(700)
+		small.Add(50)
+		memory.NewAccount("writes", ClassWrite).Add(500)
+		synctest.Wait()
+		require.Equal(t, []int64{250, 50}, []int64{large.GetUsedBytes(), small.GetUsedBytes()})
+	})
+}
