@@ -157,7 +157,11 @@ func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
 	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinTileCost {
 		return nil
 	}
-	shard := uint64(d.family.fingerprint) % uint64(1+len(routing.Owners)/ownersPerMetricShard)
+	// Rows cost more to send and to hold than to scan, so each of their windows has its own owner.
+	shard := uint64(d.family.fingerprint)
+	if d.summary.Merge != compiler.MergeRows {
+		shard %= uint64(1 + len(routing.Owners)/ownersPerMetricShard)
+	}
 	getWeight := func(node topology.NodeID) uint64 {
 		return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node))
 	}
