@@ -18,8 +18,9 @@ import (
 const (
 	// maxHistorySteps bounds how far a rule follows a history load. Older steps of history are skipped.
 	maxHistorySteps = 41
-	// maxBatchSteps bounds the steps of one batch, and so the memory of a catch-up.
-	maxBatchSteps = 20
+	// maxBatchSteps bounds the steps of one batch, and so the memory of a catch-up. The
+	// operators use their lookaheads only for calls of up to that many steps.
+	maxBatchSteps = 8
 	// maxEpochDuration is how long a catch-up reads one epoch before it continues with the newest.
 	maxEpochDuration = 10 * time.Second
 	// evaluationTimeout bounds one batch.
