@@ -19,6 +19,8 @@ const (
 	// read. A larger read takes several, and keeps their tiles even if it times out.
 	maxFillBytes = 256 << 20
 	maxFillCost  = 30 * time.Second
+	// A short scan takes all cores for less than shortScanTime.
+	shortScanTime = 100 * time.Millisecond
 	// A read that shares a scan adds 1/scanSharing of its cost, or 1/windowSharing if it shares the window function too.
 	scanSharing, windowSharing = 2, 10
 )
@@ -112,13 +114,13 @@ func (o *owner) submitFill(ctx context.Context, request *fillRequest) error {
 	if request.origin.IsReserved {
 		return o.reservedFills.submit(ctx, request, batchOrder{tier: request.getTier()})
 	}
-	s, addedCost := o.service, request.cost
+	addedCost := request.cost
 	if o.fills.hasWaiting(request.sharesWindow) {
 		addedCost /= windowSharing
 	} else if o.fills.hasWaiting(request.sharesScan) {
 		addedCost /= scanSharing
 	}
-	order, release, err := o.backlog.admit(ctx, flow{request.origin.Shape, request.getTier()}, addedCost, s.config.CoreCount*s.peers.countNodes())
+	order, release, err := o.backlog.admit(ctx, flow{request.origin.Shape, request.getTier()}, addedCost, o.countCores())
 	if err != nil {
 		return err
 	}
@@ -152,12 +154,26 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	}
 	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
-	// The nodes' queues would put a batch behind every smaller job, yet only the tiles of
-	// repeated or similar reads can end an overload. The batcher bounds such scans.
-	origin := requests[0].origin
-	origin.IsReserved = origin.IsReserved || len(fills) < len(requests) || len(requests) > 1 && slices.ContainsFunc(requests, (*fillRequest).isUrgent)
-	o.computeFills(work.WithOrigin(ctx, origin), epoch, fills)
+	o.computeFills(work.WithOrigin(ctx, o.chooseOrigin(requests, fills)), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
+}
+
+// chooseOrigin reserves a scan that is short, shared or repeated. The nodes' queues would put it behind every
+// smaller job, while it blocks its tier, and only such tiles can end an overload. The batcher bounds these scans.
+func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin {
+	origin, cost := requests[0].origin, time.Duration(0)
+	for _, r := range requests {
+		cost += r.cost
+	}
+	isUrgent := slices.ContainsFunc(requests, (*fillRequest).isUrgent) && (len(requests) > 1 || o.backlog.wasCongested())
+	origin.IsReserved = origin.IsReserved || o.isShortScan(cost) || len(fills) < len(requests) || isUrgent
+	return origin
+}
+
+func (o *owner) countCores() int { return o.service.config.CoreCount * o.service.peers.countNodes() }
+
+func (o *owner) isShortScan(cost time.Duration) bool {
+	return cost > 0 && cost < time.Duration(o.countCores())*shortScanTime
 }
 
 // planFills creates a set for each distinct source, and assigns it to its requests.
@@ -316,7 +332,7 @@ func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 // startPlannedFills computes the missing panes of the plan, most valuable first. Reads
 // compute what they lack themselves, so these scans give way to theirs.
 func (o *owner) startPlannedFills() {
-	if o.isFillingPlan || len(o.epochs) == 0 || o.backlog.wasCongested() {
+	if o.isFillingPlan || len(o.epochs) == 0 || o.backlog.wasCongested() || o.service.config.Queue.IsSaturated() {
 		return
 	}
 	var due []*fill
@@ -338,14 +354,16 @@ func (o *owner) startPlannedFills() {
 
 // runPlannedFills acquires o.mutex.
 func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
+	var totalCost time.Duration
 	for _, f := range fills {
 		cost, bytes := o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
 		o.mutex.Lock()
 		f.entry.tier, f.bytes = max(f.entry.tier, getCostTier(cost)), bytes
 		o.mutex.Unlock()
+		totalCost += cost
 	}
 	start := time.Now()
-	o.computeFills(ctx, epoch, fills)
+	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills)
 	// These scans take at most a third of the time.
 	pause := 2 * time.Since(start)
 	if len(fills[0].set.history.ListPanes()) == 0 {
