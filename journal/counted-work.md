@@ -25,6 +25,6 @@ The fit minimized the squared logarithm of cost over CPU time in `BenchmarkParti
 
 ## Admission
 
-Only an index search precedes admission. At first, sharding and the listing of late changes did too, and refused calls wasted them. The search itself then took 18 of a node's 184 CPU-seconds under overload, nearly all for calls that were refused. Selections are now kept, and a retry reads only their size.
+Only an index search precedes admission. At first, sharding and the listing of late changes did too, and refused calls wasted them. The search itself then took 18 of a node's 184 CPU-seconds under overload, nearly all for calls that were refused. Selections are now kept, and a retry reads only their size. At first that size stood for any time range of similar length. A read of panes before the first sample then left a count of 0, every correction looked more expensive than recomputing, and full-size Moraine took 10 to 14 cores. A size now counts only within two minutes of its range.
 
 The pool first gave every worker to the query with the lowest tag. In goroutine dumps of three overloaded nodes, 7 of 21 workers were blocked at that query's dictionary or table. A query of over 200 ms now gets two workers while others wait, and new groups are encoded outside the lock. That gain was not timed by itself.

@@ -75,6 +75,10 @@ func TestCorrectionOfMostSeriesReportsStaleSteps(t *testing.T) {
 		f.Publish(previous.Watermark)
 		return f.evaluateAt([]operator.Request{request}, f.Epoch(), previous)[0]
 	}
+	// A read before the first sample selects no series, which says nothing of the present.
+	beforeData := f.newSumRequest("m", 9)
+	beforeData.Steps.Start -= 8 * minute
+	require.Zero(t, f.evaluate(beforeData).SeriesCount)
 	few := correct(start+pane, hostCount/5)
 	require.Zero(t, few.StaleSteps.Count)
 	require.NotZero(t, few.Corrections)

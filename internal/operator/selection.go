@@ -40,18 +40,34 @@ const selectionCacheDivisor = 128
 type cachedSelection struct {
 	mutex sync.Mutex
 	selection
-	seriesCount atomic.Int64
+	size atomic.Pointer[selectionSize]
+}
+
+// selectionSize is the number of series that were selected for a time range.
+type selectionSize struct {
+	seriesCount int
+	samples     timeRange
+}
+
+// isValidFor reports whether both ends of samples are within two minutes of those that were counted.
+func (s *selectionSize) isValidFor(samples timeRange) bool {
+	const maxDistance = 2 * 60_000
+	isNear := func(a, b int64) bool { return max(a-b, b-a) <= maxDistance }
+	return s != nil && isNear(s.samples.minTime, samples.minTime) && isNear(s.samples.maxTime, samples.maxTime)
 }
 
 type selectionKey struct {
 	bases     identity
 	partition topology.PartitionID
-	// lengthClass is the logarithm, to base 4, of the length of the time range.
-	lengthClass int
+	// These are logarithms, to base 4, of the length of the time range and of the age of its end.
+	lengthClass, ageClass int
 }
 
 func (f *family) newSelectionKey(partition *Partition) selectionKey {
-	return selectionKey{f.bases, partition.ID, bits.Len64(uint64(f.ages.getSampleRange(f.allSteps).getLength())) / 2}
+	const ageUnit = 5 * 60_000
+	samples := f.ages.getSampleRange(f.allSteps)
+	age := max(partition.Reader.Epoch().Watermark-samples.maxTime, 0)
+	return selectionKey{f.bases, partition.ID, bits.Len64(uint64(samples.getLength())) / 2, bits.Len64(uint64(age/ageUnit)) / 2}
 }
 
 // selectSeries returns the series of a family without cached shards.
@@ -66,21 +82,25 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 	// A panic or a fault leaves the cached selection empty.
 	updated := cached.selection
 	cached.selection = selection{}
-	ids := updated.updateSeries(partition.Reader, bases, f.ages.getSampleRange(f.allSteps))
+	samples := f.ages.getSampleRange(f.allSteps)
+	ids := updated.updateSeries(partition.Reader, bases, samples)
 	f.sharedWork.addSelection(searchWeight*float64(len(bases.bases)), len(ids), runWeight)
 	if partition.Reader.Err() == nil {
 		const runBytes, runCopyCount = 8, 2
 		cached.selection = updated
-		cached.seriesCount.Store(int64(ids.Count()))
+		cached.size.Store(&selectionSize{ids.Count(), samples})
 		c.selections.Put(key, cached, int64(bases.measureBytes()+runBytes*runCopyCount*len(ids)))
 	}
 	return ids
 }
 
-// countSeries returns the number of series in the last selection of a family. If there is none, it makes one.
+// countSeries returns the size of the last selection of a family, if that was for about the
+// same time range, or else of a new one.
 func (c *call) countSeries(f *family, partition *Partition) int {
 	if cached, found := c.selections.Get(f.newSelectionKey(partition)); found {
-		return int(cached.seriesCount.Load())
+		if size := cached.size.Load(); size.isValidFor(f.ages.getSampleRange(f.allSteps)) {
+			return size.seriesCount
+		}
 	}
 	return c.selectSeries(f, partition).Count()
 }
