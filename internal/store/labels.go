@@ -88,15 +88,20 @@ type LabelTable struct {
 	locations   []index.Location
 	pairs       []uint32
 	texts       textBuffer
-	// values caches the copies of ReadRows, which gives each part a new number in each call.
+	// The values of newPairs are yet to be copied, each to the element of a result in newIndexes.
+	newPairs   []uint32
+	newIndexes []int32
+	// firstUses has, for each label of a span in ReadRows, the index of the first with its value.
+	firstUses []int32
+	// values caches the first uses of ReadRows, which gives each part a new number in each call.
 	values    *[4096]cachedValue
 	partCount uint64
 }
 
 type cachedValue struct {
-	value      string
 	partNumber uint64
 	pair       uint32
+	firstUse   int32
 }
 
 // labelSpan is the series [from, to), which are in one part or, if that is nil, in none.
@@ -157,18 +162,31 @@ func (t *LabelTable) readSpans(column *LabelColumn, name string) {
 		} else {
 			span.part.ReadPairs(name, t.locations[span.from:span.to], t.pairs)
 		}
+		t.newPairs, t.newIndexes = t.newPairs[:0], t.newIndexes[:0]
 		for _, pair := range t.pairs {
 			entry := &cache[uint8(pair)]
 			if entry.pair != pair || entry.spanPlusOne != int32(spanIndex+1) {
-				var value string
-				if pair != index.NoPair {
-					value = t.texts.copyText(span.part.GetPairValue(pair))
-				}
 				entry.pair, entry.spanPlusOne, entry.index = pair, int32(spanIndex+1), int32(len(column.Values))
-				column.Values = append(column.Values, value)
+				column.Values = append(column.Values, "")
+				if pair != index.NoPair {
+					t.newPairs, t.newIndexes = append(t.newPairs, pair), append(t.newIndexes, entry.index)
+				}
 			}
 			column.Indexes = append(column.Indexes, entry.index)
 		}
+		t.copyValues(span.part, func(target int32, value string) { column.Values[target] = value })
+	}
+}
+
+// copyValues calls setValue with each of t.newIndexes and a copy of the value of its pair.
+func (t *LabelTable) copyValues(part index.Part, setValue func(target int32, value string)) {
+	// The pages of one batch fit the L2 cache.
+	const batchLength = 64
+	for position, pair := range t.newPairs {
+		if position%batchLength == 0 {
+			part.PrefetchValues(t.newPairs[position:min(position+batchLength, len(t.newPairs))])
+		}
+		setValue(t.newIndexes[position], t.texts.copyText(part.GetPairValue(pair)))
 	}
 }
 
@@ -202,17 +220,24 @@ func (t *LabelTable) appendRows(outputRows *[]labels.Label, outputEnds *[]int32)
 			parts, t.partCount = append(parts, span.part), t.partCount+1
 		}
 		partNumber := firstNumber + uint64(slices.Index(parts, span.part))
+		spanStart := len(rows)
+		t.newPairs, t.newIndexes, t.firstUses = t.newPairs[:0], t.newIndexes[:0], t.firstUses[:0]
 		for _, location := range t.locations[span.from:span.to] {
 			start := len(rows)
 			rows, t.pairs = span.part.AppendRow(rows, t.pairs[:0], location)
 			for position, pair := range t.pairs {
 				entry := &t.values[(uint64(pair)+partNumber*hashMultiplier)%uint64(len(t.values))]
 				if entry.pair != pair || entry.partNumber != partNumber {
-					*entry = cachedValue{t.texts.copyText(span.part.GetPairValue(pair)), partNumber, pair}
+					*entry = cachedValue{partNumber, pair, int32(start + position)}
+					t.newPairs, t.newIndexes = append(t.newPairs, pair), append(t.newIndexes, entry.firstUse)
 				}
-				rows[start+position].Value = entry.value
+				t.firstUses = append(t.firstUses, entry.firstUse)
 			}
 			ends = append(ends, int32(len(rows)))
+		}
+		t.copyValues(span.part, func(target int32, value string) { rows[target].Value = value })
+		for position, firstUse := range t.firstUses {
+			rows[spanStart+position].Value = rows[firstUse].Value
 		}
 	}
 	*outputRows, *outputEnds = rows, ends

@@ -27,19 +27,24 @@ func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.Lis
 		return nil
 	}
 	type equality struct {
-		name string
-		pair uint32
-		size int
+		name, value     string
+		pair            uint32
+		pairCount, size int
 	}
 	equalities := make([]equality, 0, 8)
 	for _, matcher := range matchers {
 		if isEquality(matcher) {
-			pair, found := part.findPair(matcher.Name, matcher.Value)
-			if !found {
-				return nil
-			}
-			equalities = append(equalities, equality{matcher.Name, pair, part.getPostingsSize(pair)})
+			equalities = append(equalities, equality{name: matcher.Name, value: matcher.Value, pairCount: part.countSearchedPairs(matcher.Name)})
 		}
+	}
+	// A part most likely lacks the value of the label that has the most.
+	slices.SortFunc(equalities, func(a, b equality) int { return cmp.Compare(b.pairCount, a.pairCount) })
+	for index, next := range equalities {
+		pair, found := part.findPair(next.name, next.value)
+		if !found {
+			return nil
+		}
+		equalities[index].pair, equalities[index].size = pair, part.getPostingsSize(pair)
 	}
 	if len(equalities) == 0 {
 		candidates = part.FilterSeries(candidates)

@@ -386,3 +386,8 @@ func (m *Memtable) AppendRow(names []labels.Label, pairs []uint32, location Loca
 	}
 	return names, pairs
 }
+
+// PrefetchValues implements Part.
+func (m *Memtable) PrefetchValues([]uint32) {}
+
+func (m *Memtable) countSearchedPairs(string) int { return 0 }

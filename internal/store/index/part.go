@@ -63,7 +63,11 @@ type Part interface {
 	ReadPairs(name string, locations []Location, pairs []uint32)
 	// AppendRow appends the labels of a series without their values, and their pairs.
 	AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32)
+	// PrefetchValues starts to load what GetPairValue reads for each of pairs.
+	PrefetchValues(pairs []uint32)
 
+	// countSearchedPairs returns the number of values in the binary search of findPair.
+	countSearchedPairs(name string) int
 	findPair(name, value string) (pair uint32, found bool)
 	// getPostingsSize returns the approximate bytes of the encoded postings of a pair.
 	getPostingsSize(pair uint32) int

@@ -291,7 +291,7 @@ func (g *Segment) FindLabelValue(id uint32, name string) string {
 func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
 	// The first loop leaves bit offsets, and loads their pages so that the cache misses overlap.
 	var cursor rowCursor
-	first, prefetched := len(locations), -prefetchDistance
+	first, pages := len(locations), mapped.Prefetcher[byte]{Data: &g.locations}
 	for _, id := range ids {
 		if !cursor.contains(id) {
 			cursor = g.findCursor(id)
@@ -300,21 +300,36 @@ func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
 			}
 		}
 		offset := cursor.getRow(id) * int(g.locationWidth)
-		if uint(offset/8-prefetched) >= prefetchDistance {
-			prefetched = offset / 8
-			g.locations.Prefetch(prefetched, prefetched+1)
-		}
+		pages.PrefetchPage(offset / 8)
 		locations = append(locations, Location(offset))
 	}
 	reader := mapped.BitReader{Data: &g.locations}
 	for index, offset := range locations[first:] {
 		locations[first+index] = Location(reader.Read(uint64(offset), g.locationWidth))
 	}
+	g.prefetchRecords(locations[first:])
 	return locations
 }
 
-// prefetchDistance is the distance in bytes from which a location probably has another page.
-const prefetchDistance = 256
+func (g *Segment) prefetchRecords(locations []Location) {
+	records := mapped.Prefetcher[byte]{Data: &g.labelBits}
+	for _, location := range locations {
+		schemaIndex, recordIndex := g.splitLocation(location)
+		s := &g.schemas.Unverified[schemaIndex]
+		records.PrefetchPage(int((s.firstBit + recordIndex*uint64(s.recordWidth)) / 8))
+	}
+}
+
+// PrefetchValues implements Part.
+func (g *Segment) PrefetchValues(pairs []uint32) {
+	entries, values := mapped.Prefetcher[pairEntry]{Data: &g.pairs}, mapped.Prefetcher[byte]{Data: &g.values}
+	for _, pair := range pairs {
+		entries.PrefetchPage(int(pair))
+	}
+	for _, pair := range pairs {
+		values.PrefetchPage(int(g.pairs.Unverified[pair].valueStart))
+	}
+}
 
 // ReadPairs implements Part.
 func (g *Segment) ReadPairs(name string, locations []Location, pairs []uint32) {
@@ -402,4 +417,9 @@ func (g *Segment) AppendRow(names []labels.Label, pairs []uint32, location Locat
 		names, pairs = append(names, labels.Label{Name: table.names[r.fields[index].name]}), append(pairs, r.getPair(&r.fields[index]))
 	}
 	return names, pairs
+}
+
+func (g *Segment) countSearchedPairs(name string) int {
+	_, _, count := g.getNames().findPairs(name)
+	return count
 }

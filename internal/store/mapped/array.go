@@ -64,6 +64,22 @@ func (a *Array[T]) Prefetch(start, end int) {
 	cpu.PrefetchRange(unsafe.Pointer(&f.checksums[from>>(f.pageShift&63)]), 4)
 }
 
+// Prefetcher is Prefetch for many single elements. It skips the pages that it has just loaded.
+type Prefetcher[T any] struct {
+	Data *Array[T]
+	// recentPages holds page numbers plus one.
+	recentPages [16]uint32
+}
+
+// PrefetchPage starts to load the page of an element. index need not be valid.
+func (p *Prefetcher[T]) PrefetchPage(index int) {
+	page := uint32((p.Data.offset+uintptr(index)*unsafe.Sizeof(p.Data.Unverified[0]))/pageSize) + 1
+	if recent := &p.recentPages[page%uint32(len(p.recentPages))]; *recent != page {
+		*recent = page
+		p.Data.Prefetch(index, index+1)
+	}
+}
+
 // ReadBits returns the width bits, at most 56, at a bit offset of data. It reads 8 bytes.
 func ReadBits(data []byte, offset uint64, width uint8) uint64 {
 	return binary.LittleEndian.Uint64(data[offset/8:]) >> (offset % 8) & (1<<(width&63) - 1)
