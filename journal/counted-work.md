@@ -14,6 +14,7 @@ Each stage adds to a counter of the running job, or to a shared one. A shared sc
 |---|---|
 | Series, batches, samples, points and cells, with factors from old benchmarks of fleet-wide rebuilds | 0.76 for that rebuild, 0.02 to 0.08 for one host, 0.14 on a Kubernetes node, 0.12 at full size under overload |
 | With index searches and fixed costs per shard, job and scan; factors at 0.8 of a fit to 63 cases | 0.71 on settled full-size Moraine, 0.67 and 0.74 with real clients, 0.50 for Kubernetes rules |
+| The same, times 1.3 | 0.84 on a quarter of Kubernetes, 0.73 with real clients, 0.63 on Moraine while it recomputed stale panes, 0.45 on overloaded full-size Kubernetes |
 
 The cluster figures compare `panedb_operator_cost_seconds_total` with a 30 s profile of one node, one run each.
 
@@ -21,7 +22,7 @@ The cluster figures compare `panedb_operator_cost_seconds_total` with a 30 s pro
 - I scaled the fit down because its machine was overloaded. Loaded nodes were as slow, so the factors were then raised by 1.3.
 - The first call of a recurring request was priced as a warm one, so the queue admitted far too many during a cold start.
 
-The fit minimized the squared logarithm of cost over CPU time in `BenchmarkPartition`, `BenchmarkBacklog` and `BenchmarkLongWindow`; `-v` prints their counts. Before the last raise, the medians of three runs on an otherwise idle machine were 0.7 for the middle case, 0.34 to 0.40 for one host, for one series a host and for instant aggregates of 30 minutes, and up to 1.4 for sketches. So totals are close, but a single kind of expression can be wrong by a factor of two. The model does not see the number of blocks in a range, or the cost of a regular expression.
+The fit minimized the squared logarithm of cost over CPU time in `BenchmarkPartition`, `BenchmarkBacklog` and `BenchmarkLongWindow`; `-v` prints their counts. Before the last raise, the medians of three runs on an otherwise idle machine were 0.7 for the middle case, 0.34 to 0.40 for one host, for one series a host and for instant aggregates of 30 minutes, and up to 1.4 for sketches. So the target of 0.9 is missed, and a single kind of expression can be wrong by a factor of two. The model does not see the number of blocks in a range, or the cost of a regular expression.
 
 ## Admission
 
