@@ -150,7 +150,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("none", "none"), history.RuleHealthReported,
 	},
 	"both-replicas-saved": {
-		newReturnEdit("internal/partition/election.go", "isElected(sender SenderID, timestamp int64) bool", "true"),
+		newReturnEdit("internal/partition/election.go", "classifySample(sender SenderID, timestamp int64) store.Outcome", "store.Saved"),
 		newFleetScenario(), history.RuleReplicaPair,
 	},
 }

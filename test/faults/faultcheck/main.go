@@ -28,11 +28,12 @@ type commands struct {
 }
 
 type workloadOptions struct {
-	Duration  time.Duration `default:"5m" help:"How long faults may occur. The cluster must be healed within 3 minutes after that."`
-	Seed      uint64        `default:"1" help:"Seed of the workload and the faults."`
-	Shards    int           `default:"50" help:"Size of the load, in units of 120 series and 24 samples a second."`
-	FleetOnly bool          `help:"Send only the fleet, so that no other backlog holds the watermark for its senders."`
-	Senders   []string      `help:"Senders of the fleet: sharded, parallel, returning, delayed, pair, stopped. Default: all."`
+	Duration   time.Duration `default:"5m" help:"How long faults may occur. The cluster must be healed within 3 minutes after that."`
+	Seed       uint64        `default:"1" help:"Seed of the workload and the faults."`
+	Shards     int           `default:"50" help:"Size of the load, in units of 120 series and 24 samples a second."`
+	FleetOnly  bool          `help:"Send only the fleet, so that no other backlog holds the watermark for its senders."`
+	Senders    []string      `help:"Senders of the fleet: sharded, parallel, returning, delayed, pair, stopped. Default: all."`
+	FleetScale int           `default:"1" help:"Size of the fleet, in units of 6 hosts per sender."`
 }
 
 type runCommand struct {
@@ -56,7 +57,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	}
 	return printReport(injector.Run(ctx, injector.Config{
 		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, NodeOptions: options, UseTmpfs: c.Tmpfs,
-		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders,
+		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders, FleetScale: c.Workload.FleetScale,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, Faults: c.Faults, Duration: c.Workload.Duration, Log: os.Stdout,
 	}))
 }
@@ -76,7 +77,7 @@ func (c *driveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := workload.Config{
-		HasRules: c.HasRules, AdminToken: adminToken, ReceiverAddress: c.Receiver, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders,
+		HasRules: c.HasRules, AdminToken: adminToken, ReceiverAddress: c.Receiver, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders, FleetScale: c.Workload.FleetScale,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, RecordPath: c.Record, Log: os.Stdout,
 		GetURLs: func() []string { return c.URLs },
 	}

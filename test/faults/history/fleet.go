@@ -60,11 +60,10 @@ func (s Sender) CountReplicas() int {
 }
 
 const (
+	// hostsPerSender and MaxBlockLength are multiplied by Fleet.Scale.
 	hostsPerSender = 6
 	// replicaOffset is how much later the second of a pair scrapes, in milliseconds.
 	replicaOffset = 1_700
-	// hostOffset separates the scrapes of a sender's hosts, which all stay within one slot.
-	hostOffset = (SlotWidth - replicaOffset) / hostsPerSender
 	// replicaTurnSlots is the length of each of four turns: both of a pair run, the first is
 	// stopped, both run, the second is stopped.
 	replicaTurnSlots = 12
@@ -99,16 +98,18 @@ type Fleet struct {
 	// Origin is in Unix milliseconds, a multiple of SlotWidth.
 	Origin  int64
 	Senders []Sender
+	// Scale is at least 1.
+	Scale int
 	// HasReceiver reports that the cluster sends its notifications to the workload.
 	HasReceiver bool
 }
 
 // ListSamples returns what one replica of a sender scrapes in a slot, in time order.
-func (Fleet) ListSamples(sender Sender, replica, slot int) (samples []FleetSample) {
+func (f Fleet) ListSamples(sender Sender, replica, slot int) (samples []FleetSample) {
 	if (sender == Pair && slot/replicaTurnSlots%4 == 1+2*replica) || (sender == Stopped && slot >= stopSlot) {
 		return nil
 	}
-	for host := range hostsPerSender {
+	for host := range hostsPerSender * f.Scale {
 		for metric := range fleetMetricNames {
 			if (metric == heartbeatMetric) == (sender == Stopped) {
 				samples = append(samples, FleetSample{sender, replica, host, metric, slot})
@@ -136,7 +137,8 @@ func (f Fleet) listSamplesThrough(end int64) (samples []FleetSample) {
 
 // GetTimestamp returns the timestamp of a sample in Unix milliseconds.
 func (f Fleet) GetTimestamp(sample FleetSample) int64 {
-	return f.Origin + int64(sample.Slot*SlotWidth+sample.Host*hostOffset+sample.Replica*replicaOffset)
+	hostOffset := sample.Host * (SlotWidth - replicaOffset) / (hostsPerSender * f.Scale) // All scrapes stay within their slot.
+	return f.Origin + int64(sample.Slot*SlotWidth+hostOffset+sample.Replica*replicaOffset)
 }
 
 // GetValue returns 1 for fleet_up, a digit that changes every 20 to 45 s for fleet_level, and the
@@ -146,7 +148,7 @@ func (f Fleet) GetValue(sample FleetSample) float64 {
 	case upMetric:
 		return 1
 	case levelMetric:
-		return float64(mixBits((sample.Slot+sample.Host)/(4+sample.Host)<<16|int(sample.Sender)<<8|sample.Host) % 10)
+		return float64(mixBits((sample.Slot+sample.Host)/(4+sample.Host%hostsPerSender)<<32|int(sample.Sender)<<24|sample.Host) % 10)
 	}
 	return float64(f.GetTimestamp(sample) - f.Origin)
 }

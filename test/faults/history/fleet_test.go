@@ -16,7 +16,7 @@ import (
 // fleetEnd is after one turn of each replica of the Pair.
 const fleetEnd = origin + 300_000
 
-var testFleet = Fleet{Run: testLayout.Run, Origin: origin, Senders: []Sender{Sharded, Parallel, Delayed, Pair}, HasReceiver: true}
+var testFleet = Fleet{Run: testLayout.Run, Origin: origin, Scale: 1, Senders: []Sender{Sharded, Parallel, Delayed, Pair}, HasReceiver: true}
 
 // newFleetChecker returns a checker whose fleet has been current since its first sample.
 func newFleetChecker(t *testing.T) *Checker {

@@ -20,6 +20,8 @@ const (
 	failureStart  = 90_000
 	failureEnd    = 210_000
 	failurePeriod = 300_000
+	// meanThreshold is near the mean of fleet_level, and too far from any actual mean for rounding to matter.
+	meanThreshold = "4.5000001"
 	// ruleInterval is the interval of all rules, in milliseconds.
 	ruleInterval = 15_000
 )
@@ -67,8 +69,8 @@ func listFleetAlerts() []fleetAlert {
 			reference: `fleet_level > 3 <= 6`,
 		},
 		// The Delayed sender is a minority of the fleet, so no rule over all senders waits for it.
-		{name: "FleetTotalHigh", text: `sum by (run) (fleet_level{sender!="delayed"}) > 108`},
-		{name: "FleetRecordedHigh", text: `fleet:level:sum > 27`, reference: `sum by (run, sender) (fleet_level{sender="parallel"}) > 27`},
+		{name: "FleetTotalHigh", text: `avg by (run) (fleet_level{sender!="delayed"}) > ` + meanThreshold},
+		{name: "FleetRecordedHigh", text: `fleet:level:mean > ` + meanThreshold, reference: `avg by (run, sender) (fleet_level{sender="parallel"}) > ` + meanThreshold},
 		{name: "FleetJoined", text: failingName + ` > 0`, reference: `fleet_up{sender="sharded"} > 0`},
 		{name: "FleetStopped", text: `absent_over_time(fleet_heartbeat[30s])`},
 	}
@@ -77,11 +79,11 @@ func listFleetAlerts() []fleetAlert {
 			alerts = append(alerts, fleetAlert{name: name + "_" + sender.String(), text: fmt.Sprintf(format, sender)})
 		}
 		addAlert("FleetAbsent", `absent_over_time(fleet_up{sender="%s"}[45s])`)
-		addAlert("FleetTraffic", `sum by (run) (rate(fleet_requests_total{sender="%s"}[1m])) > 2400`)
+		addAlert("FleetTraffic", `avg by (run) (rate(fleet_requests_total{sender="%s"}[1m])) > 400`)
 		addAlert("FleetHostHigh", `sum by (run) (fleet_level{instance="%s-1"}) > 4`)
 		// Without a fault, a step waits for most producers only, so it may lack the last delayed scrapes.
 		if sender != Delayed {
-			addAlert("FleetSumHigh", `sum by (run) (fleet_level{sender="%s"}) > 27`)
+			addAlert("FleetMeanHigh", `avg by (run) (fleet_level{sender="%s"}) > `+meanThreshold)
 		}
 	}
 	return alerts
@@ -93,8 +95,8 @@ func FormatRuleFile() string {
 	fmt.Fprintf(&text, `%s  - name: fleet
     interval: %dms
     rules:
-      - record: fleet:level:sum
-        expr: sum by (run, sender) (fleet_level{sender="parallel"})
+      - record: fleet:level:mean
+        expr: avg by (run, sender) (fleet_level{sender="parallel"})
       - record: %s
         expr: >-
           fleet_up{sender="sharded"} * on (job) group_left () (fleet_up{instance="sharded-0"}

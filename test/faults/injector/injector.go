@@ -39,11 +39,12 @@ type Config struct {
 	// UseTmpfs puts each node's data on its own tmpfs, which full-disk needs. It requires root.
 	UseTmpfs bool
 
-	// The next four fields are those of workload.Config.
+	// The next five fields are those of workload.Config.
 	Seed           uint64
 	ShardCount     int
 	OmitsWitnesses bool
 	Senders        []string
+	FleetScale     int
 	// OutageDuration is the length of each fault whose name starts with `outage`.
 	OutageDuration time.Duration
 	// MaxInterruption is the limit of the rule `availability`.
@@ -94,7 +95,7 @@ func Run(ctx context.Context, config Config) (history.Report, error) {
 	if err = i.waitHealthy(); err == nil {
 		load := workload.Config{
 			Seed: config.Seed, ShardCount: config.ShardCount, GetURLs: i.listURLs, HasRules: true,
-			OmitsWitnesses: config.OmitsWitnesses, Senders: config.Senders, ReceiverAddress: config.getReceiverAddress(),
+			OmitsWitnesses: config.OmitsWitnesses, Senders: config.Senders, FleetScale: config.FleetScale, ReceiverAddress: config.getReceiverAddress(),
 			RecordPath: filepath.Join(config.Directory, "record.jsonl.zst"), Log: config.Log,
 		}
 		if config.NodeOptions["placement"] == nil {

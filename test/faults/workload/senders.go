@@ -17,7 +17,7 @@ import (
 const (
 	// fleetHistorySpan is how long before the start of the senders the fleet has samples.
 	fleetHistorySpan = 30 * time.Second
-	// queueLength holds the samples of one sender for five hours.
+	// queueLength bounds a queue. Scrapes that do not fit wait, and keep their timestamps.
 	queueLength = 1 << 16
 	// flushDelay is how long a sender waits for more samples to fill a block.
 	flushDelay = 200 * time.Millisecond
@@ -148,7 +148,7 @@ func (q *sampleQueue) takeBlock(ctx context.Context, maxLength int) (block []his
 // real programs, it drops a block on any status under 500.
 func (w *Workload) runWorker(ctx context.Context, queue *sampleQueue, settings senderSettings, turn int) {
 	for ctx.Err() == nil {
-		block := queue.takeBlock(ctx, settings.maxBlockLength)
+		block := queue.takeBlock(ctx, settings.maxBlockLength*w.fleet.Scale)
 		for backoff := settings.minBackoff; ctx.Err() == nil; backoff = min(2*backoff, settings.maxBackoff) {
 			for block[0].Sender == history.Returning && !w.outages.canReturn() && Sleep(ctx, retryDelay) {
 			}

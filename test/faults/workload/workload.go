@@ -38,6 +38,8 @@ type Config struct {
 	OmitsWitnesses bool
 	// Senders names the senders of the fleet. Empty means all.
 	Senders []string
+	// FleetScale gives each sender that many times 6 hosts. 0 means 1.
+	FleetScale int
 	// GetURLs returns the client addresses of the current nodes.
 	GetURLs func() []string
 	// HasRules is set if the cluster has loaded the file of history.FormatRuleFile.
@@ -94,7 +96,7 @@ func Run(ctx context.Context, config Config, injectFaults func(*Workload)) (hist
 	if err != nil {
 		return history.Report{}, err
 	}
-	w.fleet = history.Fleet{Run: w.layout.Run, Senders: senders, HasReceiver: config.ReceiverAddress != ""}
+	w.fleet = history.Fleet{Run: w.layout.Run, Senders: senders, Scale: max(config.FleetScale, 1), HasReceiver: config.ReceiverAddress != ""}
 	if w.Recorder, err = history.NewRecorder(config.RecordPath, w.layout, config.Log); err != nil {
 		return history.Report{}, err
 	}
