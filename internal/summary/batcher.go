@@ -106,6 +106,19 @@ func (b *batcher[Request]) hasWaiting(isMatch func(Request) bool) bool {
 	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return isMatch(member.request) })
 }
 
+// releaseWaiting ends the wait of the requests for which serve reports true.
+func (b *batcher[Request]) releaseWaiting(serve func(Request) bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiting = slices.DeleteFunc(b.waiting, func(member *batchMember[Request]) bool {
+		isServed := serve(member.request)
+		if isServed {
+			close(member.done)
+		}
+		return isServed
+	})
+}
+
 func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 	for members := b.takeBatch(tier); len(members) > 0; members = b.takeBatch(tier) {
 		requests := make([]Request, len(members))

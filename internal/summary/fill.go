@@ -40,8 +40,10 @@ type fillRequest struct {
 	// o.mutex guards these. The request is among the waiters of selected, unless it was abandoned before.
 	selected    selectedSet
 	isAbandoned bool
-	counts      work.Counts
-	err         error
+	// isScanned reports that selected was created for the request.
+	isScanned bool
+	counts    work.Counts
+	err       error
 }
 
 func (r *fillRequest) getTier() costTier { return getCostTier(r.cost) }
@@ -154,6 +156,12 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	}
 	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
+	// Requests that did not fit the batch join its sets now. At their turn, the sets would have passed their epochs.
+	families := map[family]bool{}
+	for _, f := range fills {
+		families[f.entry.family] = true
+	}
+	o.fills.releaseWaiting(func(r *fillRequest) bool { return families[r.family] && o.findSet(r) })
 	o.computeFills(work.WithOrigin(ctx, o.chooseOrigin(requests, fills)), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
@@ -207,6 +215,7 @@ func (o *owner) planFills(epoch topology.Epoch, requests []*fillRequest, sources
 		for _, r := range f.requests {
 			f.entry.tier = max(f.entry.tier, r.getTier())
 			o.markAge(f.entry, r.epoch.Watermark-f.panes.Start, time.Now())
+			r.isScanned = true
 			r.assign(selectedSet{f.set, derivations[r]})
 		}
 	}

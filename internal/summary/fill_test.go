@@ -86,6 +86,19 @@ func TestScanOfARuleStartsBesideThatOfAPanel(t *testing.T) {
 	}
 }
 
+func TestRequestOutsideABatchJoinsItsSet(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c.setOwners(2)
+	o := c.nodes[1].owner
+	read := c.nodes[1].newActiveRead(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(10)}, ReadOptions{})
+	first := fillRequest{descriptor: read.descriptor, epoch: c.epoch, usage: read.describe(read.Steps), maxBytes: defaultMaxBytes}
+	second := first
+	o.fills.waiting = []*batchMember[*fillRequest]{{request: &second, done: make(chan struct{})}}
+	o.runFills(t.Context(), []*fillRequest{&first})
+	require.Empty(t, o.fills.waiting)
+	require.Same(t, first.selected.tileSet, second.selected.tileSet)
+}
+
 func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks, batches := newTaskGroup(), make(chan []*fillRequest, 4)

@@ -139,13 +139,13 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	o.mutex.Lock()
 	o.announceEpoch(r.epoch)
 	o.selectSet(request, routes)
-	isComputed = request.selected.tileSet == nil
-	if isComputed {
+	if request.selected.tileSet == nil {
 		o.mutex.Unlock()
 		err = o.requestFill(ctx, r, request)
 		o.mutex.Lock()
 	}
 	selected, request.isAbandoned = request.selected, true
+	isComputed = request.isScanned || selected.tileSet == nil
 	if selected.tileSet != nil && err == nil {
 		o.markAge(selected.entry, r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
 		err = o.waitReadable(ctx, selected.tileSet, request)
