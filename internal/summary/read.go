@@ -43,7 +43,7 @@ type activeRead struct {
 func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {
 	options.MaxBytes = cmp.Or(options.MaxBytes, defaultMaxBytes)
 	d := s.getDescriptor(read.Summary)
-	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: d.markRead(time.Now()) || options.Recurring}
+	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: !options.isOneOff() && d.markRead(time.Now()) || options.Recurring}
 }
 
 // describe returns the Usage of some steps of the read.
@@ -53,6 +53,8 @@ func (r *activeRead) describe(steps matrix.Steps) Usage {
 		IsRule: r.options.Recurring, IsIncremental: r.Held.Count > 0, RebuiltSteps: r.result.RebuiltSteps, Work: r.counts,
 	}
 }
+
+func (o ReadOptions) isOneOff() bool { return o.IsBatch && !o.Recurring }
 
 // Read returns one Result per Read, at epoch.
 func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, options ReadOptions) []Result {
@@ -66,7 +68,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		switch {
 		case read.Steps.Count == 0:
 			r.result.Matrix = matrix.New(read.Steps, nil)
-		case options.Recurring || len(s.rankOwners(r.descriptor)) == 0:
+		case options.Recurring || options.IsBatch || len(s.rankOwners(r.descriptor)) == 0:
 			unowned = append(unowned, r)
 		default:
 			owned = append(owned, r)
@@ -79,7 +81,9 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		}
 		s.rebuildReads(ctx, unowned)
 		for _, r := range unowned {
-			s.recordRead(r, false)
+			if !options.isOneOff() {
+				s.recordRead(r, false)
+			}
 		}
 	})
 	results := make([]Result, len(reads))

@@ -107,6 +107,8 @@ type ReadOptions struct {
 	// Recurring marks the reads of rules. They are rebuilt in one fan-out, as reserved
 	// work, and keep their series bindings cached.
 	Recurring bool
+	// IsBatch rebuilds all reads in one fan-out. Unless they are Recurring, they leave no tiles, demands or cached bindings.
+	IsBatch bool
 	// PendingTime is how far, in milliseconds, the query's range reaches past the watermark.
 	// Usage includes it, so that the plan does not follow the lag of the watermark.
 	PendingTime int64
