@@ -42,8 +42,7 @@ func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 type lane int
 
 const (
-	// laneMain takes the sets that are live and current to the next epoch. Only it uses cached
-	// bindings and lookaheads, which cover whole metrics and serve only the newest epoch.
+	// laneMain takes the sets that are live and current to the next epoch.
 	laneMain lane = iota
 	// laneCorrections is for the other sets, if they append no pane.
 	laneCorrections
@@ -140,8 +139,10 @@ func (o *owner) startAdvances() {
 }
 
 func (o *owner) newAdvanceRequest(t *tileSet, move transition) operator.Request {
+	// Cached bindings and lookaheads cover whole metrics. A large set would never catch up without them.
+	isRecurring := move.lane == laneMain || move.lane == laneHeavyPanes && t.isLive()
 	request := operator.Request{
-		Summary: t.summary, Partitions: t.partitions, Recurring: move.lane == laneMain, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
+		Summary: t.summary, Partitions: t.partitions, Recurring: isRecurring, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
 	}
 	// The reads that are using the set keep their epoch and their oldest panes.
 	oldest := slices.MinFunc(append(slices.Collect(maps.Keys(t.waiters)), move.from), compareEpochs)
