@@ -10,6 +10,7 @@ package pool
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type Pool struct {
 	// inlineSlots bounds the callers that run their own units, to workerLimit.
 	inlineSlots      chan struct{}
 	readRunQueueTime func() (time.Duration, error)
+	// hasSpareProcessors says that other goroutines can run while every worker does.
+	hasSpareProcessors bool
 
 	mutex       sync.Mutex
 	workerCount int
@@ -50,7 +53,10 @@ type Pool struct {
 // New returns a Pool with at most workerLimit workers, which it starts on demand.
 // As many queries may run their first units beside them.
 func New(workerLimit int) *Pool {
-	return &Pool{workerLimit: workerLimit, inlineSlots: make(chan struct{}, workerLimit), readRunQueueTime: readRunQueueTime}
+	return &Pool{
+		workerLimit: workerLimit, inlineSlots: make(chan struct{}, workerLimit), readRunQueueTime: readRunQueueTime,
+		hasSpareProcessors: runtime.GOMAXPROCS(0) >= workerLimit+minSpareProcessors,
+	}
 }
 
 // CountWaiters returns the number of loops with units that have not started.
@@ -95,10 +101,15 @@ type Task struct {
 	isReserved bool
 	tag, cost  time.Duration
 	elapsed    atomic.Int64
+	createdAt  time.Time
 }
 
 // NewTask returns the Task of a query or, with isReserved, of a pane close or of rules.
-func (p *Pool) NewTask(isReserved bool) *Task { return &Task{pool: p, isReserved: isReserved} }
+func (p *Pool) NewTask(isReserved bool) *Task {
+	return &Task{pool: p, isReserved: isReserved, createdAt: time.Now()}
+}
+
+func (t *Task) isOverdue() bool { return time.Since(t.createdAt) > maxReservedAge }
 
 // SetTag gives a query the tag of its work.Ticket, which includes the estimated cost.
 // No loop of t may be running.

@@ -16,6 +16,8 @@ const (
 	starvationWindow = time.Second
 	starvationShare  = 0.8
 	starvationPause  = 10 * time.Second
+	// A reserved task that still runs after maxReservedAge counts as starved too.
+	maxReservedAge = 3 * time.Second
 )
 
 // worker is a goroutine that runs units. An unprivileged thread cannot raise its
@@ -42,7 +44,7 @@ func (p *Pool) wakeWorker() {
 // shouldLowerPriority requires the mutex. A thread of low priority keeps its Go
 // processor while it waits for a core, so other goroutines need spare ones.
 func (p *Pool) shouldLowerPriority() bool {
-	return canLowerPriority && time.Since(p.starvedAt) > starvationPause && runtime.GOMAXPROCS(0) >= p.workerLimit+minSpareProcessors
+	return canLowerPriority && time.Since(p.starvedAt) > starvationPause && p.hasSpareProcessors
 }
 
 func (w *worker) run() {
@@ -54,8 +56,10 @@ func (w *worker) run() {
 		w.busyTime += l.runUnits(turnDuration)
 		l.workerCount.Add(-1)
 		l.workers.Done()
-		if !w.isLowPriority {
-			runtime.Gosched() // Go would run other goroutines only after 10 ms.
+		// Without spare processors, Go would run other goroutines only after 10 ms. With them, a
+		// yield would only give 10 ms to each runnable goroutine for each turn of a worker.
+		if !w.pool.hasSpareProcessors {
+			runtime.Gosched()
 		}
 	}
 }
@@ -76,13 +80,16 @@ func (w *worker) waitTurn() *loop {
 	}
 	if isReviewDue {
 		w.busyTime = 0
-		if w.isLowPriority != p.shouldLowerPriority() {
+	}
+	for {
+		if slices.ContainsFunc(p.reservedLoops, (*loop).isOverdue) {
+			p.starvedAt = time.Now()
+		}
+		if (isReviewDue || w.isLowPriority) && w.isLowPriority != p.shouldLowerPriority() {
 			p.workerCount--
 			p.wakeWorker()
 			return nil
 		}
-	}
-	for {
 		if l := p.takeTurn(); l != nil {
 			if int(l.nextIndex.Load()) < l.count-1 {
 				p.wakeWorker()
