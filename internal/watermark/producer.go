@@ -12,6 +12,9 @@ const (
 	// expected to continue. Before that it may be a one-off push, which lags only for oneOffLagSpan.
 	periodicArrivalCount = 3
 	oneOffLagSpan        = 15_000
+	// A silent producer counts as sending again once it has delivered 1/resumptionFactor of its
+	// silence. One late scrape of a producer that has ended is then not taken for a backlog.
+	resumptionFactor = 10
 )
 
 // producer is the progress of one (job, instance). Every field but the monotonic times and their
@@ -83,6 +86,7 @@ func (p *producer) resetArrivals(now int64) {
 
 func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	timestamp := write.Timestamp
+	p.recordHeard(timestamp, servingTime)
 	if timestamp >= p.newest.timestamp+sameScrapeSpan {
 		p.startScrape(write, entry, now, servingTime)
 	}
@@ -102,10 +106,18 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	}
 	p.low = min(p.low, timestamp)
 	p.lastArrival = now
-	// A late sample of a settled span does not show that the producer goes on.
-	if timestamp > p.settled.timestamp-sameScrapeSpan {
-		p.heardAt, p.isInterrupted = servingTime, false
+}
+
+func (p *producer) recordHeard(timestamp, servingTime int64) {
+	switch {
+	case timestamp <= p.settled.timestamp-sameScrapeSpan:
+		return // A late sample of a settled span does not show that the producer goes on.
+	case p.getSilence(servingTime) >= maxHoldTimeout && p.recoveryEnd == 0:
+		p.heardAt = min(p.heardAt+resumptionFactor*max(timestamp-p.newest.timestamp, 0), servingTime)
+	default:
+		p.heardAt = servingTime
 	}
+	p.isInterrupted = false
 }
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
@@ -234,10 +246,11 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	if low := min(p.low, p.priorLow); silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
 		return low - 1
 	}
-	if request.LiveWatermark != 0 {
-		silence = now - p.scrapeArrival
-	}
 	isSending := silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout)
+	if request.LiveWatermark != 0 {
+		// mayRetry covers longer pauses. Log replay renews the arrival times, but not lastHeard.
+		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout
+	}
 	if p.isSignedOff() || !isSending && !mayRetry {
 		return Unbounded
 	}

@@ -224,3 +224,17 @@ func TestGapsAndEndedProducersOfLoadedHistoryAreNoBacklog(t *testing.T) {
 	tracker.Observe(minute, []Write{{Producer: 2, Timestamp: startClock - 595*second, Samples: 1}})
 	require.Equal(t, request.getRefusalLimit(startClock), tracker.Progress(request, minute).hold)
 }
+
+func TestOneLateScrapeOfASilentProducerIsNoBacklog(t *testing.T) {
+	for scrapeCount, expectedHold := range map[int64]int64{1: Unbounded, 5: startClock + 110*second + lateness - lateness/20} {
+		l := newPartitionLog()
+		l.run(minute, l.sendEvery10Seconds)
+		l.run(8*minute, nil)
+		for scrape := range scrapeCount {
+			l.write(70*second+scrape*10*second, 4)
+		}
+		l.request.Clock += minute
+		l.run(second, nil)
+		require.Equal(t, expectedHold, l.Progress(l.request, l.request.Clock-startClock).hold, "%d scrapes", scrapeCount)
+	}
+}
