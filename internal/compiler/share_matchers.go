@@ -27,14 +27,16 @@ const (
 	maxSinglyLiftedLabels = 4
 )
 
-// liftMatchers proposes summaries with all liftable labels lifted, and with each
-// one lifted alone.
+// liftMatchers proposes summaries with all liftable labels lifted, with each one lifted alone, and with
+// all but those of negative matchers, which usually exclude the same series in every query.
 func liftMatchers(needed Summary, tree parser.Expr) []Summary {
 	var names []string
+	isNegated := map[string]bool{}
 	for _, selector := range listSelectors(tree) {
 		for _, matcher := range selector.LabelMatchers {
 			if isLiftable(matcher) {
 				names = append(names, matcher.Name)
+				isNegated[matcher.Name] = matcher.Type == labels.MatchNotEqual || matcher.Type == labels.MatchNotRegexp
 			}
 		}
 	}
@@ -49,6 +51,10 @@ func liftMatchers(needed Summary, tree parser.Expr) []Summary {
 	}
 	if len(liftable) > 1 {
 		candidates = append(candidates[:min(len(candidates), maxSinglyLiftedLabels)], liftLabels(needed, tree, liftable...))
+	}
+	positive := slices.DeleteFunc(slices.Clone(liftable), func(name string) bool { return isNegated[name] })
+	if len(positive) > 1 && len(positive) < len(liftable) {
+		candidates = append(candidates, liftLabels(needed, tree, positive...))
 	}
 	return candidates
 }

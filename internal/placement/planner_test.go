@@ -134,6 +134,17 @@ func TestIncrementalReadsOfSeveralStepsShareOneLiveTail(t *testing.T) {
 	require.Len(t, p.statuses, 1)
 }
 
+func TestSharedSummaryKeepsTheNegativeMatchers(t *testing.T) {
+	p := newTestPlanner(t)
+	var panels []summary.Usage
+	for service := range 100 {
+		text := fmt.Sprintf(`sum by (instance) (rate(requests{service="%d",zone=~"0|1|2|3",code!~"[1-4]"}[5m]))`, service)
+		panels = append(panels, p.describePanel(text, topology.PaneWidth))
+	}
+	solved, _ := p.refreshPanels(ModeMaintainAll, 1<<30, panels...)
+	require.Len(t, solved.proposals[`rate(requests{code!~"[1-4]"}[5m])`], 1)
+}
+
 func TestSettledStepsGetNoLiveTail(t *testing.T) {
 	p := newTestPlanner(t)
 	panel := p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth)
