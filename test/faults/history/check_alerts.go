@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql"
@@ -13,6 +14,9 @@ const maxHealthDelay = 60_000
 
 // incompleteAlertName is the alert that a node raises about itself.
 const incompleteAlertName = "PanedbRuleEvaluationIncomplete"
+
+// maxIncompleteValidity is how long that alert may outlive its cause, in milliseconds.
+const maxIncompleteValidity = 180_000
 
 // RuleHealth is a successful reply of the rules API.
 type RuleHealth struct {
@@ -30,7 +34,7 @@ type alertState struct {
 	// expected is the recomputed transitions up to through. It is nil until the final samples are read.
 	expected map[transition]bool
 	through  int64
-	// incompleteUntil holds the last endsAt of each alert named incompleteAlertName.
+	// incompleteUntil holds until when each alert named incompleteAlertName fires without a known cause.
 	incompleteUntil map[string]int64
 }
 
@@ -44,7 +48,7 @@ type notification struct {
 func (c *Checker) addNotifications(alerts []model.Alert) {
 	for _, alert := range alerts {
 		if alert.Name() == incompleteAlertName {
-			c.alerts.incompleteUntil[alert.Labels.String()] = alert.EndsAt.UnixMilli()
+			c.addIncompleteAlert(alert)
 		}
 		index := slices.IndexFunc(fleetAlerts, func(rule fleetAlert) bool { return rule.name == alert.Name() })
 		if run, hasRun := alert.Labels["run"]; index < 0 || (hasRun && string(run) != c.layout.Run) {
@@ -63,6 +67,16 @@ func (c *Checker) addNotifications(alerts []model.Alert) {
 		}
 		c.alerts.latest[labelSet] = next
 	}
+}
+
+// addIncompleteAlert does not count an alert that names the failing rule while that fails, unless it
+// would outlive the failure by over maxIncompleteValidity.
+func (c *Checker) addIncompleteAlert(alert model.Alert) {
+	until, phase := alert.EndsAt.UnixMilli(), (c.event.Time/1000-c.fleet.Origin)%failurePeriod
+	if strings.Contains(string(alert.Annotations["description"]), failingName) && phase > failureStart && phase < failureEnd+maxHealthDelay {
+		until -= maxIncompleteValidity
+	}
+	c.alerts.incompleteUntil[alert.Labels.String()] = until
 }
 
 func (c *Checker) addNotified(next notification) {

@@ -139,3 +139,26 @@ func TestRuleHealthIsDueAfterAMinute(t *testing.T) {
 		requireViolations(t, checker, RuleHealthReported)
 	}
 }
+
+func TestIncompleteAlertNeedsACause(t *testing.T) {
+	for name, test := range map[string]struct {
+		description     model.LabelValue
+		phase, validity int64
+		expected        []Rule
+	}{
+		"resolved":            {"stalled", failureEnd, 0, nil},
+		"the rule fails":      {failingName, failureEnd, maxIncompleteValidity, nil},
+		"another cause":       {"stalled", failureEnd, maxIncompleteValidity, []Rule{RuleHealthReported}},
+		"the failure is over": {failingName, failureEnd + maxHealthDelay, maxIncompleteValidity, []Rule{RuleHealthReported}},
+		"valid for an hour":   {failingName, failureEnd, 3_600_000, []Rule{RuleHealthReported}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker, now := newFleetChecker(t), origin+test.phase
+			checker.Check(Event{Time: now * 1000, Alerts: []model.Alert{{
+				Labels: model.LabelSet{"alertname": incompleteAlertName}, Annotations: model.LabelSet{"description": test.description}, EndsAt: time.UnixMilli(now + test.validity),
+			}}})
+			checker.Check(Event{Time: now * 1000, EndsNotifications: true})
+			requireViolations(t, checker, test.expected...)
+		})
+	}
+}
