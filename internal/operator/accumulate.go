@@ -90,7 +90,7 @@ type groupResolver struct {
 func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
 	numbers := w.binder.getGroupNumbers(j.groupsIndex)
 	dictionary := j.listGroups()
-	a.extendTableGroups(len(dictionary.entries))
+	a.tableGroups = extendTo(a.tableGroups, len(dictionary.entries))
 	return groupResolver{j, a, numbers, dictionary}
 }
 
@@ -99,8 +99,13 @@ func (j *job) listGroups() groupList {
 	return j.family.program.shapes[j.groupsIndex].dictionary.listGroups()
 }
 
-func (a *accumulator) extendTableGroups(length int) {
-	a.tableGroups = append(a.tableGroups, make([]int32, length-len(a.tableGroups))...)
+// extendTo appends zeros up to length. The first allocation has room for the groups that churn
+// adds to a cached dictionary. Later ones double, since the dictionary is then still being filled.
+func extendTo[T any](elements []T, length int) []T {
+	if length > cap(elements) {
+		elements = append(make([]T, 0, max(length+length/16, 2*cap(elements))), elements...)
+	}
+	return elements[:length]
 }
 
 // resolveGroup returns the group of a row, which it creates if necessary, or a

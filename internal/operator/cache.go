@@ -22,7 +22,8 @@ const (
 // bindingCache holds the states of recurring families. While it is full it admits no
 // new family, which is then bound anew on every call.
 type bindingCache struct {
-	limit int64
+	limit  int64
+	memory *budget.Budget
 	// account holds all bytes, of which lookaheadBytes are a part. Each sweep measures
 	// both, and additions in between increase them.
 	account        *budget.Account
@@ -39,13 +40,17 @@ type bindingCache struct {
 }
 
 func newBindingCache(memory *budget.Budget, limit int64) *bindingCache {
-	c := &bindingCache{limit: limit, states: map[stateKey]*familyState{}}
+	c := &bindingCache{limit: limit, memory: memory, states: map[stateKey]*familyState{}}
 	c.account = memory.NewCacheAccount("bindings and lookaheads", func(bytes int64) { c.sweep(time.Now(), c.account.GetUsedBytes()-bytes) })
 	return c
 }
 
+// getFreeBytes lets the first half of the limit displace other caches. They fill any budget
+// under overload, and pane closes without bindings would then prolong it.
 func (c *bindingCache) getFreeBytes() int64 {
-	return min(c.limit-c.account.GetUsedBytes(), c.account.GetFreeBytes())
+	usedBytes := c.account.GetUsedBytes()
+	guaranteedBytes := min(c.limit, c.memory.GetFreeBytes(budget.ClassRead)) / 2
+	return max(min(c.limit-usedBytes, c.account.GetFreeBytes()), guaranteedBytes-usedBytes)
 }
 
 // hasRoomForLookaheads leaves the last part of the cache to bindings, which save more time per byte.

@@ -111,7 +111,7 @@ func (c *call) addStepJobs(requests []Request, results []Result) []*expression {
 func (c *call) evaluate(requests []Request, results []Result) error {
 	expressions := c.addStepJobs(requests, results)
 	plans := c.listPlans(c.families)
-	if err := c.task.Run(c.ctx, len(plans), func(index int) { c.measurePlan(&plans[index]) }); err != nil {
+	if err := c.measurePlans(plans); err != nil {
 		return err
 	}
 	cost := c.estimateCost(plans, requests)

@@ -1,11 +1,15 @@
 package operator
 
 import (
+	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/sliceutil"
+	"panedb/internal/store/cpu"
 	"panedb/internal/wire"
 )
 
@@ -46,8 +50,10 @@ func (g *groupList) getLabels(number int32) labels.Labels {
 // drops a group. A cached one is replaced as it grows, and only the groups of remaining
 // series are copied to its successor.
 type dictionary struct {
-	mutex  sync.Mutex
+	mutex  sync.RWMutex
 	groups groupList
+	// published is a copy of groups, for readers without the mutex.
+	published atomic.Pointer[groupList]
 	// slots is an open-addressing table of numbers plus one, at most half full.
 	slots []int32
 	// freeBytes is what remains of the last chunk, and chunkBytes the size of all.
@@ -63,10 +69,27 @@ func (d *dictionary) findSlot(hash identity) *int32 {
 	}
 }
 
-// reserveSlot makes room for one more group.
+func (d *dictionary) getFirstSlot(hash identity) *int32 {
+	return &d.slots[hash.Lo&uint64(len(d.slots)-1)]
+}
+
+// prefetchDistance is the number of lookups whose cache misses overlap.
+const prefetchDistance = 8
+
+// prefetchGroups starts to load the slot of one of the next hashes, and the entry of an earlier one.
+func (d *dictionary) prefetchGroups(hashes []identity) {
+	if len(hashes) > 2*prefetchDistance {
+		entry := &d.groups.entries[max(*d.getFirstSlot(hashes[prefetchDistance])-1, 0)]
+		cpu.Prefetch(unsafe.Pointer(d.getFirstSlot(hashes[2*prefetchDistance])), unsafe.Pointer(entry))
+	}
+}
+
+// reserveSlot makes room for one more group. It doubles both arrays, where append's growth
+// by a quarter would allocate five times their size.
 func (d *dictionary) reserveSlot() {
 	if 2*len(d.groups.entries) >= len(d.slots) {
 		d.slots = make([]int32, max(2*len(d.slots), 8))
+		d.groups.entries = append(make([]groupEntry, 0, len(d.slots)/2), d.groups.entries...)
 		for number, entry := range d.groups.entries {
 			*d.findSlot(entry.hash) = int32(number + 1)
 		}
@@ -87,10 +110,11 @@ func (d *dictionary) appendGroup(hash identity, encoded []byte) {
 // newGroups is the groups of some rows that a dictionary lacks. It reuses its buffers.
 type newGroups struct {
 	rows []int32
-	// The labels of rows[i] end at ends[i] in encoded. They are empty if an earlier row has the same group.
+	// The labels of rows[i] end at ends[i] in encoded. They may be empty if an earlier row has the same group.
 	encoded []byte
 	ends    []int
-	isSeen  map[identity]bool
+	// recentRows has, by the low bits of its hash, a row that was encoded, plus one.
+	recentRows []int32
 }
 
 // numberGroups sets numbers[row] to the group with hashes[row], and returns the growth in
@@ -100,29 +124,30 @@ func (d *dictionary) numberGroups(numbers []int32, hashes []identity, added *new
 	if len(added.rows) == 0 {
 		return 0
 	}
-	if added.isSeen == nil {
-		added.isSeen = map[identity]bool{}
-	}
+	added.recentRows = sliceutil.Resize(added.recentRows, 4<<bits.Len(uint(len(added.rows))))
+	clear(added.recentRows)
 	added.encoded, added.ends = added.encoded[:0], added.ends[:0]
 	for _, row := range added.rows {
-		if !added.isSeen[hashes[row]] {
-			added.isSeen[hashes[row]], added.encoded = true, append(added.encoded, encodeLabels(int(row))...)
+		// A collision only encodes a group again.
+		if recent := &added.recentRows[hashes[row].Lo&uint64(len(added.recentRows)-1)]; *recent == 0 || hashes[*recent-1] != hashes[row] {
+			*recent, added.encoded = row+1, append(added.encoded, encodeLabels(int(row))...)
 		}
 		added.ends = append(added.ends, len(added.encoded))
-	}
-	for _, row := range added.rows {
-		delete(added.isSeen, hashes[row])
 	}
 	return d.addGroups(numbers, hashes, added)
 }
 
 // findGroups sets the numbers of the known groups, and appends the other rows to missingRows.
 func (d *dictionary) findGroups(numbers []int32, hashes []identity, missingRows []int32) []int32 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.reserveSlot()
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
 	for row, hash := range hashes {
-		if slot := *d.findSlot(hash); slot != 0 {
+		var slot int32
+		if d.slots != nil {
+			d.prefetchGroups(hashes[row:])
+			slot = *d.findSlot(hash)
+		}
+		if slot != 0 {
 			numbers[row] = slot - 1
 		} else {
 			missingRows = append(missingRows, int32(row))
@@ -137,6 +162,8 @@ func (d *dictionary) addGroups(numbers []int32, hashes []identity, added *newGro
 	oldBytes, start := d.computeBytes(), 0
 	for i, row := range added.rows {
 		d.reserveSlot()
+		next := unsafe.Pointer(d.getFirstSlot(hashes[added.rows[min(i+prefetchDistance, len(added.rows)-1)]]))
+		cpu.Prefetch(next, next)
 		slot := d.findSlot(hashes[row])
 		if *slot == 0 {
 			d.appendGroup(hashes[row], added.encoded[start:added.ends[i]])
@@ -144,6 +171,8 @@ func (d *dictionary) addGroups(numbers []int32, hashes []identity, added *newGro
 		}
 		numbers[row], start = *slot-1, added.ends[i]
 	}
+	groups := d.groups
+	d.published.Store(&groups)
 	return d.computeBytes() - oldBytes
 }
 
@@ -159,7 +188,8 @@ func (d *dictionary) measureBytes() int64 {
 }
 
 func (d *dictionary) listGroups() groupList {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.groups
+	if groups := d.published.Load(); groups != nil {
+		return *groups
+	}
+	return groupList{}
 }

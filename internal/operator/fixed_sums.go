@@ -49,9 +49,7 @@ func (f *fixedTerms) convert(j *job, rows value) {
 func (w *worker) addFixedSums(j *job, a *accumulator, rows value, firstStep int) error {
 	w.fixed.convert(j, rows)
 	bound := w.binder.getBinding(j.groupsIndex)
-	if length := len(j.listGroups().entries) * j.steps.Count; length > len(a.sums) {
-		a.sums = append(a.sums, make([]exactsum.Fixed, length-len(a.sums))...)
-	}
+	a.sums = extendTo(a.sums, len(j.listGroups().entries)*j.steps.Count)
 	// One of the two lists is empty.
 	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, bound.narrowNumbers, w.fixed.terms, rows.StepCount)
 	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, bound.indexes, w.fixed.terms, rows.StepCount)
@@ -86,7 +84,7 @@ func (a *accumulator) flushFixedSums(j *job) {
 		return
 	}
 	dictionary, stepCount := j.listGroups(), j.steps.Count
-	a.extendTableGroups(len(dictionary.entries))
+	a.tableGroups = extendTo(a.tableGroups, len(dictionary.entries))
 	added := make([]labels.Labels, 0, len(a.sums)/stepCount)
 	for number := range cap(added) {
 		for step := 0; step < stepCount && a.tableGroups[number] == 0; step++ {

@@ -148,7 +148,7 @@ func (s *sink) releaseAccumulator(a *accumulator) {
 
 // checkMemory accounts for the growth of an accumulator.
 func (j *job) checkMemory(a *accumulator) error {
-	growth := int64(a.table.Bytes()+4*len(a.tableGroups)+int(unsafe.Sizeof(exactsum.Fixed{}))*len(a.sums)) - a.measuredBytes
+	growth := int64(a.table.Bytes()+4*cap(a.tableGroups)+int(unsafe.Sizeof(exactsum.Fixed{}))*cap(a.sums)) - a.measuredBytes
 	if growth <= 0 {
 		return nil
 	}

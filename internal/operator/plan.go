@@ -38,6 +38,40 @@ func (c *call) listPlans(families []*family) (plans []partitionPlan) {
 	return plans
 }
 
+// samplingStride is the number of partitions for which one search of the index stands.
+const samplingStride = 8
+
+// measurePlans sets the series counts of plans. Partitions are hashed, so for a family without
+// cached shards a sample of them gives the estimate, and a refused call searches only those.
+func (c *call) measurePlans(plans []partitionPlan) error {
+	var chunks [][]partitionPlan
+	for len(plans) > 0 {
+		f, count := plans[0].family, 1
+		for f.state == nil && count < min(samplingStride, len(plans)) && plans[count].family == f {
+			count++
+		}
+		chunks, plans = append(chunks, plans[:count]), plans[count:]
+	}
+	return c.task.Run(c.ctx, len(chunks), func(index int) {
+		c.measureSample(chunks[index])
+	})
+}
+
+// measureSample searches plans until one has series, so it finds a metric of a single exporter.
+// The others get their known counts, or else the mean.
+func (c *call) measureSample(plans []partitionPlan) {
+	var seriesCount, measuredCount int
+	for i := range plans {
+		plan := &plans[i]
+		if seriesCount > 0 && c.findSelectionSize(plan.family, &c.partitions[plan.partitionIndex]) == nil {
+			plan.seriesCount = seriesCount / measuredCount
+			continue
+		}
+		c.measurePlan(plan)
+		seriesCount, measuredCount = seriesCount+plan.seriesCount, measuredCount+1
+	}
+}
+
 // measurePlan reads at most the index, since it precedes admission.
 func (c *call) measurePlan(plan *partitionPlan) {
 	f, partition := plan.family, &c.partitions[plan.partitionIndex]

@@ -94,13 +94,20 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 	return ids
 }
 
-// countSeries returns the size of the last selection of a family, if that was for about the
-// same time range, or else of a new one.
-func (c *call) countSeries(f *family, partition *Partition) int {
+// findSelectionSize returns the size of the last selection of a family, or nil unless that was for about the same time range.
+func (c *call) findSelectionSize(f *family, partition *Partition) *selectionSize {
 	if cached, found := c.selections.Get(f.newSelectionKey(partition)); found {
 		if size := cached.size.Load(); size.isValidFor(f.ages.getSampleRange(f.allSteps)) {
-			return size.seriesCount
+			return size
 		}
+	}
+	return nil
+}
+
+// countSeries searches the index only if findSelectionSize fails.
+func (c *call) countSeries(f *family, partition *Partition) int {
+	if size := c.findSelectionSize(f, partition); size != nil {
+		return size.seriesCount
 	}
 	return c.selectSeries(f, partition).Count()
 }
