@@ -3,7 +3,6 @@ package cell
 import (
 	"hash/maphash"
 	"math/bits"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -58,52 +57,4 @@ func (x *labelIndex) insert(entry uint64) {
 		slot = (slot + 1) & mask
 	}
 	x.slots[slot] = entry
-}
-
-// RowOrder is the label order of the rows of an earlier result. It makes sorting a
-// result with mostly the same rows linear. It is only a hint, and is immutable.
-type RowOrder struct {
-	// ranks is indexed by the hash of the labels.
-	ranks map[uint64]int32
-	count int
-}
-
-// NewRowOrder returns the RowOrder of sorted rows.
-func NewRowOrder(rows []labels.Labels) *RowOrder {
-	order := &RowOrder{make(map[uint64]int32, len(rows)), len(rows)}
-	for rank, set := range rows {
-		order.ranks[hashLabels(set)] = int32(rank)
-	}
-	return order
-}
-
-// Bytes returns the approximate heap size.
-func (o *RowOrder) Bytes() int64 { return 32 * int64(o.count) }
-
-// sortGroups sorts indexes of sets by their labels. o may be nil.
-func (o *RowOrder) sortGroups(groups []int, sets []labels.Labels) {
-	compare := func(a, b int) int { return labels.Compare(sets[a], sets[b]) }
-	if o == nil {
-		slices.SortFunc(groups, compare)
-		return
-	}
-	var others []int
-	known := slices.Repeat([]int{-1}, o.count)
-	for _, group := range groups {
-		if rank, found := o.ranks[hashLabels(sets[group])]; found && known[rank] < 0 {
-			known[rank] = group
-		} else {
-			others = append(others, group)
-		}
-	}
-	known = slices.DeleteFunc(known, func(group int) bool { return group < 0 })
-	// Unless two hashes collide, this is one pass.
-	slices.SortFunc(known, compare)
-	slices.SortFunc(others, compare)
-	groups = groups[:0]
-	for _, group := range others {
-		count, _ := slices.BinarySearchFunc(known, group, compare)
-		groups, known = append(append(groups, known[:count]...), group), known[count:]
-	}
-	copy(groups[len(groups):cap(groups)], known)
 }

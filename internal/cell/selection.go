@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/matrix"
 )
 
 // groupIndex is an inverted index of a History's group labels. It indexes a
@@ -114,35 +116,27 @@ func (s *selection) extend(projection *Projection, groups []labels.Labels) *sele
 
 // insertSources returns a copy of s with more sources, all above those of s.
 func (s *selection) insertSources(projection *Projection, sources []int32, groups []labels.Labels) *selection {
-	type mapping struct {
-		labels labels.Labels
-		source int32
-	}
-	mappings := make([]mapping, len(sources))
+	sets, order := make([]labels.Labels, len(sources)), make([]int, len(sources))
 	builder := labels.NewBuilder(labels.EmptyLabels())
+	slices.Sort(sources)
 	for i, source := range sources {
-		mappings[i] = mapping{projection.getGroupLabels(groups[source], builder), source}
+		sets[i], order[i] = projection.getGroupLabels(groups[source], builder), i
 	}
-	slices.SortFunc(mappings, func(a, b mapping) int {
-		if a.labels == b.labels {
-			return int(a.source - b.source)
-		}
-		return labels.Compare(a.labels, b.labels)
-	})
+	matrix.SortByLabels(order, sets)
 	result := &selection{index: s.index, groupCount: len(groups), sources: make([]int32, 0, len(s.sources)+len(sources))}
 	copiedCount := 0
-	for _, mapping := range mappings {
-		if last := len(result.labels) - 1; last < 0 || result.labels[last] != mapping.labels {
-			count, found := slices.BinarySearchFunc(s.labels[copiedCount:], mapping.labels, labels.Compare)
+	for _, i := range order {
+		if last := len(result.labels) - 1; last < 0 || result.labels[last] != sets[i] {
+			count, found := slices.BinarySearchFunc(s.labels[copiedCount:], sets[i], labels.Compare)
 			if found {
 				count++
 			}
 			result.appendGroups(s, copiedCount, copiedCount+count)
 			if copiedCount += count; !found {
-				result.labels, result.offsets = append(result.labels, mapping.labels), append(result.offsets, int32(len(result.sources)))
+				result.labels, result.offsets = append(result.labels, sets[i]), append(result.offsets, int32(len(result.sources)))
 			}
 		}
-		result.sources = append(result.sources, mapping.source)
+		result.sources = append(result.sources, sources[i])
 	}
 	result.appendGroups(s, copiedCount, len(s.labels))
 	result.offsets = append(result.offsets, int32(len(result.sources)))

@@ -4,14 +4,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -40,39 +38,16 @@ func TestExtendedSelectionEqualsANewOne(t *testing.T) {
 	}
 }
 
-func TestRowOrderChangesNoResult(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	var hint *RowOrder
-	for round := range 50 {
-		table := NewTable(Spec{Merge: Sum}, matrix.Steps{Interval: 1, Count: 1})
-		for range random.IntN(300) {
-			table.Add(table.AppendGroups(newSeries(random.IntN(400))), 0, random.Float64())
-		}
-		expected, err := table.Finalize(Output{})
-		require.NoError(t, err)
-		actual, err := table.FinalizeInOrder(Output{}, hint)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-		if round%5 == 0 {
-			slices.Reverse(actual.Labels)
-		}
-		hint = NewRowOrder(actual.Labels)
-	}
-}
-
 func BenchmarkManyGroups(b *testing.B) {
 	table := NewTable(Spec{Merge: Max}, GetPanes(0, 0, testPaneWidth))
 	for _, pod := range rand.New(rand.NewPCG(3, 3)).Perm(300_000) {
 		table.Add(table.AppendGroups(labels.FromStrings("cluster", "production", "namespace", fmt.Sprint("namespace-", pod%300), "pod", fmt.Sprint("pod-", pod))), 0, 1)
 	}
-	sorted, _ := table.Finalize(Output{})
-	for name, hint := range map[string]*RowOrder{"Finalize": nil, "FinalizeInOrder": NewRowOrder(sorted.Labels)} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				_, _ = table.FinalizeInOrder(Output{}, hint)
-			}
-		})
-	}
+	b.Run("Finalize", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = table.Finalize(Output{})
+		}
+	})
 	epoch := topology.Epoch{Number: 1}
 	history := NewHistory(table.spec, testPaneWidth, 44, epoch)
 	history.Load(table, 1)

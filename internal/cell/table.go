@@ -267,18 +267,13 @@ func MergeTables(a, b *Table) *Table {
 // Finalize rounds the cells. The rows of the result are non-empty and in label
 // order. For TopK and BottomK they are the member series, not the groups.
 func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
-	return t.FinalizeInOrder(output, nil)
-}
-
-// FinalizeInOrder is Finalize, sped up by the order of a similar result, which may be nil.
-func (t *Table) FinalizeInOrder(output Output, hint *RowOrder) (*matrix.Matrix, error) {
 	order := make([]int, 0, len(t.groups))
 	for group := range t.groups {
 		if from, to := t.getOccupiedRange(group); from < to {
 			order = append(order, group)
 		}
 	}
-	hint.sortGroups(order, t.groups)
+	matrix.SortByLabels(order, t.groups)
 	for i := 1; i < len(order); i++ {
 		if t.groups[order[i-1]] == t.groups[order[i]] {
 			distinct := NewTable(t.spec, t.steps)

@@ -171,7 +171,7 @@ func (m *Matrix) SortRows() *Matrix {
 	if len(rows) == m.RowCount() && slices.IsSortedFunc(rows, compare) {
 		return m
 	}
-	slices.SortStableFunc(rows, compare)
+	SortByLabels(rows, m.Labels)
 	return m.SelectRows(rows)
 }
 

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"panedb/internal/cell"
-	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -94,30 +92,12 @@ func (s *Service) finishRebuild(r *activeRead, rebuilt *rebuildRequest) {
 		history.Load(table, 1)
 		r.result.Matrix, err = history.NewView(cell.Projection{Panes: derivation.Panes}).Read(1, r.Steps, r.Output, math.MaxInt64)
 	} else {
-		r.result.Matrix, err = s.finalizeTable(r, table)
+		r.result.Matrix, err = table.Finalize(r.Output)
 	}
 	if errors.Is(err, cell.ErrIrregularHistograms) {
 		err = operator.ErrNeedsRawSamples.Errorf("%w", err)
 	}
 	r.result.Err = err
-}
-
-// The row order of a repeated rebuild is kept from minOrderedRows on, within rowOrderCacheBytes.
-const minOrderedRows, rowOrderCacheBytes = 1024, 256 << 20
-
-func (s *Service) finalizeTable(r *activeRead, table *cell.Table) (*matrix.Matrix, error) {
-	if !r.isRepeated || table.GroupCount() < minOrderedRows {
-		return table.Finalize(r.Output)
-	}
-	order, _ := s.rowOrders.Get(r.fingerprint)
-	result, err := table.FinalizeInOrder(r.Output, order)
-	// The rows that have appeared since are sorted at each read, so the order is renewed at times.
-	const renewalPeriod = 8
-	if err == nil && (order == nil || rand.N(renewalPeriod) == 0) {
-		order = cell.NewRowOrder(result.Labels)
-		s.rowOrders.Put(r.fingerprint, order, order.Bytes())
-	}
-	return result, err
 }
 
 // setValidity sets the Generation and MinTime of the result, from the read's epoch or a later one.

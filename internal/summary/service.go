@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"panedb/internal/budget"
-	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
 	"panedb/internal/rpc"
@@ -27,7 +26,6 @@ type Service struct {
 	replyAccount, reservedReplyAccount *budget.Account
 
 	descriptors *budget.Cache[compiler.Fingerprint, *descriptor]
-	rowOrders   *budget.Cache[compiler.Fingerprint, *cell.RowOrder]
 	rebuilds    batcher[*rebuildRequest]
 	owner       *owner
 	coalescer   *coalescer
@@ -46,7 +44,6 @@ func New(config Config) *Service {
 		config: config, tasks: newTaskGroup(), replyAccount: config.Budget.NewAccount("merged replies", budget.ClassRead),
 		reservedReplyAccount: config.Budget.NewAccount("merged replies", budget.ClassWrite),
 		descriptors:          budget.NewCache[compiler.Fingerprint, *descriptor](config.Budget, "summary descriptors", descriptorCacheBytes),
-		rowOrders:            budget.NewCache[compiler.Fingerprint, *cell.RowOrder](config.Budget, "row orders", rowOrderCacheBytes),
 	}
 	s.routing.Store(&Routing{})
 	s.SetPolicy(exactPolicy{})
