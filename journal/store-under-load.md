@@ -12,7 +12,7 @@ Only the first head had a random size, and a history load or a log replay filled
 | A random size after a seal that is part of a burst | Chosen (f024bb3). In 50 simulations of 64 stores that start in phase, no eighth of the fifth cycle has over twice its share of seals |
 | The same, with bursts measured in event time | Not built: it would shorten every head of a catch-up, when CPU is scarce |
 
-So one burst still follows a catch-up.
+That did not help after a restart, when all heads were near 4 GB again: a replay passes the limits faster than two checkpoints at a time can follow, and those seals are too far apart to count as a burst. A head that has passed its limit by a scrape now draws another. One burst can still follow a catch-up.
 
 ## Readers that wait
 

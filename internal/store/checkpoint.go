@@ -163,12 +163,15 @@ func (s *Store) hasStaggerSamples() bool {
 	return float64(s.writer.head.sampleCount) >= max(s.writer.staggerSamples*float64(s.getActiveSeries()), 1)
 }
 
-// staggerNextHead keeps a limit that the sealed head has not reached.
+// staggerNextHead keeps a limit that the sealed head has not reached. It draws another if the
+// head has passed it by a scrape, as in a replay of the log, since it then staggered nothing.
 func (s *Store) staggerNextHead() {
 	w, now := &s.writer, time.Now()
 	if s.hasStaggerSamples() {
+		isInBurst := s.options.Memory.seals.recordSeal(w.headStartedAt, now)
+		isLate := w.staggerSamples > 0 && float64(w.head.sampleCount) > (w.staggerSamples+1)*float64(s.getActiveSeries())
 		w.staggerSamples = 0
-		if s.options.Memory.seals.recordSeal(w.headStartedAt, now) {
+		if isInBurst || isLate {
 			w.staggerSamples = getStaggerSamples(rand.Float64())
 		}
 	}

@@ -51,3 +51,15 @@ func TestCheckpointsInABurstShortenTheNextHeads(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, false, false, true, true, true}, isStaggered)
 }
+
+func TestLateCheckpointOfAStaggeredHeadStaggersTheNext(t *testing.T) {
+	for scrapeCount, expected := range map[int64]bool{3: false, 5: true} {
+		s := openTestStore(t, Options{})
+		s.writer.staggerSamples = 2.5
+		for timestamp := range scrapeCount {
+			s.appendScrape(timestamp, s.createHost("host", 1), Saved)
+		}
+		s.checkpoint()
+		require.Equal(t, expected, s.writer.staggerSamples > 0, "%d scrapes", scrapeCount)
+	}
+}
