@@ -98,10 +98,17 @@ func (r *request) countOutcomes(share *share) {
 }
 
 func (r *request) refuseTooLate(share *share, firstIndex, count int) {
-	if refusals := &r.batch.Refusals; refusals.Add(batch.TooLate, count) {
-		refusals.SetExample(batch.TooLate, "%s; the watermark is %s, and the window (--max-lateness) is now %s", r.describeSample(share, firstIndex),
-			batch.FormatTime(share.reply.result.Watermark), model.Duration(time.Duration(share.reply.result.Lateness)*time.Millisecond))
+	refusals, result := &r.batch.Refusals, &share.reply.result
+	if !refusals.Add(batch.TooLate, count) {
+		return
 	}
+	sample := r.describeSample(share, firstIndex)
+	if share.samples.Flags&store.BypassLateness != 0 {
+		refusals.SetExample(batch.TooLate, "%s is older than the cluster's retention; raise --retention or --retention-size", sample)
+		return
+	}
+	refusals.SetExample(batch.TooLate, "%s; the watermark is %s, and the window (--max-lateness) is now %s",
+		sample, batch.FormatTime(result.Watermark), model.Duration(time.Duration(result.Lateness)*time.Millisecond))
 }
 
 // isTooLate reports whether the log will refuse a sample that is not yet saved.

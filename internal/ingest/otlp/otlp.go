@@ -161,12 +161,26 @@ func filterMetric(metric pmetric.Metric, refusals *batch.Refusals) int {
 	case pmetric.MetricTypeSum:
 		return filterDataPoints(metric, metric.Sum().DataPoints(), metric.Sum().AggregationTemporality(), refusals)
 	case pmetric.MetricTypeHistogram:
+		removeInvalidHistograms(metric, refusals)
 		return filterDataPoints(metric, metric.Histogram().DataPoints(), metric.Histogram().AggregationTemporality(), refusals)
 	case pmetric.MetricTypeExponentialHistogram:
 		data := metric.ExponentialHistogram()
 		return filterDataPoints(metric, data.DataPoints(), data.AggregationTemporality(), refusals)
 	}
 	return 0
+}
+
+func removeInvalidHistograms(metric pmetric.Metric, refusals *batch.Refusals) {
+	metric.Histogram().DataPoints().RemoveIf(func(point pmetric.HistogramDataPoint) bool {
+		bucketCount, boundCount := point.BucketCounts().Len(), point.ExplicitBounds().Len()
+		if bucketCount == 0 || bucketCount == boundCount+1 {
+			return false
+		}
+		if refusals.Add(batch.InvalidHistogram, 1) {
+			refusals.SetExample(batch.InvalidHistogram, "metric %.128q has %d bucket_counts for %d explicit_bounds", metric.Name(), bucketCount, boundCount)
+		}
+		return true
+	})
 }
 
 type dataPoint interface {

@@ -29,7 +29,8 @@ const exampleJSON = `{"resourceMetrics": [{
       {"asInt": "8"}]}},
     {"name": "unspecified", "sum": { "dataPoints": [{"asInt": "1", "timeUnixNano": "1"}, {"asInt": "1", "timeUnixNano": "2"}]}},
     {"name": "latency", "unit": "s", "histogram": {"aggregationTemporality": 2, "dataPoints": [
-      {"timeUnixNano": "5000000000", "count": "3", "sum": 4, "explicitBounds": [0.5], "bucketCounts": ["1", "2"]}]}},
+      {"timeUnixNano": "5000000000", "count": "3", "sum": 4, "explicitBounds": [0.5], "bucketCounts": ["1", "2"]},
+      {"timeUnixNano": "6000000000", "count": "3", "explicitBounds": [1, 2, 3], "bucketCounts": ["3"]}]}},
     {"name": "size", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [
       {"timeUnixNano": "5000000000", "count": "3", "sum": 5, "positive": {"bucketCounts": ["1", "2"]}}]}},
     {"name": "...", "gauge": {"dataPoints": [{"asDouble": 1, "timeUnixNano": "5000000000"}]}}
@@ -51,7 +52,8 @@ func TestDecodeTranslatesAsPrometheusDoes(t *testing.T) {
 		output := batchtest.NewBatch(body)
 		dataPointCount, err := encoding.Decode(t.Context(), output)
 		require.NoError(t, err)
-		require.Equal(t, 7, dataPointCount)
+		require.Equal(t, 8, dataPointCount)
+		require.ErrorContains(t, output.Refusals.Err(), "invalid-histogram: 1 refused")
 		require.Equal(t, []string{
 			formatSample("http_requests_total", 7, nil, "http_method", "GET"),
 			formatSample("latency_seconds_sum", 4, nil),
