@@ -25,3 +25,10 @@ One node with `--memory-limit 2GiB` on a shared machine, one run each, beside a 
 The limit used the size of the store's head, recounted each second. A seal empties the head, so a limit of 200,000 admitted 890,000. After an explosion nothing was sealed, so the count stayed high for over 15 minutes.
 
 Each replica now keeps three bits per series, one per minute, and counts a series when it turns active or inactive. Labels are read only then, once per producer if the limit is by `job`. Setting the bits is 1.9% of a node's profile at 695,000 samples/s. The bits are not in checkpoints: they decide no outcome of apply, and one scrape restores them.
+
+Exact counts were not enough on three nodes: each leader admitted the whole free capacity before it saw the others' series. A leader now keeps at most a sixth of it in flight, or one command, and later ones retry. One run each:
+
+| Limit and load | Admitted before | After |
+|---|---|---|
+| 200,000; 12 parallel writers of 5,000 series each | 270,000 | 225,000 |
+| 1,000 per job; one write of 5,000 series over all partitions | 2,300 | 1,108 |

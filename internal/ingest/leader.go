@@ -110,9 +110,9 @@ func (s *Service) encodeSamples(encoder *partition.WriteEncoder, local *partitio
 		}
 		return nil
 	case len(newSeriesIndexes) > 0 && samples.Flags&store.Imported == 0:
-		admitted, refused, explanation := s.seriesQuota.admitSeries(samples, newSeriesIndexes)
-		if len(refused) > 0 {
-			share.reply = shareReply{kind: replyOverLimit, indexes: refused, explanation: explanation}
+		admitted, refusal := s.seriesQuota.admitSeries(samples, newSeriesIndexes)
+		if refusal != nil {
+			share.reply = *refusal
 			return nil
 		}
 		share.admitted = admitted

@@ -9,8 +9,13 @@ import (
 	"panedb/internal/wire"
 )
 
+// inFlightDivisor gives a leader's share of the free series: a third with three copies, halved
+// because a follower applies a command one flush after its leader.
+const inFlightDivisor = 6
+
 // seriesQuota enforces the limits on active series for the partitions that this node
-// leads. Only the series that other leaders have in flight can exceed them.
+// leads. It cannot see the series that other leaders have in flight, so each leader keeps
+// its own within a share of the free capacity. Near a limit that is one command at a time.
 type seriesQuota struct {
 	maxTotal, maxPerGroup int
 	partitions            *partition.Set
@@ -19,10 +24,9 @@ type seriesQuota struct {
 	inFlight partition.SeriesCounts
 }
 
-// admitSeries decides on the samples at indexes, whose series are new. If it refuses
-// none, the caller must pass admitted to releaseSeries once the write is applied.
-// Otherwise it admits nothing, and explanation names the limit of the first refusal.
-func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int) (admitted partition.SeriesCounts, refused []int, explanation string) {
+// admitSeries decides on the samples at indexes, whose series are new. If refusal is nil,
+// the caller must pass admitted to releaseSeries once the write is applied.
+func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int) (admitted partition.SeriesCounts, refusal *shareReply) {
 	label := q.partitions.GetSeriesLimitLabel()
 	groups, seen := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
 	for position, index := range indexes {
@@ -34,12 +38,17 @@ func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int) (ad
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.exceedsInFlightShare(admitted) {
+		return partition.SeriesCounts{}, &shareReply{err: ErrOverloaded.Errorf("other new series are in flight near a limit on active series")}
+	}
 	if q.hasCapacity(admitted) {
 		q.inFlight.Merge(admitted, 1)
-		return admitted, nil, ""
+		return admitted, nil
 	}
 
 	var fitting partition.SeriesCounts
+	var refused []int
+	var explanation string
 	clear(seen)
 	for position, index := range indexes {
 		hash, group := samples.Hashes[index], groups[position]
@@ -59,15 +68,29 @@ func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int) (ad
 		}
 	}
 	if len(refused) > 0 {
-		return partition.SeriesCounts{}, refused, explanation
+		return partition.SeriesCounts{}, &shareReply{kind: replyOverLimit, indexes: refused, explanation: explanation}
 	}
 	q.inFlight.Merge(admitted, 1) // Series ended during the second pass.
-	return admitted, nil, ""
+	return admitted, nil
 }
 
 func (q *seriesQuota) countFreeSeries(group partition.SeriesGroup) (freeTotal, freeInGroup int) {
 	total, inGroup := q.partitions.CountActiveSeries(group)
 	return q.maxTotal - total - q.inFlight.Total, q.maxPerGroup - inGroup - q.inFlight.ByGroup[group]
+}
+
+// exceedsInFlightShare is false once a limit is reached, so that refusals do not wait.
+func (q *seriesQuota) exceedsInFlightShare(added partition.SeriesCounts) bool {
+	exceedsShare := func(inFlightCount, addedCount, freeCount int) bool {
+		return inFlightCount > 0 && freeCount > 0 && inFlightCount+addedCount > freeCount/inFlightDivisor
+	}
+	for group, count := range added.ByGroup {
+		total, inGroup := q.partitions.CountActiveSeries(group)
+		if exceedsShare(q.inFlight.Total, added.Total, q.maxTotal-total) || exceedsShare(q.inFlight.ByGroup[group], count, q.maxPerGroup-inGroup) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *seriesQuota) hasCapacity(added partition.SeriesCounts) bool {

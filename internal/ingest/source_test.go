@@ -12,6 +12,9 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/partition"
+	"panedb/internal/serieskey"
 )
 
 func requireDeduplicated(t *testing.T, reply *httptest.ResponseRecorder, sampleCount int, expected string) {
@@ -121,6 +124,23 @@ func TestSeriesExplosionIsRefusedOnlyInItsJob(t *testing.T) {
 		}
 		requireReply(t, sendNewSeries("good", 10), http.StatusNoContent, 10, 0)
 	})
+}
+
+func TestLeaderKeepsOnlyAShareOfTheFreeSeriesInFlight(t *testing.T) {
+	quota := seriesQuota{maxTotal: 1 << 20, maxPerGroup: 10 * inFlightDivisor, partitions: partition.NewSet(partition.Config{})}
+	key := serieskey.Append(nil, labels.FromStrings("job", "j"))
+	samples := &partition.Samples{Hashes: []serieskey.Hash{serieskey.Sum(key)}, Keys: [][]byte{key}}
+	var admitted partition.SeriesCounts
+	var refusal *shareReply
+	for range 10 {
+		admitted, refusal = quota.admitSeries(samples, []int{0})
+		require.Nil(t, refusal)
+	}
+	_, refusal = quota.admitSeries(samples, []int{0})
+	require.ErrorIs(t, refusal.err, ErrOverloaded)
+	quota.releaseSeries(admitted)
+	_, refusal = quota.admitSeries(samples, []int{0})
+	require.Nil(t, refusal)
 }
 
 func TestDeletionReachesEveryPartition(t *testing.T) {
