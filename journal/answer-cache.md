@@ -1,5 +1,7 @@
 # Reusing the settled steps of an answer
 
+Superseded by the [maintained graph](maintained-graph.md).
+
 ## Problem
 
 With every summary maintained, a refresh still read, rolled up and ranked all 241 steps. Replaying the 3,000-host mix one query at a time, the slowest panels were top-k queries over 300 services, at 12 to 23 ms each, and they set the p99.
