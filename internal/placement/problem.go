@@ -254,7 +254,7 @@ func (p *problem) addCandidates(proposed *proposal, horizon time.Duration) {
 	for _, fine := range exact {
 		for _, coarse := range exact {
 			longer := grid{fine.paneWidth, int(coarse.getHistory() / fine.paneWidth)}
-			if longer.covers(coarse.grid) && longer.paneCount > fine.paneCount && longer.paneCount <= fine.paneCount+coarse.paneCount*3/2 {
+			if longer.covers(coarse.grid) && longer.paneCount > fine.paneCount && longer.paneCount <= fine.paneCount*3/2 {
 				p.addCandidate(proposed, longer, horizon)
 			}
 		}

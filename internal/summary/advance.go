@@ -125,7 +125,10 @@ func (o *owner) startAdvances() {
 		sets := setsByTransition[move]
 		batch := evaluation{epoch: move.to, previous: move.from}
 		if move.lane == laneMain && move.to.Number > o.sharedEpoch {
-			batch.isShared, batch.hedgeDelay, o.sharedEpoch = true, advanceHedgeDelay, move.to.Number
+			batch.isShared, o.sharedEpoch = true, move.to.Number
+			if !o.isOverloaded() {
+				batch.hedgeDelay = advanceHedgeDelay
+			}
 		}
 		for _, t := range sets {
 			t.isBusy, t.lane = true, move.lane

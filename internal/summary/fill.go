@@ -178,6 +178,11 @@ func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin
 	return origin
 }
 
+// isOverloaded stops the work that is optional: planned fills, hedges, and rebuilds in place of a wait.
+func (o *owner) isOverloaded() bool {
+	return o.backlog.wasCongested() || o.service.config.Queue.IsSaturated()
+}
+
 func (o *owner) countCores() int { return o.service.config.CoreCount * o.service.peers.countNodes() }
 
 func (o *owner) isShortScan(cost time.Duration) bool {
@@ -263,7 +268,7 @@ func (f *fill) isHeavy() bool {
 func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
 	for len(fills) > 0 {
 		batch := evaluation{epoch: epoch}
-		if !slices.ContainsFunc(fills, (*fill).isHeavy) {
+		if !slices.ContainsFunc(fills, (*fill).isHeavy) && !o.isOverloaded() {
 			batch.hedgeDelay = readHedgeDelay
 		}
 		for _, f := range fills {
@@ -341,7 +346,7 @@ func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 // startPlannedFills computes the missing panes of the plan, most valuable first. Reads
 // compute what they lack themselves, so these scans give way to theirs.
 func (o *owner) startPlannedFills() {
-	if o.isFillingPlan || len(o.epochs) == 0 || o.backlog.wasCongested() || o.service.config.Queue.IsSaturated() {
+	if o.isFillingPlan || len(o.epochs) == 0 || o.isOverloaded() {
 		return
 	}
 	var due []*fill

@@ -69,6 +69,9 @@ func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest) {
 			batch.hedgeDelay = 0
 		}
 	}
+	if s.config.Queue.IsSaturated() {
+		batch.hedgeDelay = 0
+	}
 	merged := s.evaluate(work.WithOrigin(ctx, origin), batch)
 	for i, r := range requests {
 		r.result, r.bounds = merged.results[i], merged.epochBounds

@@ -77,6 +77,8 @@ func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps
 			r.result.Err = err
 		case isComputed || errors.Is(err, errNoTiles):
 			if selected.tileSet != nil {
+				// The next read will have tiles, so this rebuild must cache no bindings.
+				r.isRepeated = false
 				o.service.config.Logger.Debug("A read rebuilds steps that its tiles did not cover", "summary", r.summary, "steps", steps, "err", err)
 			}
 			uncovered = append(uncovered, steps)
@@ -178,7 +180,7 @@ func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 }
 
 // A light read waits for a set that is behind for minAdvanceTimeout, and advanceTimeoutFactor
-// times its own cost. Heavier ones wait on, as do all on a saturated node: their rebuilds would starve the advance.
+// times its own cost. Heavier ones wait on, as do all on an overloaded node: their rebuilds would starve the advance.
 const minAdvanceTimeout, advanceTimeoutFactor = 250 * time.Millisecond, 100
 
 // limitWait returns a context that ends with the cause errNoTiles once request had better be rebuilt.
@@ -186,7 +188,7 @@ func (o *owner) limitWait(parent context.Context, request *fillRequest) (_ conte
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(minAdvanceTimeout, func() {
 		cost, _ := o.service.getPolicy().EstimateScan(ctx, request.epoch, request.usage)
-		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) && !o.service.config.Queue.IsSaturated() {
+		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) && !o.isOverloaded() {
 			cancel(errNoTiles)
 		}
 	})
