@@ -327,7 +327,7 @@ func (o *owner) readSteps(ctx context.Context, r *activeRead, s selectedSet, ste
 		defer ticket.Release()
 	}
 	maxBytes := getTableLimit(r.options.MaxBytes)
-	if err := cmp.Or(ctx.Err(), r.memory.Grow(min(8*int64(rowCount)*int64(steps.Count), maxBytes))); err != nil {
+	if err := cmp.Or(ctx.Err(), o.reservePoints(ctx, r, min(8*int64(rowCount)*int64(steps.Count), maxBytes))); err != nil {
 		return nil, err
 	}
 	part, _ := view.Read(r.epoch.Number, steps, r.getOutput(), maxBytes)
@@ -339,6 +339,18 @@ func (o *owner) readSteps(ctx context.Context, r *activeRead, s selectedSet, ste
 		part = part.SortRows()
 	}
 	return part, nil
+}
+
+// reservePoints lets the large reads of an overloaded node hold only a small share of its
+// memory. Most would time out, after evicting the caches that pane closes need.
+func (o *owner) reservePoints(ctx context.Context, r *activeRead, bytes int64) error {
+	const largeReadBytes, limitDivisor = 4 << 20, 16
+	s := o.service
+	usedBytes := s.replyAccount.GetUsedBytes() - r.memory.GetBytes()
+	if bytes > largeReadBytes && usedBytes > s.config.Budget.GetLimit()/limitDivisor && !work.GetOrigin(ctx).IsReserved && o.isOverloaded() {
+		return work.ErrOverloaded.Errorf("the node is too busy for a read of %d bytes: other reads hold %d; retry later", bytes, usedBytes)
+	}
+	return r.memory.Grow(bytes)
 }
 
 // applyThreshold completes points that were read from the set, and counts their work.
