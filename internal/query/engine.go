@@ -109,6 +109,7 @@ var ErrInvalidRequest = errid.Define("invalid-parameter", errid.Invalid)
 func NewEngine(config Config) *Engine {
 	config.Limits = config.Limits.withDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.PartitionLabel = cmp.Or(config.PartitionLabel, topology.DefaultPartitionLabel)
 	if config.Now == nil {
 		config.Now = time.Now
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -41,6 +42,8 @@ type planKey struct {
 type preparedPlan struct {
 	*compiler.Plan
 	shape uint64
+	// getPinnedValues memoizes findPinnedValues.
+	getPinnedValues func() map[string]bool
 }
 
 type rememberedLevel struct {
@@ -148,7 +151,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 	err = e.guardParser(limits, request.Query, func(size compiler.TextSize) error {
 		e.metrics.compilations.Inc()
 		compiled, err := compiler.Compile(request.Query, options)
-		plan = preparedPlan{compiled, size.Shape}
+		plan = preparedPlan{compiled, size.Shape, sync.OnceValue(func() map[string]bool { return findPinnedValues(compiled, e.config.PartitionLabel) })}
 		if err == nil && !plan.DependsOnSteps {
 			e.plans.Put(key, plan, size.EstimateBytes())
 		}

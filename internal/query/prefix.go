@@ -42,7 +42,7 @@ func (e *Engine) executeWithPrefix(ctx context.Context, request Request, publish
 	if err != nil {
 		return nil, err
 	}
-	if last := segments[len(segments)-1]; len(segments) > 1 && !last.UsesViews {
+	if last := segments[len(segments)-1]; len(segments) > 1 && !last.UsesViews && e.canConfirmPrefix(last.Text, request.Query) {
 		expanded := request
 		expanded.Query, expanded.ignoresViews, expanded.prefix = last.Text, true, prefix{request.Query, steps.Count - last.Steps.Count, last.ExactFrom}
 		result, err := e.executeText(ctx, expanded, published, steps)
@@ -51,6 +51,43 @@ func (e *Engine) executeWithPrefix(ctx context.Context, request Request, publish
 		}
 	}
 	return e.executeSegments(ctx, request, published, steps)
+}
+
+// canConfirmPrefix reports whether expansion reads every partition that original does. The
+// generations of its summaries then change with each import or deletion that affects the prefix.
+func (e *Engine) canConfirmPrefix(expansion, original string) bool {
+	expandedPlan, err := e.getPlan(Request{Query: expansion, ignoresViews: true}, e.getLevel(expansion))
+	if err != nil || expandedPlan.getPinnedValues() == nil {
+		return err == nil
+	}
+	originalPlan, err := e.getPlan(Request{Query: original, ignoresViews: true}, e.getLevel(original))
+	if err != nil || originalPlan.getPinnedValues() == nil {
+		return false
+	}
+	for value := range originalPlan.getPinnedValues() {
+		if !expandedPlan.getPinnedValues()[value] {
+			return false
+		}
+	}
+	return true
+}
+
+// findPinnedValues returns the values of partitionLabel that plan reads, or nil if it may read any.
+func findPinnedValues(plan *compiler.Plan, partitionLabel string) map[string]bool {
+	if plan.ReadsRawSamples() {
+		return nil
+	}
+	found := map[string]bool{}
+	for _, needed := range plan.ListSummaries() {
+		values, isPinned := needed.PinnedValues(partitionLabel)
+		if !isPinned {
+			return nil
+		}
+		for _, value := range values {
+			found[value] = true
+		}
+	}
+	return found
 }
 
 // evaluateWithPrefix is evaluatePlan for a request that has a prefix.

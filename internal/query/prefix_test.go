@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/matrix"
@@ -15,9 +16,10 @@ import (
 
 const expandedQuery = `sort(sum(load) * 2)`
 
-// recordedViews expands every query to expandedQuery after the boundary.
+// recordedViews replaces every query by expansion after the boundary.
 type recordedViews struct {
 	constantViews
+	expansion           string
 	boundary, exactFrom int64
 }
 
@@ -25,7 +27,7 @@ func (v *recordedViews) Rewrite(_ context.Context, _ topology.Published, text st
 	count := steps.CountThrough(v.boundary)
 	segments := []query.Segment{{Text: text, Steps: steps.Slice(0, count)}}
 	if count < steps.Count {
-		segments = append(segments, query.Segment{Text: expandedQuery, Steps: steps.Slice(count, steps.Count), ExactFrom: v.exactFrom})
+		segments = append(segments, query.Segment{Text: v.expansion, Steps: steps.Slice(count, steps.Count), ExactFrom: v.exactFrom})
 	}
 	return segments, nil
 }
@@ -43,7 +45,7 @@ func TestStoredPrefixIsReadOnce(t *testing.T) {
 		}
 		return float64(2 * index)
 	}
-	views, engines := &recordedViews{boundary: start - minute, exactFrom: start + 25*minute}, make([]*query.Engine, 2)
+	views, engines := &recordedViews{expansion: expandedQuery, boundary: start - minute, exactFrom: start + 25*minute}, make([]*query.Engine, 2)
 	for node := range engines {
 		config := cluster.NewConfig(node)
 		config.Views = views
@@ -75,4 +77,34 @@ func TestStoredPrefixIsReadOnce(t *testing.T) {
 		readCount := cluster.MaintainedSteps.Swap(0) + cluster.RebuiltSteps.Swap(0)
 		require.Equal(t, now%10 != 5 && now%10 != 6, readCount == 12, "%d steps were read at %d", readCount, now)
 	}
+}
+
+func TestPrefixFollowsDeletionInAnotherPartition(t *testing.T) {
+	const start, minute, expansion = querytest.HistoryStart, 60_000, `sum(load{instance="a"}) * 2`
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 8})
+	input, recorded := newLabels("load", "a"), newLabels("recorded", "b")
+	require.NotEqual(t, cluster.Map.PartitionOfLabels(input), cluster.Map.PartitionOfLabels(recorded))
+	for index := range int64(50) {
+		cluster.Append(input, start+index*minute, 1)
+		cluster.Append(recorded, start+index*minute, 2)
+	}
+	config := cluster.NewConfig(0)
+	config.Views = &recordedViews{expansion: expansion, boundary: start + 25*minute, exactFrom: start}
+	engine := query.NewEngine(config)
+	cluster.SetMaintained(200, querytest.ListSummaries(expansion)...)
+	getFirstPoint := func() float64 {
+		cluster.Publish(start + 40*minute)
+		cluster.WaitWarm()
+		result, err := engine.Range(t.Context(), query.Request{Query: `sum(recorded)`, Start: start, End: start + 40*minute, Step: minute})
+		require.NoError(t, err)
+		return result.Matrix.Values[0]
+	}
+	for range 3 {
+		require.EqualValues(t, 2, getFirstPoint())
+	}
+	matchers := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "recorded")}}
+	for _, partition := range cluster.Stores {
+		partition.DeleteSeries(matchers, start, start+10*minute)
+	}
+	require.True(t, matrix.IsAbsent(getFirstPoint()))
 }
