@@ -1,7 +1,5 @@
 package matrix
 
-import "runtime"
-
 // extendChunkLength is the number of elements that Extend copies without yielding.
 const extendChunkLength = 1 << 17
 
@@ -15,8 +13,14 @@ func Extend[T any](slice []T, count int) []T {
 	}
 	extended := make([]T, length, max(length, cap(slice)+cap(slice)/4))
 	for start := 0; start < len(slice); start += extendChunkLength {
-		copy(extended[start:], slice[start:min(start+extendChunkLength, len(slice))])
-		runtime.Gosched()
+		copyChunk(extended[start:], slice[start:])
 	}
 	return extended
+}
+
+// copyChunk is not inlined, so that its stack check is a preemption point.
+//
+//go:noinline
+func copyChunk[T any](target, source []T) {
+	copy(target, source[:min(extendChunkLength, len(source))])
 }
