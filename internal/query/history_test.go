@@ -29,6 +29,7 @@ func forEachSeed(t *testing.T, count int, test func(t *testing.T, random *rand.R
 		count, err = strconv.Atoi(text)
 		require.NoError(t, err, "PANEDB_TEST_SEEDS")
 	}
+	t.Parallel()
 	for seed := range count {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

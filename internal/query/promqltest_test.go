@@ -40,12 +40,15 @@ func TestPrometheusSuite(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs about 47,000 queries on three engines")
 	}
+	t.Parallel()
 	for name, isMaintained := range map[string]bool{"rebuild-all": false, "maintain-all": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			engine := &suiteEngine{isMaintained: isMaintained, experimental: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
-			promqltest.RunBuiltinTestsWithStorage(t, engine, func(t testing.TB) storage.Storage {
-				return &suiteStorage{Storage: promqltest.NewBuiltinTestStorage(t), t: t}
+			t.Run("files", func(t *testing.T) {
+				promqltest.RunBuiltinTestsWithStorage(parallelRunner{t}, engine, func(t testing.TB) storage.Storage {
+					return &suiteStorage{Storage: promqltest.NewBuiltinTestStorage(t), t: t}
+				})
 			})
 			t.Logf("%d stable queries, %d that need experimental features, %d contract differences, %d steps read from maintained summaries",
 				engine.stableCount.Load(), engine.experimentalCount.Load(), engine.differenceCount.Load(), engine.maintainedSteps.Load())
@@ -53,6 +56,16 @@ func TestPrometheusSuite(t *testing.T) {
 			require.Equal(t, isMaintained, engine.maintainedSteps.Load() > 0)
 		})
 	}
+}
+
+// parallelRunner runs the files of the suite in parallel.
+type parallelRunner struct{ *testing.T }
+
+func (r parallelRunner) Run(name string, test func(*testing.T)) bool {
+	return r.T.Run(name, func(t *testing.T) {
+		t.Parallel()
+		test(t)
+	})
 }
 
 // isContractDifference recognizes the one stable case whose expectation is not the

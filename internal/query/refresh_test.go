@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
 	"panedb/internal/query"
@@ -124,7 +125,51 @@ func disruptCluster(random *rand.Rand, cluster *querytest.Cluster, summaries []c
 		cluster.SetMaintained(60+random.IntN(40), slices.Concat(pickCandidates(random, summaries), pickCandidates(random, summaries))...)
 	case event == 8:
 		cluster.Checkpoint()
+	case event == 9:
+		write := writes[random.IntN(len(writes))]
+		matchers := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", write.Labels.Get("instance"))}}
+		for _, partition := range cluster.Stores {
+			partition.DeleteSeries(matchers, write.Timestamp-3*60_000, write.Timestamp)
+		}
 	}
+}
+
+// TestConcurrentRefreshesKeepTheirEpochs refreshes panels with shared nodes and different
+// ranges while the next epoch is published, and then compares them with raw samples.
+func TestConcurrentRefreshesKeepTheirEpochs(t *testing.T) {
+	const join = `rate(requests_total[1m]) * on (instance) group_left (zone) max by (instance, zone) (host_info)`
+	texts := []string{`quantile(0.9, ` + join + `)`, `topk(3, ` + join + `)`, `sum(load) / scalar(count(load))`, `max_over_time(sum(load)[4m:30s])`}
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		const duration, step = 30 * 60_000, topology.PaneWidth
+		cluster, summaries := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 3}), querytest.ListSummaries(texts...)
+		cluster.SetMaintained(90, summaries...)
+		allWrites := querytest.GenerateHistory(random, 8, duration)
+		writes := cluster.Replay(slices.Clone(allWrites), querytest.HistoryStart+22*60_000)
+		for now := querytest.HistoryStart + 22*60_000; now < querytest.HistoryStart+duration; now += 3000 + random.Int64N(20_000) {
+			requests, results := make([]query.Request, 12), make([]*query.Result, 12)
+			var group errgroup.Group
+			for i := range requests {
+				if i == len(requests)/2 {
+					disruptCluster(random, cluster, summaries, allWrites)
+					writes = cluster.Replay(writes, now)
+				}
+				end := now - now%step - step*random.Int64N(3)
+				requests[i] = query.Request{Query: texts[random.IntN(len(texts))], Start: end - (14+random.Int64N(2))*60_000, End: end, Step: step}
+				group.Go(func() (err error) {
+					results[i], err = cluster.Engines[i%2].Range(t.Context(), requests[i])
+					return err
+				})
+			}
+			require.NoError(t, group.Wait())
+			for i, request := range requests {
+				request.At = &topology.Published{Epoch: results[i].Coverage.Epoch}
+				expected, err := cluster.NewEngineAtLevel(compiler.LevelRaw).Range(t.Context(), request)
+				require.NoError(t, err)
+				requireSameData(t, expected, results[i], describeRequest(request))
+			}
+		}
+		require.Positive(t, countAnswers(cluster))
+	})
 }
 
 func TestRefreshedAnswerFollowsOldChanges(t *testing.T) {
