@@ -51,11 +51,44 @@ func (c *lateChangeCache) addList(stripe *lateChangeStripe, key lateChangeKey, c
 	c.lists.Put(key, changes, int64(changeBytes*len(changes.all)))
 }
 
+// findChain returns kept lists with every change up to maxTime between the epochs from and to, or nil.
+func (c *lateChangeCache) findChain(partition topology.PartitionID, from, to topology.Epoch, maxTime int64) (chain changeChain) {
+	key := c.findNewestKey(partition, from)
+	for key.from != to {
+		changes, found := c.lists.Get(key)
+		if !found || key.from.Watermark < maxTime || changes.to.Number > to.Number {
+			return nil
+		}
+		chain, key.from = append(chain, changes), changes.to
+	}
+	return chain
+}
+
+// findNewestKey returns the key of the last list that starts at or before epoch, if there is one.
+func (c *lateChangeCache) findNewestKey(partition topology.PartitionID, epoch topology.Epoch) lateChangeKey {
+	if _, found := c.lists.Get(lateChangeKey{partition, epoch}); found {
+		return lateChangeKey{partition, epoch}
+	}
+	stripe, newest := c.getStripe(partition), lateChangeKey{partition: partition}
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	for _, key := range stripe.keys {
+		if key.partition == partition && key.from.Number <= epoch.Number && key.from.Number > newest.from.Number {
+			newest = key
+		}
+	}
+	return newest
+}
+
+func (c *lateChangeCache) getStripe(partition topology.PartitionID) *lateChangeStripe {
+	return &c.stripes[int(partition)%len(c.stripes)]
+}
+
 // getLateChanges returns at least the changes between from and the epoch of reader. The
 // call keeps them too, in case they do not fit the cache.
 func (c *call) getLateChanges(partition topology.PartitionID, reader *store.Reader, from topology.Epoch) (chain changeChain, err error) {
 	cache := c.lateChanges
-	stripe := &cache.stripes[int(partition)%len(cache.stripes)]
+	stripe := cache.getStripe(partition)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if known, found := c.knownChanges.Load(lateChangeKey{partition, from}); found {

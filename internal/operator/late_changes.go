@@ -46,6 +46,31 @@ func (c changeChain) getMetricRange(name string) timeRange {
 	return samples
 }
 
+// visitChangedRows calls visit for each change of a series in ids, with its index there.
+func (c changeChain) visitChangedRows(ids []store.SeriesID, visit func(row int, minTime int64)) {
+	for _, changes := range c {
+		// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
+		var unchangedFrom, unchangedTo store.SeriesID
+		for row := 0; row < len(ids) && len(changes.all) > 0; row++ {
+			id := ids[row]
+			if id >= unchangedFrom && id < unchangedTo {
+				continue
+			}
+			index, found := slices.BinarySearchFunc(changes.all, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
+			if found {
+				visit(row, changes.all[index].MinTime)
+			}
+			unchangedFrom, unchangedTo = 0, store.NoSeries
+			if index > 0 {
+				unchangedFrom = changes.all[index-1].ID + 1
+			}
+			if index < len(changes.all) {
+				unchangedTo = changes.all[index].ID
+			}
+		}
+	}
+}
+
 func (c changeChain) affects(bases baseSet) bool {
 	return slices.ContainsFunc(bases.bases, func(base []*labels.Matcher) bool { return !c.getMetricRange(compiler.FindMetricName(base)).isEmpty() })
 }

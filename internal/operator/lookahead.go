@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 	"panedb/internal/topology"
 )
 
@@ -33,9 +33,8 @@ const (
 // cachedLookahead is a window.Lookahead over the series of one source in one shard that
 // any request has selected lately.
 //
-// From checkedCutoff on, a recorded row holds the same samples at every epoch from that
-// of its recording to checkedEpoch. A later epoch first invalidates the rows with late
-// samples, and only a reader at checkedEpoch modifies the lookahead.
+// From checkedCutoff on, a recorded row holds the samples of checkedEpoch. A later epoch first
+// invalidates the rows with late samples. An earlier one scans those, and modifies no row.
 type cachedLookahead struct {
 	*window.Lookahead
 	source sourceKey
@@ -51,8 +50,6 @@ type cachedLookahead struct {
 	checkedCutoff int64
 	// generation is its Reader.HistoryGeneration. LateChanges omits imports and deletions.
 	generation uint64
-	// extensions lists the epochs that have added samples since the last restart.
-	extensions []extension
 	// lastUses maps each width to the last window end that was requested.
 	lastUses map[int64]int64
 	// newestEnd is the last window end of any request. delays has the greatest distance
@@ -61,12 +58,6 @@ type cachedLookahead struct {
 	delays    [2]int64
 	lastUsed  time.Time
 	bytes     int64
-}
-
-// extension says that the samples after a time were read at an epoch.
-type extension struct {
-	epoch uint64
-	after int64
 }
 
 func (c *cachedLookahead) isIdle(now time.Time) bool {
@@ -106,6 +97,8 @@ type lookaheadScanner struct {
 	reader  *store.Reader
 	ends    matrix.Steps
 	columns []window.Column
+	// newerChanges are in the lookahead, but after the epoch of reader.
+	newerChanges changeChain
 	// rows has the row in the lookahead of each requested series.
 	rows     []int32
 	missing  []window.RowRange
@@ -118,7 +111,7 @@ type lookaheadScanner struct {
 func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKey, ids []store.SeriesID, columns []*columnScan, steps matrix.Steps) ([]window.RowRange, error) {
 	l.reader, l.ends, l.columns = reader, steps, l.columns[:0]
 	l.ends.Start -= source.offset
-	defer func() { l.reader = nil }()
+	defer func() { l.reader, l.newerChanges = nil, nil }()
 	for _, c := range columns {
 		l.columns = append(l.columns, window.Column{Spec: c.kernel.GetSpec(), Points: c.points.Values, Lows: c.residuals.Low})
 	}
@@ -130,7 +123,28 @@ func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKe
 	}
 	l.work.addReplay(len(ids), min(lookahead.CountRuns(), len(ids)), len(columns)*steps.Count)
 	l.missing = l.replayer.Evaluate(lookahead, l.rows, reader, l.ends, l.columns, l.missing[:0])
+	l.addChangedRows(ids)
 	return l.missing, nil
+}
+
+// addChangedRows adds to l.missing the rows whose windows l.newerChanges may affect.
+func (l *lookaheadScanner) addChangedRows(ids []store.SeriesID) {
+	var rows []runs.Run
+	l.newerChanges.visitChangedRows(ids, func(row int, minTime int64) {
+		if minTime <= l.ends.End() {
+			rows = append(rows, runs.Run{Start: uint32(row), End: uint32(row + 1)})
+		}
+	})
+	if rows == nil {
+		return
+	}
+	for _, missing := range l.missing {
+		rows = append(rows, runs.Run{Start: uint32(missing.From), End: uint32(missing.To)})
+	}
+	l.missing = l.missing[:0]
+	for _, run := range runs.Normalize(rows) {
+		l.missing = append(l.missing, window.RowRange{From: int(run.Start), To: int(run.End)})
+	}
 }
 
 // findLookahead returns a lookahead that covers ids, l.ends and l.columns, or nil. It sets l.rows.
@@ -199,6 +213,10 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
+		l.newerChanges = l.call.lateChanges.findChain(l.partition, l.reader.Epoch(), cached.checkedEpoch, l.ends.End())
+		if l.newerChanges == nil {
+			return nil, nil
+		}
 		return cached, nil
 	}
 	firstEnd, through, lastEnd := cached.GetRange()
@@ -224,18 +242,14 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		l.restartLookahead(cached, ids, l.ends.Start+lookaheadSpan)
 	case !isCovered:
 		l.restartLookahead(cached, ids, lastEnd)
-	case l.ends.End() > through:
-		cached.extensions = append(cached.extensions, extension{l.reader.Epoch().Number, through})
 	}
 	return l.updateLookahead(cached)
 }
 
-// servesOlderEpoch reports whether the rows that were recorded up to the epoch of the reader are valid for it.
+// servesOlderEpoch reports whether the rows without late samples since the epoch of the reader are valid for it.
 func (l *lookaheadScanner) servesOlderEpoch(cached *cachedLookahead) bool {
 	firstEnd, through, _ := cached.GetRange()
-	epoch := l.reader.Epoch().Number
-	isNewer := func(added extension) bool { return added.epoch > epoch && added.after < l.ends.End() }
-	return l.ends.Start >= firstEnd && l.ends.End() <= through && !slices.ContainsFunc(cached.extensions, isNewer) &&
+	return l.ends.Start >= firstEnd && l.ends.End() <= through && l.ends.End() <= cached.checkedEpoch.Watermark &&
 		cached.generation == l.reader.HistoryGeneration() && (cached.checkedCutoff == l.reader.RetentionCutoff() || !l.readsBefore(cached.checkedCutoff))
 }
 
@@ -318,7 +332,6 @@ func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store
 	}
 	maps.DeleteFunc(cached.lastUses, func(_, lastUse int64) bool { return lastUse < l.ends.Start-idleTimeout.Milliseconds() })
 	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), l.getFirstEnd(cached), lastEnd, l.reader.RetentionCutoff())
-	cached.extensions = append(cached.extensions[:0], extension{l.reader.Epoch().Number, math.MinInt64})
 }
 
 // updateLookahead adds cached to the shard, unless that fails.
@@ -346,30 +359,5 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 		}
 		return
 	}
-	for _, changes := range chain {
-		if len(changes.all) > 0 {
-			cached.invalidateRows(changes.all)
-		}
-	}
-}
-
-func (c *cachedLookahead) invalidateRows(changes []store.LateChange) {
-	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
-	var unchangedFrom, unchangedTo store.SeriesID
-	for row, id := range c.ids {
-		if id >= unchangedFrom && id < unchangedTo {
-			continue
-		}
-		index, found := slices.BinarySearchFunc(changes, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
-		if found {
-			c.Invalidate(row, changes[index].MinTime)
-		}
-		unchangedFrom, unchangedTo = 0, store.NoSeries
-		if index > 0 {
-			unchangedFrom = changes[index-1].ID + 1
-		}
-		if index < len(changes) {
-			unchangedTo = changes[index].ID
-		}
-	}
+	chain.visitChangedRows(cached.ids, cached.Invalidate)
 }

@@ -239,5 +239,31 @@ func TestLookaheadAddsTheWidthsOfReadsAtOlderEpochs(t *testing.T) {
 			scannedCount += result.Work[work.SeriesScanned]
 		}
 	}
-	require.EqualValues(t, 40/lookaheadPaneCount, scannedCount, "only the read that follows a recording is scanned")
+	require.Zero(t, scannedCount)
+}
+
+func TestOlderEpochScansOnlyTheSeriesWithNewerLateSamples(t *testing.T) {
+	const seriesCount = 10
+	f := newFixture(t, 1, operator.Config{})
+	for index := range int64(40) {
+		published, now := f.Epoch(), start+index*pane
+		for number := range seriesCount {
+			f.Append(newLabels("m", "instance", "a", "number", fmt.Sprint(number)), now, 1)
+		}
+		if index == 30 {
+			f.Append(newLabels("m", "instance", "a", "number", "3"), now-pane-1, 100)
+		}
+		f.Publish(now)
+		request := operator.Request{Summary: compiler.Summary{Local: "sum_over_time(m[1m])", Merge: cell.Sum}, Steps: f.listLastPanes(1), Recurring: true}
+		newest := f.evaluateValues(request)
+		request.Steps.Start -= pane
+		result := f.evaluateAt([]operator.Request{request}, published)[0]
+		if index == 30 {
+			older, err := finalizeResult(result)
+			require.NoError(t, err)
+			require.Equal(t, []float64{4*seriesCount + 100}, newest)
+			require.Equal(t, []float64{4 * seriesCount}, older.Matrix.Values)
+			require.EqualValues(t, 1, result.Work[work.SeriesScanned])
+		}
+	}
 }

@@ -100,8 +100,7 @@ const maxRunLength = 256
 type run struct {
 	firstRow, rowCount int
 	state              runState
-	// It was recorded at epoch, and serves the windows that end from firstEnd on.
-	epoch    uint64
+	// It serves the windows that end from firstEnd on.
 	firstEnd int64
 	// samples lists the kept samples. The first pastCount are at or before firstEnd.
 	// The last of those and all later ones are kept.

@@ -95,7 +95,7 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 // recordRuns appends to r.runs the replacements of consecutive stale runs.
 func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale []run, firstEnd int64) error {
 	l, firstRow, endRow := r.target, stale[0].firstRow, stale[len(stale)-1].getEndRow()
-	r.open = run{firstRow: firstRow, epoch: reader.Epoch().Number, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets, endedRows: r.open.endedRows}
+	r.open = run{firstRow: firstRow, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets, endedRows: r.open.endedRows}
 	defer r.closeRun()
 	if l.key.LongWidth > 0 {
 		for chunk := range slices.Chunk(ids[firstRow:endRow], maxRunLength) {

@@ -49,9 +49,8 @@ type selectedRun struct {
 
 // Evaluate sets row i of columns, whose widths l has, from rows[i] of l, for the windows
 // with the given ends, which it covers. rows is ascending. Evaluate skips the rows of
-// columns that l cannot serve at the epoch of reader, and appends them to missing.
+// columns that l cannot serve, and appends them to missing.
 func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
-	epoch := reader.Epoch().Number
 	p.lookahead, p.selected = l, p.selected[:0]
 	p.expiredAge = l.lastEnd - max(reader.RetentionCutoff(), l.lastEnd-2*maxLookaheadWidth) + 1
 	for i, done := 0, 0; done < len(rows); i++ {
@@ -67,7 +66,7 @@ func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, en
 	for runs := range slices.Chunk(p.selected, prefetchedRunCount) {
 		p.locateWindows(runs, ends, columns)
 		for i, r := range runs {
-			if r.state == recordedRun && r.epoch <= epoch && r.firstEnd <= ends.Start && p.evaluateRun(r, p.bounds[i*ends.Count*(1+len(columns)):], ends, columns) {
+			if r.state == recordedRun && r.firstEnd <= ends.Start && p.evaluateRun(r, p.bounds[i*ends.Count*(1+len(columns)):], ends, columns) {
 				continue
 			}
 			if last := len(missing) - 1; last >= 0 && missing[last].To == r.outputRow {
