@@ -133,10 +133,12 @@ func decodeFailures(decoder *wire.Decoder) failures {
 func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	if encoder.Bool(m != nil); m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
-		encodeList(encoder, m.Labels, func(encoder *wire.Encoder, set labels.Labels) {
-			cell.ReserveBytes(encoder, int(set.ByteSize())+binary.MaxVarintLen64)
-			cell.EncodeLabels(encoder, set)
-		})
+		labelBytes := 0
+		for _, set := range m.Labels {
+			labelBytes += int(set.ByteSize()) + binary.MaxVarintLen32
+		}
+		cell.ReserveBytes(encoder, labelBytes)
+		encodeList(encoder, m.Labels, cell.EncodeLabels)
 		encodePoints(encoder, m.Values)
 		encodeHistograms(encoder, m.Histograms)
 	}
