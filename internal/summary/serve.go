@@ -154,6 +154,7 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	}
 	if selected.tileSet != nil && err == nil {
 		r.setValidity(selected.validity)
+		r.result.MinTime += getReach(selected.derivation) // A step merges that many earlier panes.
 		r.counts.Add(request.counts)
 	}
 	o.mutex.Unlock()
