@@ -67,7 +67,7 @@ func (r *fillRequest) isUrgent() bool { return r.isRepeated || r.getTier() < hea
 // assign requires o.mutex.
 func (r *fillRequest) assign(selected selectedSet) {
 	r.selected = selected
-	if selected.epoch.Watermark < r.usage.Steps.End() {
+	if selected.epoch.Watermark < r.usage.Steps.End() && (r.isRepeated || !r.isScanned) {
 		selected.hasRepeated, selected.isInUse, selected.readAt = true, true, time.Now()
 	}
 	if !r.isAbandoned {
