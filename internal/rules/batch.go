@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/work"
 )
 
 // sharedTask evaluates rules that differ at most in their threshold, at the same steps.
@@ -110,7 +111,7 @@ func (e *evaluator) countRows(ctx context.Context, tasks []*sharedTask) {
 			counted, counts = append(counted, shared), append(counts, &count)
 		}
 	}
-	runTasks(ctx, e.engine, e.published, counts...)
+	runTasks(work.WithMeter(ctx, &e.metrics.countWork), e.engine, e.published, counts...)
 	for i, shared := range counted {
 		shared.isCounted, shared.rowCount = true, counts[i].getMaxCount()
 		if shared.rowCount == 0 && !counts[i].hasPermanentError() {

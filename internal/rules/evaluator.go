@@ -13,6 +13,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -60,7 +61,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	if published.Watermark == 0 {
 		return
 	}
-	ctx = withScope(ctx, scope{isStrict: true})
+	ctx = withScope(work.WithMeter(ctx, &e.metrics.alertWork), scope{isStrict: true})
 	e.restoreAlertRules(ctx, states)
 	e.resolveEndedRules(states)
 	e.confirmDeliveries(states)
@@ -92,7 +93,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	if err := e.gate.update(ctx, e.published, states); err != nil {
+	if err := e.gate.update(work.WithMeter(ctx, &e.metrics.producerWork), e.published, states); err != nil {
 		return false, err
 	}
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
@@ -109,10 +110,11 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	deferredSet, smallTasks := deferred.buildTasks()
 	start := e.getClock()
 	var prefetch sync.WaitGroup
-	prefetch.Go(func() { runTasks(ctx, e.engine, e.published, smallTasks...) })
+	deferredCtx := work.WithMeter(ctx, &e.metrics.deferredWork)
+	prefetch.Go(func() { runTasks(deferredCtx, e.engine, e.published, smallTasks...) })
 	applyDeferredSteps := sync.OnceFunc(func() {
 		prefetch.Wait()
-		e.runTaskSet(ctx, deferredSet, admitted, func() {})
+		e.runTaskSet(deferredCtx, deferredSet, admitted, func() {})
 	})
 	e.runTaskSet(ctx, due, admitted, applyDeferredSteps)
 	prefetch.Wait()

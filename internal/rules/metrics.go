@@ -3,6 +3,8 @@ package rules
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"panedb/internal/work"
 )
 
 type metrics struct {
@@ -12,6 +14,8 @@ type metrics struct {
 	incomplete, reloadSuccessful                  prometheus.Gauge
 	notifications                                 *prometheus.CounterVec
 	queuedNotifications                           *prometheus.GaugeVec
+
+	alertWork, countWork, deferredWork, producerWork, probeWork, storeWork work.Meter
 }
 
 func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
@@ -54,6 +58,14 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		queuedNotifications: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "panedb_alert_notifications_queued", Help: "Alerts that wait to be sent.",
 		}, []string{"alertmanager"}),
+	}
+	for name, meter := range map[string]*work.Meter{
+		"alerts": &m.alertWork, "row-counts": &m.countWork, "deferred-steps": &m.deferredWork,
+		"producers": &m.producerWork, "probes": &m.probeWork, "storing": &m.storeWork,
+	} {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "panedb_rule_cost_seconds_total", Help: "Counted cost, on all nodes, of the queries of this node's rules.", ConstLabels: prometheus.Labels{"work": name},
+		}, func() float64 { return meter.GetCounts().GetCost().Seconds() })
 	}
 	m.reloadSuccessful.Set(1)
 	return m

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -40,7 +41,7 @@ func (s *Service) runProber(ctx context.Context) {
 // probeRecordings updates the health of this node's recording rules, and writes their markers.
 func (s *Service) probeRecordings(ctx context.Context, published topology.Published) {
 	start := s.getClock()
-	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.probeWork), evaluationTimeout)
 	defer cancel()
 	var probes []probe
 	var risks, counts, written []*task

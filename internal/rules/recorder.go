@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -108,7 +109,7 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		return
 	}
 	start := s.getClock()
-	evaluationCtx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	evaluationCtx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.storeWork), evaluationTimeout)
 	defer cancel()
 	requests, bytes := s.listStoreRequests(evaluationCtx, published)
 	reservation := s.pointMemory.NewReservation()
