@@ -107,7 +107,7 @@ func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Publ
 		return
 	}
 	isRecurring := slices.ContainsFunc(members, func(member *batchMember) bool { return !member.request.isOneOff })
-	results := e.config.Summaries.Read(ctx, published.Epoch, all.reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: isRecurring})
+	results := e.config.Summaries.Read(ctx, published.Epoch, all.reads, summary.ReadOptions{MaxBytes: e.config.Limits.MaxMemoryBytes, Recurring: isRecurring, IsBatch: true})
 	for _, member := range members {
 		for _, read := range member.reads {
 			member.results = append(member.results, results[all.addRead(read)])
