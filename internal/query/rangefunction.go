@@ -38,7 +38,7 @@ func (v *evaluation) evaluateSelector(node, selectorNode *compiler.Node, steps m
 		spec.Function = window.Timestamp
 	}
 	if isNative && !hasHistogramSamples(samples) {
-		return v.applyKernel(spec, node, samples, steps)
+		return v.applyKernel(spec, node, &Condensed{Series: samples}, steps)
 	}
 	source := &fallbackSource{}
 	expression := v.newSelectorInput(selectorNode, samples, source)
@@ -61,18 +61,19 @@ func getRangeInput(node *compiler.Node) *compiler.Node {
 }
 
 func (v *evaluation) evaluateRangeFunction(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
-	samples, err := v.readSamples(getRangeInput(node), steps)
+	input, err := v.readWindows(node, steps)
 	if err != nil {
 		return nil, err
 	}
-	return v.applyRangeFunction(node, samples, steps)
+	return v.applyRangeFunction(node, input, steps)
 }
 
 // strictFunctions are those whose float results the contract defines more
 // strictly than Prometheus does: exact sums, and -0 below +0.
 var strictFunctions = []window.Function{window.Sum, window.Average, window.Minimum, window.Maximum, window.Quantile}
 
-func (v *evaluation) applyRangeFunction(node *compiler.Node, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+func (v *evaluation) applyRangeFunction(node *compiler.Node, input *Condensed, steps matrix.Steps) (*matrix.Matrix, error) {
+	samples := input.Series
 	inputs, err := v.evaluateInputs(node, steps)
 	if err != nil {
 		return nil, err
@@ -99,7 +100,7 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, samples []summary.S
 	if !hasKernel || !isNative || isMixed && !slices.Contains(strictFunctions, function) {
 		return v.applyFallback(node, inputs, samples, steps)
 	}
-	floats, err := v.applyKernel(spec, node, samples, steps)
+	floats, err := v.applyKernel(spec, node, input, steps)
 	if err != nil || !isMixed {
 		return floats, err
 	}
@@ -108,13 +109,14 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, samples []summary.S
 }
 
 // applyKernel evaluates node, whose function is spec, over the float samples.
-func (v *evaluation) applyKernel(spec window.Spec, node *compiler.Node, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+func (v *evaluation) applyKernel(spec window.Spec, node *compiler.Node, input *Condensed, steps matrix.Steps) (*matrix.Matrix, error) {
+	samples := input.Series
 	if err := v.checkMemory(getMatrixBytes(len(samples), steps.Count)); err != nil {
 		return nil, err
 	}
 	result := matrix.New(steps, make([]labels.Labels, len(samples)))
 	err := v.visitSeries(spec, samples, steps, func(row int, kernel *window.Kernel, series *window.Series) {
-		kernel.Evaluate(series, result.Row(row))
+		evaluateWindows(spec.Function, kernel, series, input.getOmittedCount(row), result.Row(row))
 	})
 	for row, series := range samples {
 		if result.Labels[row] = series.Labels; !result.IsRowEmpty(row) {
@@ -180,11 +182,11 @@ func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup 
 // also run one after the other, for their errors and their histograms.
 func (v *evaluation) evaluateSumOfWindowSums(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
 	aggregation, rangeNode := node.Expression.(*parser.AggregateExpr), node.Inputs[0].Inputs[0]
-	samples, err := v.readSamples(rangeNode, steps)
+	input, err := v.readWindows(node.Inputs[0], steps)
 	if err != nil {
 		return nil, err
 	}
-	windowSums, err := v.applyRangeFunction(node.Inputs[0], samples, steps)
+	windowSums, err := v.applyRangeFunction(node.Inputs[0], input, steps)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +196,7 @@ func (v *evaluation) evaluateSumOfWindowSums(node *compiler.Node, steps matrix.S
 	}
 	dropName, regroup := newGrouper(nil, true), newGrouper(aggregation.Grouping, aggregation.Without)
 	getGroup := func(set labels.Labels) labels.Labels { return regroup(dropName(set)) }
-	exact, err := v.poolWindows(cell.Sum, cell.Output{}, getGroup, rangeNode, samples, steps)
+	exact, err := v.poolWindows(cell.Sum, cell.Output{}, getGroup, rangeNode, input.Series, steps)
 	if err != nil {
 		return nil, err
 	}

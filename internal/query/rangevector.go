@@ -54,6 +54,19 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 	if node.Kind == compiler.KindSubquery {
 		return v.evaluateSubquery(node, steps)
 	}
+	selection := v.getSelection(node, steps)
+	if v.published.Watermark == 0 || selection.MaxTime < selection.MinTime {
+		return nil, nil
+	}
+	samples, err := v.readSelection(selection)
+	if err != nil {
+		return nil, err
+	}
+	// Twice, for the copy that the fallback or the result may need.
+	return samples, v.reserveMemory(2 * pointBytes * countSamples(samples))
+}
+
+func (v *evaluation) getSelection(node *compiler.Node, steps matrix.Steps) summary.Selection {
 	ends, length := v.getWindows(node, steps)
 	selector, _ := v.getSelector(node)
 	selection := summary.Selection{
@@ -67,15 +80,7 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 		selection.MaxTime += v.request.getLookbackDelta()
 	}
 	selection.MaxTime = min(selection.MaxTime, v.published.Watermark)
-	if v.published.Watermark == 0 || selection.MaxTime < selection.MinTime {
-		return nil, nil
-	}
-	samples, err := v.readSelection(selection)
-	if err != nil {
-		return nil, err
-	}
-	// Twice, for the copy that the fallback or the result may need.
-	return samples, v.reserveMemory(2 * pointBytes * countSamples(samples))
+	return selection
 }
 
 func (v *evaluation) readSelection(selection summary.Selection) ([]summary.Series, error) {

@@ -37,7 +37,7 @@ const (
 // runs the loops of each Service itself, so everything is deterministic.
 type fixture struct {
 	*querytest.Cluster
-	t         *testing.T
+	t         testing.TB
 	path      string
 	documents sync.Map
 	// isUnavailable makes every summary read fail.
@@ -59,7 +59,7 @@ type fixture struct {
 	received        chan postableAlert
 }
 
-func newFixture(t *testing.T, ruleFile string) *fixture {
+func newFixture(t testing.TB, ruleFile string) *fixture {
 	f := &fixture{
 		Cluster:     querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
 		memoryLimit: 4 << 30,

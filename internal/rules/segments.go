@@ -31,33 +31,7 @@ type parsedQuery struct {
 	tree           parser.Expr
 	uses           []rewrite.Use
 	dependsOnRange bool
-	expansion      expandedQuery
-}
-
-type expandedQuery struct {
-	rewrite.Expansion
-	// isCheap reports that a step of the expansion costs about as much as one of stored points.
-	isCheap bool
-}
-
-// isCheapExpansion accepts short windows, and final operators that take no more rows than they return.
-func isCheapExpansion(expansion rewrite.Expansion, partitionLabel string) bool {
-	plan, err := compiler.Compile(expansion.Text, compiler.Options{PartitionLabel: partitionLabel})
-	if err != nil || expansion.MaxAge > rewrite.MaxExpandedAge {
-		return false
-	}
-	isCheap := true
-	plan.Root.Walk(func(node *compiler.Node) {
-		switch operator := node.Expression.(type) {
-		case *parser.AggregateExpr:
-			isCheap = isCheap && node.Kind == compiler.KindSummary
-		case *parser.BinaryExpr:
-			isCheap = isCheap && (node.Kind == compiler.KindSummary || operator.VectorMatching == nil || operator.VectorMatching.Card == parser.CardOneToOne)
-		default:
-			isCheap = isCheap && node.Kind != compiler.KindFilter
-		}
-	})
-	return isCheap
+	expansion      rewrite.Expansion
 }
 
 func (s *ruleSet) findRewriteRules(matchers []*labels.Matcher) (found []*rewrite.Rule) {
@@ -90,15 +64,16 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	if storedCount < steps.Count && v.service.selectsNoUnstoredPoint(ctx, published, set, parsed.uses, steps) {
 		storedCount = steps.Count
 	}
-	exactFrom := getFirstExpandedStep(expansion.Expanded, markers, current)
-	firstExpanded := steps.CountThrough(exactFrom - 1)
-	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
-	// A recent panel with a cheap expansion is one query, although some of its points are stored.
-	isRecent := steps.Start >= published.GetSettledTime()-rewrite.MaxExpandedAge && storedCount < steps.Count
-	if !isRecent || usesViews || !expansion.isCheap {
-		firstExpanded = max(firstExpanded, storedCount)
+	history := v.service.history.newest.Load()
+	if storedCount < steps.Count && recomputesStoredPoints(expansion.Expanded, markers, published, steps.Time(storedCount)) {
+		history, err = v.service.getHistory(ctx, published)
 	}
-	storedCount = min(storedCount, firstExpanded)
+	if err != nil {
+		return nil, err
+	}
+	exactFrom := getFirstExpandedStep(expansion.Expanded, markers, history, current)
+	firstExpanded := max(steps.CountThrough(exactFrom-1), storedCount)
+	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
 	segments := slices.DeleteFunc([]query.Segment{
 		{Text: text, Steps: steps.Slice(0, storedCount)},
 		{Text: text, Steps: steps.Slice(storedCount, firstExpanded), UsesViews: true},
@@ -126,7 +101,7 @@ func (s *Service) parseQuery(set *ruleSet, text string) *parsedQuery {
 	return parsed
 }
 
-func (s *Service) expandQuery(set *ruleSet, text string, tree parser.Expr, steps matrix.Steps) expandedQuery {
+func (s *Service) expandQuery(set *ruleSet, text string, tree parser.Expr, steps matrix.Steps) rewrite.Expansion {
 	key := rewriteKey{set.version, text, rewrite.GetCommonGrid(steps.Start, steps.Interval)}
 	if key.grid%1000 != 0 {
 		key.grid = 1 // Instant queries at arbitrary times share one entry.
@@ -134,8 +109,7 @@ func (s *Service) expandQuery(set *ruleSet, text string, tree parser.Expr, steps
 	if cached, found := s.rewriteCache.Get(key); found {
 		return cached.expansion
 	}
-	expansion := expandedQuery{Expansion: rewrite.Expand(tree, key.grid, set.findRewriteRules)}
-	expansion.isCheap = isCheapExpansion(expansion.Expansion, s.config.Cluster.Map().PartitionLabel)
+	expansion := rewrite.Expand(tree, key.grid, set.findRewriteRules)
 	s.rewriteCache.Put(key, &parsedQuery{expansion: expansion}, int64(len(text)+2*len(expansion.Text)))
 	return expansion
 }
@@ -146,17 +120,25 @@ func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published 
 	for _, use := range uses {
 		boundary := max(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Since, published.GetSettledTime()-maxBacklog)
 		if use.Rule.Until == 0 || boundary < use.Rule.Until+use.Rule.Interval {
-			last = min(last, boundary+use.MinAge)
+			last = min(last, roundDown(boundary, use.Rule.Interval)+use.Rule.Interval-1+use.MinAge)
 		}
 	}
 	return last
 }
 
+// recomputesStoredPoints reports whether a step with these expanded uses covers points that are stored.
+func recomputesStoredPoints(uses []rewrite.Use, markers *recordingMarkers, published topology.Published, stepTime int64) bool {
+	return slices.ContainsFunc(uses, func(use rewrite.Use) bool {
+		return stepTime-use.MaxAge <= roundDown(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Interval)
+	})
+}
+
 // getFirstExpandedStep returns the time from which the expansion of these uses is exact.
-func getFirstExpandedStep(uses []rewrite.Use, markers *recordingMarkers, current scope) (first int64) {
+func getFirstExpandedStep(uses []rewrite.Use, markers *recordingMarkers, history *historyState, current scope) (first int64) {
 	for _, use := range uses {
 		after := max(use.Rule.Since, use.Rule.Until+use.Rule.Interval, markers.getIrregularTime(use.Rule.Name))
 		after = max(after, getLastTime(current.listFailedSteps(markers, use.Rule)))
+		after = max(after, min(history.changedThrough, markers.getStoredTime(use.Rule.Name, math.MaxUint64)))
 		first = max(first, after+use.MaxAge+1)
 	}
 	return first

@@ -31,8 +31,8 @@ func TestSegments(t *testing.T) {
 		return descriptions
 	}
 	require.Empty(t, describeSegments(`sum(load) + r{job="none"}`, 3600_000, pane))
-	require.Equal(t, []string{`max(sum by (instance) (load{instance="a"})) false`}, describeSegments(`max(r{instance="a"})`, 3600_000, 60_000))
-	require.Equal(t, []string{`last_over_time(max((sum by (instance) (load)))[30s:30s]) false`}, describeSegments(`max(r)`, 3600_000, pane))
+	require.Equal(t, []string{`max(sum by (instance) (load{instance="a"})) false`}, describeSegments(`max(r{instance="a"})`, 300_000, 60_000))
+	require.Equal(t, []string{`max(r) false`, `last_over_time(max((sum by (instance) (load)))[30s:30s]) false`}, describeSegments(`max(r)`, 3600_000, pane))
 	require.Equal(t, []string{`max(r) false`, `max(sum by (instance) (load)) false`}, describeSegments(`max(r)`, 7200_000, 60_000))
 	require.Equal(t, []string{`quantile(0.5, r) false`, `quantile(0.5, sum by (instance) (load)) false`}, describeSegments(`quantile(0.5, r)`, 3600_000, 60_000))
 	require.Equal(t, []string{`r offset 2h false`}, describeSegments(`r offset 2h`, 3600_000, pane))

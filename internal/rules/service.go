@@ -128,11 +128,13 @@ type Service struct {
 	queuedPoints     atomic.Int64
 	queuedBatches    atomic.Int64
 
+	history historyCache
 	markers atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.
 	markerReads                          *semaphore.Weighted
 	viewCache                            *budget.Cache[viewKey, rulePoints]
 	rewriteCache                         *budget.Cache[rewriteKey, *parsedQuery]
+	digestCache                          *budget.Cache[digestKey, digestSet]
 	startCache                           *budget.Cache[startKey, int64]
 	alertMemory, pointMemory, viewMemory *budget.Account
 
@@ -172,6 +174,7 @@ func New(config Config) (*Service, error) {
 		getClock: time.Now, markerReads: semaphore.NewWeighted(1),
 		viewCache:    budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache: budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
+		digestCache:  budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
 		startCache:   budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		alertMemory:  config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
@@ -179,6 +182,8 @@ func New(config Config) (*Service, error) {
 	s.evaluator = evaluator{Service: s, batchSteps: 1, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
 	s.incomplete.isRestored = true
 	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
+	s.history.reads = semaphore.NewWeighted(1)
+	s.history.newest.Store(&historyState{})
 	s.alertRules.Store(&map[string]*alertRule{})
 	s.installed.Store(&installedRuleSet{set: &ruleSet{}})
 	s.progress.advancedAt = time.Now()
