@@ -65,7 +65,7 @@ func (w *worker) appendSurvivors(j *job, a *accumulator, rows value, index, firs
 		if j.family.state != nil {
 			set = w.binder.getResultLabels(j.groupsIndex, row, &known)
 		} else {
-			set = w.binder.copyLabels(j.rowsIndex, row)
+			set = a.rowLabels.copyLabels(w.binder.encodeLabels(j.rowsIndex, row))
 		}
 		group, err := a.createGroup(j, set)
 		if err != nil {

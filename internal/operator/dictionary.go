@@ -42,8 +42,24 @@ var (
 
 // getLabels returns labels that share the memory of a chunk.
 func (g *groupList) getLabels(number int32) labels.Labels {
-	encoded := wire.BorrowString(g.getLabelBytes(number))
-	return *(*labels.Labels)(unsafe.Pointer(&encoded))
+	return borrowLabels(g.getLabelBytes(number))
+}
+
+// borrowLabels converts a result of labels.Labels.Bytes, which must not change afterwards.
+func borrowLabels(encoded []byte) labels.Labels {
+	text := wire.BorrowString(encoded)
+	return *(*labels.Labels)(unsafe.Pointer(&text))
+}
+
+// labelChunk copies many label sets with few allocations. It never overwrites a byte.
+type labelChunk []byte
+
+func (c *labelChunk) copyLabels(encoded []byte) labels.Labels {
+	if len(*c)+len(encoded) > cap(*c) {
+		*c = make(labelChunk, 0, max(len(encoded), min(2*cap(*c), maxLabelChunkBytes)))
+	}
+	*c = append(*c, encoded...)
+	return borrowLabels((*c)[len(*c)-len(encoded):])
 }
 
 // dictionary numbers the groups of one shape, across all partitions of the node. It never

@@ -83,6 +83,8 @@ type accumulator struct {
 	tableGroups []int32
 	// sums holds, by number in the dictionary and step, what table does not have yet.
 	sums []exactsum.Fixed
+	// rowLabels holds the labels of the newest rows that are in no dictionary.
+	rowLabels labelChunk
 	// lastWorker probably has the cells in its CPU cache.
 	lastWorker *worker
 	// measuredBytes is the part of job.memory that belongs to this accumulator.

@@ -49,7 +49,7 @@ func TestLookaheadEqualsFullScans(t *testing.T) {
 			}
 			writes = f.Replay(writes, now)
 			epochs = append(epochs, f.Epoch())
-			epoch := epochs[max(len(epochs)-pick(random, 1, 1, 1, 1, 2, 9), 0)]
+			epoch := epochs[max(len(epochs)-pick(random, 1, 1, 1, 2, 3, 4, 9), 0)]
 			subset := summaries
 			if random.IntN(3) == 0 {
 				subset = slices.DeleteFunc(slices.Clone(summaries), func(compiler.Summary) bool { return random.IntN(3) == 0 })
