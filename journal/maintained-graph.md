@@ -60,3 +60,10 @@ Sending the mapping to the partitions was not built. The last row bounds its gai
 ## The corpus
 
 `panedb loadgen shapes --hosts 100` (770,000 series), one node on 4 cores of a machine with a load average of 80, one run of 62 s. Of 733 shapes, 731 had a median refresh within 25 ms. The other two, at 32 and 26 ms, are instant rules with many selectors: the API server's availability, and pods that are not ready. The median first answer took 123 ms, and the slowest 4.5 s, with all shapes starting together. The query engine, reads included, had 4% of the CPU. No checked answer was wrong.
+
+## Wrong answers that a review found
+
+A script compared a three-node cluster with a node that maintains nothing, through late samples, stale markers, deletions, imports, kills and a moving retention cutoff. Both bugs were in the evidence that settled steps are unchanged, not in an operator.
+
+- **Retention.** `sum(sum_over_time(x[2h]))` can be read from tiles of 15 s sums. The read reported the oldest valid time of one such pane, so a panel kept steps whose windows had lost samples. The read now adds the reach of its derivation.
+- **Deletion of recorded points.** Only the partitions that an expansion reads confirm its prefix. A rule over one instance can store its points in another partition, whose deletions went unseen. Such a query now keeps no prefix.

@@ -263,3 +263,28 @@ func TestAnswerOverNativeHistogramsIsKeptOncePerCluster(t *testing.T) {
 	require.EqualValues(t, 12, cluster.MaintainedSteps.Load())
 	require.Equal(t, 1, countAnswers(cluster))
 }
+
+// TestRefreshedPanelsFollowRetention moves the cutoff through the windows of all steps.
+func TestRefreshedPanelsFollowRetention(t *testing.T) {
+	texts := []string{`sum(count_over_time(load[1h]))`, `sum(sum_over_time(load[12m]))`, `topk(2, count_over_time(load[12m]))`}
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		const duration, retention, step = 36 * 60_000, 25 * 60_000, topology.PaneWidth
+		cluster, summaries := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 3}), querytest.ListSummaries(texts...)
+		writes := querytest.GenerateHistory(random, 3, duration)
+		for now := querytest.HistoryStart + 28*60_000; now < querytest.HistoryStart+duration; now += random.Int64N(10_000) {
+			if random.IntN(4) == 0 {
+				cluster.SetMaintained(42+50*random.IntN(2), pickCandidates(random, summaries)...)
+			}
+			end := now - now%step
+			for _, partition := range cluster.Stores {
+				partition.SetRetentionCutoff(end - retention)
+			}
+			writes = cluster.Replay(writes, now)
+			for _, text := range texts {
+				for _, request := range []query.Request{{Query: text, Start: end - 20*60_000, End: end, Step: step}, {Query: text}} {
+					requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[random.IntN(2)])
+				}
+			}
+		}
+	})
+}
