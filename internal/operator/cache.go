@@ -81,6 +81,19 @@ func (c *bindingCache) acquireState(key stateKey, p *program) *familyState {
 	return state
 }
 
+// canShareBindings reports whether the state for key has bindings of rows, and ample room for more groupings of them.
+func (c *bindingCache) canShareBindings(key stateKey, rows *shape) bool {
+	c.mutex.Lock()
+	state := c.states[key]
+	c.mutex.Unlock()
+	if state == nil || c.getFreeBytes() < c.account.GetUsedBytes()/3 {
+		return false
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.slots[rows.id] != nil
+}
+
 func (c *bindingCache) releaseState(state *familyState, p *program) {
 	state.releaseSlots(p)
 	c.mutex.Lock()

@@ -74,6 +74,8 @@ type family struct {
 	state    *familyState // nil unless mode is recurringMode and the cache has room
 	// sharedWork, that of selections, is divided equally among the jobs.
 	sharedWork sharedCounter
+	// isRecurring is false if all jobs only use the state that other requests have left.
+	isRecurring bool
 	// isStale says that the jobs of a correction report their steps instead of running.
 	isStale bool
 }
@@ -93,15 +95,22 @@ type unit struct {
 // addStepJobs adds a job for the steps of each request, and returns their expressions, with nil for a failure.
 func (c *call) addStepJobs(requests []Request, results []Result) []*expression {
 	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]baseSet{}
-	expressions := make([]*expression, len(requests))
+	expressions, isAdded := make([]*expression, len(requests)), make([]bool, len(requests))
 	for i := range requests {
 		expressions[i], results[i].Err = c.getExpression(requests[i].Summary)
-		if results[i].Err == nil && requests[i].Steps.Count > 0 && requests[i].Groups == nil {
+		if results[i].Err != nil || requests[i].Steps.Count == 0 || requests[i].Groups != nil {
+			continue
+		}
+		var key familyKey
+		key, isAdded[i] = c.findCachedFamily(expressions[i], requests[i])
+		if isAdded[i] {
+			c.addJob(newJob(c, expressions[i], &requests[i], &results[i], requests[i].Steps), expressions[i].widest, key)
+		} else {
 			c.addSelectors(expressions[i], &requests[i])
 		}
 	}
 	for i, x := range expressions {
-		if x != nil {
+		if x != nil && !isAdded[i] {
 			c.addStepJob(x, &requests[i], &results[i])
 		}
 	}
@@ -203,6 +212,20 @@ func (c *call) newSharingKey(x *expression, request *Request) familyKey {
 	return key
 }
 
+// findCachedFamily returns the key of a family whose bindings serve a request that is not
+// recurring, such as one that differs from a rule only in a threshold. Older steps would add
+// ended series to its shards.
+func (c *call) findCachedFamily(x *expression, request Request) (key familyKey, found bool) {
+	if request.Recurring || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
+		request.Steps.Start < c.partitions[0].Reader.Epoch().Watermark-maxLookaheadDelay {
+		return familyKey{}, false
+	}
+	request.Recurring = true
+	key = c.newSharingKey(x, &request)
+	key.bases = x.widest.id
+	return key, c.cache.canShareBindings(key.stateKey, x.root.shape)
+}
+
 // addSelectors adds the selectors of a request to widestSelectors, unless others include them.
 func (c *call) addSelectors(x *expression, request *Request) {
 	key := c.newSharingKey(x, request)
@@ -255,7 +278,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	if f.allSteps != j.steps {
 		f.allSteps = f.allSteps.Unite(j.steps)
 	}
-	f.ages = f.ages.include(j.leaves)
+	f.ages, f.isRecurring = f.ages.include(j.leaves), f.isRecurring || j.request.Recurring
 	// A sketch reads raw samples in a scan of its own, so it has no node.
 	if j.spec.Merge != cell.Sketch {
 		j.rootIndex = f.program.addNode(j.root)

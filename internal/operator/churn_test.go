@@ -72,7 +72,7 @@ func TestWorkAndCacheFollowTheLiveSeries(t *testing.T) {
 			require.NoError(t, result.Err)
 			total.Add(result.Work)
 			if index%16 == 15 {
-				requireEqualResults(t, summaries[i], f.evaluate(operator.Request{Summary: summaries[i], Steps: f.listLastPanes(1)}), result)
+				requireEqualResults(t, summaries[i], f.rebuild(operator.Request{Summary: summaries[i], Steps: f.listLastPanes(1)}), result)
 			}
 		}
 		_, bytes := f.evaluator.SweepCache(0)

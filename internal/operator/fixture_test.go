@@ -28,12 +28,14 @@ type fixture struct {
 	*querytest.Cluster
 	t         *testing.T
 	evaluator *operator.Evaluator
+	// uncachedEvaluator gets no recurring request.
+	uncachedEvaluator *operator.Evaluator
 }
 
 func newFixture(t *testing.T, partitionCount int, config operator.Config) *fixture {
 	evaluator := operator.New(config)
 	t.Cleanup(evaluator.Close)
-	return &fixture{querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: partitionCount}), t, evaluator}
+	return &fixture{querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: partitionCount}), t, evaluator, operator.New(operator.Config{})}
 }
 
 // evaluateAt evaluates at epoch, with corrections from previous if that is given.
@@ -55,6 +57,16 @@ func (f *fixture) evaluateAt(requests []operator.Request, epoch topology.Epoch, 
 
 func (f *fixture) evaluate(request operator.Request) operator.Result {
 	return f.evaluateAt([]operator.Request{request}, f.Epoch())[0]
+}
+
+// rebuildAt is evaluateAt with an Evaluator that has nothing cached.
+func (f *fixture) rebuildAt(requests []operator.Request, epoch topology.Epoch) []operator.Result {
+	uncached := fixture{f.Cluster, f.t, f.uncachedEvaluator, nil}
+	return uncached.evaluateAt(requests, epoch)
+}
+
+func (f *fixture) rebuild(request operator.Request) operator.Result {
+	return f.rebuildAt([]operator.Request{request}, f.Epoch())[0]
 }
 
 // listLastPanes returns count steps that end at the watermark.

@@ -67,7 +67,7 @@ func (s *irregularSeries) appendHistory(f *fixture, end int64) {
 func (f *fixture) scanInFull(summaries []compiler.Summary, steps matrix.Steps, epoch topology.Epoch) (points []map[string]uint64) {
 	extended := steps
 	extended.Count = int((epoch.Watermark+minute-steps.Start)/steps.Interval) + 2
-	for _, result := range f.evaluateAt(newRequests(summaries, operator.Request{Steps: extended}), epoch) {
+	for _, result := range f.rebuildAt(newRequests(summaries, operator.Request{Steps: extended}), epoch) {
 		require.NoError(f.t, result.Err)
 		points = append(points, finalizePointsThrough(f.t, result.Table, steps.End()))
 	}

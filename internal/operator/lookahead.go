@@ -86,8 +86,9 @@ type lookaheadScanner struct {
 	call      *call
 	shard     *shard
 	partition topology.PartitionID
-	// isRepeated is that of the unit.
-	isRepeated bool
+	// isRepeated is that of the unit, and isRecurring that of its family. Only recurring
+	// requests add lookaheads, series, widths or delays.
+	isRepeated, isRecurring bool
 
 	// cause explains the rows that the last evaluation has left. Without a shard it is uncachedCause.
 	cause, uncachedCause scanCause
@@ -205,8 +206,15 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 	if cached.newestEnd-l.ends.Start > maxLookaheadDelay {
 		return nil, nil
 	}
-	cached.delays[0] = max(cached.delays[0], cached.newestEnd-l.ends.Start)
-	isCovered := l.findRows(cached, ids) && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	firstEnd, through, lastEnd := cached.GetRange()
+	isCovered := l.findRows(cached, ids) && l.ends.Start >= firstEnd &&
+		!slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	if l.isRecurring {
+		cached.delays[0] = max(cached.delays[0], cached.newestEnd-l.ends.Start)
+	} else if !isCovered {
+		l.cause = causeRebuild
+		return nil, nil
+	}
 	l.recordWidths(cached)
 	if l.reader.Epoch().Number < cached.checkedEpoch.Number {
 		l.cause, cached.lacksSeries = causeOldEpoch, cached.lacksSeries || len(l.rows) < len(ids)
@@ -219,9 +227,7 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		}
 		return cached, nil
 	}
-	firstEnd, through, lastEnd := cached.GetRange()
-	// Missing a long window costs far more than a restart.
-	isCovered = isCovered && cached.AllowsCutoff(l.reader.RetentionCutoff()) && (key.LongWidth == 0 || l.ends.Start >= firstEnd)
+	isCovered = isCovered && cached.AllowsCutoff(l.reader.RetentionCutoff())
 	if isCovered && l.reader.Epoch() == cached.checkedEpoch && l.ends.End() <= through {
 		return cached, nil
 	}
@@ -248,8 +254,8 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 
 // servesOlderEpoch reports whether the rows without late samples since the epoch of the reader are valid for it.
 func (l *lookaheadScanner) servesOlderEpoch(cached *cachedLookahead) bool {
-	firstEnd, through, _ := cached.GetRange()
-	return l.ends.Start >= firstEnd && l.ends.End() <= through && l.ends.End() <= cached.checkedEpoch.Watermark &&
+	_, through, _ := cached.GetRange()
+	return l.ends.End() <= through && l.ends.End() <= cached.checkedEpoch.Watermark &&
 		cached.generation == l.reader.HistoryGeneration() && (cached.checkedCutoff == l.reader.RetentionCutoff() || !l.readsBefore(cached.checkedCutoff))
 }
 
@@ -266,6 +272,10 @@ func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesI
 
 // createLookahead returns nil if there is no room, or if it would probably not be used again.
 func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
+	if !l.isRecurring {
+		l.cause = causeRebuild
+		return nil, nil
+	}
 	if !l.isRepeated && key.LongWidth == 0 {
 		l.cause = causeFirstCall
 		return nil, nil

@@ -56,8 +56,8 @@ func TestLookaheadEqualsFullScans(t *testing.T) {
 			}
 			steps := matrix.Steps{Interval: pick(random, pane, pane, 2*pane), Count: pick(random, 1, 1, 1, 1, 2, 3, 9)}
 			steps.Start = epoch.Watermark + pick(random, 0, 0, 0, 0, 0, -pane, pane, -7, -61_234, -20*pane) - steps.End()
-			expected := f.evaluateAt(newRequests(subset, operator.Request{Steps: steps}), epoch)
-			for i, result := range f.evaluateAt(newRequests(subset, operator.Request{Steps: steps, Recurring: true}), epoch) {
+			expected := f.rebuildAt(newRequests(subset, operator.Request{Steps: steps}), epoch)
+			for i, result := range f.evaluateAt(newRequests(subset, operator.Request{Steps: steps, Recurring: random.IntN(6) > 0}), epoch) {
 				require.NoError(t, result.Err)
 				requireEqualResults(t, subset[i], expected[i], result)
 			}
@@ -181,7 +181,7 @@ func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
 				request := newRecurringRequest(local, start+index*pane-delay)
 				result := f.evaluate(request)
 				request.Recurring = false
-				requireEqualResults(t, request.Summary, f.evaluate(request), result)
+				requireEqualResults(t, request.Summary, f.rebuild(request), result)
 				if index > 20 {
 					require.Zero(t, result.Work[work.SeriesScanned], "%s in pane %d", local, index)
 				}
@@ -216,7 +216,7 @@ func TestLookaheadKeepsEndedSeriesInTheirRun(t *testing.T) {
 			f.Publish(now)
 			for range pick(random, 0, 1, 2, 2) {
 				steps := matrix.Steps{Start: now - pick(random, 0, 0, 0, 4, pane, 50_000), Interval: pane, Count: 1}
-				expected := f.evaluateAt(newRequests(summaries, operator.Request{Steps: steps}), f.Epoch())
+				expected := f.rebuildAt(newRequests(summaries, operator.Request{Steps: steps}), f.Epoch())
 				for i, result := range f.evaluateAt(newRequests(summaries, operator.Request{Steps: steps, Recurring: true}), f.Epoch()) {
 					require.NoError(t, result.Err)
 					requireEqualResults(t, summaries[i], expected[i], result)
@@ -265,5 +265,23 @@ func TestOlderEpochScansOnlyTheSeriesWithNewerLateSamples(t *testing.T) {
 			require.Equal(t, []float64{4 * seriesCount}, older.Matrix.Values)
 			require.EqualValues(t, 1, result.Work[work.SeriesScanned])
 		}
+	}
+}
+
+func TestOneOffRequestUsesLookaheadsButAddsNone(t *testing.T) {
+	const hostCount = 20
+	f := newFixture(t, 1, operator.Config{})
+	for index := range int64(12) {
+		f.appendHosts(start+index*pane, 0, hostCount)
+		require.NoError(t, f.evaluate(newRecurringRequest("rate(m[1m]) > -1", start+index*pane)).Err)
+	}
+	lookaheadBytes := f.evaluator.GetLookaheadBytes()
+	for local, scannedCount := range map[string]int64{"rate(m[1m]) > -2": 0, "rate(m[2m]) > -2": hostCount, "sum_over_time(m[1m]) > -2": hostCount} {
+		request := newRecurringRequest(local, f.Epoch().Watermark)
+		request.Recurring = false
+		result := f.evaluate(request)
+		requireEqualResults(t, request.Summary, f.rebuild(request), result)
+		require.Equal(t, scannedCount, result.Work[work.SeriesScanned], local)
+		require.Equal(t, lookaheadBytes, f.evaluator.GetLookaheadBytes(), local)
 	}
 }

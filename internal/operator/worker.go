@@ -59,6 +59,7 @@ func (c *call) runUnit(u *unit) {
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
 		lookahead := &w.current.scanner.lookahead
 		lookahead.call, lookahead.shard, lookahead.partition, lookahead.isRepeated = c, u.shard, u.partition.ID, u.isRepeated
+		lookahead.isRecurring = u.family.isRecurring
 		w.evaluateShard(c, u)
 		lookahead.call, lookahead.shard = nil, nil
 		u.shard.bindingBytes += w.binder.addedBytes
