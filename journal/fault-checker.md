@@ -83,7 +83,7 @@ Each is one file replaced through `go build -overlay`. Counts are answers or rep
 | No I1 | 1,670 lost-sample, 1,584 one-set-per-epoch, 720 unsaved-sample, 52 monotonic, 2 write-outcome, no convergence |
 | Delta applied twice | 99 counted-once |
 
-They are off by default: they test the checker, and their text edits would break with unrelated changes to five product files. With the wider checker, all five are still caught. CI runs 29 small histories against the rules instead.
+They were off by default: they test the checker, and their text edits would break with unrelated changes to five product files. With the wider checker, all five were still caught. CI ran 29 small histories against the rules instead.
 
 ## Review of two changes to the coordinator's simulator
 
@@ -102,3 +102,54 @@ They are off by default: they test the checker, and their text edits would break
 **The stricter operator: sound, but it does not cover the hang that motivated it.** With that fix removed, 2,000 seeds still pass. Only the regression test guards it.
 
 With the shipped schedule, 10,000 new seeds (from 500001) pass. So do seeds 1 to 10,000 of the coordinator's simulator with its stricter clock rule.
+
+## Senders and notifications
+
+**Problem.** da79500 passed hours of random faults, and still lost vmagent's samples and sent false alerts. The checker's writer retried every 250 ms, no outage exceeded 42 s, and nothing received the notifications. A second model, which wrote none of the product, listed the promises again and extended it.
+
+| Option | Verdict |
+|---|---|
+| Check the alerts of the witnessed series | Not built. A sixth of their scrapes are minutes late on purpose, so no one outcome is right |
+| Run real Prometheus, vmagent and Alertmanager | Left to `test/senders`. Their timestamps are not known in advance, and they cannot be delayed on a schedule |
+| A second set of series, whose senders model those programs | Chosen. No sample may be refused, so the final samples determine every start and end of an alert, to the step |
+
+Levels change every 20 to 45 s, so one step that lacks one scrape often moves a transition. Alerts that only stay firing would have found none of the wrong notifications below.
+
+### Findings in the product
+
+| Build | Violation | Cause | Fixed in |
+|---|---|---|---|
+| 34d1066 | 11 false and 4 missed transitions, with no fault | A deferred step of a rule that reads `ALERTS` did not see the deferred step of the rule before it | 86e7562 |
+| ca86d72 | Transitions of delayed hosts had the time of a later step | Deferred steps were lost in a restart or failover | e5023ac |
+| 024e0a5 | A rule that had waited for minutes was `ok` for 10 s | The wait's timer restarted with the evaluator | 7a974c8 |
+| 172439c | A killed node's own alert fired for an hour | It had the validity of a rule's alert, and no saved state | ea9f41a |
+| 34d1066 | A gap of 65 s in a pair's series | In a backlog, the elected sender passed its own gap first, and the standby's samples were then dropped | 4d8e3ae |
+| e6315b7 | The watermark stalled for 3 minutes after an outage of one | Hosts that had ended within the loaded history counted as senders with a backlog. The first fix, 6f3955b, was a wrong guess | 2cbb0f3 |
+| Before d2a2451 | Two lists of series for one request and epoch | The range moved with the node's clock | 77b0a27 |
+
+### Mistakes in the test
+
+- **One sender protected another.** With all senders, da79500 lost nothing in 12 minutes of outage, probably because its hold for the returning sender also covered vmagent's backoff. Alone, the parallel sender lost its oldest blocks. The returning sender lost samples after 9 minutes, and none after 9 minutes 20 s. Hence `--senders`.
+- **A sum over the delayed sender** missed two transitions. With no fault, A2 promises a wait for most producers, not all. That sender now has a rule over one host, which must be exact; the others keep both.
+- **An instant `topk` is ordered by rank**, and keeps a recorded name. The checker expected label order and no name.
+- **A node's own alert was flagged while the workload's failing rule failed.** It is now allowed only if it names that rule, arrives within the failure or a minute after, and is valid for at most 3 minutes.
+- **The stopped sender looped over empty slots**, so no run ended.
+- **A build that never applies deferred steps passed** under `cut-link`: after a fault, rules wait for every producer and defer nothing. The fault `none` now covers that path.
+
+### Broken builds
+
+They now run in CI. Each repeats its faults six times and stops at the first violation of the expected rule, so a missed moment costs time and not a failure. The seven new ones, with the time of one run on a shared 32-core machine, build included:
+
+| Build | Caught by | After |
+|---|---|---|
+| Maintained operators ignore corrections | `recomputation` | 29 s |
+| No relay around a cut link | `availability` | 35 s |
+| No tile checksum | `recomputation` | 92 s |
+| Both senders of a pair are saved | `replica-pair` | 112 s |
+| A wait is not reported | `rule-health` | 169 s |
+| Rules never wait | `false-notification` | 183 s |
+| Deferred steps are never applied | `false-notification` | 183 s |
+
+The first and third also show that maintained operators and tile files answer the checker's queries.
+
+**Review of 7d105bd, in `test/senders`: as strict.** It checks the user's rules as before. The node's own alert may begin only during the recovery, must begin after a long outage, and must resolve.
