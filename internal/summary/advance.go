@@ -20,6 +20,8 @@ const (
 	// maxEpochLag is how many epochs a live set may be behind and still visit each one.
 	// Further behind, it skips to the second newest, which is usually the published one.
 	maxEpochLag = 4
+	// After an advance of over slowAdvanceTime, sets skip all epochs for which no read waits.
+	slowAdvanceTime = 5 * time.Second
 	// failureDelay separates the attempts of background work that could not read every partition.
 	failureDelay = 200 * time.Millisecond
 	// maxConcurrentMerges bounds the goroutines that merge the tables of one evaluation.
@@ -77,8 +79,8 @@ func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
 	index := slices.IndexFunc(o.epochs, func(epoch topology.Epoch) bool { return epoch.Number > t.epoch.Number })
 	// A set from disk has the epoch 0 until it has been validated.
 	if index >= 0 && (t.isLive() || t.epoch.Number == 0) {
-		if len(o.epochs)-index > maxEpochLag {
-			index = len(o.epochs) - 2
+		if len(o.epochs)-index > maxEpochLag || o.isAdvanceSlow {
+			index = max(index, len(o.epochs)-2)
 		}
 		target = o.epochs[index]
 	}
@@ -131,7 +133,7 @@ func (o *owner) startAdvances() {
 			}
 		}
 		for _, t := range sets {
-			t.isBusy, t.lane = true, move.lane
+			t.isBusy, t.lane, t.targetEpoch = true, move.lane, move.to.Number
 			batch.requests = append(batch.requests, o.newAdvanceRequest(t, move))
 		}
 		o.transitionCounts[move.lane]++
@@ -222,6 +224,9 @@ func (o *owner) runTransition(ctx context.Context, lane lane, batch evaluation, 
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if lane == laneMain {
+		o.isAdvanceSlow = time.Since(start) > slowAdvanceTime
+	}
 	if o.finishTransition(batch, sets, changes) {
 		syncutil.Signal(o.wake)
 		o.mutex.Unlock()

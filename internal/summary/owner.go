@@ -58,6 +58,8 @@ type owner struct {
 	// sharedEpoch is the number of the last epoch whose advance could join those of other owners.
 	sharedEpoch   uint64
 	isFillingPlan bool
+	// isAdvanceSlow reports that the last main advance took over slowAdvanceTime.
+	isAdvanceSlow bool
 	// transitionCounts counts the running transitions of each lane.
 	transitionCounts [laneCount]int
 	// dispatched is closed and replaced by each dispatch.
@@ -107,7 +109,8 @@ type tileSet struct {
 	firstEpoch uint64
 	// isBusy reports that a fill, an advance or a merge is running.
 	isBusy, isFilling bool
-	// lane is that of the last transition.
+	// lane and targetEpoch are those of the last transition.
+	targetEpoch  uint64
 	lane         lane
 	supersededAt time.Time
 	// waiters counts the reads that wait for each epoch. The set visits all of them.

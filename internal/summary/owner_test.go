@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -17,6 +18,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // derivations pairs a maintained query with one that it serves.
@@ -147,6 +149,19 @@ func TestUnreadTilesStayUntilTheirMemoryCostsAsMuchAsTheirScan(t *testing.T) {
 		o.markAge(e, 10, now.Add(expected+time.Second))
 		require.EqualValues(t, 10, e.maxAge)
 	}
+}
+
+func TestSlowOwnerRefusesOldReadsAndSkipsTheirEpochs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &owner{service: &Service{tasks: newTaskGroup()}, isAdvanceSlow: true, epochs: []topology.Epoch{{Number: 2}, {Number: 3}, {Number: 4}}}
+		o.service.SetPolicy(exactPolicy{})
+		set := &tileSet{entry: &entry{retainedPanes: 1}, epoch: topology.Epoch{Number: 1}, next: &setEvent{done: make(chan struct{})}}
+		set.sets = []*tileSet{set}
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		require.ErrorIs(t, o.waitReadable(t.Context(), set, &fillRequest{epoch: o.epochs[0]}), work.ErrOverloaded)
+		require.Equal(t, o.epochs[1], o.chooseTarget(set))
+	})
 }
 
 func TestFailingSummaryIsDemotedAlone(t *testing.T) {

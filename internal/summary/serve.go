@@ -184,17 +184,31 @@ func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 // times its own cost. Heavier ones wait on, as do all on an overloaded node: their rebuilds would starve the advance.
 const minAdvanceTimeout, advanceTimeoutFactor = 250 * time.Millisecond, 100
 
-// limitWait returns a context that ends with the cause errNoTiles once request had better be rebuilt.
-func (o *owner) limitWait(parent context.Context, request *fillRequest) (_ context.Context, stop func()) {
+// While advances are slow, a read is refused if its set has not started toward its epoch after maxAdvanceWait.
+// Otherwise the set would always serve the oldest reads, which time out meanwhile.
+const maxAdvanceWait = 15 * time.Second
+
+var errSetBehind = work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: its summary is over %s behind; retry later", maxAdvanceWait)
+
+// limitWait returns a context that ends with the cause errNoTiles once request had better be rebuilt, or with errSetBehind.
+func (o *owner) limitWait(parent context.Context, t *tileSet, request *fillRequest) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(minAdvanceTimeout, func() {
+	rebuildTimer := time.AfterFunc(minAdvanceTimeout, func() {
 		cost, _ := o.service.getPolicy().EstimateScan(ctx, request.epoch, request.usage)
 		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) && !o.isOverloaded() {
 			cancel(errNoTiles)
 		}
 	})
+	refusalTimer := time.AfterFunc(maxAdvanceWait, func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if o.isAdvanceSlow && t.targetEpoch < request.epoch.Number && !request.origin.IsReserved {
+			cancel(errSetBehind)
+		}
+	})
 	return ctx, func() {
-		timer.Stop()
+		rebuildTimer.Stop()
+		refusalTimer.Stop()
 		cancel(nil)
 	}
 }
@@ -203,7 +217,7 @@ func (o *owner) limitWait(parent context.Context, request *fillRequest) (_ conte
 func (o *owner) waitReadable(ctx context.Context, t *tileSet, request *fillRequest) error {
 	for isLimited := false; t.isFilling || t.epoch.Number < request.epoch.Number; {
 		if !t.isFilling && !isLimited {
-			limited, stop := o.limitWait(ctx, request)
+			limited, stop := o.limitWait(ctx, t, request)
 			defer stop()
 			ctx, isLimited = limited, true
 		}
@@ -215,8 +229,8 @@ func (o *owner) waitReadable(ctx context.Context, t *tileSet, request *fillReque
 		}
 		event := t.next
 		err := o.waitFor(ctx, event.done)
-		if errors.Is(context.Cause(ctx), errNoTiles) {
-			return errNoTiles
+		if cause := context.Cause(ctx); errors.Is(cause, errNoTiles) || errors.Is(cause, errSetBehind) {
+			return cause
 		} else if err != nil {
 			return err
 		}
