@@ -6,7 +6,7 @@ Unless stated, a figure is from one run of 3 nodes on 4 cores of a shared machin
 
 ## Who owns a summary
 
-Hashing the metric name puts all summaries that can share a scan on one node. In one run, that node held 91% of all tiles. Hashing the window function too (3a5fb65) spread them, but three owners then scanned each metric at a cold start. Scans cost far more than merges, so the metric won (032e6ff).
+Hashing the metric name puts all summaries that can share a scan on one node. In one run, that node held 91% of all tiles. Hashing the window function too (3a5fb65) spread them, but three owners then scanned each metric at a cold start. Scans cost far more than merges, so the metric won (032e6ff). Summaries of single series are the exception: their cells cost more than their scan, and one Kubernetes owner planned 7.9 of 11 GB.
 
 ## How reads share scans
 
@@ -16,25 +16,50 @@ Hashing the metric name puts all summaries that can share a scan on one node. In
 | Concurrent scans per metric; corrections of cached tiles join the advance | 34d1066 | No misses, first reads up to 28 s, settled after 50 s (65 minutes of history) | Many misses. Background fills were refused and retried 25,000 times in 30 s, and hedges duplicated operator caches |
 | One scan per cost tier, with all waiting reads of its metric | 032e6ff | No misses, first reads up to 14 s, settled after 20 s (40 minutes of history) | See below |
 
-The last design has no timer: an idle tier starts at once, and batches grow with the load. Unbounded batches then failed under an overload of distinct expensive queries: 37 were answered, 723 refused and 1,640 timed out, with 6.8 GiB in use. A batch now takes at most 6 s of work and 256 MiB of tables.
+The last design has no timer: an idle tier starts at once, and batches grow with the load.
+
+## Overload
+
+20 distinct fleet-wide queries per second ran beside 1,000 panels, on 3,000 hosts.
+
+| Design | Expensive queries answered / refused / timed out | Panels missed |
+|---|---|---|
+| Unbounded batches | 37 / 723 / 1,640 | 1 |
+| Batches of at most 6 s and 256 MiB | 146 / 1,193 / 761 | 87 |
+| Statistics are not evicted; a third as many queries | 227 / 138 / 335 | 45 |
+| Waiting reads join the sets of a running batch; a third as many queries | 137 / 318 / 245 | 0 |
+
+Both kinds of misses came from a full memory budget, through rebuilds that no batch bounded. The budget had evicted the statistics, so every scan looked free. And a read that had not fit a batch later found the batch's tiles, which had passed its epoch. The predicted wait is still too low: a third of the expensive queries time out instead of being refused.
 
 ## Cold start at full size
 
-The goal was no misses, and service levels within 30 s.
+The goal was no misses, and service levels within 30 s. **It was not met.** The machines of these runs differ in speed by a factor of 2 to 3, and their histories in length.
 
 | Commit | Workload | Misses | Settled after |
 |---|---|---|---|
 | da79500, the central planner | Moraine | 731 to 1,993 | 70 s |
 | 1153e39 | Moraine | About 200 | 80 s |
-| 88a4a2d, 50 minutes of history | Moraine | About 1,000 | 130 s |
-| Up to 1153e39 | Real clients | Many | 3 to 7 minutes |
-| Up to 1153e39 | Kubernetes | Many | Did not settle |
+| 88a4a2d | Moraine | About 1,000 | 130 s |
+| 4148b2d | Moraine | About 300 | 70 s |
+| 4148b2d | Real clients | About 1,900 | 3.5 minutes |
+| With the first six changes below | Moraine | About 550 | 70 s |
+| The same | Real clients | About 300 | 100 s |
+| 4148b2d | Kubernetes, a quarter of the size | 0 | 60 s |
+| df57229 | Kubernetes | 65% | Not within 2.5 minutes |
 
-Three causes appeared only at that size:
+Moraine needs about 360 counted CPU-seconds of scans, which 24 cores that also ingest do not finish in 30 s. Each other cause was a feedback loop that small runs did not show:
 
-- A read that timed out at its owner became a demand of its coordinator, so all nodes computed the same tiles.
-- The planner's background fills competed with reads. On the shared machine they were half of all fill cost.
-- Alerts shared one summary of all series, and each then read every row. The planner now assumes that a threshold passes 2% of the rows.
+| Cause | Change |
+|---|---|
+| A read that timed out at its owner became a demand of its coordinator, so all nodes computed the same tiles | It only fails |
+| The planner's own fills competed with reads, and were half of all fill cost | They wait for the end of an overload |
+| Small rebuilds shared one fan-out per epoch, one at a time. Once a batch took longer than an epoch, they never caught up | A rebuild waits 2 ms per node, and then runs alone |
+| A scan of 0.3 s waited 22 s behind smaller jobs in the nodes' queues, and blocked its tier | Short scans are reserved work |
+| Sets that were behind advanced without cached bindings, so more slowly than the clock. 512 of them took over 4 cores | Large live sets catch up with the caches |
+| Hedges won against two busy nodes, which moved half of all scans to the third | No hedges under overload |
+| A slow set advanced to the epoch of its oldest reader, who timed out meanwhile | It skips to the published epoch |
+
+A wrong guess: Kubernetes workers got a quarter of the cores, which looked like page faults. The machines showed 1% of I/O wait. The workers have a low priority, and reads of tiles and their garbage took the CPU.
 
 ## Steady state
 
@@ -44,11 +69,11 @@ Three causes appeared only at that size:
 | Real clients, 89607bb | 0.57 | 1.36 GiB | 2.3% | 0 |
 | Kubernetes | 1.09 | | 4.3% | 0 |
 
-With real clients, the plan had 1,064 flips for 852 summaries, counting each first placement. When half of the senders paused for 90 s, they caught up in 5.3 s, without a miss or a wrong answer. 36,000 distinct queries used 189 MiB of a budget of 256 MiB.
+With real clients, the plan had 1,064 flips for 852 summaries, counting each first placement. When half of the senders paused for 90 s, they caught up in 5.3 s, without a miss or a wrong answer. With `--summary-memory 12MiB`, which left the tiles of 2,000 Moraine panels a sixth of what they need, no query missed, the plan was 0.9% above its bound, and the cluster used 1.6 cores at a p99 of 0.9 s. 36,000 distinct queries used 189 MiB of a budget of 256 MiB.
 
 Counted upkeep is 2 to 5 times the prediction, which omits corrections.
 
 ## Layout
 
 - Tiles of 8 panes lost to tiles of 32: a read of 600 groups in `BenchmarkHistory` took 6.2 ms against 1.6 ms.
-- With 300,000 groups, sorting labels dominated each read. With the previous result's order as a hint, `Finalize` fell from 899 to 270 ms. Reading rows in memory order took `ReadPane` from 113 to 14 ms.
+- With 300,000 groups, sorting labels dominated each read. With the previous result's order as a hint, `Finalize` fell from 899 to 270 ms. A radix sort was as fast without a cache, and replaced it. Reading rows in memory order took `ReadPane` from 113 to 14 ms.
