@@ -72,7 +72,7 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if isTransient(err) {
-		a.gate.noteFault()
+		a.gate.noteError(err)
 		rowCount = state.rowCount
 	} else if a.task.isDeferred {
 		state.lag, state.deferredAfter = a.gate.lag, 0

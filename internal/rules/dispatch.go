@@ -37,7 +37,9 @@ func (s *Service) runDispatcher(ctx context.Context) {
 		case <-ticker.C:
 		case <-s.dispatchRequests:
 		}
-		s.dispatchAlerts(s.getClock())
+		now := s.getClock()
+		s.checkFence()
+		s.dispatchAlerts(now)
 	}
 }
 

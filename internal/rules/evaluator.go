@@ -197,7 +197,7 @@ func (e *evaluator) applyTasks(ctx context.Context, tasks []*sharedTask, admitte
 
 // failRules records an error that keeps the rules from being evaluated at this epoch.
 func (e *evaluator) failRules(states []*alertRule, err error) {
-	e.gate.noteFault()
+	e.gate.noteError(err)
 	for _, state := range states {
 		state.mutex.Lock()
 		e.updateHealth(state.rule, &state.health, e.start, err)

@@ -39,7 +39,11 @@ func (s *Service) checkFence() {
 	defer s.fence.mutex.Unlock()
 	isCutOff := s.config.Cluster.GuessEpoch().Number == 0
 	if !s.fence.checkedAt.IsZero() {
-		isCutOff, s.fence.checkedAt = isCutOff || time.Since(s.fence.checkedAt) > maxPauseDuration, time.Now()
+		if time.Since(s.fence.checkedAt) > maxPauseDuration {
+			isCutOff = true
+			s.progress.restart(s.getClock())
+		}
+		s.fence.checkedAt = time.Now()
 	}
 	states, owners := *s.alertRules.Load(), s.getAssignment()
 	for id, state := range states {

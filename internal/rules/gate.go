@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,10 +12,14 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -45,6 +51,8 @@ type gate struct {
 type producerSet struct {
 	hashes              []uint64
 	listedAt, expiresAt int64
+	// checkedAt is the last watermark for which the newer producers that were behind have been added.
+	checkedAt int64
 }
 
 // sourceLimit describes the producers of one selector that are behind and still sending.
@@ -58,6 +66,13 @@ type sourceLimit struct {
 
 // noteFault records that senders may have been unable to write until now.
 func (g *gate) noteFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
+
+// noteError ignores a query that was only slow, which has stopped no sender.
+func (g *gate) noteError(err error) {
+	if _, kind := errid.From(err); kind == errid.Unavailable && !errors.Is(err, work.ErrOverloaded) {
+		g.noteFault()
+	}
+}
 
 func (g *gate) isInRecoveryPeriod() bool {
 	return g.service.getClock().Add(-recoveryPeriod).UnixMilli() < g.faultEnd.Load()
@@ -89,7 +104,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
 				g.limits[source] = g.computeLimit(set)
 			} else {
-				outdated[source] = &task{text: "group by (job, instance) (" + source + ")", steps: steps, isOneOff: true}
+				outdated[source] = &task{text: "group by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: steps, isOneOff: true}
 			}
 		}
 	}
@@ -98,16 +113,35 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 		if err := evaluated.getError(); isTransient(err) {
 			return err
 		}
-		g.sets[source] = g.newProducerSet(source, evaluated)
+		g.sets[source] = g.extendSet(source, evaluated)
 		g.limits[source] = g.computeLimit(g.sets[source])
 	}
 	return nil
 }
 
-// newProducerSet keeps the producers that have a series at the watermark, or had one and are behind.
-func (g *gate) newProducerSet(source string, evaluated *task) *producerSet {
+// selectUnlisted restricts source to the producers that are behind and newer than its set. If they are
+// too many, it discards the set.
+func (g *gate) selectUnlisted(source string, matchers []*labels.Matcher) string {
+	var instances []string
+	for _, producer := range g.lag.sending {
+		if set := g.sets[source]; set != nil && set.isOlderThan(producer.FirstSeen) && !set.contains(producer.hash) {
+			instances = append(instances, producer.Instance)
+		}
+	}
+	// A small set is cheap to list, which also drops the producers that have ended.
+	if len(instances) == 0 || len(instances) > maxMatcherValues || len(g.sets[source].hashes) <= maxMatcherValues {
+		delete(g.sets, source)
+		return source
+	}
+	restricted := append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, instances))
+	return (&parser.VectorSelector{LabelMatchers: restricted}).String()
+}
+
+// extendSet adds the producers that have a series at the watermark, or had one and are behind.
+func (g *gate) extendSet(source string, evaluated *task) *producerSet {
 	now := g.lag.epoch.Watermark
-	set := &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))}
+	set := cmp.Or(g.sets[source], &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))})
+	set.checkedAt = now
 	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, _ float64) {
 		if key := getProducerKey(result.Labels[row]); time == now || key == (producerKey{}) || g.lag.getLimits(key).completeThrough < now {
 			set.hashes = append(set.hashes, key.getHash())
@@ -156,12 +190,12 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		case !set.isOlderThan(producer.FirstSeen),
 			!canSelectLabel(matchers, model.JobLabel, producer.Job), !canSelectLabel(matchers, model.InstanceLabel, producer.Instance):
 		case producer.IsRecovering || g.isInRecoveryPeriod():
-			return set.listedAt == g.lag.epoch.Watermark
+			return set.checkedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
 		}
 	}
-	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.listedAt == g.lag.epoch.Watermark
+	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
 }
 
 func (g *gate) computeLimit(set *producerSet) sourceLimit {

@@ -100,6 +100,13 @@ func (p *progress) observeWatermark(watermark int64, now time.Time) (hasAdvanced
 	return hasAdvanced
 }
 
+// restart forgets the watermark after a pause of the process, during which other nodes have evaluated its rules.
+func (p *progress) restart(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.watermark, p.advancedAt = 0, now
+}
+
 // describeStall returns "" while the evaluator sees the watermark move.
 func (p *progress) describeStall(now time.Time) string {
 	p.mutex.Lock()

@@ -56,6 +56,9 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 			risks = append(risks, tasks...)
 		}
 	}
+	if len(probes) > 0 {
+		_, _ = s.getHistory(ctx, published) // The sooner a change is seen, the fewer points it is presumed to affect.
+	}
 	runTasks(ctx, s.engine, published, risks...)
 	for _, pending := range probes {
 		counts = pending.appendNeededCounts(counts)

@@ -92,6 +92,8 @@ func (s *Service) assignRecordings() (assigned []assignedRecording) {
 type storeRequest struct {
 	assignedRecording
 	after, through int64
+	// isOverdue reports that at least maxStoreRange is due.
+	isOverdue bool
 
 	series []summary.Series
 	// markers precede the boundary.
@@ -105,7 +107,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
-	if published.Watermark == 0 {
+	if published.Watermark <= s.storeDeferredAt {
 		return
 	}
 	start := s.getClock()
@@ -119,10 +121,15 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 			request.err = err
 		}
 	}
-	s.computeRecordedSeries(evaluationCtx, published, requests)
+	// Storing changes no answer, so it shares the cores with queries until it is overdue.
+	canWait := !slices.ContainsFunc(requests, func(request *storeRequest) bool { return request.isOverdue })
+	s.computeRecordedSeries(work.WithOrigin(evaluationCtx, work.Origin{IsReserved: !canWait}), published, requests)
 	var boundaries, markers []ingest.Sample
 	for _, request := range requests {
-		if request.err == nil {
+		if canWait && isTransient(request.err) && evaluationCtx.Err() == nil {
+			s.storeDeferredAt = published.Watermark
+			continue
+		} else if request.err == nil {
 			request.err = s.savePoints(ctx, request.series)
 		}
 		request.mutex.Lock()
@@ -158,6 +165,7 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 		}
 		request.after = max(owned.boundary, published.GetSettledTime()-maxBacklog)
 		request.through, request.err = s.getFinalTime(ctx, published, owned.recording, request.after)
+		request.isOverdue = request.through >= request.after+maxStoreRange
 		request.through = min(request.through, request.after+maxStoreRange)
 		for request.through > request.after+topology.PaneWidth && request.estimateBytes() > maxBytes {
 			request.through -= (request.through - request.after) / 2

@@ -128,6 +128,9 @@ type Service struct {
 	queuedPoints     atomic.Int64
 	queuedBatches    atomic.Int64
 
+	// storeDeferredAt is the last watermark at which storing gave way to queries. Only the recorder uses it.
+	storeDeferredAt int64
+
 	history historyCache
 	markers atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.

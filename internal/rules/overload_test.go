@@ -1,0 +1,80 @@
+package rules
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/query"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+	"panedb/internal/work"
+)
+
+// interceptedEngine fails the batches for which intercept returns an error.
+type interceptedEngine struct {
+	Engine
+	intercept func(context.Context, []query.BatchQuery) error
+}
+
+func (e interceptedEngine) RangeBatch(ctx context.Context, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
+	if err := e.intercept(ctx, queries); err != nil {
+		return slices.Repeat([]query.BatchResult{{Err: err}}, len(queries))
+	}
+	return e.Engine.RangeBatch(ctx, published, queries)
+}
+
+func TestSlowQueriesMakeNoRuleWait(t *testing.T) {
+	for _, err := range []error{context.DeadlineExceeded, work.ErrOverloaded.Errorf("the node is busy")} {
+		fleet := newSimulatedFleet(t, fleetRules, 5)
+		fleet.runPromptly(0, 20)
+		fleet.node.engine = interceptedEngine{fleet.node.queries, func(context.Context, []query.BatchQuery) error { return err }}
+		fleet.runPromptly(21, 21)
+		fleet.node.engine = fleet.node.queries
+		fleet.runStep(22, func(host int) int64 { return 21 + int64(host) })
+		for _, state := range *fleet.node.alertRules.Load() {
+			require.Equal(t, startTime+22*pane, state.evaluatedAt)
+		}
+	}
+}
+
+func TestStoringGivesWayUntilItIsOverdue(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum(load)'}]}]`)
+	node := f.startNode()
+	f.Publish(startTime)
+	node.engine = interceptedEngine{node.queries, func(ctx context.Context, queries []query.BatchQuery) error {
+		if work.GetOrigin(ctx).IsReserved || queries[0].Steps.End() > f.getPublished().GetSettledTime() {
+			return nil
+		}
+		return work.ErrOverloaded.Errorf("the node is busy")
+	}}
+	var maxDelay int64
+	for step := range int64(200) {
+		f.write("load", "a", startTime+step*pane, 1)
+		node.advance(startTime + step*pane)
+		maxDelay = max(maxDelay, f.getPublished().GetSettledTime()-node.ownedRecordings["r"].boundary)
+		require.Equal(t, "ok", node.getEvaluation("r").Health)
+	}
+	require.InDelta(t, maxStoreRange, maxDelay, storeInterval)
+	require.Equal(t, map[string]float64{"{}": 200}, node.queryInstant(`sum_over_time(r[1d])`))
+}
+
+func TestNewProducerIsLookedUpAlone(t *testing.T) {
+	f := newFixture(t, formatAlertRules("sum(load) > 0"))
+	node := f.startNode()
+	engine := node.recordQueries()
+	for host := range 2 * maxMatcherValues {
+		f.write("load", strconv.Itoa(host), startTime, 1)
+	}
+	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime}, "", "0"}}
+	node.advance(startTime + pane)
+	f.write("load", "new", startTime+pane+1, 1)
+	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime + pane + 1, FirstSeen: startTime + pane + 1, IsRecovering: true}, "", "new"}}
+	engine.queries = nil
+	node.advance(startTime + 3*pane)
+	require.Equal(t, []string{`group by (job, instance) ({__name__="load",instance=~"new"})`}, engine.queries)
+	require.Contains(t, node.getEvaluation("R0").LastError, `1 of its 401 producers, such as job="", instance="new"`)
+}
