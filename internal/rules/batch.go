@@ -107,7 +107,7 @@ func (e *evaluator) countRows(ctx context.Context, tasks []*sharedTask) {
 	for _, shared := range tasks {
 		if shared.needsCount() {
 			count := shared.loosest.newTask("count("+shared.text+")", shared.steps)
-			count.isOneOff = true
+			count.isOneOff = shared.steps.End() >= shared.loosest.getHistoryEnd() // Each batch of history is counted.
 			counted, counts = append(counted, shared), append(counts, &count)
 		}
 	}
