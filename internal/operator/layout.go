@@ -45,16 +45,20 @@ type layout struct {
 	recentAges [2]ageRange
 	rotatedAt  int64
 	// lastSteps holds the two latest distinct times that were evaluated, the latest first.
-	lastSteps [2]int64
+	// recentCallCount counts the calls since lastSteps changed.
+	lastSteps       [2]int64
+	recentCallCount int
 }
 
-// recordStep reports whether a slightly earlier step was evaluated before. That is not
-// so for a hedged request, or for summaries whose panes outlast a lookahead.
+// recordStep reports whether a slightly earlier step was evaluated before, or several calls share
+// this one. That is not so for a hedged request, or for a summary whose panes outlast a lookahead.
 func (l *layout) recordStep(step int64) bool {
+	const minSharingCallCount = 3
 	if step > l.lastSteps[0] {
-		l.lastSteps = [2]int64{step, l.lastSteps[0]}
+		l.lastSteps, l.recentCallCount = [2]int64{step, l.lastSteps[0]}, 0
 	}
-	return l.lastSteps[0]-l.lastSteps[1] <= lookaheadIdleTimeout.Milliseconds()
+	l.recentCallCount++
+	return l.recentCallCount >= minSharingCallCount || l.lastSteps[0]-l.lastSteps[1] <= lookaheadIdleTimeout.Milliseconds()
 }
 
 // isWarm reports whether two earlier calls, the last of them recent, have probably left lookaheads for step.

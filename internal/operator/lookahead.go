@@ -43,9 +43,10 @@ type cachedLookahead struct {
 	ids          []store.SeriesID
 	idleRestarts []uint8
 	isInherited  bool
-	// lacksSeries says that a request at an older epoch, which cannot add series, has missed some.
-	lacksSeries  bool
-	checkedEpoch topology.Epoch
+	// needsRestart says that a request at an older epoch, which cannot restart it, has missed
+	// a width, a window end or, if lacksSeries is set too, a series.
+	needsRestart, lacksSeries bool
+	checkedEpoch              topology.Epoch
 	// checkedCutoff is the retention cutoff of checkedEpoch. LateChanges omits older samples.
 	checkedCutoff int64
 	// generation is its Reader.HistoryGeneration. LateChanges omits imports and deletions.
@@ -218,6 +219,7 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 	l.recordWidths(cached)
 	if l.reader.Epoch().Number < cached.checkedEpoch.Number {
 		l.cause, cached.lacksSeries = causeOldEpoch, cached.lacksSeries || len(l.rows) < len(ids)
+		cached.needsRestart = cached.needsRestart || !isCovered
 		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
@@ -227,7 +229,7 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		}
 		return cached, nil
 	}
-	isCovered = isCovered && cached.AllowsCutoff(l.reader.RetentionCutoff())
+	isCovered = isCovered && !cached.needsRestart && cached.AllowsCutoff(l.reader.RetentionCutoff())
 	if isCovered && l.reader.Epoch() == cached.checkedEpoch && l.ends.End() <= through {
 		return cached, nil
 	}
@@ -332,6 +334,7 @@ func (l *lookaheadScanner) getFirstEnd(cached *cachedLookahead) int64 {
 // restartLookahead keeps the series and widths that any request has used lately, because
 // summaries with wide panes skip most pane closes.
 func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store.SeriesID, lastEnd int64) {
+	cached.needsRestart = false
 	if cached.lacksSeries {
 		l.replaceSeries(cached, l.shard.ids)
 		cached.lacksSeries = false

@@ -235,7 +235,7 @@ func TestLookaheadAddsTheWidthsOfReadsAtOlderEpochs(t *testing.T) {
 		f.appendHosts(start+index*pane, 0, 1)
 		require.NoError(t, f.evaluate(newRecurringRequest("rate(m[1m])", start+index*pane)).Err)
 		result := f.evaluateAt([]operator.Request{newRecurringRequest("rate(m[3m])", start+(index-1)*pane)}, published)[0]
-		if index >= 20 {
+		if index >= 3 {
 			scannedCount += result.Work[work.SeriesScanned]
 		}
 	}
