@@ -10,3 +10,15 @@
 [70 ms was rejected earlier](write-path.md#live-ingest), when a forwarded write with a new series waited for two commits. It now waits for one, and the target is 100 ms.
 
 70 ms everywhere was rejected on paper: ten times Moraine already had a write p99 of 92 to 118 ms at 40 ms. The interval is therefore halved under heavy load, and with more than two peers. Those two cases, 35 ms in place of 25 and 40, were not measured by themselves.
+
+## Reverted
+
+70 ms (commit ddbff0d) gave no net gain in CPU, and raised write p99 from 44 to 73 ms. It also slowed a client that waits for each reply: while other writes keep arriving, no flush is immediate, so that client gets one request per interval.
+
+| Requests/s of 500 samples from one client; three nodes; three alternating runs of 2.5 s on a shared machine | Alone | Beside 100 other writes/s |
+|---|---|---|
+| da79500 | 112, 115, 141 | 24.1, 24.4, 24.5 |
+| 70 ms | 83, 99, 106 | 14.2, 14.7, 14.7 |
+| 40 ms again | 133, 130, 96 | 24.6, 24.6, 24.2 |
+
+The interval is again 40 ms, or 25 ms in a busy cluster.

@@ -12,11 +12,10 @@ const (
 	flushBytes = 512 << 10
 	// maxImmediateFlushes bounds the flushes between two delayed ones.
 	maxImmediateFlushes = 64
-	// Flushes take half their interval where a write needs the rest of the time to commit: from
-	// busyBytesPerSecond of commands for each peer, and with over maxSmallPeerCount peers, since a
-	// request then waits for the slowest of many leaders (journal/flush-interval.md).
+	// From busyBytesPerSecond of commands for each peer, flushes take 5/8 of their
+	// interval. Frames are then large enough to bear the cost, and a busy cluster
+	// needs the rest of the time to commit them (journal/replication-speed.md).
 	busyBytesPerSecond = 1 << 20
-	maxSmallPeerCount  = 2
 	// rateWindow is the time over which that rate is measured.
 	rateWindow = time.Second
 )
@@ -61,7 +60,7 @@ type pacer struct {
 func (p *pacer) recordLoad(now time.Duration, sizeBytes int64, peerCount int) {
 	p.windowBytes += sizeBytes
 	if elapsed := now - p.windowStart; elapsed >= rateWindow {
-		p.isBusy = peerCount > maxSmallPeerCount || peerCount > 0 && float64(p.windowBytes) >= busyBytesPerSecond*float64(peerCount)*elapsed.Seconds()
+		p.isBusy = peerCount > 0 && float64(p.windowBytes) >= busyBytesPerSecond*float64(peerCount)*elapsed.Seconds()
 		p.windowStart, p.windowBytes = now, 0
 	}
 }
@@ -72,14 +71,10 @@ func (p *pacer) getDelay(now time.Duration) time.Duration {
 		p.immediateCount--
 		return 0
 	}
-	return max(0, p.lastFlush+p.getInterval()-now)
-}
-
-func (p *pacer) getInterval() time.Duration {
 	if p.isBusy {
-		return p.interval / 2
+		return max(0, p.lastFlush+p.interval*5/8-now)
 	}
-	return p.interval
+	return max(0, p.lastFlush+p.interval-now)
 }
 
 // recordFlush notes a flush at now that waited for delay.
@@ -88,7 +83,7 @@ func (p *pacer) recordFlush(now, delay, lastArrival time.Duration) {
 	if delay == 0 {
 		return
 	}
-	if now-lastArrival > p.getInterval()/2 {
+	if now-lastArrival > p.interval/2 {
 		p.burstSize = min(2*p.burstSize+1, maxImmediateFlushes)
 	} else {
 		p.burstSize /= 4

@@ -284,7 +284,7 @@ func TestPacerShortensTheIntervalOfABusyCluster(t *testing.T) {
 		bytesPerSecond int64
 		peerCount      int
 		expectedDelay  time.Duration
-	}{{1 << 20, 2, interval}, {4 << 20, 2, interval / 2}, {1 << 10, 30, interval / 2}, {4 << 20, 0, interval}} {
+	}{{1 << 20, 2, interval}, {4 << 20, 2, 25 * time.Millisecond}, {4 << 20, 30, interval}, {4 << 20, 0, interval}} {
 		now += time.Second
 		p.recordFlush(now, 0, now)
 		p.recordLoad(now, test.bytesPerSecond, test.peerCount)
