@@ -76,5 +76,22 @@ func (c Config) Validate() error {
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:
 		return fmt.Errorf("%s and %s must be at most %d bytes", batch.FlagMaxLabelNameBytes, batch.FlagMaxLabelValueBytes, batch.MaxLabelBytes)
 	}
-	return errors.Join(c.validateListener(), c.validateRules())
+	return errors.Join(c.validateLimits(), c.validateListener(), c.validateRules())
+}
+
+// validateLimits checks the counts. The parsers of sizes and durations refuse negative values.
+func (c Config) validateLimits() error {
+	checkLimit := func(flag string, limit int) error {
+		if limit < 0 {
+			return fmt.Errorf("%s is %d; it must be positive, or 0 for the default", flag, limit)
+		}
+		return nil
+	}
+	return errors.Join(
+		checkLimit("--query-max-depth", c.QueryLimits.MaxDepth),
+		checkLimit("--query-max-steps", c.QueryLimits.MaxSteps),
+		checkLimit(ingest.FlagMaxLabels, c.WriteLimits.MaxLabels),
+		checkLimit(ingest.FlagMaxActiveSeries, c.WriteLimits.MaxActiveSeries),
+		checkLimit(ingest.FlagMaxSeriesPerValue, c.WriteLimits.MaxSeriesPerValue),
+	)
 }
