@@ -32,3 +32,10 @@ Exact counts were not enough on three nodes: each leader admitted the whole free
 |---|---|---|
 | 200,000; 12 parallel writers of 5,000 series each | 270,000 | 225,000 |
 | 1,000 per job; one write of 5,000 series over all partitions | 2,300 | 1,108 |
+
+The remaining excess was the one command, of any size, that each leader could always have in flight. A leader now proposes only the admitted series of a larger write, and the sender repeats it. In a model where followers lag by one commit, a sixth still overshoots by 10% of the free capacity, and a twelfth converges. A minimum of 0.1% of the limit per commit bounds the number of commits. With the first load above, in three alternating runs on a shared machine:
+
+| | Admitted | Slowest write, s |
+|---|---|---|
+| Whole commands | 225,000; 240,000; 230,000 | 0.60, 0.66, 0.63 |
+| Partial commands | 200,643; 200,728; 200,946 | 0.75, 1.03, 1.09 |

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 )
 
 var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEncoder) }}
@@ -69,12 +70,25 @@ func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, c
 		share.reply = shareReply{kind: replyInFlight}
 		enqueuedCount++
 	}
+	failBlockedShares(shares, s.config.View.LocalNode())
 	return enqueuedCount
+}
+
+// failBlockedShares makes the sender back off if other messages hold the whole series quota.
+func failBlockedShares(shares []*share, leader topology.NodeID) {
+	if slices.ContainsFunc(shares, func(share *share) bool { return share.admitted.Total > 0 }) {
+		return
+	}
+	for _, share := range shares {
+		if share.reply.kind == replyDeferred {
+			share.reply = shareReply{err: ErrOverloaded.Errorf("other new series are in flight near a limit on active series"), leaderHint: leader}
+		}
+	}
 }
 
 // prepareCommand sets share.reply, and returns the command to propose or nil.
 func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) []byte {
-	share.reply = shareReply{err: errNotConfirmed}
+	share.reply, share.isPartial = shareReply{err: errNotConfirmed}, false
 	local, err := s.getLeaderReplica(share)
 	if err != nil {
 		s.setFailure(share, err)
@@ -110,14 +124,35 @@ func (s *Service) encodeSamples(encoder *partition.WriteEncoder, local *partitio
 		}
 		return nil
 	case len(newSeriesIndexes) > 0 && samples.Flags&store.Imported == 0:
-		admitted, refusal := s.seriesQuota.admitSeries(samples, newSeriesIndexes)
-		if refusal != nil {
-			share.reply = *refusal
-			return nil
-		}
-		share.admitted = admitted
+		return s.encodeWithinQuota(encoder, share, newSeriesIndexes)
 	}
 	return encoder.Encode(samples, newSeriesIndexes)
+}
+
+// encodeWithinQuota is encodeSamples for a share whose new series count toward the limits.
+func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *share, newSeriesIndexes []int) []byte {
+	decision := s.seriesQuota.admitSeries(&share.samples, newSeriesIndexes, s.countReplicas(share.partition))
+	share.admitted = decision.counts
+	switch {
+	case len(decision.refusedIndexes) > 0:
+		share.reply = shareReply{kind: replyOverLimit, indexes: decision.refusedIndexes, explanation: decision.explanation}
+		return nil
+	case len(decision.admittedIndexes) == 0:
+		share.reply = shareReply{kind: replyDeferred}
+		return nil
+	case len(decision.admittedIndexes) < len(newSeriesIndexes):
+		share.isPartial = true
+		return encoder.EncodeNewSeries(new(selectSamples(&share.samples, decision.admittedIndexes)))
+	}
+	return encoder.Encode(&share.samples, newSeriesIndexes)
+}
+
+// countReplicas assumes the default until this node has the cluster map.
+func (s *Service) countReplicas(id topology.PartitionID) int {
+	if cluster := s.config.View.Map(); cluster != nil && int(id) < len(cluster.Partitions) {
+		return len(cluster.Partitions[id].Replicas)
+	}
+	return topology.DefaultReplicaCount
 }
 
 // getLeaderReplica returns the local replica if it can take the share now.
@@ -169,5 +204,8 @@ func (s *Service) setCompletion(share *share, completed completion) {
 		share.reply = shareReply{kind: replyApplied, result: *result}
 	default:
 		share.reply = shareReply{kind: replyApplied}
+	}
+	if share.isPartial && share.reply.kind == replyApplied && share.reply.result.Retry.Total == 0 {
+		share.reply = shareReply{kind: replyDeferred}
 	}
 }

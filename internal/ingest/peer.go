@@ -186,7 +186,7 @@ func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
 func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 	encoder.Byte(byte(reply.kind))
 	switch reply.kind {
-	case replyInFlight:
+	case replyInFlight, replyDeferred:
 	case replyFailed:
 		id, _ := errid.From(reply.err)
 		encoder.Text(string(id))
@@ -194,7 +194,8 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		encoder.Uvarint(uint64(reply.leaderHint))
 	case replyApplied:
 		hasRefusals := reply.result != partition.WriteResult{}
-		if encoder.Bool(hasRefusals); hasRefusals {
+		encoder.Bool(hasRefusals)
+		if hasRefusals {
 			encoder.Varint(reply.result.Watermark)
 			encoder.Varint(reply.result.Lateness)
 			encoder.Count(reply.result.Deduplicated)
@@ -243,7 +244,7 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 	}
 	reply := shareReply{kind: replyKind(decoder.Byte())}
 	switch reply.kind {
-	case replyInFlight:
+	case replyInFlight, replyDeferred:
 	case replyFailed:
 		reply.err = errid.ID(decoder.Text()).WithText(decoder.Text())
 		reply.leaderHint = topology.NodeID(decoder.Uvarint())

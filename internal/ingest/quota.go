@@ -9,13 +9,17 @@ import (
 	"panedb/internal/wire"
 )
 
-// inFlightDivisor gives a leader's share of the free series: a third with three copies, halved
-// because a follower applies a command one flush after its leader.
-const inFlightDivisor = 6
+const (
+	// inFlightDivisor, times the replica count, gives a leader's part of the free series. A follower
+	// applies a command one flush after its leader, and with that lag a smaller divisor overshoots.
+	inFlightDivisor = 4
+	// A leader's part is at least 1/minInFlightDivisor of the limit, which bounds the number of commits.
+	minInFlightDivisor = 1000
+)
 
 // seriesQuota enforces the limits on active series for the partitions that this node
-// leads. It cannot see the series that other leaders have in flight, so each leader keeps
-// its own within a share of the free capacity. Near a limit that is one command at a time.
+// leads. It cannot see the series that other leaders have in flight, so each leader keeps its
+// own within a part of the free capacity. Near a limit, a write thus takes several commits.
 type seriesQuota struct {
 	maxTotal, maxPerGroup int
 	partitions            *partition.Set
@@ -24,82 +28,71 @@ type seriesQuota struct {
 	inFlight partition.SeriesCounts
 }
 
-// admitSeries decides on the samples at indexes, whose series are new. If refusal is nil,
-// the caller must pass admitted to releaseSeries once the write is applied.
-func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int) (admitted partition.SeriesCounts, refusal *shareReply) {
+// getInFlightLimit returns how many new series one leader may have in flight.
+func getInFlightLimit(limit, activeCount, replicaCount int) int {
+	freeCount := limit - activeCount
+	if replicaCount <= 1 {
+		return freeCount
+	}
+	return min(freeCount, max(freeCount/(inFlightDivisor*replicaCount), limit/minInFlightDivisor, 1))
+}
+
+// admission is a decision on the samples of new series. Those in neither list must be sent again.
+type admission struct {
+	// counts must be passed to releaseSeries once the admitted samples are applied.
+	counts partition.SeriesCounts
+	// At most one of the lists has elements.
+	admittedIndexes, refusedIndexes []int
+	explanation                     string // of the first refusal
+}
+
+// admitSeries decides on the samples at indexes, whose series are new.
+func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int, replicaCount int) admission {
 	label := q.partitions.GetSeriesLimitLabel()
-	groups, seen := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
+	groups, isAdmitted := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
 	for position, index := range indexes {
 		groups[position] = partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(samples.Keys[index], label)))
-		if hash := samples.Hashes[index]; !seen[hash] {
-			seen[hash] = true
-			admitted.Add(groups[position], 1)
-		}
 	}
+	result := admission{admittedIndexes: make([]int, 0, len(indexes))}
+	var refusal admission
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.exceedsInFlightShare(admitted) {
-		return partition.SeriesCounts{}, &shareReply{err: ErrOverloaded.Errorf("other new series are in flight near a limit on active series")}
-	}
-	if q.hasCapacity(admitted) {
-		q.inFlight.Merge(admitted, 1)
-		return admitted, nil
-	}
-
-	var fitting partition.SeriesCounts
-	var refused []int
-	var explanation string
-	clear(seen)
-	for position, index := range indexes {
-		hash, group := samples.Hashes[index], groups[position]
-		freeTotal, freeInGroup := q.countFreeSeries(group)
-		switch {
-		case seen[hash]:
-		case fitting.Total < freeTotal && fitting.ByGroup[group] < freeInGroup:
-			seen[hash] = true
-			fitting.Add(group, 1)
-		case len(refused) > 0:
-			refused = append(refused, index)
-		case fitting.Total >= freeTotal:
-			refused, explanation = []int{index}, fmt.Sprintf("%s is %d", FlagMaxActiveSeries, q.maxTotal)
-		default:
-			refused, explanation = []int{index}, fmt.Sprintf("for %s=%.128q, %s is %d",
-				label, serieskey.FindValue(samples.Keys[index], label), FlagMaxSeriesPerValue, q.maxPerGroup)
-		}
-	}
-	if len(refused) > 0 {
-		return partition.SeriesCounts{}, &shareReply{kind: replyOverLimit, indexes: refused, explanation: explanation}
-	}
-	q.inFlight.Merge(admitted, 1) // Series ended during the second pass.
-	return admitted, nil
-}
-
-func (q *seriesQuota) countFreeSeries(group partition.SeriesGroup) (freeTotal, freeInGroup int) {
-	total, inGroup := q.partitions.CountActiveSeries(group)
-	return q.maxTotal - total - q.inFlight.Total, q.maxPerGroup - inGroup - q.inFlight.ByGroup[group]
-}
-
-// exceedsInFlightShare is false once a limit is reached, so that refusals do not wait.
-func (q *seriesQuota) exceedsInFlightShare(added partition.SeriesCounts) bool {
-	exceedsShare := func(inFlightCount, addedCount, freeCount int) bool {
-		return inFlightCount > 0 && freeCount > 0 && inFlightCount+addedCount > freeCount/inFlightDivisor
-	}
-	for group, count := range added.ByGroup {
+	for position := 0; position < len(indexes); {
+		group, addedCount := groups[position], 0
 		total, inGroup := q.partitions.CountActiveSeries(group)
-		if exceedsShare(q.inFlight.Total, added.Total, q.maxTotal-total) || exceedsShare(q.inFlight.ByGroup[group], count, q.maxPerGroup-inGroup) {
-			return true
+		allowedCount := min(
+			getInFlightLimit(q.maxTotal, total, replicaCount)-q.inFlight.Total-result.counts.Total,
+			getInFlightLimit(q.maxPerGroup, inGroup, replicaCount)-q.inFlight.ByGroup[group]-result.counts.ByGroup[group])
+		for ; position < len(indexes) && groups[position] == group; position++ {
+			switch index := indexes[position]; {
+			case total >= q.maxTotal || inGroup >= q.maxPerGroup:
+				if len(refusal.refusedIndexes) == 0 {
+					refusal.explanation = q.explainRefusal(total, samples.Keys[index])
+				}
+				refusal.refusedIndexes = append(refusal.refusedIndexes, index)
+			case isAdmitted[samples.Hashes[index]]:
+				result.admittedIndexes = append(result.admittedIndexes, index)
+			case addedCount < allowedCount:
+				addedCount++
+				isAdmitted[samples.Hashes[index]] = true
+				result.admittedIndexes = append(result.admittedIndexes, index)
+			}
 		}
+		result.counts.Add(group, addedCount)
 	}
-	return false
+	if len(refusal.refusedIndexes) > 0 {
+		return refusal
+	}
+	q.inFlight.Merge(result.counts, 1)
+	return result
 }
 
-func (q *seriesQuota) hasCapacity(added partition.SeriesCounts) bool {
-	for group, count := range added.ByGroup {
-		if freeTotal, freeInGroup := q.countFreeSeries(group); added.Total > freeTotal || count > freeInGroup {
-			return false
-		}
+func (q *seriesQuota) explainRefusal(total int, key []byte) string {
+	if total >= q.maxTotal {
+		return fmt.Sprintf("%s is %d", FlagMaxActiveSeries, q.maxTotal)
 	}
-	return true
+	label := q.partitions.GetSeriesLimitLabel()
+	return fmt.Sprintf("for %s=%.128q, %s is %d", label, serieskey.FindValue(key, label), FlagMaxSeriesPerValue, q.maxPerGroup)
 }
 
 func (q *seriesQuota) releaseSeries(admitted partition.SeriesCounts) {

@@ -21,6 +21,8 @@ type share struct {
 	command   []byte
 	// admitted is the part of the series quota that the share holds on its leader.
 	admitted partition.SeriesCounts
+	// isPartial is set on the leader if its command holds only the samples of admitted.
+	isPartial bool
 	// reply is the outcome of the last attempt.
 	reply shareReply
 
@@ -44,6 +46,9 @@ const (
 	replyOverLimit
 	// replyInFlight means that the command is proposed, and its outcome is not yet known.
 	replyInFlight
+	// replyDeferred means that the leader admitted only some new series of the message, so
+	// the share must be sent again.
+	replyDeferred
 )
 
 // shareReply is what the presumed leader answers to one share.
@@ -73,7 +78,7 @@ func (r *request) processReply(share *share) (isPending bool) {
 		r.refuseOverLimit(share)
 	case replyInFlight:
 		share.reply = shareReply{err: errNotConfirmed}
-	case replyFailed:
+	case replyFailed, replyDeferred:
 		return true
 	}
 	return len(share.rowIndexes) > 0
@@ -183,25 +188,29 @@ func (s *share) removeSamples(indexes []int) {
 			kept = append(kept, index)
 		}
 	}
-	s.rowIndexes = keepElements(s.rowIndexes, kept)
-	s.samples = partition.Samples{
-		Flags:      s.samples.Flags,
-		Hashes:     keepElements(s.samples.Hashes, kept),
-		Timestamps: keepElements(s.samples.Timestamps, kept),
-		Values:     keepElements(s.samples.Values, kept),
-		Histograms: keepElements(s.samples.Histograms, kept),
-		Senders:    keepElements(s.samples.Senders, kept),
-		Keys:       keepElements(s.samples.Keys, kept),
+	s.rowIndexes, s.samples = selectElements(s.rowIndexes, kept), selectSamples(&s.samples, kept)
+}
+
+func selectSamples(samples *partition.Samples, indexes []int) partition.Samples {
+	return partition.Samples{
+		Flags:      samples.Flags,
+		Hashes:     selectElements(samples.Hashes, indexes),
+		Timestamps: selectElements(samples.Timestamps, indexes),
+		Values:     selectElements(samples.Values, indexes),
+		Histograms: selectElements(samples.Histograms, indexes),
+		Senders:    selectElements(samples.Senders, indexes),
+		Keys:       selectElements(samples.Keys, indexes),
 	}
 }
 
-// keepElements compacts column to the ascending indexes. An empty column stays empty.
-func keepElements[T any](column []T, indexes []int) []T {
+// selectElements returns a copy of the elements at indexes. An empty column stays empty.
+func selectElements[T any](column []T, indexes []int) []T {
 	if len(column) == 0 {
-		return column
+		return nil
 	}
+	selected := make([]T, len(indexes))
 	for position, index := range indexes {
-		column[position] = column[index]
+		selected[position] = column[index]
 	}
-	return column[:len(indexes)]
+	return selected
 }

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
@@ -126,21 +129,59 @@ func TestSeriesExplosionIsRefusedOnlyInItsJob(t *testing.T) {
 	})
 }
 
-func TestLeaderKeepsOnlyAShareOfTheFreeSeriesInFlight(t *testing.T) {
-	quota := seriesQuota{maxTotal: 1 << 20, maxPerGroup: 10 * inFlightDivisor, partitions: partition.NewSet(partition.Config{})}
-	key := serieskey.Append(nil, labels.FromStrings("job", "j"))
-	samples := &partition.Samples{Hashes: []serieskey.Hash{serieskey.Sum(key)}, Keys: [][]byte{key}}
-	var admitted partition.SeriesCounts
-	var refusal *shareReply
-	for range 10 {
-		admitted, refusal = quota.admitSeries(samples, []int{0})
-		require.Nil(t, refusal)
+func TestConcurrentLeadersKeepTheSeriesLimit(t *testing.T) {
+	const limit, requestSeriesCount = 20_000, 5_000
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 6, limits: Limits{MaxActiveSeries: limit, Timeout: 2 * time.Minute}})
+	replies := make([]*httptest.ResponseRecorder, 12)
+	var writers sync.WaitGroup
+	for writer := range replies {
+		var list []prompb.TimeSeries
+		for id := range requestSeriesCount {
+			list = append(list, newSeries(0, 1, "__name__", "m", "id", fmt.Sprint(id), "instance", fmt.Sprint(writer)))
+		}
+		writers.Go(func() { replies[writer] = cluster.nodes[writer%3].writeSeries(list...) })
 	}
-	_, refusal = quota.admitSeries(samples, []int{0})
-	require.ErrorIs(t, refusal.err, ErrOverloaded)
-	quota.releaseSeries(admitted)
-	_, refusal = quota.admitSeries(samples, []int{0})
-	require.Nil(t, refusal)
+	writers.Wait()
+	writtenCount := 0
+	for _, reply := range replies {
+		require.Contains(t, []int{http.StatusNoContent, http.StatusBadRequest}, reply.Code, reply.Body.String())
+		count, err := strconv.Atoi(reply.Header().Get(samplesWrittenHeader))
+		require.NoError(t, err)
+		writtenCount += count
+	}
+	require.Len(t, cluster.readSamples(), writtenCount)
+	require.GreaterOrEqual(t, writtenCount, limit)
+	t.Logf("%d series were admitted", writtenCount) // The excess depends on the followers' lag.
+}
+
+// Each leader sees the others' series one round late, as a follower does.
+func TestInFlightLimitsOfThreeLeadersConvergeOnTheSeriesLimit(t *testing.T) {
+	for _, limit := range []int{1_000, 200_000, 50_000_000} {
+		activeCount, lastAdmitted, roundCount := 0, 0, 0
+		for ; activeCount-2*lastAdmitted < limit; roundCount++ {
+			lastAdmitted = getInFlightLimit(limit, activeCount-2*lastAdmitted, 3)
+			activeCount += 3 * lastAdmitted
+		}
+		require.LessOrEqual(t, activeCount, limit+limit/200)
+		require.Less(t, roundCount, 20)
+	}
+}
+
+func TestLeaderAdmitsOnlyItsPartOfALargeWrite(t *testing.T) {
+	quota := seriesQuota{maxTotal: 1 << 20, maxPerGroup: 10 * 3 * inFlightDivisor, partitions: partition.NewSet(partition.Config{})}
+	var samples partition.Samples
+	var indexes []int
+	for index := range 200 { // Two samples of each series.
+		key := serieskey.Append(nil, labels.FromStrings("id", fmt.Sprint(index/2), "job", "j"))
+		samples.Hashes, samples.Keys, indexes = append(samples.Hashes, serieskey.Sum(key)), append(samples.Keys, key), append(indexes, index)
+	}
+	first := quota.admitSeries(&samples, indexes, 3)
+	require.Equal(t, indexes[:20], first.admittedIndexes)
+	second := quota.admitSeries(&samples, indexes[20:], 3)
+	require.Empty(t, second.admittedIndexes)
+	require.Empty(t, second.refusedIndexes)
+	quota.releaseSeries(first.counts)
+	require.Equal(t, indexes, quota.admitSeries(&samples, indexes, 1).admittedIndexes)
 }
 
 func TestDeletionReachesEveryPartition(t *testing.T) {

@@ -136,6 +136,16 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	return e.buffer
 }
 
+// EncodeNewSeries is Encode for samples that all have a key. It needs no FindNewSeries.
+func (e *WriteEncoder) EncodeNewSeries(samples *Samples) []byte {
+	e.ids = sliceutil.Resize(e.ids, len(samples.Hashes))
+	indexes := make([]int, len(e.ids))
+	for index := range indexes {
+		indexes[index], e.ids[index] = index, store.NoSeries
+	}
+	return e.Encode(samples, indexes)
+}
+
 // referToKeys lists each new series once, and turns e.ids into references.
 func (e *WriteEncoder) referToKeys(samples *Samples, newSeriesIndexes []int) {
 	keyIndexes := make(map[serieskey.Hash]uint32, len(newSeriesIndexes))
