@@ -26,7 +26,7 @@ Arrival times differ between replicas, so the rule uses timestamps only: a stand
 
 Until the second sample the interval is unknown. A takeover then sets it to twice the gap, which ends the alternation after one extra sample. A property test covers intervals from 1 to 120 s, with delays up to 5 s.
 
-The gap at a takeover is at most two intervals plus 6 s: 36 s at a 15 s interval, of which 21 s follow the missing sample. Keeping the standby's last sample would close it, but then standby traffic would have to enter the log. As it is, the leader answers it from the election table.
+The leader answers a standby's write from the election table, so it does not enter the log.
 
 ## Backlogs
 
@@ -37,3 +37,17 @@ A series now remembers where its last gap ends. Before that time, a standby's sa
 ## Deltas
 
 OTLP deltas raised a similar choice. Accumulating them makes `rate` work, but a late delta would change every later sample, and saved samples are immutable. They are stored as sent.
+
+## A gap of 30 s, not 36
+
+The gap exceeded two intervals only if the standby scrapes within 6 s after the elected sender: its first sample after the missing one falls inside the margin.
+
+| Option | Result |
+|---|---|
+| No margin | A live pair races at every scrape, and the buckets of a histogram stay split between the senders until each has lost once. Not built |
+| Keep the standby's last sample | State for values and histograms, and the sample still appears only after 36 s. Not built |
+| Hand the series over to that standby while both are alive | Built. The other sender then scrapes over 6 s later, so its second sample takes over |
+
+A handover follows from timestamps, so all series of a scrape make it at the same scrape, in either arrival order. It needs an interval over 12 s; at 12 s the old bound is already 30 s. Three senders 5 s apart would pass a series around for ever, so a second handover waits 10 minutes.
+
+Simulating a million shuffled backlogs showed an older fault. The interval doubled with each consecutive gap, so a later gap went unnoticed and the standby's samples in it were dropped. A sender's own gaps now lengthen the interval by only 1/128 per sample. Consecutive takeovers still double it, because they look the same as a longer interval: about 4 in 100,000 fully shuffled backlogs, with one sender down for a part, keep a gap of over three intervals plus 6 s.

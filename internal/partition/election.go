@@ -15,6 +15,10 @@ import (
 // series takes the samples of one of them at a time. The election is per series because
 // nothing else shows which senders are redundant: two pairs can share a job, an
 // instance and their replica names. It uses only timestamps, so it follows from the log.
+//
+// A standby that scrapes within takeoverDelay after the elected sender could take over only
+// with its third sample after that sender's last. The series is therefore handed over to it
+// while both are alive, which leaves the roles in which the second sample suffices.
 
 // SenderID is a hash of the replica labels of a sample, or 0 if it had none.
 type SenderID = uint32
@@ -29,19 +33,26 @@ const (
 	maxSeriesInterval = 300_000
 	// newSeriesWindow is how long the new series of a producer prefer one sender.
 	newSeriesWindow = 60_000
+	// handoverCooldown keeps three senders, or jitter, from causing a handover at every scrape.
+	handoverCooldown = 600_000
 )
 
-const electionPageLength = 128
+const (
+	electionPageLength = 128
+	// minInterval can grow by 1/intervalGrowthDivisor with each sample, so one short gap is not permanent.
+	intervalGrowthDivisor = 128
+)
 
 // election is the state of one series. The zero value has no sender.
 type election struct {
-	newest int64 // newest accepted timestamp
-	// Before gapEnd the series may have gaps, which a standby can fill. Before mixedEnd it
+	newest int64 // newest timestamp that was saved or caused a handover
+	// Before gapEnd the series may have gaps, which a standby can fill. Up to mixedEnd it
 	// may have samples of other senders, which the elected one must not double.
 	gapEnd, mixedEnd int64
 	sender           SenderID
-	// The last and the shortest time between two samples of a sender; 0 until known.
+	// The expected and the shortest recent time between two samples of a sender; 0 until known.
 	interval, minInterval int32
+	isHandedOver          bool // sender was elected by a handover
 }
 
 func newElection(sender SenderID, timestamp int64) election {
@@ -53,17 +64,41 @@ const (
 	deduplicated = ^store.Outcome(iota)
 	// A contested sample is saved unless the series has one within getMinSpacing.
 	contested
+	// A handover sample elects its sender, and is then deduplicated.
+	handover
 )
 
 // classifySample changes nothing.
 func (e *election) classifySample(sender SenderID, timestamp int64) store.Outcome {
 	switch {
-	case sender == e.sender && timestamp < e.mixedEnd, sender != e.sender && timestamp < e.gapEnd:
+	case sender == e.sender && timestamp <= e.mixedEnd, sender != e.sender && timestamp < e.gapEnd:
 		return contested
 	case sender == e.sender || e.isOverdueAt(timestamp):
 		return store.Saved
+	case e.isHandoverDue(timestamp, e.newest):
+		return handover
+	case e.isHandoverDue(timestamp, e.newest+e.getInterval()):
+		return store.Saved // It arrived before the elected sender's sample.
 	}
 	return deduplicated
+}
+
+// isHandoverDue reports whether a standby's sample at timestamp elects it, given a scrape of the
+// elected sender at scrapeTime. With a shorter interval, each sender could follow the other.
+func (e *election) isHandoverDue(timestamp, scrapeTime int64) bool {
+	if timestamp <= scrapeTime || timestamp > scrapeTime+takeoverDelay || e.minInterval <= 2*takeoverDelay {
+		return false
+	}
+	if e.isHandedOver {
+		return timestamp > e.mixedEnd+handoverCooldown
+	}
+	return e.gapEnd < e.newest // Otherwise a backlog may be arriving out of order.
+}
+
+// electSender replaces the elected sender with one whose sample at timestamp is newer than e.newest.
+func (e *election) electSender(sender SenderID, timestamp int64) {
+	e.isHandedOver = !e.isOverdueAt(timestamp)
+	e.sender, e.mixedEnd, e.newest = sender, e.newest+e.getMinSpacing(), timestamp
 }
 
 // getMinSpacing exceeds half an interval, so that no scrape is saved twice and a small
@@ -86,28 +121,27 @@ func (e *election) isOverdueAt(timestamp int64) bool {
 
 // recordSample is called for a sample that is saved.
 func (e *election) recordSample(sender SenderID, timestamp int64) {
-	gap := timestamp - e.newest
-	if gap <= 0 {
+	if timestamp <= e.newest {
 		if sender != e.sender {
 			e.mixedEnd = max(e.mixedEnd, timestamp+e.getMinSpacing())
 		}
 		return
 	}
-	if e.isOverdueAt(timestamp) {
+	if e.isOverdueAt(timestamp) || timestamp > e.newest+2*e.getMinSpacing() {
 		e.gapEnd = timestamp
 	}
-	gap = min(gap, maxSeriesInterval)
+	gap := int32(min(timestamp-e.newest, maxSeriesInterval))
 	if sender == e.sender {
-		e.minInterval = min(cmp.Or(e.minInterval, maxSeriesInterval), int32(gap))
-	} else {
-		e.sender, e.mixedEnd = sender, e.newest+e.getMinSpacing()
+		// A long gap is more often a missed scrape than a new interval, and must not delay a takeover.
+		e.minInterval = min(gap, cmp.Or(e.minInterval+e.minInterval/intervalGrowthDivisor, gap))
+		e.newest, e.interval = timestamp, min(gap, max(e.interval, e.minInterval))
+		return
+	}
+	e.electSender(sender, timestamp)
+	if !e.isHandedOver {
 		// If both senders are alive, the interval is longer than was known.
-		gap *= 2
+		e.interval = 2 * min(gap, cmp.Or(e.interval, gap))
 	}
-	if e.interval != 0 {
-		gap = min(gap, 2*int64(e.interval))
-	}
-	e.newest, e.interval = timestamp, int32(gap)
 }
 
 type electionPage struct {
@@ -156,8 +190,15 @@ func (t *electionTable) classifySamples(write *writeCommand, producers []store.P
 			t.electFirstSender(series, producers[index], sender, timestamp)
 		}
 		outcomes[index] = series.classifySample(sender, timestamp)
-		if outcomes[index] == store.Saved {
+		switch outcomes[index] {
+		case store.Saved:
 			series.recordSample(sender, timestamp)
+		case handover:
+			outcomes[index] = deduplicated
+			if !write.isStaleMarker(index) { // The elected sender's own marker must still end the series.
+				series.electSender(sender, timestamp)
+			}
+		default:
 		}
 		page.newest = max(page.newest, series.newest)
 	}
@@ -230,7 +271,7 @@ func (t *electionTable) expire(watermark, lateness int64) {
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
 //	elections = count (producer:8 timestamp sender:4)* (pageIndex+1 run*)* 0
-//	run       = length sender:4 interval minInterval newest gapEnd mixedEnd
+//	run       = length sender:4 isHandedOver:byte interval minInterval newest gapEnd mixedEnd
 func (t *electionTable) encode(encoder *wire.Encoder) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -257,6 +298,7 @@ func (p *electionPage) encode(encoder *wire.Encoder) {
 		}
 		encoder.Count(length)
 		encoder.Uint32(first.sender)
+		encoder.Bool(first.isHandedOver)
 		for _, time := range [...]int64{int64(first.interval), int64(first.minInterval), first.newest, first.gapEnd, first.mixedEnd} {
 			encoder.Varint(time)
 		}
@@ -284,7 +326,7 @@ func (p *electionPage) decode(decoder *wire.Decoder) {
 	for rest := p.series[:]; len(rest) > 0; {
 		length := decoder.Uvarint()
 		state := election{
-			sender: decoder.Uint32(), interval: int32(decoder.Varint()), minInterval: int32(decoder.Varint()),
+			sender: decoder.Uint32(), isHandedOver: decoder.Bool(), interval: int32(decoder.Varint()), minInterval: int32(decoder.Varint()),
 			newest: decoder.Varint(), gapEnd: decoder.Varint(), mixedEnd: decoder.Varint(),
 		}
 		if length == 0 || length > uint64(len(rest)) {

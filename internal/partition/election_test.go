@@ -2,10 +2,12 @@ package partition
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -27,58 +29,138 @@ func sendFrom(local *Replica, sender SenderID, list ...testSample) int {
 	return 0
 }
 
-func TestOneSenderOfAPairIsSavedAtATime(t *testing.T) {
-	type delivery struct {
-		sender             SenderID
-		timestamp, arrival int64
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		interval := rapid.SampledFrom([]int64{1_000, 5_000, 15_000, 30_000, 60_000, 120_000}).Draw(t, "interval")
-		const scrapeCount = 60
-		var deliveries []delivery
-		for index, lastScrape := range []int64{rapid.Int64Range(10, 40).Draw(t, "death"), scrapeCount} {
-			phase, arrival := rapid.Int64Range(0, interval-1).Draw(t, "phase"), int64(0)
-			for scrape := range lastScrape {
-				timestamp := scrape*interval + phase
-				arrival = max(arrival, timestamp+rapid.Int64Range(0, 5_000).Draw(t, "delay"))
-				deliveries = append(deliveries, delivery{SenderID(index + 1), timestamp, arrival})
-			}
-		}
-		slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.arrival, b.arrival) })
-		series := newElection(deliveries[0].sender, deliveries[0].timestamp)
-		var saved []delivery
-		for _, d := range deliveries {
-			isNear := func(other delivery) bool {
-				return max(other.timestamp-d.timestamp, d.timestamp-other.timestamp) <= series.getMinSpacing()
-			}
-			outcome := series.classifySample(d.sender, d.timestamp)
-			if outcome == store.Saved || (outcome == contested && !slices.ContainsFunc(saved, isNear)) {
-				series.recordSample(d.sender, d.timestamp)
-				saved = append(saved, d)
-			}
-		}
+func findElection(local *Replica, sample testSample) *election {
+	var ids [1]store.SeriesID
+	local.store.Resolve(newSamples(0, sample).Hashes, ids[:])
+	return &local.elections.pages[ids[0]/electionPageLength].series[ids[0]%electionPageLength]
+}
 
-		require.GreaterOrEqual(t, saved[len(saved)-1].timestamp, (scrapeCount-1)*interval)
-		takeoverCount := 0
+// simulateSenders returns the saved samples of a series that sender i+1 scrapes scrapeCounts[i] times
+// from phases[i] on, and delivers with delays of up to 5 s. A sample's value is its sender.
+func simulateSenders(t *testing.T, draws *rapid.T, local *Replica, interval int64, phases, scrapeCounts []int64) []testSample {
+	type delivery struct {
+		testSample
+		arrival int64
+	}
+	epochNumber := local.LastBarrier().Number + 1
+	instance := strconv.FormatUint(epochNumber, 10)
+	start := int64(epochNumber) * simulatedSpan
+	var deliveries []delivery
+	for index, phase := range phases {
+		var arrival int64
+		for scrape := range scrapeCounts[index] {
+			offset := start + scrape*interval + phase
+			arrival = max(arrival, offset+rapid.Int64Range(0, 5_000).Draw(draws, "delay"))
+			deliveries = append(deliveries, delivery{testSample{instance, offset, float64(index + 1)}, arrival})
+		}
+	}
+	slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.arrival, b.arrival) })
+	for _, delivered := range deliveries {
+		sendFrom(local, SenderID(delivered.value), delivered.testSample)
+	}
+	saved := readSamples(t, local, applyBarrier(t, local, epochNumber, start+simulatedSpan))
+	saved = slices.DeleteFunc(saved, func(sample testSample) bool { return sample.instance != instance })
+	for index := range saved {
+		saved[index].instance, saved[index].offset = "", saved[index].offset-start
+	}
+	return saved
+}
+
+const (
+	simulatedScrapeCount = 30
+	simulatedSpan        = simulatedScrapeCount * 120_000
+)
+
+func drawPair(draws *rapid.T) (interval int64, phases []int64) {
+	interval = rapid.SampledFrom([]int64{15_000, 1_000, 5_000, 12_000, 13_000, 30_000, 60_000, 120_000}).Draw(draws, "interval")
+	return interval, rapid.SliceOfN(rapid.Int64Range(0, interval-1), 2, 2).Draw(draws, "phases")
+}
+
+func TestOneSenderOfAPairIsSavedAtATime(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	rapid.Check(t, func(draws *rapid.T) {
+		interval, phases := drawPair(draws)
+		saved := simulateSenders(t, draws, local, interval, phases, []int64{rapid.Int64Range(6, 20).Draw(draws, "death"), simulatedScrapeCount})
+
+		require.GreaterOrEqual(draws, saved[len(saved)-1].offset, (simulatedScrapeCount-1)*interval)
+		senderChangeCount := 0
 		for index := 1; index < len(saved); index++ {
-			gap := saved[index].timestamp - saved[index-1].timestamp
-			require.LessOrEqual(t, gap, 2*interval+takeoverDelay)
+			gap := saved[index].offset - saved[index-1].offset
+			require.LessOrEqual(draws, gap, min(2*interval+takeoverDelay, max(2*interval, 30_000)))
 			if index > 2 || interval <= assumedInterval { // A longer interval must be learned first.
-				require.GreaterOrEqual(t, gap, interval)
-				if saved[index].sender != saved[index-1].sender {
-					takeoverCount++
+				require.GreaterOrEqual(draws, gap, interval)
+				if saved[index].value != saved[index-1].value {
+					senderChangeCount++
 				}
 			}
 		}
-		require.LessOrEqual(t, takeoverCount, 1)
+		require.LessOrEqual(draws, senderChangeCount, 2, "a handover and a takeover")
 	})
 }
 
+func TestSeriesOfOneScrapeAreHandedOverTogether(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	rapid.Check(t, func(draws *rapid.T) {
+		phase := rapid.Int64Range(1, takeoverDelay).Draw(draws, "phase")
+		saved := simulateSenders(t, draws, local, 15_000, []int64{0, phase}, []int64{5, 5})
+		require.Equal(draws, []testSample{{"", 45_000 + phase, 2}, {"", 60_000 + phase, 2}}, saved[3:])
+	})
+}
+
+func TestThreeSendersCauseOneHandover(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	rapid.Check(t, func(draws *rapid.T) {
+		saved := simulateSenders(t, draws, local, 15_000, []int64{0, 5_000, 10_000}, slices.Repeat([]int64{simulatedScrapeCount}, 3))
+		require.GreaterOrEqual(draws, len(saved), simulatedScrapeCount-1)
+		require.Len(draws, slices.CompactFunc(saved, func(a, b testSample) bool { return a.value == b.value }), 2)
+	})
+}
+
+func TestHandoverSampleIsNotSavedWhenResentAfterACheckpoint(t *testing.T) {
+	directory := t.TempDir()
+	local := openTestReplica(t, directory, nil)
+	require.Zero(t, sendFrom(local, 1, testSample{"a", 0, 1}, testSample{"a", 15_000, 1}))
+	require.Equal(t, 1, sendFrom(local, 2, testSample{"a", 17_000, math.Float64frombits(value.StaleNaN)}))
+	require.Zero(t, sendFrom(local, 1, testSample{"a", 30_000, 1}), "a stale marker causes no handover")
+	require.Equal(t, 1, sendFrom(local, 2, testSample{"a", 32_000, 2}))
+	snapshot, err := local.Checkpoint()()
+	require.NoError(t, err)
+	require.NoError(t, local.Close())
+
+	restored := openTestReplica(t, directory, snapshot.Manifest)
+	require.Equal(t, local.elections.pages, restored.elections.pages)
+	require.Equal(t, 1, sendFrom(restored, 1, testSample{"a", 45_000, 1}))
+	require.Equal(t, 1, sendFrom(restored, 2, testSample{"a", 32_000, 2}, testSample{"a", 47_000, 2}))
+	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 15_000, 1}, {"a", 30_000, 1}, {"a", 47_000, 2}},
+		readSamples(t, restored, applyBarrier(t, restored, 1, 60_000)))
+}
+
+func TestStandbyFillsConsecutiveGapsOfTheElectedSender(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	require.Zero(t, sendFrom(local, 1, testSample{"a", 0, 1}, testSample{"a", 10_000, 1},
+		testSample{"a", 30_000, 1}, testSample{"a", 70_000, 1}, testSample{"a", 110_000, 1}))
+	require.Zero(t, sendFrom(local, 2, testSample{"a", 80_000, 2}, testSample{"a", 90_000, 2}, testSample{"a", 100_000, 2}))
+	require.Zero(t, sendFrom(local, 2, testSample{"a", 130_000, 2}), "gaps do not delay a takeover")
+}
+
+func TestPairLearnsALongerInterval(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	require.Zero(t, sendFrom(local, 1, testSample{"a", -30_000, 1}, testSample{"a", -15_000, 1}))
+	for scrape := range int64(200) {
+		deduplicatedCount := sendFrom(local, 1, testSample{"a", scrape * 60_000, 1}) + sendFrom(local, 2, testSample{"a", scrape*60_000 + 30_000, 2})
+		if scrape >= 2 {
+			require.Equal(t, 1, deduplicatedCount, "scrape %d", scrape)
+		}
+	}
+	require.EqualValues(t, 60_000, findElection(local, testSample{instance: "a"}).minInterval)
+}
+
 func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
-	const interval, scrapeCount = 10_000, 50
+	const scrapeCount = 45
 	local, epochNumber := openTestReplica(t, t.TempDir(), nil), uint64(0)
 	rapid.Check(t, func(draws *rapid.T) {
 		epochNumber++
+		interval := rapid.SampledFrom([]int64{10_000, 12_500}).Draw(draws, "interval") // without and with handovers
 		instance := strconv.FormatUint(epochNumber, 10)
 		sendFrom(local, 1, testSample{instance, -2 * interval, 1}, testSample{instance, -interval, 1})
 		// Each sender was down for a while. A sample's value is its sender.
@@ -97,15 +179,18 @@ func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
 		} else {
 			slices.SortStableFunc(backlog, func(a, b testSample) int { return cmp.Compare(a.value, b.value) })
 		}
+		// Each of several consecutive takeovers doubles the span in which a standby's samples are dropped.
+		standbySpan := 2*interval + takeoverDelay
 		for _, sample := range backlog {
 			sendFrom(local, SenderID(sample.value), sample)
+			standbySpan = max(standbySpan, findElection(local, sample).getInterval()+takeoverDelay)
 		}
-		saved := readSamples(t, local, applyBarrier(t, local, epochNumber, scrapeCount*interval))
+		saved := readSamples(t, local, applyBarrier(t, local, epochNumber, scrapeCount*12_500))
 		saved = slices.DeleteFunc(saved, func(sample testSample) bool { return sample.instance != instance })
-		require.Greater(draws, saved[len(saved)-1].offset, int64((scrapeCount-2)*interval))
+		require.GreaterOrEqual(draws, saved[len(saved)-1].offset, (scrapeCount-1)*interval-standbySpan)
 		for index, sample := range saved[1:] {
-			require.Greater(draws, sample.offset-saved[index].offset, int64(interval*3/4))
-			require.LessOrEqual(draws, sample.offset-saved[index].offset, int64(3*interval+takeoverDelay))
+			require.Greater(draws, sample.offset-saved[index].offset, interval*3/4)
+			require.LessOrEqual(draws, sample.offset-saved[index].offset, standbySpan+interval)
 		}
 	})
 }
