@@ -42,12 +42,12 @@ The goal was no misses, and service levels within 30 s. **It was not met.** The 
 | 88a4a2d | Moraine | About 1,000 | 130 s |
 | 4148b2d | Moraine | About 300 | 70 s |
 | 4148b2d | Real clients | About 1,900 | 3.5 minutes |
-| With the first six changes below | Moraine | About 550 | 70 s |
+| With the first six changes below | Moraine | About 590 | 70 s |
 | The same | Real clients | About 300 | 100 s |
 | 4148b2d | Kubernetes, a quarter of the size | 0 | 60 s |
 | df57229 | Kubernetes | 65% | Not within 2.5 minutes |
 
-Moraine needs about 360 counted CPU-seconds of scans, which 24 cores that also ingest do not finish in 30 s. Each other cause was a feedback loop that small runs did not show:
+Moraine needs about 360 counted CPU-seconds of scans, which take twice that on the loaded nodes. Each other cause was a feedback loop that small runs did not show:
 
 | Cause | Change |
 |---|---|
