@@ -195,7 +195,8 @@ func (c *testCluster) start(nodes ...*testNode) {
 	for _, node := range nodes {
 		starts.Go(func() { assert.NoError(c, node.start(c.ctx)) })
 	}
-	if starts.Wait(); c.Failed() {
+	starts.Wait()
+	if c.Failed() {
 		c.FailNow()
 	}
 }

@@ -89,7 +89,8 @@ func (s *Service) runEpochBatches() {
 	for {
 		batcher.mutex.Lock()
 		batch := batcher.next
-		if batcher.next = nil; batch == nil {
+		batcher.next = nil
+		if batch == nil {
 			batcher.runningCount--
 		}
 		batcher.mutex.Unlock()

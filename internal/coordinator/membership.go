@@ -12,7 +12,6 @@ import (
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/retry"
-	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -118,20 +117,21 @@ func (s *Service) runIdentityWriter() {
 		saved, catalog := identity.Catalog, current.catalog
 		return saved.ClusterVersion != catalog.ClusterVersion || !slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
 	}
-	for {
-		current, err := s.view.waitUntil(s.ctx, hasNewPeers)
+	saveIdentity := func() error {
+		identity.Catalog = s.getCatalog()
+		err := bootstrap.SaveIdentity(s.config.Directory, identity)
 		if err != nil {
+			s.logger.Warn("cannot save the peer addresses", "err", err)
+		}
+		return err
+	}
+	policy := retry.Policy{MinDelay: maxDirectiveAge}
+	for {
+		if _, err := s.view.waitUntil(s.ctx, hasNewPeers); err != nil {
 			return
 		}
-		updated := identity
-		updated.Catalog = current.catalog
-		if err := bootstrap.SaveIdentity(s.config.Directory, updated); err != nil {
-			s.logger.Warn("cannot save the peer addresses", "err", err)
-			if !syncutil.Sleep(s.ctx, maxDirectiveAge) {
-				return
-			}
-			continue
+		if err := policy.Run(s.ctx, saveIdentity); err != nil {
+			return
 		}
-		identity = updated
 	}
 }

@@ -68,7 +68,8 @@ func (s *Service) readEpochFromQuorum(ctx context.Context) (Published, error) {
 		}
 		select {
 		case reply := <-replies:
-			if views[reply.node] = reply.leadership; reply.err == nil && reply.leadership != claim.leadership {
+			views[reply.node] = reply.leadership
+			if reply.err == nil && reply.leadership != claim.leadership {
 				return Published{}, errNotConfirmed
 			}
 		case <-time.After(voterTimeout):

@@ -89,7 +89,8 @@ func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*met
 		if catalog := s.getCatalog(); newest.CatalogVersion > catalog.Version {
 			fetchCtx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 			err := s.fetchDelta(fetchCtx, s.resolveAddress(newest.Node), catalog, newest.CatalogVersion)
-			if cancel(); err != nil {
+			cancel()
+			if err != nil {
 				return nil, nil, ErrNoCoordinator.Errorf("node %d did not send its cluster map; run the command again: %v", newest.Node, err)
 			}
 		}

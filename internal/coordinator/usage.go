@@ -69,7 +69,8 @@ func (s *Service) computeSizeCutoff(measured usage, fraction float64) int64 {
 	}
 	remainingBytes := measured.diskBytes / 2
 	for _, cutoff := range slices.Sorted(maps.Keys(bytesByCutoff)) {
-		if remainingBytes -= bytesByCutoff[cutoff]; remainingBytes < 0 {
+		remainingBytes -= bytesByCutoff[cutoff]
+		if remainingBytes < 0 {
 			return cutoff
 		}
 	}

@@ -57,7 +57,8 @@ func newBenchmarkFleet(hostCount int) benchmarkFleet {
 // and otherwise a noisy gauge.
 func (f benchmarkFleet) appendSeries(body []byte, host, index, scrape int) []byte {
 	sample := prompb.Sample{Timestamp: getScrapeStart(scrape) + int64(host*7%scrapeInterval)}
-	if sample.Value = float64((1000+scrape)*(index+1) + rand.IntN(index+1)); index%5 == 0 {
+	sample.Value = float64((1000+scrape)*(index+1) + rand.IntN(index+1))
+	if index%5 == 0 {
 		sample.Value = rand.Float64()
 	}
 	var encoded [20]byte

@@ -107,7 +107,8 @@ func (r *request) decompressBody() error {
 	var err error
 	switch encoding {
 	case encodingSnappy:
-		if size, err = snappy.DecodedLen(r.body); err == nil && int64(size) <= limit && output.Charge(size) {
+		size, err = snappy.DecodedLen(r.body)
+		if err == nil && int64(size) <= limit && output.Charge(size) {
 			output.Buffer, err = snappy.Decode(sliceutil.Resize(output.Buffer, size), r.body)
 		}
 	case encodingZstd:

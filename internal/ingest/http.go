@@ -163,7 +163,8 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 		return outcome
 	}
 	var request *request
-	if request, outcome.err = s.startRequest(); outcome.err != nil {
+	request, outcome.err = s.startRequest()
+	if outcome.err != nil {
 		return outcome
 	}
 	defer request.release()

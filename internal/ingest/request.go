@@ -135,7 +135,8 @@ func (r *request) getSegmentLength(rowIndexes []uint32) int {
 	size := 0
 	for count, rowIndex := range rowIndexes {
 		row := &r.batch.Rows[rowIndex]
-		if size += row.GetKeySize(); r.batch.GetHistogram(row) != nil {
+		size += row.GetKeySize()
+		if r.batch.GetHistogram(row) != nil {
 			size += r.batch.GetHistogram(row).Size()
 		}
 		if size > maxSegmentBytes {

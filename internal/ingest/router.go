@@ -129,7 +129,8 @@ func (r *request) sendToTargets(ctx context.Context, shares []*share) {
 			length++
 		}
 		group := shares[:length]
-		if shares = shares[length:]; len(shares) > 0 {
+		shares = shares[length:]
+		if len(shares) > 0 {
 			attempts.Go(func() { r.sendToTarget(ctx, group) })
 		} else {
 			r.sendToTarget(ctx, group)

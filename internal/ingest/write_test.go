@@ -179,7 +179,8 @@ func TestLargeRequestIsSavedInSegments(t *testing.T) {
 	for _, value := range []float64{1, 2} {
 		for offset := int64(40); offset > 0; offset-- {
 			series, lines := newFleetScrape(1000, offset, value)
-			if list = append(list, series...); value == 1 {
+			list = append(list, series...)
+			if value == 1 {
 				expected = append(expected, lines...)
 			}
 		}

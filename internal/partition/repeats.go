@@ -59,11 +59,11 @@ func expandFirsts[T any](firsts []T, distances []uint32) []T {
 		return firsts
 	}
 	column := append(firsts, make([]T, len(distances)-len(firsts))...)
-	unplaced := column[len(column)-len(firsts):]
-	copy(unplaced, firsts)
+	remaining := column[len(column)-len(firsts):]
+	copy(remaining, firsts)
 	for index, distance := range distances {
 		if distance == 0 {
-			column[index], unplaced = unplaced[0], unplaced[1:]
+			column[index], remaining = remaining[0], remaining[1:]
 		} else {
 			column[index] = column[index-int(distance)]
 		}

@@ -100,7 +100,8 @@ func (h *Host) runRetention() {
 // most maxBytes, or the last segment.
 func findFirstSegmentWithin(segments []wal.Segment, maxBytes int64) uint32 {
 	for i := len(segments) - 1; i > 0; i-- {
-		if maxBytes -= segments[i].Size; maxBytes < segments[i-1].Size {
+		maxBytes -= segments[i].Size
+		if maxBytes < segments[i-1].Size {
 			return segments[i].Number
 		}
 	}

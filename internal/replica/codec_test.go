@@ -11,9 +11,9 @@ import (
 	"panedb/internal/replica/consensus"
 )
 
-func TestSnapshotOfferRoundTrip(t *testing.T) {
+func TestSnapshotHeaderRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		offer := &snapshotOffer{
+		header := &snapshotHeader{
 			clusterID:  rapid.String().Draw(t, "cluster"),
 			group:      GroupID(rapid.Uint32().Draw(t, "group")),
 			request:    rapid.Make[consensus.SnapshotRequest]().Draw(t, "request"),
@@ -21,19 +21,19 @@ func TestSnapshotOfferRoundTrip(t *testing.T) {
 			address:    rapid.String().Draw(t, "address"),
 			descriptor: descriptor{generation: rapid.Uint64().Draw(t, "generation")},
 		}
-		offer.descriptor.Position = rapid.Make[consensus.Position]().Draw(t, "position")
-		offer.descriptor.Known.Voters = rapid.SliceOfN(rapid.Make[consensus.ReplicaID](), 1, 5).Draw(t, "voters")
+		header.descriptor.Position = rapid.Make[consensus.Position]().Draw(t, "position")
+		header.descriptor.Known.Voters = rapid.SliceOfN(rapid.Make[consensus.ReplicaID](), 1, 5).Draw(t, "voters")
 		if rapid.Bool().Draw(t, "has manifest") {
-			offer.descriptor.manifest = append([]byte{}, rapid.SliceOf(rapid.Byte()).Draw(t, "manifest")...)
+			header.descriptor.manifest = append([]byte{}, rapid.SliceOf(rapid.Byte()).Draw(t, "manifest")...)
 		}
 		for _, name := range rapid.SliceOf(rapid.StringMatching(`[a-z]{1,8}(/[a-z]{1,8})?`)).Draw(t, "names") {
-			offer.descriptor.files = append(offer.descriptor.files, fileDescriptor{name, fileContents{int64(len(name)), xxh3.HashString128(name)}})
+			header.descriptor.files = append(header.descriptor.files, fileDescriptor{name, fileContents{int64(len(name)), xxh3.HashString128(name)}})
 		}
-		decoded, err := decodeSnapshotOffer(offer.encode())
+		decoded, err := decodeSnapshotHeader(header.encode())
 		require.NoError(t, err)
-		require.Equal(t, offer, decoded)
+		require.Equal(t, header, decoded)
 
-		data := offer.descriptor.encode()
+		data := header.descriptor.encode()
 		data[rapid.IntRange(0, len(data)-1).Draw(t, "corrupt offset")] ^= 1
 		_, err = decodeDescriptor(data)
 		require.ErrorIs(t, err, errDescriptorChecksum)
@@ -48,10 +48,10 @@ func TestDescriptorRejectsFileOutsideItsDirectory(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	example := descriptor{manifest: []byte("manifest"), files: []fileDescriptor{{name: "a"}}}
 	f.Add(example.encode()[:len(example.encode())-8])
-	f.Add((&snapshotOffer{descriptor: example}).encode())
+	f.Add((&snapshotHeader{descriptor: example}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeMessageFrame(data)
-		_, _ = decodeSnapshotOffer(data)
+		_, _ = decodeSnapshotHeader(data)
 		if decoded, err := decodeDescriptor(binary.LittleEndian.AppendUint64(data[:len(data):len(data)], xxh3.Hash(data))); err == nil {
 			again, err := decodeDescriptor(decoded.encode())
 			require.NoError(t, err)

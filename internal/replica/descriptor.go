@@ -14,7 +14,7 @@ import (
 const descriptorVersion = 1
 
 // descriptor is a checkpoint with its state machine's Snapshot. It is stored in
-// a group's checkpoint file and sent to offer a snapshot.
+// a group's checkpoint file and sent in the header of a snapshot.
 //
 //	| version byte | checkpoint | generation | has manifest byte | manifest blob |
 //	| file count | (name | size | XXH3-128 of the file)... | XXH3-64 of all this |

@@ -143,7 +143,8 @@ func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot) er
 	statePath, hashed := d.getStatePath(previous.generation), previous.indexFiles()
 	next.generation, next.manifest = previous.generation, snapshot.Manifest
 	for _, name := range snapshot.Files {
-		if name = filepath.Clean(name); !filepath.IsLocal(name) {
+		name = filepath.Clean(name)
+		if !filepath.IsLocal(name) {
 			return fmt.Errorf("the snapshot lists %q, which is not a relative path inside %s", name, statePath)
 		}
 		contents, isHashed := hashed[name]
@@ -222,7 +223,8 @@ func (d *groupDirectory) markObsolete(path string) {
 func (d *groupDirectory) unpin() {
 	var paths []string
 	d.mutex.Lock()
-	if d.pinCount--; d.pinCount == 0 {
+	d.pinCount--
+	if d.pinCount == 0 {
 		paths, d.obsoletePaths = d.obsoletePaths, nil
 	}
 	d.mutex.Unlock()

@@ -132,7 +132,8 @@ func (h *Host) flush(isUrgent bool) (sizeBytes int64, peerCount int) {
 		sizeBytes, peerCount = h.flusher.queuedBytes.Swap(0), len(h.network.peers)
 		for _, g := range *h.groups.Load() {
 			// The flusher may have taken some of the caller's commands already.
-			if g.proposeQueued(); isUrgent && len(g.proposals) > 0 {
+			g.proposeQueued()
+			if isUrgent && len(g.proposals) > 0 {
 				g.touch().MarkUrgent()
 			}
 		}

@@ -164,8 +164,11 @@ func (g *group) repair(cause error, isUnusable bool) {
 	g.host.metrics.corruptions.Inc()
 	if g.touch().Repair() {
 		g.logger.Error("The replica is corrupt; repairing it from a peer", "err", cause)
-	} else if g.logger.Error("The replica is corrupt and has no peer to repair it from", "err", cause); !isUnusable {
-		return
+	} else {
+		g.logger.Error("The replica is corrupt and has no peer to repair it from", "err", cause)
+		if !isUnusable {
+			return
+		}
 	}
 	g.failure = ErrStorageFailed.Errorf("the replica of %s on node %d is corrupt: %w", g.id, g.host.config.Node, cause)
 	g.failProposals(g.failure)

@@ -51,7 +51,8 @@ func hashChunks(open func(path string) (*os.File, error), path string, afterChun
 		var size int
 		size, err = file.Read(buffer)
 		_, _ = hasher.Write(buffer[:size]) // It never fails.
-		if total += int64(size); err == nil && afterChunk != nil {
+		total += int64(size)
+		if err == nil && afterChunk != nil {
 			err = afterChunk(size)
 		}
 	}

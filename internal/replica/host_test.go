@@ -269,7 +269,8 @@ func TestPacer(t *testing.T) {
 	for range 1000 {
 		arrival := now + time.Millisecond
 		delay := p.getDelay(arrival)
-		if now = arrival + delay; delay > 0 {
+		now = arrival + delay
+		if delay > 0 {
 			delayedCount++
 		}
 		p.recordFlush(now, delay, arrival)

@@ -89,7 +89,7 @@ func (l *slowLink) deliverPackets(ctx context.Context) {
 	}
 }
 
-// BenchmarkSlowLinks offers 200 MB at once to nodes that receive 30 MB/s each.
+// BenchmarkSlowLinks enqueues 200 MB at once to nodes that receive 30 MB/s each.
 // "wire/payload" is 1 if every entry crosses each link once.
 func BenchmarkSlowLinks(b *testing.B) {
 	var links []*slowLink

@@ -44,7 +44,7 @@ func (h *Host) startNetwork() {
 func (h *Host) registerHandlers() {
 	h.config.Transport.HandleMessage(appendMethod, h.receiveFrame)
 	h.config.Transport.HandleMessage(controlMethod, h.receiveFrame)
-	h.config.Transport.Handle(offerMethod, h.handleOffer)
+	h.config.Transport.Handle(installMethod, h.handleInstallSnapshot)
 	h.config.Transport.Handle(chunkMethod, h.handleChunkRequest)
 }
 
@@ -106,7 +106,8 @@ func (n *network) sendFrame(address, method string, frame *wire.Encoder, sentOff
 	if address != "" {
 		n.host.config.Transport.Send(address, method, frame.Bytes)
 	}
-	if frame.Bytes = frame.Bytes[:0]; cap(frame.Bytes) > 2*windowBytes {
+	frame.Bytes = frame.Bytes[:0]
+	if cap(frame.Bytes) > 2*windowBytes {
 		frame.Bytes = nil
 	}
 }
@@ -119,7 +120,8 @@ func (n *network) flush() {
 		}
 		n.sendFrame(address, controlMethod, &p.controls, 0, p.receivedOffset)
 		n.sendFrame(address, appendMethod, &p.appends, p.sentOffset, p.receivedOffset)
-		if p.isDirty = false; len(p.turns) > 0 && !p.isDraining && p.isWindowOpen() {
+		p.isDirty = false
+		if len(p.turns) > 0 && !p.isDraining && p.isWindowOpen() {
 			p.isDraining = true
 			n.host.goroutines.Go(func() { n.drainBacklog(p) })
 		}
@@ -152,7 +154,8 @@ func (n *network) drainBacklog(p *peer) {
 		if !found {
 			return
 		}
-		if n.openFrame(&frame); n.host.loadEntries(message.group, message.Load) {
+		n.openFrame(&frame)
+		if n.host.loadEntries(message.group, message.Load) {
 			n.appendMessage(&frame, message.group, &message.Message)
 		}
 		n.sendFrame(address, appendMethod, &frame, sentOffset, 0)
@@ -207,13 +210,15 @@ func (n *network) updatePeer(frame *messageFrame) {
 	if p.address != string(frame.address) {
 		p.address = string(frame.address)
 	}
-	if p.acknowledge(frame.ackedOffset); len(p.turns) > 0 {
+	p.acknowledge(frame.ackedOffset)
+	if len(p.turns) > 0 {
 		n.markDirty(p)
 	}
 	if frame.sentOffset == 0 {
 		return
 	}
-	if p.receivedOffset = frame.sentOffset; p.receivedOffset-p.echoedOffset >= ackBytes || len(frame.messages) == 0 {
+	p.receivedOffset = frame.sentOffset
+	if p.receivedOffset-p.echoedOffset >= ackBytes || len(frame.messages) == 0 {
 		n.openFrame(&p.controls)
 		n.markDirty(p)
 	}

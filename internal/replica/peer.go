@@ -88,7 +88,8 @@ func (p *peer) tick() (isStalled bool) {
 	if p.isWindowOpen() {
 		return false
 	}
-	if p.stalledTicks++; p.stalledTicks > backlogTimeoutTicks {
+	p.stalledTicks++
+	if p.stalledTicks > backlogTimeoutTicks {
 		clear(p.backlog) // Raft resends what is still needed
 		p.turns = nil
 	}

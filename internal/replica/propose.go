@@ -114,7 +114,8 @@ func (h *Host) EnqueueReserved(id GroupID, command []byte, done func(result any,
 }
 
 func (h *Host) enqueue(id GroupID, command []byte, isReserved bool, done func(any, error)) (g *group, cost int64, err error) {
-	if g = h.getGroup(id); g == nil {
+	g = h.getGroup(id)
+	if g == nil {
 		return nil, 0, h.newNoReplicaError(id)
 	}
 	if err := g.checkAdmission(len(command)); err != nil {
@@ -195,7 +196,8 @@ func (g *group) proposeQueued() {
 	batches := g.queue.take()
 	for i, b := range batches {
 		var err error
-		if b.position, err = g.touch().Propose(b.payload); errors.Is(err, consensus.ErrBusy) {
+		b.position, err = g.touch().Propose(b.payload)
+		if errors.Is(err, consensus.ErrBusy) {
 			g.queue.putBack(batches[i:])
 			g.isQueueBlocked = true
 			return

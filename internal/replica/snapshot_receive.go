@@ -23,16 +23,16 @@ type incomingSnapshot struct {
 	installed  chan error
 }
 
-// handleOffer receives and installs a snapshot. It succeeds too if the replica
+// handleInstallSnapshot receives and installs a snapshot. It succeeds too if the replica
 // does not need it; the leader's next append finds out which is the case.
-func (h *Host) handleOffer(ctx context.Context, request []byte) ([]byte, error) {
-	offer, err := decodeSnapshotOffer(request)
+func (h *Host) handleInstallSnapshot(ctx context.Context, request []byte) ([]byte, error) {
+	header, err := decodeSnapshotHeader(request)
 	if err != nil {
 		return nil, err
 	}
-	g := h.getGroup(offer.group)
-	if g == nil || offer.clusterID != h.config.ClusterID {
-		return nil, h.newNoReplicaError(offer.group)
+	g := h.getGroup(header.group)
+	if g == nil || header.clusterID != h.config.ClusterID {
+		return nil, h.newNoReplicaError(header.group)
 	}
 	if g.id != MetadataGroup {
 		select {
@@ -42,14 +42,15 @@ func (h *Host) handleOffer(ctx context.Context, request []byte) ([]byte, error) 
 			return nil, ctx.Err()
 		}
 	}
-	incoming := &incomingSnapshot{descriptor: offer.descriptor, installed: make(chan error, 1)}
+	incoming := &incomingSnapshot{descriptor: header.descriptor, installed: make(chan error, 1)}
 	err = ErrOverloaded.Errorf("the replica of %s on node %d cannot receive a snapshot now", g.id, h.config.Node)
 	isNeeded := false
 	h.update(func() {
 		if g.incoming != nil || h.getStorageError() != nil {
 			return
 		}
-		if isNeeded, err = g.touch().NeedsSnapshot(offer.request, offer.descriptor.Position), nil; isNeeded {
+		isNeeded, err = g.touch().NeedsSnapshot(header.request, header.descriptor.Position), nil
+		if isNeeded {
 			g.incoming = incoming
 			h.goroutines.Add(1)
 		}
@@ -59,19 +60,19 @@ func (h *Host) handleOffer(ctx context.Context, request []byte) ([]byte, error) 
 	}
 	defer h.goroutines.Done()
 	defer h.update(func() { g.incoming = nil })
-	return nil, g.receiveSnapshot(ctx, offer, incoming)
+	return nil, g.receiveSnapshot(ctx, header, incoming)
 }
 
-func (g *group) receiveSnapshot(ctx context.Context, offer *snapshotOffer, incoming *incomingSnapshot) error {
+func (g *group) receiveSnapshot(ctx context.Context, header *snapshotHeader, incoming *incomingSnapshot) error {
 	h := g.host
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
-	if err := g.stageFiles(ctx, offer); err != nil {
+	if err := g.stageFiles(ctx, header); err != nil {
 		return err
 	}
 	isAccepted := false
-	if !h.update(func() { isAccepted = g.touch().OfferSnapshot(offer.request, offer.descriptor.Checkpoint) }) {
+	if !h.update(func() { isAccepted = g.touch().RestoreSnapshot(header.request, header.descriptor.Checkpoint) }) {
 		return newClosedError(h.config.Node)
 	}
 	if !isAccepted {
@@ -81,24 +82,24 @@ func (g *group) receiveSnapshot(ctx context.Context, offer *snapshotOffer, incom
 		return err
 	}
 	h.metrics.snapshotInstalls.Inc()
-	g.logger.Debug("Installed a snapshot", "index", offer.descriptor.Position.Index, "file_count", len(offer.descriptor.files))
+	g.logger.Debug("Installed a snapshot", "index", header.descriptor.Position.Index, "file_count", len(header.descriptor.files))
 	return nil
 }
 
 // stageFiles makes the incoming directory a durable copy of the snapshot. A file
 // is not fetched if an interrupted transfer or the current state machine has
 // its contents, which are hashed again to prove it.
-func (g *group) stageFiles(ctx context.Context, offer *snapshotOffer) error {
+func (g *group) stageFiles(ctx context.Context, header *snapshotHeader) error {
 	incomingPath, current := g.directory.getIncomingPath(), g.directory.getDescriptor()
 	localPaths := map[fileContents]string{}
 	for _, file := range current.files {
 		localPaths[file.fileContents] = filepath.Join(g.directory.getStatePath(current.generation), file.name)
 	}
-	if err := errors.Join(disk.CreateDirectory(incomingPath), removeUnlistedFiles(incomingPath, offer.descriptor.indexFiles())); err != nil {
+	if err := errors.Join(disk.CreateDirectory(incomingPath), removeUnlistedFiles(incomingPath, header.descriptor.indexFiles())); err != nil {
 		return err
 	}
 	directories := map[string]bool{incomingPath: true}
-	for i, file := range offer.descriptor.files {
+	for i, file := range header.descriptor.files {
 		path := filepath.Join(incomingPath, file.name)
 		directories[filepath.Dir(path)] = true
 		if err := errors.Join(ctx.Err(), disk.CreateDirectory(filepath.Dir(path))); err != nil {
@@ -106,7 +107,7 @@ func (g *group) stageFiles(ctx context.Context, offer *snapshotOffer) error {
 		}
 		if reuseFile(path, localPaths[file.fileContents], file.fileContents) {
 			g.host.metrics.snapshotBytes.WithLabelValues("reused").Add(float64(file.size))
-		} else if err := g.host.fetchFile(ctx, offer, i, path); err != nil {
+		} else if err := g.host.fetchFile(ctx, header, i, path); err != nil {
 			return err
 		}
 	}
@@ -133,7 +134,7 @@ func reuseFile(path, localPath string, expected fileContents) bool {
 }
 
 // fetchFile leaves either a complete and durable file, or none.
-func (h *Host) fetchFile(ctx context.Context, offer *snapshotOffer, fileIndex int, path string) (err error) {
+func (h *Host) fetchFile(ctx context.Context, header *snapshotHeader, fileIndex int, path string) (err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, disk.FileMode)
 	if err != nil {
 		return err
@@ -143,9 +144,9 @@ func (h *Host) fetchFile(ctx context.Context, offer *snapshotOffer, fileIndex in
 			_ = os.Remove(path) // an incomplete file is never reused
 		}
 	}()
-	expected, hasher := offer.descriptor.files[fileIndex], xxh3.New()
+	expected, hasher := header.descriptor.files[fileIndex], xxh3.New()
 	for offset := int64(0); offset < expected.size; offset += chunkBytes {
-		data, err := h.fetchChunk(ctx, offer, fileIndex, offset)
+		data, err := h.fetchChunk(ctx, header, fileIndex, offset)
 		if err != nil {
 			return err
 		}
@@ -161,24 +162,24 @@ func (h *Host) fetchFile(ctx context.Context, offer *snapshotOffer, fileIndex in
 		}
 	}
 	if hasher.Sum128() != expected.checksum {
-		return errSnapshotCorrupt.Errorf("file %s of %s fails its checksum", expected.name, offer.group)
+		return errSnapshotCorrupt.Errorf("file %s of %s fails its checksum", expected.name, header.group)
 	}
 	return file.Sync()
 }
 
-func (h *Host) fetchChunk(ctx context.Context, offer *snapshotOffer, fileIndex int, offset int64) ([]byte, error) {
-	size := int(min(chunkBytes, offer.descriptor.files[fileIndex].size-offset))
+func (h *Host) fetchChunk(ctx context.Context, header *snapshotHeader, fileIndex int, offset int64) ([]byte, error) {
+	size := int(min(chunkBytes, header.descriptor.files[fileIndex].size-offset))
 	if err := h.snapshots.receiveLimiter.WaitN(ctx, size); err != nil {
 		return nil, err
 	}
 	var request wire.Encoder
 	request.Byte(snapshotVersion)
-	request.Uint64(offer.transferID)
+	request.Uint64(header.transferID)
 	request.Count(fileIndex)
 	request.Uvarint(uint64(offset))
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
-	chunk, err := h.config.Transport.Call(ctx, offer.address, chunkMethod, request.Bytes)
+	chunk, err := h.config.Transport.Call(ctx, header.address, chunkMethod, request.Bytes)
 	if err != nil {
 		return nil, err
 	}

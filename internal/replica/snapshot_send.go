@@ -18,16 +18,16 @@ import (
 	"panedb/internal/wire"
 )
 
-// The leader offers its checkpoint in one call, which lasts until the receiver
+// The leader sends the header of its checkpoint in one call, which lasts until the receiver
 // has fetched the files that it lacks, chunk by chunk, and installed them.
 //
-//	offer          | version byte | cluster ID | group | from | to | term | transfer ID u64 |
+//	header         | version byte | cluster ID | group | from | to | term | transfer ID u64 |
 //	               | sender's address | descriptor blob |
 //	chunk request  | version byte | transfer ID u64 | file index | offset |
 //	chunk          | CRC-32C u32 | data |
 const (
 	snapshotVersion = 1
-	offerMethod     = "snapshot.offer"
+	installMethod   = "snapshot.install"
 	chunkMethod     = "snapshot.chunk"
 	chunkBytes      = 2 << 20
 
@@ -51,7 +51,7 @@ type outgoingSnapshot struct {
 	files     []fileDescriptor
 }
 
-type snapshotOffer struct {
+type snapshotHeader struct {
 	clusterID  string
 	group      GroupID
 	request    consensus.SnapshotRequest
@@ -60,23 +60,23 @@ type snapshotOffer struct {
 	descriptor descriptor
 }
 
-func (o *snapshotOffer) encode() []byte {
+func (h *snapshotHeader) encode() []byte {
 	var e wire.Encoder
 	e.Byte(snapshotVersion)
-	e.Text(o.clusterID)
-	for _, value := range []uint64{uint64(o.group), uint64(o.request.From), uint64(o.request.To), o.request.Term} {
+	e.Text(h.clusterID)
+	for _, value := range []uint64{uint64(h.group), uint64(h.request.From), uint64(h.request.To), h.request.Term} {
 		e.Uvarint(value)
 	}
-	e.Uint64(o.transferID)
-	e.Text(o.address)
-	e.Blob(o.descriptor.encode())
+	e.Uint64(h.transferID)
+	e.Text(h.address)
+	e.Blob(h.descriptor.encode())
 	return e.Bytes
 }
 
-func decodeSnapshotOffer(data []byte) (*snapshotOffer, error) {
+func decodeSnapshotHeader(data []byte) (*snapshotHeader, error) {
 	d := wire.NewDecoder(data)
-	d.Version("snapshot offer", snapshotVersion)
-	offer := &snapshotOffer{
+	d.Version("snapshot header", snapshotVersion)
+	header := &snapshotHeader{
 		clusterID:  d.Text(),
 		group:      GroupID(d.Uvarint()),
 		request:    consensus.SnapshotRequest{From: consensus.ReplicaID(d.Uvarint()), To: consensus.ReplicaID(d.Uvarint()), Term: d.Uvarint()},
@@ -84,8 +84,8 @@ func decodeSnapshotOffer(data []byte) (*snapshotOffer, error) {
 		address:    d.Text(),
 	}
 	var err error
-	offer.descriptor, err = decodeDescriptor(d.Blob())
-	return offer, errors.Join(d.Finish(), err)
+	header.descriptor, err = decodeDescriptor(d.Blob())
+	return header, errors.Join(d.Finish(), err)
 }
 
 func (h *Host) startSnapshotService() {
@@ -126,17 +126,17 @@ func (g *group) sendSnapshot(ctx context.Context, request consensus.SnapshotRequ
 			return ctx.Err()
 		}
 	}
-	offer := snapshotOffer{h.config.ClusterID, g.id, request, rand.Uint64(), h.config.Transport.Address(), g.directory.pin()}
+	header := snapshotHeader{h.config.ClusterID, g.id, request, rand.Uint64(), h.config.Transport.Address(), g.directory.pin()}
 	defer g.directory.unpin()
-	outgoing := &outgoingSnapshot{g.directory.getStatePath(offer.descriptor.generation), offer.descriptor.files}
-	h.snapshots.outgoing.Store(offer.transferID, outgoing)
-	defer h.snapshots.outgoing.Delete(offer.transferID)
+	outgoing := &outgoingSnapshot{g.directory.getStatePath(header.descriptor.generation), header.descriptor.files}
+	h.snapshots.outgoing.Store(header.transferID, outgoing)
+	defer h.snapshots.outgoing.Delete(header.transferID)
 
-	_, err := h.config.Transport.Call(ctx, address, offerMethod, offer.encode())
+	_, err := h.config.Transport.Call(ctx, address, installMethod, header.encode())
 	if errors.Is(err, errSnapshotCorrupt) {
 		for _, file := range outgoing.files {
 			path := filepath.Join(outgoing.directory, file.name)
-			if ctx.Err() == nil && !isIntact(path, file.fileContents) && g.directory.getDescriptor().generation == offer.descriptor.generation {
+			if ctx.Err() == nil && !isIntact(path, file.fileContents) && g.directory.getDescriptor().generation == header.descriptor.generation {
 				h.ReportCorruption(g.id, fmt.Errorf("%s fails its checksum", path))
 			}
 		}

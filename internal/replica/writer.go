@@ -128,7 +128,8 @@ func (h *Host) setStorageError(cause error) {
 		h.storageError.Store(new(ErrStorageFailed.Errorf("node %d cannot write its log: %w", h.config.Node, cause)))
 	}
 	for _, g := range *h.groups.Load() {
-		if g.updateEligibility(); cause != nil {
+		g.updateEligibility()
+		if cause != nil {
 			g.failBatches(g.queue.take(), h.getStorageError())
 			g.failProposals(h.getStorageError())
 		}

@@ -295,7 +295,8 @@ func TestWatermarkIgnoresAClockJumpThatNoSampleConfirms(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newLiveFleet(10)
-			if f.clockError = scenario.clockError; scenario.downtime != 0 {
+			f.clockError = scenario.clockError
+			if scenario.downtime != 0 {
 				f.stopCluster(scenario.downtime)
 			}
 			f.run(5 * minute)

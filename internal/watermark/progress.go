@@ -113,7 +113,8 @@ func (p *Progress) countActive(limit int64) int {
 // getFrontierAtRank returns a lower bound of the frontier with the given rank, counted from 0.
 func (p *Progress) getFrontierAtRank(rank int) int64 {
 	for _, b := range p.buckets {
-		if rank -= b.count; rank < 0 {
+		rank -= b.count
+		if rank < 0 {
 			return b.minimum
 		}
 	}

@@ -194,7 +194,8 @@ func newPlanner(cluster Cluster) *planner {
 	}
 	for index := range p.groups {
 		group := &p.groups[index]
-		if group.Load += fixedLoad; index == 0 {
+		group.Load += fixedLoad
+		if index == 0 {
 			group.Load = 0
 		}
 		p.account(index, 1)

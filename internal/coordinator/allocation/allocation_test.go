@@ -74,7 +74,8 @@ func converge(t require.TestingT, cluster *Cluster) (moveCount int) {
 		for _, transfer := range plan.Transfers {
 			cluster.Groups[transfer.Group].Leader = transfer.To
 		}
-		if moveCount += len(plan.Moves); isAtRest && len(plan.Roles)+len(plan.Moves)+len(plan.Transfers) == 0 {
+		moveCount += len(plan.Moves)
+		if isAtRest && len(plan.Roles)+len(plan.Moves)+len(plan.Transfers) == 0 {
 			return moveCount
 		}
 	}

@@ -118,7 +118,8 @@ func (a *Agent) GetBarrier(group int) uint64 {
 // CompleteBarrier reports the outcome of proposing the barrier of epoch number.
 func (a *Agent) CompleteBarrier(group int, number uint64, isCommitted bool, now int64) {
 	barrier := a.barriers[group]
-	if barrier.isInFlight = false; !isCommitted {
+	barrier.isInFlight = false
+	if !isCommitted {
 		barrier.retryAt = now + barrierRetryDelay
 		return
 	}

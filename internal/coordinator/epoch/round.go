@@ -324,7 +324,8 @@ func (d *Driver) calibrateClock(now int64) bool {
 		return false
 	}
 	slices.Sort(offsets)
-	if d.clockOffset = offsets[(len(offsets)-1)/2]; d.getClock(now) < d.opened.Watermark {
+	d.clockOffset = offsets[(len(offsets)-1)/2]
+	if d.getClock(now) < d.opened.Watermark {
 		// The watermark never passed the cluster clock, so of two middle clocks this is the wrong one.
 		d.clockOffset = offsets[len(offsets)/2]
 	}

@@ -170,7 +170,8 @@ func (w *world) stepDriver(c *coordinator, input func()) {
 		return
 	}
 	startedAt := time.Now()
-	if input(); w.isCurrent(c) {
+	input()
+	if w.isCurrent(c) {
 		c.driver.SetCatalog(w.state.Catalog, w.now)
 	}
 	effects := c.driver.Step(w.now)
@@ -275,7 +276,8 @@ func (w *world) setLeader(g *group, leader *node) {
 	g.term++
 	leader.ledGroups[g.index] = true
 	w.runOn(leader, w.drawLatency(), func() {
-		if w.stepAgent(leader); g.index == 0 && g.leader == leader && (w.coordinators[leader.id] == nil || w.coordinators[leader.id].term < g.term) {
+		w.stepAgent(leader)
+		if g.index == 0 && g.leader == leader && (w.coordinators[leader.id] == nil || w.coordinators[leader.id].term < g.term) {
 			w.startCoordinator(leader, g.term, 0)
 		}
 	})
@@ -304,7 +306,8 @@ func (w *world) reconcile(g *group, desired []topology.NodeID) {
 	if slices.Equal(g.target, desired) {
 		return
 	}
-	if g.target = desired; slices.Equal(g.voters, desired) {
+	g.target = desired
+	if slices.Equal(g.voters, desired) {
 		return
 	}
 	w.schedule(200+w.random.Int64N(3*second), func() {
@@ -315,7 +318,8 @@ func (w *world) reconcile(g *group, desired []topology.NodeID) {
 		isMissing := func(id topology.NodeID) bool { return !slices.Contains(g.voters, id) && !w.isResponsive(w.nodes[id]) }
 		if w.canWrite(g) && !slices.ContainsFunc(desired, isMissing) {
 			g.voters = desired
-			if g.membershipVersion++; !slices.Contains(desired, g.leader.id) {
+			g.membershipVersion++
+			if !slices.Contains(desired, g.leader.id) {
 				w.setLeader(g, nil)
 			}
 		}

@@ -105,7 +105,8 @@ func (e Encoding) unmarshalRequest(request pmetricotlp.ExportRequest, output *ba
 		structBytes, unmarshal = jsonObjectBytes*(bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("null"))), request.UnmarshalJSON
 	} else {
 		var isTooDeep bool
-		if structBytes, isTooDeep = measureMessage(body, 0); isTooDeep {
+		structBytes, isTooDeep = measureMessage(body, 0)
+		if isTooDeep {
 			return fmt.Errorf("messages are nested more than %d deep", maxNesting)
 		}
 	}

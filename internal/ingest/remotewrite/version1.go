@@ -130,7 +130,8 @@ func addV1Labels(output *batch.Batch, message []byte, offset int) (rest []byte, 
 			batch.Span{Offset: uint32(offset + nameEnd + 2), Length: uint32(end - nameEnd - 2)})
 		start = end
 	}
-	if rest = message[start:]; isOneSample(rest) {
+	rest = message[start:]
+	if isOneSample(rest) {
 		return rest, nil
 	}
 	reader := fieldReader{rest: rest}

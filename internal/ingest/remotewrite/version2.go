@@ -164,7 +164,8 @@ func (d *v2Decoder) readReferences(message []byte) error {
 			for packed, position := reader.bytes, 0; position < len(packed); {
 				reference, size := uint64(packed[position]), 1
 				if reference >= 0x80 {
-					if reference, size = protowire.ConsumeVarint(packed[position:]); size < 0 {
+					reference, size = protowire.ConsumeVarint(packed[position:])
+					if size < 0 {
 						return fmt.Errorf("labels_refs: %w", protowire.ParseError(size))
 					}
 				}

@@ -96,7 +96,8 @@ func (d *decoder) normalizeLines() {
 	longestLine := 0
 	for line := range bytes.Lines(body) {
 		longestLine = max(longestLine, len(line))
-		if line = bytes.Trim(line, whitespace); len(line) > 0 && !isEmptyDescription(line) {
+		line = bytes.Trim(line, whitespace)
+		if len(line) > 0 && !isEmptyDescription(line) {
 			d.text = append(append(d.text, line...), '\n')
 		} else if d.output.Charge(8) {
 			d.removedLines = append(d.removedLines, uint32(len(d.text)))

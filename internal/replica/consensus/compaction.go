@@ -29,7 +29,8 @@ func (g *Group) PrepareCheckpoint() (Checkpoint, bool) {
 // FinishCheckpoint reports that a prepared checkpoint is durable. It must follow
 // the FinishApply of its batches, and must not follow a later Install.
 func (g *Group) FinishCheckpoint(checkpoint Checkpoint) {
-	if g.drain(); g.node == nil {
+	g.drain()
+	if g.node == nil {
 		return
 	}
 	state, index := g.state, checkpoint.Position.Index
@@ -53,7 +54,8 @@ type Retention struct {
 
 // GetRetention returns the group's use of the write-ahead log.
 func (g *Group) GetRetention() Retention {
-	if g.drain(); g.node == nil {
+	g.drain()
+	if g.node == nil {
 		return Retention{}
 	}
 	retention := Retention{
@@ -90,7 +92,8 @@ func (g *Group) ReleaseSegments(firstKept uint32) {
 // has no quorum, from holding old segments forever. It does nothing if a
 // committed entry follows the checkpoint.
 func (g *Group) RewriteLog() {
-	if g.drain(); g.node == nil || len(g.records) > 0 || g.state.commit != g.state.checkpoint.Position.Index {
+	g.drain()
+	if g.node == nil || len(g.records) > 0 || g.state.commit != g.state.checkpoint.Position.Index {
 		return
 	}
 	position := g.state.checkpoint.Position

@@ -107,7 +107,8 @@ func (g *Group) handleRestarted(term uint64) {
 		return
 	}
 	desired := g.desired
-	if g.raiseTerm(term); g.mayCampaign() {
+	g.raiseTerm(term)
+	if g.mayCampaign() {
 		g.stepRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), Term: new(term)})
 		g.drain()
 		g.desired = desired
@@ -125,7 +126,8 @@ func (g *Group) SetEligible(isEligible bool) {
 // TransferLeadership starts a transfer to a voter on a node that satisfies isTarget, or
 // to any voter if isTarget is nil. It reports whether one was fit to lead.
 func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
-	if g.drain(); !g.isLeader() {
+	g.drain()
+	if !g.isLeader() {
 		return false
 	}
 	var best ReplicaID

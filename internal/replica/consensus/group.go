@@ -203,7 +203,8 @@ func (g *Group) stepRaft(m *pb.Message) {
 
 // Tick advances time by one unit.
 func (g *Group) Tick() {
-	if g.drain(); g.node == nil {
+	g.drain()
+	if g.node == nil {
 		return
 	}
 	g.ticks++
@@ -223,7 +224,8 @@ func (g *Group) Tick() {
 // Propose appends a copy of data to the log. The entry is applied if and only
 // if an entry with the returned position appears in Effects.Applies.
 func (g *Group) Propose(data []byte) (Position, error) {
-	if g.drain(); !g.isLeader() {
+	g.drain()
+	if !g.isLeader() {
 		return Position{}, ErrNotLeader
 	}
 	// See I1 in recovery.go for why a command must not follow an uncommitted change.

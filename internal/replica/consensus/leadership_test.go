@@ -16,7 +16,8 @@ func (s *simulator) startLeadershipRead(reader *simulatedNode) {
 	appliedTerm := s.appliedTerm
 	views, votersByLeader := map[topology.NodeID]Leadership{}, map[Leadership][]topology.NodeID{}
 	receive := func(node topology.NodeID, status Status) {
-		if views[node] = status.GetLeadership(); status.IsLeader {
+		views[node] = status.GetLeadership()
+		if status.IsLeader {
 			votersByLeader[views[node]] = ListNodes(status.Membership.Voters)
 		}
 		for leadership, voters := range votersByLeader {

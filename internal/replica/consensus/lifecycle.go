@@ -141,7 +141,8 @@ func (g *Group) FinishInstall() {
 // snapshot. To the protocol that is a restart with a very old disk. It reports
 // false, and does nothing, if there is no other voter to repair from.
 func (g *Group) Repair() bool {
-	if g.drain(); g.node == nil {
+	g.drain()
+	if g.node == nil {
 		return true
 	}
 	if len(g.listSurvivors(g.known.Voters)) == 0 {
@@ -153,16 +154,16 @@ func (g *Group) Repair() bool {
 	return true
 }
 
-// NeedsSnapshot reports whether OfferSnapshot would install the checkpoint now.
+// NeedsSnapshot reports whether RestoreSnapshot would install the checkpoint now.
 func (g *Group) NeedsSnapshot(request SnapshotRequest, position Position) bool {
 	g.drain()
 	isAddressee := g.node != nil && request.To == g.id() && !g.recovery.isSilent && request.Term >= g.state.term && !g.isLeader()
 	return isAddressee && position.Index > g.state.commit && !g.state.contains(position)
 }
 
-// OfferSnapshot offers a leader's checkpoint whose files have arrived. It
+// RestoreSnapshot passes Raft a leader's checkpoint whose files have arrived. It
 // reports whether the next Effects install it.
-func (g *Group) OfferSnapshot(request SnapshotRequest, checkpoint Checkpoint) bool {
+func (g *Group) RestoreSnapshot(request SnapshotRequest, checkpoint Checkpoint) bool {
 	if g.NeedsSnapshot(request, checkpoint.Position) {
 		g.observeMembership(checkpoint.Known)
 	}
@@ -185,7 +186,8 @@ func (g *Group) IsSnapshotUseful(request SnapshotRequest) bool {
 
 // FinishSnapshot reports the end of a transfer that this group requested.
 func (g *Group) FinishSnapshot(request SnapshotRequest, isDelivered bool) {
-	if g.drain(); !g.isLeader() || request.Term != g.state.term {
+	g.drain()
+	if !g.isLeader() || request.Term != g.state.term {
 		return
 	}
 	status := raft.SnapshotFailure

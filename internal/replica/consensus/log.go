@@ -79,7 +79,8 @@ func (s *State) Replay(record *Record) error {
 		}
 		previous = s.base
 	}
-	if s.isDamaged = !s.contains(previous); s.isDamaged {
+	s.isDamaged = !s.contains(previous)
+	if s.isDamaged {
 		return nil
 	}
 	s.truncateAfter(previous.Index)
@@ -99,7 +100,8 @@ func (s *State) MarkDamaged() { s.isDamaged = true }
 func (s *State) OldestSegment() uint32 { return s.findSegment(s.checkpoint.Position.Index + 1) }
 
 func (s *State) findSegment(index uint64) uint32 {
-	if index = max(index, s.base.Index+1); index > s.lastIndex() {
+	index = max(index, s.base.Index+1)
+	if index > s.lastIndex() {
 		return 0
 	}
 	return s.at(index).location.Segment

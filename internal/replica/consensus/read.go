@@ -49,7 +49,8 @@ func (g *Group) tickReads() {
 	if reads.confirmedTicket == reads.lastTicket {
 		return
 	}
-	if reads.unansweredTicks++; reads.unansweredTicks >= readRetryTicks {
+	reads.unansweredTicks++
+	if reads.unansweredTicks >= readRetryTicks {
 		reads.sentTicket, reads.unansweredTicks = reads.confirmedTicket, 0
 	}
 }

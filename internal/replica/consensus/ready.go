@@ -153,7 +153,8 @@ func (g *Group) FinishRecord(entries []Entry) {
 // FinishApply reports that the oldest unanswered batch is applied. Batches
 // from before an Install are not answered.
 func (g *Group) FinishApply() {
-	if g.drain(); g.node == nil {
+	g.drain()
+	if g.node == nil {
 		return
 	}
 	response := g.applies[0].response

@@ -16,7 +16,8 @@ const maxPromotionLag = 16
 // SetDesired sets the nodes that this leader makes the group's voters, and
 // reports whether they already are its only members.
 func (g *Group) SetDesired(nodes []topology.NodeID) (isConverged bool, err error) {
-	if g.drain(); !g.isLeader() {
+	g.drain()
+	if !g.isLeader() {
 		return false, ErrNotLeader
 	}
 	g.desired = slices.Compact(slices.Sorted(slices.Values(nodes)))

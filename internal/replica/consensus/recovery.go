@@ -73,7 +73,8 @@ func (g *Group) beginRecovery() {
 // All surviving nodes must report, members or not. Otherwise a replica that was
 // removed long ago, and whose former peers are lost, would start a second group.
 func (g *Group) ForceRecover(lostNodes, survivingNodes []topology.NodeID) {
-	if g.drain(); g.node == nil {
+	g.drain()
+	if g.node == nil {
 		return
 	}
 	hasQuorum := hasQuorumWithout(g.known, lostNodes) && hasQuorumWithout(g.getPendingMembership(), lostNodes)
@@ -169,7 +170,8 @@ func (g *Group) tickRecovery() {
 // ProbeMembership asks nodes for the newest committed membership that they know. A replica that
 // missed its removal learns of it that way even if none of its former peers can tell it.
 func (g *Group) ProbeMembership(nodes []topology.NodeID) {
-	if g.drain(); g.node != nil {
+	g.drain()
+	if g.node != nil {
 		g.sendProbes(nodes)
 	}
 }

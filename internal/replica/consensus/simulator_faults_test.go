@@ -347,7 +347,8 @@ func (s *simulator) runHistory() {
 		if s.now > deadline {
 			panic("convergence: " + s.findDivergence(minIndex))
 		}
-		if s.runFor(time.Second); i%20 == 0 {
+		s.runFor(time.Second)
+		if i%20 == 0 {
 			s.runOperator()
 		}
 	}
@@ -364,7 +365,8 @@ func simulate(options simulatorOptions) (result history, failure string) {
 	s := newSimulator(options)
 	defer func() {
 		if cause := recover(); cause != nil {
-			if failure = fmt.Sprint(cause); *seedCount == 1 {
+			failure = fmt.Sprint(cause)
+			if *seedCount == 1 {
 				failure = strings.Join(s.trace, "\n") + "\n" + string(debug.Stack()) + failure
 			}
 		}

@@ -285,7 +285,8 @@ func (s *simulator) scheduleInstall(n *simulatedNode, install Install) {
 	n.process.installCount++
 	s.tracef("node %d installs %+v", n.id, install)
 	s.scheduleInOrder(n, &n.process.workerBusyUntil, func(p *simulatedProcess) {
-		if p.machine = (simulatedMachine{index: install.Checkpoint.Position.Index}); install.Reason == InstallSnapshot {
+		p.machine = (simulatedMachine{index: install.Checkpoint.Position.Index})
+		if install.Reason == InstallSnapshot {
 			p.machine = p.incoming
 			s.counts["snapshots"]++
 		}
@@ -302,7 +303,7 @@ func (s *simulator) transferSnapshot(n *simulatedNode, request SnapshotRequest) 
 	isDelivered, delay := s.isDelivered(n.id, to.id) && to.process != nil, 10*s.drawDelay()
 	if isDelivered {
 		s.scheduleOn(to, delay, func(p *simulatedProcess) {
-			if p.group.OfferSnapshot(request, checkpoint) {
+			if p.group.RestoreSnapshot(request, checkpoint) {
 				p.incoming = machine
 			}
 		})
@@ -319,7 +320,8 @@ func (s *simulator) takeCheckpoint(n *simulatedNode, p *simulatedProcess) {
 	p.isCheckpointing = true
 	installCount := p.installCount
 	s.scheduleInOrder(n, &p.workerBusyUntil, func(p *simulatedProcess) {
-		if p.isCheckpointing = false; installCount != p.installCount {
+		p.isCheckpointing = false
+		if installCount != p.installCount {
 			return
 		}
 		n.disk.checkpoint, n.disk.machine = checkpoint, p.machine

@@ -248,7 +248,7 @@ type InstallReason uint8
 // The reasons for an Install.
 const (
 	InstallReplica  InstallReason = iota // a replica is created or deleted
-	InstallSnapshot                      // the snapshot just offered is accepted
+	InstallSnapshot                      // the snapshot of RestoreSnapshot is accepted
 	InstallRepair                        // the state is corrupt; the disk is left as it is
 )
 

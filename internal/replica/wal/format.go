@@ -99,7 +99,8 @@ func decodeRecord(d *wire.Decoder, end Segment, record *Record) {
 	for i := range d.Count() {
 		entry := consensus.Entry{Position: consensus.Position{Term: d.Uvarint(), Index: record.Previous.Index + 1 + uint64(i)}, IsMembership: d.Bool()}
 		checksum := d.Uint32()
-		if entry.Data = d.Blob(); d.Err() != nil {
+		entry.Data = d.Blob()
+		if d.Err() != nil {
 			return
 		}
 		entry.Size = uint32(len(entry.Data))

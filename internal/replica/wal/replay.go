@@ -124,7 +124,8 @@ func (l *Log) replayFrame(body []byte, hasHeader bool, end Segment, visitor Visi
 	}
 	var record Record
 	for d.Err() == nil && len(d.Rest()) > 0 {
-		if decodeRecord(d, end, &record); d.Err() != nil {
+		decodeRecord(d, end, &record)
+		if d.Err() != nil {
 			break
 		}
 		l.rememberTerm(&record)

@@ -88,7 +88,8 @@ func (l *Log) Write(records []Record) error {
 	}
 	l.buffer = encodeFrame(l.buffer[:0], segment.Segment, nil, records)
 	err := l.writeFrame(segment, l.buffer)
-	if l.isWritable = err == nil; cap(l.buffer) > maxReusedBufferBytes {
+	l.isWritable = err == nil
+	if cap(l.buffer) > maxReusedBufferBytes {
 		l.buffer = nil
 	}
 	if err == nil {

@@ -25,7 +25,8 @@ type collector struct {
 }
 
 func (c *collector) VisitRecord(record *Record) error {
-	if c.terms[record.Group] = record.Term; len(record.Entries) > 0 {
+	c.terms[record.Group] = record.Term
+	if len(record.Entries) > 0 {
 		kept := *record
 		kept.Entries = slices.Clone(record.Entries)
 		for i := range kept.Entries {
@@ -206,7 +207,8 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var record Record
 		d := wire.NewDecoder(body)
-		if decodeRecord(d, Segment{1, int64(len(body))}, &record); d.Err() != nil {
+		decodeRecord(d, Segment{1, int64(len(body))}, &record)
+		if d.Err() != nil {
 			return
 		}
 		for _, entry := range record.Entries {

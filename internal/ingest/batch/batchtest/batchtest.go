@@ -26,7 +26,8 @@ type MemoryLimit int64
 
 // Reserve implements batch.Reserver.
 func (m *MemoryLimit) Reserve(size int64) error {
-	if *m -= MemoryLimit(size); *m < 0 {
+	*m -= MemoryLimit(size)
+	if *m < 0 {
 		return batch.ErrRequestTooLarge.Errorf("over the test's memory limit")
 	}
 	return nil
