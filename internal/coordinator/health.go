@@ -32,7 +32,7 @@ func (s *Service) Status(ctx context.Context) Status {
 }
 
 func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) {
-	health, isCoordinator := inspectDriver(ctx, s, (*epoch.Driver).GetHealth)
+	health, isCoordinator := s.readDriverHealth(ctx)
 	if !isCoordinator {
 		return Status{}, s.newNotCoordinatorError()
 	}
@@ -78,24 +78,18 @@ func (s *Service) surveyHealth(ctx context.Context, catalog *metadata.Catalog) e
 	return health
 }
 
-// ListSlowNodes returns the nodes that have long answered slowly. Only the coordinator knows any.
-func (s *Service) ListSlowNodes(ctx context.Context) []topology.NodeID {
-	nodes, _ := inspectDriver(ctx, s, (*epoch.Driver).ListSlowMembers)
-	return nodes
-}
-
-// inspectDriver calls read on the goroutine of the Driver, and reports whether one runs.
-func inspectDriver[T any](ctx context.Context, s *Service, read func(*epoch.Driver, int64) T) (value T, isRunning bool) {
-	term, result := s.leadership.term.Load(), make(chan T, 1)
-	if term != nil && term.submit(func(driver *epoch.Driver, now int64) { result <- read(driver, now) }) {
+// readDriverHealth reports false unless this node runs a Driver.
+func (s *Service) readDriverHealth(ctx context.Context) (health epoch.Health, isRunning bool) {
+	term, result := s.leadership.term.Load(), make(chan epoch.Health, 1)
+	if term != nil && term.submit(func(driver *epoch.Driver, now int64) { result <- driver.GetHealth(now) }) {
 		select {
-		case value = <-result:
-			return value, true
+		case health = <-result:
+			return health, true
 		case <-term.ctx.Done():
 		case <-ctx.Done():
 		}
 	}
-	return value, false
+	return health, false
 }
 
 // inspectNodes calls a method of every member but the skipped ones, and returns the replies that arrive.

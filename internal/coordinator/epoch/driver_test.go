@@ -57,6 +57,7 @@ func (s *scenario) step() (hasEffects bool) {
 	s.driver.SetCatalog(s.state.Catalog, s.now)
 	effects := s.driver.Step(s.now)
 	for _, directive := range effects.Directives {
+		require.Equal(s.t, max(directive.Opened.Lateness, topology.MaxLateness), directive.Request.Lateness, "the window of the barrier")
 		s.agents[directive.To].Receive(directive, s.now)
 	}
 	for _, command := range effects.Commands {
@@ -173,16 +174,6 @@ func TestAgentIgnoresADeposedCoordinator(t *testing.T) {
 	require.False(t, agent.Receive(Directive{Term: 5, Round: 1}, 1_100))
 	require.True(t, agent.Receive(Directive{Term: 6, Round: 1, Advance: topology.Epoch{Number: 8}}, 1_200))
 	require.Equal(t, uint64(9), agent.Step(1_200).Advance.Number)
-}
-
-func TestOnlyLongSlownessIsListed(t *testing.T) {
-	s := newScenario(t)
-	s.driver.members[2].latency = 4 * slowLatency
-	s.driver.markSlowMembers(s.now)
-	require.Empty(t, s.driver.ListSlowMembers(s.now+minSlowDuration-1))
-	require.Equal(t, []topology.NodeID{2}, s.driver.ListSlowMembers(s.now+minSlowDuration))
-	s.wait(minSlowDuration)
-	require.Empty(t, s.driver.ListSlowMembers(s.now))
 }
 
 func TestNodeThatWasSlowLeadsOnlyAfterItsRecoveryTime(t *testing.T) {
@@ -305,6 +296,16 @@ func TestLongestLatenessApplies(t *testing.T) {
 	s.isSilent[3], s.latenesses[3] = false, 0
 	s.wait(10_000)
 	require.Equal(t, topology.MaxLateness, s.state.Published.Lateness)
+}
+
+func TestBarrierAfterMissedOnesHasTheLatenessOfItsEpoch(t *testing.T) {
+	s := newScenario(t)
+	s.failsBarriers = [4]bool{true, true, true, true}
+	for _, lateness := range []int64{2 * topology.MaxLateness, topology.MaxLateness} {
+		s.latenesses[3] = lateness
+		s.wait(10_000)
+		require.Equal(t, lateness, s.state.Published.Lateness)
+	}
 }
 
 func TestRaisedLatenessGrowsWithTheWatermark(t *testing.T) {

@@ -22,8 +22,6 @@ const (
 	connectTimePerNode = 15
 	// slowLatency is the average reply time, without reportDelay, from which a node is slow.
 	slowLatency = 100
-	// minSlowDuration is how long a node is slow before work that is costly to move leaves it.
-	minSlowDuration = 15_000
 	// slowRecoveryTime is how long a node that was slow receives no leadership. Without it, the
 	// leaders of an overloaded cluster move back and forth, and each move pauses writes.
 	slowRecoveryTime = 30_000
@@ -46,7 +44,6 @@ type member struct {
 	latency         int64 // moving average of the reply time
 	isSlow          bool
 	leadsAfter      int64      // the end of slowRecoveryTime
-	fastAt          int64      // the last round at which the node was not slow
 	transfers       []Transfer // for the next directive
 	canOwn          bool
 	// takesRequestsUntil is the last time at which the node had many client requests, plus gatewayHoldTime.
@@ -110,7 +107,7 @@ func (d *Driver) SetCatalog(catalog *metadata.Catalog, now int64) {
 			continue
 		}
 		if d.members[node.ID] == nil {
-			d.members[node.ID] = &member{id: node.ID, unansweredSince: answered, fastAt: now}
+			d.members[node.ID] = &member{id: node.ID, unansweredSince: answered}
 			if node.Role == topology.RoleGateway {
 				d.members[node.ID].takesRequestsUntil = now + gatewayHoldTime
 			}
@@ -182,9 +179,12 @@ func (d *Driver) getNextRoundTime() int64 {
 }
 
 func (d *Driver) newDirective() Directive {
+	// An owner can learn of an epoch, and append its barrier, before the first round of that epoch.
+	request := d.request
+	request.Lateness = max(d.opened.Lateness, topology.MaxLateness)
 	return Directive{
 		ClusterID: d.catalog.ClusterID, CoordinatorAddress: d.config.Address, Term: d.config.Term, Round: d.round,
-		Request: d.request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.announcedVersion,
+		Request: request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.announcedVersion,
 	}
 }
 
@@ -355,18 +355,6 @@ func (d *Driver) markSlowMembers(now int64) {
 	for _, member := range d.memberList {
 		if member.isSlow {
 			member.leadsAfter = now + slowRecoveryTime
-		} else {
-			member.fastAt = now
 		}
 	}
-}
-
-// ListSlowMembers returns the nodes that have been slow for minSlowDuration.
-func (d *Driver) ListSlowMembers(now int64) (nodes []topology.NodeID) {
-	for _, member := range d.memberList {
-		if member.isSlow && now-member.fastAt >= minSlowDuration {
-			nodes = append(nodes, member.id)
-		}
-	}
-	return nodes
 }
