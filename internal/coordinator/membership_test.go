@@ -95,7 +95,10 @@ func TestUnreachableNodeIsReplacedAfterTheTimeout(t *testing.T) {
 	// It returns with its old disk, at another address, and takes replicas again.
 	failed.address = reserveAddress(t)
 	c.start(failed)
-	c.waitUntil(func(t *assert.CollectT) { assert.GreaterOrEqual(t, failed.Status(c.ctx).Nodes[1].Replicas, 4) })
+	countReplicas := func() int { return failed.Status(c.ctx).Nodes[1].Replicas }
+	c.waitUntil(func(t *assert.CollectT) { assert.GreaterOrEqual(t, countReplicas(), 3) })
+	// For a minute after the failure, a move starts only while the node has under half the mean of 4.5.
+	require.Eventually(t, func() bool { return countReplicas() >= 4 }, time.Minute+testTimeout, 20*time.Millisecond)
 	c.waitUntilReady(failed)
 	require.Equal(t, topology.NodeID(2), failed.LocalNode())
 }

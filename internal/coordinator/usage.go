@@ -31,25 +31,28 @@ func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
 
 func (s *Service) runUsageMeter() {
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
-		s.usage.set(s.measureUsage())
+		s.usage.set(s.measureUsage(s.host.Statuses()))
 	}
 }
 
 // measureUsage leaves out of usage.groups the replicas that have not caught up.
-func (s *Service) measureUsage() usage {
+func (s *Service) measureUsage(statuses []replica.Status) usage {
 	measured := usage{groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
-	for _, status := range s.host.Statuses() {
+	for _, status := range statuses {
 		if status.Group == replica.MetadataGroup {
 			continue
 		}
 		series, diskBytes := s.config.Partitions.Usage(status.Group.Partition())
 		measured.diskBytes += diskBytes
-		if status.CaughtUp {
-			measured.groups[status.Group] = groupUsage{series: series, diskBytes: diskBytes}
-		}
+		measured.groups[status.Group] = groupUsage{series: series, diskBytes: diskBytes}
 	}
 	if limit := s.config.RetentionBytes; limit > 0 && measured.diskBytes > limit {
 		measured.sizeCutoff = s.computeSizeCutoff(measured, float64(limit)/float64(measured.diskBytes))
+	}
+	for _, status := range statuses {
+		if !status.CaughtUp {
+			delete(measured.groups, status.Group)
+		}
 	}
 	var filesystem unix.Statfs_t
 	if unix.Statfs(s.config.Directory, &filesystem) == nil {
