@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"os/exec"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/test/harness"
@@ -88,4 +90,26 @@ func TestDataDirectoryOfFirstReleaseGivesExactAnswers(t *testing.T) {
 	harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h1"} 5000 %d`, nextTime))
 	require.Equal(t, map[string]float64{`{instance="h1"}`: fixtureLastScrape + 2},
 		harness.Query(t, nodeURL, `count_over_time(requests_total{instance="h1"}[1d])`, nextTime))
+}
+
+func TestRulesOfFirstReleaseKeepTheirPointsAndAlerts(t *testing.T) {
+	t.Parallel()
+	nodeURL := startOnArchive(t, "testdata/data-0.1.0.tar.gz")
+	// The first point is stored, and the second is computed from the replicated rule.
+	for _, scrape := range []int{500, fixtureLastScrape} {
+		expected := map[string]float64{"{}": float64(scrape * (1 + 2 + 3 + 4 + 5 + 6))}
+		require.Equal(t, expected, harness.Query(t, nodeURL, `sum(requests:sum)`, getFixtureScrapeTime(scrape)))
+	}
+	nextTime := getFixtureScrapeTime(fixtureLastScrape + 1)
+	for host := range fixtureHostCount {
+		harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h%d"} 9000 %d`, host, nextTime))
+	}
+	type alert struct{ State, ActiveAt string }
+	const activeAt = "2024-01-01T08:01:30Z" // Scrape 963.
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		var data struct{ Alerts []alert }
+		harness.GetData(t, nodeURL, "/api/v1/alerts", nil, &data)
+		// The node adds an alert of its own, because the watermark is old.
+		assert.Subset(collector, data.Alerts, []alert{{"firing", activeAt}, {"pending", activeAt}})
+	}, time.Minute, 100*time.Millisecond)
 }

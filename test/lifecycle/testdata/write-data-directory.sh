@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Writes a data directory with a given binary and archives it, for upgrade_test.go.
-# data-0.1.0.tar.gz is the output of the binary built from commit 3bc5fac. Never regenerate
+# data-0.1.0.tar.gz is the output of the binary built from commit da79500. Never regenerate
 # the archive of a release with a later binary.
 # The admin token and the cluster key are left out; a node creates them when it starts.
 #
@@ -9,7 +9,15 @@ set -euo pipefail
 binary=$(realpath "$1") url=http://127.0.0.1:$2 archive=$(realpath "$3")
 start=1704067200 # 2024-01-01T00:00:00Z
 cd "$(mktemp -d)"
-"$binary" serve --listen "127.0.0.1:$2" --partitions 4 --retention 100y 2> log &
+cat > rules.yaml << 'END'
+groups:
+  - name: fixture
+    rules:
+      - {record: "requests:sum", expr: sum(requests_total)}
+      - {alert: Firing, expr: 'requests_total{instance="h0"} > 962', for: 1m}
+      - {alert: Pending, expr: 'requests_total{instance="h0"} > 962', for: 1h}
+END
+"$binary" serve --listen "127.0.0.1:$2" --partitions 4 --retention 100y --rules rules.yaml 2> log &
 pid=$!
 trap 'kill -9 $pid 2> /dev/null; rm -r "$PWD"' EXIT
 
@@ -48,6 +56,8 @@ write_histogram 970 2
 write_scrapes 961 970
 echo "temperature{instance=\"h0\"} 1000 $((start + 30 * 965))000" | import_text
 wait_for_watermark $((start + 30 * 970))
+until curl --silent "$url/api/v1/alerts" | grep --quiet '"firing"'; do sleep 1; done
+sleep 5 # The alert state is saved after its evaluation.
 kill -9 $pid
 wait $pid || true
 trap 'rm -r "$PWD"' EXIT
