@@ -72,6 +72,10 @@ func TestPagesShowClusterAndKeepLabelValuesAsText(t *testing.T) {
 	page.requirePage("costs", "max(queue_length) * 2", "bytes sent")
 	page.clickLink("cardinality")
 	page.requirePage("cardinality", "Active series", "mail", "queue_length")
+	// Only a producer that has sent repeatedly to the live cluster is expected to continue.
+	for _, age := range []time.Duration{150 * time.Second, 135 * time.Second, 120 * time.Second} {
+		harness.Import(t, nodeURL, fmt.Sprintf("up{job=\"slow\",instance=%q} 1 %d", markup, time.Now().Add(-age).UnixMilli()))
+	}
 	page.clickLink("producers")
 	page.requirePage("producers", "Producers behind the watermark", markup)
 	page.clickLink("cluster")
