@@ -29,3 +29,7 @@ The fit minimized the squared logarithm of cost over CPU time in `BenchmarkParti
 Only an index search precedes admission. At first, sharding and the listing of late changes did too, and refused calls wasted them. The search itself then took 18 of a node's 184 CPU-seconds under overload, nearly all for calls that were refused. Selections are now kept, and a retry reads only their size. At first that size stood for any time range of similar length. A read of panes before the first sample then left a count of 0, every correction looked more expensive than recomputing, and full-size Moraine took 10 to 14 cores. A size now counts only within two minutes of its range.
 
 The pool first gave every worker to the query with the lowest tag. In goroutine dumps of three overloaded nodes, 7 of 21 workers were blocked at that query's dictionary or table. A query of over 200 ms now gets two workers while others wait, and new groups are encoded outside the lock. That gain was not timed by itself.
+
+## The machine's share of the error
+
+With the same factors, one later full-size run gave 0.64 to 0.73 on overloaded Kubernetes, 0.88 and 1.12 on two Moraine nodes, and 0.90 and 2.05 on two nodes with real clients. Nodes with equal work thus differ by more than the workloads do, so the factors were not raised again.
