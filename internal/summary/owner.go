@@ -37,10 +37,10 @@ type owner struct {
 	// Rules use reservedFills, so that they never wait for the scans of panels.
 	fills, reservedFills batcher[*fillRequest]
 	backlog              backlog
-	// wake asks for a call of dispatch.
-	wake chan struct{}
-	// isLoaded is closed once the tile files have been read.
-	isLoaded chan struct{}
+	// wake asks for a call of dispatch. routingSet follows each SetRouting.
+	wake, routingSet chan struct{}
+	// These are closed once the tile files, and the first copies from other owners, have been read.
+	isLoaded, isCopied chan struct{}
 	// liveAccount holds the bytes of the plan's tiles, and cacheAccount those of all others.
 	liveAccount, cacheAccount *budget.Account
 
@@ -79,6 +79,8 @@ type entry struct {
 	// hasRepeated reports that a read has needed a later pane than the tiles had. isInUse
 	// then keeps the entry live, memory permitting, until useTime after its last read.
 	hasRepeated, isInUse bool
+	// isCopy reports tiles from another owner that no read has used yet.
+	isCopy bool
 	// tier is that of the most expensive read that has computed tiles.
 	tier costTier
 	// failure stops scans until demotionTime after failedAt.
@@ -128,7 +130,7 @@ type setEvent struct {
 
 func newOwner(s *Service) *owner {
 	o := &owner{
-		service: s, wake: make(chan struct{}, 1), isLoaded: make(chan struct{}),
+		service: s, wake: make(chan struct{}, 1), routingSet: make(chan struct{}, 1), isLoaded: make(chan struct{}), isCopied: make(chan struct{}),
 		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
 	}
 	o.fills.tasks, o.fills.run = s.tasks, o.runFills
@@ -232,14 +234,11 @@ func (o *owner) getIdleTimeout(e *entry) time.Duration {
 }
 
 // markAge records a read of e that reaches maxAge milliseconds behind the watermark. An incremental
-// reader seldom asks again for its whole range, so a small one stays for as long as it spans.
+// reader asks for its whole range again when its node fails, so a range that is cheap to keep stays.
 func (o *owner) markAge(e *entry, maxAge int64, now time.Time) {
 	timeout := o.getIdleTimeout(e)
-	if timeout == idleTimeout {
-		timeout = max(timeout, time.Duration(e.maxAge)*time.Millisecond)
-	}
 	e.readAt = now
-	if maxAge >= e.maxAge-e.paneWidth || now.Sub(e.maxAgeAt) > timeout {
+	if maxAge >= e.maxAge-e.paneWidth || timeout < idleTimeout && now.Sub(e.maxAgeAt) > timeout {
 		e.maxAge, e.maxAgeAt = maxAge+e.paneWidth, now
 	}
 }

@@ -147,7 +147,7 @@ func TestUnreadTilesStayUntilTheirMemoryCostsAsMuchAsTheirScan(t *testing.T) {
 		o.markAge(e, 10, now.Add(expected))
 		require.EqualValues(t, 1000, e.maxAge)
 		o.markAge(e, 10, now.Add(expected+time.Second))
-		require.EqualValues(t, 10, e.maxAge)
+		require.Equal(t, expected < idleTimeout, e.maxAge == 10)
 	}
 }
 

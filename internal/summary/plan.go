@@ -105,6 +105,7 @@ func (s *Service) getPolicy() Policy { return *s.policy.Load() }
 // SetRouting replaces the Routing. With no owners, the node drops its tiles.
 func (s *Service) SetRouting(routing Routing) {
 	s.routing.Store(&routing)
+	syncutil.Signal(s.owner.routingSet)
 	syncutil.Signal(s.owner.wake)
 }
 
@@ -157,17 +158,23 @@ func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
 	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinTileCost {
 		return nil
 	}
+	return d.rankNodes(s.listAvailable(routing.Owners), len(routing.Owners))
+}
+
+func (s *Service) listAvailable(nodes []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
+}
+
+// rankNodes sorts some of ownerCount owners by their weight for the summary.
+func (d *descriptor) rankNodes(nodes []topology.NodeID, ownerCount int) []topology.NodeID {
 	// Rows cost more to send and to hold than to scan, so each of their windows has its own owner.
 	shard := uint64(d.family.fingerprint)
 	if d.summary.Merge != compiler.MergeRows {
-		shard %= uint64(1 + len(routing.Owners)/ownersPerMetricShard)
+		shard %= uint64(1 + ownerCount/ownersPerMetricShard)
 	}
-	getWeight := func(node topology.NodeID) uint64 {
-		return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node))
-	}
-	owners := slices.DeleteFunc(slices.Clone(routing.Owners), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
-	slices.SortFunc(owners, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })
-	return owners
+	getWeight := func(node topology.NodeID) uint64 { return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node)) }
+	slices.SortFunc(nodes, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })
+	return nodes
 }
 
 // FindOwner returns the node that holds the tiles of a summary, or 0 if its reads are rebuilt.

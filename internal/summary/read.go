@@ -113,6 +113,9 @@ func (s *Service) recordRead(r *activeRead, isOwned bool) {
 func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 	for _, owner := range s.rankOwners(r.descriptor) {
 		if s.peers.isLocal(owner) {
+			if !s.owner.waitUntilReady() {
+				continue
+			}
 			s.owner.serveRead(ctx, r)
 			return
 		}
@@ -174,6 +177,9 @@ func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error
 	}
 	if s.config.View.Map() == nil {
 		return nil, errNotJoined
+	}
+	if !s.owner.waitUntilReady() {
+		return nil, errCopying
 	}
 	r := s.newActiveRead(epoch, read, options)
 	s.owner.serveRead(ctx, r)

@@ -281,6 +281,9 @@ func (o *owner) selectSet(request *fillRequest, routes []route) {
 	}
 	if best.tileSet != nil {
 		request.assign(best)
+		if best.isCopy {
+			o.activateCopies(best.scanKey)
+		}
 	}
 }
 

@@ -54,11 +54,13 @@ func New(config Config) *Service {
 
 	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(s.handleEvaluate))
 	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
+	config.Transport.Handle(copyMethod, rpc.CatchPanics(s.handleCopy))
 	samplesQuery.register(s)
 	seriesQuery.register(s)
 	labelsQuery.register(s)
 	sampledSeriesQuery.register(s)
 	s.tasks.start(s.owner.runDispatchLoop)
+	s.tasks.start(s.owner.runCopyLoop)
 	if config.Directory != "" {
 		s.tasks.start((&tileFiles{s.owner, map[string]uint64{}}).run)
 	} else {

@@ -1,0 +1,218 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/compiler"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// copyMethod returns a page of the live sets that the caller would own without the called node.
+// A page continues after the entry with the sequence number. The last one has no set.
+//
+//	request = header uvarint(caller) uvarint(n) n*uvarint(owner) uvarint(sequence)
+//	reply   = *( uvarint(sequence) summary epoch uvarint(change epoch) varint(min time)
+//	             varint(max age) varint(fill cost) byte(tier) table )
+const copyMethod = "owner.copy"
+
+const (
+	// copyInterval keeps a copy within the panes that one call can advance with lookaheads.
+	copyInterval = 90 * time.Second
+	// A new owner leaves its reads to the next one until settleTime after its first copies, when reads
+	// no longer have older epochs, but at most for firstCopyTimeout. A read waits for that up to readyTimeout.
+	settleTime, firstCopyTimeout, readyTimeout = 3 * time.Second, 30 * time.Second, 100 * time.Millisecond
+	copyPageBytes                              = 16 << 20
+)
+
+// runCopyLoop copies tiles from the other owners, whenever they change and after each copyInterval.
+func (o *owner) runCopyLoop(ctx context.Context) {
+	var previous []topology.NodeID
+	var copiedAt time.Time
+	s, markCopied := o.service, sync.OnceFunc(func() { close(o.isCopied) })
+	for {
+		select {
+		case <-o.routingSet:
+		case <-ctx.Done():
+			return
+		}
+		owners := s.routing.Load().Owners
+		if slices.ContainsFunc(owners, s.peers.isLocal) && (!slices.Equal(owners, previous) || time.Since(copiedAt) > copyInterval) {
+			timer := time.AfterFunc(firstCopyTimeout, markCopied)
+			if o.copyTiles(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(owners, previous))))) > 0 {
+				syncutil.Sleep(ctx, settleTime)
+			}
+			timer.Stop()
+			markCopied()
+			copiedAt = time.Now()
+		}
+		previous = owners
+	}
+}
+
+// errCopying sends a read to the next owner.
+var errCopying = errors.New("the node is still copying tiles")
+
+// waitUntilReady reports false if this owner has yet to receive its first copies.
+func (o *owner) waitUntilReady() bool {
+	select {
+	case <-o.isCopied:
+		return true
+	default:
+	}
+	select {
+	case <-o.isCopied:
+		return true
+	case <-time.After(readyTimeout):
+		return len(o.service.routing.Load().Owners) < 2
+	}
+}
+
+// copyTiles fills up to a third of the tile budget from sources, and returns the bytes.
+func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 {
+	ctx, cancel := context.WithTimeout(ctx, copyInterval)
+	defer cancel()
+	s := o.service
+	owners := s.listAvailable(s.routing.Load().Owners)
+	index := slices.IndexFunc(sources, s.peers.isLocal)
+	var copiedBytes atomic.Int64
+	runParallel(len(sources), maxConcurrentMerges, func(i int) {
+		for sequence := uint64(0); i != index && s.peers.isAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
+			encoder := newRequestEncoder(ctx)
+			encodeNode(encoder, sources[index])
+			encodeList(encoder, owners, encodeNode)
+			encoder.Uvarint(sequence)
+			reply, _ := s.callOwner(ctx, sources[i], copyMethod, encoder.Bytes) // Reads compute what is missing.
+			decoder := wire.NewDecoder(reply)
+			for len(decoder.Rest()) > 0 && decoder.Err() == nil {
+				sequence = decoder.Uvarint()
+				copiedBytes.Add(o.addCopy(decoder))
+			}
+			if len(reply) == 0 || decoder.Err() != nil {
+				return
+			}
+		}
+	})
+	return copiedBytes.Load()
+}
+
+func encodeNode(encoder *wire.Encoder, node topology.NodeID) { encoder.Uvarint(uint64(node)) }
+
+func decodeNode(decoder *wire.Decoder) topology.NodeID { return topology.NodeID(decoder.Uvarint()) }
+
+// addCopy replaces the idle sets of an entry, unless they are in use here. It returns the added bytes.
+func (o *owner) addCopy(decoder *wire.Decoder) int64 {
+	summary, epoch, v := compiler.DecodeSummary(decoder), decodeEpoch(decoder), validity{decoder.Uvarint(), decoder.Varint()}
+	maxAge, cost := decoder.Varint(), time.Duration(decoder.Varint())
+	tier, table := min(costTier(decoder.Byte()), tierCount-1), cell.DecodeTable(decoder)
+	if decoder.Err() != nil || table == nil {
+		return 0
+	}
+	d, panes := o.service.getDescriptor(summary), table.Steps()
+	history := cell.NewHistory(table.Spec(), panes.Interval, panes.Count, epoch)
+	history.Load(table, epoch.Number)
+	isOwned := o.service.peers.isLocal(o.service.FindOwner(summary))
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	e := o.addEntry(d, panes.Interval)
+	if e.isLive() && !e.isFilling() && len(e.sets) > 0 {
+		return 0
+	}
+	for _, t := range slices.Backward(e.sets) {
+		if !t.isBusy && len(t.waiters) == 0 && t.epoch.Number != 0 {
+			t.remove()
+		}
+	}
+	t := e.addSet(epoch, panes.Count)
+	t.history, e.isCopy, e.hasRepeated = history, !isOwned, isOwned
+	t.setValidity(v)
+	e.tier, e.costs.Fills = max(e.tier, tier), max(e.costs.Fills, cost)
+	t.publishState(nil)
+	o.markAge(e, maxAge-e.paneWidth, time.Now())
+	syncutil.Signal(o.wake)
+	return t.bytes
+}
+
+// activateCopies makes all copies of some metrics live, so that they catch up in one scan. It requires o.mutex.
+func (o *owner) activateCopies(scanKey string) {
+	for _, e := range o.entries {
+		if e.isCopy && e.scanKey == scanKey {
+			e.isCopy, e.hasRepeated, e.isInUse, e.readAt = false, true, true, time.Now()
+		}
+	}
+}
+
+func (s *Service) handleCopy(ctx context.Context, request []byte) ([]byte, error) {
+	ctx, decoder := newRequestDecoder(ctx, request)
+	caller, owners, sequence := decodeNode(decoder), decodeList(decoder, decodeNode), decoder.Uvarint()
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	var encoder wire.Encoder
+	for _, e := range s.owner.listEntriesToCopy(caller, append(owners, caller), sequence) {
+		// An advance can commit during an export, and is published soon after.
+		const maxAttempts, retryDelay = 3, 20 * time.Millisecond
+		for attempt := 0; attempt < maxAttempts && len(encoder.Bytes) < copyPageBytes && !s.owner.exportEntry(&encoder, e); attempt++ {
+			syncutil.Sleep(ctx, retryDelay)
+		}
+	}
+	return encoder.Bytes, nil
+}
+
+// listEntriesToCopy returns, by sequence number, all live entries that belong to caller. Of those that it
+// would only inherit from this node, it returns the ones that are expensive to compute and cheap to keep.
+func (o *owner) listEntriesToCopy(caller topology.NodeID, owners []topology.NodeID, sequence uint64) []*entry {
+	isOverloaded := o.isOverloaded()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(o.entries)), func(e *entry) bool {
+		if e.sequence <= sequence || !e.isLive() || e.getBytes() > o.getFillBytes() {
+			return true
+		}
+		ranked := e.rankNodes(slices.Clone(owners), len(o.service.routing.Load().Owners))
+		isSuccessor := len(ranked) > 1 && o.service.peers.isLocal(ranked[0]) && ranked[1] == caller
+		isCopied := ranked[0] == caller || isSuccessor && !isOverloaded && e.tier >= heavyTier && o.getIdleTimeout(e) == idleTimeout
+		return !isCopied
+	})
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	return entries
+}
+
+// exportEntry appends the longest newest run of panes among the sets of e, if there is one.
+// It reports false if that set is between two published states.
+func (o *owner) exportEntry(encoder *wire.Encoder, e *entry) bool {
+	o.mutex.Lock()
+	sets := slices.DeleteFunc(slices.Clone(e.sets), func(t *tileSet) bool {
+		return t.isFilling || t.isSuperseded() || len(t.panes) == 0 || t.epoch.Number == 0
+	})
+	if len(sets) == 0 {
+		o.mutex.Unlock()
+		return true
+	}
+	t := slices.MaxFunc(sets, func(a, b *tileSet) int { return a.panes[len(a.panes)-1].Count - b.panes[len(b.panes)-1].Count })
+	published, v, panes, maxAge, cost, tier := t.epoch, t.validity, t.panes[len(t.panes)-1], max(e.maxAge, e.getRetainedAge()), e.costs.Fills, e.tier
+	o.mutex.Unlock()
+	epoch, table := t.history.Export(panes)
+	if table == nil || epoch != published {
+		return false
+	}
+	encoder.Uvarint(e.sequence)
+	e.summary.Encode(encoder)
+	encodeEpoch(encoder, epoch)
+	encoder.Uvarint(v.changeEpoch)
+	encoder.Varint(v.minTime)
+	encoder.Varint(maxAge)
+	encoder.Varint(int64(cost))
+	encoder.Byte(byte(tier))
+	table.Encode(encoder)
+	return true
+}
