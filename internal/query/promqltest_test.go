@@ -38,24 +38,19 @@ import (
 // default Prometheus.
 func TestPrometheusSuite(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs about 47,000 queries on three engines")
+		t.Skip("runs about 47,000 queries on four engines")
 	}
 	t.Parallel()
-	for name, isMaintained := range map[string]bool{"rebuild-all": false, "maintain-all": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			engine := &suiteEngine{isMaintained: isMaintained, experimental: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
-			t.Run("files", func(t *testing.T) {
-				promqltest.RunBuiltinTestsWithStorage(parallelRunner{t}, engine, func(t testing.TB) storage.Storage {
-					return &suiteStorage{Storage: promqltest.NewBuiltinTestStorage(t), t: t}
-				})
-			})
-			t.Logf("%d stable queries, %d that need experimental features, %d contract differences, %d steps read from maintained summaries",
-				engine.stableCount.Load(), engine.experimentalCount.Load(), engine.differenceCount.Load(), engine.maintainedSteps.Load())
-			require.Greater(t, engine.stableCount.Load(), 2*engine.experimentalCount.Load())
-			require.Equal(t, isMaintained, engine.maintainedSteps.Load() > 0)
+	engine := &suiteEngine{experimental: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
+	t.Run("files", func(t *testing.T) {
+		promqltest.RunBuiltinTestsWithStorage(parallelRunner{t}, engine, func(t testing.TB) storage.Storage {
+			return &suiteStorage{Storage: promqltest.NewBuiltinTestStorage(t), t: t}
 		})
-	}
+	})
+	t.Logf("%d stable queries, %d that need experimental features, %d contract differences, %d steps read from maintained summaries",
+		engine.stableCount.Load(), engine.experimentalCount.Load(), engine.differenceCount.Load(), engine.maintainedSteps.Load())
+	require.Greater(t, engine.stableCount.Load(), 2*engine.experimentalCount.Load())
+	require.Positive(t, engine.maintainedSteps.Load())
 }
 
 // parallelRunner runs the files of the suite in parallel.
@@ -74,26 +69,23 @@ func isContractDifference(request query.Request, result *query.Result) bool {
 	return strings.HasPrefix(request.Query, "avg_over_time(metric11[1m]") && slices.Contains(result.Matrix.Values, -44.848083237000004)
 }
 
-// suiteStorage is the suite's storage, and a cluster with the same samples.
+// suiteStorage is the suite's storage, and two clusters with the same samples.
 type suiteStorage struct {
 	storage.Storage
-	t       testing.TB
-	cluster *querytest.Cluster
-	// newest is the highest timestamp in the cluster.
+	t                       testing.TB
+	rebuilding, maintaining *querytest.Cluster
+	// newest is the highest timestamp in the clusters.
 	newest int64
 }
 
-// AppenderV2 is called by each load command, after which the cluster is outdated.
+// AppenderV2 is called by each load command, after which the clusters are outdated.
 func (s *suiteStorage) AppenderV2(ctx context.Context) storage.AppenderV2 {
-	s.cluster = nil
+	s.rebuilding, s.maintaining = nil, nil
 	return s.Storage.AppenderV2(ctx)
 }
 
-func (s *suiteStorage) getCluster(ctx context.Context) *querytest.Cluster {
-	if s.cluster != nil {
-		return s.cluster
-	}
-	s.cluster = querytest.NewCluster(s.t, querytest.Options{NodeCount: 2, PartitionCount: 3})
+func (s *suiteStorage) loadCluster(ctx context.Context) *querytest.Cluster {
+	cluster := querytest.NewCluster(s.t, querytest.Options{NodeCount: 2, PartitionCount: 3})
 	querier, err := s.Querier(math.MinInt64, math.MaxInt64)
 	require.NoError(s.t, err)
 	defer querier.Close()
@@ -102,19 +94,18 @@ func (s *suiteStorage) getCluster(ctx context.Context) *querytest.Cluster {
 		for kind := iterator.Next(); kind != chunkenc.ValNone; kind = iterator.Next() {
 			if s.newest = max(s.newest, iterator.AtT()); kind == chunkenc.ValFloat {
 				timestamp, value := iterator.At()
-				require.Equal(s.t, store.Saved, s.cluster.Append(set.At().Labels(), timestamp, value))
+				require.Equal(s.t, store.Saved, cluster.Append(set.At().Labels(), timestamp, value))
 			} else {
 				timestamp, value := iterator.AtFloatHistogram(nil)
-				require.Equal(s.t, store.Saved, s.cluster.AppendHistogram(set.At().Labels(), timestamp, value))
+				require.Equal(s.t, store.Saved, cluster.AppendHistogram(set.At().Labels(), timestamp, value))
 			}
 		}
 	}
-	return s.cluster
+	return cluster
 }
 
 // suiteEngine implements promql.QueryEngine.
 type suiteEngine struct {
-	isMaintained bool
 	experimental promql.QueryEngine
 
 	stableCount, experimentalCount, differenceCount, maintainedSteps atomic.Int64
@@ -129,7 +120,7 @@ func (e *suiteEngine) NewRangeQuery(ctx context.Context, queryable storage.Query
 }
 
 func (e *suiteEngine) answer(ctx context.Context, data *suiteStorage, request query.Request) (promql.Query, error) {
-	result, err := e.runOnCluster(ctx, data, request)
+	result, err := e.runOnClusters(ctx, data, request)
 	experimental := querytest.EvaluateOn(ctx, e.experimental, data, request)
 	standard := querytest.EvaluateOn(ctx, querytest.Prometheus, data, request)
 	switch {
@@ -153,17 +144,26 @@ func (e *suiteEngine) answer(ctx context.Context, data *suiteStorage, request qu
 	return finishedQuery{&promql.Result{Value: querytest.ConvertResult(result), Warnings: convertAnnotations(result)}}, nil
 }
 
-func (e *suiteEngine) runOnCluster(ctx context.Context, data *suiteStorage, request query.Request) (*query.Result, error) {
-	cluster := data.getCluster(ctx)
-	if watermark := (max(data.newest, request.End)/topology.PaneWidth + 1) * topology.PaneWidth; watermark > cluster.Epoch().Watermark {
-		cluster.Publish(watermark)
+// runOnClusters returns the rebuilt answer, and asserts that the maintained one is equal.
+func (e *suiteEngine) runOnClusters(ctx context.Context, data *suiteStorage, request query.Request) (*query.Result, error) {
+	if data.rebuilding == nil {
+		data.rebuilding, data.maintaining = data.loadCluster(ctx), data.loadCluster(ctx)
 	}
-	if e.isMaintained {
-		cluster.SetMaintained(int(min(cluster.Epoch().Watermark/topology.PaneWidth+10, 1000)), querytest.ListSummaries(request.Query)...)
-		cluster.WaitWarm()
+	if watermark := (max(data.newest, request.End)/topology.PaneWidth + 1) * topology.PaneWidth; watermark > data.rebuilding.Epoch().Watermark {
+		data.rebuilding.Publish(watermark)
+		data.maintaining.Publish(watermark)
 	}
-	defer func() { e.maintainedSteps.Add(cluster.MaintainedSteps.Swap(0)) }()
-	return querytest.Run(ctx, cluster.Engines[0], request)
+	data.maintaining.SetMaintained(int(min(data.maintaining.Epoch().Watermark/topology.PaneWidth+10, 1000)), querytest.ListSummaries(request.Query)...)
+	data.maintaining.WaitWarm()
+	maintained, maintainedErr := querytest.Run(ctx, data.maintaining.Engines[0], request)
+	e.maintainedSteps.Add(data.maintaining.MaintainedSteps.Swap(0))
+	rebuilt, err := querytest.Run(ctx, data.rebuilding.Engines[0], request)
+	assert.Zero(data.t, data.rebuilding.MaintainedSteps.Load())
+	assert.Equal(data.t, querytest.FormatData(rebuilt, err), querytest.FormatData(maintained, maintainedErr), describeRequest(request))
+	if err == nil && maintainedErr == nil {
+		assert.Equal(data.t, slices.Concat(rebuilt.Warnings, rebuilt.Infos), slices.Concat(maintained.Warnings, maintained.Infos), describeRequest(request))
+	}
+	return rebuilt, err
 }
 
 func areResultsEqual(a, b *promql.Result) bool {
