@@ -99,6 +99,8 @@ type alertRule struct {
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
 	health   health
+	// isolatedGroup is nil for a rule of the main group.
+	isolatedGroup *ruleGroup
 
 	// changes holds the starts and ends of firing that no sender has been given, in order.
 	changes []alert

@@ -4,9 +4,8 @@ import "time"
 
 // application applies the result of one task to its members.
 type application struct {
-	*evaluator
+	*groupRun
 	task      *sharedTask
-	admitted  *admission
 	templates *expander
 	// results is parallel to the parts of task.
 	results []internedMatrix
@@ -20,7 +19,7 @@ func (a *application) applyToMembers() (batch stateBatch) {
 		}
 	}
 	for _, state := range a.task.members {
-		if !a.task.isDeferred && state.lag != a.gate.lag {
+		if !a.task.isDeferred && state.lag != a.lag {
 			continue // Its deferred steps have failed, and must come first.
 		}
 		previous := max(state.evaluatedAt, state.restoredAt)
@@ -42,7 +41,7 @@ func (a *application) getDeferredAge(state *alertRule) int64 {
 	if !state.rule.hasProducerLabels || state.rule.waitsForAllProducers() {
 		return 0
 	}
-	for _, producer := range a.gate.lag.sending {
+	for _, producer := range a.lag.sending {
 		if a.gate.mayReadInstance(state.rule, producer.Instance, producer.FirstSeen) {
 			return max(0, state.evaluatedAt-producer.CompleteThrough)
 		}
@@ -75,7 +74,7 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 		a.gate.noteError(err)
 		rowCount = state.rowCount
 	} else if a.task.isDeferred {
-		state.lag, state.deferredAfter = a.gate.lag, 0
+		state.lag, state.deferredAfter = a.lag, 0
 	}
 	a.updateHealth(state.rule, &state.health, a.start, err)
 	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
@@ -110,7 +109,7 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 		state.restoreValues(stepTime, observations)
 		return nil
 	}
-	state.applyStep(stepTime, observations, a.gate.lag)
+	state.applyStep(stepTime, observations, a.lag)
 	*points = state.finishStep(stepTime, *points)
 	return nil
 }

@@ -101,7 +101,7 @@ func (t *sharedTask) checkAdmission(admitted *admission) (err error) {
 
 // countRows counts inside the partitions the results that may be too large to gather.
 // A task with no rows, or with an error that may pass, needs no further query and gets its parts.
-func (e *evaluator) countRows(ctx context.Context, tasks []*sharedTask) {
+func (r *groupRun) countRows(ctx context.Context, tasks []*sharedTask) {
 	var counted []*sharedTask
 	var counts []*task
 	for _, shared := range tasks {
@@ -111,7 +111,7 @@ func (e *evaluator) countRows(ctx context.Context, tasks []*sharedTask) {
 			counted, counts = append(counted, shared), append(counts, &count)
 		}
 	}
-	runTasks(work.WithMeter(ctx, &e.metrics.countWork), e.engine, e.published, counts...)
+	r.runUnlocked(func() { runTasks(work.WithMeter(ctx, &r.metrics.countWork), r.engine, r.published, counts...) })
 	for i, shared := range counted {
 		shared.isCounted, shared.rowCount = true, counts[i].getMaxCount()
 		if shared.rowCount == 0 && !counts[i].hasPermanentError() {
@@ -143,11 +143,11 @@ func takeBatch(tasks []*sharedTask, admitted *admission, maxRows int) (batch, re
 
 // runBatch evaluates the tasks that have no parts yet. It returns those that are
 // finished, and the tasks that replace one whose shared evaluation failed permanently.
-func (e *evaluator) runBatch(ctx context.Context, batch []*sharedTask) (finished, repeated []*sharedTask) {
+func (r *groupRun) runBatch(ctx context.Context, batch []*sharedTask) (finished, repeated []*sharedTask) {
 	var tasks []*task
 	for _, shared := range batch {
 		if shared.parts == nil && shared.loosest.isSequential {
-			steps := e.newSequence(e.published, shared.steps.End())
+			steps := r.newSequence(r.published, shared.steps.End())
 			for i := range shared.steps.Count {
 				shared.parts = append(shared.parts, steps.evaluateStep(ctx, shared.loosest, shared.text, shared.steps.Time(i), shared.steps.Start).parts...)
 			}
@@ -155,7 +155,7 @@ func (e *evaluator) runBatch(ctx context.Context, batch []*sharedTask) (finished
 			tasks = append(tasks, &shared.task)
 		}
 	}
-	runTasks(ctx, e.engine, e.published, tasks...)
+	runTasks(ctx, r.engine, r.published, tasks...)
 	for _, shared := range batch {
 		if shared.hasPermanentError() && shared.hasSeveralThresholds() {
 			repeated = append(repeated, shared.splitByThreshold()...)

@@ -24,6 +24,8 @@ const (
 	boundaryMetric = "panedb_rule_stored"
 	// failedMetric has a sample at each failed step of the recording rule whose points key is its ruleLabel.
 	failedMetric = "panedb_rule_failed"
+	// repairedMetric revokes the sample of failedMetric at its time.
+	repairedMetric = "panedb_rule_repaired"
 	// irregularMetric has a sample at the start of a recorded name, and at samples that a client has written under that name.
 	irregularMetric = "panedb_rule_irregular"
 	// maxMarkerEpochs is the number of epochs for which markers are used while the watermark stands still.
@@ -87,7 +89,7 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 }
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, irregularMetric, failedMetric})
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, irregularMetric, failedMetric, repairedMetric})
 	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
 	if err != nil {
 		return nil, err
@@ -99,6 +101,11 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 			markers.boundaries[key] = series
 		case failedMetric:
 			markers.failedSteps[key] = series.Timestamps
+		case repairedMetric: // In label order, it follows failedMetric.
+			markers.failedSteps[key] = slices.DeleteFunc(slices.Clone(markers.failedSteps[key]), func(time int64) bool {
+				_, isRepaired := slices.BinarySearch(series.Timestamps, time)
+				return isRepaired
+			})
 		default:
 			markers.irregularTimes[key] = getLastTime(series.Timestamps)
 		}

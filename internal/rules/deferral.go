@@ -20,7 +20,7 @@ const (
 	maxMatcherValues = 200
 	// In a large fleet, reordered scrapes put hundreds of producers behind at each pane. If over
 	// maxMatcherValues have progressed at once, those that have caught up from at most
-	// maxBriefLag milliseconds skip their deferred steps.
+	// maxBriefLag milliseconds skip their deferred steps, except in the rules where they have an alert.
 	maxBriefLag = 2 * topology.PaneWidth
 )
 
@@ -69,13 +69,11 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
 	progress := d.listProgress(state.lag)
 	hasSteps := func(candidate deferredRange) bool {
-		if len(progress) > maxMatcherValues && candidate.through >= state.appliedAt && state.appliedAt-candidate.after <= maxBriefLag {
-			return false
-		}
 		return listSteps(max(candidate.after, state.startedAt), min(candidate.through, state.appliedAt), state.rule.interval).Count > 0
 	}
 	for _, candidate := range progress {
-		if hasSteps(candidate) && d.gate.mayReadInstance(state.rule, candidate.instance, candidate.firstSeen) {
+		isSkipped := len(progress) > maxMatcherValues && candidate.through >= state.appliedAt && state.appliedAt-candidate.after <= maxBriefLag
+		if !isSkipped && hasSteps(candidate) && d.gate.mayReadInstance(state.rule, candidate.instance, candidate.firstSeen) {
 			ranges = append(ranges, candidate)
 		}
 	}

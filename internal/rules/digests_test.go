@@ -69,6 +69,8 @@ func startWithMonthOfPoints(t testing.TB, seriesCount int, interval int64, getVa
 			f.AppendWithFlags(set, time, getValue(series), store.BypassLateness)
 		}
 	}
+	f.Publish(startTime - pane)
+	f.Checkpoint()
 	node, now := f.startNode(), startTime
 	advancePane = func() {
 		for series := range seriesCount {

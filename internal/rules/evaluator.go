@@ -3,12 +3,9 @@ package rules
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
@@ -30,9 +27,11 @@ const (
 	alertBytes = 256
 )
 
-// evaluator applies the steps of this node's alert rules. One goroutine uses it.
+// evaluator applies the steps of this node's alert rules.
 type evaluator struct {
 	*Service
+	// stateMutex makes the evaluator's goroutines act as one: it guards the fields, and what only the evaluator changes elsewhere.
+	stateMutex sync.Mutex
 	// published is the epoch that it reads. savedTimes holds for that epoch.
 	published  topology.Published
 	savedTimes savedTimes
@@ -40,9 +39,8 @@ type evaluator struct {
 	hasNewState bool
 	gate        gate
 	// start is when the present epoch was received.
-	start time.Time
-	// batchSteps bounds the steps of the next batch.
-	batchSteps int
+	start     time.Time
+	mainGroup ruleGroup
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
 }
@@ -52,6 +50,8 @@ func (s *Service) runAlertEvaluator(ctx context.Context) {
 }
 
 func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Published) {
+	e.stateMutex.Lock()
+	defer e.stateMutex.Unlock()
 	e.start = e.getClock()
 	isNewPane := e.progress.observeWatermark(published.Watermark, e.start)
 	if published.Number > e.published.Number {
@@ -68,7 +68,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	hasEvaluated := false
 	for e.getClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
-			return !state.isRestored || state.isRetired.Load() || state.rule.Until != 0 || state.listDueSteps(e.published.Watermark).Count == 0
+			return !state.isRestored || state.isRunning() || state.isRetired.Load() || state.rule.Until != 0 || state.listDueSteps(e.published.Watermark).Count == 0
 		})
 		if len(states) == 0 {
 			break
@@ -88,48 +88,51 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	}
 }
 
-// evaluateNextSteps applies the deferred steps of each rule, and then a few new ones. It
+// evaluateNextSteps runs a batch of the main group, and starts one of each other group. It
 // reports whether any rule was allowed a new step.
 func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	gateCtx, cancel := context.WithTimeout(work.WithMeter(ctx, &e.metrics.producerWork), evaluationTimeout)
 	defer cancel()
-	if err := e.gate.update(work.WithMeter(ctx, &e.metrics.producerWork), e.published, states); err != nil {
+	if err := e.gate.update(gateCtx, e.published, states); err != nil {
 		return false, err
 	}
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
-	stepLimit := max(1, min(e.batchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
-	deferred, due := newDeferredTasks(&e.gate), taskSet{}
+	var mainRun *groupRun
+	for group, members := range e.listIdleGroups(states) {
+		run := e.prepareRun(group, members, admitted)
+		group.isRunning = len(run.members) > 0
+		hasSteps = hasSteps || group.isRunning
+		if group.isRunning && group == &e.mainGroup {
+			mainRun = run
+		} else if group.isRunning {
+			e.tasks.Go(func() {
+				e.stateMutex.Lock()
+				defer e.stateMutex.Unlock()
+				run.evaluateGroup(ctx)
+				e.metrics.evaluationDelay.Observe(e.getClock().Sub(run.start).Seconds())
+			})
+		}
+	}
+	if mainRun != nil {
+		mainRun.evaluateGroup(ctx)
+	}
+	return hasSteps, nil
+}
+
+func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *admission) *groupRun {
+	run := &groupRun{evaluator: e, group: group, published: e.published, lag: e.gate.lag, start: e.start, admitted: admitted}
+	deferred, stepLimit := newDeferredTasks(&e.gate), max(1, min(group.batchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
 	for _, state := range states {
 		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
-			due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)
+			run.members = append(run.members, state)
+			run.due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)
 			if !deferred.addSteps(state) {
 				state.lag = e.gate.lag
 			}
 		}
 	}
-	deferredSet, smallTasks := deferred.buildTasks()
-	start := e.getClock()
-	var prefetch sync.WaitGroup
-	deferredCtx := work.WithMeter(ctx, &e.metrics.deferredWork)
-	prefetch.Go(func() { runTasks(deferredCtx, e.engine, e.published, smallTasks...) })
-	applyDeferredSteps := sync.OnceFunc(func() {
-		prefetch.Wait()
-		e.runTaskSet(deferredCtx, deferredSet, admitted, func() {})
-	})
-	e.runTaskSet(ctx, due, admitted, applyDeferredSteps)
-	prefetch.Wait()
-	e.adaptBatchSteps(due, e.getClock().Sub(start))
-	e.alertMemory.Set(int64(admitted.activeCount) * alertBytes)
-	return len(due.tasks) > 0, nil
-}
-
-// adaptBatchSteps keeps the batches of a catch-up well below evaluationTimeout. One that times out makes no progress.
-func (e *evaluator) adaptBatchSteps(batch taskSet, duration time.Duration) {
-	if duration > evaluationTimeout/3 {
-		e.batchSteps = max(1, e.batchSteps/4)
-	} else if duration < evaluationTimeout/6 && slices.ContainsFunc(batch.tasks, func(shared *sharedTask) bool { return shared.steps.Count == e.batchSteps }) {
-		e.batchSteps = min(maxBatchSteps, 2*e.batchSteps)
-	}
+	run.deferred, run.prefetchedTasks = deferred.buildTasks()
+	return run
 }
 
 // listAllowedSteps returns at most limit due steps, and records what holds the rule, if anything.
@@ -166,35 +169,6 @@ func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
 	return listSteps(max(r.evaluatedAt, r.rule.Since, skippedHistory, through-max(maxBacklog, r.rule.interval), 0), through, r.rule.interval)
 }
 
-func (e *evaluator) runTaskSet(ctx context.Context, set taskSet, admitted *admission, beforeApply func()) {
-	for tasks := set.tasks; len(tasks) > 0; {
-		e.countRows(ctx, tasks)
-		batch, remaining := takeBatch(tasks, admitted, e.alertBudget/batchesPerBudget)
-		finished, repeated := e.runBatch(ctx, batch)
-		beforeApply()
-		output := e.applyTasks(ctx, finished, admitted)
-		syncutil.Signal(e.dispatchRequests)
-		e.enqueueState(output)
-		tasks = append(remaining, repeated...)
-	}
-}
-
-// applyTasks applies the results of tasks to their members, in parallel.
-func (e *evaluator) applyTasks(ctx context.Context, tasks []*sharedTask, admitted *admission) stateBatch {
-	outputs := make([]stateBatch, len(tasks))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, shared := range tasks {
-		group.Go(func() error {
-			applied := application{evaluator: e, task: shared, admitted: admitted, templates: e.newExpander(ctx)}
-			outputs[i] = applied.applyToMembers()
-			return nil
-		})
-	}
-	_ = group.Wait() // Errors are in the health of the rules.
-	return slices.Concat(outputs...)
-}
-
 // failRules records an error that keeps the rules from being evaluated at this epoch.
 func (e *evaluator) failRules(states []*alertRule, err error) {
 	e.gate.noteError(err)
@@ -216,7 +190,7 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 		state := previous[id]
 		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)
-		} else if state.rule != definition {
+		} else if state.rule != definition && !state.isRunning() {
 			state.replaceRule(definition)
 		}
 		owned[id] = state

@@ -254,3 +254,24 @@ func TestLargeFleetWaitsForItsLastRecoveringProducerOnlyAtFirst(t *testing.T) {
 	}
 	require.Equal(t, []int64{1, 1, 2, 2, 3, 3, 0, 0}, delays)
 }
+
+func TestBriefLagsOfManyProducersFireNoFalseAlert(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'load > 0', for: 30s}]}]`)
+	node := f.startNode()
+	f.write("load", "0", startTime, 1)
+	for _, instance := range []string{"a", "b"} {
+		f.write("load", instance, startTime, 0)
+	}
+	node.advance(startTime)
+	for host := range maxMatcherValues + 1 {
+		f.behind = append(f.behind, BehindProducer{watermark.BehindProducer{CompleteThrough: startTime}, "", strconv.Itoa(host)})
+	}
+	node.advance(startTime + pane)
+	f.behind = nil
+	f.write("load", "0", startTime+pane, 0)
+	f.write("load", "0", startTime+2*pane, 1)
+	node.advance(startTime + 2*pane)
+	require.Empty(t, node.dispatchChanges())
+	node.advance(startTime + 4*pane)
+	require.Equal(t, []string{"0 from 4"}, node.dispatchChanges())
+}

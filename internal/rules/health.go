@@ -35,6 +35,8 @@ type health struct {
 	// waitCause has not been empty since waitingSince.
 	waitCause    string
 	waitingSince time.Time
+	// runningSince is zero between evaluations.
+	runningSince time.Time
 }
 
 func (h *health) setWaitCause(cause string, since time.Time) {
@@ -71,6 +73,8 @@ func (h health) describe(now time.Time, stall string) Evaluation {
 		evaluation.Health, evaluation.LastError = "err", h.err.Error()
 	case h.waitCause != "" && now.Sub(h.waitingSince) >= minReportedWait:
 		evaluation.LastError = h.waitCause
+	case !h.runningSince.IsZero() && now.Sub(h.runningSince) >= minReportedWait:
+		evaluation.LastError = fmt.Sprintf("the rule waits, because a query of its batch is slow: it has run for %s", now.Sub(h.runningSince).Round(time.Second))
 	case stall != "":
 		evaluation.LastError = "the rule waits, because " + stall
 	case !h.finishedAt.IsZero():

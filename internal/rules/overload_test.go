@@ -4,11 +4,14 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/query"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/work"
@@ -77,4 +80,43 @@ func TestNewProducerIsLookedUpAlone(t *testing.T) {
 	node.advance(startTime + 3*pane)
 	require.Equal(t, []string{`group by (job, instance) ({__name__="load",instance=~"new"})`}, engine.queries)
 	require.Contains(t, node.getEvaluation("R0").LastError, `1 of its 401 producers, such as job="", instance="new"`)
+}
+
+func TestSlowRuleDelaysNoOther(t *testing.T) {
+	f := newFixture(t, formatAlertRules("load > 0", "max(load) > 0", "sum(load) > 0"))
+	node, isSlow := f.startNode(), func(batched query.BatchQuery) bool { return strings.Contains(batched.Query, "sum") }
+	node.engine = interceptedEngine{node.queries, func(context.Context, []query.BatchQuery) error {
+		f.advanceClock(2 * slowStepDuration)
+		return nil
+	}}
+	f.write("load", "a", startTime, 0)
+	node.advance(startTime)
+	hasBlocked, release := make(chan struct{}, 1), make(chan struct{})
+	node.evaluator.stateMutex.Lock()
+	node.engine = interceptedEngine{node.queries, func(ctx context.Context, queries []query.BatchQuery) error {
+		if slices.ContainsFunc(queries, isSlow) {
+			syncutil.Signal(hasBlocked)
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	}}
+	node.evaluator.stateMutex.Unlock()
+	waitForAlerts := func(count int) {
+		require.Eventually(t, func() bool {
+			node.evaluator.evaluateEpoch(t.Context(), f.getPublished())
+			return len(node.listAlerts()) == count
+		}, time.Minute, time.Millisecond)
+	}
+	f.write("load", "a", startTime+3*pane, 1)
+	f.Publish(startTime + 5*pane)
+	waitForAlerts(2)
+	<-hasBlocked
+	f.advanceClock(minReportedWait)
+	require.Contains(t, node.getEvaluation("R2").LastError, "is slow")
+	close(release)
+	waitForAlerts(3)
+	require.ElementsMatch(t, []string{"a from 3", " from 3", " from 3"}, node.dispatchChanges())
 }

@@ -6,28 +6,23 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/zeebo/xxh3"
-
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
 
-const (
-	// probeInterval is how often, in milliseconds of event time, the newest steps of a
-	// recording rule are evaluated for its health. Its points are stored much later.
-	probeInterval = 30_000
-	// maxProbeSteps bounds the steps of one probe. Storing finds the failures of the others.
-	maxProbeSteps = 40
-)
+// maxProbeSteps bounds the steps of one probe. Storing finds the failures of the others.
+const maxProbeSteps = 40
 
-// probe checks the newest steps of one recorded name.
+// probe checks the newest steps of one recorded name, at every pane. Its points are stored much later.
 type probe struct {
 	assignedRecording
 	// counts holds the series count of each current rule. It is evaluated only if one of risks is not empty.
 	counts map[*rule]*task
 	risks  map[*rule][]*task
+	// rechecks holds the risks at the steps that are marked as failed, which late samples may have repaired.
+	rechecks map[*rule][]*task
 	// isFirst asks for the count at the last step in any case.
 	isFirst bool
 	// written gives the times of the samples that clients have written under the name.
@@ -40,20 +35,27 @@ func (s *Service) runProber(ctx context.Context) {
 
 // probeRecordings updates the health of this node's recording rules, and writes their markers.
 func (s *Service) probeRecordings(ctx context.Context, published topology.Published) {
+	if published.Watermark == 0 || len(s.getRuleSet().recordings) == 0 {
+		return
+	}
 	start := s.getClock()
 	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.probeWork), evaluationTimeout)
 	defer cancel()
+	known, err := s.getMarkers(ctx, published)
+	if err != nil {
+		known = &recordingMarkers{} // The next probe rechecks the failures.
+	}
 	var probes []probe
 	var risks, counts, written []*task
 	for _, owned := range s.assignRecordings() {
-		phase := roundDown(int64(xxh3.HashString(owned.rules[0].shardKey)%probeInterval), topology.PaneWidth)
-		if published.Watermark == 0 || roundDown(published.Watermark-phase, probeInterval) <= owned.probedThrough-phase && owned.isProbed(isTransient) {
+		if published.Watermark <= owned.probedAt && owned.isProbed() {
 			continue
 		}
 		added := newProbe(owned, published)
 		probes, written = append(probes, added), append(written, added.written)
-		for _, tasks := range added.risks {
-			risks = append(risks, tasks...)
+		added.addRechecks(known, published)
+		for member, tasks := range added.risks {
+			risks = append(append(risks, tasks...), added.rechecks[member]...)
 		}
 	}
 	if len(probes) > 0 {
@@ -67,26 +69,32 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	runTasks(withScope(ctx, scope{ignoresRules: true}), s.engine, published, written...)
 	var markers []ingest.Sample
 	for _, finished := range probes {
-		markers = finished.appendMarkers(markers)
+		markers = finished.appendRepairs(finished.appendMarkers(markers), known)
+	}
+	saveErr := s.saveSamples(ctx, markers)
+	for _, finished := range probes {
 		finished.mutex.Lock()
-		seriesCount := 0
+		seriesCount, isComplete := 0, saveErr == nil
 		for member, count := range finished.counts {
+			isComplete = isComplete && !slices.ContainsFunc(count.parts, func(p part) bool { return isTransient(p.Err) })
 			current := finished.ruleHealth[member.pointsKey]
 			s.updateHealth(member, &current, start, getLastError(member, count))
 			finished.ruleHealth[member.pointsKey], seriesCount = current, seriesCount+count.getMaxCount()
 		}
-		finished.seriesCount, finished.probedThrough = max(finished.seriesCount, seriesCount), published.Watermark
+		finished.seriesCount, finished.probedAt = max(finished.seriesCount, seriesCount), published.Watermark
+		if isComplete {
+			finished.probedThrough = published.Watermark
+		}
 		finished.mutex.Unlock()
 	}
-	_ = s.saveSamples(ctx, markers) // The next probe, or storing, marks the name again.
 }
 
-// isProbed reports whether every current rule of the name has an outcome that needsRetry does not accept.
-func (a assignedRecording) isProbed(needsRetry func(error) bool) bool {
+// isProbed reports whether every current rule of the name has an outcome.
+func (a assignedRecording) isProbed() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, member := range a.rules {
-		if current, found := a.ruleHealth[member.pointsKey]; member.Until == 0 && (!found || needsRetry(current.err)) {
+		if _, found := a.ruleHealth[member.pointsKey]; member.Until == 0 && !found {
 			return false
 		}
 	}
@@ -94,7 +102,7 @@ func (a assignedRecording) isProbed(needsRetry func(error) bool) bool {
 }
 
 func newProbe(owned assignedRecording, published topology.Published) probe {
-	created := probe{assignedRecording: owned, counts: map[*rule]*task{}, risks: map[*rule][]*task{}, isFirst: !owned.isProbed(func(error) bool { return false })}
+	created := probe{assignedRecording: owned, counts: map[*rule]*task{}, risks: map[*rule][]*task{}, rechecks: map[*rule][]*task{}, isFirst: !owned.isProbed()}
 	for _, member := range owned.rules {
 		last := roundDown(published.Watermark, member.interval)
 		steps := listSteps(max(owned.probedThrough, member.Since, published.Watermark-topology.MaxLateness, last-maxProbeSteps*member.interval), last, member.interval)
@@ -114,11 +122,44 @@ func newProbe(owned assignedRecording, published topology.Published) probe {
 	return created
 }
 
+func (p probe) addRechecks(known *recordingMarkers, published topology.Published) {
+	for member := range p.risks {
+		failed := known.failedSteps[member.pointsKey]
+		first, _ := slices.BinarySearch(failed, published.GetSettledTime()-topology.PaneWidth)
+		for i := 0; first < len(failed) && i < len(p.risks[member]); i++ {
+			recheck := member.newTask(p.risks[member][i].text, listSteps(failed[first]-1, getLastTime(failed), member.interval))
+			p.rechecks[member] = append(p.rechecks[member], &recheck)
+		}
+	}
+}
+
+// appendRepairs marks the failed steps at which no risk is left.
+func (p probe) appendRepairs(markers []ingest.Sample, known *recordingMarkers) []ingest.Sample {
+	for member, rechecks := range p.rechecks {
+		hasRisk, isConclusive := map[int64]bool{}, member.Limit == 0
+		for _, recheck := range rechecks {
+			isConclusive = isConclusive && recheck.getError() == nil
+			recheck.visitPoints(func(_ *matrix.Matrix, _ int, time int64, _ float64) { hasRisk[time] = true })
+		}
+		for _, time := range known.failedSteps[member.pointsKey] {
+			if isConclusive && time >= rechecks[0].steps.Start && !hasRisk[time] {
+				markers = append(markers, newMarker(repairedMetric, member.pointsKey, time, 1))
+			}
+		}
+	}
+	return markers
+}
+
 // appendNeededCounts removes from the counts the steps that the evaluated risks have cleared.
 func (p probe) appendNeededCounts(counts []*task) []*task {
 	isPresent := func(risk *task) bool { return risk.getError() != nil || risk.getMaxCount() > 0 }
 	for member, count := range p.counts {
+		unavailable := slices.IndexFunc(p.risks[member], func(risk *task) bool { return isTransient(risk.getError()) })
 		switch {
+		case unavailable >= 0:
+			count.parts = []part{{steps: count.steps}}
+			count.parts[0].Err = p.risks[member][unavailable].getError()
+			continue
 		case member.Limit > 0 || slices.ContainsFunc(p.risks[member], isPresent):
 		case p.isFirst || p.needsSeriesCount() || isRuleFailure(p.getHealth(member).err):
 			count.steps, count.isOneOff = count.steps.Slice(count.steps.Count-1, count.steps.Count), true

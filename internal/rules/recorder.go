@@ -35,8 +35,8 @@ const (
 type ownedRecording struct {
 	// boundary is the time through which the name is stored, or 0 if that is not known. Only the recorder uses it.
 	boundary int64
-	// probedThrough is the watermark of the last probe. Only the prober uses it.
-	probedThrough int64
+	// probedAt is the watermark of the last probe, and probedThrough that of the last complete one. Only the prober uses them.
+	probedAt, probedThrough int64
 
 	mutex sync.Mutex
 	// seriesCount estimates the number of series, from probes and batches.

@@ -182,7 +182,7 @@ func New(config Config) (*Service, error) {
 		alertMemory:  config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
 	}
-	s.evaluator = evaluator{Service: s, batchSteps: 1, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
+	s.evaluator = evaluator{Service: s, mainGroup: ruleGroup{batchSteps: 1}, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
 	s.incomplete.isRestored = true
 	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
 	s.history.reads = semaphore.NewWeighted(1)

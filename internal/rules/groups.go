@@ -1,0 +1,162 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+// Rules share scans, so they are evaluated together, in the main group. A group that is slow is split into
+// parts that run in the background, and a part that is fast rejoins the main group. A slow rule ends up alone.
+const (
+	slowStepDuration = 5 * time.Second
+	groupSplitCount  = 4
+	// maxIsolatedGroups bounds the sharing that is lost while every query is slow.
+	maxIsolatedGroups = 7
+)
+
+// ruleGroup is the rules of one batch.
+type ruleGroup struct {
+	// batchSteps bounds the steps of the next batch.
+	batchSteps int
+	// isRunning forbids other goroutines to change the states of the group's rules.
+	isRunning bool
+	isSlow    bool
+}
+
+// groupRun is one batch of a group. Its methods require evaluator.stateMutex.
+type groupRun struct {
+	*evaluator
+	group     *ruleGroup
+	published topology.Published
+	lag       *lagReport
+	start     time.Time
+	admitted  *admission
+
+	members         []*alertRule
+	due, deferred   taskSet
+	prefetchedTasks []*task
+}
+
+// runUnlocked lets other groups use the evaluator while run waits for queries.
+func (r *groupRun) runUnlocked(run func()) {
+	r.stateMutex.Unlock()
+	defer r.stateMutex.Lock()
+	run()
+}
+
+// evaluateGroup applies the deferred steps, and then the due ones.
+func (r *groupRun) evaluateGroup(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	start, deferredCtx := r.getClock(), work.WithMeter(ctx, &r.metrics.deferredWork)
+	r.setRunningSince(start)
+	defer r.setRunningSince(time.Time{})
+	var prefetch sync.WaitGroup
+	prefetch.Go(func() { runTasks(deferredCtx, r.engine, r.published, r.prefetchedTasks...) })
+	r.runTaskSet(ctx, r.due, sync.OnceFunc(func() {
+		r.runUnlocked(prefetch.Wait)
+		r.runTaskSet(deferredCtx, r.deferred, func() {})
+	}))
+	r.alertMemory.Set(int64(r.admitted.activeCount) * alertBytes)
+	r.group.isRunning = false
+	r.adaptGroup(r.getClock().Sub(start))
+}
+
+func (r *groupRun) setRunningSince(since time.Time) {
+	for _, state := range r.members {
+		state.mutex.Lock()
+		state.health.runningSince = since
+		state.mutex.Unlock()
+	}
+}
+
+// adaptGroup also keeps the batches of a catch-up well below evaluationTimeout. One that times out makes no progress.
+func (r *groupRun) adaptGroup(duration time.Duration) {
+	stepCount, isHistory := 0, false
+	for _, shared := range r.due.tasks {
+		stepCount, isHistory = max(stepCount, shared.steps.Count), isHistory || shared.steps.Start <= shared.loosest.getHistoryEnd()
+	}
+	if duration > evaluationTimeout/3 {
+		r.group.batchSteps = max(1, r.group.batchSteps/4)
+	} else if duration < evaluationTimeout/6 && stepCount == r.group.batchSteps {
+		r.group.batchSteps = min(maxBatchSteps, 2*r.group.batchSteps)
+	}
+	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount)
+	for i := 0; duration <= slowStepDuration && i < len(r.members); i++ {
+		r.members[i].isolatedGroup = nil
+	}
+}
+
+// listIdleGroups returns states by their group, after splitting the slow groups.
+func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertRule {
+	members, isolated := map[*ruleGroup][]*alertRule{}, map[*ruleGroup]bool{}
+	for _, state := range *e.alertRules.Load() {
+		if state.isolatedGroup != nil {
+			isolated[state.isolatedGroup] = true
+		}
+	}
+	for _, state := range states {
+		group := cmp.Or(state.isolatedGroup, &e.mainGroup)
+		members[group] = append(members[group], state)
+	}
+	for group, whole := range members {
+		if !group.isSlow || len(isolated)+groupSplitCount > maxIsolatedGroups {
+			continue
+		}
+		group.isSlow = false
+		delete(members, group)
+		slices.SortFunc(whole, func(a, b *alertRule) int {
+			return cmp.Or(cmp.Compare(a.rule.shardKey, b.rule.shardKey), cmp.Compare(a.rule.sharingKey, b.rule.sharingKey))
+		})
+		for part := range slices.Chunk(whole, (len(whole)-1)/groupSplitCount+1) {
+			added := &ruleGroup{batchSteps: 1}
+			members[added], isolated[added] = part, true
+			for _, state := range part {
+				state.isolatedGroup = added
+			}
+		}
+	}
+	return members
+}
+
+func (r *alertRule) isRunning() bool { return r.isolatedGroup != nil && r.isolatedGroup.isRunning }
+
+func (r *groupRun) runTaskSet(ctx context.Context, set taskSet, beforeApply func()) {
+	for tasks := set.tasks; len(tasks) > 0; {
+		r.countRows(ctx, tasks)
+		batch, remaining := takeBatch(tasks, r.admitted, r.alertBudget/batchesPerBudget)
+		var finished, repeated []*sharedTask
+		r.runUnlocked(func() { finished, repeated = r.runBatch(ctx, batch) })
+		beforeApply()
+		output := r.applyTasks(ctx, finished)
+		syncutil.Signal(r.dispatchRequests)
+		r.enqueueState(output)
+		tasks = append(remaining, repeated...)
+	}
+}
+
+// applyTasks applies the results of tasks to their members, in parallel.
+func (r *groupRun) applyTasks(ctx context.Context, tasks []*sharedTask) stateBatch {
+	outputs := make([]stateBatch, len(tasks))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, shared := range tasks {
+		group.Go(func() error {
+			applied := application{groupRun: r, task: shared, templates: r.newExpander(ctx)}
+			outputs[i] = applied.applyToMembers()
+			return nil
+		})
+	}
+	_ = group.Wait() // Errors are in the health of the rules.
+	return slices.Concat(outputs...)
+}
