@@ -79,7 +79,7 @@ func (v Views) ReadCondensed(ctx context.Context, published topology.Published, 
 	}
 	older, newer := request.Selection, request.Selection
 	older.MaxTime, newer.MinTime = key.after*digestUnit, key.through*digestUnit+1
-	olderPoints, err := s.config.Summaries.ReadSamples(ctx, published.Epoch, older)
+	olderPoints, err := s.readOlderEnd(ctx, published.Epoch, older, key, history.minTime)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +88,25 @@ func (v Views) ReadCondensed(ctx context.Context, published topology.Published, 
 		return nil, err
 	}
 	return interior.insertInto(mergeSeries(olderPoints, newerPoints), older.MaxTime), nil
+}
+
+// readOlderEnd caches the unit before key.after, which consecutive steps share, unless retention has reached it.
+func (s *Service) readOlderEnd(ctx context.Context, epoch topology.Epoch, selection summary.Selection, key digestKey, minTime int64) ([]summary.Series, error) {
+	unit := selection
+	unit.MinTime, key.after, key.through = selection.MaxTime-digestUnit+1, key.after-1, key.after
+	if selection.MinTime < unit.MinTime || unit.MinTime < minTime {
+		return s.config.Summaries.ReadSamples(ctx, epoch, selection)
+	}
+	points, found := s.windowEndCache.Get(key)
+	if !found {
+		var err error
+		points, err = s.config.Summaries.ReadSamples(ctx, epoch, unit)
+		if err != nil {
+			return nil, err
+		}
+		s.windowEndCache.Put(key, points, estimateBytes(points))
+	}
+	return sliceSeries(points, selection.MinTime-1, selection.MaxTime), nil
 }
 
 // insertInto adds the values of the digests to edges, at consecutive times after a time.

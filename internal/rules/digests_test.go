@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/store"
@@ -44,6 +46,34 @@ func TestStoredPointsDecideAfterAChangeOfHistory(t *testing.T) {
 	node.deleteMetric("r", startTime+70*pane, startTime+79*pane)
 	require.Equal(t, map[string]float64{"{}": 150}, node.queryInstant(`sum_over_time(r[40m])`))
 	require.Equal(t, map[string]float64{"{}": 190}, node.queryInstant(`sum_over_time(r[1d])`))
+}
+
+// limitedAppender refuses the series of r.
+type limitedAppender struct{ Appender }
+
+func (a limitedAppender) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
+	if len(samples) == 0 || samples[0].Labels.Get("__name__") != "r" {
+		return a.Appender.Append(ctx, samples, options)
+	}
+	var refusals batch.Refusals
+	refusals.Counts[batch.Conflict], refusals.Counts[batch.TooManySeries] = 1, 1
+	return refusals.Err()
+}
+
+func TestSeriesLimitLosesNoRecordedPoint(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum(load)'}]}]`)
+	node := f.startNode()
+	node.appender = limitedAppender{f}
+	for step := range int64(200) {
+		f.write("load", "a", startTime+step*pane, 1)
+		node.advance(startTime + step*pane)
+		require.Equal(t, map[string]float64{"{}": float64(step + 1)}, node.queryInstant(`sum_over_time(r[1d])`))
+		if step == 120 {
+			require.Contains(t, node.getEvaluation("r").LastError, "too-many-series")
+			node.appender = f
+		}
+	}
+	require.Equal(t, "ok", node.getEvaluation("r").Health)
 }
 
 // countedSummaries counts the raw samples that are gathered.

@@ -33,10 +33,12 @@ func (e interceptedEngine) RangeBatch(ctx context.Context, published topology.Pu
 func TestSlowQueriesMakeNoRuleWait(t *testing.T) {
 	for _, err := range []error{context.DeadlineExceeded, work.ErrOverloaded.Errorf("the node is busy")} {
 		fleet := newSimulatedFleet(t, fleetRules, 5)
+		var failure error
+		fleet.node.engine = interceptedEngine{fleet.node.queries, func(context.Context, []query.BatchQuery) error { return failure }}
 		fleet.runPromptly(0, 20)
-		fleet.node.engine = interceptedEngine{fleet.node.queries, func(context.Context, []query.BatchQuery) error { return err }}
+		failure = err
 		fleet.runPromptly(21, 21)
-		fleet.node.engine = fleet.node.queries
+		failure = nil
 		fleet.runStep(22, func(host int) int64 { return 21 + int64(host) })
 		for _, state := range *fleet.node.alertRules.Load() {
 			require.Equal(t, startTime+22*pane, state.evaluatedAt)

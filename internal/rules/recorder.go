@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -35,6 +37,8 @@ const (
 type ownedRecording struct {
 	// boundary is the time through which the name is stored, or 0 if that is not known. Only the recorder uses it.
 	boundary int64
+	// retryAt is the watermark before which the recorder skips the name.
+	retryAt int64
 	// probedAt is the watermark of the last probe, and probedThrough that of the last complete one. Only the prober uses them.
 	probedAt, probedThrough int64
 
@@ -107,7 +111,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
-	if published.Watermark <= s.storeDeferredAt {
+	if published.Watermark == 0 {
 		return
 	}
 	start := s.getClock()
@@ -127,10 +131,13 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 	var boundaries, markers []ingest.Sample
 	for _, request := range requests {
 		if canWait && isTransient(request.err) && evaluationCtx.Err() == nil {
-			s.storeDeferredAt = published.Watermark
+			request.retryAt = published.Watermark + 1
 			continue
 		} else if request.err == nil {
 			request.err = s.savePoints(ctx, request.series)
+		}
+		if isOverSeriesLimit(request.err) {
+			request.retryAt = published.Watermark + storeInterval
 		}
 		request.mutex.Lock()
 		if request.err == nil {
@@ -155,6 +162,9 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 	assigned, maxBytes := s.assignRecordings(), s.config.MemoryLimit/storeMemoryDivisor
 	slices.SortStableFunc(assigned, func(a, b assignedRecording) int { return cmp.Compare(a.boundary, b.boundary) })
 	for _, owned := range assigned {
+		if published.Watermark < owned.retryAt {
+			continue
+		}
 		request := &storeRequest{assignedRecording: owned}
 		if owned.boundary == 0 {
 			s.loadBoundary(ctx, published, request)
@@ -265,7 +275,8 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 }
 
 // savePoints may repeat the writes of an earlier evaluator. Final points are
-// deterministic, so the store discards those as duplicates.
+// deterministic, so the store discards those as duplicates. It fails at a series limit,
+// so that the points stay computed and are stored later.
 func (s *Service) savePoints(ctx context.Context, points []summary.Series) error {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
@@ -278,11 +289,22 @@ func (s *Service) savePoints(ctx context.Context, points []summary.Series) error
 		seriesCount++
 		if len(samples) >= maxWritePoints || seriesCount == maxWriteSeries || i == len(points)-1 {
 			chunk := samples
-			writes.Go(func() error { return s.saveChunk(ctx, chunk) })
+			writes.Go(func() error {
+				refusal, err := s.appendChunk(ctx, chunk)
+				if isOverSeriesLimit(refusal) {
+					return refusal
+				}
+				return err
+			})
 			samples, seriesCount = make([]ingest.Sample, 0, min(len(chunk), (len(points)-i-1)*len(series.Timestamps))), 0
 		}
 	}
 	return writes.Wait()
+}
+
+// isOverSeriesLimit reads the text, since a refusal for several reasons has the ID of the first.
+func isOverSeriesLimit(err error) bool {
+	return err != nil && strings.Contains("\n"+err.Error(), "\n"+string(batch.TooManySeries.ID())+":")
 }
 
 // saveBoundaries may fail without harm: views compute more until the next markers.

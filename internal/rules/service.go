@@ -37,6 +37,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/query"
 	"panedb/internal/rpc"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -128,15 +129,13 @@ type Service struct {
 	queuedPoints     atomic.Int64
 	queuedBatches    atomic.Int64
 
-	// storeDeferredAt is the last watermark at which storing gave way to queries. Only the recorder uses it.
-	storeDeferredAt int64
-
 	history historyCache
 	markers atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.
 	markerReads                          *semaphore.Weighted
 	viewCache                            *budget.Cache[viewKey, rulePoints]
 	rewriteCache                         *budget.Cache[rewriteKey, *parsedQuery]
+	windowEndCache                       *budget.Cache[digestKey, []summary.Series]
 	digestCache                          *budget.Cache[digestKey, digestSet]
 	startCache                           *budget.Cache[startKey, int64]
 	alertMemory, pointMemory, viewMemory *budget.Account
@@ -175,11 +174,12 @@ func New(config Config) (*Service, error) {
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		stateSaved: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
 		getClock: time.Now, markerReads: semaphore.NewWeighted(1),
-		viewCache:    budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
-		rewriteCache: budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
-		digestCache:  budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
-		startCache:   budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
-		alertMemory:  config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
+		viewCache:      budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
+		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
+		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
+		windowEndCache: budget.NewCache[digestKey, []summary.Series](config.Budget, "rule-window-ends", config.MemoryLimit/128),
+		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
+		alertMemory:    config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
 	}
 	s.evaluator = evaluator{Service: s, mainGroup: ruleGroup{batchSteps: 1}, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}

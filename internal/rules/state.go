@@ -265,13 +265,20 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample) erro
 }
 
 func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error {
-	return retryPolicy.Run(ctx, func() error {
+	_, err := s.appendChunk(ctx, samples)
+	return err
+}
+
+// appendChunk returns the refusal of some samples, or an error if ctx ends first.
+func (s *Service) appendChunk(ctx context.Context, samples []ingest.Sample) (refusal, err error) {
+	err = retryPolicy.Run(ctx, func() error {
 		err := s.appender.Append(ctx, samples, ingest.AppendOptions{Recorded: true})
 		if _, kind := errid.From(err); kind == errid.Invalid {
 			s.metrics.refusedWrites.Inc()
 			s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
-			return nil
+			refusal, err = err, nil
 		}
 		return err
 	})
+	return refusal, err
 }
