@@ -1,11 +1,9 @@
 package panics
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -18,10 +16,9 @@ func TestCatchReturnsAPanicAsAnInternalError(t *testing.T) {
 	err := Catch(func() error { panic("defect") })
 	require.ErrorIs(t, err, errid.ErrInternal)
 	require.EqualError(t, err, "panic: defect (internal)")
-	require.PanicsWithValue(t, "defect", func() { _ = CatchFault(func() { panic("defect") }) })
 }
 
-func TestFaultReachesTheHandlerOfItsAddress(t *testing.T) {
+func TestCatchReturnsAFaultAsAnInternalError(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "empty"))
 	require.NoError(t, err)
 	defer file.Close()
@@ -31,14 +28,5 @@ func TestFaultReachesTheHandlerOfItsAddress(t *testing.T) {
 	defer func() { require.NoError(t, unix.Munmap(data)) }()
 	readPage := func() { t.Log(data[0]) }
 
-	expected := errors.New("unreadable page")
-	defer AddFaultHandler(func(uintptr) error { return nil })()
-	remove := AddFaultHandler(func(address uintptr) error {
-		require.Equal(t, uintptr(unsafe.Pointer(&data[0])), address)
-		return expected
-	})
-	require.Equal(t, expected, CatchFault(readPage))
-	require.Equal(t, expected, Catch(func() error { readPage(); return nil }))
-	remove()
 	require.ErrorIs(t, Catch(func() error { readPage(); return nil }), errid.ErrInternal)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"panedb/internal/panics"
 	"panedb/internal/rpc"
 	"panedb/internal/store"
 	"panedb/internal/summary"
@@ -168,11 +167,9 @@ func (p *ClusterProducers) listLocal(ctx context.Context, partition topology.Par
 		return nil, err
 	}
 	defer reader.Close()
-	err = panics.CatchFault(func() {
-		for _, producer := range listed {
-			set := reader.Labels(producer.Series)
-			behind = append(behind, BehindProducer{producer, set.Get(model.JobLabel), set.Get(model.InstanceLabel)})
-		}
-	})
-	return behind, err
+	for _, producer := range listed {
+		set := reader.Labels(producer.Series)
+		behind = append(behind, BehindProducer{producer, set.Get(model.JobLabel), set.Get(model.InstanceLabel)})
+	}
+	return behind, reader.Err()
 }
