@@ -99,6 +99,8 @@ type alertRule struct {
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
 	health   health
+	// isHistorySlow restricts the steps of a history load to those that decide the present state.
+	isHistorySlow bool
 	// isolatedGroup is nil for a rule of the main group.
 	isolatedGroup *ruleGroup
 

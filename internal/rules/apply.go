@@ -23,6 +23,9 @@ func (a *application) applyToMembers() (batch stateBatch) {
 			continue // Its deferred steps have failed, and must come first.
 		}
 		previous := max(state.evaluatedAt, state.restoredAt)
+		if state.isHistorySlow && a.task.steps.Start > previous+state.rule.interval {
+			state.restartPendingAlerts(a.task.steps.Start)
+		}
 		output := a.applyToRule(state)
 		if state.evaluatedAt <= previous {
 			output.markers = nil

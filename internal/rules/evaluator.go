@@ -162,7 +162,11 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 // listDueSteps returns the steps that the rule has yet to evaluate at watermark.
 func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
 	through := watermark - r.rule.QueryOffset.Milliseconds()
-	skippedHistory := min(through-maxHistorySteps*r.rule.interval, r.rule.getHistoryEnd())
+	historyRange := maxHistorySteps * r.rule.interval
+	if r.isHistorySlow {
+		historyRange = min(historyRange, (r.rule.For+r.rule.KeepFiringFor).Milliseconds()+2*r.rule.interval)
+	}
+	skippedHistory := min(through-historyRange, r.rule.getHistoryEnd())
 	if len(r.rule.prerequisites) > 0 {
 		skippedHistory = 0 // Rules that wait for each other must agree on their steps.
 	}

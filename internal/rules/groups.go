@@ -92,8 +92,12 @@ func (r *groupRun) adaptGroup(duration time.Duration) {
 		r.group.batchSteps = min(maxBatchSteps, 2*r.group.batchSteps)
 	}
 	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount)
-	for i := 0; duration <= slowStepDuration && i < len(r.members); i++ {
-		r.members[i].isolatedGroup = nil
+	for _, state := range r.members {
+		if duration <= slowStepDuration {
+			state.isolatedGroup = nil
+		} else if isHistory {
+			state.isHistorySlow = true
+		}
 	}
 }
 

@@ -122,3 +122,19 @@ func TestSlowRuleDelaysNoOther(t *testing.T) {
 	waitForAlerts(3)
 	require.ElementsMatch(t, []string{"a from 3", " from 3", " from 3"}, node.dispatchChanges())
 }
+
+func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'load > 0', for: 1m}]}]`)
+	f.advanceClock(time.Hour)
+	node := f.startNode()
+	node.engine = interceptedEngine{node.queries, func(context.Context, []query.BatchQuery) error {
+		f.advanceClock(slowStepDuration)
+		return nil
+	}}
+	for step := range int64(101) {
+		f.write("load", "a", startTime+step*pane, float64(step))
+	}
+	node.advance(startTime)
+	node.advance(startTime + 100*pane)
+	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
+}

@@ -66,6 +66,17 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 	return points
 }
 
+// restartPendingAlerts follows skipped steps, at which their condition may not have held.
+func (r *alertRule) restartPendingAlerts(stepTime int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, current := range r.active {
+		if current.state == statePending {
+			current.activeAt = stepTime
+		}
+	}
+}
+
 func (r *alertRule) removeAlert(removed *alert) {
 	delete(r.active, removed.key)
 	if r.bySource[removed.source] == removed {
