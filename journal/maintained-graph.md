@@ -54,7 +54,7 @@ Sending the mapping to the partitions was not built. The last row bounds its gai
 - **Equal queries waited for each other and then read at their old epoch,** which the tiles may have left. I removed that wait (f99735e). A full-size cold start on three machines then showed the opposite problem: 28 GB of input matrices in 100 s, and a quarter of all CPU in producing them. New queries now use the sources that exist, wait for a slow load of the same inputs, and take a new epoch afterwards.
 - **A load died with its client,** and its successor had even less time. A load that others wait for now runs up to the query timeout.
 - **Stored points invalidate themselves.** Each store of a recording rule changes that name's settled steps, so a panel would read its stored part again every 5 minutes. That part is now read once, and prepended to the answer of the rule's expression. I found this by reading; its gain is unmeasured.
-- **One node was the home of most joins,** with 318 MB of graph against 40 and 68 MB, because it owned their left operands. The matchers that both operands share now choose between their owners: 214, 144 and 26 MB (2,000 hosts, one run each).
+- **One node was the home of most joins,** with 318 MB of graph against 40 and 68 MB, because it owned their left operands. Choosing between both owners by their shared matchers gave 214, 144 and 26 MB (2,000 hosts, one run each). But half of the joins then received their varying side, at 8 bytes a point, instead of a constant info series, at one bit. Separate machines turned out to be bound by the network, so a join runs on the owner of its "many" side again. That gain is computed, not measured.
 - **As a cache, the graph was evicted in proportion with gigabytes of tiles.** `--summary-memory` bounds it, so it is now an ordinary account.
 
 ## The corpus

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
@@ -49,10 +47,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		plan.Type != parser.ValueTypeVector || plan.ReadsRawSamples() {
 		return nil, nil
 	}
-	var reads []summary.Read
-	for _, needed := range orderByHome(plan.ListSummaries()) {
-		reads = append(reads, summary.Read{Summary: needed, Steps: steps})
-	}
+	reads := appendHomeReads(nil, plan.Root, steps)
 	if deadline, found := v.ctx.Deadline(); found {
 		request.Timeout = time.Until(deadline)
 	}
@@ -75,28 +70,22 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	return result, nil
 }
 
-// orderByHome puts first the summary whose owner should evaluate the query. The left operands
-// of many joins are a few metrics, so the matchers that the first two summaries have in common,
-// such as a namespace, choose between their owners. Queries with one join still meet.
-func orderByHome(summaries []compiler.Summary) []compiler.Summary {
-	if len(summaries) < 2 {
-		return summaries
+// appendHomeReads puts first the read whose owner should evaluate the query. That is the
+// "many" side of a join, because the other is smaller and its repeated points are not sent.
+func appendHomeReads(reads []summary.Read, node *compiler.Node, steps matrix.Steps) []summary.Read {
+	if node.Kind == compiler.KindSummary {
+		return append(reads, summary.Read{Summary: node.Summary, Steps: steps})
 	}
-	var hash uint64
-	others := summaries[1].Selectors()[0].LabelMatchers
-	for _, matcher := range summaries[0].Selectors()[0].LabelMatchers {
-		if matcher.Type == labels.MatchEqual && compiler.ContainsMatcher(others[:min(len(others), maxHomeMatchers)], matcher) {
-			hash = xxh3.HashStringSeed(matcher.Value, hash)
-		}
+	inputs := node.Inputs
+	join, isBinary := node.Expression.(*parser.BinaryExpr)
+	if isBinary && len(inputs) == 2 && join.VectorMatching != nil && join.VectorMatching.Card == parser.CardOneToMany {
+		inputs = []*compiler.Node{inputs[1], inputs[0]}
 	}
-	if hash%2 == 1 {
-		summaries[0], summaries[1] = summaries[1], summaries[0]
+	for _, input := range inputs {
+		reads = appendHomeReads(reads, input, steps)
 	}
-	return summaries
+	return reads
 }
-
-// maxHomeMatchers keeps orderByHome linear.
-const maxHomeMatchers = 32
 
 // isFinalError reports whether another node would only repeat err, or add to an overload.
 func isFinalError(err error) bool {

@@ -59,18 +59,16 @@ func (r *homeRecorder) Forward(_ context.Context, reads []summary.Read, _ []byte
 	return nil
 }
 
-func TestJoinsAreSpreadByTheirMatchers(t *testing.T) {
+func TestJoinRunsOnTheOwnerOfItsManySide(t *testing.T) {
 	var recorder homeRecorder
-	engine, counts := newEngine(newSmallCluster(t), func(config *query.Config) { config.Forwarder = &recorder }), map[string]int{}
-	for namespace := range 100 {
-		join := fmt.Sprintf(`usage{namespace="%d"} * on (namespace) group_left max by (namespace) (info)`, namespace)
-		requireData(t, engine, query.Request{Query: join}, ``)
-		home := recorder.metric
-		requireData(t, engine, query.Request{Query: "sum(" + join + ") / sum(quota)"}, ``)
-		require.Equal(t, home, recorder.metric)
-		counts[home]++
+	engine := newEngine(newSmallCluster(t), func(config *query.Config) { config.Forwarder = &recorder })
+	for _, join := range []string{`usage * on (pod) group_left max by (pod) (info)`, `max by (pod) (info) * on (pod) group_right usage`} {
+		for _, text := range []string{join, fmt.Sprintf("sum(%s) / sum(quota)", join)} {
+			recorder.metric = ""
+			requireData(t, engine, query.Request{Query: text}, ``)
+			require.Equal(t, "usage", recorder.metric, text)
+		}
 	}
-	require.InDelta(t, 50, counts["info"], 15)
 }
 
 func FuzzServeForwarded(f *testing.F) {
