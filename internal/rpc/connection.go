@@ -140,6 +140,7 @@ func (c *connection) receiveFrame(f frame) {
 		c.deliverReply(f)
 	case kindCancel:
 		c.cancelHandler(f.callID)
+		c.queue.cancelReply(f.callID)
 	case kindMessage:
 		c.markUsed()
 		c.transport.runMessageHandler(f.name, f.payload)

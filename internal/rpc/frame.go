@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // A frame, in little-endian order:
@@ -29,7 +32,8 @@ const (
 	// kindPing requests a kindPong, which carries only the acknowledgement.
 	kindPing
 	kindPong
-	// kindLargeReply has the size u32 of a reply, whose payload follows in frames of kindFragment.
+	// kindLargeReply has the size u32 of a reply, whose payload follows in frames of kindFragment,
+	// each one S2 block. An empty fragment ends the reply to a canceled call.
 	kindLargeReply
 	kindFragment
 )
@@ -120,12 +124,26 @@ func (r *frameReader) readFrame() (f frame, err error) {
 
 // readFragment returns the whole reply after its last fragment, and otherwise nil.
 func (r *frameReader) readFragment(callID uint64, size int) ([]byte, error) {
+	if size == 0 {
+		delete(r.largeReplies, callID)
+		return nil, nil
+	}
+	if size > s2.MaxEncodedLen(maxFragmentBytes) {
+		return nil, fmt.Errorf("a fragment of the reply to call %d has the invalid size %d", callID, size)
+	}
+	block := bufferPool.Get().(*[]byte)
+	defer recycleBuffer(block)
+	*block = slices.Grow(*block, size)[:size]
+	if _, err := io.ReadFull(r.input, *block); err != nil {
+		return nil, err
+	}
 	reply := r.largeReplies[callID]
-	if size > cap(reply)-len(reply) {
+	size, err := s2.DecodedLen(*block)
+	if err != nil || size > cap(reply)-len(reply) {
 		return nil, fmt.Errorf("a fragment of %d bytes exceeds the reply to call %d", size, callID)
 	}
-	if _, err := io.ReadFull(r.input, reply[len(reply):len(reply)+size]); err != nil {
-		return nil, err
+	if _, err := s2.Decode(reply[len(reply):len(reply)+size], *block); err != nil {
+		return nil, fmt.Errorf("decode the reply to call %d: %w", callID, err)
 	}
 	reply = reply[:len(reply)+size]
 	if len(reply) < cap(reply) {

@@ -68,3 +68,27 @@ func TestSmallFramesPassBetweenTheFragmentsOfLargeReplies(t *testing.T) {
 	require.Equal(t, []uint64{2, 1, 0}, order)
 	require.Equal(t, queue.sentCount.Load(), peer.receivedCount.Load())
 }
+
+func TestLargeRepliesGoShortestFirstAndCanceledOnesAreDropped(t *testing.T) {
+	memory := budget.New(1<<30).NewAccount("peer-messages", budget.ClassWrite)
+	queue := newFrameQueue(memory)
+	for callID, fragmentCount := range []int{9, 2, 5, 3} {
+		payload := bytes.Repeat([]byte{byte(callID)}, fragmentCount*maxFragmentBytes)
+		require.NoError(t, queue.pushReply(frame{kind: kindReply, callID: uint64(callID), payload: payload}))
+	}
+	queue.cancelReply(2)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var stream bytes.Buffer
+	require.ErrorIs(t, queue.writeTo(ctx, &stream), context.Canceled)
+	require.Less(t, stream.Len(), maxFragmentBytes)
+	require.Zero(t, memory.GetUsedBytes())
+
+	var fragmentCounts []int
+	require.ErrorIs(t, readFrames(&stream, func(f frame) {
+		if f.kind == kindFragment {
+			fragmentCounts = append(fragmentCounts, bytes.Count(f.payload, []byte{byte(f.callID)})/maxFragmentBytes)
+		}
+	}), io.EOF)
+	require.Equal(t, []int{2, 3, 9}, fragmentCounts)
+}

@@ -1,11 +1,14 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
 
 	"panedb/internal/budget"
 	"panedb/internal/syncutil"
@@ -16,7 +19,7 @@ const (
 	// A connection may hold reservedReplyBytes of replies even if the memory budget is
 	// exhausted, which keeps small calls working.
 	reservedReplyBytes = 4 << 20
-	// A longer reply than maxFragmentBytes is not copied, and other frames pass between its fragments.
+	// A longer reply than maxFragmentBytes is compressed, and other frames pass between its fragments.
 	maxFragmentBytes     = 256 << 10
 	maxPooledBufferBytes = 4 << 20
 )
@@ -33,7 +36,7 @@ type frameQueue struct {
 
 	mutex        sync.Mutex
 	pending      *[]byte      // encoded frames, or nil
-	largeReplies []largeReply // take turns
+	largeReplies []largeReply // shortest first: if they took turns, all would time out together
 	queuedBytes  int64        // of pending and largeReplies
 	err          error        // set once the connection has ended
 }
@@ -100,9 +103,27 @@ func (q *frameQueue) pushReply(f frame) error {
 		return nil
 	}
 	q.appendFrame(newLargeReplyFrame(f.callID, len(f.payload)))
-	q.largeReplies = append(q.largeReplies, largeReply{callID: f.callID, payload: f.payload})
+	index, _ := slices.BinarySearchFunc(q.largeReplies, len(f.payload)+1, func(reply largeReply, size int) int {
+		return cmp.Compare(len(reply.payload)-reply.offset, size)
+	})
+	q.largeReplies = slices.Insert(q.largeReplies, index, largeReply{callID: f.callID, payload: f.payload})
 	q.queuedBytes += size
 	return nil
+}
+
+// cancelReply drops the unsent part of a large reply.
+func (q *frameQueue) cancelReply(callID uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.IndexFunc(q.largeReplies, func(reply largeReply) bool { return reply.callID == callID })
+	if index < 0 {
+		return
+	}
+	size := int64(len(q.largeReplies[index].payload))
+	q.largeReplies = slices.Delete(q.largeReplies, index, index+1)
+	q.queuedBytes -= size
+	q.memory.Release(size)
+	q.appendFrame(frame{kind: kindFragment, callID: callID})
 }
 
 // pushControl queues a small frame. There is at most one for each call or tick.
@@ -120,7 +141,7 @@ func (q *frameQueue) appendFrame(f frame) {
 		q.pending = bufferPool.Get().(*[]byte)
 		syncutil.Signal(q.wake)
 	}
-	if f.kind != kindPong {
+	if f.kind != kindPong && f.kind != kindFragment {
 		q.sentCount.Add(1)
 	}
 	f.ackedCount = q.receivedCount.Load()
@@ -138,13 +159,13 @@ func (q *frameQueue) close(err error) {
 	q.err, q.pending, q.largeReplies, q.queuedBytes = err, nil, nil, 0
 }
 
-// takeWrite removes the pending frames and one fragment, whose header it appends to them. frames
-// is nil if the queue is empty. size is the part of q.memory that they hold.
-func (q *frameQueue) takeWrite() (frames *[]byte, fragment []byte, size int64) {
+// takeWrite removes the pending frames and at most one uncompressed fragment. frames is nil
+// if the queue is empty. size is the part of q.memory that they hold.
+func (q *frameQueue) takeWrite() (frames *[]byte, fragment frame, size int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.pending == nil && len(q.largeReplies) == 0 {
-		return nil, nil, 0
+		return nil, fragment, 0
 	}
 	frames, q.pending = q.pending, nil
 	if frames == nil {
@@ -152,16 +173,13 @@ func (q *frameQueue) takeWrite() (frames *[]byte, fragment []byte, size int64) {
 	}
 	size = int64(len(*frames))
 	if len(q.largeReplies) > 0 {
-		reply := q.largeReplies[0]
-		fragment = reply.payload[reply.offset:min(len(reply.payload), reply.offset+maxFragmentBytes)]
-		reply.offset += len(fragment)
-		q.largeReplies = slices.Delete(q.largeReplies, 0, 1)
-		if reply.offset < len(reply.payload) {
-			q.largeReplies = append(q.largeReplies, reply)
-		} else {
+		reply := &q.largeReplies[0]
+		fragment = frame{kind: kindFragment, callID: reply.callID, payload: reply.payload[reply.offset:min(len(reply.payload), reply.offset+maxFragmentBytes)]}
+		reply.offset += len(fragment.payload)
+		if reply.offset == len(reply.payload) {
 			size += int64(len(reply.payload))
+			q.largeReplies = slices.Delete(q.largeReplies, 0, 1)
 		}
-		*frames = frame{kind: kindFragment, callID: reply.callID, payload: fragment}.appendHeader(*frames)
 	}
 	q.queuedBytes -= size
 	return frames, fragment, size
@@ -178,17 +196,29 @@ func (q *frameQueue) writeTo(ctx context.Context, stream io.Writer) error {
 				continue
 			}
 		}
-		_, err := stream.Write(*frames)
-		if err == nil && len(fragment) > 0 {
-			_, err = stream.Write(fragment)
+		if len(fragment.payload) > 0 {
+			*frames = appendCompressed(*frames, fragment)
 		}
+		_, err := stream.Write(*frames)
 		q.memory.Release(size)
 		if err != nil {
 			return err
 		}
-		if cap(*frames) <= maxPooledBufferBytes {
-			*frames = (*frames)[:0]
-			bufferPool.Put(frames)
-		}
+		recycleBuffer(frames)
+	}
+}
+
+func appendCompressed(frames []byte, fragment frame) []byte {
+	block := bufferPool.Get().(*[]byte)
+	defer recycleBuffer(block)
+	*block = s2.Encode((*block)[:cap(*block)], fragment.payload)
+	fragment.payload = *block
+	return fragment.appendTo(frames)
+}
+
+func recycleBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBufferBytes {
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
 	}
 }
