@@ -45,6 +45,7 @@ Restarting every timeout at each outage would let a flapping cluster wait foreve
 
 - The interval was first protected from a backlog's gaps by a flag that a barrier sets. The property test found that writes can precede the first barrier after a restart. Now only scrapes that arrive at the clock's rate lengthen it.
 - A kubelet's three scrape paths made its shortest gap its interval, so it lagged on most answers. The second longest of its last eight steps fixed that in tests. On a running node, kubelets still lagged for a minute after a history load, because steps that outran the clock were ignored.
+- Those steps were advances from barrier to barrier, so two bursts of a delayed sender doubled its period, and the fault checker saw a rule step applied before its scrapes. A step now counts as its longest gap between timestamps, and a scrape that arrives out of order splits that gap.
 - A gap first timed out from the last write to the scrape after it. That passed the newest-first test, but lost samples of a backlog that arrived in random order over 6 minutes. Writes into gaps now restart the timeouts of all, if they follow each other faster than the scrapes do.
 - The fault checker saw the watermark stand for 100 s after an outage of one minute. I blamed gaps in the history that had just been loaded, fixed those, and it stood again. Printing the holding producer showed one that had ended within that history: heard seconds ago, with a newest sample 10 minutes old. During a history load, silence is now measured in event time. The first [watermark](watermark.md) work had taught the same lesson: log the holder first. One later run still stood for 99 s. A silent producer could regain its hold through log replay, which the log showed, or through one late scrape. With those closed, four runs were healthy 1.0 to 3.2 s after the outage.
 

@@ -75,6 +75,14 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
 		p.unsettled[index].add(write, servingTime)
 	} else {
+		start, end := p.settled.timestamp, p.newest.timestamp
+		if index > 0 {
+			start = p.unsettled[index-1].timestamp
+		}
+		if index < len(p.unsettled) {
+			end = p.unsettled[index].timestamp
+		}
+		p.splitGap(start, write.Timestamp, end)
 		p.insertUnsettled(index, scrape{write.Timestamp, servingTime, write.Samples, write.StaleMarkers})
 	}
 	p.settleScrapes(servingTime)

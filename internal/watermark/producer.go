@@ -46,7 +46,7 @@ type producer struct {
 	lastHeard int64 // cluster clock
 	heardAt   int64 // serving time of the last write from settled on
 
-	// steps holds the last advances of newest from one barrier to the next, and longStep the second
+	// steps holds the longestGap at each of the last barriers that had one, and longStep the second
 	// largest. They exceed interval if several scrape paths share the producer.
 	longStep   int32
 	longestGap int32 // between scrapes since steppedTo
@@ -153,23 +153,34 @@ func (p *producer) learnInterval(gap, elapsed int64) {
 	p.lastGap, p.longestGap = int32(gap), max(p.longestGap, int32(gap))
 }
 
-// recordStep is called at each barrier. A step that outran the clock, as in a history load, counts
-// as its longest gap, unless a backlog may still fill that.
+// recordStep is called at each barrier. A step counts as its longest gap between timestamps, so that
+// bursts do not lengthen the period. One that outran the clock is skipped if a backlog may still fill it.
 func (p *producer) recordStep(servingTime int64) {
 	step := p.newest.timestamp - p.steppedTo
 	if step == 0 {
 		return
 	}
 	isLive := step <= min(servingTime-p.steppedAt+steadyMaxDrift, maxInterval)
-	if !isLive {
-		step = int64(p.longestGap)
-	}
 	if isLive || !p.hasBacklog() {
 		copy(p.steps[1:], p.steps[:])
-		p.steps[0] = int32(step)
+		p.steps[0] = p.longestGap
 		p.updateLongStep()
 	}
 	p.steppedTo, p.steppedAt, p.longestGap = p.newest.timestamp, servingTime, 0
+}
+
+// splitGap corrects the period for a scrape at timestamp that arrives after its neighbors at start and end.
+func (p *producer) splitGap(start, timestamp, end int64) {
+	gap, longerPart := int32(min(end-start, maxInterval+1)), int32(min(max(timestamp-start, end-timestamp), maxInterval))
+	if p.lastGap == gap {
+		p.lastGap, p.interval = longerPart, min(p.interval, longerPart)
+	}
+	if p.longestGap == gap {
+		p.longestGap = longerPart
+	} else if index := slices.Index(p.steps[:], gap); index >= 0 {
+		p.steps[index] = longerPart
+		p.updateLongStep()
+	}
 }
 
 func (p *producer) updateLongStep() {

@@ -136,6 +136,25 @@ func TestSeveralScrapePathsAreNotLagging(t *testing.T) {
 	})
 }
 
+func TestBurstsOfScrapesDoNotLengthenThePeriod(t *testing.T) {
+	for _, ages := range [][]int64{{5 * second, 0}, {0, 5 * second}} {
+		l := newPartitionLog()
+		l.run(minute, func(offset int64) {
+			if offset%(5*second) == 0 {
+				l.write(offset, 4)
+			}
+		})
+		l.run(40*second, func(offset int64) {
+			if offset%(10*second) == 0 {
+				l.write(offset-ages[0], 4)
+				l.write(offset-ages[1], 4)
+			}
+		})
+		l.run(10*second, nil)
+		require.Equal(t, []BehindProducer{{Producer: 1, FirstSeen: startClock + 5*second, CompleteThrough: startClock + 105*second - 1}}, l.listBehind(), ages)
+	}
+}
+
 func TestOneOffPushIsNotExpectedBack(t *testing.T) {
 	l := newPartitionLog()
 	var writes []Write
