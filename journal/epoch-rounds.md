@@ -46,3 +46,9 @@ Seed 1954 then refused a backlog, through a defect of the model: nodes that were
 ## Bootstrap
 
 A static list cannot tell a new cluster from a founder that lost its disk. Letting any majority of empty peers found the cluster would start faster, but two wiped nodes of three would then found a second one with the same node IDs. So founding needs every listed peer to answer that it has no ID, and records a random token from each data directory. Only the first peer probes all the others; if all did, 1,000 founders would open a million connections.
+
+## A busy node is not a slow node
+
+Three overloaded nodes of 8 cores, after a restart of all, led 0, 37 and 27 partitions and used 3.6, 6.0 and 5.2 cores. The first had won 30 elections, and only the rule for slow nodes moves every leadership; each slow reply then renewed its 30 s without any. Reports now carry CPU use, and that rule is off for a minute after the others could not have taken one node's work. Requiring a longer slowness was rejected without a run: an overload lasts, and a faulty node would keep its leaders for longer.
+
+Active series are counted from 0 after a restart, which looked like growth and suspended all balancing. A transfer that evens both the counts and the loads is now allowed then.

@@ -16,6 +16,7 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 	report.ClusterID, report.Node, report.CatalogVersion = catalog.ClusterID, s.identity.Node, catalog.Version
 	report.Condition, report.SizeCutoff, report.RequestRate = s.getCondition(statuses, catalog), usage.sizeCutoff, usage.requestRate
 	report.Retention, report.Lateness = s.config.Retention.Milliseconds(), s.config.MaxLateness.Milliseconds()
+	report.CPUPercent = usage.cpuPercent
 	report.Groups = describeGroups(statuses, catalog, usage)
 	for _, group := range report.Groups {
 		if group.Serving {

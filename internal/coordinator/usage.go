@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -16,9 +17,9 @@ const usageInterval = 5 * time.Second
 
 // usage is the last measurement of the node's partition replicas.
 type usage struct {
-	groups               map[replica.GroupID]groupUsage
-	diskBytes, freeBytes int64
-	requestRate          int64
+	groups                  map[replica.GroupID]groupUsage
+	diskBytes, freeBytes    int64
+	requestRate, cpuPercent int64
 	// sizeCutoff is the retention cutoff that meets Config.RetentionBytes, or 0 if it is met.
 	sizeCutoff int64
 }
@@ -30,9 +31,22 @@ type groupUsage struct{ series, diskBytes int64 }
 func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
 
 func (s *Service) runUsageMeter() {
+	previousCPUTime := getCPUTime()
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
-		s.usage.set(s.measureUsage(s.host.Statuses()))
+		measured, cpuTime := s.measureUsage(s.host.Statuses()), getCPUTime()
+		measured.cpuPercent = min(int64(100*(cpuTime-previousCPUTime)/usageInterval)/coreCount, 100)
+		previousCPUTime = cpuTime
+		s.usage.set(measured)
 	}
+}
+
+// coreCount is read before the node raises GOMAXPROCS above it.
+var coreCount = int64(runtime.GOMAXPROCS(0))
+
+func getCPUTime() time.Duration {
+	var process unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &process) // It fails only for invalid arguments.
+	return time.Duration(process.Utime.Nano() + process.Stime.Nano())
 }
 
 // measureUsage leaves out of usage.groups the replicas that have not caught up.

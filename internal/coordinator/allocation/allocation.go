@@ -73,8 +73,8 @@ type Cluster struct {
 	Groups       []Group // indexed by group ID
 	ReplicaCount int
 	ReplaceAfter time.Duration
-	// IsLoadChanging suspends balancing. Loads are measured at different times, so
-	// while series are created quickly their differences are mostly noise.
+	// IsLoadChanging suspends balancing, except of leaders whose counts are uneven too. Loads are measured
+	// at different times, so while series are created quickly their differences are mostly noise.
 	IsLoadChanging bool
 	// IsBusy limits the balancing of replicas to filling underused nodes, such as new ones. Other
 	// moves would add snapshots to an overload, on loads that the overload has skewed.
@@ -152,6 +152,7 @@ func AssignInitial(nodes []Node, partitionCount, replicaCount int) ([][]topology
 type nodeState struct {
 	Node
 	load, leaderLoad   float64
+	ledCount           int // of partitions
 	incoming, outgoing int
 	groups             []int
 	holdsNoPartition   bool // because of its role
@@ -202,8 +203,9 @@ func newPlanner(cluster Cluster) *planner {
 		for _, id := range group.Desired {
 			p.byID[id].groups = append(p.byID[id].groups, index)
 		}
-		if leader := p.byID[group.Leader]; leader != nil {
+		if leader := p.byID[group.Leader]; leader != nil && index != 0 {
 			leader.leaderLoad += group.Load
+			leader.ledCount++
 		}
 	}
 	return p

@@ -102,12 +102,16 @@ func (p *planner) balanceLeaders() {
 			continue
 		}
 		isMisplaced := leader.Role.IsDedicated() && !successor.Role.IsDedicated() && index != 0
-		isMeasured := index != 0 && (!p.cluster.IsLoadChanging || leader.leaderLoad > overusedLoad*meanLoad)
+		isMeasured := index != 0 && (!p.cluster.IsLoadChanging || leader.ledCount > successor.ledCount+1 || leader.leaderLoad > overusedLoad*meanLoad)
 		isUnbalanced := isMeasured && isBetterLeader(successor, leader) && successor.leaderLoad+group.Load+balanceTolerance*meanLoad < leader.leaderLoad
 		// A transfer restarts the snapshot of a move, which only a dedicated node is better off not sending.
 		if isMisplaced || (!p.isMoving(index) && (isUnbalanced || leader.Slow || !leader.isActive())) {
 			leader.leaderLoad -= group.Load
 			successor.leaderLoad += group.Load
+			if index != 0 {
+				leader.ledCount--
+				successor.ledCount++
+			}
 			p.plan.Transfers = append(p.plan.Transfers, Transfer{Group: index, From: leader.ID, To: successor.ID})
 		}
 	}

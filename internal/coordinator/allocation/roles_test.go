@@ -90,6 +90,20 @@ func TestHoldersOfAHugeExporterLeadNothingElse(t *testing.T) {
 	}
 }
 
+// After a restart the counts of active series start at 0, so the load changes for most of a minute.
+func TestLeadersAreEvenAfterOnePlanWhileTheLoadChanges(t *testing.T) {
+	cluster := newCluster(3, 1, 64)
+	cluster.IsLoadChanging = true
+	for index := range cluster.Groups {
+		cluster.Groups[index].Leader = topology.NodeID(2 + index%2)
+	}
+	for _, transfer := range ComputePlan(*cluster).Transfers {
+		cluster.Groups[transfer.Group].Leader = transfer.To
+	}
+	_, leaderImbalance := getImbalance(cluster, 3)
+	require.Less(t, leaderImbalance, 1+balanceTolerance)
+}
+
 func TestLeadersOfThreeNodesBalanceAroundAHugeExporter(t *testing.T) {
 	cluster := newCluster(3, 1, 64)
 	for index := range cluster.Groups {

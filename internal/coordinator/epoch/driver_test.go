@@ -193,6 +193,20 @@ func TestNodeThatWasSlowLeadsOnlyAfterItsRecoveryTime(t *testing.T) {
 	require.True(t, canLead())
 }
 
+func TestSlowNodeKeepsLeadingIfTheOthersCannotTakeItsWork(t *testing.T) {
+	for cpuPercent, isSpared := range map[int64]bool{40: true, 60: false} {
+		s := newScenario(t)
+		s.wait(1_000)
+		for _, member := range s.driver.memberList {
+			member.report.CPUPercent = cpuPercent
+		}
+		s.driver.members[2].latency = 4 * slowLatency
+		s.driver.markSlowMembers(s.now)
+		node := s.driver.describeCluster(s.now).Nodes[1]
+		require.Equal(t, []bool{isSpared, !isSpared}, []bool{node.Slow, node.CanLead}, "%d%% CPU", cpuPercent)
+	}
+}
+
 func TestFirstSeriesSuspendBalancing(t *testing.T) {
 	s := newScenario(t)
 	require.False(t, s.driver.observeLoad(s.now))

@@ -61,6 +61,8 @@ type Report struct {
 	Condition
 	// RequestRate is the number of client requests per second.
 	RequestRate int64
+	// CPUPercent is the recent use of the node's cores, from 0 to 100.
+	CPUPercent int64
 	// SizeCutoff is the retention cutoff that the node's disk limit needs, or 0.
 	SizeCutoff int64
 	// Retention and Lateness are the node's settings, in milliseconds.
@@ -151,7 +153,7 @@ func (r *Report) Encode(buffer []byte) []byte {
 	encodeIDs(encoder, r.UnreadyGroups)
 	encoder.Text(r.StorageFault)
 	encodeIDs(encoder, r.RelayedPeers)
-	for _, value := range []int64{r.DiskBytes, r.FreeBytes, r.RequestRate, r.SizeCutoff, r.Retention, r.Lateness} {
+	for _, value := range []int64{r.DiskBytes, r.FreeBytes, r.RequestRate, r.CPUPercent, r.SizeCutoff, r.Retention, r.Lateness} {
 		encoder.Varint(value)
 	}
 	r.Progress.Encode(encoder)
@@ -183,7 +185,8 @@ func DecodeReport(data []byte) (Report, error) {
 			UnreadyGroups: decodeIDs[int](decoder), StorageFault: decoder.Text(), RelayedPeers: decodeNodes(decoder),
 			DiskBytes: decoder.Varint(), FreeBytes: decoder.Varint(),
 		},
-		RequestRate: decoder.Varint(), SizeCutoff: decoder.Varint(), Retention: decoder.Varint(), Lateness: decoder.Varint(),
+		RequestRate: decoder.Varint(), CPUPercent: decoder.Varint(),
+		SizeCutoff: decoder.Varint(), Retention: decoder.Varint(), Lateness: decoder.Varint(),
 		Progress: watermark.DecodeProgress(decoder),
 	}
 	for range decoder.Count() {

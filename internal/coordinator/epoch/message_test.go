@@ -27,7 +27,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 		directive.Opened.RetentionLag = 0 // not part of a directive
 		report := Report{
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),
-			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),
+			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), CPUPercent: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),
 			Condition: Condition{
 				UnreadyGroups: []int{int(node())}, StorageFault: directive.CoordinatorAddress, DiskBytes: signed(), FreeBytes: signed(), RelayedPeers: []topology.NodeID{node()},
 			},

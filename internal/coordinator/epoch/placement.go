@@ -31,6 +31,9 @@ const (
 	// A gateway has at least minGatewayRate client requests a second, and gatewayRateFactor times the mean.
 	minGatewayRate    = 2
 	gatewayRateFactor = 3
+	// A cluster of up to maxSaturatedMembers is saturated if, without one node, the others would exceed saturatedCPUPercent.
+	maxSaturatedMembers = 10
+	saturatedCPUPercent = 66
 )
 
 // groupState is the Driver's knowledge of one Raft group.
@@ -50,6 +53,7 @@ type groupState struct {
 }
 
 type placementState struct {
+	saturatedUntil   int64
 	groups           []groupState
 	startedAt        int64
 	isPlacementStale bool // the catalog may differ from the reports
@@ -153,11 +157,14 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 		IsLoadChanging: d.observeLoad(now), IsBusy: now < d.busyUntil,
 	}
 	d.observeRequestRates(now)
+	d.observeCPU(now)
+	canSpareNode := now >= d.saturatedUntil
 	for _, node := range d.catalog.ListNodes() {
 		described := allocation.Node{ID: node.ID, Zone: node.Zone, Role: node.Role, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
 			isReady := member.report.Round != 0 && len(member.report.UnreadyGroups) == 0 && member.report.StorageFault == ""
-			described.Slow, described.CanLead = member.isSlow, isReady && now >= member.leadsAfter && !member.isSuspect(now)
+			described.Slow = member.isSlow && canSpareNode
+			described.CanLead = isReady && !member.isSuspect(now) && (now >= member.leadsAfter || !canSpareNode)
 			described.TakesRequests = now < member.takesRequestsUntil
 			if !node.Alive {
 				described.UnreachableFor = time.Duration(member.getSilence(now)) * time.Millisecond
@@ -171,6 +178,21 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 		})
 	}
 	return cluster
+}
+
+// observeCPU detects a small cluster whose other nodes could not take over the work of one. Its
+// slow nodes are merely the busiest, and moving their leaderships would overload the rest.
+func (d *Driver) observeCPU(now int64) {
+	var totalPercent, nodeCount int64
+	for _, member := range d.memberList {
+		if member.hasRecentReport(now) {
+			totalPercent += member.report.CPUPercent
+			nodeCount++
+		}
+	}
+	if nodeCount > 1 && len(d.memberList) <= maxSaturatedMembers && totalPercent > saturatedCPUPercent*(nodeCount-1) {
+		d.saturatedUntil = now + busyTime
+	}
 }
 
 // observeLoad reports whether the series count has recently grown quickly.
