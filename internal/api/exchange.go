@@ -81,10 +81,7 @@ const rowOverheadBytes = 16
 
 func measureResult(result *query.Result) (bytes int64) {
 	if m := result.Matrix; m != nil {
-		bytes += 8 * int64(len(m.Values))
-		for _, set := range m.Labels {
-			bytes += int64(set.ByteSize()) + rowOverheadBytes
-		}
+		bytes += m.MeasureBytes()
 		for _, point := range m.Histograms {
 			if point != nil {
 				bytes += int64(point.Size())

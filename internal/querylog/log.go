@@ -85,7 +85,7 @@ type Log struct {
 	lastID                 uint32
 	running                map[uint32]*runningQuery
 	period                 time.Time
-	totals, previousTotals map[string]*total
+	totals, previousTotals map[string]total
 }
 
 // NewLog returns a Log that writes a line for each query that takes slowThreshold
@@ -131,11 +131,9 @@ func (l *Log) finishQuery(id uint32, query *runningQuery, err error) {
 	defer l.mutex.Unlock()
 	delete(l.running, id)
 	l.advancePeriod()
-	sum := l.totals[query.text]
-	if sum == nil {
+	sum, found := l.totals[query.text]
+	if !found {
 		l.trimTotals()
-		sum = &total{}
-		l.totals[strings.Clone(query.text)] = sum // The text is a part of the whole form.
 	}
 	sum.requestCount++
 	if err != nil {
@@ -143,6 +141,7 @@ func (l *Log) finishQuery(id uint32, query *runningQuery, err error) {
 	}
 	sum.maxDuration = max(sum.maxDuration, duration)
 	sum.counts.Add(counts)
+	l.totals[strings.Clone(query.text)] = sum // The text is a part of the whole form.
 }
 
 // advancePeriod requires the mutex.
@@ -151,9 +150,9 @@ func (l *Log) advancePeriod() {
 	switch period.Sub(l.period) {
 	case 0:
 	case periodDuration:
-		l.period, l.previousTotals, l.totals = period, l.totals, map[string]*total{}
+		l.period, l.previousTotals, l.totals = period, l.totals, map[string]total{}
 	default:
-		l.period, l.previousTotals, l.totals = period, nil, map[string]*total{}
+		l.period, l.previousTotals, l.totals = period, nil, map[string]total{}
 	}
 }
 
@@ -191,13 +190,14 @@ func (l *Log) buildReport(node topology.NodeID) Report {
 			node, id, query.text, query.client, time.Since(query.start).Seconds(), counts.GetCost().Seconds(), counts.ToMap(),
 		})
 	}
-	for _, totals := range []map[string]*total{l.totals, l.previousTotals} {
+	periods := []map[string]total{maps.Clone(l.totals), l.previousTotals}
+	l.mutex.Unlock()
+	for _, totals := range periods {
 		for text, sum := range totals {
 			report.Top = append(report.Top, Total{
 				text, sum.requestCount, sum.failureCount, sum.maxDuration.Seconds(), sum.counts.GetCost().Seconds(), sum.counts.ToMap(),
 			})
 		}
 	}
-	l.mutex.Unlock()
 	return mergeReports([]Report{report})
 }
