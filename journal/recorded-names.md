@@ -33,8 +33,9 @@ on an otherwise idle machine, alternately. The commit also adds the waiting for 
 ## Wrong guesses
 
 - **A one-hour panel should be one expanded query.** At 30 million series, first reads of joins took 50,000 to
-  240,000 rows by 120 steps each, and allocated 28 GB in 100 s. Settled steps now read the stored points, unless the
-  expansion has no final aggregation or many-to-one join.
+  240,000 rows by 120 steps each, and allocated 28 GB in 100 s. Settled steps now read the stored points.
+- **Stored points equal their expression.** Not after an import or a deletion: a panel showed 1 where an instant query
+  showed 2. A rewrite that covers stored points now asks the partitions for their history generation, once per epoch.
 - **Counting a rule's series every 30 s is a cheap health check.** It gathers both sides of a join: 2 to 3.5% of
   a node's CPU on the probing goroutine alone. A probe now looks for the causes of a failure, duplicate keys on
   the one side and overwritten labels, and most rules provably have none.
@@ -47,6 +48,24 @@ Prometheus. Evaluating the whole rule for each read would be exact, and would st
 after one failed step. Probes write the failed steps as markers instead. Alert rules ignore the markers, so that their
 result does not depend on when a failure was noticed.
 
-## Not solved
+## Long windows
 
-A window of days over a recorded name gathers its stored points. Splitting it at the boundary in PromQL would round a sum twice.
+A window of days gathered its stored points at every step.
+
+| Option | Outcome |
+|---|---|
+| Split the window at the boundary in PromQL | Not built: a sum would be rounded twice |
+| One digest that slides | Not built: it is mutable across epochs, and an extreme cannot be retracted |
+| Immutable digests of aligned ranges, merged as a binary tree | Chosen. A few samples with the same exact sum stand for the interior |
+
+`BenchmarkWindowOnRecordedName`, 20 series, ms per step, three alternating runs on a shared machine:
+
+| Window | Before | After |
+|---|---|---|
+| 5 m | 0.69, 0.68, 0.68 | 0.96, 0.57, 0.60 |
+| 6 h | 3.2, 3.4, 4.3 | 1.7, 1.7, 1.7 |
+| 30 d | 41, 48, 42 | 1.7, 1.8, 2.0 |
+
+Without a cache of the window's older end, 30 days took 3.1 ms (one run), mostly verifying pages of a large block.
+A long window still costs three times a short one: it holds 40 to 60 unstored steps, not 20, and they are computed at
+each epoch. `rate`, `increase`, quantiles and subqueries still gather their points.

@@ -46,7 +46,7 @@ are missing count only when it returns or is forgotten, because a delay of 2 min
   pane. At 60,000 hosts, 2% reordered scrapes made 35,000 to 55,000 distinct summaries per node in 5 minutes,
   and 6.3 of the operators' 27 CPU-seconds went to parsing and matching their regular expressions (one run).
   Above 256 values a matcher is no longer an index lookup. Now rules that share a query share one list, a
-  matcher has at most 200 values, and brief lags of a large fleet skip their steps.
+  matcher has at most 200 values, and brief lags of a large fleet skip their steps. That could fire a pending alert, so active alerts are exempt.
 - **Waiting for all producers after a fault ends quickly.** At 60,000 hosts, over 580 of 800 rules were still waiting
   100 s after a restart, because some scrape is always late. After 90 s the last 1% is no longer awaited.
 

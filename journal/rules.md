@@ -1,6 +1,6 @@
 # Rule evaluation
 
-See also [when a step may run](rule-completeness.md) and [queries over recorded names](recorded-names.md).
+See also [when a step may run](rule-completeness.md), [cold starts](rules-under-overload.md) and [queries over recorded names](recorded-names.md).
 
 ## Where alert state comes from after a failover
 
