@@ -96,14 +96,11 @@ func (v *view) getSealedSources() sources {
 
 // hasSealedSamples is false only if no block or frozen head has a sample of ids in the range.
 // An import has many samples of each series, so this usually spares it a search for each.
-func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) (found bool) {
-	w := &s.writer
-	if minTime > w.view.sealedMaxTime {
+func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) bool {
+	current := s.writer.view
+	if minTime > current.sealedMaxTime {
 		return false
 	}
-	s.verified.Reset()
-	w.sealedScanner.reset(w.view.getSealedSources(), minTime, maxTime, math.MaxUint64)
-	w.sealedScanner.skipValues = true
 	var recent [256]SeriesID
 	fill(recent[:], NoSeries)
 	var distinct []SeriesID // It may have repeats.
@@ -112,21 +109,28 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) (found 
 			recent[slot], distinct = id, append(distinct, id)
 		}
 	}
-	err := w.sealedScanner.scanBatches(distinct, nil, func(int, *scannedSeries) { found = true })
+	found, err := s.findAnySample(current.getSealedSources(), distinct, minTime, maxTime)
 	return found || err != nil
 }
 
 // HasSample reports whether a series has a stored sample in [minTime, maxTime], whatever the
 // watermark. Expired and deleted samples do not count. It is a writer method.
-func (s *Store) HasSample(id SeriesID, minTime, maxTime int64) (found bool) {
+func (s *Store) HasSample(id SeriesID, minTime, maxTime int64) bool {
 	s.refreshWriterView()
-	w := &s.writer
-	defer s.guardFaults(w.view).finish(nil)
-	s.verified.Reset()
-	w.sealedScanner.reset(sources{w.view, w.view.blocks, w.view.heads, w.view.deletions}, max(minTime, s.epochs.getLast().cutoff), maxTime, math.MaxUint64)
-	w.sealedScanner.skipValues = true
-	err := w.sealedScanner.scanBatches([]SeriesID{id}, nil, func(int, *scannedSeries) { found = true })
+	current := s.writer.view
+	defer s.guardFaults(current).finish(nil)
+	found, err := s.findAnySample(current.selectSources(math.MaxUint64), []SeriesID{id}, max(minTime, s.epochs.getLast().cutoff), maxTime)
 	return s.recordError(err) == nil && found
+}
+
+// findAnySample reports whether inputs hold a sample of ids in the range. It uses the writer's scanner.
+func (s *Store) findAnySample(inputs sources, ids []SeriesID, minTime, maxTime int64) (found bool, err error) {
+	scanner := &s.writer.sealedScanner
+	s.verified.Reset()
+	scanner.reset(inputs, minTime, maxTime, math.MaxUint64)
+	scanner.skipValues = true
+	err = scanner.scanBatches(ids, nil, func(int, *scannedSeries) { found = true })
+	return found, err
 }
 
 // prefetchForAppend finds the cells of ids and loads them, their nodes and their

@@ -75,8 +75,8 @@ type labelCandidate struct {
 // searchParts calls search while s.current is each index part in turn.
 func (s *labelSearch) searchParts(search func()) (_ []string, err error) {
 	defer s.reader.guardFaults().finish(&err)
-	for _, s.current = range s.reader.listParts(s.minTime, s.maxTime) {
-		s.isSelected = false
+	for _, part := range s.reader.listParts(s.minTime, s.maxTime) {
+		s.current, s.isSelected = part, false
 		search()
 	}
 	if s.err != nil {

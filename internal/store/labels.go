@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -59,15 +58,6 @@ func (b *textBuffer) copyText(text string) string {
 	}
 	*b = append(*b, text...)
 	return wire.BorrowString((*b)[len(*b)-len(text):])
-}
-
-// LabelValue returns one label of a series, or "". For many series, use a LabelTable.
-func (r *Reader) LabelValue(id SeriesID, name string) string {
-	defer r.guardFaults().finish(nil)
-	if part := r.view.findIndexPart(id); part != nil {
-		return strings.Clone(part.FindLabelValue(id, name))
-	}
-	return ""
 }
 
 // LabelColumn is one label of several series.
@@ -137,7 +127,7 @@ func (t *LabelTable) Clear() {
 	t.reader, t.seriesCount, t.spans = nil, 0, t.spans[:0]
 }
 
-// ReadColumn is Reader.LabelValue for each series. It reuses the buffers of column.
+// ReadColumn reads one label of each series, with "" for a missing one. It reuses the buffers of column.
 func (t *LabelTable) ReadColumn(column *LabelColumn, name string) {
 	column.Values, column.Indexes = column.Values[:0], slices.Grow(column.Indexes[:0], t.seriesCount)
 	if t.seriesCount > 0 {

@@ -26,7 +26,7 @@ func writeTestSegment(t *testing.T, inputs []Input, isArchive bool) *Segment {
 	return LoadSegment(file)
 }
 
-var testNames = []string{metricNameLabel, jobLabel, "a", instanceLabel, "größe", "z"}
+var testNames = []string{"__name__", "job", "a", "instance", "größe", "z"}
 
 // generateValue gives later names more values.
 func generateValue(random *rand.Rand, nameIndex int) string {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
@@ -135,11 +136,11 @@ func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List)
 		}
 		pair.lastRun.End = id + 1
 		switch m.names[pair.name] {
-		case metricNameLabel:
+		case model.MetricNameLabel:
 			row.metric = uint32(pair.valueHash)
-		case instanceLabel:
+		case model.InstanceLabel:
 			row.producer += combineProducer(0, pair.valueHash)
-		case jobLabel:
+		case model.JobLabel:
 			row.producer += combineProducer(pair.valueHash, 0)
 		}
 		m.rowPairs = append(m.rowPairs, label.pair)

@@ -21,12 +21,6 @@ import (
 // NoPair stands for a missing label.
 const NoPair = math.MaxUint32
 
-const (
-	metricNameLabel = "__name__"
-	jobLabel        = "job"
-	instanceLabel   = "instance"
-)
-
 // Source is what WriteSegment reads. Returned strings and lists are read-only.
 // Label values may point into a mapped file; label names do not.
 type Source interface {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/store/mapped"
@@ -168,9 +169,9 @@ func (b *segmentBuilder) visitRows(visit func(row int, pairs []uint32)) {
 
 // findSchemas assigns a schema and a producer to each row, and finds the range of each field.
 func (b *segmentBuilder) findSchemas() {
-	metricName, _, _ := b.findPairs(metricNameLabel)
-	jobName, _, _ := b.findPairs(jobLabel)
-	instanceName, _, _ := b.findPairs(instanceLabel)
+	metricName, _, _ := b.findPairs(model.MetricNameLabel)
+	jobName, _, _ := b.findPairs(model.JobLabel)
+	instanceName, _, _ := b.findPairs(model.InstanceLabel)
 	b.rowSchemas, b.rowProducers = make([]uint32, b.rowCount), make([]uint32, b.rowCount)
 	schemaByKey, indexByProducer := map[string]uint32{}, map[uint64]uint32{}
 	var key, previousKey []byte

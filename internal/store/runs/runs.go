@@ -1,8 +1,8 @@
 // Package runs implements sets of uint32 as sorted lists of intervals.
 //
 // The series of one host have consecutive IDs, so postings are short in this form.
-// Intersect and Subtract skip
-// ahead exponentially, so their cost follows the smaller operand and the result.
+// Intersect and Subtract skip ahead exponentially, so their cost follows the smaller
+// operand and the result.
 package runs
 
 import (
