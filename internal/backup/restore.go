@@ -48,11 +48,11 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	newestTime := manifest.Files[len(manifest.Files)-1].NewestTime
-	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, math.MinInt64, newestTime-progressWidth, 0)
+	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, math.MinInt64, newestTime-progressWidth, false)
 	if err != nil {
 		return manifest, err
 	}
-	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newestTime-progressWidth+1, newestTime, 1)
+	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newestTime-progressWidth+1, newestTime, true)
 	if err != nil {
 		return manifest, err
 	}
@@ -64,7 +64,7 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 }
 
 // sendRange restores the samples in [minTime, maxTime]. refusal is one ErrSamplesRefused, or nil.
-func (s *session) sendRange(ctx context.Context, stage string, files []File, minTime, maxTime, isProgress int64) (refusal, err error) {
+func (s *session) sendRange(ctx context.Context, stage string, files []File, minTime, maxTime int64, isProgress bool) (refusal, err error) {
 	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.NewestTime < minTime || file.MinTime > maxTime })
 	_, size := Manifest{Files: files}.SumFiles()
 	s.progress.StartStage(stage, size)

@@ -119,7 +119,7 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request) ([]byte, e
 		return nil, api.ErrInvalidParameter.Errorf(`parameters "min_time" and "max_time" must span 1 to %d ms`, sliceWidth)
 	}
 	request.partition, request.firstID = topology.PartitionID(partitionID), uint32(firstID)
-	request.epoch = (topology.Epoch{Number: uint64(epochNumber), Watermark: request.maxTime})
+	request.epoch = topology.Epoch{Number: uint64(epochNumber), Watermark: request.maxTime}
 	if epochNumber == 0 {
 		published, err := s.config.Coordinator.ReadEpoch(r.Context())
 		if err != nil {

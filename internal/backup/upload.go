@@ -37,7 +37,7 @@ func (u *Uploader) GetClusterID() string { return u.epoch.ClusterID }
 // the next such call or by Finish. After ErrSamplesRefused the other samples are saved.
 func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) error) error) (sampleCount int64, isComplete bool, err error) {
 	isComplete = true
-	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, 0, func(send func([]byte) error) error {
+	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, false, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		err := read(func(series Series) error {
 			count := len(series.Timestamps)
@@ -61,7 +61,7 @@ func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) erro
 
 // Finish returns when queries show the uploaded samples, as far as the watermark has passed them.
 func (u *Uploader) Finish(ctx context.Context) error {
-	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, 1, func(send func([]byte) error) error {
+	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, true, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		return errors.Join(pages.addSeries(u.newest), pages.flush())
 	})
@@ -82,13 +82,17 @@ func (s *session) waitForWatermark(ctx context.Context, minWatermark int64) erro
 
 // sendPages saves the samples in [minTime, maxTime] of the pages that produce passes to
 // send, several at a time. refusal is one ErrSamplesRefused, or nil.
-func (s *session) sendPages(ctx context.Context, minTime, maxTime, isProgress int64, produce func(send func(page []byte) error) error) (refusal, err error) {
+func (s *session) sendPages(ctx context.Context, minTime, maxTime int64, isProgress bool, produce func(send func(page []byte) error) error) (refusal, err error) {
+	parameters := map[string]int64{"min_time": minTime, "max_time": maxTime, "progress": 0}
+	if isProgress {
+		parameters["progress"] = 1
+	}
 	var lastRefusal atomic.Pointer[error]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(clientConcurrency)
 	err = produce(func(page []byte) error {
 		group.Go(func() error {
-			_, err := s.send(ctx, http.MethodPost, restorePath, map[string]int64{"min_time": minTime, "max_time": maxTime, "progress": isProgress}, page)
+			_, err := s.send(ctx, http.MethodPost, restorePath, parameters, page)
 			if errors.Is(err, ErrSamplesRefused) {
 				lastRefusal.Store(&err)
 				return nil
