@@ -7,7 +7,10 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"panedb/internal/loadgen"
 	"panedb/internal/loadgen/report"
@@ -60,8 +63,32 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		if ctx.Err() != nil && result.Err() == nil {
 			return nil // The report of an interrupted run would list the stopped nodes as failures.
 		}
-		return reportFlags{}.writeReport(result)
+		if result.Err() != nil {
+			return reportFlags{}.writeReport(result)
+		}
+		fmt.Print(formatDemoSummary(result))
+		return nil
 	})
+}
+
+// formatDemoSummary describes a run that had no wrong answer.
+func formatDemoSummary(result *report.Report) string {
+	measured, servers := result.Measured, result.Measured.SumServers()
+	var queryLatency report.Histogram
+	for name, histogram := range measured.Latencies {
+		if strings.HasPrefix(name, "query.") {
+			queryLatency.Merge(histogram)
+		}
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nIn the %.0f s after the warm-up:\n", measured.Seconds)
+	fmt.Fprintf(&text, "  Writes:  %s samples of %s series; 99%% of requests were acknowledged within %.0f ms.\n",
+		humanize.Comma(measured.Counters[report.Samples]), humanize.Comma(int64(result.Workload.Series)), measured.GetHistogram(report.WriteLatency).Quantile(0.99))
+	fmt.Fprintf(&text, "  Queries: %s, of which %d were refused or timed out; half took under %.1f ms, and 99%% under %.1f ms.\n",
+		humanize.Comma(measured.Counters[report.Queries]), measured.Counters[report.MissedQueries], queryLatency.Quantile(0.5), queryLatency.Quantile(0.99))
+	fmt.Fprintf(&text, "  Nodes:   %.2f cores and %s of memory in all.\n", servers.Cores, formatBytes(int64(servers.ResidentBytes)))
+	text.WriteString("No checked answer was wrong. `panedb loadgen` prints a full report.\n")
+	return text.String()
 }
 
 func describePlacement(ctx context.Context, client clientOptions) string {
