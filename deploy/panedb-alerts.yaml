@@ -8,7 +8,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Do not restart another node until it is back or replaced."
+          summary: "{{ $labels.instance }} does not answer. `panedb status` shows what is at risk."
       - alert: PanedbGroupsUnavailable
         expr: panedb_replica_leaderless_groups > 0
         for: 2m
@@ -50,6 +50,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Writes fail with {{ $labels.id }}."
+      - alert: PanedbQueriesOverloaded
+        expr: rate(panedb_queue_refusals_total[2m]) > 0 or panedb_queue_backlog_seconds > 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} delays or refuses queries. The UI's Query costs page lists the expensive ones."
+      - alert: PanedbMemoryBudgetExhausted
+        expr: sum by (job, instance) (rate(panedb_memory_refusals_total[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses work for lack of memory. panedb_memory_used_bytes lists the consumers."
       - alert: PanedbRulesNotEvaluated
         expr: panedb_rule_evaluation_incomplete > 0
         for: 5m
