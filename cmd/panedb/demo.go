@@ -53,8 +53,11 @@ func (c *demoCommand) Run(ctx context.Context) error {
 			if ctx.Err() != nil {
 				return // Ctrl-C has reached the nodes too.
 			}
-			fmt.Println(interval.End.Format(time.TimeOnly), interval.FormatLine())
-			fmt.Println("        ", describePlacement(ctx, clientOptions{URL: cluster.Nodes[0].URL}))
+			fmt.Printf("%s %s: %s samples, %d queries\n", interval.End.Format(time.TimeOnly), interval.Name,
+				humanize.Comma(interval.Counters[report.Samples]), interval.Counters[report.Queries])
+			if interval.Counters[report.Queries] > 0 {
+				fmt.Println("        ", describePlacement(ctx, clientOptions{URL: cluster.Nodes[0].URL}))
+			}
 		}
 		result, err := loadgen.Run(ctx, load)
 		if err != nil {
