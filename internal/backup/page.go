@@ -20,7 +20,7 @@ import (
 //	series = labels blob(timestamp frames) blob(value frames) histograms
 //
 // The frames are those of package codec. Empty timestamp frames stand for the
-// timestamps of the previous series. docs/keeping-data.md describes the files.
+// timestamps of the previous series. docs/storage-formats.md describes the files.
 const pageVersion = 1
 
 const (

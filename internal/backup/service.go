@@ -6,7 +6,7 @@
 //
 // An epoch stays readable for only 10 minutes, but only samples near its watermark
 // can still be added to. Create therefore reads the newest time slice at that
-// epoch first, and then the older slices, which are final, at any later epoch.
+// epoch first, and then the older slices at any later epoch.
 //
 // Restore writes the samples through the ordinary replicated write path, so it is
 // idempotent. Service is the server side; Create and Restore are the client side.
@@ -28,7 +28,12 @@ import (
 	"panedb/internal/topology"
 )
 
-// The admin endpoints.
+// The admin endpoints. Their parameters are integers, with times in milliseconds:
+//
+//	POST epoch     min_watermark
+//	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time
+//	GET  recorded  epoch, watermark, lateness
+//	POST restore   min_time, max_time, progress (1: moves the watermark); the body is a page
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
 	exportPath   = "/api/v1/admin/backup/export"

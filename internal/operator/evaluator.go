@@ -1,20 +1,3 @@
-// Package operator evaluates summaries over the partitions of one node.
-//
-// One call of Evaluator.EvaluateRequests computes many summaries. Requests that read the
-// same metrics form a family, which has one program: a graph in which equal
-// subexpressions are one node and each metric is scanned once. The series of a
-// family are split into shards, small enough for the CPU cache. Series that a join
-// or an inner aggregation combines are in one shard, so it can be evaluated by
-// itself. One shard is one unit of work on the pool.
-//
-// Within a shard, all label work is in bindings: immutable index arrays, one per
-// distinct label structure (shape). Recurring requests keep their shards and
-// bindings between calls, so a pane close reads no labels, except those of new
-// series and of the rows that it returns for the first time.
-//
-// The cells of a result depend only on the summary, the step and the samples of
-// the epoch: never on the other requests or steps, on how series are spread over
-// partitions, or on the cache. docs/operators.md has the details.
 package operator
 
 import (

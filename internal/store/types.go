@@ -1,28 +1,3 @@
-// Package store holds the series and samples of one partition replica.
-//
-// # Contract
-//
-// One goroutine at a time calls the writer methods: the CreateSeries and Append
-// methods, DeleteSeries, ProducerOf, FindProducers, SetRetentionCutoff, ApplyBarrier,
-// NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent
-// use and does not block the writer for longer than an index lookup.
-//
-// Series IDs, outcomes and the samples visible at an epoch depend only on the
-// sequence of writer calls. They do not depend on when checkpoints, compactions
-// or restarts happen, so all replicas of one log agree on them.
-//
-// A Store has no log. Its durable state is the manifest and the files of its
-// last Checkpoint; the caller replays the writer calls that followed.
-//
-// # File lifetime
-//
-// Files are immutable and their names are never reused. Once a checkpoint has
-// listed a file, the caller owns it: the Store never deletes it, and the caller
-// may delete it as soon as a newer durable checkpoint no longer lists it, even
-// while readers are open. The Store deletes only files that no checkpoint has
-// listed.
-//
-// docs/storage-formats.md describes the data structures and the file formats.
 package store
 
 import (
