@@ -44,8 +44,12 @@ The goal was no misses, and service levels within 30 s. **It was not met.** The 
 | 4148b2d | Real clients | About 1,900 | 3.5 minutes |
 | With the first six changes below | Moraine | About 590 | 70 s |
 | The same | Real clients | About 300 | 100 s |
+| 1e6f0b0 | Real clients | About 3,400 | 130 s |
+| fbf5167 | Kubernetes, half the size, high churn | Not counted | 60 s |
 | 4148b2d | Kubernetes, a quarter of the size | 0 | 60 s |
 | df57229 | Kubernetes | 65% | Not within 2.5 minutes |
+
+The two latest real-client runs differ tenfold. In the worse one, the nodes' queues refused alert queries from the fifth second; why is not established.
 
 Moraine needs about 360 counted CPU-seconds of scans, which take twice that on the loaded nodes. Each other cause was a feedback loop that small runs did not show:
 
@@ -59,7 +63,19 @@ Moraine needs about 360 counted CPU-seconds of scans, which take twice that on t
 | Hedges won against two busy nodes, which moved half of all scans to the third | No hedges under overload |
 | A slow set advanced to the epoch of its oldest reader, who timed out meanwhile | It skips to the published epoch |
 
-A wrong guess: Kubernetes workers got a quarter of the cores, which looked like page faults. The machines showed 1% of I/O wait. The workers have a low priority, and reads of tiles and their garbage took the CPU.
+A wrong guess: Kubernetes workers got a quarter of the cores, which looked like page faults. The machines showed 1% of I/O wait. The workers have a low priority, and reads of tiles and their garbage took the CPU. Large replies also saturated the connections, until they were compressed (fbf5167).
+
+## A dead or returning owner
+
+At first tiles had one copy. At full size, killing the busiest owner gave 50 s of latencies of 15 to 30 s, with misses, and its return did so again. The central planner's second owners had had no miss.
+
+One pull now covers a start, a join, a drain and a death: a node copies the live sets that it would own without their present owner. Unlike a second owner, a copy does not advance, so it costs no pane closes. With 2,000 hosts, 2,000 panels and 3 replicas, no query missed or was wrong:
+
+| Event | Worst fleet p99 of a 5 s interval |
+|---|---|
+| The busiest owner is killed before its successors' first copy | 2.2 s |
+| It is killed after that copy | 0.8 s |
+| It returns after 35 s | 0.2 s |
 
 ## Steady state
 
