@@ -48,6 +48,7 @@ The goal was no misses, and service levels within 30 s. **It was not met.** The 
 | fbf5167 | Kubernetes, half the size, high churn | Not counted | 60 s |
 | 4148b2d | Kubernetes, a quarter of the size | 0 | 60 s |
 | df57229 | Kubernetes | 65% | Not within 2.5 minutes |
+| With all changes below | Kubernetes | 45% after 2 minutes | Not within that run's first 130 s |
 
 The two latest real-client runs differ tenfold. In the worse one, the nodes' queues refused alert queries from the fifth second; why is not established.
 
