@@ -41,7 +41,7 @@ type bindingCache struct {
 
 func newBindingCache(memory *budget.Budget, limit int64) *bindingCache {
 	c := &bindingCache{limit: limit, memory: memory, states: map[stateKey]*familyState{}}
-	c.account = memory.NewCacheAccount("bindings and lookaheads", func(bytes int64) { c.sweep(time.Now(), c.account.GetUsedBytes()-bytes) })
+	c.account = memory.NewCacheAccount("bindings-and-lookaheads", func(bytes int64) { c.sweep(time.Now(), c.account.GetUsedBytes()-bytes) })
 	return c
 }
 

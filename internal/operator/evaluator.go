@@ -132,9 +132,9 @@ func New(config Config) *Evaluator {
 	e := &Evaluator{
 		config:         config,
 		pool:           pool.New(config.Workers),
-		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "local expressions", expressionCacheBytes),
-		queryTables:    config.Budget.NewAccount("evaluation tables", budget.ClassRead),
-		reservedTables: config.Budget.NewAccount("evaluation tables", budget.ClassWrite),
+		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "operator-expressions", expressionCacheBytes),
+		queryTables:    config.Budget.NewAccount("evaluation-tables", budget.ClassRead),
+		reservedTables: config.Budget.NewAccount("evaluation-tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
 		lateChanges:    newLateChangeCache(config.Budget),
 		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor),

@@ -35,7 +35,7 @@ type lateChangeKey struct {
 }
 
 func newLateChangeCache(memory *budget.Budget) *lateChangeCache {
-	return &lateChangeCache{lists: budget.NewCache[lateChangeKey, *lateChanges](memory, "late changes", lateChangeCacheBytes)}
+	return &lateChangeCache{lists: budget.NewCache[lateChangeKey, *lateChanges](memory, "late-changes", lateChangeCacheBytes)}
 }
 
 // addList also removes the lists of old epochs. It requires the mutex of stripe.
