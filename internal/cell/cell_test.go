@@ -60,8 +60,9 @@ func buildTable(t *testing.T, spec Spec, steps matrix.Steps, points []point) *Ta
 		if step < 0 || steps.Time(step) != p.time {
 			continue
 		}
-		if group := table.Group(getGroup(spec, p.series, "service", "zone")); spec.K > 0 {
-			table.OfferRange(group, step, []float64{p.value}, func() labels.Labels { return p.series })
+		group := table.Group(getGroup(spec, p.series, "service", "zone"))
+		if spec.K > 0 {
+			table.AddRankedRange(group, step, []float64{p.value}, func() labels.Labels { return p.series })
 		} else {
 			table.Add(group, step, p.value)
 		}
@@ -187,8 +188,8 @@ func TestSumOutputs(t *testing.T) {
 
 func TestRowsRejectDuplicatesOnlyAtTheSameStep(t *testing.T) {
 	table := NewTable(Spec{Merge: Rows}, matrix.Steps{Interval: 1, Count: 2})
-	table.AddRow(table.AppendGroups(newSeries(1)), []float64{1, matrix.Absent})
-	table.AddRow(table.AppendGroups(newSeries(1)), []float64{matrix.Absent, 2})
+	table.AddRange(table.AppendGroups(newSeries(1)), 0, []float64{1, matrix.Absent})
+	table.AddRange(table.AppendGroups(newSeries(1)), 0, []float64{matrix.Absent, 2})
 	result, err := table.Finalize(Output{})
 	require.NoError(t, err)
 	require.Equal(t, []float64{1, 2}, result.Values)
@@ -198,11 +199,11 @@ func TestRowsRejectDuplicatesOnlyAtTheSameStep(t *testing.T) {
 	require.ErrorIs(t, err, ErrDuplicateLabelSet)
 }
 
-func TestOfferRowSkipsLabelsOfLosingSeries(t *testing.T) {
+func TestAddRankedRangeSkipsLabelsOfLosingSeries(t *testing.T) {
 	table := NewTable(Spec{TopK, 1}, matrix.Steps{Interval: 1, Count: 2})
 	group := table.Group(labels.EmptyLabels())
-	table.OfferRow(group, []float64{5, 5}, labels.EmptyLabels)
-	table.OfferRow(group, []float64{4, math.NaN()}, func() labels.Labels {
+	table.AddRankedRange(group, 0, []float64{5, 5}, labels.EmptyLabels)
+	table.AddRankedRange(group, 0, []float64{4, math.NaN()}, func() labels.Labels {
 		t.Error("getLabels was called for a series that cannot enter the cell")
 		return labels.EmptyLabels()
 	})
@@ -234,20 +235,21 @@ func TestTablesOfManyPagesMergeFromTheirEncodings(t *testing.T) {
 func FuzzDecodeTable(f *testing.F) {
 	for _, spec := range testSpecs {
 		table := NewTable(spec, matrix.Steps{Interval: 1, Count: 3})
-		table.AddRow(table.Group(newSeries(1)), []float64{1, matrix.Absent, math.Inf(1)})
+		table.AddRange(table.Group(newSeries(1)), 0, []float64{1, matrix.Absent, math.Inf(1)})
 		var encoder wire.Encoder
 		table.Encode(&encoder)
 		f.Add(encoder.Bytes)
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		table := mergeEncoded(nil, wire.NewDecoder(data), 1<<12)
-		if table = mergeEncoded(table, wire.NewDecoder(data), 1<<13); table != nil {
+		table = mergeEncoded(table, wire.NewDecoder(data), 1<<13)
+		if table != nil {
 			_, _ = table.Finalize(getOutput(table.spec))
 		}
 	})
 }
 
-func BenchmarkOfferRow(b *testing.B) {
+func BenchmarkAddRankedRange(b *testing.B) {
 	const rowCount, stepCount = 6000, 241
 	random, values := rand.New(rand.NewPCG(4, 4)), make([]float64, rowCount*stepCount)
 	for i := range values {
@@ -257,7 +259,7 @@ func BenchmarkOfferRow(b *testing.B) {
 		table := NewTable(Spec{TopK, 10}, matrix.Steps{Interval: 1, Count: stepCount})
 		group := table.Group(labels.EmptyLabels())
 		for row := range slices.Chunk(values, stepCount) {
-			table.OfferRow(group, row, labels.EmptyLabels)
+			table.AddRankedRange(group, 0, row, labels.EmptyLabels)
 		}
 	}
 }

@@ -95,7 +95,8 @@ func (t *Table) decodeRows(decoder *wire.Decoder, maxCells int) {
 			continue
 		}
 		page, first := t.cells.locate(t.Group(DecodeLabels(decoder)))
-		if resetScratch(&scratch, t.spec, stepCount).decode(decoder, 0, count); decoder.Err() == nil {
+		resetScratch(&scratch, t.spec, stepCount).decode(decoder, 0, count)
+		if decoder.Err() == nil {
 			page.merge(first+int(offset), scratch, 0, 1, count)
 		}
 	}

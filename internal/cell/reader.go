@@ -83,7 +83,8 @@ func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matr
 		}
 		result.Labels = append(result.Labels, set)
 	}
-	if result.Values = result.Values[:len(result.Labels)*count]; result.Histograms != nil {
+	result.Values = result.Values[:len(result.Labels)*count]
+	if result.Histograms != nil {
 		result.Histograms = result.Histograms[:len(result.Values)]
 	}
 	return result, nil

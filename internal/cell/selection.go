@@ -132,7 +132,8 @@ func (s *selection) insertSources(projection *Projection, sources []int32, group
 				count++
 			}
 			result.appendGroups(s, copiedCount, copiedCount+count)
-			if copiedCount += count; !found {
+			copiedCount += count
+			if !found {
 				result.labels, result.offsets = append(result.labels, sets[i]), append(result.offsets, int32(len(result.sources)))
 			}
 		}

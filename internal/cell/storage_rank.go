@@ -78,14 +78,14 @@ func (s *rankStorage) compareMembers(a, b member) int {
 	return cmp.Compare(math.Float64bits(a.value), math.Float64bits(b.value))
 }
 
-// addRange offers values with no labels.
+// addRange adds values with no labels.
 func (s *rankStorage) addRange(first int, values []float64) {
-	s.offerRange(first, values, labels.EmptyLabels)
+	s.addRankedRange(first, values, labels.EmptyLabels)
 }
 
-// offerRange offers values[i] to the cell first+i. It calls getLabels at most
+// addRankedRange adds values[i] to the cell first+i. It calls getLabels at most
 // once, and only if a value can enter its cell.
-func (s *rankStorage) offerRange(first int, values []float64, getLabels func() labels.Labels) {
+func (s *rankStorage) addRankedRange(first int, values []float64, getLabels func() labels.Labels) {
 	var candidate member
 	hasLabels, sign, floors := false, s.getSign(), s.floors[first:][:len(values)]
 	for i, value := range values {
@@ -100,11 +100,11 @@ func (s *rankStorage) offerRange(first int, values []float64, getLabels func() l
 			candidate.labels, hasLabels = getLabels(), true
 		}
 		candidate.value = value
-		s.offerMember(first+i, candidate)
+		s.addCandidate(first+i, candidate)
 	}
 }
 
-func (s *rankStorage) offerMember(index int, candidate member) {
+func (s *rankStorage) addCandidate(index int, candidate member) {
 	s.insertMember(index, candidate)
 	if heap := s.heaps[index]; len(heap) > 0 && len(heap) == s.limit {
 		s.floors[index] = s.getSign() * heap[0].value
@@ -142,7 +142,7 @@ func (s *rankStorage) merge(first int, source storage, from, stride, count int) 
 	heaps := source.(*rankStorage).heaps
 	for i := range count {
 		for _, candidate := range heaps[from+i*stride] {
-			s.offerMember(first+i, candidate)
+			s.addCandidate(first+i, candidate)
 		}
 	}
 }
@@ -164,7 +164,7 @@ func (s *rankStorage) correct(index int, retracted, added storage, from int) boo
 			removed = removed[1:]
 			continue
 		}
-		s.offerMember(index, candidate)
+		s.addCandidate(index, candidate)
 	}
 	s.merge(index, added, from, 1, 1)
 	// Every series outside a full cell ranks after its former last member.
@@ -228,7 +228,7 @@ func (s *rankStorage) decode(decoder *wire.Decoder, from, to int) {
 			if labelsIndex == uint64(len(labelSets)) {
 				labelSets = append(labelSets, decoder.Labels())
 			}
-			s.offerMember(index, member{value: value, labels: labelSets[labelsIndex]})
+			s.addCandidate(index, member{value: value, labels: labelSets[labelsIndex]})
 		}
 	}
 }

@@ -24,7 +24,8 @@ type sumStorage struct {
 }
 
 func (s *sumStorage) grow(count int) {
-	if s.sums.Grow(count); s.histograms != nil {
+	s.sums.Grow(count)
+	if s.histograms != nil {
 		s.histograms = append(s.histograms, make([]*exactsum.Histogram, count)...)
 	}
 }
@@ -51,7 +52,8 @@ func (s *sumStorage) updateHistogram(index int, update func(*exactsum.Histogram)
 	if s.histograms[index] == nil {
 		s.histograms[index] = &exactsum.Histogram{}
 	}
-	if update(s.histograms[index]); s.histograms[index].Count() == 0 {
+	update(s.histograms[index])
+	if s.histograms[index].Count() == 0 {
 		s.histograms[index] = nil
 	}
 	s.histogramBytes += s.histograms[index].Bytes()

@@ -38,7 +38,8 @@ func (s *wordStorage) encode(encoder *wire.Encoder, from, to int) {
 
 func (s *wordStorage) decode(decoder *wire.Decoder, from, to int) {
 	for index := from; index < to; index++ {
-		if s.counts[index] = int32(decoder.Uvarint()); s.counts[index] != 0 {
+		s.counts[index] = int32(decoder.Uvarint())
+		if s.counts[index] != 0 {
 			s.words[index] = decoder.Uint64()
 		}
 	}
@@ -139,7 +140,8 @@ func (s *extremeStorage) merge(first int, source storage, from, stride, count in
 
 func (s *extremeStorage) correct(index int, retracted, added storage, from int) bool {
 	old, replacement := retracted.(*extremeStorage), added.(*extremeStorage)
-	if s.counts[index] -= old.counts[from]; s.counts[index] == 0 {
+	s.counts[index] -= old.counts[from]
+	if s.counts[index] == 0 {
 		s.words[index] = 0
 	}
 	// The extreme of the other contributions is unknown only if the retracted

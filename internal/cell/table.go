@@ -71,11 +71,8 @@ func (t *Table) AppendGroups(sets ...labels.Labels) int {
 	return first
 }
 
-// AddRow adds one series to a group: values[i] to the cell of step i, unless it
-// is matrix.Absent. TopK and BottomK tables use OfferRow instead.
-func (t *Table) AddRow(group int, values []float64) { t.AddRange(group, 0, values) }
-
-// AddRange is AddRow for the steps from firstStep on.
+// AddRange adds one series to a group: values[i] to the cell of step firstStep+i, unless
+// it is matrix.Absent. TopK and BottomK tables use AddRankedRange instead.
 func (t *Table) AddRange(group, firstStep int, values []float64) {
 	page, first := t.cells.locate(group)
 	page.addRange(first+firstStep, values)
@@ -182,16 +179,11 @@ func (t *Table) AddHistogram(group, step int, value *histogram.FloatHistogram) {
 	page.(*sumStorage).addHistogram(first+step, value)
 }
 
-// OfferRow is AddRow for TopK and BottomK tables. It calls getLabels, for the
+// AddRankedRange is AddRange for TopK and BottomK tables. It calls getLabels, for the
 // labels of the series, at most once and only if a value can enter its cell.
-func (t *Table) OfferRow(group int, values []float64, getLabels func() labels.Labels) {
-	t.OfferRange(group, 0, values, getLabels)
-}
-
-// OfferRange is OfferRow for the steps from firstStep on.
-func (t *Table) OfferRange(group, firstStep int, values []float64, getLabels func() labels.Labels) {
+func (t *Table) AddRankedRange(group, firstStep int, values []float64, getLabels func() labels.Labels) {
 	page, first := t.cells.locate(group)
-	page.(*rankStorage).offerRange(first+firstStep, values, getLabels)
+	page.(*rankStorage).addRankedRange(first+firstStep, values, getLabels)
 }
 
 // getOccupiedRange returns the smallest range of steps that holds all

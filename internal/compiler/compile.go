@@ -69,7 +69,7 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 		return &Node{Kind: KindSubquery, Expression: node, Shift: getShift(node), Inputs: []*Node{c.compile(node.Expr)}}
 	}
 	if shift, ok := hoistShift(expression); ok {
-		c.forgetLocality(expression) // Its selectors have changed.
+		c.invalidateLocality(expression) // Its selectors have changed.
 		input := c.compile(expression)
 		return &Node{Kind: KindShift, Expression: expression, Shift: shift, Inputs: []*Node{input}, IsOrdered: input.IsOrdered}
 	}
@@ -105,7 +105,8 @@ func newOperatorNode(expression parser.Expr, inputs ...*Node) *Node {
 		}
 	case *parser.Call:
 		name := operator.Func.Name
-		if node.IsOrdered = name == "sort" || name == "sort_desc"; !pointFunctions[name] && !isRelabeling(operator) {
+		node.IsOrdered = name == "sort" || name == "sort_desc"
+		if !pointFunctions[name] && !isRelabeling(operator) {
 			return node
 		}
 	}
@@ -213,7 +214,8 @@ func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
 	var grouping []string
 	for _, argument := range call.Args[2:] {
 		name := getString(argument)
-		if grouping = append(grouping, name); !model.UTF8Validation.IsValidLabelName(name) {
+		grouping = append(grouping, name)
+		if !model.UTF8Validation.IsValidLabelName(name) {
 			c.err = fmt.Errorf("invalid label name %q in %s", name, PooledQuantileFunction)
 		}
 	}

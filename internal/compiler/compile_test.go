@@ -104,11 +104,11 @@ func TestCompileRefusesInvalidText(t *testing.T) {
 	}
 }
 
-func TestMeasureDepth(t *testing.T) {
+func TestMeasureTextDepth(t *testing.T) {
 	for text, expected := range map[string]int{
 		`x{a!="(", b=~"+"}`: 0, `a + b or c`: 2, `f(g(a), g(b))`: 2, `((a + b) * c) - d`: 5, `f(x[1m:])`: 2, `((`: 2, `))`: 0,
 	} {
-		require.Equal(t, expected, compiler.MeasureDepth(text), text)
+		require.Equal(t, expected, compiler.MeasureText(text).Depth, text)
 	}
 }
 
@@ -157,7 +157,7 @@ func FuzzCompile(f *testing.F) {
 		f.Add(generator.GenerateQuery(2))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if compiler.MeasureDepth(text) < 100 {
+		if compiler.MeasureText(text).Depth < 100 {
 			checkSummaries(t, text)
 		}
 	})

@@ -59,7 +59,7 @@ func (c *compilation) isLocal(expression parser.Expr) bool {
 	return isLocal
 }
 
-func (c *compilation) forgetLocality(expression parser.Expr) {
+func (c *compilation) invalidateLocality(expression parser.Expr) {
 	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
 		if subexpression, ok := node.(parser.Expr); ok {
 			delete(c.locality, subexpression)

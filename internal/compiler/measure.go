@@ -34,9 +34,6 @@ func (s TextSize) EstimateBytes() int64 {
 	return baseBytes + 4*int64(s.Length) + tokenBytes*int64(s.TokenCount) + instructionBytes*int64(s.PatternSize)
 }
 
-// MeasureDepth returns the TextSize.Depth of text.
-func MeasureDepth(text string) int { return MeasureText(text).Depth }
-
 // MeasureText returns the size of text, which need not be valid.
 func MeasureText(text string) TextSize {
 	size, levels := TextSize{Length: len(text)}, nesting{{}}

@@ -149,7 +149,8 @@ func (p *printer) writeSelector(selector *parser.VectorSelector, window time.Dur
 	var texts []string
 	nameMatcherCount := 0
 	for _, matcher := range selector.LabelMatchers {
-		if matcher = normalizeMatcher(matcher); matcher == nil || p.omitMatcher != nil && p.omitMatcher(matcher) {
+		matcher = normalizeMatcher(matcher)
+		if matcher == nil || p.omitMatcher != nil && p.omitMatcher(matcher) {
 			continue
 		}
 		if matcher.Name == model.MetricNameLabel {

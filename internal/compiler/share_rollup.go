@@ -27,25 +27,3 @@ func deriveRollUp(needed, maintained Summary) (regroup, ok bool) {
 func isEvery(names []string, predicate func(string) bool) bool {
 	return !slices.ContainsFunc(names, func(name string) bool { return !predicate(name) })
 }
-
-// UniteGroupings returns the coarsest summary that rolls up to both a and b,
-// which must have the same local expression and compatible merge functions.
-func UniteGroupings(a, b Summary) (Summary, bool) {
-	if a.Without && !b.Without {
-		a, b = b, a
-	}
-	united := Summary{Local: a.Local, Merge: a.Merge, Without: b.Without, K: max(a.K, b.K)}
-	if servesMerge(b.Merge, a.Merge) {
-		united.Merge = b.Merge
-	}
-	if b.Without {
-		united.Grouping = sortDistinct(slices.DeleteFunc(slices.Clone(b.Grouping), func(name string) bool {
-			return keepsLabel(a.Grouping, a.Without, name)
-		}))
-	} else {
-		united.Grouping = sortDistinct(slices.Concat(a.Grouping, b.Grouping))
-	}
-	_, servesA := Derive(a, united)
-	_, servesB := Derive(b, united)
-	return united, servesA && servesB
-}

@@ -88,21 +88,6 @@ func TestCandidates(t *testing.T) {
 	}
 }
 
-func TestUniteGroupings(t *testing.T) {
-	for _, test := range [][3]string{
-		{`sum by (a) (x)`, `count by (b) (x)`, `sum by (a, b) (x)`},
-		{`max without (a, b) (x)`, `max by (a) (x)`, `max without (b) (x)`},
-		{`min without (a, b) (x)`, `min without (b, c) (x)`, `min without (b) (x)`},
-		{`topk(5, x)`, `topk by (a) (2, x)`, `topk by (a) (5, x)`},
-	} {
-		united, ok := compiler.UniteGroupings(compileSummary(t, test[0]), compileSummary(t, test[1]))
-		require.True(t, ok)
-		require.Equal(t, test[2], united.String())
-	}
-	_, ok := compiler.UniteGroupings(compileSummary(t, `sum(x)`), compileSummary(t, `max(x)`))
-	require.False(t, ok)
-}
-
 // checkRewrite draws pairs of queries, without regard to whether the rewrite is
 // valid for them. Whenever Derive accepts a pair, the needed query must get the
 // bytes of a rebuild from the cells of the maintained one.

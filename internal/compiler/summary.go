@@ -177,15 +177,24 @@ func FindMetricName(matchers []*labels.Matcher) string {
 // Local is restricted. pinned is false if any selector can match another value,
 // or a series without the label.
 func (s Summary) PinnedValues(label string) (values []string, pinned bool) {
-	selectors := s.Selectors()
-	for _, selector := range selectors {
-		selectorValues, found := FindPinnedValues(selector.LabelMatchers, label)
-		if !found {
-			return nil, false
-		}
-		values = append(values, selectorValues...)
+	var matcherSets [][]*labels.Matcher
+	for _, selector := range s.Selectors() {
+		matcherSets = append(matcherSets, selector.LabelMatchers)
 	}
-	return sortDistinct(values), len(selectors) > 0
+	values = UnitePinnedValues(matcherSets, label)
+	return values, len(values) > 0
+}
+
+// UnitePinnedValues returns the sorted values of label to which all matcherSets are restricted, or nil.
+func UnitePinnedValues(matcherSets [][]*labels.Matcher, label string) (values []string) {
+	for _, matchers := range matcherSets {
+		setValues, isPinned := FindPinnedValues(matchers, label)
+		if !isPinned {
+			return nil
+		}
+		values = append(values, setValues...)
+	}
+	return sortDistinct(values)
 }
 
 // FindPinnedValues returns a finite superset of the values of label that

@@ -162,7 +162,7 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 		getLabels := func() labels.Labels { return w.binder.copyLabels(j.rowsIndex, row) }
 		for ; row < len(w.groups); row++ {
 			if w.groups[row] >= 0 {
-				table.OfferRange(int(w.groups[row]), firstStep, rows.Row(row), getLabels)
+				table.AddRankedRange(int(w.groups[row]), firstStep, rows.Row(row), getLabels)
 			}
 		}
 	case rows.hasResiduals():

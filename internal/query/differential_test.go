@@ -22,7 +22,8 @@ func newLoadedCluster(t *testing.T, random *rand.Rand) *querytest.Cluster {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 4})
 	writes := querytest.GenerateHistory(random, 5, duration)
 	for now := querytest.HistoryStart + 60_000; now <= querytest.HistoryStart+duration; now += 60_000 {
-		if writes = cluster.Replay(writes, now); random.IntN(5) == 0 {
+		writes = cluster.Replay(writes, now)
+		if random.IntN(5) == 0 {
 			cluster.Checkpoint()
 		}
 	}

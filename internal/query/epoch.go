@@ -42,7 +42,8 @@ func tryAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, 
 			}
 			isConfirmed <- readErr == nil && published == guessed
 		}()
-		if result, err := execute(guessContext, guessed); <-isConfirmed {
+		result, err := execute(guessContext, guessed)
+		if <-isConfirmed {
 			return result, err
 		}
 		e.metrics.repeats.Inc()

@@ -34,7 +34,8 @@ func (s *scriptedEpochs) ReadEpoch(context.Context) (topology.Published, error) 
 }
 
 func (s *scriptedEpochs) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
-	if s.readEpochs <- epoch.Number; epoch == s.guessed.Epoch && s.blocksAtGuess {
+	s.readEpochs <- epoch.Number
+	if epoch == s.guessed.Epoch && s.blocksAtGuess {
 		close(s.hasBegun)
 		<-ctx.Done()
 	} else if epoch == s.guessed.Epoch {

@@ -40,7 +40,8 @@ func (v *evaluation) applyHistogramQuantile(node *compiler.Node, quantiles []flo
 				points[step] = interpolateQuantile(buckets, int(scan.indexes[step]), step, math.Float64frombits(uint64(scan.ranks[step])))
 				continue
 			}
-			if scratch = appendPresentBuckets(scratch[:0], buckets, step); len(scratch) == 0 {
+			scratch = appendPresentBuckets(scratch[:0], buckets, step)
+			if len(scratch) == 0 {
 				continue
 			}
 			var repair vector.BucketRepair

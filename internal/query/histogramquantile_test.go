@@ -31,7 +31,8 @@ func generateBuckets(groupCount, stepCount int, bounds []float64, getNext func(p
 		for _, bound := range bounds {
 			points := input.AppendRow(labels.FromStrings("service", fmt.Sprintf("service-%03d", group), "le", strconv.FormatFloat(bound, 'g', -1, 64)))
 			for step := range points {
-				if points[step] = getNext(previous[step]); !math.IsNaN(points[step]) {
+				points[step] = getNext(previous[step])
+				if !math.IsNaN(points[step]) {
 					previous[step] = points[step]
 				}
 			}

@@ -98,7 +98,8 @@ func TestHistory(t *testing.T) {
 				flipping.SetMaintained(5+random.IntN(retainedPanes), pickCandidates(random, summaries)...)
 			}
 			for _, cluster := range []*querytest.Cluster{maintaining, flipping} {
-				if cluster.Replay(writes, now); random.IntN(6) == 0 {
+				cluster.Replay(writes, now)
+				if random.IntN(6) == 0 {
 					cluster.Checkpoint()
 				}
 			}
@@ -231,7 +232,8 @@ func TestGeneratedQueriesSurviveCorrections(t *testing.T) {
 		cluster.SetMaintained(70, slices.Concat(pickCandidates(random, summaries), pickCandidates(random, summaries))...)
 		writes := querytest.GenerateHistory(random, []int{4, 12, 100}[random.IntN(3)], duration)
 		for now := querytest.HistoryStart + 20_000; now < querytest.HistoryStart+duration; now += 2000 + random.Int64N(50_000) {
-			if writes = cluster.Replay(writes, now); random.IntN(8) == 0 {
+			writes = cluster.Replay(writes, now)
+			if random.IntN(8) == 0 {
 				cluster.Checkpoint()
 			}
 			cluster.WaitWarm()

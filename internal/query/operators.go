@@ -167,7 +167,8 @@ func convertToScalar(input *matrix.Matrix) *matrix.Matrix {
 		result, count := math.NaN(), 0
 		for index := step; index < len(input.Values); index += input.Steps.Count {
 			if point := input.Values[index]; !matrix.IsAbsent(point) {
-				if result, count = point, count+1; count > 1 {
+				result, count = point, count+1
+				if count > 1 {
 					return math.NaN()
 				}
 			}
@@ -203,7 +204,8 @@ func getAbsentLabels(argument parser.Expr) labels.Labels {
 		for _, matcher := range node.LabelMatchers {
 			builder.Del(matcher.Name)
 			if matcher.Type == labels.MatchEqual && !schema.IsMetadataLabel(matcher.Name) {
-				if equalityCounts[matcher.Name]++; equalityCounts[matcher.Name] == 1 {
+				equalityCounts[matcher.Name]++
+				if equalityCounts[matcher.Name] == 1 {
 					builder.Set(matcher.Name, matcher.Value)
 				}
 			}
@@ -215,7 +217,8 @@ func getAbsentLabels(argument parser.Expr) labels.Labels {
 
 // sortByValue orders the rows of a single step. Ties keep label order.
 func sortByValue(input *matrix.Matrix, descending bool) *matrix.Matrix {
-	if input = input.SortRows(); input.Steps.Count > 1 {
+	input = input.SortRows()
+	if input.Steps.Count > 1 {
 		return input
 	}
 	rows := listIndexes(input.RowCount())

@@ -92,7 +92,8 @@ func (s *suiteStorage) loadCluster(ctx context.Context) *querytest.Cluster {
 	for set := querier.Select(ctx, true, nil, labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".*")); set.Next(); {
 		iterator := set.At().Iterator(nil)
 		for kind := iterator.Next(); kind != chunkenc.ValNone; kind = iterator.Next() {
-			if s.newest = max(s.newest, iterator.AtT()); kind == chunkenc.ValFloat {
+			s.newest = max(s.newest, iterator.AtT())
+			if kind == chunkenc.ValFloat {
 				timestamp, value := iterator.At()
 				require.Equal(s.t, store.Saved, cluster.Append(set.At().Labels(), timestamp, value))
 			} else {

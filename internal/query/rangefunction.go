@@ -119,7 +119,8 @@ func (v *evaluation) applyKernel(spec window.Spec, node *compiler.Node, input *C
 		evaluateWindows(spec.Function, kernel, series, input.getOmittedCount(row), result.Row(row))
 	})
 	for row, series := range samples {
-		if result.Labels[row] = series.Labels; !result.IsRowEmpty(row) {
+		result.Labels[row] = series.Labels
+		if !result.IsRowEmpty(row) {
 			v.annotateWindow(spec, node, series.Labels.Get(model.MetricNameLabel))
 		}
 	}

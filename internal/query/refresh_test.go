@@ -84,7 +84,8 @@ func TestRefreshedPanelsSurviveDisruptions(t *testing.T) {
 		for now := querytest.HistoryStart + 20*60_000; now < querytest.HistoryStart+duration; now += 3000 + random.Int64N(20_000) {
 			disruptCluster(random, cluster, summaries, oldWrites)
 			writes = cluster.Replay(writes, now)
-			if epochs = append(epochs, cluster.Epoch()); random.IntN(4) > 0 {
+			epochs = append(epochs, cluster.Epoch())
+			if random.IntN(4) > 0 {
 				cluster.WaitWarm()
 			}
 			for _, text := range texts {

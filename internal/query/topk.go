@@ -63,7 +63,8 @@ func isWithinRanks(input *matrix.Matrix, members [][]int, ks []float64) bool {
 				if matrix.IsAbsent(point) {
 					continue
 				}
-				if counts[step]++; counts[step] > ks[step] {
+				counts[step]++
+				if counts[step] > ks[step] {
 					return false
 				}
 			}
@@ -91,7 +92,7 @@ func copyRanked(result, input *matrix.Matrix, members [][]int, spec cell.Spec, f
 	for _, rows := range members {
 		group := table.AppendGroups(input.Labels[rows[0]]) // Any labels that are unique will do.
 		for _, row := range rows {
-			table.OfferRow(group, input.Row(row)[from:to], func() labels.Labels { return input.Labels[row] })
+			table.AddRankedRange(group, 0, input.Row(row)[from:to], func() labels.Labels { return input.Labels[row] })
 		}
 	}
 	selected, err := table.Finalize(cell.Output{})

@@ -68,7 +68,8 @@ func TestTransitions(t *testing.T) {
 				f := newFixture(t, formatAlertRule(test.groupFields, test.ruleFields))
 				node, states := f.startNode(), ""
 				for step, load := range test.loads {
-					if f.write("load", "a", startTime+int64(step)*pane, float64(load-'0')); failsOver {
+					f.write("load", "a", startTime+int64(step)*pane, float64(load-'0'))
+					if failsOver {
 						node = f.startNode()
 					}
 					node.advance(startTime + int64(step)*pane)

@@ -190,7 +190,8 @@ func (d *sender) post(ctx context.Context, body []byte) (status int, err error) 
 		return 0, err
 	}
 	defer response.Body.Close()
-	if reply, _ := io.ReadAll(io.LimitReader(response.Body, 1024)); response.StatusCode/100 != 2 {
+	reply, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+	if response.StatusCode/100 != 2 {
 		err = fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(reply))
 	}
 	return response.StatusCode, err

@@ -74,7 +74,7 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if isTransient(err) {
-		a.gate.noteError(err)
+		a.gate.recordError(err)
 		rowCount = state.rowCount
 	} else if a.task.isDeferred {
 		state.lag, state.deferredAfter = a.lag, 0

@@ -175,7 +175,7 @@ func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
 
 // failRules records an error that keeps the rules from being evaluated at this epoch.
 func (e *evaluator) failRules(states []*alertRule, err error) {
-	e.gate.noteError(err)
+	e.gate.recordError(err)
 	for _, state := range states {
 		state.mutex.Lock()
 		e.updateHealth(state.rule, &state.health, e.start, err)

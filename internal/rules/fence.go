@@ -52,7 +52,7 @@ func (s *Service) checkFence() {
 		}
 	}
 	if isCutOff || hasLostNode(s.fence.cluster, owners.cluster) {
-		s.evaluator.gate.noteFault()
+		s.evaluator.gate.recordFault()
 	}
 	s.fence.cluster = owners.cluster
 }

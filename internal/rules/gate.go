@@ -36,7 +36,7 @@ const (
 )
 
 // gate decides through which time the samples that a rule reads are complete enough for
-// its steps, each of which is applied once. Only the evaluator uses it, except for noteFault.
+// its steps, each of which is applied once. Only the evaluator uses it, except for recordFault.
 type gate struct {
 	service *Service
 	lag     *lagReport
@@ -64,13 +64,13 @@ type sourceLimit struct {
 	through int64
 }
 
-// noteFault records that senders may have been unable to write until now.
-func (g *gate) noteFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
+// recordFault records that senders may have been unable to write until now.
+func (g *gate) recordFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
 
-// noteError ignores a query that was only slow, which has stopped no sender.
-func (g *gate) noteError(err error) {
+// recordError ignores a query that was only slow, which has stopped no sender.
+func (g *gate) recordError(err error) {
 	if _, kind := errid.From(err); kind == errid.Unavailable && !errors.Is(err, work.ErrOverloaded) {
-		g.noteFault()
+		g.recordFault()
 	}
 }
 
@@ -88,7 +88,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 		wasRecovering := g.lag != nil && g.lag.isRecovering
 		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag), map[string]sourceLimit{}
 		if g.lag.isRecovering && !wasRecovering {
-			g.noteFault()
+			g.recordFault()
 		}
 		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt <= published.Watermark })
 	}

@@ -201,7 +201,8 @@ func TestFailedRecordingRuleChangesNoAlert(t *testing.T) {
 		if step < 13 || step%16 == 0 {
 			node.advance(startTime + step*pane)
 		}
-		if sent := node.dispatchChanges(); step > 0 {
+		sent := node.dispatchChanges()
+		if step > 0 {
 			require.Empty(t, sent, "step %d", step)
 		}
 		if step < 10 {

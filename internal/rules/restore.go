@@ -57,7 +57,7 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 		for _, state := range chunk {
 			if saved[state.rule.id] != nil {
 				state.restore(saved[state.rule.id], e.getClock())
-				e.gate.noteFault()
+				e.gate.recordFault()
 			} else {
 				started = append(started, state.start(firstWatermark))
 			}

@@ -137,7 +137,8 @@ func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
 
 func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.NodeID, evaluation Evaluation) []GroupStatus {
 	status := RuleStatus{Type: "recording", Name: definition.Name, Query: definition.query, Labels: labels.FromMap(definition.Labels), Node: node, Evaluation: evaluation}
-	if status.Health = cmp.Or(status.Health, "unknown"); !definition.IsRecording {
+	status.Health = cmp.Or(status.Health, "unknown")
+	if !definition.IsRecording {
 		status.Type, status.State = "alerting", cmp.Or(status.State, stateInactive.String())
 		status.Duration, status.KeepFiringFor = new(definition.For.Seconds()), new(definition.KeepFiringFor.Seconds())
 		status.Annotations, status.Alerts = map[string]string{}, append([]Alert{}, status.Alerts...)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -167,7 +168,9 @@ func (c *testCluster) requireRebuildEquals(epoch topology.Epoch, read Read, actu
 
 func (c *testCluster) waitWarm() {
 	for _, node := range c.nodes {
-		require.NoError(c.t, node.WaitWarm(c.t.Context()))
+		for slices.ContainsFunc(node.ListStatuses(), func(status Status) bool { return status.State == StateWarming }) {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 

@@ -133,7 +133,8 @@ func (c *coalescer) startEvaluation(counted *arrivals, assigned assignment) *sha
 func (c *coalescer) leaveEvaluation(shared *sharedEvaluation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if shared.callerCount--; shared.callerCount > 0 {
+	shared.callerCount--
+	if shared.callerCount > 0 {
 		return
 	}
 	shared.cancel()

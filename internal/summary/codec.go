@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
 	"panedb/internal/cell"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/rpc"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -73,26 +73,59 @@ func decodeList[T any](decoder *wire.Decoder, decode func(*wire.Decoder) T) (lis
 	return list
 }
 
-func encodePartition(encoder *wire.Encoder, partition topology.PartitionID) {
-	encoder.Uvarint(uint64(partition))
-}
+func encodeID[ID ~uint32](encoder *wire.Encoder, id ID) { encoder.Uvarint(uint64(id)) }
 
-func decodePartition(decoder *wire.Decoder) topology.PartitionID {
-	return topology.PartitionID(decoder.Uvarint())
-}
+func decodeID[ID ~uint32](decoder *wire.Decoder) ID { return ID(decoder.Uvarint()) }
 
 func (a assignment) encode(encoder *wire.Encoder) {
-	encodeList(encoder, a.partitions, encodePartition)
+	encodeList(encoder, a.partitions, encodeID)
 	encoder.Varint(int64(a.barrierTimeout))
 	encoder.Byte(byte(a.relayLevel))
 }
 
 func decodeAssignment(decoder *wire.Decoder) assignment {
-	decoded := assignment{partitions: decodeList(decoder, decodePartition), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
+	decoded := assignment{partitions: decodeList(decoder, decodeID[topology.PartitionID]), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
 	if decoded.relayLevel > maxRelayLevel {
 		decoder.Failf("relay level %d", decoded.relayLevel)
 	}
 	return decoded
+}
+
+// sendAssignment calls a newAssignmentHandler on another node.
+func sendAssignment[Reply any](ctx context.Context, s *Service, node topology.NodeID, method string, assigned assignment,
+	encodeRequest func(*wire.Encoder), decodeReply func(*wire.Decoder) Reply,
+) (reply Reply, failed failures, err error) {
+	encoder := newRequestEncoder(ctx)
+	assigned.encode(encoder)
+	encodeRequest(encoder)
+	data, err := s.peers.call(ctx, node, method, encoder.Bytes)
+	if err != nil {
+		return reply, nil, err
+	}
+	decoder := wire.NewDecoder(data)
+	failed, reply = decodeFailures(decoder), decodeReply(decoder)
+	return reply, failed, decoder.Finish()
+}
+
+// newAssignmentHandler returns the handler of a method that fan-outs call.
+func newAssignmentHandler[Request, Reply any](decodeRequest func(*wire.Decoder) Request,
+	serve func(context.Context, Request, assignment) (Reply, failures, error), encodeReply func(Reply, *wire.Encoder),
+) rpc.Handler {
+	return func(ctx context.Context, data []byte) ([]byte, error) {
+		ctx, decoder := newRequestDecoder(ctx, data)
+		assigned, request := decodeAssignment(decoder), decodeRequest(decoder)
+		if err := decoder.Finish(); err != nil {
+			return nil, err
+		}
+		reply, failed, err := serve(ctx, request, assigned)
+		if err != nil {
+			return nil, err
+		}
+		var encoder wire.Encoder
+		failed.encode(&encoder)
+		encodeReply(reply, &encoder)
+		return encoder.Bytes, nil
+	}
 }
 
 func encodeError(encoder *wire.Encoder, err error) {
@@ -115,7 +148,7 @@ func decodeError(decoder *wire.Decoder) error {
 func (f failures) encode(encoder *wire.Encoder) {
 	encoder.Count(len(f))
 	for partition, cause := range f {
-		encodePartition(encoder, partition)
+		encodeID(encoder, partition)
 		encodeError(encoder, cause)
 	}
 }
@@ -123,7 +156,7 @@ func (f failures) encode(encoder *wire.Encoder) {
 func decodeFailures(decoder *wire.Decoder) failures {
 	result := failures{}
 	for range decoder.Count() {
-		partition := decodePartition(decoder)
+		partition := decodeID[topology.PartitionID](decoder)
 		result[partition] = decodeError(decoder)
 	}
 	return result
@@ -131,7 +164,8 @@ func decodeFailures(decoder *wire.Decoder) failures {
 
 // EncodeMatrix appends a matrix, which may be nil.
 func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
-	if encoder.Bool(m != nil); m != nil {
+	encoder.Bool(m != nil)
+	if m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
 		labelBytes := 0
 		for _, set := range m.Labels {
@@ -149,7 +183,7 @@ func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
 	if !decoder.Bool() {
 		return nil
 	}
-	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder), Labels: decodeLabelSets(decoder)}
+	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder), Labels: decodeList(decoder, cell.DecodeLabels)}
 	pointCount := len(m.Labels) * m.Steps.Count
 	if pointCount/8 > len(decoder.Rest()) {
 		decoder.Failf("matrix has %d points in %d bytes", pointCount, len(decoder.Rest()))
@@ -195,10 +229,6 @@ func decodePoints(decoder *wire.Decoder, points []float64) {
 		}
 		changed[0] = changed[index]
 	}
-}
-
-func decodeLabelSets(decoder *wire.Decoder) []labels.Labels {
-	return decodeList(decoder, cell.DecodeLabels)
 }
 
 // encodeHistograms appends nil, or the histograms that are parallel to some floats.

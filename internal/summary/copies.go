@@ -88,8 +88,8 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 	runParallel(len(sources), maxConcurrentMerges, func(i int) {
 		for sequence := uint64(0); i != index && s.peers.isAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
 			encoder := newRequestEncoder(ctx)
-			encodeNode(encoder, sources[index])
-			encodeList(encoder, owners, encodeNode)
+			encodeID(encoder, sources[index])
+			encodeList(encoder, owners, encodeID)
 			encoder.Uvarint(sequence)
 			reply, _ := s.callOwner(ctx, sources[i], copyMethod, encoder.Bytes) // Reads compute what is missing.
 			decoder := wire.NewDecoder(reply)
@@ -104,10 +104,6 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 	})
 	return copiedBytes.Load()
 }
-
-func encodeNode(encoder *wire.Encoder, node topology.NodeID) { encoder.Uvarint(uint64(node)) }
-
-func decodeNode(decoder *wire.Decoder) topology.NodeID { return topology.NodeID(decoder.Uvarint()) }
 
 // addCopy replaces the idle sets of an entry, unless they are in use here. It returns the added bytes.
 func (o *owner) addCopy(decoder *wire.Decoder) int64 {
@@ -128,7 +124,7 @@ func (o *owner) addCopy(decoder *wire.Decoder) int64 {
 		return 0
 	}
 	for _, t := range slices.Backward(e.sets) {
-		if !t.isBusy && len(t.waiters) == 0 && t.epoch.Number != 0 {
+		if !t.isPinned() && t.epoch.Number != 0 {
 			t.remove()
 		}
 	}
@@ -153,7 +149,7 @@ func (o *owner) activateCopies(scanKey string) {
 
 func (s *Service) handleCopy(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, decoder := newRequestDecoder(ctx, request)
-	caller, owners, sequence := decodeNode(decoder), decodeList(decoder, decodeNode), decoder.Uvarint()
+	caller, owners, sequence := decodeID[topology.NodeID](decoder), decodeList(decoder, decodeID[topology.NodeID]), decoder.Uvarint()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

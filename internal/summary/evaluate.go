@@ -62,7 +62,8 @@ func (s *Service) evaluate(ctx context.Context, batch evaluation) outcome {
 	merged, missing, err := s.gatherOutcomes(ctx, batch, assignment{partitions: batch.listPartitions()})
 	for i, request := range batch.requests {
 		total := &merged.results[i]
-		if total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError()); total.Err != nil {
+		total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError())
+		if total.Err != nil {
 			total.Table, total.Corrections = nil, cell.Corrections{}
 		} else if total.Table == nil {
 			total.Table = cell.NewTable(getSpec(request.Summary), request.Steps)
@@ -119,6 +120,9 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 
 // serveEvaluation answers an assignment from this node's replicas or, as a relay, from other nodes.
 func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
+	if s.config.View.Map() == nil {
+		return outcome{}, nil, errNotJoined
+	}
 	if assigned.relayLevel == 0 {
 		return s.coalescer.evaluateShared(ctx, batch, assigned)
 	}
@@ -188,10 +192,6 @@ func uniteSteps(a, b matrix.Steps) matrix.Steps {
 	return a.Unite(b)
 }
 
-func countCells(table *cell.Table) int64 {
-	return int64(table.GroupCount()) * int64(table.Steps().Count)
-}
-
 // replicaReaders are the open readers of one assignment.
 type replicaReaders struct {
 	partitions []operator.Partition
@@ -257,40 +257,15 @@ func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigne
 }
 
 func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) (outcome, failures, error) {
-	encoder := newRequestEncoder(ctx)
-	assigned.encode(encoder)
-	batch.encode(encoder)
-	reply, err := s.peers.call(ctx, node, evaluateMethod, encoder.Bytes)
-	if err != nil {
-		return outcome{}, nil, err
-	}
-	decoder := wire.NewDecoder(reply)
-	failed, remote := decodeFailures(decoder), decodeOutcome(decoder)
-	if len(remote.results) != len(batch.requests) {
-		decoder.Failf("node %d returned %d results for %d requests", node, len(remote.results), len(batch.requests))
-	} else if len(remote.results) > 0 {
-		remote.results[0].Work[work.Calls]++
-	}
-	return remote, failed, decoder.Finish()
-}
-
-func (s *Service) handleEvaluate(ctx context.Context, request []byte) ([]byte, error) {
-	ctx, decoder := newRequestDecoder(ctx, request)
-	assigned, batch := decodeAssignment(decoder), decodeEvaluation(decoder)
-	if err := decoder.Finish(); err != nil {
-		return nil, err
-	}
-	if s.config.View.Map() == nil {
-		return nil, errNotJoined
-	}
-	local, failed, err := s.serveEvaluation(ctx, batch, assigned)
-	if err != nil {
-		return nil, err
-	}
-	var encoder wire.Encoder
-	failed.encode(&encoder)
-	local.encode(&encoder)
-	return encoder.Bytes, nil
+	return sendAssignment(ctx, s, node, evaluateMethod, assigned, batch.encode, func(decoder *wire.Decoder) outcome {
+		remote := decodeOutcome(decoder)
+		if len(remote.results) != len(batch.requests) {
+			decoder.Failf("node %d returned %d results for %d requests", node, len(remote.results), len(batch.requests))
+		} else if len(remote.results) > 0 {
+			remote.results[0].Work[work.Calls]++
+		}
+		return remote
+	})
 }
 
 func (e evaluation) encode(encoder *wire.Encoder) {
@@ -313,7 +288,7 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 	request.Summary.Encode(encoder)
 	cell.EncodeSteps(encoder, request.Steps)
 	cell.EncodeSteps(encoder, request.CorrectionSteps)
-	encodeList(encoder, request.Partitions, encodePartition)
+	encodeList(encoder, request.Partitions, encodeID)
 	encoder.Bool(request.Recurring)
 	encoder.Bool(request.MayReportStale)
 	encoder.Varint(request.MaxBytes)
@@ -323,8 +298,8 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 func decodeRequest(decoder *wire.Decoder) operator.Request {
 	return operator.Request{
 		Summary: compiler.DecodeSummary(decoder), Steps: cell.DecodeSteps(decoder), CorrectionSteps: cell.DecodeSteps(decoder),
-		Partitions: decodeList(decoder, decodePartition), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
-		Groups: decodeLabelSets(decoder),
+		Partitions: decodeList(decoder, decodeID[topology.PartitionID]), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
+		Groups: decodeList(decoder, cell.DecodeLabels),
 	}
 }
 

@@ -52,6 +52,8 @@ func (o *owner) countBytes() int64 {
 	return liveBytes + cachedBytes
 }
 
+func (t *tileSet) isPinned() bool { return t.isBusy || len(t.waiters) > 0 }
+
 func (t *tileSet) isEvictable() bool { return t.retainedPanes == 0 || t.isSuperseded() }
 
 // enforceBudget gives up, as far as necessary and in this order: the tiles outside the
@@ -66,7 +68,7 @@ func (o *owner) enforceBudget() {
 	excess -= o.evictCachedSets(excess)
 	for _, e := range slices.Backward(o.planned) {
 		for _, t := range e.sets {
-			if excess > 0 && !t.isBusy && len(t.waiters) == 0 {
+			if excess > 0 && !t.isPinned() {
 				excess -= t.bytes
 				t.history.DropPanesBefore(t.epoch.Watermark - e.getRetainedAge() - e.paneWidth)
 				t.publishState(nil)
@@ -74,17 +76,16 @@ func (o *owner) enforceBudget() {
 			}
 		}
 	}
-	isInUse := func(t *tileSet) bool { return t.isBusy || len(t.waiters) > 0 }
 	for _, e := range o.planned {
 		// A set that is in use gives up its older tiles when that ends.
 		for _, t := range e.sets {
-			if isInUse(t) {
+			if t.isPinned() {
 				excess -= t.bytes
 			}
 		}
 	}
 	for _, e := range slices.Backward(o.planned) {
-		if excess > 0 && len(e.sets) > 0 && !slices.ContainsFunc(e.sets, isInUse) {
+		if excess > 0 && len(e.sets) > 0 && !slices.ContainsFunc(e.sets, (*tileSet).isPinned) {
 			bytes := e.getBytes()
 			o.demoteEntry(e, fmt.Errorf("it needs %d bytes, and the plan exceeds --summary-memory=%d by %d", bytes, o.service.config.SummaryMemory, excess))
 			excess -= bytes

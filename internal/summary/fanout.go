@@ -150,7 +150,8 @@ func (f *fanOut[Reply]) startAttempts(ctx context.Context, missing failures) (is
 			continue
 		}
 		replicas, needsHedge := cluster.Partitions[partition].Replicas, state.needsHedge
-		if state.needsHedge = false; slices.ContainsFunc(state.attempts, isResponsiveAttempt) {
+		state.needsHedge = false
+		if slices.ContainsFunc(state.attempts, isResponsiveAttempt) {
 			if !needsHedge {
 				continue
 			}
@@ -246,9 +247,13 @@ func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map,
 	assigned := assignment{partitions: next.partitions, barrierTimeout: laterBarrierTimeout, relayLevel: next.relayLevel}
 	for _, partition := range next.partitions {
 		state := f.pending[partition]
-		if state.attempts = append(state.attempts, started); next.relayLevel > 0 {
+		state.attempts = append(state.attempts, started)
+		if next.relayLevel > 0 {
 			state.relayCount++
-		} else if state.tried = append(state.tried, next.node); len(state.tried) < len(cluster.Partitions[partition].Replicas) {
+			continue
+		}
+		state.tried = append(state.tried, next.node)
+		if len(state.tried) < len(cluster.Partitions[partition].Replicas) {
 			assigned.barrierTimeout = firstBarrierTimeout
 		}
 	}
@@ -274,7 +279,8 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 		return nil
 	}
 	if event.isProbe {
-		if source.isStalled = event.isStalled; source.isStalled {
+		source.isStalled = event.isStalled
+		if source.isStalled {
 			for _, partition := range source.partitions {
 				f.pending[partition].recordFailure(fmt.Errorf("node %d: %w", source.node, errNoResponse))
 			}

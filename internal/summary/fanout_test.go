@@ -39,7 +39,7 @@ func newTestFanOut(t *testing.T, silentNode int, accepted *partitionList) *fanOu
 	t.Cleanup(tasks.stop)
 	view := topology.StaticView{Node: 1, Cluster: topology.NewStaticMap(addresses, 16, 3)}
 	f := &fanOut[partitionList]{
-		peers:   &peers{view: view, transport: transports[0], tasks: tasks, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}},
+		peers:   &peers{view: view, transport: transports[0], tasks: tasks, metrics: newMetrics(nil, nil), tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}},
 		outages: &outages{}, timeout: time.Minute,
 		accept: func(reply partitionList) error {
 			*accepted = append(*accepted, reply...)
@@ -107,10 +107,12 @@ func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
 					// The silent node replies at about the time when it is hedged.
 					delay += probeInterval + probeTimeout
 				}
-				if syncutil.Sleep(ctx, delay); isUnreachable {
+				syncutil.Sleep(ctx, delay)
+				if isUnreachable {
 					return nil, nil, rpc.ErrUnreachable.Errorf("connection refused")
 				}
-				if reply = slices.Clone(assigned.partitions); failedIndex < len(reply) {
+				reply = slices.Clone(assigned.partitions)
+				if failedIndex < len(reply) {
 					failed = failures{reply[failedIndex]: errReplicaDown}
 					reply = slices.Delete(reply, failedIndex, failedIndex+1)
 				}

@@ -293,7 +293,7 @@ func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result
 	t := f.set
 	if result.Err == nil {
 		t.history.Load(result.Table, epoch.Number)
-		result.Work[work.CellsMerged] += countCells(result.Table)
+		result.Work[work.CellsMerged] += int64(result.Table.GroupCount()) * int64(result.Table.Steps().Count)
 	}
 	o.service.metrics.fillCost.Add(result.Work.GetCost().Seconds())
 	o.mutex.Lock()

@@ -100,25 +100,21 @@ func (p *peers) isSlow(node topology.NodeID, isRecurring bool) bool {
 
 // finishHedgedPartition records the outcome of a hedge with its last partition.
 func (p *peers) finishHedgedPartition(finished *hedge) {
-	if finished.pendingCount--; finished.pendingCount > 0 {
+	finished.pendingCount--
+	if finished.pendingCount > 0 {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	record, now := p.getHedgeRecord(finished.node, finished.isRecurring), time.Now()
 	if finished.isLost || now.After(finished.deadline) {
-		if record.winCount = max(record.winCount-1, 0); record.winCount == 0 {
+		record.winCount = max(record.winCount-1, 0)
+		if record.winCount == 0 {
 			record.hedgeAfter = now.Add(hedgePause)
 		}
-		p.lostHedgeCount++
+		p.metrics.lostHedges.Inc()
 	} else {
 		record.winCount, record.wonAt, record.hedgeAfter = min(record.winCount+1, slowAfterHedges), now, now
-		p.wonHedgeCount++
+		p.metrics.wonHedges.Inc()
 	}
-}
-
-func (p *peers) countHedges() (won, lost float64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return float64(p.wonHedgeCount), float64(p.lostHedgeCount)
 }

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	maintainedReads, partialReads, rebuiltReads     prometheus.Counter
 	rebuildCost, fillCost, paneCost, correctionCost prometheus.Counter
-	demotions, repairs                              prometheus.Counter
+	demotions, repairs, wonHedges, lostHedges       prometheus.Counter
 	rebuildDuration, advanceDuration                prometheus.Histogram
 }
 
@@ -39,18 +39,9 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "panedb_summary_joined_advances_total", Help: "Owners' requests to this node that shared the evaluation of another owner's.",
 	}, func() float64 { return float64(s.coalescer.joinedCount.Load()) })
-	for _, outcome := range []string{"won", "lost"} {
-		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: "panedb_summary_hedges_total", Help: "Slow calls repeated on other replicas, by whether those were much faster.",
-			ConstLabels: prometheus.Labels{"outcome": outcome},
-		}, func() float64 {
-			won, lost := s.peers.countHedges()
-			if outcome == "won" {
-				return won
-			}
-			return lost
-		})
-	}
+	hedges := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_summary_hedges_total", Help: "Slow calls repeated on other replicas, by whether those were much faster.",
+	}, []string{"outcome"})
 	return &metrics{
 		maintainedReads: reads.WithLabelValues("maintained"),
 		partialReads:    reads.WithLabelValues("mixed"),
@@ -59,6 +50,8 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		fillCost:        cpu.WithLabelValues("fill"),
 		paneCost:        cpu.WithLabelValues("pane"),
 		correctionCost:  cpu.WithLabelValues("correction"),
+		wonHedges:       hedges.WithLabelValues("won"),
+		lostHedges:      hedges.WithLabelValues("lost"),
 		demotions:       newCounter("panedb_summary_demotions_total", "Maintained summaries that failed or exceeded the memory budget."),
 		repairs:         newCounter("panedb_summary_repairs_total", "Advances of a summary that recomputed cells instead of correcting them."),
 		rebuildDuration: newDuration("panedb_summary_rebuild_duration_seconds", "Duration of rebuilds and of scans for missing tiles, admission included."),

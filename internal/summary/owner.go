@@ -135,8 +135,8 @@ func newOwner(s *Service) *owner {
 	}
 	o.fills.tasks, o.fills.run = s.tasks, o.runFills
 	o.reservedFills.tasks, o.reservedFills.run = s.tasks, o.runFills
-	o.liveAccount = s.config.Budget.NewAccount("live tiles", budget.ClassWrite)
-	o.cacheAccount = s.config.Budget.NewCacheAccount("cached tiles", func(bytes int64) {
+	o.liveAccount = s.config.Budget.NewAccount("live-tiles", budget.ClassWrite)
+	o.cacheAccount = s.config.Budget.NewCacheAccount("cached-tiles", func(bytes int64) {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		o.evictCachedSets(bytes)

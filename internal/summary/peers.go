@@ -38,11 +38,11 @@ type peers struct {
 	view      topology.View
 	transport *rpc.Transport
 	tasks     *taskGroup
+	metrics   *metrics
 	tree      treeShape
 
-	mutex                         sync.Mutex
-	states                        map[topology.NodeID]*peerState
-	wonHedgeCount, lostHedgeCount int
+	mutex  sync.Mutex
+	states map[topology.NodeID]*peerState
 }
 
 type peerState struct {
@@ -55,10 +55,10 @@ type peerState struct {
 	readHedges, recurringHedges hedgeRecord
 }
 
-func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup) *peers {
+func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup, metrics *metrics) *peers {
 	transport.ConfigureLane("probe", rpc.Lane{IsShared: true})
 	transport.Handle(probeMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
-	return &peers{view: view, transport: transport, tasks: tasks, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}}
+	return &peers{view: view, transport: transport, tasks: tasks, metrics: metrics, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}}
 }
 
 func (p *peers) isLocal(node topology.NodeID) bool { return node == p.view.LocalNode() }

@@ -131,7 +131,7 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 	if len(request.MatcherSets) == 0 {
 		request.MatcherSets = [][]*labels.Matcher{nil}
 	}
-	partitions := listPartitions(cluster, findPinnedValues(request.MatcherSets, cluster.PartitionLabel))
+	partitions := listPartitions(cluster, compiler.UnitePinnedValues(request.MatcherSets, cluster.PartitionLabel))
 	if request.IsForRules {
 		ctx = work.WithOrigin(ctx, work.Origin{IsReserved: true})
 	}
@@ -144,18 +144,6 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 	return items, nil
 }
 
-// findPinnedValues returns the values of label to which all sets are restricted, or nil.
-func findPinnedValues(sets [][]*labels.Matcher, label string) (values []string) {
-	for _, matchers := range sets {
-		setValues, isPinned := compiler.FindPinnedValues(matchers, label)
-		if !isPinned {
-			return nil
-		}
-		values = append(values, setValues...)
-	}
-	return values
-}
-
 // gatherItems merges the items of the partitions of scope.
 func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request rawRequest, scope assignment) ([]Item, failures, error) {
 	total := q.newCollector(ctx, s, &request)
@@ -166,7 +154,9 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 			if s.peers.isLocal(node) {
 				return q.serve(ctx, s, request, assigned)
 			}
-			return q.gatherRemotely(ctx, s, node, request, assigned)
+			return sendAssignment(ctx, s, node, q.method, assigned, request.encode, func(decoder *wire.Decoder) []Item {
+				return decodeList(decoder, q.decode)
+			})
 		},
 		accept: func(items []Item) error {
 			total.merge(total.items, items)
@@ -211,35 +201,12 @@ func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request 
 	return collected.items, readers.failures, nil
 }
 
-func (q *rawQuery[Item]) gatherRemotely(ctx context.Context, s *Service, node topology.NodeID, request rawRequest, assigned assignment) ([]Item, failures, error) {
-	encoder := newRequestEncoder(ctx)
-	assigned.encode(encoder)
-	request.encode(encoder)
-	reply, err := s.peers.call(ctx, node, q.method, encoder.Bytes)
-	if err != nil {
-		return nil, nil, err
-	}
-	decoder := wire.NewDecoder(reply)
-	failed, items := decodeFailures(decoder), decodeList(decoder, q.decode)
-	return items, failed, decoder.Finish()
-}
-
 func (q *rawQuery[Item]) register(s *Service) {
-	s.config.Transport.Handle(q.method, func(ctx context.Context, data []byte) ([]byte, error) {
-		ctx, decoder := newRequestDecoder(ctx, data)
-		assigned, request := decodeAssignment(decoder), decodeRawRequest(decoder)
-		if err := decoder.Finish(); err != nil {
-			return nil, err
-		}
-		items, failed, err := q.serve(ctx, s, request, assigned)
-		if err != nil {
-			return nil, err
-		}
-		var encoder wire.Encoder
-		failed.encode(&encoder)
-		encodeList(&encoder, items, q.encode)
-		return encoder.Bytes, nil
-	})
+	serve := func(ctx context.Context, request rawRequest, assigned assignment) ([]Item, failures, error) {
+		return q.serve(ctx, s, request, assigned)
+	}
+	encodeItems := func(items []Item, encoder *wire.Encoder) { encodeList(encoder, items, q.encode) }
+	s.config.Transport.Handle(q.method, newAssignmentHandler(decodeRawRequest, serve, encodeItems))
 }
 
 func (r rawRequest) encode(encoder *wire.Encoder) {

@@ -83,7 +83,8 @@ type branch struct {
 // listBranches turns the chosen replicas into calls, through relays where there are many.
 func (f *fanOut[Reply]) listBranches(assigned map[topology.NodeID][]topology.PartitionID) (branches []branch) {
 	tree, nodes := f.peers.tree, slices.Collect(maps.Keys(assigned))
-	if level := tree.chooseLevel(nodes); f.isRelay {
+	level := tree.chooseLevel(nodes)
+	if f.isRelay {
 		f.relayLevel = min(f.relayLevel, level)
 	} else {
 		f.relayLevel = max(f.relayLevel, level)

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/cell"
+	"panedb/internal/compiler"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -46,7 +47,7 @@ func (s *Service) SampleSeries(ctx context.Context, epoch topology.Epoch, select
 	// Every node would send a whole sample, so with many nodes a small one first bounds the ranks.
 	const pilotSize, minPilotNodes = 64, 4
 	request, cluster := rawRequest{Selection: selection, epoch: epoch, maxRank: math.MaxUint64}, s.config.View.Map()
-	if cluster != nil && s.peers.countNodes() >= minPilotNodes && selection.Limit > pilotSize && findPinnedValues(selection.MatcherSets, cluster.PartitionLabel) == nil {
+	if cluster != nil && s.peers.countNodes() >= minPilotNodes && selection.Limit > pilotSize && compiler.UnitePinnedValues(selection.MatcherSets, cluster.PartitionLabel) == nil {
 		pilot := request
 		pilot.Limit, pilot.maxRank = pilotSize, pilotMaxRank
 		small, err := s.gatherSample(ctx, pilot)

@@ -41,18 +41,19 @@ func New(config Config) *Service {
 	config.CoreCount = cmp.Or(config.CoreCount, runtime.GOMAXPROCS(0))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		config: config, tasks: newTaskGroup(), replyAccount: config.Budget.NewAccount("merged replies", budget.ClassRead),
-		reservedReplyAccount: config.Budget.NewAccount("merged replies", budget.ClassWrite),
-		descriptors:          budget.NewCache[compiler.Fingerprint, *descriptor](config.Budget, "summary descriptors", descriptorCacheBytes),
+		config: config, tasks: newTaskGroup(), replyAccount: config.Budget.NewAccount("merged-replies", budget.ClassRead),
+		reservedReplyAccount: config.Budget.NewAccount("merged-replies", budget.ClassWrite),
+		descriptors:          budget.NewCache[compiler.Fingerprint, *descriptor](config.Budget, "summary-descriptors", descriptorCacheBytes),
 	}
 	s.routing.Store(&Routing{})
 	s.SetPolicy(exactPolicy{})
 	s.rebuilds.tasks, s.rebuilds.run = s.tasks, s.runRebuilds
-	s.peers, s.owner = newPeers(config.View, config.Transport, s.tasks), newOwner(s)
+	s.owner = newOwner(s)
 	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, arrivals: map[string]*arrivals{}}
 	s.metrics = newMetrics(config.Registerer, s)
+	s.peers = newPeers(config.View, config.Transport, s.tasks, s.metrics)
 
-	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(s.handleEvaluate))
+	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(newAssignmentHandler(decodeEvaluation, s.serveEvaluation, outcome.encode)))
 	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
 	config.Transport.Handle(copyMethod, rpc.CatchPanics(s.handleCopy))
 	samplesQuery.register(s)

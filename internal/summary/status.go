@@ -2,7 +2,6 @@ package summary
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"time"
@@ -97,18 +96,4 @@ func (s *Service) ListStatuses() (statuses []Status) {
 		statuses = append(statuses, status)
 	}
 	return statuses
-}
-
-// WaitWarm waits until no summary of this node is warming. Their tiles are
-// computed after the first call of Advance.
-func (s *Service) WaitWarm(ctx context.Context) error {
-	o := s.owner
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for slices.ContainsFunc(o.planned, func(e *entry) bool { return o.getState(e) == StateWarming }) {
-		if err := o.waitFor(ctx, o.dispatched); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -92,24 +92,6 @@ func Relabel(input *matrix.Matrix, transform Transform) (*matrix.Matrix, error) 
 	return relabelMatrix(input, getPoints(input), transform)
 }
 
-// LabelReplace is label_replace.
-func LabelReplace(input *matrix.Matrix, destination, replacement, source, pattern string) (*matrix.Matrix, error) {
-	transform, err := NewLabelReplace(destination, replacement, source, pattern)
-	if err != nil {
-		return nil, err
-	}
-	return Relabel(input, transform)
-}
-
-// LabelJoin is label_join.
-func LabelJoin(input *matrix.Matrix, destination, separator string, sources []string) (*matrix.Matrix, error) {
-	transform, err := NewLabelJoin(destination, separator, sources)
-	if err != nil {
-		return nil, err
-	}
-	return Relabel(input, transform)
-}
-
 // Aggregate applies an aggregation for which IsAggregation is true.
 func Aggregate(op parser.ItemType, grouping []string, without bool, input *matrix.Matrix) (*matrix.Matrix, error) {
 	if !IsAggregation(op) {

@@ -79,7 +79,8 @@ func (c *choice) getBiasedCost() float64 {
 // toggle adds a candidate that is not chosen, or removes one that is.
 func (c *choice) toggle(index int) {
 	c.changes = append(c.changes, index)
-	if c.isChosen[index] = !c.isChosen[index]; c.isChosen[index] {
+	c.isChosen[index] = !c.isChosen[index]
+	if c.isChosen[index] {
 		c.bytes += c.Candidates[index].Bytes
 	} else {
 		c.bytes -= c.Candidates[index].Bytes
@@ -134,7 +135,8 @@ func (c *choice) estimateMove(index int) (gain float64, bytes int64) {
 	}
 	c.displaced = slices.DeleteFunc(c.displaced, func(member int) bool {
 		saving := c.getPrice(member) - (c.losses[member] - c.lossReductions[member])
-		if c.lossReductions[member] = 0; saving > 0 {
+		c.lossReductions[member] = 0
+		if saving > 0 {
 			gain, bytes = gain+saving, bytes-c.Candidates[member].Bytes
 		}
 		return saving <= 0
@@ -149,7 +151,8 @@ func (c *choice) tryChange(budget int64, change func()) bool {
 	changed := c.changes[start:]
 	// Going back through the changes gives each toggle its sign.
 	for _, index := range slices.Backward(changed) {
-		if c.isChosen[index] = !c.isChosen[index]; c.isChosen[index] {
+		c.isChosen[index] = !c.isChosen[index]
+		if c.isChosen[index] {
 			gain += c.getPrice(index)
 		} else {
 			gain -= c.getPrice(index)
@@ -300,7 +303,8 @@ func (c *choice) toSolution() Solution {
 	solution := Solution{IsChosen: c.isChosen, Benefits: make([]float64, len(c.Candidates)), Bytes: c.bytes}
 	for _, current := range c.assignments {
 		solution.Sources = append(solution.Sources, current.source)
-		if solution.Cost += current.cost; current.source != Rebuild {
+		solution.Cost += current.cost
+		if current.source != Rebuild {
 			solution.Benefits[current.source] += current.fallback - current.cost
 		}
 	}

@@ -9,6 +9,7 @@ package querytest
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -251,7 +252,9 @@ func (c *Cluster) SumOperatorGauge(name string) (sum float64) {
 // WaitWarm waits until every summary of the plan is warm or demoted.
 func (c *Cluster) WaitWarm() {
 	for _, service := range c.Services {
-		require.NoError(c.t, service.WaitWarm(c.t.Context()))
+		for slices.ContainsFunc(service.ListStatuses(), func(status summary.Status) bool { return status.State == summary.StateWarming }) {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 

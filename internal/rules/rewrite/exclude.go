@@ -58,7 +58,8 @@ func ExcludeCurrentStep(expression parser.Expr, getVisibility func([]*labels.Mat
 		}
 		return replaceOperands(expression, func(operand parser.Expr) parser.Expr { return exclude(operand, mayShift) })
 	}
-	if rewritten := exclude(expression, true); isExact {
+	rewritten := exclude(expression, true)
+	if isExact {
 		return rewritten
 	}
 	return nil
