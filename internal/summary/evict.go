@@ -11,7 +11,8 @@ import (
 
 // removeExpired removes the sets and entries that nothing uses any more.
 func (o *owner) removeExpired(now time.Time) {
-	isOwnerless := len(o.service.routing.Load().Owners) == 0
+	routing := o.service.routing.Load()
+	isOwnerless := routing != initialRouting && len(routing.Owners) == 0
 	for key, e := range o.entries {
 		e.isInUse = !isOwnerless && e.hasRepeated && now.Sub(e.readAt) < useTime
 		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > o.getIdleTimeout(e))

@@ -179,10 +179,12 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			}
 		}
 	}
+	const planFirstCase = "plan before routing"
 	for name, test := range map[string]struct {
 		change       func(*testCluster, *Config)
 		areFilesUsed bool
 	}{
+		planFirstCase: {func(*testCluster, *Config) {}, true},
 		"late sample": {func(c *testCluster, _ *Config) { c.append(newHostSeries("load", 1), c.epoch.Watermark-39*paneWidth, 7) }, true},
 		"old sample of another metric": {func(c *testCluster, _ *Config) {
 			c.appendWithFlags(newHostSeries("other", 1), c.epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
@@ -210,6 +212,10 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			test.change(c, &config)
 			node.Service = New(config)
 			t.Cleanup(node.Close)
+			if name == planFirstCase {
+				<-node.owner.isLoaded
+				node.SetPlan(Plan{})
+			}
 			c.setOwners(2)
 			c.applyBarrier(1)
 			read := Read{Summary: summary, Steps: c.getLastSteps(stepCount)}

@@ -48,6 +48,9 @@ type Routing struct {
 	MinTileCost time.Duration
 }
 
+// initialRouting applies until the first SetRouting. It has no owners, but keeps the tiles from disk.
+var initialRouting = &Routing{}
+
 // Plan is what one node maintains.
 type Plan struct {
 	// Placements is ordered by decreasing value.

@@ -45,7 +45,7 @@ func New(config Config) *Service {
 		reservedReplyAccount: config.Budget.NewAccount("merged-replies", budget.ClassWrite),
 		descriptors:          budget.NewCache[compiler.Fingerprint, *descriptor](config.Budget, "summary-descriptors", descriptorCacheBytes),
 	}
-	s.routing.Store(&Routing{})
+	s.routing.Store(initialRouting)
 	s.SetPolicy(exactPolicy{})
 	s.rebuilds.tasks, s.rebuilds.run = s.tasks, s.runRebuilds
 	s.owner = newOwner(s)
