@@ -6,8 +6,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"panedb/internal/work"
 )
@@ -27,7 +28,7 @@ type coalescer struct {
 	evaluate func(context.Context, evaluation, assignment) (outcome, failures, error)
 
 	// joinedCount counts the requests that joined an evaluation of another.
-	joinedCount atomic.Int64
+	joinedCount prometheus.Counter
 
 	mutex sync.Mutex
 	// arrivals is indexed by the list of partitions.
@@ -157,7 +158,7 @@ func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared
 		counted.open = nil
 	}
 	c.mutex.Unlock()
-	c.joinedCount.Add(int64(len(shared.batches) - 1))
+	c.joinedCount.Add(float64(len(shared.batches) - 1))
 	united := shared.batches[0]
 	united.requests = nil
 	for _, batch := range shared.batches {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/topology"
@@ -29,7 +30,7 @@ func TestOwnersShareOneEvaluationPerEpochAndNeedNoOther(t *testing.T) {
 	setTimeout(time.Hour)
 	c.closePanes(1)
 	for _, node := range c.nodes {
-		require.GreaterOrEqual(t, node.coalescer.joinedCount.Load(), int64(2))
+		require.GreaterOrEqual(t, testutil.ToFloat64(node.coalescer.joinedCount), 2.0)
 		requireConstant(t, node.readLast(summary, 10), 0, sumsByService...)
 	}
 	setTimeout(time.Millisecond)
@@ -41,7 +42,7 @@ func TestOwnersShareOneEvaluationPerEpochAndNeedNoOther(t *testing.T) {
 func TestCanceledCallerLeavesTheSharedEvaluationToTheOthers(t *testing.T) {
 	tasks := newTaskGroup()
 	defer tasks.stop()
-	c := &coalescer{tasks: tasks, timeout: time.Hour, arrivals: map[string]*arrivals{"[]": {epochNumber: 1, count: 3}}}
+	c := &coalescer{tasks: tasks, timeout: time.Hour, joinedCount: newMetrics(nil, nil).joinedAdvances, arrivals: map[string]*arrivals{"[]": {epochNumber: 1, count: 3}}}
 	c.evaluate = func(ctx context.Context, _ evaluation, _ assignment) (outcome, failures, error) {
 		return outcome{epochBounds: epochBounds{retentionCutoff: 7}}, nil, ctx.Err()
 	}

@@ -83,12 +83,11 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 	defer cancel()
 	s := o.service
 	owners := s.listAvailable(s.routing.Load().Owners)
-	index := slices.IndexFunc(sources, s.peers.isLocal)
 	var copiedBytes atomic.Int64
 	runParallel(len(sources), maxConcurrentMerges, func(i int) {
-		for sequence := uint64(0); i != index && s.peers.isAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
+		for sequence := uint64(0); !s.peers.isLocal(sources[i]) && s.peers.isAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
 			encoder := newRequestEncoder(ctx)
-			encodeID(encoder, sources[index])
+			encodeID(encoder, s.config.View.LocalNode())
 			encodeList(encoder, owners, encodeID)
 			encoder.Uvarint(sequence)
 			reply, _ := s.callOwner(ctx, sources[i], copyMethod, encoder.Bytes) // Reads compute what is missing.

@@ -49,9 +49,9 @@ func New(config Config) *Service {
 	s.SetPolicy(exactPolicy{})
 	s.rebuilds.tasks, s.rebuilds.run = s.tasks, s.runRebuilds
 	s.owner = newOwner(s)
-	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, arrivals: map[string]*arrivals{}}
 	s.metrics = newMetrics(config.Registerer, s)
 	s.peers = newPeers(config.View, config.Transport, s.tasks, s.metrics)
+	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, joinedCount: s.metrics.joinedAdvances, arrivals: map[string]*arrivals{}}
 
 	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(newAssignmentHandler(decodeEvaluation, s.serveEvaluation, outcome.encode)))
 	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
