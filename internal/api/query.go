@@ -18,10 +18,7 @@ import (
 func (s *Server) HandleQueries(engine Engine) {
 	handleQuery := func(pattern string, serve func(context.Context, exchange) error) {
 		s.handleForm(Read, pattern, func(e exchange) error {
-			text := describeRequest(e.request)
-			return s.queryLog.Run(e.request.Context(), text, e.request.RemoteAddr, func(ctx context.Context) error {
-				return s.gate.Run(text, func() error { return serve(ctx, e) })
-			})
+			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(ctx, e) })
 		})
 	}
 	endpoints := queryEndpoints{engine}

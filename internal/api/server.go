@@ -19,7 +19,6 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/query"
 	"panedb/internal/querylog"
-	"panedb/internal/work"
 )
 
 // Engine answers queries. *query.Engine implements it.
@@ -40,7 +39,6 @@ type Config struct {
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
 	Budget      *budget.Budget
-	Gate        *work.Gate
 	QueryLog    *querylog.Log
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -51,7 +49,6 @@ type Server struct {
 	mux         *http.ServeMux
 	tokens      Tokens
 	memory      *budget.Account
-	gate        *work.Gate
 	queryLog    *querylog.Log
 	refuseWrite func(http.ResponseWriter, *http.Request, error)
 	logger      *slog.Logger
@@ -68,7 +65,6 @@ func NewServer(config Config) *Server {
 		mux:         http.NewServeMux(),
 		refuseWrite: config.RefuseWrite,
 		tokens:      config.Tokens,
-		gate:        config.Gate,
 		queryLog:    config.QueryLog,
 		memory:      config.Budget.NewAccount("responses", budget.ClassRead),
 		logger:      config.Logger,
