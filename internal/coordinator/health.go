@@ -36,8 +36,7 @@ func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) 
 	if !isCoordinator {
 		return Status{}, s.newNotCoordinatorError()
 	}
-	state := s.state.get()
-	return buildStatus(state.Catalog, s.identity.Node, state.Published, health), nil
+	return buildStatus(s.getCatalog(), s.identity.Node, s.state.get().Published, health), nil
 }
 
 // inspection is the reply of inspectMethod.
