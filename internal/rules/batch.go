@@ -82,9 +82,11 @@ func (t *task) hasPermanentError() bool {
 	return slices.ContainsFunc(t.parts, func(p part) bool { return p.Err != nil && !isTransient(p.Err) })
 }
 
+func (r *alertRule) wasTooLarge() bool { return r.rowCount > len(r.active) }
+
 // needsCount reports that the size of the result is unknown, was too large, or may jump in a history load.
 func (t *sharedTask) needsCount() bool {
-	isUnknown := func(member *alertRule) bool { return member.rowCount < 0 || member.rowCount > len(member.active) }
+	isUnknown := func(member *alertRule) bool { return member.rowCount < 0 || member.wasTooLarge() }
 	isCountable := !t.isCounted && t.filter == nil && !t.loosest.isSequential && t.loosest.tree.Type() == parser.ValueTypeVector
 	return isCountable && (t.steps.Start <= t.loosest.getHistoryEnd() || t.isSuspect || slices.ContainsFunc(t.members, isUnknown))
 }
@@ -107,7 +109,8 @@ func (r *groupRun) countRows(ctx context.Context, tasks []*sharedTask) {
 	for _, shared := range tasks {
 		if shared.needsCount() {
 			count := shared.loosest.newTask("count("+shared.text+")", shared.steps)
-			count.isOneOff = shared.steps.End() >= shared.loosest.getHistoryEnd() // Each batch of history is counted.
+			// Each batch of history is counted, and so is each step of a rule that stays too large.
+			count.isOneOff = shared.steps.End() >= shared.loosest.getHistoryEnd() && !slices.ContainsFunc(shared.members, (*alertRule).wasTooLarge)
 			counted, counts = append(counted, shared), append(counts, &count)
 		}
 	}

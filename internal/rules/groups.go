@@ -80,18 +80,20 @@ func (r *groupRun) setRunningSince(since time.Time) {
 	}
 }
 
-// adaptGroup also keeps the batches of a catch-up well below evaluationTimeout. One that times out makes no progress.
+// adaptGroup also grows the batches of a catch-up until one times out. Each scans whole windows,
+// so a batch of one step costs almost as much as one of maxBatchSteps, and may never catch up.
 func (r *groupRun) adaptGroup(duration time.Duration) {
-	stepCount, isHistory := 0, false
+	stepCount, isHistory, isCatchUp := 0, false, false
 	for _, shared := range r.due.tasks {
 		stepCount, isHistory = max(stepCount, shared.steps.Count), isHistory || shared.steps.Start <= shared.loosest.getHistoryEnd()
+		isCatchUp = isCatchUp || shared.steps.Time(maxBatchSteps) < r.published.Watermark-shared.loosest.QueryOffset.Milliseconds()
 	}
-	if duration > evaluationTimeout/3 {
+	if duration >= evaluationTimeout {
 		r.group.batchSteps = max(1, r.group.batchSteps/4)
-	} else if duration < evaluationTimeout/6 && stepCount == r.group.batchSteps {
-		r.group.batchSteps = min(maxBatchSteps, 2*r.group.batchSteps)
+	} else if stepCount == r.group.batchSteps {
+		r.group.batchSteps = min(maxBatchSteps, 4*r.group.batchSteps)
 	}
-	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount)
+	r.group.isSlow = !isHistory && !isCatchUp && duration > slowStepDuration*time.Duration(stepCount)
 	for _, state := range r.members {
 		if duration <= slowStepDuration {
 			state.isolatedGroup = nil
@@ -123,7 +125,7 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 			return cmp.Or(cmp.Compare(a.rule.shardKey, b.rule.shardKey), cmp.Compare(a.rule.sharingKey, b.rule.sharingKey))
 		})
 		for part := range slices.Chunk(whole, (len(whole)-1)/groupSplitCount+1) {
-			added := &ruleGroup{batchSteps: 1}
+			added := &ruleGroup{batchSteps: group.batchSteps}
 			members[added], isolated[added] = part, true
 			for _, state := range part {
 				state.isolatedGroup = added

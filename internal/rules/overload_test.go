@@ -138,3 +138,44 @@ func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
 	node.advance(startTime + 100*pane)
 	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
 }
+
+func TestSlowCatchUpKeepsLargeSharedBatches(t *testing.T) {
+	f := newFixture(t, formatAlertRules("load > 0", "sum(load) > 0"))
+	for step := range int64(41) {
+		f.write("load", "a", startTime+step*pane, 1)
+	}
+	f.Publish(startTime)
+	node := f.startNode()
+	var stepCounts []int
+	node.engine = interceptedEngine{node.queries, func(_ context.Context, queries []query.BatchQuery) error {
+		if strings.HasSuffix(queries[0].Query, "> 0") {
+			require.Len(t, queries, 2)
+			stepCounts = append(stepCounts, queries[0].Steps.Count)
+			f.advanceClock(evaluationTimeout / 2)
+		}
+		return nil
+	}}
+	f.Publish(startTime + 40*pane)
+	for range 4 {
+		node.evaluator.evaluateEpoch(t.Context(), f.getPublished())
+	}
+	require.Equal(t, []int{1, 4, maxBatchSteps, maxBatchSteps}, stepCounts)
+}
+
+func TestRepeatedCountsOfALargeRuleUseCaches(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, limit: 1, rules: [{alert: High, expr: 'load > 0'}]}]`)
+	node := f.startNode()
+	var areOneOff []bool
+	node.engine = interceptedEngine{node.queries, func(_ context.Context, queries []query.BatchQuery) error {
+		if queries[0].Query == "count(load > 0)" {
+			areOneOff = append(areOneOff, queries[0].IsOneOff)
+		}
+		return nil
+	}}
+	f.write("load", "a", startTime, 1)
+	f.write("load", "b", startTime, 1)
+	for step := range int64(3) {
+		node.advance(startTime + step*pane)
+	}
+	require.Equal(t, []bool{true, false, false}, areOneOff)
+}
