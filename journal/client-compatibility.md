@@ -8,7 +8,7 @@ The receiver was read against remote write 2.0 (which restates 1.0's rules), OTL
 |---|---|
 | OTLP requires a `google.rpc.Status` in the request's encoding for every 4xx and 5xx. A 401, and the 503 of a starting node, had the query API's JSON | Fixed. The 401 of basic authentication still comes from exporter-toolkit, as plain text |
 | Alertmanager expects a resolved alert to be resent for 5 minutes. It was sent once | Fixed. Only a node whose evaluation has advanced since the last resend does it: one that is cut off could otherwise end an alert that its successor has fired again |
-| Remote write 2.0 forbids 2xx if an exemplar was not written | Kept 204, with `Exemplars-Written: 0`. The contract ties 204 to the samples, and a 400 for each such batch would hide real refusals |
+| Remote write 2.0 forbids 2xx if an exemplar was not written | Kept 204, with `Exemplars-Written: 0`. The write API ties 204 to the samples, and a 400 for each such batch would hide real refusals |
 | OTLP recommends 413 over the size limit | Kept 400, as on the other write endpoints. Neither is retried |
 
 ## Too-late samples of unknown series

@@ -243,7 +243,7 @@ func newFleetScrape(hostCount int, offset int64, value float64) (series []prompb
 	return series, expected
 }
 
-// requireReply checks the status, the contract's headers and parts of the body.
+// requireReply checks the status, the documented headers and parts of the body.
 func requireReply(t testing.TB, reply *httptest.ResponseRecorder, status, floatCount, histogramCount int, bodyParts ...string) {
 	t.Helper()
 	require.Equal(t, status, reply.Code, reply.Body.String())

@@ -70,7 +70,7 @@ func (c Config) Validate() error {
 	case c.ClusterKey != "" && len(c.ClusterKey) < rpc.MinClusterKeyLength:
 		return fmt.Errorf("the key in --cluster-key-file has %d bytes, at least %d are required", len(c.ClusterKey), rpc.MinClusterKeyLength)
 	case c.Cluster.PartitionCount < 0 || c.Cluster.ReplicaCount < 1:
-		return fmt.Errorf("--partitions is %d and --replicas is %d; both must be positive", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
+		return fmt.Errorf("--partitions is %d and --replicas is %d; --partitions must not be negative, and --replicas must be at least 1", c.Cluster.PartitionCount, c.Cluster.ReplicaCount)
 	case slices.Contains(c.WriteLimits.ReplicaLabels, model.MetricNameLabel) || slices.Contains(c.WriteLimits.ReplicaLabels, c.Cluster.PartitionLabel):
 		return fmt.Errorf("--replica-label is %q; it must not name __name__ or the partition label", c.WriteLimits.ReplicaLabels)
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:

@@ -68,7 +68,7 @@ func (v *evaluation) evaluateRangeFunction(node *compiler.Node, steps matrix.Ste
 	return v.applyRangeFunction(node, input, steps)
 }
 
-// strictFunctions are those whose float results the contract defines more
+// strictFunctions are those whose float results docs/promql.md defines more
 // strictly than Prometheus does: exact sums, and -0 below +0.
 var strictFunctions = []window.Function{window.Sum, window.Average, window.Minimum, window.Maximum, window.Quantile}
 

@@ -13,7 +13,7 @@
 //   - serving time: the cluster clock without its outages. It is derived from the barriers, so it is
 //     equal on all replicas of a partition and survives restarts.
 //
-// docs/epochs.md states the rules and their constants.
+// docs/epochs.md states the rules.
 package watermark
 
 import (

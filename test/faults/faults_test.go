@@ -1,4 +1,4 @@
-// Package faults checks the promises of the contract on real processes under faults. docs/guarantees.md
+// Package faults checks the promises on real processes under faults. docs/guarantees.md
 // describes the method, and ./faultcheck runs it for longer or on separate machines.
 package faults
 

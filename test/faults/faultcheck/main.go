@@ -1,4 +1,4 @@
-// Command faultcheck records a workload under faults and checks the record against the contract.
+// Command faultcheck records a workload under faults and checks the record against the promises.
 // It exits with status 1 on a violation. docs/guarantees.md describes it.
 package main
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The limits of the contract, in milliseconds.
+// The promised limits, in milliseconds.
 const (
 	visibilityDelay = 30_000
 	maxLateness     = 600_000
@@ -16,7 +16,7 @@ const (
 	maxClockSkew = 2_000
 )
 
-// maxQuantileError is the relative error that the contract allows a pooled quantile.
+// maxQuantileError is the relative error that a pooled quantile may have.
 const maxQuantileError = 0.01
 
 // maxDataHashes bounds the answers that are remembered for RuleSameBytes.

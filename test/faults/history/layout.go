@@ -1,5 +1,5 @@
 // Package history records what clients send and receive, and checks the record
-// against the contract. It imports nothing from the product.
+// against the promises. It imports nothing from the product.
 //
 // # Values identify sample sets
 //

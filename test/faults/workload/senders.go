@@ -21,7 +21,7 @@ const (
 	queueLength = 1 << 16
 	// flushDelay is how long a sender waits for more samples to fill a block.
 	flushDelay = 200 * time.Millisecond
-	// maxReturnDelay leaves 15 s of the contract's 90 s to detect that an outage has ended.
+	// maxReturnDelay leaves 15 s of the promised 90 s to detect that an outage has ended.
 	maxReturnDelay = 75 * time.Second
 	// minOutageDuration is the time without any acknowledgement that counts as an outage.
 	minOutageDuration = 45 * time.Second
@@ -190,7 +190,7 @@ func (w *Workload) deliverBlock(ctx context.Context, nodeURL string, block []his
 	return delivery.Status
 }
 
-// WaitSenders waits until the senders have left the long backoffs of the last fault. The contract
+// WaitSenders waits until the senders have left the long backoffs of the last fault. The cluster
 // gives them 90 s to return, and a fault that failed their next attempt would exceed that.
 func (w *Workload) WaitSenders(ctx context.Context) {
 	w.requireCondition(ctx, "the senders have not left their backoff", func() bool {
