@@ -50,3 +50,15 @@ Once the epoch read took one round trip, gzip was half of the CPU time of servin
 A sample of eight rows chooses between the two. The floor is 7 bytes per point, the entropy of the digits; DEFLATE needs about 19 bits more to name the time. Its effect on latency was not measured by itself.
 
 Wrong guess: I expected 30 ns per point, and got 65 to 73. The first version took about 1.5 times that, because the test of a stale table entry was an unpredictable branch. Half of its time was the two searches per point.
+
+## pointzip by itself, on the workloads' answers
+
+The rows above are synthetic. I saved the answer to every range panel of each workload at 3,000 hosts, about 175 each, and sent them through the handler to a client that is not on a loopback address: `go test ./internal/api -run '^$' -bench Compression -answers 'DIRECTORY/*.json'`. Five runs on one CPU of a shared machine. Times include printing, and the pointzip column includes the answers for which the sample chooses gzip.
+
+| Per answer: median µs (range); bytes | Plain | gzip level 1 | With pointzip |
+|---|---|---|---|
+| Moraine | 59 (56 to 63); 44,852 | 287 (277 to 337); 14,601 | 182 (157 to 221); 14,049 |
+| With real clients | 41 (35 to 48); 27,067 | 163 (143 to 169); 9,146 | 113 (93 to 122); 8,903 |
+| Kubernetes | 27 (23 to 32); 18,579 | 103 (96 to 121); 6,461 | 73 (65 to 83); 6,567 |
+
+pointzip stays: it takes 30 to 36% less time, the ranges do not overlap, and sizes are within 4%. The gain is small in absolute terms: by calculation, 0.01 to 0.03 cores for 4,000 panels of these sizes. Printing alone costs 1.3 to 1.5 ns per byte.
