@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"time"
 
 	"panedb/internal/budget"
@@ -91,10 +90,6 @@ func readMemoryUsage() memoryUsage {
 // proportion to the allocation rate, so the memory of a burst is returned soon after
 // it. GOGC and a lower GOMEMLIMIT take precedence.
 func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget) {
-	// The advice may wait for the kernel to compact memory, so it runs beside the loop.
-	var advisor sync.WaitGroup
-	defer advisor.Wait()
-	advisor.Go(func() { adviseHugePages(ctx, memoryLimit) })
 	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
 	unreserved := memory.NewAccount("other", budget.ClassWrite)
 	var previous memoryUsage
