@@ -94,3 +94,12 @@ Counted upkeep is 2 to 5 times the prediction, which omits corrections.
 
 - Tiles of 8 panes lost to tiles of 32: a read of 600 groups in `BenchmarkHistory` took 6.2 ms against 1.6 ms.
 - With 300,000 groups, sorting labels dominated each read. With the previous result's order as a hint, `Finalize` fell from 899 to 270 ms. A radix sort was as fast without a cache, and replaced it. Reading rows in memory order took `ReadPane` from 113 to 14 ms.
+
+## A pane counted twice
+
+The fault checker found one step of a sum doubled after all nodes were killed. A recomputation that spanned a gap
+between held panes also wrote the cells of the gap. Loading a pane merged into its cells, and cleared them first only if
+the tile had dropped a pane. A unit test of that sequence gives the same doubling; the model test had never combined a gap
+with a recomputation.
+
+A load now always clears. Appending a pane of 3,600 groups takes 540 to 590 µs instead of 290 to 300 (three runs each).

@@ -179,7 +179,7 @@ func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 	h.hasHistograms = h.hasHistograms || slices.ContainsFunc(table.cells.pages, hasHistograms)
 	h.createTiles(panes)
 	for _, s := range h.listSegments(panes) {
-		for row := 0; s.hasDroppedPanes && row < s.rowCount; row++ {
+		for row := range s.rowCount {
 			page, first := s.cells.locate(row)
 			page.clear(first+s.firstPane, first+s.firstPane+s.count)
 		}

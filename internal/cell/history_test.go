@@ -174,6 +174,27 @@ func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
 	}
 }
 
+func TestGapThatAnUpdateSpansIsCountedOnceWhenLoaded(t *testing.T) {
+	panes := matrix.Steps{Interval: testPaneWidth, Count: 13}
+	for _, spec := range testSpecs {
+		for seed := range uint64(100) {
+			epoch := topology.Epoch{Number: 1, Watermark: panes.End()}
+			m := &historyModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), spec: spec, epochs: []topology.Epoch{epoch}}
+			m.history, m.points = NewHistory(spec, testPaneWidth, m.random.IntN(200), epoch), [][]point{m.generatePanes(panes)}
+			for pane := panes.Count - 1; pane >= 0; pane -= 1 + m.random.IntN(3) {
+				m.history.Load(buildTable(t, spec, panes.Slice(pane, pane+1), m.points[0]), epoch.Number)
+			}
+			m.advance()
+			target := m.epochs[1]
+			steps := GetPanes(target.Watermark-panes.End(), target.Watermark, testPaneWidth)
+			m.history.Load(buildTable(t, spec, steps, m.points[1]), target.Number)
+			result, err := m.history.NewView(Projection{}).Read(target.Number, steps, getOutput(spec), math.MaxInt64)
+			require.NoError(t, err)
+			require.Equal(t, aggregatePoints(spec, steps, 1, m.points[1], "service", "zone"), formatMatrix(t, result), "%s, seed %d", spec.Merge, seed)
+		}
+	}
+}
+
 func TestShortLivedGroupsTakeCellsOnlyInTheirTiles(t *testing.T) {
 	const paneCount, groupsPerPane = 256, 10
 	panes := matrix.Steps{Interval: testPaneWidth, Count: paneCount}

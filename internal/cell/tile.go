@@ -26,9 +26,8 @@ type tile struct {
 	// rows maps a group to its row plus one. It may be shorter than the list of groups.
 	rows     []int32
 	rowCount int
-	cells    pagedRows
-	// hasDroppedPanes reports that panes that are not held may have outdated cells.
-	hasDroppedPanes bool
+	// cells has arbitrary values in the panes that are not held.
+	cells pagedRows
 }
 
 func (t *tile) isEmpty() bool { return slices.Max(t.heldSince) == 0 }
@@ -125,7 +124,7 @@ func (h *History) dropPanes(isDropped func(time int64, heldSince uint64) bool) {
 	for _, t := range h.tiles {
 		for pane, since := range t.heldSince {
 			if since != 0 && isDropped(t.start+int64(pane)*h.paneWidth, since) {
-				t.heldSince[pane], t.hasDroppedPanes = 0, true
+				t.heldSince[pane] = 0
 			}
 		}
 	}
