@@ -6,8 +6,6 @@ Three nodes with `GOMAXPROCS=4` on one shared AMD EPYC virtual machine of 32 cor
 
 ## CPU and latency against budget
 
-![CPU and p99 against budget](../docs/images/placement-budget.svg)
-
 | Budget | Placement | Measured cores, ingest included | Measured repeated p99, ms: host / service / fleet | Model-priced cores for summaries |
 |---|---|---|---|---|
 | 0 | rebuild-all | 2.18 | 70 / 103 / 477 | 1.84 |

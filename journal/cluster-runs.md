@@ -1,6 +1,6 @@
 # Past runs of clusters
 
-These measurements were made up to release `da79500`, before roles, relayed links and demotion. The sizing guide in docs/scaling.md derives from them.
+These measurements were made up to release `da79500`, before roles, relayed links and demotion.
 
 ## The curve
 

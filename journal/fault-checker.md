@@ -87,7 +87,7 @@ They were off by default: they test the checker, and their text edits would brea
 
 ## Review of two changes to the coordinator's simulator
 
-**Seed 1954, nodes stay down for the whole outage: sound.** I ran the seed on the old model and printed the state each minute. All 10 groups could take writes for all 20 minutes, while the model held the producers silent. the promise requires the watermark to move then, so the refusal was right.
+**Seed 1954, nodes stay down for the whole outage: sound.** I ran the seed on the old model and printed the state each minute. All 10 groups could take writes for all 20 minutes, while the model held the producers silent. The promise requires the watermark to move then, so the refusal was right.
 
 **Seed 3040, a slow clock among two is corrected: too broad, and replaced.** The seed shows a real limit, of freshness and not of safety. But the change corrected every such clock, so it also disabled the check for seed 233: with that fix removed from the product, 400 seeds and the unit tests passed. The simulator now corrects only a clock that is not behind the watermark. With the fix removed, seed 233 fails again. Letting the producers break the tie was considered and not built: a fleet that is slightly fast could then select a clock that is an hour fast, and a watermark in the future is permanent. docs/guarantees.md states the limit.
 

@@ -99,7 +99,7 @@ Counted upkeep is 2 to 5 times the prediction, which omits corrections.
 
 The fault checker found one step of a sum doubled after all nodes were killed. A recomputation that spanned a gap
 between held panes also wrote the cells of the gap. Loading a pane merged into its cells, and cleared them first only if
-the tile had dropped a pane. A unit test of that sequence gives the same doubling; the model test had never combined a gap
+the tile had dropped a pane. A unit test of that sequence merges cells twice; the model test had never combined a gap
 with a recomputation.
 
 A load now always clears. Appending a pane of 3,600 groups takes 540 to 590 µs instead of 290 to 300 (three runs each).
