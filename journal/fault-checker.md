@@ -126,13 +126,19 @@ Levels change every 20 to 45 s, so one step that lacks one scrape often moves a 
 | 34d1066 | A gap of 65 s in a pair's series | In a backlog, the elected sender passed its own gap first, and the standby's samples were then dropped | 4d8e3ae |
 | e6315b7 | The watermark stalled for 3 minutes after an outage of one | Hosts that had ended within the loaded history counted as senders with a backlog. The first fix, 6f3955b, was a wrong guess | 2cbb0f3 |
 | Before d2a2451 | Two lists of series for one request and epoch | The range moved with the node's clock | 77b0a27 |
+| 41948f4 | An alert ended one step late, in one run of about 20 | A node that was cut one way made scrapes arrive in bursts, which the tracker learned as their period | 9e5727a |
+| 3ee33a9 | One step of a maintained sum was doubled after `kill-all` | [A recomputation across a gap](tiles.md#a-pane-counted-twice) left cells that a later load added to | ba2037e |
+
+The doubled step appeared in one CI run, and in none of the dozens of other runs with witnesses. So passing runs are weak evidence for its fix; the unit test is the evidence.
+
+**Open: the watermark after a long outage.** With the witnessed series, whose scrapes keep arriving minutes late, it was current about 185 to 190 s after outages of 11 to 20 minutes. The limit is 180 s, and was not raised. All five such runs from d33f398 on failed on that alone, one of them without the delayed sender. The fleet alone takes about 102 s. One late scrape inside a gap restarts the 95 s timeout of the part before it. Keeping the gap's old time was rejected: the same field shows that a shuffled backlog is still arriving, so samples could be refused. A fix needs a second time per scrape in the tracker's checkpoint.
 
 ### Mistakes in the test
 
 - **One sender protected another.** With all senders, da79500 lost nothing in 12 minutes of outage, probably because its hold for the returning sender also covered vmagent's backoff. Alone, the parallel sender lost its oldest blocks. The returning sender lost samples after 9 minutes, and none after 9 minutes 20 s. Hence `--senders`.
 - **A sum over the delayed sender** missed two transitions. With no fault, A2 promises a wait for most producers, not all. That sender now has a rule over one host, which must be exact; the others keep both.
 - **An instant `topk` is ordered by rank**, and keeps a recorded name. The checker expected label order and no name.
-- **A node's own alert was flagged while the workload's failing rule failed.** It is now allowed only if it names that rule, arrives within the failure or a minute after, and is valid for at most 3 minutes.
+- **A node's own alert was flagged while the workload's failing rule failed.** It is now allowed only if it names that rule, arrives within the failure or a minute after, and is valid for at most 3 minutes. Another model reviewed that change.
 - **The stopped sender looped over empty slots**, so no run ended.
 - **A build that never applies deferred steps passed** under `cut-link`: after a fault, rules wait for every producer and defer nothing. The fault `none` now covers that path.
 
@@ -153,3 +159,7 @@ They now run in CI. Each repeats its faults six times and stops at the first vio
 The first and third also show that maintained operators and tile files answer the checker's queries.
 
 **Review of 7d105bd, in `test/senders`: as strict.** It checks the user's rules as before. The node's own alert may begin only during the recovery, must begin after a long outage, and must resolve.
+
+**Review of `TestUnreachableNodeIsReplacedAfterTheTimeout` in 6174c59: accepted.** The expected value is the same. Its timeout grows by the minute in which balancing is limited.
+
+**Review of `TestBacklogsOfAPairFillEachOthersGapsInAnyOrder` in f5b071f: weaker.** The longest gap was three intervals plus 6 s. It now follows the election's own learned interval, so a wrong interval widens the limit that should catch it. The checker's fixed 30 s covers only ordered backlogs at 5 s.

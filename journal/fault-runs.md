@@ -2,6 +2,42 @@
 
 [The checker](fault-checker.md) has the design and the findings.
 
+## With senders and notifications
+
+Local runs are on one shared 32-core virtual machine, at load averages of about 30 to 85. Each cell is one run.
+
+| Faults, with `--fleet-only` | da79500 | 3ee33a9 | 2c1a4c9 |
+|---|---|---|---|
+| Outage of 12 minutes, `parallel` alone | 7 `sender-loss`, 46 false and 36 missed notifications | Passed | Passed |
+| Outage of 9 minutes, `returning` alone | 3 `sender-loss`, 19 false and 183 missed | Passed | Passed |
+| Cut links, outage of 12 minutes | 705 false and 592 missed, 71 `rule-health`, 11 `availability`, pair not merged | Passed | Passed |
+| Cut links, outage of 75 s, `dead-and-restart` | 341 false and 211 missed, 16 `rule-health`, 9 `availability`, pair not merged, no recovery | Passed | Passed |
+| Outage of 20 minutes | Not run | Passed | Passed |
+| Two of five disks full for 11 minutes | Not run | Passed | Not run |
+| 1,440 hosts, four faults and an outage of 3 minutes | Not run | Passed | Passed |
+
+The da79500 runs used earlier forms of the fleet's rules. After outages of 11 minutes or more, the cluster was healthy in 100 to 103 s. A cut link or a stopped node interrupted a running node for at most 3.1 s.
+
+| Other runs | Build | Result |
+|---|---|---|
+| 9 of random faults, one with 8 MiB of summary memory: 133 faults | 3ee33a9 | Passed |
+| A rolling upgrade of five nodes to a build with the next cluster version | 3ee33a9 | Passed |
+| `go test ./test/faults` | 3ee33a9 | **`counted-once`**, fixed in ba2037e |
+| Outages of 12 and 11 minutes, with witnesses | 3ee33a9, 2c1a4c9 | **`liveness`**, still open |
+| 8 of random faults: 98 faults | 2c1a4c9 | Passed |
+| 18 random faults, built with `-race` | 9e5727a | Passed, no data race |
+| 10 runs of 61 faults, 8 of them with `maintain-all` and `kill-all` | ba2037e | Passed |
+
+On separate machines, three nodes ran in three zones 20 ms apart. The faults were a cut zone, power loss of one node and twice of all, a pause, a one-way cut and a wiped disk.
+
+| Build | Violations | Samples acknowledged | Answers | Alert transitions |
+|---|---|---|---|---|
+| 4148b2d | 0 | 3,278,167 | 21,068 | 887 |
+| 3ee33a9 | 0 | 3,363,801 | 20,853 | 918 |
+| ba2037e | 0 | 3,253,356 | 19,536 | 849 |
+
+`go test ./test/faults` took 315 s, and 379 s on two cores. Eleven broken builds took 186 s, and all twelve 400 s on two cores.
+
 ## Up to da79500
 
 ### Separate machines
