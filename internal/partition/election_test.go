@@ -174,16 +174,24 @@ func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
 				backlog = append(backlog, testSample{instance, scrape*interval + phase, 2})
 			}
 		}
-		if rapid.Bool().Draw(draws, "isShuffled") {
+		isShuffled := rapid.Bool().Draw(draws, "isShuffled")
+		if isShuffled {
 			backlog = rapid.Permutation(backlog).Draw(draws, "order")
 		} else {
 			slices.SortStableFunc(backlog, func(a, b testSample) int { return cmp.Compare(a.value, b.value) })
 		}
-		// Each of several consecutive takeovers doubles the span in which a standby's samples are dropped.
-		standbySpan := 2*interval + takeoverDelay
+		// Each of several consecutive takeovers, which only a shuffle causes, doubles the span in which a standby's samples are dropped.
+		standbySpan, newest, maxInterval := 2*interval+takeoverDelay, testSample{instance, -interval, 1}, interval
 		for _, sample := range backlog {
-			sendFrom(local, SenderID(sample.value), sample)
-			standbySpan = max(standbySpan, findElection(local, sample).getInterval()+takeoverDelay)
+			if sendFrom(local, SenderID(sample.value), sample) > 0 || sample.offset <= newest.offset || !isShuffled {
+				continue
+			}
+			if sample.value == newest.value {
+				maxInterval = min(sample.offset-newest.offset, maxInterval+maxInterval/intervalGrowthDivisor)
+			} else {
+				maxInterval *= 2
+			}
+			standbySpan, newest = max(standbySpan, maxInterval+takeoverDelay), sample
 		}
 		saved := readSamples(t, local, applyBarrier(t, local, epochNumber, scrapeCount*12_500))
 		saved = slices.DeleteFunc(saved, func(sample testSample) bool { return sample.instance != instance })
