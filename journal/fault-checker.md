@@ -150,13 +150,15 @@ They now run in CI. Each repeats its faults six times and stops at the first vio
 |---|---|---|
 | Maintained operators ignore corrections | `recomputation` | 29 s |
 | No relay around a cut link | `availability` | 35 s |
-| No tile checksum | `recomputation` | 92 s |
+| Cells of tile files are doubled | `counted-once` | 67 s |
 | Both senders of a pair are saved | `replica-pair` | 112 s |
 | A wait is not reported | `rule-health` | 169 s |
 | Rules never wait | `false-notification` | 183 s |
 | Deferred steps are never applied | `false-notification` | 183 s |
 
-The first and third also show that maintained operators and tile files answer the checker's queries.
+The first and third also show that maintained operators and tile files answer the checker's queries. The third first
+skipped the checksum instead. That was caught in 92 s once, and not within 9 minutes in another run: a random bit must hit a value that
+a later query reads. A test in `internal/summary` flips a bit in every file.
 
 **Review of 7d105bd, in `test/senders`: as strict.** It checks the user's rules as before. The node's own alert may begin only during the recovery, must begin after a long outage, and must resolve.
 

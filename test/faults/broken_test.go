@@ -129,9 +129,9 @@ var brokenBuilds = map[string]brokenBuild{
 		sourceEdit{"internal/graph/sourceread.go", []string{"if r.changed.Matrix != nil {", "if false {"}, ""},
 		newWitnessScenario("none"), history.RuleRecomputation,
 	},
-	"no-tile-checksum": {
-		sourceEdit{"internal/summary/disk.go", []string{"|| xxh3.Hash(data[:size])", "|| false && xxh3.Hash(data[:size])"}, ""},
-		newWitnessScenario("none", "tiles-corrupt"), history.RuleRecomputation,
+	"wrong-tile-cells": {
+		sourceEdit{"internal/summary/disk.go", []string{"t.history.Load(", "_, _, again, _ := decodeTile(config.ClusterID, data); table.Merge(again); t.history.Load("}, ""},
+		newWitnessScenario("none", "tiles-missing"), history.RuleCountedOnce,
 	},
 	"no-relay": {
 		newReturnEdit("internal/coordinator/remote.go", "ChooseRelay(target string) string", `""`),
