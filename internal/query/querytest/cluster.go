@@ -56,6 +56,7 @@ type Cluster struct {
 	// openedNumber is the number of the newest epoch that has barriers.
 	openedNumber  uint64
 	rotationCount uint64
+	routing       summary.Routing
 	registries    prometheus.Gatherers
 }
 
@@ -219,6 +220,7 @@ func (c *Cluster) SetMaintained(retainedPanes int, summaries ...compiler.Summary
 			routing.Owners = append(routing.Owners, topology.NodeID(node+1))
 		}
 	}
+	c.routing = routing
 	for node, service := range c.Services {
 		service.SetRouting(routing)
 		var plan summary.Plan
@@ -249,11 +251,17 @@ func (c *Cluster) SumOperatorGauge(name string) (sum float64) {
 	return sum
 }
 
-// WaitWarm waits until every summary of the plan is warm or demoted.
+// WaitWarm waits until every summary of the plan is warm or demoted. It repeats the routing,
+// as the placement service does, since that resumes the fills that an overload has suspended.
 func (c *Cluster) WaitWarm() {
+	routingTicks := time.Tick(time.Second)
 	for _, service := range c.Services {
 		for slices.ContainsFunc(service.ListStatuses(), func(status summary.Status) bool { return status.State == summary.StateWarming }) {
-			time.Sleep(time.Millisecond)
+			select {
+			case <-routingTicks:
+				service.SetRouting(c.routing)
+			case <-time.After(time.Millisecond):
+			}
 		}
 	}
 }
