@@ -138,7 +138,7 @@ func (o *owner) startAdvances() {
 		}
 		o.transitionCounts[move.lane]++
 		o.service.tasks.start(func(ctx context.Context) {
-			o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true}), move.lane, batch, sets)
+			o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: move.lane == laneMain}), move.lane, batch, sets)
 		})
 	}
 }

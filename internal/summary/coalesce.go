@@ -122,7 +122,7 @@ func (c *coalescer) countArrival(key string, epochNumber uint64) *arrivals {
 
 // startEvaluation returns nil if the Service has closed. It requires c.mutex.
 func (c *coalescer) startEvaluation(counted *arrivals, assigned assignment) *sharedEvaluation {
-	ctx, cancel := context.WithCancel(work.WithOrigin(c.tasks.ctx, work.Origin{IsReserved: true}))
+	ctx, cancel := context.WithCancel(work.WithOrigin(c.tasks.ctx, work.Origin{IsReserved: true, IsAdvance: true}))
 	shared := &sharedEvaluation{assigned: assigned, isComplete: make(chan struct{}), isDone: make(chan struct{}), cancel: cancel}
 	if !c.tasks.start(func(context.Context) { c.runEvaluation(ctx, counted, shared) }) {
 		cancel()

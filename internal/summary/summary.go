@@ -46,6 +46,8 @@ var (
 	ErrIncomplete = errid.Define("partitions-unavailable", errid.Unavailable)
 	// ErrMemoryLimit reports a read that needs more memory than it may use.
 	ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
+	// ErrEpochSkipped reports tiles that skip the epoch of a read with ReadOptions.MayRestart, because a later one is published.
+	ErrEpochSkipped = errid.Define("epoch-skipped", errid.Unavailable)
 
 	errNotJoined = ErrIncomplete.Errorf("this node has not joined a cluster yet")
 	errClosed    = ErrIncomplete.Errorf("this node is shutting down")
@@ -109,6 +111,8 @@ type ReadOptions struct {
 	Recurring bool
 	// IsBatch rebuilds all reads in one fan-out. Unless they are Recurring, they leave no tiles, demands or cached bindings.
 	IsBatch bool
+	// MayRestart says that the epoch is published, and that the caller answers ErrEpochSkipped by reading at the newest published epoch.
+	MayRestart bool
 	// PendingTime is how far, in milliseconds, the query's range reaches past the watermark.
 	// Usage includes it, so that the plan does not follow the lag of the watermark.
 	PendingTime int64

@@ -27,17 +27,20 @@ type Origin struct {
 	// IsReserved marks pane closes, corrections and rules, which never wait in the
 	// Queue and are never refused.
 	IsReserved bool
+	// IsAdvance marks the reserved work that the publication of an epoch waits for. It runs before all other work.
+	IsAdvance bool
 }
 
 // Encode appends o to a message.
 func (o Origin) Encode(encoder *wire.Encoder) {
 	encoder.Uvarint(o.Shape)
 	encoder.Bool(o.IsReserved)
+	encoder.Bool(o.IsAdvance)
 }
 
 // DecodeOrigin reads the result of Origin.Encode.
 func DecodeOrigin(decoder *wire.Decoder) Origin {
-	return Origin{Shape: decoder.Uvarint(), IsReserved: decoder.Bool()}
+	return Origin{Shape: decoder.Uvarint(), IsReserved: decoder.Bool(), IsAdvance: decoder.Bool()}
 }
 
 type (
