@@ -38,8 +38,8 @@ type call struct {
 	// widestSelectors lets a request share the scan of one whose series include its own.
 	widestSelectors map[familyKey][]baseSet
 	// changes is parallel to partitions, if any request has correction steps.
-	changes      []changeChain
-	knownChanges sync.Map // from lateChangeKey to changeChain
+	changes      []partitionChanges
+	knownChanges sync.Map // from lateChangeKey to a memoized Reader.ListLateChanges
 	// roundingError is the work that roundWork has left for its next result.
 	roundingError workCounter
 	// sharedWork is divided equally among the requests.
@@ -131,7 +131,7 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 	defer ticket.Release()
 	c.task.SetTag(ticket.GetTag(), cost)
 
-	if err := c.readLateChanges(requests); err != nil {
+	if err := c.readLateChanges(requests, expressions); err != nil {
 		return err
 	}
 	stepFamilyCount := len(c.families)

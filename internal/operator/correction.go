@@ -17,11 +17,10 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 	}
 	samples := emptyRange
 	for i, changes := range c.changes {
-		if !request.readsPartition(c.partitions[i].ID) {
-			continue
-		}
 		for _, leaf := range x.leaves {
-			samples = samples.unite(changes.getMetricRange(leaf.shape.name))
+			if metric, found := changes[leaf.shape.name]; found && request.readsPartition(c.partitions[i].ID) {
+				samples = samples.unite(metric.samples)
+			}
 		}
 	}
 	if samples.isEmpty() {
@@ -33,7 +32,7 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 // planCorrections returns units for the series, or the keys, with late samples.
 func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 	partition := &c.partitions[partitionIndex]
-	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases, partition.Previous.Epoch().Watermark)
+	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases)
 	if len(changes) == 0 {
 		return nil
 	}

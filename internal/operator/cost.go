@@ -20,7 +20,7 @@ const (
 	labelColumnWeight    = 0.03 // matching or hashing one label, by its number
 	storedLabelsWeight   = 0.2  // collecting and hashing a few labels from their columns
 	labelValueWeight     = 1    // reading one distinct value of a label
-	lateChangeWeight     = 0.4  // listing a late change, or finding its metric
+	lateChangeWeight     = 0.4  // listing a late change
 	runWeight            = 0.2  // checking a run of consecutive IDs of a selection
 	newGroupWeight       = 1    // copying the labels of a group to a dictionary
 	singleLabelSetWeight = 4    // reading all labels of one series by itself

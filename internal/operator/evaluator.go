@@ -109,7 +109,6 @@ type Evaluator struct {
 	pool        *pool.Pool
 	expressions *budget.Cache[compiler.Fingerprint, *expression]
 	cache       *bindingCache
-	lateChanges *lateChangeCache
 	selections  *budget.Cache[selectionKey, *cachedSelection]
 	workers     sync.Pool // of *worker
 	// The tables of queries and of reserved calls are reserved from different accounts.
@@ -120,8 +119,8 @@ type Evaluator struct {
 	seriesSteps                 prometheus.Counter
 }
 
-// expressionCacheBytes bounds the compiled expressions that are kept.
-const expressionCacheBytes = 64 << 20
+// expressionCacheDivisor gives the share of the budget for compiled expressions.
+const expressionCacheDivisor = 32
 
 // New returns an Evaluator.
 func New(config Config) *Evaluator {
@@ -132,11 +131,10 @@ func New(config Config) *Evaluator {
 	e := &Evaluator{
 		config:         config,
 		pool:           pool.New(config.Workers),
-		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "operator-expressions", expressionCacheBytes),
+		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "operator-expressions", config.Budget.GetLimit()/expressionCacheDivisor),
 		queryTables:    config.Budget.NewAccount("evaluation-tables", budget.ClassRead),
 		reservedTables: config.Budget.NewAccount("evaluation-tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
-		lateChanges:    newLateChangeCache(config.Budget),
 		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor),
 	}
 	e.workers.New = func() any { return new(worker) }
@@ -183,6 +181,9 @@ func (e *Evaluator) EvaluateRequests(ctx context.Context, partitions []Partition
 	c := &call{Evaluator: e, ctx: ctx, task: e.newTask(isReserved), tableAccount: e.queryTables, partitions: partitions}
 	if isReserved {
 		c.tableAccount = e.reservedTables
+	}
+	if isReserved && work.GetOrigin(ctx).IsAdvance {
+		c.task.MarkUrgent()
 	}
 	results := make([]Result, len(requests))
 	defer c.releaseResources()

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -47,9 +48,9 @@ type cachedLookahead struct {
 	// a width, a window end or, if lacksSeries is set too, a series.
 	needsRestart, lacksSeries bool
 	checkedEpoch              topology.Epoch
-	// checkedCutoff is the retention cutoff of checkedEpoch. LateChanges omits older samples.
+	// checkedCutoff is the retention cutoff of checkedEpoch. ListLateChanges omits older samples.
 	checkedCutoff int64
-	// generation is its Reader.HistoryGeneration. LateChanges omits imports and deletions.
+	// generation is its Reader.HistoryGeneration. ListLateChanges omits imports and deletions.
 	generation uint64
 	// lastUses maps each width to the last window end that was requested.
 	lastUses map[int64]int64
@@ -100,7 +101,7 @@ type lookaheadScanner struct {
 	ends    matrix.Steps
 	columns []window.Column
 	// newerChanges are in the lookahead, but after the epoch of reader.
-	newerChanges changeChain
+	newerChanges []store.LateChange
 	// rows has the row in the lookahead of each requested series.
 	rows     []int32
 	missing  []window.RowRange
@@ -132,7 +133,7 @@ func (l *lookaheadScanner) evaluateColumns(reader *store.Reader, source sourceKe
 // addChangedRows adds to l.missing the rows whose windows l.newerChanges may affect.
 func (l *lookaheadScanner) addChangedRows(ids []store.SeriesID) {
 	var rows []runs.Run
-	l.newerChanges.visitChangedRows(ids, func(row int, minTime int64) {
+	visitChangedRows(l.newerChanges, ids, func(row int, minTime int64) {
 		if minTime <= l.ends.End() {
 			rows = append(rows, runs.Run{Start: uint32(row), End: uint32(row + 1)})
 		}
@@ -223,11 +224,12 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
-		l.newerChanges = l.call.lateChanges.findChain(l.partition, l.reader.Epoch(), cached.checkedEpoch, l.ends.End())
-		if l.newerChanges == nil {
+		changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.partition, source.name, l.reader.Epoch(), cached.checkedEpoch})
+		if errors.Is(err, store.ErrEpochUnavailable) {
 			return nil, nil
 		}
-		return cached, nil
+		l.newerChanges = changes
+		return cached, err
 	}
 	isCovered = isCovered && !cached.needsRestart && cached.AllowsCutoff(l.reader.RetentionCutoff())
 	if isCovered && l.reader.Epoch() == cached.checkedEpoch && l.ends.End() <= through {
@@ -365,12 +367,12 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
 		return
 	}
-	chain, err := l.call.getLateChanges(l.partition, l.reader, cached.checkedEpoch)
+	changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.partition, cached.source.name, cached.checkedEpoch, l.reader.Epoch()})
 	if err != nil || cached.generation != l.reader.HistoryGeneration() {
 		for row := range cached.ids {
 			cached.Invalidate(row, math.MinInt64)
 		}
 		return
 	}
-	chain.visitChangedRows(cached.ids, cached.Invalidate)
+	visitChangedRows(changes, cached.ids, cached.Invalidate)
 }

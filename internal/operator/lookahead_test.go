@@ -146,7 +146,7 @@ func TestLookaheadIsSharedBetweenSelectors(t *testing.T) {
 	require.Less(t, shared.evaluator.GetLookaheadBytes(), separate.evaluator.GetLookaheadBytes()/4)
 }
 
-// LateChanges omits the samples before the retention cutoff, which an older epoch still shows.
+// ListLateChanges omits the samples before the retention cutoff, which an older epoch still shows.
 func TestLookaheadShowsExpiredLateSamplesToAnOlderEpoch(t *testing.T) {
 	f := newFixture(t, 1, operator.Config{})
 	series := newLabels("m", "instance", "a")

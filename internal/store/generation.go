@@ -53,7 +53,7 @@ func (h historyChanges) add(change historyChange, tag uint64) historyChanges {
 
 // HistoryGeneration returns the number of the first epoch that shows every import and
 // deletion that this Reader shows, or 0 if there is none. It is equal on all replicas.
-// A result from an epoch with at least that number needs only LateChanges and retention.
+// A result from an epoch with at least that number needs only ListLateChanges and retention.
 func (r *Reader) HistoryGeneration() uint64 {
 	for _, change := range slices.Backward(r.changes) {
 		if change.firstTag < r.epoch.Number {

@@ -41,8 +41,9 @@ type head struct {
 	chunks    arena.Arena[valueChunk]
 	// lateLog lists the late samples in arrival order, and so by ascending tag. Of consecutive
 	// samples of a series with one tag, it lists only the first.
-	lateLog   arena.Arena[lateEntry]
-	lateCount atomic.Uint32
+	lateLog     arena.Arena[lateEntry]
+	lateCount   atomic.Uint32
+	lateMetrics lateMetricIndex
 
 	// histograms holds encoded histograms. The value of a histogram sample is its index.
 	histogramMutex sync.RWMutex
@@ -118,6 +119,8 @@ type valueChunk struct {
 type lateEntry struct {
 	id   SeriesID
 	node uint32
+	// previous is the preceding entry of the same metric, or 0. A lateMetricIndex sets it.
+	previous uint32
 }
 
 func (s *Store) newHead(sequence, deletionCount uint64) *head {

@@ -399,10 +399,26 @@ func (h *history) checkRead() {
 	require.Equal(h.t, expected.timeRange, timeRange{changeStart, changeEnd})
 	require.Equal(h.t, generation, reader.HistoryGeneration())
 	require.Equal(h.t, generation > from.Number, hasChanged)
-	changes, err := reader.LateChanges(from)
+	changes, err := reader.ListLateChanges("", from, epoch)
 	if !hasChanged && (h.options.EpochRetention == 0 || !errors.Is(err, ErrEpochUnavailable)) {
 		require.NoError(h.t, err)
 		require.Equal(h.t, h.model.listLateChanges(from, epoch), changes)
+		h.checkMetricChanges(reader, from, changes)
+	}
+}
+
+// checkMetricChanges compares the changes of each metric with its part of allChanges.
+func (h *history) checkMetricChanges(reader *Reader, from topology.Epoch, allChanges []LateChange) {
+	expectedByName := map[string][]LateChange{"unused_metric": nil}
+	for _, change := range allChanges {
+		name := reader.Labels(change.ID).Get("__name__")
+		expectedByName[name] = append(expectedByName[name], change)
+	}
+	delete(expectedByName, "")
+	for name, expected := range expectedByName {
+		changes, err := reader.ListLateChanges(name, from, reader.Epoch())
+		require.NoError(h.t, err)
+		require.Equal(h.t, expected, changes)
 	}
 }
 

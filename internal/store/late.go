@@ -1,8 +1,9 @@
 package store
 
 import (
+	"maps"
 	"slices"
-	"sort"
+	"sync"
 	"sync/atomic"
 
 	"panedb/internal/store/index"
@@ -58,18 +59,26 @@ func appendExcept[T any](output, input []T, indexes []int) []T {
 	return append(output, input[start:]...)
 }
 
-// LateChanges returns, ascending by ID, the series with samples at or before
-// from.Watermark that are visible to this Reader and not at from. Its cost follows
-// the series, not their samples.
-func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
+// ListLateChanges returns, ascending by ID, the series of a metric with samples at or before
+// from.Watermark that are visible at the epoch to and not at from. It may add those of a metric
+// whose name has the same hash, and an empty name selects all metrics. to may be newer than the
+// Reader's epoch. The cost follows the listed series.
+func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ []LateChange, err error) {
+	if to.Number > r.epoch.Number {
+		r, err = r.store.OpenReader(to)
+		if err != nil {
+			return nil, err
+		}
+		defer r.Close()
+	}
 	defer r.guardFaults().finish(&err)
 	if r.expiredNumber > 0 && from.Number <= r.expiredNumber {
 		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
 	}
-	search := lateSearch{minTag: max(from.Number, 1), endTag: r.epoch.Number}
+	search := lateSearch{minTag: max(from.Number, 1), endTag: to.Number, metric: index.HashMetricName(metricName), hasMetric: metricName != ""}
 	search.minTime, search.maxTime = r.clampRange(r.barrier.cutoff, from.Watermark)
 	for _, head := range r.view.heads {
-		search.addHead(head)
+		search.addHead(r.view, head)
 	}
 	for _, block := range r.view.blocks {
 		if block.maxTag >= search.minTag {
@@ -83,7 +92,10 @@ func (r *Reader) LateChanges(from topology.Epoch) (_ []LateChange, err error) {
 type lateSearch struct {
 	timeRange
 	minTag, endTag uint64
-	runs           []timedRun
+	// metric restricts the search if hasMetric is set.
+	metric    uint32
+	hasMetric bool
+	runs      []timedRun
 }
 
 func (s *lateSearch) extendIfMatching(bounds *timeRange, sample lateSample) {
@@ -101,22 +113,61 @@ func (h *head) addLateEntry(id SeriesID, parent, node uint32) {
 		return
 	}
 	reference := h.lateLog.Allocate()
-	*h.lateLog.Get(reference) = lateEntry{id, node}
+	*h.lateLog.Get(reference) = lateEntry{id: id, node: node}
 	h.lateCount.Store(reference)
 }
 
-func (s *lateSearch) addHead(h *head) {
-	findEntry := func(tag uint64) uint32 {
-		return 1 + uint32(sort.Search(int(h.lateCount.Load()), func(index int) bool {
-			return h.nodes.Get(h.lateLog.Get(uint32(index+1)).node).getTag() >= tag
-		}))
+// lateMetricIndex links the entries of head.lateLog by metric. Readers extend it, so a
+// replica that serves no read never looks up a metric.
+type lateMetricIndex struct {
+	mutex sync.Mutex
+	// lastEntries has the last entry of each metric among the first linkedCount.
+	lastEntries map[uint32]uint32
+	linkedCount uint32
+}
+
+// listLastEntries links the entries of h below s.endTag, and returns the last of each searched metric.
+func (s *lateSearch) listLastEntries(v *view, h *head) []uint32 {
+	x := &h.lateMetrics
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.lastEntries == nil {
+		x.lastEntries = map[uint32]uint32{}
 	}
+	for count := h.lateCount.Load(); x.linkedCount < count; x.linkedCount++ {
+		entry := h.lateLog.Get(x.linkedCount + 1)
+		if h.nodes.Get(entry.node).getTag() >= s.endTag {
+			break // v may lack the series of later entries.
+		}
+		if metric, found := v.findMetric(entry.id); found {
+			entry.previous, x.lastEntries[metric] = x.lastEntries[metric], x.linkedCount+1
+		}
+	}
+	if s.hasMetric {
+		return []uint32{x.lastEntries[s.metric]}
+	}
+	return slices.Collect(maps.Values(x.lastEntries))
+}
+
+func (s *lateSearch) addHead(v *view, h *head) {
+	for _, reference := range s.listLastEntries(v, h) {
+		s.addLinkedEntries(h, reference)
+	}
+}
+
+// addLinkedEntries adds the entry at reference and the earlier ones of its metric.
+func (s *lateSearch) addLinkedEntries(h *head, reference uint32) {
 	// bounds covers the nodes from first to last, which the series of a scrape share.
 	var first, last uint32
 	var bounds timeRange
-	for reference, end := findEntry(s.minTag), findEntry(s.endTag); reference < end; reference++ {
+	for ; reference != 0; reference = h.lateLog.Get(reference).previous {
 		entry := h.lateLog.Get(reference)
 		node, newest := h.nodes.Get(entry.node), entry.node
+		if node.getTag() < s.minTag {
+			return
+		} else if node.getTag() >= s.endTag {
+			continue
+		}
 		if atomic.LoadUint32(&node.isContinued) != 0 {
 			newest = cellState(h.findCell(entry.id).Load()).getNode()
 		}
@@ -136,15 +187,24 @@ func (s *lateSearch) addHead(h *head) {
 func (s *lateSearch) addBlock(b *block) {
 	var cache rowCache
 	boundsByList := map[uint32]timeRange{}
-	for _, late := range b.lateRows.GetAll() {
+	start, end := 0, b.rowCount
+	if s.hasMetric {
+		start, end = b.findMetricRows(s.metric)
+	}
+	for start < end {
+		late, firstRow := b.findLateRows(uint32(start)), start
+		start = min(int(late.end), end)
+		if late.list == noLateList {
+			continue
+		}
 		bounds, found := boundsByList[late.list]
 		if !found {
 			bounds = emptyTimeRange
 			b.visitLateList(late.list, s.minTag, func(sample lateSample) { s.extendIfMatching(&bounds, sample) })
 			boundsByList[late.list] = bounds
 		}
-		for row := late.start; row < late.end && bounds != emptyTimeRange; row++ {
-			s.runs = appendTimedID(s.runs, b.getRow(&cache, int(row)).id, bounds)
+		for row := firstRow; row < start && bounds != emptyTimeRange; row++ {
+			s.runs = appendTimedID(s.runs, b.getRow(&cache, row).id, bounds)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func BenchmarkLateChanges(b *testing.B) {
 			require.NoError(b, err)
 			defer reader.Close()
 			for b.Loop() {
-				changes, err := reader.LateChanges(from)
+				changes, err := reader.ListLateChanges("", from, reader.Epoch())
 				require.True(b, err == nil && len(changes) == 100_000)
 			}
 		})

@@ -99,6 +99,7 @@ func (p *Pool) takeTurn() *loop {
 type Task struct {
 	pool       *Pool
 	isReserved bool
+	isUrgent   bool
 	tag, cost  time.Duration
 	elapsed    atomic.Int64
 	createdAt  time.Time
@@ -108,6 +109,10 @@ type Task struct {
 func (p *Pool) NewTask(isReserved bool) *Task {
 	return &Task{pool: p, isReserved: isReserved, createdAt: time.Now()}
 }
+
+// MarkUrgent makes the loops of a reserved task run before those of other reserved tasks.
+// No loop of t may be running.
+func (t *Task) MarkUrgent() { t.isUrgent = true }
 
 func (t *Task) isOverdue() bool { return time.Since(t.createdAt) > maxReservedAge }
 
@@ -119,9 +124,12 @@ func (t *Task) SetTag(tag, cost time.Duration) { t.tag, t.cost = tag, cost }
 func (t *Task) GetElapsed() time.Duration { return time.Duration(t.elapsed.Load()) }
 
 // getTag adds the time by which a query has exceeded its estimate, so that a wrong
-// estimate cannot block the others. Reserved loops have equal tags, and so alternate.
+// estimate cannot block the others. Reserved loops with equal tags alternate.
 func (t *Task) getTag() time.Duration {
-	if t.isReserved {
+	switch {
+	case t.isUrgent:
+		return -1
+	case t.isReserved:
 		return 0
 	}
 	return t.tag + max(t.GetElapsed()-t.cost, 0)

@@ -71,6 +71,8 @@ func TestReservedLoopsShareTurnsWithTheQueryOfTheLowestTag(t *testing.T) {
 	expensive, cheap := newLoop("expensive", false, time.Minute), newLoop("cheap", false, time.Second)
 	p.reservedLoops, p.queryLoops = []*loop{paneClose, rules}, []*loop{expensive, cheap}
 	require.Equal(t, []string{"pane close", "rules", "pane close", "cheap", "rules", "pane close", "rules", "cheap"}, listTurns(8))
+	paneClose.MarkUrgent()
+	require.Equal(t, []string{"pane close", "pane close", "pane close", "cheap"}, listTurns(4))
 	paneClose.finish()
 	rules.finish()
 	require.Equal(t, []string{"cheap", "cheap"}, listTurns(2))
