@@ -66,7 +66,7 @@ type Config struct {
 	// Advance, optional, is called on every node after an epoch's barriers are applied and, if the node's
 	// role can own summaries, before the epoch is published.
 	// Calls never overlap, their epochs increase, and epochs are skipped
-	// while a call runs. Publication waits for it for 10 s at most; ctx ends when the node stops.
+	// while a call runs. Publication waits for it while the previous epoch can be served; ctx ends when the node stops.
 	// The first call can come before Start returns.
 	Advance func(ctx context.Context, epoch topology.Epoch)
 

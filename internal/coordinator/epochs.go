@@ -43,7 +43,7 @@ type epochBatch struct {
 	err       error
 }
 
-// ReadEpoch returns the newest published epoch, linearizably. It was opened at most 25 s before.
+// ReadEpoch returns the newest published epoch, linearizably. It was opened at most epoch.MaxAge before.
 func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 	published, err := s.readEpochBatched(ctx)
 	if err == nil && s.hasCurrentDocuments.Load() {

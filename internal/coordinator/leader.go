@@ -20,10 +20,6 @@ const (
 	restartDelay = 50 * time.Millisecond
 	// proposalTimeout bounds one proposal of the Driver.
 	proposalTimeout = 10 * time.Second
-	// A round pauses after each directiveBurst directives. Otherwise epoch reads and Raft messages
-	// queue behind a thousand socket writes, and then behind as many reports.
-	directiveBurst = 50
-	directivePause = 2 * time.Millisecond
 )
 
 // driverEvent runs on the goroutine that owns the Driver.
@@ -126,9 +122,6 @@ func (s *Service) runDriver(term *leaderTerm, driver *epoch.Driver) {
 			directive := &effects.Directives[index]
 			buffer = directive.Encode(buffer[:0])
 			s.send(s.resolveAddress(directive.To), directiveMethod, buffer, s.receiveDirective)
-			if (index+1)%directiveBurst == 0 {
-				time.Sleep(directivePause)
-			}
 		}
 		for _, command := range effects.Commands {
 			s.startProposal(term, driver, command)

@@ -275,8 +275,8 @@ func (s *Service) logCatalogChange(previous, catalog *metadata.Catalog) {
 		return
 	}
 	for id, node := range catalog.Nodes {
-		if old := previous.Nodes[id]; old.Alive != node.Alive || old.State != node.State || old.Role != node.Role {
-			s.logger.Info("node changed", "node", id, "address", node.PeerAddress, "state", node.State, "role", node.Role, "alive", node.Alive)
+		if old := previous.Nodes[id]; old.Alive != node.Alive || old.State != node.State || old.Role != node.Role || old.ShedLevel != node.ShedLevel {
+			s.logger.Info("node changed", "node", id, "address", node.PeerAddress, "state", node.State, "role", node.Role, "alive", node.Alive, "shed_level", node.ShedLevel)
 		}
 	}
 }

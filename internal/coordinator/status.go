@@ -39,14 +39,15 @@ type Status struct {
 
 // NodeStatus describes one member.
 type NodeStatus struct {
-	ID            topology.NodeID `json:"id"`
-	PeerAddress   string          `json:"peerAddress"`
-	ClientAddress string          `json:"clientAddress"`
-	Zone          string          `json:"zone,omitempty"`
-	DataDirectory string          `json:"dataDirectory"`
-	Release       string          `json:"release"`
-	Role          topology.Role   `json:"role,omitempty"`
-	Alive         bool            `json:"alive"`
+	ID            topology.NodeID    `json:"id"`
+	PeerAddress   string             `json:"peerAddress"`
+	ClientAddress string             `json:"clientAddress"`
+	Zone          string             `json:"zone,omitempty"`
+	DataDirectory string             `json:"dataDirectory"`
+	Release       string             `json:"release"`
+	Role          topology.Role      `json:"role,omitempty"`
+	ShedLevel     topology.ShedLevel `json:"shedLevel,omitempty"`
+	Alive         bool               `json:"alive"`
 	// State is "active", "draining", "drained" or "lost" (replaced or removed, still listed in a group).
 	State    string `json:"state"`
 	Replicas int    `json:"replicas"`
@@ -175,7 +176,7 @@ func buildNodeStatuses(catalog *metadata.Catalog, health epoch.Health) (statuses
 		total := totalsByNode[node.ID]
 		status := NodeStatus{
 			ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, Zone: node.Zone, DataDirectory: node.DataDirectory,
-			Release: node.Release, Role: node.Role, State: string(node.State), Replicas: total.replicaCount, Leaders: total.leaderCount, Series: getKnownSize(total.series),
+			Release: node.Release, Role: node.Role, ShedLevel: node.ShedLevel, State: string(node.State), Replicas: total.replicaCount, Leaders: total.leaderCount, Series: getKnownSize(total.series),
 		}
 		if soft, isHeard := health.Nodes[node.ID]; isHeard {
 			status.Alive, status.StorageFault = true, soft.StorageFault

@@ -69,6 +69,7 @@ type Node struct {
 	Alive         bool
 	Draining      bool
 	Role          Role
+	ShedLevel     ShedLevel
 }
 
 // Partition lists the nodes that hold one partition.

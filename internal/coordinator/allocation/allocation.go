@@ -57,6 +57,7 @@ type Node struct {
 	// TakesRequests is set if the node receives far more client requests than most.
 	TakesRequests bool
 	Role          topology.Role
+	ShedLevel     topology.ShedLevel
 }
 
 // Group is the state of one Raft group.
@@ -133,7 +134,7 @@ func AssignInitial(nodes []Node, partitionCount, replicaCount int) ([][]topology
 		}
 		leaderIndex := 0
 		for index, id := range voters {
-			if isBetterLeader(p.byID[id], p.byID[voters[leaderIndex]]) {
+			if isBetterLeader(p.byID[id], p.byID[voters[leaderIndex]], p.groups[group].Load) {
 				leaderIndex = index
 			}
 		}
@@ -159,6 +160,11 @@ type nodeState struct {
 }
 
 func (n *nodeState) isActive() bool { return !n.Lost && !n.Draining }
+
+// weighLeaderLoad returns the node's leader load plus addedLoad, relative to its share.
+func (n *nodeState) weighLeaderLoad(addedLoad float64) float64 {
+	return (n.leaderLoad + addedLoad) / n.ShedLevel.GetLeaderWeight()
+}
 
 func (n *nodeState) canReceive() bool { return n.isActive() && n.UnreachableFor == 0 }
 

@@ -236,3 +236,13 @@ func TestDeadVoterIsDroppedFromAMoveInProgress(t *testing.T) {
 		})
 	}
 }
+
+func TestLeadersFollowTheShedLevel(t *testing.T) {
+	cluster := newCluster(3, 1, 64)
+	for _, level := range []topology.ShedLevel{1, 2, 3, 0} {
+		cluster.Nodes[0].ShedLevel = level
+		require.Zero(t, converge(t, cluster))
+		led := slices.DeleteFunc(slices.Clone(cluster.Groups[1:]), func(group Group) bool { return group.Leader != 1 })
+		require.InDelta(t, 64*level.GetLeaderWeight()/(2+level.GetLeaderWeight()), len(led), 2)
+	}
+}

@@ -62,11 +62,11 @@ func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance fl
 }
 
 // isBetterLeader prefers a node that is not dedicated to another job, and then the less loaded one.
-func isBetterLeader(node, other *nodeState) bool {
+func isBetterLeader(node, other *nodeState, groupLoad float64) bool {
 	if node.Role.IsDedicated() != other.Role.IsDedicated() {
 		return other.Role.IsDedicated()
 	}
-	return node.leaderLoad < other.leaderLoad
+	return node.weighLeaderLoad(groupLoad) < other.weighLeaderLoad(groupLoad)
 }
 
 // chargeExcessLoad counts a node's replicas beyond overusedLoad as leader load, since no move
@@ -103,7 +103,7 @@ func (p *planner) balanceLeaders() {
 		}
 		isMisplaced := leader.Role.IsDedicated() && !successor.Role.IsDedicated() && index != 0
 		isMeasured := index != 0 && (!p.cluster.IsLoadChanging || leader.ledCount > successor.ledCount+1 || leader.leaderLoad > overusedLoad*meanLoad)
-		isUnbalanced := isMeasured && isBetterLeader(successor, leader) && successor.leaderLoad+group.Load+balanceTolerance*meanLoad < leader.leaderLoad
+		isUnbalanced := isMeasured && isBetterLeader(successor, leader, 0) && successor.weighLeaderLoad(group.Load)+balanceTolerance*meanLoad < leader.weighLeaderLoad(0)
 		// A transfer restarts the snapshot of a move, which only a dedicated node is better off not sending.
 		if isMisplaced || (!p.isMoving(index) && (isUnbalanced || leader.Slow || !leader.isActive())) {
 			leader.leaderLoad -= group.Load
@@ -122,7 +122,7 @@ func (p *planner) chooseSuccessor(group *Group) (successor *nodeState) {
 	for _, id := range group.Replicas {
 		node := p.byID[id]
 		isFit := id != group.Leader && node.canReceive() && node.CanLead && slices.Contains(group.Desired, id)
-		if isFit && (successor == nil || isBetterLeader(node, successor)) {
+		if isFit && (successor == nil || isBetterLeader(node, successor, group.Load)) {
 			successor = node
 		}
 	}

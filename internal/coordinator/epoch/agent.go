@@ -52,13 +52,14 @@ type Agent struct {
 	heardAt   int64
 	sequence  uint64
 
-	barriers    map[int]*barrierState
-	ledGroups   []int
-	advanced    uint64
-	advancing   uint64 // the epoch passed to the owner, or 0
-	owesReply   bool
-	hasProgress bool  // something happened that the coordinator waits for
-	pendingAt   int64 // when owesReply or hasProgress became true
+	barriers                      map[int]*barrierState
+	ledGroups                     []int
+	advanced                      uint64
+	advancing                     uint64 // the epoch passed to the owner, or 0
+	advanceStartedAt, advanceTime int64
+	owesReply                     bool
+	hasProgress                   bool  // something happened that the coordinator waits for
+	pendingAt                     int64 // when owesReply or hasProgress became true
 }
 
 // Directive returns the newest directive, with the highest epochs seen in any, and when it arrived.
@@ -67,6 +68,9 @@ func (a *Agent) Directive() (Directive, int64) { return a.directive, a.heardAt }
 // Receive records a directive and reports whether it is the newest.
 func (a *Agent) Receive(directive Directive, now int64) bool {
 	previous := a.directive
+	if directive.Published.Number > previous.Published.Number {
+		a.directive.Published = directive.Published // An announcement needs no reply.
+	}
 	// An owner gets a second directive in the same round when it is to advance.
 	order := cmp.Or(cmp.Compare(directive.Term, previous.Term), cmp.Compare(directive.Round, previous.Round), cmp.Compare(directive.Advance.Number, previous.Advance.Number))
 	if order <= 0 && now-a.heardAt <= coordinatorTimeout {
@@ -129,7 +133,7 @@ func (a *Agent) CompleteBarrier(group int, number uint64, isCommitted bool, now 
 
 // CompleteAdvance reports that the owner has returned.
 func (a *Agent) CompleteAdvance(now int64) {
-	a.advanced, a.advancing = a.advancing, 0
+	a.advanced, a.advancing, a.advanceTime = a.advancing, 0, now-a.advanceStartedAt
 	if a.advanced > a.directive.Published.Number {
 		a.NotifyChange(now)
 	}
@@ -143,7 +147,10 @@ func (a *Agent) Step(now int64) AgentEffects {
 	}
 	isBusy := a.stepBarriers(&effects, now)
 	if a.advancing == 0 && a.advanced < a.directive.Advance.Number {
-		effects.Advance, a.advancing = a.directive.Advance, a.directive.Advance.Number
+		effects.Advance, a.advancing, a.advanceStartedAt = a.directive.Advance, a.directive.Advance.Number, now
+	}
+	if a.advancing != 0 {
+		a.advanceTime = max(a.advanceTime, now-a.advanceStartedAt)
 	}
 	// Once the epoch is published or the next one is open, nobody waits for the owner.
 	isBusy = isBusy || (a.advancing == a.directive.Opened.Number && a.advancing > a.directive.Published.Number)
@@ -155,7 +162,10 @@ func (a *Agent) Step(now int64) AgentEffects {
 	default:
 		a.sequence++
 		a.owesReply, a.hasProgress = false, false
-		effects.Report = &Report{Term: a.directive.Term, Round: a.directive.Round, Sequence: a.sequence, Advanced: a.advanced}
+		effects.Report = &Report{
+			Term: a.directive.Term, Round: a.directive.Round, Sequence: a.sequence,
+			Advanced: a.advanced, AdvanceTime: a.advanceTime, EchoedTime: a.directive.SentAt + now - a.heardAt,
+		}
 	}
 	return effects
 }

@@ -22,19 +22,24 @@ import (
 // Durations in milliseconds.
 const (
 	// MaxAge is how long after it was opened an epoch may be served (invariant I3).
-	MaxAge = 25_000
-	// epochInterval is the time between epochs when no pane closes.
-	epochInterval = 2_000
+	MaxAge = 28_000
+	// publishMargin is the part of MaxAge that is left for committing the next publication.
+	publishMargin = 1_500
+	// When no pane closes, epochs are epochDutyFactor times their duration apart, within these bounds.
+	epochDutyFactor  = 3
+	minEpochInterval = 2_000
+	maxEpochInterval = 6_000
 	// catchUpEpochInterval is the least time between the epochs of a watermark that is catching up.
 	catchUpEpochInterval = 1_000
 	// Epochs on demand are demandInterval apart on average over demandWindow. Each costs fsyncs on every node.
 	demandInterval = 50
 	demandWindow   = 2_000
-	// barrierTimeout and publishTimeout bound the waits of an epoch, from its opening. A new
-	// coordinator cannot serve until it has published, so its first epoch waits firstPublishTimeout.
-	barrierTimeout      = 3_000
-	publishTimeout      = 10_000 // Two such epochs fit in MaxAge.
-	firstPublishTimeout = 300
+	// barrierTimeout is how long the owners' advance waits for the barriers.
+	barrierTimeout = 3_000
+	// minPublishTimeout is how long a publication waits if there is no epoch to serve meanwhile.
+	minPublishTimeout = 300
+	// maxAdvanceTime is the longest advance with which an owner can keep up with the panes.
+	maxAdvanceTime = topology.PaneWidth
 	// commitTimeout is how long a partition may leave a barrier uncommitted and still count as serving.
 	commitTimeout = 5_000
 	// minRetention is the span that a size limit never deletes.
@@ -45,8 +50,8 @@ const (
 	waitTick = 50
 )
 
-// maxEagerMembers is the cluster size up to which every publication has its own round. Queries do
-// not need it, and rules only if a pane has closed, so in larger clusters it can wait for the next.
+// maxEagerMembers is the cluster size up to which every publication has its own round. In larger
+// clusters only the dedicated nodes, which run the queries and rules, are told at once.
 const maxEagerMembers = 100
 
 // Config configures a Driver.
@@ -107,14 +112,18 @@ type Driver struct {
 	published         metadata.Published
 	hasPublished      bool
 	isDemanded        bool
-	wasDemanded       bool  // of the opened epoch
+	isAnnouncementDue bool
 	openedAt          int64 // when Open was proposed
 	committedAt       int64 // when it was committed
 	publishedOpenedAt int64 // the openedAt of the published epoch
 	nextDemandAt      int64
+	// correctionTime is the time from opening to publication of the last epoch that closed no pane.
+	correctionTime  int64
+	nextPaneCloseAt int64
 	// awaitedPartitions (by group) and awaitedOwners are what the current phase still waits for.
 	awaitedPartitions map[int]bool
 	awaitedOwners     map[topology.NodeID]bool
+	ownerCount        int // of awaitedOwners at the start of the phase
 }
 
 // NewDriver returns the Driver of a leader that has applied every committed command up to state.
@@ -149,8 +158,16 @@ func (d *Driver) Complete(command metadata.Command, now int64) {
 	case command.Open != nil:
 		d.startBarriers(*command.Open, now)
 	case command.Publish != nil:
-		isUrgent := !d.hasPublished || d.wasDemanded || command.Publish.Watermark != d.published.Watermark
-		d.isRoundDue = d.isRoundDue || isUrgent || len(d.members) <= maxEagerMembers
+		if d.hasPublished && len(d.members) > maxEagerMembers {
+			d.isAnnouncementDue = true
+		} else {
+			d.isRoundDue = true
+		}
+		if command.Publish.Watermark == d.published.Watermark {
+			d.correctionTime = now - d.openedAt
+		} else {
+			d.nextPaneCloseAt = d.openedAt + topology.PaneWidth
+		}
 		d.phase, d.published, d.hasPublished, d.publishedOpenedAt = phaseIdle, *command.Publish, true, d.openedAt
 	case command.Update != nil:
 		d.isUpdating = false
@@ -176,8 +193,16 @@ func (d *Driver) Step(now int64) Effects {
 	if now >= d.getNextRoundTime() {
 		d.startRound(now)
 	}
+	if d.isAnnouncementDue {
+		d.isAnnouncementDue = false
+		d.repeatDirective(topology.Role.IsDedicated, now)
+	}
+	d.sendDueDirectives(now)
 
 	d.effects.WakeAt = d.getNextRoundTime()
+	if len(d.unsentMembers) > 0 {
+		d.effects.WakeAt = min(d.effects.WakeAt, d.nextBurstAt)
+	}
 	if d.phase == phaseIdle {
 		d.effects.WakeAt = min(d.effects.WakeAt, d.getNextOpenTime())
 	}
@@ -197,12 +222,11 @@ func (d *Driver) stepEpoch(now int64) {
 	if d.phase == phaseIdle && now >= d.getNextOpenTime() {
 		d.openEpoch(now)
 	}
-	elapsed := now - d.committedAt
-	isFirstOverdue := !d.hasPublished && elapsed >= firstPublishTimeout
-	if d.phase == phaseBarriers && (len(d.awaitedPartitions) == 0 || elapsed >= barrierTimeout || isFirstOverdue) {
+	isOverdue := now >= d.getPublishDeadline()
+	if d.phase == phaseBarriers && (len(d.awaitedPartitions) == 0 || now-d.committedAt >= barrierTimeout || isOverdue) {
 		d.startAdvance(now)
 	}
-	if d.phase == phaseAdvancing && (len(d.awaitedOwners) == 0 || elapsed >= publishTimeout || isFirstOverdue) {
+	if d.phase == phaseAdvancing && (d.isAdvanceComplete() || isOverdue) {
 		d.phase = phasePublishing
 		published := metadata.Published{Epoch: d.opened.Epoch, Lateness: d.opened.Lateness, Producers: d.published.Producers, LaggingProducers: d.published.LaggingProducers}
 		if d.hasCounts {
@@ -210,6 +234,16 @@ func (d *Driver) stepEpoch(now int64) {
 		}
 		d.propose(metadata.Command{Publish: &published})
 	}
+}
+
+// getPublishDeadline returns when the opened epoch is published even if owners have not reached it.
+// Queries would then wait for them, so the previous epoch is served for as long as I3 allows.
+func (d *Driver) getPublishDeadline() int64 {
+	deadline := d.committedAt + minPublishTimeout
+	if d.hasPublished {
+		deadline = max(deadline, d.publishedOpenedAt+MaxAge-publishMargin)
+	}
+	return deadline
 }
 
 // getNextOpenTime returns when an idle Driver opens the next epoch. Epochs are at least one
@@ -226,8 +260,18 @@ func (d *Driver) getNextOpenTime() int64 {
 	case next != d.opened.Watermark:
 		return d.openedAt + max(catchUpEpochInterval, minInterval)
 	default:
-		return d.openedAt + epochInterval
+		return d.getNextCorrectionTime()
 	}
+}
+
+// getNextCorrectionTime returns when to open an epoch that closes no pane. One that would still run
+// at the expected close of the next pane gives way to it.
+func (d *Driver) getNextCorrectionTime() int64 {
+	openAt := d.openedAt + max(epochDutyFactor*d.correctionTime, minEpochInterval)
+	if openAt < d.nextPaneCloseAt && d.nextPaneCloseAt < openAt+d.correctionTime {
+		openAt = d.nextPaneCloseAt + d.correctionTime
+	}
+	return min(openAt, d.openedAt+maxEpochInterval)
 }
 
 func (d *Driver) openEpoch(now int64) {
@@ -244,7 +288,7 @@ func (d *Driver) openEpoch(now int64) {
 	if d.isDemanded {
 		d.nextDemandAt = max(d.nextDemandAt, now-demandWindow) + demandInterval
 	}
-	d.phase, d.openedAt, d.wasDemanded, d.isDemanded = phaseOpening, now, d.isDemanded, false
+	d.phase, d.openedAt, d.isDemanded = phaseOpening, now, false
 	d.propose(metadata.Command{Open: &opened})
 }
 
@@ -299,30 +343,30 @@ func (d *Driver) startBarriers(opened metadata.Opened, now int64) {
 	d.phase, d.opened, d.committedAt, d.nextRoundAt = phaseBarriers, opened, now, now
 }
 
-// startAdvance waits for every responsive owner, except a minority that is still busy with an
-// earlier epoch. If a barrier is missing no owner can advance, so it waits for none.
+// startAdvance waits for every owner that is neither dead nor slow. If a partition has also missed
+// the previous barrier, no owner can advance, so it waits for none.
 func (d *Driver) startAdvance(now int64) {
 	previous := d.advance.Number
 	d.phase, d.advance = phaseAdvancing, d.opened.Epoch
-	d.directOwners(now)
+	d.repeatDirective(topology.Role.CanOwn, now)
 	clear(d.awaitedOwners)
-	for _, group := range d.groups[1:] {
-		if group.barrier < d.opened.Number {
-			return
-		}
+	if slices.ContainsFunc(d.groups[1:], func(group groupState) bool { return group.barrier < previous }) {
+		return
 	}
-	var busy []topology.NodeID
 	for _, member := range d.memberList {
-		if member.canOwn && !member.isSuspect(now) && !member.isSlow {
+		if member.role.CanOwn() && !member.isDead(now) && !member.isSlow {
 			d.awaitedOwners[member.id] = true
-			if member.report.Advanced < previous {
-				busy = append(busy, member.id)
-			}
 		}
 	}
-	if 2*len(busy) < len(d.awaitedOwners) {
-		for _, id := range busy {
-			delete(d.awaitedOwners, id)
+	d.ownerCount = len(d.awaitedOwners)
+}
+
+// isAdvanceComplete ignores a minority of owners whose advances take over maxAdvanceTime.
+func (d *Driver) isAdvanceComplete() bool {
+	for id := range d.awaitedOwners {
+		if d.members[id].report.AdvanceTime <= maxAdvanceTime || 2*len(d.awaitedOwners) >= d.ownerCount {
+			return false
 		}
 	}
+	return true
 }

@@ -22,7 +22,8 @@ type scenario struct {
 	agents [5]Agent
 	log    []string
 
-	isSilent, failsBarriers, blocksAdvance [4]bool
+	isSilent, failsBarriers                [4]bool
+	advanceTimes, advanceEnds, cpuPercents [4]int64
 	retentions, latenesses                 [4]int64
 	clockError                             int64 // of every node
 }
@@ -92,16 +93,20 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 	for _, group := range effects.Barriers {
 		agent.CompleteBarrier(group, effects.Opened.Number, !s.failsBarriers[id], s.now)
 	}
-	if effects.Advance.Number != 0 && !s.blocksAdvance[id] {
+	if effects.Advance.Number != 0 {
+		s.advanceEnds[id] = s.now + s.advanceTimes[id]
+	}
+	hasAdvanced := agent.advancing != 0 && s.now >= s.advanceEnds[id]
+	if hasAdvanced {
 		agent.CompleteAdvance(s.now)
 	}
 	if report := effects.Report; report != nil {
 		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError, s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
-		report.Retention, report.Lateness = s.retentions[id], s.latenesses[id]
+		report.Retention, report.Lateness, report.CPUPercent = s.retentions[id], s.latenesses[id], s.cpuPercents[id]
 		s.driver.Receive(*report, s.now)
 	}
-	return len(effects.Barriers) > 0 || effects.Advance.Number != 0 || effects.Report != nil
+	return len(effects.Barriers) > 0 || hasAdvanced || effects.Report != nil
 }
 
 func TestEpochsOpenPeriodicallyAndOnDemand(t *testing.T) {
@@ -128,13 +133,53 @@ func TestContinuousDemandIsRateLimited(t *testing.T) {
 func TestMissingBarrierDelaysOnlyOneEpoch(t *testing.T) {
 	s := newScenario(t)
 	s.failsBarriers[2] = true
-	require.Equal(t, []string{"2000 open 2", "5000 publish 2", "5000 open 3", "5000 publish 3", "7000 open 4", "7000 publish 4"}, s.wait(7_500))
+	require.Equal(t, []string{"2000 open 2", "5000 publish 2", "8000 open 3", "8000 publish 3", "10000 open 4", "10000 publish 4"}, s.wait(10_500))
 }
 
 func TestBlockedOwnerDelaysOnlyOneEpoch(t *testing.T) {
 	s := newScenario(t)
-	s.blocksAdvance[2] = true
-	require.Equal(t, []string{"2000 open 2", "12000 publish 2", "12000 open 3", "12000 publish 3", "14000 open 4", "14000 publish 4"}, s.wait(14_500))
+	s.advanceTimes[2] = time.Hour.Milliseconds()
+	require.Equal(t, []string{"2000 open 2", "17200 publish 2", "17200 open 3", "17200 publish 3", "19200 open 4", "19200 publish 4"}, s.wait(19_500))
+}
+
+func TestSlowAdvancesDelayPublicationAndSpaceEpochs(t *testing.T) {
+	for advanceTime, expected := range map[int64][]string{
+		1_000:  {"2000 open 2", "3000 publish 2", "5000 open 3", "6000 publish 3"},
+		12_000: {"2000 open 2", "14000 publish 2", "14000 open 3", "26000 publish 3"},
+		15_000: {"2000 open 2", "17000 publish 2", "17000 open 3", "28500 publish 3"},
+	} {
+		s := newScenario(t)
+		s.advanceTimes[2] = advanceTime
+		require.Equal(t, expected, s.wait(30_000)[:4])
+		for range 1_000 {
+			s.wait(100)
+			require.True(t, s.driver.GetHealth(s.now).ServesEpoch, "at %d ms", s.now)
+		}
+	}
+}
+
+func TestCorrectionEpochGivesWayToAPaneClose(t *testing.T) {
+	driver := Driver{openedAt: 10_000, correctionTime: 1_000}
+	for paneCloseAt, expected := range map[int64]int64{12_000: 13_000, 13_500: 14_500, 14_000: 13_000} {
+		driver.nextPaneCloseAt = paneCloseAt
+		require.Equal(t, expected, driver.getNextCorrectionTime())
+	}
+}
+
+func TestOverusedNodeShedsWorkUntilItRecovers(t *testing.T) {
+	s := newScenario(t)
+	for _, step := range []struct {
+		cpuPercents [4]int64
+		expected    topology.ShedLevel
+	}{
+		{[4]int64{0, 5, 25, 5}, 0}, {[4]int64{}, 0}, {[4]int64{0, 80, 99, 80}, 0}, {[4]int64{0, 25, 50, 25}, 3},
+		{[4]int64{0, 25, 90, 25}, 4}, {[4]int64{0, 35, 40, 35}, 4}, {[4]int64{0, 35, 30, 35}, 0},
+	} {
+		s.cpuPercents = step.cpuPercents
+		s.wait(6 * shedInterval)
+		nodes := s.state.Catalog.BuildMap().Nodes
+		require.Equal(t, []topology.ShedLevel{0, step.expected, 0}, []topology.ShedLevel{nodes[1].ShedLevel, nodes[2].ShedLevel, nodes[3].ShedLevel}, "%v", step.cpuPercents)
+	}
 }
 
 func TestSilentNodeIsMarkedDeadAndAlive(t *testing.T) {

@@ -7,14 +7,14 @@ import (
 	"panedb/internal/wire"
 )
 
-const messageVersion = 3
+const messageVersion = 4
 
 // Directive is the coordinator's message to one node in one round. It states the goal, not a step,
 // so directives may be lost, repeated or reordered. Its epochs are committed in the metadata log,
 // so the directive of a deposed coordinator is harmless.
 //
 //	+---------+--------------------------------------------+---------+--------------------------+
-//	| version | cluster, address, node, term, round        | Request | Opened, Advance,         |
+//	| version | cluster, address, node, term, round, time  | Request | Opened, Advance,         |
 //	| 1 byte  |                                            |         | Published                |
 //	+---------+--------------------------------------------+---------+--------------------------+
 //	| CatalogVersion | Delta (blob) | count | group, successor ...                              |
@@ -24,6 +24,7 @@ type Directive struct {
 	CoordinatorAddress string
 	To                 topology.NodeID
 	Term, Round        uint64
+	SentAt             int64 // on the coordinator's monotonic clock
 	Request            watermark.Request
 	// Opened is the epoch whose barrier each leader must append.
 	Opened metadata.Opened
@@ -48,7 +49,7 @@ type Transfer struct {
 //
 //	+---------+-----------------------------------------------------+----------+----------------+
 //	| version | cluster, node, round, sequence, clock, catalog,     | Progress | count | groups |
-//	| 1 byte  | advanced, Condition, rate, cutoff, settings         |          |                |
+//	| 1 byte  | advanced, Condition, rate, cutoff, settings, times  |          |                |
 //	+---------+-----------------------------------------------------+----------+----------------+
 type Report struct {
 	ClusterID string
@@ -58,6 +59,10 @@ type Report struct {
 	Clock                 int64 // the node's wall clock
 	CatalogVersion        uint64
 	Advanced              uint64 // the newest epoch for which Advance has returned
+	// AdvanceTime is the duration of the last Advance, or of the running one if that is longer.
+	AdvanceTime int64
+	// EchoedTime is the newest directive's SentAt plus the time since its arrival.
+	EchoedTime int64
 	Condition
 	// RequestRate is the number of client requests per second.
 	RequestRate int64
@@ -107,6 +112,7 @@ func (d *Directive) Encode(buffer []byte) []byte {
 	encoder.Text(d.ClusterID)
 	encoder.Text(d.CoordinatorAddress)
 	encodeUnsigned(encoder, uint64(d.To), d.Term, d.Round)
+	encoder.Varint(d.SentAt)
 	d.Request.Encode(encoder)
 	encodeEpoch(encoder, d.Opened.Epoch)
 	encoder.Varint(d.Opened.LiveWatermark)
@@ -130,7 +136,7 @@ func DecodeDirective(data []byte) (Directive, error) {
 	d := Directive{
 		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
 		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
-		Request: watermark.DecodeRequest(decoder),
+		SentAt: decoder.Varint(), Request: watermark.DecodeRequest(decoder),
 		Opened:  metadata.Opened{Epoch: decodeEpoch(decoder), LiveWatermark: decoder.Varint(), Lateness: decoder.Varint(), RetentionCutoff: decoder.Varint()},
 		Advance: decodeEpoch(decoder), Published: DecodePublished(decoder), CatalogVersion: decoder.Uvarint(),
 	}
@@ -153,7 +159,7 @@ func (r *Report) Encode(buffer []byte) []byte {
 	encodeIDs(encoder, r.UnreadyGroups)
 	encoder.Text(r.StorageFault)
 	encodeIDs(encoder, r.RelayedPeers)
-	for _, value := range []int64{r.DiskBytes, r.FreeBytes, r.RequestRate, r.CPUPercent, r.SizeCutoff, r.Retention, r.Lateness} {
+	for _, value := range []int64{r.DiskBytes, r.FreeBytes, r.RequestRate, r.CPUPercent, r.SizeCutoff, r.Retention, r.Lateness, r.AdvanceTime, r.EchoedTime} {
 		encoder.Varint(value)
 	}
 	r.Progress.Encode(encoder)
@@ -187,7 +193,7 @@ func DecodeReport(data []byte) (Report, error) {
 		},
 		RequestRate: decoder.Varint(), CPUPercent: decoder.Varint(),
 		SizeCutoff: decoder.Varint(), Retention: decoder.Varint(), Lateness: decoder.Varint(),
-		Progress: watermark.DecodeProgress(decoder),
+		AdvanceTime: decoder.Varint(), EchoedTime: decoder.Varint(), Progress: watermark.DecodeProgress(decoder),
 	}
 	for range decoder.Count() {
 		r.Groups = append(r.Groups, GroupReport{

@@ -20,7 +20,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 		node := func() topology.NodeID { return topology.NodeID(unsigned()) }
 		directive := Directive{
 			ClusterID: rapid.String().Draw(t, "cluster"), CoordinatorAddress: rapid.String().Draw(t, "address"), To: node(), Term: unsigned(), Round: unsigned(),
-			Request: rapid.Make[watermark.Request]().Draw(t, "request"), Opened: rapid.Make[metadata.Opened]().Draw(t, "opened"),
+			SentAt: signed(), Request: rapid.Make[watermark.Request]().Draw(t, "request"), Opened: rapid.Make[metadata.Opened]().Draw(t, "opened"),
 			Advance: rapid.Make[topology.Epoch]().Draw(t, "advance"), Published: rapid.Make[metadata.Published]().Draw(t, "published"),
 			CatalogVersion: unsigned(), Delta: rapid.SliceOfN(rapid.Byte(), 1, 9).Draw(t, "delta"), Transfers: []Transfer{{Group: int(node()), Successor: node()}},
 		}
@@ -28,6 +28,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 		report := Report{
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),
 			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), CPUPercent: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),
+			AdvanceTime: signed(), EchoedTime: signed(),
 			Condition: Condition{
 				UnreadyGroups: []int{int(node())}, StorageFault: directive.CoordinatorAddress, DiskBytes: signed(), FreeBytes: signed(), RelayedPeers: []topology.NodeID{node()},
 			},

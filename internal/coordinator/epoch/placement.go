@@ -31,9 +31,6 @@ const (
 	// A gateway has at least minGatewayRate client requests a second, and gatewayRateFactor times the mean.
 	minGatewayRate    = 2
 	gatewayRateFactor = 3
-	// A cluster of up to maxSaturatedMembers is saturated if, without one node, the others would exceed saturatedCPUPercent.
-	maxSaturatedMembers = 10
-	saturatedCPUPercent = 66
 )
 
 // groupState is the Driver's knowledge of one Raft group.
@@ -54,6 +51,7 @@ type groupState struct {
 
 type placementState struct {
 	saturatedUntil   int64
+	shedAdjustedAt   int64
 	groups           []groupState
 	startedAt        int64
 	isPlacementStale bool // the catalog may differ from the reports
@@ -107,6 +105,7 @@ func (d *Driver) stepPlacement(now int64) {
 	hasHeardAll := now >= d.startedAt+deadAfter
 	if isCurrent && hasHeardAll && (d.isPlanDue || now >= d.plannedAt+planInterval) {
 		d.isPlanDue, d.plannedAt = false, now
+		update.ShedLevels = d.adjustShedLevels(now)
 		d.applyPlan(allocation.ComputePlan(d.describeCluster(now)), &update, now)
 	}
 	if !update.IsEmpty() {
@@ -132,7 +131,7 @@ func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 		if member.report.Round == 0 && now < d.startedAt+connectTimePerNode*int64(len(d.members)) {
 			continue
 		}
-		if isAlive := member.getSilence(now) < deadAfter; isAlive != d.catalog.Nodes[member.id].Alive {
+		if isAlive := !member.isDead(now); isAlive != d.catalog.Nodes[member.id].Alive {
 			update.Alive[member.id] = isAlive
 		}
 	}
@@ -160,7 +159,7 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 	d.observeCPU(now)
 	canSpareNode := now >= d.saturatedUntil
 	for _, node := range d.catalog.ListNodes() {
-		described := allocation.Node{ID: node.ID, Zone: node.Zone, Role: node.Role, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
+		described := allocation.Node{ID: node.ID, Zone: node.Zone, Role: node.Role, ShedLevel: node.ShedLevel, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
 			isReady := member.report.Round != 0 && len(member.report.UnreadyGroups) == 0 && member.report.StorageFault == ""
 			described.Slow = member.isSlow && canSpareNode
@@ -178,21 +177,6 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 		})
 	}
 	return cluster
-}
-
-// observeCPU detects a small cluster whose other nodes could not take over the work of one. Its
-// slow nodes are merely the busiest, and moving their leaderships would overload the rest.
-func (d *Driver) observeCPU(now int64) {
-	var totalPercent, nodeCount int64
-	for _, member := range d.memberList {
-		if member.hasRecentReport(now) {
-			totalPercent += member.report.CPUPercent
-			nodeCount++
-		}
-	}
-	if nodeCount > 1 && len(d.memberList) <= maxSaturatedMembers && totalPercent > saturatedCPUPercent*(nodeCount-1) {
-		d.saturatedUntil = now + busyTime
-	}
 }
 
 // observeLoad reports whether the series count has recently grown quickly.

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"maps"
 	"slices"
 
 	"panedb/internal/coordinator/metadata"
@@ -20,7 +21,7 @@ const (
 	deadAfter    = 2_000
 	// connectTimePerNode, times the node count, is how long a new coordinator may need to reach all.
 	connectTimePerNode = 15
-	// slowLatency is the average reply time, without reportDelay, from which a node is slow.
+	// slowLatency is the average round trip from which a node is slow.
 	slowLatency = 100
 	// slowRecoveryTime is how long a node that was slow receives no leadership. Without it, the
 	// leaders of an overloaded cluster move back and forth, and each move pauses writes.
@@ -33,6 +34,14 @@ const (
 	answered = -1
 )
 
+// A round sends firstBurstSize directives at once, and then burstSize every burstInterval milliseconds.
+// Otherwise epoch reads and Raft messages queue behind a thousand directives and as many reports.
+const (
+	firstBurstSize = 48
+	burstSize      = 8
+	burstInterval  = 4
+)
+
 // member is the Driver's knowledge of a node that is not lost.
 type member struct {
 	id     topology.NodeID
@@ -40,12 +49,15 @@ type member struct {
 	// unansweredSince is when the first directive after the newest report was sent, or answered.
 	unansweredSince int64
 	reportedAt      int64
-	clockOffset     int64 // the node's wall clock minus the Driver's monotonic time
-	latency         int64 // moving average of the reply time
+	sentRound       uint64 // of the last directive
+	clockOffset     int64  // the node's wall clock minus the Driver's monotonic time
+	latency         int64  // moving average of the reply time
 	isSlow          bool
-	leadsAfter      int64      // the end of slowRecoveryTime
-	transfers       []Transfer // for the next directive
-	canOwn          bool
+	// cpuPercentSum adds up cpuSampleCount reports since the last adjustment of the shed levels.
+	cpuPercentSum, cpuSampleCount int64
+	leadsAfter                    int64      // the end of slowRecoveryTime
+	transfers                     []Transfer // for the next directive
+	role                          topology.Role
 	// takesRequestsUntil is the last time at which the node had many client requests, plus gatewayHoldTime.
 	takesRequestsUntil int64
 }
@@ -59,22 +71,22 @@ func (m *member) getSilence(now int64) int64 {
 
 func (m *member) isSuspect(now int64) bool { return m.getSilence(now) >= suspectAfter }
 
+func (m *member) isDead(now int64) bool { return m.getSilence(now) >= deadAfter }
+
 func (m *member) hasRecentReport(now int64) bool {
 	return m.report.Round != 0 && now-m.reportedAt <= maxReportAge
-}
-
-type recentRound struct {
-	startedAt int64
-	// maxDelay is how long an Agent may have held its report back.
-	maxDelay int64
 }
 
 type roundState struct {
 	members    map[topology.NodeID]*member
 	memberList []*member // sorted by ID
 
-	round            uint64
-	recentRounds     [32]recentRound // by round, modulo the length
+	round          uint64
+	roundStartedAt int64
+	// unsentMembers have not had this round's directive yet. deltas caches its deltas by the members' versions.
+	unsentMembers    []*member
+	nextBurstAt      int64
+	deltas           map[uint64][]byte
 	request          watermark.Request
 	announcedVersion uint64 // of the catalog, in this round
 	isCollecting     bool
@@ -115,7 +127,7 @@ func (d *Driver) SetCatalog(catalog *metadata.Catalog, now int64) {
 				d.members[node.ID].unansweredSince = now - deadAfter
 			}
 		}
-		d.members[node.ID].canOwn = node.Role.CanOwn()
+		d.members[node.ID].role = node.Role
 		d.memberList = append(d.memberList, d.members[node.ID])
 	}
 }
@@ -131,23 +143,18 @@ func (d *Driver) Receive(report Report, now int64) {
 		return
 	}
 	if report.Round > previous.Round {
-		latency := int64(deadAfter)
-		if d.round-report.Round < uint64(len(d.recentRounds)) {
-			// A report that may have been held back gives only bounds of the reply time.
-			round := d.recentRounds[report.Round%uint64(len(d.recentRounds))]
-			elapsed := now - round.startedAt
-			latency = min(latency, elapsed, max(member.latency, elapsed-round.maxDelay))
-		}
 		// The cap keeps one long pause from making a node slow.
-		member.latency += (min(latency, 4*slowLatency) - member.latency) / 8
+		member.latency += (min(now-report.EchoedTime, 4*slowLatency) - member.latency) / 8
 	}
 	// A node's first report tells its catalog version, without which it got no delta.
 	isNew := previous.Round == 0 || member.isSuspect(now)
 	d.isRoundDue = d.isRoundDue || (isNew && report.CatalogVersion < d.catalog.Version)
 	d.isPlacementStale = d.isPlacementStale || isNew
 	member.report, member.reportedAt, member.clockOffset, member.unansweredSince = report, now, report.Clock-now, now
-	if report.Round == d.round {
+	if report.Round == member.sentRound {
 		member.unansweredSince = answered
+	}
+	if report.Round == d.round {
 		delete(d.awaitedReports, member.id)
 	}
 	if report.Advanced >= d.advance.Number {
@@ -174,7 +181,7 @@ func (d *Driver) getNextRoundTime() int64 {
 	case len(d.members) <= maxEagerMembers:
 		return d.steppedAt
 	default:
-		return min(d.nextRoundAt, d.recentRounds[d.round%uint64(len(d.recentRounds))].startedAt+d.getRoundInterval(0)/2)
+		return min(d.nextRoundAt, d.roundStartedAt+d.getRoundInterval(0)/2)
 	}
 }
 
@@ -188,61 +195,80 @@ func (d *Driver) newDirective() Directive {
 	}
 }
 
-// directOwners repeats the round's directive, with the new Advance, to the nodes that can own summaries.
-func (d *Driver) directOwners(now int64) {
+// repeatDirective sends the round's directive again, with the newest epochs, to the members with some roles.
+func (d *Driver) repeatDirective(isRecipient func(topology.Role) bool, now int64) {
 	directive := d.newDirective()
 	for _, member := range d.memberList {
-		if member.canOwn {
-			directive.To = member.id
+		if isRecipient(member.role) && !slices.Contains(d.unsentMembers, member) {
 			d.sendDirective(member, directive, now)
 		}
 	}
 }
 
 func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
-	if to.unansweredSince == answered {
-		to.unansweredSince = now
-	}
+	directive.To, directive.SentAt, to.sentRound = to.id, now, d.round
 	d.effects.Directives = append(d.effects.Directives, directive)
 }
 
+// startRound orders the members by urgency: dedicated nodes, then leaders, then the rest.
 func (d *Driver) startRound(now int64) {
 	d.round++
-	started := recentRound{startedAt: now}
-	if d.published.Number < d.opened.Number {
-		started.maxDelay = reportDelay
-	}
-	d.recentRounds[d.round%uint64(len(d.recentRounds))] = started
 	d.request = d.machine.NewRequest(now, d.getClock(now))
 	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
-	d.announcedVersion = d.catalog.Version
-	directive := d.newDirective()
-	deltas := map[uint64][]byte{}
+	d.roundStartedAt, d.nextBurstAt, d.announcedVersion, d.deltas = now, now, d.catalog.Version, map[uint64][]byte{}
 	clear(d.awaitedReports)
+	var dedicated, leaders, others []*member
 	for _, member := range d.memberList {
-		directive.To, directive.Delta, directive.Transfers, member.transfers = member.id, nil, member.transfers, nil
-		if !member.isSuspect(now) {
-			if !member.isSlow {
-				d.awaitedReports[member.id] = true
-			}
-			if version := member.report.CatalogVersion; member.report.Round != 0 && version < d.catalog.Version {
-				if _, isEncoded := deltas[version]; !isEncoded {
-					deltas[version] = d.encodeDelta(version)
-				}
-				directive.Delta = deltas[version]
-			}
+		if !member.isSuspect(now) && !member.isSlow {
+			d.awaitedReports[member.id] = true
 		}
-		d.sendDirective(member, directive, now)
+		switch {
+		case member.role.IsDedicated():
+			dedicated = append(dedicated, member)
+		case len(member.report.Groups) > 0:
+			leaders = append(leaders, member)
+		default:
+			others = append(others, member)
+		}
+	}
+	d.unsentMembers = slices.Concat(dedicated, leaders, others)
+}
+
+// sendDueDirectives sends the round's bursts whose time has come.
+func (d *Driver) sendDueDirectives(now int64) {
+	for ; len(d.unsentMembers) > 0 && d.nextBurstAt <= now; d.nextBurstAt += burstInterval {
+		count := burstSize
+		if d.nextBurstAt == d.roundStartedAt {
+			count = firstBurstSize
+		}
+		count = min(count, len(d.unsentMembers))
+		directive := d.newDirective()
+		for _, member := range d.unsentMembers[:count] {
+			if member.unansweredSince == answered {
+				member.unansweredSince = now
+			}
+			directive.Delta, directive.Transfers, member.transfers = d.getDelta(member, now), member.transfers, nil
+			d.sendDirective(member, directive, now)
+		}
+		d.unsentMembers = d.unsentMembers[count:]
 	}
 }
 
-// encodeDelta returns nil if the delta is too large to be sent to every member.
-func (d *Driver) encodeDelta(from uint64) []byte {
-	delta := d.catalog.GetDelta(from)
-	if limit := d.config.MaxPushedBytes; limit > 0 && delta.EstimateBytes() > limit/len(d.members) {
+// getDelta returns the encoded changes that a responsive member lacks, unless they are too large to be sent to every member.
+func (d *Driver) getDelta(to *member, now int64) []byte {
+	from := to.report.CatalogVersion
+	if to.isSuspect(now) || to.report.Round == 0 || from >= d.announcedVersion {
 		return nil
 	}
-	return metadata.Encode(delta)
+	encoded, isCached := d.deltas[from]
+	if !isCached {
+		delta := d.catalog.GetDelta(from)
+		if limit := d.config.MaxPushedBytes; limit == 0 || delta.EstimateBytes() <= limit/len(d.members) {
+			encoded = metadata.Encode(delta)
+		}
+		d.deltas[from] = encoded
+	}
+	return encoded
 }
 
 // getNextRoundDelay polls at the end of the open pane, and quickly while that pane is closing.
@@ -261,13 +287,8 @@ func (d *Driver) getNextRoundDelay() int64 {
 // dropSuspects stops waiting for nodes that do not answer.
 func (d *Driver) dropSuspects(now int64) {
 	d.checkedAt = now
-	for _, awaited := range []map[topology.NodeID]bool{d.awaitedReports, d.awaitedOwners} {
-		for id := range awaited {
-			if d.members[id].isSuspect(now) {
-				delete(awaited, id)
-			}
-		}
-	}
+	maps.DeleteFunc(d.awaitedReports, func(id topology.NodeID, _ bool) bool { return d.members[id].isSuspect(now) })
+	maps.DeleteFunc(d.awaitedOwners, func(id topology.NodeID, _ bool) bool { return d.members[id].isDead(now) })
 }
 
 // restartReplyTimeouts restarts the timeouts of nodes that were alive before the coordinator paused.
@@ -340,7 +361,7 @@ func (d *Driver) markSlowMembers(now int64) {
 	slowCount, responsiveCount := 0, 0
 	for _, member := range d.memberList {
 		member.isSlow = member.latency > slowLatency || (member.isSlow && member.latency > slowLatency/2)
-		if member.getSilence(now) < deadAfter {
+		if !member.isDead(now) {
 			responsiveCount++
 			if member.isSlow {
 				slowCount++

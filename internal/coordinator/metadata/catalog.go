@@ -31,10 +31,11 @@ type Node struct {
 	// Token is random and stored in the data directory. It makes joining idempotent.
 	Token string `json:"token"`
 	Registration
-	Role    topology.Role `json:"role,omitempty"`
-	State   NodeState     `json:"state,omitempty"`
-	Alive   bool          `json:"alive,omitempty"`
-	Version uint64        `json:"version,omitempty"` // Catalog.Version of the last change
+	Role      topology.Role      `json:"role,omitempty"`
+	ShedLevel topology.ShedLevel `json:"shedLevel,omitempty"`
+	State     NodeState          `json:"state,omitempty"`
+	Alive     bool               `json:"alive,omitempty"`
+	Version   uint64             `json:"version,omitempty"` // Catalog.Version of the last change
 }
 
 // Group is the placement of one Raft group.
@@ -193,7 +194,7 @@ func (c *Catalog) BuildMap() *topology.Map {
 	addNode := func(node Node) {
 		result.Nodes[node.ID] = topology.Node{
 			ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress,
-			Zone: node.Zone, Alive: node.Alive, Draining: node.State != Active, Role: node.Role,
+			Zone: node.Zone, Alive: node.Alive, Draining: node.State != Active, Role: node.Role, ShedLevel: node.ShedLevel,
 		}
 	}
 	for _, node := range c.Nodes {

@@ -76,13 +76,16 @@ type Command struct {
 
 // Update is the argument of Command.Update.
 type Update struct {
-	Alive  map[topology.NodeID]bool          `json:"alive,omitempty"`
-	Roles  map[topology.NodeID]topology.Role `json:"roles,omitempty"`
-	Groups map[int]Group                     `json:"groups,omitempty"`
+	Alive      map[topology.NodeID]bool               `json:"alive,omitempty"`
+	Roles      map[topology.NodeID]topology.Role      `json:"roles,omitempty"`
+	ShedLevels map[topology.NodeID]topology.ShedLevel `json:"shedLevels,omitempty"`
+	Groups     map[int]Group                          `json:"groups,omitempty"`
 }
 
 // IsEmpty reports whether the update changes nothing.
-func (u *Update) IsEmpty() bool { return len(u.Alive)+len(u.Roles)+len(u.Groups) == 0 }
+func (u *Update) IsEmpty() bool {
+	return len(u.Alive)+len(u.Roles)+len(u.ShedLevels)+len(u.Groups) == 0
+}
 
 // SetState is the argument of Command.SetState.
 type SetState struct {
@@ -149,6 +152,12 @@ func (c *Catalog) withUpdate(update *Update) *Catalog {
 	for id, role := range update.Roles {
 		if node, found := next.Nodes[id]; found {
 			node.Role = role
+			next.putNode(node)
+		}
+	}
+	for id, level := range update.ShedLevels {
+		if node, found := next.Nodes[id]; found {
+			node.ShedLevel = level
 			next.putNode(node)
 		}
 	}
