@@ -3,7 +3,6 @@ package summary
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,143 +16,149 @@ import (
 )
 
 const (
-	// maxEpochLag is how many epochs a live set may be behind and still visit each one.
-	// Further behind, it skips to the second newest, which is usually the published one.
-	maxEpochLag = 4
-	// After an advance of over slowAdvanceTime, sets skip all epochs for which no read waits.
-	slowAdvanceTime = 5 * time.Second
 	// failureDelay separates the attempts of background work that could not read every partition.
 	failureDelay = 200 * time.Millisecond
 	// maxConcurrentMerges bounds the goroutines that merge the tables of one evaluation.
 	maxConcurrentMerges = 4
 )
 
-// Advance moves the live summaries of this node to epoch. It returns when each
-// has reached it or has failed to, or when ctx ends; the work goes on.
+// Advance moves the live summaries of this node to epoch. It returns when those that were
+// current have reached it or have failed to, or when ctx ends; the work goes on.
 func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 	o := s.owner
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.announceEpoch(epoch)
-	for o.isAdvancingTo(epoch) && o.waitFor(ctx, o.dispatched) == nil {
+	o.announceEpoch(epoch, false)
+	awaited := slices.DeleteFunc(slices.Collect(o.iterateSets), func(t *tileSet) bool { return !o.isCurrent(t) })
+	isDone := func(t *tileSet) bool {
+		return max(t.epoch.Number, t.failedEpoch) >= epoch.Number || !t.isLive() || t.isSuperseded() || !t.isListed()
+	}
+	for {
+		awaited = slices.DeleteFunc(awaited, isDone)
+		if len(awaited) == 0 || o.waitFor(ctx, o.dispatched) != nil {
+			return
+		}
 	}
 }
 
-// lane separates the transitions that must not delay each other. A lane
-// starts more only when it is idle, so that under load they share their scans.
+// lane separates the transitions that must not delay each other. A lane runs
+// one at a time, so that under load its sets share their scans.
 type lane int
 
 const (
-	// laneMain takes the sets that are live and current to the next epoch.
+	// laneMain is for the current sets. The publication of an epoch waits for it.
 	laneMain lane = iota
-	// laneCorrections is for the other sets, if they append no pane.
-	laneCorrections
-	laneLightPanes
-	laneHeavyPanes
+	// laneHeavy is for the other sets that are expensive and append panes, and laneLight for the rest.
+	laneHeavy
+	laneLight
 	laneCount
 )
 
-// transition is the move of some sets between two epochs.
+// transition is the move of some sets, each from its own epoch, to target.
 type transition struct {
-	from, to topology.Epoch
-	lane     lane
+	lane   lane
+	target topology.Epoch
+	sets   []*tileSet
 }
 
 // The functions from here to runTransition require o.mutex.
 
-// isAdvancingTo ignores the sets that are catching up.
-func (o *owner) isAdvancingTo(epoch topology.Epoch) bool {
-	isAdvancing := func(t *tileSet) bool {
-		return !t.isFilling && !t.isSuperseded() && max(t.epoch.Number, t.failedEpoch) < epoch.Number && (t.lane == laneMain || t.epoch.Number >= min(o.sharedEpoch, epoch.Number-1))
-	}
-	for _, e := range o.entries {
-		if e.isLive() && slices.ContainsFunc(e.sets, isAdvancing) {
-			return true
-		}
-	}
-	return false
+// isCurrent reports whether a set is live and has kept up with laneMain.
+func (o *owner) isCurrent(t *tileSet) bool {
+	isInMainLane := t.transition != nil && t.transition.lane == laneMain
+	return t.isLive() && !t.isFilling && (isInMainLane || t.epoch.Number >= max(o.mainEpoch, 1))
 }
 
-// chooseTarget returns the next epoch of a set. Its number is 0 if there is none.
+// chooseTarget returns the next epoch of a set. Its number is 0 if there is none. However far a set
+// is behind, it moves to the published epoch in one transition, unless a read that cannot restart needs an earlier one.
 func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
-	index := slices.IndexFunc(o.epochs, func(epoch topology.Epoch) bool { return epoch.Number > t.epoch.Number })
-	// A set from disk has the epoch 0 until it has been validated.
-	if index >= 0 && (t.isLive() || t.epoch.Number == 0) {
-		if len(o.epochs)-index > maxEpochLag || o.isAdvanceSlow {
-			index = max(index, len(o.epochs)-2)
-		}
-		target = o.epochs[index]
-	}
-	for epoch := range t.waiters {
+	addCandidate := func(epoch topology.Epoch) {
 		if epoch.Number > t.epoch.Number && (target.Number == 0 || epoch.Number < target.Number) {
 			target = epoch
+		}
+	}
+	// A set from disk has the epoch 0 until it has been validated.
+	if t.isLive() || t.epoch.Number == 0 {
+		addCandidate(o.publishedEpoch)
+		addCandidate(o.newestEpoch)
+	}
+	for waiter := range t.waiters {
+		if waiter.epoch.Number > t.epoch.Number {
+			addCandidate(o.getServingEpoch(waiter))
 		}
 	}
 	return target
 }
 
 func (o *owner) chooseLane(t *tileSet, target topology.Epoch) lane {
-	switch hasNewPanes := cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark; {
-	case t.isLive() && t.epoch.Number >= max(o.sharedEpoch, 1):
+	switch {
+	case o.isCurrent(t):
 		return laneMain
-	case !hasNewPanes:
-		return laneCorrections
-	case t.tier < heavyTier:
-		return laneLightPanes
+	case t.tier >= heavyTier && cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark:
+		return laneHeavy
 	}
-	return laneHeavyPanes
+	return laneLight
 }
 
-func (o *owner) startAdvances() {
-	setsByTransition := map[transition][]*tileSet{}
-	for _, e := range o.entries {
-		for _, t := range e.sets {
-			if t.isBusy || t.isSuperseded() {
-				continue
-			}
-			target := o.chooseTarget(t)
-			move := transition{t.epoch, target, o.chooseLane(t, target)}
-			if target.Number != 0 && o.transitionCounts[move.lane] == 0 {
-				setsByTransition[move] = append(setsByTransition[move], t)
-			}
-		}
-	}
-	// The oldest sets go first, and then share the scans of those that they have reached.
-	// A set that overtook them in laneMain would deprive them of its caches.
-	for _, move := range slices.SortedFunc(maps.Keys(setsByTransition), func(a, b transition) int { return compareEpochs(a.to, b.to) }) {
-		if move.lane != laneCorrections && o.transitionCounts[move.lane] > 0 {
+// startTransitions moves, in each idle lane, the sets with the oldest target.
+func (o *owner) startTransitions() {
+	var due [laneCount]*transition
+	isBlocked := o.isLaneBusy
+	for t := range o.iterateSets {
+		target := o.chooseTarget(t)
+		if target.Number == 0 || t.isSuperseded() {
 			continue
 		}
-		sets := setsByTransition[move]
-		batch := evaluation{epoch: move.to, previous: move.from}
-		if move.lane == laneMain && move.to.Number > o.sharedEpoch {
-			batch.isShared, o.sharedEpoch = true, move.to.Number
-			if !o.isOverloaded() {
-				batch.hedgeDelay = advanceHedgeDelay
-			}
+		switch lane := o.chooseLane(t, target); {
+		case t.isBusy():
+			// A merge is short, and its set would otherwise need a scan of its own.
+			isBlocked[lane] = isBlocked[lane] || t.isMerging
+		case due[lane] == nil || target.Number < due[lane].target.Number:
+			due[lane] = &transition{lane, target, []*tileSet{t}}
+		case target == due[lane].target:
+			due[lane].sets = append(due[lane].sets, t)
 		}
-		for _, t := range sets {
-			t.isBusy, t.lane, t.targetEpoch = true, move.lane, move.to.Number
-			batch.requests = append(batch.requests, o.newAdvanceRequest(t, move))
+	}
+	for lane, move := range due {
+		if move != nil && !isBlocked[lane] {
+			o.startTransition(move)
 		}
-		o.transitionCounts[move.lane]++
-		o.service.tasks.start(func(ctx context.Context) {
-			o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: move.lane == laneMain}), move.lane, batch, sets)
-		})
 	}
 }
 
-func (o *owner) newAdvanceRequest(t *tileSet, move transition) operator.Request {
-	// Cached bindings and lookaheads cover whole metrics. A large set would never catch up without them.
-	isRecurring := move.lane == laneMain || move.lane == laneHeavyPanes && t.isLive()
-	request := operator.Request{
-		Summary: t.summary, Partitions: t.partitions, Recurring: isRecurring, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes,
+func (o *owner) startTransition(move *transition) {
+	batch := evaluation{epoch: move.target}
+	if move.lane == laneMain && move.target.Number > o.mainEpoch {
+		batch.isShared, o.mainEpoch = true, move.target.Number
+		if !o.isOverloaded() {
+			batch.hedgeDelay = advanceHedgeDelay
+		}
 	}
+	for _, t := range move.sets {
+		t.transition = move
+		batch.addRequest(t.descriptor, o.newAdvanceRequest(t, move), t.epoch)
+		if len(t.waiters) > 0 {
+			t.notifyWaiters(nil) // The reads of skipped epochs restart now, in time for the target.
+		}
+	}
+	o.isLaneBusy[move.lane] = true
+	o.service.tasks.start(func(ctx context.Context) {
+		o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: move.lane == laneMain}), move, batch)
+	})
+}
+
+func (o *owner) newAdvanceRequest(t *tileSet, move *transition) operator.Request {
+	// Cached bindings and lookaheads cover whole metrics. A large set would never catch up without them.
+	isRecurring := move.lane == laneMain || move.lane == laneHeavy && t.isLive()
+	request := operator.Request{Recurring: isRecurring, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes}
 	// The reads that are using the set keep their epoch and their oldest panes.
-	oldest := slices.MinFunc(append(slices.Collect(maps.Keys(t.waiters)), move.from), compareEpochs)
+	oldest := t.epoch
+	for waiter := range t.waiters {
+		oldest = getOlderEpoch(oldest, waiter.epoch)
+	}
 	t.history.KeepEpoch(oldest.Number)
-	if move.from.Number != 0 && move.from.Watermark <= move.to.Watermark {
-		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.to, max(t.maxAge, t.getRetainedAge())+move.from.Watermark-oldest.Watermark)
+	if t.epoch.Number != 0 && t.epoch.Watermark <= move.target.Watermark {
+		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.target, max(t.maxAge, t.getRetainedAge())+t.epoch.Watermark-oldest.Watermark)
 	}
 	return request
 }
@@ -174,22 +179,22 @@ func (o *owner) startMerges() {
 }
 
 func (o *owner) startMerge(target, source *tileSet) {
-	if target.epoch != source.epoch || target.isBusy || source.isBusy || target.isSuperseded() || source.isSuperseded() {
+	if target.epoch != source.epoch || target.isBusy() || source.isBusy() || target.isSuperseded() || source.isSuperseded() {
 		return
 	}
-	for epoch := range source.waiters {
-		if epoch.Number > source.epoch.Number {
+	for waiter := range source.waiters {
+		if waiter.epoch.Number > source.epoch.Number {
 			return
 		}
 	}
-	target.isBusy, source.supersededAt = true, time.Now()
+	target.isMerging, source.supersededAt = true, time.Now()
 	// Reads of later epochs already count on the panes that target is about to have.
 	target.panes = uniteRuns(target.panes, source.panes)
 	o.service.tasks.start(func(context.Context) {
 		target.history.Absorb(source.history)
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		target.isBusy = false
+		target.isMerging = false
 		target.publishState(nil)
 		syncutil.Signal(o.wake)
 	})
@@ -209,34 +214,30 @@ func uniteRuns(a, b []matrix.Steps) (united []matrix.Steps) {
 
 // runTransition pulls the new panes and the corrections of sets, with one request
 // per node, and commits them (I7).
-func (o *owner) runTransition(ctx context.Context, lane lane, batch evaluation, sets []*tileSet) {
+func (o *owner) runTransition(ctx context.Context, move *transition, batch evaluation) {
 	start := time.Now()
 	changes := o.service.evaluate(ctx, batch)
-	o.commitChanges(ctx, batch, sets, changes)
-	for i, t := range sets {
+	o.commitChanges(ctx, batch, move.sets, changes)
+	for i, t := range move.sets {
 		// Retention removes samples with no correction, so the cells that read them go too.
-		if changes.results[i].Err == nil && changes.hidesSamples {
+		if changes.results[i].Err == nil && batch.previous[i].Number < changes.minUnexpiredEpoch {
 			t.history.ExpirePanesBefore(changes.getValidity(t.descriptor).minTime)
 		}
 	}
 	if batch.isShared {
 		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
 	}
+	o.service.config.Logger.Debug("Advanced tiles", "lane", move.lane, "epoch", move.target.Number, "sets", len(move.sets),
+		"cost", changes.getCost().Seconds(), "elapsed", time.Since(start).Seconds())
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if lane == laneMain {
-		o.isAdvanceSlow = time.Since(start) > slowAdvanceTime
-	}
-	if o.finishTransition(batch, sets, changes) {
+	if o.finishTransition(move, batch, changes) {
 		syncutil.Signal(o.wake)
 		o.mutex.Unlock()
 		syncutil.Sleep(ctx, failureDelay)
 		o.mutex.Lock()
 	}
-	for _, t := range sets {
-		t.isBusy = false
-	}
-	o.transitionCounts[lane]--
+	o.isLaneBusy[move.lane] = false
 	syncutil.Signal(o.wake)
 }
 
@@ -249,15 +250,15 @@ func getSettledTime(epoch topology.Epoch, d *descriptor) int64 {
 func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*tileSet, changes outcome) {
 	results, updates := changes.results, make([]*cell.Update, len(sets))
 	recomputed := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) {
-		if !changes.isChainBroken {
+		if batch.previous[i].Number >= changes.minListedEpoch {
 			request.Steps = findStaleSteps(results[i])
 		}
 	})
 	runParallel(len(sets), maxConcurrentMerges, func(i int) {
 		switch t, watched, result := sets[i], batch.requests[i].CorrectionSteps, results[i]; {
 		case result.Err != nil:
-		case changes.isChainBroken || watched.Count == 0:
-			t.history.Rebase(batch.epoch, getSettledTime(batch.previous, t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
+		case batch.previous[i].Number < changes.minListedEpoch || watched.Count == 0:
+			t.history.Rebase(batch.epoch, getSettledTime(batch.previous[i], t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
 		default:
 			updates[i] = t.history.Prepare(batch.epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
 		}
@@ -303,7 +304,7 @@ func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results 
 		request.Steps.Count, request.CorrectionSteps.Count = 0, 0
 		selectCells(i, &request)
 		if request.Steps.Count > 0 {
-			batch.requests, indexes = append(batch.requests, request), append(indexes, i)
+			batch.requests, batch.previous, indexes = append(batch.requests, request), append(batch.previous, topology.Epoch{}), append(indexes, i)
 		}
 	}
 	if len(indexes) == 0 {
@@ -320,9 +321,10 @@ func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results 
 
 // finishTransition publishes the outcome for each set, and reports whether any should be retried.
 // It requires o.mutex.
-func (o *owner) finishTransition(batch evaluation, sets []*tileSet, changes outcome) (isStalled bool) {
-	for i, t := range sets {
+func (o *owner) finishTransition(move *transition, batch evaluation, changes outcome) (isStalled bool) {
+	for i, t := range move.sets {
 		request, result := batch.requests[i], changes.results[i]
+		t.transition = nil
 		t.publishState(result.Err)
 		switch {
 		case result.Err == nil:
@@ -331,7 +333,10 @@ func (o *owner) finishTransition(batch evaluation, sets []*tileSet, changes outc
 			o.service.metrics.paneCost.Add(result.Work.GetCost().Seconds())
 			o.service.metrics.correctionCost.Add(result.CorrectionWork.GetCost().Seconds())
 		case isTransient(result.Err):
-			t.failedEpoch, isStalled = o.getNewestEpoch().Number, true
+			t.failedEpoch, isStalled = o.newestEpoch.Number, true
+			if move.lane == laneMain {
+				o.mainEpoch = min(o.mainEpoch, t.epoch.Number) // The set stays current.
+			}
 		default:
 			o.demoteEntry(t.entry, result.Err)
 		}

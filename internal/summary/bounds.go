@@ -2,7 +2,6 @@ package summary
 
 import (
 	"math"
-	"slices"
 
 	"panedb/internal/operator"
 	"panedb/internal/wire"
@@ -10,14 +9,13 @@ import (
 
 // epochBounds says what, besides listed late samples, has changed in some partitions up to an epoch.
 //
-//	bounds = varint(retention cutoff) bool(hides samples) bool(chain broken) uvarint(n) n*( text(metric) uvarint(epoch) )
+//	bounds = varint(retention cutoff) uvarint(min unexpired epoch) uvarint(min listed epoch) uvarint(n) n*( text(metric) uvarint(epoch) )
 type epochBounds struct {
-	// retentionCutoff is the latest time before which a partition hides samples. hidesSamples
-	// is false if it hides none that the previous epoch of the evaluation showed.
+	// retentionCutoff is the latest time before which a partition hides samples.
 	retentionCutoff int64
-	hidesSamples    bool
-	// isChainBroken reports that a partition cannot list the changes since the previous epoch.
-	isChainBroken bool
+	// These are bounds on the numbers of the previous epochs of an evaluation. From minUnexpiredEpoch on, retentionCutoff
+	// hides no sample that they showed. From minListedEpoch on, every partition can list the changes since them.
+	minUnexpiredEpoch, minListedEpoch uint64
 	// changeEpochs has, by metric name, the nonzero store.Reader.GetSettledChangeEpoch.
 	changeEpochs map[string]uint64
 }
@@ -31,22 +29,28 @@ type validity struct {
 
 func newEpochBounds() epochBounds { return epochBounds{retentionCutoff: math.MinInt64} }
 
-func (s *Service) readEpochBounds(partitions []operator.Partition, requests []operator.Request) epochBounds {
-	var names []string
-	for _, request := range requests {
-		names = append(names, s.getDescriptor(request.Summary).metricNames...)
-	}
-	slices.Sort(names)
-	bounds, names := newEpochBounds(), slices.Compact(names)
+func readEpochBounds(partitions []operator.Partition, metricNames []string) epochBounds {
+	bounds := newEpochBounds()
 	for _, partition := range partitions {
-		cutoff := partition.Reader.RetentionCutoff()
-		hidesSamples := cutoff > math.MinInt64 && (partition.Previous == nil || partition.Previous.GetOldestTime() < cutoff)
-		bounds.merge(epochBounds{retentionCutoff: cutoff, hidesSamples: hidesSamples})
-		for _, name := range names {
+		bounds.retentionCutoff = max(bounds.retentionCutoff, partition.Reader.RetentionCutoff())
+		for _, name := range metricNames {
 			bounds.addChangeEpoch(name, partition.Reader.GetSettledChangeEpoch(name))
 		}
 	}
 	return bounds
+}
+
+// addPrevious records the result of openPrevious for the epoch with that number.
+func (b *epochBounds) addPrevious(partitions []operator.Partition, number uint64, isListed bool) {
+	if !isListed {
+		b.minListedEpoch = max(b.minListedEpoch, number+1)
+	}
+	for _, partition := range partitions {
+		cutoff := partition.Reader.RetentionCutoff()
+		if cutoff > math.MinInt64 && (partition.Previous == nil || partition.Previous.GetOldestTime() < cutoff) {
+			b.minUnexpiredEpoch = max(b.minUnexpiredEpoch, number+1)
+		}
+	}
 }
 
 func (b *epochBounds) addChangeEpoch(metricName string, epoch uint64) {
@@ -61,7 +65,7 @@ func (b *epochBounds) addChangeEpoch(metricName string, epoch uint64) {
 
 func (b *epochBounds) merge(other epochBounds) {
 	b.retentionCutoff = max(b.retentionCutoff, other.retentionCutoff)
-	b.hidesSamples, b.isChainBroken = b.hidesSamples || other.hidesSamples, b.isChainBroken || other.isChainBroken
+	b.minUnexpiredEpoch, b.minListedEpoch = max(b.minUnexpiredEpoch, other.minUnexpiredEpoch), max(b.minListedEpoch, other.minListedEpoch)
 	for name, epoch := range other.changeEpochs {
 		b.addChangeEpoch(name, epoch)
 	}
@@ -77,8 +81,8 @@ func (b *epochBounds) getValidity(d *descriptor) validity {
 
 func (b *epochBounds) encode(encoder *wire.Encoder) {
 	encoder.Varint(b.retentionCutoff)
-	encoder.Bool(b.hidesSamples)
-	encoder.Bool(b.isChainBroken)
+	encoder.Uvarint(b.minUnexpiredEpoch)
+	encoder.Uvarint(b.minListedEpoch)
 	encoder.Count(len(b.changeEpochs))
 	for name, epoch := range b.changeEpochs {
 		encoder.Text(name)
@@ -87,7 +91,7 @@ func (b *epochBounds) encode(encoder *wire.Encoder) {
 }
 
 func decodeEpochBounds(decoder *wire.Decoder) epochBounds {
-	bounds := epochBounds{retentionCutoff: decoder.Varint(), hidesSamples: decoder.Bool(), isChainBroken: decoder.Bool()}
+	bounds := epochBounds{retentionCutoff: decoder.Varint(), minUnexpiredEpoch: decoder.Uvarint(), minListedEpoch: decoder.Uvarint()}
 	for range decoder.Count() {
 		bounds.addChangeEpoch(decoder.Text(), decoder.Uvarint())
 	}

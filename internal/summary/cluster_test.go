@@ -168,9 +168,7 @@ func (c *testCluster) requireRebuildEquals(epoch topology.Epoch, read Read, actu
 
 func (c *testCluster) waitWarm() {
 	for _, node := range c.nodes {
-		for slices.ContainsFunc(node.ListStatuses(), func(status Status) bool { return status.State == StateWarming }) {
-			time.Sleep(time.Millisecond)
-		}
+		waitUntil(c.t, func() bool { return !slices.Contains(listStates(node), StateWarming) })
 	}
 }
 
@@ -211,7 +209,11 @@ func (c *testCluster) getLastSteps(count int) matrix.Steps {
 }
 
 func (n *testNode) readAt(epoch topology.Epoch, read Read) Result {
-	return n.Read(n.cluster.t.Context(), epoch, []Read{read}, ReadOptions{})[0]
+	return n.readWithOptions(epoch, read, ReadOptions{})
+}
+
+func (n *testNode) readWithOptions(epoch topology.Epoch, read Read, options ReadOptions) Result {
+	return n.Read(n.cluster.t.Context(), epoch, []Read{read}, options)[0]
 }
 
 // readLast reads the newest count panes of a summary.

@@ -16,6 +16,9 @@ import (
 // coalesceTimeout bounds the wait for the other owners' requests for an epoch.
 const coalesceTimeout = 100 * time.Millisecond
 
+// maxArrivalAge is the number of epochs after which the count for a list of partitions is dropped.
+const maxArrivalAge = 16
+
 // coalescer joins the advances that several owners ask of this node into one
 // evaluation. Each metric is then scanned once however many nodes own its
 // summaries, and the late samples of the epoch are listed once.
@@ -96,7 +99,7 @@ func (c *coalescer) joinEvaluation(batch evaluation, assigned assignment) (*shar
 		close(shared.isComplete)
 		counted.open = nil
 	}
-	if shared == nil || len(shared.batches) > 0 && (shared.batches[0].epoch != batch.epoch || shared.batches[0].previous != batch.previous) {
+	if shared == nil || len(shared.batches) > 0 && shared.batches[0].epoch != batch.epoch {
 		return nil, 0
 	}
 	shared.batches, shared.callerCount = append(shared.batches, batch), shared.callerCount+1
@@ -111,7 +114,7 @@ func (c *coalescer) countArrival(key string, epochNumber uint64) *arrivals {
 		if counted != nil {
 			next.expectedCount = counted.count
 		}
-		maps.DeleteFunc(c.arrivals, func(_ string, old *arrivals) bool { return old.epochNumber+maxKnownEpochs < epochNumber })
+		maps.DeleteFunc(c.arrivals, func(_ string, old *arrivals) bool { return old.epochNumber+maxArrivalAge < epochNumber })
 		counted, c.arrivals[key] = next, next
 	} else if counted.epochNumber > epochNumber {
 		return nil
@@ -159,10 +162,10 @@ func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared
 	}
 	c.mutex.Unlock()
 	c.joinedCount.Add(float64(len(shared.batches) - 1))
-	united := shared.batches[0]
-	united.requests = nil
+	united := evaluation{epoch: shared.batches[0].epoch}
 	for _, batch := range shared.batches {
-		united.requests = append(united.requests, batch.requests...)
+		united.requests, united.previous = append(united.requests, batch.requests...), append(united.previous, batch.previous...)
+		united.addMetricNames(batch.metricNames)
 	}
 	whole, failed, err := c.evaluate(ctx, united, shared.assigned)
 	if err != nil && c.tasks.ctx.Err() != nil {

@@ -46,7 +46,7 @@ func TestCanceledCallerLeavesTheSharedEvaluationToTheOthers(t *testing.T) {
 	c.evaluate = func(ctx context.Context, _ evaluation, _ assignment) (outcome, failures, error) {
 		return outcome{epochBounds: epochBounds{retentionCutoff: 7}}, nil, ctx.Err()
 	}
-	batch := evaluation{isShared: true, epoch: topology.Epoch{Number: 2}, previous: topology.Epoch{Number: 1}}
+	batch := evaluation{isShared: true, epoch: topology.Epoch{Number: 2}}
 	waiting, _ := c.joinEvaluation(batch, assignment{})
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -134,9 +134,9 @@ func (d *descriptor) getPaneForm(steps matrix.Steps) *Source {
 	return d.paneForm
 }
 
-// markRead reports whether the summary has been read on this node within idleTimeout.
-func (d *descriptor) markRead(now time.Time) (isRepeated bool) {
-	return now.UnixNano()-d.lastReadTime.Swap(now.UnixNano()) < int64(idleTimeout)
+// wasReadRecently reports whether a read of the summary has ended on this node within idleTimeout.
+func (d *descriptor) wasReadRecently() bool {
+	return time.Now().UnixNano()-d.lastReadTime.Load() < int64(idleTimeout)
 }
 
 // getPaneWidth returns the width of the tiles that suit steps, or 0 if they lie on no grid.

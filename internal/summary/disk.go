@@ -116,7 +116,7 @@ func (f *tileFiles) loadTiles(ctx context.Context) {
 			o.mutex.Lock()
 			if t == nil {
 				t = o.addEntry(d, table.Steps().Interval).addSet(topology.Epoch{Watermark: math.MaxInt64}, math.MaxInt32)
-				t.isBusy = true
+				t.isFilling = true
 			}
 			f.savedEpochs[name] = epoch
 			t.maxAge += int64(table.Steps().Count) * t.paneWidth
@@ -127,7 +127,7 @@ func (f *tileFiles) loadTiles(ctx context.Context) {
 		if t != nil {
 			o.mutex.Lock()
 			defer o.mutex.Unlock()
-			t.isBusy, t.maxAge = false, t.maxAge+store.SettledAge+t.history.GetTileWidth()
+			t.isFilling, t.maxAge = false, t.maxAge+store.SettledAge+t.history.GetTileWidth()
 			t.publishState(nil)
 		}
 	})

@@ -19,7 +19,8 @@ import (
 
 // evaluateMethod evaluates summaries on one node's replicas.
 //
-//	request = header assignment epoch epoch(previous) bool(shared) varint(hedge delay) varint(expected bytes) uvarint(n) n*item
+//	request = header assignment epoch bool(shared) varint(hedge delay) varint(expected bytes)
+//	          uvarint(n) n*text(metric) uvarint(n) n*item n*epoch(previous)
 //	item    = summary steps steps(corrections) partitions bool(recurring) bool(may be stale) varint(max bytes) uvarint(n) n*labels
 //	reply   = failures bounds uvarint(n) n*result
 //	result  = error uint32(size) table 2*( table(removed) table(added) ) steps(stale) counts counts(corrections)
@@ -35,9 +36,6 @@ const largeTableBytes = 256 << 10
 // evaluation is a batch of requests at one epoch.
 type evaluation struct {
 	epoch topology.Epoch
-	// previous is the epoch that corrections start from. Its number is 0 if no
-	// request has CorrectionSteps.
-	previous topology.Epoch
 	// isShared marks the main advance of an owner, which a node joins with those of the others.
 	isShared bool
 	// hedgeDelay is that of fanOut.
@@ -45,6 +43,25 @@ type evaluation struct {
 	// expectedBytes, unless it is 0, predicts the size of all tables together.
 	expectedBytes int64
 	requests      []operator.Request
+	// previous is parallel to requests. It has the epoch that corrections start from, or the epoch 0.
+	previous []topology.Epoch
+	// metricNames lists, in order, the metrics for epochBounds.changeEpochs.
+	metricNames []string
+}
+
+// addRequest sets the summary and the partitions of request, and appends it.
+func (e *evaluation) addRequest(d *descriptor, request operator.Request, previous topology.Epoch) {
+	request.Summary, request.Partitions = d.summary, d.partitions
+	e.requests, e.previous = append(e.requests, request), append(e.previous, previous)
+	e.addMetricNames(d.metricNames)
+}
+
+func (e *evaluation) addMetricNames(names []string) {
+	for _, name := range names {
+		if index, found := slices.BinarySearch(e.metricNames, name); !found {
+			e.metricNames = slices.Insert(e.metricNames, index, name)
+		}
+	}
 }
 
 // outcome answers an evaluation for some or all partitions.
@@ -55,6 +72,13 @@ type outcome struct {
 	// encoded here, in place of Result.Table, until it is merged.
 	encodedTables [][]byte
 	epochBounds
+}
+
+func (o outcome) getCost() (cost time.Duration) {
+	for _, result := range o.results {
+		cost += result.Work.GetCost() + result.CorrectionWork.GetCost()
+	}
+	return cost
 }
 
 // evaluate returns the merged outcome of all partitions.
@@ -192,70 +216,6 @@ func uniteSteps(a, b matrix.Steps) matrix.Steps {
 	return a.Unite(b)
 }
 
-// replicaReaders are the open readers of one assignment.
-type replicaReaders struct {
-	partitions []operator.Partition
-	failures   failures
-}
-
-// openReaders opens the assigned partitions at epoch.
-func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch topology.Epoch) *replicaReaders {
-	readers := &replicaReaders{failures: failures{}}
-	ctx, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
-	defer cancel()
-	for _, id := range assigned.partitions {
-		if reader, err := s.config.Partitions.OpenReader(ctx, id, epoch); err != nil {
-			readers.failures[id] = err
-		} else {
-			readers.partitions = append(readers.partitions, operator.Partition{ID: id, Reader: reader})
-		}
-	}
-	return readers
-}
-
-// openPrevious also opens the readers at an earlier epoch. It reports false if the
-// changes since that epoch cannot be listed: it has expired, or history has been rewritten.
-func (s *Service) openPrevious(ctx context.Context, readers *replicaReaders, previous topology.Epoch) bool {
-	for i, partition := range readers.partitions {
-		if partition.Reader.HistoryGeneration() > previous.Number {
-			return false
-		}
-		reader, err := s.config.Partitions.OpenReader(ctx, partition.ID, previous)
-		if err != nil {
-			return false
-		}
-		readers.partitions[i].Previous = reader
-	}
-	return true
-}
-
-func (r *replicaReaders) close() {
-	for _, partition := range r.partitions {
-		partition.Reader.Close()
-		if partition.Previous != nil {
-			partition.Previous.Close()
-		}
-	}
-}
-
-func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
-	readers := s.openReaders(ctx, assigned, batch.epoch)
-	defer readers.close()
-	isChainBroken := batch.previous.Number != 0 && !s.openPrevious(ctx, readers, batch.previous)
-	local := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: s.readEpochBounds(readers.partitions, batch.requests)}
-	local.isChainBroken = isChainBroken
-	if !isChainBroken {
-		local.results = s.config.Evaluator.EvaluateRequests(ctx, readers.partitions, batch.requests)
-	}
-	for _, result := range local.results {
-		// A fault of this replica is not the summary's result.
-		if result.Err != nil && isRetryable(result.Err) {
-			return outcome{}, nil, result.Err
-		}
-	}
-	return local, readers.failures, nil
-}
-
 func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) (outcome, failures, error) {
 	return sendAssignment(ctx, s, node, evaluateMethod, assigned, batch.encode, func(decoder *wire.Decoder) outcome {
 		remote := decodeOutcome(decoder)
@@ -270,18 +230,25 @@ func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, ba
 
 func (e evaluation) encode(encoder *wire.Encoder) {
 	encodeEpoch(encoder, e.epoch)
-	encodeEpoch(encoder, e.previous)
 	encoder.Bool(e.isShared)
 	encoder.Varint(int64(e.hedgeDelay))
 	encoder.Varint(e.expectedBytes)
+	encodeList(encoder, e.metricNames, (*wire.Encoder).Text)
 	encodeList(encoder, e.requests, encodeRequest)
+	for _, previous := range e.previous {
+		encodeEpoch(encoder, previous)
+	}
 }
 
 func decodeEvaluation(decoder *wire.Decoder) evaluation {
-	return evaluation{
-		epoch: decodeEpoch(decoder), previous: decodeEpoch(decoder),
-		isShared: decoder.Bool(), hedgeDelay: time.Duration(decoder.Varint()), expectedBytes: decoder.Varint(), requests: decodeList(decoder, decodeRequest),
+	batch := evaluation{
+		epoch: decodeEpoch(decoder), isShared: decoder.Bool(), hedgeDelay: time.Duration(decoder.Varint()), expectedBytes: decoder.Varint(),
+		metricNames: decodeList(decoder, (*wire.Decoder).Text), requests: decodeList(decoder, decodeRequest),
 	}
+	for range batch.requests {
+		batch.previous = append(batch.previous, decodeEpoch(decoder))
+	}
+	return batch
 }
 
 func encodeRequest(encoder *wire.Encoder, request operator.Request) {

@@ -39,13 +39,11 @@ func (o *owner) removeExpired(now time.Time) {
 // countBytes returns the size of all tiles, and reports it to the node's budget.
 func (o *owner) countBytes() int64 {
 	var liveBytes, cachedBytes int64
-	for _, e := range o.entries {
-		for _, t := range e.sets {
-			if t.isEvictable() {
-				cachedBytes += t.bytes
-			} else {
-				liveBytes += t.bytes
-			}
+	for t := range o.iterateSets {
+		if t.isEvictable() {
+			cachedBytes += t.bytes
+		} else {
+			liveBytes += t.bytes
 		}
 	}
 	o.liveAccount.Set(liveBytes)
@@ -53,7 +51,7 @@ func (o *owner) countBytes() int64 {
 	return liveBytes + cachedBytes
 }
 
-func (t *tileSet) isPinned() bool { return t.isBusy || len(t.waiters) > 0 }
+func (t *tileSet) isPinned() bool { return t.isBusy() || len(t.waiters) > 0 }
 
 func (t *tileSet) isEvictable() bool { return t.retainedPanes == 0 || t.isSuperseded() }
 
@@ -104,14 +102,7 @@ func (e *entry) getBytes() (bytes int64) {
 // evictCachedSets removes sets outside the plan, least recently read first, and returns
 // their bytes. Those that reads wait for come last, and are counted but stay until they are read.
 func (o *owner) evictCachedSets(bytes int64) (freedBytes int64) {
-	var victims []*tileSet
-	for _, e := range o.entries {
-		for _, t := range e.sets {
-			if t.isEvictable() {
-				victims = append(victims, t)
-			}
-		}
-	}
+	victims := slices.DeleteFunc(slices.Collect(o.iterateSets), func(t *tileSet) bool { return !t.isEvictable() })
 	slices.SortFunc(victims, func(a, b *tileSet) int {
 		return cmp.Or(len(a.waiters)-len(b.waiters), b.supersededAt.Compare(a.supersededAt), a.readAt.Compare(b.readAt))
 	})

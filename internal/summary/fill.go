@@ -28,7 +28,7 @@ const (
 // fillRequest asks for tiles that cover the steps of usage at epoch.
 type fillRequest struct {
 	*descriptor
-	epoch      topology.Epoch
+	readEpoch
 	origin     work.Origin
 	usage      Usage
 	isRepeated bool
@@ -71,7 +71,7 @@ func (r *fillRequest) assign(selected selectedSet) {
 		selected.hasRepeated, selected.isInUse, selected.readAt = true, true, time.Now()
 	}
 	if !r.isAbandoned {
-		selected.waiters[r.epoch]++
+		selected.waiters[r.readEpoch]++
 	}
 }
 
@@ -143,8 +143,7 @@ func (o *owner) findSet(request *fillRequest) bool {
 // getFillBytes returns the size of the tables of one scan.
 func (o *owner) getFillBytes() int64 { return min(maxFillBytes, o.service.config.Budget.GetLimit()/32) }
 
-// runFills computes the tiles of requests in one scan, at the oldest of their epochs.
-// The new sets then advance through the others.
+// runFills computes the tiles of requests in one scan, at the epoch of chooseFillEpoch.
 func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	requests = slices.DeleteFunc(requests, o.findSet)
 	usages := make([]Usage, len(requests))
@@ -154,7 +153,7 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	if len(requests) == 0 {
 		return
 	}
-	start, epoch := time.Now(), slices.MinFunc(requests, func(a, b *fillRequest) int { return compareEpochs(a.epoch, b.epoch) }).epoch
+	start, epoch := time.Now(), o.chooseFillEpoch(requests)
 	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
 	// Requests that did not fit the batch join its sets now. At their turn, the sets would have passed their epochs.
 	families := map[family]bool{}
@@ -164,6 +163,21 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 	o.fills.releaseWaiting(func(r *fillRequest) bool { return families[r.family] && o.findSet(r) })
 	o.computeFills(work.WithOrigin(ctx, o.chooseOrigin(requests, fills)), epoch, fills)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
+}
+
+// chooseFillEpoch returns the common epoch of requests, or else the newest that none of them must precede.
+// The reads of earlier epochs restart, so that all are served without an advance of the new sets.
+func (o *owner) chooseFillEpoch(requests []*fillRequest) topology.Epoch {
+	if !slices.ContainsFunc(requests, func(r *fillRequest) bool { return r.epoch != requests[0].epoch }) {
+		return requests[0].epoch
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	epoch := o.newestEpoch
+	for _, r := range requests {
+		epoch = getOlderEpoch(epoch, o.getServingEpoch(r.readEpoch))
+	}
+	return epoch
 }
 
 // chooseOrigin reserves a scan that is short, shared or repeated. The nodes' queues would put it behind every
@@ -210,7 +224,12 @@ func (o *owner) planFills(epoch topology.Epoch, requests []*fillRequest, sources
 		if e.failure != nil {
 			continue
 		}
-		end := cell.AlignDown(min(r.usage.Steps.End(), epoch.Watermark), e.paneWidth)
+		// Only a set that holds the newest pane gets later ones.
+		end := epoch.Watermark
+		if steps := r.usage.Steps; steps.End()+max(min(steps.Interval, steps.End()-steps.Start), e.paneWidth) <= r.epoch.Watermark {
+			end = min(end, steps.End())
+		}
+		end = cell.AlignDown(end, e.paneWidth)
 		panes := cell.GetPanes(min(r.usage.Steps.Start-getReach(derivations[r]), end), end, e.paneWidth)
 		fills = append(fills, &fill{entry: e, panes: panes, bytes: r.bytes, maxBytes: r.maxBytes, requests: []*fillRequest{r}})
 	}
@@ -256,7 +275,7 @@ func uniteFills(fills []*fill) (united []*fill) {
 // createSet requires o.mutex.
 func (f *fill) createSet(epoch topology.Epoch) {
 	f.set = f.entry.addSet(epoch, f.panes.Count)
-	f.set.panes, f.set.isBusy, f.set.isFilling = []matrix.Steps{f.panes}, true, true
+	f.set.panes, f.set.isFilling = []matrix.Steps{f.panes}, true
 }
 
 // isHeavy reports a scan that is slow on every replica, or that no read waits for.
@@ -276,7 +295,7 @@ func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []
 				break
 			}
 			batch.expectedBytes += f.bytes
-			batch.requests = append(batch.requests, operator.Request{Summary: f.entry.summary, Steps: f.panes, Partitions: f.entry.partitions, MaxBytes: f.maxBytes})
+			batch.addRequest(f.entry.descriptor, operator.Request{Steps: f.panes, MaxBytes: f.maxBytes}, topology.Epoch{})
 		}
 		start := time.Now()
 		merged := o.service.evaluate(ctx, batch)
@@ -303,7 +322,7 @@ func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result
 		r.counts, r.err = result.Work.Scale(1/float64(len(f.requests))), result.Err
 	}
 	t.costs.Fills += result.Work.GetCost()
-	t.isBusy, t.isFilling = false, false
+	t.isFilling = false
 	if result.Err == nil {
 		t.setValidity(bounds.getValidity(t.descriptor))
 	}
@@ -325,7 +344,7 @@ func (e *entry) isFilling() bool {
 
 // findMissingPanes returns the newest run of retained panes that no set of an entry will cover.
 func (o *owner) findMissingPanes(e *entry) matrix.Steps {
-	epoch := o.getNewestEpoch()
+	epoch := o.newestEpoch
 	panes := cell.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark, e.paneWidth)
 	for {
 		start, end := 0, panes.Count
@@ -346,7 +365,7 @@ func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 // startPlannedFills computes the missing panes of the plan, most valuable first. Reads
 // compute what they lack themselves, so these scans give way to theirs.
 func (o *owner) startPlannedFills() {
-	if o.isFillingPlan || len(o.epochs) == 0 || o.isOverloaded() {
+	if o.isFillingPlan || o.newestEpoch.Number == 0 || o.isOverloaded() {
 		return
 	}
 	var due []*fill
@@ -358,7 +377,7 @@ func (o *owner) startPlannedFills() {
 	if len(due) == 0 {
 		return
 	}
-	epoch, scanKey := o.getNewestEpoch(), due[0].entry.scanKey
+	epoch, scanKey := o.newestEpoch, due[0].entry.scanKey
 	fills := uniteFills(slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey != scanKey }))
 	for _, f := range fills {
 		f.createSet(epoch)

@@ -91,7 +91,7 @@ func TestRequestOutsideABatchJoinsItsSet(t *testing.T) {
 	c.setOwners(2)
 	o := c.nodes[1].owner
 	read := c.nodes[1].newActiveRead(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(10)}, ReadOptions{})
-	first := fillRequest{descriptor: read.descriptor, epoch: c.epoch, usage: read.describe(read.Steps), maxBytes: defaultMaxBytes}
+	first := fillRequest{descriptor: read.descriptor, readEpoch: read.getReadEpoch(), usage: read.describe(read.Steps), maxBytes: defaultMaxBytes}
 	second := first
 	o.fills.waiting = []*batchMember[*fillRequest]{{request: &second, done: make(chan struct{})}}
 	o.runFills(t.Context(), []*fillRequest{&first})

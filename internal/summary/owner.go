@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -19,8 +18,8 @@ import (
 )
 
 const (
-	// maxKnownEpochs bounds the epochs that an owner remembers as targets.
-	maxKnownEpochs = 16
+	// maxDispatchInterval bounds the delay of work that becomes due without an event, as at the end of an overload.
+	maxDispatchInterval = time.Second
 	// idleTimeout is the longest that unread tiles outside the plan stay.
 	idleTimeout = 15 * time.Minute
 	// useTime is how long after its last read a summary that has repeated is live without being in the plan.
@@ -53,15 +52,12 @@ type owner struct {
 	// planned is in the order of the Plan.
 	planned      []*entry
 	coresPerByte float64
-	// epochs is ascending by number.
-	epochs []topology.Epoch
-	// sharedEpoch is the number of the last epoch whose advance could join those of other owners.
-	sharedEpoch   uint64
+	// newestEpoch is the newest known epoch, and publishedEpoch the newest that queries are known to get.
+	newestEpoch, publishedEpoch topology.Epoch
+	// mainEpoch is the number of the last target of laneMain.
+	mainEpoch     uint64
+	isLaneBusy    [laneCount]bool
 	isFillingPlan bool
-	// isAdvanceSlow reports that the last main advance took over slowAdvanceTime.
-	isAdvanceSlow bool
-	// transitionCounts counts the running transitions of each lane.
-	transitionCounts [laneCount]int
 	// dispatched is closed and replaced by each dispatch.
 	dispatched chan struct{}
 }
@@ -109,17 +105,21 @@ type tileSet struct {
 	groupCount int
 	// firstEpoch is the number of the epoch at which the set was created.
 	firstEpoch uint64
-	// isBusy reports that a fill, an advance or a merge is running.
-	isBusy, isFilling bool
-	// lane and targetEpoch are those of the last transition.
-	targetEpoch  uint64
-	lane         lane
-	supersededAt time.Time
-	// waiters counts the reads that wait for each epoch. The set visits all of them.
-	waiters map[topology.Epoch]int
+	// At most one of these operations is running.
+	isFilling, isMerging bool
+	transition           *transition
+	supersededAt         time.Time
+	// waiters counts the reads that use the set or wait for it.
+	waiters map[readEpoch]int
 	// failedEpoch is the number of the newest known epoch at the last failure.
 	failedEpoch uint64
 	next        *setEvent
+}
+
+// readEpoch is the epoch of a read, and its ReadOptions.MayRestart.
+type readEpoch struct {
+	epoch      topology.Epoch
+	mayRestart bool
 }
 
 // setEvent is the end of an operation on a tileSet. err is valid once done is closed.
@@ -150,6 +150,7 @@ func (o *owner) runDispatchLoop(ctx context.Context) {
 	for {
 		select {
 		case <-o.wake:
+		case <-time.After(maxDispatchInterval):
 		case <-ctx.Done():
 			return
 		}
@@ -169,7 +170,7 @@ func (o *owner) dispatch() {
 	o.removeExpired(time.Now())
 	o.enforceBudget()
 	o.startMerges()
-	o.startAdvances()
+	o.startTransitions()
 	close(o.dispatched)
 	o.dispatched = make(chan struct{})
 }
@@ -190,23 +191,41 @@ func (o *owner) waitFor(ctx context.Context, done <-chan struct{}) error {
 
 // announceEpoch records an epoch whose barriers exist. Reads announce epochs
 // too, because the coordinator skips a node that is busy or unreachable.
-func (o *owner) announceEpoch(epoch topology.Epoch) {
-	index, isKnown := slices.BinarySearchFunc(o.epochs, epoch, compareEpochs)
-	if isKnown || epoch.Number == 0 || index == 0 && len(o.epochs) == maxKnownEpochs {
-		return
+func (o *owner) announceEpoch(epoch topology.Epoch, isPublished bool) {
+	if epoch.Number > o.newestEpoch.Number {
+		// The coordinator opens an epoch only after it has finished the previous one.
+		o.publishedEpoch, o.newestEpoch = o.newestEpoch, epoch
+		syncutil.Signal(o.wake)
 	}
-	o.epochs = slices.Insert(o.epochs, index, epoch)
-	o.epochs = slices.Delete(o.epochs, 0, max(len(o.epochs)-maxKnownEpochs, 0))
-	syncutil.Signal(o.wake)
+	if epoch.Number > o.publishedEpoch.Number && (isPublished || epoch.Number < o.newestEpoch.Number) {
+		o.publishedEpoch = epoch
+	}
 }
 
-func compareEpochs(a, b topology.Epoch) int { return cmp.Compare(a.Number, b.Number) }
-
-func (o *owner) getNewestEpoch() topology.Epoch {
-	if len(o.epochs) == 0 {
-		return topology.Epoch{}
+// getServingEpoch returns the newest epoch at which the query of a read can be answered now.
+func (o *owner) getServingEpoch(read readEpoch) topology.Epoch {
+	if read.mayRestart && read.epoch.Number < o.publishedEpoch.Number {
+		return o.publishedEpoch
 	}
-	return o.epochs[len(o.epochs)-1]
+	return read.epoch
+}
+
+func getOlderEpoch(a, b topology.Epoch) topology.Epoch {
+	if b.Number < a.Number {
+		return b
+	}
+	return a
+}
+
+// iterateSets is an iter.Seq of all tile sets.
+func (o *owner) iterateSets(yield func(*tileSet) bool) {
+	for _, e := range o.entries {
+		for _, t := range e.sets {
+			if !yield(t) {
+				return
+			}
+		}
+	}
 }
 
 // addEntry returns the entry of a summary at a pane width, which it creates if necessary.
@@ -249,11 +268,13 @@ func (e *entry) getRetainedAge() int64 { return int64(e.retainedPanes) * e.paneW
 func (e *entry) addSet(epoch topology.Epoch, paneCount int) *tileSet {
 	history := cell.NewHistory(getSpec(e.summary), e.paneWidth, max(paneCount, e.retainedPanes), epoch)
 	e.sets = append(e.sets, &tileSet{
-		entry: e, history: history, views: viewCache{views: map[compiler.Fingerprint]*cachedView{}}, epoch: epoch, firstEpoch: epoch.Number, lane: laneCorrections,
-		waiters: map[topology.Epoch]int{}, next: &setEvent{done: make(chan struct{})},
+		entry: e, history: history, views: viewCache{views: map[compiler.Fingerprint]*cachedView{}}, epoch: epoch, firstEpoch: epoch.Number,
+		waiters: map[readEpoch]int{}, next: &setEvent{done: make(chan struct{})},
 	})
 	return e.sets[len(e.sets)-1]
 }
+
+func (t *tileSet) isBusy() bool { return t.isFilling || t.isMerging || t.transition != nil }
 
 func (t *tileSet) isSuperseded() bool { return !t.supersededAt.IsZero() }
 

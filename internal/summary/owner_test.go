@@ -2,11 +2,11 @@ package summary
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -18,7 +18,6 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/store"
 	"panedb/internal/topology"
-	"panedb/internal/work"
 )
 
 // derivations pairs a maintained query with one that it serves.
@@ -151,19 +150,6 @@ func TestUnreadTilesStayUntilTheirMemoryCostsAsMuchAsTheirScan(t *testing.T) {
 	}
 }
 
-func TestSlowOwnerRefusesOldReadsAndSkipsTheirEpochs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		o := &owner{service: &Service{tasks: newTaskGroup()}, isAdvanceSlow: true, epochs: []topology.Epoch{{Number: 2}, {Number: 3}, {Number: 4}}}
-		o.service.SetPolicy(exactPolicy{})
-		set := &tileSet{entry: &entry{retainedPanes: 1}, epoch: topology.Epoch{Number: 1}, next: &setEvent{done: make(chan struct{})}}
-		set.sets = []*tileSet{set}
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		require.ErrorIs(t, o.waitReadable(t.Context(), set, &fillRequest{epoch: o.epochs[0]}), work.ErrOverloaded)
-		require.Equal(t, o.epochs[1], o.chooseTarget(set))
-	})
-}
-
 func TestFailingSummaryIsDemotedAlone(t *testing.T) {
 	c := newTestCluster(t, nil)
 	join, total := compileSummary(t, `sum(load * on (instance) weight)`), compileSummary(t, `sum(load)`)
@@ -219,7 +205,7 @@ func TestReadsStayRightWhileTilesChange(t *testing.T) {
 				if reads[i].Summary.Merge == compiler.MergeSketch {
 					reads[i].Output = cell.Output{Function: cell.OutputQuantile, Quantile: 0.5}
 				}
-				running.Go(func() { results[i] = c.nodes[i%3].readAt(epoch, reads[i]) })
+				running.Go(func() { results[i] = c.nodes[i%3].readWithOptions(epoch, reads[i], ReadOptions{MayRestart: i%2 == 0}) })
 			}
 			// One node at a time changes its routing and plan, so the nodes disagree.
 			node := c.nodes[random.IntN(3)]
@@ -232,6 +218,9 @@ func TestReadsStayRightWhileTilesChange(t *testing.T) {
 			epochs = append(epochs, c.epoch)
 			running.Wait()
 			for i, result := range results {
+				if i%2 == 0 && errors.Is(result.Err, ErrEpochSkipped) {
+					continue
+				}
 				c.requireRebuildEquals(readEpochs[i], reads[i], result)
 			}
 		}

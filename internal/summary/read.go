@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 // only final floats travel.
 //
 //	request = header summary epoch steps function(1 byte) float64(quantile) uvarint(held steps)
-//	          uvarint(their epoch) varint(max bytes) varint(pending time)
+//	          uvarint(their epoch) varint(max bytes) varint(pending time) bool(may restart)
 //	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts
 const readMethod = "owner.read"
 
@@ -43,7 +44,7 @@ type activeRead struct {
 func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {
 	options.MaxBytes = cmp.Or(options.MaxBytes, defaultMaxBytes)
 	d := s.getDescriptor(read.Summary)
-	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: !options.isOneOff() && d.markRead(time.Now()) || options.Recurring}
+	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: !options.isOneOff() && d.wasReadRecently() || options.Recurring}
 }
 
 // describe returns the Usage of some steps of the read.
@@ -53,6 +54,8 @@ func (r *activeRead) describe(steps matrix.Steps) Usage {
 		IsRule: r.options.Recurring, IsIncremental: r.Held.Count > 0, RebuiltSteps: r.result.RebuiltSteps, Work: r.counts,
 	}
 }
+
+func (r *activeRead) getReadEpoch() readEpoch { return readEpoch{r.epoch, r.options.MayRestart} }
 
 func (o ReadOptions) isOneOff() bool { return o.IsBatch && !o.Recurring }
 
@@ -96,7 +99,12 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 }
 
 // recordRead also reports refused and canceled reads, or an overload would empty the plan.
+// A read that restarts counts only once.
 func (s *Service) recordRead(r *activeRead, isOwned bool) {
+	if errors.Is(r.result.Err, ErrEpochSkipped) {
+		return
+	}
+	r.lastReadTime.Store(time.Now().UnixNano())
 	usage := r.describe(r.Steps)
 	usage.IsOwned = isOwned
 	if r.result.Err == nil {
@@ -144,6 +152,7 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	encoder.Uvarint(r.Held.Epoch)
 	encoder.Varint(r.options.MaxBytes)
 	encoder.Varint(r.options.PendingTime)
+	encoder.Bool(r.options.MayRestart)
 	reply, err := s.callOwner(ctx, owner, readMethod, encoder.Bytes)
 	if err != nil {
 		return err
@@ -166,7 +175,7 @@ func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
 	summary, epoch := compiler.DecodeSummary(decoder), decodeEpoch(decoder)
 	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64()}}
 	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint()}
-	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint()}
+	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint(), MayRestart: decoder.Bool()}
 }
 
 func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error) {

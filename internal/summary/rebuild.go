@@ -19,6 +19,7 @@ const smallRebuildCost, rebuildWait = 500 * time.Microsecond, 2 * time.Milliseco
 
 // rebuildRequest is one of the rebuilds that share a fan-out.
 type rebuildRequest struct {
+	*descriptor
 	epoch  topology.Epoch
 	origin work.Origin
 	// cost is that of the last rebuild of the summary.
@@ -40,14 +41,14 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 	}
 	requests := make([]*rebuildRequest, len(reads))
 	for i, r := range reads {
-		request := operator.Request{Summary: r.summary, Steps: r.Steps, Partitions: r.partitions, MaxBytes: getTableLimit(r.options.MaxBytes)}
+		source, request := r.descriptor, operator.Request{Steps: r.Steps, MaxBytes: getTableLimit(r.options.MaxBytes)}
 		// A cheap read of one instance does not repay cached bindings.
 		request.Recurring = r.options.Recurring || r.isRepeated && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
 		if form := r.getPaneForm(r.Steps); form != nil {
 			derivation, _ := r.deriveFrom(*form)
-			request.Summary, request.Steps = form.Summary, cell.GetPanes(r.Steps.Start-getReach(derivation), r.Steps.End(), form.PaneWidth)
+			source, request.Steps = s.getDescriptor(form.Summary), cell.GetPanes(r.Steps.Start-getReach(derivation), r.Steps.End(), form.PaneWidth)
 		}
-		requests[i] = &rebuildRequest{epoch: r.epoch, origin: work.GetOrigin(ctx), cost: time.Duration(r.rebuildCost.Load()), request: request}
+		requests[i] = &rebuildRequest{descriptor: source, epoch: r.epoch, origin: work.GetOrigin(ctx), cost: time.Duration(r.rebuildCost.Load()), request: request}
 	}
 	cost, nodeCount := requests[0].cost, time.Duration(s.peers.countNodes())
 	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > nodeCount*smallRebuildCost {
@@ -63,7 +64,8 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest) {
 	batch, origin := evaluation{epoch: requests[0].epoch, hedgeDelay: readHedgeDelay}, requests[0].origin
 	for _, r := range requests {
-		batch.requests, origin.IsReserved = append(batch.requests, r.request), origin.IsReserved || r.origin.IsReserved
+		batch.addRequest(r.descriptor, r.request, topology.Epoch{})
+		origin.IsReserved = origin.IsReserved || r.origin.IsReserved
 		// Other replicas have no cached bindings, and a heavy rebuild is slow on all of them.
 		if r.request.Recurring || getCostTier(r.cost) >= heavyTier {
 			batch.hedgeDelay = 0

@@ -124,8 +124,9 @@ func TestLargeRepliesAreMergedThroughRelays(t *testing.T) {
 		node.peers.tree.radix = 2
 	}
 	steps := matrix.Steps{Start: c.epoch.Watermark - 50_000, Interval: 1, Count: 50_000}
-	request := operator.Request{Summary: compileSummary(t, "sum by (zone) (load)"), Steps: steps, MaxBytes: 1 << 30}
-	result := c.nodes[0].evaluate(t.Context(), evaluation{epoch: c.epoch, expectedBytes: 1 << 30, requests: []operator.Request{request}}).results[0]
+	batch := evaluation{epoch: c.epoch, expectedBytes: 1 << 30}
+	batch.addRequest(c.nodes[0].getDescriptor(compileSummary(t, "sum by (zone) (load)")), operator.Request{Steps: steps, MaxBytes: 1 << 30}, topology.Epoch{})
+	result := c.nodes[0].evaluate(t.Context(), batch).results[0]
 	require.NoError(t, result.Err)
 	finalized, err := result.Table.Finalize(cell.Output{})
 	requireConstant(t, Result{Matrix: finalized, Err: err}, 0, 132, 144)

@@ -64,7 +64,7 @@ func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps
 				steps = steps.Slice(heldCount, steps.Count)
 			}
 			part, err = o.readSteps(ctx, r, selected, steps)
-			o.releaseSet(selected.tileSet, r.epoch)
+			o.releaseSet(selected.tileSet, r.getReadEpoch())
 		}
 		switch {
 		case part != nil:
@@ -82,6 +82,8 @@ func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps
 				o.service.config.Logger.Debug("A read rebuilds steps that its tiles did not cover", "summary", r.summary, "steps", steps, "err", err)
 			}
 			uncovered = append(uncovered, steps)
+		case err == nil && o.canRestart(r):
+			r.result.Err = ErrEpochSkipped // The set has no version of the epoch.
 		default:
 			failedSets, pending = append(failedSets, selected.tileSet), append(pending, steps)
 		}
@@ -131,7 +133,7 @@ var errNoTiles = errors.New("the steps can have no tiles")
 // acquireSet returns a set that should cover some of steps at the read's epoch. Unless
 // it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
 func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
-	request := &fillRequest{descriptor: r.descriptor, epoch: r.epoch, origin: work.GetOrigin(ctx), usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
+	request := &fillRequest{descriptor: r.descriptor, readEpoch: r.getReadEpoch(), origin: work.GetOrigin(ctx), usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
 	select {
 	case <-o.isLoaded:
 	case <-ctx.Done():
@@ -139,7 +141,7 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	}
 	routes := o.listRoutes(r.descriptor)
 	o.mutex.Lock()
-	o.announceEpoch(r.epoch)
+	o.announceEpoch(r.epoch, r.options.MayRestart)
 	o.selectSet(request, routes)
 	if request.selected.tileSet == nil {
 		o.mutex.Unlock()
@@ -150,7 +152,7 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	isComputed = request.isScanned || selected.tileSet == nil
 	if selected.tileSet != nil && err == nil {
 		o.markAge(selected.entry, r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
-		err = o.waitReadable(ctx, selected.tileSet, request)
+		err = o.waitReadable(ctx, selected.tileSet, request.readEpoch)
 	}
 	if selected.tileSet != nil && err == nil {
 		r.setValidity(selected.validity)
@@ -162,12 +164,12 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 		return selected, isComputed, cmp.Or(err, errNoTiles)
 	}
 	if err != nil {
-		o.releaseSet(selected.tileSet, r.epoch)
+		o.releaseSet(selected.tileSet, r.getReadEpoch())
 	}
 	return selected, isComputed, err
 }
 
-func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
+func (o *owner) releaseSet(t *tileSet, epoch readEpoch) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	t.waiters[epoch]--
@@ -180,65 +182,39 @@ func (o *owner) releaseSet(t *tileSet, epoch topology.Epoch) {
 	}
 }
 
-// A light read waits for a set that is behind for minAdvanceTimeout, and advanceTimeoutFactor
-// times its own cost. Heavier ones wait on, as do all on an overloaded node: their rebuilds would starve the advance.
-const minAdvanceTimeout, advanceTimeoutFactor = 250 * time.Millisecond, 100
-
-// While advances are slow, a read is refused if its set has not started toward its epoch after maxAdvanceWait.
-// Otherwise the set would always serve the oldest reads, which time out meanwhile.
-const maxAdvanceWait = 15 * time.Second
-
-var errSetBehind = work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: its summary is over %s behind; retry later", maxAdvanceWait)
-
-// limitWait returns a context that ends with the cause errNoTiles once request had better be rebuilt, or with errSetBehind.
-func (o *owner) limitWait(parent context.Context, t *tileSet, request *fillRequest) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(parent)
-	rebuildTimer := time.AfterFunc(minAdvanceTimeout, func() {
-		cost, _ := o.service.getPolicy().EstimateScan(ctx, request.epoch, request.usage)
-		if cost > 0 && getCostTier(cost) < heavyTier && syncutil.Sleep(ctx, advanceTimeoutFactor*cost) && !o.isOverloaded() {
-			cancel(errNoTiles)
-		}
-	})
-	refusalTimer := time.AfterFunc(maxAdvanceWait, func() {
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		if o.isAdvanceSlow && t.targetEpoch < request.epoch.Number && !request.origin.IsReserved {
-			cancel(errSetBehind)
-		}
-	})
-	return ctx, func() {
-		rebuildTimer.Stop()
-		refusalTimer.Stop()
-		cancel(nil)
-	}
-}
-
-// waitReadable waits until a set has reached the epoch of request. It requires o.mutex.
-func (o *owner) waitReadable(ctx context.Context, t *tileSet, request *fillRequest) error {
-	for isLimited := false; t.isFilling || t.epoch.Number < request.epoch.Number; {
-		if !t.isFilling && !isLimited {
-			limited, stop := o.limitWait(ctx, t, request)
-			defer stop()
-			ctx, isLimited = limited, true
-		}
-		if !t.isListed() {
+// waitReadable waits until a set has reached the epoch of a read. It requires o.mutex.
+func (o *owner) waitReadable(ctx context.Context, t *tileSet, read readEpoch) error {
+	for {
+		switch {
+		case read.mayRestart && t.skipsEpoch(read.epoch.Number):
+			return ErrEpochSkipped
+		case !t.isFilling && t.epoch.Number >= read.epoch.Number:
+			return nil
+		case !t.isListed():
 			return errSetRemoved
-		}
-		if !t.isBusy {
+		case !t.isBusy():
 			syncutil.Signal(o.wake)
 		}
 		event := t.next
-		err := o.waitFor(ctx, event.done)
-		if cause := context.Cause(ctx); errors.Is(cause, errNoTiles) || errors.Is(cause, errSetBehind) {
-			return cause
-		} else if err != nil {
+		if err := o.waitFor(ctx, event.done); err != nil {
 			return err
 		}
 		if event.err != nil {
 			return event.err
 		}
 	}
-	return nil
+}
+
+// skipsEpoch reports whether the set began after the epoch with that number, or is moving past it.
+func (t *tileSet) skipsEpoch(number uint64) bool {
+	return number < t.firstEpoch || t.transition != nil && t.epoch.Number < number && number < t.transition.target.Number
+}
+
+// canRestart reports whether the query of r would get a later epoch after ErrEpochSkipped.
+func (o *owner) canRestart(r *activeRead) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.getServingEpoch(r.getReadEpoch()) != r.epoch
 }
 
 // listRoutes returns the entries that a summary derives from. Some may have been removed.
@@ -265,15 +241,16 @@ func (o *owner) listRoutes(d *descriptor) []route {
 func (o *owner) selectSet(request *fillRequest, routes []route) {
 	var best selectedSet
 	var bestRank [5]int
+	servingEpoch := o.getServingEpoch(request.readEpoch)
 	for _, route := range routes {
 		for _, t := range route.entry.sets {
 			from, to := t.findCovered(request.epoch, request.usage.Steps, getReach(route.derivation))
 			// A cheap read does not wait for a far larger scan, nor a rule for that of a longer range.
 			isTooSlow := t.isFilling && (request.getTier() < min(t.tier, heavyTier) || request.origin.IsReserved && t.panes[0].Count > 4*request.usage.Steps.Count)
-			if from >= to || slices.Contains(request.excluded, t) || isTooSlow {
+			if from >= to || t.skipsEpoch(request.epoch.Number) && t.skipsEpoch(servingEpoch.Number) || slices.Contains(request.excluded, t) || isTooSlow {
 				continue
 			}
-			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()) + 2*countTrue(t.epoch.Number < request.epoch.Number), from, t.groupCount}
+			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()) + 2*countTrue(t.epoch.Number < request.epoch.Number || t.skipsEpoch(request.epoch.Number)), from, t.groupCount}
 			if best.tileSet == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestRank = selectedSet{t, route.derivation}, rank
 			}
@@ -297,7 +274,7 @@ func countTrue(condition bool) int {
 // findCovered predicts the last part [from, to) of steps that the set covers once it has reached epoch.
 func (t *tileSet) findCovered(epoch topology.Epoch, steps matrix.Steps, reach int64) (from, to int) {
 	isBehind := t.epoch.Number < epoch.Number
-	if !cell.IsAligned(steps, t.paneWidth) || epoch.Number < t.firstEpoch || isBehind && t.isSuperseded() {
+	if !cell.IsAligned(steps, t.paneWidth) || isBehind && t.isSuperseded() {
 		return 0, 0
 	}
 	for _, run := range slices.Backward(t.panes) {

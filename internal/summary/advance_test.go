@@ -1,0 +1,95 @@
+package summary
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/cell"
+	"panedb/internal/operator"
+	"panedb/internal/topology"
+)
+
+func (o *owner) countWaiters() (count int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for t := range o.iterateSets {
+		count += len(t.waiters)
+	}
+	return count
+}
+
+func TestSetThatIsBehindVisitsOnlyTheEpochsThatReadsCannotSkip(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c.maintain(2, 10, summary)
+	first, released, node := c.epoch.Number, make(chan struct{}), c.nodes[1]
+	fillCost := testutil.ToFloat64(node.metrics.fillCost)
+	var visited sync.Map
+	c.setHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
+		visited.Store(epoch.Number-first, true)
+		<-released
+		return nil
+	})
+	var running sync.WaitGroup
+	results, epochs := make([]Result, 5), make([]topology.Epoch, 5)
+	for i := range results {
+		c.applyBarrier(1)
+		epochs[i] = c.epoch
+		read := Read{Summary: summary, Steps: c.getLastSteps(5)}
+		running.Go(func() { results[i] = c.nodes[0].readWithOptions(epochs[i], read, ReadOptions{MayRestart: i != 2}) })
+		waitUntil(t, func() bool {
+			_, isStarted := visited.Load(uint64(1))
+			return isStarted && node.owner.countWaiters() == i+1
+		})
+	}
+	close(released)
+	running.Wait()
+	for i, isSkipped := range []bool{false, true, false, true, false} {
+		_, isVisited := visited.Load(uint64(i + 1))
+		require.Equal(t, !isSkipped, isVisited)
+		if isSkipped {
+			require.ErrorIs(t, results[i].Err, ErrEpochSkipped)
+		} else {
+			requireConstant(t, results[i], 0, 276)
+		}
+	}
+	late := node.readWithOptions(epochs[3], Read{Summary: summary, Steps: c.getLastSteps(5).Slice(0, 4)}, ReadOptions{MayRestart: true})
+	require.ErrorIs(t, late.Err, ErrEpochSkipped)
+	require.Equal(t, fillCost, testutil.ToFloat64(node.metrics.fillCost))
+}
+
+func TestOneEvaluationCorrectsEachRequestFromItsOwnEpoch(t *testing.T) {
+	c := newTestCluster(t, nil)
+	d, watched := c.nodes[0].getDescriptor(compileSummary(t, `sum(sum_over_time(load[15s]))`)), c.getLastSteps(1)
+	var previous []topology.Epoch
+	for host := range 3 {
+		previous = append(previous, c.epoch)
+		c.append(newHostSeries("load", 100+host), c.epoch.Watermark, 1000)
+		c.applyBarrier(0)
+	}
+	c.applyBarrier(1)
+	batch := evaluation{epoch: c.epoch}
+	for _, epoch := range previous {
+		batch.addRequest(d, operator.Request{Steps: c.getLastSteps(1), CorrectionSteps: watched, MaxBytes: defaultMaxBytes}, epoch)
+	}
+	for i, result := range c.nodes[0].evaluate(t.Context(), batch).results {
+		require.NoError(t, result.Err)
+		require.Equal(t, 276.0, sumCells(t, result.Table))
+		require.Equal(t, float64(1000*(3-i)), sumCells(t, result.Corrections[0].Added)+sumCells(t, result.Corrections[1].Added))
+	}
+}
+
+func sumCells(t *testing.T, table *cell.Table) (sum float64) {
+	if table == nil {
+		return 0
+	}
+	points, err := table.Finalize(cell.Output{})
+	require.NoError(t, err)
+	for _, value := range points.Values {
+		sum += value
+	}
+	return sum
+}

@@ -1,0 +1,106 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"panedb/internal/operator"
+	"panedb/internal/topology"
+)
+
+// replicaReaders are the open readers of one assignment.
+type replicaReaders struct {
+	partitions []operator.Partition
+	failures   failures
+}
+
+// openReaders opens the assigned partitions at epoch.
+func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch topology.Epoch) *replicaReaders {
+	readers := &replicaReaders{failures: failures{}}
+	ctx, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
+	defer cancel()
+	for _, id := range assigned.partitions {
+		if reader, err := s.config.Partitions.OpenReader(ctx, id, epoch); err != nil {
+			readers.failures[id] = err
+		} else {
+			readers.partitions = append(readers.partitions, operator.Partition{ID: id, Reader: reader})
+		}
+	}
+	return readers
+}
+
+func (r *replicaReaders) close() {
+	for _, partition := range r.partitions {
+		partition.Reader.Close()
+	}
+}
+
+// openPrevious returns a copy of partitions with readers at an earlier epoch, which the caller passes to closePrevious.
+// isListed is false if the changes since that epoch cannot be listed: it has expired, or history has been rewritten.
+func (s *Service) openPrevious(ctx context.Context, partitions []operator.Partition, previous topology.Epoch) (opened []operator.Partition, isListed bool) {
+	opened = slices.Clone(partitions)
+	for i := 0; i < len(opened) && previous.Number != 0; i++ {
+		if opened[i].Reader.HistoryGeneration() > previous.Number {
+			return opened, false
+		}
+		reader, err := s.config.Partitions.OpenReader(ctx, opened[i].ID, previous)
+		if err != nil {
+			return opened, false
+		}
+		opened[i].Previous = reader
+	}
+	return opened, true
+}
+
+func closePrevious(partitions []operator.Partition) {
+	for _, partition := range partitions {
+		if partition.Previous != nil {
+			partition.Previous.Close()
+		}
+	}
+}
+
+// evaluateLocally evaluates a batch on this node's replicas. Corrections need one call of the
+// Evaluator for each previous epoch. The first call also computes all steps, so that they share their scans.
+func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
+	readers := s.openReaders(ctx, assigned, batch.epoch)
+	defer readers.close()
+	local := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: readEpochBounds(readers.partitions, batch.metricNames)}
+	newestFirst := slices.SortedFunc(slices.Values(batch.previous), func(a, b topology.Epoch) int { return cmp.Compare(b.Number, a.Number) })
+	for i, previous := range slices.Compact(newestFirst) {
+		partitions, isListed := s.openPrevious(ctx, readers.partitions, previous)
+		local.addPrevious(partitions, previous.Number, isListed)
+		if previous.Number >= local.minListedEpoch {
+			s.evaluateSince(ctx, partitions, batch, previous, i == 0, local.results)
+		}
+		closePrevious(partitions)
+	}
+	for _, result := range local.results {
+		// A fault of this replica is not the summary's result.
+		if result.Err != nil && isRetryable(result.Err) {
+			return outcome{}, nil, result.Err
+		}
+	}
+	return local, readers.failures, nil
+}
+
+// evaluateSince adds to results the corrections of the requests that start from previous and, with includesSteps, the steps of all.
+func (s *Service) evaluateSince(ctx context.Context, partitions []operator.Partition, batch evaluation, previous topology.Epoch, includesSteps bool, results []operator.Result) {
+	var requests []operator.Request
+	var indexes []int
+	for i, request := range batch.requests {
+		if batch.previous[i] != previous {
+			request.CorrectionSteps.Count = 0
+		}
+		if !includesSteps {
+			request.Steps.Count = 0
+		}
+		if request.Steps.Count > 0 || request.CorrectionSteps.Count > 0 {
+			requests, indexes = append(requests, request), append(indexes, i)
+		}
+	}
+	for position, result := range s.config.Evaluator.EvaluateRequests(ctx, partitions, requests) {
+		mergeResult(&results[indexes[position]], result, requests[position].MaxBytes)
+	}
+}
