@@ -17,6 +17,7 @@ const maxUnsettledScrapes = 256
 type scrape struct {
 	timestamp    int64
 	heardAt      int64  // serving time of the last write
+	awaitedSince int64  // serving time at which the timeout of a gap that ends with this scrape starts
 	samples      uint32 // stale markers included
 	staleMarkers uint32
 }
@@ -75,15 +76,21 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
 		p.unsettled[index].add(write, servingTime)
 	} else {
-		start, end := p.settled.timestamp, p.newest.timestamp
+		start, next := p.settled.timestamp, p.newest
 		if index > 0 {
 			start = p.unsettled[index-1].timestamp
 		}
 		if index < len(p.unsettled) {
-			end = p.unsettled[index].timestamp
+			next = p.unsettled[index]
 		}
-		p.splitGap(start, write.Timestamp, end)
-		p.insertUnsettled(index, scrape{write.Timestamp, servingTime, write.Samples, write.StaleMarkers})
+		p.splitGap(start, write.Timestamp, next.timestamp)
+		// The rest of the gap keeps its timeout, unless a backlog is arriving newest first.
+		inserted := scrape{timestamp: write.Timestamp, awaitedSince: next.awaitedSince}
+		if servingTime-next.heardAt <= int64(p.interval)+batchDeadline {
+			inserted.awaitedSince = servingTime
+		}
+		inserted.add(write, servingTime)
+		p.insertUnsettled(index, inserted)
 	}
 	p.settleScrapes(servingTime)
 }
@@ -100,9 +107,9 @@ func (p *producer) extendGapTimeouts(timestamp, outageEnd, servingTime int64) {
 		return
 	}
 	for index := range p.unsettled {
-		p.unsettled[index].heardAt = servingTime
+		p.unsettled[index].awaitedSince = servingTime
 	}
-	p.newest.heardAt = servingTime
+	p.newest.awaitedSince = servingTime
 }
 
 // settleScrapes moves p.settled over contiguous scrapes, and over gaps that have timed out.
@@ -132,9 +139,9 @@ func (p *producer) settleHistory(watermark, servingTime int64) {
 func (p *producer) hasTimedOut(next scrape, servingTime int64) bool {
 	if p.hasBacklog() {
 		// The serving time of a write is that of the barrier before it, hence the margin.
-		return servingTime-next.heardAt >= int64(p.retryTimeout)+batchDeadline
+		return servingTime-next.awaitedSince >= int64(p.retryTimeout)+batchDeadline
 	}
-	return servingTime-next.heardAt >= 2*batchDeadline
+	return servingTime-next.awaitedSince >= 2*batchDeadline
 }
 
 // getCompleteTime returns the timestamp up to which all expected samples have arrived.

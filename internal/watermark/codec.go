@@ -15,13 +15,14 @@ import (
 //	producer = id series interval lastGap expectedSamples arrivalCount isInterrupted isRefused
 //	           lastHeard heardAt backlogEnd retryTimeout steppedTo steppedAt recoveryEnd firstSeen step*8
 //	           scrape scrape count scrape*                       newest, settled, unsettled
-//	scrape   = timestamp heardAt samples staleMarkers
+//	scrape   = timestamp heardAt samples staleMarkers awaitedSince
 //	silent   = id series interval newest lastHeard isRefused
 //
+// Version 2 lacks awaitedSince.
 // Version 1 is: version count (id series newest interval lastGap samples staleMarkers expectedSamples)*.
 //
 // Monotonic times do not survive a process, so restored producers count as never heard.
-const trackerVersion = 2
+const trackerVersion = 3
 
 // Encode appends the tracker's checkpoint.
 func (t *Tracker) Encode(encoder *wire.Encoder) {
@@ -51,20 +52,22 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.trackerState = trackerState{}
-	if rest := decoder.Rest(); len(rest) > 0 && rest[0] == 1 {
-		decoder.Byte()
+	version := decoder.Byte()
+	if version == 0 || version > trackerVersion {
+		decoder.Failf("the producer tracker has format version %d, and this release reads versions 1 to %d", version, trackerVersion)
+	}
+	if version == 1 {
 		t.decodeProducers(decoder, decodeProducerVersion1)
 		for index := range t.producers {
 			t.clock = max(t.clock, t.producers[index].lastHeard)
 		}
 		return
 	}
-	decoder.Version("producer tracker", trackerVersion)
 	t.clock, t.watermark, t.servingTime, t.outageLength = decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()
 	for range decoder.Count() {
 		t.outageHolds = append(t.outageHolds, outageHold{floor: decoder.Varint(), endsAt: decoder.Varint()})
 	}
-	t.decodeProducers(decoder, decodeProducer)
+	t.decodeProducers(decoder, func(decoder *wire.Decoder) producer { return decodeProducer(decoder, version) })
 	for range decoder.Count() {
 		t.silent.add(decoder.Uint64(), silentProducer{
 			series: uint32(decoder.Varint()), interval: int32(decoder.Varint()),
@@ -99,7 +102,7 @@ func (p *producer) encode(encoder *wire.Encoder) {
 	}
 }
 
-func decodeProducer(decoder *wire.Decoder) producer {
+func decodeProducer(decoder *wire.Decoder, version byte) producer {
 	p := producer{
 		id: decoder.Uint64(), series: uint32(decoder.Varint()), interval: int32(decoder.Varint()), lastGap: int32(decoder.Varint()),
 		expectedSamples: uint32(decoder.Varint()), arrivalCount: uint8(decoder.Varint()),
@@ -110,9 +113,9 @@ func decodeProducer(decoder *wire.Decoder) producer {
 	for index := range p.steps {
 		p.steps[index] = int32(decoder.Varint())
 	}
-	p.newest, p.settled = decodeScrape(decoder), decodeScrape(decoder)
+	p.newest, p.settled = decodeScrape(decoder, version), decodeScrape(decoder, version)
 	for range decoder.Count() {
-		p.unsettled = append(p.unsettled, decodeScrape(decoder))
+		p.unsettled = append(p.unsettled, decodeScrape(decoder, version))
 	}
 	p.updateLongStep()
 	p.resetArrivals(neverHeard)
@@ -128,11 +131,16 @@ func decodeProducerVersion1(decoder *wire.Decoder) producer {
 }
 
 func (s scrape) encode(encoder *wire.Encoder) {
-	encodeVarints(encoder, s.timestamp, s.heardAt, int64(s.samples), int64(s.staleMarkers))
+	encodeVarints(encoder, s.timestamp, s.heardAt, int64(s.samples), int64(s.staleMarkers), s.awaitedSince)
 }
 
-func decodeScrape(decoder *wire.Decoder) scrape {
-	return scrape{timestamp: decoder.Varint(), heardAt: decoder.Varint(), samples: uint32(decoder.Varint()), staleMarkers: uint32(decoder.Varint())}
+func decodeScrape(decoder *wire.Decoder, version byte) scrape {
+	decoded := scrape{timestamp: decoder.Varint(), heardAt: decoder.Varint(), samples: uint32(decoder.Varint()), staleMarkers: uint32(decoder.Varint())}
+	decoded.awaitedSince = decoded.heardAt
+	if version > 2 {
+		decoded.awaitedSince = decoder.Varint()
+	}
+	return decoded
 }
 
 func encodeVarints[T int32 | int64](encoder *wire.Encoder, values ...T) {

@@ -153,6 +153,19 @@ func TestBacklogIsAcceptedNewestFirst(t *testing.T) {
 	}
 }
 
+func TestBacklogIsAcceptedNewestFirstAtTheRateOfTheClock(t *testing.T) {
+	f := newLiveFleet(8)
+	f.stopCluster(8 * minute)
+	reversed := f.senders[0]
+	oldest := reversed.next
+	reversed.next += 8 * minute
+	for timestamp := reversed.next - reversed.interval; timestamp >= oldest; timestamp -= reversed.interval {
+		f.run(reversed.interval)
+		f.save(Write{Timestamp: timestamp, Samples: scrapeSize})
+	}
+	require.Empty(t, f.refusedIDs)
+}
+
 func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
 	for _, outage := range []int64{20 * minute, 2 * hour} {
 		f := newLiveFleet(8)
@@ -171,7 +184,7 @@ func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
 }
 
 func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
-	for outage, maxRecoveryTime := range map[int64]int64{minute: 10 * second, 20 * minute: 4 * minute} {
+	for outage, maxRecoveryTime := range map[int64]int64{minute: 10 * second, 12 * minute: 110 * second, 20 * minute: 110 * second} {
 		f := newFleet()
 		f.addSenders(60, sender{interval: 5 * second, next: startClock - 15*minute, speed: 50, lateShare: 0.15})
 		f.runUntil(hour, func() bool { return f.getAge() < 30*second })

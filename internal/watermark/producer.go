@@ -92,6 +92,7 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	}
 	if timestamp > p.newest.timestamp-sameScrapeSpan {
 		p.newest.add(write, servingTime)
+		p.newest.awaitedSince = servingTime
 	} else {
 		p.addToOlderScrape(write, servingTime)
 		if timestamp >= p.previous && timestamp < p.previous+sameScrapeSpan {
