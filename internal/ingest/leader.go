@@ -34,7 +34,8 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 	started := proposal{service: s, shares: shares, completions: acquireCompletionSet(len(shares))}
 	select {
 	case s.prepareSlots <- struct{}{}:
-		started.enqueuedCount = s.enqueueShares(shares, supplyKeys, started.completions)
+		started.enqueueVerified(ctx, started.enqueueShares(supplyKeys))
+		failBlockedShares(shares, s.config.View.LocalNode())
 	case <-ctx.Done():
 	}
 	return started
@@ -44,39 +45,70 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 func (p proposal) wait(ctx context.Context) {
 	p.completions.wait(ctx, p.enqueuedCount, func(index int, completed completion) { p.service.setCompletion(p.shares[index], completed) })
 	for _, share := range p.shares {
-		p.service.seriesQuota.releaseSeries(share.admitted)
-		share.admitted = partition.SeriesCounts{}
+		p.service.seriesQuota.releaseClaim(share.claim)
+		share.claim = nil
 	}
 }
 
-// enqueueShares releases the caller's prepare slot, and returns the number of
-// commands that it has enqueued.
-func (s *Service) enqueueShares(shares []*share, supplyKeys func(*share) bool, completions *completionSet) (enqueuedCount int) {
+// enqueueShares releases the caller's prepare slot. It returns, by the index of their
+// shares, the commands whose claims must be verified first.
+func (p *proposal) enqueueShares(supplyKeys func(*share) bool) (unverified map[int][]byte) {
+	s := p.service
 	defer func() { <-s.prepareSlots }()
 	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
 	defer writeEncoderPool.Put(encoder)
-	for index, share := range shares {
+	for index, share := range p.shares {
 		command := s.prepareCommand(encoder, share)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil && supplyKeys(share) {
 			command = s.prepareCommand(encoder, share)
 		}
-		if command == nil {
-			continue
+		switch {
+		case command == nil:
+		case share.claim == nil || !share.claim.needsVerification:
+			p.enqueueCommand(index, command)
+		case unverified == nil:
+			unverified = map[int][]byte{index: slices.Clone(command)}
+		default:
+			unverified[index] = slices.Clone(command)
 		}
-		if err := s.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, completions.callbacks[index]); err != nil {
-			s.setFailure(share, err)
-			continue
-		}
-		share.reply = shareReply{kind: replyInFlight}
-		enqueuedCount++
 	}
-	failBlockedShares(shares, s.config.View.LocalNode())
-	return enqueuedCount
+	return unverified
+}
+
+// enqueueVerified enqueues those of commands whose claims are within the limits, and defers the others.
+func (p *proposal) enqueueVerified(ctx context.Context, commands map[int][]byte) {
+	if len(commands) == 0 {
+		return
+	}
+	var claimed partition.SeriesCounts
+	for index := range commands {
+		claimed.Merge(p.shares[index].claim.counts, 1)
+	}
+	exceeded := p.service.verifyClaims(ctx, claimed)
+	for index, command := range commands {
+		share := p.shares[index]
+		if slices.ContainsFunc(exceeded, func(group partition.SeriesGroup) bool { return share.claim.counts.ByGroup[group] > 0 }) {
+			p.service.seriesQuota.releaseClaim(share.claim)
+			share.claim, share.reply = nil, shareReply{kind: replyDeferred}
+		} else {
+			p.enqueueCommand(index, command)
+		}
+	}
+}
+
+func (p *proposal) enqueueCommand(index int, command []byte) {
+	share := p.shares[index]
+	if err := p.service.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, p.completions.callbacks[index]); err != nil {
+		p.service.setFailure(share, err)
+		return
+	}
+	share.reply = shareReply{kind: replyInFlight}
+	p.enqueuedCount++
 }
 
 // failBlockedShares makes the sender back off if other messages hold the whole series quota.
 func failBlockedShares(shares []*share, leader topology.NodeID) {
-	if slices.ContainsFunc(shares, func(share *share) bool { return share.admitted.Total > 0 }) {
+	if slices.ContainsFunc(shares, func(share *share) bool { return share.claim != nil }) {
 		return
 	}
 	for _, share := range shares {
@@ -131,8 +163,8 @@ func (s *Service) encodeSamples(encoder *partition.WriteEncoder, local *partitio
 
 // encodeWithinQuota is encodeSamples for a share whose new series count toward the limits.
 func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *share, newSeriesIndexes []int) []byte {
-	decision := s.seriesQuota.admitSeries(&share.samples, newSeriesIndexes, s.countReplicas(share.partition))
-	share.admitted = decision.counts
+	decision := s.seriesQuota.admitSeries(share.partition, &share.samples, newSeriesIndexes, s.countReplicas(share.partition))
+	share.claim = decision.claim
 	switch {
 	case len(decision.refusedIndexes) > 0:
 		share.reply = shareReply{kind: replyOverLimit, indexes: decision.refusedIndexes, explanation: decision.explanation}

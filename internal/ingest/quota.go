@@ -6,31 +6,44 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
 const (
 	// inFlightDivisor, times the replica count, gives a leader's part of the free series. A follower
-	// applies a command one flush after its leader, and with that lag a smaller divisor overshoots.
+	// applies a command one flush after its leader, and with that lag larger parts would conflict.
 	inFlightDivisor = 4
 	// A leader's part is at least 1/minInFlightDivisor of the limit, which bounds the number of commits.
 	minInFlightDivisor = 1000
+	// A group that grows leaves the other groups 1/reserveDivisor of the capacity that was free before.
+	reserveDivisor = 20
 )
 
 // seriesQuota enforces the limits on active series for the partitions that this node
-// leads. It cannot see the series that other leaders have in flight, so each leader keeps its
-// own within a part of the free capacity. Near a limit, a write thus takes several commits.
+// leads. Each leader keeps its series in flight within a part of the free capacity, so near a
+// limit a write takes several commits. There it also verifies each admission; see claims.go.
 type seriesQuota struct {
 	maxTotal, maxPerGroup int
 	partitions            *partition.Set
 
 	mutex    sync.Mutex
-	inFlight partition.SeriesCounts
+	inFlight partition.SeriesCounts // the sum of claims
+	claims   map[*claim]struct{}
+}
+
+func newSeriesQuota(limits Limits, partitions *partition.Set) *seriesQuota {
+	return &seriesQuota{maxTotal: limits.MaxActiveSeries, maxPerGroup: limits.MaxSeriesPerValue, partitions: partitions, claims: map[*claim]struct{}{}}
+}
+
+// countFreeSeries returns how many series the group of usage can add under each limit.
+func (q *seriesQuota) countFreeSeries(usage partition.SeriesUsage) (inNode, inGroup int) {
+	freeCount := q.maxTotal - usage.Total
+	return freeCount - (freeCount+usage.GroupGrowth)/reserveDivisor, q.maxPerGroup - usage.InGroup
 }
 
 // getInFlightLimit returns how many new series one leader may have in flight.
-func getInFlightLimit(limit, activeCount, replicaCount int) int {
-	freeCount := limit - activeCount
+func getInFlightLimit(limit, freeCount, replicaCount int) int {
 	if replicaCount <= 1 {
 		return freeCount
 	}
@@ -39,15 +52,15 @@ func getInFlightLimit(limit, activeCount, replicaCount int) int {
 
 // admission is a decision on the samples of new series. Those in neither list must be sent again.
 type admission struct {
-	// counts must be passed to releaseSeries once the admitted samples are applied.
-	counts partition.SeriesCounts
+	// claim is nil if no sample is admitted. It must be passed to releaseClaim once they are applied.
+	claim *claim
 	// At most one of the lists has elements.
 	admittedIndexes, refusedIndexes []int
 	explanation                     string // of the first refusal
 }
 
 // admitSeries decides on the samples at indexes, whose series are new.
-func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int, replicaCount int) admission {
+func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Samples, indexes []int, replicaCount int) admission {
 	label := q.partitions.GetSeriesLimitLabel()
 	groups, isAdmitted := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
 	for position, index := range indexes {
@@ -55,19 +68,21 @@ func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int, rep
 	}
 	result := admission{admittedIndexes: make([]int, 0, len(indexes))}
 	var refusal admission
+	added := &claim{partition: id}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for position := 0; position < len(indexes); {
 		group, addedCount := groups[position], 0
-		total, inGroup := q.partitions.CountActiveSeries(group)
+		usage := q.partitions.CountActiveSeries(group)
+		freeInNode, freeInGroup := q.countFreeSeries(usage)
 		allowedCount := min(
-			getInFlightLimit(q.maxTotal, total, replicaCount)-q.inFlight.Total-result.counts.Total,
-			getInFlightLimit(q.maxPerGroup, inGroup, replicaCount)-q.inFlight.ByGroup[group]-result.counts.ByGroup[group])
+			getInFlightLimit(q.maxTotal, freeInNode, replicaCount)-q.inFlight.Total-added.counts.Total,
+			getInFlightLimit(q.maxPerGroup, freeInGroup, replicaCount)-q.inFlight.ByGroup[group]-added.counts.ByGroup[group])
 		for ; position < len(indexes) && groups[position] == group; position++ {
 			switch index := indexes[position]; {
-			case total >= q.maxTotal || inGroup >= q.maxPerGroup:
+			case min(freeInNode, freeInGroup) <= 0:
 				if len(refusal.refusedIndexes) == 0 {
-					refusal.explanation = q.explainRefusal(total, samples.Keys[index])
+					refusal.explanation = q.explainRefusal(usage, samples.Keys[index])
 				}
 				refusal.refusedIndexes = append(refusal.refusedIndexes, index)
 			case isAdmitted[samples.Hashes[index]]:
@@ -78,27 +93,37 @@ func (q *seriesQuota) admitSeries(samples *partition.Samples, indexes []int, rep
 				result.admittedIndexes = append(result.admittedIndexes, index)
 			}
 		}
-		result.counts.Add(group, addedCount)
+		added.counts.Add(group, addedCount)
+		added.needsVerification = added.needsVerification || replicaCount > 1 && min(freeInNode, freeInGroup) < verifiedFreeCount
 	}
 	if len(refusal.refusedIndexes) > 0 {
 		return refusal
 	}
-	q.inFlight.Merge(result.counts, 1)
+	if added.counts.Total > 0 {
+		result.claim, q.claims[added] = added, struct{}{}
+		q.inFlight.Merge(added.counts, 1)
+	}
 	return result
 }
 
-func (q *seriesQuota) explainRefusal(total int, key []byte) string {
-	if total >= q.maxTotal {
-		return fmt.Sprintf("%s is %d", FlagMaxActiveSeries, q.maxTotal)
-	}
+func (q *seriesQuota) explainRefusal(usage partition.SeriesUsage, key []byte) string {
 	label := q.partitions.GetSeriesLimitLabel()
-	return fmt.Sprintf("for %s=%.128q, %s is %d", label, serieskey.FindValue(key, label), FlagMaxSeriesPerValue, q.maxPerGroup)
+	group := fmt.Sprintf("%s=%.128q", label, serieskey.FindValue(key, label))
+	switch {
+	case usage.Total >= q.maxTotal:
+		return fmt.Sprintf("%s is %d", FlagMaxActiveSeries, q.maxTotal)
+	case usage.InGroup >= q.maxPerGroup:
+		return fmt.Sprintf("for %s, %s is %d", group, FlagMaxSeriesPerValue, q.maxPerGroup)
+	}
+	return fmt.Sprintf("%s has recently grown by %d series, so the last %d are reserved for other values; %s is %d",
+		group, usage.GroupGrowth, q.maxTotal-usage.Total, FlagMaxActiveSeries, q.maxTotal)
 }
 
-func (q *seriesQuota) releaseSeries(admitted partition.SeriesCounts) {
-	if admitted.Total > 0 {
+func (q *seriesQuota) releaseClaim(released *claim) {
+	if released != nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.inFlight.Merge(admitted, -1)
+		q.inFlight.Merge(released.counts, -1)
+		delete(q.claims, released)
 	}
 }

@@ -79,7 +79,7 @@ type Service struct {
 	// prepareSlots bounds the goroutines that resolve series. They share a lock with the
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots  chan struct{}
-	seriesQuota   seriesQuota
+	seriesQuota   *seriesQuota
 	continuations continuations
 	metadataCache metadataCache
 	zstdDecoders  zstdDecoders
@@ -95,11 +95,12 @@ func New(config Config) *Service {
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
-	s.seriesQuota = seriesQuota{maxTotal: config.Limits.MaxActiveSeries, maxPerGroup: config.Limits.MaxSeriesPerValue, partitions: config.Partitions}
+	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.memory = writeMemory{limit: config.Limits.MaxInFlightBytes, account: config.Budget.NewAccount("writes", budget.ClassWrite)}
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.memory.usedBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)
+	config.Transport.Handle(countSeriesMethod, s.handlePeerSeriesCount)
 	return s
 }
 

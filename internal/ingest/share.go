@@ -19,9 +19,9 @@ type share struct {
 	samples   partition.Samples
 	metadata  []partition.MetricMetadata
 	command   []byte
-	// admitted is the part of the series quota that the share holds on its leader.
-	admitted partition.SeriesCounts
-	// isPartial is set on the leader if its command holds only the samples of admitted.
+	// claim, if not nil, is the part of the series quota that the share holds on its leader.
+	claim *claim
+	// isPartial is set on the leader if its command holds only the samples of claim.
 	isPartial bool
 	// reply is the outcome of the last attempt.
 	reply shareReply

@@ -105,16 +105,19 @@ func TestExtraLabelsKeepSourcesApart(t *testing.T) {
 	}, cluster.readSamples())
 }
 
+func newJobSeries(job string, firstID, count int) (list []prompb.TimeSeries) {
+	for index := range count {
+		list = append(list, newSeries(0, 1, "__name__", "m", "id", fmt.Sprint(firstID+index), "job", job))
+	}
+	return list
+}
+
 func TestSeriesExplosionIsRefusedOnlyInItsJob(t *testing.T) {
 	runOnEachRoute(t, Limits{MaxActiveSeries: 15, MaxSeriesPerValue: 10}, func(t *testing.T, cluster *testCluster, node *testNode) {
 		nextID := 0
 		sendNewSeries := func(job string, count int) *httptest.ResponseRecorder {
-			var list []prompb.TimeSeries
-			for range count {
-				nextID++
-				list = append(list, newSeries(0, 1, "__name__", "m", "id", fmt.Sprint(nextID), "job", job))
-			}
-			return node.writeSeries(list...)
+			nextID += count
+			return node.writeSeries(newJobSeries(job, nextID-count, count)...)
 		}
 		cluster.closeEpoch(testNow)
 		requireReply(t, sendNewSeries("bad", 12), http.StatusBadRequest, 10, 0, `for job="bad", --max-series-per-label-value is 10`)
@@ -127,6 +130,15 @@ func TestSeriesExplosionIsRefusedOnlyInItsJob(t *testing.T) {
 		}
 		requireReply(t, sendNewSeries("good", 10), http.StatusNoContent, 10, 0)
 	})
+}
+
+func TestSeriesExplosionLeavesPartOfTheNodeLimitToOtherJobs(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxActiveSeries: 1000}})
+	node := cluster.nodes[0]
+	requireReply(t, node.writeSeries(newJobSeries("large", 0, 600)...), http.StatusNoContent, 600, 0)
+	requireReply(t, node.writeSeries(newJobSeries("bad", 0, 5000)...), http.StatusBadRequest, 380, 0,
+		`job="bad" has recently grown by 380 series, so the last 20 are reserved for other values; --max-active-series is 1000`)
+	requireReply(t, node.writeSeries(newJobSeries("new", 0, 15)...), http.StatusNoContent, 15, 0)
 }
 
 func TestConcurrentLeadersKeepTheSeriesLimit(t *testing.T) {
@@ -150,38 +162,24 @@ func TestConcurrentLeadersKeepTheSeriesLimit(t *testing.T) {
 		writtenCount += count
 	}
 	require.Len(t, cluster.readSamples(), writtenCount)
-	require.GreaterOrEqual(t, writtenCount, limit)
-	t.Logf("%d series were admitted", writtenCount) // The excess depends on the followers' lag.
-}
-
-// Each leader sees the others' series one round late, as a follower does.
-func TestInFlightLimitsOfThreeLeadersConvergeOnTheSeriesLimit(t *testing.T) {
-	for _, limit := range []int{1_000, 200_000, 50_000_000} {
-		activeCount, lastAdmitted, roundCount := 0, 0, 0
-		for ; activeCount-2*lastAdmitted < limit; roundCount++ {
-			lastAdmitted = getInFlightLimit(limit, activeCount-2*lastAdmitted, 3)
-			activeCount += 3 * lastAdmitted
-		}
-		require.LessOrEqual(t, activeCount, limit+limit/200)
-		require.Less(t, roundCount, 20)
-	}
+	require.Equal(t, limit-limit/reserveDivisor, writtenCount)
 }
 
 func TestLeaderAdmitsOnlyItsPartOfALargeWrite(t *testing.T) {
-	quota := seriesQuota{maxTotal: 1 << 20, maxPerGroup: 10 * 3 * inFlightDivisor, partitions: partition.NewSet(partition.Config{})}
+	quota := newSeriesQuota(Limits{MaxActiveSeries: 1 << 20, MaxSeriesPerValue: 10 * 3 * inFlightDivisor}, partition.NewSet(partition.Config{}))
 	var samples partition.Samples
 	var indexes []int
 	for index := range 200 { // Two samples of each series.
 		key := serieskey.Append(nil, labels.FromStrings("id", fmt.Sprint(index/2), "job", "j"))
 		samples.Hashes, samples.Keys, indexes = append(samples.Hashes, serieskey.Sum(key)), append(samples.Keys, key), append(indexes, index)
 	}
-	first := quota.admitSeries(&samples, indexes, 3)
+	first := quota.admitSeries(0, &samples, indexes, 3)
 	require.Equal(t, indexes[:20], first.admittedIndexes)
-	second := quota.admitSeries(&samples, indexes[20:], 3)
+	second := quota.admitSeries(0, &samples, indexes[20:], 3)
 	require.Empty(t, second.admittedIndexes)
 	require.Empty(t, second.refusedIndexes)
-	quota.releaseSeries(first.counts)
-	require.Equal(t, indexes, quota.admitSeries(&samples, indexes, 1).admittedIndexes)
+	quota.releaseClaim(first.claim)
+	require.Equal(t, indexes, quota.admitSeries(0, &samples, indexes, 1).admittedIndexes)
 }
 
 func TestDeletionReachesEveryPartition(t *testing.T) {

@@ -13,10 +13,11 @@ import (
 // A series is active from a saved sample until a stale marker, or until it has had no
 // sample in any of the last activeGenerations generations of the cluster clock.
 const (
-	activeGenerations = 3
-	generationWidth   = 60_000 // milliseconds
-	activePageWords   = 64
-	activePageLength  = 64 * activePageWords
+	activeGenerations   = 3
+	generationWidth     = 60_000 // milliseconds
+	baselineGenerations = 30     // the time constant of the moving average of the counts
+	activePageWords     = 64
+	activePageLength    = 64 * activePageWords
 )
 
 // SeriesGroup identifies the series with one value of Config.SeriesLimitLabel.
@@ -50,23 +51,48 @@ func (c *SeriesCounts) Merge(other SeriesCounts, sign int) {
 	}
 }
 
+// AddTo adds the counts of groups, and then the total, to the elements of sums.
+func (c *SeriesCounts) AddTo(sums []int, groups []SeriesGroup) {
+	for index, group := range groups {
+		sums[index] += c.ByGroup[group]
+	}
+	sums[len(groups)] += c.Total
+}
+
 // nodeSeriesCounts is the sum over the replicas of a Set.
 type nodeSeriesCounts struct {
-	mutex sync.Mutex
-	SeriesCounts
+	mutex             sync.Mutex
+	active, baselines SeriesCounts
 }
 
-func (c *nodeSeriesCounts) merge(other SeriesCounts, sign int) {
+func (c *nodeSeriesCounts) merge(active, baselines SeriesCounts, sign int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.Merge(other, sign)
+	c.active.Merge(active, sign)
+	c.baselines.Merge(baselines, sign)
 }
 
-// CountActiveSeries returns the active series of all open replicas, and those of one group.
-func (s *Set) CountActiveSeries(group SeriesGroup) (total, inGroup int) {
-	s.activeCounts.mutex.Lock()
-	defer s.activeCounts.mutex.Unlock()
-	return s.activeCounts.Total, s.activeCounts.ByGroup[group]
+// SeriesUsage counts the active series of the open replicas of a Set.
+type SeriesUsage struct {
+	Total, InGroup int
+	// GroupGrowth is the excess of InGroup over its moving average.
+	GroupGrowth int
+}
+
+// CountActiveSeries returns the usage of the node and of one group.
+func (s *Set) CountActiveSeries(group SeriesGroup) SeriesUsage {
+	counts := &s.activeCounts
+	counts.mutex.Lock()
+	defer counts.mutex.Unlock()
+	inGroup := counts.active.ByGroup[group]
+	return SeriesUsage{Total: counts.active.Total, InGroup: inGroup, GroupGrowth: max(inGroup-counts.baselines.ByGroup[group], 0)}
+}
+
+// AddActiveSeries is SeriesCounts.AddTo for the active series of the replica.
+func (r *Replica) AddActiveSeries(sums []int, groups []SeriesGroup) {
+	r.active.countsMutex.Lock()
+	defer r.active.countsMutex.Unlock()
+	r.active.counts.AddTo(sums, groups)
 }
 
 // GetSeriesLimitLabel returns the name of the label whose values are the groups.
@@ -82,8 +108,8 @@ func (p *activePage) getActiveBits(word uint32) (active uint64) {
 	return active
 }
 
-// activeSeries is the set of active series of one replica. Only apply uses it. It is not
-// in checkpoints: it decides no outcome, and the next scrapes restore it.
+// activeSeries is the set of active series of one replica. Only apply uses it. It decides
+// the outcome of no command.
 type activeSeries struct {
 	set   *Set
 	store *store.Store
@@ -92,6 +118,9 @@ type activeSeries struct {
 	generation int64
 	// counts is the replica's part of Set.activeCounts, and changes is not yet added to either.
 	counts, changes SeriesCounts
+	countsMutex     sync.Mutex   // held to write counts, or to read it outside apply
+	baselines       SeriesCounts // the moving average of counts
+	label           string       // whose values are the groups
 
 	// The last result of findGroup, if it holds for a whole producer.
 	cachedProducer store.ProducerID
@@ -100,7 +129,7 @@ type activeSeries struct {
 
 // findGroup reports false for a series that is no longer in the index.
 func (a *activeSeries) findGroup(id store.SeriesID) (group SeriesGroup, isKnown bool) {
-	producer, label := a.store.ProducerOf(id), a.set.config.SeriesLimitLabel
+	producer, label := a.store.ProducerOf(id), a.label
 	if producer != 0 && producer == a.cachedProducer {
 		return a.cachedGroup, true
 	}
@@ -127,8 +156,10 @@ func (a *activeSeries) countSeries(firstID store.SeriesID, mask uint64, change i
 
 func (a *activeSeries) publishChanges() {
 	if len(a.changes.ByGroup) > 0 {
+		a.countsMutex.Lock()
 		a.counts.Merge(a.changes, 1)
-		a.set.activeCounts.merge(a.changes, 1)
+		a.countsMutex.Unlock()
+		a.set.activeCounts.merge(a.changes, SeriesCounts{}, 1)
 		clear(a.changes.ByGroup)
 		a.changes.Total = 0
 	}
@@ -187,6 +218,18 @@ func (a *activeSeries) advanceClock(clock int64) {
 	if !areAllKnown {
 		a.recountSeries()
 	}
+	a.advanceBaselines()
+}
+
+func (a *activeSeries) advanceBaselines() {
+	var distances, steps SeriesCounts
+	distances.Merge(a.counts, 1)
+	distances.Merge(a.baselines, -1)
+	for group, distance := range distances.ByGroup {
+		steps.Add(group, distance-distance*(baselineGenerations-1)/baselineGenerations)
+	}
+	a.baselines.Merge(steps, 1)
+	a.set.activeCounts.merge(SeriesCounts{}, steps, 1)
 }
 
 // recountSeries replaces the counts, after the labels of an active series were removed.
@@ -200,7 +243,20 @@ func (a *activeSeries) recountSeries() {
 	a.publishChanges()
 }
 
-func (a *activeSeries) removeAll() {
-	a.pages = nil
+// attach adds the decoded series to the counts of set.
+func (a *activeSeries) attach(set *Set, series *store.Store) {
+	a.set, a.store = set, series
+	if a.label == set.config.SeriesLimitLabel {
+		set.activeCounts.merge(a.counts, a.baselines, 1)
+		return
+	}
+	a.label, a.counts, a.baselines = set.config.SeriesLimitLabel, SeriesCounts{}, SeriesCounts{}
 	a.recountSeries()
+}
+
+func (a *activeSeries) removeAll() {
+	a.set.activeCounts.merge(a.counts, a.baselines, -1)
+	a.countsMutex.Lock()
+	defer a.countsMutex.Unlock()
+	a.pages, a.counts, a.baselines = nil, SeriesCounts{}, SeriesCounts{}
 }

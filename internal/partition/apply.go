@@ -45,7 +45,7 @@ func (r *Replica) applyCommand(index uint64, command []byte) any {
 		if err := r.applyDeletion(decoder); err != nil {
 			return err
 		}
-	case kindWrite, kindPairWrite:
+	case kindWrite, kindPairWrite, kindOldPairWrite:
 		if result := r.applyWrite(decoder, kind); result != nil {
 			return result
 		}
@@ -135,7 +135,7 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 		if outcomes[index] == contested {
 			appendFloats(index)
 			start = index
-			if !r.elections.resolveContest(r.store, write.references[index], write.senders[index], write.timestamps[index]) {
+			if !r.elections.resolveContest(r.store, write, index) {
 				outcomes[index] = deduplicated
 			}
 		}

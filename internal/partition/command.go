@@ -38,8 +38,11 @@ const (
 	kindOldBarrier      // only in logs of release 0.1
 	kindMetadata
 	kindBarrier
-	kindPairWrite
+	// kindOldPairWrite is only in existing logs, whose replay must save the same samples: each of
+	// its takeovers doubles the interval of the series.
+	kindOldPairWrite
 	kindDeletion
+	kindPairWrite
 )
 
 func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
@@ -48,6 +51,7 @@ func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
 
 // writeCommand is the content of a write. Its slices are reused.
 type writeCommand struct {
+	kind  byte // set by decode
 	flags store.Flags
 	keys  [][]byte
 	// references, timestamps and values are parallel. histograms is empty or
@@ -78,7 +82,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 
 // decode reads the fields after the header.
 func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
-	w.flags = store.Flags(decoder.Byte())
+	w.kind, w.flags = kind, store.Flags(decoder.Byte())
 	w.keys = decodeKeys(decoder)
 	count := decodeValueCount(decoder)
 	w.values = sliceutil.Resize(w.values, count)
@@ -88,7 +92,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	decodeRuns(decoder, w.timestamps, 0)
 	decodeRuns(decoder, w.references, 1)
 	w.histograms = DecodeHistograms(decoder, count)
-	w.senders = decodeOptionalRuns(decoder, w.senders, count, kind == kindPairWrite)
+	w.senders = decodeOptionalRuns(decoder, w.senders, count, kind != kindWrite)
 }
 
 // decodeOptionalRuns returns the column in the memory of buffer. It is empty unless isPresent.
@@ -102,7 +106,7 @@ func decodeOptionalRuns(decoder *wire.Decoder, buffer []uint32, count int, isPre
 }
 
 // encodeRuns appends numbers as runs in which each one is the previous plus step.
-func encodeRuns[T int64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
+func encodeRuns[T int64 | uint64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
 	var previous T
 	for start := 0; start < len(numbers); {
 		end := start + 1
@@ -116,7 +120,7 @@ func encodeRuns[T int64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
 }
 
 // decodeRuns fills numbers.
-func decodeRuns[T int64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
+func decodeRuns[T int64 | uint64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
 	var previous T
 	for len(numbers) > 0 {
 		next, length := previous+T(decoder.Varint()), decoder.Uvarint()

@@ -19,6 +19,10 @@ import (
 // A standby that scrapes within takeoverDelay after the elected sender could take over only
 // with its third sample after that sender's last. The series is therefore handed over to it
 // while both are alive, which leaves the roles in which the second sample suffices.
+//
+// If the interval becomes longer, the two senders take over from each other in turn. So do
+// shuffled backlogs, so that does not prove a longer interval. After two such takeovers only the
+// one sample that would continue the pattern is deduplicated, and any other still takes over.
 
 // SenderID is a hash of the replica labels of a sample, or 0 if it had none.
 type SenderID = uint32
@@ -35,6 +39,8 @@ const (
 	newSeriesWindow = 60_000
 	// handoverCooldown keeps three senders, or jitter, from causing a handover at every scrape.
 	handoverCooldown = 600_000
+	// standbyOffsetUnit is the resolution of election.standbyOffset.
+	standbyOffsetUnit = 100
 )
 
 const (
@@ -52,7 +58,10 @@ type election struct {
 	sender           SenderID
 	// The expected and the shortest recent time between two samples of a sender; 0 until known.
 	interval, minInterval int32
-	isHandedOver          bool // sender was elected by a handover
+	// standbyOffset, if positive, is the time from a sample of the elected sender to the standby's.
+	// After a single takeover it is the negated time that preceded it.
+	standbyOffset int16
+	isHandedOver  bool // sender was elected by a handover
 }
 
 func newElection(sender SenderID, timestamp int64) election {
@@ -73,7 +82,7 @@ func (e *election) classifySample(sender SenderID, timestamp int64) store.Outcom
 	switch {
 	case sender == e.sender && timestamp <= e.mixedEnd, sender != e.sender && timestamp < e.gapEnd:
 		return contested
-	case sender == e.sender || e.isOverdueAt(timestamp):
+	case sender == e.sender || e.isOverdueAt(timestamp) && !e.isAtStandbyOffset(timestamp):
 		return store.Saved
 	case e.isHandoverDue(timestamp, e.newest):
 		return handover
@@ -81,6 +90,11 @@ func (e *election) classifySample(sender SenderID, timestamp int64) store.Outcom
 		return store.Saved // It arrived before the elected sender's sample.
 	}
 	return deduplicated
+}
+
+func (e *election) isAtStandbyOffset(timestamp int64) bool {
+	deviation := timestamp - e.newest - int64(e.standbyOffset)*standbyOffsetUnit
+	return e.standbyOffset > 0 && max(deviation, -deviation) < e.getMinSpacing()/2
 }
 
 // isHandoverDue reports whether a standby's sample at timestamp elects it, given a scrape of the
@@ -119,8 +133,12 @@ func (e *election) isOverdueAt(timestamp int64) bool {
 	return timestamp > e.newest+e.getInterval()+takeoverDelay
 }
 
-// recordSample is called for a sample that is saved.
-func (e *election) recordSample(sender SenderID, timestamp int64) {
+// recordSample is called if the sample at index of write is saved.
+func (e *election) recordSample(write *writeCommand, index int) {
+	sender, timestamp := write.senders[index], write.timestamps[index]
+	if timestamp < e.newest {
+		e.standbyOffset = 0
+	}
 	if timestamp <= e.newest {
 		if sender != e.sender {
 			e.mixedEnd = max(e.mixedEnd, timestamp+e.getMinSpacing())
@@ -131,16 +149,26 @@ func (e *election) recordSample(sender SenderID, timestamp int64) {
 		e.gapEnd = timestamp
 	}
 	gap := int32(min(timestamp-e.newest, maxSeriesInterval))
+	offset := int16(min((timestamp-e.newest)/standbyOffsetUnit, math.MaxInt16))
 	if sender == e.sender {
+		if e.standbyOffset < 0 || e.standbyOffset >= offset {
+			e.standbyOffset = 0
+		}
 		// A long gap is more often a missed scrape than a new interval, and must not delay a takeover.
 		e.minInterval = min(gap, cmp.Or(e.minInterval+e.minInterval/intervalGrowthDivisor, gap))
 		e.newest, e.interval = timestamp, min(gap, max(e.interval, e.minInterval))
 		return
 	}
 	e.electSender(sender, timestamp)
-	if !e.isHandedOver {
-		// If both senders are alive, the interval is longer than was known.
+	switch {
+	case e.isHandedOver:
+		e.standbyOffset = 0
+	case write.kind == kindOldPairWrite:
 		e.interval = 2 * min(gap, cmp.Or(e.interval, gap))
+	case e.standbyOffset < 0:
+		e.standbyOffset = -e.standbyOffset
+	default:
+		e.standbyOffset, e.interval = -offset, int32(e.getInterval())
 	}
 }
 
@@ -164,17 +192,6 @@ type electionTable struct {
 	preferred map[store.ProducerID]preferredSender
 }
 
-// getOrCreatePage returns (*pages)[index], which it first allocates if needed.
-func getOrCreatePage[Page any](pages *[]*Page, index uint32) *Page {
-	if missing := int(index) + 1 - len(*pages); missing > 0 {
-		*pages = append(*pages, make([]*Page, missing)...)
-	}
-	if (*pages)[index] == nil {
-		(*pages)[index] = new(Page)
-	}
-	return (*pages)[index]
-}
-
 // classifySamples sets the outcomes of the samples that have a sender.
 func (t *electionTable) classifySamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
 	t.mutex.Lock()
@@ -192,7 +209,7 @@ func (t *electionTable) classifySamples(write *writeCommand, producers []store.P
 		outcomes[index] = series.classifySample(sender, timestamp)
 		switch outcomes[index] {
 		case store.Saved:
-			series.recordSample(sender, timestamp)
+			series.recordSample(write, index)
 		case handover:
 			outcomes[index] = deduplicated
 			if !write.isStaleMarker(index) { // The elected sender's own marker must still end the series.
@@ -206,7 +223,8 @@ func (t *electionTable) classifySamples(write *writeCommand, producers []store.P
 
 // resolveContest reports whether a contested sample is saved. Every earlier sample of
 // the log must be in samples.
-func (t *electionTable) resolveContest(samples *store.Store, id store.SeriesID, sender SenderID, timestamp int64) bool {
+func (t *electionTable) resolveContest(samples *store.Store, write *writeCommand, index int) bool {
+	id, timestamp := write.references[index], write.timestamps[index]
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	page := t.pages[id/electionPageLength]
@@ -214,7 +232,7 @@ func (t *electionTable) resolveContest(samples *store.Store, id store.SeriesID, 
 	if spacing := series.getMinSpacing(); samples.HasSample(id, timestamp-spacing, timestamp+spacing) {
 		return false
 	}
-	series.recordSample(sender, timestamp)
+	series.recordSample(write, index)
 	page.newest = max(page.newest, series.newest)
 	return true
 }
@@ -271,7 +289,9 @@ func (t *electionTable) expire(watermark, lateness int64) {
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
 //	elections = count (producer:8 timestamp sender:4)* (pageIndex+1 run*)* 0
-//	run       = length sender:4 isHandedOver:byte interval minInterval newest gapEnd mixedEnd
+//	run       = length sender:4 isHandedOver:byte interval minInterval newest gapEnd mixedEnd standbyOffset
+//
+// Manifests of version 2 lack standbyOffset.
 func (t *electionTable) encode(encoder *wire.Encoder) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -281,13 +301,7 @@ func (t *electionTable) encode(encoder *wire.Encoder) {
 		encoder.Varint(t.preferred[producer].timestamp)
 		encoder.Uint32(t.preferred[producer].sender)
 	}
-	for index, page := range t.pages {
-		if page != nil {
-			encoder.Count(index + 1)
-			page.encode(encoder)
-		}
-	}
-	encoder.Count(0)
+	encodePages(encoder, t.pages, func(page *electionPage) { page.encode(encoder) })
 }
 
 func (p *electionPage) encode(encoder *wire.Encoder) {
@@ -299,7 +313,7 @@ func (p *electionPage) encode(encoder *wire.Encoder) {
 		encoder.Count(length)
 		encoder.Uint32(first.sender)
 		encoder.Bool(first.isHandedOver)
-		for _, time := range [...]int64{int64(first.interval), int64(first.minInterval), first.newest, first.gapEnd, first.mixedEnd} {
+		for _, time := range [...]int64{int64(first.interval), int64(first.minInterval), first.newest, first.gapEnd, first.mixedEnd, int64(first.standbyOffset)} {
 			encoder.Varint(time)
 		}
 		rest = rest[length:]
@@ -307,27 +321,24 @@ func (p *electionPage) encode(encoder *wire.Encoder) {
 }
 
 // decode fills an empty table that is not yet shared.
-func (t *electionTable) decode(decoder *wire.Decoder) {
+func (t *electionTable) decode(decoder *wire.Decoder, version byte) {
 	t.preferred = map[store.ProducerID]preferredSender{}
 	for range decoder.Count() {
 		producer := decoder.Uint64()
 		t.preferred[producer] = preferredSender{timestamp: decoder.Varint(), sender: decoder.Uint32()}
 	}
-	for number := decoder.Uvarint(); number != 0; number = decoder.Uvarint() {
-		if number-1 > math.MaxUint32/electionPageLength {
-			decoder.Failf("election page %d is beyond the last series ID", number-1)
-			return
-		}
-		getOrCreatePage(&t.pages, uint32(number-1)).decode(decoder)
-	}
+	t.pages = decodePages(decoder, electionPageLength, func(page *electionPage) { page.decode(decoder, version) })
 }
 
-func (p *electionPage) decode(decoder *wire.Decoder) {
+func (p *electionPage) decode(decoder *wire.Decoder, version byte) {
 	for rest := p.series[:]; len(rest) > 0; {
 		length := decoder.Uvarint()
 		state := election{
 			sender: decoder.Uint32(), isHandedOver: decoder.Bool(), interval: int32(decoder.Varint()), minInterval: int32(decoder.Varint()),
 			newest: decoder.Varint(), gapEnd: decoder.Varint(), mixedEnd: decoder.Varint(),
+		}
+		if version > 2 {
+			state.standbyOffset = int16(decoder.Varint())
 		}
 		if length == 0 || length > uint64(len(rest)) {
 			decoder.Failf("run length %d with %d elections remaining", length, len(rest))

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"panedb/internal/store"
+	"panedb/internal/wire"
 )
 
 // sendFrom applies samples of one sender as a leader would, and returns how many are deduplicated.
@@ -174,33 +176,44 @@ func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
 				backlog = append(backlog, testSample{instance, scrape*interval + phase, 2})
 			}
 		}
-		isShuffled := rapid.Bool().Draw(draws, "isShuffled")
-		if isShuffled {
+		if rapid.Bool().Draw(draws, "isShuffled") {
 			backlog = rapid.Permutation(backlog).Draw(draws, "order")
 		} else {
 			slices.SortStableFunc(backlog, func(a, b testSample) int { return cmp.Compare(a.value, b.value) })
 		}
-		// Each of several consecutive takeovers, which only a shuffle causes, doubles the span in which a standby's samples are dropped.
-		standbySpan, newest, maxInterval := 2*interval+takeoverDelay, testSample{instance, -interval, 1}, interval
 		for _, sample := range backlog {
-			if sendFrom(local, SenderID(sample.value), sample) > 0 || sample.offset <= newest.offset || !isShuffled {
-				continue
-			}
-			if sample.value == newest.value {
-				maxInterval = min(sample.offset-newest.offset, maxInterval+maxInterval/intervalGrowthDivisor)
-			} else {
-				maxInterval *= 2
-			}
-			standbySpan, newest = max(standbySpan, maxInterval+takeoverDelay), sample
+			sendFrom(local, SenderID(sample.value), sample)
 		}
 		saved := readSamples(t, local, applyBarrier(t, local, epochNumber, scrapeCount*12_500))
 		saved = slices.DeleteFunc(saved, func(sample testSample) bool { return sample.instance != instance })
-		require.GreaterOrEqual(draws, saved[len(saved)-1].offset, (scrapeCount-1)*interval-standbySpan)
+		require.GreaterOrEqual(draws, saved[len(saved)-1].offset, (scrapeCount-3)*interval-takeoverDelay)
 		for index, sample := range saved[1:] {
 			require.Greater(draws, sample.offset-saved[index].offset, interval*3/4)
-			require.LessOrEqual(draws, sample.offset-saved[index].offset, standbySpan+interval)
+			require.LessOrEqual(draws, sample.offset-saved[index].offset, 3*interval+takeoverDelay)
 		}
 	})
+}
+
+func TestConsecutiveTakeoversDeduplicateOneFurtherSample(t *testing.T) {
+	for kind, expectedCount := range map[byte]int{kindPairWrite: 2, kindOldPairWrite: 16} {
+		local := openTestReplica(t, t.TempDir(), nil)
+		sendFrom(local, 1, testSample{"a", -10_000, 1}, testSample{"a", 0, 1})
+		for takeover, offset := range []int64{30_000, 70_000, 130_000, 400_000} {
+			samples := newSamples(0, testSample{"a", offset, 1})
+			samples.Senders = []SenderID{SenderID(2 - takeover%2)}
+			var encoder WriteEncoder
+			command := encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
+			command[1] = kind
+			require.Nil(t, local.Apply(1, command))
+		}
+		deduplicatedCount := 0
+		for offset := int64(410_000); offset < 600_000; offset += 10_000 {
+			if findElection(local, testSample{instance: "a"}).classifySample(2, startTime+offset) == deduplicated {
+				deduplicatedCount++
+			}
+		}
+		require.Equal(t, expectedCount, deduplicatedCount, "command kind %d", kind)
+	}
 }
 
 func TestElectionsSurviveACheckpoint(t *testing.T) {
@@ -224,4 +237,25 @@ func TestElectionsSurviveACheckpoint(t *testing.T) {
 	applyBarrier(t, restored, 3, 660_000)
 	require.Equal(t, []*electionPage{nil}, restored.elections.pages)
 	require.Empty(t, restored.elections.preferred)
+}
+
+// The file is a manifest without that of its store, after sender 1 has sent 4 samples of one series.
+func TestVersion2ManifestOpens(t *testing.T) {
+	prefix, err := os.ReadFile("testdata/manifest-version-2")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	local := openTestReplica(t, directory, nil)
+	sendFrom(local, 1, testSample{"a", 0, 1}, testSample{"a", 10_000, 1}, testSample{"a", 40_000, 1}, testSample{"a", 50_000, 1})
+	storeManifest, _, err := local.store.Checkpoint()()
+	require.NoError(t, err)
+	require.NoError(t, local.Close())
+	manifest := wire.Encoder{Bytes: prefix}
+	manifest.Blob(storeManifest)
+
+	restored := openTestReplica(t, directory, manifest.Bytes)
+	require.Equal(t, local.elections.pages, restored.elections.pages)
+	var expected, actual wire.Encoder
+	local.producers.Encode(&expected)
+	restored.producers.Encode(&actual)
+	require.Equal(t, expected, actual)
 }

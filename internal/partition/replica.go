@@ -14,10 +14,10 @@ import (
 
 // The manifest of a checkpoint (invariant I5). The host checksums it.
 //
-//	manifest = version:byte producers metadata lateness:varint elections length storeManifest
+//	manifest = version:byte producers metadata lateness:varint elections activeSeries length storeManifest
 //
-// Version 1 lacks lateness and elections.
-const manifestVersion = 2
+// Version 1 lacks lateness, elections and activeSeries, and version 2 activeSeries.
+const manifestVersion = 3
 
 // Replica is the local copy of one partition. It implements
 // replica.StateMachine; its other methods are safe for concurrent use.
@@ -51,14 +51,17 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	if manifest != nil {
 		decoder := wire.NewDecoder(manifest)
 		version := decoder.Byte()
-		if version != 1 && version != manifestVersion {
-			decoder.Failf("format version %d, this release reads versions 1 and %d", version, manifestVersion)
+		if version == 0 || version > manifestVersion {
+			decoder.Failf("format version %d, this release reads versions 1 to %d", version, manifestVersion)
 		}
 		r.producers.Decode(decoder)
 		r.metadata.addEntries(DecodeMetadataList(decoder))
 		if version > 1 {
 			lateness = decoder.Varint()
-			r.elections.decode(decoder)
+			r.elections.decode(decoder, version)
+		}
+		if version > 2 {
+			r.active.decode(decoder)
 		}
 		storeManifest = decoder.Blob()
 		if err := decoder.Finish(); err != nil {
@@ -73,7 +76,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		return nil, err
 	}
 	r.setLateness(lateness)
-	r.active = activeSeries{set: set, store: r.store}
+	r.active.attach(set, r.store)
 	r.state.Store(&readState{lastBarrier: r.store.LastBarrier(), replaced: make(chan struct{})})
 	return r, nil
 }
@@ -98,6 +101,7 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 	EncodeMetadataList(encoder, r.metadata.listEntries(""))
 	encoder.Varint(r.GetLateness())
 	r.elections.encode(encoder)
+	r.active.encode(encoder)
 	writeStore := r.store.Checkpoint()
 	return func() (replica.Snapshot, error) {
 		storeManifest, files, err := writeStore()

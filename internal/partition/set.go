@@ -148,7 +148,7 @@ func (s *Set) List() []*Replica {
 // SumStats returns the total sizes of the open replicas.
 func (s *Set) SumStats() store.Stats {
 	var total store.Stats
-	total.ActiveSeries, _ = s.CountActiveSeries(0)
+	total.ActiveSeries = s.CountActiveSeries(0).Total
 	for _, open := range s.List() {
 		stats := open.store.Stats()
 		total.IndexedSeries += stats.IndexedSeries

@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"panedb/internal/partition"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// A leader sees the series of other leaders only once its own replicas have applied them. Near a
+// limit it therefore records a claim first, then reads the other leaders' series and claims, and
+// proposes only if the sum is within the limit. Of two concurrent claims, at least one sees the other.
+//
+// The messages of countSeriesMethod:
+//
+//	request  = version:byte count (group:8)*
+//	response = version:byte count (partition inGroup* total)*
+const countSeriesMethod = "ingest.count-series"
+
+const (
+	// verifiedFreeCount is the free capacity below which claims are verified.
+	verifiedFreeCount = 1 << 20
+	// countSeriesTimeout bounds the wait for a peer, after which the local replicas' counts apply.
+	countSeriesTimeout = time.Second
+)
+
+// claim counts the new series of one command in flight.
+type claim struct {
+	partition         topology.PartitionID
+	counts            partition.SeriesCounts
+	needsVerification bool
+}
+
+// claimedCounts holds, by partition, the active and claimed series of some groups and then of all.
+type claimedCounts map[topology.PartitionID][]int
+
+// countClaimedSeries counts a series twice between its apply and the release of its claim.
+func (q *seriesQuota) countClaimedSeries(groups []partition.SeriesGroup) claimedCounts {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	counts := claimedCounts{}
+	for _, local := range q.partitions.List() {
+		counts[local.ID()] = make([]int, len(groups)+1)
+		local.AddActiveSeries(counts[local.ID()], groups)
+	}
+	for pending := range q.claims {
+		if row := counts[pending.partition]; row != nil {
+			pending.counts.AddTo(row, groups)
+		}
+	}
+	return counts
+}
+
+// listExceededGroups returns those of groups for which counts exceed a limit.
+func (q *seriesQuota) listExceededGroups(groups []partition.SeriesGroup, counts claimedCounts) (exceeded []partition.SeriesGroup) {
+	for index, group := range groups {
+		total, inGroup := 0, 0
+		for _, row := range counts {
+			total, inGroup = total+row[len(groups)], inGroup+row[index]
+		}
+		usage := q.partitions.CountActiveSeries(group)
+		if freeInNode, freeInGroup := q.countFreeSeries(usage); total > q.maxTotal || inGroup-usage.InGroup > min(freeInNode, freeInGroup) {
+			exceeded = append(exceeded, group)
+		}
+	}
+	return exceeded
+}
+
+// verifyClaims returns the groups of claimed that would exceed a limit.
+func (s *Service) verifyClaims(ctx context.Context, claimed partition.SeriesCounts) (exceeded []partition.SeriesGroup) {
+	ctx, cancel := context.WithTimeout(ctx, countSeriesTimeout)
+	defer cancel()
+	groups := slices.Collect(maps.Keys(claimed.ByGroup))
+	request := wire.Encoder{Bytes: []byte{peerVersion}}
+	request.Count(len(groups))
+	for _, group := range groups {
+		request.Uint64(uint64(group))
+	}
+	counts := s.seriesQuota.countClaimedSeries(groups)
+	var leaders []topology.NodeID
+	for id := range counts {
+		if leader := s.config.View.Leader(id); leader != 0 && leader != s.config.View.LocalNode() && !slices.Contains(leaders, leader) {
+			leaders = append(leaders, leader)
+		}
+	}
+	responses := make([]*wire.Decoder, len(leaders))
+	var calls sync.WaitGroup
+	for index, leader := range leaders {
+		// An unreachable leader must not stop the creation of series.
+		calls.Go(func() { responses[index], _ = s.callPeer(ctx, leader, countSeriesMethod, request.Bytes) })
+	}
+	calls.Wait()
+	for _, response := range responses {
+		if response != nil {
+			counts.mergeResponse(response, len(groups)+1)
+		}
+	}
+	return s.seriesQuota.listExceededGroups(groups, counts)
+}
+
+// mergeResponse raises the counts of the local partitions to those of a peer.
+func (c claimedCounts) mergeResponse(response *wire.Decoder, rowLength int) {
+	for range response.Count() {
+		row := c[topology.PartitionID(response.Uvarint())]
+		for index := range rowLength {
+			count := int(response.Uvarint())
+			if row != nil {
+				row[index] = max(row[index], count)
+			}
+		}
+	}
+}
+
+func (s *Service) handlePeerSeriesCount(_ context.Context, request []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(request)
+	decoder.Version(countSeriesMethod, peerVersion)
+	groups := make([]partition.SeriesGroup, decoder.Count())
+	for index := range groups {
+		groups[index] = partition.SeriesGroup(decoder.Uint64())
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	counts, response := s.seriesQuota.countClaimedSeries(groups), wire.Encoder{Bytes: []byte{peerVersion}}
+	response.Count(len(counts))
+	for id, row := range counts {
+		response.Uvarint(uint64(id))
+		for _, count := range row {
+			response.Count(count)
+		}
+	}
+	return response.Bytes, nil
+}
