@@ -142,7 +142,7 @@ func init() { SetMemoryBudget(nil) }
 
 // SetMemoryBudget replaces the cache of ParseLocal by one that counts against memory.
 func SetMemoryBudget(memory *budget.Budget) {
-	localTrees.Store(budget.NewCache[string, parser.Expr](memory, "local-expressions", min(memory.GetLimit()/32, 256<<20)))
+	localTrees.Store(budget.NewCache[string, parser.Expr](memory, "local-expressions", memory.GetLimit()/32))
 }
 
 // Selectors returns the selectors of Local, which the caller must not modify,

@@ -38,7 +38,7 @@ func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 	for _, member := range nodes {
 		member.dropSteps(epoch.Watermark)
 	}
-	ctx, cancel := context.WithTimeout(work.WithOrigin(ctx, work.Origin{IsReserved: true}), advanceTimeout)
+	ctx, cancel := context.WithTimeout(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: true}), advanceTimeout)
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(max(runtime.GOMAXPROCS(0)/3, 2))

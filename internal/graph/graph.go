@@ -137,9 +137,8 @@ type answer struct {
 
 // New returns an empty Graph.
 func New(config Config) *Graph {
-	const maxCandidateBytes = 32 << 20
 	g := &Graph{config: config, nodes: map[compiler.NodeID]*node{}, answers: map[answerKey]*answer{}}
-	g.candidates = budget.NewCache[answerKey, candidate](config.Budget, "graph-candidates", min(maxCandidateBytes, config.Budget.GetLimit()/128))
+	g.candidates = budget.NewCache[answerKey, candidate](config.Budget, "graph-candidates", config.Budget.GetLimit()/256)
 	// ShareMemory bounds it. As a cache it would give way to tiles that are far less valuable.
 	g.account = config.Budget.NewAccount("graph", budget.ClassRead)
 	g.metrics = newMetrics(config.Registerer, g)

@@ -116,11 +116,10 @@ func NewEngine(config Config) *Engine {
 	if config.Budget != nil {
 		compiler.SetMemoryBudget(config.Budget)
 	}
-	maxCacheBytes := config.Budget.GetLimit() / cacheShareDivisor
 	return &Engine{
 		config:     config,
-		plans:      budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", min(planCacheBytes, maxCacheBytes)),
-		levels:     budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", min(levelCacheBytes, maxCacheBytes)),
+		plans:      budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
+		levels:     budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
 		memory:     config.Budget.NewAccount("queries", budget.ClassRead),
 		ruleMemory: config.Budget.NewAccount("rule-queries", budget.ClassWrite),
 		graph: graph.New(graph.Config{
@@ -141,7 +140,7 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 		return nil, err
 	}
 	now := e.config.Now().UnixMilli()
-	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
 		return e.executeInstant(ctx, request, published, now)
 	})
 }
@@ -176,7 +175,7 @@ func (e *Engine) Range(ctx context.Context, request Request) (result *Result, er
 	if plan.Type != parser.ValueTypeVector && plan.Type != parser.ValueTypeScalar {
 		return nil, ErrInvalidRequest.Errorf("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(plan.Type))
 	}
-	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
 		return e.executeRange(ctx, request, published, steps)
 	})
 }

@@ -5,16 +5,23 @@ import (
 	"errors"
 
 	"panedb/internal/errid"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
-// runAtEpoch returns the result of execute at the epoch that consistency selects.
-func runAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
-	for {
-		result, err := tryAtEpoch(ctx, e, consistency, execute)
-		if !errors.Is(err, errEpochOutdated) {
+// maxRestartCount is the number of attempts whose epoch the summaries may skip.
+const maxRestartCount = 2
+
+// runAtEpoch returns the result of execute at the epoch that consistency selects. After
+// summary.ErrEpochSkipped it starts again at the newest epoch. It sets consistency.mayRestart for each attempt.
+func runAtEpoch[T any](ctx context.Context, e *Engine, consistency *Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
+	for restartCount := 0; ; restartCount++ {
+		consistency.mayRestart = consistency.At == nil && restartCount < maxRestartCount
+		result, err := tryAtEpoch(ctx, e, *consistency, execute)
+		if !errors.Is(err, summary.ErrEpochSkipped) {
 			return result, err
 		}
+		e.metrics.restarts.Inc()
 	}
 }
 

@@ -24,13 +24,13 @@ import (
 //
 //	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta)
 //	          varint(span) varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
-//	          varint(lagging producers) bool(ignores views) bool(is one-off) prefix
+//	          varint(lagging producers) bool(ignores views) bool(is one-off) bool(may restart) prefix
 //	prefix  = text(query) uvarint(steps) varint(exact from)
 //	reply   = counts text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
 //
-// A reply without a matrix stands for errEpochOutdated.
-const forwardVersion = 3
+// A reply without a matrix stands for summary.ErrEpochSkipped.
+const forwardVersion = 4
 
 // Forwarder reaches the home nodes of queries. *summary.Service implements it.
 type Forwarder interface {
@@ -64,7 +64,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if decoder.Finish() != nil {
 		return nil, nil
 	} else if result.Matrix == nil {
-		return nil, errEpochOutdated
+		return nil, summary.ErrEpochSkipped
 	}
 	v.engine.metrics.forwarded.Inc()
 	return result, nil
@@ -103,7 +103,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &meter), request.Timeout)
 	defer cancel()
 	result, err := e.executeText(ctx, request, published, steps)
-	if errors.Is(err, errEpochOutdated) {
+	if errors.Is(err, summary.ErrEpochSkipped) {
 		result, err = &Result{}, nil
 	}
 	var encoder wire.Encoder
@@ -137,6 +137,7 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 	}
 	encoder.Bool(request.ignoresViews)
 	encoder.Bool(request.isOneOff)
+	encoder.Bool(request.mayRestart)
 	encoder.Text(request.prefix.query)
 	encoder.Count(request.prefix.stepCount)
 	encoder.Varint(request.prefix.exactFrom)
@@ -154,7 +155,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	steps = cell.DecodeSteps(decoder)
 	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
-	request.ignoresViews, request.isOneOff = decoder.Bool(), decoder.Bool()
+	request.ignoresViews, request.isOneOff, request.mayRestart = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	request.prefix = prefix{decoder.Text(), int(min(decoder.Uvarint(), uint64(steps.Count))), decoder.Varint()}
 	return request, steps, published, decoder.Finish()
 }

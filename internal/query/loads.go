@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -22,9 +23,6 @@ const (
 	// After maxLoadWait the summaries may have left the query's epoch, so it takes a new one.
 	maxLoadWait = time.Second
 )
-
-// errEpochOutdated makes a request start again at the newest epoch.
-var errEpochOutdated = errors.New("the query has waited, and needs a newer epoch")
 
 // loadKey identifies an answer or, with a span of 0, the recent steps of a summary.
 type loadKey struct {
@@ -141,5 +139,5 @@ func (v *evaluation) listReadsAfterLoads(root *compiler.Node, steps matrix.Steps
 			return nil, v.ctx.Err()
 		}
 	}
-	return nil, errEpochOutdated
+	return nil, summary.ErrEpochSkipped
 }

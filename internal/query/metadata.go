@@ -40,7 +40,7 @@ type metadataReader func(context.Context, topology.Epoch, summary.Selection, *Me
 func (e *Engine) readMetadata(ctx context.Context, request MetadataRequest, read metadataReader) (result *MetadataResult, err error) {
 	ctx, finish := e.beginRequest(ctx, request.Consistency, "metadata")
 	defer finish(&err)
-	return runAtEpoch(ctx, e, request.Consistency, func(ctx context.Context, published topology.Published) (*MetadataResult, error) {
+	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*MetadataResult, error) {
 		return e.executeMetadata(ctx, request, published, read)
 	})
 }

@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// The caches hold at most these bytes, and 1/cacheShareDivisor of the node's budget each.
-	planCacheBytes    = 256 << 20
-	levelCacheBytes   = 8 << 20
-	cacheShareDivisor = 32
+	// The caches of plans and of levels hold at most these fractions of the node's budget.
+	planCacheDivisor, levelCacheDivisor = 32, 512
 	// parseMemoryFactor is the peak memory of parsing, over that of its result.
 	parseMemoryFactor = 3
 	// maxFormatWork bounds the bytes that the parser's printer copies: the length of

@@ -107,6 +107,7 @@ func (v *evaluation) evaluateWithPrefix(plan *compiler.Plan, steps matrix.Steps)
 		return nil, err
 	}
 	original := Request{Query: v.request.prefix.query, Start: v.request.Start, End: v.request.End, Step: v.request.Step, span: v.request.span, isOneOff: graph.IsSupported(root)}
+	original.mayRestart = v.request.mayRestart
 	head, err := v.engine.executeSegments(v.ctx, original, v.published, steps.Slice(0, v.request.prefix.stepCount))
 	if err != nil {
 		return nil, err

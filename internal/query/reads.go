@@ -82,7 +82,7 @@ func (s *readSet) addRead(read summary.Read) int {
 // readSummaries sets v.results to those of v.reads.
 func (v *evaluation) readSummaries() error {
 	if len(v.reads) > 0 && v.published.Watermark != 0 {
-		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved}
+		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved, MayRestart: v.request.mayRestart}
 		if v.request.Step > 0 && v.request.At == nil {
 			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
 		}

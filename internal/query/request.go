@@ -21,6 +21,9 @@ type Consistency struct {
 	At *topology.Published
 	// Timeout, if positive, shortens Limits.Timeout.
 	Timeout time.Duration
+
+	// mayRestart is summary.ReadOptions.MayRestart for the current attempt.
+	mayRestart bool
 }
 
 // Request is an instant or a range query. Times are Unix milliseconds.
