@@ -77,7 +77,8 @@ type family struct {
 	// isRecurring is false if all jobs only use the state that other requests have left.
 	isRecurring bool
 	// isStale says that the jobs of a correction report their steps instead of running.
-	isStale bool
+	isStale       bool
+	profileLabels context.Context
 }
 
 // unit is the evaluation of one shard.
@@ -153,10 +154,13 @@ func (c *call) runPlans(plans []partitionPlan) error {
 		return err
 	}
 	units = c.dropExpensiveCorrections(units)
-	if err := c.task.Run(c.ctx, len(units), func(index int) { c.runUnit(&units[index]) }); err != nil {
+	err = c.task.Run(c.ctx, len(units), func(index int) {
+		c.runLabeled(units[index].family, func() { c.runUnit(&units[index]) })
+	})
+	if err != nil {
 		return err
 	}
-	return c.task.Run(c.ctx, len(c.jobs), func(index int) { c.jobs[index].mergeTables() })
+	return c.task.Run(c.ctx, len(c.jobs), func(index int) { c.runLabeled(c.jobs[index].family, c.jobs[index].mergeTables) })
 }
 
 func (c *call) reportResults(requests []Request, results []Result) {
@@ -273,6 +277,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	f := c.familiesByKey[key]
 	if f == nil {
 		f = &family{familyKey: key, program: newProgram(bases), allSteps: j.steps, ages: emptyAges}
+		f.profileLabels = f.addProfileLabels(c.ctx)
 		c.families, c.familiesByKey[key] = append(c.families, f), f
 	}
 	if f.allSteps != j.steps {

@@ -48,6 +48,7 @@
 // of the partitions, waits in the node's queue at its estimated cost, and then runs on
 // the workers of package pool. The series of one shard key run on one thread.
 //
+// CPU profiles have the labels evaluation and metrics: go tool pprof -tags lists their shares.
 // The metric cost/CPU of these benchmarks checks the cost model:
 //
 //	go test ./internal/operator -run '^$' -bench 'Partition|Churn|LongWindow|Backlog' -benchtime 1x

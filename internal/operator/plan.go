@@ -53,7 +53,7 @@ func (c *call) measurePlans(plans []partitionPlan) error {
 		chunks, plans = append(chunks, plans[:count]), plans[count:]
 	}
 	return c.task.Run(c.ctx, len(chunks), func(index int) {
-		c.measureSample(chunks[index])
+		c.runLabeled(chunks[index][0].family, func() { c.measureSample(chunks[index]) })
 	})
 }
 
@@ -120,19 +120,22 @@ func (f *family) predictCost(steps matrix.Steps, seriesCount int, isWarm bool, s
 func (c *call) listUnits(plans []partitionPlan) ([]unit, error) {
 	units := make([][]unit, len(plans))
 	err := c.task.Run(c.ctx, len(plans), func(index int) {
-		plan := &plans[index]
-		switch f, partition := plan.family, &c.partitions[plan.partitionIndex]; {
-		case f.mode == correctionMode:
-			units[index] = c.planCorrections(f, plan.partitionIndex)
-		case f.state != nil:
-			units[index] = c.planCachedShards(f, partition, plan.ids)
-		default:
-			ids := c.selectSeries(f, partition).Expand()
-			f.sharedWork.addSelection(0, len(ids), selectionWeight)
-			units[index] = f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), false)
-		}
+		c.runLabeled(plans[index].family, func() { units[index] = c.planUnits(&plans[index]) })
 	})
 	return slices.Concat(units...), err
+}
+
+func (c *call) planUnits(plan *partitionPlan) []unit {
+	f, partition := plan.family, &c.partitions[plan.partitionIndex]
+	switch {
+	case f.mode == correctionMode:
+		return c.planCorrections(f, plan.partitionIndex)
+	case f.state != nil:
+		return c.planCachedShards(f, partition, plan.ids)
+	}
+	ids := c.selectSeries(f, partition).Expand()
+	f.sharedWork.addSelection(0, len(ids), selectionWeight)
+	return f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), false)
 }
 
 func (c *call) planCachedShards(f *family, partition *Partition, selected runs.List) []unit {
