@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
@@ -25,11 +26,16 @@ func (v *evaluation) admitWork(counts work.Counts) (*work.Ticket, error) {
 	if err := v.ctx.Err(); err != nil {
 		return nil, err
 	}
-	ticket, err := v.engine.config.Queue.Admit(v.ctx, counts.GetCost())
+	ticket, err := v.waitForTicket(counts)
 	if err == nil {
 		work.Record(v.ctx, counts)
 	}
 	return ticket, err
+}
+
+func (v *evaluation) waitForTicket(counts work.Counts) (*work.Ticket, error) {
+	defer recordStage(v.ctx, stageQueue, time.Now())
+	return v.engine.config.Queue.Admit(v.ctx, counts.GetCost())
 }
 
 // admitOperator admits an operator over inputs, of which some may be nil, and

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"time"
 
 	"panedb/internal/errid"
 	"panedb/internal/summary"
@@ -37,6 +38,7 @@ func tryAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, 
 		guessed = e.config.Epochs.GuessEpoch()
 	}
 	var readErr error
+	start := time.Now()
 	if guessed.Number == 0 {
 		published, readErr = e.readEpoch(ctx, consistency)
 	} else {
@@ -44,17 +46,21 @@ func tryAtEpoch[T any](ctx context.Context, e *Engine, consistency Consistency, 
 		defer cancel()
 		isConfirmed := make(chan bool, 1)
 		go func() {
-			if published, readErr = e.readEpoch(ctx, consistency); readErr != nil || published != guessed {
+			published, readErr = e.readEpoch(ctx, consistency)
+			if readErr != nil || published != guessed {
 				cancel()
 			}
 			isConfirmed <- readErr == nil && published == guessed
 		}()
 		result, err := execute(guessContext, guessed)
+		executedAt := time.Now()
 		if <-isConfirmed {
+			recordStage(ctx, stageEpoch, executedAt)
 			return result, err
 		}
 		e.metrics.repeats.Inc()
 	}
+	recordStage(ctx, stageEpoch, start)
 	if readErr != nil {
 		return nil, readErr
 	}

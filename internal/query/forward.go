@@ -26,7 +26,7 @@ import (
 //	          varint(span) varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
 //	          varint(lagging producers) bool(ignores views) bool(is one-off) bool(may restart) prefix
 //	prefix  = text(query) uvarint(steps) varint(exact from)
-//	reply   = counts text(error ID) (text(error) | matrix texts(warnings) texts(infos))
+//	reply   = counts stageCount*varint(duration in ns) text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
 //
 // A reply without a matrix stands for summary.ErrEpochSkipped.
@@ -51,12 +51,14 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if deadline, found := v.ctx.Deadline(); found {
 		request.Timeout = time.Until(deadline)
 	}
+	start := time.Now()
 	reply := forwarder.Forward(v.ctx, reads, encodeForwarded(request, steps, v.published))
 	if reply == nil {
 		return nil, nil
 	}
 	result, decoder := v.newResult(plan, steps), wire.NewDecoder(reply)
 	work.Record(v.ctx, work.DecodeCounts(decoder))
+	recordForwarded(v.ctx, decoder, start)
 	if id := decoder.Text(); id != "" {
 		return nil, errid.ID(id).WithText(decoder.Text())
 	}
@@ -100,7 +102,8 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 		return nil, err
 	}
 	var meter work.Meter
-	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &meter), request.Timeout)
+	var trace Trace
+	ctx, cancel := context.WithTimeout(WithTrace(work.WithMeter(ctx, &meter), &trace), request.Timeout)
 	defer cancel()
 	result, err := e.executeText(ctx, request, published, steps)
 	if errors.Is(err, summary.ErrEpochSkipped) {
@@ -108,6 +111,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	}
 	var encoder wire.Encoder
 	meter.GetCounts().Encode(&encoder)
+	trace.encode(&encoder)
 	switch {
 	case err == nil:
 		encoder.Text("")

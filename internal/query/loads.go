@@ -133,11 +133,19 @@ func (v *evaluation) listReadsAfterLoads(root *compiler.Node, steps matrix.Steps
 			return v.protectLoad(running), nil
 		}
 		v.engine.metrics.loadWaits.Inc()
-		select {
-		case <-running.done:
-		case <-v.ctx.Done():
-			return nil, v.ctx.Err()
+		if err := running.waitUntilDone(v.ctx); err != nil {
+			return nil, err
 		}
 	}
 	return nil, summary.ErrEpochSkipped
+}
+
+func (l *load) waitUntilDone(ctx context.Context) error {
+	defer recordStage(ctx, stageLoadWait, time.Now())
+	select {
+	case <-l.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -91,11 +91,16 @@ func (v *evaluation) finishRefresh(node *compiler.Node, refresh *graph.Refresh) 
 	if err := v.reserveMemory(bytes); err != nil {
 		return nil, err
 	}
-	ticket, err := v.engine.config.Queue.Admit(v.ctx, counts.GetCost())
+	ticket, err := v.waitForTicket(counts)
 	if err != nil {
 		return nil, err
 	}
 	defer ticket.Release()
+	current := stageRefresh
+	if refresh.IsFirst() {
+		current = stageLoad
+	}
+	defer recordStage(v.ctx, current, time.Now())
 	points, notes, err := refresh.Finish(v.ctx, v.results)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,8 @@ package query
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
@@ -87,7 +89,12 @@ func (v *evaluation) readSummaries() error {
 			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
 		}
 		var meter work.Meter
+		start, current := time.Now(), stageRead
 		v.results = v.engine.config.Summaries.Read(work.WithMeter(v.ctx, &meter), v.published.Epoch, v.reads, options)
+		if slices.ContainsFunc(v.results, func(result summary.Result) bool { return result.RebuiltSteps > 0 }) {
+			current = stageScan
+		}
+		recordStage(v.ctx, current, start)
 		v.readCost = meter.GetCounts().GetCost()
 		work.Record(v.ctx, meter.GetCounts())
 	}

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"slices"
+	"time"
 
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
@@ -29,6 +30,7 @@ type Rewriter interface {
 
 // listSegments returns at least one segment.
 func (e *Engine) listSegments(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (segments []Segment, err error) {
+	defer recordStage(ctx, stageRewrite, time.Now())
 	if rewriter, canRewrite := e.config.Views.(Rewriter); canRewrite {
 		segments, err = rewriter.Rewrite(ctx, published, text, steps)
 	}

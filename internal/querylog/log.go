@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"panedb/internal/errid"
+	"panedb/internal/query"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -37,6 +38,8 @@ const (
 	maxTextBytes  = 2048
 
 	maxLogLinesPerSecond = 10
+	// minTracedDuration is the latency goal of a repeated query.
+	minTracedDuration = 25 * time.Millisecond
 )
 
 // ActiveQuery is a running query.
@@ -49,6 +52,16 @@ type ActiveQuery struct {
 	Seconds     float64          `json:"seconds"`
 	CostSeconds float64          `json:"costSeconds"`
 	Work        map[string]int64 `json:"work"`
+}
+
+// TracedQuery is a finished query that took minTracedDuration or longer.
+type TracedQuery struct {
+	Query   string    `json:"query"`
+	End     time.Time `json:"end"`
+	Seconds float64   `json:"seconds"`
+	// StageSeconds omits printing, and the final operators that are not maintained.
+	StageSeconds map[string]float64 `json:"stageSeconds"`
+	Work         map[string]int64   `json:"work"`
 }
 
 // Total adds up the finished requests of one query text.
@@ -72,6 +85,7 @@ type runningQuery struct {
 	text, client string
 	start        time.Time
 	meter        work.Meter
+	trace        query.Trace
 	cancel       context.CancelCauseFunc
 }
 
@@ -86,6 +100,8 @@ type Log struct {
 	running                map[uint32]*runningQuery
 	period                 time.Time
 	totals, previousTotals map[string]total
+	// traced has at most maxListLength elements, the newest last.
+	traced []TracedQuery
 }
 
 // NewLog returns a Log that writes a line for each query that takes slowThreshold
@@ -101,17 +117,17 @@ func NewLog(slowThreshold time.Duration, logger *slog.Logger) *Log {
 // Run calls execute with a context that counts the work of the query, and that ends
 // if the query is canceled.
 func (l *Log) Run(ctx context.Context, text, client string, execute func(context.Context) error) (err error) {
-	query := &runningQuery{text: text, client: client, start: time.Now()}
+	running := &runningQuery{text: text, client: client, start: time.Now()}
 	if len(text) > maxTextBytes {
-		query.text = strings.ToValidUTF8(text[:maxTextBytes], "") + "…"
+		running.text = strings.ToValidUTF8(text[:maxTextBytes], "") + "…"
 	}
-	ctx, query.cancel = context.WithCancelCause(work.WithMeter(ctx, &query.meter))
+	ctx, running.cancel = context.WithCancelCause(query.WithTrace(work.WithMeter(ctx, &running.meter), &running.trace))
 	l.mutex.Lock()
 	l.lastID++
 	id := l.lastID
-	l.running[id] = query
+	l.running[id] = running
 	l.mutex.Unlock()
-	defer func() { l.finishQuery(id, query, err) }()
+	defer func() { l.finishQuery(id, running, err) }()
 
 	err = execute(ctx)
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrCanceled) {
@@ -120,18 +136,23 @@ func (l *Log) Run(ctx context.Context, text, client string, execute func(context
 	return err
 }
 
-func (l *Log) finishQuery(id uint32, query *runningQuery, err error) {
-	query.cancel(nil)
-	duration, counts := time.Since(query.start), query.meter.GetCounts()
+func (l *Log) finishQuery(id uint32, running *runningQuery, err error) {
+	running.cancel(nil)
+	duration, counts := time.Since(running.start), running.meter.GetCounts()
 	if l.slowThreshold > 0 && duration >= l.slowThreshold && l.logLimiter.Allow() {
-		l.logger.Warn("Slow query", "query", query.text, "client", query.client, "duration", duration, "cost", counts.GetCost(), "work", counts.ToMap(), "err", err)
+		l.logger.Warn("Slow query", "query", running.text, "client", running.client, "duration", duration, "cost", counts.GetCost(), "work", counts.ToMap(),
+			"stages", running.trace.GetSeconds(), "err", err)
 	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delete(l.running, id)
+	if duration >= minTracedDuration {
+		added := TracedQuery{strings.Clone(running.text), time.Now(), duration.Seconds(), running.trace.GetSeconds(), counts.ToMap()}
+		l.traced = append(l.traced[max(len(l.traced)+1-maxListLength, 0):], added)
+	}
 	l.advancePeriod()
-	sum, found := l.totals[query.text]
+	sum, found := l.totals[running.text]
 	if !found {
 		l.trimTotals()
 	}
@@ -141,7 +162,7 @@ func (l *Log) finishQuery(id uint32, query *runningQuery, err error) {
 	}
 	sum.maxDuration = max(sum.maxDuration, duration)
 	sum.counts.Add(counts)
-	l.totals[strings.Clone(query.text)] = sum // The text is a part of the whole form.
+	l.totals[strings.Clone(running.text)] = sum // The text is a part of the whole form.
 }
 
 // advancePeriod requires the mutex.
@@ -173,9 +194,9 @@ func (l *Log) trimTotals() {
 func (l *Log) cancelQuery(id uint32) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	query, found := l.running[id]
+	running, found := l.running[id]
 	if found {
-		query.cancel(ErrCanceled.Errorf("an administrator canceled the query"))
+		running.cancel(ErrCanceled.Errorf("an administrator canceled the query"))
 	}
 	return found
 }
@@ -184,12 +205,13 @@ func (l *Log) buildReport(node topology.NodeID) Report {
 	var report Report
 	l.mutex.Lock()
 	l.advancePeriod()
-	for id, query := range l.running {
-		counts := query.meter.GetCounts()
+	for id, running := range l.running {
+		counts := running.meter.GetCounts()
 		report.Active = append(report.Active, ActiveQuery{
-			node, id, query.text, query.client, time.Since(query.start).Seconds(), counts.GetCost().Seconds(), counts.ToMap(),
+			node, id, running.text, running.client, time.Since(running.start).Seconds(), counts.GetCost().Seconds(), counts.ToMap(),
 		})
 	}
+	report.Slow = slices.Clone(l.traced)
 	periods := []map[string]total{maps.Clone(l.totals), l.previousTotals}
 	l.mutex.Unlock()
 	for _, totals := range periods {

@@ -60,5 +60,6 @@ func TestCanceledQueryFailsAndIsLoggedAsSlow(t *testing.T) {
 		require.False(t, log.cancelQuery(active[0].ID))
 		require.Contains(t, output.String(), `msg="Slow query" query=up client=client duration=3s`)
 		require.Equal(t, 1, log.buildReport(1).Top[0].FailureCount)
+		require.Equal(t, 3.0, log.buildReport(1).Slow[0].Seconds)
 	})
 }

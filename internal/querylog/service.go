@@ -33,15 +33,18 @@ type Report struct {
 	// 5 to 10 minutes.
 	Active []ActiveQuery `json:"active"`
 	Top    []Total       `json:"top"`
+	// Slow has the newest query first.
+	Slow []TracedQuery `json:"slow"`
 	// MissingNodes did not answer, so their queries are not listed.
 	MissingNodes []topology.NodeID `json:"missingNodes,omitempty"`
 }
 
 func mergeReports(reports []Report) Report {
-	merged := Report{Active: []ActiveQuery{}, Top: []Total{}}
+	merged := Report{Active: []ActiveQuery{}, Top: []Total{}, Slow: []TracedQuery{}}
 	indexByText := map[string]int{}
 	for _, report := range reports {
 		merged.Active = append(merged.Active, report.Active...)
+		merged.Slow = append(merged.Slow, report.Slow...)
 		merged.MissingNodes = append(merged.MissingNodes, report.MissingNodes...)
 		for _, part := range report.Top {
 			if index, found := indexByText[part.Query]; found {
@@ -57,6 +60,8 @@ func mergeReports(reports []Report) Report {
 		return cmp.Or(cmp.Compare(b.CostSeconds, a.CostSeconds), cmp.Compare(a.Query, b.Query))
 	})
 	merged.Active, merged.Top = merged.Active[:min(len(merged.Active), maxListLength)], merged.Top[:min(len(merged.Top), maxListLength)]
+	slices.SortFunc(merged.Slow, func(a, b TracedQuery) int { return b.End.Compare(a.End) })
+	merged.Slow = merged.Slow[:min(len(merged.Slow), maxListLength)]
 	return merged
 }
 
@@ -76,7 +81,7 @@ type Service struct {
 	transport *rpc.Transport
 }
 
-// NewService returns a Service, and offers log to the other nodes.
+// NewService returns a Service, and serves log to the other nodes.
 func NewService(log *Log, view topology.View, transport *rpc.Transport) *Service {
 	handle := func(method string, serve func(id uint32) ([]byte, error)) {
 		transport.Handle(method, func(_ context.Context, request []byte) ([]byte, error) {
