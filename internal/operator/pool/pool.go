@@ -4,6 +4,7 @@
 // other units run on a bounded number of workers, whose threads have a low kernel
 // priority, so that they delay neither requests nor the network. After each turn a
 // worker takes the next reserved loop, or the query with the lowest tag of work.Queue.
+// Short queries precede reserved loops, for a bounded time.
 // The pool holds one entry for each running call, so work.Queue bounds it.
 package pool
 
@@ -24,6 +25,9 @@ const (
 	turnDuration = time.Millisecond
 	// reservedTurnCount is the number of turns of reserved loops for each turn of a query.
 	reservedTurnCount = 3
+	// maxPreemptingTurnCount bounds the further turns that short queries take, per worker, while
+	// reserved loops are pending. Those have seconds to finish, and a query has milliseconds.
+	maxPreemptingTurnCount = 500
 	// While other queries wait, one that costs over longQueryCost gets longQueryWorkerCount
 	// workers. More would block each other at its tables.
 	longQueryCost, longQueryWorkerCount = 200 * time.Millisecond, 2
@@ -46,6 +50,8 @@ type Pool struct {
 	reservedLoops, queryLoops []*loop
 	// turnsSinceQuery counts the turns of reserved loops since the last turn of a query.
 	turnsSinceQuery int
+	// preemptingTurnCount counts those further turns, since reservedLoops was last empty.
+	preemptingTurnCount int
 	// starvedAt is when a worker of low priority last got too little CPU time.
 	starvedAt time.Time
 }
@@ -76,23 +82,39 @@ func (p *Pool) removeFinishedLoops() {
 // and does not allocate, since that could wait for the garbage collector.
 func (p *Pool) takeTurn() *loop {
 	p.removeFinishedLoops()
-	loops := p.reservedLoops
-	p.turnsSinceQuery++
-	if len(p.queryLoops) > 0 && (len(loops) == 0 || p.turnsSinceQuery > reservedTurnCount) {
-		loops, p.turnsSinceQuery = p.queryLoops, 0
-	}
+	loops := p.selectLoops()
 	if len(loops) == 0 {
 		return nil
 	}
-	next := slices.MinFunc(loops, func(a, b *loop) int {
-		return cmp.Or(cmp.Compare(a.getSaturation(), b.getSaturation()), cmp.Compare(a.getTag(), b.getTag()))
-	})
+	next := findNextLoop(loops)
 	index := slices.Index(loops, next)
 	copy(loops[index:], loops[index+1:])
 	loops[len(loops)-1] = next
 	next.workers.Add(1)
 	next.workerCount.Add(1)
 	return next
+}
+
+// selectLoops returns the list that has the next turn. It requires the mutex.
+func (p *Pool) selectLoops() []*loop {
+	switch {
+	case len(p.reservedLoops) == 0:
+		p.turnsSinceQuery, p.preemptingTurnCount = 0, 0
+	case len(p.queryLoops) > 0 && p.turnsSinceQuery >= reservedTurnCount:
+		p.turnsSinceQuery = 0
+	case len(p.queryLoops) > 0 && p.preemptingTurnCount < maxPreemptingTurnCount*p.workerLimit && findNextLoop(p.queryLoops).isShort():
+		p.preemptingTurnCount++
+	default:
+		p.turnsSinceQuery++
+		return p.reservedLoops
+	}
+	return p.queryLoops
+}
+
+func findNextLoop(loops []*loop) *loop {
+	return slices.MinFunc(loops, func(a, b *loop) int {
+		return cmp.Or(cmp.Compare(a.getSaturation(), b.getSaturation()), cmp.Compare(a.getTag(), b.getTag()))
+	})
 }
 
 // Task is the sequence of loops of one call.
@@ -113,6 +135,8 @@ func (p *Pool) NewTask(isReserved bool) *Task {
 // MarkUrgent makes the loops of a reserved task run before those of other reserved tasks.
 // No loop of t may be running.
 func (t *Task) MarkUrgent() { t.isUrgent = true }
+
+func (t *Task) isShort() bool { return max(t.cost, t.GetElapsed()) <= longQueryCost }
 
 func (t *Task) isOverdue() bool { return time.Since(t.createdAt) > maxReservedAge }
 

@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,6 +74,11 @@ func TestReservedLoopsShareTurnsWithTheQueryOfTheLowestTag(t *testing.T) {
 	require.Equal(t, []string{"pane close", "rules", "pane close", "cheap", "rules", "pane close", "rules", "cheap"}, listTurns(8))
 	paneClose.MarkUrgent()
 	require.Equal(t, []string{"pane close", "pane close", "pane close", "cheap"}, listTurns(4))
+	short := newLoop("short", false, time.Millisecond)
+	p.queryLoops = append(p.queryLoops, short)
+	require.Equal(t, slices.Repeat([]string{"short"}, maxPreemptingTurnCount), listTurns(maxPreemptingTurnCount))
+	require.Equal(t, []string{"pane close", "pane close", "pane close", "short"}, listTurns(4))
+	short.finish()
 	paneClose.finish()
 	rules.finish()
 	require.Equal(t, []string{"cheap", "cheap"}, listTurns(2))
