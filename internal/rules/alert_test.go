@@ -402,7 +402,7 @@ func BenchmarkExpand(b *testing.B) {
 
 // BenchmarkStep applies one pane to 60,000 alerts that keep firing.
 func BenchmarkStep(b *testing.B) {
-	definition, err := newRule(Definition{Name: "High", Expression: "load > -1", Labels: map[string]string{"target": "{{ $labels.instance }}"}})
+	definition, err := newRule(Definition{Name: "High", Expression: "load > -1", Labels: map[string]string{"target": "{{ $labels.instance }}"}}, "", 0)
 	require.NoError(b, err)
 	state, result := newAlertRule(definition), matrix.New(matrix.Steps{Start: time.Now().UnixMilli(), Interval: pane, Count: 1}, nil)
 	for _, sample := range listHostSamples(60_000) {

@@ -36,7 +36,8 @@ type assignment struct {
 func (s *Service) getAssignment() *assignment {
 	set, cluster, partCounts := s.getRuleSet(), s.config.Cluster.Map(), map[string]int{}
 	for shardKey := range set.shardCosts {
-		partCounts[shardKey] = s.getSplit(shardKey).PartCount
+		current, _ := s.getSplit(shardKey)
+		partCounts[shardKey] = current.PartCount
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -158,6 +158,7 @@ func (r *groupRun) runBatch(ctx context.Context, batch []*sharedTask) (finished,
 			tasks = append(tasks, &shared.task)
 		}
 	}
+	r.prefetchChecks(ctx, r.published, tasks)
 	runTasks(ctx, r.engine, r.published, tasks...)
 	for _, shared := range batch {
 		if shared.hasPermanentError() && shared.hasSeveralThresholds() {

@@ -174,3 +174,13 @@ func TestOverloadedShardIsSplitAndKeepsItsTimers(t *testing.T) {
 	require.Equal(t, 48, counts[0]+counts[1]+counts[2]+counts[3])
 	require.LessOrEqual(t, counts[3], 25)
 }
+
+func TestSplitDocumentVersions(t *testing.T) {
+	node := newFixture(t, "groups: []").startNode()
+	for encoded, expectedCount := range map[string]int{`{"partCount":4}`: 4, `{"version":1,"partCount":8}`: 8, `{"version":2,"partCount":8}`: 1} {
+		node.documents.Store(splitDocumentPrefix+"load", []byte(encoded))
+		current, isReadable := node.getSplit("load")
+		require.Equal(t, expectedCount, current.PartCount, encoded)
+		require.Equal(t, expectedCount > 1, isReadable, encoded)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -22,12 +23,12 @@ const (
 	// barriers reach partitions at different moments, so an earlier epoch can hold
 	// this sample without them.
 	boundaryMetric = "panedb_rule_stored"
-	// failedMetric has a sample at each failed step of the recording rule whose points key is its ruleLabel.
+	// failedMetric has a sample at each stored step that failed, of the recording rule whose points key is its ruleLabel.
 	failedMetric = "panedb_rule_failed"
-	// repairedMetric revokes the sample of failedMetric at its time.
-	repairedMetric = "panedb_rule_repaired"
-	// irregularMetric has a sample at the start of a recorded name, and at samples that a client has written under that name.
-	irregularMetric = "panedb_rule_irregular"
+	// checkedMetric has a sample at each settled time through which a recorded name has been searched for
+	// samples of clients, before its points were stored. The value is the last time of that search at which
+	// the name differs from its rules' expressions, or 0.
+	checkedMetric = "panedb_rule_checked"
 	// maxMarkerEpochs is the number of epochs for which markers are used while the watermark stands still.
 	maxMarkerEpochs = 8
 	startCacheBytes = 1 << 20
@@ -40,10 +41,11 @@ func newMarker(metric, key string, time int64, value float64) ingest.Sample {
 // recordingMarkers is the marker series of all recorded names at one epoch. It is
 // immutable, and gives valid boundaries for any other epoch too.
 type recordingMarkers struct {
-	epoch          topology.Epoch
-	boundaries     map[string]summary.Series
-	irregularTimes map[string]int64
-	failedSteps    map[string][]int64
+	epoch      topology.Epoch
+	boundaries map[string]summary.Series
+	// checkedTimes and irregularTimes hold the last time and the greatest value of checkedMetric, by name.
+	checkedTimes, irregularTimes map[string]int64
+	failedSteps                  map[string][]int64
 }
 
 // getStoredTime returns the time through which an epoch holds the points of a name, or 0.
@@ -57,9 +59,19 @@ func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 
 	return 0
 }
 
-// getIrregularTime returns the time through which a selector of a name may differ from its expression.
-func (m *recordingMarkers) getIrregularTime(name string) int64 {
-	return m.irregularTimes[name] + topology.LookbackDelta
+// getCheckedTime returns the time after which every stored sample of a name is a client's, and has no marker.
+func (m *recordingMarkers) getCheckedTime(recorded *recording, published topology.Published) int64 {
+	checkedAt := max(m.checkedTimes[recorded.name], recorded.since-topology.LookbackDelta, published.GetSettledTime()-maxBacklog)
+	// The first boundary, at since, has no points. Rule sets of version 1 were stored without checkedMetric.
+	if storedAt := m.getStoredTime(recorded.name, math.MaxUint64); storedAt > recorded.since {
+		return max(checkedAt, storedAt)
+	}
+	return checkedAt
+}
+
+// isCurrent reports whether queries at an epoch may use m, which may be nil.
+func (m *recordingMarkers) isCurrent(published topology.Published) bool {
+	return m != nil && m.epoch.Watermark >= published.Watermark && m.epoch.Number+maxMarkerEpochs > published.Number
 }
 
 // getLastTime returns 0 for no times.
@@ -72,42 +84,37 @@ func getLastTime(times []int64) int64 {
 
 // getMarkers reads the markers once per pane.
 func (s *Service) getMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	isCurrent := func(markers *recordingMarkers) bool {
-		return markers != nil && markers.epoch.Watermark >= published.Watermark && markers.epoch.Number+maxMarkerEpochs > published.Number
-	}
-	if markers := s.markers.Load(); isCurrent(markers) {
+	if markers := s.markers.Load(); markers.isCurrent(published) {
 		return markers, nil
 	}
 	if err := s.markerReads.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.markerReads.Release(1)
-	if markers := s.markers.Load(); isCurrent(markers) {
+	if markers := s.markers.Load(); markers.isCurrent(published) {
 		return markers, nil
 	}
 	return s.readMarkers(ctx, published)
 }
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, irregularMetric, failedMetric, repairedMetric})
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, checkedMetric, failedMetric})
 	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
 	if err != nil {
 		return nil, err
 	}
-	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}, map[string][]int64{}}
+	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) {
 		case boundaryMetric:
 			markers.boundaries[key] = series
 		case failedMetric:
 			markers.failedSteps[key] = series.Timestamps
-		case repairedMetric: // In label order, it follows failedMetric.
-			markers.failedSteps[key] = slices.DeleteFunc(slices.Clone(markers.failedSteps[key]), func(time int64) bool {
-				_, isRepaired := slices.BinarySearch(series.Timestamps, time)
-				return isRepaired
-			})
-		default:
-			markers.irregularTimes[key] = getLastTime(series.Timestamps)
+		case checkedMetric:
+			markers.checkedTimes[key] = getLastTime(series.Timestamps)
+			for _, value := range series.Values {
+				markers.irregularTimes[key] = max(markers.irregularTimes[key], int64(value))
+			}
 		}
 	}
 	s.markers.Store(markers)

@@ -15,24 +15,18 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
-	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
-	"panedb/internal/work"
 )
 
 const (
 	// producerSetLifetime is how long, in milliseconds of event time, the producers of a
 	// selector are remembered at most.
 	producerSetLifetime = 600_000
-	// A producer that falls behind within faultMargin after a fault is interrupted. For
-	// recoveryPeriod after that, a step waits for every interrupted producer. Then it waits only
-	// for the recovering ones, and not for the last 1/stragglerDivisor of its producers: a large
-	// fleet always has a few whose scrapes are late for other reasons.
-	faultMargin      = 30 * time.Second
-	recoveryPeriod   = time.Minute
-	stragglerDivisor = 100
+	// faultMargin is how long after a fault the senders' retries can delay new samples.
+	faultMargin = 30 * time.Second
 )
 
 // gate decides through which time the samples that a rule reads are complete enough for
@@ -60,22 +54,18 @@ type sourceLimit struct {
 	// behind holds indexes into lagReport.sending, in order.
 	behind        []int32
 	producerCount int
-	// through is the last time at which neither most producers nor too many recovering ones are behind.
+	// through is the last time at which neither most producers nor an awaited one are behind.
 	through int64
 }
 
 // recordFault records that senders may have been unable to write until now.
 func (g *gate) recordFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
 
-// recordError ignores a query that was only slow, which has stopped no sender.
+// recordError ignores a query that was slow or refused, which has stopped no sender.
 func (g *gate) recordError(err error) {
-	if _, kind := errid.From(err); kind == errid.Unavailable && !errors.Is(err, work.ErrOverloaded) {
+	if errors.Is(err, summary.ErrIncomplete) {
 		g.recordFault()
 	}
-}
-
-func (g *gate) isInRecoveryPeriod() bool {
-	return g.service.getClock().Add(-recoveryPeriod).UnixMilli() < g.faultEnd.Load()
 }
 
 // update reads the progress of the producers of some rules at an epoch.
@@ -189,7 +179,7 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 			behindCount++
 		case !set.isOlderThan(producer.FirstSeen),
 			!canSelectLabel(matchers, model.JobLabel, producer.Job), !canSelectLabel(matchers, model.InstanceLabel, producer.Instance):
-		case producer.IsRecovering || g.isInRecoveryPeriod():
+		case producer.isAwaited || producer.CompleteThrough < g.faultEnd.Load():
 			return set.checkedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
@@ -200,19 +190,12 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 
 func (g *gate) computeLimit(set *producerSet) sourceLimit {
 	limit := sourceLimit{producerCount: len(set.hashes), through: g.lag.epoch.Watermark}
-	toleratedCount := limit.producerCount / stragglerDivisor
-	if g.isInRecoveryPeriod() {
-		toleratedCount = 0
-	}
 	for i, producer := range g.lag.sending {
 		if !set.contains(producer.hash) {
 			continue
 		}
 		limit.behind = append(limit.behind, int32(i))
-		if producer.IsRecovering {
-			toleratedCount--
-		}
-		if toleratedCount < 0 || 2*len(limit.behind) > limit.producerCount {
+		if producer.isAwaited || 2*len(limit.behind) > limit.producerCount {
 			limit.through = min(limit.through, producer.CompleteThrough)
 			break
 		}
@@ -224,13 +207,13 @@ func (g *gate) computeLimit(set *producerSet) sourceLimit {
 // is before the watermark. It requires an update with that rule.
 func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 	through = g.lag.epoch.Watermark
-	isAffected := state.evaluatedAt < g.faultEnd.Load() && g.isInRecoveryPeriod()
+	faultEnd := g.faultEnd.Load()
 	for source := range state.rule.sources {
 		limit := g.limits[source]
 		for rank, index := range limit.behind {
 			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
 			producer := &g.lag.sending[index]
-			isInterrupted := isAffected && state.evaluatedAt <= producer.CompleteThrough
+			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && producer.CompleteThrough < faultEnd
 			if producer.CompleteThrough >= through {
 				break
 			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {

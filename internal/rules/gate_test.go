@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/watermark"
 )
 
@@ -242,18 +243,43 @@ func TestManySlowProducersKeepTheirAlerts(t *testing.T) {
 	fleet.requireUndisturbedNotifications(t, rules, 17)
 }
 
-func TestLargeFleetWaitsForItsLastRecoveringProducerOnlyAtFirst(t *testing.T) {
-	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", stragglerDivisor)
-	fleet.runPromptly(0, 0)
-	fleet.isRecovering = true
-	var delays []int64
-	for step := int64(1); step <= 8; step++ {
-		fleet.runStep(step, func(host int) int64 { return step / int64(max(2-host, 1)) })
-		for _, state := range *fleet.node.alertRules.Load() {
+// listDelays runs the steps from 1 through lastStep, and returns how many panes the only rule is behind after each.
+func (s *simulatedFleet) listDelays(lastStep int64, getLastSent func(host int, step int64) int64) (delays []int64) {
+	for step := int64(1); step <= lastStep; step++ {
+		s.runStep(step, func(host int) int64 { return getLastSent(host, step) })
+		for _, state := range *s.node.alertRules.Load() {
 			delays = append(delays, step-(state.evaluatedAt-startTime)/pane)
 		}
 	}
-	require.Equal(t, []int64{1, 1, 2, 2, 3, 3, 0, 0}, delays)
+	return delays
+}
+
+func TestLargeFleetWaitsForItsLastRecoveringProducer(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: Incomplete, expr: 'count(last_over_time(load[15s])) < 200'}", 200)
+	fleet.runPromptly(0, 0)
+	fleet.isRecovering = true
+	delays := fleet.listDelays(12, func(host int, step int64) int64 { return step / int64(max(2-host, 1)) })
+	require.Equal(t, []int64{1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6}, delays)
+	fleet.runPromptly(13, 13)
+	require.Empty(t, fleet.sent)
+}
+
+func TestLateScrapesOfAnEndedProducerDoNotRenewTheWait(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", 5)
+	fleet.runPromptly(0, 0)
+	fleet.isRecovering = true
+	delays := fleet.listDelays(12, func(host int, step int64) int64 { return step / []int64{silentSteps + 1, 1, 1, 1, 1}[host] })
+	require.Equal(t, []int64{1, 2, 3, 4, 5, 6, 0, 0, 0, 0, 0, 0}, delays)
+}
+
+func TestRefusedQueriesAreNoFault(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", 5)
+	fleet.runPromptly(0, 0)
+	delays := fleet.listDelays(4, func(host int, step int64) int64 {
+		fleet.node.evaluator.gate.recordError(budget.ErrExhausted.Errorf("the memory budget is exhausted"))
+		return step / int64(max(2-host, 1))
+	})
+	require.Equal(t, []int64{0, 0, 0, 0}, delays)
 }
 
 func TestBriefLagsOfManyProducersFireNoFalseAlert(t *testing.T) {

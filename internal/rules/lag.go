@@ -46,13 +46,15 @@ type lagReport struct {
 	// sending holds those that are not silent, the furthest behind first.
 	sending []sendingProducer
 	limits  map[producerKey]producerLimits
-	// isRecovering reports that any of them is.
+	// isRecovering reports that any producer is, silent or not.
 	isRecovering bool
 }
 
 type sendingProducer struct {
 	BehindProducer
 	hash uint64
+	// isAwaited reports that an outage has delayed the producer, and that no silence has ended the wait for it.
+	isAwaited bool
 }
 
 // newLagReport continues previous, which may be nil.
@@ -61,9 +63,9 @@ func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagRe
 	slices.SortFunc(behind, func(a, b BehindProducer) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) })
 	for _, producer := range behind {
 		key := producerKey{producer.Job, producer.Instance}
-		report.isRecovering = report.isRecovering || producer.IsRecovering && !producer.IsSilent
+		report.isRecovering = report.isRecovering || producer.IsRecovering
 		if !producer.IsSilent && !isListed[key.getHash()] { // One producer can be in several partitions.
-			report.sending, isListed[key.getHash()] = append(report.sending, sendingProducer{producer, key.getHash()}), true
+			report.sending, isListed[key.getHash()] = append(report.sending, sendingProducer{BehindProducer: producer, hash: key.getHash()}), true
 		}
 		// A row without a job belongs to all producers of its instance.
 		for _, key := range []producerKey{key, {instance: key.instance}} {
@@ -78,6 +80,11 @@ func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagRe
 			limits.firstSeen = max(limits.firstSeen, producer.FirstSeen)
 			report.limits[key] = limits
 		}
+	}
+	for i := range report.sending {
+		producer := &report.sending[i]
+		decidedThrough := report.limits[producerKey{producer.Job, producer.Instance}].decidedThrough
+		producer.isAwaited = producer.IsRecovering && decidedThrough-producer.CompleteThrough <= maxBriefLag
 	}
 	delete(report.limits, producerKey{})
 	return report

@@ -15,7 +15,7 @@ type metrics struct {
 	notifications                                 *prometheus.CounterVec
 	queuedNotifications                           *prometheus.GaugeVec
 
-	alertWork, countWork, deferredWork, producerWork, probeWork, storeWork work.Meter
+	alertWork, countWork, deferredWork, producerWork, probeWork, checkWork, storeWork work.Meter
 }
 
 func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
@@ -61,7 +61,7 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 	}
 	for name, meter := range map[string]*work.Meter{
 		"alerts": &m.alertWork, "row-counts": &m.countWork, "deferred-steps": &m.deferredWork,
-		"producers": &m.producerWork, "probes": &m.probeWork, "storing": &m.storeWork,
+		"producers": &m.producerWork, "probes": &m.probeWork, "checks": &m.checkWork, "storing": &m.storeWork,
 	} {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "panedb_rule_cost_seconds_total", Help: "Counted cost, on all nodes, of the queries of this node's rules.", ConstLabels: prometheus.Labels{"work": name},

@@ -46,7 +46,7 @@ func TestSlowQueriesMakeNoRuleWait(t *testing.T) {
 	}
 }
 
-func TestStoringGivesWayUntilItIsOverdue(t *testing.T) {
+func TestStoringIsUnreservedUntilItIsOverdue(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum(load)'}]}]`)
 	node := f.startNode()
 	f.Publish(startTime)

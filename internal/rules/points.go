@@ -28,7 +28,7 @@ type pointRequest struct {
 	// text is the rule's text, or a restriction of it to some series.
 	text           string
 	after, through int64
-	// failedSteps holds the sorted times at which the rule has failed, though its restriction may not.
+	// failedSteps holds the times at which the rule has failed, though its restriction may not.
 	failedSteps []int64
 
 	rulePoints

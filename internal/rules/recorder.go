@@ -33,14 +33,23 @@ const (
 	maxWriteSeries = 10_000
 )
 
+// recorder is the state of the goroutine that stores points.
+type recorder struct {
+	// Every query from now on uses markers newer than expiredMarkers. Through their checked times, it
+	// cannot mistake a recorded point for a client's sample. recentMarkers replace them once they expire.
+	expiredMarkers, recentMarkers *recordingMarkers
+}
+
 // ownedRecording is the state of a recorded name on its evaluating node.
 type ownedRecording struct {
 	// boundary is the time through which the name is stored, or 0 if that is not known. Only the recorder uses it.
 	boundary int64
 	// retryAt is the watermark before which the recorder skips the name.
 	retryAt int64
-	// probedAt is the watermark of the last probe, and probedThrough that of the last complete one. Only the prober uses them.
-	probedAt, probedThrough int64
+	// probedAt is the watermark of the last probe. Only the prober uses it.
+	probedAt int64
+	// checkedAt is the time of the last sample of checkedMetric that the recorder has written.
+	checkedAt int64
 
 	mutex sync.Mutex
 	// seriesCount estimates the number of series, from probes and batches.
@@ -111,13 +120,13 @@ func (s *Service) runRecorder(ctx context.Context) {
 
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
-	if published.Watermark == 0 {
+	if published.Watermark == 0 || len(s.assignRecordings()) == 0 {
 		return
 	}
 	start := s.getClock()
 	evaluationCtx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.storeWork), evaluationTimeout)
 	defer cancel()
-	requests, bytes := s.listStoreRequests(evaluationCtx, published)
+	requests, bytes := s.listStoreRequests(evaluationCtx, published, s.checkSettledSamples(evaluationCtx, published))
 	reservation := s.pointMemory.NewReservation()
 	defer reservation.Close()
 	if err := reservation.Grow(bytes); err != nil {
@@ -158,7 +167,8 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 }
 
 // listStoreRequests returns the names that are due, the oldest first, as far as their estimated bytes fit one batch.
-func (s *Service) listStoreRequests(ctx context.Context, published topology.Published) (requests []*storeRequest, bytes int64) {
+// A name that is not due because of checkErr is returned with that error.
+func (s *Service) listStoreRequests(ctx context.Context, published topology.Published, checkErr error) (requests []*storeRequest, bytes int64) {
 	assigned, maxBytes := s.assignRecordings(), s.config.MemoryLimit/storeMemoryDivisor
 	slices.SortStableFunc(assigned, func(a, b assignedRecording) int { return cmp.Compare(a.boundary, b.boundary) })
 	for _, owned := range assigned {
@@ -175,7 +185,10 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 		}
 		request.after = max(owned.boundary, published.GetSettledTime()-maxBacklog)
 		request.through, request.err = s.getFinalTime(ctx, published, owned.recording, request.after)
-		request.isOverdue = request.through >= request.after+maxStoreRange
+		if request.err == nil && request.through <= request.after && owned.getDueTime(published) > request.after {
+			request.err = checkErr
+		}
+		request.isOverdue = owned.getDueTime(published) >= request.after+maxStoreRange
 		request.through = min(request.through, request.after+maxStoreRange)
 		for request.through > request.after+topology.PaneWidth && request.estimateBytes() > maxBytes {
 			request.through -= (request.through - request.after) / 2
@@ -209,21 +222,63 @@ func (s *Service) loadBoundary(ctx context.Context, published topology.Published
 		since, request.err = s.getBoundary(ctx, published, request.rules[i])
 		start = min(start, since)
 		if request.rules[i].Since == 0 && request.err == nil {
-			// The expression may have values before the start, where the name has none.
-			request.markers = []ingest.Sample{newMarker(irregularMetric, request.name, start, 1)}
+			// The expression may have values before the start, where the name has none. No search ends off the pane grid.
+			request.markers = []ingest.Sample{newMarker(checkedMetric, request.name, start-1, float64(start))}
 		}
 	}
 	request.after, request.through = start, start
 }
 
-// getFinalTime returns the time through which the points of a name are due. Shards are due at different times.
-func (s *Service) getFinalTime(ctx context.Context, published topology.Published, recorded *recording, after int64) (int64, error) {
+// getDueTime returns the time through which the points of a name are due. Shards are due at different times.
+func (r *recording) getDueTime(published topology.Published) int64 {
 	final := published.GetSettledTime()
-	for _, member := range recorded.rules {
+	for _, member := range r.rules {
 		final = min(final, published.GetSettledTime()-member.lookahead)
 	}
-	phase := roundDown(int64(xxh3.HashString(recorded.rules[0].shardKey)%storeInterval), topology.PaneWidth)
-	final = roundDown(final-phase, storeInterval) + phase
+	phase := roundDown(int64(xxh3.HashString(r.rules[0].shardKey)%storeInterval), topology.PaneWidth)
+	return roundDown(final-phase, storeInterval) + phase
+}
+
+// checkSettledSamples writes checkedMetric for the names that are due, and updates s.recorder.
+func (s *Service) checkSettledSamples(ctx context.Context, published topology.Published) error {
+	markers, err := s.getMarkers(ctx, published)
+	if err != nil {
+		return err
+	} else if !s.recorder.recentMarkers.isCurrent(published) {
+		s.recorder.expiredMarkers, s.recorder.recentMarkers = s.recorder.recentMarkers, markers
+	}
+	var due []assignedRecording
+	var checks []check
+	for _, owned := range s.assignRecordings() {
+		searched := timeRange{max(owned.checkedAt, markers.getCheckedTime(owned.recording, published)), owned.getDueTime(published)}
+		if searched.after < searched.through {
+			due, checks = append(due, owned), append(checks, newSampleCheck(owned.name, published, searched, true))
+		}
+	}
+	times, err := s.evaluateChecks(withReservedCapacity(ctx), s.engine, published, checks)
+	if err != nil {
+		return err
+	}
+	samples := make([]ingest.Sample, len(due))
+	for i, owned := range due {
+		samples[i] = newMarker(checkedMetric, owned.name, checks[i].steps.End(), 0)
+		if time := getLastTime(times[i]); time > max(owned.checkedAt, markers.getCheckedTime(owned.recording, published)) {
+			samples[i].Value = float64(time)
+		}
+	}
+	err = s.saveSamples(ctx, samples)
+	for i := 0; err == nil && i < len(due); i++ {
+		due[i].checkedAt = samples[i].Timestamp
+	}
+	return err
+}
+
+// getFinalTime returns the time through which the points of a name can be stored now.
+func (s *Service) getFinalTime(ctx context.Context, published topology.Published, recorded *recording, after int64) (int64, error) {
+	if s.recorder.expiredMarkers == nil {
+		return after, nil
+	}
+	final := min(recorded.getDueTime(published), s.recorder.expiredMarkers.checkedTimes[recorded.name])
 	if final <= after {
 		return final, nil
 	}

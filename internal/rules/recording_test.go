@@ -65,7 +65,7 @@ func TestRecordedSeriesEqualTheirExpressions(t *testing.T) {
 				}
 			}
 		}
-		for range 3 {
+		for range maxMarkerEpochs {
 			node.advance(f.Epoch().Watermark)
 		}
 		require.Zero(t, f.outcomes[store.Conflict])
@@ -312,31 +312,4 @@ func TestQueryUsesTheRulesThatArriveWithItsEpoch(t *testing.T) {
 	node.queries = query.NewEngine(config)
 	f.documents.Delete(documentKey)
 	require.Equal(t, expected, node.queryRange(`sum(host:high)`))
-}
-
-func TestFailedStepsFollowTheSamples(t *testing.T) {
-	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'load * on (instance) info'}]}]`)
-	node := f.startNode()
-	duplicate := labels.FromStrings("__name__", "info", "instance", "b", "version", "old")
-	runStep := func(step int64) {
-		for _, instance := range []string{"a", "b"} {
-			f.write("load", instance, startTime+step*pane, float64(step))
-			f.write("info", instance, startTime+step*pane, 1)
-		}
-		node.advance(startTime + step*pane)
-	}
-	runStep(0)
-	f.Cluster.Append(duplicate, startTime+1, 1)
-	f.Cluster.Append(duplicate, startTime+pane+1, matrix.Absent)
-	node.engine = interceptedEngine{node.queries, func(context.Context, []query.BatchQuery) error { return context.DeadlineExceeded }}
-	runStep(1)
-	node.engine = node.queries
-	runStep(2)
-	runStep(3)
-	const text = `count_over_time(r{instance="a"}[5m])`
-	require.Equal(t, map[string]float64{`{instance="a"}`: 3}, node.queryInstant(text), "a probe that timed out is repeated")
-	f.Cluster.Append(duplicate, startTime+2, matrix.Absent)
-	runStep(4)
-	runStep(5)
-	require.Equal(t, map[string]float64{`{instance="a"}`: 6}, node.queryInstant(text), "a late stale marker repairs the step")
 }

@@ -47,7 +47,7 @@ type rule struct {
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
 	// getRisks returns the result of recorded.ListRisks.
-	getRisks func() []string
+	getRisks func() []rewrite.Risk
 
 	// Alert rules with equal sharingKey differ at most in bound, their final comparison, which may be nil.
 	sharingKey string
@@ -80,17 +80,18 @@ type ruleSet struct {
 type recording struct {
 	name  string
 	rules []*rule
+	// since is the least Since of rules.
+	since int64
 }
 
 func newRuleSet(source document) (*ruleSet, error) {
 	set := &ruleSet{document: source, alertsByID: map[string]*rule{}, recordings: map[string]*recording{}}
 	for index, id := range listIDs(source.Rules) {
 		definition := source.Rules[index]
-		compiled, err := newRule(definition)
+		compiled, err := newRule(definition, id, index)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", definition.File, definition.Line, err)
 		}
-		compiled.id, compiled.index = id, index
 		set.addRule(compiled)
 	}
 	set.recordedNames = slices.Sorted(maps.Keys(set.recordings))
@@ -113,12 +114,12 @@ func listIDs(definitions []Definition) []string {
 	return ids
 }
 
-func newRule(definition Definition) (*rule, error) {
+func newRule(definition Definition, id string, index int) (*rule, error) {
 	tree, err := compiler.Parser().ParseExpr(definition.Expression)
 	if err != nil {
 		return nil, err
 	}
-	compiled := &rule{Definition: definition, query: tree.String(), interval: definition.getStepInterval(), selectors: parser.ExtractSelectors(tree)}
+	compiled := &rule{Definition: definition, id: id, index: index, query: tree.String(), interval: definition.getStepInterval(), selectors: parser.ExtractSelectors(tree)}
 	compiled.dependsOnRange = rangeDependencePattern.MatchString(compiled.query)
 	for _, matchers := range compiled.selectors {
 		compiled.shardKey = cmp.Or(compiled.shardKey, compiler.FindMetricName(matchers))
@@ -126,7 +127,7 @@ func newRule(definition Definition) (*rule, error) {
 	if definition.IsRecording {
 		compiled.pointsKey = definition.getPointsKey()
 		compiled.recorded = &rewrite.Rule{
-			Key: compiled.pointsKey, Name: definition.Name, Labels: labels.FromMap(definition.Labels),
+			Index: index, Name: definition.Name, Labels: labels.FromMap(definition.Labels),
 			Interval: compiled.interval, Since: definition.Since, Until: definition.Until,
 		}
 		compiled.getRisks = sync.OnceValue(compiled.recorded.ListRisks)
@@ -158,10 +159,10 @@ func (s *ruleSet) addRule(added *rule) {
 		return
 	}
 	if s.recordings[added.Name] == nil {
-		s.recordings[added.Name] = &recording{name: added.Name}
+		s.recordings[added.Name] = &recording{name: added.Name, since: added.Since}
 	}
 	target := s.recordings[added.Name]
-	target.rules = append(target.rules, added)
+	target.rules, target.since = append(target.rules, added), min(target.since, added.Since)
 	added.shardKey = target.rules[0].shardKey
 }
 

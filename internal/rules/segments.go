@@ -64,14 +64,13 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 	if storedCount < steps.Count && v.service.selectsNoUnstoredPoint(ctx, published, set, parsed.uses, steps) {
 		storedCount = steps.Count
 	}
-	history := v.service.history.newest.Load()
-	if storedCount < steps.Count && recomputesStoredPoints(expansion.Expanded, markers, published, steps.Time(storedCount)) {
-		history, err = v.service.getHistory(ctx, published)
+	if storedCount == steps.Count {
+		return []query.Segment{{Text: text, Steps: steps}}, nil
 	}
+	exactFrom, err := v.service.findFirstExactStep(ctx, published, set, markers, expansion.Expanded, steps.Slice(storedCount, steps.Count))
 	if err != nil {
 		return nil, err
 	}
-	exactFrom := getFirstExpandedStep(expansion.Expanded, markers, history, current)
 	firstExpanded := max(steps.CountThrough(exactFrom-1), storedCount)
 	usesViews := steps.End() > getLastStoredStep(expansion.Remaining, markers, published)
 	segments := slices.DeleteFunc([]query.Segment{
@@ -133,15 +132,55 @@ func recomputesStoredPoints(uses []rewrite.Use, markers *recordingMarkers, publi
 	})
 }
 
-// getFirstExpandedStep returns the time from which the expansion of these uses is exact.
-func getFirstExpandedStep(uses []rewrite.Use, markers *recordingMarkers, history *historyState, current scope) (first int64) {
-	for _, use := range uses {
-		after := max(use.Rule.Since, use.Rule.Until+use.Rule.Interval, markers.getIrregularTime(use.Rule.Name))
-		after = max(after, getLastTime(current.listFailedSteps(markers, use.Rule)))
-		after = max(after, min(history.changedThrough, markers.getStoredTime(use.Rule.Name, math.MaxUint64)))
+// findFirstExactStep returns the time from which the expansion of uses equals a query at steps.
+func (s *Service) findFirstExactStep(ctx context.Context, published topology.Published, set *ruleSet, markers *recordingMarkers, uses []rewrite.Use, steps matrix.Steps) (first int64, err error) {
+	current, history := getScope(ctx), s.history.newest.Load()
+	if recomputesStoredPoints(uses, markers, published, steps.Start) {
+		history, err = s.getHistory(ctx, published)
+	}
+	if err != nil {
+		return 0, err
+	} else if !current.isBatch {
+		s.sharedChecks.recordUses(uses, published.Number)
+	}
+	times, err := s.runChecks(ctx, published, listChecks(set, markers, published, uses, steps, current)...)
+	if err != nil {
+		return 0, err
+	}
+	for i, use := range uses {
+		member := set.allRules[use.Rule.Index]
+		checkedAt, writtenAt := markers.getCheckedTime(set.recordings[member.Name], published), markers.irregularTimes[member.Name]
+		if time := getLastTime(times[2*i]); time > checkedAt {
+			writtenAt = time
+		}
+		after := max(member.Since, member.Until+member.interval, writtenAt+topology.LookbackDelta, min(history.changedThrough, checkedAt))
+		if !current.isStrict {
+			after = max(after, getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(times[2*i+1]))
+		}
 		first = max(first, after+use.MaxAge+1)
 	}
-	return first
+	return first, nil
+}
+
+// prefetchChecks evaluates, as one batch, the checks that Rewrite would run for tasks one by one.
+func (s *Service) prefetchChecks(ctx context.Context, published topology.Published, tasks []*task) {
+	set, current := s.getRuleSet(), getScope(ctx)
+	current.isBatch = true
+	var checks []check
+	for i := 0; len(set.recordings) > 0 && i < len(tasks); i++ {
+		pending := tasks[i]
+		parsed := s.parseQuery(set, pending.text)
+		if len(parsed.uses) == 0 || pending.steps.Count == 0 {
+			continue
+		}
+		markers, err := s.getMarkers(ctx, published)
+		if err != nil {
+			return
+		}
+		uses := s.expandQuery(set, pending.text, parsed.tree, pending.steps).Expanded
+		checks = append(checks, listChecks(set, markers, published, uses, pending.steps, current)...)
+	}
+	_, _ = s.runChecks(withScope(ctx, current), published, checks...) // Rewrite reports an error.
 }
 
 // selectsNoUnstoredPoint reports that all uses are by wildcard selectors which, with the

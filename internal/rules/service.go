@@ -60,6 +60,7 @@ type Cluster interface {
 // Engine evaluates queries. *query.Engine implements it.
 type Engine interface {
 	Instant(context.Context, query.Request) (*query.Result, error)
+	Range(context.Context, query.Request) (*query.Result, error)
 	RangeBatch(context.Context, topology.Published, []query.BatchQuery) []query.BatchResult
 }
 
@@ -129,14 +130,17 @@ type Service struct {
 	queuedPoints     atomic.Int64
 	queuedBatches    atomic.Int64
 
-	history historyCache
-	markers atomic.Pointer[recordingMarkers]
+	recorder     recorder
+	sharedChecks sharedChecks
+	history      historyCache
+	markers      atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.
 	markerReads                          *semaphore.Weighted
 	viewCache                            *budget.Cache[viewKey, rulePoints]
 	rewriteCache                         *budget.Cache[rewriteKey, *parsedQuery]
 	windowEndCache                       *budget.Cache[digestKey, []summary.Series]
 	digestCache                          *budget.Cache[digestKey, digestSet]
+	checkCache                           *budget.Cache[check, []int64]
 	startCache                           *budget.Cache[startKey, int64]
 	alertMemory, pointMemory, viewMemory *budget.Account
 
@@ -178,6 +182,7 @@ func New(config Config) (*Service, error) {
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
 		windowEndCache: budget.NewCache[digestKey, []summary.Series](config.Budget, "rule-window-ends", config.MemoryLimit/128),
+		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
 		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		alertMemory:    config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
@@ -200,7 +205,7 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.engine, s.appender = engine, appender
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
-	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runFence, s.runRecorder, s.runProber, s.runSplitter} {
+	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runFence, s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runSplitter} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
 }

@@ -13,6 +13,8 @@ import (
 // of its own.
 const (
 	splitDocumentPrefix = "rules-split/"
+	// A document without a version has the fields of version 1.
+	splitVersion = 1
 	// maxPartCount is a power of two, as every part count is, so a further split moves few rules.
 	maxPartCount       = 16
 	splitCheckInterval = 20 * time.Second
@@ -20,19 +22,26 @@ const (
 	splitLifetime = time.Hour
 )
 
-// split is the replicated document of one shard. Any of its evaluators may write it.
+// splitDocument is the replicated document of one shard. Any of its evaluators may write it.
+type splitDocument struct {
+	Version int `json:"version"`
+	split
+}
+
 type split struct {
 	PartCount int       `json:"partCount"`
 	RenewedAt time.Time `json:"renewedAt"`
 }
 
-func (s *Service) getSplit(shardKey string) (current split) {
+// getSplit returns one part for a document of a newer version, which this node must not overwrite.
+func (s *Service) getSplit(shardKey string) (current split, isReadable bool) {
+	var decoded splitDocument
 	encoded, _ := s.config.Cluster.GetDocument(splitDocumentPrefix + shardKey)
-	if len(encoded) == 0 || json.Unmarshal(encoded, &current) != nil {
-		return split{PartCount: 1}
+	if len(encoded) == 0 || json.Unmarshal(encoded, &decoded) != nil || decoded.Version > splitVersion {
+		return split{PartCount: 1}, decoded.Version <= splitVersion
 	}
-	current.PartCount = min(max(current.PartCount, 1), maxPartCount)
-	return current
+	decoded.PartCount = min(max(decoded.PartCount, 1), maxPartCount)
+	return decoded.split, true
 }
 
 // getNext returns the split that suits a part of alertCount alerts, where maxAlerts fill one.
@@ -70,12 +79,12 @@ func (s *Service) updateSplits(ctx context.Context, now time.Time) {
 		state.mutex.Unlock()
 	}
 	for part, alertCount := range alertCounts {
-		current := s.getSplit(part.shardKey)
+		current, isReadable := s.getSplit(part.shardKey)
 		next := current.getNext(alertCount, maxAlerts, len(owners.cluster.Nodes), now)
-		if next == current || current.PartCount != owners.partCounts[part.shardKey] {
+		if !isReadable || next == current || current.PartCount != owners.partCounts[part.shardKey] {
 			continue
 		}
-		encoded, _ := json.Marshal(next) // An integer and the present time always marshal.
+		encoded, _ := json.Marshal(splitDocument{splitVersion, next}) // Integers and the present time always marshal.
 		putContext, cancel := context.WithTimeout(ctx, publishTimeout)
 		err := s.config.Cluster.PutDocument(putContext, splitDocumentPrefix+part.shardKey, encoded)
 		cancel()

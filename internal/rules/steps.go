@@ -57,6 +57,12 @@ func (t *task) visitPoints(visit func(result *matrix.Matrix, row int, time int64
 	}
 }
 
+// listPointTimes returns the ascending times of the points of a task with one row.
+func (t *task) listPointTimes() (times []int64) {
+	t.visitPoints(func(_ *matrix.Matrix, _ int, time int64, _ float64) { times = append(times, time) })
+	return times
+}
+
 // getMaxCount returns the largest value of a task whose text is a count.
 func (t *task) getMaxCount() (count int) {
 	t.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, value float64) { count = max(count, int(value)) })
@@ -129,7 +135,7 @@ func runTasks(ctx context.Context, engine Engine, published topology.Published, 
 // runQueries tells the views of a strict evaluation how many steps its longest query has.
 func runQueries(ctx context.Context, engine Engine, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
 	current := getScope(ctx)
-	current.stepSpan = 0
+	current.isBatch, current.stepSpan = true, 0
 	for _, batched := range queries {
 		current.stepSpan = max(current.stepSpan, batched.Steps.End()-batched.Steps.Start)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
-	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -33,23 +32,16 @@ type scope struct {
 	// depth is the number of recording rules that the query is nested in.
 	depth int
 	// isStrict makes a read fail if a recording rule has failed in the last stepSpan
-	// milliseconds of the read's range, or at its last step before them.
+	// milliseconds of the read's range, or at its last step before them. Failures on
+	// series that the read does not select are ignored.
 	isStrict bool
 	stepSpan int64
+	// isBatch is false for the query of a client.
+	isBatch bool
 	// ignoresRules restricts the query to stored samples.
 	ignoresRules bool
 	// step is nil unless the query is one step of a sequential rule.
 	step *sequenceStep
-}
-
-// listFailedSteps returns the steps at which a rule is known to have failed, perhaps on
-// series that the query does not select. A strict query ignores them, so that an alert
-// does not depend on when a failure was noticed.
-func (s scope) listFailedSteps(markers *recordingMarkers, recorded *rewrite.Rule) []int64 {
-	if s.isStrict {
-		return nil
-	}
-	return markers.failedSteps[recorded.Key]
 }
 
 type scopeKey struct{}
@@ -197,9 +189,15 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 	if !selected.isSequential && selected.Limit == 0 {
 		read.text = selected.recorded.Restrict(read.matchers).String()
 	}
-	if read.text != selected.text {
-		read.failedSteps = getScope(ctx).listFailedSteps(markers, selected.recorded)
+	if read.text == selected.text || getScope(ctx).isStrict {
+		return true, nil
 	}
+	checked := getScope(ctx).getCheckedRange(timeRange{read.after - max(topology.LookbackDelta, selected.interval), read.through})
+	failed, err := s.runChecks(ctx, published, newFailureCheck(selected, markers, published, checked))
+	if err != nil {
+		return false, err
+	}
+	read.failedSteps = slices.Concat(markers.failedSteps[selected.pointsKey], failed[0])
 	return true, nil
 }
 

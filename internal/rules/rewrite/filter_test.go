@@ -89,27 +89,40 @@ func TestListRisks(t *testing.T) {
 		`sum by (a, b) (x) * on (a) group_left (c) topk by (a) (2, y)`: {`count(count by (a) (topk by (a) (2, y)) > 1)`},
 		`sum by (a, b) (x) * on (a) max by (a) (y)`:                    {`count(count by (a) (sum by (a, b) (x)) > 1)`},
 		`sum(x * on (a) group_left (b) y)`:                             {`count(x{b!=""})`, `count(count by (a) (y) > 1)`},
-		`sum(rate({job="a"}[5m]))`:                                     {permanentRisk},
+		`sum(rate({job="a"}[5m]))`:                                     {permanentRisk.Text},
 		`sum by (added) (x)`:                                           {`count(sum by (added) (x{added!=""}))`},
 	} {
 		recorded := Rule{Tree: parseExpression(t, text), Labels: labels.FromStrings("added", "1")}
-		require.Equal(t, expected, recorded.ListRisks(), text)
+		var texts []string
+		for _, risk := range recorded.ListRisks() {
+			texts = append(texts, risk.Text)
+		}
+		require.Equal(t, expected, texts, text)
 	}
 }
 
-func TestRuleFailsOnlyWithARisk(t *testing.T) {
+func TestRuleFailsOnlyWithARiskAndAlwaysWithItsProof(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 0))
 	reference, generator, failureCount := newReference(random), querytest.Generator{Random: random, IsComparable: true}, 0
+	proofCount := 0
 	for range 3000 {
 		recorded := Rule{Tree: parseExpression(t, generator.GenerateVector(1+random.IntN(3))), Labels: labels.FromStrings([]string{"code", "added"}[random.IntN(2)], "1")}
-		if reference.Evaluate(t.Context(), query.Request{Query: recorded.FormatCount()}).Err == nil {
-			continue
+		hasRisk, isProven := false, false
+		for _, risk := range recorded.ListRisks() {
+			rows, err := reference.Evaluate(t.Context(), query.Request{Query: risk.Text}).Vector()
+			hasRisk, isProven = hasRisk || err != nil || len(rows) > 0, isProven || err != nil
+			if len(rows) > 0 && risk.Proof != "" {
+				rows, _ = reference.Evaluate(t.Context(), query.Request{Query: risk.Proof}).Vector()
+				isProven, proofCount = isProven || len(rows) > 0, proofCount+len(rows)
+			}
 		}
-		failureCount++
-		require.True(t, slices.ContainsFunc(recorded.ListRisks(), func(text string) bool {
-			rows, err := reference.Evaluate(t.Context(), query.Request{Query: text}).Vector()
-			return err != nil || len(rows) > 0
-		}), recorded.FormatCount())
+		if reference.Evaluate(t.Context(), query.Request{Query: recorded.FormatCount()}).Err == nil {
+			require.False(t, isProven, recorded.FormatCount())
+		} else {
+			failureCount++
+			require.True(t, hasRisk, recorded.FormatCount())
+		}
 	}
 	require.Greater(t, failureCount, 100)
+	require.Greater(t, proofCount, 10)
 }

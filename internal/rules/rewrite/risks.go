@@ -11,16 +11,23 @@ import (
 	"panedb/internal/compiler"
 )
 
+// Risk is a query that is not empty at the steps where a rule may fail.
+type Risk struct {
+	Text string
+	// Proof may be empty. Otherwise the rule does fail at each step where neither query is empty.
+	Proof string
+}
+
 // ListRisks returns queries that are all empty at a step only if the rule succeeds there.
 // They look for the causes of ambiguous joins and of equal label sets, and usually read far
 // fewer series than the rule. A rule that no samples can make fail has none.
 //
 //	rule:  x * on (pod) group_left (node) y
 //	risks: count(x{node!=""}), count(count by (pod) (y) > 1)
-func (r *Rule) ListRisks() []string {
+func (r *Rule) ListRisks() []Risk {
 	var risks riskList
 	if r.Tree.Type() != parser.ValueTypeVector && r.Tree.Type() != parser.ValueTypeScalar || hasWildcard(r.Tree) {
-		return []string{permanentRisk}
+		return []Risk{permanentRisk}
 	}
 	parser.Inspect(r.Tree, func(node parser.Node, path []parser.Node) error {
 		count := len(risks)
@@ -32,19 +39,19 @@ func (r *Rule) ListRisks() []string {
 	})
 	r.Labels.Range(func(label labels.Label) { risks.addOverwrite(r.Restrict(nil), label.Name) })
 	if slices.Contains(risks, permanentRisk) {
-		return []string{permanentRisk}
+		return []Risk{permanentRisk}
 	}
 	return risks
 }
 
-const permanentRisk = "vector(1)"
+var permanentRisk = Risk{Text: "vector(1)"}
 
 func isSubquery(node parser.Node) bool {
 	_, found := node.(*parser.SubqueryExpr)
 	return found
 }
 
-type riskList []string
+type riskList []Risk
 
 // addNode presumes that the rows of each operand differ in more than their name.
 func (l *riskList) addNode(node parser.Node) {
@@ -66,8 +73,12 @@ func (l *riskList) addNode(node parser.Node) {
 
 func (l *riskList) addRows(vector parser.Expr) {
 	if vector != nil {
-		*l = append(*l, (&parser.AggregateExpr{Op: parser.COUNT, Expr: vector}).String())
+		*l = append(*l, Risk{Text: formatCount(vector)})
 	}
+}
+
+func formatCount(vector parser.Expr) string {
+	return (&parser.AggregateExpr{Op: parser.COUNT, Expr: vector}).String()
 }
 
 // addOverwrite adds the risk of setting a label, which only rows that have it can collide in.
@@ -86,18 +97,18 @@ func (l *riskList) addJoin(join *parser.BinaryExpr) {
 	case parser.CardOneToMany:
 		many, one = one, many
 	case parser.CardOneToOne:
-		l.addDuplicateKeys(many, matching)
+		l.addDuplicateKeys(many, matching, "")
 	}
 	for _, name := range matching.Include {
 		l.addOverwrite(many, name)
 	}
-	l.addDuplicateKeys(one, matching)
+	l.addDuplicateKeys(one, matching, formatCount(many)) // A duplicate here fails the join even if it matches no row.
 }
 
-func (l *riskList) addDuplicateKeys(vector parser.Expr, matching *parser.VectorMatching) {
+func (l *riskList) addDuplicateKeys(vector parser.Expr, matching *parser.VectorMatching, proof string) {
 	if !hasUniqueKeys(vector, matching) {
 		counts := &parser.AggregateExpr{Op: parser.COUNT, Expr: vector, Grouping: matching.MatchingLabels, Without: !matching.On}
-		l.addRows(&parser.BinaryExpr{Op: parser.GTR, LHS: counts, RHS: &parser.NumberLiteral{Val: 1}})
+		*l = append(*l, Risk{formatCount(&parser.BinaryExpr{Op: parser.GTR, LHS: counts, RHS: &parser.NumberLiteral{Val: 1}}), proof})
 	}
 }
 

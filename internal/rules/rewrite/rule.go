@@ -8,8 +8,8 @@ import (
 
 // Rule is one definition of a recording rule. Times are Unix milliseconds.
 type Rule struct {
-	// Key identifies the definition to the caller.
-	Key    string
+	// Index identifies the definition to the caller.
+	Index  int
 	Name   string
 	Labels labels.Labels
 	Tree   parser.Expr
@@ -52,5 +52,5 @@ func (r *Rule) FormatCount() string {
 	if hasWildcard(r.Tree) {
 		series = setLabel(series, model.MetricNameLabel, r.Name)
 	}
-	return (&parser.AggregateExpr{Op: parser.COUNT, Expr: series}).String()
+	return formatCount(series)
 }

@@ -1,0 +1,237 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strconv"
+
+	"panedb/internal/matrix"
+	"panedb/internal/rules/rewrite"
+	"panedb/internal/topology"
+)
+
+// A selector of a recorded name differs from the restricted expression of its rule at the steps
+// where the rule fails on other series, and after a sample that a client wrote under the name.
+// Markers record both for the stored steps. Checks find them among the others, at the query's epoch.
+
+// checkBytes approximates the memory of a cached check.
+const checkBytes = 256
+
+// check asks for the failed steps of rule or, if that is nil, for the times of stored samples of name.
+type check struct {
+	rule        *rule
+	name        string
+	steps       matrix.Steps
+	epochNumber uint64
+}
+
+// timeRange is the times in (after, through].
+type timeRange struct{ after, through int64 }
+
+var allTimes = timeRange{minTime, -minTime}
+
+// getCheckedRange widens the range of a client's query, so that all clients share one maintained check.
+func (s scope) getCheckedRange(read timeRange) timeRange {
+	if s.isBatch {
+		return read
+	}
+	return allTimes
+}
+
+// newFailureCheck covers the unstored steps of a rule in read. It has none if the rule cannot fail.
+func newFailureCheck(member *rule, markers *recordingMarkers, published topology.Published, read timeRange) check {
+	created := check{rule: member, epochNumber: published.Number}
+	if len(member.getRisks()) > 0 {
+		after := max(read.after, markers.getStoredTime(member.Name, published.Number), published.GetSettledTime()-maxBacklog)
+		created.steps = member.listEvaluatedSteps(after, min(read.through, published.Watermark))
+	}
+	return created
+}
+
+// newSampleCheck covers the times of read. Its first lookback window may begin earlier.
+func newSampleCheck(name string, published topology.Published, read timeRange, isBatch bool) check {
+	created := check{name: name, epochNumber: published.Number}
+	switch through := min(read.through, published.Watermark); {
+	case through <= read.after:
+	case isBatch:
+		created.steps = listLookbackSteps(read.after, through)
+	default:
+		created.steps = listSteps(min(read.after+topology.LookbackDelta, through)-topology.PaneWidth, through, topology.PaneWidth)
+	}
+	return created
+}
+
+// listChecks returns two checks for each use by a query at steps: that of its name, and that of its rule.
+func listChecks(set *ruleSet, markers *recordingMarkers, published topology.Published, uses []rewrite.Use, steps matrix.Steps, current scope) []check {
+	checks := make([]check, 2*len(uses))
+	for i, use := range uses {
+		read := current.getCheckedRange(timeRange{steps.Start - use.MaxAge - 1, steps.End() - use.MinAge})
+		if !current.isStrict {
+			checks[2*i+1] = newFailureCheck(set.allRules[use.Rule.Index], markers, published, read)
+		}
+		read.after = max(read.after-topology.LookbackDelta+1, markers.getCheckedTime(set.recordings[use.Rule.Name], published))
+		checks[2*i] = newSampleCheck(use.Rule.Name, published, read, current.isBatch)
+	}
+	return checks
+}
+
+// runChecks returns the ascending times that each check finds.
+func (s *Service) runChecks(ctx context.Context, published topology.Published, checks ...check) ([][]int64, error) {
+	times := make([][]int64, len(checks))
+	var missing []check
+	missingIndexes := map[check]int{}
+	for i, requested := range checks {
+		if _, isListed := missingIndexes[requested]; isListed || requested.steps.Count == 0 {
+			continue
+		}
+		var isCached bool
+		times[i], isCached = s.checkCache.Get(requested)
+		if !isCached {
+			missingIndexes[requested], missing = len(missing), append(missing, requested)
+		}
+	}
+	if len(missing) == 0 {
+		return times, nil
+	}
+	var found [][]int64
+	var err error
+	if getScope(ctx).isBatch {
+		found, err = s.evaluateChecks(ctx, s.engine, published, missing)
+	} else {
+		found, err = s.evaluateSharedChecks(ctx, published, missing)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i, requested := range checks {
+		if index, isMissing := missingIndexes[requested]; isMissing {
+			times[i] = found[index]
+		}
+	}
+	return times, nil
+}
+
+// evaluateChecks is runChecks for distinct checks that are not cached.
+func (s *Service) evaluateChecks(ctx context.Context, engine Engine, published topology.Published, checks []check) ([][]int64, error) {
+	ctx = withScope(ctx, scope{depth: getScope(ctx).depth + 1})
+	runs := make([]checkRun, len(checks))
+	var samples, risks, proofs, counts []*task
+	for i, requested := range checks {
+		runs[i] = newCheckRun(requested, published)
+		if requested.rule == nil {
+			samples = append(samples, &runs[i].result)
+		}
+		risks = append(risks, runs[i].risks...)
+	}
+	runTasks(withScope(ctx, scope{ignoresRules: true}), engine, published, samples...)
+	runTasks(ctx, engine, published, risks...)
+	for i := range runs {
+		proofs = append(proofs, runs[i].prepareProofs()...)
+	}
+	runTasks(ctx, engine, published, proofs...)
+	for i := range runs {
+		if runs[i].rule != nil {
+			runs[i].applyRisks()
+			counts = append(counts, &runs[i].result)
+		}
+	}
+	runTasks(ctx, engine, published, counts...)
+	times := make([][]int64, len(checks))
+	for i := range runs {
+		if err := runs[i].applyResult(); err != nil {
+			return nil, err
+		}
+		times[i] = runs[i].times
+		s.checkCache.Put(checks[i], times[i], checkBytes+8*int64(len(times[i])))
+	}
+	return times, nil
+}
+
+// checkRun is the evaluation of one check.
+type checkRun struct {
+	check
+	// risks and proofs are parallel to rule.getRisks.
+	risks, proofs []*task
+	// result gives the times of the samples, or evaluates the whole rule where the risks leave the outcome open.
+	result task
+	times  []int64
+	err    error
+}
+
+func newCheckRun(requested check, published topology.Published) checkRun {
+	run := checkRun{check: requested, result: task{steps: requested.steps, isOneOff: requested.steps.End() <= published.GetSettledTime()}}
+	if requested.rule == nil {
+		run.result.text = "max(timestamp({__name__=" + strconv.Quote(requested.name) + "}))"
+		return run
+	}
+	run.result.text, run.result.needsSingleSteps = requested.rule.recorded.FormatCount(), requested.rule.dependsOnRange
+	for _, risk := range requested.rule.getRisks() {
+		added := run.result
+		added.text, run.risks = risk.Text, append(run.risks, &added)
+	}
+	return run
+}
+
+// prepareProofs restricts each proof to the steps of its evaluated risk.
+func (r *checkRun) prepareProofs() []*task {
+	for i, risk := range r.risks {
+		proof := r.result
+		proof.text, proof.steps = r.rule.getRisks()[i].Proof, matrix.Steps{}
+		if proof.text != "" {
+			proof.steps = coverTimes(risk.listPointTimes(), r.rule.interval)
+		}
+		r.proofs = append(r.proofs, &proof)
+	}
+	return r.proofs
+}
+
+// applyRisks adds the proven failures to times, and restricts result to the steps that remain open.
+// The engine finds each failure of result by a query of its own.
+func (r *checkRun) applyRisks() {
+	var open []int64
+	for i, risk := range r.risks {
+		present := risk.listPointTimes()
+		open = append(open, present...)
+		r.times = append(r.times, slices.DeleteFunc(r.proofs[i].listPointTimes(), func(time int64) bool { return !containsTime(present, time) })...)
+		r.addFailedSteps(risk) // A risk fails only where a subexpression of the rule does.
+	}
+	slices.Sort(r.times)
+	r.result.steps = coverTimes(slices.DeleteFunc(open, func(time int64) bool { return r.err != nil || containsTime(r.times, time) }), r.rule.interval)
+}
+
+func containsTime(sorted []int64, time int64) bool {
+	_, found := slices.BinarySearch(sorted, time)
+	return found
+}
+
+// coverTimes returns the multiples of interval from the least to the greatest of times.
+func coverTimes(times []int64, interval int64) matrix.Steps {
+	if len(times) == 0 {
+		return matrix.Steps{}
+	}
+	return listSteps(slices.Min(times)-1, slices.Max(times), interval)
+}
+
+func (r *checkRun) addFailedSteps(evaluated *task) {
+	for _, evaluatedPart := range evaluated.parts {
+		if isRuleFailure(evaluatedPart.Err) {
+			r.times = append(r.times, evaluatedPart.steps.Start)
+		} else {
+			r.err = cmp.Or(r.err, evaluatedPart.Err)
+		}
+	}
+}
+
+func (r *checkRun) applyResult() error {
+	r.addFailedSteps(&r.result)
+	if r.rule == nil {
+		r.result.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, seconds float64) {
+			r.times = append(r.times, int64(math.Round(seconds*1000)))
+		})
+	}
+	slices.Sort(r.times)
+	r.times = slices.Compact(r.times)
+	return r.err
+}
