@@ -138,9 +138,16 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	if options.Imported {
 		request.flags = store.BypassLateness | store.Imported
 	}
+	keyBytes := 0
+	for index, sample := range samples {
+		if startsSeries(samples, index) {
+			keyBytes += batch.EstimateKeyBytes(sample.Labels)
+		}
+	}
+	request.batch.Grow(keyBytes, len(samples))
 	var series batch.Series
 	for index, sample := range samples {
-		if index == 0 || !labels.Equal(sample.Labels, samples[index-1].Labels) {
+		if startsSeries(samples, index) {
 			series = request.batch.BindLabels(sample.Labels)
 		}
 		if sample.Histogram != nil {
@@ -156,6 +163,10 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		return err
 	}
 	return request.batch.Refusals.Err()
+}
+
+func startsSeries(samples []Sample, index int) bool {
+	return index == 0 || !labels.Equal(samples[index].Labels, samples[index-1].Labels)
 }
 
 // DeleteSeries deletes the samples from minTime to maxTime, inclusive, of the series that

@@ -148,9 +148,20 @@ func (b *Batch) selectInstance(instance []byte) {
 	}
 }
 
+// EstimateKeyBytes returns the size of the key of set, if its labels are under 128 bytes.
+func EstimateKeyBytes(set labels.Labels) int { return int(set.ByteSize()) + 4*set.Len() }
+
+// Grow reserves and allocates the memory of keys and rows that are about to be added.
+func (b *Batch) Grow(keyBytes, rowCount int) {
+	if size := keyBytes + rowCount*rowBytes; b.Charge(size) {
+		b.usedBytes -= int64(size) // Each is charged when it is added.
+		b.Buffer, b.Rows = slices.Grow(b.Buffer, keyBytes), slices.Grow(b.Rows, rowCount)
+	}
+}
+
 // BindLabels returns the series of a sorted label set.
 func (b *Batch) BindLabels(set labels.Labels) Series {
-	if !b.Charge(int(set.ByteSize()) + 4*set.Len()) {
+	if !b.Charge(EstimateKeyBytes(set)) {
 		return Series{}
 	}
 	offset := len(b.Buffer)
