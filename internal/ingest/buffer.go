@@ -22,15 +22,23 @@ func (r *request) releaseBuffer() {
 		*r.pooledBuffer = r.batch.Buffer
 		bufferPool.Put(r.pooledBuffer)
 	}
-	r.pooledBuffer, r.batch.Buffer = nil, nil
+	r.pooledBuffer, r.batch.Buffer, r.isEvictable = nil, nil, false
 }
 
-// evictBuffer releases the buffer of a decoded remote write 1.0 request if
-// restoreBuffer can reproduce it: it is still the decompressed body, of bodySize
-// bytes, and no metadata refers to it. Its memory stays reserved.
-func (r *request) evictBuffer(bodySize int) {
-	if r.isRestorable && !r.batch.HasSenders && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0 {
-		r.evictedBytes = bodySize
+// allowEviction enables evictBuffer for a decoded remote write 1.0 request if
+// restoreBuffer can reproduce its buffer: it is still the decompressed body, of bodySize
+// bytes, and no metadata refers to it.
+func (r *request) allowEviction(bodySize int) {
+	r.isEvictable = r.isRestorable && !r.batch.HasSenders && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0
+}
+
+// evictBuffer releases the buffer before the request waits, unless a key refers to it.
+// Its memory stays reserved.
+func (r *request) evictBuffer() {
+	r.keyMutex.Lock()
+	defer r.keyMutex.Unlock()
+	if r.isEvictable {
+		r.evictedBytes = len(r.batch.Buffer)
 		r.releaseBuffer()
 	}
 }
@@ -38,6 +46,7 @@ func (r *request) evictBuffer(bodySize int) {
 // restoreBuffer undoes evictBuffer, for the key of a new or refused series. The
 // body has been decompressed once, so that cannot fail.
 func (r *request) restoreBuffer() {
+	r.isEvictable = false
 	if r.pooledBuffer != nil {
 		return
 	}

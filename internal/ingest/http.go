@@ -195,7 +195,7 @@ func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Re
 		return err
 	}
 	if selected.protocol == protocolRemoteWrite1 {
-		r.evictBuffer(bodySize)
+		r.allowEviction(bodySize)
 	}
 	if err := r.saveSamples(ctx); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -32,13 +33,28 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 		share.reply = shareReply{err: errNotConfirmed}
 	}
 	started := proposal{service: s, shares: shares, completions: acquireCompletionSet(len(shares))}
-	select {
-	case s.prepareSlots <- struct{}{}:
-		started.enqueueVerified(ctx, started.enqueueShares(supplyKeys))
+	if encoder := s.acquireEncoder(ctx); encoder != nil {
+		started.enqueueVerified(ctx, started.enqueueShares(encoder, supplyKeys))
 		failBlockedShares(shares, s.config.View.LocalNode())
-	case <-ctx.Done():
 	}
 	return started
+}
+
+// acquireEncoder waits for a prepare slot. It returns nil if ctx ends first.
+func (s *Service) acquireEncoder(ctx context.Context) *partition.WriteEncoder {
+	select {
+	case s.prepareSlots <- struct{}{}:
+		return writeEncoderPool.Get().(*partition.WriteEncoder)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (s *Service) releaseEncoder(encoder *partition.WriteEncoder) {
+	if encoder != nil {
+		writeEncoderPool.Put(encoder)
+		<-s.prepareSlots
+	}
 }
 
 // wait replaces each replyInFlight whose command completes before ctx ends.
@@ -50,13 +66,11 @@ func (p proposal) wait(ctx context.Context) {
 	}
 }
 
-// enqueueShares releases the caller's prepare slot. It returns, by the index of their
+// enqueueShares releases encoder. It returns, by the index of their
 // shares, the commands whose claims must be verified first.
-func (p *proposal) enqueueShares(supplyKeys func(*share) bool) (unverified map[int][]byte) {
+func (p *proposal) enqueueShares(encoder *partition.WriteEncoder, supplyKeys func(*share) bool) (unverified map[int][]byte) {
 	s := p.service
-	defer func() { <-s.prepareSlots }()
-	encoder := writeEncoderPool.Get().(*partition.WriteEncoder)
-	defer writeEncoderPool.Put(encoder)
+	defer s.releaseEncoder(encoder)
 	for index, share := range p.shares {
 		command := s.prepareCommand(encoder, share)
 		if share.reply.kind == replyNewSeries && supplyKeys != nil && supplyKeys(share) {
@@ -136,32 +150,38 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		}
 		return command
 	}
-	// The barrier is read before the series are resolved. A series that is then
-	// unknown has no sample from before that barrier, so none can be a duplicate.
-	return s.encodeSamples(encoder, local, share, local.LastBarrier().Watermark)
+	newSeriesIndexes, isResolved := resolveSamples(encoder, local, share)
+	switch {
+	case !isResolved:
+		return nil
+	case len(newSeriesIndexes) > 0 && share.samples.Flags&store.Imported == 0:
+		return s.encodeWithinQuota(encoder, share, newSeriesIndexes)
+	}
+	return encoder.Encode(&share.samples, newSeriesIndexes)
 }
 
-// encodeSamples returns the command of a share, or nil after it has set the reply.
-func (s *Service) encodeSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share, watermark int64) []byte {
-	samples := &share.samples
-	newSeriesIndexes := encoder.FindNewSeries(local, samples)
+// resolveSamples prepares encoder for the samples of a share, or else sets its reply.
+func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (newSeriesIndexes []int, isResolved bool) {
+	// The barrier is read before the series are resolved. A series that is then
+	// unknown has no sample from before that barrier, so none can be a duplicate.
+	samples, watermark := &share.samples, local.LastBarrier().Watermark
+	newSeriesIndexes = encoder.FindNewSeries(local, samples)
 	lacksKey := func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }
 	switch {
 	case encoder.AreAllStandby(local, samples):
 		share.reply = shareReply{kind: replyApplied, result: partition.WriteResult{Deduplicated: len(samples.Hashes)}}
-		return nil
+		return nil, false
 	case slices.ContainsFunc(newSeriesIndexes, lacksKey):
 		share.reply = shareReply{
 			kind: replyNewSeries, indexes: newSeriesIndexes, result: partition.WriteResult{Watermark: watermark, Lateness: local.GetLateness()},
 		}
-		return nil
-	case len(newSeriesIndexes) > 0 && samples.Flags&store.Imported == 0:
-		return s.encodeWithinQuota(encoder, share, newSeriesIndexes)
+		return nil, false
 	}
-	return encoder.Encode(samples, newSeriesIndexes)
+	return newSeriesIndexes, true
 }
 
-// encodeWithinQuota is encodeSamples for a share whose new series count toward the limits.
+// encodeWithinQuota returns the command of a share whose new series count toward the limits,
+// or nil after it has set the reply.
 func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *share, newSeriesIndexes []int) []byte {
 	decision := s.seriesQuota.admitSeries(share.partition, &share.samples, newSeriesIndexes, s.countReplicas(share.partition))
 	share.claim = decision.claim
@@ -199,7 +219,7 @@ func (s *Service) getLeaderReplica(share *share) (*partition.Replica, error) {
 	if local.IsOverloaded() {
 		return nil, ErrOverloaded.Errorf("the checkpoints of partition %d are not keeping up with its writes", share.partition)
 	}
-	if err := local.Err(); err != nil {
+	if err := cmp.Or(local.Err(), s.checkOrigin(local, &share.origin)); err != nil {
 		return nil, err
 	}
 	return local, s.config.Host.CheckCapacity(replica.PartitionGroup(share.partition))

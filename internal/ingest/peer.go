@@ -15,7 +15,9 @@ import (
 
 // The messages of writeMethod. Unmarked integers are uvarints.
 //
-//	request      = version:byte isSecond:byte ticket count (partition samples metadata length command)*
+//	request      = version:byte isSecond:byte ticket count share*
+//	share        = partition (length command origin | 0 samples metadata)
+//	origin       = term seriesID hash:16
 //	response     = version:byte ticket (kind:byte reply)*     one for each share, and then for each share
 //	                                                          of the message that got the request's ticket
 //	failed       = errorID errorText leaderHint
@@ -25,7 +27,7 @@ import (
 //	overLimit    = length explanation count indexDelta*
 const (
 	writeMethod = "ingest.write"
-	peerVersion = 2
+	peerVersion = 3
 )
 
 // peerExpansion is the memory of a forwarded write for each byte of its message.
@@ -70,9 +72,13 @@ func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, head
 	encoder.Count(len(shares))
 	for _, share := range shares {
 		encoder.Uvarint(uint64(share.partition))
+		encoder.Blob(share.command)
+		if len(share.command) > 0 {
+			share.origin.encode(encoder)
+			continue
+		}
 		share.samples.Encode(encoder)
 		partition.EncodeMetadataList(encoder, share.metadata)
-		encoder.Blob(share.command)
 	}
 	decoder, err := s.callPeer(ctx, peer, writeMethod, encoder.Bytes)
 	if err != nil {
@@ -125,9 +131,13 @@ func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
 			r.shares = append(r.shares, new(share))
 		}
 		share := r.shares[index]
-		share.partition = topology.PartitionID(decoder.Uvarint())
+		share.partition, share.command, share.origin = topology.PartitionID(decoder.Uvarint()), decoder.Blob(), commandOrigin{}
+		if len(share.command) > 0 {
+			share.origin.decode(decoder)
+			continue
+		}
 		share.samples.Decode(decoder)
-		share.metadata, share.command = partition.DecodeMetadataList(decoder), decoder.Blob()
+		share.metadata = partition.DecodeMetadataList(decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, err

@@ -40,9 +40,10 @@ type request struct {
 	pooledBuffer *[]byte
 	// isRestorable is set if restoreBuffer can decompress body again.
 	isRestorable bool
+	isEvictable  bool
 	evictedBytes int // length of the buffer before evictBuffer
 
-	// keyMutex serializes attachKeys, which the concurrent attempts of a round call.
+	// keyMutex serializes attachKeys and evictBuffer, which the concurrent attempts of a round call.
 	keyMutex sync.Mutex
 
 	savedFloats, savedHistograms int
@@ -54,6 +55,7 @@ type request struct {
 	columns         partition.Samples
 	shares          []share
 	partitionCursor []uint32
+	commands        []byte // of the shares that local followers have resolved
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}

@@ -52,7 +52,7 @@ func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*shar
 		for _, share := range pending {
 			r.chooseTarget(share)
 		}
-		r.sendToTargets(ctx, pending)
+		r.sendToTargets(ctx, r.resolveOnFollowers(ctx, pending))
 		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
 		hasFailure = r.recordFailures(ctx, pending)
 	}
@@ -123,6 +123,7 @@ func (r *request) chooseTarget(share *share) {
 func (r *request) sendToTargets(ctx context.Context, shares []*share) {
 	slices.SortFunc(shares, func(left, right *share) int { return cmp.Compare(left.route.target, right.route.target) })
 	var attempts sync.WaitGroup
+	var inline []*share // The local target if there is one: its series are in this CPU's cache.
 	for len(shares) > 0 {
 		length := 1
 		for length < len(shares) && shares[length].route.target == shares[0].route.target {
@@ -130,22 +131,30 @@ func (r *request) sendToTargets(ctx context.Context, shares []*share) {
 		}
 		group := shares[:length]
 		shares = shares[length:]
-		if len(shares) > 0 {
-			attempts.Go(func() { r.sendToTarget(ctx, group) })
+		if inline == nil && (len(shares) == 0 || group[0].route.target == r.service.config.View.LocalNode()) {
+			inline = group
 		} else {
-			r.sendToTarget(ctx, group)
+			attempts.Go(func() { r.sendToTarget(ctx, group, func() {}) })
 		}
+	}
+	if inline != nil {
+		r.sendToTarget(ctx, inline, r.evictBuffer)
 	}
 	attempts.Wait()
 }
 
-func (r *request) sendToTarget(ctx context.Context, shares []*share) {
+func (r *request) sendToTarget(ctx context.Context, shares []*share, beforeWait func()) {
 	service, target := r.service, shares[0].route.target
 	ctx, stop := service.watchLeaders(ctx, shares)
 	defer stop()
 	if target == service.config.View.LocalNode() {
-		service.proposeShares(ctx, shares, r.supplyKeys).wait(ctx)
-	} else if err := service.forwardShares(ctx, target, shares, r.supplyKeys); err != nil {
+		started := service.proposeShares(ctx, shares, r.supplyKeys)
+		beforeWait()
+		started.wait(ctx)
+		return
+	}
+	beforeWait()
+	if err := service.forwardShares(ctx, target, shares, r.supplyKeys); err != nil {
 		for _, share := range shares {
 			share.reply = shareReply{err: err}
 		}

@@ -151,8 +151,9 @@ func TestOverloadedLeaderRefusesBeforeItBuildsACommand(t *testing.T) {
 }
 
 func TestKeysAreSentWhileTheOtherSharesCommit(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 2})
-	leader, receiver := cluster.nodes[0], cluster.nodes[1]
+	cluster := startCluster(t, clusterOptions{nodeCount: 5, partitionCount: 2})
+	leader, receiver := cluster.nodes[1], cluster.nodes[4] // The receiver has no replica.
+	cluster.layout.Partitions[0].Leader = leader.id
 	known, _ := newFleetScrape(20, 0, 1)
 	requireReply(t, receiver.writeSeries(known...), http.StatusNoContent, 20, 0)
 	cluster.transferLeadership(0, leader)
@@ -173,7 +174,7 @@ func TestKeysAreSentWhileTheOtherSharesCommit(t *testing.T) {
 	result := make(chan error)
 	go func() { result <- receiver.service.Append(ctx, samples, AppendOptions{}) }()
 	require.Eventually(t, func() bool {
-		return leader.droppedCount.Load()+receiver.droppedCount.Load()+cluster.nodes[2].droppedCount.Load() >= 2
+		return leader.droppedCount.Load() >= 2
 	}, waitTimeout, time.Millisecond, "both commands are proposed although neither completes")
 	cancel()
 	require.ErrorIs(t, <-result, ErrUnavailable)

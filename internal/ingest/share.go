@@ -19,6 +19,7 @@ type share struct {
 	samples   partition.Samples
 	metadata  []partition.MetricMetadata
 	command   []byte
+	origin    commandOrigin // of command
 	// claim, if not nil, is the part of the series quota that the share holds on its leader.
 	claim *claim
 	// isPartial is set on the leader if its command holds only the samples of claim.

@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"context"
+
+	"panedb/internal/partition"
+	"panedb/internal/replica"
+	"panedb/internal/wire"
+)
+
+// Series IDs are equal on all replicas. A node that follows the partition of a share therefore
+// encodes the command itself, which is under a third of the size of the samples with their hashes.
+// If a series is new, the node sends hashes, with the keys that the leader would ask for.
+
+// commandOrigin lets a leader check that the series IDs of a follower's command are its own. They
+// can differ after a forced recovery. The zero value belongs to a command without series IDs.
+type commandOrigin struct {
+	term       uint64
+	lastSeries partition.SeriesBinding
+}
+
+func (o *commandOrigin) encode(encoder *wire.Encoder) {
+	encoder.Uvarint(o.term)
+	o.lastSeries.Encode(encoder)
+}
+
+func (o *commandOrigin) decode(decoder *wire.Decoder) {
+	o.term = decoder.Uvarint()
+	o.lastSeries.Decode(decoder)
+}
+
+func (s *Service) checkOrigin(local *partition.Replica, origin *commandOrigin) error {
+	if origin.term == 0 {
+		return nil
+	}
+	status, _ := s.config.Host.Status(replica.PartitionGroup(local.ID()))
+	if origin.term != status.Term || !local.HasBinding(origin.lastSeries) {
+		return ErrUnavailable.Errorf("the series IDs of a follower in term %d may not be those of the leader in term %d", origin.term, status.Term)
+	}
+	return nil
+}
+
+// resolveOnFollowers prepares the shares whose targets lead a local replica. It returns the
+// shares that must be sent, which it moves to the front; the others have their replies.
+func (r *request) resolveOnFollowers(ctx context.Context, shares []*share) []*share {
+	var encoder *partition.WriteEncoder
+	r.commands = r.commands[:0]
+	sentCount := 0
+	for index, share := range shares {
+		local, term := r.service.findFollower(share)
+		if local != nil && encoder == nil {
+			encoder = r.service.acquireEncoder(ctx)
+			defer r.service.releaseEncoder(encoder)
+		}
+		if share.origin.term != 0 {
+			share.command, share.origin = nil, commandOrigin{}
+		}
+		if local == nil || encoder == nil || r.resolveShare(encoder, local, term, share) {
+			shares[sentCount], shares[index] = share, shares[sentCount]
+			sentCount++
+		}
+	}
+	return shares[:sentCount]
+}
+
+// findFollower returns the local replica that can resolve a share and its Raft term, or nil. After
+// a failed attempt the leader resolves the share, because the replica may have been the cause.
+func (s *Service) findFollower(share *share) (local *partition.Replica, term uint64) {
+	if len(share.rowIndexes) == 0 || len(share.samples.Keys) > 0 || share.route.lastErr != nil || share.route.target == s.config.View.LocalNode() {
+		return nil, 0
+	}
+	status, _ := s.config.Host.Status(replica.PartitionGroup(share.partition))
+	if !status.CaughtUp || status.Leader != share.route.target || status.Err != nil {
+		return nil, 0
+	}
+	local, err := s.config.Partitions.Get(share.partition)
+	if err != nil || local.Err() != nil {
+		return nil, 0
+	}
+	return local, status.Term
+}
+
+func (r *request) resolveShare(encoder *partition.WriteEncoder, local *partition.Replica, term uint64, share *share) (mustBeSent bool) {
+	if _, isResolved := resolveSamples(encoder, local, share); !isResolved {
+		return share.reply.kind == replyNewSeries && r.supplyKeys(share)
+	}
+	start := len(r.commands)
+	r.commands = append(r.commands, encoder.Encode(&share.samples, nil)...)
+	share.command, share.origin = r.commands[start:], commandOrigin{term, encoder.FindLastSeries(&share.samples)}
+	return true
+}

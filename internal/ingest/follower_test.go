@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest/remotewrite"
+)
+
+// resolveSeries returns the share that node would forward to the leader of the only partition.
+func (n *testNode) resolveSeries(t *testing.T, leader *testNode, series ...prompb.TimeSeries) *share {
+	request, err := n.service.startRequest()
+	require.NoError(t, err)
+	t.Cleanup(request.release)
+	request.acquireBuffer()
+	request.batch.Buffer = marshalMessage(&prompb.WriteRequest{Timeseries: series})
+	require.NoError(t, remotewrite.DecodeV1(&request.batch))
+	request.orderRows()
+	request.splitSegment(request.order)
+	resolved := &request.shares[0]
+	resolved.route.target = leader.id
+	require.Len(t, request.resolveOnFollowers(t.Context(), []*share{resolved}), 1)
+	return resolved
+}
+
+// startFollowedPartition returns a cluster that holds series, and whose first node leads.
+func startFollowedPartition(t *testing.T, series ...prompb.TimeSeries) *testCluster {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1})
+	cluster.transferLeadership(0, cluster.nodes[0])
+	requireReply(t, cluster.nodes[1].writeSeries(series...), http.StatusNoContent, len(series), 0)
+	require.Len(t, cluster.readSamples(), len(series))
+	return cluster
+}
+
+func TestFollowerForwardsACommandOrTheKeysOfNewSeries(t *testing.T) {
+	cluster := startFollowedPartition(t, newSeries(0, 1, "__name__", "a"))
+	leader, follower := cluster.nodes[0], cluster.nodes[1]
+	known, added := newSeries(1, 2, "__name__", "a"), newSeries(1, 3, "__name__", "b")
+	require.NotEmpty(t, follower.resolveSeries(t, leader, known).command)
+	keyed := follower.resolveSeries(t, leader, known, added)
+	require.Empty(t, keyed.command)
+	require.Empty(t, keyed.samples.Keys[0])
+	require.NotEmpty(t, keyed.samples.Keys[1])
+
+	requireReply(t, follower.writeSeries(known, newSeries(0, 9, "__name__", "a")), http.StatusBadRequest, 1, 0, `{__name__="a"} at 1800000000000`)
+	requireReply(t, follower.writeSeries(known, added), http.StatusNoContent, 2, 0)
+	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`, `{__name__="b"} @1 3`}, cluster.readSamples())
+}
+
+func TestLeaderRefusesSeriesIDsOfAnotherLog(t *testing.T) {
+	first, second := newSeries(0, 1, "__name__", "a"), newSeries(0, 1, "__name__", "b")
+	cluster, diverged := startFollowedPartition(t, first, second), startFollowedPartition(t, second, first)
+	leader, follower := cluster.nodes[0], cluster.nodes[1]
+	current := follower.resolveSeries(t, leader, newSeries(1, 2, "__name__", "a"))
+	otherTerm := follower.resolveSeries(t, leader, newSeries(2, 2, "__name__", "a"))
+	otherIDs := diverged.nodes[1].resolveSeries(t, diverged.nodes[0], newSeries(3, 2, "__name__", "a"))
+	otherTerm.origin.term, otherIDs.origin.term = current.origin.term+1, current.origin.term
+
+	require.NoError(t, follower.service.forwardShares(t.Context(), leader.id, []*share{current, otherTerm, otherIDs}, nil))
+	require.ErrorIs(t, otherTerm.reply.err, ErrUnavailable)
+	require.ErrorIs(t, otherIDs.reply.err, ErrUnavailable)
+	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`, `{__name__="b"} @0 1`}, cluster.readSamples())
+}
