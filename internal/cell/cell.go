@@ -7,10 +7,14 @@
 // A Table is the groups-by-steps array of cells that a partition computes, and
 // that nodes exchange and merge. A History holds the tiles of a summary, each
 // an aligned run of panes. It advances by Deltas, and stays readable at recent epochs.
+//
+// Labels are larger than cells, so the work of a pane touches only those of new groups. A
+// Dictionary numbers the groups of a summary, and a Receiver translates other nodes' numbers to them.
 package cell
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -105,14 +109,16 @@ type Projection struct {
 	Panes int
 }
 
-// getGroupLabels returns the labels of the group that source is merged into.
-func (p *Projection) getGroupLabels(source labels.Labels, builder *labels.Builder) labels.Labels {
-	if !p.Regroup {
-		return source
+// appendGroupLabels appends the encoded labels of the group that Regroup merges source into.
+func (p *Projection) appendGroupLabels(buffer []byte, source labels.Labels) []byte {
+	for data := getLabelData(source); len(data) > 0; {
+		nameStart, nameEnd := locateText(data, 0)
+		_, valueEnd := locateText(data, nameEnd)
+		name := data[nameStart:nameEnd]
+		if isListed := slices.Contains(p.Grouping, name) || p.Without && name == model.MetricNameLabel; isListed != p.Without {
+			buffer = append(buffer, data[:valueEnd]...)
+		}
+		data = data[valueEnd:]
 	}
-	builder.Reset(source)
-	if p.Without {
-		return builder.Del(p.Grouping...).Del(model.MetricNameLabel).Labels()
-	}
-	return builder.Keep(p.Grouping...).Labels()
+	return buffer
 }

@@ -213,6 +213,7 @@ func TestTablesOfManyPagesMergeFromTheirEncodings(t *testing.T) {
 	random, steps := rand.New(rand.NewPCG(5, 5)), matrix.Steps{Interval: testPaneWidth, Count: maxPageCells / 4}
 	for _, spec := range testSpecs {
 		var total *Table
+		dictionary := NewDictionary()
 		var all []point
 		for part := range 3 {
 			var points []point
@@ -222,7 +223,7 @@ func TestTablesOfManyPagesMergeFromTheirEncodings(t *testing.T) {
 			var encoder wire.Encoder
 			buildTable(t, spec, steps, points).Encode(&encoder)
 			decoder := wire.NewDecoder(encoder.Bytes)
-			total, all = MergeEncoded(total, decoder), append(all, points...)
+			total, all = dictionary.NewReceiver(1).MergeEncoded(total, decoder), append(all, points...)
 			require.NoError(t, decoder.Finish())
 		}
 		require.Greater(t, len(total.cells.pages), 2)
@@ -241,8 +242,13 @@ func FuzzDecodeTable(f *testing.F) {
 		f.Add(encoder.Bytes)
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		table := mergeEncoded(nil, wire.NewDecoder(data), 1<<12)
-		table = mergeEncoded(table, wire.NewDecoder(data), 1<<13)
+		var table *Table
+		receiver := NewDictionary().NewReceiver(1)
+		for range 2 {
+			if decoder := wire.NewDecoder(data); decodeTableHeader(decoder) {
+				table = receiver.mergeTableBody(table, decoder, 1<<12)
+			}
+		}
 		if table != nil {
 			_, _ = table.Finalize(getOutput(table.spec))
 		}

@@ -2,27 +2,28 @@ package cell
 
 import (
 	"math"
-	"unsafe"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
 
-const tableFormatVersion = 2
+const tableFormatVersion = 3
 
 // maxDecodedCells bounds the allocation that a malformed table can cause.
 const maxDecodedCells = 1 << 28
 
 // Encode appends the table, which may be nil. Empty groups, and the empty cells
-// at both ends of a row, are omitted.
+// at both ends of a row, are omitted. A constant row has one cell.
 //
 //	table = version(1 byte) false
-//	      | version(1 byte) true merge(1 byte) uvarint(K) steps row* uvarint(0)
+//	      | version(1 byte) true merge(1 byte) uvarint(K) steps groups row*
 //	steps = varint(start) varint(interval) uvarint(count)
-//	row   = uvarint(cell count) uvarint(first step) labels cell*
-func (t *Table) Encode(encoder *wire.Encoder) {
+//	row   = cell                                                                (in a table of one step)
+//	      | uvarint(first step) uvarint(2*step count + is constant) cell*
+func (t *Table) Encode(encoder *wire.Encoder) { t.EncodeFor(encoder, nil) }
+
+// EncodeFor is Encode for a Receiver that has the labels of the known groups.
+func (t *Table) EncodeFor(encoder *wire.Encoder, known KnownGroups) {
 	encoder.Byte(tableFormatVersion)
 	encoder.Bool(t != nil)
 	if t == nil {
@@ -31,45 +32,106 @@ func (t *Table) Encode(encoder *wire.Encoder) {
 	encoder.Byte(byte(t.spec.Merge))
 	encoder.Count(max(t.spec.K, 0))
 	EncodeSteps(encoder, t.steps)
-	labelBytes := 0
-	for _, set := range t.groups {
-		labelBytes += int(set.ByteSize())
+	groups, indexes := t.listOccupiedGroups()
+	groups.encode(encoder, known)
+	const typicalCellBytes = 10
+	ReserveBytes(encoder, typicalCellBytes*len(indexes))
+	packed := make([]packedCell, t.steps.Count*min(len(indexes), 1))
+	for _, group := range indexes {
+		page, first := t.cells.locate(int(group))
+		if t.steps.Count == 1 {
+			page.encode(encoder, first, first+1)
+			continue
+		}
+		from, to := t.getOccupiedRange(int(group))
+		encoder.Count(from)
+		if isConstant(page, first+from, packed[:to-from]) {
+			encoder.Count(2*(to-from) + 1)
+			to = from + 1
+		} else {
+			encoder.Count(2 * (to - from))
+		}
+		ReserveBytes(encoder, 2*typicalCellBytes*(to-from+1))
+		page.encode(encoder, first+from, first+to)
 	}
-	ReserveBytes(encoder, labelBytes+len(t.groups)*(8+t.CellBytes()/max(t.cells.rowCount, 1)))
-	for group, set := range t.groups {
-		if from, to := t.getOccupiedRange(group); from < to {
-			encoder.Count(to - from)
-			encoder.Count(from)
-			EncodeLabels(encoder, set)
-			page, first := t.cells.locate(group)
-			page.encode(encoder, first+from, first+to)
+}
+
+// isConstant reports whether len(buffer) cells, from the index first on, are packed and equal.
+func isConstant(cells storage, first int, buffer []packedCell) bool {
+	last := len(buffer) - 1
+	if last == 0 || !cells.pack(buffer[:1], first) || !cells.pack(buffer[last:], first+last) || buffer[0] != buffer[last] || !cells.pack(buffer, first) {
+		return false
+	}
+	for _, packed := range buffer {
+		if packed != buffer[0] {
+			return false
 		}
 	}
-	encoder.Count(0)
+	return true
 }
 
 // DecodeTable reads what Encode wrote. It returns nil if the decoder fails.
-func DecodeTable(decoder *wire.Decoder) *Table { return mergeEncoded(nil, decoder, maxDecodedCells) }
-
-// MergeEncoded is MergeTables(total, DecodeTable(decoder)), without an intermediate table
-// if the steps are equal. If the decoder fails, it returns nil, and total is invalid.
-func MergeEncoded(total *Table, decoder *wire.Decoder) *Table {
-	return mergeEncoded(total, decoder, maxDecodedCells)
+func DecodeTable(decoder *wire.Decoder) *Table {
+	if !decodeTableHeader(decoder) {
+		return nil
+	}
+	d := NewDictionary()
+	defer d.update(func() { d.translations = nil })
+	return (&Receiver{dictionary: d}).mergeTableBody(nil, decoder, maxDecodedCells)
 }
 
-func mergeEncoded(total *Table, decoder *wire.Decoder, maxCells int) *Table {
+// MergeEncoded is MergeTable for what EncodeFor wrote. If the decoder fails, it returns nil, and total is invalid.
+func (r *Receiver) MergeEncoded(total *Table, decoder *wire.Decoder) *Table {
+	if !decodeTableHeader(decoder) && decoder.Err() == nil {
+		return total
+	}
+	return r.mergeTableBody(total, decoder, maxDecodedCells)
+}
+
+func decodeTableHeader(decoder *wire.Decoder) (hasTable bool) {
 	decoder.Version("cell table", tableFormatVersion)
-	if decoder.Bool() {
-		spec, steps := Spec{Merge: Merge(decoder.Byte()), K: int(min(decoder.Uvarint(), math.MaxInt))}, DecodeSteps(decoder)
-		switch {
-		case !spec.Merge.IsValid() || total != nil && total.spec.Merge != spec.Merge:
-			decoder.Failf("cell table has the unknown or unexpected merge function %d", spec.Merge)
-		case total != nil && total.steps == steps:
-			total.decodeRows(decoder, maxCells)
-		default:
-			table := NewTable(spec, steps)
-			table.decodeRows(decoder, maxCells)
-			total = MergeTables(total, table)
+	return decoder.Bool()
+}
+
+func (r *Receiver) mergeTableBody(total *Table, decoder *wire.Decoder, maxCells int) *Table {
+	spec, steps := Spec{Merge: Merge(decoder.Byte()), K: int(min(decoder.Uvarint(), math.MaxInt))}, DecodeSteps(decoder)
+	numbers, nextGroup := r.decodeGroups(decoder), 0
+	switch {
+	case !spec.Merge.IsValid():
+		decoder.Failf("cell table has the unknown merge function %d", spec.Merge)
+	case len(numbers)*steps.Count > maxCells:
+		decoder.Failf("cell table has %d groups of %d steps; the limit is %d cells", len(numbers), steps.Count, maxCells)
+	case total != nil && (total.spec != spec || total.steps != steps):
+		decoder.Failf("cell table has %v at steps %v; expected %v at %v", spec, steps, total.spec, total.steps)
+	case total != nil:
+		nextGroup = total.GroupCount()
+	}
+	if decoder.Err() != nil {
+		return nil
+	}
+	total = r.dictionary.extendTable(total, spec, steps, numbers)
+	var scratch storage
+	for _, number := range numbers {
+		from, count, stride := decodeRowHeader(decoder, steps.Count)
+		if decoder.Err() != nil {
+			return nil
+		}
+		group := total.findNumber(number)
+		page, first := total.cells.locate(group)
+		// New groups were created in the order of numbers, and are still empty.
+		isEmpty := group == nextGroup
+		nextGroup = max(nextGroup, group+1)
+		if isEmpty && stride == 1 {
+			page.decode(decoder, first+from, first+from+count)
+			continue
+		}
+		if scratch == nil {
+			resetScratch(&scratch, spec, steps.Count)
+		}
+		scratch.decode(decoder, 0, max(stride*count, 1))
+		if decoder.Err() == nil {
+			page.merge(first+from, scratch, 0, stride, count)
+			scratch.clear(0, max(stride*count, 1))
 		}
 	}
 	if decoder.Err() != nil {
@@ -78,28 +140,16 @@ func mergeEncoded(total *Table, decoder *wire.Decoder, maxCells int) *Table {
 	return total
 }
 
-// decodeRows adds encoded rows that have the steps of t.
-func (t *Table) decodeRows(decoder *wire.Decoder, maxCells int) {
-	// Two parts of one Rows result have different rows, so no labels are hashed.
-	stepCount, isAppending := t.steps.Count, len(t.groups) == 0 || t.spec.Merge == Rows
-	var scratch storage
-	for count := decoder.Count(); count > 0; count = decoder.Count() {
-		offset := decoder.Uvarint()
-		if count > stepCount || offset > uint64(stepCount-count) || (len(t.groups)+1)*stepCount > maxCells {
-			decoder.Failf("row %d has %d cells from step %d in a table of %d steps", len(t.groups), count, offset, stepCount)
-			return
-		}
-		if isAppending {
-			page, first := t.cells.locate(t.AppendGroups(DecodeLabels(decoder)))
-			page.decode(decoder, first+int(offset), first+int(offset)+count)
-			continue
-		}
-		page, first := t.cells.locate(t.Group(DecodeLabels(decoder)))
-		resetScratch(&scratch, t.spec, stepCount).decode(decoder, 0, count)
-		if decoder.Err() == nil {
-			page.merge(first+int(offset), scratch, 0, 1, count)
-		}
+// decodeRowHeader returns the steps of a row. stride is 0 for a constant row, and otherwise 1.
+func decodeRowHeader(decoder *wire.Decoder, stepCount int) (from, count, stride int) {
+	if stepCount == 1 {
+		return 0, 1, 1
 	}
+	first, header := decoder.Uvarint(), decoder.Uvarint()
+	if header < 2 || first > uint64(stepCount) || header/2 > uint64(stepCount)-first {
+		decoder.Failf("a row has %d cells from step %d in a table of %d steps", header/2, first, stepCount)
+	}
+	return int(first), int(header / 2), int(1 - header%2)
 }
 
 // maxStepCount bounds decoded steps. It is far above any query's step count.
@@ -128,32 +178,4 @@ func ReserveBytes(encoder *wire.Encoder, bytes int) {
 	if cap(encoder.Bytes)-len(encoder.Bytes) < bytes {
 		encoder.Bytes = matrix.Extend(encoder.Bytes, max(bytes, len(encoder.Bytes)))[:len(encoder.Bytes)]
 	}
-}
-
-// This fails to compile unless labels.Labels has the size of one string.
-var _ = [1]bool{}[unsafe.Sizeof(labels.Labels{})-unsafe.Sizeof("")]
-
-// EncodeLabels appends a label set as it is in memory.
-//
-//	labels = uvarint(bytes) ( size name size value )*
-//	size   = 1 byte below 255 | 255 and 3 bytes, little-endian
-func EncodeLabels(encoder *wire.Encoder, set labels.Labels) {
-	encoder.Text(*(*string)(unsafe.Pointer(&set)))
-}
-
-// DecodeLabels reads what EncodeLabels wrote.
-func DecodeLabels(decoder *wire.Decoder) labels.Labels {
-	data, offset, textCount := decoder.Text(), 0, 0
-	for ; offset < len(data); textCount++ {
-		if size := int(data[offset]); size < 255 || offset+4 > len(data) {
-			offset += 1 + size
-		} else {
-			offset += 4 + (int(data[offset+1]) | int(data[offset+2])<<8 | int(data[offset+3])<<16)
-		}
-	}
-	if offset != len(data) || textCount%2 != 0 {
-		decoder.Failf("a label set of %d bytes has %d texts that end at byte %d", len(data), textCount, offset)
-		return labels.EmptyLabels()
-	}
-	return *(*labels.Labels)(unsafe.Pointer(&data))
 }

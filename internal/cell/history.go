@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -29,13 +30,10 @@ type History struct {
 
 	mutex sync.RWMutex
 	// tiles is ascending by time.
-	tiles      []*tile
-	groups     []labels.Labels
-	labelBytes int
-	labelIndex labelIndex
-	// successors has, per group, the one that followed it in the last table. Tables of
-	// consecutive panes have nearly the same order, so this spares most lookups.
-	successors []int32
+	tiles []*tile
+	// numbers has the number of each group in dictionary, and groupsByNumber the inverse, plus one.
+	dictionary              *Dictionary
+	numbers, groupsByNumber []int32
 	// correctedEpochs has, per group, the number of the last epoch that corrected it.
 	correctedEpochs []uint64
 	// hasHistograms reports that a cell may hold a native histogram.
@@ -44,8 +42,11 @@ type History struct {
 	versions []version
 	// changes describes the newest updates, oldest first.
 	changes []change
-	// index is replaced whenever groups are renumbered.
-	index *groupIndex
+	index   groupIndex
+	// generation counts the times that groups were renumbered. renumbered maps each
+	// group of the previous generation to one of this generation, or to -1.
+	generation int
+	renumbered []int32
 }
 
 // version is one readable epoch.
@@ -71,7 +72,7 @@ type patchRun struct {
 func NewHistory(spec Spec, paneWidth int64, expectedPanes int, epoch topology.Epoch) *History {
 	return &History{
 		spec: spec, paneWidth: paneWidth, tilePanes: chooseTilePanes(expectedPanes),
-		versions: []version{{epoch: epoch}}, index: &groupIndex{},
+		versions: []version{{epoch: epoch}}, dictionary: NewDictionary(),
 	}
 }
 
@@ -120,10 +121,9 @@ func (h *History) Bytes() (current, undo int) {
 }
 
 func (h *History) getCurrentBytes() int {
-	const groupBytes = 56
-	total := h.labelBytes + groupBytes*len(h.groups)
+	total := int(h.dictionary.bytes.Load()) + 4*(cap(h.numbers)+cap(h.groupsByNumber)+cap(h.renumbered)) + 8*cap(h.correctedEpochs)
 	for _, t := range h.tiles {
-		total += t.cells.getBytes() + 4*cap(t.rows) + 8*len(t.heldSince)
+		total += t.getBytes()
 	}
 	return total
 }
@@ -150,6 +150,10 @@ func EstimateHistoryBytes(merge Merge, groupCount, paneCount int) int64 {
 func (h *History) Load(table *Table, epoch uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if len(h.numbers) == 0 {
+		h.adoptDictionary(table.dictionary)
+	}
+	table = h.dictionary.convertTable(table)
 	panes := GetPanes(table.steps.Start, table.steps.End(), h.paneWidth)
 	from := 0
 	for _, held := range h.listHeld(panes, math.MaxUint64) {
@@ -157,77 +161,80 @@ func (h *History) Load(table *Table, epoch uint64) {
 		from = panes.CountThrough(held.End())
 	}
 	h.addPanes(table, panes.Slice(from, panes.Count), epoch)
+	h.recordDictionaryUsage()
 }
 
-// addPanes copies panes that h does not hold from table.
+// addPanes copies panes that h does not hold from a table of its dictionary.
 func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 	if panes.Count == 0 {
 		return
 	}
-	// from and to are indexes of panes.
-	type row struct{ source, group, from, to int }
-	offset, rows := table.steps.CountThrough(panes.Start-1), make([]row, 0, len(table.groups))
-	group := -1
-	for source, set := range table.groups {
-		from, to := table.getOccupiedRange(source)
-		from, to = max(from-offset, 0), min(to-offset, panes.Count)
-		if from < to {
-			group = h.addGroupAfter(group, set)
-			rows = append(rows, row{source, group, from, to})
-		}
+	for _, number := range table.numbers {
+		h.addGroup(number)
 	}
 	h.hasHistograms = h.hasHistograms || slices.ContainsFunc(table.cells.pages, hasHistograms)
 	h.createTiles(panes)
-	for _, s := range h.listSegments(panes) {
-		for row := range s.rowCount {
-			page, first := s.cells.locate(row)
-			page.clear(first+s.firstPane, first+s.firstPane+s.count)
-		}
+	segments, offset := h.listSegments(panes), table.getStepOffset(panes)
+	for _, s := range segments {
+		s.reserveRows(len(h.numbers))
 		for pane := range s.count {
 			s.heldSince[s.firstPane+pane] = epoch
 		}
-		for _, row := range rows {
-			if row.from < s.firstStep+s.count && row.to > s.firstStep {
-				s.addRow(row.group)
+	}
+	var buffer packBuffer
+	for i := range segments {
+		s := &segments[i]
+		for group, number := range h.numbers {
+			if source := table.findNumber(number); source >= 0 {
+				page, first := table.cells.locate(source)
+				s.setCells(group, page, first+offset+s.firstStep, &buffer)
 			}
 		}
-		s.cells.growTo(s.rowCount)
-		for _, row := range rows {
-			if from, to := max(row.from, s.firstStep), min(row.to, s.firstStep+s.count); from < to {
-				source, sourceFirst := table.cells.locate(row.source)
-				page, first := s.locate(row.group)
-				page.merge(first+s.firstPane+from-s.firstStep, source, sourceFirst+offset+from, 1, to-from)
-			}
-		}
+		s.trimColumns()
 	}
 }
 
-// addGroup returns the group with the given labels, which it creates if necessary.
-func (h *History) addGroup(set labels.Labels) int {
-	if group := h.labelIndex.find(h.groups, set); group >= 0 {
-		return group
+// findGroup returns the group with a number of the dictionary, or -1.
+func (h *History) findGroup(number int32) int {
+	if int(number) >= len(h.groupsByNumber) {
+		return -1
 	}
-	// The labels of a table may share memory with those of many other groups.
-	return h.appendGroup(set.Copy())
+	return int(h.groupsByNumber[number]) - 1
 }
 
-func (h *History) appendGroup(set labels.Labels) int {
-	h.groups, h.correctedEpochs, h.successors = append(h.groups, set), append(h.correctedEpochs, 0), append(h.successors, 0)
-	h.labelBytes += int(set.ByteSize())
-	h.labelIndex.extend(h.groups)
-	return len(h.groups) - 1
+// addGroup returns the group with a number of the dictionary, which it creates if necessary.
+func (h *History) addGroup(number int32) int {
+	if h.findGroup(number) < 0 {
+		h.numbers, h.correctedEpochs = append(h.numbers, number), append(h.correctedEpochs, 0)
+		h.groupsByNumber = extendTo(h.groupsByNumber, h.dictionary.CountGroups())
+		h.groupsByNumber[number] = int32(len(h.numbers))
+	}
+	return h.findGroup(number)
 }
 
-// addGroupAfter is addGroup for the row of a table that follows one of the group previous, or -1.
-func (h *History) addGroupAfter(previous int, set labels.Labels) int {
-	if previous < 0 {
-		return h.addGroup(set)
+func (h *History) getLabels(group int) labels.Labels { return h.dictionary.GetLabels(h.numbers[group]) }
+
+// adoptDictionary moves the labels of the groups to d, unless d is nil.
+func (h *History) adoptDictionary(d *Dictionary) {
+	if d == nil || d == h.dictionary {
+		return
 	}
-	if h.groups[h.successors[previous]] != set {
-		group := h.addGroup(set)
-		h.successors[previous] = int32(group)
+	h.setNumbers(d, d.numberGroups(len(h.numbers), h.getLabels))
+}
+
+// recordDictionaryUsage tells the dictionary that h needs its groups, and counts its bytes.
+func (h *History) recordDictionaryUsage() {
+	h.dictionary.recordUsage(len(h.numbers))
+	if history := h.dictionary.history.Load(); history == nil || history.Value() == nil {
+		h.dictionary.history.Store(new(weak.Make(h)))
 	}
-	return int(h.successors[previous])
+}
+
+func (h *History) setNumbers(d *Dictionary, numbers []int32) {
+	h.dictionary, h.numbers, h.groupsByNumber, h.index.postings = d, numbers, make([]int32, d.CountGroups()), nil
+	for group, number := range numbers {
+		h.groupsByNumber[number] = int32(group + 1)
+	}
 }
 
 // Export returns a copy of consecutive panes at the newest epoch, or nil unless h holds them all.
@@ -237,12 +244,18 @@ func (h *History) Export(panes matrix.Steps) (topology.Epoch, *Table) {
 	if !slices.Equal(h.listHeld(panes, math.MaxUint64), []matrix.Steps{panes}) {
 		return h.getEpoch(), nil
 	}
-	table, segments := NewTable(h.spec, panes), h.listSegments(panes)
-	for group, set := range h.groups {
-		if slices.ContainsFunc(segments, func(s segment) bool { return group < len(s.rows) && s.rows[group] != 0 }) {
-			page, first := table.cells.locate(table.AppendGroups(set))
-			copyRow(page, first, group, segments, 1)
+	segments := h.listSegments(panes)
+	var numbers []int32
+	for group, number := range h.numbers {
+		if hasCells(segments, group) {
+			numbers = append(numbers, number)
 		}
+	}
+	table := h.dictionary.extendTable(nil, h.spec, panes, numbers)
+	var buffer packBuffer
+	for row, number := range numbers {
+		page, first := table.cells.locate(row)
+		copyRow(page, first, h.findGroup(number), segments, &buffer)
 	}
 	return h.getEpoch(), table
 }
@@ -305,36 +318,27 @@ func (h *History) Rebase(target topology.Epoch, maxTime int64, minEpoch uint64) 
 	})
 }
 
-// removeDeadGroups renumbers the groups if over an eighth of them have no row in any tile.
+// removeDeadGroups renumbers the groups if over an eighth of them have no cell at any readable epoch.
 func (h *History) removeDeadGroups() {
-	isLive, liveCount := make([]bool, len(h.groups)), 0
-	for _, t := range h.tiles {
-		for group, row := range t.rows {
-			if row != 0 && !isLive[group] {
-				isLive[group], liveCount = true, liveCount+1
-			}
+	// View.ReadChanges must still find a group that a remembered update corrected.
+	oldestEpoch := h.versions[0].epoch.Number
+	if len(h.changes) > 0 {
+		oldestEpoch = min(oldestEpoch, h.changes[0].from)
+	}
+	renumbered, liveCount := make([]int32, len(h.numbers)), 0
+	for group := range renumbered {
+		renumbered[group] = -1
+		if h.correctedEpochs[group] > oldestEpoch || slices.ContainsFunc(h.tiles, func(t *tile) bool { return t.getRow(group).paneMask != 0 }) {
+			renumbered[group], liveCount = int32(liveCount), liveCount+1
 		}
 	}
-	if len(h.groups)-liveCount <= len(h.groups)/8 {
+	if len(h.numbers)-liveCount <= len(h.numbers)/8 {
 		return
 	}
-	groups, correctedEpochs, renumbered := h.groups, h.correctedEpochs, make([]int, len(h.groups))
-	h.groups, h.correctedEpochs, h.successors, h.labelBytes, h.labelIndex, h.index = nil, nil, nil, 0, labelIndex{}, &groupIndex{}
-	for group, set := range groups {
-		// View.ReadChanges must still find a group that a remembered update corrected.
-		if isLive[group] || len(h.changes) > 0 && correctedEpochs[group] > h.changes[0].from {
-			renumbered[group] = h.appendGroup(set)
-			h.correctedEpochs[renumbered[group]] = correctedEpochs[group]
-		}
-	}
+	h.generation, h.renumbered, h.correctedEpochs = h.generation+1, renumbered, keepLiveGroups(h.correctedEpochs, renumbered)
+	h.setNumbers(h.dictionary, keepLiveGroups(h.numbers, renumbered))
 	for _, t := range h.tiles {
-		rows := make([]int32, len(h.groups))
-		for group, row := range t.rows {
-			if row != 0 {
-				rows[renumbered[group]] = row
-			}
-		}
-		t.rows = rows
+		t.rows = keepLiveGroups(t.rows, renumbered)
 	}
 	for _, version := range h.versions {
 		if version.undo == nil {
@@ -342,10 +346,19 @@ func (h *History) removeDeadGroups() {
 		}
 		runs := make(map[int]patchRun, len(version.undo.runs))
 		for group, run := range version.undo.runs {
-			if isLive[group] {
-				runs[renumbered[group]] = run
-			}
+			runs[int(renumbered[group])] = run
 		}
 		version.undo.runs = runs
 	}
+}
+
+// keepLiveGroups returns the elements whose indexes have a new number. It overwrites its argument.
+func keepLiveGroups[T any](elements []T, renumbered []int32) []T {
+	kept := elements[:0]
+	for group, element := range elements {
+		if renumbered[group] >= 0 {
+			kept = append(kept, element)
+		}
+	}
+	return slices.Clone(kept)
 }

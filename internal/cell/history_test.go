@@ -208,7 +208,7 @@ func TestShortLivedGroupsTakeCellsOnlyInTheirTiles(t *testing.T) {
 	require.Less(t, bytes, table.Bytes()/5)
 
 	history.DropPanesBefore(panes.Time(paneCount - maxTilePanes))
-	require.Len(t, history.groups, maxTilePanes*groupsPerPane)
+	require.Len(t, history.numbers, maxTilePanes*groupsPerPane)
 	result, err := history.NewView(Projection{Regroup: true}).Read(1, panes, Output{}, math.MaxInt64)
 	require.NoError(t, err)
 	require.Equal(t, slices.Repeat([]float64{groupsPerPane}, maxTilePanes), result.Values)

@@ -12,8 +12,10 @@ import (
 // rowReader computes the rows of one read. The History is locked for reading.
 type rowReader struct {
 	*View
+	*selection
 	// undos restore the read's epoch. They are ordered from newest to oldest.
 	undos []*patch
+	epoch uint64
 	steps matrix.Steps
 	// stepStride is the number of panes between two steps.
 	stepStride int
@@ -21,8 +23,7 @@ type rowReader struct {
 	sourceSteps  matrix.Steps
 	sourceStride int
 	segments     []segment
-	// keepsEmptyRows makes readValues return the rows that have no point too.
-	keepsEmptyRows bool
+	buffer       packBuffer
 	// Scratch cells, allocated on first use.
 	merged, restored, windows storage
 	// hasHistograms makes finalizeRow leave the cells of its row in lastRow.
@@ -30,9 +31,9 @@ type rowReader struct {
 	lastRow       storage
 }
 
-func newRowReader(view *View, epoch uint64, steps matrix.Steps) *rowReader {
+func newRowReader(view *View, selected *selection, epoch uint64, steps matrix.Steps) *rowReader {
 	h := view.history
-	r := &rowReader{View: view, steps: steps, stepStride: 1, hasHistograms: h.hasHistograms}
+	r := &rowReader{View: view, selection: selected, epoch: epoch, steps: steps, stepStride: 1, hasHistograms: h.hasHistograms}
 	for _, version := range slices.Backward(h.versions[h.findVersion(epoch)+1:]) {
 		if version.undo != nil {
 			r.undos = append(r.undos, version.undo)
@@ -61,91 +62,55 @@ func resetScratch(scratch *storage, spec Spec, count int) storage {
 	return *scratch
 }
 
-func (r *rowReader) readValues(selected *selection, output Output) (*matrix.Matrix, error) {
-	count := r.steps.Count
-	result := &matrix.Matrix{Steps: r.steps, Labels: make([]labels.Labels, 0, len(selected.labels))}
-	result.Values = make([]float64, len(selected.labels)*count)
-	isFinalized := r.finalizeInMemoryOrder(result.Values, selected, output)
-	for group, set := range selected.labels {
-		row := result.Row(len(result.Labels))
-		if isFinalized && !r.hasUndo(int(selected.sources[group])) {
-			copy(row, result.Row(group))
-		} else if !r.finalizeRow(row, selected.getSources(group), output) {
-			return nil, newDuplicateError(set)
-		}
-		if !r.keepsEmptyRows && !slices.ContainsFunc(row, func(point float64) bool { return !matrix.IsAbsent(point) }) {
-			continue
+// mayHaveCells is exact unless the source has changed since the read's epoch.
+func (r *rowReader) mayHaveCells(source int32) bool {
+	return hasCells(r.segments, int(source)) || r.hasUndo(int(source))
+}
+
+// readValues returns a row for each of the ascending outputs. It visits them in that
+// order, which is nearly that of their cells in memory.
+func (r *rowReader) readValues(outputs []int32, output Output) (*matrix.Matrix, error) {
+	groups := groupList{len(outputs), func(i int) labels.Labels { return r.getLabels(r.history, int(outputs[i])) }, r.numberingID, outputs}
+	result, rows := groups.newMatrix(r.steps, r.ranks)
+	for i, row := range rows {
+		if !r.finalizeRow(result.Row(int(row)), r.getSources(int(outputs[i])), output) {
+			return nil, newDuplicateError(result.Labels[row])
 		}
 		if r.hasHistograms {
-			if err := finalizeHistograms(result, len(result.Labels), r.lastRow, 0, output); err != nil {
+			if err := finalizeHistograms(result, int(row), r.lastRow, 0, output); err != nil {
 				return nil, err
 			}
 		}
-		result.Labels = append(result.Labels, set)
-	}
-	result.Values = result.Values[:len(result.Labels)*count]
-	if result.Histograms != nil {
-		result.Histograms = result.Histograms[:len(result.Values)]
 	}
 	return result, nil
 }
 
-// finalizeInMemoryOrder computes all rows at the newest epoch, unless it reports false. It serves
-// reads of many groups, whose cells would each be a cache miss in label order.
-func (r *rowReader) finalizeInMemoryOrder(values []float64, selected *selection, output Output) bool {
-	const maxColumnCount, minSelectedShare = 4, 8
-	h, count := r.history, r.steps.Count
-	if len(selected.sources) != len(selected.labels) || len(selected.sources) < len(h.groups)/minSelectedShare ||
-		r.projection.Panes > 1 || r.hasHistograms || h.spec.Merge == Sketch {
-		return false
-	}
-	if count <= maxColumnCount {
-		return r.finalizeColumns(values, selected, output)
-	}
-	// rows has the output row of each group, plus one.
-	rows := make([]int32, len(h.groups))
-	for row, source := range selected.sources {
-		rows[source] = int32(row + 1)
-	}
-	for group, row := range rows {
-		if row != 0 && !r.finalizeInPlace(values[int(row-1)*count:][:count], group, output) {
-			return false
+// removeEmptyRows modifies a numbered matrix in place.
+func removeEmptyRows(m *matrix.Matrix) {
+	keptCount, stepCount := 0, m.Steps.Count
+	for row := range m.Labels {
+		if m.IsRowEmpty(row) {
+			continue
 		}
-	}
-	return true
-}
-
-// finalizeColumns rounds one pane of all groups at a time.
-func (r *rowReader) finalizeColumns(values []float64, selected *selection, output Output) bool {
-	h, count := r.history, r.steps.Count
-	var column []float64
-	for _, s := range r.segments {
-		// Index 0 stands for the groups without a row.
-		column = append(column[:0], matrix.Absent)
-		column = slices.Grow(column, s.rowCount)[:1+s.rowCount]
-		for step := range s.count {
-			for i, page := range s.cells.pages {
-				rows := column[1+i<<s.cells.pageShift : 1+min((i+1)<<s.cells.pageShift, s.rowCount)]
-				if len(rows) > 0 && !page.finalize(rows, s.firstPane+step*r.stepStride, h.tilePanes, output) {
-					return false
-				}
-			}
-			for row, source := range selected.sources {
-				index := int32(0)
-				if int(source) < len(s.rows) {
-					index = s.rows[source]
-				}
-				values[row*count+s.firstStep+step] = column[index]
+		if keptCount < row {
+			m.Labels[keptCount], m.Numbers[keptCount] = m.Labels[row], m.Numbers[row]
+			copy(m.Row(keptCount), m.Row(row))
+			if m.Histograms != nil {
+				copy(m.Histograms[keptCount*stepCount:], m.Histograms[row*stepCount:][:stepCount])
 			}
 		}
+		keptCount++
 	}
-	return true
+	m.Labels, m.Numbers, m.Values = m.Labels[:keptCount], m.Numbers[:keptCount], m.Values[:keptCount*stepCount]
+	if m.Histograms != nil {
+		m.Histograms = m.Histograms[:len(m.Values)]
+	}
 }
 
-func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
+func (r *rowReader) readMembers(outputs []int32) (*matrix.Matrix, error) {
 	rows := NewTable(Spec{Merge: Rows}, r.steps)
-	for group := range selected.labels {
-		r.mergeWindows(r.mergeSources(selected.getSources(group))).(*rankStorage).copyMembers(rows)
+	for _, output := range outputs {
+		r.mergeWindows(r.mergeSources(r.getSources(int(output)))).(*rankStorage).copyMembers(rows)
 	}
 	return rows.Finalize(Output{})
 }
@@ -153,7 +118,7 @@ func (r *rowReader) readMembers(selected *selection) (*matrix.Matrix, error) {
 // finalizeRow computes one output row. It reports false for a duplicate row.
 func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) bool {
 	h, panes := r.history, r.projection.Panes
-	if group := int(sources[0]); len(sources) == 1 && panes == 1 && !r.hasHistograms && !r.hasUndo(group) {
+	if group := int(sources[0]); len(sources) == 1 && panes == 1 && output.Function == OutputValue && !r.hasHistograms && !r.hasUndo(group) {
 		return r.finalizeInPlace(row, group, output)
 	}
 	if h.spec.Merge == Sketch {
@@ -171,13 +136,8 @@ func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) b
 
 // finalizeInPlace is finalizeRow straight from the tiles of one group.
 func (r *rowReader) finalizeInPlace(row []float64, group int, output Output) bool {
-	for _, s := range r.segments {
-		points := row[s.firstStep:][:s.count]
-		if page, first := s.locate(group); page == nil {
-			for i := range points {
-				points[i] = matrix.Absent
-			}
-		} else if !page.finalize(points, first+s.firstPane, r.stepStride, output) {
+	for i := range r.segments {
+		if s := &r.segments[i]; !s.finalizeCells(row[s.firstStep:][:s.count], group, output) {
 			return false
 		}
 	}
@@ -187,21 +147,18 @@ func (r *rowReader) finalizeInPlace(row []float64, group int, output Output) boo
 // prefetchRow overlaps the cache misses of a group's cells with the work on the
 // previous group. A row is too short for the hardware prefetcher.
 func (r *rowReader) prefetchRow(group int32) {
-	for _, s := range r.segments {
-		page, first := s.locate(int(group))
+	for i := range r.segments {
+		s := &r.segments[i]
+		page, first := s.locateGeneralRow(int(group))
 		if cells, isSum := page.(*sumStorage); isSum && r.sourceStride == 1 {
 			cells.sums.Prefetch(first+s.firstPane, s.count)
 		}
 	}
 }
 
+// hasUndo reports whether a group was corrected after the read's epoch.
 func (r *rowReader) hasUndo(group int) bool {
-	for _, undo := range r.undos {
-		if _, found := undo.runs[group]; found {
-			return true
-		}
-	}
-	return false
+	return len(r.undos) > 0 && r.history.correctedEpochs[group] > r.epoch
 }
 
 // mergeSources returns the merge of the source groups over sourceSteps.
@@ -215,7 +172,7 @@ func (r *rowReader) mergeSources(sources []int32) storage {
 		if r.hasUndo(int(source)) {
 			merged.merge(0, r.restoreRow(int(source)), 0, 1, steps.Count)
 		} else {
-			copyRow(merged, 0, int(source), r.segments, r.sourceStride)
+			copyRow(merged, 0, int(source), r.segments, &r.buffer)
 		}
 	}
 	return merged
@@ -229,7 +186,7 @@ func (r *rowReader) listSketches(sources []int32) [][]sketch.Sketch {
 	for i, source := range sources {
 		rows[i] = make([]sketch.Sketch, steps.Count)
 		for _, s := range r.segments {
-			page, first := s.locate(int(source))
+			page, first := s.locateGeneralRow(int(source))
 			for pane := 0; page != nil && pane < s.count; pane++ {
 				rows[i][s.firstStep+pane] = page.(*sketchStorage).sketches[first+s.firstPane+pane*r.sourceStride]
 			}
@@ -247,7 +204,7 @@ func (r *rowReader) listSketches(sources []int32) [][]sketch.Sketch {
 func (r *rowReader) restoreRow(group int) storage {
 	h, steps := r.history, r.sourceSteps
 	restored := resetScratch(&r.restored, h.spec, steps.Count)
-	copyRow(restored, 0, group, r.segments, r.sourceStride)
+	copyRow(restored, 0, group, r.segments, &r.buffer)
 	r.visitUndoRuns(group, func(from, to int, undo storage, first int) {
 		restored.clear(from, to)
 		restored.merge(from, undo, first, r.sourceStride, to-from)

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"math"
+
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
@@ -24,11 +26,32 @@ type storage interface {
 	// finalize sets results[i] to the output of the cell from+i*stride, or to
 	// matrix.Absent. It reports false if a cell holds duplicate rows.
 	finalize(results []float64, from, stride int, output Output) bool
+	// pack sets cells to the consecutive cells that begin at from. It reports false if one has no packed form.
+	pack(cells []packedCell, from int) bool
+	// addPacked adds cells[i] to the cell first+i.
+	addPacked(first int, cells []packedCell)
 	encode(encoder *wire.Encoder, from, to int)
 	// decode reads what encode wrote into empty cells.
 	decode(decoder *wire.Decoder, from, to int)
 	// getBytes returns the approximate heap size.
 	getBytes() int
+}
+
+// packedCell is the lossless, fixed-size form that most cells have. The zero value is an empty cell.
+type packedCell struct {
+	// valueBits is the cell's OutputValue.
+	valueBits uint64
+	// residualBits is the float32 that a Sum cell loses by rounding.
+	residualBits uint32
+	count        int32
+}
+
+// unpackable is embedded by the storages whose cells have no packed form.
+type unpackable struct{}
+
+func (unpackable) pack([]packedCell, int) bool { return false }
+func (unpackable) addPacked(int, []packedCell) {
+	panic("cell: addPacked called on a storage with no packed form")
 }
 
 // retractable is a storage whose merge has an inverse.
@@ -93,6 +116,20 @@ func (s *countStorage) correct(index int, retracted, added storage, from int) bo
 func (s *countStorage) finalize(results []float64, from, stride int, output Output) bool {
 	finalizeCounts(results, s.counts[from:], stride, output)
 	return true
+}
+
+// pack puts the count into the value, so that a count that varies leaves its row packed.
+func (s *countStorage) pack(cells []packedCell, from int) bool {
+	for i, count := range s.counts[from:][:len(cells)] {
+		cells[i] = packedCell{valueBits: math.Float64bits(float64(uint32(count))), count: int32(min(uint32(count), 1))}
+	}
+	return true
+}
+
+func (s *countStorage) addPacked(first int, cells []packedCell) {
+	for i, packed := range cells {
+		s.counts[first+i] += int32(uint32(math.Float64frombits(packed.valueBits)))
+	}
 }
 
 func finalizeCounts(results []float64, counts []int32, stride int, output Output) {

@@ -20,6 +20,7 @@ type member struct {
 // rankStorage holds TopK and BottomK cells. A cell is a binary heap of at most
 // limit members, whose root is the member that ranks last.
 type rankStorage struct {
+	unpackable
 	heaps [][]member
 	// floors is parallel to heaps. A value cannot enter a cell if its score is
 	// below the floor: the root's score if the heap is full, and NaN otherwise.

@@ -8,6 +8,7 @@ import (
 
 // sketchStorage holds Sketch cells.
 type sketchStorage struct {
+	unpackable
 	sketches []sketch.Sketch
 	// bucketCapacity is the total capacity of the sketches.
 	bucketCapacity int

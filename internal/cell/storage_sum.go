@@ -2,6 +2,7 @@ package cell
 
 import (
 	"errors"
+	"math"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -81,6 +82,27 @@ func (s *sumStorage) combineHistograms(first int, source *sumStorage, from, stri
 		if part := source.histograms[from+i*stride]; part != nil {
 			s.updateHistogram(first+i, func(sum *exactsum.Histogram) { combine(sum, part) })
 		}
+	}
+}
+
+func (s *sumStorage) pack(cells []packedCell, from int) bool {
+	for i, count := range s.sums.Counts()[from:][:len(cells)] {
+		if count == 0 {
+			cells[i] = packedCell{}
+			continue
+		}
+		rounded, residual := s.sums.SplitSum(from + i)
+		if float64(float32(residual)) != residual || s.histograms != nil && s.histograms[from+i] != nil {
+			return false
+		}
+		cells[i] = packedCell{math.Float64bits(rounded), math.Float32bits(float32(residual)), count}
+	}
+	return true
+}
+
+func (s *sumStorage) addPacked(first int, cells []packedCell) {
+	for i, packed := range cells {
+		s.sums.AddSplitSum(first+i, math.Float64frombits(packed.valueBits), float64(math.Float32frombits(packed.residualBits)), packed.count)
 	}
 }
 

@@ -67,6 +67,27 @@ func (s *rowStorage) merge(first int, source storage, from, stride, count int) {
 	}
 }
 
+func (s *rowStorage) pack(cells []packedCell, from int) bool {
+	for i := range cells {
+		switch s.counts[from+i] {
+		case 0:
+			cells[i] = packedCell{}
+		case 1:
+			cells[i] = packedCell{valueBits: s.words[from+i], count: 1}
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func (s *rowStorage) addPacked(first int, cells []packedCell) {
+	for i, packed := range cells {
+		s.words[first+i] ^= packed.valueBits
+		s.counts[first+i] += packed.count
+	}
+}
+
 func (s *rowStorage) correct(index int, retracted, added storage, from int) bool {
 	old := retracted.(*rowStorage)
 	s.merge(index, added, from, 1, 1)
@@ -135,6 +156,25 @@ func (s *extremeStorage) merge(first int, source storage, from, stride, count in
 	for i := range count {
 		s.words[first+i] = max(s.words[first+i], other.words[from+i*stride])
 		s.counts[first+i] += other.counts[from+i*stride]
+	}
+}
+
+func (s *extremeStorage) pack(cells []packedCell, from int) bool {
+	for i := range cells {
+		cells[i] = packedCell{count: s.counts[from+i]}
+		if cells[i].count != 0 {
+			cells[i].valueBits = math.Float64bits(s.getValue(s.words[from+i]))
+		}
+	}
+	return true
+}
+
+func (s *extremeStorage) addPacked(first int, cells []packedCell) {
+	for i, packed := range cells {
+		if packed.count != 0 {
+			s.words[first+i] = max(s.words[first+i], s.getRank(math.Float64frombits(packed.valueBits)))
+			s.counts[first+i] += packed.count
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -14,17 +16,37 @@ import (
 //
 // Methods that only read a Table are safe for concurrent use.
 type Table struct {
-	spec   Spec
-	steps  matrix.Steps
+	spec  Spec
+	steps matrix.Steps
+	cells pagedRows
+
+	// A table without a numbering has the labels of its groups in groups.
 	groups []labels.Labels
-	// Group extends labelIndex on demand.
-	labelIndex labelIndex
-	cells      pagedRows
+	// Group extends labelIndex on demand, to indexedLabelCount groups.
+	labelIndex        labelIndex
+	indexedLabelCount int
+
+	// A table with a numbering has the numbers of its groups in numbers.
+	numbering   Numbering
+	numberingID uint64
+	numbers     []int32
+	// addNumbers extends numberIndex on demand, to indexedNumberCount groups. It has a number's group plus one.
+	numberIndex        []int32
+	indexedNumberCount int
+	// dictionary, unless it is nil, is the numbering. The groups are then distinct, and all in numberIndex.
+	dictionary *Dictionary
 }
 
 // NewTable returns a table with no groups.
 func NewTable(spec Spec, steps matrix.Steps) *Table {
 	return &Table{spec: spec, steps: steps, cells: newPagedRows(spec, steps.Count)}
+}
+
+// NewNumberedTable returns a table with no groups, to which AppendNumber adds those of numbering.
+func NewNumberedTable(spec Spec, steps matrix.Steps, numbering Numbering) *Table {
+	t := NewTable(spec, steps)
+	t.numbering, t.numberingID = numbering, numbering.GetID()
+	return t
 }
 
 // FindPage returns the number of the page that holds a group. While no group is
@@ -38,16 +60,21 @@ func (t *Table) Spec() Spec { return t.spec }
 func (t *Table) Steps() matrix.Steps { return t.steps }
 
 // GroupCount returns the number of rows.
-func (t *Table) GroupCount() int { return len(t.groups) }
+func (t *Table) GroupCount() int { return len(t.groups) + len(t.numbers) }
 
 // GroupLabels returns the labels of a group.
-func (t *Table) GroupLabels(group int) labels.Labels { return t.groups[group] }
+func (t *Table) GroupLabels(group int) labels.Labels {
+	if t.numbering != nil {
+		return t.numbering.GetLabels(t.numbers[group])
+	}
+	return t.groups[group]
+}
 
 // groupOverheadBytes approximates the labels and the index entry of a group.
 const groupOverheadBytes = 160
 
 // Bytes returns the approximate heap size.
-func (t *Table) Bytes() int { return t.CellBytes() + groupOverheadBytes*len(t.groups) }
+func (t *Table) Bytes() int { return t.CellBytes() + groupOverheadBytes*t.GroupCount() }
 
 // CellBytes returns the part of Bytes that is proportional to the number of steps.
 func (t *Table) CellBytes() int { return t.cells.getBytes() }
@@ -55,20 +82,79 @@ func (t *Table) CellBytes() int { return t.cells.getBytes() }
 // Group returns the group with the given labels, and creates it if necessary.
 // In a Rows table, create a group only for a series that has a point.
 func (t *Table) Group(set labels.Labels) int {
-	t.labelIndex.extend(t.groups)
-	if group := t.labelIndex.find(t.groups, set); group >= 0 {
-		return group
+	for ; t.indexedLabelCount < t.GroupCount(); t.indexedLabelCount++ {
+		t.labelIndex.findOrInsert(t.GroupLabels(t.indexedLabelCount), t.indexedLabelCount, t.GroupLabels)
 	}
-	return t.AppendGroups(set)
+	group := t.labelIndex.findOrInsert(set, t.GroupCount(), t.GroupLabels)
+	if group == t.GroupCount() {
+		t.AppendGroups(set)
+		t.indexedLabelCount++
+	}
+	return group
 }
 
 // AppendGroups creates one group per label set, with no lookup, and returns
-// the index of the first. It suits a caller that caches its group mapping.
+// the index of the first. A numbered table loses its numbering.
 func (t *Table) AppendGroups(sets ...labels.Labels) int {
+	if t.numbering != nil {
+		for _, number := range t.numbers {
+			t.groups = append(t.groups, t.numbering.GetLabels(number))
+		}
+		t.numbering, t.numberingID, t.numbers, t.numberIndex, t.dictionary = nil, 0, nil, nil, nil
+	}
 	first := len(t.groups)
 	t.groups = append(t.groups, sets...)
 	t.cells.growByPages(len(t.groups))
 	return first
+}
+
+// AppendNumber creates a group of a numbered table, with no lookup.
+func (t *Table) AppendNumber(number int32) (group int) {
+	if len(t.numbers) == cap(t.numbers) {
+		t.numbers = slices.Grow(t.numbers, len(t.numbers)+1)
+	}
+	t.numbers = append(t.numbers, number)
+	t.cells.growByPages(len(t.numbers))
+	return len(t.numbers) - 1
+}
+
+// ReserveGroups allocates room for groupCount groups of a numbered table.
+func (t *Table) ReserveGroups(groupCount int) {
+	t.numbers = slices.Grow(t.numbers, max(groupCount-len(t.numbers), 0))
+	t.cells.growTo(groupCount)
+}
+
+// addNumbers creates a group for each number that has none, in their order.
+func (t *Table) addNumbers(numbers []int32) {
+	if t.dictionary != nil && t.numberIndex == nil && t.steps.Count <= maxUnpagedLength {
+		// The replies of all nodes together probably have most groups of the dictionary.
+		t.ReserveGroups(min(t.dictionary.CountGroups(), 4*len(numbers)))
+	}
+	for ; t.indexedNumberCount < len(t.numbers); t.indexedNumberCount++ {
+		number := t.numbers[t.indexedNumberCount]
+		t.numberIndex = extendTo(t.numberIndex, int(number)+1)
+		t.numberIndex[number] = int32(t.indexedNumberCount + 1)
+	}
+	if len(numbers) == 0 {
+		return
+	}
+	t.numberIndex = extendTo(t.numberIndex, int(slices.Max(numbers))+1)
+	for _, number := range numbers {
+		if t.numberIndex[number] == 0 {
+			t.numbers = append(t.numbers, number)
+			t.numberIndex[number] = int32(len(t.numbers))
+		}
+	}
+	t.indexedNumberCount = len(t.numbers)
+	t.cells.growTo(len(t.numbers))
+}
+
+// findNumber returns the group of a number as of the last addNumbers, or -1.
+func (t *Table) findNumber(number int32) int {
+	if int(number) >= len(t.numberIndex) {
+		return -1
+	}
+	return int(t.numberIndex[number]) - 1
 }
 
 // AddRange adds one series to a group: values[i] to the cell of step firstStep+i, unless
@@ -200,30 +286,54 @@ func (t *Table) getOccupiedRange(group int) (from, to int) {
 	return from, to
 }
 
-// getStepOffset returns the index that the first step of other has in t.
-func (t *Table) getStepOffset(other *Table) int {
-	if other.steps.Start == t.steps.Start {
-		return 0
+// listOccupiedGroups returns the groups that have a cell, and their indexes in t.
+func (t *Table) listOccupiedGroups() (groups groupList, indexes []int32) {
+	indexes = make([]int32, 0, t.GroupCount())
+	for group := range t.GroupCount() {
+		if from, to := t.getOccupiedRange(group); from < to {
+			indexes = append(indexes, int32(group))
+		}
 	}
-	return int((other.steps.Start - t.steps.Start) / t.steps.Interval)
+	groups = groupList{len(indexes), func(i int) labels.Labels { return t.GroupLabels(int(indexes[i])) }, t.numberingID, t.numbers}
+	if len(indexes) < len(t.numbers) {
+		groups.numbers = make([]int32, len(indexes))
+		for i, index := range indexes {
+			groups.numbers[i] = t.numbers[index]
+		}
+	}
+	return groups, indexes
 }
+
+// getStepOffset returns the index that the first of steps has in t.
+func (t *Table) getStepOffset(steps matrix.Steps) int { return t.steps.CountThrough(steps.Start - 1) }
 
 // Merge adds the cells of other, which has the same Spec, and whose steps are
 // a contiguous part of t's steps.
 func (t *Table) Merge(other *Table) {
-	offset := t.getStepOffset(other)
-	for group, set := range other.groups {
-		if from, to := other.getOccupiedRange(group); from < to {
-			t.mergeRow(t.Group(set), offset+from, other, group, from, to)
-		}
+	findGroup := func(group int) int { return t.Group(other.GroupLabels(group)) }
+	// Two parts of one Rows result have different rows, so they need no lookup.
+	isDisjoint := t.spec.Merge == Rows && t.steps == other.steps && t.dictionary == nil
+	switch hasSameNumbering := t.numbering != nil && t.numbering == other.numbering; {
+	case hasSameNumbering && isDisjoint:
+		t.ReserveGroups(t.GroupCount() + other.GroupCount())
+		findGroup = func(group int) int { return t.AppendNumber(other.numbers[group]) }
+	case hasSameNumbering:
+		t.addNumbers(other.numbers)
+		findGroup = func(group int) int { return t.findNumber(other.numbers[group]) }
+	case isDisjoint:
+		findGroup = func(group int) int { return t.AppendGroups(other.GroupLabels(group)) }
+	}
+	offset := t.getStepOffset(other.steps)
+	for group := range other.GroupCount() {
+		t.mergeRow(findGroup(group), offset, other, group)
 	}
 }
 
-// mergeRow adds the steps in [from, to) of a row of source to a group, from firstStep on.
-func (t *Table) mergeRow(group, firstStep int, source *Table, sourceGroup, from, to int) {
+// mergeRow adds a row of source to a group, from firstStep on.
+func (t *Table) mergeRow(group, firstStep int, source *Table, sourceGroup int) {
 	page, first := t.cells.locate(group)
 	sourcePage, sourceFirst := source.cells.locate(sourceGroup)
-	page.merge(first+firstStep, sourcePage, sourceFirst+from, 1, to-from)
+	page.merge(first+firstStep, sourcePage, sourceFirst, 1, source.steps.Count)
 }
 
 // MergeTables returns the merge of two tables whose steps lie on one grid.
@@ -241,38 +351,17 @@ func MergeTables(a, b *Table) *Table {
 	}
 	if a.steps != steps {
 		union := NewTable(a.spec, steps)
+		union.numbering, union.numberingID, union.dictionary = a.numbering, a.numberingID, a.dictionary
 		union.Merge(a)
 		a = union
 	}
-	if a.spec.Merge == Rows && a.steps == b.steps {
-		// Two parts of one result have different rows, so no labels are hashed.
-		first := a.AppendGroups(b.groups...)
-		for group := range b.groups {
-			a.mergeRow(first+group, 0, b, group, 0, steps.Count)
-		}
-	} else {
-		a.Merge(b)
-	}
+	a.Merge(b)
 	return a
 }
 
 // Finalize rounds the cells. The rows of the result are non-empty and in label
 // order. For TopK and BottomK they are the member series, not the groups.
 func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
-	order := make([]int, 0, len(t.groups))
-	for group := range t.groups {
-		if from, to := t.getOccupiedRange(group); from < to {
-			order = append(order, group)
-		}
-	}
-	matrix.SortByLabels(order, t.groups)
-	for i := 1; i < len(order); i++ {
-		if t.groups[order[i-1]] == t.groups[order[i]] {
-			distinct := NewTable(t.spec, t.steps)
-			distinct.Merge(t)
-			return distinct.Finalize(output)
-		}
-	}
 	if _, isRanked := t.cells.pages[0].(*rankStorage); isRanked {
 		rows := NewTable(Spec{Merge: Rows}, t.steps)
 		for _, page := range t.cells.pages {
@@ -280,18 +369,40 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 		}
 		return rows.Finalize(output)
 	}
-	result := &matrix.Matrix{Steps: t.steps, Labels: make([]labels.Labels, len(order)), Values: make([]float64, len(order)*t.steps.Count)}
-	for row, group := range order {
-		result.Labels[row] = t.groups[group]
-		page, first := t.cells.locate(group)
-		if !page.finalize(result.Row(row), first, 1, output) {
-			return nil, newDuplicateError(t.groups[group])
+	numberingID := t.numberingID
+	if t.dictionary == nil {
+		t, numberingID = NewDictionary().convertTable(t), 0
+	}
+	groups, indexes := t.listOccupiedGroups()
+	groups.numberingID = numberingID
+	result, rows := groups.newMatrix(t.steps, t.dictionary.getRanks())
+	for i, row := range rows {
+		page, first := t.cells.locate(int(indexes[i]))
+		if !page.finalize(result.Row(int(row)), first, 1, output) {
+			return nil, newDuplicateError(result.Labels[row])
 		}
-		if err := finalizeHistograms(result, row, page, first, output); err != nil {
+		if err := finalizeHistograms(result, int(row), page, first, output); err != nil {
 			return nil, err
 		}
 	}
 	return result, nil
+}
+
+// newMatrix returns a matrix of the distinct, numbered groups in label order, and the row of
+// each group. The caller sets every point.
+func (g groupList) newMatrix(steps matrix.Steps, ranks labelRanks) (result *matrix.Matrix, rows []int32) {
+	rows = ranks.listRows(g.numbers)
+	result = &matrix.Matrix{Steps: steps, Labels: make([]labels.Labels, g.count), Values: make([]float64, g.count*steps.Count)}
+	for i, row := range rows {
+		result.Labels[row] = g.getLabels(i)
+	}
+	if g.numberingID != 0 {
+		result.Numbering, result.Numbers = g.numberingID, make([]int32, g.count)
+		for i, row := range rows {
+			result.Numbers[row] = g.numbers[i]
+		}
+	}
+	return result, rows
 }
 
 func newDuplicateError(set labels.Labels) error {

@@ -46,22 +46,24 @@ type Update struct {
 	change
 	epoch    topology.Epoch
 	appended *Table
+	// dictionary numbers the groups of runs and dirty.
+	dictionary *Dictionary
 	// runs locates the corrected cells, both in before and in after.
 	runs          []correctedRun
-	runIndexes    map[labels.Labels]int
+	runIndexes    map[int32]int
 	before, after storage
 	dirty         []dirtyCell
 }
 
 type correctedRun struct {
-	labels labels.Labels
+	number int32
 	patchRun
 }
 
 // dirtyCell is a min, max or top-k cell whose retracted contribution may have
 // been the extreme.
 type dirtyCell struct {
-	labels labels.Labels
+	number int32
 	time   int64
 	offset int
 }
@@ -93,7 +95,7 @@ func (h *History) SplitSteps(target topology.Epoch, maxAge int64) (watched, appe
 func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	u := &Update{epoch: target, appended: delta.Appended, change: change{h.getEpoch().Number, target.Number, delta.Watched, math.MaxInt64, math.MinInt64}}
+	u := &Update{epoch: target, appended: delta.Appended, dictionary: h.dictionary, change: change{h.getEpoch().Number, target.Number, delta.Watched, math.MaxInt64, math.MinInt64}}
 	if delta.Corrections == (Corrections{}) && delta.Recomputed == nil {
 		return u
 	}
@@ -117,9 +119,10 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 		page, first := row.table.cells.locate(row.group)
 		target.merge(run.offset+int((row.table.steps.Time(row.from)-run.start)/h.paneWidth), page, first+row.from, 1, row.to-row.from)
 	}
+	var buffer packBuffer
 	for _, run := range u.runs {
-		if group := h.labelIndex.find(h.groups, run.labels); group >= 0 {
-			copyRow(u.before, run.offset, group, h.listSegments(u.getPanes(run.patchRun)), 1)
+		if group := h.findGroup(run.number); group >= 0 {
+			copyRow(u.before, run.offset, group, h.listSegments(u.getPanes(run.patchRun)), &buffer)
 		}
 		if delta.Recomputed == nil {
 			u.correctRun(run, held, removed, added)
@@ -134,10 +137,17 @@ func (u *Update) getPanes(run patchRun) matrix.Steps {
 
 // planRuns sets u.runs to cover the held cells that delta changes.
 func (h *History) planRuns(u *Update, delta Delta, held []matrix.Steps) (rows []correctionRow, cellCount int) {
-	u.runIndexes = map[labels.Labels]int{}
+	u.runIndexes = map[int32]int{}
 	addTable := func(table *Table, isRemoved bool) {
-		for group := 0; table != nil && group < len(table.groups); group++ {
-			if run, steps := u.addChange(table.groups[group], table.steps.Slice(table.getOccupiedRange(group)), held); steps.Count > 0 {
+		if table == nil {
+			return
+		}
+		numbers := table.numbers
+		if table.dictionary != h.dictionary {
+			numbers = h.dictionary.numberGroups(table.GroupCount(), table.GroupLabels)
+		}
+		for group, number := range numbers {
+			if run, steps := u.addChange(number, table.steps.Slice(table.getOccupiedRange(group)), held); steps.Count > 0 {
 				from := table.steps.CountThrough(steps.Start - 1)
 				rows = append(rows, correctionRow{table, isRemoved, group, from, from + steps.Count, run})
 			}
@@ -145,8 +155,8 @@ func (h *History) planRuns(u *Update, delta Delta, held []matrix.Steps) (rows []
 	}
 	if delta.Recomputed != nil {
 		u.recordChange(delta.Recomputed.steps, held)
-		for _, set := range h.groups {
-			u.addChange(set, delta.Recomputed.steps, held)
+		for _, number := range h.numbers {
+			u.addChange(number, delta.Recomputed.steps, held)
 		}
 		delta.Corrections = Corrections{{Added: delta.Recomputed}}
 	}
@@ -181,7 +191,7 @@ func (u *Update) recordChange(steps matrix.Steps, held []matrix.Steps) {
 
 // addChange makes the run of a group include the part of steps between the first and
 // the last held pane. It returns the index of the run and that part, which may be empty.
-func (u *Update) addChange(set labels.Labels, steps matrix.Steps, held []matrix.Steps) (index int, part matrix.Steps) {
+func (u *Update) addChange(number int32, steps matrix.Steps, held []matrix.Steps) (index int, part matrix.Steps) {
 	u.recordChange(steps, held)
 	if len(held) > 0 {
 		part = GetPanes(max(steps.Start, held[0].Start), min(steps.End(), held[len(held)-1].End()), u.watched.Interval)
@@ -189,13 +199,13 @@ func (u *Update) addChange(set labels.Labels, steps matrix.Steps, held []matrix.
 	if part.Count == 0 {
 		return 0, part
 	}
-	index, found := u.runIndexes[set]
+	index, found := u.runIndexes[number]
 	united := part
 	if found {
 		united = part.Unite(u.getPanes(u.runs[index].patchRun))
 	} else {
-		index, u.runs = len(u.runs), append(u.runs, correctedRun{labels: set})
-		u.runIndexes[set] = index
+		index, u.runs = len(u.runs), append(u.runs, correctedRun{number: number})
+		u.runIndexes[number] = index
 	}
 	u.runs[index].start, u.runs[index].count = united.Start, united.Count
 	return index, part
@@ -209,7 +219,7 @@ func (u *Update) correctRun(run correctedRun, held []matrix.Steps, removed, adde
 			continue
 		}
 		if !u.after.correct(index, removed, added, index) {
-			u.dirty = append(u.dirty, dirtyCell{run.labels, time, index})
+			u.dirty = append(u.dirty, dirtyCell{run.number, time, index})
 		}
 	}
 }
@@ -222,9 +232,9 @@ func (u *Update) ListDirty() (groups []labels.Labels, steps matrix.Steps) {
 		return nil, matrix.Steps{}
 	}
 	start, end := int64(math.MaxInt64), int64(math.MinInt64)
-	for _, dirty := range u.dirty {
-		if len(groups) == 0 || groups[len(groups)-1] != dirty.labels {
-			groups = append(groups, dirty.labels)
+	for i, dirty := range u.dirty {
+		if i == 0 || u.dirty[i-1].number != dirty.number {
+			groups = append(groups, u.dictionary.GetLabels(dirty.number))
 		}
 		start, end = min(start, dirty.time), max(end, dirty.time)
 	}
@@ -234,12 +244,13 @@ func (u *Update) ListDirty() (groups []labels.Labels, steps matrix.Steps) {
 // Repair replaces the dirty cells by those of rebuilt, which has the steps from
 // ListDirty.
 func (u *Update) Repair(rebuilt *Table) {
-	distinct := NewTable(rebuilt.spec, rebuilt.steps)
-	distinct.Merge(rebuilt)
+	rebuilt = u.dictionary.convertTable(rebuilt)
 	for _, dirty := range u.dirty {
-		page, first := distinct.cells.locate(distinct.Group(dirty.labels))
 		u.after.clear(dirty.offset, dirty.offset+1)
-		u.after.merge(dirty.offset, page, first+distinct.steps.CountThrough(dirty.time-1), 1, 1)
+		if group := rebuilt.findNumber(dirty.number); group >= 0 {
+			page, first := rebuilt.cells.locate(group)
+			u.after.merge(dirty.offset, page, first+rebuilt.steps.CountThrough(dirty.time-1), 1, 1)
+		}
 	}
 	u.dirty = nil
 }
@@ -255,9 +266,11 @@ func (h *History) Commit(update *Update) {
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
 	h.changes = append(h.changes[max(len(h.changes)+1-maxChanges, 0):], update.change)
 	if table := update.appended; table != nil && table.steps.Count > 0 {
-		h.addPanes(table, GetPanes(table.steps.Start, table.steps.End(), h.paneWidth), update.epoch.Number)
+		h.adoptDictionary(table.dictionary)
+		h.addPanes(h.dictionary.convertTable(table), GetPanes(table.steps.Start, table.steps.End(), h.paneWidth), update.epoch.Number)
 	}
 	h.dropPanesBefore(update.watched.Start)
+	h.recordDictionaryUsage()
 	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.getUndoBytes() > h.getCurrentBytes()/16+4096 {
 		if kept := h.keptEpoch.Load(); kept != 0 && h.versions[0].epoch.Number >= kept {
 			break
@@ -275,15 +288,16 @@ func (h *History) writeCorrections(update *Update) *patch {
 	}
 	undo := &patch{runs: make(map[int]patchRun, len(update.runs)), cells: update.before}
 	h.hasHistograms = h.hasHistograms || hasHistograms(update.after)
+	var buffer packBuffer
+	held := h.listHeld(update.watched, math.MaxUint64)
 	for _, run := range update.runs {
-		group := h.addGroup(run.labels)
+		group, panes := h.addGroup(run.number), update.getPanes(run.patchRun)
 		undo.runs[group], h.correctedEpochs[group] = run.patchRun, update.epoch.Number
-		for _, s := range h.listSegments(update.getPanes(run.patchRun)) {
-			s.addRow(group)
-			s.cells.growTo(s.rowCount)
-			page, first := s.locate(group)
-			page.clear(first+s.firstPane, first+s.firstPane+s.count)
-			page.merge(first+s.firstPane, update.after, run.offset+s.firstStep, 1, s.count)
+		for _, part := range held {
+			from, to := panes.CountThrough(part.Start-1), panes.CountThrough(part.End())
+			for _, s := range h.listSegments(panes.Slice(from, to)) {
+				s.setCells(group, update.after, run.offset+from+s.firstStep, &buffer)
+			}
 		}
 	}
 	return undo

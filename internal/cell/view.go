@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"panedb/internal/matrix"
@@ -18,7 +19,9 @@ type View struct {
 	history    *History
 	projection Projection
 	spec       Spec
-	selection  atomic.Pointer[selection]
+	// mutex serializes the updates of selection.
+	mutex     sync.Mutex
+	selection atomic.Pointer[selection]
 }
 
 // NewView returns a View of h.
@@ -68,14 +71,19 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	if covered.Count == 0 {
 		return nil, nil
 	}
-	selected := v.getSelection()
-	if 8*int64(len(selected.labels))*int64(covered.Count) > maxBytes {
+	reader := newRowReader(v, v.getSelection(), epoch, covered)
+	outputs := reader.listOutputs(make([]int32, 0, reader.liveCount), reader.mayHaveCells)
+	if 8*int64(len(outputs))*int64(covered.Count) > maxBytes {
 		return nil, ErrResultTooLarge
 	}
 	if v.spec.K > 0 {
-		return newRowReader(v, epoch, covered).readMembers(selected)
+		return reader.readMembers(outputs)
 	}
-	return newRowReader(v, epoch, covered).readValues(selected, output)
+	result, err := reader.readValues(outputs, output)
+	if err == nil && (len(reader.undos) > 0 || v.projection.Panes > 1) {
+		removeEmptyRows(result)
+	}
+	return result, err
 }
 
 // ReadChanges serves a caller that has steps as of epochs from the number since through
@@ -110,16 +118,15 @@ func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Outpu
 	if suspect.Count == 0 {
 		return steps.Count, nil
 	}
-	touched := v.getSelection().restrict(func(source int32) bool { return h.correctedEpochs[source] > since })
-	if len(touched.labels) == 0 {
+	selected := v.getSelection()
+	touched := selected.listOutputs(nil, func(source int32) bool { return h.correctedEpochs[source] > since })
+	if len(touched) == 0 {
 		return steps.Count, nil
 	}
 	if v.spec.K > 0 || h.hasHistograms || v.findCovered(epoch, suspect) != suspect {
 		return unchangedCount, nil
 	}
-	reader := newRowReader(v, epoch, suspect)
-	reader.keepsEmptyRows = true
-	changed, err := reader.readValues(touched, output)
+	changed, err := newRowReader(v, selected, epoch, suspect).readValues(touched, output)
 	if err != nil {
 		return unchangedCount, nil
 	}
@@ -128,26 +135,20 @@ func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Outpu
 
 // getSelection returns the selection of the History's groups. It requires a read lock.
 func (v *View) getSelection() *selection {
-	h, selected := v.history, v.selection.Load()
-	if selected == nil || selected.index != h.index {
-		selected = newSelection(&v.projection, h.index, h.groups)
-		v.selection.Store(selected)
-	} else if selected.groupCount != len(h.groups) {
-		selected = selected.extend(&v.projection, h.groups)
-		v.selection.Store(selected)
-	}
-	return selected
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.selection.Store(v.selection.Load().update(v.history, &v.projection))
+	return v.selection.Load()
 }
 
 // MeasureBytes returns the approximate size of the mapping that v caches.
 func (v *View) MeasureBytes() int {
-	const outputGroupBytes, sourceBytes = 20, 4
 	v.history.mutex.RLock()
 	defer v.history.mutex.RUnlock()
 	selected := v.getSelection()
-	size := outputGroupBytes*len(selected.labels) + sourceBytes*len(selected.sources)
-	for i := 0; v.projection.Regroup && i < len(selected.labels); i++ {
-		size += int(selected.labels[i].ByteSize())
+	size := 4 * (len(selected.offsets) + len(selected.sources) + len(selected.ranks))
+	if selected.dictionary != nil {
+		size += int(selected.dictionary.bytes.Load())
 	}
 	return size
 }
@@ -155,5 +156,5 @@ func (v *View) MeasureBytes() int {
 // CountGroups returns the output groups, and the source groups that they merge, at the last read.
 func (v *View) CountGroups() (outputCount, sourceCount int) {
 	selected := v.selection.Load()
-	return len(selected.labels), len(selected.sources)
+	return selected.liveCount, len(selected.sources)
 }

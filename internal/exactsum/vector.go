@@ -125,6 +125,26 @@ func (v *Vector) AddSum(index int, sum *Sum) {
 	}
 }
 
+// SplitSum returns the rounded sum of an element and the exact rounding error. The
+// error is NaN if the element has spilled or its sum overflows.
+func (v *Vector) SplitSum(index int) (rounded, residual float64) {
+	return twoSum(v.high[index], v.low[index])
+}
+
+// AddSplitSum adds a result of SplitSum to an element, as count contributions.
+func (v *Vector) AddSplitSum(index int, rounded, residual float64, count int32) {
+	v.counts[index] += count
+	high, carry := twoSum(v.high[index], rounded)
+	low, firstError := twoSum(v.low[index], carry)
+	low, secondError := twoSum(low, residual)
+	if firstError == 0 && secondError == 0 {
+		v.high[index], v.low[index] = high, low
+		return
+	}
+	v.addUncounted(index, rounded)
+	v.addUncounted(index, residual)
+}
+
 // Merge adds the element from+i*stride of source to the element first+i, for
 // each i below count. The source must not be v.
 func (v *Vector) Merge(first int, source *Vector, from, stride, count int) {

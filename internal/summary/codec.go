@@ -2,7 +2,6 @@ package summary
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -29,10 +28,11 @@ import (
 //	assignment = partitions varint(barrier timeout, ns) relay level(1 byte)
 //	error      = text(ID) text(message)                  (an empty ID, and no message, for none)
 //	failures   = uvarint(n) n*( uvarint(partition) error )
-//	matrix     = false | true steps uvarint(rows) rows*labels points histograms
+//	matrix     = false | true steps rows points histograms
+//	rows       = uvarint(n) n*labels, or in the reply of an owner the groups of cell.EncodeRows
 //	points     = per 64 points, uint64(a bit per point that differs from the one before) and the float64 of each
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
-const protocolVersion = 4
+const protocolVersion = 5
 
 // newRequestEncoder writes the header, with the work.Origin of ctx.
 func newRequestEncoder(ctx context.Context) *wire.Encoder {
@@ -164,26 +164,38 @@ func decodeFailures(decoder *wire.Decoder) failures {
 
 // EncodeMatrix appends a matrix, which may be nil.
 func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
+	encodeMatrix(encoder, m, func() {
+		cell.ReserveBytes(encoder, int(m.MeasureBytes())-8*len(m.Values))
+		encodeList(encoder, m.Labels, cell.EncodeLabels)
+	})
+}
+
+// DecodeMatrix reads what EncodeMatrix wrote.
+func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
+	return decodeMatrix(decoder, func(decoder *wire.Decoder, m *matrix.Matrix) { m.Labels = decodeList(decoder, cell.DecodeLabels) })
+}
+
+// encodeMatrixFor is EncodeMatrix for a cell.Receiver that has the labels of the known groups.
+func encodeMatrixFor(encoder *wire.Encoder, m *matrix.Matrix, known cell.KnownGroups) {
+	encodeMatrix(encoder, m, func() { cell.EncodeRows(encoder, m, known) })
+}
+
+func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix, encodeRows func()) {
 	encoder.Bool(m != nil)
 	if m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
-		labelBytes := 0
-		for _, set := range m.Labels {
-			labelBytes += int(set.ByteSize()) + binary.MaxVarintLen32
-		}
-		cell.ReserveBytes(encoder, labelBytes)
-		encodeList(encoder, m.Labels, cell.EncodeLabels)
+		encodeRows()
 		encodePoints(encoder, m.Values)
 		encodeHistograms(encoder, m.Histograms)
 	}
 }
 
-// DecodeMatrix reads what EncodeMatrix wrote.
-func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
+func decodeMatrix(decoder *wire.Decoder, decodeRows func(*wire.Decoder, *matrix.Matrix)) *matrix.Matrix {
 	if !decoder.Bool() {
 		return nil
 	}
-	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder), Labels: decodeList(decoder, cell.DecodeLabels)}
+	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder)}
+	decodeRows(decoder, m)
 	pointCount := len(m.Labels) * m.Steps.Count
 	if pointCount/8 > len(decoder.Rest()) {
 		decoder.Failf("matrix has %d points in %d bytes", pointCount, len(decoder.Rest()))

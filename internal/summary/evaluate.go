@@ -20,7 +20,7 @@ import (
 // evaluateMethod evaluates summaries on one node's replicas.
 //
 //	request = header assignment epoch bool(shared) varint(hedge delay) varint(expected bytes)
-//	          uvarint(n) n*text(metric) uvarint(n) n*item n*epoch(previous)
+//	          uvarint(n) n*text(metric) uvarint(n) n*item n*epoch(previous) n*known
 //	item    = summary steps steps(corrections) partitions bool(recurring) bool(may be stale) varint(max bytes) uvarint(n) n*labels
 //	reply   = failures bounds uvarint(n) n*result
 //	result  = error uint32(size) table 2*( table(removed) table(added) ) steps(stale) counts counts(corrections)
@@ -28,10 +28,6 @@ const evaluateMethod = "summary.evaluate"
 
 // maxLocalPartitions is the largest read that prefers local replicas to leaders.
 const maxLocalPartitions = 4
-
-// largeTableBytes is the size from which a reply's table is merged straight from its bytes.
-// Smaller ones are decoded on arrival, in parallel with those of other nodes.
-const largeTableBytes = 256 << 10
 
 // evaluation is a batch of requests at one epoch.
 type evaluation struct {
@@ -47,6 +43,8 @@ type evaluation struct {
 	previous []topology.Epoch
 	// metricNames lists, in order, the metrics for epochBounds.changeEpochs.
 	metricNames []string
+	// knownGroups is parallel to requests if they are from another node.
+	knownGroups []cell.KnownGroups
 }
 
 // addRequest sets the summary and the partitions of request, and appends it.
@@ -68,9 +66,12 @@ func (e *evaluation) addMetricNames(names []string) {
 type outcome struct {
 	// results has one element per request.
 	results []operator.Result
-	// encodedTables is nil or parallel to results. A large table of another node's reply stays
+	// encodedTables is nil or parallel to results. A table of another node's reply stays
 	// encoded here, in place of Result.Table, until it is merged.
 	encodedTables [][]byte
+	// knownGroups is that of the evaluation. receivers is parallel to results on the node that merges them.
+	knownGroups []cell.KnownGroups
+	receivers   []*cell.Receiver
 	epochBounds
 }
 
@@ -118,14 +119,19 @@ var errAllFailed = errors.New("every request has failed")
 func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope assignment) (outcome, failures, error) {
 	merged, memory := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: newEpochBounds()}, s.newReservation(ctx)
 	defer memory.Close()
+	dictionaries := s.dictionaries.listDictionaries(batch.requests)
 	missing, err := runFanOut(ctx, s, scope, &fanOut[outcome]{
 		replyBytes: batch.expectedBytes, hedgeDelay: batch.hedgeDelay,
 		isRecurring: slices.ContainsFunc(batch.requests, func(request operator.Request) bool { return request.Recurring }),
-		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (outcome, failures, error) {
+		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (part outcome, failed failures, err error) {
+			receivers := newReceivers(dictionaries, node)
 			if s.peers.isLocal(node) {
-				return s.serveEvaluation(ctx, batch, assigned)
+				part, failed, err = s.serveEvaluation(ctx, batch, assigned)
+			} else {
+				part, failed, err = s.evaluateRemotely(ctx, node, batch, assigned, receivers)
 			}
-			return s.evaluateRemotely(ctx, node, batch, assigned)
+			part.receivers = receivers
+			return part, failed, err
 		},
 		accept: func(part outcome) error {
 			merged.merge(part.epochBounds)
@@ -143,14 +149,17 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 }
 
 // serveEvaluation answers an assignment from this node's replicas or, as a relay, from other nodes.
-func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
-	if s.config.View.Map() == nil {
-		return outcome{}, nil, errNotJoined
+func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigned assignment) (served outcome, failed failures, err error) {
+	switch {
+	case s.config.View.Map() == nil:
+		err = errNotJoined
+	case assigned.relayLevel == 0:
+		served, failed, err = s.coalescer.evaluateShared(ctx, batch, assigned)
+	default:
+		served, failed, err = s.gatherOutcomes(ctx, batch, assigned)
 	}
-	if assigned.relayLevel == 0 {
-		return s.coalescer.evaluateShared(ctx, batch, assigned)
-	}
-	return s.gatherOutcomes(ctx, batch, assigned)
+	served.knownGroups = batch.knownGroups
+	return served, failed, err
 }
 
 // listPartitions returns the partitions that hold the given values of the
@@ -165,15 +174,13 @@ func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []
 
 // mergeResults returns the size of the merged tables.
 func mergeResults(totals []operator.Result, part outcome, requests []operator.Request) (bytes int64) {
-	concurrency := 1
-	if slices.ContainsFunc(part.encodedTables, func(encoded []byte) bool { return encoded != nil }) || len(totals) > maxConcurrentMerges {
-		concurrency = maxConcurrentMerges
-	}
-	runParallel(len(totals), concurrency, func(i int) {
-		if part.encodedTables != nil {
-			mergeEncodedTable(&totals[i], part.encodedTables[i])
+	runParallel(len(totals), maxConcurrentMerges, func(i int) {
+		total, rest := &totals[i], part.results[i]
+		if total.Err == nil && rest.Err == nil && part.receivers[i] != nil {
+			total.Table, total.Err = part.mergeTable(total.Table, i)
 		}
-		mergeResult(&totals[i], part.results[i], requests[i].MaxBytes)
+		rest.Table = nil
+		mergeResult(total, rest, requests[i].MaxBytes)
 	})
 	for _, total := range totals {
 		if total.Table != nil {
@@ -183,12 +190,13 @@ func mergeResults(totals []operator.Result, part outcome, requests []operator.Re
 	return bytes
 }
 
-func mergeEncodedTable(total *operator.Result, encoded []byte) {
-	if encoded != nil && total.Err == nil {
-		decoder := wire.NewDecoder(encoded)
-		total.Table = cell.MergeEncoded(total.Table, decoder)
-		total.Err = decoder.Finish()
+// mergeTable returns the merge of total and the table of the result with the index i.
+func (o outcome) mergeTable(total *cell.Table, i int) (*cell.Table, error) {
+	if o.encodedTables == nil {
+		return o.receivers[i].MergeTable(total, o.results[i].Table), nil
 	}
+	decoder := wire.NewDecoder(o.encodedTables[i])
+	return o.receivers[i].MergeEncoded(total, decoder), decoder.Finish()
 }
 
 func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
@@ -216,8 +224,9 @@ func uniteSteps(a, b matrix.Steps) matrix.Steps {
 	return a.Unite(b)
 }
 
-func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment) (outcome, failures, error) {
-	return sendAssignment(ctx, s, node, evaluateMethod, assigned, batch.encode, func(decoder *wire.Decoder) outcome {
+func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment, receivers []*cell.Receiver) (outcome, failures, error) {
+	encodeBatch := func(encoder *wire.Encoder) { batch.encode(encoder, receivers) }
+	return sendAssignment(ctx, s, node, evaluateMethod, assigned, encodeBatch, func(decoder *wire.Decoder) outcome {
 		remote := decodeOutcome(decoder)
 		if len(remote.results) != len(batch.requests) {
 			decoder.Failf("node %d returned %d results for %d requests", node, len(remote.results), len(batch.requests))
@@ -228,7 +237,7 @@ func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, ba
 	})
 }
 
-func (e evaluation) encode(encoder *wire.Encoder) {
+func (e evaluation) encode(encoder *wire.Encoder, receivers []*cell.Receiver) {
 	encodeEpoch(encoder, e.epoch)
 	encoder.Bool(e.isShared)
 	encoder.Varint(int64(e.hedgeDelay))
@@ -237,6 +246,9 @@ func (e evaluation) encode(encoder *wire.Encoder) {
 	encodeList(encoder, e.requests, encodeRequest)
 	for _, previous := range e.previous {
 		encodeEpoch(encoder, previous)
+	}
+	for _, receiver := range receivers {
+		receiver.EncodeKnownGroups(encoder)
 	}
 }
 
@@ -247,6 +259,9 @@ func decodeEvaluation(decoder *wire.Decoder) evaluation {
 	}
 	for range batch.requests {
 		batch.previous = append(batch.previous, decodeEpoch(decoder))
+	}
+	for range batch.requests {
+		batch.knownGroups = append(batch.knownGroups, cell.DecodeKnownGroups(decoder))
 	}
 	return batch
 }
@@ -272,7 +287,10 @@ func decodeRequest(decoder *wire.Decoder) operator.Request {
 
 func (o outcome) encode(encoder *wire.Encoder) {
 	o.epochBounds.encode(encoder)
-	encodeList(encoder, o.results, encodeResult)
+	encoder.Count(len(o.results))
+	for i, result := range o.results {
+		encodeResult(encoder, result, o.knownGroups[i])
+	}
 }
 
 func decodeOutcome(decoder *wire.Decoder) outcome {
@@ -284,11 +302,11 @@ func decodeOutcome(decoder *wire.Decoder) outcome {
 	return decoded
 }
 
-func encodeResult(encoder *wire.Encoder, result operator.Result) {
+func encodeResult(encoder *wire.Encoder, result operator.Result, knownGroups cell.KnownGroups) {
 	encodeError(encoder, result.Err)
 	encoder.Uint32(0)
 	tableStart := len(encoder.Bytes)
-	result.Table.Encode(encoder)
+	result.Table.EncodeFor(encoder, knownGroups)
 	tableEnd := len(encoder.Bytes)
 	binary.LittleEndian.PutUint32(encoder.Bytes[tableStart-4:], uint32(tableEnd-tableStart))
 	result.Corrections.Encode(encoder)
@@ -301,11 +319,7 @@ func encodeResult(encoder *wire.Encoder, result operator.Result) {
 
 func decodeResult(decoder *wire.Decoder) (result operator.Result, encodedTable []byte) {
 	result.Err = decodeError(decoder)
-	if size := int(decoder.Uint32()); size >= largeTableBytes {
-		encodedTable = decoder.Next(size)
-	} else {
-		result.Table = cell.DecodeTable(decoder)
-	}
+	encodedTable = decoder.Next(int(decoder.Uint32()))
 	result.Corrections, result.StaleSteps = cell.DecodeCorrections(decoder), cell.DecodeSteps(decoder)
 	result.Work, result.CorrectionWork = work.DecodeCounts(decoder), work.DecodeCounts(decoder)
 	return result, encodedTable

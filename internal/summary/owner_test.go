@@ -127,14 +127,14 @@ func TestSummaryOverBudgetIsDemoted(t *testing.T) {
 	growing, small := compileSummary(t, `load`), compileSummary(t, `sum(load)`)
 	c.maintain(1, 10, small, growing)
 	require.Equal(t, []State{StateWarm, StateWarm}, listStates(c.nodes[0]))
-	for host := range 100 {
+	for host := range 300 {
 		c.append(newHostSeries("load", 100+host), c.epoch.Watermark+1, 0)
 	}
 	c.closePanes(1)
 	require.Equal(t, []State{StateWarm, StateDemoted}, listStates(c.nodes[0]))
 	require.Contains(t, c.nodes[0].ListStatuses()[1].DemotionReason, "--summary-memory=20000")
 	require.EqualValues(t, c.nodes[0].ListStatuses()[0].Bytes, c.nodes[0].owner.liveAccount.GetUsedBytes())
-	require.Len(t, c.nodes[1].readLast(growing, 1).Matrix.Labels, testHostCount+100)
+	require.Len(t, c.nodes[1].readLast(growing, 1).Matrix.Labels, testHostCount+300)
 }
 
 func TestUnreadTilesStayUntilTheirMemoryCostsAsMuchAsTheirScan(t *testing.T) {

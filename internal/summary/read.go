@@ -20,7 +20,7 @@ import (
 // only final floats travel.
 //
 //	request = header summary epoch steps function(1 byte) float64(quantile) uvarint(held steps)
-//	          uvarint(their epoch) varint(max bytes) varint(pending time) bool(may restart)
+//	          uvarint(their epoch) varint(max bytes) varint(pending time) bool(may restart) known
 //	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts
 const readMethod = "owner.read"
 
@@ -153,13 +153,15 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	encoder.Varint(r.options.MaxBytes)
 	encoder.Varint(r.options.PendingTime)
 	encoder.Bool(r.options.MayRestart)
+	receiver := s.dictionaries.getDictionary(r.fingerprint).NewReceiver(uint32(owner))
+	receiver.EncodeKnownGroups(encoder)
 	reply, err := s.callOwner(ctx, owner, readMethod, encoder.Bytes)
 	if err != nil {
 		return err
 	}
 	decoder := wire.NewDecoder(reply)
 	result := Result{
-		Err: decodeError(decoder), Matrix: DecodeMatrix(decoder), Changed: DecodeMatrix(decoder),
+		Err: decodeError(decoder), Matrix: decodeMatrix(decoder, receiver.DecodeRows), Changed: decodeMatrix(decoder, receiver.DecodeRows),
 		Generation: decoder.Uvarint(), MinTime: decoder.Varint(), RebuiltSteps: int(decoder.Uvarint()),
 	}
 	counts := work.DecodeCounts(decoder)
@@ -181,6 +183,7 @@ func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
 func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, decoder := newRequestDecoder(ctx, request)
 	epoch, read, options := decodeRead(decoder)
+	knownGroups := cell.DecodeKnownGroups(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
@@ -197,8 +200,8 @@ func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error
 	}
 	var encoder wire.Encoder
 	encodeError(&encoder, r.result.Err)
-	EncodeMatrix(&encoder, r.result.Matrix)
-	EncodeMatrix(&encoder, r.result.Changed)
+	encodeMatrixFor(&encoder, r.result.Matrix, knownGroups)
+	encodeMatrixFor(&encoder, r.result.Changed, knownGroups)
 	encoder.Uvarint(r.result.Generation)
 	encoder.Varint(r.result.MinTime)
 	encoder.Count(r.result.RebuiltSteps)

@@ -101,17 +101,17 @@ func BenchmarkMergeAtRoot(b *testing.B) {
 				}
 			}
 			c.applyBarrier(241)
-			request := operator.Request{Summary: compileSummary(b, "sum by (group) (bucket)"), Steps: c.getLastSteps(241), MaxBytes: 1 << 30}
+			batch := evaluation{epoch: c.epoch}
+			batch.addRequest(c.nodes[0].getDescriptor(compileSummary(b, "sum by (group) (bucket)")), operator.Request{Steps: c.getLastSteps(241), MaxBytes: 1 << 30}, topology.Epoch{})
 			var reply wire.Encoder
-			encodeResult(&reply, c.nodes[0].evaluate(b.Context(), evaluation{epoch: c.epoch, requests: []operator.Request{request}}).results[0])
+			c.nodes[0].evaluate(b.Context(), batch).results[0].Table.Encode(&reply)
 			for b.Loop() {
-				var total operator.Result
-				for range shape.replyCount {
-					part, encodedTable := decodeResult(wire.NewDecoder(reply.Bytes))
-					mergeEncodedTable(&total, encodedTable)
-					mergeResult(&total, part, 1<<30)
+				var total *cell.Table
+				dictionary := cell.NewDictionary()
+				for sender := range uint32(shape.replyCount) {
+					total = dictionary.NewReceiver(sender).MergeEncoded(total, wire.NewDecoder(reply.Bytes))
 				}
-				require.Equal(b, shape.groupCount, total.Table.GroupCount())
+				require.Equal(b, shape.groupCount, total.GroupCount())
 			}
 			b.ReportMetric(float64(shape.replyCount*len(reply.Bytes))/1e6, "MB-received")
 		})

@@ -25,10 +25,11 @@ type Service struct {
 	// These hold the merged replies of running fan-outs.
 	replyAccount, reservedReplyAccount *budget.Account
 
-	descriptors *budget.Cache[compiler.Fingerprint, *descriptor]
-	rebuilds    batcher[*rebuildRequest]
-	owner       *owner
-	coalescer   *coalescer
+	descriptors  *budget.Cache[compiler.Fingerprint, *descriptor]
+	dictionaries *dictionaryCache
+	rebuilds     batcher[*rebuildRequest]
+	owner        *owner
+	coalescer    *coalescer
 
 	routing    atomic.Pointer[Routing]
 	policy     atomic.Pointer[Policy]
@@ -48,7 +49,7 @@ func New(config Config) *Service {
 	s.routing.Store(initialRouting)
 	s.SetPolicy(exactPolicy{})
 	s.rebuilds.tasks, s.rebuilds.run = s.tasks, s.runRebuilds
-	s.owner = newOwner(s)
+	s.owner, s.dictionaries = newOwner(s), newDictionaryCache(config.Budget)
 	s.metrics = newMetrics(config.Registerer, s)
 	s.peers = newPeers(config.View, config.Transport, s.tasks, s.metrics)
 	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, joinedCount: s.metrics.joinedAdvances, arrivals: map[string]*arrivals{}}
@@ -60,6 +61,7 @@ func New(config Config) *Service {
 	seriesQuery.register(s)
 	labelsQuery.register(s)
 	sampledSeriesQuery.register(s)
+	s.tasks.start(s.dictionaries.runSweepLoop)
 	s.tasks.start(s.owner.runDispatchLoop)
 	s.tasks.start(s.owner.runCopyLoop)
 	if config.Directory != "" {

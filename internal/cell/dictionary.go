@@ -1,0 +1,128 @@
+package cell
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Numbering is an append-only list of label sets. It is safe for concurrent use.
+type Numbering interface {
+	// GetID returns a result of NewNumberingID, or 0 if no later table will have this Numbering.
+	GetID() uint64
+	GetLabels(number int32) labels.Labels
+}
+
+// NewNumberingID returns a random ID, so that no other node or process has used it.
+func NewNumberingID() uint64 { return max(rand.Uint64(), 1) }
+
+// Dictionary numbers the groups of one summary on one node, and holds their labels. Tables and
+// histories that share it exchange groups by number. It never drops a group, so its holder
+// replaces it once most are unused. It is safe for concurrent use.
+type Dictionary struct {
+	id uint64
+	// published is a copy of list, for readers without the mutex.
+	published atomic.Pointer[labelList]
+	bytes     atomic.Int64
+	// usedCount is the most groups that one table or history has had since TakeUsage.
+	usedCount atomic.Int64
+	// history is one of the histories that use d.
+	history atomic.Pointer[weak.Pointer[History]]
+
+	mutex sync.Mutex
+	list  labelList
+	index labelIndex
+	// translations lists, per sender, the most recently used first.
+	translations map[uint32][]*translation
+
+	rankMutex sync.Mutex
+	ranks     labelRanks
+}
+
+// NewDictionary returns a Dictionary with no groups.
+func NewDictionary() *Dictionary {
+	d := &Dictionary{id: NewNumberingID()}
+	d.published.Store(&labelList{})
+	return d
+}
+
+// GetID implements Numbering.
+func (d *Dictionary) GetID() uint64 { return d.id }
+
+// GetLabels implements Numbering.
+func (d *Dictionary) GetLabels(number int32) labels.Labels {
+	return d.published.Load().getLabels(int(number))
+}
+
+// CountGroups returns the number of label sets.
+func (d *Dictionary) CountGroups() int { return len(d.published.Load().locations) }
+
+// GetUnsharedBytes returns the approximate heap size, or 0 if History.Bytes includes it.
+func (d *Dictionary) GetUnsharedBytes() int64 {
+	if history := d.history.Load(); history != nil && history.Value() != nil {
+		return 0
+	}
+	return d.bytes.Load()
+}
+
+// TakeUsage returns the most groups that one table or history has had since the last call.
+func (d *Dictionary) TakeUsage() (groupCount int) { return int(d.usedCount.Swap(0)) }
+
+func (d *Dictionary) recordUsage(groupCount int) {
+	for {
+		previous := d.usedCount.Load()
+		if int64(groupCount) <= previous || d.usedCount.CompareAndSwap(previous, int64(groupCount)) {
+			return
+		}
+	}
+}
+
+// update calls modify with the mutex held, and publishes the groups that it adds.
+func (d *Dictionary) update(modify func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	modify()
+	if len(d.list.locations) != d.CountGroups() {
+		list := d.list
+		d.published.Store(&list)
+	}
+	bytes := d.list.chunkBytes + 12*cap(d.list.locations) + 8*len(d.index.slots)
+	for _, translations := range d.translations {
+		for _, t := range translations {
+			bytes += 4 * cap(t.numbers)
+		}
+	}
+	d.bytes.Store(int64(bytes))
+}
+
+// addLabels returns the number of set, which it copies if it is new. Only the argument of update calls it.
+func (d *Dictionary) addLabels(set labels.Labels) int32 {
+	number := d.index.findOrInsert(set, len(d.list.locations), d.list.getLabels)
+	if number == len(d.list.locations) {
+		d.list.appendLabels(set)
+	}
+	return int32(number)
+}
+
+// numberGroups returns the numbers of count label sets. A set need only be valid until the next call of getLabels.
+func (d *Dictionary) numberGroups(count int, getLabels func(index int) labels.Labels) []int32 {
+	numbers := make([]int32, count)
+	d.update(func() {
+		for i := range numbers {
+			numbers[i] = d.addLabels(getLabels(i))
+		}
+	})
+	return numbers
+}
+
+// getRanks returns the label order of at least the published groups.
+func (d *Dictionary) getRanks() labelRanks {
+	d.rankMutex.Lock()
+	defer d.rankMutex.Unlock()
+	list := d.published.Load()
+	d.ranks = d.ranks.extendTo(len(list.locations), list.getLabels)
+	return d.ranks
+}
