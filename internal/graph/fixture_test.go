@@ -28,8 +28,8 @@ type fleet struct {
 	limits          query.Limits
 	generation      uint64
 	// metrics holds the series of each name, in label order.
-	metrics        map[string][]*series
-	readPointCount atomic.Int64
+	metrics                  map[string][]*series
+	readPointCount, readTime atomic.Int64
 	// readsAllowed, unless it is nil, blocks reads until it is closed.
 	readsAllowed chan struct{}
 	// clockOffset is the lead of the clock over the watermark, in milliseconds.
@@ -41,6 +41,16 @@ type series struct {
 	// points is indexed by pane.
 	points       []float64
 	changedEpoch uint64
+	number       int32
+}
+
+func (s *series) hasPoint(steps matrix.Steps) bool {
+	for step := range steps.Count {
+		if !matrix.IsAbsent(s.points[steps.Time(step)/pane]) {
+			return true
+		}
+	}
+	return false
 }
 
 // newFleet returns podCount pods, of which a third start and a third end within paneCount panes.
@@ -54,6 +64,7 @@ func newFleet(random *rand.Rand, podCount, paneCount int) *fleet {
 			for index := from; index < to; index++ {
 				added.points[index] = getPoint()
 			}
+			added.number = int32(len(f.metrics[name]))
 			f.metrics[name] = append(f.metrics[name], added)
 		}
 		for container := range 1 + pod%2 {
@@ -61,7 +72,7 @@ func newFleet(random *rand.Rand, podCount, paneCount int) *fleet {
 			addSeries("quota", from, to, func() float64 { return float64(pod % 5) }, "container", fmt.Sprint(container))
 		}
 		moved := min(from+random.IntN(8*paneCount), to)
-		addSeries("info", from, moved, func() float64 { return 1 }, "node", fmt.Sprint("node-", pod%7))
+		addSeries("info", from, moved, func() float64 { return 1 }, "node", fmt.Sprint("node-", pod%(7+podCount/30)))
 		addSeries("info", moved, to, func() float64 { return 1 }, "node", "spare")
 		for index, bound := range []string{"1", "1.0", "2", "+Inf"} {
 			if pod%8 == 0 {
@@ -103,13 +114,14 @@ func (f *fleet) publishEpoch(paneCount, changeCount, maxAge int) {
 func (f *fleet) readPoints(name string, steps matrix.Steps, isSelected func(*series) bool) *matrix.Matrix {
 	selected := slices.DeleteFunc(slices.Clone(f.metrics[name]), func(member *series) bool { return steps.Count == 0 || !isSelected(member) })
 	result := matrix.New(steps, make([]labels.Labels, len(selected)))
+	result.Numbering = f.epoch.Number / 4 % 7 // With 0, the rows have only labels.
 	for row, member := range selected {
+		result.Numbers = append(result.Numbers, member.number^int32(result.Numbering))
 		result.Labels[row] = member.labels
 		for step := range steps.Count {
 			result.Values[row*steps.Count+step] = member.points[steps.Time(step)/pane]
 		}
 	}
-	f.readPointCount.Add(int64(len(result.Values)))
 	return result
 }
 
@@ -117,13 +129,15 @@ func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, 
 	if f.readsAllowed != nil {
 		<-f.readsAllowed
 	}
+	defer func(start time.Time) { f.readTime.Add(int64(time.Since(start))) }(time.Now())
 	for _, read := range reads {
 		name, steps := read.Summary.Local, read.Steps
 		results = append(results, summary.Result{
-			Matrix:     f.readPoints(name, steps.Slice(read.Held.Count, steps.Count), func(*series) bool { return true }).SortRows(),
+			Matrix:     f.readPoints(name, steps.Slice(read.Held.Count, steps.Count), func(member *series) bool { return member.hasPoint(steps.Slice(read.Held.Count, steps.Count)) }),
 			Changed:    f.readPoints(name, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
 			Generation: f.generation,
 		})
+		f.readPointCount.Add(int64(len(f.metrics[name])*(steps.Count-read.Held.Count) + len(results[len(results)-1].Changed.Values)))
 	}
 	return results
 }

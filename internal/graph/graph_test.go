@@ -40,6 +40,8 @@ var queries = []string{
 	`scalar(+usage > 7.99)`,
 	`sum by (pod) (usage and on (container) label_replace(vector(1), "container", "1", "", ""))`,
 	`label_replace(label_replace(+usage, "__match__", "1", "pod", "pod-..+") unless on (__match__) label_replace(vector(1), "__match__", "1", "", ""), "__match__", "", "", "")`,
+	`usage * on (pod) group_left (node) info`, `info * on (pod) max by (pod) (+usage)`, `info > on (pod) group_left (node) min by (pod) (+usage)`,
+	`sum by (pod) (usage * on (pod) group_left (node) info and on (node) label_replace(vector(1), "node", "spare", "", ""))`,
 	// These fail at some steps, or at all.
 	`count((+usage > 7.5) > on (pod) group_left (container) info)`, `sum(info * on (pod) (+usage > 7.97))`, `sum(label_replace(+usage, "container", "", "", ""))`,
 }
