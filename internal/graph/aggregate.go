@@ -55,10 +55,10 @@ func (o *sumOperator) evaluateRows(update *stepUpdate) (isDone bool, err error) 
 		buffer.sums.Grow(missingCount)
 		buffer.points = matrix.Extend(buffer.points, missingCount)
 	}
-	for index, page := range update.inputs[0].pages {
-		if page != nil {
-			groups := o.groups[index*pageLength : min(index*pageLength+len(page), len(o.groups))]
-			buffer.sums.AddScattered(0, 1, groups, page[:len(groups)])
+	var pagePoints [pageLength]float64
+	for index, current := range update.inputs[0].pages {
+		if points := current.readPoints(&pagePoints); len(points) > 0 {
+			buffer.sums.AddScattered(0, 1, o.groups[index*pageLength:][:len(points)], points)
 		}
 	}
 	if o.function == parser.SUM {
@@ -66,8 +66,9 @@ func (o *sumOperator) evaluateRows(update *stepUpdate) (isDone bool, err error) 
 	} else {
 		buffer.sums.Mean(buffer.points[:groupCount], 0, 1)
 	}
-	for group, point := range buffer.points[:groupCount] {
-		update.output.setPoint(int32(group), point)
+	update.output.reservePages(countPages(groupCount))
+	for index := range countPages(groupCount) {
+		update.output.setPoints(index, getPageElements(buffer.points[:groupCount], index), [2]page{update.step.output.getPage(index), update.inputs[0].getPage(index)})
 	}
 	buffer.sums.Clear(0, groupCount)
 	sumBuffers.Put(buffer)

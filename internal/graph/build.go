@@ -90,6 +90,7 @@ func (b *builder) buildNode(plan *compiler.Node) *node {
 		return newScalarNode(plan.ID, func(int64, []*column) float64 { return value })
 	case compiler.KindFilter:
 		input, matcher := b.buildNode(plan.Inputs[0]), plan.Matcher
+		input = newOperatorNode(compiler.NewNodeID("index "+matcher.Name, input.id), input.isNameless, func() operator { return &indexOperator{name: matcher.Name} }, input)
 		return newOperatorNode(plan.ID, input.isNameless, func() operator { return &filterOperator{matcher: matcher} }, input)
 	case compiler.KindString:
 		return nil
@@ -143,7 +144,7 @@ func newPointNode(id compiler.NodeID, apply pageFunction, inputs ...*node) *node
 }
 
 func newRelabelNode(id compiler.NodeID, isNameless bool, transform vector.Transform, input *node) *node {
-	return newOperatorNode(id, isNameless, func() operator { return &relabelOperator{newGrouping(transform)} }, input)
+	return newOperatorNode(id, isNameless, func() operator { return &relabelOperator{grouping: newGrouping(transform)} }, input)
 }
 
 func dropName(input *node) *node {
@@ -171,7 +172,9 @@ func buildBinary(plan *compiler.Node, expression *parser.BinaryExpr, left, right
 	case operation.Op == parser.LOR:
 		return newOperatorNode(plan.ID, left.isNameless && right.isNameless, func() operator { return &unionOperator{matching: newMatching(clause)} }, left, right)
 	case operation.Op.IsSetOperator():
-		return newOperatorNode(plan.ID, left.isNameless, func() operator { return &semiJoinOperator{newMatching(clause), operation.Op == parser.LAND} }, left, right)
+		return newOperatorNode(plan.ID, left.isNameless, func() operator {
+			return &semiJoinOperator{matching: newMatching(clause), keepsMatched: operation.Op == parser.LAND}
+		}, left, right)
 	}
 	isNameless := (left.isNameless || operation.DropsName()) && !slices.ContainsFunc(clause.Include, schema.IsMetadataLabel)
 	return newOperatorNode(plan.ID, isNameless, func() operator { return newJoinOperator(operation, clause) }, left, right)

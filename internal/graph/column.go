@@ -1,211 +1,181 @@
 package graph
 
 import (
-	"math"
 	"math/bits"
 	"slices"
-
-	"panedb/internal/matrix"
-	"panedb/internal/operator/vector"
+	"unsafe"
 )
 
-// pageLength is the number of rows in a page, the unit of sharing between columns.
-const pageLength = 128
-
-// column holds the points of one node at one step, by row. It is immutable. Columns
-// of different steps and epochs share their equal pages, so two of them are compared
-// mostly by address, and a series that never changes takes no memory per step.
+// column holds the points of one node at one step, by row. It is immutable. Columns of
+// different steps, epochs and nodes share equal values, so two of them are compared mostly
+// by address, and a series that never changes takes two bits per step.
 type column struct {
-	// A page is nil if it has no point. The first page may be short.
-	pages [][]float64
-	// ownBytes is the size of the pages that no column of another step shares.
+	// A page without a point is the zero value.
+	pages []page
+	// ownBytes is the size of the values that were allocated for this column.
 	ownBytes int64
 }
 
 var emptyColumn = &column{}
 
-func newScalarColumn(value float64) *column { return &column{pages: [][]float64{{value}}} }
+func newScalarColumn(value float64) *column { return &column{pages: []page{{&value, 1}}} }
 
-func (c *column) getPage(index int) []float64 {
+func (c *column) getPage(index int) page {
 	if index < len(c.pages) {
 		return c.pages[index]
 	}
-	return nil
+	return page{}
 }
 
 // getPoint returns matrix.Absent for any row without a point, and for noRow.
 func (c *column) getPoint(row int32) float64 {
-	return getPagePoint(c.getPage(int(uint32(row)/pageLength)), int(uint32(row)%pageLength))
+	return c.getPage(int(uint32(row) / pageLength)).getPoint(int(uint32(row) % pageLength))
 }
 
-func getPagePoint(page []float64, offset int) float64 {
-	if offset < len(page) {
-		return page[offset]
-	}
-	return math.Float64frombits(matrix.AbsentBits)
+func (c *column) isEmpty() bool {
+	return !slices.ContainsFunc(c.pages, func(member page) bool { return member.mask != 0 })
 }
-
-func (c *column) isEmpty() bool { return !slices.ContainsFunc(c.pages, hasPoint) }
 
 func (c *column) measureBytes() int64 {
-	const headerBytes = 24
-	return c.ownBytes + headerBytes*int64(len(c.pages)+2)
+	return c.ownBytes + int64(unsafe.Sizeof(page{}))*int64(cap(c.pages)+2)
 }
 
-func hasPoint(page []float64) bool { return vector.FindPoint(page) < len(page) }
-
-func isSamePoint(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
-
-func isSharedPage(a, b []float64) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
-
-// visitChanges calls visit for each row whose point differs, until that returns false.
-// It reports whether it reached the end.
-func visitChanges(before, after *column, visit func(row int32, oldPoint, newPoint float64) bool) bool {
+// visitChanges calls visit for each row whose point differs.
+func visitChanges(before, after *column, visit func(row int32)) {
 	for index := 0; before != after && index < max(len(before.pages), len(after.pages)); index++ {
-		oldPage, newPage := before.getPage(index), after.getPage(index)
-		if isSharedPage(oldPage, newPage) {
-			continue
-		}
-		for offset := range max(len(oldPage), len(newPage)) {
-			oldPoint, newPoint := getPagePoint(oldPage, offset), getPagePoint(newPage, offset)
-			if !isSamePoint(oldPoint, newPoint) && !visit(int32(index*pageLength+offset), oldPoint, newPoint) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// visitPresenceChanges calls visit for each row that has a point in exactly one column.
-func visitPresenceChanges(before, after *column, visit func(row int32)) {
-	for index := range max(len(before.pages), len(after.pages)) {
-		oldPage, newPage := before.getPage(index), after.getPage(index)
-		if isSharedPage(oldPage, newPage) {
-			continue
-		}
-		for offset := range max(len(oldPage), len(newPage)) {
-			if isPresent(getPagePoint(oldPage, offset)) != isPresent(getPagePoint(newPage, offset)) {
-				visit(int32(index*pageLength + offset))
+		if oldPage, newPage := before.getPage(index), after.getPage(index); oldPage != newPage {
+			for offset := range iterateBits(oldPage.findChanges(newPage)) {
+				visit(getRow(index, offset))
 			}
 		}
 	}
 }
 
-// rowMask is a set of rows.
-type rowMask []uint64
-
-// findPresentRows returns the rows that have a point in any of the columns.
-func findPresentRows(columns []*column, rowCount int) rowMask {
-	mask, previous := make(rowMask, (rowCount+63)/64), emptyColumn
-	for _, current := range columns {
-		for index, page := range current.pages {
-			if isSharedPage(page, previous.getPage(index)) {
-				continue
-			}
-			for offset, point := range page {
-				if !matrix.IsAbsent(point) {
-					mask.addRow(int32(index*pageLength + offset))
-				}
-			}
-		}
-		previous = current
-	}
-	return mask
-}
-
-func (m rowMask) addRow(row int32) { m[row>>6] |= 1 << (row & 63) }
-
-// removeRow reports whether the row was in the set.
-func (m rowMask) removeRow(row int32) bool {
-	word := m[row>>6]
-	m[row>>6] &^= 1 << (row & 63)
-	return word != m[row>>6]
-}
-
-func (m rowMask) countRows() (count int) {
-	for _, word := range m {
-		count += bits.OnesCount64(word)
-	}
-	return count
-}
-
-func (m rowMask) listRows() (rows []int32) {
-	for index, word := range m {
-		for ; word != 0; word &= word - 1 {
-			rows = append(rows, int32(64*index+bits.TrailingZeros64(word)))
+// hasFewChanges reports whether following the changes is cheaper than evaluating pageCount pages.
+func hasFewChanges(before, after *column, pageCount int) bool {
+	const maxChangesPerPage = pageLength / 16
+	remaining := maxChangesPerPage * pageCount
+	for index := 0; before != after && remaining >= 0 && index < max(len(before.pages), len(after.pages)); index++ {
+		if oldPage, newPage := before.getPage(index), after.getPage(index); oldPage != newPage {
+			remaining -= bits.OnesCount64(oldPage.findChanges(newPage))
 		}
 	}
-	return rows
+	return remaining >= 0
 }
 
-// columnWriter builds a column. It copies a page of its base before the first write.
+// columnWriter builds a column. It copies the values of a page before their first write.
 type columnWriter struct {
 	column
 	base *column
-	// hasWritten reports that pages is no longer the array of base.
-	hasWritten bool
+	// capacities holds, for each page, the length of its values if the writer may modify
+	// them, or 0. While it is nil, pages is the array of base.
+	capacities []uint8
 }
 
 func newColumnWriter(base *column) *columnWriter {
 	return &columnWriter{column: column{pages: base.pages}, base: base}
 }
 
-func (w *columnWriter) setPoint(row int32, point float64) {
-	index, offset := int(uint32(row)/pageLength), int(uint32(row)%pageLength)
-	if w.base == emptyColumn && index < len(w.pages) && offset < len(w.pages[index]) {
-		w.pages[index][offset] = point
-		return
+// reservePages makes at least count pages writable.
+func (w *columnWriter) reservePages(count int) {
+	if w.capacities == nil {
+		count = max(count, len(w.pages))
+		w.pages, w.capacities = append(make([]page, 0, count), w.pages...), make([]uint8, count)
 	}
-	page := w.getPage(index)
-	if isSamePoint(getPagePoint(page, offset), point) {
-		return
+	if count > len(w.pages) {
+		w.pages, w.capacities = extendTo(w.pages, count, page{}), extendTo(w.capacities, count, 0)
 	}
-	if offset >= len(page) || isSharedPage(page, w.base.getPage(index)) {
-		length := pageLength
-		if index == 0 {
-			length = max(len(page), 1<<bits.Len(uint(offset|3)))
+}
+
+// setPage sets a page whose values are shared.
+func (w *columnWriter) setPage(index int, shared page) {
+	if shared.mask == 0 {
+		shared.values = nil
+	}
+	if shared != w.getPage(index) {
+		w.reservePages(index + 1)
+		w.ownBytes -= 8 * int64(w.capacities[index])
+		w.pages[index], w.capacities[index] = shared, 0
+	}
+}
+
+// allocatePage sets a page to a copy of values, with space for capacity rows.
+func (w *columnWriter) allocatePage(index int, values []float64, mask uint64, capacity int) {
+	copied := make([]float64, capacity)
+	copy(copied, values)
+	w.reservePages(index + 1)
+	w.ownBytes += 8 * int64(capacity-int(w.capacities[index]))
+	w.pages[index], w.capacities[index] = page{&copied[0], mask}, uint8(capacity)
+}
+
+// shareValues sets a page to the points in mask, if onesPage or one of similar has them.
+func (w *columnWriter) shareValues(index int, points []float64, mask uint64, similar [2]page) (isSet bool) {
+	for _, candidate := range [...]page{onesPage, similar[0], similar[1]} {
+		if candidate.hasValues(points, mask) {
+			w.setPage(index, page{candidate.values, mask})
+			return true
 		}
-		copied := make([]float64, length)
-		matrix.FillAbsent(copied[copy(copied, page):])
-		page = copied
-		w.setPage(index, page)
 	}
-	page[offset] = point
+	return false
 }
 
-// setPage takes ownership of page.
-func (w *columnWriter) setPage(index int, page []float64) {
-	if !w.hasWritten {
-		w.pages, w.hasWritten = slices.Clone(w.pages), true
+// setPoints replaces a page. It allocates nothing if one of similar has its values.
+func (w *columnWriter) setPoints(index int, points []float64, similar [2]page) {
+	mask := findPresentPoints(points)
+	if !w.shareValues(index, points, mask, similar) {
+		w.allocatePage(index, points, mask, bits.Len64(mask))
 	}
-	for len(w.pages) <= index {
-		w.pages = append(w.pages, nil)
-	}
-	w.pages[index] = page
 }
 
-// finishColumn returns the column, which shares its equal pages with similar. It is
-// similar itself if they are all equal.
+func (w *columnWriter) setPoint(row int32, point float64) {
+	index, offset := locateRow(row)
+	current := w.getPage(index)
+	switch {
+	case isSamePoint(current.getPoint(offset), point):
+		return
+	case !isPresent(point):
+		w.reservePages(index + 1)
+		w.pages[index].mask &^= 1 << offset
+		return
+	case index >= len(w.capacities) || offset >= int(w.capacities[index]):
+		capacity := pageLength
+		if index == 0 { // Most nodes have only a few rows.
+			capacity = max(bits.Len64(current.mask), 1<<bits.Len(uint(offset|3)))
+		}
+		w.allocatePage(index, current.getValues(), current.mask, capacity)
+	}
+	w.pages[index].mask |= 1 << offset
+	w.pages[index].getValues()[offset] = point
+}
+
+// selectMembers sets some rows to their points in input, and shares its values where it can.
+func (w *columnWriter) selectMembers(input *column, members ...member) {
+	for _, selected := range members {
+		index, offset := locateRow(selected.row)
+		if current, values := w.getPage(index), input.pages[index].values; current.mask == 0 || current.values == values {
+			w.setPage(index, page{values, current.mask | 1<<offset})
+		} else {
+			w.setPoint(selected.row, selected.point)
+		}
+	}
+}
+
+// finishColumn returns the column, which shares its equal values with similar. It is
+// similar itself if all points are equal.
 func (w *columnWriter) finishColumn(similar *column) *column {
-	if !w.hasWritten {
+	if w.capacities == nil {
 		return w.base
 	}
-	result, isEqual := &column{pages: w.pages}, true
+	isEqual := true
 	for index := range max(len(w.pages), len(similar.pages)) {
-		switch page, other := w.getPage(index), similar.getPage(index); {
-		case isSharedPage(page, other):
-		case page == nil:
-			isEqual = false
-		case !hasPoint(page):
-			w.pages[index], isEqual = nil, isEqual && other == nil
-		case slices.EqualFunc(page, other, isSamePoint):
-			w.pages[index] = other
-		default:
-			result.ownBytes, isEqual = result.ownBytes+8*int64(len(page)), false
+		current, other := w.getPage(index), similar.getPage(index)
+		if current != other && (current.mask == 0 || w.capacities[index] > 0) {
+			w.shareValues(index, current.getValues(), current.mask, [2]page{other})
 		}
+		isEqual = isEqual && w.getPage(index) == other
 	}
 	if isEqual {
 		return similar
 	}
-	return result
+	return &column{w.pages, w.ownBytes}
 }

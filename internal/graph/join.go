@@ -1,19 +1,19 @@
 package graph
 
 import (
-	"slices"
+	"math/bits"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 )
 
 // matching is the binding of a vector-vector operator: its groups are the match groups.
 type matching struct {
 	signature vector.Transform
-	index     vector.LabelIndex
-	rows      [2]vector.Rows
+	index     labelIndex
 	sides     [2]membership
 	// members holds the rows of the current group that have a point.
 	members [2][]member
@@ -23,11 +23,8 @@ func newMatching(clause *parser.VectorMatching) matching {
 	return matching{signature: vector.NewGrouping(clause.MatchingLabels, !clause.On)}
 }
 
-func (m *matching) bindInputs(inputs []vector.Rows) error {
-	for side, rows := range inputs {
-		m.rows[side] = rows
-		m.sides[side].bindRows(rows, m.signature, &m.index)
-	}
+func (m *matching) bindRow(input int, row int32, set []labels.Label) error {
+	m.sides[input].addRow(row, m.index.insertLabels(m.signature(set)))
 	return nil
 }
 
@@ -35,37 +32,48 @@ func (m *matching) getGroupCount() int { return m.index.GetCount() }
 
 func (m *matching) findGroup(input int, row int32) int32 { return m.sides[input].groups[row] }
 
+func (m *matching) listSideMembers(side int, group int32, inputs []*column) []member {
+	m.members[side] = m.sides[side].listMembers(m.members[side], group, inputs[side])
+	return m.members[side]
+}
+
 func (m *matching) listMembers(group int32, inputs []*column) (first, second []member) {
-	m.members[0] = m.sides[0].listMembers(m.members[0], group, inputs[0])
-	m.members[1] = m.sides[1].listMembers(m.members[1], group, inputs[1])
-	return m.members[0], m.members[1]
+	return m.listSideMembers(0, group, inputs), m.listSideMembers(1, group, inputs)
 }
 
 func (m *matching) measureBytes() int64 {
 	return m.index.MeasureBytes() + m.sides[0].measureBytes() + m.sides[1].measureBytes() + 16*int64(cap(m.members[0])+cap(m.members[1]))
 }
 
-// joinOperator is an arithmetic or comparison operator between vectors. Its first input
-// is the "many" side. It must not match on a label that the operation drops, so that each
-// output row belongs to one group.
+// The inputs of a joinOperator.
+const manySide, oneSide = 0, 1
+
+// joinOperator is an arithmetic or comparison operator between vectors. It must not match
+// on a label that the operation drops, so that each output row belongs to one group.
 //
-// An output row is created when its pair first has a point: under churn, most rows of
-// one match group never exist at the same time.
+// Each page of "many" rows has a page of output rows with the same offsets, so a product
+// with an info series shares the values of its input. A group is irregular once that fails:
+// two of its "many" rows have had the same output labels, or one has had two label sets.
 type joinOperator struct {
 	matching
 	operation vector.Operation
 	output    joinedRows
 
 	// pairs holds the last match of each "many" row.
-	pairs       []pair
-	outputIndex vector.LabelIndex
-	outputs     membership
-	// lastVisits holds, per output row, the visitCount of the last evaluateGroup that set it.
-	lastVisits []uint32
-	visitCount uint32
+	pairs []pair
+	// outputPages is indexed by page of "many" rows. Further pages hold the output rows that have
+	// no aligned position. nextOverflowRow is a free one, unless it is a multiple of pageLength.
+	outputPages                      []int32
+	outputPageCount, nextOverflowRow int32
+	// irregularRows holds the "many" rows of irregularGroups that have had a match.
+	irregularGroups, irregularRows rowMask
 
-	hasher vector.Hasher
-	buffer []labels.Label
+	// outputRows is indexed by the numbers of outputIndex.
+	outputIndex labelIndex
+	outputRows  []int32
+	// irregularOutputs lists the output rows of each irregular group.
+	irregularOutputs map[int32][]int32
+	buffer           []labels.Label
 }
 
 type pair struct{ oneRow, outputRow int32 }
@@ -78,150 +86,209 @@ type joinedRows struct {
 	inputRows [][2]int32
 }
 
-func (j joinedRows) RowCount() int { return len(j.inputRows) }
+func (j *joinedRows) RowCount() int { return len(j.inputRows) }
 
-func (j joinedRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
+func (j *joinedRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 	return j.readPairLabels(buffer, j.inputRows[row])
 }
 
-func (j joinedRows) readPairLabels(buffer []labels.Label, rows [2]int32) []labels.Label {
-	return vector.JoinLabels(j.sides[0].ReadLabels(buffer, int(rows[0])), j.clause, j.dropsName, j.sides[1], int(rows[1]))
+func (j *joinedRows) readPairLabels(buffer []labels.Label, rows [2]int32) []labels.Label {
+	return vector.JoinLabels(j.sides[manySide].ReadLabels(buffer, int(rows[manySide])), j.clause, j.dropsName, j.sides[oneSide], int(rows[oneSide]))
 }
 
 func newJoinOperator(operation vector.Operation, clause *parser.VectorMatching) *joinOperator {
 	return &joinOperator{
 		matching: newMatching(clause), operation: operation, output: joinedRows{clause: clause, dropsName: operation.DropsName()},
-		buffer: make([]labels.Label, 0, labelBufferLength),
+		irregularOutputs: map[int32][]int32{}, buffer: make([]labels.Label, 0, labelBufferLength),
 	}
 }
 
-func (o *joinOperator) bindInputs(inputs []vector.Rows) error {
-	o.output.sides = [2]vector.Rows(inputs)
-	o.pairs = append(o.pairs, slices.Repeat([]pair{{noRow, noRow}}, inputs[0].RowCount()-len(o.pairs))...)
-	return o.matching.bindInputs(inputs)
+func (o *joinOperator) bindRow(input int, row int32, set []labels.Label) error {
+	if input == manySide {
+		o.pairs = extendTo(o.pairs, int(row)+1, pair{noRow, noRow})
+		for ; len(o.outputPages)*pageLength < len(o.pairs); o.outputPageCount++ {
+			o.outputPages = append(o.outputPages, o.outputPageCount)
+		}
+	}
+	return o.matching.bindRow(input, row, set)
 }
 
-func (o *joinOperator) getRows() vector.Rows { return o.output }
+func (o *joinOperator) setInputRows(inputs []vector.Rows) { o.output.sides = [2]vector.Rows(inputs) }
+
+func (o *joinOperator) getRows() vector.Rows { return new(o.output) }
 
 func (o *joinOperator) updateStep(step *stepState, inputs []*column) error {
-	return updateGroups(o, step, inputs)
-}
-
-func (o *joinOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
-	many, one := o.listMembers(group, update.inputs)
-	o.outputs.clearGroup(group, update.output)
-	switch {
-	case len(one) == 0:
-		return nil, nil
-	case len(one) > 1 || len(many) > 1 && o.output.clause.Card == parser.CardOneToOne:
-		return nil, errUnsupported
-	}
-	o.visitCount++
-	if o.visitCount == 0 {
-		clear(o.lastVisits)
-		o.visitCount++
-	}
-	for _, member := range many {
-		row := o.setPair(member, one[0], update.output)
-		if o.lastVisits[row] == o.visitCount {
-			return nil, errUnsupported
-		}
-		o.lastVisits[row] = o.visitCount
-	}
-	if len(many) < largeGroupSize {
-		return nil, nil
-	}
-	return &joinState{o, one[0]}, nil
-}
-
-// evaluateRows checks for duplicates only in the groups that have gained or lost a point
-// since the last evaluation.
-func (o *joinOperator) evaluateRows(update *stepUpdate) (isDone bool, err error) {
-	previous := update.step.inputs
+	previous := step.inputs
 	if previous == nil {
 		previous = []*column{emptyColumn, emptyColumn}
 	}
-	changedGroups := findPresentRows(nil, o.getGroupCount())
-	for side, input := range update.inputs {
-		visitPresenceChanges(previous[side], input, func(row int32) { changedGroups.addRow(o.findGroup(side, row)) })
+	if err := o.checkCardinality(previous, inputs); err != nil {
+		return err
 	}
-	for index, page := range update.inputs[0].pages {
-		o.joinPage(int32(index*pageLength), page, update)
+	output, changedPages := newColumnWriter(step.output), o.findChangedPages(previous, inputs)
+	if len(changedPages) > 0 {
+		output.reservePages(int(o.outputPageCount))
 	}
-	for _, group := range changedGroups.listRows() {
-		if _, err := o.evaluateGroup(group, update); err != nil {
-			return true, err
+	var irregularGroups rowMask
+	for index := range changedPages.iterateRows {
+		o.joinPage(int(index), inputs, output)
+		for offset := range iterateBits(o.irregularRows.getWord(int(index))) {
+			irregularGroups.addRow(o.findGroup(manySide, getRow(int(index), offset)))
 		}
 	}
-	return true, nil
+	for group := range irregularGroups.iterateRows {
+		if err := o.joinIrregularGroup(group, inputs, output); err != nil {
+			return err
+		}
+	}
+	step.output = output.finishColumn(step.output)
+	return nil
 }
 
-// joinPage applies the operation to the "many" rows of one page, from firstRow on.
-func (o *joinOperator) joinPage(firstRow int32, page []float64, update *stepUpdate) {
-	var manyPoints, onePoints, results [pageLength]float64
-	var outputRows [pageLength]int32
-	count := 0
-	for offset, point := range page {
-		if !isPresent(point) {
+// checkCardinality looks for duplicates in the groups that have gained a point.
+func (o *joinOperator) checkCardinality(previous, inputs []*column) error {
+	isOneToOne := o.output.clause.Card == parser.CardOneToOne
+	for side, input := range inputs {
+		if input == previous[side] || side == manySide && !isOneToOne {
 			continue
 		}
-		row := firstRow + int32(offset)
-		onePoint := update.inputs[1].getPoint(o.pairs[row].oneRow)
-		if !isPresent(onePoint) {
-			o.members[1] = o.sides[1].listMembers(o.members[1], o.findGroup(0, row), update.inputs[1])
-			if len(o.members[1]) == 0 {
-				continue
+		for index, current := range input.pages {
+			for offset := range iterateBits(current.mask &^ previous[side].getPage(index).mask) {
+				group := o.findGroup(side, getRow(index, offset))
+				if count := len(o.listSideMembers(oneSide, group, inputs)); count > 1 || count == 1 && isOneToOne && len(o.listSideMembers(manySide, group, inputs)) > 1 {
+					return errUnsupported
+				}
 			}
-			onePoint = o.members[1][0].point
-			o.bindPair([2]int32{row, o.members[1][0].row})
 		}
-		manyPoints[count], onePoints[count], outputRows[count] = point, onePoint, o.pairs[row].outputRow
-		count++
 	}
-	left, right := vector.OrderSides(o.output.clause, manyPoints[:count], onePoints[:count])
-	o.operation.ApplyPairs(results[:count], left, right)
-	for i, row := range outputRows[:count] {
-		update.output.setPoint(row, results[i])
-	}
+	return nil
 }
 
-// setPair applies the operation to a pair, and returns its output row.
-func (o *joinOperator) setPair(many, one member, output *columnWriter) int32 {
-	matched := &o.pairs[many.row]
-	if matched.oneRow != one.row {
-		o.bindPair([2]int32{many.row, one.row})
+// findChangedPages returns the indexes of the pages of "many" rows whose results may differ.
+func (o *joinOperator) findChangedPages(previous, inputs []*column) (indexes rowMask) {
+	isSparse := hasFewChanges(previous[oneSide], inputs[oneSide], len(inputs[oneSide].pages))
+	for index := range o.outputPages {
+		if !isSparse || previous[manySide].getPage(index) != inputs[manySide].getPage(index) {
+			indexes.addRow(int32(index))
+		}
 	}
-	left, right := vector.OrderSides(o.output.clause, many.point, one.point)
-	output.setPoint(matched.outputRow, o.operation.ApplyPair(left, right))
-	return matched.outputRow
+	if indexes.countRows() < len(o.outputPages) {
+		visitChanges(previous[oneSide], inputs[oneSide], func(oneRow int32) {
+			for row := range o.sides[manySide].iterateGroup(o.findGroup(oneSide, oneRow)) {
+				indexes.addRow(row / pageLength)
+			}
+		})
+	}
+	return indexes
 }
 
-func (o *joinOperator) bindPair(rows [2]int32) {
-	o.buffer = o.output.readPairLabels(o.buffer, rows)
-	row := o.outputIndex.Insert(o.hasher.Hash(o.buffer))
-	if int(row) == len(o.lastVisits) {
-		o.output.inputRows, o.lastVisits = append(o.output.inputRows, rows), append(o.lastVisits, 0)
-		o.outputs.appendRow(o.findGroup(0, rows[0]))
+// joinPage replaces the output page of one page of "many" rows. It omits irregular rows.
+func (o *joinOperator) joinPage(index int, inputs []*column, output *columnWriter) {
+	var buffer [pageLength]float64
+	many := inputs[manySide].getPage(index)
+	points := buffer[:bits.Len64(many.mask)]
+	matrix.FillAbsent(points)
+	for offset := range iterateBits(many.mask &^ o.irregularRows.getWord(index)) {
+		row := getRow(index, offset)
+		points[offset] = inputs[oneSide].getPoint(o.pairs[row].oneRow)
+		if !isPresent(points[offset]) {
+			points[offset] = o.findRegularMatch(row, inputs)
+		}
 	}
-	o.pairs[rows[0]] = pair{rows[1], row}
+	left, right := vector.OrderSides(o.output.clause, many.getValues(), points)
+	o.operation.ApplyPairs(points, left, right)
+	outputIndex := int(o.outputPages[index])
+	output.setPoints(outputIndex, points, [2]page{many, output.getPage(outputIndex)})
+}
+
+// findRegularMatch binds a "many" row to its match. It returns the point of that, or
+// matrix.Absent if there is none or the row has become irregular.
+func (o *joinOperator) findRegularMatch(row int32, inputs []*column) float64 {
+	one := o.listSideMembers(oneSide, o.findGroup(manySide, row), inputs)
+	if len(one) > 0 {
+		o.bindPair(row, one[0].row)
+	}
+	if len(one) == 0 || o.irregularRows.hasRow(row) {
+		return matrix.Absent
+	}
+	return one[0].point
+}
+
+func (o *joinOperator) joinIrregularGroup(group int32, inputs []*column, output *columnWriter) error {
+	for _, row := range o.irregularOutputs[group] {
+		output.setPoint(row, matrix.Absent)
+	}
+	many, one := o.listMembers(group, inputs)
+	if len(one) == 0 {
+		return nil
+	}
+	// Equal output labels are an error even if a comparison removes their points.
+	for _, member := range many {
+		o.bindPair(member.row, one[0].row)
+		if isPresent(output.getPoint(o.pairs[member.row].outputRow)) {
+			return errUnsupported
+		}
+		output.setPoint(o.pairs[member.row].outputRow, member.point)
+	}
+	for _, member := range many {
+		output.setPoint(o.pairs[member.row].outputRow, o.operation.ApplyPair(vector.OrderSides(o.output.clause, member.point, one[0].point)))
+	}
+	return nil
+}
+
+// bindPair sets the element of pairs for manyRow.
+func (o *joinOperator) bindPair(manyRow, oneRow int32) {
+	if o.pairs[manyRow].oneRow == oneRow {
+		return
+	}
+	index, offset := locateRow(manyRow)
+	group, alignedRow := o.findGroup(manySide, manyRow), getRow(int(o.outputPages[index]), offset)
+	o.buffer = o.output.readPairLabels(o.buffer, [2]int32{manyRow, oneRow})
+	number := o.outputIndex.insertLabels(o.buffer)
+	isNew := int(number) == len(o.outputRows)
+	if isNew {
+		row := alignedRow
+		if o.pairs[manyRow].oneRow != noRow {
+			row = o.allocateOverflowRow()
+		}
+		o.outputRows, o.output.inputRows = append(o.outputRows, row), extendTo(o.output.inputRows, int(row)+1, [2]int32{noRow, noRow})
+		o.output.inputRows[row] = [2]int32{manyRow, oneRow}
+	}
+	row := o.outputRows[number]
+	if row != alignedRow || o.irregularGroups.hasRow(group) {
+		o.markIrregular(group)
+		o.irregularRows.addRow(manyRow)
+		if isNew {
+			o.irregularOutputs[group] = append(o.irregularOutputs[group], row)
+		}
+	}
+	o.pairs[manyRow] = pair{oneRow, row}
+}
+
+func (o *joinOperator) allocateOverflowRow() int32 {
+	if o.nextOverflowRow%pageLength == 0 {
+		o.nextOverflowRow = o.outputPageCount * pageLength
+		o.outputPageCount++
+	}
+	o.nextOverflowRow++
+	return o.nextOverflowRow - 1
+}
+
+func (o *joinOperator) markIrregular(group int32) {
+	if o.irregularGroups.hasRow(group) {
+		return
+	}
+	o.irregularGroups.addRow(group)
+	for row := range o.sides[manySide].iterateGroup(group) {
+		if outputRow := o.pairs[row].outputRow; outputRow != noRow {
+			o.irregularRows.addRow(row)
+			o.irregularOutputs[group] = append(o.irregularOutputs[group], outputRow)
+		}
+	}
 }
 
 func (o *joinOperator) measureBytes() int64 {
-	return o.matching.measureBytes() + o.outputIndex.MeasureBytes() + o.outputs.measureBytes() + 8*int64(cap(o.pairs)) + 12*int64(cap(o.lastVisits))
-}
-
-// joinState follows new values of "many" rows that were matched before.
-type joinState struct {
-	operator *joinOperator
-	one      member
-}
-
-func (s *joinState) applyChanges(changes []change, update *stepUpdate) bool {
-	for _, change := range changes {
-		if change.input != 0 || !isPresent(change.oldPoint) || !isPresent(change.newPoint) {
-			return false
-		}
-		s.operator.setPair(member{change.row, change.newPoint}, s.one, update.output)
-	}
-	return true
+	const irregularGroupBytes = 64
+	return o.matching.measureBytes() + o.outputIndex.MeasureBytes() +
+		int64(8*(cap(o.pairs)+cap(o.output.inputRows))+4*cap(o.outputRows)+irregularGroupBytes*len(o.irregularOutputs))
 }

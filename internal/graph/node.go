@@ -2,8 +2,10 @@ package graph
 
 import (
 	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"panedb/internal/compiler"
 	"panedb/internal/summary"
@@ -27,8 +29,9 @@ type node struct {
 	newOperator func() operator
 	subquery    *compiler.Subquery
 	mutex       sync.Mutex
-	// state is nil before the first evaluation and after a failed one.
-	state *operatorState
+	// state is nil before the first evaluation. After an input has been renumbered, previousState
+	// serves the refreshes that began earlier, until the next pane closes.
+	state, previousState *operatorState
 
 	rowCount, bytes atomic.Int64
 
@@ -49,32 +52,63 @@ func (n *node) getInputRequest(request stepRequest) stepRequest {
 	return request
 }
 
+// maxLockTime is how long a load or a pane close delays the refreshes that share a node with it.
+const maxLockTime = time.Millisecond
+
 // evaluateOperator returns the node's table, given those of its inputs.
 func (n *node) evaluateOperator(run *Refresh, request stepRequest, inputs []table) (table, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	state := n.state
-	if state == nil || !state.isBoundTo(inputs) {
-		state = newOperatorState(n.newOperator(), inputs)
-	}
-	n.state = nil // An error or a panic may leave it half updated.
-	if err := state.bindInputs(inputs, &run.counts); err != nil {
-		return table{}, err
-	}
-	steps, err := state.updateSteps(request, func(index int) []*column { return n.listStepInputs(request, inputs, index) }, &run.counts)
-	if err != nil {
-		return table{}, err
-	}
-	n.state = state
-	result := table{rows: state.operator.getRows(), numbering: state.numbering, columns: make([]*column, len(steps))}
-	for index, step := range steps {
-		result.columns[index] = step.output
+	state, columns := n.findState(inputs), make([]*column, 0, request.Count)
+	state.isUpdating = true
+	state.setInputRows(inputs)
+	for base, lockedAt := state.latest, time.Now(); len(columns) < request.Count; {
+		stepTime := request.Time(len(columns))
+		if state.steps[stepTime] == nil && time.Since(lockedAt) > maxLockTime {
+			if err := n.yieldMutex(state); err != nil {
+				return table{}, err
+			}
+			lockedAt = time.Now()
+		}
+		step, err := state.computeStep(request, stepTime, n.listStepInputs(request, inputs, len(columns)), base, &run.counts)
+		if err != nil {
+			return table{}, err
+		} else if step == nil {
+			continue
+		}
+		base, columns = step, append(columns, step.output)
 		for _, repair := range step.repairs {
 			run.notes = append(run.notes, Note{n.id, step.time, repair})
 		}
 	}
+	state.isUpdating = false
+	state.revision++
 	n.bytes.Store(state.measureBytes())
-	return result, nil
+	return table{rowView{state.operator.getRows(), state.numbering, state.revision}, columns}, nil
+}
+
+// findState returns the state for inputs, which may be a new one. It requires the mutex.
+func (n *node) findState(inputs []table) *operatorState {
+	for _, state := range []*operatorState{n.state, n.previousState} {
+		if state != nil && !state.isUpdating && state.isBoundTo(inputs) {
+			return state
+		}
+	}
+	n.state, n.previousState = newOperatorState(n.newOperator(), inputs), n.state
+	return n.state
+}
+
+// yieldMutex lets waiting refreshes run. It fails if one of them has left state half updated.
+func (n *node) yieldMutex(state *operatorState) error {
+	state.isUpdating = false
+	n.mutex.Unlock()
+	runtime.Gosched()
+	n.mutex.Lock()
+	if state.isUpdating {
+		return ErrNeedsAllSteps
+	}
+	state.isUpdating = true
+	return nil
 }
 
 func (n *node) listStepInputs(request stepRequest, inputs []table, index int) []*column {
@@ -103,6 +137,7 @@ func (n *node) dropSteps(watermark int64) {
 		return
 	}
 	defer n.mutex.Unlock()
+	n.previousState = nil
 	if n.state != nil {
 		maps.DeleteFunc(n.state.steps, func(_ int64, step *stepState) bool { return step.expiry < watermark })
 		n.bytes.Store(n.state.measureBytes())

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 	"panedb/internal/work"
@@ -16,14 +18,20 @@ var errUnsupported = errors.New("the data needs the ordinary evaluator")
 
 // operator is one PromQL operator with its label work. Its node's mutex guards it.
 type operator interface {
-	// bindInputs extends the mappings by the rows that were appended since the last call.
-	bindInputs(inputs []vector.Rows) error
+	// setInputRows replaces the views of the inputs' rows by newer ones.
+	setInputRows(inputs []vector.Rows)
 	// updateStep sets step.output to the result for inputs. Unless step.inputs is nil,
 	// step.output is the result for those, possibly at another time.
 	updateStep(step *stepState, inputs []*column) error
 	// getRows returns an immutable view of all output rows so far.
 	getRows() vector.Rows
 	measureBytes() int64
+}
+
+// binder is an operator that depends on the labels of its input rows.
+type binder interface {
+	// bindRow is called once for each row, before the first step at which it has a point. It may modify set.
+	bindRow(input int, row int32, set []labels.Label) error
 }
 
 // stepState is the last evaluation of an operator at one time.
@@ -47,59 +55,92 @@ const stepOverheadBytes = 160
 
 // operatorState is an operator, bound to one numbering of each input, and its recent steps.
 type operatorState struct {
-	operator        operator
-	numbering       uint64
-	inputRows       []vector.Rows
-	inputNumberings []uint64
-	steps           map[int64]*stepState
-	// latest is the base of the next new step.
+	operator operator
+	// numbering and revision are those of the last output.
+	numbering uint64
+	revision  int
+	// inputs holds the newest view of each input, and boundRows the rows that bindRow has seen.
+	inputs    []rowView
+	boundRows []rowMask
+	steps     map[int64]*stepState
+	// latest is the last new step.
 	latest *stepState
+	// isUpdating is true after an error or a panic, which may leave the state half updated.
+	isUpdating bool
 }
 
 func newOperatorState(operator operator, inputs []table) *operatorState {
-	state := &operatorState{operator: operator, numbering: lastNumbering.Add(1), steps: map[int64]*stepState{}, latest: &stepState{output: emptyColumn}}
+	state := &operatorState{
+		operator: operator, numbering: lastNumbering.Add(1), boundRows: make([]rowMask, len(inputs)),
+		steps: map[int64]*stepState{}, latest: &stepState{output: emptyColumn},
+	}
 	for _, input := range inputs {
-		state.inputRows, state.inputNumberings = append(state.inputRows, vector.StoredRows(nil)), append(state.inputNumberings, input.numbering)
+		state.inputs = append(state.inputs, input.rowView)
 	}
 	return state
 }
 
 func (s *operatorState) isBoundTo(inputs []table) bool {
-	return slices.EqualFunc(s.inputNumberings, inputs, func(numbering uint64, input table) bool { return numbering == input.numbering })
+	return slices.EqualFunc(s.inputs, inputs, func(bound rowView, input table) bool { return bound.numbering == input.numbering })
 }
 
-func (s *operatorState) bindInputs(inputs []table, counts *work.Counts) error {
+func (s *operatorState) setInputRows(inputs []table) {
+	rows := make([]vector.Rows, len(inputs))
 	for i, input := range inputs {
-		// A concurrent refresh may have bound a longer view of the same rows.
-		if addedCount := input.rows.RowCount() - s.inputRows[i].RowCount(); addedCount >= 0 {
-			s.inputRows[i] = input.rows
-			counts[work.SeriesBound] += int64(addedCount)
+		if input.revision > s.inputs[i].revision { // A concurrent refresh may have set a newer view.
+			s.inputs[i] = input.rowView
 		}
+		rows[i] = s.inputs[i].rows
 	}
-	return s.operator.bindInputs(s.inputRows)
+	s.operator.setInputRows(rows)
 }
 
-// updateSteps returns the state of each step, given its input columns.
-func (s *operatorState) updateSteps(request stepRequest, getInputs func(index int) []*column, counts *work.Counts) ([]*stepState, error) {
-	steps := make([]*stepState, request.Count)
-	for index := range steps {
-		time, inputs := request.Time(index), getInputs(index)
-		step := s.steps[time]
-		if step == nil {
-			step = &stepState{time: time, inputs: s.latest.inputs, output: s.latest.output, repairs: maps.Clone(s.latest.repairs), isCopied: true}
-			s.latest = step
-		}
-		if expiry, isKept := request.getExpiry(time); isKept {
-			s.steps[time], step.expiry, step.isKept = step, max(step.expiry, expiry), true
-		}
-		if step.isCopied || !slices.Equal(step.inputs, inputs) {
-			if err := s.updateStep(step, inputs, counts); err != nil {
-				return nil, err
+// maxBindCount is the number of rows that bindRows binds in about maxLockTime.
+const maxBindCount = 2048
+
+// bindRows binds rows that have their first point in inputs. It reports whether none is left.
+func (s *operatorState) bindRows(inputs []*column, counts *work.Counts) (isDone bool, err error) {
+	target, isBinder := s.operator.(binder)
+	var set []labels.Label
+	limit := counts[work.SeriesBound] + maxBindCount
+	for i := 0; isBinder && i < len(inputs); i++ {
+		s.boundRows[i] = extendTo(s.boundRows[i], len(inputs[i].pages), 0)
+		for index, bound := range s.boundRows[i][:len(inputs[i].pages)] {
+			for offset := range iterateBits(inputs[i].pages[index].mask &^ bound) {
+				row := getRow(index, offset)
+				set = s.inputs[i].rows.ReadLabels(slices.Grow(set[:0], labelBufferLength), int(row))
+				s.boundRows[i].addRow(row)
+				counts[work.SeriesBound]++
+				if err := target.bindRow(i, row, set); err != nil || counts[work.SeriesBound] == limit {
+					return false, err
+				}
 			}
 		}
-		steps[index] = step
 	}
-	return steps, nil
+	return true, nil
+}
+
+// computeStep returns the state of a step, given its input columns. A new one begins as
+// a copy of base. It returns nil if it has only bound some of the rows.
+func (s *operatorState) computeStep(request stepRequest, time int64, inputs []*column, base *stepState, counts *work.Counts) (*stepState, error) {
+	step := s.steps[time]
+	isCurrent := step != nil && slices.Equal(step.inputs, inputs)
+	if !isCurrent {
+		if isDone, err := s.bindRows(inputs, counts); !isDone {
+			return nil, err
+		}
+	}
+	if step == nil {
+		step = &stepState{time: time, inputs: base.inputs, output: base.output, repairs: maps.Clone(base.repairs), isCopied: true}
+		s.latest = step
+	}
+	if expiry, isKept := request.getExpiry(time); isKept {
+		s.steps[time], step.expiry, step.isKept = step, max(step.expiry, expiry), true
+	}
+	if isCurrent {
+		return step, nil
+	}
+	return step, s.updateStep(step, inputs, counts)
 }
 
 func (s *operatorState) updateStep(step *stepState, inputs []*column, counts *work.Counts) error {
@@ -154,123 +195,4 @@ func (r stepRequest) getExpiry(time int64) (expiry int64, isKept bool) {
 		expiry = max(expiry, r.watermark+sharedStepTime)
 	}
 	return expiry, expiry >= r.watermark && time%r.Interval == 0
-}
-
-// groupOperator is an operator whose input and output rows fall into independent groups.
-type groupOperator interface {
-	getGroupCount() int
-	findGroup(input int, row int32) int32
-	// evaluateGroup sets all output rows of a group. It returns a state only for a
-	// group of at least largeGroupSize members.
-	evaluateGroup(group int32, update *stepUpdate) (groupState, error)
-}
-
-// rowOperator is a groupOperator that can evaluate a whole column in the order of its
-// rows, which is several times faster, but creates no groupState.
-type rowOperator interface {
-	// evaluateRows reports false if it has done nothing.
-	evaluateRows(update *stepUpdate) (isDone bool, err error)
-}
-
-// largeGroupSize is the number of members from which a group keeps a groupState.
-const largeGroupSize = 64
-
-// groupState lets a large group follow a few changes without reading its other members.
-type groupState interface {
-	// applyChanges updates the output. If it returns false, the group is evaluated again.
-	applyChanges(changes []change, update *stepUpdate) bool
-}
-
-// change is one input point that differs from that of the last evaluation.
-type change struct {
-	group, row         int32
-	input              int
-	oldPoint, newPoint float64
-}
-
-// stepUpdate is one call of updateStep on a groupOperator.
-type stepUpdate struct {
-	step   *stepState
-	inputs []*column
-	output *columnWriter
-}
-
-// updateGroups is updateStep for a groupOperator.
-func updateGroups(operator groupOperator, step *stepState, inputs []*column) error {
-	update := &stepUpdate{step: step, inputs: inputs}
-	var err error
-	if changes, isSparse := listChanges(operator, step.inputs, inputs); isSparse {
-		err = update.applyChanges(operator, changes)
-	} else {
-		err = update.evaluateAllGroups(operator)
-	}
-	step.output = update.output.finishColumn(step.output)
-	return err
-}
-
-// listChanges returns the changes by group, unless it is cheaper to evaluate every group.
-func listChanges(operator groupOperator, before, after []*column) (changes []change, isSparse bool) {
-	const maxChangesPerPage = pageLength / 16
-	if before == nil {
-		return nil, false
-	}
-	for input := range after {
-		limit := len(changes) + maxChangesPerPage*max(len(after[input].pages), operator.getGroupCount()/pageLength)
-		isSparse = visitChanges(before[input], after[input], func(row int32, oldPoint, newPoint float64) bool {
-			changes = append(changes, change{operator.findGroup(input, row), row, input, oldPoint, newPoint})
-			return len(changes) <= limit
-		})
-		if !isSparse {
-			return nil, false
-		}
-	}
-	slices.SortFunc(changes, func(a, b change) int { return int(a.group - b.group) })
-	return changes, true
-}
-
-func (u *stepUpdate) evaluateAllGroups(operator groupOperator) error {
-	u.output, u.step.groupStates = newColumnWriter(emptyColumn), nil
-	hasSmallGroups := len(u.inputs[0].pages)*pageLength < operator.getGroupCount()*largeGroupSize
-	if byRows, isRowOperator := operator.(rowOperator); isRowOperator && (hasSmallGroups || !u.step.isKept) {
-		isDone, err := byRows.evaluateRows(u)
-		if isDone || err != nil {
-			return err
-		}
-	}
-	for group := range int32(operator.getGroupCount()) {
-		if err := u.evaluateGroup(operator, group); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (u *stepUpdate) applyChanges(operator groupOperator, changes []change) error {
-	u.output = newColumnWriter(u.step.output)
-	for len(changes) > 0 {
-		group, count := changes[0].group, 1
-		for count < len(changes) && changes[count].group == group {
-			count++
-		}
-		state := u.step.groupStates[group]
-		if state == nil || !state.applyChanges(changes[:count], u) {
-			delete(u.step.groupStates, group)
-			if err := u.evaluateGroup(operator, group); err != nil {
-				return err
-			}
-		}
-		changes = changes[count:]
-	}
-	return nil
-}
-
-func (u *stepUpdate) evaluateGroup(operator groupOperator, group int32) error {
-	state, err := operator.evaluateGroup(group, u)
-	if state != nil {
-		if u.step.groupStates == nil {
-			u.step.groupStates = map[int32]groupState{}
-		}
-		u.step.groupStates[group] = state
-	}
-	return err
 }

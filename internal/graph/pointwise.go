@@ -2,7 +2,6 @@ package graph
 
 import (
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,10 +13,7 @@ import (
 // unboundOperator is the binding of an operator whose rows are those of its first input.
 type unboundOperator struct{ rows vector.Rows }
 
-func (o *unboundOperator) bindInputs(inputs []vector.Rows) error {
-	o.rows = inputs[0]
-	return nil
-}
+func (o *unboundOperator) setInputRows(inputs []vector.Rows) { o.rows = inputs[0] }
 
 func (o *unboundOperator) getRows() vector.Rows { return o.rows }
 
@@ -37,7 +33,7 @@ var arenas = sync.Pool{New: func() any { return new(vector.Arena) }}
 func (o *pointOperator) updateStep(step *stepState, inputs []*column) error {
 	scalars, hasSameScalars := make([][]float64, len(inputs)-1), step.inputs != nil
 	for i := range scalars {
-		scalars[i] = inputs[i+1].pages[0][:1]
+		scalars[i] = inputs[i+1].pages[0].getValues()
 		hasSameScalars = hasSameScalars && isSamePoint(scalars[i][0], step.inputs[i+1].getPoint(0))
 	}
 	previous, output := emptyColumn, newColumnWriter(emptyColumn)
@@ -47,16 +43,13 @@ func (o *pointOperator) updateStep(step *stepState, inputs []*column) error {
 	arena := arenas.Get().(*vector.Arena)
 	defer arenas.Put(arena)
 	for index := range max(len(previous.pages), len(inputs[0].pages)) {
-		page := inputs[0].getPage(index)
-		if isSharedPage(page, previous.getPage(index)) {
+		current := inputs[0].getPage(index)
+		if current == previous.getPage(index) {
 			continue
 		}
 		arena.Reset()
-		if points := o.apply(vector.Points{Values: page, StepCount: 1}, scalars, arena).Values; hasPoint(points) {
-			output.setPage(index, slices.Clone(points))
-		} else if output.getPage(index) != nil {
-			output.setPage(index, nil)
-		}
+		points := vector.Points{Values: current.readPoints((*[pageLength]float64)(arena.Allocate(pageLength))), StepCount: 1}
+		output.setPoints(index, o.apply(points, scalars, arena).Values, [2]page{step.output.getPage(index), current})
 	}
 	step.output = output.finishColumn(step.output)
 	return nil
@@ -67,7 +60,7 @@ type scalarOperator func(time int64, inputs []*column) float64
 
 var scalarRows vector.Rows = vector.StoredRows{labels.EmptyLabels()}
 
-func (scalarOperator) bindInputs([]vector.Rows) error { return nil }
+func (scalarOperator) setInputRows([]vector.Rows) {}
 
 func (scalarOperator) getRows() vector.Rows { return scalarRows }
 
@@ -83,22 +76,45 @@ func (o scalarOperator) updateStep(step *stepState, inputs []*column) error {
 // findOnlyPoint is scalar().
 func findOnlyPoint(_ int64, inputs []*column) float64 {
 	result, count := math.NaN(), 0
-	visitChanges(emptyColumn, inputs[0], func(_ int32, _, point float64) bool {
-		result, count = point, count+1
-		return count == 1
-	})
-	if count > 1 {
-		return math.NaN()
+	for _, current := range inputs[0].pages {
+		for offset := range iterateBits(current.mask) {
+			result, count = current.getPoint(offset), count+1
+			if count > 1 {
+				return math.NaN()
+			}
+		}
 	}
 	return result
 }
 
-// relabelOperator transforms labels. Rows that become equal are merged, and must not
-// have a point at the same step.
-type relabelOperator struct{ grouping }
+// relabelOperator transforms labels. Rows that become equal are merged into the first of
+// them, and must not have a point at the same step.
+type relabelOperator struct {
+	grouping
+	boundCount int
+}
+
+// transformedRows has the row numbers of its input.
+type transformedRows struct {
+	vector.Rows
+	transform vector.Transform
+}
+
+func (t transformedRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
+	return t.transform(t.Rows.ReadLabels(buffer, row))
+}
+
+func (o *relabelOperator) getRows() vector.Rows {
+	return transformedRows{o.output.input, o.output.transform}
+}
+
+func (o *relabelOperator) bindRow(input int, row int32, set []labels.Label) error {
+	o.boundCount++
+	return o.grouping.bindRow(input, row, set)
+}
 
 func (o *relabelOperator) updateStep(step *stepState, inputs []*column) error {
-	if isIdentity := o.getGroupCount() == len(o.groups); isIdentity {
+	if isIdentity := o.getGroupCount() == o.boundCount; isIdentity {
 		step.output = inputs[0]
 		return nil
 	}
@@ -107,55 +123,13 @@ func (o *relabelOperator) updateStep(step *stepState, inputs []*column) error {
 
 func (o *relabelOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
 	o.members = o.listMembers(o.members, group, update.inputs[0])
-	switch len(o.members) {
+	switch row := o.output.inputRows[group]; len(o.members) {
 	case 0:
-		update.output.setPoint(group, matrix.Absent)
+		update.output.setPoint(row, matrix.Absent)
 	case 1:
-		update.output.setPoint(group, o.members[0].point)
+		update.output.setPoint(row, o.members[0].point)
 	default:
 		return nil, errUnsupported
 	}
 	return nil, nil
-}
-
-// filterOperator keeps the rows that pass a matcher. It has no state for the others, so
-// many small filters can share one large input.
-type filterOperator struct {
-	matcher    *labels.Matcher
-	output     mappedRows
-	boundCount int
-}
-
-func (o *filterOperator) bindInputs(inputs []vector.Rows) error {
-	o.output.input, o.output.transform = inputs[0], vector.KeepAll
-	var set []labels.Label
-	for rowCount := inputs[0].RowCount(); o.boundCount < rowCount; o.boundCount++ {
-		set = inputs[0].ReadLabels(set, o.boundCount)
-		if o.matcher.Matches(vector.GetLabel(set, o.matcher.Name)) {
-			o.output.inputRows = append(o.output.inputRows, int32(o.boundCount))
-		}
-	}
-	return nil
-}
-
-func (o *filterOperator) getRows() vector.Rows { return o.output }
-
-func (o *filterOperator) measureBytes() int64 { return 4 * int64(cap(o.output.inputRows)) }
-
-func (o *filterOperator) updateStep(step *stepState, inputs []*column) error {
-	output, kept := newColumnWriter(step.output), o.output.inputRows
-	if step.isCopied || len(kept) <= len(inputs[0].pages) {
-		for row, inputRow := range kept {
-			output.setPoint(int32(row), inputs[0].getPoint(inputRow))
-		}
-	} else {
-		visitChanges(step.inputs[0], inputs[0], func(inputRow int32, _, point float64) bool {
-			if row, isKept := slices.BinarySearch(kept, inputRow); isKept {
-				output.setPoint(int32(row), point)
-			}
-			return true
-		})
-	}
-	step.output = output.finishColumn(step.output)
-	return nil
 }

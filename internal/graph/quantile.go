@@ -110,17 +110,14 @@ func dropBucketLabel(set []labels.Label) []labels.Label {
 	return vector.SetLabel(set, model.BucketLabel, "")
 }
 
-func (o *bucketOperator) bindInputs(inputs []vector.Rows) error {
-	var set []labels.Label
-	for row := len(o.upperBounds); row < inputs[0].RowCount(); row++ {
-		set = inputs[0].ReadLabels(set, row)
-		upperBound, err := strconv.ParseFloat(vector.GetLabel(set, model.BucketLabel), 64)
-		if err != nil || math.IsNaN(upperBound) {
-			return errUnsupported
-		}
-		o.upperBounds = append(o.upperBounds, upperBound)
+func (o *bucketOperator) bindRow(input int, row int32, set []labels.Label) error {
+	upperBound, err := strconv.ParseFloat(vector.GetLabel(set, model.BucketLabel), 64)
+	if err != nil || math.IsNaN(upperBound) {
+		return errUnsupported
 	}
-	return o.grouping.bindInputs(inputs)
+	o.upperBounds = extendTo(o.upperBounds, int(row)+1, 0)
+	o.upperBounds[row] = upperBound
+	return o.grouping.bindRow(input, row, set)
 }
 
 func (o *bucketOperator) updateStep(step *stepState, inputs []*column) error {

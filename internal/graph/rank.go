@@ -36,20 +36,20 @@ func (o *rankOperator) evaluateGroup(group int32, update *stepUpdate) (groupStat
 	o.members = o.listMembers(o.members, group, update.inputs[0])
 	o.clearGroup(group, update.output)
 	if len(o.members) <= o.k {
-		setMembers(update.output, o.members)
+		update.output.selectMembers(update.inputs[0], o.members...)
 		return nil, nil
 	}
 	threshold := o.findKey(o.members, o.k, func(member member) vector.OrderKey { return o.getKey(member.point) })
 	tied, freeCount := o.members[:0], o.k
 	for _, member := range o.members {
 		if key := o.getKey(member.point); key < threshold {
-			update.output.setPoint(member.row, member.point)
+			update.output.selectMembers(update.inputs[0], member)
 			freeCount--
 		} else if key == threshold {
 			tied = append(tied, member)
 		}
 	}
-	setMembers(update.output, o.selectLowestLabels(tied, freeCount))
+	update.output.selectMembers(update.inputs[0], o.selectLowestLabels(tied, freeCount)...)
 	if len(o.members) < largeGroupSize {
 		return nil, nil
 	}
@@ -82,19 +82,13 @@ func (o *rankOperator) selectLowestLabels(tied []member, count int) []member {
 		slices.SortFunc(tied, func(a, b member) int { return o.order.compareRows(o.output.input, a.row, b.row) })
 		return tied[:count]
 	}
-	ranks := o.order.getRanks(o.output.input)
+	ranks := o.order.getRanks(o.output.input, tied)
 	lastRank := o.findKey(tied, count, func(member member) vector.OrderKey { return vector.OrderKey(ranks[member.row]) })
 	return slices.DeleteFunc(tied, func(member member) bool { return ranks[member.row] > int32(lastRank) })
 }
 
 func (o *rankOperator) measureBytes() int64 {
 	return o.grouping.measureBytes() + 8*int64(cap(o.order.ranks)+cap(o.keys))
-}
-
-func setMembers(output *columnWriter, members []member) {
-	for _, member := range members {
-		output.setPoint(member.row, member.point)
-	}
 }
 
 // rankState holds a key that separates the selected rows of a group from the others.

@@ -312,14 +312,15 @@ func (o rowOrder) selectPresentRows(result table) rowOrder {
 	if o.numbering != result.numbering {
 		o.rows = nil
 	}
-	present := findPresentRows(result.columns, result.rows.RowCount())
+	present := findPresentRows(result.columns)
 	kept := make([]labeledRow, 0, len(o.rows))
 	for _, known := range o.rows {
-		if int(known.row) < result.rows.RowCount() && present.removeRow(known.row) {
+		if present.hasRow(known.row) {
+			present.removeRow(known.row)
 			kept = append(kept, known)
 		}
 	}
-	added := sortByLabels(result.rows, present.listRows())
+	added := sortByLabels(result.rows, slices.Collect(present.iterateRows))
 	if len(added) == 0 {
 		return rowOrder{result.numbering, kept}
 	}

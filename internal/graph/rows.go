@@ -2,6 +2,7 @@ package graph
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,16 +13,30 @@ import (
 	"panedb/internal/operator/vector"
 )
 
-// table is the result of a node at some steps.
-type table struct {
+// rowView gives the labels of the rows of a node that have had a point. Other rows may have none.
+type rowView struct {
 	rows vector.Rows
-	// Within one numbering rows are only appended, so a row always has the same labels.
+	// Within one numbering a row always has the same labels, and a view has all rows of those with a lower revision.
 	numbering uint64
-	columns   []*column
+	revision  int
 }
 
-// lastNumbering is the source of table.numbering.
+// lastNumbering is the source of rowView.numbering.
 var lastNumbering atomic.Uint64
+
+// table is the result of a node at some steps.
+type table struct {
+	rowView
+	columns []*column
+}
+
+// labelIndex numbers label sets in the order of their insertion.
+type labelIndex struct {
+	vector.LabelIndex
+	hasher vector.Hasher
+}
+
+func (x *labelIndex) insertLabels(set []labels.Label) int32 { return x.Insert(x.hasher.Hash(set)) }
 
 // mappedRows computes the labels of each row from those of an input row. Only sources
 // and answers store labels.
@@ -48,34 +63,20 @@ type membership struct {
 	groups, nextRows, firstRows []int32
 }
 
-// appendRow puts the next row in a group.
-func (m *membership) appendRow(group int32) {
-	for len(m.firstRows) <= int(group) {
-		m.firstRows = append(m.firstRows, noRow)
-	}
-	m.nextRows = append(m.nextRows, m.firstRows[group])
-	m.firstRows[group] = int32(len(m.groups))
-	m.groups = append(m.groups, group)
+func (m *membership) addRow(row, group int32) {
+	m.groups, m.nextRows = extendTo(m.groups, int(row)+1, noRow), extendTo(m.nextRows, int(row)+1, noRow)
+	m.firstRows = extendTo(m.firstRows, int(group)+1, noRow)
+	m.groups[row], m.nextRows[row], m.firstRows[group] = group, m.firstRows[group], row
 }
 
-// bindRows groups the rows that are new to m by their transformed labels.
-func (m *membership) bindRows(rows vector.Rows, transform vector.Transform, index *vector.LabelIndex) {
-	if len(m.groups) == rows.RowCount() {
-		return
+func (m *membership) iterateGroup(group int32) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		if int(group) < len(m.firstRows) {
+			for row := m.firstRows[group]; row != noRow && yield(row); {
+				row = m.nextRows[row]
+			}
+		}
 	}
-	var hasher vector.Hasher
-	set := make([]labels.Label, 0, labelBufferLength)
-	for row, rowCount := len(m.groups), rows.RowCount(); row < rowCount; row++ {
-		set = transform(rows.ReadLabels(set, row))
-		m.appendRow(index.Insert(hasher.Hash(set)))
-	}
-}
-
-func (m *membership) getFirstRow(group int32) int32 {
-	if int(group) < len(m.firstRows) {
-		return m.firstRows[group]
-	}
-	return noRow
 }
 
 // member is a row that has a point.
@@ -87,7 +88,7 @@ type member struct {
 // listMembers overwrites buffer with the rows of a group that have a point in input.
 func (m *membership) listMembers(buffer []member, group int32, input *column) []member {
 	buffer = buffer[:0]
-	for row := m.getFirstRow(group); row != noRow; row = m.nextRows[row] {
+	for row := range m.iterateGroup(group) {
 		if point := input.getPoint(row); isPresent(point) {
 			buffer = append(buffer, member{row, point})
 		}
@@ -97,7 +98,10 @@ func (m *membership) listMembers(buffer []member, group int32, input *column) []
 
 // clearGroup removes the points of the rows of a group.
 func (m *membership) clearGroup(group int32, output *columnWriter) {
-	for row := m.getFirstRow(group); row != noRow && output.base != emptyColumn; row = m.nextRows[row] {
+	if output.base == emptyColumn {
+		return
+	}
+	for row := range m.iterateGroup(group) {
 		output.setPoint(row, matrix.Absent)
 	}
 }
@@ -106,13 +110,11 @@ func (m *membership) measureBytes() int64 {
 	return 4 * int64(cap(m.groups)+cap(m.nextRows)+cap(m.firstRows))
 }
 
-func isPresent(point float64) bool { return !matrix.IsAbsent(point) }
-
 // grouping is the binding of an operator that has one input, and one output row per group.
 type grouping struct {
 	membership
 	output mappedRows
-	index  vector.LabelIndex
+	index  labelIndex
 	// members is scratch space.
 	members []member
 }
@@ -121,15 +123,12 @@ func newGrouping(transform vector.Transform) grouping {
 	return grouping{output: mappedRows{transform: transform}}
 }
 
-func (g *grouping) bindInputs(inputs []vector.Rows) error {
-	boundCount := len(g.groups)
-	g.output.input = inputs[0]
-	g.bindRows(inputs[0], g.output.transform, &g.index)
-	for row := boundCount; row < len(g.groups); row++ {
-		if int(g.groups[row]) == len(g.output.inputRows) {
-			g.output.inputRows = append(g.output.inputRows, int32(row))
-		}
-	}
+func (g *grouping) setInputRows(inputs []vector.Rows) { g.output.input = inputs[0] }
+
+func (g *grouping) bindRow(_ int, row int32, set []labels.Label) error {
+	group := g.index.insertLabels(g.output.transform(set))
+	g.addRow(row, group)
+	g.output.inputRows = extendTo(g.output.inputRows, int(group)+1, row)
 	return nil
 }
 
@@ -182,11 +181,14 @@ func (o *labelOrder) compareRows(rows vector.Rows, a, b int32) int {
 	})
 }
 
-// getRanks returns the position of each row in label order. It sorts only new rows.
-func (o *labelOrder) getRanks(rows vector.Rows) []int32 {
+// getRanks returns the position of some rows, those of members among them, in label order. It sorts only new rows.
+func (o *labelOrder) getRanks(rows vector.Rows, members []member) []int32 {
+	o.ranks = extendTo(o.ranks, rows.RowCount(), noRow)
 	var added []int32
-	for row := len(o.ranks); row < rows.RowCount(); row++ {
-		added = append(added, int32(row))
+	for _, member := range members {
+		if o.ranks[member.row] == noRow {
+			added = append(added, member.row)
+		}
 	}
 	if len(added) == 0 {
 		return o.ranks
@@ -196,7 +198,7 @@ func (o *labelOrder) getRanks(rows vector.Rows) []int32 {
 		count, _ := slices.BinarySearchFunc(rest, next.row, func(a, b int32) int { return o.compareRows(rows, a, b) })
 		merged, rest = append(append(merged, rest[:count]...), next.row), rest[count:]
 	}
-	o.sortedRows, o.ranks = append(merged, rest...), append(o.ranks, added...)
+	o.sortedRows = append(merged, rest...)
 	for rank, row := range o.sortedRows {
 		o.ranks[row] = int32(rank)
 	}

@@ -10,9 +10,12 @@ import (
 type semiJoinOperator struct {
 	matching
 	keepsMatched bool
+	rows         vector.Rows
 }
 
-func (o *semiJoinOperator) getRows() vector.Rows { return o.rows[0] }
+func (o *semiJoinOperator) setInputRows(inputs []vector.Rows) { o.rows = inputs[0] }
+
+func (o *semiJoinOperator) getRows() vector.Rows { return o.rows }
 
 func (o *semiJoinOperator) updateStep(step *stepState, inputs []*column) error {
 	return updateGroups(o, step, inputs)
@@ -23,7 +26,7 @@ func (o *semiJoinOperator) evaluateGroup(group int32, update *stepUpdate) (group
 	o.sides[0].clearGroup(group, update.output)
 	isKept := o.keepsMatched == (len(right) > 0)
 	if isKept {
-		setMembers(update.output, left)
+		update.output.selectMembers(update.inputs[0], left...)
 	}
 	if len(left) < largeGroupSize {
 		return nil, nil
@@ -50,7 +53,7 @@ func (s semiJoinState) applyChanges(changes []change, update *stepUpdate) bool {
 type unionOperator struct {
 	matching
 	output      unitedRows
-	outputIndex vector.LabelIndex
+	outputIndex labelIndex
 	outputs     membership
 	// outputRows is indexed by side and input row.
 	outputRows [2][]int32
@@ -70,21 +73,16 @@ func (u unitedRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 	return u.sides[u.origins[row].side].ReadLabels(buffer, int(u.origins[row].row))
 }
 
-func (o *unionOperator) bindInputs(inputs []vector.Rows) error {
-	err := o.matching.bindInputs(inputs)
-	o.output.sides = o.rows
-	var hasher vector.Hasher
-	var set []labels.Label
-	for side, rows := range inputs {
-		for row := len(o.outputRows[side]); row < rows.RowCount(); row++ {
-			set = rows.ReadLabels(set, row)
-			outputRow := o.outputIndex.Insert(hasher.Hash(set))
-			o.outputRows[side] = append(o.outputRows[side], outputRow)
-			if int(outputRow) == len(o.output.origins) {
-				o.output.origins = append(o.output.origins, rowOrigin{int32(side), int32(row)})
-				o.outputs.appendRow(o.findGroup(side, int32(row)))
-			}
-		}
+func (o *unionOperator) setInputRows(inputs []vector.Rows) { o.output.sides = [2]vector.Rows(inputs) }
+
+func (o *unionOperator) bindRow(side int, row int32, set []labels.Label) error {
+	outputRow := o.outputIndex.insertLabels(set)
+	err := o.matching.bindRow(side, row, set)
+	o.outputRows[side] = extendTo(o.outputRows[side], int(row)+1, noRow)
+	o.outputRows[side][row] = outputRow
+	if int(outputRow) == len(o.output.origins) {
+		o.output.origins = append(o.output.origins, rowOrigin{int32(side), row})
+		o.outputs.addRow(outputRow, o.findGroup(side, row))
 	}
 	return err
 }

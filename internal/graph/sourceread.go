@@ -94,9 +94,9 @@ func (r *sourceRead) acceptResults(results []summary.Result, epoch uint64) error
 	}
 	for _, index := range r.readIndexes {
 		result := results[index]
-		r.parts = append(r.parts, matrixPart{result.Matrix, r.source.findRows(result.Matrix.Labels, true)})
+		r.parts = append(r.parts, matrixPart{result.Matrix, r.source.findRows(result.Matrix)})
 		if result.Changed != nil {
-			r.changed = matrixPart{result.Changed, r.source.findRows(result.Changed.Labels, false)}
+			r.changed = matrixPart{result.Changed, r.source.findRows(result.Changed)}
 		}
 	}
 	return nil
@@ -108,53 +108,94 @@ func (r *sourceRead) coversSteps(steps matrix.Steps) bool {
 
 // getTable returns the columns of some steps of the request, and stores them in the source.
 func (r *sourceRead) getTable(steps matrix.Steps) table {
-	held := r.held[r.request.CountThrough(steps.Start-1):]
-	writers := make([]*columnWriter, steps.Count)
-	for index := range writers {
-		time := steps.Time(index)
-		if slices.ContainsFunc(r.parts, func(part matrixPart) bool { return part.Steps.Start <= time && time <= part.Steps.End() }) {
-			writers[index] = newColumnWriter(emptyColumn)
-		} else {
-			writers[index] = newColumnWriter(held[index])
-		}
+	s, similar := r.source, make([]*column, steps.Count)
+	columns := slices.Clone(r.held[r.request.CountThrough(steps.Start-1):][:steps.Count])
+	s.mutex.Lock()
+	for index, held := range columns {
+		// A concurrent refresh may have stored this version. Sharing it spares the operators.
+		similar[index] = cmp.Or(s.findVersion(steps.Time(index), r.stamp.epoch).column, held)
+	}
+	latest := s.latest
+	s.mutex.Unlock()
+
+	if r.changed.Matrix != nil {
+		r.changed.replaceRows(steps, columns, similar)
 	}
 	for _, part := range r.parts {
-		part.copyPoints(steps, writers)
+		latest = part.replaceColumns(steps, columns, similar, latest)
 	}
-	if r.changed.Matrix != nil {
-		r.changed.copyPoints(steps, writers)
-	}
-	s := r.source
+
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	columns := make([]*column, steps.Count)
-	for index, writer := range writers {
-		// A concurrent refresh may have stored this version. Sharing it spares the operators.
-		similar := cmp.Or(s.findVersion(steps.Time(index), r.stamp.epoch).column, held[index])
-		columns[index] = writer.finishColumn(cmp.Or(similar, s.latest))
-		if similar == nil {
-			s.latest = columns[index]
+	for index, current := range columns {
+		if similar[index] == nil {
+			s.latest = current
 		}
-		s.storeVersion(r.request, steps.Time(index), columnVersion{columns[index], r.stamp})
+		columns[index] = s.storeVersion(r.request, steps.Time(index), columnVersion{current, r.stamp})
 	}
-	return table{rows: s.rows, numbering: s.numbering, columns: columns}
+	return table{rowView{s.rows, s.numbering, len(s.rows)}, columns}
 }
 
-// copyPoints writes the points of p at steps, each of which has a writer.
-func (p matrixPart) copyPoints(steps matrix.Steps, writers []*columnWriter) {
-	from, to := p.Steps.CountThrough(steps.Start-1), p.Steps.CountThrough(steps.End())
-	if from >= to {
-		return
+// findSteps returns the indexes [from, to) of the steps that p has, and the index of the first in p.
+func (p matrixPart) findSteps(steps matrix.Steps) (from, to, first int) {
+	from = steps.CountThrough(p.Steps.Start - 1)
+	return from, max(steps.CountThrough(p.Steps.End()), from), p.Steps.CountThrough(steps.Start - 1)
+}
+
+// replaceRows writes the points of p over columns, which are those of steps.
+func (p matrixPart) replaceRows(steps matrix.Steps, columns, similar []*column) {
+	from, to, first := p.findSteps(steps)
+	for index := from; index < to; index++ {
+		output := newColumnWriter(columns[index])
+		for i, row := range p.rows {
+			output.setPoint(row, p.Values[i*p.Steps.Count+first+index-from])
+		}
+		columns[index] = output.finishColumn(similar[index])
 	}
-	writers = writers[steps.CountThrough(p.Steps.Time(from)-1):]
-	// One block of rows stays in the cache for all steps.
-	for first := 0; first < len(p.rows); first += pageLength {
-		rows := p.rows[first:min(first+pageLength, len(p.rows))]
-		for step := from; step < to; step++ {
-			writer, values := writers[step-from], p.Values[first*p.Steps.Count+step:]
-			for i, row := range rows {
-				writer.setPoint(row, values[i*p.Steps.Count])
+}
+
+// replaceColumns sets the columns of the steps that p has, and returns the last. Each shares
+// values with its element of similar, or with its predecessor. previous is that of the first.
+func (p matrixPart) replaceColumns(steps matrix.Steps, columns, similar []*column, previous *column) *column {
+	from, to, first := p.findSteps(steps)
+	if from == to {
+		return previous
+	}
+	matrixRows, writers := invertRows(p.rows), make([]*columnWriter, to-from)
+	for i := range writers {
+		writers[i] = newColumnWriter(emptyColumn)
+		writers[i].reservePages(countPages(len(matrixRows)))
+	}
+	var points [pageLength]float64
+	// The rows of one page stay in the cache for all steps.
+	for index := range countPages(len(matrixRows)) {
+		rows, before := getPageElements(matrixRows, index), previous.getPage(index)
+		matrix.FillAbsent(points[:])
+		for i, writer := range writers {
+			for offset, row := range rows {
+				if row != noRow {
+					points[offset] = p.Values[int(row)*p.Steps.Count+first+i]
+				}
 			}
+			writer.setPoints(index, points[:len(rows)], [2]page{cmp.Or(similar[from+i], emptyColumn).getPage(index), before})
+			before = writer.getPage(index)
 		}
 	}
+	for i, writer := range writers {
+		previous = writer.finishColumn(cmp.Or(similar[from+i], previous))
+		columns[from+i] = previous
+	}
+	return previous
+}
+
+// invertRows returns the index in rows of each row, or noRow.
+func invertRows(rows []int32) []int32 {
+	if len(rows) == 0 {
+		return nil
+	}
+	indexes := slices.Repeat([]int32{noRow}, int(slices.Max(rows))+1)
+	for index, row := range rows {
+		indexes[row] = int32(index)
+	}
+	return indexes
 }

@@ -37,7 +37,7 @@ func (o *windowOperator) updateStep(step *stepState, inputs []*column) error {
 	}
 	base, rows := o.findChangedRows(step, inputs)
 	output := newColumnWriter(base)
-	for _, row := range rows.listRows() {
+	for row := range rows.iterateRows {
 		for i, input := range inputs {
 			o.values[i] = input.getPoint(row)
 		}
@@ -55,14 +55,11 @@ func (o *windowOperator) findChangedRows(step *stepState, inputs []*column) (*co
 	// The functions from Changes on ignore timestamps, so equal windows give equal results.
 	isSameWindow := o.spec.Function >= window.Changes && slices.Equal(step.inputs, inputs)
 	if step.isCopied && !isSameWindow {
-		return emptyColumn, findPresentRows(inputs, o.rows.RowCount())
+		return emptyColumn, findPresentRows(inputs)
 	}
-	rows := findPresentRows(nil, o.rows.RowCount())
+	var rows rowMask
 	for i, input := range inputs {
-		visitChanges(step.inputs[i], input, func(row int32, _, _ float64) bool {
-			rows.addRow(row)
-			return true
-		})
+		visitChanges(step.inputs[i], input, rows.addRow)
 	}
 	return step.output, rows
 }
