@@ -45,7 +45,7 @@ type cachedLookahead struct {
 	idleRestarts []uint8
 	isInherited  bool
 	// needsRestart says that a request at an older epoch, which cannot restart it, has missed
-	// a width, a window end or, if lacksSeries is set too, a series.
+	// a width or a window end. lacksSeries says that it has missed a series.
 	needsRestart, lacksSeries bool
 	checkedEpoch              topology.Epoch
 	// checkedCutoff is the retention cutoff of checkedEpoch. ListLateChanges omits older samples.
@@ -209,8 +209,8 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		return nil, nil
 	}
 	firstEnd, through, lastEnd := cached.GetRange()
-	isCovered := l.findRows(cached, ids) && l.ends.Start >= firstEnd &&
-		!slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	hasWindows := l.ends.Start >= firstEnd && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
+	isCovered := l.findRows(cached, ids) && hasWindows
 	if l.isRecurring {
 		cached.delays[0] = max(cached.delays[0], cached.newestEnd-l.ends.Start)
 	} else if !isCovered {
@@ -220,7 +220,7 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 	l.recordWidths(cached)
 	if l.reader.Epoch().Number < cached.checkedEpoch.Number {
 		l.cause, cached.lacksSeries = causeOldEpoch, cached.lacksSeries || len(l.rows) < len(ids)
-		cached.needsRestart = cached.needsRestart || !isCovered
+		cached.needsRestart = cached.needsRestart || !hasWindows
 		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
@@ -231,7 +231,8 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		l.newerChanges = changes
 		return cached, err
 	}
-	isCovered = isCovered && !cached.needsRestart && cached.AllowsCutoff(l.reader.RetentionCutoff())
+	needsRestart := !hasWindows || cached.needsRestart || !cached.AllowsCutoff(l.reader.RetentionCutoff())
+	isCovered = isCovered && !needsRestart && !cached.lacksSeries
 	if isCovered && l.reader.Epoch() == cached.checkedEpoch && l.ends.End() <= through {
 		return cached, nil
 	}
@@ -250,8 +251,10 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		}
 		cached.delays = [2]int64{0, cached.delays[0]}
 		l.restartLookahead(cached, ids, l.ends.Start+lookaheadSpan)
-	case !isCovered:
+	case needsRestart:
 		l.restartLookahead(cached, ids, lastEnd)
+	case !isCovered:
+		l.updateSeries(cached, ids)
 	}
 	return l.updateLookahead(cached)
 }
@@ -293,6 +296,18 @@ func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourc
 	// A random first length spreads the later recordings evenly over the panes.
 	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
 	return l.updateLookahead(cached)
+}
+
+// updateSeries makes cached hold ids, and sets l.rows.
+func (l *lookaheadScanner) updateSeries(cached *cachedLookahead, ids []store.SeriesID) {
+	if cached.lacksSeries {
+		l.replaceSeries(cached, l.shard.ids)
+		cached.lacksSeries = false
+	}
+	if !l.findRows(cached, ids) || slices.Max(cached.idleRestarts) >= maxIdleRestarts {
+		l.replaceSeries(cached, ids)
+		l.findRows(cached, ids)
+	}
 }
 
 // replaceSeries adds ids to the series of cached, and removes those that are idle or have left the shard.
@@ -337,14 +352,7 @@ func (l *lookaheadScanner) getFirstEnd(cached *cachedLookahead) int64 {
 // summaries with wide panes skip most pane closes.
 func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store.SeriesID, lastEnd int64) {
 	cached.needsRestart = false
-	if cached.lacksSeries {
-		l.replaceSeries(cached, l.shard.ids)
-		cached.lacksSeries = false
-	}
-	if !l.findRows(cached, ids) || slices.Max(cached.idleRestarts) >= maxIdleRestarts {
-		l.replaceSeries(cached, ids)
-		l.findRows(cached, ids)
-	}
+	l.updateSeries(cached, ids)
 	maps.DeleteFunc(cached.lastUses, func(_, lastUse int64) bool { return lastUse < l.ends.Start-idleTimeout.Milliseconds() })
 	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), l.getFirstEnd(cached), lastEnd, l.reader.RetentionCutoff())
 }

@@ -86,23 +86,20 @@ func (r *Recorder) endRow(current *run, row, keptCount int, markerTime int64) {
 }
 
 // padRows ends the rows from r.filledCount up to endRow, which lack the samples that
-// an extension has added to their run. It reports whether the padding fits.
-func (r *Recorder) padRows(current *run, endRow int) bool {
+// an extension has added to their run.
+func (r *Recorder) padRows(current *run, endRow int) {
 	keptCount := len(current.samples) - r.addedCount
 	for ; r.filledCount < endRow; r.filledCount++ {
 		r.endRow(current, r.filledCount, keptCount, noMarker)
 		var buffer [2]float64
 		padding := buffer[:r.target.key.Kind.getColumnCount()]
 		if keptCount > 0 && r.target.key.Kind != sumKind {
-			padding = current.values.getValues(keptCount-1, r.filledCount, padding)
+			padding = current.getValues(keptCount-1, r.filledCount, padding)
 		}
 		for sample := keptCount; sample < len(current.samples); sample++ {
-			if !current.values.setValues(sample, r.filledCount*len(padding), padding) {
-				return false
-			}
+			r.packer.setValues(current, sample, r.filledCount*len(padding), padding)
 		}
 	}
-	return true
 }
 
 // repairEndedRows sets the points of the rows that have ended before the last sample of the window.

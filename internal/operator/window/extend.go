@@ -9,7 +9,7 @@ import (
 )
 
 // extendRuns adds the new samples up to through to the recorded runs. A run becomes
-// stale if its rows get different timestamps, an ended row resumes, or a value does not fit.
+// stale if its rows get different timestamps, or an ended row resumes.
 func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, through int64) error {
 	r.runIndex, r.filledCount = 0, 0
 	for i := range prefetchedRunCount {
@@ -89,8 +89,8 @@ func (r *Recorder) seekRun(row int) *run {
 // finishRun ends the extension of the current run.
 func (r *Recorder) finishRun() {
 	current := &r.target.runs[r.runIndex]
-	if current.state == recordedRun && r.filledCount > 0 && !r.padRows(current, current.rowCount) {
-		current.state = staleRun
+	if current.state == recordedRun && r.filledCount > 0 {
+		r.padRows(current, current.rowCount)
 	}
 	r.filledCount, r.endedIndex = 0, 0
 }
@@ -111,7 +111,11 @@ func (r *Recorder) extendRows(row int, timestamps []int64, values []float64) {
 func (r *Recorder) extendRun(current *run, firstRow, rowCount int, timestamps []int64, values []float64) bool {
 	index, _ := r.findEndedRow(current, firstRow)
 	hasResumed := index < len(current.endedRows) && int(current.endedRows[index].row) < firstRow+rowCount
-	isAdded := !hasResumed && r.addTimestamps(current, timestamps) && r.padRows(current, firstRow) && r.addValues(current, rowCount, values)
+	isAdded := !hasResumed && r.addTimestamps(current, timestamps)
+	if isAdded {
+		r.padRows(current, firstRow)
+		r.addValues(current, rowCount, values)
+	}
 	r.filledCount += rowCount
 	return isAdded
 }
@@ -136,7 +140,7 @@ func (r *Recorder) addTimestamps(current *run, timestamps []int64) bool {
 }
 
 // addValues sets the new samples of the next rowCount rows of a run.
-func (r *Recorder) addValues(current *run, rowCount int, values []float64) bool {
+func (r *Recorder) addValues(current *run, rowCount int, values []float64) {
 	kind := r.target.key.Kind
 	columnCount := kind.getColumnCount()
 	for index := range r.addedCount {
@@ -150,19 +154,16 @@ func (r *Recorder) addValues(current *run, rowCount int, values []float64) bool 
 			}
 		}
 		sample := len(current.samples) - r.addedCount + index
-		if !current.values.setValues(sample, r.filledCount*columnCount, added) {
-			return false
-		}
+		r.packer.setValues(current, sample, r.filledCount*columnCount, added)
 		if kind == counterKind && sample > 0 {
 			r.addResets(current, sample, added)
 		}
 	}
-	return true
 }
 
 func (r *Recorder) addResets(current *run, sample int, values []float64) {
 	r.previous = sliceutil.Resize(r.previous, len(values))
-	for row, previous := range current.values.getValues(sample-1, r.filledCount, r.previous) {
+	for row, previous := range current.getValues(sample-1, r.filledCount, r.previous) {
 		if values[row] < previous {
 			current.resets = append(current.resets, counterReset{int32(r.filledCount + row), current.samples[sample].getOrdinal(), previous})
 		}

@@ -146,9 +146,20 @@ func NewLookahead(key LookaheadKey, rowCount int) *Lookahead {
 }
 
 // ReplaceRows gives l one row for each element of sourceRows: the old row of the same
-// series, whose digest it keeps, or -1. A restart must follow.
+// series, or -1. It keeps their digests, and the runs that stay whole. An update must follow.
 func (l *Lookahead) ReplaceRows(sourceRows []int) {
-	l.runs, l.memory = []run{{rowCount: len(sourceRows)}}, slab{}
+	var runs []run
+	for row := 0; row < len(sourceRows); row = runs[len(runs)-1].getEndRow() {
+		if kept := l.findWholeRun(sourceRows[row:]); kept != nil {
+			runs = append(runs, *kept)
+			runs[len(runs)-1].firstRow = row
+		} else if row > 0 && runs[len(runs)-1].state == staleRun {
+			runs[len(runs)-1].rowCount++
+		} else {
+			runs = append(runs, run{firstRow: row, rowCount: 1})
+		}
+	}
+	l.runs = slices.Clone(runs)
 	if l.key.LongWidth == 0 {
 		return
 	}
@@ -159,6 +170,20 @@ func (l *Lookahead) ReplaceRows(sourceRows []int) {
 		}
 	}
 	l.long.digests = digests
+}
+
+// findWholeRun returns the run whose rows are a prefix of sourceRows, or nil.
+func (l *Lookahead) findWholeRun(sourceRows []int) *run {
+	if sourceRows[0] < 0 {
+		return nil
+	}
+	found := l.findRun(sourceRows[0])
+	for offset := range found.rowCount {
+		if offset == len(sourceRows) || sourceRows[offset] != found.firstRow+offset {
+			return nil
+		}
+	}
+	return found
 }
 
 // Restart makes every row stale, and sets the widths and the window ends to serve.
@@ -215,7 +240,7 @@ func (l *Lookahead) Bytes() int {
 	for i := range l.runs {
 		r := &l.runs[i]
 		total += measureOutside(&l.memory, r.samples) + measureOutside(&l.memory, r.resets) + measureOutside(&l.memory, r.endedRows) +
-			measureOutside(&l.memory, r.values.floats) + measureOutside(&l.memory, r.values.deltas)
+			measureOutside(&l.memory, r.values.data)
 	}
 	return total
 }

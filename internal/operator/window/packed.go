@@ -9,67 +9,155 @@ import (
 	"panedb/internal/store/cpu"
 )
 
-// packedValues is a row-major array of floats. It takes 32 bits for each if, at one
-// decimal scale, the values of every column are integers close to each other.
+// packedValues is a row-major array of floats, with one row per kept sample of a run.
+// Its format is the smallest that gives back every bit:
+//
+//	elementBytes  data                      value
+//	0             bases                     base
+//	1, 2, 4       bases, slopes, deltas     (base + slope*ordinal + delta) / divisor
+//	8             values
+//
+// Each column has a float64 base and, if hasSlopes is set, a float32 slope.
 type packedValues struct {
-	columnCount int
-	// If divisor is 0, floats has the values. Otherwise it has one base per column,
-	// and a value is (base + delta) / divisor.
-	divisor float64
-	floats  []float64
-	deltas  []int32
+	data                       []byte
+	columnCount                int32
+	elementBytes, divisorIndex uint8
+	hasSlopes                  bool
 }
+
+const constantBytes, floatBytes = 0, 8
 
 // packingDivisors are the usual resolutions of counters and gauges.
 var packingDivisors = [...]float64{1, 1e2, 1e3, 1e6}
 
-// packValues returns column-major values in memory, with room for rowCapacity rows.
-func packValues(values []float64, columnCount, rowCapacity int, memory *slab, scratch *packedValues) packedValues {
-	p, rowCount := packedValues{columnCount: columnCount}, len(values)/columnCount
-	for _, divisor := range packingDivisors {
-		if rowCount > 0 && scratch.packColumns(values, columnCount, divisor) {
-			p.divisor, p.floats = divisor, append(allocate[float64](memory, columnCount), scratch.floats...)
-			p.deltas = append(allocate[int32](memory, rowCapacity*columnCount), scratch.deltas...)
-			return p
-		}
-	}
-	p.floats = allocate[float64](memory, rowCapacity*columnCount)[:len(values)]
-	for row := range rowCount {
-		for column := range columnCount {
-			p.floats[row*columnCount+column] = values[column*rowCount+row]
-		}
-	}
-	return p
+var zeroSlopes [2 * maxRunLength]float32
+
+// viewAs reinterprets data, which must be aligned for T.
+func viewAs[T any](data []byte) []T {
+	var element T
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(data))), len(data)/int(unsafe.Sizeof(element)))
 }
 
-// packColumns sets floats and deltas, and reports whether they give back every bit.
-func (p *packedValues) packColumns(values []float64, columnCount int, divisor float64) bool {
-	rowCount := len(values) / columnCount
-	p.floats, p.deltas = sliceutil.Resize(p.floats, columnCount), sliceutil.Resize(p.deltas, len(values))
-	for column := range columnCount {
-		input, deltas := values[column*rowCount:][:rowCount], p.deltas[column:]
-		base := math.RoundToEven(input[rowCount-1] * divisor)
-		var difference uint64
-		for row, value := range input {
-			delta, changedBits := packValue(value, base, divisor)
-			deltas[row*columnCount], difference = delta, difference|changedBits
-		}
-		p.floats[column] = base
-		if difference != 0 {
-			return false
-		}
+// allocateBytes returns an empty slice that is aligned for a float64.
+func allocateBytes(memory *slab, capacity int) []byte {
+	words := allocate[uint64](memory, (capacity+7)/8)
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 8*cap(words))[:0]
+}
+
+// getRowOffset returns the position of a row in data.
+func (p *packedValues) getRowOffset(row int) int {
+	columnBytes := row * int(p.elementBytes)
+	if p.hasSlopes {
+		columnBytes += 8 + 4
+	} else if p.elementBytes != floatBytes {
+		columnBytes += 8
 	}
-	return true
+	return columnBytes * int(p.columnCount)
+}
+
+func (p *packedValues) getBases() []float64 { return viewAs[float64](p.data[:8*p.columnCount]) }
+
+func (p *packedValues) getSlopes() []float32 {
+	if !p.hasSlopes {
+		return zeroSlopes[:p.columnCount]
+	}
+	return viewAs[float32](p.data[8*p.columnCount : 12*p.columnCount])
+}
+
+// getElements returns count elements of a row, from firstColumn on.
+func (p *packedValues) getElements(row, firstColumn, count int) []byte {
+	return p.data[p.getRowOffset(row)+firstColumn*int(p.elementBytes):][:count*int(p.elementBytes)]
+}
+
+func predictValue(base float64, slope float32, ordinal float64) float64 {
+	return base + float64(float64(slope)*ordinal)
 }
 
 // packValue returns the delta of value, and the bits that unpacking it gets wrong.
-func packValue(value, base, divisor float64) (delta int32, changedBits uint64) {
+func packValue(value, predicted, divisor float64) (delta int32, changedBits uint64) {
 	if divisor == 1 {
-		delta = int32(value - base)
-		return delta, math.Float64bits(base+float64(delta)) ^ math.Float64bits(value)
+		delta = int32(value - predicted)
+		return delta, math.Float64bits(predicted+float64(delta)) ^ math.Float64bits(value)
 	}
-	delta = int32(math.RoundToEven(value*divisor) - base)
-	return delta, math.Float64bits((base+float64(delta))/divisor) ^ math.Float64bits(value)
+	delta = int32(math.RoundToEven(value*divisor) - predicted)
+	return delta, math.Float64bits((predicted+float64(delta))/divisor) ^ math.Float64bits(value)
+}
+
+// getValues returns len(buffer) values of a kept sample from firstColumn on. It may use buffer.
+func (r *run) getValues(sample, firstColumn int, buffer []float64) []float64 {
+	p := &r.values
+	if p.elementBytes == constantBytes {
+		return p.getBases()[firstColumn:][:len(buffer)]
+	}
+	elements := p.getElements(sample, firstColumn, len(buffer))
+	if p.elementBytes == floatBytes {
+		return viewAs[float64](elements)
+	}
+	bases, slopes := p.getBases()[firstColumn:], p.getSlopes()[firstColumn:]
+	switch ordinal, divisor := float64(r.samples[sample].getOrdinal()), packingDivisors[p.divisorIndex]; {
+	case unpackVectors(buffer, bases, slopes, elements, ordinal, divisor):
+	case p.elementBytes == 1:
+		unpackDeltas(buffer, bases, slopes, viewAs[int8](elements), ordinal, divisor)
+	case p.elementBytes == 2:
+		unpackDeltas(buffer, bases, slopes, viewAs[int16](elements), ordinal, divisor)
+	default:
+		unpackDeltas(buffer, bases, slopes, viewAs[int32](elements), ordinal, divisor)
+	}
+	return buffer
+}
+
+func unpackDeltas[T int8 | int16 | int32](output, bases []float64, slopes []float32, deltas []T, ordinal, divisor float64) {
+	output, bases, slopes = output[:len(deltas)], bases[:len(deltas)], slopes[:len(deltas)]
+	for i, delta := range deltas {
+		output[i] = (predictValue(bases[i], slopes[i], ordinal) + float64(delta)) / divisor
+	}
+}
+
+// storeDeltas sets the row-major elements from column-major deltas of rowCount rows.
+func (p *packedValues) storeDeltas(elements []byte, deltas []int32, rowCount int) {
+	switch p.elementBytes {
+	case 1:
+		transposeColumns(viewAs[int8](elements), deltas, rowCount)
+	case 2:
+		transposeColumns(viewAs[int16](elements), deltas, rowCount)
+	default:
+		transposeColumns(viewAs[int32](elements), deltas, rowCount)
+	}
+}
+
+func transposeColumns[To, From int8 | int16 | int32 | float64](rows []To, columns []From, rowCount int) {
+	for row := range rowCount {
+		output, index := rows[row*(len(rows)/rowCount):][:len(rows)/rowCount], row
+		for column := range output {
+			output[column] = To(columns[index])
+			index += rowCount
+		}
+	}
+}
+
+// findElementBytes returns the size of an integer that holds each of deltas times margin.
+func findElementBytes(deltas []int32, margin int32) uint8 {
+	var magnitude int32
+	for _, delta := range deltas {
+		magnitude |= delta ^ delta>>31
+	}
+	switch {
+	case magnitude <= math.MaxInt8/margin:
+		return 1
+	case magnitude <= math.MaxInt16/margin:
+		return 2
+	}
+	return 4
+}
+
+// addRows appends count rows with arbitrary values that fit the format.
+func (p *packedValues) addRows(count int) {
+	length, addedBytes := len(p.data), count*int(p.columnCount)*int(p.elementBytes)
+	if length+addedBytes > cap(p.data) {
+		p.data = append(allocateBytes(&slab{isSealed: true}, length+max(2*addedBytes, length/4)), p.data...)
+	}
+	p.data = p.data[:length+addedBytes]
+	clear(p.data[length:])
 }
 
 func prefetchSlice[T any](elements []T) {
@@ -78,56 +166,159 @@ func prefetchSlice[T any](elements []T) {
 	}
 }
 
-func (p *packedValues) prefetchBases() {
-	if p.divisor != 0 {
-		prefetchSlice(p.floats)
-	}
-}
+func (p *packedValues) prefetchBases() { prefetchSlice(p.data[:p.getRowOffset(0)]) }
 
 // prefetchRow does nothing for a row outside the capacity.
 func (p *packedValues) prefetchRow(row int) {
-	switch from, to := row*p.columnCount, (row+1)*p.columnCount; {
-	case row < 0:
-	case p.divisor == 0 && to <= cap(p.floats):
-		prefetchSlice(p.floats[from:to])
-	case to <= cap(p.deltas):
-		prefetchSlice(p.deltas[from:to])
+	if end := p.getRowOffset(row + 1); row >= 0 && end <= cap(p.data) {
+		prefetchSlice(p.data[p.getRowOffset(row):end])
 	}
 }
 
-// addRows appends count rows with undefined values.
-func (p *packedValues) addRows(count int) {
-	count *= p.columnCount
-	if p.divisor == 0 {
-		p.floats = slices.Grow(p.floats, count)[:len(p.floats)+count]
-	} else {
-		p.deltas = slices.Grow(p.deltas, count)[:len(p.deltas)+count]
-	}
+// packer writes packedValues. It reuses its buffers.
+type packer struct {
+	// memory and isCounter describe the Lookahead of the runs.
+	memory    *slab
+	isCounter bool
+
+	ordinals, bases, columns, row []float64
+	slopes                        []float32
+	deltas                        []int32 // column-major
 }
 
-// setValues sets a row from firstColumn on, and reports whether the values fit.
-func (p *packedValues) setValues(row, firstColumn int, values []float64) bool {
-	if p.divisor == 0 {
-		copy(p.floats[row*p.columnCount+firstColumn:], values)
-		return true
+// minPackedSampleCount is the number of samples from which their spread predicts that of later ones.
+const minPackedSampleCount = 3
+
+// packValues returns the column-major values of samples, with room for rowCapacity rows.
+func (k *packer) packValues(values []float64, samples []keptSample, columnCount, rowCapacity int) packedValues {
+	p, rowCount := k.selectFormat(values, samples), len(samples)
+	p.columnCount = int32(columnCount)
+	p.data = allocateBytes(k.memory, p.getRowOffset(rowCapacity))[:p.getRowOffset(rowCount)]
+	switch p.elementBytes {
+	case floatBytes:
+		transposeColumns(viewAs[float64](p.data), values, rowCount)
+	case constantBytes:
+		bases := p.getBases()
+		for column := range bases {
+			bases[column] = values[column*rowCount]
+		}
+	default:
+		copy(p.getBases(), k.bases)
+		if p.hasSlopes {
+			copy(p.getSlopes(), k.slopes)
+		}
+		p.storeDeltas(p.data[p.getRowOffset(0):], k.deltas, rowCount)
 	}
-	bases, deltas := p.floats[firstColumn:][:len(values)], p.deltas[row*p.columnCount+firstColumn:][:len(values)]
+	return p
+}
+
+// selectFormat returns packedValues without data. For a format with deltas, it leaves them in k.
+func (k *packer) selectFormat(values []float64, samples []keptSample) packedValues {
+	if len(samples) >= minPackedSampleCount && hasConstantColumns(values, len(samples)) {
+		return packedValues{elementBytes: constantBytes}
+	}
+	k.ordinals = sliceutil.Resize(k.ordinals, len(samples))
+	for row, sample := range samples {
+		k.ordinals[row] = float64(sample.getOrdinal())
+	}
+	for index, divisor := range packingDivisors {
+		if len(samples) == 0 || !k.computeDeltas(values, divisor) {
+			continue
+		}
+		p := packedValues{elementBytes: 4, divisorIndex: uint8(index), hasSlopes: k.isCounter}
+		if len(samples) >= minPackedSampleCount {
+			const extensionMargin = 2
+			p.elementBytes = findElementBytes(k.deltas, extensionMargin)
+		}
+		return p
+	}
+	return packedValues{elementBytes: floatBytes}
+}
+
+func hasEqualBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
+
+func hasConstantColumns(values []float64, rowCount int) bool {
+	for start := 0; start < len(values); start += rowCount {
+		if column := values[start:][:rowCount]; !slices.EqualFunc(column[1:], column[:rowCount-1], hasEqualBits) {
+			return false
+		}
+	}
+	return true
+}
+
+// computeDeltas sets bases, slopes and deltas, and reports whether they give back every bit.
+func (k *packer) computeDeltas(values []float64, divisor float64) bool {
+	rowCount, ordinals := len(k.ordinals), k.ordinals
+	k.bases, k.slopes, k.deltas = k.bases[:0], k.slopes[:0], sliceutil.Resize(k.deltas, len(values))
+	var slopeFactor float64
+	if k.isCounter && rowCount > 1 {
+		slopeFactor = divisor / (ordinals[rowCount-1] - ordinals[0])
+	}
+	for start := 0; start < len(values); start += rowCount {
+		column, deltas := values[start:][:rowCount], k.deltas[start:][:rowCount]
+		slope := float32(math.RoundToEven((column[rowCount-1] - column[0]) * slopeFactor))
+		base := predictValue(math.RoundToEven(column[rowCount-1]*divisor), slope, -ordinals[rowCount-1])
+		if math.IsNaN(base) || math.IsInf(base, 0) || !packColumn(deltas, column, ordinals, base, slope, divisor) {
+			return false
+		}
+		k.bases, k.slopes = append(k.bases, base), append(k.slopes, slope)
+	}
+	return true
+}
+
+// packColumn sets deltas, and reports whether they give back every bit of values.
+func packColumn(deltas []int32, values, ordinals []float64, base float64, slope float32, divisor float64) bool {
+	if isExact, hasRun := packColumnVectors(deltas, values, ordinals, base, float64(slope), divisor); hasRun {
+		return isExact
+	}
 	var difference uint64
-	for i, value := range values {
-		delta, changedBits := packValue(value, bases[i], p.divisor)
-		deltas[i], difference = delta, difference|changedBits
+	for row, value := range values {
+		delta, changedBits := packValue(value, predictValue(base, slope, ordinals[row]), divisor)
+		deltas[row], difference = delta, difference|changedBits
 	}
 	return difference == 0
 }
 
-// getValues returns len(buffer) values of a row from firstColumn on. It may use buffer.
-func (p *packedValues) getValues(row, firstColumn int, buffer []float64) []float64 {
-	if p.divisor == 0 {
-		return p.floats[row*p.columnCount+firstColumn:][:len(buffer)]
+// setValues sets a kept sample of r from firstColumn on. It changes the format if they do not fit.
+func (k *packer) setValues(r *run, sample, firstColumn int, values []float64) {
+	if k.trySetValues(r, sample, firstColumn, values) {
+		return
 	}
-	bases, deltas := p.floats[firstColumn:][:len(buffer)], p.deltas[row*p.columnCount+firstColumn:][:len(buffer)]
-	for i := unpackVectors(buffer, bases, deltas, p.divisor); i < len(buffer); i++ {
-		buffer[i] = (bases[i] + float64(deltas[i])) / p.divisor
+	rowCount, columnCount := len(r.samples), int(r.values.columnCount)
+	k.columns, k.row = sliceutil.Resize(k.columns, rowCount*columnCount), sliceutil.Resize(k.row, columnCount)
+	for row := range rowCount {
+		for column, value := range r.getValues(row, 0, k.row) {
+			k.columns[column*rowCount+row] = value
+		}
 	}
-	return buffer
+	for i, value := range values {
+		k.columns[(firstColumn+i)*rowCount+sample] = value
+	}
+	r.values = k.packValues(k.columns, r.samples, columnCount, cap(r.samples))
+}
+
+// trySetValues is setValues in the present format. It reports whether the values fit.
+func (k *packer) trySetValues(r *run, sample, firstColumn int, values []float64) bool {
+	p := &r.values
+	if p.elementBytes == constantBytes {
+		return slices.EqualFunc(p.getBases()[firstColumn:][:len(values)], values, hasEqualBits)
+	}
+	elements := p.getElements(sample, firstColumn, len(values))
+	if p.elementBytes == floatBytes {
+		copy(viewAs[float64](elements), values)
+		return true
+	}
+	k.deltas = sliceutil.Resize(k.deltas, len(values))
+	bases, slopes, deltas := p.getBases()[firstColumn:][:len(values)], p.getSlopes()[firstColumn:][:len(values)], k.deltas[:len(values)]
+	ordinal, divisor := float64(r.samples[sample].getOrdinal()), packingDivisors[p.divisorIndex]
+	var difference uint64
+	for i, value := range values {
+		delta, changedBits := packValue(value, predictValue(bases[i], slopes[i], ordinal), divisor)
+		deltas[i], difference = delta, difference|changedBits
+	}
+	if difference != 0 || findElementBytes(deltas, 1) > p.elementBytes {
+		return false
+	}
+	p.storeDeltas(elements, deltas, 1)
+	return true
 }

@@ -25,7 +25,7 @@ type Recorder struct {
 	timestamps  []int64
 	keptIndexes []int32
 	staged      []float64
-	packed      packedValues
+	packer      packer
 
 	// runIndex is the run that an extension has reached, and filledCount the number of
 	// its rows that have received the last addedCount samples.
@@ -58,7 +58,8 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 	if l.key.LongWidth > 0 {
 		firstEnd = l.firstEnd // No row may miss a window end, since it would be scanned in full.
 	}
-	defer func() { r.target = nil }()
+	r.packer.memory, r.packer.isCounter = &l.memory, l.key.Kind == counterKind
+	defer func() { r.target, r.packer.memory = nil, nil }()
 	if through > l.through && slices.ContainsFunc(l.runs, func(old run) bool { return old.state == recordedRun }) {
 		if err := r.extendRuns(reader, ids, through); err != nil {
 			return err
@@ -129,9 +130,9 @@ func (r *Recorder) addEmptyRows(endRow int) {
 	}
 }
 
-// addInstantRows records the series of a batch from their last sample of the past on.
+// addInstantRows records the series of a batch from their last samples of the past on.
 func (r *Recorder) addInstantRows(batch *store.Samples) {
-	skipCount, last := max(searchThrough(batch.Timestamps, r.open.firstEnd)-1, 0), len(batch.Timestamps)-1
+	skipCount, last := max(searchThrough(batch.Timestamps, r.open.firstEnd)-minPackedSampleCount, 0), len(batch.Timestamps)-1
 	for index := range batch.SeriesCount {
 		values, traits := batch.GetValues(index), rowTraits{isUnsupported: batch.Histograms != nil, markerTime: noMarker}
 		if matrix.IsAbsent(values[last]) {
@@ -246,7 +247,7 @@ func (r *Recorder) stageExtremes(values, extremes []float64) {
 }
 
 // openRun chooses the samples to keep: for each width, from the first of the window at
-// firstEnd to the first of that at the last end; and those from the last of the past on.
+// firstEnd to the first of that at the last end; and those from the last few of the past on.
 func (r *Recorder) openRun(timestamps []int64) {
 	l, open := r.target, &r.open
 	open.state, open.samples, open.resets, open.endedRows = recordedRun, open.samples[:0], open.resets[:0], open.endedRows[:0]
@@ -268,9 +269,11 @@ func (r *Recorder) openRun(timestamps []int64) {
 			keepNext()
 		}
 	}
-	next = pastCount
-	if pastCount > 0 && (len(r.keptIndexes) == 0 || int(r.keptIndexes[len(r.keptIndexes)-1]) < pastCount-1) {
-		next--
+	next = max(pastCount-minPackedSampleCount, 0)
+	if count := len(r.keptIndexes); count > 0 {
+		next = max(next, int(r.keptIndexes[count-1])+1)
+	}
+	for next < pastCount {
 		keepNext()
 	}
 	for open.pastCount = len(open.samples); next < len(timestamps); {
@@ -292,7 +295,7 @@ func (r *Recorder) closeRun() {
 		closed.samples = append(allocate[keptSample](&l.memory, capacity), closed.samples...)
 		closed.resets = append(allocate[counterReset](&l.memory, len(closed.resets)), closed.resets...)
 		closed.endedRows = append(allocate[endedRow](&l.memory, len(closed.endedRows)), closed.endedRows...)
-		closed.values = packValues(r.staged, closed.rowCount*l.key.Kind.getColumnCount(), capacity, &l.memory, &r.packed)
+		closed.values = r.packer.packValues(r.staged, closed.samples, closed.rowCount*l.key.Kind.getColumnCount(), capacity)
 	}
 	r.runs = append(r.runs, closed)
 }

@@ -108,14 +108,14 @@ func (p *Replayer) locateWindows(runs []selectedRun, ends matrix.Steps, columns 
 func (p *Replayer) evaluateRun(r selectedRun, bounds []int, ends matrix.Steps, columns []Column) bool {
 	p.run, p.points, p.lows = r.run, sliceutil.Resize(p.points, r.rowCount), sliceutil.Resize(p.lows, r.rowCount)
 	for i := range p.buffers {
-		p.buffers[i] = sliceutil.Resize(p.buffers[i], r.values.columnCount)
+		p.buffers[i] = sliceutil.Resize(p.buffers[i], int(r.values.columnCount))
 	}
 	isInPlace := ends.Count == 1 && len(r.rows) == r.rowCount
 	for step := range ends.Count {
 		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]
 		firsts := bounds[step*(1+len(columns))+1:]
 		if p.last >= 0 && p.lookahead.key.Kind <= counterKind {
-			p.lastValues = r.values.getValues(p.last, 0, p.buffers[0])
+			p.lastValues = r.getValues(p.last, 0, p.buffers[0])
 		}
 		for i := range columns {
 			column, points := &columns[i], p.points
@@ -167,7 +167,7 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 	case spec.Function == Instant || spec.Function == Last:
 		copy(points, p.lastValues)
 	case spec.Function == First:
-		copy(points, p.run.values.getValues(first, 0, p.buffers[1]))
+		copy(points, p.run.getValues(first, 0, p.buffers[1]))
 	case kind == boundsKind:
 		if spec.Function == Present {
 			count = 1
@@ -190,7 +190,7 @@ func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points
 	r, lastEnd, divisor := p.run, p.lookahead.lastEnd, spec.getRateDivisor()
 	from, to := r.samples[first], r.samples[p.last]
 	x := newExtension(p.end-spec.Width, lastEnd-from.getAge(), lastEnd-to.getAge(), p.end, gapCount, divisor)
-	p.firstValues = r.values.getValues(first, 0, p.buffers[1])
+	p.firstValues = r.getValues(first, 0, p.buffers[1])
 	firsts, lasts := p.firstValues[:len(points)], p.lastValues[:len(points)]
 	if spec.Function == Delta {
 		for row := range points {
@@ -219,9 +219,9 @@ func (r *run) getFirstUncovered(first int) int { return max(first+1, r.pastCount
 
 func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points []float64) bool {
 	words := p.buffers[0]
-	copy(words, p.run.values.getValues(first, 0, words))
+	copy(words, p.run.getValues(first, 0, words))
 	for sample := p.run.getFirstUncovered(first); sample <= p.last; sample++ {
-		values := p.run.values.getValues(sample, 0, p.buffers[1])
+		values := p.run.getValues(sample, 0, p.buffers[1])
 		for i := 0; i < len(words); i += 2 {
 			var isExact bool
 			words[i], words[i+1], isExact = exactsum.AddToWords(words[i], words[i+1], values[i:i+1])
@@ -246,11 +246,11 @@ func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points [
 
 func (p *Replayer) evaluateExtremes(first int, points []float64) {
 	inversion := p.lookahead.key.Kind.getInversion()
-	for row, value := range p.run.values.getValues(first, 0, p.buffers[0]) {
+	for row, value := range p.run.getValues(first, 0, p.buffers[0]) {
 		points[row] = decodeKey(encodeKey(value, inversion), inversion)
 	}
 	for sample := p.run.getFirstUncovered(first); sample <= p.last; sample++ {
-		for row, value := range p.run.values.getValues(sample, 0, p.buffers[0]) {
+		for row, value := range p.run.getValues(sample, 0, p.buffers[0]) {
 			points[row] = decodeKey(max(encodeKey(points[row], inversion), encodeKey(value, inversion)), inversion)
 		}
 	}

@@ -102,13 +102,21 @@ func reduceKeyVectors(values []float64, inversion int64) (largest int64, done in
 // minRowCount is the number of rows from which a masked vector is faster than a loop.
 const minRowCount = 3
 
-// unpackVectors is the loop of packedValues.getValues.
-func unpackVectors(output, bases []float64, deltas []int32, divisor float64) int {
+// unpackVectors is unpackDeltas. It reports whether it ran.
+func unpackVectors(output, bases []float64, slopes []float32, elements []byte, ordinal, divisor float64) bool {
 	if !useVectors || len(output) < minRowCount {
-		return 0
+		return false
 	}
-	unpackAVX512(output, bases, deltas, divisor)
-	return len(output)
+	unpackAVX512(output, &bases[0], &slopes[0], elements, ordinal, divisor)
+	return true
+}
+
+// packColumnVectors is packColumn.
+func packColumnVectors(deltas []int32, values, ordinals []float64, base, slope, divisor float64) (isExact, hasRun bool) {
+	if !useVectors {
+		return false, false
+	}
+	return packColumnAVX512(deltas, &values[0], &ordinals[0], base, slope, divisor), true
 }
 
 // extrapolateRowVectors is extension.extrapolate for counters without resets.
@@ -127,7 +135,10 @@ func extrapolateAVX2(k *Kernel, job *extrapolationJob)
 func skipNonDecreasingAVX2(values []float64) int
 
 //go:noescape
-func unpackAVX512(output, bases []float64, deltas []int32, divisor float64)
+func unpackAVX512(output []float64, bases *float64, slopes *float32, elements []byte, ordinal, divisor float64)
+
+//go:noescape
+func packColumnAVX512(deltas []int32, values, ordinals *float64, base, slope, divisor float64) bool
 
 //go:noescape
 func extrapolateRowsAVX512(x *extension, points, firsts, lasts []float64, divisor, margin float64)

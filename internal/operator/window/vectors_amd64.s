@@ -347,12 +347,16 @@ loop:
 	VZEROUPPER
 	RET
 
-// func unpackAVX512(output, bases []float64, deltas []int32, divisor float64)
+// func unpackAVX512(output []float64, bases *float64, slopes *float32, elements []byte, ordinal, divisor float64)
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-80
 	MOVQ         output_base+0(FP), DI
 	MOVQ         output_len+8(FP), DX
-	MOVQ         bases_base+24(FP), SI
-	MOVQ         deltas_base+48(FP), R8
+	MOVQ         bases+24(FP), SI
+	MOVQ         slopes+32(FP), R10
+	MOVQ         elements_base+40(FP), R8
+	MOVQ         elements_len+48(FP), R11
+	SHRQ         $1, R11
+	VBROADCASTSD ordinal+64(FP), Z19
 	VBROADCASTSD divisor+72(FP), Z16
 	MOVQ         $0x3ff0000000000000, R9 // 1.0
 	SUBQ         divisor+72(FP), R9
@@ -360,8 +364,25 @@ TEXT ·unpackAVX512(SB), NOSPLIT, $0-80
 
 loop:
 	SET_TAIL_MASK
-	VCVTDQ2PD.Z (R8)(CX*4), K1, Z17
-	VADDPD      (SI)(CX*8), Z17, K1, Z17
+	CMPQ        R11, DX
+	JLT         bytes
+	JGT         doublewords
+	VPMOVSXWD.Z (R8)(CX*2), K1, Y17
+	JMP         convert
+
+bytes:
+	VPMOVSXBD.Z (R8)(CX*1), K1, Y17
+	JMP         convert
+
+doublewords:
+	VMOVDQU32.Z (R8)(CX*4), K1, Y17
+
+convert:
+	VCVTDQ2PD   Y17, Z17
+	VCVTPS2PD.Z (R10)(CX*4), K1, Z18
+	VMULPD      Z19, Z18, Z18
+	VADDPD      (SI)(CX*8), Z18, K1, Z18
+	VADDPD      Z18, Z17, Z17
 	TESTQ       R9, R9
 	JZ          store
 	VDIVPD      Z16, Z17, Z17
@@ -371,6 +392,45 @@ store:
 	ADDQ    $8, CX
 	CMPQ    CX, DX
 	JLT     loop
+	RET
+
+// func packColumnAVX512(deltas []int32, values, ordinals *float64, base, slope, divisor float64) bool
+TEXT ·packColumnAVX512(SB), NOSPLIT, $0-65
+	MOVQ         deltas_base+0(FP), DI
+	MOVQ         deltas_len+8(FP), DX
+	MOVQ         values+24(FP), SI
+	MOVQ         ordinals+32(FP), R8
+	VBROADCASTSD base+40(FP), Z20
+	VBROADCASTSD slope+48(FP), Z21
+	VBROADCASTSD divisor+56(FP), Z16
+	MOVQ         $0x3ff0000000000000, R9 // 1.0
+	SUBQ         divisor+56(FP), R9
+	XORQ         CX, CX
+	KXORB        K3, K3, K3              // the lanes with changed bits
+
+loop:
+	SET_TAIL_MASK
+	VMOVUPD.Z (SI)(CX*8), K1, Z22
+	VMULPD.Z  (R8)(CX*8), Z21, K1, Z18
+	VADDPD    Z20, Z18, Z18
+	VMULPD    Z16, Z22, Z17
+	VSUBPD    Z18, Z17, Z17
+	VCVTPD2DQ Z17, Y17
+	VMOVDQU32 Y17, K1, (DI)(CX*4)
+	VCVTDQ2PD Y17, Z17
+	VADDPD    Z18, Z17, Z17
+	TESTQ     R9, R9
+	JZ        compare
+	VDIVPD    Z16, Z17, Z17
+
+compare:
+	VPCMPQ   $4, Z22, Z17, K1, K2
+	KORB     K2, K3, K3
+	ADDQ     $8, CX
+	CMPQ     CX, DX
+	JLT      loop
+	KORTESTB K3, K3
+	SETEQ    ret+64(FP)
 	RET
 
 // func extrapolateRowsAVX512(x *extension, points, firsts, lasts []float64, divisor, margin float64)

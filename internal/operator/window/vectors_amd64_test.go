@@ -33,21 +33,26 @@ func TestRowKernelsEqualPortableKernels(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
 	for range 20000 {
 		count, divisor := minRowCount+random.IntN(30), packingDivisors[random.IntN(len(packingDivisors))]
-		bases, deltas, lasts, firsts := make([]float64, count), make([]int32, count), make([]float64, count), make([]float64, count)
+		lasts, firsts := make([]float64, count), make([]float64, count)
 		for i := range count {
-			bases[i], deltas[i], lasts[i] = float64(random.IntN(50)), random.Int32N(60)-30, float64(random.IntN(1000)-100)/divisor
+			firsts[i], lasts[i] = float64(random.IntN(110)-30)/divisor, float64(random.IntN(1000)-100)/divisor
 		}
 		x := newExtension(0, 1+random.Int64N(30_000), 60_000, 60_000+random.Int64N(30_000), 1+random.Int32N(5), 90)
 		points := make([]float64, count+1)
-		require.Equal(t, count, unpackVectors(firsts, bases, deltas, divisor))
 		require.Equal(t, count, x.extrapolateRowVectors(points[:count], firsts, lasts, 90))
 		for i, first := range firsts {
-			if first != (bases[i]+float64(deltas[i]))/divisor || math.Float64bits(points[i]) != math.Float64bits(x.extrapolate(first, lasts[i]-first, 90)) {
+			if math.Float64bits(points[i]) != math.Float64bits(x.extrapolate(first, lasts[i]-first, 90)) {
 				t.Fatalf("row %d of %d: first %v, last %v, point %v", i, count, first, lasts[i], points[i])
 			}
 		}
 		require.Zero(t, points[count])
 	}
+}
+
+func TestPortablePackingKeepsEveryBit(t *testing.T) {
+	defer func(hasAVX512 bool) { useVectors = hasAVX512 }(useVectors)
+	useVectors = false
+	TestPackingKeepsEveryBit(t)
 }
 
 func BenchmarkPortableKernel(b *testing.B) {
