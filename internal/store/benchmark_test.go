@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,22 +23,24 @@ import (
 	"panedb/internal/topology"
 )
 
+var benchmarkHosts = flag.Int("hosts", 940, "size of the benchmarks' fleets; the default is one partition at full size")
+
 const (
-	// One partition of the Moraine workload, with 87 minutes of history. The stores
-	// hold equal data and are used in turn, so that none stays in the CPU cache.
-	benchmarkHosts    = 940
-	benchmarkStores   = 2
-	benchmarkInterval = 20_000
-	benchmarkScrapes  = 260
-	// prometheusShards splits a scrape as Prometheus's queues do: about 10 series
-	// of a host, and 3 hosts, reach a partition in one request.
-	prometheusShards = 50
-	hostsPerRequest  = 3
+	// The stores hold equal data and are used in turn, so that none stays in the CPU cache.
+	benchmarkStores = 2
+	// The history is generated in benchmarkPartCount parts of benchmarkPartWidth.
+	benchmarkPartWidth = 8 * minute
+	benchmarkPartCount = 11
+	// prometheusQueues is the number of queues over which a sender hashes the series of a scrape.
+	prometheusQueues = 8
+	// minEntryLength is the least number of samples in a log entry.
+	minEntryLength = 32
 )
 
 // benchmarkBatch is one log entry.
 type benchmarkBatch struct {
 	timestamps []int64
+	keys       [][]byte
 	hashes     []serieskey.Hash
 	ids        []SeriesID
 	values     []float64
@@ -67,77 +70,101 @@ func measureCPU(stage string, run func()) time.Duration {
 	return time.Duration(after.Nano() - before.Nano())
 }
 
-// generateRounds returns the batches of count scrapes of every host, by scrape.
-// 2% of the batches are delayed by one scrape.
-func (f *benchmarkFleet) generateRounds(firstScrape int64, count, shardCount int) [][]*benchmarkBatch {
-	targets := slices.Clone(f.fleet.Targets)
-	slices.SortFunc(targets, func(a, b fleet.Target) int { return cmp.Compare(a.Phase, b.Phase) })
-	groupSize := min(shardCount, hostsPerRequest)
-	rounds := make([][]*benchmarkBatch, count)
-	for round := range rounds {
-		for range (len(targets) + groupSize - 1) / groupSize * shardCount {
-			rounds[round] = append(rounds[round], new(benchmarkBatch))
-		}
-	}
+// generateBatches returns the log entries of the scrapes from startTime on. 2% of them are delayed by about a scrape.
+func (f *benchmarkFleet) generateBatches(startTime int64, queueCount int) (batches []*benchmarkBatch) {
+	var parts []*benchmarkBatch
 	selector := f.fleet.NewSelector(nil)
 	var timestamps []int64
 	var values []float64
-	for host := range targets {
+	for index := range f.fleet.Targets {
+		target := &f.fleet.Targets[index]
 		var scrapes []fleet.Scrape
-		for round := range count {
-			scrapes = append(scrapes, f.fleet.GetScrape(&targets[host], firstScrape+int64(round)))
+		for offset := int64(0); offset < benchmarkPartWidth; offset += target.Interval {
+			scrapes = append(scrapes, f.fleet.GetScrape(target, (startTime+offset)/target.Interval))
 		}
+		targetParts := make([]benchmarkBatch, len(scrapes)*queueCount)
 		for _, series := range selector.AppendSeries(nil, scrapes) {
 			key := serieskey.Append(nil, series.Labels)
-			var id SeriesID
-			for _, store := range f.stores {
-				id = store.CreateSeries(key)
-			}
 			hash := serieskey.Sum(key)
 			timestamps, values = series.AppendSamples(timestamps[:0], values[:0])
-			for index, timestamp := range timestamps {
-				round := (timestamp-targets[host].Phase)/benchmarkInterval - firstScrape
-				batch := rounds[round][host/groupSize*shardCount+int(hash.Hi>>32)%shardCount]
-				batch.timestamps, batch.hashes = append(batch.timestamps, timestamp), append(batch.hashes, hash)
-				batch.ids, batch.values = append(batch.ids, id), append(batch.values, values[index])
+			for position, timestamp := range timestamps {
+				scrape := int((timestamp - scrapes[0].Timestamp + fleet.MaxJitter) / target.Interval)
+				part := &targetParts[scrape*queueCount+int(hash.Hi>>32)%queueCount]
+				if len(part.keys) == 0 {
+					parts = append(parts, part)
+				}
+				part.extend(&benchmarkBatch{[]int64{timestamp}, [][]byte{key}, []serieskey.Hash{hash}, []SeriesID{NoSeries}, values[position : position+1]})
 			}
 			f.sampleCount += len(timestamps) * len(f.stores)
 		}
 	}
-	random := rand.New(rand.NewPCG(uint64(firstScrape), 0))
-	for round := 1; round < count; round += 2 {
-		for index := range rounds[round] {
-			if random.IntN(25) == 0 {
-				rounds[round][index], rounds[round-1][index] = rounds[round-1][index], rounds[round][index]
-			}
+	slices.SortStableFunc(parts, func(a, b *benchmarkBatch) int { return cmp.Compare(a.timestamps[0], b.timestamps[0]) })
+	queues := make([]*benchmarkBatch, queueCount)
+	for _, part := range parts {
+		if queue := &queues[int(part.hashes[0].Hi>>32)%queueCount]; *queue != nil && len((*queue).ids) < minEntryLength {
+			(*queue).extend(part)
+		} else {
+			*queue, batches = part, append(batches, part)
 		}
 	}
-	return rounds
+	random, distance := rand.New(rand.NewPCG(uint64(startTime), 0)), len(batches)/int(benchmarkPartWidth/f.fleet.Interval)*9/8
+	for range len(batches) / 50 {
+		delayed := batches[random.IntN(len(batches)-distance):][:distance]
+		first := delayed[0]
+		delayed[copy(delayed, delayed[1:])] = first
+	}
+	return batches
+}
+
+func (b *benchmarkBatch) extend(other *benchmarkBatch) {
+	b.timestamps, b.values = append(b.timestamps, other.timestamps...), append(b.values, other.values...)
+	b.keys, b.hashes, b.ids = append(b.keys, other.keys...), append(b.hashes, other.hashes...), append(b.ids, other.ids...)
+}
+
+// createMissingSeries creates the series that Resolve did not find, in every store.
+func (f *benchmarkFleet) createMissingSeries(batch *benchmarkBatch) {
+	var keys [][]byte
+	for index, id := range batch.ids {
+		if id == NoSeries {
+			keys = append(keys, batch.keys[index])
+		}
+	}
+	if len(keys) == 0 {
+		return
+	}
+	ids := make([]SeriesID, len(keys))
+	for _, store := range f.stores {
+		store.CreateSeriesBatch(keys, ids)
+	}
+	for index, id := range batch.ids {
+		if id == NoSeries {
+			batch.ids[index], ids = ids[0], ids[1:]
+		}
+	}
 }
 
 func (f *benchmarkFleet) applyBatches(batches []*benchmarkBatch, watermark int64) {
-	ids, outcomes, producers := make([]SeriesID, 4096), make([]Outcome, 4096), make([]ProducerID, 4096)
-	for stage, apply := range map[string]func(*Store, *benchmarkBatch){
-		"resolve": func(store *Store, batch *benchmarkBatch) { store.Resolve(batch.hashes, ids) },
-		"append": func(store *Store, batch *benchmarkBatch) {
-			store.AppendBatch(batch.timestamps, batch.ids, batch.values, outcomes, 0)
-		},
-		"producers": func(store *Store, batch *benchmarkBatch) { store.FindProducers(batch.ids, producers) },
-	} {
+	outcomes, producers := make([]Outcome, fleet.MaxSeriesPerHost), make([]ProducerID, fleet.MaxSeriesPerHost)
+	measure := func(stage string, stores []*Store, apply func(*Store, *benchmarkBatch)) {
 		f.elapsed[stage] += measureCPU(stage, func() {
 			for _, batch := range batches {
-				for _, store := range f.stores {
+				for _, store := range stores {
 					apply(store, batch)
 				}
 			}
 		})
 	}
+	measure("resolve", f.stores, func(store *Store, batch *benchmarkBatch) { store.Resolve(batch.hashes, batch.ids) })
+	measure("create", f.stores[:1], func(_ *Store, batch *benchmarkBatch) { f.createMissingSeries(batch) })
+	measure("producers", f.stores, func(store *Store, batch *benchmarkBatch) { store.FindProducers(batch.ids, producers) })
+	measure("append", f.stores, func(store *Store, batch *benchmarkBatch) {
+		store.AppendBatch(batch.timestamps, batch.ids, batch.values, outcomes, 0)
+	})
 	f.epoch = topology.Epoch{Number: f.epoch.Number + 1, Watermark: watermark}
 	for _, store := range f.stores {
 		store.ApplyBarrier(f.epoch)
 		store.writer.staggerSamples = 0
-		// Series are created ahead of their samples, and would be archived before the first scrape ends.
-		if f.epoch.Number > 16 && store.NeedsCheckpoint() {
+		if store.NeedsCheckpoint() {
 			// Compaction is held back until the seal has been measured.
 			store.background.Wait()
 			store.isCompacting = true
@@ -153,8 +180,8 @@ func (f *benchmarkFleet) applyBatches(batches []*benchmarkBatch, watermark int64
 	}
 }
 
-func loadBenchmarkFleet(b *testing.B, shardCount int) *benchmarkFleet {
-	source, err := fleet.New(fleet.Config{Seed: 1, Hosts: benchmarkHosts, SeriesPerHost: 500, Interval: benchmarkInterval})
+func loadBenchmarkFleet(b *testing.B, isKubernetes bool, queueCount int) *benchmarkFleet {
+	source, err := fleet.New(fleet.Config{Seed: 1, Hosts: *benchmarkHosts, SeriesPerHost: 500, Interval: 20_000, IsKubernetes: isKubernetes, PodChurn: 0.3})
 	require.NoError(b, err)
 	f := &benchmarkFleet{b: b, fleet: source, seriesCount: source.SeriesCount(), elapsed: map[string]time.Duration{}}
 	for index := range benchmarkStores {
@@ -164,28 +191,26 @@ func loadBenchmarkFleet(b *testing.B, shardCount int) *benchmarkFleet {
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
 		f.stores = append(f.stores, store)
 	}
-	const roundsPerCall = 26
-	for first := testStartTime / benchmarkInterval; first < testStartTime/benchmarkInterval+benchmarkScrapes; first += roundsPerCall {
-		rounds := f.generateRounds(first, roundsPerCall, shardCount)
+	for part := range int64(benchmarkPartCount) {
+		batches := f.generateBatches((testStartTime/benchmarkPartWidth+part)*benchmarkPartWidth, queueCount)
 		runtime.GC()
-		for round, batches := range rounds {
-			for part := range slices.Chunk(batches, len(batches)/8+1) {
-				f.applyBatches(part, (first+int64(round))*benchmarkInterval)
-			}
+		for applied := range slices.Chunk(batches, len(batches)/192+1) {
+			f.applyBatches(applied, max(applied[0].timestamps[0]-minute/4, f.epoch.Watermark))
 		}
 	}
 	return f
 }
 
 // BenchmarkPartition reports the CPU time of each stage of the write path and of
-// reads, for both sender styles. Run it with -benchtime 1x.
+// reads, for both sender styles and for Kubernetes. Run it with -benchtime 1x.
 func BenchmarkPartition(b *testing.B) {
 	for _, style := range []struct {
-		name       string
-		shardCount int
-	}{{"scrapes", 1}, {"prometheus", prometheusShards}} {
+		name         string
+		isKubernetes bool
+		queueCount   int
+	}{{"scrapes", false, 1}, {"prometheus", false, prometheusQueues}, {"kubernetes", true, prometheusQueues}} {
 		b.Run(style.name, func(b *testing.B) {
-			f := loadBenchmarkFleet(b, style.shardCount)
+			f := loadBenchmarkFleet(b, style.isKubernetes, style.queueCount)
 			for stage, elapsed := range f.elapsed {
 				b.ReportMetric(float64(elapsed)/float64(f.sampleCount), stage+"-ns/sample")
 			}
@@ -217,21 +242,30 @@ func (f *benchmarkFleet) measureReads() {
 		}
 		return matchers
 	}
-	var wide, narrow, hosts [][]*labels.Matcher
-	for _, name := range []string{"http_request_duration_seconds_bucket", "http_requests_total", "node_cpu_seconds_total"} {
-		wide = append(wide, newMatchers("__name__", name))
+	// A wide metric has many series in each scrape, and a narrow one has one.
+	groupLabel, wideNames := "service", []string{"http_request_duration_seconds_bucket", "http_requests_total", "node_cpu_seconds_total"}
+	if f.fleet.IsKubernetes {
+		groupLabel, wideNames = "namespace", append(wideNames, "container_cpu_usage_seconds_total", "container_memory_working_set_bytes", "kube_pod_info")
+	}
+	selectors := map[string][][]*labels.Matcher{}
+	for _, name := range wideNames {
+		selectors["wide"] = append(selectors["wide"], newMatchers("__name__", name))
+		for _, service := range f.fleet.Services[:min(4, len(f.fleet.Services))] {
+			selectors["service"] = append(selectors["service"], newMatchers("__name__", name, groupLabel, service))
+		}
 	}
 	for _, name := range []string{"node_load5", "go_goroutines", "process_cpu_seconds_total", "node_vmstat_pgfault", "up", "queue_depth"} {
-		narrow = append(narrow, newMatchers("__name__", name))
-	}
-	for host := 0; host < benchmarkHosts; host += 7 {
-		hosts = append(hosts, newMatchers("__name__", "http_requests_total", "instance", f.fleet.Targets[host].Label("instance")))
+		selectors["narrow"] = append(selectors["narrow"], newMatchers("__name__", name))
 	}
 	for _, minutes := range []int64{1, 5, 60} {
-		for name, selectors := range map[string][][]*labels.Matcher{"wide": wide, "narrow": narrow} {
+		for name := range selectors {
 			stage := fmt.Sprintf("%s%dm", name, minutes)
-			f.b.ReportMetric(f.measureScans(stage, selectors, minutes, false), stage+"-ns/series")
+			f.b.ReportMetric(f.measureScans(stage, selectors[name], minutes, false), stage+"-ns/series")
 		}
+	}
+	var hosts [][]*labels.Matcher
+	for host := 0; host < len(f.fleet.Targets); host += len(f.fleet.Targets)/100 + 1 {
+		hosts = append(hosts, newMatchers("__name__", "http_requests_total", "instance", f.fleet.Targets[host].Label("instance")))
 	}
 	f.b.ReportMetric(f.measureScans("host60m", hosts, 60, true), "host60m-ns/query")
 }
@@ -247,9 +281,9 @@ func (f *benchmarkFleet) measureScans(stage string, selectors [][]*labels.Matche
 		defer reader.Close()
 		for _, matchers := range selectors {
 			if selected[matchers[0]] == nil || includeSelect {
-				selected[matchers[0]] = reader.Select(matchers, minTime, f.epoch.Watermark)
+				selected[matchers[0]] = reader.GroupByProducer(reader.Select(matchers, minTime, f.epoch.Watermark))
 			}
-			_ = reader.Scan(selected[matchers[0]], minTime, f.epoch.Watermark, func(int, *Samples) {})
+			_ = reader.ScanBatches(selected[matchers[0]], minTime, f.epoch.Watermark, func(int, *Samples) {})
 			if count++; !includeSelect {
 				count += len(selected[matchers[0]]) - 1
 			}

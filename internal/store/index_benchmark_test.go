@@ -15,7 +15,7 @@ import (
 // BenchmarkKubernetesIndex reports the CPU time of index reads in one partition of the
 // Kubernetes workload, with a cold CPU cache. Run it with -benchtime 1x.
 func BenchmarkKubernetesIndex(b *testing.B) {
-	source, err := fleet.New(fleet.Config{Seed: 1, Hosts: benchmarkHosts, IsKubernetes: true})
+	source, err := fleet.New(fleet.Config{Seed: 1, Hosts: *benchmarkHosts, IsKubernetes: true})
 	require.NoError(b, err)
 	s, selector := openTestStore(b, Options{}), source.NewSelector(nil)
 	var ids []SeriesID
