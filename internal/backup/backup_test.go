@@ -171,3 +171,15 @@ func TestVerifyDetectsDamage(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(`{"version": 1, "files": []}`), 0o600))
 	require.ErrorContains(t, verify(), "fails its checksum")
 }
+
+func TestVersion1PageDecodes(t *testing.T) {
+	page, err := os.ReadFile("testdata/version1.page")
+	require.NoError(t, err)
+	_, expected := generatePage(rand.New(rand.NewPCG(1, 2)))
+	var actual []comparableSeries
+	require.NoError(t, decodePage(page, func(decoded Series) error {
+		actual = append(actual, convertSeries(decoded))
+		return nil
+	}))
+	require.Equal(t, expected, actual)
+}

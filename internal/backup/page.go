@@ -17,11 +17,12 @@ import (
 // A page holds some series of one partition over one time slice:
 //
 //	page   = version:byte zstd(series*)        the zstd frame carries a checksum
-//	series = labels blob(timestamp frames) blob(value frames) histograms
+//	series = labels sampleCount blob(timestamp frames) blob(value frames) histograms
 //
 // The frames are those of package codec. Empty timestamp frames stand for the
 // timestamps of the previous series. docs/storage-formats.md describes the files.
-const pageVersion = 1
+// Version 1 has no sampleCount, and frames of codec.Version1.
+const pageVersion = 2
 
 const (
 	// maxPageBytes bounds a page, compressed or not.
@@ -71,6 +72,7 @@ type pageEncoder struct {
 
 func (e *pageEncoder) addSeries(added Series) {
 	e.body.Labels(added.Labels)
+	e.body.Uvarint(uint64(len(added.Timestamps)))
 	e.frames = e.frames[:0]
 	if !slices.Equal(added.Timestamps, e.timestamps) {
 		e.timestamps = append(e.timestamps[:0], added.Timestamps...)
@@ -88,8 +90,11 @@ func (e *pageEncoder) finish() []byte {
 
 // decodePage calls visit for each series. visit must not keep timestamps or values.
 func decodePage(page []byte, visit func(Series) error) error {
-	header := wire.NewDecoder(page)
-	header.Version("backup page", pageVersion)
+	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersion), codec.CurrentVersion
+	if len(page) > 0 && page[0] == 1 {
+		version, frameVersion = 1, codec.Version1
+	}
+	header.Version("backup page", version)
 	if header.Err() != nil {
 		return ErrInvalid.Errorf("%w", header.Err())
 	}
@@ -100,13 +105,16 @@ func decodePage(page []byte, visit func(Series) error) error {
 	var current Series
 	for decoder := wire.NewDecoder(body); len(decoder.Rest()) > 0; {
 		current.Labels = decoder.Labels()
-		if frames := decoder.Blob(); len(frames) > 0 {
-			current.Timestamps = decodeFrames(decoder, frames, current.Timestamps, codec.Frame.DecodeIntegers)
+		sequence := frameSequence{version: frameVersion, maxCount: maxSeriesSamples}
+		if version > 1 {
+			sequence.maxCount = int(min(decoder.Uvarint(), uint64(maxSeriesSamples)))
 		}
-		current.Values = decodeFrames(decoder, decoder.Blob(), current.Values, func(frame codec.Frame, output []float64) error {
-			_, err := frame.DecodeFloats(output)
-			return err
-		})
+		sequence.frames = decoder.Blob()
+		if len(sequence.frames) > 0 {
+			current.Timestamps = decodeFrames(decoder, sequence, current.Timestamps, (*codec.Frame).DecodeIntegers)
+		}
+		sequence.frames = decoder.Blob()
+		current.Values = decodeFrames(decoder, sequence, current.Values, (*codec.Frame).DecodeFloats)
 		if len(current.Values) != len(current.Timestamps) || len(current.Values) == 0 {
 			decoder.Failf("a series has %d timestamps and %d values", len(current.Timestamps), len(current.Values))
 		}
@@ -121,14 +129,21 @@ func decodePage(page []byte, visit func(Series) error) error {
 	return nil
 }
 
+// frameSequence has at most maxCount elements.
+type frameSequence struct {
+	version  codec.Version
+	frames   []byte
+	maxCount int
+}
+
 // decodeFrames decodes a sequence into buffer, and leaves an error in decoder.
-func decodeFrames[T any](decoder *wire.Decoder, frames []byte, buffer []T, decode func(codec.Frame, []T) error) []T {
-	for buffer = buffer[:0]; len(frames) > 0; {
-		var frame codec.Frame
-		frame, frames = codec.NextFrame(frames)
+func decodeFrames[T any](decoder *wire.Decoder, sequence frameSequence, buffer []T, decode func(*codec.Frame, []T) error) []T {
+	var frame codec.Frame
+	for buffer = buffer[:0]; len(sequence.frames) > 0; {
 		start := len(buffer)
-		buffer = slices.Grow(buffer, frame.Count)[:start+frame.Count]
-		if frame.Count == 0 || len(buffer) > maxSeriesSamples || decode(frame, buffer[start:]) != nil {
+		rest, err := frame.Parse(sequence.version, sequence.frames, sequence.maxCount-start)
+		sequence.frames, buffer = rest, slices.Grow(buffer, frame.Count)[:start+frame.Count]
+		if err != nil || decode(&frame, buffer[start:]) != nil {
 			decoder.Failf("malformed frame after %d samples", start)
 			break
 		}

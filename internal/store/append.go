@@ -79,7 +79,6 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 			if step.isRepeatable && cell != nil {
 				if state := cellState(cell.Load()); state.getNode() == step.parent {
 					head.addValue(cell, state, step.child, step.slot, values[index])
-					head.sampleCount++
 					outcomes[index] = Saved
 					continue
 				}
@@ -129,7 +128,7 @@ func (s *Store) findAnySample(inputs sources, ids []SeriesID, minTime, maxTime i
 	s.verified.Reset()
 	scanner.reset(inputs, minTime, maxTime, math.MaxUint64)
 	scanner.skipValues = true
-	err = scanner.scanBatches(ids, nil, func(int, *scannedSeries) { found = true })
+	err = scanner.scanBatches(ids, func(int, *scannedSeries) { found = true })
 	return found, err
 }
 
@@ -231,7 +230,6 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 		value = head.addHistogram(encoded)
 	}
 	head.addValue(cell, state, step.child, step.slot, value)
-	head.sampleCount++
 	if state == 0 && len(w.view.archives) > 0 && !w.view.isActive(id) {
 		head.returnCount.Add(1)
 	}
@@ -252,8 +250,7 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 // returns Saved if there is none.
 func (s *Store) findSealedSample(id SeriesID, value float64, encoded []byte) Outcome {
 	outcome := Saved
-	metric, _ := s.writer.view.findMetric(id)
-	err := s.writer.sealedScanner.scan([]SeriesID{id}, []uint32{metric}, func(_ int, stored *scannedSeries) {
+	err := s.writer.sealedScanner.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) {
 		var storedHistogram []byte
 		if stored.histograms != nil {
 			storedHistogram = stored.histograms[0]

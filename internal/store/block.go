@@ -6,34 +6,29 @@ import (
 	"math/bits"
 	"sort"
 
-	"panedb/internal/sliceutil"
 	"panedb/internal/store/codec"
 	"panedb/internal/store/mapped"
-	"panedb/internal/store/runs"
 	"panedb/internal/wire"
 )
 
 // The sections of a block file. A row is a series. Rows are sorted by metric hash,
 // then ID, so the series of one metric are contiguous.
 const (
-	blockValues     = iota // for each row, codec frames of its values
-	blockRows              // see rowGroupEntry; in version 1, []blockRow and a final element
-	blockTimelines         // distinct timelines: | count uvarint | last timestamp varint | codec frames |
-	blockLateRows          // []lateRows, ascending; in version 1, | row u32 | list u32 | for each row
+	blockValues     = iota // see rowRun
+	blockRuns              // see runGroup
+	blockTimelines         // distinct timelines: see timelineRecord
+	blockLateRows          // []lateRows, ascending
 	blockLateLists         // distinct lists: | count uvarint | (timestamp varint, tag uvarint) ... |
-	blockMetrics           // []metricEntry, ascending, with one extra final element
-	blockSpans             // []seriesSpan: the IDs of the rows; in version 1, []runs.Run
+	blockMetrics           // []metricEntry, ascending, and a final element
+	blockSpans             // []seriesSpan: the IDs of the rows
 	blockFilter            // []uint64: see locateFilterBit
 	blockSummary           // one blockHeader
-	blockRowHeaders        // []ValueSummary, ascending by row; not in version 1
-	blockRowGroups         // []rowGroupEntry, and a final element whose ID is the row count; not in version 1
+	blockRowHeaders        // []ValueSummary, ascending by row
+	blockRunGroups         // []runGroup, and a final element
 	blockSectionCount
 )
 
-var (
-	blockFormat   = mapped.Format{Magic: "PANEBLK", Version: 2, SectionCount: blockSectionCount}
-	blockFormatV1 = mapped.Format{Magic: "PANEBLK", Version: 1, SectionCount: blockRowHeaders}
-)
+var blockFormat = mapped.Format{Magic: "PANEBLK", Version: 3, SectionCount: blockSectionCount}
 
 type blockHeader struct {
 	minTime, maxTime int64
@@ -52,16 +47,17 @@ type lateRows struct{ start, end, list uint32 }
 // noLateList is the list of rows without late samples.
 const noLateList = math.MaxUint32
 
-// appendLateRow adds a row that follows all rows of ranges.
-func appendLateRow(ranges []lateRows, row, list uint32) []lateRows {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].end == row && ranges[last].list == list {
-		ranges[last].end++
+// appendLateRows adds rows that follow all rows of ranges.
+func appendLateRows(ranges []lateRows, added lateRows) []lateRows {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].end == added.start && ranges[last].list == added.list {
+		ranges[last].end = added.end
 		return ranges
 	}
-	return append(ranges, lateRows{row, row + 1, list})
+	return append(ranges, added)
 }
 
-type metricEntry struct{ metric, firstRow uint32 }
+// metricEntry has the index of the first runGroup of a metric.
+type metricEntry struct{ metric, start uint32 }
 
 // lateSample is a sample that arrived behind the watermark. It is visible at the
 // epochs after tag, the number of the last barrier before it.
@@ -78,16 +74,17 @@ type block struct {
 	// deletionCount is the number of deletions that the block does not need. It is in the manifest.
 	deletionCount uint64
 	// endID follows the greatest ID.
-	endID    SeriesID
-	rowCount int
+	endID        SeriesID
+	rowCount     int
+	frameVersion codec.Version
+	// legacy is nil unless the block has an older format, and so no runGroups.
+	legacy *legacyRows
 
-	spans   mapped.Array[seriesSpan]
-	filter  mapped.Array[uint64]
-	metrics mapped.Array[metricEntry]
-	// A block has rowGroups and rowData or, in version 1, rowsV1.
-	rowGroups                    mapped.Array[rowGroupEntry]
-	rowData                      mapped.Array[byte]
-	rowsV1                       mapped.Array[blockRow]
+	spans                        mapped.Array[seriesSpan]
+	filter                       mapped.Array[uint64]
+	metrics                      mapped.Array[metricEntry]
+	runGroups                    mapped.Array[runGroup]
+	runRecords                   mapped.Array[byte]
 	lateRows                     mapped.Array[lateRows]
 	headers                      mapped.Array[ValueSummary]
 	timelines, lateLists, values mapped.Array[byte]
@@ -96,28 +93,23 @@ type block struct {
 func loadBlock(file *mapped.File) *block {
 	summary := mapped.GetSection[blockHeader](file, blockSummary)
 	b := &block{
-		blockHeader: summary.Get(0),
-		filter:      mapped.GetSection[uint64](file, blockFilter),
-		metrics:     mapped.GetSection[metricEntry](file, blockMetrics),
-		timelines:   mapped.GetSection[byte](file, blockTimelines),
-		lateRows:    mapped.GetSection[lateRows](file, blockLateRows),
-		lateLists:   mapped.GetSection[byte](file, blockLateLists),
-		values:      mapped.GetSection[byte](file, blockValues),
+		blockHeader:  summary.Get(0),
+		filter:       mapped.GetSection[uint64](file, blockFilter),
+		metrics:      mapped.GetSection[metricEntry](file, blockMetrics),
+		timelines:    mapped.GetSection[byte](file, blockTimelines),
+		lateRows:     mapped.GetSection[lateRows](file, blockLateRows),
+		lateLists:    mapped.GetSection[byte](file, blockLateLists),
+		values:       mapped.GetSection[byte](file, blockValues),
+		spans:        mapped.GetSection[seriesSpan](file, blockSpans),
+		runRecords:   mapped.GetSection[byte](file, blockRuns),
+		frameVersion: codec.CurrentVersion,
 	}
-	if file.Version() == blockFormatV1.Version {
-		ids := mapped.GetSection[runs.Run](file, blockSpans)
-		b.spans.Unverified = buildSpans(ids.GetAll(), nil, b.maxTime)
-		b.rowsV1 = mapped.GetSection[blockRow](file, blockRows)
-		b.rowCount, b.lateRows = b.rowsV1.Len()-1, mapped.Array[lateRows]{}
-		late := mapped.GetSection[[2]uint32](file, blockLateRows)
-		for _, entry := range late.GetAll() {
-			b.lateRows.Unverified = appendLateRow(b.lateRows.Unverified, entry[0], entry[1])
-		}
+	if file.Version() == blockFormat.Version {
+		b.runGroups, b.headers = mapped.GetSection[runGroup](file, blockRunGroups), mapped.GetSection[ValueSummary](file, blockRowHeaders)
 	} else {
-		b.rowGroups, b.rowData = mapped.GetSection[rowGroupEntry](file, blockRowGroups), mapped.GetSection[byte](file, blockRows)
-		b.rowCount = int(b.rowGroups.Get(b.rowGroups.Len() - 1).first.id)
-		b.spans, b.headers = mapped.GetSection[seriesSpan](file, blockSpans), mapped.GetSection[ValueSummary](file, blockRowHeaders)
+		b.loadLegacySections(file)
 	}
+	b.rowCount = b.getFirstRow(int(b.metrics.Get(b.metrics.Len() - 1).start))
 	b.endID = b.spans.Get(b.spans.Len() - 1).End
 	b.setFile(file)
 	return b
@@ -128,68 +120,20 @@ func (b *block) overlaps(minTime, maxTime int64) bool {
 	return b.minTime <= maxTime && b.maxTime >= minTime && (minTime != maxTime || b.mayContainTimestamp(minTime))
 }
 
-// findMetricRows returns the rows [start, end) of a metric.
-func (b *block) findMetricRows(metric uint32) (start, end int) {
+// estimateMetricIndex returns the likely index of a metric in b.metrics. Hashes are uniform.
+func (b *block) estimateMetricIndex(metric uint32) int {
+	return int(uint64(metric) * uint64(b.metrics.Len()) >> 32)
+}
+
+// findMetric returns the metricEntry.start of a metric and of the next one, or an empty range.
+func (b *block) findMetric(metric uint32) (start, end int) {
 	entries := b.metrics.Unverified
-	index := sort.Search(len(entries)-1, func(index int) bool { return entries[index].metric >= metric })
+	index := searchNear(b.estimateMetricIndex(metric), 0, len(entries)-1, func(index int) bool { return entries[index].metric >= metric })
 	b.metrics.SliceWithin(index-1, index+2)
 	if index == len(entries)-1 || entries[index].metric != metric {
 		return 0, 0
 	}
-	return int(entries[index].firstRow), int(entries[index+1].firstRow)
-}
-
-// readTimelineHeader returns the length and last timestamp of a timeline, and the offset of its frames.
-func (b *block) readTimelineHeader(timeline uint32) (count int, maxTime int64, frames uint32) {
-	data := b.timelines.SliceWithin(int(timeline), int(timeline)+2*binary.MaxVarintLen64)
-	length, size := binary.Uvarint(data)
-	maxTime, timeSize := binary.Varint(data[size:])
-	return int(length), maxTime, timeline + uint32(size+timeSize)
-}
-
-// verifyTimelineFrame verifies the frame at offset, and returns it and the offset of the next.
-func (b *block) verifyTimelineFrame(offset uint32) (frame codec.Frame, next uint32) {
-	frame, rest := codec.NextFrame(b.timelines.Unverified[offset:])
-	if frame.Count == 0 {
-		panic(b.file.Errorf("the timeline frame at offset %d is malformed", offset))
-	}
-	b.timelines.Slice(int(offset), b.timelines.Len()-len(rest))
-	return frame, uint32(b.timelines.Len() - len(rest))
-}
-
-// readFirstTimestamp returns the first element of the frame at offset, and the offset of the next.
-func (b *block) readFirstTimestamp(offset uint32) (timestamp int64, next uint32) {
-	frame, next := b.verifyTimelineFrame(offset)
-	var first [1]int64
-	if err := frame.DecodeIntegers(first[:]); err != nil {
-		panic(b.file.Errorf("the timeline frame at offset %d: %v", offset, err))
-	}
-	return first[0], next
-}
-
-// readTimeline decodes into buffer the frames of a timeline that overlap [minTime, maxTime].
-// skipCount is the number of timestamps before them.
-func (b *block) readTimeline(decoder *codec.BatchDecoder, buffer []int64, count int, frames uint32, minTime, maxTime int64) (_ []int64, skipCount int) {
-	if count > codec.MaxFrameLength && minTime > b.minTime {
-		for _, next := b.verifyTimelineFrame(frames); skipCount+codec.MaxFrameLength < count; skipCount += codec.MaxFrameLength {
-			timestamp, end := b.readFirstTimestamp(next)
-			if timestamp > minTime {
-				break
-			}
-			frames, next = next, end
-		}
-	}
-	buffer = sliceutil.Resize(buffer, count-skipCount)
-	length := 0
-	for length < len(buffer) && (length == 0 || buffer[length-1] < maxTime) {
-		end := min(length+codec.MaxFrameLength, len(buffer))
-		_, next := b.verifyTimelineFrame(frames)
-		if _, err := decoder.DecodeIntegers(b.timelines.Unverified, frames, buffer[length:end]); err != nil {
-			panic(b.file.Errorf("the timeline frame at offset %d: %v", frames, err))
-		}
-		length, frames = end, next
-	}
-	return buffer[:length], skipCount
+	return int(entries[index].start), int(entries[index+1].start)
 }
 
 // findLateRows returns the rows from row on that have the same list as row.

@@ -2,8 +2,8 @@ package store
 
 import (
 	"math"
-	"slices"
 
+	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 )
 
@@ -18,36 +18,36 @@ type seriesSpan struct {
 // It exceeds the usual scrape intervals, so that series that have not ended share spans.
 const endAgeTolerance = 90
 
-// seekSpan returns the index of the first span from start on that ends after id. It searches
-// without checksums; the spans on both sides of the result prove it.
-func (b *block) seekSpan(start int, id SeriesID) int {
-	spans, length := b.spans.Unverified[start:], 1
-	for length < len(spans) && spans[length-1].End <= id {
-		length *= 4
+// seekSpan returns the index of the first span that ends after id, which is likely near hint.
+// It searches without checksums; the spans on both sides of the result prove it.
+func (b *block) seekSpan(hint int, id SeriesID) int {
+	spans := b.spans.Unverified
+	index := searchNear(hint, 0, len(spans), func(index int) bool { return spans[index].End > id })
+	b.spans.SliceWithin(index-1, index+1)
+	return index
+}
+
+// findGap returns the IDs from id on that the block lacks, and the result of seekSpan. The
+// gap is empty if the block has id.
+func (b *block) findGap(id SeriesID, hint int) (gap runs.Run, spanIndex int) {
+	if id >= b.endID {
+		return runs.Run{Start: b.endID, End: NoSeries}, hint
 	}
-	offset, _ := slices.BinarySearchFunc(spans[:min(length, len(spans))], id, func(span seriesSpan, id SeriesID) int {
-		return int(span.End) - 1 - int(id)
-	})
-	b.spans.SliceWithin(start+offset-1, start+offset+1)
-	return start + offset
+	spanIndex = b.seekSpan(hint, id)
+	return runs.Run{Start: id, End: max(id, b.spans.Get(spanIndex).Start)}, spanIndex
 }
 
-// findGap returns the IDs from id on that the block lacks. It is empty if the block has id.
-func (b *block) findGap(id SeriesID) runs.Run {
-	if position := b.seekSpan(0, id); position < b.spans.Len() {
-		return runs.Run{Start: id, End: max(id, b.spans.Get(position).Start)}
-	}
-	return runs.Run{Start: id, End: NoSeries}
-}
+// presence selects the result of a filter. Callers ask for the one that is likely short.
+type presence bool
 
-// filterSeries returns the candidates that may have a sample at or after minTime. For
-// minTimestamp it returns exactly those that the block holds.
-func (b *block) filterSeries(candidates runs.List, minTime int64) runs.List {
-	return runs.Subtract(candidates, b.findAbsentSeries(candidates, minTime))
-}
+const (
+	presentSeries presence = true
+	absentSeries  presence = false
+)
 
-// findAbsentSeries returns the other candidates, which are few in a recent range.
-func (b *block) findAbsentSeries(candidates runs.List, minTime int64) (absent runs.List) {
+// filterSeries returns the candidates that may have a sample at or after minTime, or the
+// others. For minTimestamp it is exact.
+func (b *block) filterSeries(candidates runs.List, minTime int64, kept presence) (result runs.List) {
 	maxEndAge := uint64(b.maxTime-min(minTime, b.maxTime)) / 1000
 	var span seriesSpan
 	position := -1
@@ -62,13 +62,17 @@ func (b *block) findAbsentSeries(candidates runs.List, minTime int64) (absent ru
 					span.Start = span.End
 				}
 			}
-			if run.Start < span.Start {
-				absent = absent.AppendRun(runs.Run{Start: run.Start, End: min(span.Start, run.End)})
+			part := runs.Run{Start: run.Start, End: min(span.Start, run.End)}
+			if kept == presentSeries {
+				part = runs.Run{Start: max(run.Start, span.Start), End: min(span.End, run.End)}
+			}
+			if part.Start < part.End {
+				result = result.AppendRun(part)
 			}
 			run.Start = span.End
 		}
 	}
-	return absent
+	return result
 }
 
 // listSeries returns exactly the series with a sample at or after minTime.
@@ -78,15 +82,14 @@ func (b *block) listSeries(minTime int64) runs.List {
 	}
 	var expired []runs.Run
 	if b.minTime < minTime {
-		var cache rowCache
-		for index := range b.rowCount {
-			row := b.getRow(&cache, index)
-			if _, maxTime, _ := b.readTimelineHeader(row.timeline); maxTime < minTime {
-				expired = append(expired, runs.Run{Start: row.id, End: row.id + 1})
+		timelines := mapped.NewCursor(&b.timelines)
+		b.visitRuns(0, b.rowCount, func(run rowRun) {
+			if b.readTimeline(&timelines, run.timeline).maxTime < minTime {
+				expired = append(expired, runs.Run{Start: run.id, End: run.id + run.rowCount})
 			}
-		}
+		})
 	}
-	return runs.Subtract(b.filterSeries(allSeries, minTimestamp), runs.Normalize(expired))
+	return runs.Subtract(b.filterSeries(allSeries, minTimestamp, presentSeries), runs.Normalize(expired))
 }
 
 // buildSpans returns the spans of ids. ended holds, in no order, the last timestamps of

@@ -3,16 +3,17 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
+	"unsafe"
+	"weak"
 
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/codec"
-	"panedb/internal/store/index"
+	"panedb/internal/store/cpu"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -24,8 +25,8 @@ const mergeBatchLength = 1024
 // blockBuilder streams the values of a block to its file and collects the other sections.
 type blockBuilder struct {
 	blockHeader
-	metrics              []metricEntry
-	rows                 []blockRow
+	*blockBuffers
+	rowCount             uint32
 	lateRows             []lateRows
 	headers              []ValueSummary
 	filter               []uint64
@@ -43,20 +44,57 @@ type blockBuilder struct {
 	timelineByHash map[xxh3.Uint128]uint32
 	lateListByHash map[xxh3.Uint128]uint32
 	// lastTimeline is the offset of the timeline of the series with lastToken.
-	lastToken    uint64
-	lastTimeline uint32
+	lastToken       uint64
+	lastTimeline    uint32
+	timelineScratch []byte
 	// emptyRows holds, in no order, the series that had only expired samples.
 	emptyRows []runs.Run
+
+	// rowOffsets has the offset of each row of the last of pendingRuns. It is empty once that is finished.
+	rowOffsets     []uint16
+	pendingHeaders []ValueSummary
 }
 
-// metricGroup holds the series of one metric, and their encoded rows that are not
-// yet in the block. Its offsets and row numbers are relative to the group.
-type metricGroup struct {
-	ids      runs.List
-	rows     []blockRow
-	lateRows []lateRows
-	headers  []ValueSummary
-	values   []byte
+// blockBuffers holds the buffers whose size follows the series of a block.
+type blockBuffers struct {
+	table  runTableBuilder
+	sorter keySorter
+	// pendingRuns are encoded in pendingValues, and are not yet in the file.
+	pendingRuns   []pendingRun
+	pendingValues []byte
+}
+
+// pendingRun starts in blockBuilder.pendingValues and pendingHeaders where the previous one ends.
+type pendingRun struct {
+	valuesEnd                            int
+	id                                   SeriesID
+	metric, rowCount, timeline, lateList uint32
+	headersEnd                           uint32
+}
+
+// idleBlockBuffers lets seals and merges reuse buffers until the next garbage collection.
+// A sync.Pool would keep a set for each CPU.
+var idleBlockBuffers = make(chan weak.Pointer[blockBuffers], 4)
+
+func acquireBlockBuffers() *blockBuffers {
+	for {
+		select {
+		case idle := <-idleBlockBuffers:
+			if buffers := idle.Value(); buffers != nil {
+				return buffers
+			}
+		default:
+			return new(blockBuffers)
+		}
+	}
+}
+
+func (b *blockBuffers) release() {
+	b.table = runTableBuilder{groups: b.table.groups[:0], records: b.table.records[:0]}
+	select {
+	case idleBlockBuffers <- weak.Make(b):
+	default:
+	}
 }
 
 // blockWriteBytesPerSeries estimates the memory of writeBlock.
@@ -84,10 +122,11 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	}
 	ids := runs.Unite(lists)
 	defer s.options.Memory.chargeWriter(ids.Count() * blockWriteBytesPerSeries).release()
-	builder.rows = make([]blockRow, 0, ids.Count()+1)
+	builder.blockBuffers = acquireBlockBuffers()
+	defer builder.release()
 	builder.filter = make([]uint64, min(8+sampleCount/1024, 1<<17))
 	builder.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)
-	if err := builder.addSeries(s.lifetime, inputs.index, ids, len(inputs.heads) > 0); err != nil || len(builder.rows) == 0 {
+	if err := builder.addSeries(s.lifetime, inputs.index, ids, len(inputs.heads) > 0); err != nil || builder.rowCount == 0 {
 		return err
 	}
 	builder.writeSections(runs.Subtract(ids, runs.Normalize(builder.emptyRows)))
@@ -100,132 +139,171 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 }
 
 // addSeries adds all rows. It reads its inputs in their memory order: heads by ID,
-// buffering the encoded rows of each metric, and blocks by metric.
+// buffering all encoded runs, and blocks by metric.
 func (b *blockBuilder) addSeries(ctx context.Context, source *view, ids runs.List, isHeadOrder bool) error {
-	groupByMetric := map[uint32]*metricGroup{}
-	var groups [mergeBatchLength]*metricGroup
-	for batch := range slices.Chunk(ids.Expand(), mergeBatchLength) {
-		batch = b.assignGroups(source, batch, groupByMetric, groups[:])
-		if isHeadOrder {
-			if err := b.encodeRows(ctx, batch, nil, func(index int) *metricGroup { return groups[index] }); err != nil {
-				return err
-			}
-			continue
+	b.listMetrics(source, ids)
+	if !isHeadOrder {
+		b.sorter.sortKeys()
+	}
+	b.clearPendingRuns()
+	for keys := range slices.Chunk(b.sorter.keys, mergeBatchLength) {
+		if err := cmp.Or(b.encodeRows(keys), ctx.Err()); err != nil {
+			return err
 		}
-		for index, id := range batch {
-			groups[index].ids = groups[index].ids.AppendID(id)
+		if !isHeadOrder {
+			for index := 1; index < len(b.pendingRuns); index++ {
+				b.writeRun(uint32(index))
+			}
+			b.clearPendingRuns()
 		}
 	}
-	for _, metric := range slices.Sorted(maps.Keys(groupByMetric)) {
-		group := groupByMetric[metric]
-		delete(groupByMetric, metric)
-		b.flushGroup(metric, group)
-		metrics := slices.Repeat([]uint32{metric}, min(group.ids.Count(), mergeBatchLength))
-		for batch := range slices.Chunk(group.ids.Expand(), mergeBatchLength) {
-			if err := b.encodeRows(ctx, batch, metrics, func(int) *metricGroup { return group }); err != nil {
-				return err
-			}
-			b.flushGroup(metric, group)
-		}
-	}
-	if size := max(b.flushedSize, len(b.timelines), len(b.lateLists)); size > math.MaxUint32 {
+	b.writeRunsByMetric()
+	if size := max(b.flushedSize, len(b.timelines), len(b.lateLists)); size >= math.MaxUint32 {
 		return fmt.Errorf("a block section of %d bytes exceeds the format's limit", size)
 	}
 	return nil
 }
 
-// assignGroups sets groups[i] to the group of element i of its result, which is ids without
-// the series that the index has dropped. No epoch shows their samples.
-func (b *blockBuilder) assignGroups(source *view, ids []SeriesID, groupByMetric map[uint32]*metricGroup, groups []*metricGroup) []SeriesID {
-	var group *metricGroup
-	var groupMetric uint32
-	kept := ids[:0]
-	for _, id := range ids {
-		metric, found := source.findMetric(id)
-		if !found {
+// clearPendingRuns leaves one empty run, at which the first real one starts.
+func (b *blockBuilder) clearPendingRuns() {
+	b.pendingRuns, b.pendingValues, b.pendingHeaders = append(b.pendingRuns[:0], pendingRun{}), b.pendingValues[:0], b.pendingHeaders[:0]
+}
+
+// listMetrics sets b.sorter.keys to the metric and ID of each series, except those that the
+// index has dropped. No epoch shows their samples.
+func (b *blockBuilder) listMetrics(source *view, ids runs.List) {
+	keys := slices.Grow(b.sorter.keys[:0], ids.Count())
+	metrics := make([]uint32, mergeBatchLength)
+	for batch := range ids.IterateBatches(mergeBatchLength) {
+		for count := 0; len(batch) > 0; batch = batch[max(count, 1):] {
+			count = 0
+			if part := source.findIndexPart(batch[0]); part != nil {
+				count = part.FindMetrics(batch, metrics)
+			}
+			if count == 0 {
+				b.emptyRows = append(b.emptyRows, runs.Run{Start: batch[0], End: batch[0] + 1})
+			}
+			for index, id := range batch[:count] {
+				keys = append(keys, newSortKey(metrics[index], id))
+			}
+		}
+	}
+	b.sorter.keys = keys
+}
+
+// encodeRows adds the series of keys to the pending runs.
+func (b *blockBuilder) encodeRows(keys []sortKey) error {
+	ids, nextIndex := make([]SeriesID, len(keys), mergeBatchLength), 0
+	for index, key := range keys {
+		ids[index] = key.getValue()
+	}
+	addEmptyRows := func(end int) {
+		for _, id := range ids[nextIndex:end] {
 			b.emptyRows = append(b.emptyRows, runs.Run{Start: id, End: id + 1})
-			continue
 		}
-		if group == nil || metric != groupMetric {
-			group, groupMetric = groupByMetric[metric], metric
-		}
-		if group == nil {
-			group = new(metricGroup)
-			groupByMetric[metric] = group
-		}
-		groups[len(kept)], kept = group, append(kept, id)
 	}
-	return kept
-}
-
-// encodeRows adds the samples of each ids[index] to getGroup(index).
-func (b *blockBuilder) encodeRows(ctx context.Context, ids []SeriesID, metrics []uint32, getGroup func(index int) *metricGroup) error {
-	nextIndex := 0
-	skipTo := func(index int) {
-		for ; nextIndex < index; nextIndex++ {
-			b.emptyRows = append(b.emptyRows, runs.Run{Start: ids[nextIndex], End: ids[nextIndex] + 1})
-		}
-		nextIndex++
-	}
-	err := b.inputs.scan(ids, metrics, func(index int, samples *scannedSeries) {
-		skipTo(index)
-		b.encodeRow(getGroup(index), ids[index], samples)
+	err := b.inputs.scanBatches(ids, func(first int, batch *scannedSeries) {
+		addEmptyRows(first)
+		nextIndex = first + batch.SeriesCount
+		b.encodeBatch(keys[first:nextIndex], batch)
 	})
-	skipTo(len(ids))
-	return cmp.Or(err, ctx.Err())
+	addEmptyRows(len(ids))
+	b.finishRun()
+	return err
 }
 
-func (b *blockBuilder) encodeRow(group *metricGroup, id SeriesID, samples *scannedSeries) {
-	if samples.Token != b.lastToken {
-		b.lastToken, b.lastTimeline = samples.Token, b.internTimeline(samples.Timestamps)
+func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
+	if batch.Token != b.lastToken {
+		b.lastToken, b.lastTimeline = batch.Token, b.internTimeline(batch.Timestamps)
 	}
-	if len(samples.late) > 0 {
-		group.lateRows = appendLateRow(group.lateRows, uint32(len(group.rows)), b.internLateList(samples.late))
+	lateList, lastTime := uint32(noLateList), batch.Timestamps[len(batch.Timestamps)-1]
+	if len(batch.late) > 0 {
+		lateList = b.internLateList(batch.late)
 	}
-	group.rows = append(index.Reserve(group.rows, 1), blockRow{id, b.lastTimeline, uint32(len(group.values))})
-	b.sampleCount += int64(len(samples.Values))
-	if lastTime := samples.Timestamps[len(samples.Timestamps)-1]; uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
-		b.ended = appendTimedID(b.ended, id, timeRange{lastTime, lastTime})
-	}
-	if samples.histograms == nil && len(samples.Values) >= minHeaderSamples {
-		if summary, isValid := summarizeValues(samples.Values); isValid {
-			summary.row = uint32(len(group.rows) - 1)
-			group.headers = append(group.headers, summary)
+	b.sampleCount += int64(len(keys) * len(batch.Timestamps))
+	for position, key := range keys {
+		id, run := key.getValue(), &b.pendingRuns[len(b.pendingRuns)-1]
+		if len(b.rowOffsets) == 0 || id != run.id+run.rowCount || key.getKey() != run.metric || b.lastTimeline != run.timeline || lateList != run.lateList || batch.histograms != nil {
+			b.finishRun()
+			b.pendingRuns = sliceutil.Reserve(b.pendingRuns, 1)[:len(b.pendingRuns)+1]
+			run = &b.pendingRuns[len(b.pendingRuns)-1]
+			run.id, run.metric, run.rowCount, run.timeline, run.lateList = id, key.getKey(), 0, b.lastTimeline, lateList
+		}
+		valuesStart := b.pendingRuns[len(b.pendingRuns)-2].valuesEnd
+		b.rowOffsets = append(b.rowOffsets, uint16(len(b.pendingValues)-valuesStart))
+		b.encodeValues(run.rowCount, batch.GetValues(position), batch.histograms)
+		run.rowCount++
+		if run.rowCount == maxRunLength || len(b.pendingValues)-valuesStart >= 1<<rowOffsetWidth || batch.histograms != nil {
+			b.finishRun()
+		}
+		if uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
+			b.ended = appendTimedID(b.ended, id, timeRange{lastTime, lastTime})
 		}
 	}
-	if samples.histograms == nil {
-		group.values = b.encoder.AppendFloats(index.Reserve(group.values, 64), samples.Values)
+}
+
+// encodeValues adds the frames and the header of a row. row counts from the start of its run.
+func (b *blockBuilder) encodeValues(row uint32, values []float64, histograms [][]byte) {
+	if histograms != nil {
+		b.hasHistograms = true
+		for start := 0; start < len(values); start += codec.MaxFrameLength {
+			end := min(start+codec.MaxFrameLength, len(values))
+			b.pendingValues = codec.AppendOpaque(b.pendingValues, encodeHistogramFrame(values[start:end], histograms[start:end]))
+		}
 		return
 	}
-	b.hasHistograms = true
-	for start := 0; start < len(samples.Values); start += codec.MaxFrameLength {
-		end := min(start+codec.MaxFrameLength, len(samples.Values))
-		group.values = codec.AppendOpaque(group.values, end-start, encodeHistogramFrame(samples.Values[start:end], samples.histograms[start:end]))
+	b.pendingValues = b.encoder.AppendFloats(sliceutil.Reserve(b.pendingValues, codec.MaxFrameSize), values)
+	if len(values) < minHeaderSamples {
+		return
+	}
+	if summary, isValid := summarizeValues(values); isValid {
+		summary.row = row
+		b.pendingHeaders = append(b.pendingHeaders, summary)
 	}
 }
 
-// flushGroup moves the encoded rows of a group to the block.
-func (b *blockBuilder) flushGroup(metric uint32, group *metricGroup) {
-	if len(group.rows) == 0 {
-		return
+// finishRun completes the last pending run, unless it is complete.
+func (b *blockBuilder) finishRun() {
+	if len(b.rowOffsets) > 1 {
+		offsets := mapped.BitWriter{Bytes: b.pendingValues}
+		for _, offset := range b.rowOffsets[1:] {
+			offsets.Write(uint64(offset), rowOffsetWidth)
+		}
+		b.pendingValues = offsets.Finish()
 	}
-	if len(b.metrics) == 0 || b.metrics[len(b.metrics)-1].metric != metric {
-		b.metrics = append(b.metrics, metricEntry{metric, uint32(len(b.rows))})
+	run := &b.pendingRuns[len(b.pendingRuns)-1]
+	run.valuesEnd, run.headersEnd, b.rowOffsets = len(b.pendingValues), uint32(len(b.pendingHeaders)), b.rowOffsets[:0]
+}
+
+func (b *blockBuilder) writeRunsByMetric() {
+	b.sorter.keys = b.sorter.keys[:0]
+	for index := 1; index < len(b.pendingRuns); index++ {
+		b.sorter.keys = append(b.sorter.keys, newSortKey(b.pendingRuns[index].metric, uint32(index)))
 	}
-	for _, late := range group.lateRows {
-		b.lateRows = append(b.lateRows, lateRows{uint32(len(b.rows)) + late.start, uint32(len(b.rows)) + late.end, late.list})
+	b.sorter.sortKeys()
+	keys := b.sorter.keys
+	for position, key := range keys {
+		far, near := keys[min(position+2*prefetchedSeriesCount, len(keys)-1)].getValue(), keys[min(position+prefetchedSeriesCount, len(keys)-1)].getValue()
+		cpu.Prefetch(unsafe.Pointer(&b.pendingRuns[far-1]), unsafe.Pointer(&b.pendingRuns[far]))
+		cpu.Prefetch(unsafe.Pointer(&b.pendingValues[b.pendingRuns[near-1].valuesEnd]), unsafe.Pointer(&b.pendingValues[b.pendingRuns[near].valuesEnd-1]))
+		b.writeRun(key.getValue())
 	}
-	for _, summary := range group.headers {
-		summary.row += uint32(len(b.rows))
+}
+
+// writeRun moves a pending run to the block.
+func (b *blockBuilder) writeRun(index uint32) {
+	previous, pending := &b.pendingRuns[index-1], &b.pendingRuns[index]
+	values := b.pendingValues[previous.valuesEnd:pending.valuesEnd]
+	b.table.addRun(pending.metric, &rowRun{pending.id, b.rowCount, pending.rowCount, pending.timeline, uint32(b.flushedSize), uint32(b.flushedSize + len(values))})
+	if pending.lateList != noLateList {
+		b.lateRows = appendLateRows(b.lateRows, lateRows{b.rowCount, b.rowCount + pending.rowCount, pending.lateList})
+	}
+	for _, summary := range b.pendingHeaders[previous.headersEnd:pending.headersEnd] {
+		summary.row += b.rowCount
 		b.headers = append(b.headers, summary)
 	}
-	for _, row := range group.rows {
-		row.valuesStart += uint32(b.flushedSize)
-		b.rows = append(b.rows, row)
-	}
-	b.writer.Append(group.values)
-	b.flushedSize += len(group.values)
-	group.rows, group.lateRows, group.headers, group.values = group.rows[:0], group.lateRows[:0], group.headers[:0], group.values[:0]
+	b.writer.Append(values)
+	b.rowCount, b.flushedSize = b.rowCount+pending.rowCount, b.flushedSize+len(values)
 }
 
 func (b *blockBuilder) internTimeline(timestamps []int64) uint32 {
@@ -238,8 +316,7 @@ func (b *blockBuilder) internTimeline(timestamps []int64) uint32 {
 	b.timelineByHash[hash] = offset
 	last := timestamps[len(timestamps)-1]
 	b.minTime, b.maxTime = min(b.minTime, timestamps[0]), max(b.maxTime, last)
-	b.timelines = binary.AppendVarint(binary.AppendUvarint(b.timelines, uint64(len(timestamps))), last)
-	b.timelines = b.encoder.AppendIntegers(b.timelines, timestamps)
+	b.timelines = appendTimeline(b.timelines, &b.timelineScratch, &b.encoder, timestamps)
 	for _, timestamp := range timestamps {
 		word, mask := locateFilterBit(timestamp, len(b.filter))
 		b.filter[word] |= mask
@@ -267,17 +344,15 @@ func (b *blockBuilder) internLateList(late []lateSample) uint32 {
 }
 
 func (b *blockBuilder) writeSections(ids runs.List) {
-	b.metrics = append(b.metrics, metricEntry{firstRow: uint32(len(b.rows))})
-	b.rows = append(b.rows, blockRow{id: NoSeries, valuesStart: uint32(b.flushedSize)})
-	rowData, rowGroups := encodeRows(b.rows)
+	b.table.finish()
 	for _, section := range [blockSectionCount][]byte{
-		blockValues:     nil, // flushGroup has written them.
-		blockRows:       rowData,
-		blockRowGroups:  mapped.AsBytes(rowGroups),
+		blockValues:     nil, // writeRun has written them.
+		blockRuns:       b.table.records,
+		blockRunGroups:  mapped.AsBytes(b.table.groups),
 		blockTimelines:  b.timelines,
 		blockLateRows:   mapped.AsBytes(b.lateRows),
 		blockLateLists:  b.lateLists,
-		blockMetrics:    mapped.AsBytes(b.metrics),
+		blockMetrics:    mapped.AsBytes(b.table.metrics),
 		blockSpans:      mapped.AsBytes(buildSpans(ids, b.ended, b.maxTime)),
 		blockFilter:     mapped.AsBytes(b.filter),
 		blockSummary:    mapped.AsBytes([]blockHeader{b.blockHeader}),

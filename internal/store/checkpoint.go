@@ -70,8 +70,8 @@ func (s *Store) countSealedActiveSeries(watermark int64) {
 // because those of all stores take too much of the node's memory.
 func (s *Store) hasReached(level loadLevel) bool {
 	w, memory, factor := &s.writer, s.options.Memory, 1+int(level)
-	headSize, memtableSize, seriesCount := w.head.getSize(), w.memtable.charge.size, s.getActiveSeries()
-	isHeadFull := 8*w.head.chunks.Count() >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
+	headSize, memtableSize, seriesCount := w.head.getUnsharedSize(), w.memtable.charge.size, s.getActiveSeries()
+	isHeadFull := 8*w.head.chunkCount >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
 	isMemtableFull := int(w.nextID-w.memtable.GetFirstID()) >= maxMemtableSeries<<(2*level) || memtableSize >= maxMemtableBytes<<(2*level)
 	minHeadSize := s.options.MinHeadBytes << (3 * level)
 	if w.head.maxImportedTime != minTimestamp {
@@ -112,7 +112,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if s.hasReached(levelFull) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
-	if w.staggerSamples > 0 && s.hasStaggerSamples() && w.head.getSize() >= s.options.MinHeadBytes {
+	if w.staggerSamples > 0 && s.hasStaggerSamples() && w.head.getUnsharedSize() >= s.options.MinHeadBytes {
 		return true
 	}
 	// Retirement and deletion freeze heads between checkpoints.
@@ -295,7 +295,7 @@ func (s *Store) sealOldestHeads(state checkpointState, limit horizon) (err error
 	}
 	s.updateView(func(next *view) {
 		if len(output.segments) > 0 {
-			next.tierVersion = next.version
+			next.tierVersion, next.activationVersion = next.version, next.version
 		}
 		next.heads = slices.Delete(next.heads, 0, count)
 		output.moveTo(next)

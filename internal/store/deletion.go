@@ -47,7 +47,7 @@ func (l deletionList) listSeries(deletionCount uint64, minTime, maxTime int64) r
 // affectsBlock is false only if l hides no sample of b.
 func (l deletionList) affectsBlock(b *block) bool {
 	ids := l.listSeries(b.deletionCount, b.minTime, b.maxTime)
-	return len(ids) > 0 && len(b.filterSeries(ids, minTimestamp)) > 0
+	return len(ids) > 0 && len(b.filterSeries(ids, minTimestamp, presentSeries)) > 0
 }
 
 // DeleteSeries removes the stored samples in [minTime, maxTime] of the series that match

@@ -100,7 +100,7 @@ func (s *Store) ApplyBarrier(epoch topology.Epoch) {
 	}
 	s.retireExpiredSeries(next)
 	s.mutex.Lock()
-	s.epochs.changes = s.epochs.changes.add(s.writer.pendingChange, last.number)
+	s.epochs.changes = s.epochs.changes.add(s.writer.pendingChange, last.number, next.number)
 	s.writer.pendingChange = noHistoryChange
 	s.settled.add(s.writer.settledMetrics, last.number+1)
 	clear(s.writer.settledMetrics)

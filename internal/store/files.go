@@ -90,7 +90,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 		}
 	}
 	for position, name := range names.blocks {
-		err := s.useFile(name, []mapped.Format{blockFormat, blockFormatV1}, func(file *mapped.File) (bool, error) {
+		err := s.useFile(name, []mapped.Format{blockFormat, blockFormatV2, blockFormatV1}, func(file *mapped.File) (bool, error) {
 			loaded := loadBlock(file)
 			loaded.listed, loaded.deletionCount = true, names.deletionCounts[position]
 			v.blocks = append(v.blocks, loaded)

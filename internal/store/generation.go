@@ -35,13 +35,14 @@ func (r *timeRange) extend(minTime, maxTime int64) {
 // historyChanges is immutable and ascends by tag.
 type historyChanges []historyChange
 
-// add returns the list with change under tag, unless its range is empty. A full list
+// add returns the list with a change between the barriers tag and nextNumber,
+// unless its range is empty. A full list
 // merges its two oldest elements, which can only widen what a reader reports.
-func (h historyChanges) add(change historyChange, tag uint64) historyChanges {
+func (h historyChanges) add(change historyChange, tag, nextNumber uint64) historyChanges {
 	if change.minTime > change.maxTime {
 		return h
 	}
-	change.firstTag, change.lastTag = tag, tag
+	change.firstTag, change.lastTag = tag, max(tag, min(change.lastTag, nextNumber-1))
 	h = append(slices.Clone(h), change)
 	if len(h) > maxHistoryChanges {
 		h[1].firstTag = h[0].firstTag
@@ -49,6 +50,12 @@ func (h historyChanges) add(change historyChange, tag uint64) historyChanges {
 		return h[1:]
 	}
 	return h
+}
+
+// InvalidateHistory makes the number of the next barrier its HistoryGeneration, even if the
+// log skips the barriers before it. It is a writer method, for a log that may have lost entries.
+func (s *Store) InvalidateHistory() {
+	s.writer.pendingChange = historyChange{lastTag: math.MaxUint64, timeRange: timeRange{minTimestamp, math.MaxInt64}}
 }
 
 // HistoryGeneration returns the number of the first epoch that shows every import and
@@ -61,21 +68,6 @@ func (r *Reader) HistoryGeneration() uint64 {
 		}
 	}
 	return 0
-}
-
-// FindHistoryChange returns a time range that covers every import and deletion that this
-// Reader shows and the earlier epoch fromNumber does not. That epoch may be of any age.
-func (r *Reader) FindHistoryChange(fromNumber uint64) (minTime, maxTime int64, found bool) {
-	total := noHistoryChange
-	for _, change := range slices.Backward(r.changes) {
-		if change.lastTag < fromNumber {
-			break
-		}
-		if change.firstTag < r.epoch.Number {
-			total.extend(change.minTime, change.maxTime)
-		}
-	}
-	return total.minTime, total.maxTime, total.minTime <= total.maxTime
 }
 
 // SettledAge is the lateness, in milliseconds, above which a sample counts in Reader.GetSettledChangeEpoch.

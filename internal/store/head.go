@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"panedb/internal/store/arena"
+	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
 )
 
@@ -48,7 +49,6 @@ type head struct {
 	// histograms holds encoded histograms. The value of a histogram sample is its index.
 	histogramMutex sync.RWMutex
 	histograms     [][]byte
-	hasHistograms  atomic.Bool
 
 	minTime, maxTime atomic.Int64
 	publishedSize    atomic.Int64
@@ -65,6 +65,8 @@ type head struct {
 	// heapSize estimates the bytes of branches and histograms.
 	heapSize                 int
 	seriesCount, sampleCount int
+	// chunkCount counts a shared chunk once for each use.
+	chunkCount int
 	// searchSteps counts the nodes visited to find duplicates.
 	searchSteps int
 	// maxImportedTime is the newest timestamp that changed history, or math.MinInt64.
@@ -113,7 +115,35 @@ type branchKey struct {
 
 type valueChunk struct {
 	previous uint32
+	hasNaN   bool
 	values   [chunkLength]float64
+}
+
+// A series whose values are all 0, or all 1, has no chunk of its own. Most series of a Kubernetes
+// cluster are such. They share one of these, which is full and is its own previous chunk.
+const (
+	zeroChunk = 1 + iota
+	oneChunk
+)
+
+func (h *head) addSharedChunks() {
+	for value := range 2 {
+		reference := h.chunks.Allocate()
+		h.chunks.Get(reference).previous = reference
+		fill(h.chunks.Get(reference).values[:], float64(value))
+	}
+}
+
+// findSharedChunk returns the shared chunk of value, or a reference that no chunk has.
+func findSharedChunk(value float64) (reference uint32) {
+	reference = math.MaxUint32
+	if math.Float64bits(value) == 0 {
+		reference = zeroChunk
+	}
+	if math.Float64bits(value) == math.Float64bits(1) {
+		reference = oneChunk
+	}
+	return reference
 }
 
 type lateEntry struct {
@@ -149,6 +179,11 @@ func (h *head) getSize() int {
 	return h.cellPages.Size() + h.nodes.Size() + h.chunks.Size() + h.lateLog.Size() + h.heapSize
 }
 
+// getUnsharedSize is getSize as if no chunk were shared. It bounds the work of a seal.
+func (h *head) getUnsharedSize() int {
+	return h.getSize() + (h.chunkCount-h.chunks.Count())*int(unsafe.Sizeof(valueChunk{}))
+}
+
 // findCell returns the cell of a series, or nil if its page does not exist.
 func (h *head) findCell(id SeriesID) *atomic.Uint64 {
 	groups := *h.groups.Load()
@@ -162,20 +197,6 @@ func (h *head) findCell(id SeriesID) *atomic.Uint64 {
 	return &h.cellPages.Get(page)[id%cellPageLength]
 }
 
-// loadCells sets states to the cells of ids. Neighboring IDs share the search for their page.
-func (h *head) loadCells(states []cellState, ids []SeriesID) {
-	var page *[cellPageLength]atomic.Uint64
-	for index, id := range ids {
-		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
-			page = h.findCellPage(id)
-		}
-		states[index] = 0
-		if page != nil {
-			states[index] = cellState(page[id%cellPageLength].Load())
-		}
-	}
-}
-
 // createCell adds the page of a series for which findCell returned nil.
 func (h *head) createCell(id SeriesID) *atomic.Uint64 {
 	groups, index := *h.groups.Load(), int(id/groupSpan)
@@ -185,6 +206,9 @@ func (h *head) createCell(id SeriesID) *atomic.Uint64 {
 		extended[index] = new(pageGroup)
 		h.groups.Store(&extended)
 		groups = extended
+	}
+	if h.chunks.Count() == 0 {
+		h.addSharedChunks()
 	}
 	groups[index][id/cellPageLength%pageGroupLength].Store(h.cellPages.Allocate())
 	return h.findCell(id)
@@ -211,26 +235,32 @@ func (h *head) listSeries(minTime int64) runs.List {
 	return list
 }
 
-// findAbsentSeries returns the candidates that have no sample in the head.
-func (h *head) findAbsentSeries(candidates runs.List) (absent runs.List) {
+// filterSeries returns the candidates that have a sample in the head, or the others.
+func (h *head) filterSeries(candidates runs.List, kept presence) (result runs.List) {
 	for _, run := range candidates {
 		for id := run.Start; id < run.End; {
-			end, page := min(id|(cellPageLength-1), run.End-1)+1, h.findCellPage(id)
-			if page == nil {
-				absent, id = absent.AppendRun(runs.Run{Start: id, End: end}), end
-			}
-			for ; id < end; id++ {
-				if page[id%cellPageLength].Load() == 0 {
-					absent = absent.AppendID(id)
+			cells := h.findCells(id, run.End-id)
+			for index := range cells {
+				if presence(cells[index].Load() != 0) == kept {
+					result = result.AppendID(id)
 				}
+				id++
 			}
 		}
 	}
-	return absent
+	return result
 }
 
-func (h *head) findCellPage(id SeriesID) *[cellPageLength]atomic.Uint64 {
-	return (*[cellPageLength]atomic.Uint64)(unsafe.Pointer(h.findCell(id &^ (cellPageLength - 1))))
+// emptyCells stands for a page of cells that does not exist.
+var emptyCells [cellPageLength]atomic.Uint64
+
+// findCells returns, for reading, the cells of up to maxCount series from id on.
+func (h *head) findCells(id SeriesID, maxCount uint32) []atomic.Uint64 {
+	count := min(maxCount, cellPageLength-id%cellPageLength)
+	if first := h.findCell(id); first != nil {
+		return unsafe.Slice(first, count)
+	}
+	return emptyCells[:count]
 }
 
 // findTimestamp returns the node with timestamp in the sequence that ends at node, or nil.
@@ -297,20 +327,41 @@ func (h *head) addNode(node timelineNode) uint32 {
 
 // addValue writes value at slot and then publishes it by moving cell to node.
 func (h *head) addValue(cell *atomic.Uint64, state cellState, node, slot uint32, value float64) {
-	chunk := state.getChunk()
+	reference, shared := state.getChunk(), findSharedChunk(value)
+	h.sampleCount++
 	if slot == 0 {
-		chunk = h.chunks.Allocate()
-		h.chunks.Get(chunk).previous = state.getChunk()
+		h.chunkCount++
 	}
-	h.chunks.Get(chunk).values[slot] = value
-	cell.Store(uint64(newCellState(node, chunk)))
+	if reference == shared || (reference == 0 && shared <= oneChunk) {
+		cpu.StoreRelease(cell, uint64(newCellState(node, shared)))
+		return
+	}
+	if slot == 0 || reference <= oneChunk {
+		reference = h.addChunk(reference)
+	}
+	chunk := h.chunks.Get(reference)
+	chunk.values[slot] = value
+	if math.IsNaN(value) {
+		chunk.hasNaN = true
+	}
+	cpu.StoreRelease(cell, uint64(newCellState(node, reference)))
+}
+
+// addChunk returns a new chunk after previous. It has the values of previous if that is shared.
+func (h *head) addChunk(previous uint32) uint32 {
+	reference := h.chunks.Allocate()
+	chunk := h.chunks.Get(reference)
+	chunk.previous = previous
+	if previous == oneChunk {
+		fill(chunk.values[:], 1)
+	}
+	return reference
 }
 
 // addHistogram stores an encoded histogram and returns the value that refers to it.
 func (h *head) addHistogram(encoded []byte) float64 {
 	h.histogramMutex.Lock()
 	defer h.histogramMutex.Unlock()
-	h.hasHistograms.Store(true)
 	h.histograms = append(h.histograms, encoded)
 	h.heapSize += cap(encoded) + 24
 	return float64(len(h.histograms) - 1)

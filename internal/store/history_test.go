@@ -45,7 +45,7 @@ func scanSamples(reader *Reader, ids []SeriesID, minTime, maxTime int64) (map[Se
 			sample := testSample{timestamp: timestamp, bits: math.Float64bits(samples.Values[position])}
 			if samples.Histograms != nil && samples.Histograms[position] != nil {
 				sample.bits, sample.isHistogram = math.Float64bits(samples.Histograms[position].Sum), true
-				if !samples.Histograms[position].Equals(newTestHistogram(sample.bits)) || !reader.MayHaveHistograms(minTime, maxTime) {
+				if !samples.Histograms[position].Equals(newTestHistogram(sample.bits)) {
 					violations = append(violations, fmt.Errorf("series %d has the unexpected histogram %v", ids[index], samples.Histograms[position]))
 				}
 			}
@@ -215,7 +215,12 @@ func (h *history) finishCheckpoint() {
 func (h *history) resolveHost(host int) []SeriesID {
 	var sets []labels.Labels
 	var hashes []serieskey.Hash
-	for index := range 12 + 60*(host/3) {
+	seriesCount := 12 + 60*(host/3)
+	for index := range seriesCount {
+		if host%2 == 1 {
+			// The series of a metric are consecutive.
+			index = index%(seriesCount/3)*3 + index/(seriesCount/3)
+		}
 		builder := labels.NewBuilder(labels.FromStrings("__name__", fmt.Sprint("metric_", index%3), "instance", fmt.Sprint("host-", host), "job", "test"))
 		if index >= 3 {
 			builder.Set("shard", fmt.Sprint(index/3))
@@ -243,13 +248,16 @@ func (h *history) resolveHost(host int) []SeriesID {
 	return ids
 }
 
-func (h *history) generateBits(timestamp int64) uint64 {
+func (h *history) generateBits(id SeriesID, timestamp int64) uint64 {
 	switch h.random.IntN(40) {
 	case 0:
 		return value.StaleNaN
 	case 1:
 		return h.random.Uint64()
 	default:
+		if id%5 < 3 {
+			return math.Float64bits(float64(id % 5))
+		}
 		return math.Float64bits(float64((timestamp-testStartTime)/100+h.random.Int64N(3)) / 100)
 	}
 }
@@ -263,7 +271,7 @@ func (h *history) appendScrape() {
 	var batch []sentSample
 	for _, id := range h.resolveHost(h.random.IntN(len(h.hostGenerations))) {
 		if h.random.IntN(30) != 0 {
-			batch = append(batch, sentSample{id, testSample{timestamp, h.generateBits(timestamp), id%29 == 7 && h.random.IntN(5) != 0}})
+			batch = append(batch, sentSample{id, testSample{timestamp, h.generateBits(id, timestamp), id%29 == 7 && h.random.IntN(5) != 0}})
 		}
 	}
 	h.appendSamples(batch, 0)
@@ -276,7 +284,7 @@ func (h *history) appendScattered() {
 		sample := h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(16)))]
 		switch h.random.IntN(6) {
 		case 0:
-			sample.bits = h.generateBits(sample.timestamp)
+			sample.bits = h.generateBits(sample.id, sample.timestamp)
 		case 1:
 			sample.timestamp += h.random.Int64N(5) - 2
 		case 2:
@@ -394,11 +402,9 @@ func (h *history) checkRead() {
 	h.checkSelector(reader, selector, minTime, maxTime)
 
 	from := h.epochs[max(len(h.epochs)-1-age-h.random.IntN(4), 0)]
-	expected, generation := h.model.sumChanges(from.Number, epoch.Number)
-	changeStart, changeEnd, hasChanged := reader.FindHistoryChange(from.Number)
-	require.Equal(h.t, expected.timeRange, timeRange{changeStart, changeEnd})
+	generation := h.model.getHistoryGeneration(epoch.Number)
 	require.Equal(h.t, generation, reader.HistoryGeneration())
-	require.Equal(h.t, generation > from.Number, hasChanged)
+	hasChanged := generation > from.Number
 	changes, err := reader.ListLateChanges("", from, epoch)
 	if !hasChanged && (h.options.EpochRetention == 0 || !errors.Is(err, ErrEpochUnavailable)) {
 		require.NoError(h.t, err)
@@ -427,6 +433,7 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	expected := h.model.readSamples(reader.Epoch(), matchers, minTime, maxTime)
 	ids := reader.Select(matchers, minTime, maxTime)
 	reader.UpdateSelection(h.selections[selector], minTime, maxTime)
+	h.checkMatchSeries(reader, matchers)
 	_, _, maxCutoff := h.model.findBarrier(reader.Epoch())
 	if slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(samples []testSample) bool { return samples[0].timestamp < maxCutoff }) {
 		_, err := scanSamples(reader, ids, minTime, maxTime)

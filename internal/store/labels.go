@@ -7,7 +7,6 @@ import (
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/index"
-	"panedb/internal/wire"
 )
 
 // Labels returns the labels of a series; empty for an unknown id.
@@ -42,22 +41,11 @@ func (r *Reader) AppendLabels(buffer []labels.Label, id SeriesID) (result []labe
 	for _, label := range added {
 		size += len(label.Value)
 	}
-	texts := make(textBuffer, 0, size)
+	texts := make(sliceutil.TextArena, 0, size)
 	for position := range added {
-		added[position].Value = texts.copyText(added[position].Value)
+		added[position].Value = texts.CopyText(added[position].Value)
 	}
 	return extended
-}
-
-// textBuffer copies many strings with few allocations. It never overwrites a byte.
-type textBuffer []byte
-
-func (b *textBuffer) copyText(text string) string {
-	if len(*b)+len(text) > cap(*b) {
-		*b = make(textBuffer, 0, max(len(text), min(4*cap(*b), 4<<10)))
-	}
-	*b = append(*b, text...)
-	return wire.BorrowString((*b)[len(*b)-len(text):])
 }
 
 // LabelColumn is one label of several series.
@@ -77,7 +65,7 @@ type LabelTable struct {
 	spans       []labelSpan
 	locations   []index.Location
 	pairs       []uint32
-	texts       textBuffer
+	texts       sliceutil.TextArena
 	// The values of newPairs are yet to be copied, each to the element of a result in newIndexes.
 	newPairs   []uint32
 	newIndexes []int32
@@ -176,7 +164,7 @@ func (t *LabelTable) copyValues(part index.Part, setValue func(target int32, val
 		if position%batchLength == 0 {
 			part.PrefetchValues(t.newPairs[position:min(position+batchLength, len(t.newPairs))])
 		}
-		setValue(t.newIndexes[position], t.texts.copyText(part.GetPairValue(pair)))
+		setValue(t.newIndexes[position], t.texts.CopyText(part.GetPairValue(pair)))
 	}
 }
 

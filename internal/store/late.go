@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/index"
 	"panedb/internal/topology"
 )
@@ -185,7 +186,6 @@ func (s *lateSearch) addLinkedEntries(h *head, reference uint32) {
 }
 
 func (s *lateSearch) addBlock(b *block) {
-	var cache rowCache
 	boundsByList := map[uint32]timeRange{}
 	start, end := 0, b.rowCount
 	if s.hasMetric {
@@ -203,9 +203,14 @@ func (s *lateSearch) addBlock(b *block) {
 			b.visitLateList(late.list, s.minTag, func(sample lateSample) { s.extendIfMatching(&bounds, sample) })
 			boundsByList[late.list] = bounds
 		}
-		for row := firstRow; row < start && bounds != emptyTimeRange; row++ {
-			s.runs = appendTimedID(s.runs, b.getRow(&cache, row).id, bounds)
+		if bounds == emptyTimeRange {
+			continue
 		}
+		b.visitRuns(firstRow, start, func(run rowRun) {
+			for offset := range run.rowCount {
+				s.runs = appendTimedID(s.runs, run.id+offset, bounds)
+			}
+		})
 	}
 }
 
@@ -227,10 +232,10 @@ func appendTimedID(runs []timedRun, id SeriesID, bounds timeRange) []timedRun {
 			return runs
 		}
 	}
-	return append(index.Reserve(runs, 1), timedRun{bounds, id, id + 1})
+	return append(sliceutil.Reserve(runs, 1), timedRun{bounds, id, id + 1})
 }
 
-// combineLateRuns returns one change per series, ascending by ID. It overwrites runs.
+// combineLateRuns returns one change per series, ascending by ID.
 func combineLateRuns(runs []timedRun) []LateChange {
 	if len(runs) == 0 {
 		return nil
@@ -255,29 +260,15 @@ func combineLateRuns(runs []timedRun) []LateChange {
 	return changes
 }
 
-// sortByStart is a radix sort, because a burst from senders that mix series has
-// hundreds of thousands of runs. The result is runs or a new slice.
+// sortByStart returns a sorted copy of runs.
 func sortByStart(runs []timedRun) []timedRun {
-	var usedBits SeriesID
-	for _, run := range runs {
-		usedBits |= run.start
+	sorter, sorted := keySorter{keys: make([]sortKey, len(runs))}, make([]timedRun, len(runs))
+	for index := range runs {
+		sorter.keys[index] = newSortKey(runs[index].start, uint32(index))
 	}
-	sorted := make([]timedRun, len(runs))
-	for shift := 0; usedBits>>shift != 0; shift += 8 {
-		var offsets [256]int
-		for _, run := range runs {
-			offsets[uint8(run.start>>shift)]++
-		}
-		total := 0
-		for digit, count := range offsets {
-			offsets[digit], total = total, total+count
-		}
-		for _, run := range runs {
-			digit := uint8(run.start >> shift)
-			sorted[offsets[digit]] = run
-			offsets[digit]++
-		}
-		runs, sorted = sorted, runs
+	sorter.sortKeys()
+	for index, key := range sorter.keys {
+		sorted[index] = runs[key.getValue()]
 	}
-	return runs
+	return sorted
 }

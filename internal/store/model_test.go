@@ -102,18 +102,13 @@ func (m *model) addChange(minTime, maxTime int64) {
 	m.changes = append(m.changes, historyChange{tag, tag, timeRange{minTime, maxTime}})
 }
 
-// sumChanges returns the range of the changes between two epochs, and the generation of the later one.
-func (m *model) sumChanges(fromNumber, toNumber uint64) (total historyChange, generation uint64) {
-	total = noHistoryChange
+func (m *model) getHistoryGeneration(epochNumber uint64) (generation uint64) {
 	for _, change := range m.changes {
-		if change.lastTag < toNumber {
+		if change.lastTag < epochNumber {
 			generation = change.lastTag + 1
-			if change.lastTag >= fromNumber {
-				total.extend(change.minTime, change.maxTime)
-			}
 		}
 	}
-	return total, generation
+	return generation
 }
 
 func (s *modelSeries) matches(matchers []*labels.Matcher) bool {

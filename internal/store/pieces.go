@@ -128,22 +128,22 @@ func (p *pieceScan) visitBlock(b *block) {
 func (p *pieceScan) loadHeaders(b *block) {
 	p.locator.reset(sources{index: p.reader.view, blocks: []*block{b}}, minTimestamp, math.MaxInt64, math.MaxUint64)
 	p.locator.skipValues = true
-	cursor := &p.locator.blocks[0]
-	cursor.locate(&p.locator, p.ids, nil)
-	summaries, next := b.headers.Unverified, 0
-	for position, located := range cursor.rows[:len(p.ids)] {
-		header, row := &p.headers[position], located.index
-		header.Count = 0
-		if next >= len(summaries) || int32(summaries[next].row) != row {
-			next = sort.Search(len(summaries), func(index int) bool { return int32(summaries[index].row) >= row })
+	p.locator.locate(p.ids)
+	clear(p.headers[:len(p.ids)])
+	cursor, summaries, next := &p.locator.blocks[0], b.headers.Unverified, 0
+	for _, extent := range cursor.extents {
+		if extent.run.timeline == noTimeline {
+			continue
 		}
-		// A header that damage hides from the search only causes its row to be decoded.
-		if next < len(summaries) && int32(summaries[next].row) == row {
-			var frames uint32
-			header.ValueSummary = b.headers.Get(next)
-			header.Count, header.LastTime, frames = b.readTimelineHeader(located.timeline)
-			header.FirstTime, _ = b.readFirstTimestamp(frames)
-			next++
+		record := b.readTimeline(&cursor.timelinePages, extent.run.timeline)
+		firstTime, _ := b.readFirstTimestamp(record)
+		for position := extent.start; position < extent.end; position++ {
+			row := extent.run.row + extent.skipCount + position - extent.start
+			next = searchNear(next+1, 0, len(summaries), func(index int) bool { return summaries[index].row >= row })
+			// A header that damage hides from the search only causes its row to be decoded.
+			if next < len(summaries) && summaries[next].row == row {
+				p.headers[position] = RowHeader{record.count, firstTime, record.maxTime, b.headers.Get(next)}
+			}
 		}
 	}
 }

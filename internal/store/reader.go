@@ -179,7 +179,7 @@ func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime in
 	state.reset(inputs, minTime, maxTime, r.epoch.Number)
 	state.skipValues, state.lateFilter.sourceToken = skipValues, 0
 	state.setError(r.Err())
-	return r.store.recordError(state.scanBatches(ids, nil, func(index int, series *scannedSeries) {
+	return r.store.recordError(state.scanBatches(ids, func(index int, series *scannedSeries) {
 		if len(series.late) > 0 {
 			series = state.lateFilter.hideLateSamples(series)
 			if len(series.Timestamps) == 0 {
@@ -212,12 +212,4 @@ func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.Fl
 		}
 	}
 	return decoded
-}
-
-// MayHaveHistograms is false only if no series has a native histogram in the range.
-func (r *Reader) MayHaveHistograms(minTime, maxTime int64) bool {
-	defer r.guardFaults().finish(nil)
-	minTime, maxTime = r.clampRange(minTime, maxTime)
-	return slices.ContainsFunc(r.view.blocks, func(b *block) bool { return b.hasHistograms && b.overlaps(minTime, maxTime) }) ||
-		slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.hasHistograms.Load() && h.overlaps(minTime, maxTime) })
 }

@@ -3,7 +3,10 @@ package store
 import (
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/store/runs"
 )
 
 func TestIdleReaderReleasesSealedHeads(t *testing.T) {
@@ -38,4 +41,34 @@ func TestIdleReaderReleasesSealedHeads(t *testing.T) {
 	samples, err := scanSamples(reader, ids, 0, 2)
 	require.NoError(t, err)
 	require.Len(t, samples[0], 1, "the late sample belongs to the next epoch")
+}
+
+// checkMatchSeries compares MatchSeries with the labels of some IDs, whatever their tier.
+func (h *history) checkMatchSeries(reader *Reader, matchers []*labels.Matcher) {
+	var ids, expected runs.List
+	for id := SeriesID(len(h.sent) % 7); id < SeriesID(len(h.model.series))+7; id += 7 {
+		ids = ids.AppendID(id)
+		if series := (modelSeries{labels: reader.Labels(id)}); !series.labels.IsEmpty() && series.matches(matchers) {
+			expected = expected.AppendID(id)
+		}
+	}
+	// Compaction may drop retired series between the calls.
+	retired := reader.store.current.Load().retired.ids
+	require.Equal(h.t, runs.Subtract(expected, retired).Expand(), runs.Subtract(reader.MatchSeries(matchers, ids), retired).Expand())
+}
+
+func TestInvalidatedHistoryHasTheGenerationOfTheNextBarrier(t *testing.T) {
+	s := openTestStore(t, Options{})
+	s.advance(testStartTime)
+	s.InvalidateHistory()
+	s.checkpoint()
+	s.reopen()
+	s.epoch.Number = 8
+	for range 2 {
+		s.advance(testStartTime)
+		reader, err := s.OpenReader(s.epoch)
+		require.NoError(t, err)
+		require.Equal(t, uint64(9), reader.HistoryGeneration())
+		reader.Close()
+	}
 }

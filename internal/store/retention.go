@@ -89,7 +89,9 @@ func (s *Store) retireExpiredSeries(next barrier) {
 	w.sealedScanner.skipValues = true
 	var remaining runs.List
 	ids := deleted.Expand()
-	err := w.sealedScanner.scan(ids, nil, func(index int, _ *scannedSeries) { remaining = remaining.AppendID(ids[index]) })
+	err := w.sealedScanner.scanBatches(ids, func(first int, batch *scannedSeries) {
+		batch.split(func(index int) { remaining = remaining.AppendID(ids[first+index]) })
+	})
 	if s.recordError(err) != nil {
 		return
 	}
@@ -98,7 +100,7 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		return
 	}
 	// Appends check the retired set only for a series that is not in the head.
-	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.findAbsentSeries(added), added) {
+	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.filterSeries(added, absentSeries), added) {
 		s.freezeHead()
 	}
 	s.updateView(func(updated *view) { updated.retired = &retiredSet{epoch: next.number, ids: expired} })

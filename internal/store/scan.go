@@ -53,6 +53,16 @@ type scanner struct {
 	values, sortedValues []float64
 	decoder              codec.BatchDecoder
 	positions            [locatedLength]uint32
+
+	// For each located series, consecutiveCounts has the number of consecutive IDs from it
+	// on, and metrics what a block has found out about it.
+	consecutiveCounts [locatedLength]uint16
+	metrics           [locatedLength]knownMetric
+}
+
+type knownMetric struct {
+	hash    uint32
+	isKnown bool
 }
 
 // timelineWindow is the part of one source's timeline that is in the scanned range.
@@ -64,8 +74,8 @@ type timelineWindow struct {
 	// deletionCount is that of the source.
 	deletionCount uint64
 
-	// skipCount is, in a block, the number of samples before the window.
-	skipCount int
+	// skipCount is, in a block, the number of samples before the window, of totalCount.
+	skipCount, totalCount int
 
 	// spans locates, in a head, the values, newest first.
 	spans []chunkSpan
@@ -123,24 +133,15 @@ func (s *scanner) setError(err error) {
 	}
 }
 
-// scan calls visit for each ids[index] with samples in the range. metrics is nil,
-// or holds the metric hashes parallel to ids.
-func (s *scanner) scan(ids []SeriesID, metrics []uint32, visit func(index int, series *scannedSeries)) error {
-	return s.scanBatches(ids, metrics, func(first int, batch *scannedSeries) {
-		batch.split(func(index int) { visit(first+index, batch) })
-	})
-}
-
-// scanBatches is scan for consecutive series with the same timestamps, from ids[first] on.
-func (s *scanner) scanBatches(ids []SeriesID, metrics []uint32, visit func(first int, batch *scannedSeries)) error {
+// scanBatches calls visit for the series with samples in the range. A batch is the series
+// from ids[first] on that have the same timestamps.
+func (s *scanner) scanBatches(ids []SeriesID, visit func(first int, batch *scannedSeries)) error {
+	if len(ids) > 0 && len(s.blocks) > 0 && s.err == nil {
+		s.selectMetric(ids[0])
+	}
 	for start := 0; start < len(ids) && s.err == nil && s.hasSources(); start += locatedLength {
 		located := ids[start:min(start+locatedLength, len(ids))]
-		for index := range s.blocks {
-			s.blocks[index].locate(s, located, metrics[min(start, len(metrics)):])
-		}
-		for index := range s.heads {
-			s.heads[index].locate(s, located)
-		}
+		s.locate(located)
 		for offset := 0; offset < len(located) && s.err == nil; offset += s.batch.SeriesCount {
 			if batch := s.readBatch(located, offset); batch != nil && len(batch.Timestamps) > 0 && s.err == nil {
 				visit(start+offset, batch)
@@ -148,6 +149,42 @@ func (s *scanner) scanBatches(ids []SeriesID, metrics []uint32, visit func(first
 		}
 	}
 	return s.err
+}
+
+// selectMetric leaves each block with only the metric of id. It takes each step in all blocks
+// in turn, so that their cache misses overlap.
+func (s *scanner) selectMetric(id SeriesID) {
+	metric, _ := s.index.findMetric(id)
+	for index := range s.blocks {
+		b := s.blocks[index].block
+		b.metrics.Prefetch(b.estimateMetricIndex(metric), b.estimateMetricIndex(metric)+1)
+	}
+	for index := range s.blocks {
+		s.blocks[index].metricCount = 0
+		s.blocks[index].addMetric(metric, id)
+	}
+}
+
+// locate finds up to locatedLength series in every source. The cells of the heads load during the search of the blocks.
+func (s *scanner) locate(ids []SeriesID) {
+	count, nextID := uint16(0), NoSeries
+	for index := len(ids) - 1; index >= 0; index-- {
+		if ids[index]+1 != nextID {
+			count = 0
+		}
+		count, nextID = count+1, ids[index]
+		s.consecutiveCounts[index] = count
+	}
+	clear(s.metrics[:len(ids)])
+	for index := range s.heads {
+		s.heads[index].findCells(s, ids)
+	}
+	for index := range s.blocks {
+		s.blocks[index].locate(s, ids)
+	}
+	for index := range s.heads {
+		s.heads[index].loadCells(s)
+	}
 }
 
 // readBatch returns the batch that starts at located[offset], or nil if no source has it.

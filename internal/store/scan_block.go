@@ -3,16 +3,18 @@ package store
 import (
 	"slices"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/codec"
+	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 )
 
 const (
-	// prefetchedSeriesCount is how far a scan prefetches ahead in the values of a block.
+	// prefetchedSeriesCount is how far a scan prefetches ahead in a block.
 	prefetchedSeriesCount = 16
-	// maxValuePrefetchBytes bounds one prefetch, because a scan may skip most frames of long rows.
+	// maxValuePrefetchBytes bounds one prefetch, so that a long row does not evict the others.
 	maxValuePrefetchBytes = 8 << 10
-	timelinePrefetchBytes = 128
+	timelinePrefetchBytes = 192
 )
 
 // blockCursor reads one block for a scanner.
@@ -20,203 +22,211 @@ type blockCursor struct {
 	block *block
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	rows    [locatedLength]locatedRow
-	groups  rowCache
-	// The values of the first prefetchedCount of the locatedCount series have been prefetched.
-	locatedCount, prefetchedCount int
-	// gap holds IDs that the block is known to lack.
-	gap runs.Run
-	// nextRow follows the last located row.
-	nextRow int
-	// The rows [metricStart, metricEnd) are those of metric, if hasMetric.
-	hasMetric              bool
-	metric                 uint32
-	metricStart, metricEnd int
-	cache                  windowCache
+	// extents divides the located series. The current batch starts in extents[current],
+	// and the first prefetchedCount have been prefetched.
+	extents                  []rowExtent
+	current, prefetchedCount int
+	// metrics has a cursor for each recent metric, because a join alternates between a few.
+	metrics                        [4]runCursor
+	metricCount, recentMetricIndex uint
+	// gap holds IDs that the block is known to lack. It precedes the span with spanIndex.
+	gap       runs.Run
+	spanIndex int
+
+	valuePages, timelinePages mapped.Cursor[byte]
+	cache                     windowCache
 	// window is that of the current batch, or nil if it has no sample here.
 	window *timelineWindow
 }
 
+// rowExtent is the located series [start, end). They are the rows of run after the first
+// skipCount or, if its timeline is noTimeline, series that the block lacks.
+type rowExtent struct {
+	start, end, skipCount uint32
+	// lateList is noLateList if the scanner lists no late sample of the rows.
+	lateList uint32
+	run      rowRun
+}
+
+const noTimeline = ^uint32(0)
+
 func (c *blockCursor) reset(source *block, keyBase uint64) {
-	c.block, c.keyBase, c.nextRow, c.hasMetric, c.gap = source, keyBase, 0, false, runs.Run{}
-	c.groups.reset()
+	c.block, c.keyBase, c.metricCount, c.gap, c.spanIndex = source, keyBase, 0, runs.Run{}, 0
+	c.valuePages, c.timelinePages = mapped.NewCursor(&source.values), mapped.NewCursor(&source.timelines)
 	c.cache.reset(source.deletionCount)
 }
 
-// locatedRow is the verified row of a located series. index is -1 if the block lacks it.
-type locatedRow struct {
-	index                            int32
-	timeline, valuesStart, valuesEnd uint32
-	// lateList is noLateList if the scanner lists no late sample of the row.
-	lateList uint32
+// locate sets the extents of ids.
+func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
+	extents, count, late := sliceutil.Resize(c.extents, len(ids)), 0, lateRows{list: noLateList}
+	for offset := uint32(0); int(offset) < len(ids); count++ {
+		id, extent := ids[offset], &extents[count]
+		length := uint32(s.consecutiveCounts[offset])
+		if run := c.findRun(s, id, &s.metrics[offset]); run != nil {
+			if c.block.maxTag >= s.minTag && (run.row < late.start || run.row >= late.end) {
+				late = c.block.findLateRows(run.row)
+			}
+			// Copying the whole struct would wait for the stores that have just written its fields.
+			extent.run.row, extent.run.rowCount, extent.run.timeline = run.row, run.rowCount, run.timeline
+			extent.run.valuesStart, extent.run.valuesEnd = run.valuesStart, run.valuesEnd
+			extent.skipCount, extent.lateList = id-run.id, late.list
+			length = min(length, run.rowCount-extent.skipCount)
+		} else {
+			extent.run.timeline, extent.lateList = noTimeline, noLateList
+			length = max(min(length, c.gap.End-id), 1)
+		}
+		extent.start, extent.end = offset, offset+length
+		offset += length
+	}
+	c.extents, c.current, c.prefetchedCount = extents[:count], 0, 0
+	c.prefetchRows(s, 0)
 }
 
-// locate finds the rows of ids, and prefetches their timelines.
-func (c *blockCursor) locate(s *scanner, ids []SeriesID, metrics []uint32) {
-	group, prefetchedTimeline := c.groups.getRecent(), ^uint32(timelinePrefetchBytes)
-	late := lateRows{list: noLateList}
-	for index, id := range ids {
-		row := c.nextRow
-		if row < group.start || row >= group.end || group.rows[row-group.start].id != id {
-			row = c.searchRow(s.index, id, metrics[min(index, len(metrics)):])
-			group = c.groups.getRecent()
-		}
-		if row < 0 {
-			c.rows[index] = locatedRow{index: -1}
-			continue
-		}
-		if c.block.maxTag >= s.minTag && (uint32(row) < late.start || uint32(row) >= late.end) {
-			late = c.block.findLateRows(uint32(row))
-		}
-		found := group.rows[row-group.start:]
-		// A composite literal would be built on the stack and stall the copy that follows.
-		located := &c.rows[index]
-		located.index, located.timeline, located.lateList, c.nextRow = int32(row), found[0].timeline, late.list, row+1
-		located.valuesStart, located.valuesEnd = found[0].valuesStart, found[1].valuesStart
-		if found[0].timeline-prefetchedTimeline >= timelinePrefetchBytes {
-			prefetchedTimeline = found[0].timeline
-			c.block.timelines.Prefetch(int(prefetchedTimeline), int(prefetchedTimeline)+timelinePrefetchBytes)
-		}
-	}
-	if !s.skipValues {
-		c.locatedCount, c.prefetchedCount = len(ids), 0
-		c.prefetchValues(0)
-	}
-}
-
-// cutAdjacentValues returns the range of the values of the leading rows that are adjacent, and the other rows.
-func cutAdjacentValues(rows []locatedRow) (start, end int, rest []locatedRow) {
-	count := 1
-	for count < len(rows) && rows[count].valuesStart == rows[count-1].valuesEnd {
-		count++
-	}
-	return int(rows[0].valuesStart), int(rows[count-1].valuesEnd), rows[count:]
-}
-
-// prefetchValues starts to load the values of the located series that follow those
-// before offset. The hardware prefetcher stops at the end of a 4 KiB page.
-func (c *blockCursor) prefetchValues(offset int) {
-	count := min(offset+prefetchedSeriesCount, c.locatedCount)
-	if c.prefetchedCount+prefetchedSeriesCount/4 > offset+prefetchedSeriesCount {
-		return
-	}
-	for rows := c.rows[c.prefetchedCount:count]; len(rows) > 0; {
-		var start, end int
-		start, end, rows = cutAdjacentValues(rows)
-		c.block.values.Prefetch(start, min(end, start+maxValuePrefetchBytes))
-	}
-	c.prefetchedCount = count
-}
-
-// searchRow returns the row of id, or -1. knownMetric is empty or starts with its metric.
-func (c *blockCursor) searchRow(index *view, id SeriesID, knownMetric []uint32) int {
+// findRun returns the run of id, or nil with id in c.gap. The blocks of a scan share metric.
+func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *rowRun {
 	if id >= c.gap.Start && id < c.gap.End {
-		return -1
+		return nil
 	}
-	// A scan mostly stays within one metric, so the index is read only after a miss.
-	if len(knownMetric) > 0 {
-		c.selectMetric(knownMetric[0])
-	}
-	if c.hasMetric {
-		if row := c.block.findRow(&c.groups, id, c.metricStart, c.metricEnd); row >= 0 {
-			return row
+	// A scan mostly stays within a few metrics, so the index is read only after a miss.
+	for attempt := range min(c.metricCount, uint(len(c.metrics))) {
+		if attempt > 0 {
+			c.recentMetricIndex = (c.recentMetricIndex + 1) % min(c.metricCount, uint(len(c.metrics)))
+		}
+		cursor := &c.metrics[c.recentMetricIndex]
+		if (!metric.isKnown || metric.hash == cursor.metric) && id < c.block.endID && cursor.seek(id) {
+			metric.hash, metric.isKnown = cursor.metric, true
+			return &cursor.run
 		}
 	}
-	c.gap = c.block.findGap(id)
+	c.gap, c.spanIndex = c.block.findGap(id, c.spanIndex)
 	if id < c.gap.End || id == NoSeries {
-		return -1
+		return nil
+	}
+	if !metric.isKnown {
+		metric.hash, metric.isKnown = s.index.findMetric(id)
 	}
 	// The index drops a series only once no epoch shows its samples.
-	metric, found := index.findMetric(id)
-	if !found {
-		return -1
+	if !metric.isKnown {
+		c.gap.End = id + 1
+		return nil
 	}
-	c.selectMetric(metric)
-	row := c.block.findRow(&c.groups, id, c.metricStart, c.metricEnd)
-	if row < 0 {
+	cursor := c.addMetric(metric.hash, id)
+	if !cursor.seek(id) {
 		panic(c.block.file.Errorf("the row of series %d is missing", id))
 	}
-	return row
+	return &cursor.run
 }
 
-func (c *blockCursor) selectMetric(metric uint32) {
-	if !c.hasMetric || metric != c.metric {
-		c.hasMetric, c.metric = true, metric
-		c.metricStart, c.metricEnd = c.block.findMetricRows(metric)
+// addMetric replaces the oldest element of c.metrics.
+func (c *blockCursor) addMetric(metric uint32, id SeriesID) *runCursor {
+	c.recentMetricIndex, c.metricCount = c.metricCount%uint(len(c.metrics)), c.metricCount+1
+	cursor := &c.metrics[c.recentMetricIndex]
+	cursor.reset(c.block, metric, id)
+	return cursor
+}
+
+// prefetchRows starts to load the timelines and values of the located series that follow
+// those before offset. The hardware prefetcher stops at the end of a 4 KiB page.
+func (c *blockCursor) prefetchRows(s *scanner, offset int) {
+	for ; c.prefetchedCount < len(c.extents) && int(c.extents[c.prefetchedCount].start) < offset+prefetchedSeriesCount; c.prefetchedCount++ {
+		run := &c.extents[c.prefetchedCount].run
+		if run.timeline == noTimeline {
+			continue
+		}
+		c.timelinePages.Prefetch(int(run.timeline), int(run.timeline)+timelinePrefetchBytes)
+		if !s.skipValues {
+			c.valuePages.Prefetch(int(run.valuesStart), min(int(run.valuesEnd), int(run.valuesStart)+maxValuePrefetchBytes))
+		}
 	}
 }
 
 // selectWindow adds the window of a located series to the scanner's batch.
 func (c *blockCursor) selectWindow(s *scanner, offset int) {
-	row := &c.rows[offset]
+	for int(c.extents[c.current].end) <= offset {
+		c.current++
+	}
+	extent := &c.extents[c.current]
 	c.window = nil
-	if row.index < 0 {
+	if extent.run.timeline == noTimeline {
 		return
 	}
-	window, found := c.cache.find(c.keyBase | uint64(row.timeline))
+	window, found := c.cache.find(c.keyBase | uint64(extent.run.timeline))
 	if !found {
-		c.loadWindow(s, window, row.timeline)
+		c.loadWindow(s, window, extent.run.timeline)
 	}
 	c.window = s.addWindow(window)
-	if c.window != nil && row.lateList != noLateList {
-		c.readLateSamples(s, row.lateList)
+	if c.window != nil && extent.lateList != noLateList {
+		c.readLateSamples(s, extent.lateList)
+	}
+	if c.window == nil || s.skipValues {
+		c.prefetchRows(s, offset)
 	}
 }
 
 // countSimilar returns how many series from offset on, up to limit, can be one batch.
 func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
-	b, rows := c.block, c.rows[offset:][:limit]
-	readsHistograms := c.window != nil && b.hasHistograms && !s.skipValues
-	for count := range rows {
-		row := &rows[count]
-		if (row.index < 0) != (rows[0].index < 0) || row.timeline != rows[0].timeline || row.lateList != rows[0].lateList ||
-			readsHistograms && b.hasHistogramRow(*row) {
-			return max(count, 1)
+	first, readsHistograms := &c.extents[c.current], c.window != nil && c.block.hasHistograms && !s.skipValues
+	for index := c.current; ; index++ {
+		extent := &c.extents[index]
+		if extent.run.timeline != first.run.timeline || extent.lateList != first.lateList || (readsHistograms && c.hasHistogramRow(&extent.run)) {
+			return max(int(extent.start)-offset, 1)
+		}
+		if int(extent.end) >= offset+limit {
+			return limit
 		}
 	}
-	return limit
 }
 
-func (b *block) hasHistogramRow(row locatedRow) bool {
-	if !b.hasHistograms {
+func (c *blockCursor) hasHistogramRow(run *rowRun) bool {
+	if run.rowCount > 1 {
 		return false
 	}
-	frame, _ := codec.NextFrame(b.getFrames(row))
-	return frame.Count > 0 && frame.IsOpaque()
+	var frame codec.Frame
+	_, err := frame.Parse(c.block.frameVersion, c.getFrames(run), c.window.totalCount)
+	return err == nil && frame.IsOpaque
 }
 
-func (b *block) getFrames(row locatedRow) []byte {
-	return b.values.Slice(int(row.valuesStart), int(row.valuesEnd))
+func (c *blockCursor) getFrames(run *rowRun) []byte {
+	return c.valuePages.Slice(int(run.valuesStart), int(run.valuesEnd))
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
 func (c *blockCursor) readValues(s *scanner, offset, column int) int {
-	if c.window == nil {
+	b, window := c.block, c.window
+	if window == nil {
 		return 0
 	}
-	b, rows, length := c.block, c.rows[offset:][:s.batch.SeriesCount], len(c.window.timestamps)
-	c.prefetchValues(offset + len(rows))
+	first, length := &c.extents[c.current].run, len(window.timestamps)
+	c.prefetchRows(s, offset+s.batch.SeriesCount)
 	var err error
 	mayHaveNaN := true
-	if len(rows) == 1 && b.hasHistogramRow(rows[0]) {
-		err = decodeHistogramFrames(b.getFrames(rows[0]), c.window.skipCount, s.values[column:][:length], s.getHistograms()[column:])
+	if b.hasHistograms && c.hasHistogramRow(first) {
+		err = c.decodeHistogramFrames(c.getFrames(first), s.values[column:][:length], s.getHistograms()[column:])
 	} else {
-		positions := s.positions[:len(rows)]
-		for index := range rows {
-			positions[index] = rows[index].valuesStart
-		}
-		for unverified := rows; len(unverified) > 0; {
-			var start, end int
-			start, end, unverified = cutAdjacentValues(unverified)
-			b.values.Slice(start, end)
-		}
-		mayHaveNaN, err = s.decoder.DecodeFloats(b.values.Unverified, positions, c.window.skipCount, length, s.values[column:], len(s.batch.Timestamps))
+		positions := s.positions[:s.batch.SeriesCount]
+		c.readPositions(positions, uint32(offset))
+		s.decoder.SetInput(b.frameVersion, b.values.Unverified, positions, window.totalCount)
+		mayHaveNaN, err = s.decoder.DecodeFloats(window.skipCount, window.skipCount+length, s.values[column:], len(s.batch.Timestamps))
 	}
 	s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN
 	if err != nil {
-		s.setError(b.file.Errorf("one of %d rows from %d on: %v", len(rows), rows[0].index, err))
+		s.setError(b.file.Errorf("one of %d rows from %d on: %v", s.batch.SeriesCount, first.row, err))
 	}
 	return length
+}
+
+// readPositions verifies the rows of the located series from offset on, and sets positions to their offsets.
+func (c *blockCursor) readPositions(positions []uint32, offset uint32) {
+	for index := c.current; len(positions) > 0; index++ {
+		extent := &c.extents[index]
+		run, count := &extent.run, min(extent.end-offset, uint32(len(positions)))
+		c.valuePages.Verify(int(run.valuesStart), int(run.valuesEnd))
+		positions[0] = run.valuesStart
+		if run.rowCount > 1 {
+			run.readPositions(positions[:count], c.block.values.Unverified, extent.skipCount+offset-extent.start)
+		}
+		positions, offset = positions[count:], offset+count
+	}
 }
 
 func (c *blockCursor) readLateSamples(s *scanner, list uint32) {
@@ -228,38 +238,44 @@ func (c *blockCursor) readLateSamples(s *scanner, list uint32) {
 }
 
 func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline uint32) {
-	window.key, window.timestamps, window.skipCount = c.keyBase|uint64(timeline), nil, 0
-	count, maxTime, frames := c.block.readTimelineHeader(timeline)
-	if maxTime < s.minTime {
+	b := c.block
+	record := b.readTimeline(&c.timelinePages, timeline)
+	window.key, window.timestamps, window.totalCount = c.keyBase|uint64(timeline), window.timestamps[:0], record.count
+	if record.maxTime < s.minTime {
 		return
 	}
-	timestamps, skipCount := c.block.readTimeline(&s.decoder, window.buffer, count, frames, s.minTime, s.maxTime)
-	window.buffer = timestamps
-	if maxTime > s.maxTime {
-		end, _ := slices.BinarySearch(timestamps, s.maxTime+1)
-		timestamps = timestamps[:end]
+	// Decoding one frame takes no longer than skipping it.
+	if record.count > 2*codec.MaxFrameLength && s.minTime > b.minTime {
+		record = b.skipTimelineFrames(record, s.minTime)
 	}
-	if len(timestamps) > 0 && timestamps[0] < s.minTime {
-		window.skipCount, _ = slices.BinarySearch(timestamps, s.minTime)
+	window.buffer, s.positions[0] = sliceutil.Resize(window.buffer, record.count), record.frames
+	start, end := 0, 0
+	for ; end < record.count && (end == 0 || window.buffer[end-1] < s.maxTime); end = min(end+codec.MaxFrameLength, record.count) {
+		s.decoder.SetInput(b.frameVersion, b.timelines.Unverified, s.positions[:1], record.count-end)
+		b.requireValidTimeline(record, s.decoder.DecodeIntegers(window.buffer[end:min(end+codec.MaxFrameLength, record.count)]))
 	}
-	window.timestamps, window.skipCount = timestamps[window.skipCount:], window.skipCount+skipCount
+	if record.maxTime > s.maxTime {
+		end, _ = slices.BinarySearch(window.buffer[:end], s.maxTime+1)
+	}
+	if b.minTime < s.minTime {
+		start, _ = slices.BinarySearch(window.buffer[:end], s.minTime)
+	}
+	window.timestamps, window.skipCount = window.buffer[start:end], window.totalCount-record.count+start
 }
 
-// decodeHistogramFrames fills values and histograms from the samples after the first skipCount.
-func decodeHistogramFrames(frames []byte, skipCount int, values []float64, histograms [][]byte) (err error) {
-	for len(values) > 0 && err == nil {
-		var frame codec.Frame
-		frame, frames = codec.NextFrame(frames)
-		if frame.Count == 0 || !frame.IsOpaque() {
+// decodeHistogramFrames fills values and histograms with the current window of a row.
+func (c *blockCursor) decodeHistogramFrames(frames []byte, values []float64, histograms [][]byte) (err error) {
+	var frame codec.Frame
+	for start := 0; len(values) > 0 && err == nil; start += frame.Count {
+		frames, err = frame.Parse(c.block.frameVersion, frames, c.window.totalCount-start)
+		if err != nil || !frame.IsOpaque {
 			return codec.ErrMalformed
 		}
-		if skipCount >= frame.Count {
-			skipCount -= frame.Count
-			continue
+		skipCount := max(c.window.skipCount-start, 0)
+		if count := min(frame.Count-skipCount, len(values)); count > 0 {
+			err = decodeHistogramFrame(frame.Payload, skipCount, values[:count], histograms)
+			values, histograms = values[count:], histograms[count:]
 		}
-		count := min(frame.Count-skipCount, len(values))
-		err = decodeHistogramFrame(frame.Payload(), skipCount, values[:count], histograms)
-		values, histograms, skipCount = values[count:], histograms[count:], 0
 	}
 	return err
 }

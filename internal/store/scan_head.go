@@ -2,9 +2,11 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"panedb/internal/sliceutil"
+	"panedb/internal/store/arena"
 	"panedb/internal/store/cpu"
 )
 
@@ -13,7 +15,8 @@ type headCursor struct {
 	head *head
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// states holds the cell of each located series.
+	// cells holds the cells of the located series, and states their content.
+	cells  [][]atomic.Uint64
 	states [locatedLength]cellState
 	cache  windowCache
 	// window is that of the current batch, or nil if it has no sample here.
@@ -28,47 +31,68 @@ func (c *headCursor) reset(source *head, keyBase uint64) {
 	c.cache.reset(source.deletionCount)
 }
 
-// locate loads the cells of ids, and prefetches their nodes and chunks.
-func (c *headCursor) locate(s *scanner, ids []SeriesID) {
-	h, states, nodes := c.head, c.states[:len(ids)], c.references[:0]
-	h.loadCells(states, ids)
-	var previous uint32
-	for _, state := range states {
-		if state == 0 {
-			continue
-		}
-		cpu.Prefetch(unsafe.Pointer(h.chunks.Get(state.getChunk())), unsafe.Pointer(h.nodes.Get(state.getNode())))
-		if state.getNode() != previous {
-			previous, nodes = state.getNode(), append(nodes, state.getNode())
-		}
-	}
-	if c.prefetchTimelines(nodes, s.minTime) > chunkLength/2 && !s.skipValues {
-		for _, state := range states {
-			if state != 0 {
-				chunk := unsafe.Pointer(h.chunks.Get(h.chunks.Get(state.getChunk()).previous))
-				cpu.Prefetch(chunk, chunk)
-			}
-		}
+// findCells sets c.cells, and starts to load them.
+func (c *headCursor) findCells(s *scanner, ids []SeriesID) {
+	c.cells = c.cells[:0]
+	for offset := 0; offset < len(ids); {
+		cells := c.head.findCells(ids[offset], uint32(s.consecutiveCounts[offset]))
+		cpu.Prefetch(unsafe.Pointer(&cells[0]), unsafe.Pointer(&cells[len(cells)-1]))
+		c.cells, offset = append(c.cells, cells), offset+len(cells)
 	}
 }
 
-// prefetchTimelines follows all sequences back to minTime together, so that their
-// cache misses overlap. It overwrites nodes and returns the greatest length.
-func (c *headCursor) prefetchTimelines(nodes []uint32, minTime int64) (length int) {
-	// Longer sequences would evict their own nodes.
-	const maxLength = 4 * chunkLength
-	for ; len(nodes) > 0 && length < maxLength; length++ {
-		parents := nodes[:0]
-		for _, reference := range nodes {
-			if node := c.head.nodes.Get(reference); node.parent != 0 && node.maxTime >= minTime {
-				parent := c.head.nodes.Get(node.parent)
-				cpu.Prefetch(unsafe.Pointer(parent), unsafe.Pointer(&parent.position))
-				parents = append(parents, node.parent)
+// loadCells sets c.states, and prefetches their nodes and chunks.
+func (c *headCursor) loadCells(s *scanner) {
+	states, references := c.states[:0], c.references[:0]
+	var previous uint32
+	for _, cells := range c.cells {
+		for index := range cells {
+			state := cellState(cells[index].Load())
+			states = append(states, state)
+			if state.getNode() != previous && state != 0 {
+				previous, references = state.getNode(), append(references, state.getNode())
 			}
 		}
-		nodes = parents
 	}
-	return length - 1
+	if len(references) == 0 {
+		return
+	}
+	nodes, chunks, chunkReferences := c.head.nodes.GetView(), c.head.chunks.GetView(), s.positions[:0]
+	nodes.Prefetch(references)
+	if !s.skipValues {
+		for _, state := range states {
+			chunkReferences = append(chunkReferences, state.getChunk())
+		}
+		chunks.Prefetch(chunkReferences)
+	}
+	if prefetchTimelines(nodes, references, s.minTime) {
+		for index, reference := range chunkReferences {
+			chunkReferences[index] = chunks.Get(reference).previous
+		}
+		chunks.Prefetch(chunkReferences)
+	}
+}
+
+// prefetchTimelines follows all sequences back to minTime together, so that their cache
+// misses overlap. It overwrites references, and reports whether many have passed the start of a chunk.
+func prefetchTimelines(nodes arena.View[timelineNode], references []uint32, minTime int64) (needsPreviousChunks bool) {
+	// Longer sequences would evict their own nodes.
+	const maxLength = 4 * chunkLength
+	sequenceCount, passedCount := len(references), 0
+	for length := 0; len(references) > 0 && length < maxLength; length++ {
+		parents := references[:0]
+		for _, reference := range references {
+			if node := nodes.Get(reference); node.parent != 0 && node.maxTime >= minTime {
+				parents = append(parents, node.parent)
+				if node.position%chunkLength == 0 {
+					passedCount++
+				}
+			}
+		}
+		references = parents
+		nodes.Prefetch(references)
+	}
+	return 2*passedCount > sequenceCount
 }
 
 // selectWindow adds the window of a located series to the scanner's batch.
@@ -133,40 +157,38 @@ type chunkSpan struct {
 }
 
 // copySpan moves each reference to the chunk of span, and copies the values.
-func (c *headCursor) copySpan(output []float64, stride int, references []uint32, span chunkSpan) (hasNaN bool) {
-	chunks := &c.head.chunks
+func (c *headCursor) copySpan(output []float64, stride int, references []uint32, span chunkSpan) (mayHaveNaN bool) {
+	chunks := c.head.chunks.GetView()
 	for range span.skipCount {
 		for index, reference := range references {
 			references[index] = chunks.Get(reference).previous
 		}
 	}
 	for index, reference := range references {
-		row := output[index*stride:][:span.length]
-		for i, value := range chunks.Get(reference).values[span.slot:][:span.length] {
-			row[i] = value
-			if value != value {
-				hasNaN = true
-			}
-		}
+		chunk := chunks.Get(reference)
+		copy(output[index*stride:][:span.length], chunk.values[span.slot:][:span.length])
+		mayHaveNaN = mayHaveNaN || chunk.hasNaN
 	}
-	return hasNaN
+	return mayHaveNaN
 }
 
 // loadWindow collects the samples in range from the sequence that ends at last.
 func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32) {
-	nodes, isSorted := c.nodes[:0], true
+	window.key, window.spans, window.histogramIndexes, window.late = c.keyBase|uint64(last), window.spans[:0], window.histogramIndexes[:0], window.late[:0]
+	view, nodes, isSorted, hasAttributes := c.head.nodes.GetView(), c.nodes[:0], true, false
 	for reference := last; reference != 0; {
-		node := c.head.nodes.Get(reference)
+		node := view.Get(reference)
 		if node.maxTime < s.minTime {
 			break
 		}
 		if node.timestamp >= s.minTime && node.timestamp <= s.maxTime {
 			isSorted = isSorted && node.timestamp == node.maxTime
+			hasAttributes = hasAttributes || node.attributes != 0
 			nodes = append(nodes, node)
 		}
 		reference = node.parent
 	}
-	c.nodes, window.key = nodes, c.keyBase|uint64(last)
+	c.nodes = nodes
 	window.timestamps = sliceutil.Resize(window.timestamps, len(nodes))
 	for i, node := range nodes {
 		window.timestamps[len(nodes)-1-i] = node.timestamp
@@ -174,8 +196,11 @@ func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32)
 	if !isSorted {
 		slices.Sort(window.timestamps)
 	}
-	window.spans, window.histogramIndexes, window.late = window.spans[:0], window.histogramIndexes[:0], window.late[:0]
-	chunk := c.head.nodes.Get(last).position / chunkLength
+	chunk := view.Get(last).position / chunkLength
+	if len(nodes) > 0 && isSorted && !hasAttributes && int(nodes[0].position-nodes[len(nodes)-1].position) == len(nodes)-1 {
+		window.addConsecutiveValues(chunk, nodes[0].position)
+		return
+	}
 	for i, node := range nodes {
 		index := len(nodes) - 1 - i
 		if !isSorted {
@@ -201,4 +226,15 @@ func (w *timelineWindow) addValue(value chunkSpan) {
 		}
 	}
 	w.spans = append(w.spans, value)
+}
+
+// addConsecutiveValues sets the spans of samples that arrived in order, up to the one at
+// lastPosition. chunk is the number of the newest chunk.
+func (w *timelineWindow) addConsecutiveValues(chunk, lastPosition uint32) {
+	for count := uint32(len(w.timestamps)); count > 0; {
+		length := min(count, lastPosition%chunkLength+1)
+		count -= length
+		w.spans = append(w.spans, chunkSpan{chunk - lastPosition/chunkLength, lastPosition%chunkLength + 1 - length, length, int32(count)})
+		chunk, lastPosition = lastPosition/chunkLength, lastPosition-length
+	}
 }

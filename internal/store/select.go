@@ -1,14 +1,13 @@
 package store
 
 import (
+	"math"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
-	"panedb/internal/topology"
 )
 
 // Select returns, ascending, the matching series that may have samples in the
@@ -23,6 +22,19 @@ func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64)
 	defer r.guardFaults().finish(&err)
 	selected, err := r.keepSampled(r.selectRuns(matchers, minTime, maxTime), minTime, maxTime)
 	return selected.Expand(), err
+}
+
+// MatchSeries returns those of ids that satisfy matchers, whatever the times of their samples.
+func (r *Reader) MatchSeries(matchers []*labels.Matcher, ids runs.List) runs.List {
+	if len(ids) == 0 {
+		return nil
+	}
+	defer r.guardFaults().finish(nil)
+	parts := r.view.listParts(runs.Run{Start: ids[0].Start, End: ids[len(ids)-1].End}, math.MaxInt64)
+	for position := range parts {
+		parts[position].ids = ids
+	}
+	return matchParts(append(parts, r.view.findArchivedSeries(ids)...), matchers)
 }
 
 func (r *Reader) selectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {
@@ -109,12 +121,12 @@ func (r *Reader) findAbsentSeries(candidates runs.List, minTime, maxTime int64) 
 	}
 	for _, block := range slices.Backward(r.view.blocks) {
 		if len(candidates) > 0 && block.overlaps(minTime, maxTime) {
-			candidates = block.findAbsentSeries(candidates, minTime)
+			candidates = block.filterSeries(candidates, minTime, absentSeries)
 		}
 	}
 	for _, head := range r.view.heads {
 		if head.overlaps(minTime, maxTime) {
-			candidates = head.findAbsentSeries(candidates)
+			candidates = head.filterSeries(candidates, absentSeries)
 		}
 	}
 	return candidates
@@ -126,7 +138,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	uncertain := candidates
 	for _, block := range slices.Backward(r.sources.blocks) {
 		if len(uncertain) > 0 && r.showsWholeBlock(block, minTime, maxTime) {
-			uncertain = block.findAbsentSeries(uncertain, minTimestamp)
+			uncertain = block.filterSeries(uncertain, minTimestamp, absentSeries)
 		}
 	}
 	if len(uncertain) == 0 {
@@ -149,73 +161,4 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 func (r *Reader) showsWholeBlock(b *block, minTime, maxTime int64) bool {
 	return b.minTime >= max(minTime, r.barrier.cutoff) && b.maxTime <= min(maxTime, r.epoch.Watermark) &&
 		b.maxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(b)
-}
-
-// maxSelectionSlack is how far outside its range the samples of a selected series may be
-// before UpdateSelection checks it again.
-const maxSelectionSlack = uint64(3 * time.Minute / time.Millisecond)
-
-// Selection caches the result of Select between readers of one partition, on any
-// replica and in any order of epochs. It is not safe for concurrent use.
-type Selection struct {
-	// Runs is the result of the last UpdateSelection. It is immutable, and replaced by a change.
-	Runs runs.List
-
-	matchers []*labels.Matcher
-	// Runs and absent together hold the matching series below matchedEnd of view.listParts
-	// from matchedMinTime on, at tierVersion, except those in the retired set of retiredEpoch.
-	absent                    runs.List
-	matchedEnd                SeriesID
-	matchedMinTime            int64
-	tierVersion, retiredEpoch uint64
-	// The series of Runs were selected for parts of selectedRange. Those of absent have no
-	// sample in absentRange at absentEpoch.
-	selectedRange, absentRange timeRange
-	absentEpoch                topology.Epoch
-}
-
-// NewSelection returns an empty Selection for matchers.
-func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{matchers: matchers} }
-
-// UpdateSelection sets selection.Runs to a result that Select could give, and reports whether
-// it changed. It evaluates the matchers only on series that are new since the last call, and
-// keeps a series for a few minutes after it has left the range.
-func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (hasChanged bool) {
-	defer r.guardFaults().finish(nil)
-	minTime, maxTime = r.clampRange(minTime, maxTime)
-	s, requested := *selection, timeRange{minTime, maxTime}
-	if s.tierVersion != r.view.tierVersion || s.retiredEpoch != r.retired.epoch || minTime < s.matchedMinTime {
-		s = Selection{matchers: s.matchers, matchedMinTime: r.view.extendMinTime(minTime), tierVersion: r.view.tierVersion, retiredEpoch: r.retired.epoch, selectedRange: requested}
-	}
-	s.selectedRange.extend(minTime, maxTime)
-	hasLaterSeries := len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].End > r.barrier.seriesCount
-	if hasLaterSeries || uint64(minTime-s.selectedRange.minTime) > maxSelectionSlack || uint64(s.selectedRange.maxTime-maxTime) > maxSelectionSlack {
-		s.Runs, s.absent, s.selectedRange = nil, runs.Unite([]runs.List{s.Runs, s.absent}), requested
-	} else if s.absentEpoch == r.epoch && s.absentRange == s.selectedRange {
-		return false
-	}
-	parts := r.view.listParts(runs.Run{Start: s.matchedEnd, End: r.barrier.seriesCount}, s.matchedMinTime)
-	if matched := r.matchSeries(r.view.appendReturnedParts(parts, runs.Run{End: r.barrier.seriesCount}), s.matchers); len(matched) > 0 {
-		s.absent = runs.Unite([]runs.List{s.absent, runs.Subtract(matched, s.Runs)})
-	}
-	s.matchedEnd, s.absentRange, s.absentEpoch = max(s.matchedEnd, r.barrier.seriesCount), s.selectedRange, r.epoch
-	absent := r.findAbsentSeries(s.absent, s.absentRange.minTime, s.absentRange.maxTime)
-	absent = runs.Unite([]runs.List{absent, runs.Intersect(s.absent, runs.FromRange(r.barrier.seriesCount, NoSeries))})
-	s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, runs.Subtract(s.absent, absent)}), absent
-	hasChanged = !slices.Equal(s.Runs, selection.Runs)
-	if !hasChanged {
-		s.Runs = selection.Runs
-	}
-	*selection = s
-	return hasChanged
-}
-
-// extendMinTime returns the least time for which listParts gives the same parts as for minTime.
-func (v *view) extendMinTime(minTime int64) int64 {
-	for _, archive := range slices.Backward(v.archives) {
-		if archive.MaxEndTime <= minTime {
-			return archive.MaxEndTime
-		}
-	}
-	return minTimestamp
 }

@@ -66,9 +66,10 @@ func (s *Store) FindLabelValue(id SeriesID, name string) (value string, isKnown 
 
 // ProducerOf returns the producer of a series, or 0 for an unknown id.
 func (s *Store) ProducerOf(id SeriesID) ProducerID {
-	var producers [1]ProducerID
-	s.FindProducers([]SeriesID{id}, producers[:])
-	return producers[0]
+	w := &s.writer
+	w.producerQuery[0], w.producerResult[0] = id, 0
+	s.FindProducers(w.producerQuery[:], w.producerResult[:])
+	return w.producerResult[0]
 }
 
 // FindProducers sets producers[i] to ProducerOf(ids[i]), overlapping the cache misses.
@@ -88,8 +89,9 @@ func (v *view) findProducers(ids []SeriesID, producers []ProducerID) {
 	}
 }
 
-// minPredictedRun is the length from which a run repays the two serial cache misses of its start.
-const minPredictedRun = 16
+// searchStrides are the distances between the hashes that the rounds of Resolve search for.
+// Each match also resolves its neighbors: see index.Lookup.ResolvesNeighbors.
+var searchStrides = [...]int{128, 8, 1}
 
 // Resolve sets ids[i] to the series with hashes[i], or to NoSeries. It predicts
 // consecutive IDs and overlaps cache misses, so pass whole batches. A damaged
@@ -100,31 +102,18 @@ func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
 	fill(ids[:len(hashes)], NoSeries)
 	defer s.guardFaults(current).finish(nil)
 	var pending [index.ResolveBatchLength]int32
-	// A scrape lists its series in the order in which they were created, so the
-	// rows after a match are tried first. That needs a match to start from, which
-	// is looked up singly: rarely, unless such lookups keep leading to runs.
-	pendingCount, nextAttempt, backoff := 0, 0, 4
-	for position := 0; position < len(hashes); position++ {
-		if position >= nextAttempt && len(hashes)-position >= index.ResolveBatchLength {
-			count := current.resolveRun(hashes[position:], ids[position:])
-			backoff *= 8
-			if count >= minPredictedRun {
-				backoff = 2
+	lookup := index.Lookup{Hashes: hashes, IDs: ids}
+	for _, stride := range searchStrides {
+		lookup.ResolvesNeighbors = stride > 1
+		for position := stride / 2; position < len(hashes); {
+			for lookup.Pending = pending[:0]; position < len(hashes) && len(lookup.Pending) < len(pending); position += stride {
+				if ids[position] == NoSeries {
+					lookup.Pending = append(lookup.Pending, int32(position))
+				}
 			}
-			nextAttempt = position + count + backoff
-			if count > 0 {
-				position += count - 1
-				continue
-			}
-		}
-		pending[pendingCount] = int32(position)
-		pendingCount++
-		if pendingCount == len(pending) {
-			current.resolve(&index.Lookup{Hashes: hashes, IDs: ids, Pending: pending[:]})
-			pendingCount = 0
+			current.resolve(&lookup)
 		}
 	}
-	current.resolve(&index.Lookup{Hashes: hashes, IDs: ids, Pending: pending[:pendingCount]})
 }
 
 // getActiveRetiredIDs returns a superset of the retired series of the active tier. It is
@@ -134,16 +123,6 @@ func (v *view) getActiveRetiredIDs() runs.List {
 		return v.retired.ids
 	}
 	return nil
-}
-
-// resolveRun resolves the leading hashes that are consecutive rows of an active segment, and counts them.
-func (v *view) resolveRun(hashes []serieskey.Hash, ids []SeriesID) int {
-	for _, segment := range v.segments {
-		if _, row, found := segment.FindHash(hashes[0], v.getActiveRetiredIDs()); found {
-			return segment.ResolveRun(row, hashes, ids, v.getActiveRetiredIDs())
-		}
-	}
-	return 0
 }
 
 // resolve searches the parts, those most likely to hold a written series first.

@@ -87,6 +87,9 @@ type writerState struct {
 	sealedScanner scanner
 	// hasResetPages is true once the current append call has reset Store.verified.
 	hasResetPages bool
+	// producerQuery and producerResult spare ProducerOf two allocations.
+	producerQuery  [1]SeriesID
+	producerResult [1]ProducerID
 
 	checkpointSequence uint64
 	// checkpointWatermark is the watermark at the last checkpoint.

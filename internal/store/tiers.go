@@ -144,7 +144,7 @@ func listBlockSeries(blocks []*block, minTime int64) runs.List {
 	var lists []runs.List
 	for _, b := range blocks {
 		if b.maxTime >= minTime {
-			lists = append(lists, b.filterSeries(allSeries, minTime))
+			lists = append(lists, b.filterSeries(allSeries, minTime, presentSeries))
 		}
 	}
 	return runs.Unite(lists)
@@ -170,7 +170,7 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 		ids := runs.Unite(lists)
 		ended := runs.Subtract(ids, live)
 		for _, h := range v.heads {
-			ended = h.findAbsentSeries(ended)
+			ended = h.filterSeries(ended, absentSeries)
 		}
 		if rewriteDivisor*ended.Count() < ids.Count() {
 			return nil

@@ -3,8 +3,6 @@ package store
 import (
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -54,14 +52,7 @@ func TestRecentReadsSkipEndedSeriesAndFindReturnedOnes(t *testing.T) {
 // testdata/version1 holds a checkpoint in version 1 of every format: four hosts of 40 series,
 // of which the second has retired, with 150 samples each, one a minute.
 func TestVersion1FilesOpenWhole(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "store")
-	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
-	manifest, err := os.ReadFile(filepath.Join(directory, "manifest"))
-	require.NoError(t, err)
-	opened, err := Open(directory, manifest, Options{})
-	require.NoError(t, err)
-	s := &testStore{Store: opened, t: t, epoch: opened.LastBarrier()}
-	defer func() { require.NoError(t, s.Close()) }()
+	s := openTestData(t, "version1")
 	require.Equal(t, topology.Epoch{Number: 150, Watermark: testStartTime + 149*minute}, s.epoch)
 	require.True(t, s.NeedsCheckpoint())
 	for range 2 {

@@ -37,10 +37,10 @@ type view struct {
 	segments, archives []*segment
 	memtables          []*memtable
 	// version is unique in the process. tierVersion is the version of the last view that
-	// changed the archives or activated a series.
-	version, tierVersion uint64
-	retired              *retiredSet
-	deletions            deletionList
+	// changed the archives or activated a series, and activationVersion counts only the latter.
+	version, tierVersion, activationVersion uint64
+	retired                                 *retiredSet
+	deletions                               deletionList
 
 	// The remaining fields are derived by activate.
 	// hasRetiredSeries is true if the active tier may still hold a retired series.
@@ -58,7 +58,7 @@ func (s *Store) resetView(v *view, state checkpointState) {
 	version := lastViewVersion.Add(1)
 	*v = view{
 		heads: []*head{s.newHead(0, state.deletionCount)}, memtables: []*memtable{s.newMemtable(state.nextID)},
-		retired: state.retired, deletions: state.deletions, version: version, tierVersion: version,
+		retired: state.retired, deletions: state.deletions, version: version, tierVersion: version, activationVersion: version,
 	}
 }
 
@@ -75,7 +75,7 @@ func (v *view) clone() *view {
 	return &view{
 		blocks: slices.Clone(v.blocks), heads: slices.Clone(v.heads),
 		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions,
-		archives: slices.Clone(v.archives), version: lastViewVersion.Add(1), tierVersion: v.tierVersion,
+		archives: slices.Clone(v.archives), version: lastViewVersion.Add(1), tierVersion: v.tierVersion, activationVersion: v.activationVersion,
 	}
 }
 

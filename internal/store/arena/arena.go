@@ -9,6 +9,8 @@ import (
 	"math"
 	"sync/atomic"
 	"unsafe"
+
+	"panedb/internal/store/cpu"
 )
 
 // HugeThreshold is the size from which a huge page wastes little enough memory.
@@ -40,10 +42,25 @@ func (a *Arena[T]) Allocate() uint32 {
 
 // Get returns the element of a reference. Reference 0 is a zero element, valid
 // after the first Allocate.
-func (a *Arena[T]) Get(reference uint32) *T {
-	var element T
-	size := uint32(unsafe.Sizeof(element))
-	return (*T)(unsafe.Add((*a.slabs.Load())[reference/(slabSize/size)], reference%(slabSize/size)*size))
+func (a *Arena[T]) Get(reference uint32) *T { return View[T](*a.slabs.Load()).Get(reference) }
+
+// View holds the slabs of an Arena, for many reads of references that were received before it.
+type View[T any] []unsafe.Pointer
+
+// GetView is valid after the first Allocate.
+func (a *Arena[T]) GetView() View[T] { return *a.slabs.Load() }
+
+// Get is Arena.Get.
+func (v View[T]) Get(reference uint32) *T {
+	size := uint32(unsafe.Sizeof(*(*T)(nil)))
+	return (*T)(unsafe.Add(v[reference/(slabSize/size)], reference%(slabSize/size)*size))
+}
+
+// Prefetch starts to load the first cache line of each element.
+func (v View[T]) Prefetch(references []uint32) {
+	for index := 0; index < len(references); index += 2 {
+		cpu.Prefetch(unsafe.Pointer(v.Get(references[index])), unsafe.Pointer(v.Get(references[min(index+1, len(references)-1)])))
+	}
 }
 
 // Count returns the number of elements. Only the allocating goroutine may call it.

@@ -3,11 +3,13 @@ package codec
 import "unsafe"
 
 // BatchDecoder decodes the same range of several sequences of equal length. The
-// zero value is ready to use.
+// zero value is ready for SetInput.
 type BatchDecoder struct {
-	job      batchJob
-	position [1]uint32
-	scratch  [MaxFrameLength]int64
+	job     batchJob
+	version Version
+	length  int
+	frame   Frame
+	scratch [MaxFrameLength]int64
 }
 
 // batchJob describes the decoding of one frame of each sequence.
@@ -26,52 +28,58 @@ type batchJob struct {
 	patches [256 + 8]int64 //nolint:unused // The assembly uses it.
 }
 
-// DecodeFloats sets output[i*stride:][:length] to the elements after the first
-// skipCount of the sequence at data[positions[i]:]. It overwrites positions.
-// mayHaveNaN is false only if none of the elements is a NaN.
-func (d *BatchDecoder) DecodeFloats(data []byte, positions []uint32, skipCount, length int, output []float64, stride int) (mayHaveNaN bool, err error) {
-	d.job.data, d.job.positions, d.job.stride, d.job.asFloats = data, positions, stride, true
-	return d.decode(skipCount, length, castToIntegers(output))
+// SetInput selects, for one call of a Decode method, the sequences of length elements
+// at data[positions[i]:]. That call overwrites positions.
+func (d *BatchDecoder) SetInput(version Version, data []byte, positions []uint32, length int) {
+	d.version, d.job.data, d.job.positions, d.length = version, data, positions, length
 }
 
-// DecodeIntegers sets output to the first elements of the sequence at data[position:],
-// and returns the position after the frames that it has read.
-func (d *BatchDecoder) DecodeIntegers(data []byte, position uint32, output []int64) (uint32, error) {
-	d.position[0] = position
-	d.job.data, d.job.positions, d.job.stride, d.job.asFloats = data, d.position[:], 0, false
+// DecodeFloats sets output[i*stride:][:to-from] to the elements [from, to) of sequence i.
+// mayHaveNaN is false only if none of them is a NaN.
+func (d *BatchDecoder) DecodeFloats(from, to int, output []float64, stride int) (mayHaveNaN bool, err error) {
+	d.job.stride, d.job.asFloats = stride, true
+	return d.decode(from, to, castToIntegers(output))
+}
+
+// DecodeIntegers sets output to the first elements of the only sequence.
+func (d *BatchDecoder) DecodeIntegers(output []int64) error {
+	d.job.stride, d.job.asFloats = 0, false
 	_, err := d.decode(0, len(output), output)
-	return d.position[0], err
+	return err
 }
 
 func castToIntegers(values []float64) []int64 {
 	return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(values))), len(values))
 }
 
-func (d *BatchDecoder) decode(skipCount, length int, output []int64) (mayHaveNaN bool, err error) {
+func (d *BatchDecoder) decode(from, to int, output []int64) (mayHaveNaN bool, err error) {
 	job := &d.job
-	for output = output[:(len(job.positions)-1)*job.stride+length]; length > 0; skipCount = max(skipCount-job.count, 0) {
-		if int(job.positions[0]) >= len(job.data) || job.data[job.positions[0]]-1 >= MaxFrameLength {
-			return false, ErrMalformed
-		}
-		job.count = int(job.data[job.positions[0]])
-		job.from, job.to, job.output = min(skipCount, job.count), min(skipCount+length, job.count), output
-		for row := decodeCommonFrames(job, 0); row < len(job.positions); row = decodeCommonFrames(job, row+1) {
+	output = output[:(len(job.positions)-1)*job.stride+to-from]
+	for start := 0; start < min(to, d.length); start += MaxFrameLength {
+		job.count, job.output = min(d.length-start, MaxFrameLength), output[max(start-from, 0):]
+		job.from, job.to = min(max(from-start, 0), job.count), min(to-start, job.count)
+		for row := 0; ; row++ {
+			if d.version == CurrentVersion {
+				row = decodeCommonFrames(job, row)
+			}
+			if row >= len(job.positions) {
+				break
+			}
 			hasNaN, err := d.decodeFrame(row)
 			if err != nil {
 				return false, err
 			}
 			mayHaveNaN = mayHaveNaN || hasNaN
 		}
-		output, length = output[job.to-job.from:], length-(job.to-job.from)
 	}
 	return mayHaveNaN, nil
 }
 
 // decodeFrame runs the job for one sequence, whatever its frame holds.
 func (d *BatchDecoder) decodeFrame(row int) (mayHaveNaN bool, err error) {
-	job := &d.job
-	frame, rest := NextFrame(job.data[min(int(job.positions[row]), len(job.data)):])
-	if frame.Count != job.count {
+	job, frame := &d.job, &d.frame
+	rest, err := frame.Parse(d.version, job.data[min(int(job.positions[row]), len(job.data)):], job.count)
+	if err != nil || frame.Count != job.count {
 		return false, ErrMalformed
 	}
 	job.positions[row] = uint32(len(job.data) - len(rest))

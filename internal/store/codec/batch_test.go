@@ -13,15 +13,7 @@ import (
 // ends of data are decoded by the portable code, and most others by the kernel.
 func encodeBatch(random *rand.Rand, length int) (sequences [][]float64, data []byte, positions []uint32) {
 	for range 1 + random.IntN(12) {
-		values := generateValues(random, patterns[random.IntN(len(patterns))], length)
-		for i := 1; i < length && random.IntN(4) == 0; i++ {
-			values[random.IntN(length)] = specialValues[random.IntN(len(specialValues))]
-		}
-		if random.IntN(4) == 0 {
-			for i := 1; i < length; i++ {
-				values[i] += values[i-1]
-			}
-		}
+		values := generateSequence(random, length)
 		sequences, positions = append(sequences, values), append(positions, uint32(len(data)))
 		data = new(Encoder).AppendFloats(data, values)
 	}
@@ -41,7 +33,8 @@ func TestBatchDecodesEveryRangeBitForBit(t *testing.T) {
 		for i, values := range sequences {
 			copy(expected[8+i*stride:], values[from:from+length])
 		}
-		mayHaveNaN, err := decoder.DecodeFloats(data, positions, from, length, actual[8:], stride)
+		decoder.SetInput(CurrentVersion, data, positions, count)
+		mayHaveNaN, err := decoder.DecodeFloats(from, from+length, actual[8:], stride)
 		require.NoError(t, err)
 		require.Equal(t, castToIntegers(expected), castToIntegers(actual))
 		require.True(t, mayHaveNaN || !slices.ContainsFunc(actual, math.IsNaN))
@@ -55,7 +48,7 @@ func TestBatchDecodesDifferencesOfEveryMagnitude(t *testing.T) {
 		return float64(int64(1)<<random.IntN(maxBitCount)-1) * float64(1-2*random.IntN(2))
 	}
 	for range 50000 {
-		expected, actual := make([]float64, MaxFrameLength), make([]float64, MaxFrameLength)
+		expected := make([]float64, MaxFrameLength)
 		value, difference, base, noise, order := draw(55), draw(26), draw(26), draw(26), 1+random.IntN(2)
 		for i := range expected {
 			if order == 1 {
@@ -64,11 +57,29 @@ func TestBatchDecodesDifferencesOfEveryMagnitude(t *testing.T) {
 			expected[i], difference = value, difference+base+noise*float64(min(random.IntN(4), 1))
 			value += difference
 		}
-		data := append(new(Encoder).AppendFloats(make([]byte, 16), expected), make([]byte, 128)...)
-		_, err := decoder.DecodeFloats(data, []uint32{16}, 0, len(actual), actual, 0)
-		if err != nil || !slices.Equal(castToIntegers(expected), castToIntegers(actual)) {
-			t.Fatalf("%v decoded as %v, error %v", expected, actual, err)
+		requireKernelRoundTrip(t, decoder, expected)
+	}
+}
+
+func requireKernelRoundTrip(t *testing.T, decoder *BatchDecoder, expected []float64) {
+	data, actual := new(Encoder).AppendFloats(make([]byte, 16), expected), make([]float64, len(expected))
+	decoder.SetInput(CurrentVersion, append(data, make([]byte, 128)...), []uint32{16}, len(expected))
+	_, err := decoder.DecodeFloats(0, len(actual), actual, 0)
+	if err != nil || !slices.Equal(castToIntegers(expected), castToIntegers(actual)) {
+		t.Fatalf("%v decoded as %v, error %v", expected, actual, err)
+	}
+}
+
+// The kernel multiplies by a reciprocal and corrects the product.
+func TestBatchDividesExactlyAtEveryScale(t *testing.T) {
+	random, decoder := rand.New(rand.NewPCG(23, 24)), new(BatchDecoder)
+	for range 50000 {
+		expected, power := make([]float64, MaxFrameLength), powersOfTen[random.IntN(len(powersOfTen))]
+		first, spread := random.Int64()>>(15+random.IntN(48)), int64(1)<<random.IntN(49)
+		for i := range expected {
+			expected[i] = float64(first-random.Int64N(spread)) / power
 		}
+		requireKernelRoundTrip(t, decoder, expected)
 	}
 }
 
@@ -78,10 +89,11 @@ func TestBatchDecodesIntegers(t *testing.T) {
 		expected := generateFrameIntegers(random)
 		data := new(Encoder).AppendIntegers(make([]byte, 16), expected)
 		actual := make([]int64, len(expected))
-		position, err := decoder.DecodeIntegers(append(data, make([]byte, 128)...), 16, actual)
-		require.NoError(t, err)
+		positions := []uint32{16}
+		decoder.SetInput(CurrentVersion, append(data, make([]byte, 128)...), positions, len(expected))
+		require.NoError(t, decoder.DecodeIntegers(actual))
 		require.Equal(t, expected, actual)
-		require.Equal(t, len(data), int(position))
+		require.Equal(t, len(data), int(positions[0]))
 	}
 }
 
@@ -92,7 +104,8 @@ func TestMutatedBatchesStayWithinTheOutput(t *testing.T) {
 		_, data, positions := encodeBatch(random, length)
 		data[min(int(positions[random.IntN(len(positions))])+random.IntN(8), len(data)-1)] = byte(random.Uint32())
 		output := make([]float64, 8+len(positions)*length+8)
-		if _, err := decoder.DecodeFloats(data, positions, 0, length, output[8:], length); err != nil {
+		decoder.SetInput(CurrentVersion, data, positions, length)
+		if _, err := decoder.DecodeFloats(0, length, output[8:], length); err != nil {
 			require.ErrorIs(t, err, ErrMalformed)
 		}
 		require.Equal(t, make([]float64, 16), slices.Concat(output[:8], output[len(output)-8:]))

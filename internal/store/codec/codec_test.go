@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -51,24 +52,35 @@ func generateValues(random *rand.Rand, source pattern, count int) []float64 {
 	return values
 }
 
-func checkFloatRoundTrip(t *testing.T, values []float64, prefixLength int) {
+// requireSequence decodes each frame whole and up to prefixLength, and returns the data after the sequence.
+func requireSequence(t *testing.T, version Version, data []byte, expected []float64, prefixLength int) []byte {
 	t.Helper()
-	data := new(Encoder).AppendFloats(nil, values)
-	for data = data[:len(data):len(data)]; len(values) > 0; {
-		var frame Frame
-		frame, data = NextFrame(data)
-		require.NotZero(t, frame.Count)
+	var frame Frame
+	for ; len(expected) > 0; expected = expected[frame.Count:] {
+		var err error
+		data, err = frame.Parse(version, slices.Clip(data), len(expected))
+		require.NoError(t, err)
 		for _, count := range []int{frame.Count, min(prefixLength, frame.Count)} {
 			decoded := make([]float64, count)
-			mayHaveNaN, err := frame.DecodeFloats(decoded)
-			require.NoError(t, err)
-			for index, actual := range decoded {
-				if math.Float64bits(actual) != math.Float64bits(values[index]) || (math.IsNaN(actual) && !mayHaveNaN) {
-					t.Fatalf("element %d of %v decoded as %v, mayHaveNaN %v", index, values, actual, mayHaveNaN)
-				}
+			require.NoError(t, frame.DecodeFloats(decoded))
+			if !slices.Equal(castToIntegers(expected[:count]), castToIntegers(decoded)) {
+				t.Fatalf("%v decoded as %v", expected[:count], decoded)
 			}
 		}
-		values = values[frame.Count:]
+	}
+	return data
+}
+
+func checkFloatRoundTrip(t *testing.T, values []float64, prefixLength int) {
+	t.Helper()
+	require.Empty(t, requireSequence(t, CurrentVersion, new(Encoder).AppendFloats(nil, values), values, prefixLength))
+}
+
+func TestVersion1FramesDecode(t *testing.T) {
+	data, err := os.ReadFile("testdata/version1.frames")
+	require.NoError(t, err)
+	for _, expected := range generateSequences(rand.New(rand.NewPCG(21, 22)), 120) {
+		data = requireSequence(t, Version1, data, expected, 3)
 	}
 	require.Empty(t, data)
 }
@@ -105,7 +117,9 @@ func TestIntegersRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 50000 {
 		values := generateFrameIntegers(random)
-		frame, rest := NextFrame(new(Encoder).AppendIntegers(nil, values))
+		var frame Frame
+		rest, err := frame.Parse(CurrentVersion, new(Encoder).AppendIntegers(nil, values), len(values))
+		require.NoError(t, err)
 		decoded := make([]int64, frame.Count)
 		require.NoError(t, frame.DecodeIntegers(decoded))
 		require.Equal(t, values, decoded)
@@ -123,19 +137,23 @@ func TestCompressedSize(t *testing.T) {
 
 func TestOpaqueFrame(t *testing.T) {
 	payload := make([]byte, 300)
-	frame, rest := NextFrame(AppendOpaque(nil, 7, payload))
-	require.True(t, frame.IsOpaque())
+	var frame Frame
+	rest, err := frame.Parse(CurrentVersion, AppendOpaque(nil, payload), 7)
+	require.NoError(t, err)
+	require.True(t, frame.IsOpaque)
 	require.Equal(t, 7, frame.Count)
-	require.Equal(t, payload, frame.Payload())
+	require.Equal(t, payload, frame.Payload)
 	require.Empty(t, rest)
 	require.ErrorIs(t, frame.DecodeIntegers(make([]int64, 7)), ErrMalformed)
 }
 
 // checkArbitraryFrame decodes untrusted data. Whatever decodes must round-trip.
 func checkArbitraryFrame(t *testing.T, data []byte) {
-	if frame, _ := NextFrame(data[:len(data):len(data)]); frame.Count > 0 {
-		values := make([]float64, frame.Count)
-		if _, err := frame.DecodeFloats(values); err == nil {
+	for _, version := range []Version{Version1, CurrentVersion} {
+		var frame Frame
+		if _, err := frame.Parse(version, slices.Clip(data), 1+len(data)%MaxFrameLength); err == nil && !frame.IsOpaque {
+			values := make([]float64, frame.Count)
+			require.NoError(t, frame.DecodeFloats(values))
 			checkFloatRoundTrip(t, values, 1)
 		}
 	}
@@ -146,7 +164,14 @@ func TestMutatedFramesDoNotPanic(t *testing.T) {
 	for range 20000 {
 		data := new(Encoder).AppendFloats(nil, generateValues(random, patterns[random.IntN(len(patterns))], 1+random.IntN(40)))
 		data[random.IntN(min(len(data), 8))] = byte(random.Uint32())
-		checkArbitraryFrame(t, data)
+		checkArbitraryFrame(t, append(data, make([]byte, random.IntN(300))...))
+	}
+	data, err := os.ReadFile("testdata/version1.frames")
+	require.NoError(t, err)
+	for start := range len(data) - 12 {
+		mutated := slices.Clone(data[start:min(start+300, len(data))])
+		mutated[2+random.IntN(10)] = byte(random.Uint32())
+		checkArbitraryFrame(t, mutated)
 	}
 }
 
@@ -174,7 +199,8 @@ func BenchmarkFloats(b *testing.B) {
 			decodeAll := func() {
 				var positions [16]uint32
 				for batch := range slices.Chunk(starts, len(positions)) {
-					_, _ = decoder.DecodeFloats(data, positions[:copy(positions[:], batch)], 0, length, output, length)
+					decoder.SetInput(CurrentVersion, data, positions[:copy(positions[:], batch)], length)
+					_, _ = decoder.DecodeFloats(0, length, output, length)
 				}
 			}
 			encodeAll()
@@ -189,4 +215,26 @@ func BenchmarkFloats(b *testing.B) {
 			}
 		}
 	}
+}
+
+// generateSequences mixes all patterns, special values and running sums.
+func generateSequences(random *rand.Rand, count int) (sequences [][]float64) {
+	for range count {
+		sequences = append(sequences, generateSequence(random, 1+random.IntN(1<<random.IntN(9))))
+	}
+	return sequences
+}
+
+func generateSequence(random *rand.Rand, length int) []float64 {
+	values := generateValues(random, patterns[random.IntN(len(patterns))], length)
+	for i := 1; i < length && random.IntN(4) == 0; i++ {
+		values[random.IntN(length)] = specialValues[random.IntN(len(specialValues))]
+	}
+	// The sum of NaNs has a payload that depends on the CPU.
+	if random.IntN(4) == 0 && !slices.ContainsFunc(values, func(value float64) bool { return !(math.Abs(value) < 1e300) }) {
+		for i := 1; i < length; i++ {
+			values[i] += values[i-1]
+		}
+	}
+	return values
 }

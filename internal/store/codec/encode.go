@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 )
 
-// maxBodySize bounds a numeric body: a header, and for each element a residual,
-// a patch and an exception.
-const maxBodySize = 64 + MaxFrameLength*(8+11+9)
+// MaxFrameSize bounds a numeric frame: a header, a residual and an exception for each
+// element, and patches. An Encoder grows its output unless that much is free.
+const MaxFrameSize = 32 + MaxFrameLength*(8+exceptionSize) + maxPatchCount*9 + packPadding
 
 // maxScaledInteger keeps the rounding error of value * 10^scale below 0.5.
 const maxScaledInteger = 1 << 50
@@ -20,14 +21,12 @@ type Encoder struct {
 	differences [2][MaxFrameLength]int64
 	exceptions  []byte
 	patches     []byte
-	body        [maxBodySize]byte
 }
 
 // AppendIntegers appends values as a sequence of frames.
 func (e *Encoder) AppendIntegers(output []byte, values []int64) []byte {
 	for len(values) > 0 {
 		count := min(len(values), MaxFrameLength)
-		e.exceptions = e.exceptions[:0]
 		output = e.appendFrame(output, values[:count], 0)
 		values = values[count:]
 	}
@@ -38,26 +37,36 @@ func (e *Encoder) AppendIntegers(output []byte, values []int64) []byte {
 func (e *Encoder) AppendFloats(output []byte, values []float64) []byte {
 	for len(values) > 0 {
 		count := min(len(values), MaxFrameLength)
-		scale := e.convertFloats(values[:count])
-		output = e.appendFrame(output, e.integers[:count], scale)
+		output = e.appendFloatFrame(output, values[:count])
 		values = values[count:]
 	}
 	return output
 }
 
-// convertFloats fills e.integers and e.exceptions and returns the scale.
-func (e *Encoder) convertFloats(values []float64) int {
+func (e *Encoder) appendFloatFrame(output []byte, values []float64) []byte {
+	patterns := castToIntegers(values)
+	if patterns[0] == patterns[len(patterns)-1] && patterns[0] == convertInteger(int64(values[0]), 1) && slices.Equal(patterns[1:], patterns[:len(patterns)-1]) {
+		// The frame of a constant does not depend on its length.
+		e.exceptions, e.integers[0] = e.exceptions[:0], int64(values[0])
+		return e.appendFrame(output, e.integers[:1], 0)
+	}
+	return e.appendFrame(output, e.integers[:len(values)], e.convertFloats(values))
+}
+
+// convertFloats fills e.integers and e.exceptions and returns the scale byte.
+func (e *Encoder) convertFloats(values []float64) byte {
 	integers := e.integers[:len(values)]
 	for scale := 0; scale != scaleBits; {
 		required := e.convertDecimals(integers, values, scale)
 		if required == scale {
-			return scale
+			return byte(scale + flagExceptions*min(len(e.exceptions), 1))
 		}
 		scale = required
 	}
 	e.exceptions = e.exceptions[:0]
-	for index, value := range values {
-		integers[index] = int64(math.Float64bits(value))
+	copy(integers, castToIntegers(values))
+	if slices.ContainsFunc(integers, isNaNPattern) {
+		return scaleBits | flagExceptions
 	}
 	return scaleBits
 }
@@ -77,7 +86,7 @@ func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int)
 				return larger
 			}
 		}
-		if exceptionCount := len(e.exceptions) / 9; exceptionCount > 1+index/2 {
+		if exceptionCount := len(e.exceptions) / exceptionSize; exceptionCount > 1+index/2 {
 			return scaleBits
 		}
 		e.exceptions = binary.LittleEndian.AppendUint64(append(e.exceptions, byte(index)), math.Float64bits(value))
@@ -91,158 +100,158 @@ func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int)
 
 // packing describes how the residuals of a frame are stored.
 type packing struct {
-	order, shift, width int
-	base                int64
-	hasPatches          bool
+	order, width int
+	// base is not shifted.
+	base       int64
+	hasPatches bool
 	// cost is the estimated size in bits.
 	cost int
 }
 
-// appendFrame appends one frame, with e.exceptions.
-func (e *Encoder) appendFrame(output []byte, integers []int64, scale int) []byte {
-	layout := e.choosePacking(integers)
-	flags := byte(layout.order)
-	body := e.body[:1]
-	if scale != 0 {
-		flags, body = flags|flagScale, append(body, byte(scale))
+// appendFrame appends one frame. scale is its scale byte without flagPatches.
+func (e *Encoder) appendFrame(output []byte, integers []int64, scale byte) []byte {
+	summary := differenceSummary{minValue: integers[0], maxValue: integers[0]}
+	if len(integers) > 1 {
+		computeDifferences(e.differences[0][:], integers, &summary)
 	}
-	if layout.shift != 0 {
-		flags, body = flags|flagShift, append(body, byte(layout.shift))
+	layout, shift := packing{base: summary.minValue}, uint(bits.TrailingZeros64(summary.changedBits)&63)
+	if summary.changedBits != 0 {
+		e.choosePacking(&layout, integers, &summary, shift)
 	}
-	if layout.width != 0 {
-		flags, body = flags|flagWidth, append(body, byte(layout.width))
-	}
-	residuals := integers
-	if layout.order >= 1 {
-		body = binary.AppendVarint(body, integers[0])
-		residuals = e.differences[layout.order-1][:len(integers)-layout.order]
+	first, differences := encodeZigzag(summary.minValue), integers
+	var base, delta uint64
+	if layout.order > 0 {
+		first, base = encodeZigzag(integers[0]), encodeZigzag(layout.base>>shift)
+		differences = e.differences[layout.order-1][:len(integers)-layout.order]
 	}
 	if layout.order == 2 {
-		body = binary.AppendVarint(body, e.differences[0][0])
+		delta = encodeZigzag(e.differences[0][0] >> shift)
 	}
-	body = binary.AppendVarint(body, layout.base)
-	var patchCount int
+	e.patches = e.patches[:0]
 	if layout.hasPatches {
-		patchCount = e.extractPatches(residuals, layout)
+		e.extractPatches(differences, &layout, shift)
+		scale |= flagPatches
+	}
+	const maxExactInteger = 1 << 53
+	isNarrow := !layout.hasPatches && layout.width <= maxNarrowWidth && summary.minValue >= -maxExactInteger &&
+		summary.maxValue <= maxExactInteger && (summary.maxValue-summary.minValue)>>shift <= math.MaxInt32
+
+	output = slices.Grow(output, MaxFrameSize)
+	frame, size := (*[MaxFrameSize]byte)(output[len(output):cap(output)]), 2
+	sizes := getSizeCode(first) | getSizeCode(base|delta)<<3
+	if scale != 0 {
+		sizes, frame[size], size = sizes|flagScale, scale, size+1
+	}
+	if shift != 0 {
+		sizes, frame[size], size = sizes|flagShift, byte(shift), size+1
+	}
+	frame[0], frame[1] = byte(newPackingCode(layout.order, layout.width, isNarrow)), sizes
+	binary.LittleEndian.PutUint64(frame[size:], first)
+	size += getFieldSize(sizes)
+	binary.LittleEndian.PutUint64(frame[size:], base)
+	size += getFieldSize(sizes >> 3)
+	if layout.order == 2 {
+		binary.LittleEndian.PutUint64(frame[size:], delta)
+		size += getFieldSize(sizes >> 3)
 	}
 	if layout.width > 0 {
-		body = e.packResiduals(body, residuals, layout)
+		packResiduals(frame[size:], differences, layout.base, shift, uint(layout.width))
+		size += (len(differences)*layout.width + 7) >> 3
 	}
-	if patchCount > 0 {
-		flags, body = flags|flagPatches, append(append(body, byte(patchCount)), e.patches...)
+	output = output[:len(output)+size]
+	if layout.hasPatches {
+		output = append(output, e.patches...)
 	}
-	if len(e.exceptions) > 0 {
-		flags, body = flags|flagExceptions, append(append(body, byte(len(e.exceptions)/9)), e.exceptions...)
+	if scale&flagExceptions != 0 {
+		output = append(append(output, byte(len(e.exceptions)/exceptionSize)), e.exceptions...)
 	}
-	body[0] = flags
-	output = binary.AppendUvarint(append(output, byte(len(integers))), uint64(len(body)))
-	return append(output, body...)
+	return output
 }
 
-// extractPatches moves the residuals that exceed the width to e.patches and counts them.
-func (e *Encoder) extractPatches(residuals []int64, layout packing) (patchCount int) {
-	e.patches = e.patches[:0]
-	base, shift, limit := layout.base, layout.shift&63, uint64(1)<<layout.width
-	for index, residual := range residuals {
-		if uint64(residual-base)>>shift >= limit {
-			e.patches = binary.AppendVarint(append(e.patches, byte(index)), (residual-base)>>shift)
-			residuals[index] = base
-			patchCount++
+// extractPatches moves the differences that exceed the width to e.patches.
+func (e *Encoder) extractPatches(differences []int64, layout *packing, shift uint) {
+	var indexes [maxPatchCount + 1]uint8
+	count := 0
+	for index, difference := range differences {
+		indexes[count] = uint8(index)
+		if uint64(difference-layout.base)>>(shift&63)>>(layout.width&63) != 0 {
+			count++
 		}
 	}
-	return patchCount
+	var usedBits uint64
+	for _, index := range indexes[:count] {
+		usedBits |= encodeZigzag((differences[index] - layout.base) >> shift)
+	}
+	sizeCode := getSizeCode(usedBits)
+	e.patches = append(e.patches, byte(count-1)<<3|sizeCode)
+	for _, index := range indexes[:count] {
+		extended := binary.LittleEndian.AppendUint64(append(e.patches, index), encodeZigzag((differences[index]-layout.base)>>shift))
+		e.patches, differences[index] = extended[:len(extended)-8+getFieldSize(sizeCode)], layout.base
+	}
 }
 
-// packResiduals appends the bit-packed residuals to body, a prefix of e.body.
-func (e *Encoder) packResiduals(body []byte, residuals []int64, layout packing) []byte {
-	base, width, shift := layout.base, uint(layout.width), uint(layout.shift)&63
-	size := len(body) + (len(residuals)*layout.width+7)/8
-	position := len(body)
-	var pending uint64
-	var pendingBits uint
-	// Narrow residuals are combined in fours, which shortens the dependency chain.
-	for ; width <= maxLoadWidth/4 && len(residuals) >= 4; residuals = residuals[4:] {
-		low := uint64(residuals[0]-base)>>shift | uint64(residuals[1]-base)>>shift<<(width&63)
-		high := uint64(residuals[2]-base)>>shift | uint64(residuals[3]-base)>>shift<<(width&63)
-		pending |= (low | high<<(2*width&63)) << (pendingBits & 7)
-		binary.LittleEndian.PutUint64(e.body[position:position+8], pending)
-		pendingBits += 4 * width
-		position, pending, pendingBits = position+int(pendingBits>>3), pending>>(pendingBits&56), pendingBits&7
-	}
-	for _, residual := range residuals {
-		pending |= uint64(residual-base) >> shift << (pendingBits & 7)
-		binary.LittleEndian.PutUint64(e.body[position:position+8], pending)
-		pendingBits += width
-		position, pending, pendingBits = position+int(pendingBits>>3), pending>>(pendingBits&120), pendingBits&7
-	}
-	return e.body[:size]
-}
-
-// choosePacking returns the smallest packing. It leaves its residuals in e.differences.
-func (e *Encoder) choosePacking(integers []int64) packing {
+// choosePacking sets best to the smallest packing of integers, whose differences are in
+// e.differences[0] and are not all 0. It leaves the second differences in e.differences[1].
+func (e *Encoder) choosePacking(best *packing, integers []int64, summary *differenceSummary, shift uint) {
 	count := len(integers)
-	var first, second differenceSummary
-	if count > 1 {
-		computeDifferences(e.differences[0][:], integers, &first)
-	}
-	if first.changedBits == 0 {
-		return packing{base: integers[0]}
-	}
-	deltas, shift := e.differences[0][:count-1], bits.TrailingZeros64(first.changedBits)
-	best := packRange(1, first.minDelta, first.maxDelta, shift, count-1)
+	deltas := e.differences[0][:count-1]
+	best.order, best.base, best.width = 1, summary.minDelta, getWidth(summary.minDelta, summary.maxDelta, shift)
+	best.cost = best.width * len(deltas)
 	// Outliers are searched for if a few differences are negative, as at a counter
 	// reset, or if the mean difference is far below the middle of their range.
-	hasFewNegative := first.negativeCount > 0 && first.negativeCount <= 1+count/8
-	isSkewed := float64(integers[count-1]-integers[0]) < float64(count-1)*(0.7*float64(first.minDelta)+0.3*float64(first.maxDelta))
+	hasFewNegative := summary.negativeCount > 0 && summary.negativeCount <= 1+count/8 && summary.negativeCount < len(deltas)
+	isSkewed := float64(integers[count-1]-integers[0]) < float64(count-1)*(0.7*float64(summary.minDelta)+0.3*float64(summary.maxDelta))
 	if hasFewNegative {
-		best = choosePatches(best, deltas, int64(first.minUnsignedDelta))
+		best.choosePatches(deltas, int64(summary.minUnsignedDelta), shift)
 	} else if isSkewed {
-		best = choosePatches(best, deltas, first.minDelta)
+		best.choosePatches(deltas, summary.minDelta, shift)
 	}
-	best.cost += 8 * varintSize(best.base)
-	if plain := packRange(0, first.minValue, first.maxValue, shift, count); plain.cost < best.cost {
-		best = plain
+	best.cost += 8 * int(getSizeCode(encodeZigzag(best.base>>shift)))
+	if width := getWidth(summary.minValue, summary.maxValue, shift); width*count < best.cost {
+		best.order, best.base, best.width, best.cost, best.hasPatches = 0, summary.minValue, width, width*count, false
 	}
-	// The second order needs one more varint, which short frames do not repay.
+	// The second order needs one more field, which short frames do not repay.
 	if count >= 32 && best.width > 2 {
+		var second differenceSummary
 		computeDifferences(e.differences[1][:], deltas, &second)
-		smooth := packRange(2, second.minDelta, second.maxDelta, shift, count-2)
-		smooth.cost += 8 * (varintSize(smooth.base) + varintSize(deltas[0]))
-		if smooth.cost < best.cost {
-			best = smooth
+		width := getWidth(second.minDelta, second.maxDelta, shift)
+		if width*(count-2)+16*int(getSizeCode(encodeZigzag(second.minDelta>>shift)|encodeZigzag(deltas[0]>>shift))) < best.cost {
+			best.order, best.base, best.width, best.hasPatches = 2, second.minDelta, width, false
 		}
 	}
-	return best
 }
 
-// packRange returns the packing, without patches, of count residuals in [low, high].
-func packRange(order int, low, high int64, shift, count int) packing {
-	width := bits.Len64(uint64(high-low) >> (shift & 63))
-	if width > maxLoadWidth {
-		width = 64
+// getWidth returns the width of residuals in [low, high].
+func getWidth(low, high int64, shift uint) int {
+	if width := bits.Len64(uint64(high-low) >> (shift & 63)); width <= maxLoadWidth {
+		return width
 	}
-	return packing{order: order, shift: shift, width: width, base: low, cost: width * count}
+	return 64
 }
 
-// choosePatches returns best, or a smaller packing of deltas from base with patches.
-func choosePatches(best packing, deltas []int64, base int64) packing {
-	patchCost := 8 * (2 + best.width/7)
-	if best.cost <= 2*patchCost {
-		return best
+// choosePatches replaces p by a smaller packing of deltas from base, if patches allow one.
+func (p *packing) choosePatches(deltas []int64, base int64, shift uint) {
+	// A list of patches needs its header, and often the scale byte.
+	const listCost = 16
+	patchCost := 8 * (2 + p.width/8)
+	if p.cost <= listCost+patchCost {
+		return
 	}
-	// Offsets wider than the first candidate are counted together, one above it.
-	width, shift := min(best.width, maxLoadWidth), best.shift&63
-	var countByWidth [64]uint8
-	for _, delta := range deltas {
-		countByWidth[min(bits.Len64(uint64(delta-base)>>shift), width+1)&63]++
+	// Residuals wider than the first candidate are counted together, one above it. Neighbors
+	// use different counters, so that an increment does not wait for the previous one.
+	width := min(p.width, maxLoadWidth)
+	var counts [64][4]uint8
+	for index, delta := range deltas {
+		counts[min(bits.Len64(uint64(delta-base)>>(shift&63)), width+1)&63][index&3]++
 	}
-	for patchCount := int(countByWidth[width+1]); width >= 0 && patchCount*patchCost < best.cost; width-- {
-		if cost := 8 + width*len(deltas) + patchCount*patchCost; cost < best.cost {
-			best.width, best.base, best.cost, best.hasPatches = width, base, cost, true
+	for patchCount := 0; width >= 0; width-- {
+		wider := &counts[width+1]
+		patchCount += int(wider[0] + wider[1] + wider[2] + wider[3])
+		if patchCount > maxPatchCount || patchCount*patchCost >= p.cost {
+			return
 		}
-		patchCount += int(countByWidth[width])
+		if cost := listCost + width*len(deltas) + patchCount*patchCost; cost < p.cost {
+			p.width, p.base, p.cost, p.hasPatches = width, base, cost, patchCount > 0
+		}
 	}
-	return best
 }
-
-func varintSize(value int64) int { return (bits.Len64(uint64(value<<1^value>>63)|1) + 6) / 7 }

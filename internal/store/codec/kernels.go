@@ -120,3 +120,18 @@ func computeDifferencesPortable(deltas, values []int64, summary *differenceSumma
 	}
 	*summary = s
 }
+
+// packPadding is how many bytes after its result packResiduals may overwrite.
+const packPadding = 16
+
+// packResidualsPortable writes (difference - base) >> shift, which must fit width bits, for each of differences.
+func packResidualsPortable(output []byte, differences []int64, base int64, shift, width uint) {
+	var pending uint64
+	var position, pendingBits uint
+	for _, difference := range differences {
+		pending |= uint64(difference-base) >> (shift & 63) << (pendingBits & 7)
+		binary.LittleEndian.PutUint64(output[position:position+8], pending)
+		pendingBits += width
+		position, pending, pendingBits = position+pendingBits>>3, pending>>(pendingBits&120), pendingBits&7
+	}
+}

@@ -13,23 +13,6 @@ func unpack(job *unpackJob) {
 	}
 }
 
-// scaleCount is the number of decimal scales.
-const scaleCount = len(powersOfTen) //nolint:unused // The assembly reads it.
-
-// noPatches stands for batchJob.patches in a frame that has none.
-var noPatches [MaxFrameLength]int64 //nolint:unused // The assembly reads it.
-
-// decodeCommonFrames runs job from row on, and returns the first row that it leaves to
-// decodeFrame: one with exceptions, bit patterns or an error, or near an end of job.data.
-func decodeCommonFrames(job *batchJob, row int) int {
-	if !hasAVX512 {
-		return row
-	}
-	from, to := uint(job.from), uint(job.to)
-	job.mask = [2]uint64{(1<<to - 1) &^ (1<<from - 1), (1<<(max(to, 64)-64) - 1) &^ (1<<(max(from, 64)-64) - 1)}
-	return decodeFramesAVX512(job, row)
-}
-
 func scaleDecimals(integers []int64, values []float64, power float64) int {
 	if hasAVX512 {
 		return scaleDecimalsAVX512(integers[:len(values)], values, power)
@@ -45,8 +28,17 @@ func computeDifferences(deltas, values []int64, summary *differenceSummary) {
 	}
 }
 
+func packResiduals(output []byte, differences []int64, base int64, shift, width uint) {
+	const maxVectorWidth = 15
+	if hasAVX512 && width <= maxVectorWidth {
+		packResidualsAVX512(output[:uint(len(differences))*width/8+packPadding], differences, base, shift, width)
+	} else {
+		packResidualsPortable(output, differences, base, shift, width)
+	}
+}
+
 //go:noescape
-func decodeFramesAVX512(job *batchJob, row int) int
+func packResidualsAVX512(output []byte, differences []int64, base int64, shift, width uint)
 
 //go:noescape
 func unpackAVX512(job *unpackJob)

@@ -217,3 +217,40 @@ loop:
 	REDUCE(VPORQ, Z25, differenceSummary_changedBits(AX))
 	MOVQ R8, differenceSummary_negativeCount(AX)
 	RET
+
+// func packResidualsAVX512(output []byte, differences []int64, base int64, shift, width uint)
+// 8 residuals are narrowed to 16 bits, and each half is compressed by one PEXT.
+TEXT ·packResidualsAVX512(SB), NOSPLIT, $0-72
+	MOVQ         output_base+0(FP), DI
+	MOVQ         differences_base+24(FP), SI
+	MOVQ         differences_len+32(FP), CX
+	VPBROADCASTQ base+48(FP), Z20
+	VPBROADCASTQ shift+56(FP), Z21
+	MOVQ         width+64(FP), R8
+	MOVQ         $0x0001000100010001, AX
+	SHLXQ        R8, AX, R9
+	SUBQ         AX, R9                  // width bits in each 16
+	LEAQ         (R8*4), R10
+	MOVQ         R10, R11
+	NEGQ         R11
+
+loop:
+	SET_MASK(CX, K1)
+	VMOVDQU64.Z (SI), K1, Z16
+	VPSUBQ.Z    Z20, Z16, K1, Z16
+	VPSRLVQ     Z21, Z16, Z16
+	VPMOVQW     Z16, X16
+	VMOVQ       X16, AX
+	VPEXTRQ     $1, X16, BX
+	PEXTQ       R9, AX, AX
+	PEXTQ       R9, BX, BX
+	SHLXQ       R10, BX, DX
+	ORQ         DX, AX
+	SHRXQ       R11, BX, BX
+	MOVQ        AX, (DI)
+	MOVQ        BX, 8(DI)
+	ADDQ        R8, DI
+	ADDQ        $64, SI
+	SUBQ        $8, CX
+	JGT         loop
+	RET

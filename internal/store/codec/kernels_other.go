@@ -13,3 +13,7 @@ func scaleDecimals(integers []int64, values []float64, power float64) int {
 func computeDifferences(deltas, values []int64, summary *differenceSummary) {
 	computeDifferencesPortable(deltas, values, summary)
 }
+
+func packResiduals(output []byte, differences []int64, base int64, shift, width uint) {
+	packResidualsPortable(output, differences, base, shift, width)
+}

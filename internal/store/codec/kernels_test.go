@@ -54,5 +54,15 @@ func TestKernelsEqualTheirPortableVersions(t *testing.T) {
 		computeDifferences(actual, integers, &actualSummary)
 		require.Equal(t, expectedSummary, actualSummary)
 		require.Equal(t, expected, actual)
+
+		width, shift := 1+random.UintN(16), random.UintN(48)
+		for index := range integers {
+			integers[index] = job.base + random.Int64N(1<<width)<<shift
+		}
+		size := (len(integers)*int(width) + 7) / 8
+		expectedBytes, actualBytes := make([]byte, size+packPadding), make([]byte, size+packPadding)
+		packResidualsPortable(expectedBytes, integers, job.base, shift, width)
+		packResiduals(actualBytes, integers, job.base, shift, width)
+		require.Equal(t, expectedBytes[:size], actualBytes[:size])
 	}
 }

@@ -1,3 +1,3 @@
 // Package cpu holds the platform-specific memory operations of the store:
-// prefetches and huge pages. None of them changes a result.
+// prefetches, stores and huge pages. None of them changes a result.
 package cpu

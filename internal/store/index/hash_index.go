@@ -4,8 +4,10 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
+	"unsafe"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/store/cpu"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 )
@@ -16,13 +18,17 @@ const ResolveBatchLength = 64
 // Lookup is a search for up to ResolveBatchLength series in several parts.
 type Lookup struct {
 	Hashes []serieskey.Hash
-	IDs    []uint32
+	// IDs has math.MaxUint32 for a series that is unresolved.
+	IDs []uint32
 	// Pending holds the indexes into Hashes and IDs that are still unresolved.
 	Pending []int32
 	// Retired series are ignored.
 	Retired runs.List
 	// VerifiesMisses makes a miss as trustworthy as a hit, which always proves itself.
 	VerifiesMisses bool
+	// ResolvesNeighbors searches, after each match, the nearby rows for the neighboring hashes. A
+	// request lists the series of a scrape in the order of their creation, or one queue's share of them.
+	ResolvesNeighbors bool
 }
 
 // taggedHash is the hash of a series with its ID XORed into the high word, so one cache
@@ -99,28 +105,33 @@ func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss b
 	return 0, 0, false
 }
 
-// ResolveRun sets ids[i] for the leading hashes that the rows from firstRow on have, and counts them.
-func (x *hashIndex) ResolveRun(firstRow int, hashes []serieskey.Hash, ids []uint32, retired runs.List) int {
-	stored := x.hashes.Unverified[min(firstRow, x.hashes.Len()):]
-	var live runs.Run
+// maxNeighborDistance is the number of rows whose search costs as much as a lookup in the table.
+const maxNeighborDistance = 32
+
+// resolveNeighbors resolves the hashes after the one at index, which is at row, or those before it if direction is -1.
+func (x *hashIndex) resolveNeighbors(lookup *Lookup, index, row, direction int) {
+	stored, hashes, ids := x.hashes.Unverified, lookup.Hashes, lookup.IDs
 	var cursor rowCursor
-	for index, hash := range hashes[:min(len(hashes), len(stored))] {
-		id := uint32(stored[index].Hi ^ hash.Hi)
-		if stored[index] != tagHash(hash, id) {
-			return index
+	for index += direction; uint(index) < uint(len(hashes)) && ids[index] == math.MaxUint32; index += direction {
+		hash, lastRow := hashes[index], row+direction*maxNeighborDistance
+		for row += direction; uint(row) < uint(len(stored)) && stored[row].Lo != hash.Lo && row != lastRow; {
+			row += direction
+		}
+		if uint(row) >= uint(len(stored)) {
+			return
+		}
+		id := uint32(stored[row].Hi ^ hash.Hi)
+		if stored[row] != tagHash(hash, id) {
+			return
 		}
 		if !cursor.contains(id) {
 			cursor = x.findCursor(id)
 		}
-		if id >= live.End {
-			live = retired.FindGap(id)
-		}
-		if !cursor.contains(id) || cursor.getRow(id) != firstRow+index || id >= live.End {
-			return index
+		if !cursor.contains(id) || cursor.getRow(id) != row || (len(lookup.Retired) > 0 && lookup.Retired.Contains(id)) {
+			return
 		}
 		ids[index] = id
 	}
-	return min(len(hashes), len(stored))
 }
 
 // Resolve completes the pending lookups of the series that it holds.
@@ -130,18 +141,25 @@ func (x *hashIndex) Resolve(lookup *Lookup) {
 	remainingCount := 0
 	for position, index := range lookup.Pending {
 		hash, row, id, found := lookup.Hashes[index], int(rows[position]), uint32(0), false
+		if lookup.IDs[index] != math.MaxUint32 {
+			continue
+		}
 		if uint(row) < uint(len(x.hashes.Unverified)) {
 			id, found = x.matchRow(row, x.hashes.Unverified[row], hash)
 			found = found && (len(lookup.Retired) == 0 || !lookup.Retired.Contains(id))
 		}
 		if !found && (row >= 0 || lookup.VerifiesMisses) {
-			id, _, found = x.probe(hash, lookup.Retired, lookup.VerifiesMisses)
+			id, row, found = x.probe(hash, lookup.Retired, lookup.VerifiesMisses)
 		}
-		if found {
-			lookup.IDs[index] = id
-		} else {
+		if !found {
 			lookup.Pending[remainingCount] = index
 			remainingCount++
+			continue
+		}
+		lookup.IDs[index] = id
+		if lookup.ResolvesNeighbors {
+			x.resolveNeighbors(lookup, int(index), row, -1)
+			x.resolveNeighbors(lookup, int(index), row, 1)
 		}
 	}
 	lookup.Pending = lookup.Pending[:remainingCount]
@@ -168,9 +186,14 @@ func (x *hashIndex) findLikelyRows(lookup *Lookup, rows *[ResolveBatchLength]int
 		}
 		rows[position] = int32(slots[slot]&table.rowMask) - 1
 	}
+	stored, distance := x.hashes.Unverified, 0
+	if lookup.ResolvesNeighbors {
+		distance = maxNeighborDistance / 2
+	}
 	for _, row := range rows[:len(lookup.Pending)] {
-		if uint(row) < uint(len(x.hashes.Unverified)) {
-			sum += x.hashes.Unverified[row].Lo
+		if uint(row) < uint(len(stored)) {
+			start, end := max(int(row)-distance, 0), min(int(row)+distance+1, len(stored))
+			cpu.PrefetchRange(unsafe.Pointer(&stored[start]), (end-start)*int(unsafe.Sizeof(stored[0])))
 		}
 	}
 	runtime.KeepAlive(sum)

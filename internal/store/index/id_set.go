@@ -93,6 +93,21 @@ func (s *idSet) findCursor(id uint32) rowCursor {
 	return rowCursor{id, uint32(bits.TrailingZeros64(^(s.words.Unverified[word].bits >> (offset % 64)))), row}
 }
 
+// findRows returns, in buffer, the rows of the leading ids that s holds.
+func findRows[Row ~uint32 | ~uint64](s *idSet, ids []uint32, buffer []Row) []Row {
+	var cursor rowCursor
+	for index, id := range ids {
+		if !cursor.contains(id) {
+			cursor = s.findCursor(id)
+			if !cursor.contains(id) {
+				return buffer[:index]
+			}
+		}
+		buffer[index] = Row(cursor.getRow(id))
+	}
+	return buffer[:len(ids)]
+}
+
 // verifyOffset verifies the entries that findRow reads.
 func (s *idSet) verifyOffset(offset uint32) {
 	if word, found := s.groups.Get(int(offset / groupSpan)).findRank(offset / 64); found {

@@ -57,7 +57,7 @@ func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[ui
 	for _, id := range ids {
 		require.True(t, labels.Equal(sets[id], labels.New(segment.AppendLabels(nil, id)...)))
 		hash := serieskey.Sum(serieskey.Append(nil, sets[id]))
-		lookup := Lookup{Hashes: []serieskey.Hash{hash, {Hi: hash.Hi ^ 1, Lo: hash.Lo}}, IDs: []uint32{0, 0}, Pending: []int32{0, 1}}
+		lookup := Lookup{Hashes: []serieskey.Hash{hash, {Hi: hash.Hi ^ 1, Lo: hash.Lo}}, IDs: []uint32{1<<32 - 1, 1<<32 - 1}, Pending: []int32{0, 1}}
 		segment.Resolve(&lookup)
 		require.True(t, lookup.IDs[0] == id && slices.Equal(lookup.Pending, []int32{1}))
 	}

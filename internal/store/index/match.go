@@ -137,21 +137,15 @@ func filterRows(part Part, candidates runs.List, name string, accept func(pair u
 // IteratePairs yields each of ids, which part must hold, and its pair with name, or NoPair.
 func IteratePairs(part Part, ids runs.List, name string) func(yield func(id, pair uint32) bool) {
 	return func(yield func(id, pair uint32) bool) {
-		remainingCount := ids.Count()
-		length := min(remainingCount, 256)
-		batch, pairs, locations := make([]uint32, 0, length), make([]uint32, length), make([]Location, 0, length)
-		for id := range ids.All {
-			batch, remainingCount = append(batch, id), remainingCount-1
-			if len(batch) < length && remainingCount > 0 {
-				continue
-			}
+		length := min(ids.Count(), 256)
+		pairs, locations := make([]uint32, length), make([]Location, 0, length)
+		for batch := range ids.IterateBatches(length) {
 			part.ReadPairs(name, part.LocateLabels(locations, batch), pairs)
 			for index, member := range batch {
 				if !yield(member, pairs[index]) {
 					return
 				}
 			}
-			batch = batch[:0]
 		}
 	}
 }

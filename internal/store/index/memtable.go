@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
 )
@@ -123,14 +124,14 @@ func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List)
 	defer m.mutex.Unlock()
 	id = m.index.bounds.End
 	var row memtableRow
-	m.rowPairs = Reserve(m.rowPairs, len(m.matchedLabels))
+	m.rowPairs = sliceutil.Reserve(m.rowPairs, len(m.matchedLabels))
 	for _, label := range m.matchedLabels {
 		if label.pair == NoPair {
 			label.pair = m.internPair(key[:label.size], id)
 		}
 		pair := &m.pairs[label.pair]
 		if pair.lastRun.End != id {
-			m.closedRuns = append(Reserve(m.closedRuns, 1), pair.lastRun)
+			m.closedRuns = append(sliceutil.Reserve(m.closedRuns, 1), pair.lastRun)
 			pair.lastRun.Start, pair.lastRun.previous = id, uint32(len(m.closedRuns)-1)
 			pair.runCount++
 		}
@@ -147,7 +148,7 @@ func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List)
 		key = key[label.size:]
 	}
 	row.pairsEnd = uint32(len(m.rowPairs))
-	m.rows = append(Reserve(m.rows, 1), row)
+	m.rows = append(sliceutil.Reserve(m.rows, 1), row)
 	m.addHash(tagHash(hash, id))
 	return id, true
 }
@@ -162,7 +163,7 @@ func (m *Memtable) addHash(hash taggedHash) {
 		}
 	}
 	x.table.insert(x.hashes.Len(), hash)
-	x.hashes.Unverified = append(Reserve(x.hashes.Unverified, 1), hash)
+	x.hashes.Unverified = append(sliceutil.Reserve(x.hashes.Unverified, 1), hash)
 	x.bounds.End++
 }
 
@@ -179,22 +180,13 @@ func (m *Memtable) internPair(encoding []byte, id uint32) uint32 {
 		m.nameIndexes[m.names[nameIndex]] = nameIndex
 	}
 	pair, start, end := uint32(len(m.pairs)), uint32(len(m.text)), uint32(len(m.text)+len(encoding))
-	m.text = append(Reserve(m.text, len(encoding)), encoding...)
-	m.pairs = append(Reserve(m.pairs, 1), memtablePair{
+	m.text = append(sliceutil.Reserve(m.text, len(encoding)), encoding...)
+	m.pairs = append(sliceutil.Reserve(m.pairs, 1), memtablePair{
 		start: start, valueStart: end - uint32(len(value)), end: end, name: nameIndex,
 		valueHash: xxh3.Hash(value), lastRun: linkedRun{Run: runs.Run{Start: id, End: id}}, runCount: 1,
 	})
 	m.pairByHash[hash], m.pairsByName[nameIndex] = pair, append(m.pairsByName[nameIndex], pair)
 	return pair
-}
-
-// Reserve makes room for count elements by doubling. The built-in append grows a
-// large slice by only a quarter, and so copies it more often.
-func Reserve[T any](buffer []T, count int) []T {
-	if len(buffer)+count > cap(buffer) {
-		return append(make([]T, 0, max(2*cap(buffer), len(buffer)+count)), buffer...)
-	}
-	return buffer
 }
 
 // getRowPairs returns the pairs of a series, or nil. The caller is the writer or holds the lock.
@@ -245,26 +237,31 @@ func (m *Memtable) FilterSeries(candidates runs.List) runs.List {
 
 // FindMetric implements Part.
 func (m *Memtable) FindMetric(id uint32) (uint32, bool) {
+	var metrics [1]uint32
+	count := m.FindMetrics([]uint32{id}, metrics[:])
+	return metrics[0], count > 0
+}
+
+// FindMetrics implements Part.
+func (m *Memtable) FindMetrics(ids, metrics []uint32) int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if row, found := m.index.findRow(id); found {
-		return m.rows[row].metric, true
+	rows := findRows(&m.index.idSet, ids, metrics)
+	for index, row := range rows {
+		metrics[index] = m.rows[row].metric
 	}
-	return 0, false
+	return len(rows)
 }
 
 // FindProducers implements Part.
 func (m *Memtable) FindProducers(ids []uint32, producers []uint64) int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	for index, id := range ids {
-		row, found := m.index.findRow(id)
-		if !found {
-			return index
-		}
+	rows := findRows(&m.index.idSet, ids, producers)
+	for index, row := range rows {
 		producers[index] = m.rows[row].producer
 	}
-	return len(ids)
+	return len(rows)
 }
 
 // AppendLabels implements Part.

@@ -46,6 +46,8 @@ type Part interface {
 	FilterSeries(candidates runs.List) runs.List
 	// FindMetric returns the HashMetricName of a series.
 	FindMetric(id uint32) (metric uint32, found bool)
+	// FindMetrics is FindMetric for the leading ids that the Part holds. It counts them.
+	FindMetrics(ids, metrics []uint32) int
 	// FindProducers sets producers[i] for the leading ids that the Part holds, and counts
 	// them. A producer is a hash of the job and instance labels.
 	FindProducers(ids []uint32, producers []uint64) int

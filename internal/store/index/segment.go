@@ -198,27 +198,31 @@ func (g *Segment) splitLocation(location Location) (schemaIndex int, recordIndex
 
 // FindMetric implements Part.
 func (g *Segment) FindMetric(id uint32) (uint32, bool) {
-	row, found := g.findRow(id)
-	if !found {
-		return 0, false
+	var metrics [1]uint32
+	count := g.FindMetrics([]uint32{id}, metrics[:])
+	return metrics[0], count > 0
+}
+
+// FindMetrics implements Part.
+func (g *Segment) FindMetrics(ids, metrics []uint32) int {
+	rows := findRows(&g.idSet, ids, metrics)
+	reader, loadedSchema, metric := mapped.BitReader{Data: &g.locations}, -1, uint32(0)
+	for index, row := range rows {
+		if schemaIndex := int(reader.Read(uint64(row)*uint64(g.locationWidth), g.schemaWidth)); schemaIndex != loadedSchema {
+			loadedSchema, metric = schemaIndex, g.schemas.Get(schemaIndex).metric
+		}
+		metrics[index] = metric
 	}
-	schemaIndex, _ := g.splitLocation(g.getLocation(row))
-	return g.schemas.Get(schemaIndex).metric, true
+	return len(rows)
 }
 
 // FindProducers implements Part. It runs for every written sample and verifies no row: a
 // producer decides only the order of a scan and who counts as lagging, never an answer.
 func (g *Segment) FindProducers(ids []uint32, producers []uint64) int {
-	count, width, data := 0, g.producerWidth, g.rowProducers.Unverified
-	for cursor := (rowCursor{}); count < len(ids); count++ {
-		id := ids[count]
-		if !cursor.contains(id) {
-			cursor = g.findCursor(id)
-			if !cursor.contains(id) {
-				break
-			}
-		}
-		producers[count] = mapped.ReadBits(data, uint64(cursor.getRow(id))*uint64(width), width)
+	rows := findRows(&g.idSet, ids, producers)
+	count, width, data := len(rows), g.producerWidth, g.rowProducers.Unverified
+	for position, row := range rows {
+		producers[position] = mapped.ReadBits(data, row*uint64(width), width)
 	}
 	var previous, producer uint64
 	for position, index := range producers[:count] {
@@ -289,23 +293,18 @@ func (g *Segment) FindLabelValue(id uint32, name string) string {
 
 // LocateLabels implements Part.
 func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
-	// The first loop leaves bit offsets, and loads their pages so that the cache misses overlap.
-	var cursor rowCursor
-	first, pages := len(locations), mapped.Prefetcher[byte]{Data: &g.locations}
-	for _, id := range ids {
-		if !cursor.contains(id) {
-			cursor = g.findCursor(id)
-			if !cursor.contains(id) {
-				break
-			}
+	first, width := len(locations), uint64(g.locationWidth)
+	locations = slices.Grow(locations, len(ids))
+	rows := findRows(&g.idSet, ids, locations[first:cap(locations)])
+	locations = locations[:first+len(rows)]
+	pages, reader := mapped.Prefetcher[byte]{Data: &g.locations}, mapped.BitReader{Data: &g.locations}
+	for index, row := range rows {
+		if index == 0 || row != rows[index-1]+1 {
+			pages.PrefetchPage(int(uint64(row) * width / 8))
 		}
-		offset := cursor.getRow(id) * int(g.locationWidth)
-		pages.PrefetchPage(offset / 8)
-		locations = append(locations, Location(offset))
 	}
-	reader := mapped.BitReader{Data: &g.locations}
-	for index, offset := range locations[first:] {
-		locations[first+index] = Location(reader.Read(uint64(offset), g.locationWidth))
+	for index, row := range rows {
+		locations[first+index] = Location(reader.Read(uint64(row)*width, g.locationWidth))
 	}
 	g.prefetchRecords(locations[first:])
 	return locations

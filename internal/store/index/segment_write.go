@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -144,7 +145,7 @@ func (b *segmentBuilder) addPairs(sorted []inputPair) {
 		if postings := runs.Unite(lists); len(postings) > 0 {
 			b.pairs = append(b.pairs, pairEntry{uint32(b.valuesSize), uint32(len(b.postings))})
 			b.pairNames, b.valueHashes = append(b.pairNames, uint32(len(b.names))), append(b.valueHashes, xxh3.HashString(pair.value))
-			b.postings, b.valuesSize = postings.AppendEncoded(Reserve(b.postings, 4*len(postings))), b.valuesSize+len(pair.value)
+			b.postings, b.valuesSize = postings.AppendEncoded(sliceutil.Reserve(b.postings, 4*len(postings))), b.valuesSize+len(pair.value)
 			b.writer.AppendString(pair.value)
 		}
 		lists = lists[:0]

@@ -3,8 +3,6 @@ package mapped
 import (
 	"encoding/binary"
 	"unsafe"
-
-	"panedb/internal/store/cpu"
 )
 
 // Array is a section of a file, as elements of a pointer-free T. Its methods panic with an
@@ -33,13 +31,18 @@ func (a *Array[T]) Get(index int) T { return a.Slice(index, index+1)[0] }
 func (a *Array[T]) Slice(start, end int) []T {
 	elements := a.Unverified[start:end]
 	if f := a.file; f != nil && start < end {
-		size := unsafe.Sizeof(elements[0])
-		first, last := (a.offset+uintptr(start)*size)>>(f.pageShift&63), (a.offset+uintptr(end)*size-1)>>(f.pageShift&63)
+		first, last := a.findPages(start, end)
 		if entry, key := f.findEntry(first); first != last || entry.Load() != key {
 			f.requirePages(first, last)
 		}
 	}
 	return elements
+}
+
+// findPages returns the first and the last page of the elements [start, end), which is not empty.
+func (a *Array[T]) findPages(start, end int) (first, last uintptr) {
+	size, shift := unsafe.Sizeof(a.Unverified[0]), a.file.pageShift&63
+	return (a.offset + uintptr(start)*size) >> shift, (a.offset + uintptr(end)*size - 1) >> shift
 }
 
 // SliceWithin is Slice for a range that may exceed the Array.
@@ -55,13 +58,9 @@ func (a *Array[T]) Clone() Array[T] { return Array[T]{Unverified: append([]T(nil
 
 // Prefetch starts to load what Slice(start, end) reads. The range need not be valid.
 func (a *Array[T]) Prefetch(start, end int) {
-	f, size := a.file, unsafe.Sizeof(a.Unverified[0])
-	if f == nil || start < 0 || start >= end || end > a.Len() {
-		return
+	if a.file != nil && start >= 0 && start < end && end <= a.Len() {
+		a.file.prefetchPages(a.findPages(start, end))
 	}
-	from, to := (a.offset+uintptr(start)*size)&^(pageSize-1), (a.offset+uintptr(end)*size-1)|(pageSize-1)
-	cpu.PrefetchRange(unsafe.Pointer(&f.pages[from]), int(to-from))
-	cpu.PrefetchRange(unsafe.Pointer(&f.checksums[from>>(f.pageShift&63)]), 4)
 }
 
 // Prefetcher is Prefetch for many single elements. It skips the pages that it has just loaded.
@@ -82,7 +81,7 @@ func (p *Prefetcher[T]) PrefetchPage(index int) {
 
 // ReadBits returns the width bits, at most 56, at a bit offset of data. It reads 8 bytes.
 func ReadBits(data []byte, offset uint64, width uint8) uint64 {
-	return binary.LittleEndian.Uint64(data[offset/8:]) >> (offset % 8) & (1<<(width&63) - 1)
+	return binary.LittleEndian.Uint64(data[offset/8:offset/8+8]) >> (offset % 8) & (1<<(width&63) - 1)
 }
 
 // SetBits is the inverse of ReadBits, for bits that are still 0.
@@ -93,6 +92,27 @@ func SetBits(data []byte, offset, value uint64) {
 
 // NewBits returns zeroed room for bitCount bits, with the padding that ReadBits needs.
 func NewBits(bitCount uint64) []byte { return make([]byte, bitCount/8+8) }
+
+// BitWriter appends fields for ReadBits to Bytes.
+type BitWriter struct {
+	Bytes []byte
+	// pending holds the pendingWidth bits, fewer than 8, that follow Bytes.
+	pending      uint64
+	pendingWidth uint8
+}
+
+// Write adds a value of width bits, at most 56.
+func (w *BitWriter) Write(value uint64, width uint8) {
+	word, total := w.pending|value<<(w.pendingWidth&7), w.pendingWidth+width
+	w.Bytes = binary.LittleEndian.AppendUint64(w.Bytes, word)[:len(w.Bytes)+int(total/8)]
+	w.pending, w.pendingWidth = word>>(total&56), total%8
+}
+
+// Finish returns Bytes with the last bits, padded to a whole byte.
+func (w *BitWriter) Finish() []byte {
+	w.Write(0, 7)
+	return w.Bytes
+}
 
 // BitReader is ReadBits with verification, for reads that are mostly in the page of the previous one.
 type BitReader struct {

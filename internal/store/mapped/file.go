@@ -115,9 +115,7 @@ func (f *File) parse(formats []Format) error {
 		return f.Errorf("size %d does not match the trailer", size)
 	}
 	f.pages, f.checksums = f.data[:pagesSize], castSlice[uint32](f.data[pagesSize:tableOffset])
-	if err := f.verifyPage(0); err != nil {
-		return err
-	}
+	f.verifyPages(0, 0)
 	f.format = Format{string(f.data[:headerSize-1]), f.data[headerSize-1], int(sectionCount)}
 	if !slices.Contains(formats, f.format) {
 		return fmt.Errorf("%s has format %q version %d, expected %q version %d", f.path, f.format.Magic, f.format.Version, formats[0].Magic, formats[0].Version)

@@ -1,6 +1,7 @@
 package mapped
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -60,6 +61,30 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 		content[offset] ^= 1 << (offset % 8)
 	}
 	require.NoError(t, verifyContent(t, path, content))
+}
+
+func TestCursorFailsExactlyForElementsInADamagedPage(t *testing.T) {
+	// Elements of this size straddle pages. The section starts after the header and "abc".
+	const elementSize, elementCount, sectionOffset = 24, 200, 16
+	random := rand.New(rand.NewPCG(1, 2))
+	for damagedPage := range elementSize*elementCount/pageSize + 1 {
+		file := writeTestFile(t, make([]uint64, elementSize/8*elementCount))
+		descriptor, err := os.OpenFile(file.Path(), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = descriptor.WriteAt([]byte{1}, int64(damagedPage*pageSize+100))
+		require.NoError(t, err)
+		require.NoError(t, descriptor.Close())
+		elements := GetSection[[elementSize]byte](file, 2)
+		cursor := NewCursor(&elements)
+		for range 20000 {
+			start := random.IntN(elementCount)
+			end := min(start+1+random.IntN(40), elementCount)
+			cursor.Prefetch(start, end+10)
+			err := file.CatchDamage(func() error { cursor.Verify(start, end); return nil })
+			isDamaged := (sectionOffset+start*elementSize)/pageSize <= damagedPage && (sectionOffset+end*elementSize-1)/pageSize >= damagedPage
+			require.Equal(t, isDamaged, err != nil, "elements %d to %d", start, end)
+		}
+	}
 }
 
 func TestFailedWriteDeletesTheFile(t *testing.T) {

@@ -4,8 +4,11 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"panedb/internal/store/cpu"
 )
 
 // VerifiedPages remembers pages that have passed their checksum since the last Reset.
@@ -26,34 +29,43 @@ func (f *File) findEntry(page uintptr) (entry *atomic.Uint64, key uint64) {
 	return &f.verified.entries[key%uint64(len(f.verified.entries))], key ^ f.verified.salt.Load()
 }
 
-// requirePages panics with an ErrInvalid unless the pages from first to last are intact.
+// requirePages is verifyPages for the pages that f.verified does not hold.
 func (f *File) requirePages(first, last uintptr) {
 	for page := first; page <= last; page++ {
 		if entry, key := f.findEntry(page); entry.Load() != key {
-			if err := f.verifyPage(int(page)); err != nil {
-				panic(err)
-			}
-			entry.Store(key)
+			f.verifyPages(page, page)
+			cpu.StoreRelease(entry, key)
 		}
 	}
 }
 
-func (f *File) verifyPage(page int) error {
-	start := page << f.pageShift
-	if crc32.Checksum(f.pages[start:min(start+1<<f.pageShift, len(f.pages))], castagnoli) != f.checksums[page] {
-		return f.Errorf("the page at offset %d fails its checksum", start)
+// verifyPages panics with an ErrInvalid unless the pages from first to last are intact.
+func (f *File) verifyPages(first, last uintptr) {
+	if f.pageShift == pageShift {
+		first += uintptr(countIntactPages(f.pages[first*pageSize:], f.checksums[first:last+1]))
 	}
-	return nil
+	for page := int(first); page <= int(last); page++ {
+		start := page << f.pageShift
+		if crc32.Checksum(f.pages[start:min(start+1<<f.pageShift, len(f.pages))], castagnoli) != f.checksums[page] {
+			panic(f.Errorf("the page at offset %d fails its checksum", start))
+		}
+	}
+}
+
+// prefetchPages starts to load what verifyPages reads, unless the file has large pages.
+func (f *File) prefetchPages(first, last uintptr) {
+	if f.pageShift == pageShift {
+		cpu.Prefetch(unsafe.Pointer(&f.checksums[first]), unsafe.Pointer(&f.checksums[last]))
+		cpu.PrefetchRange(unsafe.Pointer(&f.pages[first*pageSize]), int(last+1-first)*pageSize)
+	}
 }
 
 // VerifyAll verifies the whole file. It then removes the pages from the resident
 // set, so that only those in use count toward it; they stay in the page cache.
 func (f *File) VerifyAll() error {
 	defer func() { _ = unix.Madvise(f.data, unix.MADV_DONTNEED) }() // Advice only.
-	return f.CatchDamage(func() (err error) {
-		for page := 0; page < len(f.checksums) && err == nil; page++ {
-			err = f.verifyPage(page)
-		}
-		return err
+	return f.CatchDamage(func() error {
+		f.verifyPages(0, uintptr(len(f.checksums)-1))
+		return nil
 	})
 }

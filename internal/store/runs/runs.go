@@ -7,6 +7,7 @@ package runs
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
@@ -54,6 +55,27 @@ func (l List) All(yield func(uint32) bool) {
 			if !yield(id) {
 				return
 			}
+		}
+	}
+}
+
+// IterateBatches yields the elements in ascending order, up to maxLength at a time, in one buffer.
+func (l List) IterateBatches(maxLength int) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		batch := make([]uint32, 0, maxLength)
+		for _, run := range l {
+			for id := run.Start; id < run.End; id++ {
+				if len(batch) == maxLength {
+					if !yield(batch) {
+						return
+					}
+					batch = batch[:0]
+				}
+				batch = append(batch, id)
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
 		}
 	}
 }
@@ -178,18 +200,26 @@ func Unite(lists []List) List {
 	}
 	result := make(List, 0, len(a)+len(b))
 	for len(a)+len(b) > 0 {
-		if len(b) == 0 || len(a) > 0 && a[0].Start <= b[0].Start {
-			result, a = result.AppendRun(a[0]), a[1:]
-		} else {
-			result, b = result.AppendRun(b[0]), b[1:]
+		if len(a) == 0 || len(b) > 0 && b[0].Start < a[0].Start {
+			a, b = b, a
+		}
+		result, a = result.AppendRun(a[0]), a[1:]
+		// Many runs before the next one of b, as when a few series are added, are copied together.
+		const minCopyLength = 8
+		if len(a) > minCopyLength && a[0].Start > result[len(result)-1].End && (len(b) == 0 || a[minCopyLength].End < b[0].Start) {
+			count := len(a)
+			if len(b) > 0 {
+				count -= len(a.skipTo(b[0].Start))
+			}
+			result, a = append(result, a[:count]...), a[count:]
 		}
 	}
 	return result
 }
 
-// Subtract returns the elements of a that are not in b. The result is a itself if b is empty.
+// Subtract returns the elements of a that are not in b. The result is a itself if they share none.
 func Subtract(a, b List) List {
-	if len(b) == 0 {
+	if !Overlap(a, b) {
 		return slices.Clip(a)
 	}
 	var result List

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"panedb/internal/store/codec"
+	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
+)
+
+// Blocks of versions 1 and 2 are read in place, with every row as a run of its own. Their
+// frames have codec.Version1, a metricEntry holds the first row, and these sections differ:
+//
+//	                 version 1                            version 2
+//	blockRuns        []legacyRow, and a final element     see legacyRowGroup
+//	blockRunGroups   none                                 []legacyRowGroup, and a final element
+//	blockLateRows    | row u32 | list u32 | for each row
+//	blockSpans       []runs.Run
+//	blockRowHeaders  none
+//	blockTimelines   | count uvarint | last timestamp varint | frames |, in both
+var (
+	blockFormatV1 = mapped.Format{Magic: blockFormat.Magic, Version: 1, SectionCount: blockRowHeaders}
+	blockFormatV2 = mapped.Format{Magic: blockFormat.Magic, Version: 2, SectionCount: blockSectionCount}
+)
+
+type legacyRow struct {
+	id                    SeriesID
+	timeline, valuesStart uint32
+}
+
+// legacyRowGroup starts legacyGroupLength rows, which are encoded at offset in blockRuns:
+//
+//	row = uvarint(2*size of the values + hasChanges) [varint(ID difference - 1) varint(timeline difference)]
+type legacyRowGroup struct {
+	first  legacyRow
+	offset uint32
+}
+
+const legacyGroupLength = 32
+
+// legacyRows is the row table of a block. It has either rows or groups.
+type legacyRows struct {
+	rows   mapped.Array[legacyRow]
+	groups mapped.Array[legacyRowGroup]
+	data   mapped.Array[byte]
+}
+
+func (b *block) loadLegacySections(file *mapped.File) {
+	b.frameVersion, b.legacy = codec.Version1, &legacyRows{data: b.runRecords}
+	if file.Version() == blockFormatV2.Version {
+		b.legacy.groups = mapped.GetSection[legacyRowGroup](file, blockRunGroups)
+		b.headers = mapped.GetSection[ValueSummary](file, blockRowHeaders)
+		return
+	}
+	b.legacy.rows = mapped.GetSection[legacyRow](file, blockRuns)
+	ids, late := mapped.GetSection[runs.Run](file, blockSpans), mapped.GetSection[[2]uint32](file, blockLateRows)
+	b.spans, b.lateRows = mapped.Array[seriesSpan]{Unverified: buildSpans(ids.GetAll(), nil, b.maxTime)}, mapped.Array[lateRows]{}
+	for _, entry := range late.GetAll() {
+		b.lateRows.Unverified = appendLateRows(b.lateRows.Unverified, lateRows{entry[0], entry[0] + 1, entry[1]})
+	}
+}
+
+// readRun returns a verified row.
+func (l *legacyRows) readRun(row int) rowRun {
+	if l.rows.Len() > 0 {
+		rows := l.rows.Slice(row, row+2)
+		return rowRun{rows[0].id, uint32(row), 1, rows[0].timeline, rows[0].valuesStart, rows[1].valuesStart}
+	}
+	groups := l.groups.Slice(row/legacyGroupLength, row/legacyGroupLength+2)
+	first, data, offset := groups[0].first, l.data.Slice(int(groups[0].offset), int(groups[1].offset)), 0
+	id, timeline, valuesStart, valuesEnd := first.id-1, first.timeline, uint32(0), first.valuesStart
+	for range row%legacyGroupLength + 1 {
+		var header uint64
+		var idDifference, timelineDifference int64
+		header, offset = codec.ReadUvarint(data, offset)
+		if header&1 != 0 {
+			idDifference, offset = codec.ReadVarint(data, offset)
+			timelineDifference, offset = codec.ReadVarint(data, offset)
+		}
+		id, timeline = id+1+uint32(idDifference), timeline+uint32(timelineDifference)
+		valuesStart, valuesEnd = valuesEnd, valuesEnd+uint32(header>>1)
+	}
+	return rowRun{id, uint32(row), 1, timeline, valuesStart, valuesEnd}
+}
+
+// findRun returns the last of the rows [start, end) with at most id, or the first. It tries the row hint first.
+func (l *legacyRows) findRun(id SeriesID, start, end, hint int) rowRun {
+	if hint >= start && hint < end {
+		if run := l.readRun(hint); run.id == id {
+			return run
+		}
+	}
+	// The first row of a group is the cheapest to read.
+	for _, step := range []int{legacyGroupLength, 1} {
+		first := start - start%step
+		count := sort.Search((end-1-first)/step, func(index int) bool { return l.readRun(first+(index+1)*step).id > id })
+		start, end = max(start, first+count*step), min(end, first+(count+1)*step)
+	}
+	return l.readRun(start)
+}
+
+// readLegacyTimeline is readTimeline for a record without a size. Damage to a frame that it has
+// parsed is within the range that it then verifies.
+func (b *block) readLegacyTimeline(cursor *mapped.Cursor[byte], offset uint32) timelineRecord {
+	data := b.timelines.SliceWithin(int(offset), int(offset)+2*binary.MaxVarintLen64)
+	count, size := codec.ReadUvarint(data, 0)
+	maxTime, size := codec.ReadVarint(data, size)
+	record := timelineRecord{count: int(count), maxTime: maxTime, frames: offset + uint32(size)}
+	var frame codec.Frame
+	rest := record
+	for rest.count > 0 {
+		rest = b.parseTimelineFrame(&frame, rest)
+	}
+	cursor.Verify(int(offset), int(rest.frames))
+	return record
+}
