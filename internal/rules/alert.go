@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"panedb/internal/matrix"
 	"panedb/internal/serieskey"
 )
 
@@ -48,6 +47,9 @@ type alert struct {
 	// key is the hash of the alert's labels.
 	key serieskey.Hash
 	alertLabels
+	// producer is that of source. series labels the alert's last sample of alertsMetric, or is empty.
+	producer producerID
+	series   labels.Labels
 	// value, or histogram, is the expression's last result for this alert, at seenAt.
 	value     float64
 	histogram *histogram.FloatHistogram
@@ -62,6 +64,7 @@ type alert struct {
 	// savedValue and savedState are those of the alert's last samples.
 	savedValue        float64
 	state, savedState alertState
+	isOrdered         bool
 }
 
 func (a *alert) getSample() promql.Sample {
@@ -82,6 +85,8 @@ type alertRule struct {
 	// evaluatedAt is the time of the last step that was applied, which is appliedAt, or has
 	// failed permanently. The rule has no step at or before startedAt.
 	evaluatedAt, appliedAt, startedAt int64
+	// heldThrough is the last step that has waited for samples or for another rule.
+	heldThrough int64
 	// lag says which steps through appliedAt are deferred.
 	lag *lagReport
 	// deferredAfter, if not 0, is the time after which the previous evaluator may have deferred the steps of any producer.
@@ -94,8 +99,8 @@ type alertRule struct {
 	refreshedAt int64
 	// active also holds the alerts that a deferred step has ended, until the next step saves that.
 	active map[serieskey.Hash]*alert
-	// bySource holds the active alerts that a step has observed, unless label templates are volatile.
-	bySource map[labelSet]*alert
+	// ordered holds the same alerts. Those with isOrdered ascend by their source.
+	ordered []*alert
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
 	health   health
@@ -118,7 +123,7 @@ type alertRule struct {
 func newAlertRule(definition *rule) *alertRule {
 	return &alertRule{
 		rule: definition, rowCount: -1,
-		active: map[serieskey.Hash]*alert{}, bySource: map[labelSet]*alert{}, recentEnds: map[serieskey.Hash]*alert{},
+		active: map[serieskey.Hash]*alert{}, recentEnds: map[serieskey.Hash]*alert{},
 	}
 }
 
@@ -128,51 +133,28 @@ func hashLabels(set labels.Labels, buffer *[]byte) serieskey.Hash {
 	return serieskey.Sum(*buffer)
 }
 
-// internedMatrix is a result with the interned labels of its rows. Rules share it.
-type internedMatrix struct {
-	*matrix.Matrix
-	sources []labelSet
-}
-
-func internRows(result *matrix.Matrix) internedMatrix {
-	sources := make([]labelSet, result.RowCount())
-	for row, set := range result.Labels {
-		sources[row] = unique.Make(set)
-	}
-	return internedMatrix{result, sources}
-}
-
 // observation is one element of the result of a step.
 type observation struct {
 	// alert is an active alert, or a new inactive one. It is nil until it is identified.
 	alert *alert
-	// added is the zero value if bySource had the alert.
+	// alertLabels is the zero value if the alert has these labels already.
 	alertLabels
 	value     float64
 	histogram *histogram.FloatHistogram
 }
 
-func (a *alert) setObservation(observed observation, stepTime int64) {
-	if observed.added != (labelSet{}) {
-		a.alertLabels = observed.alertLabels
+func (o observation) getProducer() producerID {
+	if o.source == (labelSet{}) {
+		return o.alert.producer
 	}
-	a.value, a.histogram, a.seenAt, a.keepFiringSince = observed.value, observed.histogram, stepTime, 0
+	return getProducerKey(o.source.Value()).getID()
 }
 
-// listObservations returns the points of one step that pass the rule's own threshold.
-func (r *alertRule) listObservations(result internedMatrix, step int) []observation {
-	observations := make([]observation, 0, min(len(result.sources), len(r.active)+16))
-	for row, source := range result.sources {
-		observed := observation{alertLabels: alertLabels{source: source}, histogram: result.Histogram(row, step)}
-		if observed.histogram == nil {
-			observed.value = result.Row(row)[step]
-		}
-		if result.HasPoint(row, step) && (r.rule.bound == nil || r.rule.bound.Passes(observed.value)) {
-			observed.alert = r.bySource[source]
-			observations = append(observations, observed)
-		}
+func (a *alert) setObservation(observed observation, stepTime int64) {
+	if observed.added != (labelSet{}) {
+		a.alertLabels, a.producer, a.isOrdered = observed.alertLabels, observed.getProducer(), a.isOrdered && a.source == observed.source
 	}
-	return observations
+	a.value, a.histogram, a.seenAt, a.keepFiringSince = observed.value, observed.histogram, stepTime, 0
 }
 
 // identifyAlerts sets the alert of each observation that has none, from its expanded labels.
@@ -235,5 +217,8 @@ func (r *alertRule) replaceRule(definition *rule) {
 
 // newAlertWithLabels returns an inactive alert with no value.
 func newAlertWithLabels(set labels.Labels) *alert {
-	return &alert{key: hashLabels(set, new([]byte)), alertLabels: alertLabels{unique.Make(set), unique.Make(labels.EmptyLabels())}, value: math.NaN()}
+	return &alert{
+		key: hashLabels(set, new([]byte)), alertLabels: alertLabels{unique.Make(set), unique.Make(labels.EmptyLabels())},
+		producer: getProducerKey(set).getID(), value: math.NaN(),
+	}
 }

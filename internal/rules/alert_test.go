@@ -408,11 +408,13 @@ func BenchmarkStep(b *testing.B) {
 	for _, sample := range listHostSamples(60_000) {
 		result.AppendRow(sample.Metric)[0] = sample.F
 	}
+	var observations []observation
+	lag := newLagReport(topology.Epoch{}, []BehindProducer{{Job: "node", Instance: "late"}}, nil)
 	applyPane := func() {
 		result.Steps.Start += pane
-		observations := state.listObservations(internRows(result), 0)
+		observations = state.appendObservations(observations[:0], result, 0)
 		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context()}))
-		state.applyStep(result.Steps.Start, observations, &lagReport{})
+		state.applyStep(result.Steps.Start, observations, lag)
 		state.finishStep(result.Steps.Start, nil)
 	}
 	for applyPane(); b.Loop(); {

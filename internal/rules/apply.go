@@ -1,23 +1,20 @@
 package rules
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // application applies the result of one task to its members.
 type application struct {
 	*groupRun
 	task      *sharedTask
 	templates *expander
-	// results is parallel to the parts of task.
-	results []internedMatrix
+	// observations is the buffer of one step.
+	observations []observation
 }
 
 func (a *application) applyToMembers() (batch stateBatch) {
-	a.results = make([]internedMatrix, len(a.task.parts))
-	for i, evaluated := range a.task.parts {
-		if evaluated.Err == nil {
-			a.results[i] = internRows(evaluated.Matrix)
-		}
-	}
 	for _, state := range a.task.members {
 		if !a.task.isDeferred && state.lag != a.lag {
 			continue // Its deferred steps have failed, and must come first.
@@ -59,15 +56,19 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 	var err error
 	var points []statePoint
 	evaluatedAt, rowCount := state.evaluatedAt, state.rowCount
-	for i, evaluated := range a.task.parts {
+	for _, evaluated := range a.task.parts {
 		for step := 0; !isTransient(err) && step < evaluated.steps.Count; step++ {
 			rowCount, err = a.task.rowCount, evaluated.Err
 			if err == nil {
-				observations := state.listObservations(a.results[i], step)
-				rowCount, err = len(observations), a.applyStep(state, observations, evaluated.steps.Time(step), &points)
+				a.observations = state.appendObservations(slices.Grow(a.observations[:0], len(state.active)), evaluated.Matrix, step)
+				rowCount, err = len(a.observations), a.applyStep(state, a.observations, evaluated.steps.Time(step), &points)
 			}
-			if !isTransient(err) {
-				evaluatedAt = evaluated.steps.Time(step)
+			if isTransient(err) {
+				break
+			}
+			evaluatedAt = evaluated.steps.Time(step)
+			if evaluatedAt > max(state.evaluatedAt, state.restoredAt) {
+				a.observeDelay(state, evaluatedAt)
 			}
 		}
 	}

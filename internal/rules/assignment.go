@@ -30,6 +30,8 @@ type assignment struct {
 	// partCounts has the number of parts of each shard key.
 	partCounts map[string]int
 	owners     map[shardPart]topology.NodeID
+	// alertRules holds the alert rules of each node, by ID.
+	alertRules map[topology.NodeID]map[string]*rule
 }
 
 // getAssignment returns the same pointer for as long as its inputs are the same.
@@ -79,7 +81,15 @@ func newAssignment(set *ruleSet, cluster *topology.Map, partCounts map[string]in
 			}
 		}
 	}
-	return &assignment{set, cluster, partCounts, owners}
+	created := &assignment{set, cluster, partCounts, owners, map[topology.NodeID]map[string]*rule{}}
+	for id, definition := range set.alertsByID {
+		owner := created.getOwner(definition)
+		if created.alertRules[owner] == nil {
+			created.alertRules[owner] = map[string]*rule{}
+		}
+		created.alertRules[owner][id] = definition
+	}
+	return created
 }
 
 // selectLeastLoaded breaks ties by rendezvous hashing, which keeps a large cluster's assignment stable.

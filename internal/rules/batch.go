@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
@@ -87,7 +86,7 @@ func (r *alertRule) wasTooLarge() bool { return r.rowCount > len(r.active) }
 // needsCount reports that the size of the result is unknown, was too large, or may jump in a history load.
 func (t *sharedTask) needsCount() bool {
 	isUnknown := func(member *alertRule) bool { return member.rowCount < 0 || member.wasTooLarge() }
-	isCountable := !t.isCounted && t.filter == nil && !t.loosest.isSequential && t.loosest.tree.Type() == parser.ValueTypeVector
+	isCountable := !t.isCounted && t.filter == nil && !t.loosest.isSequential && t.loosest.isCountPushedDown()
 	return isCountable && (t.steps.Start <= t.loosest.getHistoryEnd() || t.isSuspect || slices.ContainsFunc(t.members, isUnknown))
 }
 
@@ -101,7 +100,8 @@ func (t *sharedTask) checkAdmission(admitted *admission) (err error) {
 	return err
 }
 
-// countRows counts inside the partitions the results that may be too large to gather.
+// countRows counts inside the partitions the results that may be too large to gather. The
+// counts are recurring, so they leave the bindings and lookaheads that the rules then use.
 // A task with no rows, or with an error that may pass, needs no further query and gets its parts.
 func (r *groupRun) countRows(ctx context.Context, tasks []*sharedTask) {
 	var counted []*sharedTask
@@ -109,8 +109,6 @@ func (r *groupRun) countRows(ctx context.Context, tasks []*sharedTask) {
 	for _, shared := range tasks {
 		if shared.needsCount() {
 			count := shared.loosest.newTask("count("+shared.text+")", shared.steps)
-			// Each batch of history is counted, and so is each step of a rule that stays too large.
-			count.isOneOff = shared.steps.End() >= shared.loosest.getHistoryEnd() && !slices.ContainsFunc(shared.members, (*alertRule).wasTooLarge)
 			counted, counts = append(counted, shared), append(counts, &count)
 		}
 	}

@@ -56,9 +56,9 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 	if found {
 		return ranges
 	}
-	for key, limits := range previous.limits {
-		if through := d.gate.lag.getLimits(key).decidedThrough; through > limits.decidedThrough {
-			ranges = append(ranges, deferredRange{key.instance, limits.decidedThrough, through, limits.firstSeen})
+	for id, limits := range previous.limits {
+		if through := d.gate.lag.getLimits(id).decidedThrough; through > limits.decidedThrough {
+			ranges = append(ranges, deferredRange{limits.instance, limits.decidedThrough, through, limits.firstSeen})
 		}
 	}
 	d.ranges[previous] = ranges
@@ -77,10 +77,10 @@ func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
 			ranges = append(ranges, candidate)
 		}
 	}
-	for _, current := range state.active {
+	for _, current := range state.ordered {
 		if current.appliedAt < state.appliedAt {
-			key := getProducerKey(current.source.Value())
-			if held := (deferredRange{instance: key.instance, after: current.appliedAt, through: d.gate.lag.getLimits(key).completeThrough}); hasSteps(held) {
+			held := deferredRange{instance: current.source.Value().Get(model.InstanceLabel), after: current.appliedAt, through: d.gate.lag.getLimits(current.producer).completeThrough}
+			if hasSteps(held) {
 				ranges = append(ranges, held)
 			}
 		}

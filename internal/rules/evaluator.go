@@ -24,7 +24,7 @@ const (
 	// evaluationTimeout bounds one batch.
 	evaluationTimeout = time.Minute
 	// alertBytes approximates the heap of one active alert.
-	alertBytes = 256
+	alertBytes = 448
 )
 
 // evaluator applies the steps of this node's alert rules.
@@ -53,7 +53,8 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.stateMutex.Lock()
 	defer e.stateMutex.Unlock()
 	e.start = e.getClock()
-	isNewPane := e.progress.observeWatermark(published.Watermark, e.start)
+	e.publications.addWatermark(published.Watermark, e.start)
+	e.progress.observeWatermark(published.Watermark, e.start)
 	if published.Number > e.published.Number {
 		e.published = published
 	}
@@ -83,9 +84,6 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 		hasEvaluated = hasEvaluated || hasSteps
 		states = slices.DeleteFunc(states, func(state *alertRule) bool { return hasSteps && isTransient(state.health.err) })
 	}
-	if hasEvaluated && isNewPane {
-		e.metrics.evaluationDelay.Observe(e.getClock().Sub(e.start).Seconds())
-	}
 }
 
 // evaluateNextSteps runs a batch of the main group, and starts one of each other group. It
@@ -96,6 +94,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	if err := e.gate.update(gateCtx, e.published, states); err != nil {
 		return false, err
 	}
+	e.skipToNewestEpoch(ctx)
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {
@@ -109,7 +108,6 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 				e.stateMutex.Lock()
 				defer e.stateMutex.Unlock()
 				run.evaluateGroup(ctx)
-				e.metrics.evaluationDelay.Observe(e.getClock().Sub(run.start).Seconds())
 			})
 		}
 	}
@@ -117,6 +115,13 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 		mainRun.evaluateGroup(ctx)
 	}
 	return hasSteps, nil
+}
+
+// skipToNewestEpoch stays at the watermark. The partitions' caches serve the newest epoch best.
+func (e *evaluator) skipToNewestEpoch(ctx context.Context) {
+	if newest, err := e.config.Cluster.WaitPublished(ctx, 0); err == nil && newest.Number > e.published.Number && newest.Watermark == e.published.Watermark {
+		e.published = newest
+	}
 }
 
 func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *admission) *groupRun {
@@ -141,6 +146,8 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 	through, cause := e.getStepLimit(state)
 	if through >= steps.End() {
 		cause = ""
+	} else {
+		state.heldThrough = steps.End()
 	}
 	state.mutex.Lock()
 	since := e.getClock()
@@ -186,11 +193,8 @@ func (e *evaluator) failRules(states []*alertRule, err error) {
 // assignAlertRules returns the states of the alert rules that this node evaluates now. A retired state is replaced.
 func (e *evaluator) assignAlertRules() map[string]*alertRule {
 	e.checkFence()
-	owners, previous, owned := e.getAssignment(), *e.alertRules.Load(), map[string]*alertRule{}
-	for id, definition := range owners.set.alertsByID {
-		if owners.getOwner(definition) != e.config.Cluster.LocalNode() {
-			continue
-		}
+	previous, owned := *e.alertRules.Load(), map[string]*alertRule{}
+	for id, definition := range e.getAssignment().alertRules[e.config.Cluster.LocalNode()] {
 		state := previous[id]
 		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)

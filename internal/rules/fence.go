@@ -46,8 +46,9 @@ func (s *Service) checkFence() {
 		s.fence.checkedAt = time.Now()
 	}
 	states, owners := *s.alertRules.Load(), s.getAssignment()
+	assigned := owners.alertRules[s.config.Cluster.LocalNode()]
 	for id, state := range states {
-		if definition := owners.set.alertsByID[id]; isCutOff || definition == nil || owners.getOwner(definition) != s.config.Cluster.LocalNode() {
+		if isCutOff || assigned[id] == nil {
 			state.isRetired.Store(true)
 		}
 	}

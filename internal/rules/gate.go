@@ -25,15 +25,20 @@ const (
 	// producerSetLifetime is how long, in milliseconds of event time, the producers of a
 	// selector are remembered at most.
 	producerSetLifetime = 600_000
+	// A set with under 1/staleSetDivisor of its producers behind stays in use for staleSetLifetime more.
+	// Most of them would have to end, and not be replaced, before those were a majority.
+	staleSetLifetime, staleSetDivisor = 3000_000, 20
 	// faultMargin is how long after a fault the senders' retries can delay new samples.
-	faultMargin = 30 * time.Second
+	faultMargin       = 30 * time.Second
+	maxReportInterval = 10 * time.Second
 )
 
 // gate decides through which time the samples that a rule reads are complete enough for
 // its steps, each of which is applied once. Only the evaluator uses it, except for recordFault.
 type gate struct {
-	service *Service
-	lag     *lagReport
+	service    *Service
+	lag        *lagReport
+	reportedAt time.Time
 	// sets and limits are keyed by the text of a selector. limits belongs to lag.
 	sets   map[string]*producerSet
 	limits map[string]sourceLimit
@@ -68,19 +73,29 @@ func (g *gate) recordError(err error) {
 	}
 }
 
+// needsReport doubles the interval between the reports of one pane, which are large while rules wait.
+func (g *gate) needsReport(published topology.Published) bool {
+	if g.lag == nil || g.lag.epoch.Watermark != published.Watermark {
+		return true
+	}
+	return len(g.lag.sending) > 0 && g.lag.epoch.Number != published.Number &&
+		g.service.getClock().Sub(g.reportedAt) >= min(g.reportedAt.Sub(g.service.publications.getReceiveTime(published.Watermark)), maxReportInterval)
+}
+
 // update reads the progress of the producers of some rules at an epoch.
 func (g *gate) update(ctx context.Context, published topology.Published, states []*alertRule) error {
-	if g.lag == nil || g.lag.epoch.Watermark != published.Watermark || len(g.lag.sending) > 0 && g.lag.epoch.Number != published.Number {
+	if g.needsReport(published) {
 		behind, err := g.service.config.Producers.ListBehind(ctx, published)
 		if err != nil {
 			return err
 		}
+		g.reportedAt = g.service.getClock()
 		wasRecovering := g.lag != nil && g.lag.isRecovering
 		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag), map[string]sourceLimit{}
 		if g.lag.isRecovering && !wasRecovering {
 			g.recordFault()
 		}
-		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt <= published.Watermark })
+		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt+staleSetLifetime <= published.Watermark })
 	}
 	if len(g.lag.sending) == 0 {
 		return nil
@@ -119,7 +134,7 @@ func (g *gate) selectUnlisted(source string, matchers []*labels.Matcher) string 
 		}
 	}
 	// A small set is cheap to list, which also drops the producers that have ended.
-	if len(instances) == 0 || len(instances) > maxMatcherValues || len(g.sets[source].hashes) <= maxMatcherValues {
+	if len(instances) == 0 || len(instances) > maxMatcherValues || len(g.sets[source].hashes) <= maxMatcherValues || g.sets[source].expiresAt <= g.lag.epoch.Watermark {
 		delete(g.sets, source)
 		return source
 	}
@@ -133,7 +148,7 @@ func (g *gate) extendSet(source string, evaluated *task) *producerSet {
 	set := cmp.Or(g.sets[source], &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))})
 	set.checkedAt = now
 	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, _ float64) {
-		if key := getProducerKey(result.Labels[row]); time == now || key == (producerKey{}) || g.lag.getLimits(key).completeThrough < now {
+		if key := getProducerKey(result.Labels[row]); time == now || key == (producerKey{}) || g.lag.getLimits(key.getID()).completeThrough < now {
 			set.hashes = append(set.hashes, key.getHash())
 		}
 	})
@@ -177,13 +192,15 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		switch {
 		case set.contains(producer.hash):
 			behindCount++
-		case !set.isOlderThan(producer.FirstSeen),
-			!canSelectLabel(matchers, model.JobLabel, producer.Job), !canSelectLabel(matchers, model.InstanceLabel, producer.Instance):
+		case !set.isOlderThan(producer.FirstSeen), !producer.isSelectable(matchers):
 		case producer.isAwaited || producer.CompleteThrough < g.faultEnd.Load():
 			return set.checkedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
 		}
+	}
+	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
+		return len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
 	}
 	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
 }

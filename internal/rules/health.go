@@ -93,15 +93,13 @@ type progress struct {
 	advancedAt time.Time
 }
 
-func (p *progress) observeWatermark(watermark int64, now time.Time) (hasAdvanced bool) {
+func (p *progress) observeWatermark(watermark int64, now time.Time) {
 	p.hasEpoch.Store(true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hasAdvanced = watermark > p.watermark
-	if hasAdvanced || watermark == 0 {
+	if watermark > p.watermark || watermark == 0 {
 		p.watermark, p.advancedAt = watermark, now
 	}
-	return hasAdvanced
 }
 
 // restart forgets the watermark after a pause of the process, during which other nodes have evaluated its rules.
@@ -175,7 +173,7 @@ func (s *Service) updateIncompleteAlert(description string, now time.Time) {
 		s.metrics.incomplete.Set(0)
 		if previous != nil {
 			state.changeState(previous, stateInactive, now.UnixMilli())
-			state.removeAlert(previous)
+			delete(state.active, previous.key)
 		}
 		return
 	}

@@ -22,6 +22,13 @@ func getProducerKey(set labels.Labels) producerKey {
 	return producerKey{set.Get(model.JobLabel), set.Get(model.InstanceLabel)}
 }
 
+// producerID identifies a producerKey.
+type producerID uint64
+
+func (k producerKey) getID() producerID {
+	return producerID(xxh3.HashStringSeed(k.instance, xxh3.HashString(k.job)))
+}
+
 // getHash orders the producers of one instance together.
 func (k producerKey) getHash() uint64 {
 	return xxh3.HashString(k.instance)<<jobHashBits | xxh3.HashString(k.job)>>(64-jobHashBits)
@@ -36,6 +43,7 @@ type producerLimits struct {
 	// producer is silent, and never decreases.
 	decidedThrough int64
 	firstSeen      int64
+	instance       string
 }
 
 var noLimits = producerLimits{completeThrough: math.MaxInt64, decidedThrough: math.MaxInt64}
@@ -45,7 +53,7 @@ type lagReport struct {
 	epoch topology.Epoch
 	// sending holds those that are not silent, the furthest behind first.
 	sending []sendingProducer
-	limits  map[producerKey]producerLimits
+	limits  map[producerID]producerLimits
 	// isRecovering reports that any producer is, silent or not.
 	isRecovering bool
 }
@@ -57,9 +65,14 @@ type sendingProducer struct {
 	isAwaited bool
 }
 
+// isSelectable reports whether the matchers on job and instance allow the producer.
+func (p *sendingProducer) isSelectable(matchers []*labels.Matcher) bool {
+	return canSelectLabel(matchers, model.JobLabel, p.Job) && canSelectLabel(matchers, model.InstanceLabel, p.Instance)
+}
+
 // newLagReport continues previous, which may be nil.
 func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagReport) *lagReport {
-	report, isListed := &lagReport{epoch: epoch, limits: map[producerKey]producerLimits{}}, map[uint64]bool{}
+	report, isListed := &lagReport{epoch: epoch, limits: map[producerID]producerLimits{}}, map[uint64]bool{}
 	slices.SortFunc(behind, func(a, b BehindProducer) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) })
 	for _, producer := range behind {
 		key := producerKey{producer.Job, producer.Instance}
@@ -69,37 +82,31 @@ func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagRe
 		}
 		// A row without a job belongs to all producers of its instance.
 		for _, key := range []producerKey{key, {instance: key.instance}} {
-			limits := report.getLimits(key)
+			id := key.getID()
+			limits := report.getLimits(id)
 			limits.completeThrough, limits.decidedThrough = min(limits.completeThrough, producer.CompleteThrough), min(limits.decidedThrough, epoch.Watermark)
 			if !producer.IsSilent {
 				limits.decidedThrough = min(limits.decidedThrough, producer.CompleteThrough)
 			}
 			if previous != nil {
-				limits.decidedThrough = max(limits.decidedThrough, min(previous.getLimits(key).decidedThrough, previous.epoch.Watermark))
+				limits.decidedThrough = max(limits.decidedThrough, min(previous.getLimits(id).decidedThrough, previous.epoch.Watermark))
 			}
-			limits.firstSeen = max(limits.firstSeen, producer.FirstSeen)
-			report.limits[key] = limits
+			limits.firstSeen, limits.instance = max(limits.firstSeen, producer.FirstSeen), key.instance
+			report.limits[id] = limits
 		}
 	}
 	for i := range report.sending {
 		producer := &report.sending[i]
-		decidedThrough := report.limits[producerKey{producer.Job, producer.Instance}].decidedThrough
+		decidedThrough := report.limits[producerKey{producer.Job, producer.Instance}.getID()].decidedThrough
 		producer.isAwaited = producer.IsRecovering && decidedThrough-producer.CompleteThrough <= maxBriefLag
 	}
-	delete(report.limits, producerKey{})
+	delete(report.limits, producerKey{}.getID())
 	return report
 }
 
-func (r *lagReport) getLimits(key producerKey) producerLimits {
-	if limits, found := r.limits[key]; found {
+func (r *lagReport) getLimits(id producerID) producerLimits {
+	if limits, found := r.limits[id]; found {
 		return limits
 	}
 	return noLimits
-}
-
-func (r *lagReport) getRowLimits(row labelSet) producerLimits {
-	if len(r.limits) == 0 {
-		return noLimits
-	}
-	return r.getLimits(getProducerKey(row.Value()))
 }

@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	evaluationDelay                               prometheus.Histogram
+	evaluationDelay, heldEvaluationDelay          prometheus.Observer
 	evaluations, evaluationFailures, skippedSteps prometheus.Counter
 	droppedSamples, refusedWrites                 prometheus.Counter
 	incomplete, reloadSuccessful                  prometheus.Gauge
@@ -35,12 +35,13 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		})
 		return count
 	})
+	delays := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "panedb_rule_evaluation_delay_seconds",
+		Help:    "Time from the publication of a watermark until an alert rule has applied its step, by whether the step has waited for samples or for another rule.",
+		Buckets: []float64{0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 120, 300, 600},
+	}, []string{"waited"})
 	m := &metrics{
-		evaluationDelay: factory.NewHistogram(prometheus.HistogramOpts{
-			Name:    "panedb_rule_evaluation_delay_seconds",
-			Help:    "Time from the publication of a new watermark until all alert rules of this node are evaluated or waiting.",
-			Buckets: []float64{0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30},
-		}),
+		evaluationDelay: delays.WithLabelValues("false"), heldEvaluationDelay: delays.WithLabelValues("true"),
 		evaluations:        newCounter("panedb_rule_evaluations_total", "Evaluations of one rule, over one or more steps."),
 		evaluationFailures: newCounter("panedb_rule_evaluation_failures_total", "Evaluations of one rule that failed."),
 		skippedSteps:       newCounter("panedb_rule_skipped_steps_total", "Steps of alert rules that were too old to catch up."),

@@ -100,6 +100,7 @@ func (e *evaluator) waitForSavedState(ctx context.Context) error {
 	published, err := e.config.Cluster.SyncDocuments(ctx)
 	if err == nil {
 		e.published, e.hasNewState = published, false
+		e.publications.addWatermark(published.Watermark, e.getClock())
 	}
 	return err
 }

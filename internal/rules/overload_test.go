@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/query"
@@ -162,7 +163,7 @@ func TestSlowCatchUpKeepsLargeSharedBatches(t *testing.T) {
 	require.Equal(t, []int{1, 4, maxBatchSteps, maxBatchSteps}, stepCounts)
 }
 
-func TestRepeatedCountsOfALargeRuleUseCaches(t *testing.T) {
+func TestCountsOfALargeRuleUseCaches(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, limit: 1, rules: [{alert: High, expr: 'load > 0'}]}]`)
 	node := f.startNode()
 	var areOneOff []bool
@@ -177,5 +178,21 @@ func TestRepeatedCountsOfALargeRuleUseCaches(t *testing.T) {
 	for step := range int64(3) {
 		node.advance(startTime + step*pane)
 	}
-	require.Equal(t, []bool{true, false, false}, areOneOff)
+	require.Equal(t, []bool{false, false, false}, areOneOff)
+}
+
+func TestDelayOfAStepCountsFromItsOwnPublication(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", 1)
+	var delays, heldDelays []float64
+	fleet.node.metrics.evaluationDelay = prometheus.ObserverFunc(func(delay float64) { delays = append(delays, delay) })
+	fleet.node.metrics.heldEvaluationDelay = prometheus.ObserverFunc(func(delay float64) { heldDelays = append(heldDelays, delay) })
+	fleet.runPromptly(0, 0)
+	fleet.node.engine = interceptedEngine{fleet.node.queries, func(context.Context, []query.BatchQuery) error { return context.DeadlineExceeded }}
+	fleet.runPromptly(1, 2)
+	fleet.node.engine = fleet.node.queries
+	fleet.runPromptly(3, 3)
+	fleet.runStep(4, func(int) int64 { return 3 })
+	fleet.runPromptly(5, 5)
+	require.Equal(t, []float64{0, 30, 15, 0, 0}, delays)
+	require.Equal(t, []float64{15}, heldDelays)
 }

@@ -1,7 +1,11 @@
 package rules
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,15 +21,21 @@ import (
 )
 
 const (
-	// behindMethod lists the producers that are behind in some partitions.
+	// behindMethod lists the producers that are behind in some partitions. A relay asks their leaders.
 	//
-	//	request: version | epoch number | watermark | count | partition...
+	//	request: version | epoch number | watermark | isRelayed | count | partition...
 	//	reply:   version | count | (job | instance | completeThrough | firstSeen | isSilent | isRecovering)...
 	behindMethod  = "rules.behind"
-	behindVersion = 1
-	// behindTimeout bounds the wait for one replica, before the next is asked.
+	behindVersion = 2
+	// behindTimeout bounds the wait for one replica, before the next is asked. A relay can ask two in relayTimeout.
 	behindTimeout = 3 * time.Second
+	relayTimeout  = 2*behindTimeout + time.Second
+	// With more leaders than relayBlockSize, the lowest of each block of that many node IDs is its relay.
+	// All callers then send equal requests to the same few nodes, which answer each request once.
+	relayBlockSize = 48
 )
+
+var errNoLiveReplica = errors.New("none is alive")
 
 // BehindProducer is a watermark.BehindProducer with its labels.
 type BehindProducer struct {
@@ -50,45 +60,64 @@ type ClusterProducers struct {
 	view       topology.View
 	transport  *rpc.Transport
 	partitions Partitions
+	blockSize  int
+
+	mutex sync.Mutex
+	// lastCalls is keyed by behindRequest.isRelayed.
+	lastCalls map[bool]*sharedCall
+}
+
+type sharedCall struct {
+	request  []byte
+	getReply func() ([]byte, error)
 }
 
 // NewClusterProducers also answers the calls of other nodes.
 func NewClusterProducers(view topology.View, transport *rpc.Transport, partitions Partitions) *ClusterProducers {
-	producers := &ClusterProducers{view, transport, partitions}
+	producers := &ClusterProducers{view: view, transport: transport, partitions: partitions, blockSize: relayBlockSize, lastCalls: map[bool]*sharedCall{}}
 	transport.Handle(behindMethod, producers.handleCall)
 	return producers
 }
 
-// ListBehind implements Producers. It asks the leaders, and then the other replicas of the partitions that remain.
-func (p *ClusterProducers) ListBehind(ctx context.Context, published topology.Published) (behind []BehindProducer, err error) {
-	cluster, hasFailed := p.view.Map(), map[topology.NodeID]bool{}
-	remaining := make([]topology.PartitionID, len(cluster.Partitions))
-	for i := range remaining {
-		remaining[i] = topology.PartitionID(i)
+// behindRequest is the request of behindMethod.
+type behindRequest struct {
+	epoch      topology.Epoch
+	isRelayed  bool
+	partitions []topology.PartitionID
+}
+
+// ListBehind implements Producers.
+func (p *ClusterProducers) ListBehind(ctx context.Context, published topology.Published) ([]BehindProducer, error) {
+	request := behindRequest{published.Epoch, true, make([]topology.PartitionID, len(p.view.Map().Partitions))}
+	for i := range request.partitions {
+		request.partitions[i] = topology.PartitionID(i)
 	}
-	for len(remaining) > 0 {
-		requests := map[topology.NodeID][]topology.PartitionID{}
-		for _, partition := range remaining {
-			candidates := append([]topology.NodeID{p.view.Leader(partition)}, cluster.Partitions[partition].Replicas...)
-			index := slices.IndexFunc(candidates, func(node topology.NodeID) bool { return cluster.Nodes[node].Alive && !hasFailed[node] })
-			if index < 0 && err == nil {
-				return nil, summary.ErrIncomplete.Errorf("partition %d has no reachable replica to report its producers", partition)
-			} else if index < 0 {
-				return nil, summary.ErrIncomplete.Errorf("no replica of partition %d reports its producers: %w", partition, err)
-			}
-			requests[candidates[index]] = append(requests[candidates[index]], partition)
+	return p.gatherReplies(ctx, request)
+}
+
+// gatherReplies asks the leaders, and then the other replicas of the partitions that remain.
+// If remaining.isRelayed, the first attempt may use relays.
+func (p *ClusterProducers) gatherReplies(ctx context.Context, remaining behindRequest) (behind []BehindProducer, err error) {
+	cluster, failures := p.view.Map(), map[topology.NodeID]error{}
+	for len(remaining.partitions) > 0 {
+		requests, err := p.splitRequest(cluster, remaining, failures)
+		if err != nil {
+			return nil, err
 		}
-		remaining = nil
+		remaining.isRelayed, remaining.partitions = false, nil
 		var mutex sync.Mutex
 		var calls sync.WaitGroup
-		for node, partitions := range requests {
+		for node, request := range requests {
 			calls.Go(func() {
-				listed, callErr := p.callNode(ctx, cluster.Nodes[node].PeerAddress, published.Epoch, partitions)
+				listed, callErr := p.callNode(ctx, cluster.Nodes[node].PeerAddress, request)
 				mutex.Lock()
 				defer mutex.Unlock()
 				behind = append(behind, listed...)
 				if callErr != nil {
-					hasFailed[node], remaining, err = true, append(remaining, partitions...), callErr
+					remaining.partitions = append(remaining.partitions, request.partitions...)
+				}
+				if !request.isRelayed {
+					failures[node] = callErr
 				}
 			})
 		}
@@ -97,17 +126,53 @@ func (p *ClusterProducers) ListBehind(ctx context.Context, published topology.Pu
 	return behind, nil
 }
 
-func (p *ClusterProducers) callNode(ctx context.Context, address string, epoch topology.Epoch, partitions []topology.PartitionID) ([]BehindProducer, error) {
-	ctx, cancel := context.WithTimeout(ctx, behindTimeout)
-	defer cancel()
-	request := wire.Encoder{Bytes: []byte{behindVersion}}
-	request.Uvarint(epoch.Number)
-	request.Varint(epoch.Watermark)
-	request.Count(len(partitions))
-	for _, partition := range partitions {
-		request.Uvarint(uint64(partition))
+// splitRequest assigns each partition to a live replica that has not failed, or to the relay of that replica.
+func (p *ClusterProducers) splitRequest(cluster *topology.Map, whole behindRequest, failures map[topology.NodeID]error) (map[topology.NodeID]behindRequest, error) {
+	requests := map[topology.NodeID]behindRequest{}
+	for _, partition := range whole.partitions {
+		candidates := append([]topology.NodeID{p.view.Leader(partition)}, cluster.Partitions[partition].Replicas...)
+		cause := errNoLiveReplica
+		index := slices.IndexFunc(candidates, func(node topology.NodeID) bool {
+			cause = cmp.Or(failures[node], cause)
+			return cluster.Nodes[node].Alive && failures[node] == nil
+		})
+		if index < 0 {
+			return nil, summary.ErrIncomplete.Errorf("no replica of partition %d reports its producers: %w", partition, cause)
+		}
+		requests[candidates[index]] = behindRequest{epoch: whole.epoch, partitions: append(requests[candidates[index]].partitions, partition)}
 	}
-	encoded, err := p.transport.Call(ctx, address, behindMethod, request.Bytes)
+	if !whole.isRelayed || len(requests) <= p.blockSize {
+		return requests, nil
+	}
+	nodes := slices.Sorted(maps.Keys(requests))
+	relay := nodes[0]
+	for _, node := range nodes[1:] {
+		if int(node)/p.blockSize != int(relay)/p.blockSize {
+			relay = node
+			continue
+		}
+		requests[relay] = behindRequest{whole.epoch, true, append(requests[relay].partitions, requests[node].partitions...)}
+		delete(requests, node)
+	}
+	return requests, nil
+}
+
+func (p *ClusterProducers) callNode(ctx context.Context, address string, request behindRequest) ([]BehindProducer, error) {
+	timeout := behindTimeout
+	if request.isRelayed {
+		timeout = relayTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	encoder := wire.Encoder{Bytes: []byte{behindVersion}}
+	encoder.Uvarint(request.epoch.Number)
+	encoder.Varint(request.epoch.Watermark)
+	encoder.Bool(request.isRelayed)
+	encoder.Count(len(request.partitions))
+	for _, partition := range request.partitions {
+		encoder.Uvarint(uint64(partition))
+	}
+	encoded, err := p.transport.Call(ctx, address, behindMethod, encoder.Bytes)
 	if err != nil {
 		return nil, err
 	}
@@ -125,24 +190,44 @@ func (p *ClusterProducers) callNode(ctx context.Context, address string, epoch t
 	return behind, nil
 }
 
+// handleCall shares the reply to the last request, since every evaluating node sends the same one at a pane.
 func (p *ClusterProducers) handleCall(ctx context.Context, encoded []byte) ([]byte, error) {
-	request := wire.NewDecoder(encoded)
-	request.Version("producer request", behindVersion)
-	epoch := topology.Epoch{Number: request.Uvarint(), Watermark: request.Varint()}
-	partitions := make([]topology.PartitionID, request.Count())
-	for i := range partitions {
-		partitions[i] = topology.PartitionID(request.Uvarint())
+	decoder := wire.NewDecoder(encoded)
+	decoder.Version("producer request", behindVersion)
+	request := behindRequest{epoch: topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}, isRelayed: decoder.Bool()}
+	request.partitions = make([]topology.PartitionID, decoder.Count())
+	for i := range request.partitions {
+		request.partitions[i] = topology.PartitionID(decoder.Uvarint())
 	}
-	if err := request.Finish(); err != nil {
+	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	var behind []BehindProducer
-	for _, partition := range partitions {
-		listed, err := p.listLocal(ctx, partition, epoch)
-		if err != nil {
-			return nil, err
-		}
-		behind = append(behind, listed...)
+	p.mutex.Lock()
+	call := p.lastCalls[request.isRelayed]
+	if call == nil || !bytes.Equal(call.request, encoded) {
+		call = &sharedCall{bytes.Clone(encoded), sync.OnceValues(func() ([]byte, error) { return p.answerRequest(context.WithoutCancel(ctx), request) })}
+		p.lastCalls[request.isRelayed] = call
+	}
+	p.mutex.Unlock()
+	reply, err := call.getReply()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil && p.lastCalls[request.isRelayed] == call {
+		delete(p.lastCalls, request.isRelayed)
+	}
+	return bytes.Clone(reply), err
+}
+
+func (p *ClusterProducers) answerRequest(ctx context.Context, request behindRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	list := p.listLocalPartitions
+	if request.isRelayed {
+		list, request.isRelayed = p.gatherReplies, false
+	}
+	behind, err := list(ctx, request)
+	if err != nil {
+		return nil, err
 	}
 	reply := wire.Encoder{Bytes: []byte{behindVersion}}
 	reply.Count(len(behind))
@@ -155,6 +240,17 @@ func (p *ClusterProducers) handleCall(ctx context.Context, encoded []byte) ([]by
 		reply.Bool(producer.IsRecovering)
 	}
 	return reply.Bytes, nil
+}
+
+func (p *ClusterProducers) listLocalPartitions(ctx context.Context, request behindRequest) (behind []BehindProducer, err error) {
+	for _, partition := range request.partitions {
+		listed, err := p.listLocal(ctx, partition, request.epoch)
+		if err != nil {
+			return nil, err
+		}
+		behind = append(behind, listed...)
+	}
+	return behind, nil
 }
 
 func (p *ClusterProducers) listLocal(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (behind []BehindProducer, err error) {

@@ -335,26 +335,31 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 func (s *Service) savePoints(ctx context.Context, points []summary.Series) error {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
-	var samples []ingest.Sample
-	seriesCount := 0
-	for i, series := range points {
-		for index, timestamp := range series.Timestamps {
-			samples = append(samples, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
+	for len(points) > 0 {
+		seriesCount := 0
+		for pointCount := 0; pointCount < maxWritePoints && seriesCount < min(len(points), maxWriteSeries); seriesCount++ {
+			pointCount += len(points[seriesCount].Timestamps)
 		}
-		seriesCount++
-		if len(samples) >= maxWritePoints || seriesCount == maxWriteSeries || i == len(points)-1 {
-			chunk := samples
-			writes.Go(func() error {
-				refusal, err := s.appendChunk(ctx, chunk)
-				if isOverSeriesLimit(refusal) {
-					return refusal
-				}
-				return err
-			})
-			samples, seriesCount = make([]ingest.Sample, 0, min(len(chunk), (len(points)-i-1)*len(series.Timestamps))), 0
-		}
+		chunk := points[:seriesCount]
+		writes.Go(func() error { return s.savePointChunk(ctx, chunk) })
+		points = points[seriesCount:]
 	}
 	return writes.Wait()
+}
+
+func (s *Service) savePointChunk(ctx context.Context, points []summary.Series) error {
+	buffer := sampleBuffers.Get().(*[]ingest.Sample)
+	defer releaseSampleBuffer(buffer)
+	for _, series := range points {
+		for index, timestamp := range series.Timestamps {
+			*buffer = append(*buffer, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
+		}
+	}
+	refusal, err := s.appendChunk(ctx, *buffer)
+	if isOverSeriesLimit(refusal) {
+		return refusal
+	}
+	return err
 }
 
 // isOverSeriesLimit reads the text, since a refusal for several reasons has the ID of the first.

@@ -131,7 +131,8 @@ func (r *alertRule) restoreDeferral(saved *savedState) {
 	for _, series := range sliceSeries(saved.applied, r.deferredAfter, r.restoredAt) {
 		current := newAlertOfSeries(series)
 		current = cmp.Or(r.active[current.key], current)
-		r.active[current.key], current.appliedAt = current, max(current.appliedAt, getLastTime(series.Timestamps))
+		r.addAlert(current)
+		current.appliedAt = max(current.appliedAt, getLastTime(series.Timestamps))
 	}
 }
 
@@ -173,7 +174,8 @@ func (r *alertRule) restoreAlert(restored *alert, series summary.Series) {
 	if restored.activeAt != 0 && series.Timestamps[count-1] >= r.restoredAt-2*stateRefreshInterval {
 		restored.seenAt, restored.appliedAt = r.restoredAt, r.restoredAt
 		queueStart(r.restoredAt)
-		restored.savedState, r.active[restored.key] = restored.state, restored
+		restored.savedState = restored.state
+		r.addAlert(restored)
 	}
 }
 
@@ -194,6 +196,7 @@ func (r *alertRule) restoreValues(stepTime int64, observations []observation) {
 			byKey[observed.alert.key] = observed
 		}
 	}
+	r.sortAlerts()
 	for i := range r.changes {
 		change := &r.changes[i]
 		if observed, found := byKey[change.key]; found && stepTime < cmp.Or(change.resolvedAt, math.MaxInt64) {

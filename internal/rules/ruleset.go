@@ -56,6 +56,8 @@ type rule struct {
 	// that their output can change while the labels of a row do not.
 	alertLabelTemplates map[string]string
 	hasVolatileLabels   bool
+	// isCountPushedDown is false if counting the result gathers as many rows as evaluating it.
+	isCountPushedDown func() bool
 	// hasProducerLabels reports that a row of the result can have a job or an instance.
 	hasProducerLabels bool
 }
@@ -135,6 +137,10 @@ func newRule(definition Definition, id string, index int) (*rule, error) {
 		compiled.hasVolatileLabels, compiled.alertLabelTemplates = isVolatile(definition.Labels), map[string]string{}
 		maps.Copy(compiled.alertLabelTemplates, definition.Labels)
 		compiled.alertLabelTemplates[model.AlertNameLabel] = quoteTemplate(definition.Name)
+		compiled.isCountPushedDown = sync.OnceValue(func() bool {
+			plan, err := compiler.Compile("count("+compiled.text+")", compiler.Options{})
+			return err == nil && (plan.Root.Kind == compiler.KindSummary || plan.Root.Kind == compiler.KindShift)
+		})
 		compiled.hasProducerLabels = tree.Type() == parser.ValueTypeVector && (rewrite.CanHaveLabel(tree, model.JobLabel) || rewrite.CanHaveLabel(tree, model.InstanceLabel))
 	}
 	compiled.setTree(tree)

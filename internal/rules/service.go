@@ -122,6 +122,7 @@ type Service struct {
 	evaluator        evaluator
 	fence            fence
 	progress         progress
+	publications     publicationLog
 	incomplete       *alertRule
 	dispatchRequests chan struct{}
 	stateBatches     chan stateBatch
@@ -205,7 +206,10 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.engine, s.appender = engine, appender
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
-	for _, run := range []func(context.Context){s.publishAtStart, s.runAlertEvaluator, s.runStateWriter, s.runDispatcher, s.runFence, s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runSplitter} {
+	for _, run := range []func(context.Context){
+		s.publishAtStart, s.runAlertEvaluator, s.runPublicationLog, s.runStateWriter, s.runDispatcher, s.runFence,
+		s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runSplitter,
+	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
 }

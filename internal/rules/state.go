@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -53,11 +54,21 @@ const (
 // retryPolicy applies to writes and to notifications.
 var retryPolicy = retry.Policy{MinDelay: 250 * time.Millisecond, MaxDelay: 2 * time.Second}
 
+// sampleBuffers holds empty slices for one write.
+var sampleBuffers = sync.Pool{New: func() any { return new([]ingest.Sample) }}
+
+func releaseSampleBuffer(buffer *[]ingest.Sample) {
+	*buffer = slices.Delete(*buffer, 0, len(*buffer))
+	sampleBuffers.Put(buffer)
+}
+
 // statePoint is the state of one alert at one step. It becomes up to two samples
 // of alertsMetric, from previous and state, and two of its start time if savesValue.
 type statePoint struct {
 	alertLabels
-	time int64
+	// series labels the sample of alertsMetric for state.
+	series labels.Labels
+	time   int64
 	// value is that of stateMetric.
 	value           float64
 	previous, state alertState
@@ -78,29 +89,33 @@ func (r *alertRule) newStatePoint(current *alert, stepTime int64, isNew, isRefre
 	return point
 }
 
-func (p statePoint) appendSamples(samples []ingest.Sample, builder *labels.Builder, definition *rule) []ingest.Sample {
-	addSample := func(metric, name, value string, point float64) {
-		p.load(builder).Set(model.MetricNameLabel, metric)
-		if name != "" {
-			builder.Set(name, value)
-		}
-		samples = append(samples, ingest.Sample{Labels: builder.Labels(), Timestamp: p.time, Value: point})
+// setSeries builds the labels of the point only if they differ from the last ones of its alert.
+func (p *statePoint) setSeries(current *alert) {
+	if p.state != stateInactive && (p.state != p.previous || current.series.IsEmpty()) {
+		current.series = p.buildSeries(labels.NewBuilder(labels.EmptyLabels()), p.state)
 	}
+	p.series = current.series
+}
+
+func (p *statePoint) buildSeries(builder *labels.Builder, state alertState) labels.Labels {
+	return p.load(builder).Set(model.MetricNameLabel, alertsMetric).Set(alertStateLabel, state.String()).Labels()
+}
+
+// appendChanges appends the samples of the point besides that of its series.
+func (p *statePoint) appendChanges(samples []ingest.Sample, builder *labels.Builder, definition *rule) []ingest.Sample {
 	if p.previous != p.state && p.previous != stateInactive {
-		addSample(alertsMetric, alertStateLabel, p.previous.String(), matrix.Absent)
+		samples = append(samples, ingest.Sample{Labels: p.buildSeries(builder, p.previous), Timestamp: p.time, Value: matrix.Absent})
 	}
-	if p.state != stateInactive {
-		addSample(alertsMetric, alertStateLabel, p.state.String(), 1)
+	if !p.savesValue {
+		return samples
 	}
 	activeSince := matrix.Absent
 	if !matrix.IsAbsent(p.value) {
 		activeSince = math.Floor(math.Abs(p.value) + definition.QueryOffset.Seconds())
 	}
-	if p.savesValue {
-		addSample(forStateMetric, "", "", activeSince)
-		addSample(stateMetric, ruleLabel, definition.id, p.value)
-	}
-	return samples
+	return append(samples,
+		ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, forStateMetric).Labels(), Timestamp: p.time, Value: activeSince},
+		ingest.Sample{Labels: builder.Set(model.MetricNameLabel, stateMetric).Set(ruleLabel, definition.id).Labels(), Timestamp: p.time, Value: p.value})
 }
 
 // ruleOutput is the state of one rule at the steps of one evaluation.
@@ -211,7 +226,12 @@ func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
 	for _, chunk := range batch.splitPoints(appendBatchSize) {
-		writes.Go(func() error { return s.saveChunk(ctx, chunk.buildSamples()) })
+		writes.Go(func() error {
+			buffer := sampleBuffers.Get().(*[]ingest.Sample)
+			defer releaseSampleBuffer(buffer)
+			*buffer = chunk.appendSamples(*buffer)
+			return s.saveChunk(ctx, *buffer)
+		})
 	}
 	if writes.Wait() == nil {
 		_ = s.saveSamples(ctx, batch.buildMarkers()) // It fails only when ctx ends.
@@ -237,11 +257,19 @@ func (b stateBatch) splitPoints(size int) (chunks []stateBatch) {
 	return chunks
 }
 
-func (b stateBatch) buildSamples() []ingest.Sample {
-	samples, builder := make([]ingest.Sample, 0, b.countPoints()), labels.NewBuilder(labels.EmptyLabels())
+// appendSamples puts the series that every step writes first, so that they get consecutive IDs in the store.
+func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
 	for _, output := range b {
-		for _, point := range output.points {
-			samples = point.appendSamples(samples, builder, output.rule)
+		for i := range output.points {
+			if point := &output.points[i]; point.state != stateInactive {
+				samples = append(samples, ingest.Sample{Labels: point.series, Timestamp: point.time, Value: 1})
+			}
+		}
+	}
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for _, output := range b {
+		for i := range output.points {
+			samples = output.points[i].appendChanges(samples, builder, output.rule)
 		}
 	}
 	return samples

@@ -12,24 +12,21 @@ import (
 // which it was deferred. It requires the mutex.
 func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport) {
 	for _, observed := range observations {
-		current, appliedAt := observed.alert, observed.alert.appliedAt
+		current, appliedAt, producer := observed.alert, observed.alert.appliedAt, observed.getProducer()
 		if appliedAt == 0 && stepTime <= r.appliedAt {
-			appliedAt = min(r.lag.getRowLimits(observed.source).decidedThrough, cmp.Or(r.deferredAfter, r.appliedAt))
+			appliedAt = min(r.lag.getLimits(producer).decidedThrough, cmp.Or(r.deferredAfter, r.appliedAt))
 		}
-		if stepTime <= appliedAt || stepTime > lag.getRowLimits(observed.source).decidedThrough {
+		if stepTime <= appliedAt || stepTime > lag.getLimits(producer).decidedThrough {
 			continue
 		}
 		if current.state == stateInactive {
-			current.activeAt, r.active[current.key] = stepTime, current
-		}
-		if observed.added != (labelSet{}) && !r.rule.hasVolatileLabels {
-			delete(r.bySource, current.source)
-			r.bySource[observed.source] = current
+			current.activeAt = stepTime
+			r.addAlert(current)
 		}
 		current.setObservation(observed, stepTime)
 	}
-	for _, current := range r.active {
-		if current.appliedAt < stepTime && (current.seenAt == stepTime || stepTime <= lag.getRowLimits(current.source).completeThrough) {
+	for _, current := range r.ordered {
+		if current.appliedAt < stepTime && (current.seenAt == stepTime || stepTime <= lag.getLimits(current.producer).completeThrough) {
 			current.appliedAt = stepTime
 			r.changeState(current, r.getNextState(current, stepTime), stepTime)
 		}
@@ -48,9 +45,11 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 	if savesUnchanged && isNew {
 		points = slices.Grow(points, len(r.active))
 	}
-	for _, current := range r.active {
+	hasEnded, isSorted := false, true
+	for _, current := range r.ordered {
 		point := r.newStatePoint(current, stepTime, isNew, isRefresh)
 		if point.savesValue || point.state != point.previous || point.state != stateInactive && savesUnchanged {
+			point.setSeries(current)
 			points = append(points, point)
 		}
 		if current.appliedAt == stepTime {
@@ -60,8 +59,16 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 			current.savedValue = point.value
 		}
 		if isNew && current.state == stateInactive {
-			r.removeAlert(current)
+			delete(r.active, current.key)
+			hasEnded = true
 		}
+		isSorted = isSorted && current.isOrdered
+	}
+	if hasEnded {
+		r.ordered = slices.DeleteFunc(r.ordered, func(current *alert) bool { return current.state == stateInactive })
+	}
+	if !isSorted {
+		r.sortAlerts()
 	}
 	return points
 }
@@ -70,17 +77,10 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 func (r *alertRule) restartPendingAlerts(stepTime int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, current := range r.active {
+	for _, current := range r.ordered {
 		if current.state == statePending {
 			current.activeAt = stepTime
 		}
-	}
-}
-
-func (r *alertRule) removeAlert(removed *alert) {
-	delete(r.active, removed.key)
-	if r.bySource[removed.source] == removed {
-		delete(r.bySource, removed.source)
 	}
 }
 
@@ -148,7 +148,7 @@ func (r *alertRule) resolveAll(watermark int64) ruleOutput {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.evaluatedAt = max(watermark-r.rule.QueryOffset.Milliseconds(), r.evaluatedAt+1, r.restoredAt+1)
-	for _, current := range r.active {
+	for _, current := range r.ordered {
 		current.appliedAt = r.evaluatedAt
 		r.changeState(current, stateInactive, r.evaluatedAt)
 	}

@@ -272,6 +272,6 @@ func readUsage(t *testing.T, cluster *localcluster.Cluster) map[string]float64 {
 func logUsage(t *testing.T, before, after map[string]float64) {
 	getIncrease := func(name string) float64 { return after[name] - before[name] }
 	const delay = "panedb_rule_evaluation_delay_seconds"
-	t.Logf("before the kill: %.2f cores in all; %v batches, mean delay %.3f s, %v within 2 s", getIncrease("process_cpu_seconds_total")/getIncrease("time"),
-		getIncrease(delay+"_count"), getIncrease(delay+"_sum")/getIncrease(delay+"_count"), getIncrease(delay+`_bucket{le="2"}`))
+	t.Logf("before the kill: %.2f cores in all; %v steps that did not wait, mean delay %.3f s, %v within 2 s", getIncrease("process_cpu_seconds_total")/getIncrease("time"),
+		getIncrease(delay+`_count{waited="false"}`), getIncrease(delay+`_sum{waited="false"}`)/getIncrease(delay+`_count{waited="false"}`), getIncrease(delay+`_bucket{waited="false",le="2"}`))
 }
