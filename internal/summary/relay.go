@@ -128,8 +128,10 @@ func runFanOut[Reply any](ctx context.Context, s *Service, scope assignment, f *
 	}
 	// One zone holds every partition on a third of the nodes, so it sends a third of the
 	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
-	f.preferZone = s.peers.usesRelays() && !f.isRecurring
+	// So do reads that ask few nodes anyway, because writes keep the paths to the leaders established.
 	f.isRelay = scope.relayLevel > 0
+	asksMostNodes := (f.isRelay || scope.partitions == nil) && 2*len(cluster.Partitions) > len(cluster.Nodes)
+	f.preferZone = s.peers.usesRelays() && !f.isRecurring && asksMostNodes
 	if f.isRelay {
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1

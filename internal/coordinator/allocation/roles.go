@@ -23,6 +23,9 @@ const (
 	emptyShareDivisor = 8
 )
 
+// CountMinHolders returns how many of nodeCount nodes can hold partitions, whatever their roles.
+func CountMinHolders(nodeCount int) int { return nodeCount - nodeCount/emptyShareDivisor }
+
 // assignRoles updates the role of every node. A node keeps its role for as long as it qualifies.
 func (p *planner) assignRoles() {
 	roles := p.chooseRoles()

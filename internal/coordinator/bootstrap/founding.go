@@ -87,10 +87,10 @@ func (b *Bootstrapper) newFounding(founders []metadata.Node) *metadata.Catalog {
 	return NewFounding(rand.Text(), founders, b.config.PartitionCount, b.config.ReplicaCount, b.config.PartitionLabel)
 }
 
-// choosePartitionCount gives a node three partitions to lead, which can be balanced, and in a
-// large cluster one, because each adds heartbeats and a barrier to every epoch.
-func choosePartitionCount(nodeCount int) int {
-	return max(topology.DefaultPartitionCount, 3*min(nodeCount, topology.DefaultPartitionCount), nodeCount)
+// choosePartitionCount gives a node three partitions to lead, which can be balanced. In a large
+// cluster it gives a node one replica, because each leader adds a call to every fan-out.
+func choosePartitionCount(nodeCount, replicaCount int) int {
+	return max(topology.DefaultPartitionCount, 3*min(nodeCount, topology.DefaultPartitionCount), allocation.CountMinHolders(nodeCount)/replicaCount)
 }
 
 // NewFounding returns the first catalog of a cluster. The founders get IDs from 1, in order.
@@ -107,7 +107,7 @@ func NewFounding(clusterID string, founders []metadata.Node, partitionCount, rep
 		nodes = append(nodes, allocation.Node{ID: node.ID, Zone: node.Zone})
 	}
 	catalog.RaiseClusterVersion()
-	assignments, roles := allocation.AssignInitial(nodes, cmp.Or(partitionCount, choosePartitionCount(len(nodes))), replicaCount)
+	assignments, roles := allocation.AssignInitial(nodes, cmp.Or(partitionCount, choosePartitionCount(len(nodes), replicaCount)), replicaCount)
 	for _, change := range roles {
 		node := catalog.Nodes[change.Node]
 		node.Role = change.Role
