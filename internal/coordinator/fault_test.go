@@ -111,3 +111,22 @@ func TestRemovalOfADeadNodeLeavesTheClusterDegraded(t *testing.T) {
 	c.start(c.addNode(first.address))
 	c.waitUntilHealthy()
 }
+
+func TestRestartJustAfterAnotherNodeDiesNeedsNoForcedRemoval(t *testing.T) {
+	for _, deadOffset := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint(deadOffset), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.writeToAll()
+			first := slices.Index(c.nodes, c.findCoordinator()) + deadOffset
+			dead, restarted := c.nodes[first%3], c.nodes[(first+1)%3]
+			c.crash(dead)
+			require.NoError(t, restarted.Close())
+			c.crash(restarted)
+			c.start(restarted)
+			c.waitUntilReady(c.listRunning()...)
+			c.writeToAll()
+			c.requireWriteCount(2)
+		})
+	}
+}

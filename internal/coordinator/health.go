@@ -93,14 +93,22 @@ func (s *Service) readDriverHealth(ctx context.Context) (health epoch.Health, is
 
 // inspectNodes calls a method of every member but the skipped ones, and returns the replies that arrive.
 func inspectNodes[Reply any](ctx context.Context, s *Service, catalog *metadata.Catalog, skipped []topology.NodeID, method string, request any) map[topology.NodeID]Reply {
+	var members []topology.NodeID
+	for id, node := range catalog.Nodes {
+		if node.State != metadata.Lost && !slices.Contains(skipped, id) {
+			members = append(members, id)
+		}
+	}
+	return callNodes[Reply](ctx, s, members, method, request)
+}
+
+// callNodes calls a method of nodes, and returns the replies that arrive.
+func callNodes[Reply any](ctx context.Context, s *Service, nodes []topology.NodeID, method string, request any) map[topology.NodeID]Reply {
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentCalls)
 	replies := map[topology.NodeID]Reply{}
-	for id, node := range catalog.Nodes {
-		if node.State == metadata.Lost || slices.Contains(skipped, id) {
-			continue
-		}
+	for _, id := range nodes {
 		calls.Go(func() error {
 			if reply, err := inspectNode[Reply](ctx, s, id, method, request); err == nil {
 				mutex.Lock()

@@ -28,6 +28,7 @@ const (
 	proposeMethod   = "admin.propose"
 	statusMethod    = "admin.status"
 	laggingMethod   = "admin.lagging"
+	demoteMethod    = "admin.demote"
 	recoverMethod   = "admin.recover"
 )
 
@@ -113,6 +114,7 @@ func (s *Service) registerHandlers() {
 	handle(s, statusMethod, s.handleStatus)
 	handle(s, inspectMethod, s.handleInspection)
 	handle(s, laggingMethod, s.handleLagging)
+	handle(s, demoteMethod, s.handleDemotion)
 	handle(s, recoverMethod, s.handleRecovery)
 	handle(s, bootstrap.JoinMethod, s.handleJoin)
 }

@@ -38,9 +38,6 @@ const (
 	DefaultReplaceAfter = 10 * time.Minute
 )
 
-// handoverTimeout bounds the leadership transfers of Close.
-const handoverTimeout = time.Second
-
 // Published is an epoch that queries may read, with its count of producers and of lagging ones.
 type Published = metadata.Published
 
@@ -185,20 +182,6 @@ func (s *Service) handleReplicaChange(group replica.GroupID) {
 	if group == replica.MetadataGroup {
 		syncutil.Signal(s.leadership.wake)
 	}
-}
-
-// Close hands over this node's leaderships and closes the replica host, but not the transport.
-func (s *Service) Close() error {
-	ctx, cancel := context.WithTimeout(s.ctx, handoverTimeout)
-	defer cancel()
-	if err := s.host.TransferAllLeadership(ctx); err != nil {
-		s.logger.Debug("stopping without a complete leadership transfer", "err", err)
-	}
-	s.spawnMutex.Lock()
-	s.cancel()
-	s.spawnMutex.Unlock()
-	s.goroutines.Wait()
-	return s.host.Close()
 }
 
 // spawn runs task on a goroutine that Close waits for, and reports false if the Service is closed.

@@ -122,6 +122,17 @@ func (h *Host) TransferAllLeadership(ctx context.Context) error {
 	return nil
 }
 
+// DemoteSilentVoters makes the groups led here demote their voters on nodes, if those are silent, and returns at once.
+func (h *Host) DemoteSilentVoters(nodes []topology.NodeID) {
+	h.update(func() {
+		for _, g := range *h.groups.Load() {
+			for _, node := range nodes {
+				g.touch().DemoteSilentVoter(node)
+			}
+		}
+	})
+}
+
 // ForceRecover declares that the lost nodes will never return with their data.
 // Call it on every surviving replica of a stuck group. The replica stops
 // waiting for them (I1). If the surviving voters are not a majority, the

@@ -62,6 +62,13 @@ type StateMachine interface {
 	Close() error
 }
 
+// LossObserver is a StateMachine from whose state others keep derived results.
+type LossObserver interface {
+	// ObserveLoss is called like Apply, on every replica at the same index, after a forced recovery.
+	// Commands that other replicas had applied may be missing from the log.
+	ObserveLoss()
+}
+
 // Snapshot is the complete state of a StateMachine at one log index.
 //
 // The host owns the lifetime of every file that a Snapshot has listed. It

@@ -127,6 +127,9 @@ func (g *group) applyEntries(entries []consensus.Entry, batches []*batch) (err e
 		if batches != nil {
 			b = batches[i]
 		}
+		if observer, isObserver := g.worker.machine.(LossObserver); isObserver && err == nil && entry.FollowsForcedRecovery {
+			observer.ObserveLoss()
+		}
 		appliedCount := 0
 		if err == nil && !entry.IsMembership && entry.Size > 0 {
 			if entry.Data == nil {

@@ -3,6 +3,8 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"panedb/internal/topology"
 )
 
 // Under I1 a restart waits for every other voter, so a dead voter turns the next
@@ -63,4 +65,14 @@ func (g *Group) listStalledVoters() (stalled []ReplicaID) {
 		}
 	}
 	return stalled
+}
+
+// DemoteSilentVoter makes the leader demote the voter on node without waiting for stallTicks, unless it is active.
+func (g *Group) DemoteSilentVoter(node topology.NodeID) {
+	g.drain()
+	if id := g.known.FindMember(node); g.isLeader() && g.known.isVoter(id) && !g.isActive(id) {
+		g.followers[id] = followerProgress{matchIndex: g.followers[id].matchIndex, stalledTicks: stallTicks}
+		g.effects.StatusChanged = true
+		g.reconcile()
+	}
 }

@@ -210,6 +210,9 @@ func (g *Group) Tick() {
 	g.ticks++
 	g.tickReads()
 	if g.isLeader() {
+		if pending := g.getPendingMembership(); len(pending.Voters)+len(pending.Learners) == 1 && pending.Position.Index <= g.applied && len(g.desired) == 0 {
+			return // The only member has no peer to send heartbeats to.
+		}
 		g.node.Tick()
 		g.drain()
 		g.tickFollowers()

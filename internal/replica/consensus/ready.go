@@ -63,7 +63,11 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.deferResponses(m.Responses)
 		case pb.MsgStorageApply:
 			first, last := m.Entries[0].GetIndex(), m.Entries[len(m.Entries)-1].GetIndex()
-			g.effects.Applies = append(g.effects.Applies, g.state.getEntries(first, last))
+			entries := g.state.getEntries(first, last)
+			for i, entry := range entries {
+				entries[i].FollowsForcedRecovery = entry.Term >= g.state.positionAt(entry.Index-1).Term+forcedElectionTermStep
+			}
+			g.effects.Applies = append(g.effects.Applies, entries)
 			g.applies = append(g.applies, pendingApply{m.Responses[0], g.state.findSegment(first)})
 		case pb.MsgSnap:
 			g.effects.Snapshots = append(g.effects.Snapshots, SnapshotRequest{From: g.id(), To: ReplicaID(m.GetTo()), Term: m.GetTerm()})

@@ -35,6 +35,8 @@ const (
 	// anything that the lost nodes did without the survivors' knowledge.
 	forcedVersionStep = 1 << 20
 	forcedTermStep    = 1 << 20
+	// forcedElectionTermStep marks in the log a forced recovery that keeps its configuration.
+	forcedElectionTermStep = forcedTermStep / 16
 )
 
 type recoveryState struct {
@@ -206,9 +208,12 @@ func (g *Group) advanceRecovery() {
 	for _, report := range recovery.reports {
 		term = max(term, report.Term)
 	}
-	if recovery.isForced && g.needsForcedMembership() {
+	switch {
+	case recovery.isForced && g.needsForcedMembership():
 		g.forceMembership(term + forcedTermStep)
-	} else {
+	case recovery.isForced:
+		g.raiseTerm(term + forcedElectionTermStep)
+	default:
 		g.raiseTerm(term + 1)
 	}
 	recovery.isSilent, g.state.isDamaged = false, false

@@ -122,9 +122,11 @@ type Location struct{ Segment, Offset, Checksum uint32 }
 type Entry struct {
 	Position
 	IsMembership bool
-	Size         uint32
-	Location     Location
-	Data         []byte
+	// FollowsForcedRecovery is set in Effects.Applies if committed entries may be missing before this one.
+	FollowsForcedRecovery bool
+	Size                  uint32
+	Location              Location
+	Data                  []byte
 }
 
 // Record is one atomic write to the log of a replica. It replaces everything
