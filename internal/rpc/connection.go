@@ -137,7 +137,9 @@ func (c *connection) receiveFrame(f frame) {
 		c.markUsed()
 		c.startHandler(f)
 	case kindReply, kindFragment, kindError:
-		c.deliverReply(f)
+		if f.payload != nil {
+			c.deliverReply(f)
+		}
 	case kindCancel:
 		c.cancelHandler(f.callID)
 		c.queue.cancelReply(f.callID)

@@ -16,7 +16,7 @@ import (
 //
 // name is the method of a request or message, and the errid.ID of an error,
 // whose payload is the text. A timeout of 0 means none. acknowledged counts the
-// frames, other than pongs and fragments, that the sender has received on this connection.
+// frames, of the kinds that isCounted accepts, that the sender has received on this connection.
 const frameHeaderSize = 22
 
 type frameKind byte
@@ -33,10 +33,19 @@ const (
 	kindPing
 	kindPong
 	// kindLargeReply has the size u32 of a reply, whose payload follows in frames of kindFragment,
-	// each one S2 block. An empty fragment ends the reply to a canceled call.
+	// each one S2 block.
 	kindLargeReply
 	kindFragment
+	// kindFragmentAck answers each fragment.
+	kindFragmentAck
+	// kindAbort ends the large reply to a canceled call.
+	kindAbort
 )
+
+// isCounted reports whether frames of the kind are part of the acknowledged count.
+func (k frameKind) isCounted() bool {
+	return k != kindPong && k != kindFragment && k != kindFragmentAck
+}
 
 // MaxPayloadBytes is the size limit of one request, reply or message.
 const MaxPayloadBytes = 1 << 30
@@ -75,7 +84,7 @@ type frameReader struct {
 }
 
 // readFrames passes each frame to receive, which owns the payload, until the stream fails.
-// Of a large reply's fragments it passes only the last, with the whole payload.
+// The last fragment of a large reply has the whole payload, and the others nil.
 func readFrames(stream io.Reader, receive func(frame)) error {
 	reader := &frameReader{input: bufio.NewReaderSize(stream, 1024), largeReplies: map[uint64][]byte{}}
 	for {
@@ -83,9 +92,7 @@ func readFrames(stream io.Reader, receive func(frame)) error {
 		if err != nil {
 			return err
 		}
-		if f.kind != kindFragment || f.payload != nil {
-			receive(f)
-		}
+		receive(f)
 	}
 }
 
@@ -103,6 +110,9 @@ func (r *frameReader) readFrame() (f frame, err error) {
 	payloadSize, nameSize := int(binary.LittleEndian.Uint32(header)), int(header[21])
 	if payloadSize > MaxPayloadBytes {
 		return f, fmt.Errorf("frame payload of %d bytes exceeds the limit of %d", payloadSize, MaxPayloadBytes)
+	}
+	if f.kind == kindAbort {
+		delete(r.largeReplies, f.callID)
 	}
 	if f.kind == kindFragment {
 		f.payload, err = r.readFragment(f.callID, payloadSize)
@@ -124,10 +134,6 @@ func (r *frameReader) readFrame() (f frame, err error) {
 
 // readFragment returns the whole reply after its last fragment, and otherwise nil.
 func (r *frameReader) readFragment(callID uint64, size int) ([]byte, error) {
-	if size == 0 {
-		delete(r.largeReplies, callID)
-		return nil, nil
-	}
 	if size > s2.MaxEncodedLen(maxFragmentBytes) {
 		return nil, fmt.Errorf("a fragment of the reply to call %d has the invalid size %d", callID, size)
 	}

@@ -45,6 +45,7 @@ func TestOnlyLargeRepliesAreRefusedByTheBudget(t *testing.T) {
 func TestSmallFramesPassBetweenTheFragmentsOfLargeReplies(t *testing.T) {
 	memory := (*budget.Budget)(nil).NewAccount("test", budget.ClassWrite)
 	queue, payloads := newFrameQueue(memory), map[uint64][]byte{}
+	queue.window.extraBytes = maxWindowBytes
 	for callID, size := range []int{5*maxFragmentBytes + 1, 2 * maxFragmentBytes, maxFragmentBytes} {
 		payloads[uint64(callID)] = make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{byte(callID)}).Read(payloads[uint64(callID)])
@@ -60,7 +61,7 @@ func TestSmallFramesPassBetweenTheFragmentsOfLargeReplies(t *testing.T) {
 	peer := newFrameQueue(memory)
 	require.ErrorIs(t, readFrames(&stream, func(f frame) {
 		peer.recordReceived(f)
-		if f.kind != kindLargeReply {
+		if f.kind != kindLargeReply && f.payload != nil {
 			require.True(t, bytes.Equal(payloads[f.callID], f.payload))
 			order = append(order, f.callID)
 		}
@@ -86,7 +87,7 @@ func TestLargeRepliesGoShortestFirstAndCanceledOnesAreDropped(t *testing.T) {
 
 	var fragmentCounts []int
 	require.ErrorIs(t, readFrames(&stream, func(f frame) {
-		if f.kind == kindFragment {
+		if f.kind == kindFragment && f.payload != nil {
 			fragmentCounts = append(fragmentCounts, bytes.Count(f.payload, []byte{byte(f.callID)})/maxFragmentBytes)
 		}
 	}), io.EOF)

@@ -3,6 +3,7 @@ package rpc
 import (
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -17,6 +18,7 @@ var (
 type endpoint struct {
 	handler                                Handler
 	messageHandler                         MessageHandler
+	batchDelay                             time.Duration // of its lane
 	requestCount, requestBytes, replyBytes atomic.Int64
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -20,7 +21,7 @@ const (
 	// exhausted, which keeps small calls working.
 	reservedReplyBytes = 4 << 20
 	// A longer reply than maxFragmentBytes is compressed, and other frames pass between its fragments.
-	maxFragmentBytes     = 256 << 10
+	maxFragmentBytes     = 128 << 10
 	maxPooledBufferBytes = 4 << 20
 )
 
@@ -31,14 +32,17 @@ type frameQueue struct {
 	wake chan struct{}
 	// memory counts the bytes that are queued or being written.
 	memory *budget.Account
-	// The counts of frames, other than pongs and later fragments, wrap around.
+	// The counts of frames wrap around.
 	sentCount, ackedCount, receivedCount atomic.Uint32
+	// writeDelay is how long, in nanoseconds, an idle writer waits for more frames after the first.
+	writeDelay atomic.Int64
 
 	mutex        sync.Mutex
 	pending      *[]byte      // encoded frames, or nil
 	largeReplies []largeReply // shortest first: if they took turns, all would time out together
-	queuedBytes  int64        // of pending and largeReplies
-	err          error        // set once the connection has ended
+	window       fragmentWindow
+	queuedBytes  int64 // of pending and largeReplies
+	err          error // set once the connection has ended
 }
 
 type largeReply struct {
@@ -54,10 +58,17 @@ func newFrameQueue(memory *budget.Account) *frameQueue {
 // recordReceived counts a frame of the other direction, which the next pushed frame acknowledges.
 func (q *frameQueue) recordReceived(f frame) {
 	if f.kind == kindFragment {
+		q.pushControl(frame{kind: kindFragmentAck})
 		return
 	}
+	if f.kind == kindFragmentAck {
+		q.mutex.Lock()
+		q.window.recordAck(time.Now())
+		q.mutex.Unlock()
+		syncutil.Signal(q.wake)
+	}
 	q.ackedCount.Store(f.ackedCount)
-	if f.kind != kindPong {
+	if f.kind.isCounted() {
 		q.receivedCount.Add(1)
 	}
 }
@@ -123,10 +134,10 @@ func (q *frameQueue) cancelReply(callID uint64) {
 	q.largeReplies = slices.Delete(q.largeReplies, index, index+1)
 	q.queuedBytes -= size
 	q.memory.Release(size)
-	q.appendFrame(frame{kind: kindFragment, callID: callID})
+	q.appendFrame(frame{kind: kindAbort, callID: callID})
 }
 
-// pushControl queues a small frame. There is at most one for each call or tick.
+// pushControl queues a small frame. There is at most one for each call, fragment or tick.
 func (q *frameQueue) pushControl(f frame) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -141,7 +152,7 @@ func (q *frameQueue) appendFrame(f frame) {
 		q.pending = bufferPool.Get().(*[]byte)
 		syncutil.Signal(q.wake)
 	}
-	if f.kind != kindPong && f.kind != kindFragment {
+	if f.kind.isCounted() {
 		q.sentCount.Add(1)
 	}
 	f.ackedCount = q.receivedCount.Load()
@@ -164,7 +175,8 @@ func (q *frameQueue) close(err error) {
 func (q *frameQueue) takeWrite() (frames *[]byte, fragment frame, size int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.pending == nil && len(q.largeReplies) == 0 {
+	hasFragment := len(q.largeReplies) > 0 && q.window.isOpen()
+	if q.pending == nil && !hasFragment {
 		return nil, fragment, 0
 	}
 	frames, q.pending = q.pending, nil
@@ -172,7 +184,7 @@ func (q *frameQueue) takeWrite() (frames *[]byte, fragment frame, size int64) {
 		frames = bufferPool.Get().(*[]byte)
 	}
 	size = int64(len(*frames))
-	if len(q.largeReplies) > 0 {
+	if hasFragment {
 		reply := &q.largeReplies[0]
 		fragment = frame{kind: kindFragment, callID: reply.callID, payload: reply.payload[reply.offset:min(len(reply.payload), reply.offset+maxFragmentBytes)]}
 		reply.offset += len(fragment.payload)
@@ -193,11 +205,16 @@ func (q *frameQueue) writeTo(ctx context.Context, stream io.Writer) error {
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			case <-q.wake:
+				time.Sleep(time.Duration(q.writeDelay.Load()))
 				continue
 			}
 		}
 		if len(fragment.payload) > 0 {
+			offset := len(*frames)
 			*frames = appendCompressed(*frames, fragment)
+			q.mutex.Lock()
+			q.window.recordSent(len(*frames)-offset, time.Now())
+			q.mutex.Unlock()
 		}
 		_, err := stream.Write(*frames)
 		q.memory.Release(size)

@@ -19,7 +19,7 @@ import (
 
 // The protocols of the peer port, with their versions. ALPN selects one.
 const (
-	frameProtocol = "panedb/2"
+	frameProtocol = "panedb/3"
 	relayProtocol = "panedb-relay/1"
 )
 
