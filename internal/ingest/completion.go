@@ -16,13 +16,14 @@ type completion struct {
 // its goroutine once, after the last.
 type completionSet struct {
 	// callbacks[i] sets completions[i]. They are kept for the next message.
-	callbacks []func(result any, err error)
-	allDone   chan struct{}
+	callbacks  []func(result any, err error)
+	allDone    chan struct{}
+	isComplete bool // belongs to the waiting goroutine
 
 	mutex       sync.Mutex
 	completions []completion
 	// pendingCount is the expected completions minus those received. It is at most
-	// 0 until wait adds the former.
+	// 0 until setExpectedCount adds the former.
 	pendingCount int
 }
 
@@ -50,20 +51,33 @@ func (c *completionSet) record(index int, outcome completion) {
 	}
 }
 
-// wait waits until expectedCount callbacks have run or ctx ends, and passes the
-// completions so far to visit. The set must not be used afterwards.
-func (c *completionSet) wait(ctx context.Context, expectedCount int, visit func(index int, outcome completion)) {
+// setExpectedCount gives the number of callbacks that will run. It must precede any wait.
+func (c *completionSet) setExpectedCount(count int) {
 	c.mutex.Lock()
-	c.pendingCount += expectedCount
-	isComplete := c.pendingCount == 0
-	c.mutex.Unlock()
-	if !isComplete {
+	defer c.mutex.Unlock()
+	c.pendingCount += count
+	c.isComplete = c.pendingCount == 0
+}
+
+// waitUntilComplete reports whether all expected callbacks have run before canceled is closed.
+func (c *completionSet) waitUntilComplete(canceled <-chan struct{}) bool {
+	if len(c.allDone) > 0 {
+		canceled = nil
+	}
+	if !c.isComplete {
 		select {
 		case <-c.allDone:
-			isComplete = true
-		case <-ctx.Done(): // Callbacks can still run, so the set is not reused.
+			c.isComplete = true
+		case <-canceled:
 		}
 	}
+	return c.isComplete
+}
+
+// wait waits until all expected callbacks have run or ctx ends, and passes the
+// completions so far to visit. The set must not be used afterwards.
+func (c *completionSet) wait(ctx context.Context, visit func(index int, outcome completion)) {
+	isComplete := c.waitUntilComplete(ctx.Done())
 	c.mutex.Lock()
 	for index, outcome := range c.completions {
 		if outcome.isDone {
@@ -71,7 +85,7 @@ func (c *completionSet) wait(ctx context.Context, expectedCount int, visit func(
 		}
 	}
 	c.mutex.Unlock()
-	if isComplete {
+	if isComplete { // Otherwise callbacks can still run.
 		completionSetPool.Put(c)
 	}
 }

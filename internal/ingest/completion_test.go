@@ -9,7 +9,8 @@ import (
 
 func collectResults(ctx context.Context, set *completionSet, expectedCount int) map[int]any {
 	results := map[int]any{}
-	set.wait(ctx, expectedCount, func(index int, outcome completion) { results[index] = outcome.result })
+	set.setExpectedCount(expectedCount)
+	set.wait(ctx, func(index int, outcome completion) { results[index] = outcome.result })
 	return results
 }
 

@@ -37,6 +37,7 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys
 		started.enqueueVerified(ctx, started.enqueueShares(encoder, supplyKeys))
 		failBlockedShares(shares, s.config.View.LocalNode())
 	}
+	started.completions.setExpectedCount(started.enqueuedCount)
 	return started
 }
 
@@ -59,7 +60,7 @@ func (s *Service) releaseEncoder(encoder *partition.WriteEncoder) {
 
 // wait replaces each replyInFlight whose command completes before ctx ends.
 func (p proposal) wait(ctx context.Context) {
-	p.completions.wait(ctx, p.enqueuedCount, func(index int, completed completion) { p.service.setCompletion(p.shares[index], completed) })
+	p.completions.wait(ctx, func(index int, completed completion) { p.service.setCompletion(p.shares[index], completed) })
 	for _, share := range p.shares {
 		p.service.seriesQuota.releaseClaim(share.claim)
 		share.claim = nil

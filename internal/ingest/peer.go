@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
-	"panedb/internal/errid"
 	"panedb/internal/partition"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -15,16 +15,12 @@ import (
 
 // The messages of writeMethod. Unmarked integers are uvarints.
 //
-//	request      = version:byte isSecond:byte ticket count share*
+//	request      = version:byte (length message)*
+//	message      = isSecond:byte ticket count share*
 //	share        = partition (length command origin | 0 samples metadata)
 //	origin       = term seriesID hash:16
-//	response     = version:byte ticket (kind:byte reply)*     one for each share, and then for each share
-//	                                                          of the message that got the request's ticket
-//	failed       = errorID errorText leaderHint
-//	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
-//	counts       = total histograms firstIndex                          conflict, too late, retry
-//	newSeries    = watermark:varint lateness:varint count indexDelta*
-//	overLimit    = length explanation count indexDelta*
+//	response     = version:byte (length ticket reply*)*       one reply for each share, and then for each
+//	                                                          share of the message that got the ticket
 const (
 	writeMethod = "ingest.write"
 	peerVersion = 3
@@ -32,6 +28,10 @@ const (
 
 // peerExpansion is the memory of a forwarded write for each byte of its message.
 const peerExpansion = 4
+
+// sharedCallTimeout is how long the messages of one call wait for each other. The incomplete
+// ones then get tickets, so that a stalled partition delays no other.
+const sharedCallTimeout = 100 * time.Millisecond
 
 var messageEncoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
@@ -66,7 +66,7 @@ type messageHeader struct {
 func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, header messageHeader, shares, earlier []*share) (ticket uint64, err error) {
 	encoder := messageEncoderPool.Get().(*wire.Encoder)
 	defer messageEncoderPool.Put(encoder)
-	encoder.Bytes = append(encoder.Bytes[:0], peerVersion)
+	encoder.Bytes = encoder.Bytes[:0]
 	encoder.Bool(header.isSecond)
 	encoder.Uvarint(header.ticket)
 	encoder.Count(len(shares))
@@ -80,10 +80,13 @@ func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, head
 		share.samples.Encode(encoder)
 		partition.EncodeMetadataList(encoder, share.metadata)
 	}
-	decoder, err := s.callPeer(ctx, peer, writeMethod, encoder.Bytes)
+	// A request for keys must not wait for the commit of other messages.
+	mayLackKeys := func(share *share) bool { return len(share.command) == 0 && len(share.samples.Keys) == 0 }
+	response, err := s.getOutbox(peer).exchangeMessage(ctx, encoder.Bytes, !header.isSecond && !slices.ContainsFunc(shares, mayLackKeys))
 	if err != nil {
 		return 0, err
 	}
+	decoder := wire.NewDecoder(response)
 	ticket = decoder.Uvarint()
 	for _, share := range shares {
 		share.reply = decodeReply(decoder, len(share.rowIndexes))
@@ -117,18 +120,22 @@ func (s *Service) callPeer(ctx context.Context, peer topology.NodeID, method str
 type receivedShares struct {
 	header messageHeader
 	shares []*share
+	// earlier is the proposal of header.ticket, or nil.
+	earlier *proposal
+	started proposal
 }
 
 var receivedSharesPool = sync.Pool{New: func() any { return new(receivedShares) }}
 
-func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
-	decoder := wire.NewDecoder(request)
-	decoder.Version(writeMethod, peerVersion)
+func (r *receivedShares) decodeMessage(message []byte) error {
+	decoder := wire.NewDecoder(message)
 	r.header = messageHeader{isSecond: decoder.Bool(), ticket: decoder.Uvarint()}
 	count := decoder.Count()
+	r.shares = r.shares[:0]
 	for index := 0; index < count && decoder.Err() == nil; index++ {
-		if index == len(r.shares) {
-			r.shares = append(r.shares, new(share))
+		r.shares = slices.Grow(r.shares, 1)[:index+1]
+		if r.shares[index] == nil {
+			r.shares[index] = new(share)
 		}
 		share := r.shares[index]
 		share.partition, share.command, share.origin = topology.PartitionID(decoder.Uvarint()), decoder.Blob(), commandOrigin{}
@@ -139,10 +146,7 @@ func (r *receivedShares) decodeRequest(request []byte) ([]*share, error) {
 		share.samples.Decode(decoder)
 		share.metadata = partition.DecodeMetadataList(decoder)
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, err
-	}
-	return r.shares[:count], nil
+	return decoder.Finish()
 }
 
 func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, error) {
@@ -151,127 +155,83 @@ func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, 
 		return nil, err
 	}
 	defer memory.release()
+	decoder := wire.NewDecoder(request)
+	decoder.Version(writeMethod, peerVersion)
+	var messages []*receivedShares
+	for len(decoder.Rest()) > 0 && decoder.Err() == nil {
+		received, err := s.receiveMessage(decoder.Blob())
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, received)
+	}
+	for _, received := range messages {
+		received.started = s.proposeShares(ctx, received.shares, nil)
+	}
+	var timeout <-chan struct{}
+	if len(messages) > 1 {
+		sharedContext, cancel := context.WithTimeout(ctx, sharedCallTimeout)
+		defer cancel()
+		timeout = sharedContext.Done()
+	}
+	response, replies := wire.Encoder{Bytes: []byte{peerVersion}}, messageEncoderPool.Get().(*wire.Encoder)
+	defer messageEncoderPool.Put(replies)
+	for _, received := range messages {
+		replies.Bytes = replies.Bytes[:0]
+		if received.needsKeys() || timeout != nil && !received.started.completions.waitUntilComplete(timeout) {
+			s.replyWithTicket(replies, received)
+		} else {
+			received.replyWithOutcomes(ctx, replies)
+		}
+		response.Blob(replies.Bytes)
+	}
+	return response.Bytes, decoder.Finish()
+}
+
+func (s *Service) receiveMessage(message []byte) (*receivedShares, error) {
 	received := receivedSharesPool.Get().(*receivedShares)
-	shares, err := received.decodeRequest(request)
-	if err != nil {
+	if err := received.decodeMessage(message); err != nil {
 		return nil, err
 	}
-	var earlier *proposal
 	if ticket := received.header.ticket; ticket != 0 {
-		earlier = s.continuations.take(ticket)
-		if earlier == nil {
+		received.earlier = s.continuations.take(ticket)
+		if received.earlier == nil {
 			return nil, ErrUnavailable.Errorf("the leader no longer has the outcome of the write")
 		}
 	}
-	started := s.proposeShares(ctx, shares, nil)
-	encoder := wire.Encoder{Bytes: append(make([]byte, 0, 2+2*len(shares)), peerVersion)}
+	return received, nil
+}
+
+// needsKeys reports whether the sender can bring keys while other shares of the message commit.
+func (r *receivedShares) needsKeys() bool {
 	lacksKeys := func(share *share) bool { return share.reply.kind == replyNewSeries }
-	if !received.header.isSecond && started.enqueuedCount > 0 && slices.ContainsFunc(shares, lacksKeys) {
-		var replies wire.Encoder
-		for _, share := range shares {
-			encodeReply(&replies, &share.reply)
-		}
-		encoder.Uvarint(s.continuations.add(new(started), s.config.Limits.Timeout))
-		return append(encoder.Bytes, replies.Bytes...), nil
+	return !r.header.isSecond && r.started.enqueuedCount > 0 && slices.ContainsFunc(r.shares, lacksKeys)
+}
+
+func (s *Service) replyWithTicket(encoder *wire.Encoder, received *receivedShares) {
+	// The replies can change once the ticket exists.
+	var replies wire.Encoder
+	for _, share := range received.shares {
+		encodeReply(&replies, &share.reply)
 	}
-	started.wait(ctx)
-	if earlier != nil {
-		earlier.wait(ctx)
-		shares = slices.Concat(shares, earlier.shares)
-		defer receivedSharesPool.Put(&receivedShares{shares: slices.Clip(earlier.shares)})
+	encoder.Uvarint(s.continuations.add(&received.started, s.config.Limits.Timeout))
+	encoder.Bytes = append(encoder.Bytes, replies.Bytes...)
+}
+
+// replyWithOutcomes returns r to its pool.
+func (r *receivedShares) replyWithOutcomes(ctx context.Context, encoder *wire.Encoder) {
+	r.started.wait(ctx)
+	shares := r.shares
+	if r.earlier != nil {
+		r.earlier.wait(ctx)
+		shares = slices.Concat(shares, r.earlier.shares)
+		defer receivedSharesPool.Put(&receivedShares{shares: r.earlier.shares})
 	}
 	encoder.Uvarint(0)
 	for _, share := range shares {
-		encodeReply(&encoder, &share.reply)
+		encodeReply(encoder, &share.reply)
 		share.samples.Keys, share.samples.Histograms, share.metadata, share.command, share.reply = nil, nil, nil, nil, shareReply{}
 	}
-	receivedSharesPool.Put(received)
-	return encoder.Bytes, nil
-}
-
-func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
-	return [...]*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry}
-}
-
-func encodeReply(encoder *wire.Encoder, reply *shareReply) {
-	encoder.Byte(byte(reply.kind))
-	switch reply.kind {
-	case replyInFlight, replyDeferred:
-	case replyFailed:
-		id, _ := errid.From(reply.err)
-		encoder.Text(string(id))
-		encoder.Text(reply.err.Error())
-		encoder.Uvarint(uint64(reply.leaderHint))
-	case replyApplied:
-		hasRefusals := reply.result != partition.WriteResult{}
-		encoder.Bool(hasRefusals)
-		if hasRefusals {
-			encoder.Varint(reply.result.Watermark)
-			encoder.Varint(reply.result.Lateness)
-			encoder.Count(reply.result.Deduplicated)
-			for _, count := range listSampleCounts(&reply.result) {
-				encoder.Count(count.Total)
-				encoder.Count(count.Histograms)
-				encoder.Count(count.FirstIndex)
-			}
-		}
-	case replyNewSeries:
-		encoder.Varint(reply.result.Watermark)
-		encoder.Varint(reply.result.Lateness)
-		encodeIndexes(encoder, reply.indexes)
-	case replyOverLimit:
-		encoder.Text(reply.explanation)
-		encodeIndexes(encoder, reply.indexes)
-	}
-}
-
-func encodeIndexes(encoder *wire.Encoder, indexes []int) {
-	encoder.Count(len(indexes))
-	previous := 0
-	for _, index := range indexes {
-		encoder.Count(index - previous)
-		previous = index
-	}
-}
-
-// decodeReply checks that every index is below sampleCount.
-func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
-	decodeIndex := func(base int) int {
-		delta := decoder.Uvarint()
-		if delta >= uint64(sampleCount-base) {
-			decoder.Failf("index %d+%d in a share of %d samples", base, delta, sampleCount)
-			return base
-		}
-		return base + int(delta)
-	}
-	decodeIndexes := func() []int {
-		indexes, previous := make([]int, decoder.Count()), 0
-		for position := range indexes {
-			previous = decodeIndex(previous)
-			indexes[position] = previous
-		}
-		return indexes
-	}
-	reply := shareReply{kind: replyKind(decoder.Byte())}
-	switch reply.kind {
-	case replyInFlight, replyDeferred:
-	case replyFailed:
-		reply.err = errid.ID(decoder.Text()).WithText(decoder.Text())
-		reply.leaderHint = topology.NodeID(decoder.Uvarint())
-	case replyApplied:
-		if decoder.Bool() {
-			reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint(), Deduplicated: int(decoder.Uvarint())}
-			for _, count := range listSampleCounts(&reply.result) {
-				*count = partition.SampleCount{Total: int(decoder.Uvarint()), Histograms: int(decoder.Uvarint()), FirstIndex: decodeIndex(0)}
-			}
-		}
-	case replyNewSeries:
-		reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint()}
-		reply.indexes = decodeIndexes()
-	case replyOverLimit:
-		reply.explanation, reply.indexes = decoder.Text(), decodeIndexes()
-	default:
-		decoder.Failf("unknown reply kind %d", reply.kind)
-	}
-	return reply
+	*r = receivedShares{shares: r.shares}
+	receivedSharesPool.Put(r)
 }

@@ -122,10 +122,13 @@ func FuzzPeerMessages(f *testing.F) {
 		encodeReply(&encoder, &reply)
 		f.Add(encoder.Bytes)
 	}
-	f.Add(append([]byte{peerVersion, 1, 7, 0, 1, 1, 0x40, 2, 1}, make([]byte, 19)...))
+	f.Add(append([]byte{0, 0, 1, 7, 0, 0, 1, 1, 0x40, 2, 1}, make([]byte, 21)...))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		shares, _ := new(receivedShares).decodeRequest(message)
-		for _, share := range shares {
+		var received receivedShares
+		if received.decodeMessage(message) != nil {
+			received.shares = nil
+		}
+		for _, share := range received.shares {
 			require.Len(t, share.samples.Hashes, len(share.samples.Values))
 			require.Len(t, share.samples.Timestamps, len(share.samples.Values))
 		}

@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,6 +82,7 @@ type Service struct {
 	prepareSlots  chan struct{}
 	seriesQuota   *seriesQuota
 	continuations continuations
+	outboxes      sync.Map // topology.NodeID to *outbox
 	metadataCache metadataCache
 	zstdDecoders  zstdDecoders
 	telemetry     *telemetry

@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"panedb/internal/errid"
+	"panedb/internal/partition"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The encoding of a shareReply. Unmarked integers are uvarints.
+//
+//	reply        = kind:byte [failed | applied | newSeries | overLimit]
+//	failed       = errorID errorText leaderHint
+//	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
+//	counts       = total histograms firstIndex                          conflict, too late, retry
+//	newSeries    = watermark:varint lateness:varint count indexDelta*
+//	overLimit    = length explanation count indexDelta*
+
+func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
+	return [...]*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry}
+}
+
+func encodeReply(encoder *wire.Encoder, reply *shareReply) {
+	encoder.Byte(byte(reply.kind))
+	switch reply.kind {
+	case replyInFlight, replyDeferred:
+	case replyFailed:
+		id, _ := errid.From(reply.err)
+		encoder.Text(string(id))
+		encoder.Text(reply.err.Error())
+		encoder.Uvarint(uint64(reply.leaderHint))
+	case replyApplied:
+		hasRefusals := reply.result != partition.WriteResult{}
+		encoder.Bool(hasRefusals)
+		if hasRefusals {
+			encoder.Varint(reply.result.Watermark)
+			encoder.Varint(reply.result.Lateness)
+			encoder.Count(reply.result.Deduplicated)
+			for _, count := range listSampleCounts(&reply.result) {
+				encoder.Count(count.Total)
+				encoder.Count(count.Histograms)
+				encoder.Count(count.FirstIndex)
+			}
+		}
+	case replyNewSeries:
+		encoder.Varint(reply.result.Watermark)
+		encoder.Varint(reply.result.Lateness)
+		encodeIndexes(encoder, reply.indexes)
+	case replyOverLimit:
+		encoder.Text(reply.explanation)
+		encodeIndexes(encoder, reply.indexes)
+	}
+}
+
+func encodeIndexes(encoder *wire.Encoder, indexes []int) {
+	encoder.Count(len(indexes))
+	previous := 0
+	for _, index := range indexes {
+		encoder.Count(index - previous)
+		previous = index
+	}
+}
+
+// decodeReply checks that every index is below sampleCount.
+func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
+	decodeIndex := func(base int) int {
+		delta := decoder.Uvarint()
+		if delta >= uint64(sampleCount-base) {
+			decoder.Failf("index %d+%d in a share of %d samples", base, delta, sampleCount)
+			return base
+		}
+		return base + int(delta)
+	}
+	decodeIndexes := func() []int {
+		indexes, previous := make([]int, decoder.Count()), 0
+		for position := range indexes {
+			previous = decodeIndex(previous)
+			indexes[position] = previous
+		}
+		return indexes
+	}
+	reply := shareReply{kind: replyKind(decoder.Byte())}
+	switch reply.kind {
+	case replyInFlight, replyDeferred:
+	case replyFailed:
+		reply.err = errid.ID(decoder.Text()).WithText(decoder.Text())
+		reply.leaderHint = topology.NodeID(decoder.Uvarint())
+	case replyApplied:
+		if decoder.Bool() {
+			reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint(), Deduplicated: int(decoder.Uvarint())}
+			for _, count := range listSampleCounts(&reply.result) {
+				*count = partition.SampleCount{Total: int(decoder.Uvarint()), Histograms: int(decoder.Uvarint()), FirstIndex: decodeIndex(0)}
+			}
+		}
+	case replyNewSeries:
+		reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint()}
+		reply.indexes = decodeIndexes()
+	case replyOverLimit:
+		reply.explanation, reply.indexes = decoder.Text(), decodeIndexes()
+	default:
+		decoder.Failf("unknown reply kind %d", reply.kind)
+	}
+	return reply
+}
