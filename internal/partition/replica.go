@@ -86,6 +86,9 @@ func (r *Replica) publishState(lastBarrier topology.Epoch, err error) {
 	close(r.state.Swap(&readState{lastBarrier: lastBarrier, err: err, replaced: make(chan struct{})}).replaced)
 }
 
+// ObserveLoss implements replica.LossObserver.
+func (r *Replica) ObserveLoss() { r.store.InvalidateHistory() }
+
 // NeedsCheckpoint implements replica.StateMachine.
 func (r *Replica) NeedsCheckpoint() bool {
 	return r.state.Load().err == nil && r.store.NeedsCheckpoint()
