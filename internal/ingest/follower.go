@@ -5,37 +5,20 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
-	"panedb/internal/wire"
 )
 
 // Series IDs are equal on all replicas. A node that follows the partition of a share therefore
 // encodes the command itself, which is under a third of the size of the samples with their hashes.
 // If a series is new, the node sends hashes, with the keys that the leader would ask for.
 
-// commandOrigin lets a leader check that the series IDs of a follower's command are its own. They
-// can differ after a forced recovery. The zero value belongs to a command without series IDs.
-type commandOrigin struct {
-	term       uint64
-	lastSeries partition.SeriesBinding
-}
-
-func (o *commandOrigin) encode(encoder *wire.Encoder) {
-	encoder.Uvarint(o.term)
-	o.lastSeries.Encode(encoder)
-}
-
-func (o *commandOrigin) decode(decoder *wire.Decoder) {
-	o.term = decoder.Uvarint()
-	o.lastSeries.Decode(decoder)
-}
-
-func (s *Service) checkOrigin(local *partition.Replica, origin *commandOrigin) error {
-	if origin.term == 0 {
+// checkFollowerTerm refuses series IDs from another Raft term: a forced recovery, which starts
+// a new term, can give the IDs of lost series to others.
+func (s *Service) checkFollowerTerm(share *share) error {
+	if share.followerTerm == 0 {
 		return nil
 	}
-	status, _ := s.config.Host.Status(replica.PartitionGroup(local.ID()))
-	if origin.term != status.Term || !local.HasBinding(origin.lastSeries) {
-		return ErrUnavailable.Errorf("the series IDs of a follower in term %d may not be those of the leader in term %d", origin.term, status.Term)
+	if status, _ := s.config.Host.Status(replica.PartitionGroup(share.partition)); status.Term != share.followerTerm {
+		return ErrUnavailable.Errorf("the series were resolved in term %d, and the leader is in term %d", share.followerTerm, status.Term)
 	}
 	return nil
 }
@@ -52,8 +35,8 @@ func (r *request) resolveOnFollowers(ctx context.Context, shares []*share) []*sh
 			encoder = r.service.acquireEncoder(ctx)
 			defer r.service.releaseEncoder(encoder)
 		}
-		if share.origin.term != 0 {
-			share.command, share.origin = nil, commandOrigin{}
+		if share.followerTerm != 0 {
+			share.command, share.followerTerm = nil, 0
 		}
 		if local == nil || encoder == nil || r.resolveShare(encoder, local, term, share) {
 			shares[sentCount], shares[index] = share, shares[sentCount]
@@ -86,6 +69,6 @@ func (r *request) resolveShare(encoder *partition.WriteEncoder, local *partition
 	}
 	start := len(r.commands)
 	r.commands = append(r.commands, encoder.Encode(&share.samples, nil)...)
-	share.command, share.origin = r.commands[start:], commandOrigin{term, encoder.FindLastSeries(&share.samples)}
+	share.command, share.followerTerm = r.commands[start:], term
 	return true
 }

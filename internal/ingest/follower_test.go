@@ -50,17 +50,14 @@ func TestFollowerForwardsACommandOrTheKeysOfNewSeries(t *testing.T) {
 	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`, `{__name__="b"} @1 3`}, cluster.readSamples())
 }
 
-func TestLeaderRefusesSeriesIDsOfAnotherLog(t *testing.T) {
-	first, second := newSeries(0, 1, "__name__", "a"), newSeries(0, 1, "__name__", "b")
-	cluster, diverged := startFollowedPartition(t, first, second), startFollowedPartition(t, second, first)
+func TestLeaderRefusesSeriesIDsOfAnotherTerm(t *testing.T) {
+	cluster := startFollowedPartition(t, newSeries(0, 1, "__name__", "a"))
 	leader, follower := cluster.nodes[0], cluster.nodes[1]
 	current := follower.resolveSeries(t, leader, newSeries(1, 2, "__name__", "a"))
-	otherTerm := follower.resolveSeries(t, leader, newSeries(2, 2, "__name__", "a"))
-	otherIDs := diverged.nodes[1].resolveSeries(t, diverged.nodes[0], newSeries(3, 2, "__name__", "a"))
-	otherTerm.origin.term, otherIDs.origin.term = current.origin.term+1, current.origin.term
+	outdated := follower.resolveSeries(t, leader, newSeries(2, 2, "__name__", "a"))
+	outdated.followerTerm++
 
-	require.NoError(t, follower.service.forwardShares(t.Context(), leader.id, []*share{current, otherTerm, otherIDs}, nil))
-	require.ErrorIs(t, otherTerm.reply.err, ErrUnavailable)
-	require.ErrorIs(t, otherIDs.reply.err, ErrUnavailable)
-	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`, `{__name__="b"} @0 1`}, cluster.readSamples())
+	require.NoError(t, follower.service.forwardShares(t.Context(), leader.id, []*share{current, outdated}, nil))
+	require.ErrorIs(t, outdated.reply.err, ErrUnavailable)
+	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`}, cluster.readSamples())
 }

@@ -17,8 +17,7 @@ import (
 //
 //	request      = version:byte (length message)*
 //	message      = isSecond:byte ticket count share*
-//	share        = partition (length command origin | 0 samples metadata)
-//	origin       = term seriesID hash:16
+//	share        = partition (length command followerTerm | 0 samples metadata)
 //	response     = version:byte (length ticket reply*)*       one reply for each share, and then for each
 //	                                                          share of the message that got the ticket
 const (
@@ -74,7 +73,7 @@ func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, head
 		encoder.Uvarint(uint64(share.partition))
 		encoder.Blob(share.command)
 		if len(share.command) > 0 {
-			share.origin.encode(encoder)
+			encoder.Uvarint(share.followerTerm)
 			continue
 		}
 		share.samples.Encode(encoder)
@@ -138,9 +137,9 @@ func (r *receivedShares) decodeMessage(message []byte) error {
 			r.shares[index] = new(share)
 		}
 		share := r.shares[index]
-		share.partition, share.command, share.origin = topology.PartitionID(decoder.Uvarint()), decoder.Blob(), commandOrigin{}
+		share.partition, share.command, share.followerTerm = topology.PartitionID(decoder.Uvarint()), decoder.Blob(), 0
 		if len(share.command) > 0 {
-			share.origin.decode(decoder)
+			share.followerTerm = decoder.Uvarint()
 			continue
 		}
 		share.samples.Decode(decoder)

@@ -19,7 +19,8 @@ type share struct {
 	samples   partition.Samples
 	metadata  []partition.MetricMetadata
 	command   []byte
-	origin    commandOrigin // of command
+	// followerTerm is the Raft term of the follower that encoded command from samples, or 0.
+	followerTerm uint64
 	// claim, if not nil, is the part of the series quota that the share holds on its leader.
 	claim *claim
 	// isPartial is set on the leader if its command holds only the samples of claim.

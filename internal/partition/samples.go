@@ -114,37 +114,6 @@ func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexe
 	return indexes
 }
 
-// SeriesBinding is the ID that a replica has given to a series.
-type SeriesBinding struct {
-	id   store.SeriesID
-	hash serieskey.Hash
-}
-
-// Encode appends the binding.
-func (b *SeriesBinding) Encode(encoder *wire.Encoder) {
-	encoder.Uvarint(uint64(b.id))
-	encoder.Uint64(b.hash.Lo)
-	encoder.Uint64(b.hash.Hi)
-}
-
-// Decode reads what Encode wrote.
-func (b *SeriesBinding) Decode(decoder *wire.Decoder) {
-	b.id, b.hash.Lo, b.hash.Hi = store.SeriesID(decoder.Uvarint()), decoder.Uint64(), decoder.Uint64()
-}
-
-// HasBinding reports whether the replica has the same ID for the series of binding.
-func (r *Replica) HasBinding(binding SeriesBinding) bool {
-	var ids [1]store.SeriesID
-	r.store.Resolve([]serieskey.Hash{binding.hash}, ids[:])
-	return ids[0] == binding.id
-}
-
-// FindLastSeries returns the last created series of the last FindNewSeries, which found no new one.
-func (e *WriteEncoder) FindLastSeries(samples *Samples) SeriesBinding {
-	id := slices.Max(e.ids)
-	return SeriesBinding{id, samples.Hashes[slices.Index(e.ids, id)]}
-}
-
 // AreAllStandby reports whether every sample of the last FindNewSeries is from a standby
 // sender. Such a write would change nothing, so it need not enter the log.
 func (e *WriteEncoder) AreAllStandby(replica *Replica, samples *Samples) bool {
