@@ -165,31 +165,46 @@ func (a *activeSeries) publishChanges() {
 	}
 }
 
-func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome) {
-	var page *activePage
-	var pageIndex uint32
+func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool) {
+	var firstID store.SeriesID
+	var mask uint64
 	for index, id := range write.references {
 		if outcomes[index] != store.Saved {
 			continue
 		}
-		if page == nil || id/activePageLength != pageIndex {
-			pageIndex = id / activePageLength
-			page = getOrCreatePage(&a.pages, pageIndex)
+		isEnded := hasStaleMarkers && write.isStaleMarker(index)
+		if id&^63 != firstID || isEnded {
+			a.markActive(firstID, mask)
+			firstID, mask = id&^63, 0
 		}
-		word, mask := id/64%activePageWords, uint64(1)<<(id%64)
-		if write.isStaleMarker(index) {
-			a.countSeries(id&^63, mask&page.getActiveBits(word), -1)
-			for generation := range page {
-				page[generation][word] &^= mask
-			}
-			continue
+		if isEnded {
+			a.markEnded(id)
+		} else {
+			mask |= 1 << (id % 64)
 		}
-		if (page[0][word]|page[1][word])&mask == 0 {
-			a.countSeries(id&^63, mask&^page.getActiveBits(word), 1)
-		}
-		page[0][word] |= mask
 	}
+	a.markActive(firstID, mask)
 	a.publishChanges()
+}
+
+// markActive adds the series firstID+i of each bit i of mask. firstID is a multiple of 64.
+func (a *activeSeries) markActive(firstID store.SeriesID, mask uint64) {
+	if mask == 0 {
+		return
+	}
+	page, word := getOrCreatePage(&a.pages, firstID/activePageLength), firstID/64%activePageWords
+	if mask&^(page[0][word]|page[1][word]) != 0 {
+		a.countSeries(firstID, mask&^page.getActiveBits(word), 1)
+	}
+	page[0][word] |= mask
+}
+
+func (a *activeSeries) markEnded(id store.SeriesID) {
+	page, word, mask := getOrCreatePage(&a.pages, id/activePageLength), id/64%activePageWords, uint64(1)<<(id%64)
+	a.countSeries(id&^63, mask&page.getActiveBits(word), -1)
+	for generation := range page {
+		page[generation][word] &^= mask
+	}
 }
 
 // advanceClock starts at most one generation, so an outage expires no series.

@@ -11,10 +11,11 @@ import (
 	"panedb/internal/wire"
 )
 
-// applyScratch is the working memory of one write. Replicas share it through a
+// applyScratch is the working memory of applyWrites. Replicas share it through a
 // pool, which keeps it in the CPU cache.
 type applyScratch struct {
 	command   writeCommand
+	ends      []int // the sample count after each command
 	newIDs    []store.SeriesID
 	outcomes  []store.Outcome
 	producers []store.ProducerID
@@ -23,32 +24,73 @@ type applyScratch struct {
 
 var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
 
+// maxCombinedBytes of commands are applied together, which keeps their columns in the CPU cache.
+const maxCombinedBytes = 16 << 10
+
 // Apply implements replica.StateMachine. If the replica has failed, the result
 // of every command is an error.
-func (r *Replica) Apply(index uint64, command []byte) (result any) {
+func (r *Replica) Apply(index uint64, command []byte) any {
+	var results [1]any
+	r.ApplyEntry(index, [][]byte{command}, results[:])
+	return results[0]
+}
+
+// ApplyEntry sets results[i] to the result of Apply for commands[i]. A batch that mixes hosts
+// gives each partition a few samples, so consecutive writes are combined to overlap their cache misses.
+func (r *Replica) ApplyEntry(index uint64, commands [][]byte, results []any) {
+	clear(results)
+	for len(commands) > 0 {
+		count := countCombinableCommands(commands)
+		if err := r.applyUnlessFailed(index, commands[:count], results); err != nil {
+			for position := range results {
+				results[position] = err
+			}
+			return
+		}
+		commands, results = commands[count:], results[count:]
+	}
+}
+
+// countCombinableCommands returns the number of leading writes with equal flags and no senders, or 1.
+func countCombinableCommands(commands [][]byte) int {
+	count := 0
+	for size := 0; count < len(commands) && size < maxCombinedBytes; count++ {
+		next := commands[count]
+		if len(next) < 3 || next[0] != commandVersion || next[1] != kindWrite || next[2] != commands[0][2] {
+			break
+		}
+		size += len(next)
+	}
+	return max(count, 1)
+}
+
+// applyUnlessFailed returns the failure of the replica, if any.
+func (r *Replica) applyUnlessFailed(index uint64, commands [][]byte, results []any) error {
 	if err := r.state.Load().err; err != nil {
 		return err
 	}
-	result = r.applyCommand(index, command)
-	if err := r.store.Err(); err != nil {
-		r.publishState(r.LastBarrier(), err)
-		return err
+	err := r.applyCommands(commands, results)
+	if err == nil {
+		err = r.store.Err()
+	} else {
+		// A newer release may have applied the command, so skipping it could diverge.
+		err = ErrUnreadableCommand.Errorf("partition %d, log index %d: %w; upgrade this node", r.id, index, err)
+		r.logger.Error("The replica stops applying its log", "err", err)
 	}
-	return result
+	if err != nil {
+		r.publishState(r.LastBarrier(), err)
+	}
+	return err
 }
 
-func (r *Replica) applyCommand(index uint64, command []byte) any {
-	decoder := wire.NewDecoder(command)
-	decoder.Version("the command", commandVersion)
-	switch kind := decoder.Byte(); kind {
-	case kindDeletion:
-		if err := r.applyDeletion(decoder); err != nil {
-			return err
-		}
+// applyCommands applies combinable commands. It returns an error if one is malformed.
+func (r *Replica) applyCommands(commands [][]byte, results []any) error {
+	decoder := wire.NewDecoder(commands[0])
+	switch kind := decodeCommandHeader(decoder); kind {
 	case kindWrite, kindPairWrite, kindOldPairWrite:
-		if result := r.applyWrite(decoder, kind); result != nil {
-			return result
-		}
+		return r.applyWrites(commands, results)
+	case kindDeletion:
+		r.applyDeletion(decoder)
 	case kindBarrier, kindOldBarrier:
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
 			r.applyBarrier(decoded)
@@ -60,31 +102,19 @@ func (r *Replica) applyCommand(index uint64, command []byte) any {
 	default:
 		decoder.Failf("unknown command kind %d", kind)
 	}
-	if decoder.Err() == nil {
-		return nil
-	}
-	// A newer release may have applied the command, so skipping it could diverge.
-	err := ErrUnreadableCommand.Errorf("partition %d, log index %d: %w; upgrade this node", r.id, index, decoder.Err())
-	r.logger.Error("The replica stops applying its log", "err", err)
-	r.publishState(r.LastBarrier(), err)
-	return err
+	return decoder.Err()
 }
 
-// applyWrite returns nil if every sample is saved or the command is malformed.
-func (r *Replica) applyWrite(decoder *wire.Decoder, kind byte) *WriteResult {
+// applyWrites sets the result of each write of which a sample is not saved.
+func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 	scratch := applyScratchPool.Get().(*applyScratch)
 	write := &scratch.command
 	defer func() {
-		clear(write.keys)
-		write.histograms = nil
+		write.reset()
 		applyScratchPool.Put(scratch)
 	}()
-	write.decode(decoder, kind)
-	if decoder.Finish() != nil {
-		return nil
-	}
-	if len(write.keys) > 0 {
-		r.createSeries(scratch)
+	if err := r.decodeWrites(scratch, commands); err != nil {
+		return err
 	}
 	scratch.outcomes = sliceutil.Resize(scratch.outcomes, len(write.values))
 	clear(scratch.outcomes)
@@ -94,28 +124,54 @@ func (r *Replica) applyWrite(decoder *wire.Decoder, kind byte) *WriteResult {
 		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
 	}
 	r.appendSamples(write, scratch.outcomes)
+	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
-		r.active.observeWrite(write, scratch.outcomes)
+		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers)
 	}
 	r.appliedSamples.Add(uint64(len(write.values)))
 	// Recorded points say nothing about the progress of a producer.
 	if write.flags&store.BypassLateness == 0 {
-		r.observeProgress(scratch)
+		r.observeProgress(scratch, hasStaleMarkers)
 	}
-	return r.summarizeOutcomes(write, scratch.outcomes)
+	start := 0
+	for position, end := range scratch.ends {
+		if result := r.summarizeOutcomes(write, scratch.outcomes[:end], start); result != nil {
+			results[position] = result
+		}
+		start = end
+	}
+	return nil
 }
 
-// createSeries creates the series of the keys, and turns references into IDs.
-func (r *Replica) createSeries(scratch *applyScratch) {
+// decodeWrites concatenates the samples of commands in scratch, and creates their series.
+func (r *Replica) decodeWrites(scratch *applyScratch, commands [][]byte) error {
 	write := &scratch.command
-	scratch.newIDs = sliceutil.Resize(scratch.newIDs, len(write.keys))
-	r.store.CreateSeriesBatch(write.keys, scratch.newIDs)
-	keyCount := uint32(len(write.keys))
-	for index, reference := range write.references {
+	scratch.ends = scratch.ends[:0]
+	for _, command := range commands {
+		decoder, start := wire.NewDecoder(command), len(write.values)
+		write.decode(decoder, decodeCommandHeader(decoder))
+		if err := decoder.Finish(); err != nil {
+			return err
+		}
+		if len(write.keys) > 0 {
+			r.createSeries(scratch, write.references[start:])
+		}
+		scratch.ends = append(scratch.ends, len(write.values))
+	}
+	return nil
+}
+
+// createSeries creates the series of the last command's keys, and turns its references into IDs.
+func (r *Replica) createSeries(scratch *applyScratch, references []uint32) {
+	keys := scratch.command.keys
+	scratch.newIDs = sliceutil.Resize(scratch.newIDs, len(keys))
+	r.store.CreateSeriesBatch(keys, scratch.newIDs)
+	keyCount := uint32(len(keys))
+	for index, reference := range references {
 		if reference < keyCount {
-			write.references[index] = scratch.newIDs[reference]
+			references[index] = scratch.newIDs[reference]
 		} else {
-			write.references[index] = reference - keyCount
+			references[index] = reference - keyCount
 		}
 	}
 }
@@ -150,30 +206,29 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 }
 
 // observeProgress reports each run of saved or too-late samples with one producer and timestamp.
-func (r *Replica) observeProgress(scratch *applyScratch) {
-	write, runs := &scratch.command, scratch.progress[:0]
-	var run watermark.Write
-	for index, id := range write.references {
-		isRefused := scratch.outcomes[index] == store.TooLate
-		if scratch.outcomes[index] != store.Saved && !isRefused {
+func (r *Replica) observeProgress(scratch *applyScratch, hasStaleMarkers bool) {
+	write, outcomes := &scratch.command, scratch.outcomes
+	producers, timestamps := scratch.producers[:len(outcomes)], write.timestamps[:len(outcomes)]
+	scratch.progress = scratch.progress[:0]
+	for start, end := 0, 1; start < len(outcomes); start, end = end, end+1 {
+		outcome, producer, timestamp := outcomes[start], producers[start], timestamps[start]
+		for end < len(outcomes) && outcomes[end] == outcome && producers[end] == producer && timestamps[end] == timestamp {
+			end++
+		}
+		if outcome != store.Saved && outcome != store.TooLate {
 			continue
 		}
-		producer, timestamp := scratch.producers[index], write.timestamps[index]
-		if run.Samples == 0 || producer != run.Producer || timestamp != run.Timestamp || isRefused != run.IsRefused {
-			if run.Samples > 0 {
-				runs = append(runs, run)
+		var staleMarkerCount uint32
+		for index := start; hasStaleMarkers && index < end; index++ {
+			if write.isStaleMarker(index) {
+				staleMarkerCount++
 			}
-			run = watermark.Write{Producer: producer, Series: id, Timestamp: timestamp, IsRefused: isRefused}
 		}
-		run.Samples++
-		if write.isStaleMarker(index) {
-			run.StaleMarkers++
-		}
+		scratch.progress = append(scratch.progress, watermark.Write{
+			Producer: producer, Series: write.references[start], Timestamp: timestamp,
+			IsRefused: outcome == store.TooLate, Samples: uint32(end - start), StaleMarkers: staleMarkerCount,
+		})
 	}
-	if run.Samples == 0 {
-		return
-	}
-	scratch.progress = append(runs, run)
 	r.producers.Observe(watermark.MonotonicNow(), scratch.progress)
 	currentWatermark := r.LastBarrier().Watermark
 	for _, run := range scratch.progress {
@@ -187,6 +242,15 @@ func (w *writeCommand) isHistogram(index int) bool {
 	return len(w.histograms) > 0 && w.histograms[index] != nil
 }
 
+func (w *writeCommand) mayHaveStaleMarkers() bool {
+	for _, sample := range w.values {
+		if value.IsStaleNaN(sample) {
+			return true
+		}
+	}
+	return len(w.histograms) > 0
+}
+
 func (w *writeCommand) isStaleMarker(index int) bool {
 	if w.isHistogram(index) {
 		return value.IsStaleNaN(w.histograms[index].Sum)
@@ -194,9 +258,10 @@ func (w *writeCommand) isStaleMarker(index int) bool {
 	return value.IsStaleNaN(w.values[index])
 }
 
-func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcome) *WriteResult {
+// summarizeOutcomes returns the result of the command whose samples have outcomes[start:].
+func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcome, start int) *WriteResult {
 	var result *WriteResult
-	for index, outcome := range outcomes {
+	for index, outcome := range outcomes[start:] {
 		if outcome == store.Saved || outcome == store.Duplicate {
 			continue
 		}
@@ -207,11 +272,11 @@ func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcom
 		case deduplicated:
 			result.Deduplicated++
 		case store.Conflict:
-			result.Conflict.addSample(index, write.isHistogram(index))
+			result.Conflict.addSample(index, write.isHistogram(start+index))
 		case store.TooLate:
-			result.TooLate.addSample(index, write.isHistogram(index))
+			result.TooLate.addSample(index, write.isHistogram(start+index))
 		default:
-			result.Retry.addSample(index, write.isHistogram(index))
+			result.Retry.addSample(index, write.isHistogram(start+index))
 		}
 	}
 	return result

@@ -49,6 +49,11 @@ func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
 	return &wire.Encoder{Bytes: append(buffer, commandVersion, kind)}
 }
 
+func decodeCommandHeader(decoder *wire.Decoder) (kind byte) {
+	decoder.Version("the command", commandVersion)
+	return decoder.Byte()
+}
+
 // writeCommand is the content of a write. Its slices are reused.
 type writeCommand struct {
 	kind  byte // set by decode
@@ -80,18 +85,26 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	return encoder.Bytes
 }
 
-// decode reads the fields after the header.
+// reset empties w and keeps the capacity of its columns.
+func (w *writeCommand) reset() {
+	*w = writeCommand{references: w.references[:0], timestamps: w.timestamps[:0], values: w.values[:0], senders: w.senders[:0]}
+}
+
+// decode reads the fields after the header. It appends the samples, and replaces the other fields.
 func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	w.kind, w.flags = kind, store.Flags(decoder.Byte())
 	w.keys = decodeKeys(decoder)
-	count := decodeValueCount(decoder)
-	w.values = sliceutil.Resize(w.values, count)
-	w.timestamps = sliceutil.Resize(w.timestamps, count)
-	w.references = sliceutil.Resize(w.references, count)
-	decodeValues(decoder, w.values)
-	decodeRuns(decoder, w.timestamps, 0)
-	decodeRuns(decoder, w.references, 1)
-	w.histograms = DecodeHistograms(decoder, count)
+	start, count := len(w.values), decodeValueCount(decoder)
+	w.values = slices.Grow(w.values, count)[:start+count]
+	w.timestamps = slices.Grow(w.timestamps, count)[:start+count]
+	w.references = slices.Grow(w.references, count)[:start+count]
+	decodeValues(decoder, w.values[start:])
+	decodeRuns(decoder, w.timestamps[start:], 0)
+	decodeRuns(decoder, w.references[start:], 1)
+	if added := DecodeHistograms(decoder, count); len(added)+len(w.histograms) > 0 {
+		w.histograms = append(w.histograms, make([]*histogram.FloatHistogram, start+count-len(w.histograms))...)
+		copy(w.histograms[start:], added)
+	}
 	w.senders = decodeOptionalRuns(decoder, w.senders, count, kind != kindWrite)
 }
 
@@ -122,18 +135,28 @@ func encodeRuns[T int64 | uint64 | uint32](encoder *wire.Encoder, numbers []T, s
 // decodeRuns fills numbers.
 func decodeRuns[T int64 | uint64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
 	var previous T
+	data, offset := decoder.Rest(), 0
 	for len(numbers) > 0 {
-		next, length := previous+T(decoder.Varint()), decoder.Uvarint()
+		var zigzag, length uint64
+		if offset+1 < len(data) && data[offset]|data[offset+1] < 0x80 {
+			zigzag, length, offset = uint64(data[offset]), uint64(data[offset+1]), offset+2
+		} else {
+			decoder.Next(offset)
+			zigzag, length = decoder.Uvarint(), decoder.Uvarint()
+			data, offset = decoder.Rest(), 0
+		}
 		if length == 0 || length > uint64(len(numbers)) {
 			decoder.Failf("run length %d with %d samples remaining", length, len(numbers))
 			return
 		}
+		next := previous + T(zigzag>>1^-(zigzag&1))
 		for index := range numbers[:length] {
 			numbers[index] = next
 			next += step
 		}
 		previous, numbers = next-step, numbers[length:]
 	}
+	decoder.Next(offset)
 }
 
 // appendValues appends each value in big-endian order without its trailing

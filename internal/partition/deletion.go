@@ -20,7 +20,7 @@ func EncodeDeletion(matcherSets [][]*labels.Matcher, minTime, maxTime int64) []b
 }
 
 // applyDeletion leaves the error of a malformed command in decoder.
-func (r *Replica) applyDeletion(decoder *wire.Decoder) error {
+func (r *Replica) applyDeletion(decoder *wire.Decoder) {
 	matcherSets := make([][]*labels.Matcher, decoder.Count())
 	for index := range matcherSets {
 		matcherSets[index] = decoder.Matchers()
@@ -29,5 +29,4 @@ func (r *Replica) applyDeletion(decoder *wire.Decoder) error {
 	if decoder.Finish() == nil {
 		r.store.DeleteSeries(matcherSets, minTime, maxTime)
 	}
-	return r.store.Err()
 }

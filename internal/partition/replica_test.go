@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/value"
@@ -234,4 +237,34 @@ func TestLatenessWindowFollowsTheBarriersAndSurvivesACheckpoint(t *testing.T) {
 	applyBarrier(t, restored, 2, 0)
 	require.NotNil(t, applySamples(restored, testSample{"a", -hour + 1, 3}))
 	require.Equal(t, []testSample{{"a", -hour, 1}}, readSamples(t, restored, applyBarrier(t, restored, 3, 0)))
+}
+
+func TestCombinedWritesHaveTheResultsOfSingleOnes(t *testing.T) {
+	single, combined := openTestReplica(t, t.TempDir(), nil), openTestReplica(t, t.TempDir(), nil)
+	random := rand.New(rand.NewPCG(1, 1))
+	for entry := range int64(100) {
+		var commands [][]byte
+		for range random.IntN(8) {
+			list := make([]testSample, random.IntN(6))
+			for index := range list {
+				values := []float64{1, 2, math.Float64frombits(value.StaleNaN)}
+				list[index] = testSample{fmt.Sprint(random.Int64N(entry + 1)), (entry - random.Int64N(16)) * 60_000, values[random.IntN(3)]}
+			}
+			samples := newSamples([]store.Flags{0, 0, store.BypassLateness}[random.IntN(3)], list...)
+			if len(list) > 0 && random.IntN(4) == 0 {
+				samples.Histograms = append(make([]*histogram.FloatHistogram, len(list)-1), &histogram.FloatHistogram{Sum: 1})
+			}
+			var encoder WriteEncoder
+			commands = append(commands, encoder.Encode(&samples, encoder.FindNewSeries(single, &samples)))
+		}
+		barrier := EncodeBarrier(topology.Epoch{Number: uint64(entry + 1), Watermark: startTime + entry*60_000}, math.MinInt64)
+		commands = slices.Insert(commands, random.IntN(len(commands)+1), barrier)
+		results := make([]any, len(commands))
+		combined.ApplyEntry(1, commands, results)
+		for position, command := range commands {
+			require.Equal(t, single.Apply(1, command), results[position])
+		}
+		require.Equal(t, single.set.CountActiveSeries(0), combined.set.CountActiveSeries(0))
+	}
+	require.Equal(t, fmt.Sprint(readSamples(t, single, single.LastBarrier())), fmt.Sprint(readSamples(t, combined, single.LastBarrier())))
 }
