@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -13,17 +14,16 @@ import (
 )
 
 const (
-	// The heap may hold the garbage of collectionPeriod, and always minGarbageBytes.
-	collectionPeriod = 20 * time.Second
-	minGarbageBytes  = 128 << 20
-	// The first cheapHeapBytes of the live heap justify only half as much garbage,
-	// because a small heap is quickly collected.
-	cheapHeapBytes = 1 << 30
-	// Garbage grows the heap only up to the memory limit over heapShareDivisor.
-	// More would evict blocks from the page cache.
-	heapShareDivisor = 2
-	// The percentages of the live heap take precedence.
-	minGCPercent = 30
+	// bytesPerCore is how much garbage is worth one core of collection (journal/memory.md).
+	bytesPerCore = 16 << 30
+	// minGarbageBytes absorbs the start of a burst, before the next tuning.
+	minGarbageBytes = 32 << 20
+	// Garbage grows the heap only up to the memory limit over heapShareDivisor, or by
+	// largeHeapGCPercent. More would evict blocks from the page cache.
+	heapShareDivisor   = 2
+	largeHeapGCPercent = 30
+	// These percentages of the live heap take precedence.
+	minGCPercent = 10
 	maxGCPercent = 100
 
 	// allocationSmoothing is the number of tuning intervals, about one pane, over
@@ -43,15 +43,16 @@ func limitWorkers(workerCount int, memoryLimit int64) int {
 	return min(workerCount, max(int(memoryLimit/memoryPerWorker), 2))
 }
 
-// computeGCPercent takes the allocation rate in bytes per second.
-func computeGCPercent(liveBytes, allocationRate float64, memoryLimit int64) int {
+// computeGCPercent takes the allocation rate in bytes per second, and the CPU time of a collection.
+// The collector needs allocationRate * collectionSeconds / garbageBytes cores. The square root
+// minimizes the sum of that and of garbageBytes / bytesPerCore.
+func computeGCPercent(liveBytes, allocationRate, collectionSeconds float64, memoryLimit int64) int {
 	garbageBytes := min(
-		allocationRate*collectionPeriod.Seconds(),
-		liveBytes-min(liveBytes, cheapHeapBytes)/2,
-		float64(memoryLimit/heapShareDivisor)-liveBytes,
+		math.Sqrt(allocationRate*collectionSeconds*bytesPerCore),
+		max(float64(memoryLimit/heapShareDivisor)-liveBytes, liveBytes*largeHeapGCPercent/100),
 	)
 	// Steps of 10 make changes rare; each one stops the world.
-	percent := 10 * int(10*max(garbageBytes, minGarbageBytes)/max(liveBytes, 1<<20))
+	percent := 10 * int(math.Round(10*max(garbageBytes, minGarbageBytes)/max(liveBytes, 1<<20)))
 	return min(max(percent, minGCPercent), maxGCPercent)
 }
 
@@ -67,6 +68,8 @@ type memoryUsage struct {
 	// liveBytes is the Go heap that the last of collectionCount collections kept.
 	liveBytes, collectionCount int64
 	allocatedBytes             int64
+	// collectionSeconds is the CPU time of all collections.
+	collectionSeconds float64
 	// offHeapBytes is the anonymous memory that the Go runtime does not manage.
 	offHeapBytes int64
 }
@@ -74,11 +77,11 @@ type memoryUsage struct {
 func readMemoryUsage() memoryUsage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
-	usage := memoryUsage{liveBytes: getValue(0), collectionCount: getValue(1), allocatedBytes: getValue(2)}
+	usage := memoryUsage{liveBytes: getValue(0), collectionCount: getValue(1), allocatedBytes: getValue(2), collectionSeconds: samples[5].Value.Float64()}
 	if offHeapBytes := readAnonymousMemory() - float64(getValue(3)-getValue(4)); offHeapBytes > 0 {
 		usage.offHeapBytes = int64(offHeapBytes)
 	}
@@ -86,21 +89,22 @@ func readMemoryUsage() memoryUsage {
 }
 
 // controlMemory keeps the process within memoryLimit until ctx ends. It charges the
-// budget for the live memory that no account has reserved, and keeps the garbage in
-// proportion to the allocation rate, so the memory of a burst is returned soon after
+// budget for the live memory that no account has reserved, and lets the garbage
+// follow the allocation rate, so the memory of a burst is returned soon after
 // it. GOGC and a lower GOMEMLIMIT take precedence.
 func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget) {
 	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
 	unreserved := memory.NewAccount("other", budget.ClassWrite)
 	var previous memoryUsage
 	var previousRefusalCount int64
-	var allocationRate float64
+	var allocationRate, collectionSeconds float64
 	gcPercent := maxGCPercent
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, gcTuningInterval) {
 		usage, refusalCount := readMemoryUsage(), memory.CountRefusals()
 		// A limit below the live heap would only make the collector run without pause.
 		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/20*17-usage.offHeapBytes, usage.liveBytes/10*11)))
 		if usage.collectionCount != previous.collectionCount {
+			collectionSeconds = (usage.collectionSeconds - previous.collectionSeconds) / float64(usage.collectionCount-previous.collectionCount)
 			reservedBytes := memory.TakePeakBytes() - unreserved.GetUsedBytes()
 			unreserved.Set(max(usage.liveBytes+usage.offHeapBytes-reservedBytes, 0))
 		} else if refusalCount > previousRefusalCount && memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 {
@@ -108,7 +112,7 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 			runtime.GC()
 		}
 		allocationRate += (float64(usage.allocatedBytes-previous.allocatedBytes)/gcTuningInterval.Seconds() - allocationRate) / allocationSmoothing
-		if percent := computeGCPercent(float64(usage.liveBytes), allocationRate, memoryLimit); setsGCPercent && percent != gcPercent {
+		if percent := computeGCPercent(float64(usage.liveBytes), allocationRate, collectionSeconds, memoryLimit); setsGCPercent && percent != gcPercent {
 			debug.SetGCPercent(percent)
 			gcPercent = percent
 		}

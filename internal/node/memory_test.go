@@ -9,18 +9,19 @@ import (
 func TestComputeGCPercent(t *testing.T) {
 	const mebibyte, gibibyte = 1 << 20, 1 << 30
 	for name, test := range map[string]struct {
-		liveBytes, allocationRate float64
-		expected                  int
+		liveBytes, allocationRate, collectionSeconds float64
+		expected                                     int
 	}{
-		"before the first collection": {0, 0, 100},
-		"small heap":                  {40 * mebibyte, mebibyte, 100},
-		"quiet after a burst":         {300 * mebibyte, mebibyte, 40},
-		"during the burst":            {400 * mebibyte, 200 * mebibyte, 50},
-		"large heap":                  {3 * gibibyte, 64 * mebibyte, 40},
-		"large and busy heap":         {3 * gibibyte, gibibyte, 80},
-		"heap near its share":         {10 * gibibyte, gibibyte, 50},
-		"heap over its share":         {16 * gibibyte, gibibyte, 30},
+		"before the first collection": {0, 0, 0, 100},
+		"small heap":                  {40 * mebibyte, mebibyte, 0.01, 80},
+		"quiet after a burst":         {400 * mebibyte, mebibyte, 0.05, 10},
+		"during the burst":            {400 * mebibyte, 200 * mebibyte, 0.05, 100},
+		"large heap":                  {5 * gibibyte, gibibyte / 4, 1, 40},
+		"large heap of few pointers":  {5 * gibibyte, gibibyte / 4, 0.25, 20},
+		"large and busy heap":         {5 * gibibyte, gibibyte, 1, 80},
+		"heap near its share":         {10 * gibibyte, gibibyte, 4, 50},
+		"heap over its share":         {16 * gibibyte, gibibyte, 4, 30},
 	} {
-		require.Equal(t, test.expected, computeGCPercent(test.liveBytes, test.allocationRate, 30*gibibyte), name)
+		require.Equal(t, test.expected, computeGCPercent(test.liveBytes, test.allocationRate, test.collectionSeconds, 30*gibibyte), name)
 	}
 }
