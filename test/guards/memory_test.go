@@ -2,6 +2,7 @@ package guards
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"net"
 	"net/http"
@@ -26,6 +27,40 @@ import (
 	"panedb/test/harness"
 )
 
+var memoryLimitMiB = flag.Int("memory-limit-mib", 256, "the --memory-limit of the nodes of TestNodeStaysWithinItsMemoryLimit")
+
+var parentCgroup = flag.String("cgroup", "", "a writable directory of the cgroup memory controller; each node then runs in a child cgroup that enforces its memory limit")
+
+// restartInCgroup restarts node in a new cgroup, where the kernel kills it if it needs more than limit bytes.
+func restartInCgroup(t *testing.T, node *localcluster.Node, limit int) {
+	directory, err := os.MkdirTemp(*parentCgroup, "panedb-test")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		node.Kill()
+		assert.NoError(t, os.Remove(directory))
+	})
+	limitPath := filepath.Join(directory, "memory.max")
+	if _, err := os.Stat(limitPath); err != nil {
+		limitPath = filepath.Join(directory, "memory.limit_in_bytes") // cgroup version 1
+	}
+	require.NoError(t, os.WriteFile(limitPath, []byte(strconv.Itoa(limit)), 0))
+	script := fmt.Sprintf("#!/bin/sh\necho $$ > %q && exec %q \"$@\"\n", filepath.Join(directory, "cgroup.procs"), node.Executable)
+	node.Executable = harness.WriteFile(t, "start-in-cgroup", script)
+	require.NoError(t, os.Chmod(node.Executable, 0o700))
+	node.Kill()
+	require.NoError(t, node.Start())
+	harness.WaitReady(t, node)
+	membership, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", readPID(node)))
+	require.NoError(t, err)
+	require.Contains(t, string(membership), filepath.Base(directory))
+}
+
+func readPID(node *localcluster.Node) int {
+	text, _ := os.ReadFile(filepath.Join(node.Directory, "pid"))
+	pid, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
+	return pid
+}
+
 // limitedNode is a node whose memory is watched.
 type limitedNode struct {
 	*testing.T
@@ -35,9 +70,7 @@ type limitedNode struct {
 
 // readAnonymousBytes returns 0 while the node does not run.
 func readAnonymousBytes(node *localcluster.Node) uint64 {
-	text, _ := os.ReadFile(filepath.Join(node.Directory, "pid"))
-	pid, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
-	process, err := procfs.NewProc(pid)
+	process, err := procfs.NewProc(readPID(node))
 	if err != nil {
 		return 0
 	}
@@ -165,7 +198,7 @@ func sendPathologicalQueries(n limitedNode) {
 
 func TestNodeStaysWithinItsMemoryLimit(t *testing.T) {
 	t.Parallel()
-	const memoryLimit = 256 << 20
+	memoryLimit := *memoryLimitMiB << 20
 	for name, sendLoad := range map[string]func(limitedNode){
 		"compression bombs": sendCompressionBombs, "long labels": sendLongLabels, "large OTLP": sendLargeOTLP, "unread answers": leaveAnswersUnread,
 		"stalled uploads": stallUploads, "distinct queries": sendDistinctQueries, "pathological queries": sendPathologicalQueries,
@@ -173,6 +206,9 @@ func TestNodeStaysWithinItsMemoryLimit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node := harness.StartCluster(t, 1, map[string]any{"partitions": 4, "memory-limit": memoryLimit}).Nodes[0]
+			if *parentCgroup != "" {
+				restartInCgroup(t, node, memoryLimit)
+			}
 			now, getPeakBytes := getPaneEnd()-30_000, watchMemory(t, node)
 			requireService := func(sampleCount int64) {
 				harness.Import(t, node.URL, formatSeries("m", 200, now+1-sampleCount))
