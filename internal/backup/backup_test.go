@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +17,10 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -90,7 +95,7 @@ func TestPagesRoundTripAndDetectCorruption(t *testing.T) {
 
 func FuzzDecodePage(f *testing.F) {
 	page, _ := generatePage(rand.New(rand.NewPCG(3, 4)))
-	body, err := getDecompressor().DecodeAll(page[1:], nil)
+	body, err := getDecompressor().DecodeAll(page[1:], make([]byte, 0, getDecompressedSize(page)))
 	require.NoError(f, err)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -182,4 +187,32 @@ func TestVersion1PageDecodes(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, expected, actual)
+}
+
+func TestPageCannotExceedItsStatedSize(t *testing.T) {
+	page, _ := generatePage(rand.New(rand.NewPCG(1, 2)))
+	require.ErrorIs(t, decodePage(slices.Concat(page, page[1:]), func(Series) error { return nil }), ErrInvalid)
+}
+
+func TestRecordedPointsAreStreamedWithinTheBudget(t *testing.T) {
+	series := summary.Series{Labels: labels.FromStrings("__name__", "recorded"), Timestamps: make([]int64, 1000), Values: make([]float64, 1000)}
+	serveBatches := func(seriesCounts ...int) (replies [][]byte, err error) {
+		service := Service{config: Config{VisitUnstoredPoints: func(_ context.Context, _ topology.Published, visit func([]summary.Series) error) (err error) {
+			for ; len(seriesCounts) > 0 && err == nil; seriesCounts = seriesCounts[1:] {
+				err = visit(slices.Repeat([]summary.Series{series}, seriesCounts[0]))
+			}
+			return err
+		}}}
+		response, memory := httptest.NewRecorder(), budget.New(64<<20).NewAccount("backup", budget.ClassRead).NewReservation()
+		trailer, err := service.serveRecorded(response, httptest.NewRequest(http.MethodGet, "/?epoch=1&watermark=1&lateness=1", nil), memory)
+		require.NoError(t, err)
+		_, err = splitRecorded(response.Body.Bytes())
+		require.Error(t, err, "a response without its trailer is incomplete")
+		return splitRecorded(append(response.Body.Bytes(), trailer...))
+	}
+	replies, err := serveBatches(slices.Repeat([]int{525}, 10)...)
+	require.NoError(t, err)
+	require.Len(t, replies, 10)
+	_, err = serveBatches(525, 5250)
+	require.ErrorContains(t, err, "--memory-limit")
 }

@@ -26,6 +26,8 @@ const (
 	targetPageSamples = 512 << 10
 	targetPageBytes   = 4 << 20
 	seriesPerScan     = 64
+	// pageEncoderBytes estimates the memory of encoding and compressing a page.
+	pageEncoderBytes = 3 * targetPageBytes
 )
 
 // ErrPartitionUnavailable reports that no replica could export a page.
@@ -104,6 +106,11 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 		return nil, err
 	}
 	defer release()
+	memory := s.memory.NewReservation()
+	defer memory.Close()
+	if err := memory.Grow(pageEncoderBytes); err != nil {
+		return nil, err
+	}
 	reply, err := exportPage(reader, request)
 	return reply.encode(), err
 }

@@ -41,7 +41,7 @@ var (
 		return encoder
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPageBytes))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPageBytes), zstd.WithDecodeAllCapLimit(true))
 		return decoder
 	})
 )
@@ -88,6 +88,15 @@ func (e *pageEncoder) finish() []byte {
 	return getCompressor().EncodeAll(e.body.Bytes, []byte{pageVersion})
 }
 
+// getDecompressedSize returns the most that decodePage decompresses.
+func getDecompressedSize(page []byte) int {
+	// The compressor may leave a size below minSize out of the header.
+	const minSize = 256
+	var header zstd.Header
+	_ = header.Decode(page[min(1, len(page)):]) // Decompression reports an invalid header.
+	return int(min(max(header.FrameContentSize, minSize), maxPageBytes))
+}
+
 // decodePage calls visit for each series. visit must not keep timestamps or values.
 func decodePage(page []byte, visit func(Series) error) error {
 	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersion), codec.CurrentVersion
@@ -98,7 +107,7 @@ func decodePage(page []byte, visit func(Series) error) error {
 	if header.Err() != nil {
 		return ErrInvalid.Errorf("%w", header.Err())
 	}
-	body, err := getDecompressor().DecodeAll(header.Rest(), nil)
+	body, err := getDecompressor().DecodeAll(header.Rest(), make([]byte, 0, getDecompressedSize(page)))
 	if err != nil {
 		return ErrInvalid.Errorf("decompress a backup page: %w", err)
 	}

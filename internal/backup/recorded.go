@@ -3,8 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 
+	"panedb/internal/budget"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -13,24 +16,47 @@ import (
 // ruleProgressMetric holds epoch numbers, which mean nothing in another cluster. It is not restored.
 const ruleProgressMetric = "panedb_rule_stored"
 
-// serveRecorded returns the points of recording rules that queries show at an epoch but
-// that are not stored yet, as a sequence of blob(exportReply).
-func (s *Service) serveRecorded(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+// serveRecorded streams the points of recording rules that queries show at an epoch but
+// that are not stored yet. It returns the end of the response:
+//
+//	response = blob(exportReply)* blob() text(error)
+func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) ([]byte, error) {
 	var published topology.Published
 	var number int64
 	if err := parseIntegers(r.URL.Query(), map[string]*int64{"epoch": &number, "watermark": &published.Watermark, "lateness": &published.Lateness}); err != nil {
 		return nil, err
 	}
-	if s.config.VisitUnstoredPoints == nil {
-		return nil, nil
+	if err := memory.Grow(pageEncoderBytes); err != nil {
+		return nil, err
 	}
 	published.Number = uint64(number)
-	var body wire.Encoder
+	var message string
+	if err := s.writeRecorded(r.Context(), w, published, memory); err != nil {
+		message = err.Error()
+	}
+	var trailer wire.Encoder
+	trailer.Blob(nil)
+	trailer.Text(message)
+	return trailer.Bytes, nil
+}
+
+func (s *Service) writeRecorded(ctx context.Context, w io.Writer, published topology.Published, memory *budget.Reservation) error {
 	pages := pageSplitter{emit: func(page exportReply) error {
+		var body wire.Encoder
 		body.Blob(page.encode())
-		return nil
+		_, err := w.Write(body.Bytes)
+		return err
 	}}
-	err := s.config.VisitUnstoredPoints(r.Context(), published, func(batch []summary.Series) error {
+	err := s.config.VisitUnstoredPoints(ctx, published, func(batch []summary.Series) error {
+		const seriesBytes, sampleBytes = 96, 16
+		var size int64
+		for _, series := range batch {
+			size += seriesBytes + int64(series.Labels.ByteSize()) + sampleBytes*int64(len(series.Timestamps))
+		}
+		if err := memory.Grow(size); err != nil {
+			return err
+		}
+		defer memory.Shrink(size)
 		for _, series := range batch {
 			if err := pages.addSeries(Series{series.Labels, series.Timestamps, series.Values, series.Histograms}); err != nil {
 				return err
@@ -38,20 +64,40 @@ func (s *Service) serveRecorded(_ http.ResponseWriter, r *http.Request) ([]byte,
 		}
 		return nil
 	})
-	if err == nil {
-		err = pages.flush()
+	if err != nil {
+		return err
 	}
-	return body.Bytes, err
+	return pages.flush()
+}
+
+// splitRecorded returns the encoded replies of a complete response of serveRecorded.
+func splitRecorded(response []byte) (replies [][]byte, err error) {
+	decoder := wire.NewDecoder(response)
+	for reply := decoder.Blob(); len(reply) > 0; reply = decoder.Blob() {
+		replies = append(replies, reply)
+	}
+	if message := decoder.Text(); message != "" {
+		return nil, fmt.Errorf("read the recorded points: %s", message)
+	}
+	return replies, decoder.Finish()
 }
 
 // copyRecorded writes the unstored points of recording rules to at most one file.
 func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) ([]File, error) {
-	body, err := s.send(ctx, http.MethodGet, recordedPath, map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness}, nil)
+	parameters := formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness})
+	var replies [][]byte
+	err := s.retry(ctx, func(ctx context.Context) error {
+		response, err := s.client.Send(ctx, http.MethodGet, recordedPath, parameters, nil)
+		if err == nil {
+			replies, err = splitRecorded(response)
+		}
+		return err
+	})
 	writer := newFileWriter(s.directory, 0)
 	writer.info.Name = "recorded.pages"
-	for decoder := wire.NewDecoder(body); len(decoder.Rest()) > 0 && err == nil; {
+	for ; len(replies) > 0 && err == nil; replies = replies[1:] {
 		var reply exportReply
-		if reply, err = decodeVerifiedReply(decoder.Blob()); err == nil {
+		if reply, err = decodeVerifiedReply(replies[0]); err == nil {
 			err = writer.addPage(reply)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"strconv"
 
 	"panedb/internal/api"
+	"panedb/internal/budget"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
@@ -51,13 +52,16 @@ type Config struct {
 	Transport   *rpc.Transport
 	Partitions  *partition.Set
 	Ingest      *ingest.Service
-	// VisitUnstoredPoints is the method of rules.Service, or nil for a node without one.
+	// Memory is the node's budget, or nil.
+	Memory *budget.Budget
+	// VisitUnstoredPoints is the method of rules.Service.
 	VisitUnstoredPoints func(context.Context, topology.Published, func([]summary.Series) error) error
 }
 
 // Service exports and restores pages. No goroutine outlives a request.
 type Service struct {
 	config                    Config
+	memory                    *budget.Account
 	exportSlots, restoreSlots chan struct{}
 }
 
@@ -72,17 +76,19 @@ type epochInfo struct {
 
 // Register serves the endpoints on server and the peer method on config.Transport.
 func Register(server *api.Server, config Config) {
-	s := &Service{config, make(chan struct{}, maxConcurrentPages), make(chan struct{}, maxConcurrentPages)}
+	s := &Service{config, config.Memory.NewAccount("backup", budget.ClassRead), make(chan struct{}, maxConcurrentPages), make(chan struct{}, maxConcurrentPages)}
 	config.Transport.Handle(exportMethod, s.handlePeerExport)
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
-	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request) ([]byte, error)) {
+	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request, *budget.Reservation) ([]byte, error)) {
 		server.Handle(api.Admin, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			reply, err := serve(w, r)
+			memory := s.memory.NewReservation()
+			defer memory.Close()
+			w.Header().Set("Content-Type", "application/octet-stream")
+			reply, err := serve(w, r, memory)
 			if err != nil {
 				server.WriteError(w, err)
 				return
 			}
-			w.Header().Set("Content-Type", "application/octet-stream")
 			_, _ = w.Write(reply) // A write fails only if the client has gone.
 		}))
 	}
@@ -108,7 +114,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 }
 
 // serveExport reads at the given epoch or, if that is 0, at the published one.
-func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.Reservation) ([]byte, error) {
 	var request exportRequest
 	var partitionID, epochNumber, firstID int64
 	err := parseIntegers(r.URL.Query(), map[string]*int64{
@@ -135,7 +141,7 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request) ([]byte, e
 	return s.exportFromAnyReplica(r.Context(), request)
 }
 
-func (s *Service) serveRestore(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *budget.Reservation) ([]byte, error) {
 	var minTime, maxTime, isProgress int64
 	if err := parseIntegers(r.URL.Query(), map[string]*int64{"min_time": &minTime, "max_time": &maxTime, "progress": &isProgress}); err != nil {
 		return nil, err
@@ -145,9 +151,19 @@ func (s *Service) serveRestore(w http.ResponseWriter, r *http.Request) ([]byte, 
 		return nil, err
 	}
 	defer release()
-	page, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPageBytes))
-	if err != nil {
+	if r.ContentLength < 0 || r.ContentLength > maxPageBytes {
+		return nil, ErrInvalid.Errorf("the page has the Content-Length %d, expected 0 to %d", r.ContentLength, maxPageBytes)
+	}
+	if err := memory.Grow(r.ContentLength); err != nil {
+		return nil, err
+	}
+	page := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, page); err != nil {
 		return nil, ErrInvalid.Errorf("read the page: %w", err)
+	}
+	// Decoding copies the labels of the decompressed page.
+	if err := memory.Grow(2 * int64(getDecompressedSize(page))); err != nil {
+		return nil, err
 	}
 	return nil, s.restorePage(r.Context(), page, minTime, maxTime, isProgress != 0)
 }
