@@ -29,13 +29,14 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	if w.usesSharedTable(j, rows) {
 		return s.shared.addRows(w, j, rows, firstStep)
+	} else if j.spec.Merge == cell.Rows {
+		return w.appendSurvivors(j, s, rows, first, firstStep)
 	}
+	w.binder.getBinding(j.groupsIndex) // Other units must not wait for this label work.
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
 	var err error
-	if j.spec.Merge == cell.Rows {
-		err = w.appendSurvivors(j, a, rows, first, firstStep)
-	} else if j.usesFixedSums() && !rows.hasResiduals() {
+	if j.usesFixedSums() && !rows.hasResiduals() {
 		err = w.addFixedSums(j, a, rows, firstStep)
 	} else if err = w.resolveGroups(j, a, rows); err == nil {
 		w.addToGroups(j, a.table, rows, firstStep)
@@ -43,12 +44,12 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 	return cmp.Or(err, j.checkMemory(a))
 }
 
-// createGroup returns the new group, or -1 if the request excludes it.
-func (a *accumulator) createGroup(j *job, set labels.Labels) (int, error) {
-	if j.selectedGroups != nil && !j.selectedGroups[set] {
+// createGroup returns the new group for a number in the dictionary, or -1 if the request excludes it.
+func (a *accumulator) createGroup(j *job, number int32) (int, error) {
+	if j.selectedGroups != nil && !j.selectedGroups[j.getDictionary().GetLabels(number)] {
 		return -1, nil
 	}
-	group := a.table.AppendGroups(set)
+	group := a.table.AppendNumber(number)
 	if group%memoryCheckInterval == memoryCheckInterval-1 {
 		return group, j.checkMemory(a)
 	}
@@ -57,26 +58,26 @@ func (a *accumulator) createGroup(j *job, set labels.Labels) (int, error) {
 
 // appendSurvivors reads the labels of only those rows that have a point. index is
 // that of the first point.
-func (w *worker) appendSurvivors(j *job, a *accumulator, rows value, index, firstStep int) error {
-	var known groupList
-	for ; index < len(rows.Values); index += vector.FindPoint(rows.Values[index:]) {
-		row := index / rows.StepCount
-		var set labels.Labels
-		if j.family.state != nil {
-			set = w.binder.getResultLabels(j.groupsIndex, row, &known)
-		} else {
-			set = a.rowLabels.copyLabels(w.binder.encodeLabels(j.rowsIndex, row))
+func (w *worker) appendSurvivors(j *job, s *sink, rows value, index, firstStep int) error {
+	w.groupRows = w.groupRows[:0]
+	for row := index / rows.StepCount; row*rows.StepCount < len(rows.Values); row++ {
+		if vector.FindPoint(rows.Row(row)) < rows.StepCount {
+			w.groupRows = append(w.groupRows, int32(row))
 		}
-		group, err := a.createGroup(j, set)
+	}
+	numbers := w.binder.numberResults(j.groupsIndex, w.groupRows)
+	a := s.acquireAccumulator(j, w)
+	defer s.releaseAccumulator(a)
+	for _, row := range w.groupRows {
+		group, err := a.createGroup(j, numbers[row]-1)
 		if err != nil {
 			return err
 		}
 		if group >= 0 {
-			a.table.AddRange(group, firstStep, rows.Row(row))
+			a.table.AddRange(group, firstStep, rows.Row(int(row)))
 		}
-		index = (row + 1) * rows.StepCount
 	}
-	return nil
+	return j.checkMemory(a)
 }
 
 // groupResolver translates the rows of a shard to the groups of one accumulator.
@@ -84,20 +85,18 @@ type groupResolver struct {
 	job         *job
 	accumulator *accumulator
 	numbers     []int32 // per row, in the dictionary
-	dictionary  groupList
 }
 
 func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
 	numbers := w.binder.getGroupNumbers(j.groupsIndex)
-	dictionary := j.listGroups()
-	a.tableGroups = extendTo(a.tableGroups, len(dictionary.entries))
-	return groupResolver{j, a, numbers, dictionary}
+	a.tableGroups = extendTo(a.tableGroups, j.countGroups())
+	return groupResolver{j, a, numbers}
 }
 
-// listGroups returns the dictionary of the job's grouping, as far as shards are bound.
-func (j *job) listGroups() groupList {
-	return j.family.program.shapes[j.groupsIndex].dictionary.listGroups()
-}
+func (j *job) getDictionary() *dictionary { return j.family.program.shapes[j.groupsIndex].dictionary }
+
+// countGroups returns the size of the dictionary of the job's grouping, as far as shards are bound.
+func (j *job) countGroups() int { return len(j.getDictionary().listGroups().entries) }
 
 // extendTo appends zeros up to length. The first allocation has room for the groups that churn
 // adds to a cached dictionary. Later ones double, since the dictionary is then still being filled.
@@ -115,7 +114,7 @@ func (r *groupResolver) resolveGroup(row int) (int32, error) {
 	if *entry != 0 {
 		return *entry - 1, nil
 	}
-	group, err := r.accumulator.createGroup(r.job, r.dictionary.getLabels(r.numbers[row]))
+	group, err := r.accumulator.createGroup(r.job, r.numbers[row])
 	*entry = int32(group + 1)
 	if group < 0 {
 		*entry = -1

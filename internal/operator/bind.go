@@ -65,10 +65,11 @@ func (b *binding) getPosition(row int) int {
 
 // binder gives the bindings and the labels of the shapes of a program in one shard.
 type binder struct {
-	program  *program
-	reader   *store.Reader
-	ids      []store.SeriesID
-	bindings []*binding
+	program   *program
+	reader    *store.Reader
+	ids       []store.SeriesID
+	bindings  []*binding
+	selectors indexedSelectors
 	// The bindings have grown by addedBytes, and the dictionaries by addedGroupBytes.
 	addedBytes, addedGroupBytes int64
 	// work counts for the job that is being evaluated. Between jobs it is sharedWork.
@@ -115,7 +116,7 @@ func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, 
 
 // detach drops every reference to the reader and to its labels.
 func (b *binder) detach() {
-	b.program, b.reader, b.ids, b.bindings = nil, nil, nil, nil
+	b.program, b.reader, b.ids, b.bindings, b.selectors = nil, nil, nil, nil, nil
 	clear(b.buffer[:cap(b.buffer)])
 	for _, column := range b.labelColumns {
 		clear(column.Values)
@@ -160,7 +161,11 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 	var bound *binding
 	switch s.kind {
 	case selectShape:
-		bound = b.bindSelector(s.filter)
+		if matchSeries := b.selectors[shapeIndex]; matchSeries != nil {
+			bound = b.bindSeries(matchSeries())
+		} else {
+			bound = b.bindSelector(s.filter)
+		}
 	case relabelShape:
 		bound = b.bindRelabel(s)
 	case binaryShape:

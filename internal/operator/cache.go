@@ -17,7 +17,32 @@ const (
 	// idleTimeout is how long an unused family, layout or shape is kept. It exceeds
 	// 5 minutes, which is a common interval of rules with long windows.
 	idleTimeout = 6 * time.Minute
+	// What has been used at shorter intervals is kept for idleIntervalCount of them, and at least minIdleTimeout.
+	idleIntervalCount, minIdleTimeout = 4, 90 * time.Second
+	// Uses within minUseInterval of each other belong to one pane close.
+	minUseInterval = 5 * time.Second
 )
+
+// usage records when something cached was used.
+type usage struct {
+	lastUsed        time.Time
+	longestInterval time.Duration
+}
+
+func (u *usage) recordUse(now time.Time) {
+	if !u.lastUsed.IsZero() {
+		u.longestInterval = max(u.longestInterval, now.Sub(u.lastUsed))
+	}
+	u.lastUsed = now
+}
+
+func (u *usage) isIdle(now time.Time) bool {
+	timeout := idleTimeout
+	if u.longestInterval > minUseInterval {
+		timeout = min(max(idleIntervalCount*u.longestInterval, minIdleTimeout), idleTimeout)
+	}
+	return now.Sub(u.lastUsed) > timeout
+}
 
 // bindingCache holds the states of recurring families. While it is full it admits no
 // new family, which is then bound anew on every call.
@@ -75,7 +100,7 @@ func (c *bindingCache) acquireState(key stateKey, p *program) *familyState {
 		c.mutex.Unlock()
 		return nil
 	}
-	state.lastUsed = time.Now()
+	state.recordUse(time.Now())
 	c.mutex.Unlock()
 	state.acquireSlots(p)
 	return state
@@ -114,7 +139,7 @@ func (c *bindingCache) sweep(now time.Time, maxBytes int64) {
 	c.sweepMutex.Lock()
 	defer c.sweepMutex.Unlock()
 	c.mutex.Lock()
-	maps.DeleteFunc(c.states, func(_ stateKey, state *familyState) bool { return now.Sub(state.lastUsed) > idleTimeout })
+	maps.DeleteFunc(c.states, func(_ stateKey, state *familyState) bool { return state.isIdle(now) })
 	states := maps.Clone(c.states)
 	newestFirst := slices.SortedFunc(maps.Keys(states), func(a, b stateKey) int { return states[b].lastUsed.Compare(states[a].lastUsed) })
 	c.mutex.Unlock()

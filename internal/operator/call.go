@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
@@ -91,6 +92,7 @@ type unit struct {
 	changes []store.LateChange
 	// isRepeated says that a recent pane close of the family read the partition on this node too.
 	isRepeated bool
+	selectors  indexedSelectors
 }
 
 // addStepJobs adds a job for the steps of each request, and returns their expressions, with nil for a failure.
@@ -253,8 +255,27 @@ func (c *call) addStepJob(x *expression, request *Request, result *Result) {
 		key := c.newSharingKey(x, request)
 		widest := c.widestSelectors[key]
 		bases := widest[slices.IndexFunc(widest, func(other baseSet) bool { return other.includes(x.widest) })]
+		if key.mode == recurringMode {
+			bases = x.keepWiderBases(bases, time.Now())
+		}
 		c.addJob(newJob(c, x, request, result, request.Steps), bases, key)
 	}
+}
+
+// sharedBases is the series of a family that an expression has joined, and when.
+type sharedBases struct {
+	baseSet
+	joinedAt time.Time
+}
+
+// keepWiderBases returns bases, unless a recent call gave x others that they do not include. Summaries with
+// wide panes skip most calls, and x would otherwise keep bindings and lookaheads in two families.
+func (x *expression) keepWiderBases(bases baseSet, now time.Time) baseSet {
+	if last := x.lastBases.Load(); last != nil && !bases.includes(last.baseSet) && now.Sub(last.joinedAt) < idleTimeout {
+		return last.baseSet
+	}
+	x.lastBases.Store(&sharedBases{bases, now})
+	return bases
 }
 
 func (c *call) addCorrectionJobs(x *expression, request *Request, result *Result) {

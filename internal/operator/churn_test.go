@@ -109,3 +109,31 @@ func TestLargeInstanceEqualsPrometheus(t *testing.T) {
 		requireCorrection(t, summary, f.evaluateAt(held, previous)[0].Table, f.evaluateAt(held, f.Epoch())[0].Table, correction)
 	}
 }
+
+func TestNewSelectorReadsNoLabelsOfBoundSeries(t *testing.T) {
+	const podCount = 3000
+	f, exporter := newFixture(t, 1, operator.Config{}), newPodExporter(rand.New(rand.NewPCG(3, 1)), podCount)
+	summaries := []compiler.Summary{{Local: "usage", Merge: cell.Sum}}
+	for index, matchers := range []string{"", `{namespace="3",pod=~"1.*"}`, `{pod!="7",missing=""}`, `{pod="none"}`, `{pod!=""}`} {
+		exporter.appendScrape(f, start+int64(index)*pane)
+		added := compiler.Summary{Local: "usage" + matchers, Merge: cell.Count}
+		summaries = append(summaries, added)
+		results := f.evaluateAt(newRequests(summaries, operator.Request{Steps: f.listLastPanes(1), Recurring: true}), f.Epoch())
+		var total work.Counts
+		for i, result := range results {
+			requireEqualResults(t, summaries[i], f.rebuild(operator.Request{Summary: summaries[i], Steps: f.listLastPanes(1)}), result)
+			total.Add(result.Work)
+		}
+		require.Less(t, total[work.SeriesBound], int64(podCount/2), matchers)
+	}
+}
+
+func TestSummaryStaysInTheFamilyOfOneWithWiderPanes(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	f.appendHosts(start, 0, 10)
+	narrow := newRecurringRequest(`m{zone="1"}`, start)
+	f.evaluateAt([]operator.Request{narrow, newRecurringRequest("m", start)}, f.Epoch())
+	require.Equal(t, []float64{5}, f.evaluateValues(narrow))
+	familyCount, _ := f.evaluator.SweepCache(0)
+	require.Equal(t, 1, familyCount)
+}

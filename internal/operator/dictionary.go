@@ -40,32 +40,18 @@ var (
 	_ map[labels.Labels]bool
 )
 
-// getLabels returns labels that share the memory of a chunk.
-func (g *groupList) getLabels(number int32) labels.Labels {
-	return borrowLabels(g.getLabelBytes(number))
-}
-
 // borrowLabels converts a result of labels.Labels.Bytes, which must not change afterwards.
-func borrowLabels(encoded []byte) labels.Labels {
-	text := wire.BorrowString(encoded)
-	return *(*labels.Labels)(unsafe.Pointer(&text))
-}
-
-// labelChunk copies many label sets with few allocations. It never overwrites a byte.
-type labelChunk []byte
-
-func (c *labelChunk) copyLabels(encoded []byte) labels.Labels {
-	if len(*c)+len(encoded) > cap(*c) {
-		*c = make(labelChunk, 0, max(len(encoded), min(2*cap(*c), maxLabelChunkBytes)))
-	}
-	*c = append(*c, encoded...)
-	return borrowLabels((*c)[len(*c)-len(encoded):])
+func borrowLabels(encoded string) labels.Labels {
+	return *(*labels.Labels)(unsafe.Pointer(&encoded))
 }
 
 // dictionary numbers the groups of one shape, across all partitions of the node. It never
 // drops a group. A cached one is replaced as it grows, and only the groups of remaining
 // series are copied to its successor.
 type dictionary struct {
+	// id is 0 unless the dictionary is cached.
+	id uint64
+
 	mutex  sync.RWMutex
 	groups groupList
 	// published is a copy of groups, for readers without the mutex.
@@ -74,6 +60,14 @@ type dictionary struct {
 	slots []int32
 	// freeBytes is what remains of the last chunk, and chunkBytes the size of all.
 	freeBytes, chunkBytes int
+}
+
+// GetID implements cell.Numbering.
+func (d *dictionary) GetID() uint64 { return d.id }
+
+// GetLabels implements cell.Numbering.
+func (d *dictionary) GetLabels(number int32) labels.Labels {
+	return borrowLabels(wire.BorrowString(d.published.Load().getLabelBytes(number)))
 }
 
 // findSlot returns the slot of hash, or the free one where it belongs.

@@ -3,6 +3,7 @@ package operator
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -54,7 +55,7 @@ type scalar struct {
 	isConstant bool
 }
 
-// expression is a compiled summary. It is immutable.
+// expression is a compiled summary. It is immutable, except for lastBases.
 type expression struct {
 	summary compiler.Summary
 	spec    cell.Spec
@@ -71,6 +72,7 @@ type expression struct {
 	selectors, widest, metrics baseSet
 	// summedRate is not nil if the expression can read native histograms.
 	summedRate *parser.Call
+	lastBases  atomic.Pointer[sharedBases]
 }
 
 // getExpression compiles a summary, or finds it in the cache.

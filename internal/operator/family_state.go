@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/cell"
 	"panedb/internal/topology"
 )
 
@@ -21,23 +22,23 @@ type shapeSlot struct {
 	index int
 	// userCount counts the running calls that use the index.
 	userCount int
-	lastUsed  time.Time
+	usage
 	// dictionary is set only for a groupShape or a resultShape. settledGroupCount is 0, or its size
 	// when the first call that used it ended.
 	dictionary        *dictionary
 	settledGroupCount int
 }
 
-// hasManyNewGroups reports whether the dictionary has grown by a quarter. As many groups have probably ended.
+// hasManyNewGroups reports whether the dictionary has grown by half. As many groups have probably ended.
 func (s *shapeSlot) hasManyNewGroups() bool {
 	const minGrowth = 64
-	return s.settledGroupCount > 0 && len(s.dictionary.listGroups().entries) > s.settledGroupCount+s.settledGroupCount/4+minGrowth
+	return s.settledGroupCount > 0 && len(s.dictionary.listGroups().entries) > s.settledGroupCount+s.settledGroupCount/2+minGrowth
 }
 
 // familyState is what a family keeps between calls.
 type familyState struct {
-	// lastUsed is guarded by bindingCache.mutex.
-	lastUsed time.Time
+	// usage is guarded by bindingCache.mutex.
+	usage
 
 	mutex       sync.Mutex
 	layouts     map[topology.PartitionID]*layout
@@ -63,10 +64,13 @@ func (s *familyState) acquireSlots(p *program) {
 	for i := range p.shapes {
 		use := &p.shapes[i]
 		slot := s.slots[use.id]
-		if slot == nil {
-			slot = &shapeSlot{index: s.allocateIndex(), dictionary: use.dictionary}
+		use.isNew = slot == nil
+		if use.isNew {
+			slot = &shapeSlot{index: s.allocateIndex()}
 			s.slots[use.id] = slot
-		} else if slot.hasManyNewGroups() {
+		}
+		if use.dictionary != nil && (use.isNew || slot.hasManyNewGroups()) {
+			use.dictionary.id = cell.NewNumberingID()
 			slot.dictionary, slot.settledGroupCount = use.dictionary, 0
 		}
 		slot.userCount++
@@ -91,7 +95,7 @@ func (s *familyState) releaseSlots(p *program) {
 	for _, use := range p.shapes {
 		slot := s.slots[use.id]
 		slot.userCount--
-		slot.lastUsed = now
+		slot.recordUse(now)
 		if use.dictionary != nil && use.dictionary == slot.dictionary && slot.settledGroupCount == 0 {
 			slot.settledGroupCount = len(slot.dictionary.listGroups().entries)
 		}
@@ -103,7 +107,7 @@ func (s *familyState) removeIdleParts(now time.Time) (removedIndexes []int, dict
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, slot := range s.slots {
-		if slot.userCount == 0 && now.Sub(slot.lastUsed) > idleTimeout {
+		if slot.userCount == 0 && slot.isIdle(now) {
 			removedIndexes = append(removedIndexes, slot.index)
 			delete(s.slots, id)
 		} else if slot.dictionary != nil {

@@ -1,7 +1,9 @@
 package operator
 
 import (
-	"github.com/prometheus/prometheus/model/labels"
+	"math/bits"
+	"slices"
+	"sync"
 
 	"panedb/internal/cell"
 	"panedb/internal/exactsum"
@@ -49,7 +51,7 @@ func (f *fixedTerms) convert(j *job, rows value) {
 func (w *worker) addFixedSums(j *job, a *accumulator, rows value, firstStep int) error {
 	w.fixed.convert(j, rows)
 	bound := w.binder.getBinding(j.groupsIndex)
-	a.sums = extendTo(a.sums, len(j.listGroups().entries)*j.steps.Count)
+	a.extendSums(j.countGroups() * j.steps.Count)
 	// One of the two lists is empty.
 	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, bound.narrowNumbers, w.fixed.terms, rows.StepCount)
 	exactsum.MergeScattered(a.sums[firstStep:], j.steps.Count, bound.indexes, w.fixed.terms, rows.StepCount)
@@ -67,6 +69,32 @@ func (w *worker) addFixedSums(j *job, a *accumulator, rows value, firstStep int)
 	return nil
 }
 
+// sumPools holds zeroed arrays for accumulator.sums, by the logarithm of their capacity.
+var sumPools [bits.UintSize]sync.Pool
+
+// extendSums appends empty sums up to length.
+func (a *accumulator) extendSums(length int) {
+	if length > cap(a.sums) {
+		class := bits.Len(uint(length - 1))
+		sums, found := sumPools[class].Get().(*[]exactsum.Fixed)
+		if !found {
+			sums = new(make([]exactsum.Fixed, 0, 1<<class))
+		}
+		extended := append((*sums)[:0], a.sums...)
+		a.releaseSums()
+		a.sums = extended
+	}
+	a.sums = a.sums[:length]
+}
+
+func (a *accumulator) releaseSums() {
+	if sums := a.sums; sums != nil {
+		clear(sums)
+		sumPools[bits.Len(uint(cap(sums)-1))].Put(&sums)
+	}
+	a.sums = nil
+}
+
 // mergeFixedSums moves the sums of other to a.
 func (a *accumulator) mergeFixedSums(other *accumulator) {
 	if len(other.sums) > len(a.sums) {
@@ -75,7 +103,7 @@ func (a *accumulator) mergeFixedSums(other *accumulator) {
 	for i := range other.sums {
 		a.sums[i].Merge(&other.sums[i])
 	}
-	other.sums = nil
+	other.releaseSums()
 }
 
 // flushFixedSums moves a.sums to a.table.
@@ -83,23 +111,16 @@ func (a *accumulator) flushFixedSums(j *job) {
 	if len(a.sums) == 0 {
 		return
 	}
-	dictionary, stepCount := j.listGroups(), j.steps.Count
-	a.tableGroups = extendTo(a.tableGroups, len(dictionary.entries))
-	added := make([]labels.Labels, 0, len(a.sums)/stepCount)
-	for number := range cap(added) {
-		for step := 0; step < stepCount && a.tableGroups[number] == 0; step++ {
-			if a.sums[number*stepCount+step].Count() > 0 {
-				added = append(added, dictionary.getLabels(int32(number)))
-				a.tableGroups[number] = int32(a.table.GroupCount() + len(added))
-			}
+	stepCount, scale := j.steps.Count, exactsum.Scale(j.scale.Load())
+	hasTerms := func(sum exactsum.Fixed) bool { return sum.Count() > 0 }
+	a.table.ReserveGroups(len(a.sums) / stepCount)
+	for number := range len(a.sums) / stepCount {
+		switch sums := a.sums[number*stepCount:][:stepCount]; {
+		case number < len(a.tableGroups) && a.tableGroups[number] > 0:
+			a.table.AddFixed(int(a.tableGroups[number]-1), sums, scale)
+		case slices.ContainsFunc(sums, hasTerms):
+			a.table.AddFixed(a.table.AppendNumber(int32(number)), sums, scale)
 		}
 	}
-	a.table.AppendGroups(added...)
-	scale := exactsum.Scale(j.scale.Load())
-	for number, group := range a.tableGroups[:cap(added)] {
-		if group > 0 {
-			a.table.AddFixed(int(group-1), a.sums[number*stepCount:][:stepCount], scale)
-		}
-	}
-	a.sums = nil
+	a.releaseSums()
 }

@@ -147,17 +147,28 @@ func (b *binder) bindResults(s *programShape) *binding {
 	return &binding{rowCount: rowCount, indexes: make([]int32, rowCount), dictionary: s.dictionary}
 }
 
-// getResultLabels returns the labels of a row of a resultShape from its dictionary, to which
-// it adds them at their first use. known is the caller's copy of the groups, which it updates.
-func (b *binder) getResultLabels(shapeIndex, row int, known *groupList) labels.Labels {
-	bound := b.getBinding(shapeIndex)
-	if bound.indexes[row] == 0 {
-		encoded := b.encodeLabels(shapeIndex, row)
-		b.addedGroupBytes += bound.dictionary.numberGroups(bound.indexes[row:], []identity{xxh3.Hash128(encoded)}, &b.newGroups, func(int) []byte { return encoded })
+// numberResults returns, by row of a resultShape, the number in its dictionary plus one. It sets
+// those of rows, whose labels it adds to the dictionary at their first use.
+func (b *binder) numberResults(shapeIndex int, rows []int32) []int32 {
+	bound, added := b.getBinding(shapeIndex), &b.newGroups
+	added.rows, added.encoded, added.ends = added.rows[:0], added.encoded[:0], added.ends[:0]
+	b.hashes = sliceutil.Resize(b.hashes, bound.rowCount)
+	for _, row := range rows {
+		if bound.indexes[row] == 0 {
+			added.rows = append(added.rows, row)
+		}
+	}
+	if len(added.rows) == 0 {
+		return bound.indexes
+	}
+	for _, row := range added.rows {
+		encoded := b.encodeLabels(shapeIndex, int(row))
+		b.hashes[row], added.encoded = xxh3.Hash128(encoded), append(added.encoded, encoded...)
+		added.ends = append(added.ends, len(added.encoded))
+	}
+	b.addedGroupBytes += bound.dictionary.addGroups(bound.indexes, b.hashes, added)
+	for _, row := range added.rows {
 		bound.indexes[row]++
 	}
-	if int(bound.indexes[row]) > len(known.entries) {
-		*known = bound.dictionary.listGroups()
-	}
-	return known.getLabels(bound.indexes[row] - 1)
+	return bound.indexes
 }

@@ -83,12 +83,23 @@ type accumulator struct {
 	tableGroups []int32
 	// sums holds, by number in the dictionary and step, what table does not have yet.
 	sums []exactsum.Fixed
-	// rowLabels holds the labels of the newest rows that are in no dictionary.
-	rowLabels labelChunk
 	// lastWorker probably has the cells in its CPU cache.
 	lastWorker *worker
 	// measuredBytes is the part of job.memory that belongs to this accumulator.
 	measuredBytes int64
+}
+
+// hasShortRows reports whether appending a row takes less time than merging it would.
+func (j *job) hasShortRows() bool {
+	return j.spec.Merge == cell.Rows && j.steps.Count <= maxFixedStepCount
+}
+
+func (j *job) newAccumulator(w *worker) *accumulator {
+	table := cell.NewNumberedTable(j.spec, j.steps, j.getDictionary())
+	if j.hasShortRows() {
+		table.ReserveGroups(j.countGroups())
+	}
+	return &accumulator{table: table, lastWorker: w}
 }
 
 // sink holds the accumulators of a job: about one per worker while they are small.
@@ -106,13 +117,22 @@ type sink struct {
 func (j *job) getAccumulatorLimit() int {
 	// Merging these tables hashes the labels of each group, which costs more than waiting for one table.
 	const maxMergedGroupCount = 8192
-	if merge := j.spec.Merge; (merge == cell.Count || merge == cell.Min || merge == cell.Max) && len(j.listGroups().entries) > maxMergedGroupCount {
+	if merge := j.spec.Merge; (merge == cell.Count || merge == cell.Min || merge == cell.Max) && j.countGroups() > maxMergedGroupCount {
+		return 1
+	}
+	if j.hasShortRows() {
 		return 1
 	}
 	if workers := j.call.config.Workers; j.memory.GetBytes() > smallTableBytes && j.spec.Merge != cell.Sketch {
 		return max(2*workers/len(j.family.jobs), 2)
 	}
 	return math.MaxInt
+}
+
+// prefersPrivateTables reports whether moving the cells between CPU caches for each shard would
+// cost more than one merge. With more groups than a shard has series, few cells move twice.
+func (j *job) prefersPrivateTables() bool {
+	return j.spec.Merge == cell.Sum && !j.isCorrection && j.countGroups() <= maxShardSeries && j.memory.GetBytes() <= smallTableBytes
 }
 
 func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
@@ -126,10 +146,9 @@ func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
 	}
 	last := len(s.idle) - 1
 	index := slices.IndexFunc(s.idle, func(a *accumulator) bool { return a.lastWorker == w })
-	// Moving the cells between CPU caches for each shard would cost more than one merge.
-	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.memory.GetBytes() <= smallTableBytes && j.spec.Merge == cell.Sum && !j.isCorrection {
+	if last < 0 || index < 0 && s.count < j.call.config.Workers && j.prefersPrivateTables() {
 		s.count++
-		return &accumulator{table: cell.NewTable(j.spec, j.steps), lastWorker: w}
+		return j.newAccumulator(w)
 	}
 	if index < 0 {
 		index = last

@@ -135,22 +135,13 @@ func (s *shard) isUnpublished() bool { return s.epochNumber == 0 }
 func (e *layoutEdit) dropEndedSeries(ended runs.List) runs.List {
 	var dropped []runs.Run
 	for index, old := range e.shards {
-		var endedPositions []int
-		var liveRange runs.Run
-		for position, id := range old.ids {
-			if id < liveRange.Start || id >= liveRange.End {
-				liveRange = ended.FindGap(id)
-			}
-			if id == liveRange.End {
-				endedPositions = append(endedPositions, position)
-			}
-		}
+		endedPositions := appendPositions(nil, old.ids, ended)
 		if compactionDivisor*len(endedPositions) < len(old.ids) {
 			continue
 		}
 		compacted := &shard{}
 		for position, id := range old.ids {
-			if len(endedPositions) > 0 && endedPositions[0] == position {
+			if len(endedPositions) > 0 && int(endedPositions[0]) == position {
 				endedPositions, dropped = endedPositions[1:], append(dropped, runs.Run{Start: id, End: id + 1})
 			} else {
 				compacted.appendSeries(old, position)

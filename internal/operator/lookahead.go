@@ -178,10 +178,7 @@ func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceK
 	// A lookahead for one evaluation reads the interior of its windows from the headers of blocks.
 	single := window.NewLookahead(key, len(ids))
 	single.Restart([]int64{key.LongWidth}, l.ends.Start, l.ends.End(), l.reader.RetentionCutoff())
-	l.rows = l.rows[:0]
-	for row := range ids {
-		l.rows = append(l.rows, int32(row))
-	}
+	l.rows = appendSequence(l.rows[:0], len(ids))
 	return single, l.recorder.Update(single, l.reader, ids, l.ends.Start, l.ends.End())
 }
 
@@ -269,6 +266,11 @@ func (l *lookaheadScanner) servesOlderEpoch(cached *cachedLookahead) bool {
 // findRows sets l.rows and marks them as used. It reports whether cached has all of ids.
 func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesID) bool {
 	l.rows = l.rows[:0]
+	if len(ids) == len(cached.ids) && (&ids[0] == &cached.ids[0] || slices.Equal(ids, cached.ids)) {
+		l.rows = appendSequence(l.rows, len(ids))
+		clear(cached.idleRestarts)
+		return !cached.isInherited
+	}
 	for row, id := range cached.ids {
 		if len(l.rows) < len(ids) && id == ids[len(l.rows)] {
 			l.rows, cached.idleRestarts[row] = append(l.rows, int32(row)), 0

@@ -193,7 +193,7 @@ func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
 // The series of one scrape end, with or without a stale marker, and some resume.
 func TestLookaheadKeepsEndedSeriesInTheirRun(t *testing.T) {
 	summaries := []compiler.Summary{{Local: "m", Merge: cell.Rows}, {Local: "sum_over_time(m[2m])", Merge: cell.Sum}}
-	for _, function := range []string{"rate", "delta", "sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time"} {
+	for _, function := range []string{"rate", "delta", "irate", "idelta", "sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time"} {
 		for _, width := range []string{"40s", "4m", "2h"} {
 			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf("%s(m[%s])", function, width), Merge: cell.Rows})
 		}

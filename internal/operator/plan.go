@@ -131,30 +131,36 @@ func (c *call) planUnits(plan *partitionPlan) []unit {
 	case f.mode == correctionMode:
 		return c.planCorrections(f, plan.partitionIndex)
 	case f.state != nil:
-		return c.planCachedShards(f, partition, plan.ids)
+		return c.planCachedShards(f, partition, plan)
 	}
 	ids := c.selectSeries(f, partition).Expand()
 	f.sharedWork.addSelection(0, len(ids), selectionWeight)
-	return f.newUnits(partition, f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), false)
+	return newUnits(f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), unit{family: f, partition: partition, steps: f.allSteps})
 }
 
-func (c *call) planCachedShards(f *family, partition *Partition, selected runs.List) []unit {
+func (c *call) planCachedShards(f *family, partition *Partition, plan *partitionPlan) []unit {
 	cached := f.state.getLayout(partition.ID)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	addedCount := cached.updateShards(partition.Reader, f.newSharder(1), selected)
+	addedCount := cached.updateShards(partition.Reader, f.newSharder(1), plan.ids)
 	c.cache.checkReader(partition.Reader)
 	f.sharedWork.addSelection(0, addedCount, f.jobs[0].shardKey.getWeight())
 	bytes := cached.measureBytes()
 	c.cache.account.Add(bytes - cached.accountedBytes)
 	cached.accountedBytes = bytes
-	return f.newUnits(partition, cached.shards, cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)))
+	return newUnits(cached.shards, unit{
+		family: f, partition: partition, steps: f.allSteps,
+		isRepeated: cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)),
+		selectors:  newIndexedSelectors(f.program, partition.Reader, cached.members, plan.seriesCount-addedCount),
+	})
 }
 
-func (f *family) newUnits(partition *Partition, shards []*shard, isRepeated bool) []unit {
+// newUnits returns a copy of template for each of shards.
+func newUnits(shards []*shard, template unit) []unit {
 	units := make([]unit, len(shards))
 	for i, shard := range shards {
-		units[i] = unit{family: f, partition: partition, shard: shard, steps: f.allSteps, isRepeated: isRepeated}
+		units[i] = template
+		units[i].shard = shard
 	}
 	return units
 }

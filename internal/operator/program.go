@@ -37,6 +37,8 @@ type programShape struct {
 	slot         int
 	filter       []*labels.Matcher // for a selector: what the family's bases leave to check
 	dictionary   *dictionary       // for a group or a result
+	// isNew says that no cached shard has a binding of the shape yet.
+	isNew bool
 }
 
 // sourceKey identifies the leaves that share a scan.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,14 +17,14 @@ import (
 // series of all its selectors.
 type sourceScan struct {
 	ids []store.SeriesID
-	// rowsByPosition maps a position in the shard to a row. It is set only if some
-	// selector has fewer series than ids.
+	// rowsByPosition maps the position in the shard of each of ids to its row.
 	rowsByPosition []int32
 	// histogramIDs lists, ascending, the series that have native histograms.
 	histogramIDs []store.SeriesID
 	err          error
 
-	idBuffer []store.SeriesID
+	idBuffer     []store.SeriesID
+	selectedBits []uint64
 }
 
 // columnScan is one window function over the rows of a sourceScan.
@@ -138,27 +139,43 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 // collectRows sets ids to the series of any of the selectors.
 func (s *sourceScan) collectRows(b *binder, selectors []int) {
 	s.histogramIDs, s.err, s.idBuffer = s.histogramIDs[:0], nil, s.idBuffer[:0]
-	if len(selectors) == 1 && b.getBinding(selectors[0]).rowCount == len(b.ids) {
-		s.ids = b.ids
+	if slices.ContainsFunc(selectors, func(selector int) bool { return b.getBinding(selector).rowCount == len(b.ids) }) {
+		s.ids, s.rowsByPosition = b.ids, appendSequence(s.rowsByPosition[:0], len(b.ids))
 		return
 	}
 	s.rowsByPosition = sliceutil.Resize(s.rowsByPosition, len(b.ids))
-	clear(s.rowsByPosition)
-	selectsAll := false
+	s.selectedBits = sliceutil.Resize(s.selectedBits, len(b.ids)/64+1)
+	clear(s.selectedBits)
 	for _, selector := range selectors {
-		bound := b.getBinding(selector)
-		selectsAll = selectsAll || bound.rowCount == len(b.ids)
-		for _, position := range bound.indexes {
-			s.rowsByPosition[position] = 1
+		for _, position := range b.getBinding(selector).indexes {
+			s.selectedBits[position>>6] |= 1 << (position & 63)
 		}
 	}
-	for position, id := range b.ids {
-		if selectsAll || s.rowsByPosition[position] != 0 {
-			s.rowsByPosition[position] = int32(len(s.idBuffer))
-			s.idBuffer = append(s.idBuffer, id)
+	ids := s.idBuffer
+	for index, word := range s.selectedBits {
+		for ; word != 0; word &= word - 1 {
+			position := 64*index + bits.TrailingZeros64(word)
+			s.rowsByPosition[position] = int32(len(ids))
+			ids = append(ids, b.ids[position])
 		}
 	}
-	s.ids = s.idBuffer
+	s.ids, s.idBuffer = ids, ids
+}
+
+var sequence = func() (numbers [maxShardSeries]int32) {
+	for i := range numbers {
+		numbers[i] = int32(i)
+	}
+	return numbers
+}()
+
+// appendSequence appends the numbers from 0 to count-1.
+func appendSequence(numbers []int32, count int) []int32 {
+	numbers = append(numbers, sequence[:min(count, len(sequence))]...)
+	for number := len(sequence); number < count; number++ {
+		numbers = append(numbers, int32(number))
+	}
+	return numbers
 }
 
 // prepare allocates the points of a column, and reports whether any row is needed.

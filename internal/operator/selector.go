@@ -2,11 +2,13 @@ package operator
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 	"panedb/internal/work"
 )
 
@@ -64,6 +66,50 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 	b.labelTable.ReadColumn(&c.LabelColumn, name)
 	b.work.addLabelWork(len(c.Values), labelValueWeight)
 	return c
+}
+
+// indexedSelectors has, by shape, the series of one partition that a selector matches.
+type indexedSelectors map[int]func() runs.List
+
+// newIndexedSelectors returns the new selectors of p, if searching the index for each costs
+// less than reading the labels of boundCount series, which other selectors have been bound to.
+func newIndexedSelectors(p *program, reader *store.Reader, ids runs.List, boundCount int) (selectors indexedSelectors) {
+	const seriesPerSearch = 512
+	for index := range p.shapes {
+		if s := &p.shapes[index]; s.isNew && len(s.filter) > 0 {
+			if (len(selectors)+1)*seriesPerSearch > boundCount {
+				return nil
+			} else if selectors == nil {
+				selectors = indexedSelectors{}
+			}
+			selectors[index] = sync.OnceValue(func() runs.List { return reader.MatchSeries(s.matchers, ids) })
+		}
+	}
+	return selectors
+}
+
+// bindSeries returns the binding of a selector that matches the series of matched.
+func (b *binder) bindSeries(matched runs.List) *binding {
+	b.positions = appendPositions(b.positions[:0], b.ids, matched)
+	b.work.addLabelWork(len(b.ids), labelColumnWeight)
+	if len(b.positions) == len(b.ids) {
+		return getIdentityBinding(len(b.ids))
+	}
+	return &binding{rowCount: len(b.positions), indexes: slices.Clone(b.positions)}
+}
+
+// appendPositions appends the positions of those of ids that are in set. The ids mostly ascend.
+func appendPositions(positions []int32, ids []store.SeriesID, set runs.List) []int32 {
+	var gap runs.Run
+	for position, id := range ids {
+		if id < gap.Start || id >= gap.End {
+			gap = set.FindGap(id)
+		}
+		if id == gap.End {
+			positions = append(positions, int32(position))
+		}
+	}
+	return positions
 }
 
 // bindSelector evaluates each matcher once per distinct value. Of hundreds of

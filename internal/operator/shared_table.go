@@ -24,7 +24,7 @@ func (w *worker) usesSharedTable(j *job, rows value) bool {
 	}
 	const cellBytes = 20
 	w.binder.getBinding(j.groupsIndex)
-	return len(j.listGroups().entries)*j.steps.Count*cellBytes > smallTableBytes
+	return j.countGroups()*j.steps.Count*cellBytes > smallTableBytes
 }
 
 func (s *sharedTable) addRows(w *worker, j *job, rows value, firstStep int) error {
@@ -64,7 +64,7 @@ func (s *sharedTable) createGroups(w *worker, j *job, rows value) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.accumulator == nil {
-		s.accumulator, s.pageMutexes = &accumulator{table: cell.NewTable(j.spec, j.steps)}, new([64]sync.Mutex)
+		s.accumulator, s.pageMutexes = j.newAccumulator(nil), new([64]sync.Mutex)
 	}
 	return cmp.Or(w.resolveGroups(j, s.accumulator, rows), j.checkMemory(s.accumulator))
 }

@@ -57,6 +57,9 @@ func (c *call) runUnit(u *unit) {
 			u.shard.bindings = slices.Concat(u.shard.bindings, make([]*binding, missingCount))
 		}
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
+		if u.partition.Reader.Epoch().Number >= u.shard.epochNumber {
+			w.binder.selectors = u.selectors
+		}
 		lookahead := &w.current.scanner.lookahead
 		lookahead.call, lookahead.shard, lookahead.partition, lookahead.isRepeated = c, u.shard, u.partition.ID, u.isRepeated
 		lookahead.isRecurring = u.family.isRecurring

@@ -38,7 +38,8 @@ type LookaheadKey struct {
 
 var lookaheadKinds = [StandardVariance + 1]LookaheadKind{
 	Instant: instantKind, Delta: boundsKind, Count: boundsKind, First: boundsKind, Last: boundsKind, Present: boundsKind,
-	Rate: counterKind, Increase: counterKind, Sum: sumKind, Average: sumKind, Minimum: minimumKind, Maximum: maximumKind,
+	Rate: counterKind, Increase: counterKind, InstantRate: counterKind, InstantDelta: boundsKind,
+	Sum: sumKind, Average: sumKind, Minimum: minimumKind, Maximum: maximumKind,
 }
 
 // GetLookaheadKey returns the key of the Lookahead that can serve s.

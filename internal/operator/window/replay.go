@@ -152,7 +152,7 @@ func (r *run) countOlderSamples(age int64) (count int) {
 	return count
 }
 
-// evaluateWindow sets points, and p.lows for a Sum. It reports false if a sum needs more than two words.
+// evaluateWindow sets points, and p.lows for a Sum. It reports false if the run must be scanned.
 func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool {
 	kind := p.lookahead.key.Kind
 	if first > p.last || first == p.last && spec.Function.IsExtrapolated() {
@@ -166,6 +166,8 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 		p.extrapolateRows(spec, first, count-1, points)
 	case spec.Function == Instant || spec.Function == Last:
 		copy(points, p.lastValues)
+	case spec.Function == InstantRate || spec.Function == InstantDelta:
+		return p.evaluateLastPair(spec.Function, first, points)
 	case spec.Function == First:
 		copy(points, p.run.getValues(first, 0, p.buffers[1]))
 	case kind == boundsKind:
@@ -184,6 +186,40 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 	}
 	p.repairEndedRows(spec, first, points)
 	return true
+}
+
+// evaluateLastPair is evaluateWindow for the functions of the last two samples of each row.
+func (p *Replayer) evaluateLastPair(function Function, first int, points []float64) bool {
+	r := p.run
+	if !p.evaluatePair(function, first, p.last, 0, points) {
+		return false
+	}
+	for _, ended := range r.endedRows {
+		last := p.last
+		for last > first && r.samples[last].getOrdinal() >= ended.sampleCount {
+			last--
+		}
+		isKept := last == p.last || r.samples[last].getOrdinal() >= ended.sampleCount-1
+		if !isKept || !p.evaluatePair(function, first, last, int(ended.row), points[ended.row:][:1]) {
+			return false
+		}
+	}
+	return true
+}
+
+// evaluatePair sets the points of the rows from firstRow on, whose window has the kept samples from
+// first to last. It reports false if the predecessor of last is not kept.
+func (p *Replayer) evaluatePair(function Function, first, last, firstRow int, points []float64) bool {
+	r := p.run
+	if first == last {
+		matrix.FillAbsent(points)
+		return true
+	}
+	previous, values := r.getValues(last-1, firstRow, p.buffers[1][:len(points)]), r.getValues(last, firstRow, p.buffers[2][:len(points)])
+	for row := range points {
+		points[row] = function.applyToPair(previous[row], values[row], r.samples[last-1].getAge()-r.samples[last].getAge())
+	}
+	return r.samples[last-1].getOrdinal() == r.samples[last].getOrdinal()-1
 }
 
 func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points []float64) {

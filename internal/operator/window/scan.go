@@ -55,10 +55,8 @@ func (k *Kernel) evaluateEachWindow(input *samples, output []float64) {
 			point = values[from]
 		case Last:
 			point = values[to-1]
-		case InstantDelta:
-			point = values[to-1] - values[to-2]
-		case InstantRate:
-			point = computeStepIncrease(values[to-2], values[to-1]) / (float64(timestamps[to-1]-timestamps[to-2]) / 1000)
+		case InstantDelta, InstantRate:
+			point = function.applyToPair(values[to-2], values[to-1], timestamps[to-1]-timestamps[to-2])
 		case Derivative:
 			point, _ = fitLine(timestamps[from:to], values[from:to], timestamps[from], &k.timeSums[step])
 		case PredictLinear:
@@ -73,11 +71,15 @@ func (k *Kernel) evaluateEachWindow(input *samples, output []float64) {
 	}
 }
 
-func computeStepIncrease(previous, value float64) float64 {
-	if value < previous {
-		return value
+// applyToPair evaluates InstantRate or InstantDelta from two samples that are gap milliseconds apart.
+func (f Function) applyToPair(previous, value float64, gap int64) float64 {
+	switch {
+	case f == InstantDelta:
+		return value - previous
+	case value < previous:
+		return value / (float64(gap) / 1000)
 	}
-	return value - previous
+	return (value - previous) / (float64(gap) / 1000)
 }
 
 // compensatedSum is a sum with the rounding of Prometheus's own.
