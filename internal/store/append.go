@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/store/runs"
 )
 
 // appendBatchLength is the number of samples whose cache misses are overlapped.
@@ -100,15 +102,17 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) bool {
 	if minTime > current.sealedMaxTime {
 		return false
 	}
+	s.verified.Reset()
 	var recent [256]SeriesID
 	fill(recent[:], NoSeries)
-	var distinct []SeriesID // It may have repeats.
+	var unordered []runs.Run
 	for _, id := range ids {
-		if slot := uint64(id) * hashMultiplier >> 56; recent[slot] != id {
-			recent[slot], distinct = id, append(distinct, id)
+		if slot := uint64(id) * hashMultiplier >> 56; recent[slot] != id && id != NoSeries {
+			recent[slot], unordered = id, append(unordered, runs.Run{Start: id, End: id + 1})
 		}
 	}
-	found, err := s.findAnySample(current.getSealedSources(), distinct, minTime, maxTime)
+	sealed := current.getSealedSources()
+	found, err := s.findAnySample(sealed, sealed.filterByTime(runs.Normalize(unordered), minTime, maxTime).Expand(), minTime, maxTime)
 	return found || err != nil
 }
 
@@ -239,9 +243,9 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	if timestamp := step.key.timestamp; step.changesHistory {
 		w.pendingChange.extend(timestamp, timestamp)
 		head.maxImportedTime = max(head.maxImportedTime, timestamp)
-	} else if step.isSettled {
+	} else if step.isSettled && (id != w.lastSettledID || len(w.settledMetrics) == 0) {
 		metric, _ := w.view.findMetric(id)
-		w.settledMetrics[metric] = true
+		w.settledMetrics[metric], w.lastSettledID = true, id
 	}
 	return Saved
 }

@@ -71,9 +71,9 @@ type LabelTable struct {
 	newIndexes []int32
 	// firstUses has, for each label of a span in ReadRows, the index of the first with its value.
 	firstUses []int32
-	// values caches the first uses of ReadRows, which gives each part a new number in each call.
-	values    *[4096]cachedValue
-	partCount uint64
+	// values caches the first uses of the current one of readCount reads.
+	values    []cachedValue
+	readCount uint64
 }
 
 type cachedValue struct {
@@ -84,8 +84,10 @@ type cachedValue struct {
 
 // labelSpan is the series [from, to), which are in one part or, if that is nil, in none.
 type labelSpan struct {
-	part     index.Part
-	from, to int
+	part index.Part
+	// partIndex numbers the distinct parts of a table.
+	partIndex uint64
+	from, to  int
 }
 
 // Load sets the series.
@@ -94,6 +96,7 @@ func (t *LabelTable) Load(reader *Reader, ids []SeriesID) {
 	t.Clear()
 	reader.labelTableCount.Add(1)
 	t.reader, t.seriesCount, t.locations = reader, len(ids), slices.Grow(t.locations[:0], len(ids))
+	parts := make([]index.Part, 0, 8)
 	for from := 0; from < len(ids); from = len(t.locations) {
 		part := reader.view.findIndexPart(ids[from])
 		if part != nil {
@@ -102,7 +105,10 @@ func (t *LabelTable) Load(reader *Reader, ids []SeriesID) {
 		if len(t.locations) == from {
 			part, t.locations = nil, append(t.locations, 0)
 		}
-		t.spans = append(t.spans, labelSpan{part, from, len(t.locations)})
+		if !slices.Contains(parts, part) {
+			parts = append(parts, part)
+		}
+		t.spans = append(t.spans, labelSpan{part, uint64(slices.Index(parts, part)), from, len(t.locations)})
 	}
 }
 
@@ -128,12 +134,8 @@ func (t *LabelTable) ReadColumn(column *LabelColumn, name string) {
 
 func (t *LabelTable) readSpans(column *LabelColumn, name string) {
 	defer t.reader.guardFaults().finish(nil)
-	// The pairs of a name are consecutive in a segment, so up to 256 values never evict each other.
-	var cache [256]struct {
-		pair               uint32
-		spanPlusOne, index int32
-	}
-	for spanIndex, span := range t.spans {
+	firstNumber := t.resetValues(columnCacheLength)
+	for _, span := range t.spans {
 		t.pairs = sliceutil.Resize(t.pairs, span.to-span.from)
 		if span.part == nil {
 			fill(t.pairs, index.NoPair)
@@ -141,19 +143,45 @@ func (t *LabelTable) readSpans(column *LabelColumn, name string) {
 			span.part.ReadPairs(name, t.locations[span.from:span.to], t.pairs)
 		}
 		t.newPairs, t.newIndexes = t.newPairs[:0], t.newIndexes[:0]
-		for _, pair := range t.pairs {
-			entry := &cache[uint8(pair)]
-			if entry.pair != pair || entry.spanPlusOne != int32(spanIndex+1) {
-				entry.pair, entry.spanPlusOne, entry.index = pair, int32(spanIndex+1), int32(len(column.Values))
-				column.Values = append(column.Values, "")
-				if pair != index.NoPair {
-					t.newPairs, t.newIndexes = append(t.newPairs, pair), append(t.newIndexes, entry.index)
+		indexes := column.Indexes[span.from:span.to]
+		var entry *cachedValue
+		for position, pair := range t.pairs {
+			if entry == nil || entry.pair != pair {
+				var found bool
+				entry, found = t.findValue(firstNumber+span.partIndex, pair, len(column.Values))
+				if !found {
+					column.Values = append(column.Values, "")
 				}
 			}
-			column.Indexes = append(column.Indexes, entry.index)
+			indexes[position] = entry.firstUse
 		}
 		t.copyValues(span.part, func(target int32, value string) { column.Values[target] = value })
+		column.Indexes = column.Indexes[:span.to]
 	}
+}
+
+// The cache of values has these lengths, which are powers of two.
+const columnCacheLength, rowCacheLength = 256, 4096
+
+// resetValues empties t.values, by returning a new number for the part with index 0.
+func (t *LabelTable) resetValues(length int) uint64 {
+	t.values = sliceutil.Resize(t.values, length)
+	t.readCount++
+	return t.readCount << 32
+}
+
+// findValue returns the entry of a pair. If there is none, it adds one with firstUse, and adds the pair to t.newPairs.
+func (t *LabelTable) findValue(partNumber uint64, pair uint32, firstUse int) (entry *cachedValue, found bool) {
+	// The pairs of a name are consecutive in a segment, so they rarely evict each other.
+	entry = &t.values[(uint64(pair)+partNumber*hashMultiplier)&uint64(len(t.values)-1)]
+	if entry.pair == pair && entry.partNumber == partNumber {
+		return entry, true
+	}
+	*entry = cachedValue{partNumber, pair, int32(firstUse)}
+	if pair != index.NoPair {
+		t.newPairs, t.newIndexes = append(t.newPairs, pair), append(t.newIndexes, entry.firstUse)
+	}
+	return entry, false
 }
 
 // copyValues calls setValue with each of t.newIndexes and a copy of the value of its pair.
@@ -184,31 +212,19 @@ func (t *LabelTable) ReadRows(rows []labels.Label, ends []int32) ([]labels.Label
 // appendRows changes its arguments only if it succeeds.
 func (t *LabelTable) appendRows(outputRows *[]labels.Label, outputEnds *[]int32) {
 	defer t.reader.guardFaults().finish(nil)
-	if t.values == nil {
-		t.values = new([4096]cachedValue)
-	}
-	rows, ends, firstNumber := *outputRows, *outputEnds, t.partCount+1
-	var parts []index.Part
+	rows, ends, firstNumber := *outputRows, *outputEnds, t.resetValues(rowCacheLength)
 	for _, span := range t.spans {
 		if span.part == nil {
 			ends = append(ends, int32(len(rows)))
 			continue
 		}
-		if !slices.Contains(parts, span.part) {
-			parts, t.partCount = append(parts, span.part), t.partCount+1
-		}
-		partNumber := firstNumber + uint64(slices.Index(parts, span.part))
 		spanStart := len(rows)
 		t.newPairs, t.newIndexes, t.firstUses = t.newPairs[:0], t.newIndexes[:0], t.firstUses[:0]
 		for _, location := range t.locations[span.from:span.to] {
 			start := len(rows)
 			rows, t.pairs = span.part.AppendRow(rows, t.pairs[:0], location)
 			for position, pair := range t.pairs {
-				entry := &t.values[(uint64(pair)+partNumber*hashMultiplier)%uint64(len(t.values))]
-				if entry.pair != pair || entry.partNumber != partNumber {
-					*entry = cachedValue{partNumber, pair, int32(start + position)}
-					t.newPairs, t.newIndexes = append(t.newPairs, pair), append(t.newIndexes, entry.firstUse)
-				}
+				entry, _ := t.findValue(firstNumber+span.partIndex, pair, start+position)
 				t.firstUses = append(t.firstUses, entry.firstUse)
 			}
 			ends = append(ends, int32(len(rows)))

@@ -108,23 +108,28 @@ func (r *Reader) matchSeries(parts []partSeries, matchers []*labels.Matcher) run
 	return runs.Subtract(matchParts(parts, matchers), r.retired.ids)
 }
 
-// filterByTime returns the candidates that a block or a head may hold in the range.
+// filterByTime is sources.filterByTime for the part of the range that the epoch shows.
 func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
-	return runs.Subtract(candidates, r.findAbsentSeries(candidates, minTime, maxTime))
+	minTime, maxTime = r.clampRange(minTime, maxTime)
+	return r.sources.filterByTime(candidates, minTime, maxTime)
+}
+
+// filterByTime returns the candidates that a block or a head may hold in the range.
+func (s sources) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
+	return runs.Subtract(candidates, s.findAbsentSeries(candidates, minTime, maxTime))
 }
 
 // findAbsentSeries returns the other candidates.
-func (r *Reader) findAbsentSeries(candidates runs.List, minTime, maxTime int64) runs.List {
-	minTime, maxTime = r.clampRange(minTime, maxTime)
+func (s sources) findAbsentSeries(candidates runs.List, minTime, maxTime int64) runs.List {
 	if minTime > maxTime {
 		return candidates
 	}
-	for _, block := range slices.Backward(r.view.blocks) {
+	for _, block := range slices.Backward(s.blocks) {
 		if len(candidates) > 0 && block.overlaps(minTime, maxTime) {
 			candidates = block.filterSeries(candidates, minTime, absentSeries)
 		}
 	}
-	for _, head := range r.view.heads {
+	for _, head := range s.heads {
 		if head.overlaps(minTime, maxTime) {
 			candidates = head.filterSeries(candidates, absentSeries)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 	sampled := s.findSampledSeries(v, checkedRange)
 	parts := v.appendReturnedParts(v.listParts(runs.Run{Start: s.matchedEnd, End: r.barrier.seriesCount}, s.matchedMinTime), runs.Run{End: r.barrier.seriesCount})
 	unchecked = runs.Unite([]runs.List{unchecked, runs.Subtract(r.matchSeries(parts, s.matchers), s.Runs)})
-	absent := r.findAbsentSeries(unchecked, s.selectedRange.minTime, s.selectedRange.maxTime)
+	absent := v.selectSources(math.MaxUint64).findAbsentSeries(unchecked, s.selectedRange.minTime, s.selectedRange.maxTime)
 	sampled = runs.Unite([]runs.List{sampled, runs.Subtract(unchecked, absent)})
 	s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, sampled}), runs.Unite([]runs.List{runs.Subtract(s.absent, sampled), absent})
 	s.matchedEnd, s.epoch, s.viewVersion = r.barrier.seriesCount, r.epoch, v.version

@@ -83,6 +83,8 @@ type writerState struct {
 	pendingChange historyChange
 	// settledMetrics holds the metrics with a sample over SettledAge late since the last barrier.
 	settledMetrics map[uint32]bool
+	// lastSettledID is the series that added to settledMetrics last.
+	lastSettledID SeriesID
 	// sealedScanner looks for duplicates in blocks and frozen heads.
 	sealedScanner scanner
 	// hasResetPages is true once the current append call has reset Store.verified.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -187,12 +188,9 @@ func (g *Segment) getNames() *nameTable {
 	return table
 }
 
-func (g *Segment) getLocation(row int) Location {
-	reader := mapped.BitReader{Data: &g.locations}
-	return Location(reader.Read(uint64(row)*uint64(g.locationWidth), g.locationWidth))
-}
-
-func (g *Segment) splitLocation(location Location) (schemaIndex int, recordIndex uint64) {
+// splitLocation also splits an element of sectionLocations, whose position is a record index.
+// The position of a Location is the first bit of its verified record.
+func (g *Segment) splitLocation(location Location) (schemaIndex int, position uint64) {
 	return int(location & (1<<(g.schemaWidth&63) - 1)), uint64(location) >> (g.schemaWidth & 63)
 }
 
@@ -251,11 +249,8 @@ func (g *Segment) findRecord(id uint32) record {
 	if !found {
 		return record{}
 	}
-	return g.loadRecord(g.getLocation(row))
-}
-
-func (g *Segment) loadRecord(location Location) record {
-	schemaIndex, recordIndex := g.splitLocation(location)
+	reader := mapped.BitReader{Data: &g.locations}
+	schemaIndex, recordIndex := g.splitLocation(Location(reader.Read(uint64(row)*uint64(g.locationWidth), g.locationWidth)))
 	s := g.schemas.Get(schemaIndex)
 	start := s.firstBit + recordIndex*uint64(s.recordWidth)
 	data := g.labelBits.Slice(int(start/8), int((start+uint64(s.recordWidth))/8)+8)
@@ -297,25 +292,52 @@ func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
 	locations = slices.Grow(locations, len(ids))
 	rows := findRows(&g.idSet, ids, locations[first:cap(locations)])
 	locations = locations[:first+len(rows)]
-	pages, reader := mapped.Prefetcher[byte]{Data: &g.locations}, mapped.BitReader{Data: &g.locations}
-	for index, row := range rows {
-		if index == 0 || row != rows[index-1]+1 {
-			pages.PrefetchPage(int(uint64(row) * width / 8))
+	// The pages of one batch fit the L2 cache.
+	const batchLength = 256
+	locationPages := mapped.NewCursor(&g.locations)
+	var recordPages schemaCursors
+	for index := range recordPages {
+		recordPages[index] = mapped.NewCursor(&g.labelBits)
+	}
+	for batch := range slices.Chunk(rows, batchLength) {
+		for _, row := range batch {
+			locationPages.Prefetch(int(uint64(row)*width/8), int(uint64(row)*width/8)+1)
+		}
+		for index, row := range batch {
+			offset := uint64(row) * width
+			locationPages.Verify(int(offset/8), int((offset+width+7)/8))
+			batch[index] = Location(mapped.ReadBits(g.locations.Unverified, offset, g.locationWidth))
+		}
+		var ends [batchLength]int
+		g.locateRecords(batch, ends[:], &recordPages)
+		for index, location := range batch {
+			schemaIndex, start := g.splitLocation(location)
+			recordPages.getCursor(schemaIndex).Verify(int(start/8), ends[index])
 		}
 	}
-	for index, row := range rows {
-		locations[first+index] = Location(reader.Read(uint64(row)*width, g.locationWidth))
-	}
-	g.prefetchRecords(locations[first:])
 	return locations
 }
 
-func (g *Segment) prefetchRecords(locations []Location) {
-	records := mapped.Prefetcher[byte]{Data: &g.labelBits}
-	for _, location := range locations {
+// schemaCursors reads sectionLabels for series that alternate between a few schemas.
+type schemaCursors [7]mapped.Cursor[byte]
+
+func (c *schemaCursors) getCursor(schemaIndex int) *mapped.Cursor[byte] {
+	return &c[uint32(schemaIndex)%uint32(len(c))]
+}
+
+// locateRecords turns elements of sectionLocations into Locations, sets ends to the end
+// offsets of their records in bytes, and starts to load those.
+func (g *Segment) locateRecords(locations []Location, ends []int, pages *schemaCursors) {
+	var s schema
+	loadedSchema := -1
+	for index, location := range locations {
 		schemaIndex, recordIndex := g.splitLocation(location)
-		s := &g.schemas.Unverified[schemaIndex]
-		records.PrefetchPage(int((s.firstBit + recordIndex*uint64(s.recordWidth)) / 8))
+		if schemaIndex != loadedSchema {
+			loadedSchema, s = schemaIndex, g.schemas.Get(schemaIndex)
+		}
+		start := s.firstBit + recordIndex*uint64(s.recordWidth)
+		locations[index], ends[index] = Location(start<<(g.schemaWidth&63))|Location(schemaIndex), int((start+uint64(s.recordWidth)+7)/8)
+		pages.getCursor(schemaIndex).Prefetch(int(start/8), ends[index])
 	}
 }
 
@@ -333,24 +355,37 @@ func (g *Segment) PrefetchValues(pairs []uint32) {
 // ReadPairs implements Part.
 func (g *Segment) ReadPairs(name string, locations []Location, pairs []uint32) {
 	nameIndex, _, _ := g.getNames().findPairs(name)
-	var s schema
-	var f field
-	loadedSchema, reader := -1, mapped.BitReader{Data: &g.labelBits}
+	// Series mostly alternate between a few schemas.
+	var cache [7]struct {
+		schemaPlusOne int
+		field
+	}
+	entry, data := &cache[0], g.labelBits.Unverified
 	for index, location := range locations {
-		schemaIndex, recordIndex := g.splitLocation(location)
-		if schemaIndex != loadedSchema {
-			loadedSchema, s, f = schemaIndex, g.schemas.Get(schemaIndex), field{minPair: NoPair}
-			for _, candidate := range g.fields.Slice(int(s.fieldsStart), int(s.fieldsEnd)) {
-				if int(candidate.name) == nameIndex {
-					f = candidate
-				}
-			}
+		schemaIndex, start := g.splitLocation(location)
+		if entry.schemaPlusOne != schemaIndex+1 {
+			entry = &cache[schemaIndex%len(cache)]
 		}
-		pairs[index] = f.minPair
-		if f.width > 0 {
-			pairs[index] += uint32(reader.Read(s.firstBit+recordIndex*uint64(s.recordWidth)+uint64(f.offset), f.width))
+		if entry.schemaPlusOne != schemaIndex+1 {
+			entry.schemaPlusOne, entry.field = schemaIndex+1, g.findField(schemaIndex, nameIndex)
+		}
+		pairs[index] = entry.minPair + uint32(mapped.ReadBits(data, start+uint64(entry.offset), entry.width))
+	}
+}
+
+func (g *Segment) getFields(schemaIndex int) []field {
+	s := g.schemas.Get(schemaIndex)
+	return g.fields.Slice(int(s.fieldsStart), int(s.fieldsEnd))
+}
+
+// findField returns a field whose pair is always NoPair if the schema lacks the name.
+func (g *Segment) findField(schemaIndex, nameIndex int) field {
+	for _, candidate := range g.getFields(schemaIndex) {
+		if int(candidate.name) == nameIndex {
+			return candidate
 		}
 	}
+	return field{minPair: NoPair}
 }
 
 // ListNames implements Source.
@@ -411,7 +446,9 @@ func (g *Segment) SamplePostings(candidates runs.List, pair uint32) runs.List {
 
 // AppendRow implements Part.
 func (g *Segment) AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32) {
-	r, table := g.loadRecord(location), g.getNames()
+	schemaIndex, start := g.splitLocation(location)
+	r, table := record{g.getFields(schemaIndex), g.labelBits.Unverified, start}, g.getNames()
+	names = sliceutil.Reserve(names, len(r.fields))
 	for index := range r.fields {
 		names, pairs = append(names, labels.Label{Name: table.names[r.fields[index].name]}), append(pairs, r.getPair(&r.fields[index]))
 	}
