@@ -3,12 +3,13 @@ package store
 import (
 	"bytes"
 	"math"
-	"runtime"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
 )
 
@@ -136,31 +137,39 @@ func (s *Store) findAnySample(inputs sources, ids []SeriesID, minTime, maxTime i
 	return found, err
 }
 
-// prefetchForAppend finds the cells of ids and loads them, their nodes and their
-// chunks into the CPU cache. Each loop is short, so that its misses overlap.
+// prefetchForAppend finds the cells of ids and starts to load them, their nodes and their
+// chunks. It takes each step for all series in turn, so that their cache misses overlap.
 func (h *head) prefetchForAppend(ids []SeriesID, cells *[appendBatchLength]*atomic.Uint64) {
+	var page *atomic.Uint64
 	for index, id := range ids {
-		cells[index] = h.findCell(id)
-	}
-	var states [appendBatchLength]cellState
-	for index, cell := range cells[:len(ids)] {
-		if cell != nil {
-			states[index] = cellState(cell.Load())
+		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
+			page = h.findCell(id - id%cellPageLength)
+		}
+		cells[index] = nil
+		if page != nil {
+			cells[index] = &unsafe.Slice(page, cellPageLength)[id%cellPageLength]
 		}
 	}
-	var sum uint32
-	for _, state := range states[:len(ids)] {
-		if state != 0 {
-			sum += h.chunks.Get(state.getChunk()).previous + h.nodes.Get(state.getNode()).parent
+	cpu.PrefetchAll(cells[:len(ids)])
+	var chunkBuffer [appendBatchLength]*valueChunk
+	var nodeBuffer [appendBatchLength]*timelineNode
+	chunks, nodes, previous := chunkBuffer[:0], nodeBuffer[:0], uint32(0)
+	for _, cell := range cells[:len(ids)] {
+		if cell == nil || cell.Load() == 0 {
+			continue
+		}
+		state := cellState(cell.Load())
+		chunks = append(chunks, h.chunks.Get(state.getChunk()))
+		if state.getNode() != previous {
+			previous, nodes = state.getNode(), append(nodes, h.nodes.Get(state.getNode()))
 		}
 	}
-	var previous uint32
-	for _, state := range states[:len(ids)] {
-		if node := state.getNode(); node != previous && node != 0 {
-			sum, previous = sum+h.nodes.Get(h.nodes.Get(node).firstChild).parent, node
-		}
+	cpu.PrefetchAll(nodes)
+	cpu.PrefetchAll(chunks)
+	for index, node := range nodes {
+		nodes[index] = h.nodes.Get(node.firstChild)
 	}
-	runtime.KeepAlive(sum)
+	cpu.PrefetchAll(nodes)
 }
 
 // prepareStep decides, from the last barrier, how samples at timestamp are treated.

@@ -13,3 +13,6 @@ func Prefetch(first, second unsafe.Pointer)
 //
 //go:noescape
 func PrefetchRange(start unsafe.Pointer, size int)
+
+//go:noescape
+func prefetchPointers(pointers unsafe.Pointer, count int)

@@ -21,3 +21,16 @@ loop:
 	CMPQ       AX, BX
 	JCS        loop
 	RET
+
+// func prefetchPointers(pointers unsafe.Pointer, count int)
+TEXT ·prefetchPointers(SB), NOSPLIT, $0-16
+	MOVQ pointers+0(FP), AX
+	MOVQ count+8(FP), CX
+
+loop:
+	MOVQ       (AX), BX
+	PREFETCHT0 (BX)
+	ADDQ       $8, AX
+	DECQ       CX
+	JNZ        loop
+	RET

@@ -21,3 +21,15 @@ loop:
 	CMP  R1, R0
 	BLO  loop
 	RET
+
+// func prefetchPointers(pointers unsafe.Pointer, count int)
+TEXT ·prefetchPointers(SB), NOSPLIT, $0-16
+	MOVD pointers+0(FP), R0
+	MOVD count+8(FP), R1
+
+loop:
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUB    $1, R1
+	CBNZ   R1, loop
+	RET

@@ -9,3 +9,5 @@ func Prefetch(first, second unsafe.Pointer) {}
 
 // PrefetchRange does nothing on this architecture.
 func PrefetchRange(start unsafe.Pointer, size int) {}
+
+func prefetchPointers(unsafe.Pointer, int) {}
