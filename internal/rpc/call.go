@@ -8,26 +8,12 @@ import (
 	"panedb/internal/errid"
 )
 
-const (
-	maxCallsPerConnection = 16384
-	// Lane.BatchDelay applies from minBatchedCalls open calls, to requests of up to maxBatchedBytes.
-	minBatchedCalls = 4
-	maxBatchedBytes = 32 << 10
-)
+const maxCallsPerConnection = 16384
 
-// setWriteDelay is called before each call is opened. It requires c.mutex.
-func (c *connection) setWriteDelay(batchDelay time.Duration, request []byte) {
-	if len(c.outgoingCalls)+len(c.incomingCalls) < minBatchedCalls || len(request) > maxBatchedBytes {
-		batchDelay = 0
-	}
-	c.queue.writeDelay.Store(int64(batchDelay))
-}
-
-func (c *connection) addOutgoingCall(batchDelay time.Duration, request []byte) (uint64, chan frame) {
+func (c *connection) addOutgoingCall() (uint64, chan frame) {
 	replies := make(chan frame, 1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.setWriteDelay(batchDelay, request)
 	c.lastCallID++
 	c.outgoingCalls[c.lastCallID] = replies
 	return c.lastCallID, replies
@@ -47,11 +33,11 @@ func (c *connection) deliverReply(reply frame) {
 	}
 }
 
-func (c *connection) call(ctx context.Context, method string, payload []byte, batchDelay time.Duration) ([]byte, error) {
+func (c *connection) call(ctx context.Context, method string, payload []byte) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	callID, replies := c.addOutgoingCall(batchDelay, payload)
+	callID, replies := c.addOutgoingCall()
 	request := frame{kind: kindRequest, callID: callID, name: method, payload: payload}
 	if deadline, found := ctx.Deadline(); found {
 		request.timeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
@@ -90,7 +76,6 @@ func (c *connection) startHandler(request frame) {
 		ctx, c.incomingCalls[request.callID] = context.WithCancel(c.ctx)
 	}
 	served := t.getEndpoint(request.name)
-	c.setWriteDelay(served.batchDelay, request.payload)
 	served.countRequest(request.payload)
 	t.memory.Add(int64(len(request.payload)))
 	t.goroutines.Go(func() {

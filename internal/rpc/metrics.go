@@ -3,7 +3,6 @@ package rpc
 import (
 	"maps"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -18,7 +17,6 @@ var (
 type endpoint struct {
 	handler                                Handler
 	messageHandler                         MessageHandler
-	batchDelay                             time.Duration // of its lane
 	requestCount, requestBytes, replyBytes atomic.Int64
 }
 

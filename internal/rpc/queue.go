@@ -34,8 +34,6 @@ type frameQueue struct {
 	memory *budget.Account
 	// The counts of frames wrap around.
 	sentCount, ackedCount, receivedCount atomic.Uint32
-	// writeDelay is how long, in nanoseconds, an idle writer waits for more frames after the first.
-	writeDelay atomic.Int64
 
 	mutex        sync.Mutex
 	pending      *[]byte      // encoded frames, or nil
@@ -205,7 +203,6 @@ func (q *frameQueue) writeTo(ctx context.Context, stream io.Writer) error {
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			case <-q.wake:
-				time.Sleep(time.Duration(q.writeDelay.Load()))
 				continue
 			}
 		}

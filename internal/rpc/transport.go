@@ -69,9 +69,6 @@ type Lane struct {
 	IsShared bool
 	// IdleTimeout, unless it is 0, replaces the default.
 	IdleTimeout time.Duration
-	// BatchDelay is how long a small request or reply waits for others while its connection has
-	// several open calls. They then share one system call and wake-up on each side.
-	BatchDelay time.Duration
 }
 
 // Transport is one node's endpoint. Its methods are safe for concurrent use.
@@ -151,7 +148,7 @@ func Listen(config Config) (*Transport, error) {
 // Address returns the address that peers dial.
 func (t *Transport) Address() string { return t.address }
 
-// ConfigureLane sets the settings of a lane, before its methods are registered or called.
+// ConfigureLane sets the settings of a lane, before its first use.
 func (t *Transport) ConfigureLane(name string, lane Lane) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -162,8 +159,7 @@ func (t *Transport) ConfigureLane(name string, lane Lane) {
 func (t *Transport) Handle(method string, handler Handler) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	lane, _, _ := strings.Cut(method, ".")
-	t.endpoints[method] = &endpoint{handler: handler, batchDelay: t.lanes[lane].BatchDelay}
+	t.endpoints[method] = &endpoint{handler: handler}
 }
 
 // HandleMessage registers the receiver of a one-way method.
@@ -184,7 +180,7 @@ func (t *Transport) Call(ctx context.Context, address, method string, request []
 	if err != nil {
 		return nil, err
 	}
-	return peer.call(ctx, method, request, t.getEndpoint(method).batchDelay)
+	return peer.call(ctx, method, request)
 }
 
 // Send copies and queues a one-way message. It never blocks. It returns false
