@@ -78,7 +78,7 @@ func (c *connection) startHandler(request frame) {
 	served := t.getEndpoint(request.name)
 	served.countRequest(request.payload)
 	t.memory.Add(int64(len(request.payload)))
-	t.goroutines.Go(func() {
+	t.handlers.start(t.ctx, func() {
 		defer c.cancelHandler(request.callID)
 		reply, err := t.runHandler(ctx, request.name, request.payload)
 		t.memory.Release(int64(len(request.payload)))

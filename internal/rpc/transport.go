@@ -86,6 +86,7 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	handlers   workerPool
 
 	mutex       sync.RWMutex
 	endpoints   map[string]*endpoint
@@ -140,6 +141,7 @@ func Listen(config Config) (*Transport, error) {
 		t.logger = slog.New(slog.DiscardHandler)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.handlers = workerPool{goroutines: &t.goroutines, tasks: make(chan func())}
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.runMonitor)
 	return t, nil
