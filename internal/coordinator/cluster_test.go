@@ -42,6 +42,7 @@ type fakeState struct {
 	WriteCount int
 	// CutWriteCount is the WriteCount at Barrier.
 	CutWriteCount int
+	HasLoss       bool
 }
 
 type fakePartition struct {
@@ -60,6 +61,12 @@ func (p *fakePartition) Apply(_ uint64, data []byte) any {
 	}
 	p.state.set(state)
 	return err
+}
+
+func (p *fakePartition) ObserveLoss() {
+	state := p.state.get()
+	state.HasLoss = true
+	p.state.set(state)
 }
 
 func (p *fakePartition) NeedsCheckpoint() bool { return false }
@@ -299,6 +306,16 @@ func (c *testCluster) requireWriteCount(count int) {
 			state, err := node.partitions.get(partition).state.waitUntil(c.ctx, func(state fakeState) bool { return state.Barrier.Number >= published.Number })
 			require.NoError(c, err)
 			require.GreaterOrEqual(c, state.CutWriteCount, count, "node %d, partition %d", node.LocalNode(), partition)
+		}
+	}
+}
+
+// requireLoss checks whether every replica was told of a forced recovery.
+func (c *testCluster) requireLoss(expected bool) {
+	c.Helper()
+	for _, node := range c.listRunning() {
+		for partition := range topology.PartitionID(testPartitionCount) {
+			require.Equal(c, expected, node.partitions.get(partition).state.get().HasLoss, "node %d, partition %d", node.LocalNode(), partition)
 		}
 	}
 }

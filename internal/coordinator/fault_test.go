@@ -127,6 +127,7 @@ func TestRestartJustAfterAnotherNodeDiesNeedsNoForcedRemoval(t *testing.T) {
 			c.waitUntilReady(c.listRunning()...)
 			c.writeToAll()
 			c.requireWriteCount(2)
+			c.requireLoss(false)
 		})
 	}
 }

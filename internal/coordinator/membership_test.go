@@ -153,6 +153,7 @@ func TestForcedRemovalRestartsStuckGroups(t *testing.T) {
 			c.waitUntilPlaced(expected)
 			c.waitUntilReady(c.listRunning()...)
 			c.requireWriteCount(1)
+			c.requireLoss(true)
 		})
 	}
 }

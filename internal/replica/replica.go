@@ -62,6 +62,12 @@ type StateMachine interface {
 	Close() error
 }
 
+// EntryApplier is a StateMachine that gains from applying the commands of a log entry together.
+type EntryApplier interface {
+	// ApplyEntry replaces the calls of Apply for one index, and sets one result for each command.
+	ApplyEntry(index uint64, commands [][]byte, results []any)
+}
+
 // LossObserver is a StateMachine from whose state others keep derived results.
 type LossObserver interface {
 	// ObserveLoss is called like Apply, on every replica at the same index, after a forced recovery.

@@ -8,6 +8,7 @@ import (
 	"panedb/internal/disk"
 	"panedb/internal/replica/consensus"
 	"panedb/internal/retry"
+	"panedb/internal/sliceutil"
 	"panedb/internal/syncutil"
 	"panedb/internal/wire"
 )
@@ -26,6 +27,9 @@ type worker struct {
 
 	// The remaining fields belong to the worker's goroutine.
 	machine StateMachine
+	// commands and results are reused for each entry.
+	commands [][]byte
+	results  []any
 	// isBroken is set once the machine has missed an entry.
 	isBroken bool
 	// checkpointWriter counts the background half of a checkpoint.
@@ -151,17 +155,28 @@ func (g *group) applyEntries(entries []consensus.Entry, batches []*batch) (err e
 }
 
 func (g *group) applyCommands(entry consensus.Entry, b *batch) (appliedCount int, err error) {
-	for d := wire.NewDecoder(entry.Data); len(d.Rest()) > 0; appliedCount++ {
-		command := d.Blob()
+	w := &g.worker
+	w.commands = w.commands[:0]
+	for d := wire.NewDecoder(entry.Data); len(d.Rest()) > 0; {
+		w.commands = append(w.commands, d.Blob())
 		if d.Err() != nil {
-			return appliedCount, fmt.Errorf("log entry %d: %w", entry.Index, d.Err())
-		}
-		result := g.worker.machine.Apply(entry.Index, command)
-		if b != nil {
-			b.callbacks[appliedCount](result, nil)
+			return 0, fmt.Errorf("log entry %d: %w", entry.Index, d.Err())
 		}
 	}
-	return appliedCount, nil
+	w.results = sliceutil.Resize(w.results, len(w.commands))
+	if applier, isApplier := w.machine.(EntryApplier); isApplier {
+		applier.ApplyEntry(entry.Index, w.commands, w.results)
+	} else {
+		for i, command := range w.commands {
+			w.results[i] = w.machine.Apply(entry.Index, command)
+		}
+	}
+	for i := 0; b != nil && i < len(w.results); i++ {
+		b.callbacks[i](w.results[i], nil)
+	}
+	clear(w.commands)
+	clear(w.results)
+	return len(w.commands), nil
 }
 
 func (g *group) scheduleInstall(install consensus.Install) {
