@@ -29,6 +29,7 @@ const (
 // steps, and computes the new steps of large answers. Call it after the summaries have
 // advanced and before the epoch is published.
 func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
+	defer g.announceEpoch(epoch)
 	g.selectAnswers(g.config.Summaries.ShareMemory(g.account.GetUsedBytes()))
 	nodes, pending := g.listPaneWork(epoch)
 	if len(nodes) == 0 {
@@ -45,7 +46,7 @@ func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 	for _, related := range groupBySource(pending) {
 		group.Go(func() error {
 			for _, next := range related {
-				_ = panics.Catch(func() error { return g.advanceAnswer(ctx, next) }) // The next request reports the error.
+				g.advanceAnswer(ctx, next)
 			}
 			return nil
 		})
@@ -91,7 +92,7 @@ func (g *Graph) listPaneWork(epoch topology.Epoch) (nodes []*node, pending []pen
 	g.watermark = epoch.Watermark
 	for _, current := range g.answers {
 		request, isLive := predictRequest(current.lastRequest, epoch)
-		if isLive && current.usage.interval > 0 && !current.hasSlowInputs && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
+		if isLive && current.lastRequest.Epoch.Watermark < epoch.Watermark && current.usage.interval > 0 && !current.hasSlowInputs && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
 			pending = append(pending, pendingAnswer{current, current.nodes, request})
 		}
 	}
@@ -107,30 +108,39 @@ func predictRequest(last Request, epoch topology.Epoch) (next Request, isLive bo
 	if steps.Count == 1 {
 		next.Steps = next.Steps.Slice(next.Steps.Count-1, next.Steps.Count)
 	}
-	return next, !last.IsRule && steps.Start%steps.Interval == 0 && steps.End()+steps.Interval > last.Epoch.Watermark && last.Epoch.Watermark < epoch.Watermark
+	return next, !last.IsRule && steps.Start%steps.Interval == 0 && steps.End()+steps.Interval > last.Epoch.Watermark && last.Epoch.Watermark <= epoch.Watermark
 }
 
-func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) error {
-	if err := ctx.Err(); err != nil {
-		return err
+func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) {
+	if ctx.Err() != nil {
+		return
 	}
-	var reads []summary.Read
-	refresh := g.newRefresh(pending.answer, pending.nodes, pending.request, false, func(read summary.Read) int {
-		reads = append(reads, read)
-		return len(reads) - 1
-	})
-	if refresh.LacksPrefix() {
-		return ErrNeedsAllSteps
+	if err := g.refreshAnswer(ctx, pending, summary.ReadOptions{}); err != nil { // The next request reports it.
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		pending.answer.hasSlowInputs = true
 	}
-	results := g.config.Summaries.Read(ctx, pending.request.Epoch, reads, summary.ReadOptions{MaxBytes: g.config.MaxReadBytes})
-	for _, result := range results {
-		if result.Err != nil {
-			g.mutex.Lock()
-			defer g.mutex.Unlock()
-			pending.answer.hasSlowInputs = true
-			return result.Err
+}
+
+// refreshAnswer evaluates a request that no client has made yet.
+func (g *Graph) refreshAnswer(ctx context.Context, pending pendingAnswer, options summary.ReadOptions) error {
+	return panics.Catch(func() error {
+		var reads []summary.Read
+		refresh := g.newRefresh(pending.answer, pending.nodes, pending.request, false, func(read summary.Read) int {
+			reads = append(reads, read)
+			return len(reads) - 1
+		})
+		if refresh.LacksPrefix() || refresh.isDelegated {
+			return ErrNeedsAllSteps
 		}
-	}
-	_, _, err := refresh.Finish(ctx, results)
-	return err
+		options.MaxBytes = g.config.MaxReadBytes
+		results := g.config.Summaries.Read(ctx, pending.request.Epoch, reads, options)
+		for _, result := range results {
+			if result.Err != nil {
+				return result.Err
+			}
+		}
+		_, _, err := refresh.Finish(ctx, results)
+		return err
+	})
 }

@@ -142,7 +142,7 @@ func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, 
 	return results
 }
 
-func (f *fleet) GuessEpoch() topology.Published { return topology.Published{} }
+func (f *fleet) GuessEpoch() topology.Published { return topology.Published{Epoch: f.epoch} }
 
 func (f *fleet) ReadEpoch(context.Context) (topology.Published, error) {
 	return topology.Published{Epoch: f.epoch}, nil

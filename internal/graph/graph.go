@@ -37,6 +37,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // Summaries is the source of data and of memory. *summary.Service implements it.
@@ -46,14 +47,17 @@ type Summaries interface {
 	ShareMemory(graphBytes int64) (limit int64, coresPerByte float64)
 }
 
-// Config holds the dependencies of a Graph. Budget and Registerer may be nil.
+// Config holds the dependencies of a Graph. Budget, Queue and Registerer may be nil.
 type Config struct {
 	Summaries Summaries
 	// MaxReadBytes is the summary.ReadOptions.MaxBytes of the reads of Advance.
 	MaxReadBytes int64
-	Budget       *budget.Budget
-	Now          func() time.Time
-	Registerer   prometheus.Registerer
+	// GuessEpoch returns the published epoch that a request would probably get, or the zero epoch.
+	GuessEpoch func() topology.Epoch
+	Budget     *budget.Budget
+	Queue      *work.Queue
+	Now        func() time.Time
+	Registerer prometheus.Registerer
 }
 
 // Graph holds the maintained answers of one node. It is safe for concurrent use.
@@ -70,7 +74,8 @@ type Graph struct {
 	// watermark is that of the last Advance.
 	watermark int64
 	// minValue is the saving, in cores per byte, that the last selectAnswers required.
-	minValue float64
+	minValue   float64
+	prefetcher prefetcher
 }
 
 // Request asks for the points of a supported plan node.
@@ -113,15 +118,18 @@ type answer struct {
 	key answerKey
 	// readCost is that of the Request that created the answer.
 	readCost time.Duration
-	version  atomic.Pointer[version]
+	// version has the newest epoch so far. Until a request gets that epoch, olderVersion may have the published one.
+	version, olderVersion atomic.Pointer[version]
 	// computing has an element while a Refresh evaluates nodes.
 	computing chan struct{}
 	// delegatedUntil is the Unix time, in nanoseconds, until which the nodes are not tried.
 	delegatedUntil atomic.Int64
 
 	// Graph.mutex guards the rest. lastRequest has no Plan.
-	lastRequest Request
-	usage       usage
+	lastRequest      Request
+	usage            usage
+	history          arrivalHistory
+	prefetchDuration time.Duration
 	// nodes lists the distinct nodes, with the root last. It is nil since detachedAt.
 	// detachedValue is then the value of the last temporary ones.
 	nodes         []*node
@@ -135,12 +143,32 @@ type answer struct {
 	countedBytes  int64
 }
 
+func (a *answer) storeVersion(next *version) {
+	switch current := a.version.Load(); {
+	case next.epoch.Number < current.epoch.Number:
+		a.olderVersion.Store(next)
+		return
+	case next.epoch.Number > max(current.epoch.Number, a.lastRequest.Epoch.Number):
+		a.olderVersion.Store(current)
+	}
+	a.version.Store(next)
+}
+
+// findVersion returns a version that covers request, or else the newest.
+func (a *answer) findVersion(request Request) *version {
+	if older := a.olderVersion.Load(); older != nil && older.coversRequest(request) {
+		return older
+	}
+	return a.version.Load()
+}
+
 // New returns an empty Graph.
 func New(config Config) *Graph {
 	g := &Graph{config: config, nodes: map[compiler.NodeID]*node{}, answers: map[answerKey]*answer{}}
 	g.candidates = budget.NewCache[answerKey, candidate](config.Budget, "graph-candidates", config.Budget.GetLimit()/256)
 	// ShareMemory bounds it. As a cache it would give way to tiles that are far less valuable.
 	g.account = config.Budget.NewAccount("graph", budget.ClassRead)
+	g.prefetcher.nextAdvance = make(chan struct{})
 	g.metrics = newMetrics(config.Registerer, g)
 	return g
 }
@@ -154,7 +182,7 @@ func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *R
 	g.mutex.Lock()
 	found := g.answers[request.getKey()]
 	if found != nil {
-		found.recordRequest(request, g.config.Now())
+		g.recordRequest(found, request)
 	} else if request.Plan.Kind != compiler.KindSummary && g.hasLargeSource(request.Plan) {
 		found = g.addAnswer(request, usage{})
 	}
@@ -185,7 +213,7 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 // addAnswer requires the mutex.
 func (g *Graph) addAnswer(request Request, previous usage) *answer {
 	added := &answer{key: request.getKey(), usage: previous, readCost: request.ReadCost, computing: make(chan struct{}, 1)}
-	added.recordRequest(request, g.config.Now())
+	g.recordRequest(added, request)
 	added.version.Store(emptyVersion)
 	if !request.IsOneOff {
 		g.answers[added.key] = added
@@ -290,7 +318,7 @@ func (g *Graph) countBytes(counted *answer) {
 		g.account.Add(bytes - member.countedBytes)
 		member.countedBytes = bytes
 	}
-	bytes := nodeOverheadBytes + counted.version.Load().bytes
+	bytes := nodeOverheadBytes + counted.version.Load().bytes + cmp.Or(counted.olderVersion.Load(), emptyVersion).bytes
 	g.account.Add(bytes - counted.countedBytes)
 	counted.countedBytes = bytes
 }
@@ -306,8 +334,8 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 			g.detachNodes(finished)
 			finished.delegatedUntil.Store(g.config.Now().Add(rejectionTime).UnixNano())
 		}
-		if next != nil && next.epoch.Number >= finished.version.Load().epoch.Number {
-			finished.version.Store(next)
+		if next != nil {
+			finished.storeVersion(next)
 			finished.hasSlowInputs = isRebuilt
 		}
 		if finished.nodes == nil && next != nil {

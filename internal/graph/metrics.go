@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	refreshes              *prometheus.CounterVec
-	reusedSteps, evictions prometheus.Counter
-	advanceDurations       prometheus.Histogram
+	refreshes                          *prometheus.CounterVec
+	reusedSteps, evictions, prefetches prometheus.Counter
+	advanceDurations                   prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, g *Graph) *metrics {
@@ -22,9 +22,10 @@ func newMetrics(registerer prometheus.Registerer, g *Graph) *metrics {
 	return &metrics{
 		refreshes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "panedb_graph_refreshes_total",
-			Help: "Evaluations on the graph: of the unsettled steps, of all steps, or failed.",
+			Help: "Evaluations on the graph: of no step, of the unsettled steps, of all steps, or failed.",
 		}, []string{"outcome"}),
 		reusedSteps: factory.NewCounter(prometheus.CounterOpts{Name: "panedb_query_cached_steps_total", Help: "Steps of queries that a maintained answer supplied."}),
+		prefetches:  factory.NewCounter(prometheus.CounterOpts{Name: "panedb_graph_prefetches_total", Help: "Refreshes made shortly before an expected request."}),
 		evictions:   factory.NewCounter(prometheus.CounterOpts{Name: "panedb_graph_evictions_total", Help: "Results, or the nodes of answers, that were dropped because the memory limit was reached."}),
 		advanceDurations: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "panedb_graph_advance_duration_seconds",
@@ -38,6 +39,8 @@ func (m *metrics) countRefresh(run *Refresh, hasSucceeded bool) {
 	outcome := "all"
 	if !hasSucceeded {
 		outcome = "failed"
+	} else if run.settledCount == run.request.Steps.Count {
+		outcome = "none"
 	} else if run.settledCount > 0 {
 		outcome = "unsettled"
 	}

@@ -29,6 +29,8 @@ const (
 	// The part of a client's refresh above slowRefreshCost counts slowRefreshWeight times.
 	slowRefreshCost   = 5 * time.Millisecond
 	slowRefreshWeight = 3
+	// From minPrefetchedCost, a request has an answer even if only for the sake of prefetching.
+	minPrefetchedCost = time.Millisecond
 	// An answer is dropped after idleIntervalCount intervals without a request. An
 	// interval is assumedInterval until the second request, and at most maxInterval.
 	idleIntervalCount = 3
@@ -57,10 +59,15 @@ func (u usage) isIdle(now time.Time) bool {
 	return now.Sub(u.requestedAt) > idleIntervalCount*max(u.interval, assumedInterval)
 }
 
-func (a *answer) recordRequest(request Request, now time.Time) {
-	a.usage.recordRequest(now)
-	a.lastRequest = request
-	a.lastRequest.Plan = nil
+// recordRequest requires the mutex.
+func (g *Graph) recordRequest(requested *answer, request Request) {
+	requested.usage.recordRequest(g.config.Now())
+	requested.lastRequest = request
+	requested.lastRequest.Plan = nil
+	if older := requested.olderVersion.Load(); older != nil && older.epoch.Number < request.Epoch.Number {
+		requested.olderVersion.Store(nil)
+	}
+	g.schedulePrefetch(requested)
 }
 
 // candidate is a request that has no answer.
@@ -80,7 +87,8 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	hasOperators := request.Plan.Kind != compiler.KindSummary
 	isLarge := pointCount >= largePointCount
 	// The answer of a bare summary spares its roll-up. A large one would only be a second copy.
-	if isUseful := hasOperators && rowCount >= minLabeledRowCount || isConfirmable && !request.IsRule && (hasOperators || !isLarge); !isUseful {
+	savesWork := hasOperators && rowCount >= minLabeledRowCount || isConfirmable && !request.IsRule && (hasOperators || !isLarge)
+	if savesTime := request.ReadCost >= minPrefetchedCost && !isLarge; !savesWork && !savesTime {
 		return usage{}, false
 	}
 	if request.IsOneOff {
@@ -117,7 +125,7 @@ func (a *answer) convertToCores(costPerRequest time.Duration) float64 {
 }
 
 // estimateNodeValue returns the cores that the nodes of an answer save per byte: the
-// label work, and all unsettled steps but the new one.
+// label work and the unsettled steps. The new step counts because it can be prefetched.
 func (a *answer) estimateNodeValue(nodes []*node) float64 {
 	var bytes int64
 	for _, member := range nodes {
@@ -127,8 +135,12 @@ func (a *answer) estimateNodeValue(nodes []*node) float64 {
 		}
 		bytes += (nodeOverheadBytes + member.bytes.Load()) / int64(userCount)
 	}
+	stepCount := int64(a.lastRequest.Steps.Count) - a.countSettledSteps()
+	if a.lastRequest.IsRule {
+		stepCount--
+	}
 	labelCost := work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost()
-	return a.convertToCores(labelCost+a.estimateSteps(int64(a.lastRequest.Steps.Count-1)-a.countSettledSteps())) / float64(max(bytes, 1))
+	return a.convertToCores(labelCost+a.estimateSteps(stepCount)) / float64(max(bytes, 1))
 }
 
 // estimateResultValue returns the cores that the kept result saves per byte: the settled

@@ -78,7 +78,7 @@ type tableKey struct {
 }
 
 func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
-	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: answer.version.Load(), tables: map[tableKey]table{}}
+	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: answer.findVersion(request), tables: map[tableKey]table{}}
 	steps, held := request.Steps, r.previous.points.Steps
 	r.isDelegated = g.config.Now().UnixNano() < answer.delegatedUntil.Load()
 	switch {
@@ -152,7 +152,7 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 			return nil, nil, ctx.Err()
 		}
 	}
-	if current := r.answer.version.Load(); current.coversRequest(r.request) {
+	if current := r.answer.findVersion(r.request); current.coversRequest(r.request) {
 		r.previous, r.settledCount = current, steps.Count
 	}
 	var parts []*matrix.Matrix
@@ -163,6 +163,7 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 		r.graph.metrics.reusedSteps.Add(float64(r.settledCount))
 	}
 	if r.settledCount == steps.Count {
+		r.graph.metrics.countRefresh(r, true)
 		return parts[0], r.notes, nil
 	}
 	next, err := r.computeVersion(ctx, results, parts)

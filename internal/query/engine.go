@@ -87,8 +87,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Engine answers queries. It is safe for concurrent use, and starts no
-// goroutine that outlives a call.
+// Engine answers queries. It is safe for concurrent use. Only StartPrefetching starts
+// goroutines that outlive a call.
 type Engine struct {
 	config  Config
 	plans   *budget.Cache[planKey, preparedPlan]
@@ -124,6 +124,7 @@ func NewEngine(config Config) *Engine {
 		ruleMemory: config.Budget.NewAccount("rule-queries", budget.ClassWrite),
 		graph: graph.New(graph.Config{
 			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
+			Queue: config.Queue, GuessEpoch: func() topology.Epoch { return config.Epochs.GuessEpoch().Epoch },
 		}),
 		loads:    loadTable{loads: map[loadKey]*load{}},
 		metrics:  newMetrics(config.Registerer),

@@ -31,6 +31,10 @@ type subtree struct {
 // advanced, and before the epoch is published.
 func (e *Engine) Advance(ctx context.Context, epoch topology.Epoch) { e.graph.Advance(ctx, epoch) }
 
+// StartPrefetching refreshes the answers of periodic queries ahead of their requests. Call stop
+// before closing Config.Summaries.
+func (e *Engine) StartPrefetching() (stop func()) { return e.graph.StartPrefetching() }
+
 // GetGraphSize describes the answers that this node maintains.
 func (e *Engine) GetGraphSize() graph.Size { return e.graph.GetSize() }
 

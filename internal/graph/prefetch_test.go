@@ -1,0 +1,61 @@
+package graph_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/query/querytest"
+)
+
+func TestPeriodicRequestsReadNothing(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		step, delay int64
+		// gaps are those between the viewers, and add up to the period.
+		gaps []time.Duration
+	}{
+		"range":            {step: pane, gaps: []time.Duration{15 * time.Second}},
+		"long step":        {step: 4 * pane, gaps: []time.Duration{15 * time.Second}},
+		"three viewers":    {step: pane, gaps: []time.Duration{4500 * time.Millisecond, 4500 * time.Millisecond, 6 * time.Second}},
+		"instant":          {gaps: []time.Duration{15 * time.Second}},
+		"instant off grid": {delay: 61_234, gaps: []time.Duration{15 * time.Second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const learningPeriodCount, epochLead = 4, 20 * time.Millisecond
+				f := newFleet(rand.New(rand.NewPCG(1, 9)), 400, 120)
+				reference, engine := f.newEngine(0, 0), f.newEngine(math.MaxInt64, 0)
+				defer engine.StartPrefetching()()
+				advance := func(paneCount int, pause time.Duration) {
+					f.publishEpoch(paneCount, 5, 40)
+					engine.Advance(t.Context(), f.epoch)
+					time.Sleep(pause)
+					synctest.Wait()
+				}
+				f.publishEpoch(100, 0, 1)
+				for period := range learningPeriodCount + 5 {
+					for viewer, gap := range testCase.gaps {
+						advance(1-min(viewer, 1), gap-epochLead)
+						advance(0, epochLead)
+						request := f.newRequest(joinQuery, 80, testCase.step)
+						request.Time = new(f.epoch.Watermark - testCase.delay)
+						f.readPointCount.Store(0)
+						actual := querytest.FormatData(querytest.Run(t.Context(), engine, request))
+						if period >= learningPeriodCount {
+							require.Zero(t, f.readPointCount.Load(), "period %d, viewer %d", period, viewer)
+						}
+						require.Equal(t, querytest.FormatData(querytest.Run(t.Context(), reference, request)), actual)
+					}
+				}
+				advance(0, time.Minute)
+				f.readPointCount.Store(0)
+				advance(0, time.Minute)
+				require.Zero(t, f.readPointCount.Load(), "the viewers have left")
+			})
+		})
+	}
+}
