@@ -125,22 +125,18 @@ func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) {
 // refreshAnswer evaluates a request that no client has made yet.
 func (g *Graph) refreshAnswer(ctx context.Context, pending pendingAnswer, options summary.ReadOptions) error {
 	return panics.Catch(func() error {
-		var reads []summary.Read
-		refresh := g.newRefresh(pending.answer, pending.nodes, pending.request, false, func(read summary.Read) int {
-			reads = append(reads, read)
-			return len(reads) - 1
-		})
+		pending.request.FetchesSources = true
+		refresh := g.newRefresh(pending.answer, pending.nodes, pending.request, false, nil)
 		if refresh.LacksPrefix() || refresh.isDelegated {
 			return ErrNeedsAllSteps
 		}
 		options.MaxBytes = g.config.MaxReadBytes
-		results := g.config.Summaries.Read(ctx, pending.request.Epoch, reads, options)
-		for _, result := range results {
+		for _, result := range refresh.FetchSources(ctx, options) {
 			if result.Err != nil {
 				return result.Err
 			}
 		}
-		_, _, err := refresh.Finish(ctx, results)
+		_, _, err := refresh.Finish(ctx, nil)
 		return err
 	})
 }

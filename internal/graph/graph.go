@@ -91,6 +91,8 @@ type Request struct {
 	IsRule bool
 	// IsOneOff marks a request for which nothing is kept.
 	IsOneOff bool
+	// FetchesSources says that the caller calls Refresh.FetchSources, which shares reads between queries.
+	FetchesSources bool
 	// A Variant other than 0 identifies the steps of PrependSteps that begin the result. Plan
 	// has the same values only from the time ExactFrom.
 	Variant   uint64
@@ -116,8 +118,6 @@ func (r Request) getKey() answerKey {
 // answer is one maintained result.
 type answer struct {
 	key answerKey
-	// readCost is that of the Request that created the answer.
-	readCost time.Duration
 	// version has the newest epoch so far. Until a request gets that epoch, olderVersion may have the published one.
 	version, olderVersion atomic.Pointer[version]
 	// computing has an element while a Refresh evaluates nodes.
@@ -130,6 +130,8 @@ type answer struct {
 	usage            usage
 	history          arrivalHistory
 	prefetchDuration time.Duration
+	// readCost is that of the first refresh.
+	readCost time.Duration
 	// nodes lists the distinct nodes, with the root last. It is nil since detachedAt.
 	// detachedValue is then the value of the last temporary ones.
 	nodes         []*node
@@ -137,6 +139,7 @@ type answer struct {
 	detachedValue float64
 	// rowCount is the total of all nodes at the last refresh, and sourceRowCount that of the sources.
 	rowCount, sourceRowCount int64
+	isMeasured               bool
 	// hasSlowInputs reports that the last refresh computed summaries from raw samples, or
 	// that Advance could not read them in time.
 	hasSlowInputs bool
@@ -173,24 +176,21 @@ func New(config Config) *Graph {
 	return g
 }
 
-// BeginRefresh returns nil unless the request has an answer, or a large source. Otherwise it
-// calls addRead, which returns the index of a read's result, for what has changed.
+// BeginRefresh returns nil unless the request has an answer, or should have one at once. It may
+// call addRead, which returns the index of a read's result, for what has changed.
 func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
 	if request.IsOneOff {
 		return nil
 	}
 	g.mutex.Lock()
-	found := g.answers[request.getKey()]
-	if found != nil {
-		g.recordRequest(found, request)
-	} else if request.Plan.Kind != compiler.KindSummary && g.hasLargeSource(request.Plan) {
-		found = g.addAnswer(request, usage{})
-	}
+	_, hasAnswer := g.answers[request.getKey()]
+	hasLargeSource := !hasAnswer && g.hasLargeSource(request.Plan)
 	g.mutex.Unlock()
-	if found == nil {
+	// The size of a new source is unknown, and only the graph shares its read.
+	if !hasAnswer && (request.Plan.Kind == compiler.KindSummary || !hasLargeSource && (!request.FetchesSources || !g.acceptsAnswer(request.getKey()))) {
 		return nil
 	}
-	return g.beginRequest(found, request, false, addRead)
+	return g.beginRequest(g.registerRequest(request, usage{}), request, false, addRead)
 }
 
 // BeginAnswer is called after all steps of the plan's summaries have been read, as inputs.
@@ -201,30 +201,32 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 	if !isChosen {
 		return nil
 	}
-	g.mutex.Lock()
-	added := g.answers[request.getKey()]
-	if added == nil || request.IsOneOff {
-		added = g.addAnswer(request, previous)
-	}
-	g.mutex.Unlock()
-	return g.beginRequest(added, request, true, findRead)
+	return g.beginRequest(g.registerRequest(request, previous), request, true, findRead)
 }
 
-// addAnswer requires the mutex.
-func (g *Graph) addAnswer(request Request, previous usage) *answer {
-	added := &answer{key: request.getKey(), usage: previous, readCost: request.ReadCost, computing: make(chan struct{}, 1)}
-	g.recordRequest(added, request)
-	added.version.Store(emptyVersion)
-	if !request.IsOneOff {
-		g.answers[added.key] = added
+// registerRequest returns the answer of request. A new one begins with the usage previous.
+func (g *Graph) registerRequest(request Request, previous usage) *answer {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	requested := g.answers[request.getKey()]
+	if requested == nil || request.IsOneOff {
+		requested = &answer{key: request.getKey(), usage: previous, computing: make(chan struct{}, 1)}
+		requested.version.Store(emptyVersion)
 	}
-	return added
+	if !request.IsOneOff {
+		g.answers[requested.key] = requested
+	}
+	g.recordRequest(requested, request)
+	return requested
 }
 
 // PrependSteps extends the result of a request that has just been evaluated by the steps before it.
 func (g *Graph) PrependSteps(request Request, points *matrix.Matrix) {
 	g.mutex.Lock()
 	extended := g.answers[request.getKey()]
+	if extended != nil { // Advance and prefetches repeat the last request, and must keep the prefix.
+		extended.lastRequest.Steps = points.Steps.Unite(extended.lastRequest.Steps)
+	}
 	g.mutex.Unlock()
 	if extended == nil || points.Histograms != nil {
 		return
@@ -330,6 +332,7 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 	g.mutex.Lock()
 	if finished := run.answer; g.answers[finished.key] == finished {
 		finished.rowCount, finished.sourceRowCount = countRows(run.nodes)
+		finished.isMeasured = true
 		if errors.Is(err, errUnsupported) {
 			g.detachNodes(finished)
 			finished.delegatedUntil.Store(g.config.Now().Add(rejectionTime).UnixNano())
@@ -337,6 +340,9 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 		if next != nil {
 			finished.storeVersion(next)
 			finished.hasSlowInputs = isRebuilt
+		}
+		if run.IsFirst() {
+			finished.readCost = run.request.ReadCost
 		}
 		if finished.nodes == nil && next != nil {
 			finished.detachedValue = finished.estimateNodeValue(run.nodes)

@@ -2,6 +2,7 @@ package graph
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -95,13 +96,18 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 		return usage{}, isLarge
 	}
 	known, _ := g.candidates.Get(key)
-	isRejected := now.Sub(known.rejectedAt) < rejectionTime
 	previous = known.usage
 	known.usage.recordRequest(now)
 	g.candidates.Put(key, known, candidateBytes)
-	limit, _ := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
 	mayRepeat := request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
-	return previous, isLarge || mayRepeat && !isRejected && limit > 0
+	return previous, isLarge || mayRepeat && g.acceptsAnswer(key)
+}
+
+// acceptsAnswer reports false if the graph may hold nothing, or has recently dropped that answer.
+func (g *Graph) acceptsAnswer(key answerKey) bool {
+	known, _ := g.candidates.Get(key)
+	limit, _ := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
+	return limit > 0 && g.config.Now().Sub(known.rejectedAt) >= rejectionTime
 }
 
 func (a *answer) countSettledSteps() int64 {
@@ -195,10 +201,12 @@ func (g *Graph) listParts(now time.Time, coresPerByte float64) []answerPart {
 		if current.usage.isIdle(now) {
 			g.removeAnswer(current)
 			continue
-		} else if current.countedBytes == 0 { // Its first refresh is running.
-			continue
 		}
 		g.countBytes(current)
+		if !current.isMeasured { // It is dropped last.
+			parts = append(parts, answerPart{current, true, math.MaxFloat64})
+			continue
+		}
 		resultValue := current.estimateResultValue(coresPerByte)
 		if current.nodes != nil {
 			nodeValue := current.estimateNodeValue(current.nodes)

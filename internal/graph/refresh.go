@@ -61,10 +61,10 @@ type Refresh struct {
 	nodes []*node
 	root  *node
 	// previous supplies the first settledCount steps.
-	previous     *version
-	settledCount int
-	reads        []*sourceRead
-	isDelegated  bool
+	previous                    *version
+	settledCount                int
+	reads                       []*sourceRead
+	isDelegated, fetchesSources bool
 
 	// tables holds the results of the nodes for the current chunk of steps.
 	tables map[tableKey]table
@@ -92,7 +92,20 @@ func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, reads
 		// The last step is always read, for the generations.
 		r.settledCount = min(steps.CountThrough(min(settledTime, held.End())), steps.Count-1)
 	}
-	r.planReads(r.root, r.getStepRequest(r.settledCount, steps.Count), readsAllSteps || r.isDelegated, addRead)
+	r.listSources(r.root, r.getStepRequest(r.settledCount, steps.Count))
+	readsAllSteps = readsAllSteps || r.isDelegated
+	r.fetchesSources = request.FetchesSources && !readsAllSteps
+	if r.fetchesSources {
+		return r
+	}
+	for _, read := range r.reads {
+		if !readsAllSteps {
+			read.source.mutex.Lock()
+			read.findVersions(request.Epoch.Number)
+			read.source.mutex.Unlock()
+		}
+		read.listReads(request.Epoch.Number, addRead)
+	}
 	return r
 }
 
@@ -105,13 +118,17 @@ func (r *Refresh) getStepRequest(from, to int) stepRequest {
 	return stepRequest{steps.Slice(from, to), watermark, min(watermark-steps.Start, topology.MaxLateness+topology.PaneWidth) + topology.PaneWidth, r.IsFirst() && steps.Count > 1}
 }
 
-func (r *Refresh) planReads(current *node, request stepRequest, readsAllSteps bool, addRead func(summary.Read) int) {
+// listSources sets r.reads.
+func (r *Refresh) listSources(current *node, request stepRequest) {
 	for _, input := range current.inputs {
-		r.planReads(input, current.getInputRequest(request), readsAllSteps, addRead)
+		r.listSources(input, current.getInputRequest(request))
 	}
-	isPlanned := func(read *sourceRead) bool { return read.node == current && read.request == request }
-	if current.newOperator == nil && !slices.ContainsFunc(r.reads, isPlanned) {
-		r.reads = append(r.reads, newSourceRead(current, request, r.request.Epoch.Number, readsAllSteps, addRead))
+	isListed := func(read *sourceRead) bool { return read.node == current && read.request == request }
+	if current.newOperator == nil && !slices.ContainsFunc(r.reads, isListed) {
+		r.reads = append(r.reads, &sourceRead{
+			node: current, source: current.source.Load(), request: request,
+			versions: make([]columnVersion, request.Count), stamp: &readStamp{epoch: r.request.Epoch.Number},
+		})
 	}
 }
 
@@ -126,17 +143,18 @@ func (r *Refresh) LacksPrefix() bool {
 // EstimateCost returns the work of Finish, and the memory that it allocates.
 func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, bytes int64) {
 	const boundRowBytes = 64
+	var columnBytes int64
 	for _, read := range r.reads {
-		for _, index := range read.readIndexes {
-			points := results[index].Matrix
-			newRowCount := max(int64(points.RowCount())-read.node.rowCount.Load(), 0)
-			counts.Add(work.Counts{work.SeriesBound: newRowCount, work.CellsMerged: cellsPerPoint * int64(len(points.Values))})
-			bytes += boundRowBytes*newRowCount + 8*int64(points.RowCount()*min(points.Steps.Count, minChunkStepCount))
+		if !r.fetchesSources {
+			read.measureResults(results)
+			columnBytes += 8 * read.pointCount
 		}
+		counts.Add(work.Counts{work.SeriesBound: read.newRowCount, work.CellsMerged: cellsPerPoint * read.pointCount})
+		bytes += boundRowBytes*read.newRowCount + 8*read.pointCount*minChunkStepCount/int64(max(read.request.Count, minChunkStepCount))
 	}
 	// Each source passes through about as many nodes as the answer has per source.
 	factor := int64(len(r.nodes) / max(len(r.reads), 1))
-	return counts.Scale(float64(factor)), bytes * factor
+	return counts.Scale(float64(factor)), columnBytes + bytes*factor
 }
 
 // Finish returns the points of the request, in label order, given the results of all
@@ -168,7 +186,7 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	}
 	next, err := r.computeVersion(ctx, results, parts)
 	work.Record(ctx, r.counts)
-	r.graph.finishRefresh(r, r.getStoredVersion(next), err, r.hasRebuiltSteps(results))
+	r.graph.finishRefresh(r, r.getStoredVersion(next), err, slices.ContainsFunc(r.reads, func(read *sourceRead) bool { return read.isRebuilt }))
 	if errors.Is(err, errUnsupported) {
 		return nil, nil, ErrNeedsAllSteps
 	} else if err != nil {
@@ -193,12 +211,6 @@ func (r *Refresh) getStoredVersion(next *version) *version {
 	return &stored
 }
 
-func (r *Refresh) hasRebuiltSteps(results []summary.Result) bool {
-	return slices.ContainsFunc(r.reads, func(read *sourceRead) bool {
-		return slices.ContainsFunc(read.readIndexes, func(index int) bool { return results[index].RebuiltSteps > 0 })
-	})
-}
-
 // A long range passes through the nodes in chunks of about chunkPointCount points, so
 // their columns are garbage before the next chunk begins.
 const (
@@ -209,12 +221,13 @@ const (
 func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, parts []*matrix.Matrix) (*version, error) {
 	steps, rowCount := r.request.Steps, 1
 	for _, read := range r.reads {
-		if err := read.acceptResults(results, r.request.Epoch.Number); err != nil {
-			return nil, err
+		if !r.fetchesSources {
+			read.acceptResults(results, r.request.Epoch.Number)
 		}
-		for _, part := range read.parts {
-			rowCount += len(part.Values) / (steps.Count - r.settledCount)
+		if read.rows.rows == nil {
+			return nil, errUnsupported
 		}
+		rowCount += read.rows.rows.RowCount() * read.request.Count / (steps.Count - r.settledCount)
 	}
 	next, err := r.beginVersion()
 	if err != nil {
@@ -290,13 +303,12 @@ func (r *Refresh) evaluateSource(current *node, request stepRequest) table {
 	read := r.reads[slices.IndexFunc(r.reads, func(read *sourceRead) bool {
 		return read.node == current && (request.Count == 0 || read.request.retention == request.retention && read.coversSteps(request.Steps))
 	})]
-	result := read.getTable(request.Steps)
+	result := table{read.rows, read.selectColumns(listColumns(read.versions), request.Steps)}
 	for index, points := range result.columns {
 		if current.isAnnotated && !points.isEmpty() {
 			r.notes = append(r.notes, Note{Node: current.id, Time: request.Time(index)})
 		}
 	}
-	current.bytes.Store(read.source.measureBytes())
 	return result
 }
 

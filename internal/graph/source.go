@@ -24,7 +24,8 @@ type source struct {
 	translations []*translation
 	steps        map[int64]*sourceStep
 	// latest is the column that the next new one probably resembles.
-	latest *column
+	latest  *column
+	fetches []*fetch
 }
 
 // sourceStep holds a column at two epochs, the newer first, because queries still read
@@ -63,13 +64,13 @@ func (s *source) findVersion(time int64, epoch uint64) columnVersion {
 	return columnVersion{}
 }
 
-// storeVersion returns the column of version, or the equal one that s has. It requires the mutex.
-func (s *source) storeVersion(request stepRequest, time int64, version columnVersion) *column {
+// storeVersion returns version, or the equal one that a concurrent refresh has stored. It requires the mutex.
+func (s *source) storeVersion(request stepRequest, time int64, version columnVersion) columnVersion {
 	expiry, isKept := request.getExpiry(time)
 	step := s.steps[time]
 	switch {
 	case !isKept:
-		return version.column
+		return version
 	case step == nil:
 		step = &sourceStep{versions: [2]columnVersion{version}}
 		s.steps[time] = step
@@ -82,7 +83,7 @@ func (s *source) storeVersion(request stepRequest, time int64, version columnVer
 	if previous := s.steps[time-request.Interval]; previous == nil || previous.versions[0].column != version.column {
 		step.bytes = max(step.bytes, version.column.measureBytes())
 	}
-	return version.column
+	return version
 }
 
 // translation maps the Numbers of one matrix.Matrix.Numbering to rows, or to noRow.

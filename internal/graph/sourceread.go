@@ -3,6 +3,7 @@ package graph
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
@@ -13,15 +14,18 @@ type sourceRead struct {
 	node    *node
 	source  *source
 	request stepRequest
-	// held has, for each step, the newest column that the source had. It may be nil.
-	held []*column
+	// versions has, for each step, the newest column that is known, or none. After acceptResults
+	// they are those of the refresh's epoch, and rows has their labels.
+	versions []columnVersion
+	rows     rowView
+	stamp    *readStamp
 	// readIndexes are the indexes of its results, in the order of their steps.
 	readIndexes []int
 
-	stamp *readStamp
-	// parts replace whole steps, and changed replaces some rows of the others.
-	parts   []matrixPart
-	changed matrixPart
+	// These describe the results.
+	newRowCount, pointCount, newBytes int64
+	isRebuilt                         bool
+	waitTime                          time.Duration
 }
 
 // matrixPart is a matrix, and the source row of each of its rows.
@@ -30,49 +34,61 @@ type matrixPart struct {
 	rows []int32
 }
 
-// newSourceRead calls addRead for what the source lacks. With readsAllSteps, that is
-// the one read that the ordinary evaluator makes.
-func newSourceRead(node *node, request stepRequest, epoch uint64, readsAllSteps bool, addRead func(summary.Read) int) *sourceRead {
-	r := &sourceRead{node: node, source: node.source.Load(), request: request, held: make([]*column, request.Count), stamp: &readStamp{epoch: epoch}}
-	versions := make([]columnVersion, request.Count)
-	r.source.mutex.Lock()
-	for index := range versions {
-		versions[index] = r.source.findVersion(request.Time(index), epoch)
-		r.held[index] = versions[index].column
+// findVersions adds the columns that the source has. It requires the source's mutex.
+func (r *sourceRead) findVersions(epoch uint64) {
+	for index := range r.versions {
+		r.holdVersion(index, r.source.findVersion(r.request.Time(index), epoch))
 	}
-	r.source.mutex.Unlock()
+}
 
-	from, to := findLongestRun(r.held)
-	if readsAllSteps || to-from <= from {
-		from, to = 0, 0
+func (r *sourceRead) holdVersion(index int, version columnVersion) {
+	if held := r.versions[index]; held.column == nil || version.column != nil && version.stamp.epoch > held.stamp.epoch {
+		r.versions[index] = version
 	}
-	read := node.read
+}
+
+// listReads calls addRead for what versions lacks. If that is all steps, it is the one read that
+// the ordinary evaluator makes.
+func (r *sourceRead) listReads(epoch uint64, addRead func(summary.Read) int) {
+	from, to := r.findHeldSteps()
+	read, request := r.node.read, r.request
 	if from > 0 {
 		read.Steps = request.Slice(0, from)
 		r.readIndexes = append(r.readIndexes, addRead(read))
 	}
 	if to > from {
-		r.stamp = slices.MinFunc(versions[from:to], func(a, b columnVersion) int { return cmp.Compare(a.stamp.epoch, b.stamp.epoch) }).stamp
+		r.stamp = slices.MinFunc(r.versions[from:to], func(a, b columnVersion) int { return cmp.Compare(a.stamp.epoch, b.stamp.epoch) }).stamp
 		read.Held = summary.HeldSteps{Count: to - from, Epoch: r.stamp.epoch}
 	}
 	if to < request.Count || r.stamp.epoch < epoch {
 		read.Steps = request.Slice(from, request.Count)
 		r.readIndexes = append(r.readIndexes, addRead(read))
 	}
-	return r
 }
 
-// findLongestRun returns the longest range of indexes that has no nil column.
-func findLongestRun(columns []*column) (from, to int) {
+// findHeldSteps returns the longest range of indexes that all have a column, unless more steps precede it.
+func (r *sourceRead) findHeldSteps() (from, to int) {
 	start := 0
-	for index, current := range columns {
-		if current == nil {
+	for index, version := range r.versions {
+		if version.column == nil {
 			start = index + 1
 		} else if index+1-start > to-from {
 			from, to = start, index+1
 		}
 	}
+	if to-from <= from {
+		return 0, 0
+	}
 	return from, to
+}
+
+func (r *sourceRead) measureResults(results []summary.Result) {
+	r.pointCount = 0
+	for _, index := range r.readIndexes {
+		points := results[index].Matrix
+		r.newRowCount = max(r.newRowCount, int64(points.RowCount())-r.node.rowCount.Load())
+		r.pointCount += int64(len(points.Values))
+	}
 }
 
 // acceptStamp takes the generation of the results. It reports false if they have histograms.
@@ -82,86 +98,79 @@ func (r *sourceRead) acceptStamp(results []summary.Result, epoch uint64) (hasOnl
 		result := results[index]
 		hasOnlyFloats = hasOnlyFloats && result.Matrix.Histograms == nil && (result.Changed == nil || result.Changed.Histograms == nil)
 		r.stamp = &readStamp{epoch, result.Generation, result.MinTime}
+		r.isRebuilt = r.isRebuilt || result.RebuiltSteps > 0
 		r.node.rowCount.CompareAndSwap(0, int64(result.Matrix.RowCount()))
 	}
 	return hasOnlyFloats
 }
 
-// acceptResults maps the rows of the results to those of the source.
-func (r *sourceRead) acceptResults(results []summary.Result, epoch uint64) error {
+// acceptResults brings versions to epoch, and stores them in the source. It reports false, and
+// leaves rows unset, if the results have histograms.
+func (r *sourceRead) acceptResults(results []summary.Result, epoch uint64) (hasOnlyFloats bool) {
 	if !r.acceptStamp(results, epoch) {
-		return errUnsupported
+		return false
 	}
+	s, columns := r.source, listColumns(r.versions)
+	s.mutex.Lock()
+	latest := s.latest
+	s.mutex.Unlock()
 	for _, index := range r.readIndexes {
 		result := results[index]
-		r.parts = append(r.parts, matrixPart{result.Matrix, r.source.findRows(result.Matrix)})
 		if result.Changed != nil {
-			r.changed = matrixPart{result.Changed, r.source.findRows(result.Changed)}
+			matrixPart{result.Changed, s.findRows(result.Changed)}.replaceRows(r.selectColumns(columns, result.Changed.Steps))
 		}
+		latest = matrixPart{result.Matrix, s.findRows(result.Matrix)}.replaceColumns(r.selectColumns(columns, result.Matrix.Steps), latest)
 	}
-	return nil
+
+	defer func() { r.node.bytes.Store(s.measureBytes()) }()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, current := range columns {
+		held := r.versions[index].column
+		if held == nil {
+			s.latest = current
+		}
+		if held != current && (index == 0 || current != columns[index-1]) {
+			r.newBytes += current.measureBytes()
+		}
+		r.versions[index] = s.storeVersion(r.request, r.request.Time(index), columnVersion{current, r.stamp})
+	}
+	r.rows = rowView{s.rows, s.numbering, len(s.rows)}
+	return true
+}
+
+func listColumns(versions []columnVersion) []*column {
+	columns := make([]*column, len(versions))
+	for index, version := range versions {
+		columns[index] = version.column
+	}
+	return columns
+}
+
+// selectColumns returns the columns of a part of the request's steps.
+func (r *sourceRead) selectColumns(columns []*column, steps matrix.Steps) []*column {
+	return columns[r.request.CountThrough(steps.Start-1):][:steps.Count]
 }
 
 func (r *sourceRead) coversSteps(steps matrix.Steps) bool {
 	return r.request.Interval == steps.Interval && r.request.Start <= steps.Start && steps.End() <= r.request.End() && (steps.Start-r.request.Start)%steps.Interval == 0
 }
 
-// getTable returns the columns of some steps of the request, and stores them in the source.
-func (r *sourceRead) getTable(steps matrix.Steps) table {
-	s, similar := r.source, make([]*column, steps.Count)
-	columns := slices.Clone(r.held[r.request.CountThrough(steps.Start-1):][:steps.Count])
-	s.mutex.Lock()
-	for index, held := range columns {
-		// A concurrent refresh may have stored this version. Sharing it spares the operators.
-		similar[index] = cmp.Or(s.findVersion(steps.Time(index), r.stamp.epoch).column, held)
-	}
-	latest := s.latest
-	s.mutex.Unlock()
-
-	if r.changed.Matrix != nil {
-		r.changed.replaceRows(steps, columns, similar)
-	}
-	for _, part := range r.parts {
-		latest = part.replaceColumns(steps, columns, similar, latest)
-	}
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, current := range columns {
-		if similar[index] == nil {
-			s.latest = current
-		}
-		columns[index] = s.storeVersion(r.request, steps.Time(index), columnVersion{current, r.stamp})
-	}
-	return table{rowView{s.rows, s.numbering, len(s.rows)}, columns}
-}
-
-// findSteps returns the indexes [from, to) of the steps that p has, and the index of the first in p.
-func (p matrixPart) findSteps(steps matrix.Steps) (from, to, first int) {
-	from = steps.CountThrough(p.Steps.Start - 1)
-	return from, max(steps.CountThrough(p.Steps.End()), from), p.Steps.CountThrough(steps.Start - 1)
-}
-
-// replaceRows writes the points of p over columns, which are those of steps.
-func (p matrixPart) replaceRows(steps matrix.Steps, columns, similar []*column) {
-	from, to, first := p.findSteps(steps)
-	for index := from; index < to; index++ {
-		output := newColumnWriter(columns[index])
+// replaceRows writes the points of p over the columns of its steps.
+func (p matrixPart) replaceRows(columns []*column) {
+	for step, held := range columns {
+		output := newColumnWriter(held)
 		for i, row := range p.rows {
-			output.setPoint(row, p.Values[i*p.Steps.Count+first+index-from])
+			output.setPoint(row, p.Values[i*p.Steps.Count+step])
 		}
-		columns[index] = output.finishColumn(similar[index])
+		columns[step] = output.finishColumn(held)
 	}
 }
 
-// replaceColumns sets the columns of the steps that p has, and returns the last. Each shares
-// values with its element of similar, or with its predecessor. previous is that of the first.
-func (p matrixPart) replaceColumns(steps matrix.Steps, columns, similar []*column, previous *column) *column {
-	from, to, first := p.findSteps(steps)
-	if from == to {
-		return previous
-	}
-	matrixRows, writers := invertRows(p.rows), make([]*columnWriter, to-from)
+// replaceColumns replaces the columns of the steps of p, which may be nil, and returns the last. Each
+// shares values with the one that it replaces, or with its predecessor. previous is that of the first.
+func (p matrixPart) replaceColumns(columns []*column, previous *column) *column {
+	matrixRows, writers := invertRows(p.rows), make([]*columnWriter, len(columns))
 	for i := range writers {
 		writers[i] = newColumnWriter(emptyColumn)
 		writers[i].reservePages(countPages(len(matrixRows)))
@@ -174,16 +183,16 @@ func (p matrixPart) replaceColumns(steps matrix.Steps, columns, similar []*colum
 		for i, writer := range writers {
 			for offset, row := range rows {
 				if row != noRow {
-					points[offset] = p.Values[int(row)*p.Steps.Count+first+i]
+					points[offset] = p.Values[int(row)*p.Steps.Count+i]
 				}
 			}
-			writer.setPoints(index, points[:len(rows)], [2]page{cmp.Or(similar[from+i], emptyColumn).getPage(index), before})
+			writer.setPoints(index, points[:len(rows)], [2]page{cmp.Or(columns[i], emptyColumn).getPage(index), before})
 			before = writer.getPage(index)
 		}
 	}
 	for i, writer := range writers {
-		previous = writer.finishColumn(cmp.Or(similar[from+i], previous))
-		columns[from+i] = previous
+		previous = writer.finishColumn(cmp.Or(columns[i], previous))
+		columns[i] = previous
 	}
 	return previous
 }

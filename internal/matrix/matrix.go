@@ -65,6 +65,12 @@ func (s Steps) CountThrough(time int64) int {
 	return int((time-s.Start)/s.Interval) + 1
 }
 
+// FindIndex returns the index of the step at time, if there is one.
+func (s Steps) FindIndex(time int64) (index int, found bool) {
+	index = s.CountThrough(time) - 1
+	return index, index >= 0 && s.Time(index) == time
+}
+
 // Matrix holds len(Labels) rows of Steps.Count points.
 type Matrix struct {
 	Steps  Steps

@@ -133,7 +133,7 @@ func evaluateBatchMembers(members []*batchMember) {
 
 // evaluateResults sets the result's Matrix from the results of the member's reads.
 func (m *batchMember) evaluateResults() error {
-	err := m.checkResults()
+	err := m.checkReads(m.listReadOutcomes())
 	switch {
 	case err != nil:
 	case m.published.Watermark == 0 && m.plan.ReadsSamples:

@@ -94,7 +94,6 @@ type Engine struct {
 	plans   *budget.Cache[planKey, preparedPlan]
 	levels  *budget.Cache[string, rememberedLevel]
 	metrics *metrics
-	loads   loadTable
 	graph   *graph.Graph
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
@@ -126,7 +125,6 @@ func NewEngine(config Config) *Engine {
 			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
 			Queue: config.Queue, GuessEpoch: func() topology.Epoch { return config.Epochs.GuessEpoch().Epoch },
 		}),
-		loads:    loadTable{loads: map[loadKey]*load{}},
 		metrics:  newMetrics(config.Registerer),
 		fallback: newFallbackEngine(config),
 	}
@@ -258,7 +256,7 @@ func (e *Engine) executeText(ctx context.Context, request Request, published top
 		if err != nil {
 			return nil, err
 		}
-		result, err := e.evaluatePlan(withShape(ctx, plan.shape), request, plan.Plan, published, steps)
+		result, err := e.evaluatePlan(withShape(ctx, plan.shape), request, plan, published, steps)
 		level = getRequiredLevel(err)
 		if level <= plan.Level {
 			return result, err
@@ -266,16 +264,18 @@ func (e *Engine) executeText(ctx context.Context, request Request, published top
 	}
 }
 
-func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan *compiler.Plan, published topology.Published, steps matrix.Steps) (*Result, error) {
+func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan preparedPlan, published topology.Published, steps matrix.Steps) (*Result, error) {
 	run := e.newEvaluation(ctx, request, published)
 	defer run.memory.Close()
-	if result, err := run.forwardQuery(plan, steps); result != nil || err != nil {
+	if result, err := run.forwardQuery(plan.Plan, steps); result != nil || err != nil {
 		return result, err
 	}
+	// The reads of a few instances are small, and one call carries them all.
+	run.fetchesSources = request.At == nil && plan.getPinnedValues() == nil
 	if request.prefix.stepCount > 0 {
-		return run.evaluateWithPrefix(plan, steps)
+		return run.evaluateWithPrefix(plan.Plan, steps)
 	}
-	return run.evaluatePlan(plan, steps)
+	return run.evaluatePlan(plan.Plan, steps)
 }
 
 // newEvaluation returns an evaluation whose memory the caller must close.

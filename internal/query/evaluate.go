@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
+	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
@@ -33,6 +34,9 @@ type evaluation struct {
 	// readCost is the counted work of results. It is 0 in a batch.
 	readCost time.Duration
 	subtrees map[*compiler.Node]*subtree
+	// With fetchesSources, the graph reads for the refreshes in fetching.
+	fetchesSources bool
+	fetching       []*graph.Refresh
 
 	annotations annotations.Annotations
 	memory      *budget.Reservation

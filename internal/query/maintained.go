@@ -49,7 +49,7 @@ func (v *evaluation) isSubtreeRoot(node *compiler.Node, steps matrix.Steps) bool
 func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) graph.Request {
 	return graph.Request{
 		Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, Variant: v.request.prefix.getVariant(),
-		ExactFrom: v.request.prefix.exactFrom, IsRule: v.request.isBatched, IsOneOff: v.request.isOneOff,
+		ExactFrom: v.request.prefix.exactFrom, IsRule: v.request.isBatched, IsOneOff: v.request.isOneOff, FetchesSources: v.fetchesSources,
 	}
 }
 
@@ -57,6 +57,9 @@ func (v *evaluation) beginSubtree(node *compiler.Node, steps matrix.Steps) *subt
 	added := &subtree{request: v.newGraphRequest(node, steps)}
 	if !v.request.readsAllSteps {
 		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addRead)
+	}
+	if added.refresh != nil && added.refresh.NeedsFetch() {
+		v.fetching = append(v.fetching, added.refresh)
 	}
 	return added
 }

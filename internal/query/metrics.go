@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	durations                                                                      *prometheus.HistogramVec
-	errors                                                                         *prometheus.CounterVec
-	compilations, levelChanges, fallbacks, forwarded, loadWaits, repeats, restarts prometheus.Counter
+	durations                                                           *prometheus.HistogramVec
+	errors                                                              *prometheus.CounterVec
+	compilations, levelChanges, fallbacks, forwarded, repeats, restarts prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -34,7 +34,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		levelChanges: newCounter("panedb_query_level_changes_total", "Queries compiled again with less pushed down to the partitions."),
 		fallbacks:    newCounter("panedb_query_fallback_operators_total", "Operators evaluated by Prometheus's engine."),
 		forwarded:    newCounter("panedb_query_forwarded_total", "Queries evaluated on the node that maintains their summaries."),
-		loadWaits:    newCounter("panedb_query_load_waits_total", "New queries that waited for another to read their inputs."),
 		restarts:     newCounter("panedb_query_restarts_total", "Queries that started again at a newer epoch, after waiting for their inputs."),
 		repeats:      newCounter("panedb_query_discarded_evaluations_total", "Evaluations that began at an epoch that the epoch read did not confirm."),
 	}

@@ -1,12 +1,15 @@
 package query
 
 import (
+	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/wire"
@@ -15,7 +18,7 @@ import (
 
 // listReads sets v.reads to the summaries that root needs.
 func (v *evaluation) listReads(root *compiler.Node, steps matrix.Steps) error {
-	v.readIndexes, v.subtrees = map[*compiler.Node]int{}, map[*compiler.Node]*subtree{}
+	v.readIndexes, v.subtrees, v.fetching = map[*compiler.Node]int{}, map[*compiler.Node]*subtree{}, nil
 	return v.collectReads(root, steps, nil)
 }
 
@@ -81,35 +84,63 @@ func (s *readSet) addRead(read summary.Read) int {
 	return index
 }
 
-// readSummaries sets v.results to those of v.reads.
+// readSummaries sets v.results to those of v.reads, and fetches the sources of the subtrees.
 func (v *evaluation) readSummaries() error {
-	if len(v.reads) > 0 && v.published.Watermark != 0 {
-		options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved, MayRestart: v.request.mayRestart}
-		if v.request.Step > 0 && v.request.At == nil {
-			options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
-		}
+	if v.published.Watermark == 0 {
+		return nil
+	}
+	options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved, MayRestart: v.request.mayRestart}
+	if v.request.Step > 0 && v.request.At == nil {
+		options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
+	}
+	start, fetched := time.Now(), make([][]graph.FetchResult, len(v.fetching))
+	var running sync.WaitGroup
+	for i, refresh := range v.fetching {
+		running.Go(func() { fetched[i] = refresh.FetchSources(v.ctx, options) })
+	}
+	if len(v.reads) > 0 {
 		var meter work.Meter
-		start, current := time.Now(), stageRead
 		v.results = v.engine.config.Summaries.Read(work.WithMeter(v.ctx, &meter), v.published.Epoch, v.reads, options)
-		if slices.ContainsFunc(v.results, func(result summary.Result) bool { return result.RebuiltSteps > 0 }) {
-			current = stageScan
-		}
-		recordStage(v.ctx, current, start)
 		v.readCost = meter.GetCounts().GetCost()
 		work.Record(v.ctx, meter.GetCounts())
 	}
-	return v.checkResults()
+	running.Wait()
+	outcomes := append(slices.Concat(fetched...), v.listReadOutcomes()...)
+	recordReadStages(v.ctx, outcomes, start)
+	return v.checkReads(outcomes)
 }
 
-// checkResults reserves the memory of v.results, or returns their most useful error.
-func (v *evaluation) checkResults() error {
+func (v *evaluation) listReadOutcomes() []graph.FetchResult {
+	outcomes := make([]graph.FetchResult, len(v.results))
+	for i, result := range v.results {
+		outcomes[i] = graph.FetchResult{IsRebuilt: result.RebuiltSteps > 0, Err: result.Err}
+		if result.Err == nil {
+			outcomes[i].Bytes = getMatrixBytes(result.Matrix.RowCount(), result.Matrix.Steps.Count)
+		}
+	}
+	return outcomes
+}
+
+func recordReadStages(ctx context.Context, outcomes []graph.FetchResult, start time.Time) {
+	current, waitTime := stageRead, time.Duration(0)
+	for _, outcome := range outcomes {
+		waitTime = max(waitTime, outcome.WaitTime)
+		if outcome.IsRebuilt {
+			current = stageScan
+		}
+	}
+	addDuration(ctx, stageSharedRead, waitTime)
+	recordStage(ctx, current, start.Add(waitTime))
+}
+
+// checkReads reserves the memory of reads, or returns their most useful error.
+func (v *evaluation) checkReads(outcomes []graph.FetchResult) error {
 	var err error
 	var bytes int64
-	for _, result := range v.results {
-		if result.Err == nil {
-			bytes += getMatrixBytes(result.Matrix.RowCount(), result.Matrix.Steps.Count)
-		} else if err == nil || getRequiredLevel(result.Err) > getRequiredLevel(err) {
-			err = result.Err
+	for _, outcome := range outcomes {
+		bytes += outcome.Bytes
+		if err == nil || getRequiredLevel(outcome.Err) > getRequiredLevel(err) {
+			err = outcome.Err
 		}
 	}
 	if err != nil {

@@ -43,11 +43,9 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 }
 
 func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
-	finish, err := v.listReadsAfterLoads(root, steps)
-	if err != nil {
+	if err := v.listReads(root, steps); err != nil {
 		return nil, err
 	}
-	defer finish()
 	if err := v.readSummaries(); err != nil {
 		return nil, err
 	}
@@ -64,7 +62,7 @@ func (v *evaluation) runIsolated(evaluate func() (*matrix.Matrix, error)) (_ *ma
 			earlier.Merge(v.annotations)
 		}
 		v.annotations = earlier
-		v.readSet, v.results, v.subtrees = readSet{}, nil, nil
+		v.readSet, v.results, v.subtrees, v.fetching = readSet{}, nil, nil, nil
 		v.memory.Shrink(v.memory.GetBytes() - usedBefore)
 	}()
 	return evaluate()

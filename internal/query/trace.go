@@ -18,8 +18,8 @@ const (
 	stageRewrite
 	// stageForward is the call to the home node, without the stages there.
 	stageForward
-	// stageLoadWait is the wait for the first evaluation of another query.
-	stageLoadWait
+	// stageSharedRead is the wait for the reads of other queries.
+	stageSharedRead
 	// stageRead is a read of summaries from tiles, and stageScan one that needed raw samples.
 	stageRead
 	stageScan
@@ -31,7 +31,7 @@ const (
 	stageCount
 )
 
-var stageNames = [stageCount]string{"epoch", "rewrite", "forward", "loadWait", "read", "scan", "queue", "load", "refresh"}
+var stageNames = [stageCount]string{"epoch", "rewrite", "forward", "sharedRead", "read", "scan", "queue", "load", "refresh"}
 
 // Trace holds the time that one query has spent in each stage, on all nodes. It is safe
 // for concurrent use. The zero value is empty.
