@@ -90,9 +90,10 @@ func (g *Graph) listPaneWork(epoch topology.Epoch) (nodes []*node, pending []pen
 		return nil, nil
 	}
 	g.watermark = epoch.Watermark
+	now := g.config.Now()
 	for _, current := range g.answers {
 		request, isLive := predictRequest(current.lastRequest, epoch)
-		if isLive && current.lastRequest.Epoch.Watermark < epoch.Watermark && current.usage.interval > 0 && !current.hasSlowInputs && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
+		if isLive && current.lastRequest.Epoch.Watermark < epoch.Watermark && current.usage.isExpected(now) && !current.hasSlowInputs && current.nodes != nil && current.rowCount >= minAdvancedRowCount {
 			pending = append(pending, pendingAnswer{current, current.nodes, request})
 		}
 	}

@@ -230,7 +230,11 @@ func buildWindow(plan *compiler.Node, function window.Function, inputs []*node) 
 	subquery := plan.Inputs[index].GetSubquery()
 	// The parameter, if there is one, is the other of two arguments.
 	spec := window.Spec{Function: function, Width: subquery.Range, Offset: subquery.Offset, Parameter: plan.Inputs[len(inputs)-1-index].Value}
-	result := newOperatorNode(plan.ID, inputs[index].isNameless, func() operator { return &windowOperator{spec: spec, subquery: subquery} }, inputs[index])
+	input := inputs[index]
+	if (function == window.Rate || function == window.Increase) && !input.isNameless {
+		input = newOperatorNode(compiler.NewNodeID("check counter", input.id), false, func() operator { return &counterCheckOperator{} }, input)
+	}
+	result := newOperatorNode(plan.ID, input.isNameless, func() operator { return &windowOperator{spec: spec, subquery: subquery} }, input)
 	result.subquery, result.reach = &subquery, result.reach+subquery.Offset+subquery.Range
 	if function.KeepsName() {
 		return result

@@ -32,8 +32,6 @@ type fleet struct {
 	readPointCount, readTime atomic.Int64
 	// readsAllowed, unless it is nil, blocks reads until it is closed.
 	readsAllowed chan struct{}
-	// clockOffset is the lead of the clock over the watermark, in milliseconds.
-	clockOffset int64
 }
 
 type series struct {
@@ -162,7 +160,7 @@ type placement struct {
 func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
 
 func (f *fleet) newEngine(limit int64, coresPerByte float64) *query.Engine {
-	return query.NewEngine(query.Config{Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark + f.clockOffset) }})
+	return query.NewEngine(query.Config{Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
 }
 
 // newRequest returns an instant query if step is 0.

@@ -56,6 +56,11 @@ func (u *usage) recordRequest(now time.Time) {
 	u.requestedAt = now
 }
 
+// isExpected reports that the request has repeated, and that the next one is not overdue.
+func (u usage) isExpected(now time.Time) bool {
+	return u.interval > 0 && now.Sub(u.requestedAt) <= max(3*u.interval/2, assumedInterval)
+}
+
 func (u usage) isIdle(now time.Time) bool {
 	return now.Sub(u.requestedAt) > idleIntervalCount*max(u.interval, assumedInterval)
 }

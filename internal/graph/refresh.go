@@ -202,7 +202,7 @@ func (r *Refresh) getStoredVersion(next *version) *version {
 		return nil
 	}
 	stored, held, steps := *next, r.previous.points.Steps, r.request.Steps
-	if r.request.Span > 0 && r.previous.epoch == next.epoch && held.End()+steps.Interval == steps.Start && slices.Equal(r.previous.generations, next.generations) {
+	if r.request.Span > 0 && held.Count > 0 && r.previous.epoch == next.epoch && held.End()+steps.Interval == steps.Start && slices.Equal(r.previous.generations, next.generations) {
 		stored.points = matrix.Concatenate(held.Unite(steps), []*matrix.Matrix{r.previous.points, next.points})
 		stored.notes = slices.Concat(r.previous.notes, next.notes)
 	}

@@ -3,8 +3,12 @@ package graph
 import (
 	"slices"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
 )
@@ -62,4 +66,19 @@ func (o *windowOperator) findChangedRows(step *stepState, inputs []*column) (*co
 		visitChanges(step.inputs[i], input, rows.addRow)
 	}
 	return step.output, rows
+}
+
+// counterCheckOperator passes its input on, unless a rate of it would have an annotation.
+type counterCheckOperator struct{ unboundOperator }
+
+func (*counterCheckOperator) bindRow(_ int, _ int32, set []labels.Label) error {
+	if !compiler.MayBeCounter(vector.GetLabel(set, model.MetricNameLabel)) {
+		return errUnsupported
+	}
+	return nil
+}
+
+func (*counterCheckOperator) updateStep(step *stepState, inputs []*column) error {
+	step.output = inputs[0]
+	return nil
 }

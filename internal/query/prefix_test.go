@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,7 +15,7 @@ import (
 	"panedb/internal/topology"
 )
 
-const expandedQuery = `sort(sum(load) * 2)`
+const expandedQuery = `sort(sum(+load) * 2)`
 
 // recordedViews replaces every query by expansion after the boundary.
 type recordedViews struct {
@@ -37,6 +38,9 @@ func TestStoredPrefixIsReadOnce(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 2})
 	for index := range int64(70) {
 		cluster.Append(newLabels("load", "a"), start+index*minute, float64(index))
+		for host := 0; host < 9000 && index%4 == 0; host++ { // So many rows are advanced at each pane close.
+			cluster.Append(newLabels("load", strconv.Itoa(host)), start+index*minute, 0)
+		}
 	}
 	// The rule had another expression before minute 25. Later its step at minute 44 turns out irregular.
 	getRecorded := func(index int64) float64 {
@@ -63,6 +67,9 @@ func TestStoredPrefixIsReadOnce(t *testing.T) {
 		}
 		cluster.Publish(start + now*minute)
 		cluster.WaitWarm()
+		for _, engine := range engines {
+			engine.Advance(t.Context(), cluster.GuessEpoch().Epoch)
+		}
 		result, err := engines[now%2].Range(t.Context(), query.Request{Query: text, Start: start + (now-40)*minute, End: start + now*minute, Step: minute})
 		require.NoError(t, err)
 		require.Len(t, result.Matrix.Values, 41)
@@ -75,7 +82,7 @@ func TestStoredPrefixIsReadOnce(t *testing.T) {
 			}
 		}
 		readCount := cluster.MaintainedSteps.Swap(0) + cluster.RebuiltSteps.Swap(0)
-		require.Equal(t, now%10 != 5 && now%10 != 6, readCount == 12, "%d steps were read at %d", readCount, now)
+		require.Equal(t, now%10 != 5, readCount == 12, "%d steps were read at %d", readCount, now)
 	}
 }
 

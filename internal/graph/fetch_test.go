@@ -16,7 +16,7 @@ import (
 	"panedb/internal/query/querytest"
 )
 
-func TestNewPanelsShareOneSlowLoad(t *testing.T) {
+func TestNewPanelsShareOneRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const paneCount = 40
 		f := newFleet(rand.New(rand.NewPCG(1, 7)), 22_000, paneCount+3)
@@ -33,17 +33,40 @@ func TestNewPanelsShareOneSlowLoad(t *testing.T) {
 			group.Go(func() {
 				var err error
 				results[i], err = engine.Range(ctx, requests[i])
-				assert.NoError(t, err)
+				assert.Equal(t, ctx.Err(), err)
 			})
 			synctest.Wait()
-			f.clockOffset += 2000
 		}
-		cancels[0]() // The client of the load disconnects.
+		cancels[0]() // The client of the fetch disconnects.
 		synctest.Wait()
 		close(f.readsAllowed)
 		group.Wait()
 		require.EqualValues(t, len(f.metrics["usage"])*(paneCount+1), f.readPointCount.Load())
 		expected, err := f.newEngine(0, 0).Range(t.Context(), requests[5])
 		require.Equal(t, querytest.FormatData(expected, err), querytest.FormatData(results[5], nil))
+	})
+}
+
+func TestRefreshesShareTheReadOfNewSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const newPaneCount = 3
+		f := newFleet(rand.New(rand.NewPCG(1, 7)), 500, 70)
+		engine := f.newEngine(math.MaxInt64, 0)
+		for _, paneCount := range []int{60, newPaneCount} {
+			f.publishEpoch(paneCount, 0, 1)
+			f.readPointCount.Store(0)
+			f.readsAllowed = make(chan struct{})
+			var group sync.WaitGroup
+			for k := range 5 {
+				group.Go(func() {
+					_, err := engine.Range(t.Context(), f.newRequest(fmt.Sprintf(`topk(%d, +usage)`, k+1), 50, pane))
+					assert.NoError(t, err)
+				})
+			}
+			synctest.Wait()
+			close(f.readsAllowed)
+			group.Wait()
+		}
+		require.EqualValues(t, len(f.metrics["usage"])*newPaneCount, f.readPointCount.Load())
 	})
 }
