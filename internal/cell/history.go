@@ -112,39 +112,6 @@ func (h *History) CountRows() (count int) {
 	return count
 }
 
-// Bytes returns the approximate heap size of the newest epoch, and that of the
-// cells that only earlier epochs need.
-func (h *History) Bytes() (current, undo int) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return h.getCurrentBytes(), h.getUndoBytes()
-}
-
-func (h *History) getCurrentBytes() int {
-	total := int(h.dictionary.bytes.Load()) + 4*(cap(h.numbers)+cap(h.groupsByNumber)+cap(h.renumbered)) + 8*cap(h.correctedEpochs)
-	for _, t := range h.tiles {
-		total += t.getBytes()
-	}
-	return total
-}
-
-func (h *History) getUndoBytes() (total int) {
-	const runBytes = 48
-	for _, version := range h.versions {
-		if version.undo != nil {
-			total += version.undo.cells.getBytes() + runBytes*len(version.undo.runs)
-		}
-	}
-	return total
-}
-
-// EstimateHistoryBytes returns the largest size of a History that slides with that many
-// groups and panes, not counting the buckets of sketches and the members of top-k cells.
-func EstimateHistoryBytes(merge Merge, groupCount, paneCount int) int64 {
-	cellBytes := [...]int64{Rows: 12, Sum: 20, Count: 4, Min: 12, Max: 12, TopK: 32, BottomK: 32, Sketch: 24}
-	return int64(groupCount) * (groupOverheadBytes + cellBytes[merge]*int64(paneCount+2*chooseTilePanes(paneCount)))
-}
-
 // Load adds the panes of table that h does not hold. The table has consecutive panes,
 // and is from the epoch with the given number: that of h, unless Rebase follows.
 func (h *History) Load(table *Table, epoch uint64) {

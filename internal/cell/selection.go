@@ -129,6 +129,17 @@ func (s *selection) listOutputs(buffer []int32, isSelected func(source int32) bo
 	return buffer
 }
 
+// listCorrectedOutputs is listOutputs for the few sources that were corrected after an epoch.
+func (s *selection) listCorrectedOutputs(h *History, epoch uint64) (outputs []int32) {
+	for index, source := range s.sources {
+		if h.correctedEpochs[source] > epoch && (len(outputs) == 0 || int32(index) >= s.offsets[outputs[len(outputs)-1]+1]) {
+			next, _ := slices.BinarySearch(s.offsets, int32(index+1))
+			outputs = append(outputs, int32(next-1))
+		}
+	}
+	return outputs
+}
+
 // update returns the selection of the present groups of h. s may be nil. Under churn
 // there are new groups at every pane, so it reads only their labels.
 func (s *selection) update(h *History, projection *Projection) *selection {

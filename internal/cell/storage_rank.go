@@ -54,9 +54,10 @@ func (s *rankStorage) clear(from, to int) {
 
 func (s *rankStorage) isEmpty(index int) bool { return len(s.heaps[index]) == 0 }
 
+// memberBytes is the size of a member, plus a typical share of the label sets that members have in common.
+const memberBytes = 64
+
 func (s *rankStorage) getBytes() int {
-	// Members share label sets; this is a member's size plus a typical share.
-	const memberBytes = 64
 	return 32*cap(s.heaps) + memberBytes*s.memberCapacity
 }
 

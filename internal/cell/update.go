@@ -138,36 +138,76 @@ func (u *Update) getPanes(run patchRun) matrix.Steps {
 // planRuns sets u.runs to cover the held cells that delta changes.
 func (h *History) planRuns(u *Update, delta Delta, held []matrix.Steps) (rows []correctionRow, cellCount int) {
 	u.runIndexes = map[int32]int{}
-	addTable := func(table *Table, isRemoved bool) {
-		if table == nil {
-			return
-		}
-		numbers := table.numbers
-		if table.dictionary != h.dictionary {
-			numbers = h.dictionary.numberGroups(table.GroupCount(), table.GroupLabels)
-		}
-		for group, number := range numbers {
-			if run, steps := u.addChange(number, table.steps.Slice(table.getOccupiedRange(group)), held); steps.Count > 0 {
-				from := table.steps.CountThrough(steps.Start - 1)
-				rows = append(rows, correctionRow{table, isRemoved, group, from, from + steps.Count, run})
-			}
-		}
-	}
 	if delta.Recomputed != nil {
-		u.recordChange(delta.Recomputed.steps, held)
-		for _, number := range h.numbers {
-			u.addChange(number, delta.Recomputed.steps, held)
+		rows = h.planRecomputed(u, h.dictionary.convertTable(delta.Recomputed), held)
+	} else {
+		for _, part := range delta.Corrections {
+			rows = u.planCorrections(rows, part.Removed, true, held)
+			rows = u.planCorrections(rows, part.Added, false, held)
 		}
-		delta.Corrections = Corrections{{Added: delta.Recomputed}}
-	}
-	for _, part := range delta.Corrections {
-		addTable(part.Removed, true)
-		addTable(part.Added, false)
 	}
 	for i := range u.runs {
 		u.runs[i].offset, cellCount = cellCount, cellCount+u.runs[i].count
 	}
 	return rows, cellCount
+}
+
+// planCorrections adds the runs of a table, which may be nil, and appends its rows.
+func (u *Update) planCorrections(rows []correctionRow, table *Table, isRemoved bool, held []matrix.Steps) []correctionRow {
+	if table == nil {
+		return rows
+	}
+	for group, number := range u.dictionary.numberGroups(table.GroupCount(), table.GroupLabels) {
+		run, steps := u.addChange(number, table.steps.Slice(table.getOccupiedRange(group)), held)
+		if from := table.getStepOffset(steps); steps.Count > 0 {
+			rows = append(rows, correctionRow{table, isRemoved, group, from, from + steps.Count, run})
+		}
+	}
+	return rows
+}
+
+// planRecomputed adds runs for only the cells in which table differs from h. The others
+// then need no undo cells, and incremental readers do not fetch them again.
+func (h *History) planRecomputed(u *Update, table *Table, held []matrix.Steps) (rows []correctionRow) {
+	u.recordChange(table.steps, held)
+	count, segments := table.steps.Count, h.listSegments(table.steps)
+	oldCells, newCells := make([]packedCell, count), make([]packedCell, count)
+	var scratch storage
+	var buffer packBuffer
+	for number := range int32(max(len(h.groupsByNumber), len(table.numberIndex))) {
+		oldGroup, newGroup, isPacked := h.findGroup(number), table.findNumber(number), true
+		clear(oldCells)
+		clear(newCells)
+		if oldGroup >= 0 {
+			copyRow(resetScratch(&scratch, h.spec, count), 0, oldGroup, segments, &buffer)
+			isPacked = scratch.pack(oldCells, 0)
+		}
+		if newGroup >= 0 && isPacked {
+			page, first := table.cells.locate(newGroup)
+			isPacked = page.pack(newCells, first)
+		}
+		from, to := 0, count
+		if isPacked {
+			from, to = findDifferingRange(oldCells, newCells)
+		}
+		run, steps := u.addChange(number, table.steps.Slice(from, to), held)
+		if from = table.getStepOffset(steps); steps.Count > 0 && newGroup >= 0 {
+			rows = append(rows, correctionRow{table, false, newGroup, from, from + steps.Count, run})
+		}
+	}
+	return rows
+}
+
+// findDifferingRange returns the smallest range of indexes outside which a and b are equal.
+func findDifferingRange(a, b []packedCell) (from, to int) {
+	to = len(a)
+	for to > 0 && a[to-1] == b[to-1] {
+		to--
+	}
+	for from < to && a[from] == b[from] {
+		from++
+	}
+	return from, to
 }
 
 // findRun returns the index of the run that includes time, or -1.
@@ -271,13 +311,18 @@ func (h *History) Commit(update *Update) {
 	}
 	h.dropPanesBefore(update.watched.Start)
 	h.recordDictionaryUsage()
-	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.getUndoBytes() > h.getCurrentBytes()/16+4096 {
+	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.hasLargeUndo() {
 		if kept := h.keptEpoch.Load(); kept != 0 && h.versions[0].epoch.Number >= kept {
 			break
 		}
 		h.versions = slices.Delete(h.versions, 0, 1)
 		h.versions[0].undo = nil
 	}
+}
+
+func (h *History) hasLargeUndo() bool {
+	size := h.measureSize()
+	return size.Undo > (size.Groups+size.Cells)/16+4096
 }
 
 // writeCorrections copies the corrected cells into the tiles and returns the

@@ -119,7 +119,7 @@ func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Outpu
 		return steps.Count, nil
 	}
 	selected := v.getSelection()
-	touched := selected.listOutputs(nil, func(source int32) bool { return h.correctedEpochs[source] > since })
+	touched := selected.listCorrectedOutputs(h, since)
 	if len(touched) == 0 {
 		return steps.Count, nil
 	}

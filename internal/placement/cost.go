@@ -76,6 +76,7 @@ type generalization struct {
 type size struct {
 	// metricSeries ignores the matchers that seriesCount applies.
 	seriesCount, metricSeries, groupCount float64
+	labelBytes                            float64
 	samples                               []*statistics
 }
 
@@ -125,10 +126,10 @@ func (e *estimator) getSize(p *profile) size {
 	}
 	for i, selector := range p.summary.Selectors() {
 		if sample := result.samples[i]; sample != nil {
-			seriesCount, groupCount := sample.estimateSize(selector.LabelMatchers, p.keepsLabel)
+			seriesCount, groupCount, labelBytes := sample.estimateSize(selector.LabelMatchers, p.keepsLabel)
 			result.seriesCount += seriesCount
 			result.metricSeries += sample.totalCount
-			result.groupCount = max(result.groupCount, groupCount)
+			result.groupCount, result.labelBytes = max(result.groupCount, groupCount), max(result.labelBytes, labelBytes)
 		}
 	}
 	if p.hasThreshold() {
@@ -138,21 +139,13 @@ func (e *estimator) getSize(p *profile) size {
 	return result
 }
 
-// countCellItems returns the members of a top-k cell or the buckets of a sketch, and otherwise 0.
-func countCellItems(p *profile, s size) float64 {
-	const maxBuckets = 300
-	if p.summary.Merge == compiler.MergeSketch {
-		return min(s.seriesCount/s.groupCount, maxBuckets)
-	}
-	return min(s.seriesCount/s.groupCount, float64(p.summary.K))
+func (p *profile) getShape(s size) cell.Shape {
+	return cell.Shape{Spec: cell.Spec{Merge: p.summary.Merge, K: p.summary.K}, GroupCount: s.groupCount, SeriesPerGroup: s.seriesCount / s.groupCount, LabelBytes: s.labelBytes}
 }
 
 func estimateBytes(p *profile, s size, paneCount int) int64 {
-	itemBytes := 64.0
-	if p.summary.Merge == compiler.MergeSketch {
-		itemBytes = 8
-	}
-	return cell.EstimateHistoryBytes(p.summary.Merge, int(s.groupCount), paneCount) + int64(s.groupCount*float64(paneCount)*itemBytes*countCellItems(p, s))
+	size := p.getShape(s).EstimateHistory(paneCount)
+	return int64(size.Groups + size.Cells + 1024 + len(p.summary.Local))
 }
 
 // countOperatorWork returns the work on the series of a summary. A summary that cannot be evaluated has none.
@@ -170,7 +163,7 @@ func (e *estimator) countCellWork(p *profile, s size, paneCount int) work.Counts
 	if !p.isPinned && !p.keepsLabel(e.partitionLabel) {
 		groups = max(groups, nodeCount*groups*s.seriesCount/(nodeCount*groups+s.seriesCount))
 	}
-	cells := groups * float64(paneCount) * (1 + countCellItems(p, s))
+	cells := groups * float64(paneCount) * (1 + p.getShape(s).CountCellItems())
 	return work.Counts{
 		work.GroupsCreated: int64(3 * groups), work.CellsMerged: int64(2 * cells),
 		work.BytesSent: int64((groupBytes*groups + cellBytes*cells) * (1 - 1/nodeCount)),
@@ -203,7 +196,7 @@ func (e *estimator) estimateUpkeep(p *profile, s size, paneWidth int64) (ownCore
 func estimateRead(d *pricedDemand, source *candidate, derivation compiler.Derivation, stepCount int) float64 {
 	const cellsPerRow = 16 // for locating a row
 	groups := max(source.size.groupCount*min(d.size.seriesCount/max(source.size.seriesCount, 1), 1), d.size.groupCount)
-	cells := groups * float64(stepCount+derivation.Panes+cellsPerRow) * (1 + countCellItems(source.profile, source.size))
+	cells := groups * float64(stepCount+derivation.Panes+cellsPerRow) * (1 + source.getShape(source.size).CountCellItems())
 	return work.Counts{work.CellsMerged: int64(cells)}.GetCost().Seconds()
 }
 

@@ -16,13 +16,14 @@ import (
 	"panedb/internal/wire"
 )
 
-// Both methods describe the plan of one node.
+// These methods describe the plan of one node.
 //
 //	request = version(1 byte) JSON
 //	reply   = JSON
 const (
 	statusMethod      = "placement.status"
 	explainMethod     = "placement.explain"
+	loadMethod        = "placement.load"
 	inspectionVersion = 2
 )
 

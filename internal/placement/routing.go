@@ -34,9 +34,21 @@ func chooseRouting(cluster *topology.Map, mode Mode) (routing summary.Routing) {
 	return routing
 }
 
-func (s *Service) applyRouting() {
-	s.config.Summaries.SetRouting(chooseRouting(s.config.Cluster.Map(), s.getMode()))
+// getRouting adds the weights and the assignments of the owners to chooseRouting.
+func (s *Service) getRouting() summary.Routing {
+	cluster := s.config.Cluster.Map()
+	routing := chooseRouting(cluster, s.getMode())
+	routing.Weights, routing.Assignments = map[topology.NodeID]float64{}, map[summary.Shard]topology.NodeID{}
+	for _, owner := range routing.Owners {
+		if weight := cluster.Nodes[owner].ShedLevel.GetOwnerWeight(); weight != 1 {
+			routing.Weights[owner] = weight
+		}
+		maps.Copy(routing.Assignments, s.readAssignments(owner))
+	}
+	return routing
 }
+
+func (s *Service) applyRouting() { s.config.Summaries.SetRouting(s.getRouting()) }
 
 func (s *Service) runRoutingLoop(ctx context.Context) {
 	for syncutil.Sleep(ctx, tickInterval) {

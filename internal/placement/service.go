@@ -4,8 +4,8 @@
 // # Contract
 //
 // Every node runs one Service. All reads that can share a summary go to one owner, so each
-// node plans by itself, from its own reads and within its own budget. Only the mode is
-// replicated.
+// node plans by itself, from its own reads and within its own budget. Only the mode, and
+// the shards that an owner has given away, are replicated.
 //
 // Prices come from counted work and from samples of the series index, never from elapsed
 // time. A plan changes costs, never answers (invariant I8). docs/placement.md describes the model.
@@ -120,6 +120,8 @@ func Start(config Config) *Service {
 	config.Summaries.SetPolicy(s)
 	handleInspection(s, statusMethod, s.serveStatus)
 	handleInspection(s, explainMethod, s.serveExplain)
+	handleInspection(s, loadMethod, s.serveLoad)
+	s.loops.Go(func() { s.runBalanceLoop(ctx) })
 	s.loops.Go(func() { s.runRoutingLoop(ctx) })
 	s.loops.Go(func() { s.runPlanLoop(ctx) })
 	return s
@@ -147,7 +149,7 @@ func (s *Service) EstimateScan(ctx context.Context, epoch topology.Epoch, usage 
 		return unknownScanCost, maxSharedScanBytes
 	}
 	seconds := e.estimateScan(read, readSize, grid{usage.Steps.Interval, usage.Steps.Count})
-	return time.Duration(seconds * float64(time.Second)), estimateBytes(read, readSize, usage.Steps.Count)
+	return time.Duration(seconds * float64(time.Second)), read.getShape(readSize).EstimateTableBytes(usage.Steps.Count)
 }
 
 // ChooseSources implements summary.Policy.

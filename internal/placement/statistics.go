@@ -23,7 +23,7 @@ const (
 	// sampleSize series give the size of a metric within about 2%.
 	sampleSize = 4096
 	// Statistics are renewed after minSampleAge, and then at twice their last age. Those of a
-	// metric with more series than that last for maxSampleAge, as do all in the end.
+	// metric with more series than that, or that has stopped growing, last for maxSampleAge.
 	minSampleAge = 15 * time.Second
 	maxSampleAge = 10 * time.Minute
 	// A series is sampled if it was active within activeTime of the watermark.
@@ -45,6 +45,8 @@ type statistics struct {
 type column struct {
 	values []string
 	codes  []uint16
+	// labelBytes is the encoded size of the label in all rows.
+	labelBytes int
 }
 
 func newStatistics(sample summary.SeriesSample) *statistics {
@@ -61,6 +63,7 @@ func newStatistics(sample summary.SeriesSample) *statistics {
 				codes[label], c.values = uint16(len(c.values)), append(c.values, strings.Clone(label.Value))
 			}
 			c.codes[row] = codes[label]
+			c.labelBytes += 2 + len(label.Name) + len(label.Value)
 		})
 	}
 	return s
@@ -95,35 +98,46 @@ func (s *statistics) selectRows(matchers []*labels.Matcher) []int {
 	return rows
 }
 
-// estimateSize returns how many series satisfy matchers, and how many groups they form
-// by the labels for which isKept is true.
-func (s *statistics) estimateSize(matchers []*labels.Matcher, isKept func(name string) bool) (seriesCount, groupCount float64) {
+// estimateSize returns how many series satisfy matchers, how many groups they form
+// by the labels for which isKept is true, and the mean size of those labels.
+func (s *statistics) estimateSize(matchers []*labels.Matcher, isKept func(name string) bool) (seriesCount, groupCount, labelBytes float64) {
 	rows, weight := s.selectRows(matchers), s.totalCount/float64(max(s.rowCount, 1))
-	if len(rows) == 0 {
-		return weight / 2, 1
-	}
 	keys := make([]uint64, len(rows))
 	for name, c := range s.columns {
 		if !isKept(name) {
 			continue
 		}
+		labelBytes += float64(c.labelBytes) / float64(s.rowCount)
 		factor := xxh3.HashString(name) | 1
 		for i, row := range rows {
 			keys[i] += factor * uint64(c.codes[row])
 		}
 	}
-	frequencies, singletonCount := make(map[uint64]int), 0.0
-	for _, key := range keys {
+	if len(rows) == 0 {
+		return weight / 2, 1, labelBytes
+	}
+	return float64(len(rows)) * weight, estimateDistinctCount(keys, weight), labelBytes
+}
+
+// estimateDistinctCount returns the number of distinct keys in a population that is weight times the
+// sample. It is Chao and Lin's estimator, which counts only the keys that occur once or twice,
+// so that a few large groups do not hide many small ones.
+func estimateDistinctCount(sample []uint64, weight float64) float64 {
+	frequencies := make(map[uint64]int)
+	for _, key := range sample {
 		frequencies[key]++
 	}
+	var keyCounts [4]float64
 	for _, frequency := range frequencies {
-		if frequency == 1 {
-			singletonCount++
-		}
+		keyCounts[min(frequency, 3)]++
 	}
-	// The first-order jackknife estimator: the more groups occur once, the more were missed.
-	sampledCount := float64(len(rows))
-	return sampledCount * weight, sampledCount * float64(len(frequencies)) / (sampledCount - singletonCount + singletonCount/weight)
+	singles, pairs := keyCounts[1], keyCounts[2]
+	if weight <= 1 || singles == 0 {
+		return float64(len(frequencies))
+	}
+	// With no pair, a few singles among frequent keys would each stand for weight keys.
+	pairs += keyCounts[3] / float64(len(frequencies))
+	return float64(len(frequencies)) + singles*singles/(2*pairs+singles/(weight-1))
 }
 
 // population is the matchers that select the series of one sample: a metric, or the
@@ -152,8 +166,9 @@ func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, ta
 			continue
 		}
 		_, _, _ = e.samplings.Do(p.key, func() (any, error) {
-			// With the origin of its read, a sample would wait behind all scans of that shape.
-			sample, err := e.summaries.SampleSeries(work.WithOrigin(ctx, work.Origin{}), epoch, summary.Selection{
+			// With the origin of its read, a sample would wait behind all scans of that shape. Reserved
+			// work also goes to the leaders, whose connections are open.
+			sample, err := e.summaries.SampleSeries(work.WithOrigin(ctx, work.Origin{IsReserved: true}), epoch, summary.Selection{
 				MatcherSets: [][]*labels.Matcher{p.matchers}, MinTime: epoch.Watermark - activeTime.Milliseconds(), MaxTime: epoch.Watermark, Limit: sampleSize,
 			})
 			if err != nil {
@@ -164,7 +179,7 @@ func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, ta
 			if found {
 				s.lifetime, s.usedLabels = min(2*old.lifetime, maxSampleAge), old.usedLabels
 			}
-			if s.rowCount == sampleSize {
+			if s.rowCount == sampleSize || found && s.rowCount > 0 && s.rowCount <= old.rowCount+old.rowCount/8 {
 				s.lifetime = maxSampleAge
 			}
 			e.statistics.Put(p.key, s, s.getBytes()+int64(len(p.key)))

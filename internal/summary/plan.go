@@ -1,16 +1,11 @@
 package summary
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
-	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -37,19 +32,6 @@ type Placement struct {
 	// RetainedPanes counts back from the watermark. Older tiles stay only while memory is free.
 	RetainedPanes int
 }
-
-// Routing says where reads go. Nodes need not change it at the same time. With the
-// zero value every read is rebuilt by the node that received it.
-type Routing struct {
-	// Owners lists the nodes that hold tiles. Each metric is hashed to one of them.
-	Owners []topology.NodeID
-	// MinTileCost is the cost of a rebuild below which a first read leaves no tiles, and a
-	// read that pins the partition label skips the owner.
-	MinTileCost time.Duration
-}
-
-// initialRouting applies until the first SetRouting. It has no owners, but keeps the tiles from disk.
-var initialRouting = &Routing{}
 
 // Plan is what one node maintains.
 type Plan struct {
@@ -105,13 +87,6 @@ func (s *Service) SetPolicy(policy Policy) { s.policy.Store(&policy) }
 
 func (s *Service) getPolicy() Policy { return *s.policy.Load() }
 
-// SetRouting replaces the Routing. With no owners, the node drops its tiles.
-func (s *Service) SetRouting(routing Routing) {
-	s.routing.Store(&routing)
-	syncutil.Signal(s.owner.routingSet)
-	syncutil.Signal(s.owner.wake)
-}
-
 // SetPlan replaces the Plan of this node. It does not block.
 func (s *Service) SetPlan(plan Plan) {
 	descriptors := make([]*descriptor, len(plan.Placements))
@@ -149,41 +124,3 @@ func (s *Service) ShareMemory(graphBytes int64) (limit int64, coresPerByte float
 
 // GetTileBudget returns the part of Config.SummaryMemory that upper graph nodes leave.
 func (s *Service) GetTileBudget() int64 { return max(s.config.SummaryMemory-s.graphBytes.Load(), 0) }
-
-// ownersPerMetricShard spreads the windows of one metric over several owners of a large
-// cluster. In a small one they stay together, because then their missing tiles share a scan.
-const ownersPerMetricShard = 8
-
-// rankOwners returns the owners of a summary, by rendezvous hashing: the first that
-// is available serves it. It returns none if the reads of the summary are rebuilt.
-func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
-	routing := s.routing.Load()
-	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinTileCost {
-		return nil
-	}
-	return d.rankNodes(s.listAvailable(routing.Owners), len(routing.Owners))
-}
-
-func (s *Service) listAvailable(nodes []topology.NodeID) []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
-}
-
-// rankNodes sorts some of ownerCount owners by their weight for the summary.
-func (d *descriptor) rankNodes(nodes []topology.NodeID, ownerCount int) []topology.NodeID {
-	// Rows cost more to send and to hold than to scan, so each of their windows has its own owner.
-	shard := uint64(d.family.fingerprint)
-	if d.summary.Merge != compiler.MergeRows {
-		shard %= uint64(1 + ownerCount/ownersPerMetricShard)
-	}
-	getWeight := func(node topology.NodeID) uint64 { return xxh3.HashStringSeed(d.scanKey, shard<<32+uint64(node)) }
-	slices.SortFunc(nodes, func(a, b topology.NodeID) int { return cmp.Compare(getWeight(a), getWeight(b)) })
-	return nodes
-}
-
-// FindOwner returns the node that holds the tiles of a summary, or 0 if its reads are rebuilt.
-func (s *Service) FindOwner(summary compiler.Summary) topology.NodeID {
-	if s.config.View.Map() == nil {
-		return 0
-	}
-	return append(s.rankOwners(s.getDescriptor(summary)), 0)[0]
-}

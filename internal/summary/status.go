@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/cell"
 	"panedb/internal/operator"
 )
 
@@ -50,15 +51,17 @@ func (c *Costs) addAdvance(request operator.Request, result operator.Result) {
 type Status struct {
 	// Placement has no retained panes unless the summary is in the Plan.
 	Placement Placement
+	Shard     Shard
 	State     State
 	// DemotionReason is the error text for StateDemoted.
 	DemotionReason string
 	// Epoch is the number of the newest epoch that the tiles reflect.
 	Epoch uint64
 	// Bytes is the size of HeldPanes panes of GroupCount groups.
-	Bytes                 int64
-	HeldPanes, GroupCount int
-	Costs                 Costs
+	// CellBytes is the part that grows with the panes, and ViewBytes the part that belongs to readers.
+	Bytes, CellBytes, ViewBytes int64
+	HeldPanes, GroupCount       int
+	Costs                       Costs
 }
 
 // getState requires o.mutex.
@@ -77,23 +80,34 @@ func (o *owner) getState(e *entry) State {
 }
 
 // ListStatuses describes the sources on this node, oldest first.
-func (s *Service) ListStatuses() (statuses []Status) {
-	o := s.owner
+func (s *Service) ListStatuses() []Status {
+	statuses, histories := s.owner.listStatuses()
+	// A history may be locked for a long load, so o.mutex is not held.
+	for i, history := range histories {
+		statuses[i].CellBytes = min(int64(history.MeasureSize().Cells), statuses[i].Bytes-statuses[i].ViewBytes)
+	}
+	return statuses
+}
+
+// listStatuses also returns, by the index of its status, the largest history of each source.
+func (o *owner) listStatuses() (statuses []Status, histories map[int]*cell.History) {
+	s, histories := o.service, map[int]*cell.History{}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, e := range slices.SortedFunc(maps.Values(o.entries), func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) }) {
-		status := Status{Placement: Placement{e.getSource(), e.retainedPanes}, State: o.getState(e), Costs: e.costs}
+		status := Status{Placement: Placement{e.getSource(), e.retainedPanes}, Shard: s.routing.Load().getShard(e.descriptor), State: o.getState(e), Costs: e.costs}
 		if e.failure != nil {
 			status.DemotionReason = e.failure.Error()
 		}
 		if len(e.sets) > 0 {
 			largest := slices.MaxFunc(e.sets, func(a, b *tileSet) int { return cmp.Compare(a.bytes, b.bytes) })
 			status.Epoch, status.Bytes, status.GroupCount = largest.epoch.Number, largest.bytes, largest.groupCount
+			histories[len(statuses)], status.ViewBytes = largest.history, min(largest.views.bytes.Load(), largest.bytes)
 			for _, run := range largest.panes {
 				status.HeldPanes += run.Count
 			}
 		}
 		statuses = append(statuses, status)
 	}
-	return statuses
+	return statuses, histories
 }

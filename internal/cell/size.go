@@ -1,0 +1,88 @@
+package cell
+
+// Size is the heap size of a History, in bytes.
+type Size struct {
+	// Groups is independent of the number of panes, and Cells nearly proportional to it.
+	Groups, Cells int
+	// Undo is the part that only earlier epochs need.
+	Undo int
+}
+
+// MeasureSize returns the approximate size of h. It includes the whole dictionary, which other histories may share.
+func (h *History) MeasureSize() Size {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.measureSize()
+}
+
+// Bytes returns the size of the newest epoch, and Size.Undo.
+func (h *History) Bytes() (current, undo int) {
+	size := h.MeasureSize()
+	return size.Groups + size.Cells, size.Undo
+}
+
+func (h *History) measureSize() Size {
+	const undoRunBytes = 48
+	size := Size{Groups: int(h.dictionary.bytes.Load()) + 4*(cap(h.numbers)+cap(h.groupsByNumber)+cap(h.renumbered)) + 8*cap(h.correctedEpochs)}
+	for _, t := range h.tiles {
+		size.Cells += t.getBytes()
+	}
+	for _, version := range h.versions {
+		if version.undo != nil {
+			size.Undo += version.undo.cells.getBytes() + undoRunBytes*len(version.undo.runs)
+		}
+	}
+	return size
+}
+
+// generalCellBytes is the size of a cell in a table, without the buckets of a sketch and the members of a top-k cell.
+var generalCellBytes = [...]float64{Rows: 12, Sum: 20, Count: 4, Min: 12, Max: 12, TopK: 32, BottomK: 32, Sketch: 24}
+
+// Shape describes the groups of a summary, for estimates of size.
+type Shape struct {
+	Spec
+	GroupCount float64
+	// SeriesPerGroup and LabelBytes are means over the groups.
+	SeriesPerGroup, LabelBytes float64
+}
+
+// CountCellItems returns the members of a top-k cell or the buckets of a sketch, and otherwise 0.
+func (s Shape) CountCellItems() float64 {
+	const maxBuckets = 300
+	if s.Merge == Sketch {
+		return min(s.SeriesPerGroup, maxBuckets)
+	}
+	return min(s.SeriesPerGroup, float64(s.K))
+}
+
+func (s Shape) getGeneralCellBytes() float64 {
+	if s.Merge == Sketch {
+		return generalCellBytes[s.Merge] + 8*s.CountCellItems()
+	}
+	return generalCellBytes[s.Merge] + memberBytes*s.CountCellItems()
+}
+
+// EstimateTableBytes predicts Table.Bytes.
+func (s Shape) EstimateTableBytes(stepCount int) int64 {
+	return int64(s.GroupCount * (groupOverheadBytes + s.getGeneralCellBytes()*float64(stepCount)))
+}
+
+// EstimateHistory predicts the mean size of a History that slides with paneCount panes, if no row is constant.
+func (s Shape) EstimateHistory(paneCount int) Size {
+	// A group has a location, index slots, a translation, two numbers and an epoch.
+	const groupBytes = 54
+	// The first read of a summary, which sizes its tiles, usually has several times the panes of its live tail.
+	panes, tilePanes := float64(paneCount), float64(chooseTilePanes(paneCount*min(paneCount/4, 5)))
+	tileCount := 1 + (panes-1)/tilePanes
+	rowBytes := 8 * panes
+	switch {
+	case s.K > 0 || s.Merge == Sketch || s.Merge != Count && s.Merge != Rows && s.SeriesPerGroup > maxVaryingCount:
+		rowBytes = s.getGeneralCellBytes() * tileCount * tilePanes
+	case s.Merge == Sum && s.SeriesPerGroup > 1:
+		rowBytes += 4 * panes
+	}
+	return Size{
+		Groups: int(s.GroupCount * (groupBytes + s.LabelBytes)),
+		Cells:  int(s.GroupCount*(rowBytes+tileCount*float64(tileRowBytes)) + tileCount*tilePanes*float64(tilePaneBytes)),
+	}
+}

@@ -1,0 +1,89 @@
+package cell
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// buildDenseTable returns a table in which each cell has termCount terms.
+func buildDenseTable(merge Merge, groupCount int, steps matrix.Steps, termCount int, getValue func(group, step int) float64) *Table {
+	table := NewTable(Spec{Merge: merge}, steps)
+	for group := range groupCount {
+		table.AppendGroups(newSeries(group))
+		for term := range termCount * steps.Count {
+			table.Add(group, term/termCount, getValue(group, term/termCount))
+		}
+	}
+	return table
+}
+
+func TestRowsTakeTheSmallestForm(t *testing.T) {
+	const groupCount, paneCount = 1000, 256
+	random, panes := rand.New(rand.NewPCG(2, 2)), matrix.Steps{Interval: testPaneWidth, Count: paneCount}
+	getConstant, getRandom := func(group, _ int) float64 { return float64(group) }, func(int, int) float64 { return 1 + random.Float64() }
+	for name, test := range map[string]struct {
+		merge        Merge
+		termCount    int
+		getValue     func(group, step int) float64
+		bytesPerCell float64
+	}{
+		"constant maximum":   {Max, 2, getConstant, 0.5},
+		"constant large sum": {Sum, 40, getConstant, 0.5},
+		"varying rows":       {Rows, 1, getRandom, 8.5},
+		"small sum":          {Sum, 3, getRandom, 12.5},
+		"large sum":          {Sum, 40, getRandom, 20.5},
+	} {
+		table := buildDenseTable(test.merge, groupCount, panes, test.termCount, test.getValue)
+		history := NewHistory(table.spec, testPaneWidth, paneCount, topology.Epoch{Number: 1, Watermark: panes.End()})
+		history.Load(table, 1)
+		require.InEpsilon(t, test.bytesPerCell, float64(history.MeasureSize().Cells)/(groupCount*paneCount), 0.25, name)
+		for _, output := range []Output{{}, {Function: OutputMean}, {Function: OutputCount}} {
+			expected, err := table.Finalize(output)
+			require.NoError(t, err)
+			actual, err := history.NewView(Projection{}).Read(1, panes, output, math.MaxInt64)
+			require.NoError(t, err)
+			require.Equal(t, expected.Values, actual.Values, name)
+		}
+	}
+}
+
+func TestPackedSumsStayExactInARollUp(t *testing.T) {
+	panes := matrix.Steps{Interval: testPaneWidth, Count: 3}
+	table := NewTable(Spec{Merge: Sum}, panes)
+	first, residuals := table.AppendGroups(newSeries(0), newSeries(1)), []float64{3, 0.1, 1e-300}
+	for step, residual := range residuals {
+		table.Add(first, step, 1e100)
+		table.Add(first, step, residual)
+		table.Add(first+1, step, -1e100)
+	}
+	history := NewHistory(table.spec, testPaneWidth, 256, topology.Epoch{Number: 1, Watermark: panes.End()})
+	converted := history.dictionary.convertTable(table)
+	for step := range residuals {
+		history.addPanes(converted, panes.Slice(step, step+1), 1)
+		result, err := history.NewView(Projection{Regroup: true}).Read(1, panes, Output{}, math.MaxInt64)
+		require.NoError(t, err)
+		require.Equal(t, residuals[:step+1], result.Values)
+	}
+}
+
+func TestRecomputationReportsOnlyTheGroupsThatDiffer(t *testing.T) {
+	panes := matrix.Steps{Interval: testPaneWidth, Count: 8}
+	history := NewHistory(Spec{Merge: Max}, testPaneWidth, panes.Count, topology.Epoch{Number: 1, Watermark: panes.End()})
+	getValue := func(group, step int) float64 { return float64(group * step) }
+	history.Load(buildDenseTable(Max, 10, panes, 1, getValue), 1)
+	recomputed := buildDenseTable(Max, 9, panes, 1, getValue)
+	recomputed.Add(1, 5, 100)
+	history.Commit(history.Prepare(topology.Epoch{Number: 2, Watermark: panes.End()}, Delta{Watched: panes, Recomputed: recomputed}))
+	validCount, changed := history.NewView(Projection{}).ReadChanges(1, 2, panes, Output{})
+	require.Equal(t, panes.Count, validCount)
+	require.Equal(t, []labels.Labels{newSeries(1), newSeries(9)}, changed.Labels)
+	require.Equal(t, []float64{0, 1, 2, 3, 4, 100, 6, 7}, changed.Row(0))
+	require.True(t, changed.IsRowEmpty(1))
+}
