@@ -50,7 +50,7 @@ func TestCatchUpOfANewRuleStartsWithOneStep(t *testing.T) {
 	node := f.startNode()
 	engine := node.recordQueries()
 	node.advance(startTime + (maxBatchSteps+2)*pane)
-	require.Equal(t, []int{1, 4, 5}, engine.stepCounts)
+	require.Equal(t, []int{1, maxBatchSteps, 1}, engine.stepCounts)
 	require.Equal(t, "firing", node.listAlerts()[0].State)
 }
 

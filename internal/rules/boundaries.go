@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// boundaryMetric has a sample at each time through which the points of a recorded
+	// BoundaryMetric has a sample at each time through which the points of a recorded
 	// name, its ruleLabel, are stored. The value is an epoch that holds those points:
 	// barriers reach partitions at different moments, so an earlier epoch can hold
 	// this sample without them.
-	boundaryMetric = "panedb_rule_stored"
+	BoundaryMetric = "panedb_rule_stored"
 	// failedMetric has a sample at each stored step that failed, of the recording rule whose points key is its ruleLabel.
 	failedMetric = "panedb_rule_failed"
 	// checkedMetric has a sample at each settled time through which a recorded name has been searched for
@@ -98,7 +98,7 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 }
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{boundaryMetric, checkedMetric, failedMetric})
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{BoundaryMetric, checkedMetric, failedMetric})
 	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) {
-		case boundaryMetric:
+		case BoundaryMetric:
 			markers.boundaries[key] = series
 		case failedMetric:
 			markers.failedSteps[key] = series.Timestamps

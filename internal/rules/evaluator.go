@@ -16,9 +16,8 @@ import (
 const (
 	// maxHistorySteps bounds how far a rule follows a history load. Older steps of history are skipped.
 	maxHistorySteps = 41
-	// maxBatchSteps bounds the steps of one batch, and so the memory of a catch-up. The
-	// operators use their lookaheads only for calls of up to that many steps.
-	maxBatchSteps = 8
+	// maxBatchSteps bounds the steps of one batch, and so the memory of a catch-up.
+	maxBatchSteps = 24
 	// maxEpochDuration is how long a catch-up reads one epoch before it continues with the newest.
 	maxEpochDuration = 10 * time.Second
 	// evaluationTimeout bounds one batch.
@@ -39,8 +38,10 @@ type evaluator struct {
 	hasNewState bool
 	gate        gate
 	// start is when the present epoch was received.
-	start     time.Time
-	mainGroup ruleGroup
+	start                   time.Time
+	mainGroup, catchUpGroup ruleGroup
+	// backgroundRuns counts the running batches of all groups but the main one.
+	backgroundRuns sync.WaitGroup
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
 }
@@ -104,7 +105,10 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 		if group.isRunning && group == &e.mainGroup {
 			mainRun = run
 		} else if group.isRunning {
-			e.tasks.Go(func() {
+			for _, state := range run.members {
+				state.isolatedGroup = group
+			}
+			e.backgroundRuns.Go(func() {
 				e.stateMutex.Lock()
 				defer e.stateMutex.Unlock()
 				run.evaluateGroup(ctx)

@@ -213,6 +213,7 @@ func (n *testNode) advance(watermark int64) {
 	for previous := int64(-1); previous != sumEvaluationTimes(); n.Publish(watermark) {
 		previous = sumEvaluationTimes()
 		n.evaluator.evaluateEpoch(ctx, n.getPublished())
+		n.evaluator.backgroundRuns.Wait()
 		for n.queuedBatches.Load() > 0 {
 			n.evaluator.flushState(ctx)
 		}

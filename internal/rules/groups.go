@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/budget"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -17,11 +19,16 @@ import (
 
 // Rules share scans, so they are evaluated together, in the main group. A group that is slow is split into
 // parts that run in the background, and a part that is fast rejoins the main group. A slow rule ends up alone.
+// Rules that are several panes behind form the catch-up group, which runs in the background too.
 const (
 	slowStepDuration = 5 * time.Second
 	groupSplitCount  = 4
 	// maxIsolatedGroups bounds the sharing that is lost while every query is slow.
-	maxIsolatedGroups = 7
+	maxIsolatedGroups = 8
+	// minCatchUpAge is the age, in milliseconds, of the next step from which a rule is in the catch-up group.
+	minCatchUpAge = 3 * topology.PaneWidth
+	// A catch-up idles for as long as it has worked, but stays at least minCatchUpSpeed times as fast as the clock.
+	minCatchUpSpeed = 3
 )
 
 // ruleGroup is the rules of one batch.
@@ -31,6 +38,8 @@ type ruleGroup struct {
 	// isRunning forbids other goroutines to change the states of the group's rules.
 	isRunning bool
 	isSlow    bool
+	// resumeAt is the earliest start of the next batch.
+	resumeAt time.Time
 }
 
 // groupRun is one batch of a group. Its methods require evaluator.stateMutex.
@@ -80,27 +89,36 @@ func (r *groupRun) setRunningSince(since time.Time) {
 	}
 }
 
-// adaptGroup also grows the batches of a catch-up until one times out. Each scans whole windows,
-// so a batch of one step costs almost as much as one of maxBatchSteps, and may never catch up.
+// adaptGroup shrinks the batches only if one has run out of time or memory. Each scans whole windows,
+// so a batch of one old step costs almost as much as one of maxBatchSteps, and may never catch up.
 func (r *groupRun) adaptGroup(duration time.Duration) {
-	stepCount, isHistory, isCatchUp := 0, false, false
+	stepCount, isHistory, isCatchUp, isTooLarge := 0, false, false, duration >= evaluationTimeout
 	for _, shared := range r.due.tasks {
 		stepCount, isHistory = max(stepCount, shared.steps.Count), isHistory || shared.steps.Start <= shared.loosest.getHistoryEnd()
-		isCatchUp = isCatchUp || shared.steps.Time(maxBatchSteps) < r.published.Watermark-shared.loosest.QueryOffset.Milliseconds()
+		isCatchUp = isCatchUp || shared.loosest.isCatchUpStep(shared.steps.Start, r.published.Watermark)
+		isTooLarge = isTooLarge || errors.Is(shared.getError(), budget.ErrExhausted)
 	}
-	if duration >= evaluationTimeout {
-		r.group.batchSteps = max(1, r.group.batchSteps/4)
+	if isTooLarge {
+		r.group.batchSteps = max(1, stepCount/4)
 	} else if stepCount == r.group.batchSteps {
 		r.group.batchSteps = min(maxBatchSteps, 4*r.group.batchSteps)
 	}
-	r.group.isSlow = !isHistory && !isCatchUp && duration > slowStepDuration*time.Duration(stepCount)
-	for _, state := range r.members {
-		if duration <= slowStepDuration {
-			state.isolatedGroup = nil
-		} else if isHistory {
-			state.isHistorySlow = true
-		}
+	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount)
+	if isCatchUp {
+		coveredTime := time.Duration(int64(stepCount)*topology.PaneWidth) * time.Millisecond
+		r.group.isSlow = duration > coveredTime // A split repeats scans, so it is only for a group that would never catch up.
+		r.group.resumeAt = r.getClock().Add(min(duration, coveredTime/minCatchUpSpeed-duration))
 	}
+	for _, state := range r.members {
+		if duration <= slowStepDuration || r.group == &r.catchUpGroup {
+			state.isolatedGroup = nil
+		}
+		state.isHistorySlow = state.isHistorySlow || isHistory && duration > slowStepDuration
+	}
+}
+
+func (r *rule) isCatchUpStep(stepTime, watermark int64) bool {
+	return stepTime > r.getHistoryEnd() && stepTime+r.QueryOffset.Milliseconds() <= watermark-minCatchUpAge
 }
 
 // listIdleGroups returns states by their group, after splitting the slow groups.
@@ -111,9 +129,15 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 			isolated[state.isolatedGroup] = true
 		}
 	}
+	now := e.getClock()
 	for _, state := range states {
 		group := cmp.Or(state.isolatedGroup, &e.mainGroup)
-		members[group] = append(members[group], state)
+		if !group.isSlow && state.rule.isCatchUpStep(state.listDueSteps(e.published.Watermark).Start, e.published.Watermark) {
+			group = cmp.Or(state.isolatedGroup, &e.catchUpGroup)
+		}
+		if !group.isRunning && !now.Before(group.resumeAt) {
+			members[group] = append(members[group], state)
+		}
 	}
 	for group, whole := range members {
 		if !group.isSlow || len(isolated)+groupSplitCount > maxIsolatedGroups {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/query"
@@ -140,27 +141,39 @@ func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
 	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
 }
 
-func TestSlowCatchUpKeepsLargeSharedBatches(t *testing.T) {
-	f := newFixture(t, formatAlertRules("load > 0", "sum(load) > 0"))
-	for step := range int64(41) {
+func TestCatchUpIdlesBetweenLargeSharedBatchesAndDelaysNoCurrentRule(t *testing.T) {
+	f := newFixture(t, formatAlertRules("load > 0", "sum(load) > 0", "vector(1)"))
+	for step := range int64(61) {
 		f.write("load", "a", startTime+step*pane, 1)
 	}
-	f.Publish(startTime)
 	node := f.startNode()
+	node.advance(startTime)
+	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime}, "", "a"}}
+	node.advance(startTime + 59*pane)
+	const batchDuration = evaluationTimeout / 2
 	var stepCounts []int
+	release := make(chan struct{})
 	node.engine = interceptedEngine{node.queries, func(_ context.Context, queries []query.BatchQuery) error {
 		if strings.HasSuffix(queries[0].Query, "> 0") {
-			require.Len(t, queries, 2)
+			<-release
+			assert.Len(t, queries, 2)
 			stepCounts = append(stepCounts, queries[0].Steps.Count)
-			f.advanceClock(evaluationTimeout / 2)
+			f.advanceClock(batchDuration)
 		}
 		return nil
 	}}
-	f.Publish(startTime + 40*pane)
-	for range 4 {
+	f.behind = nil
+	f.Publish(startTime + 60*pane)
+	node.evaluator.evaluateEpoch(t.Context(), f.getPublished())
+	evaluatedAt := node.getEvaluation("R2").LastEvaluation
+	close(release)
+	require.Equal(t, startTime+60*pane, evaluatedAt.UnixMilli())
+	for _, expected := range [][]int{{24}, {24}, {24, 24}, {24, 24}, {24, 24, 12}} {
+		node.evaluator.backgroundRuns.Wait()
+		require.Equal(t, expected, stepCounts)
+		f.advanceClock(batchDuration / 2)
 		node.evaluator.evaluateEpoch(t.Context(), f.getPublished())
 	}
-	require.Equal(t, []int{1, 4, maxBatchSteps, maxBatchSteps}, stepCounts)
 }
 
 func TestCountsOfALargeRuleUseCaches(t *testing.T) {
@@ -186,10 +199,12 @@ func TestDelayOfAStepCountsFromItsOwnPublication(t *testing.T) {
 	var delays, heldDelays []float64
 	fleet.node.metrics.evaluationDelay = prometheus.ObserverFunc(func(delay float64) { delays = append(delays, delay) })
 	fleet.node.metrics.heldEvaluationDelay = prometheus.ObserverFunc(func(delay float64) { heldDelays = append(heldDelays, delay) })
+	var failure error
+	fleet.node.engine = interceptedEngine{fleet.node.queries, func(context.Context, []query.BatchQuery) error { return failure }}
 	fleet.runPromptly(0, 0)
-	fleet.node.engine = interceptedEngine{fleet.node.queries, func(context.Context, []query.BatchQuery) error { return context.DeadlineExceeded }}
+	failure = context.DeadlineExceeded
 	fleet.runPromptly(1, 2)
-	fleet.node.engine = fleet.node.queries
+	failure = nil
 	fleet.runPromptly(3, 3)
 	fleet.runStep(4, func(int) int64 { return 3 })
 	fleet.runPromptly(5, 5)

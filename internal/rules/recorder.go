@@ -152,7 +152,7 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		if request.err == nil {
 			request.boundary, request.seriesCount = request.through, max(len(request.series), request.seriesCount*3/4)
 			request.storedRange += request.through - request.after
-			boundaries = append(boundaries, newMarker(boundaryMetric, request.name, request.through, 0))
+			boundaries = append(boundaries, newMarker(BoundaryMetric, request.name, request.through, 0))
 		}
 		if evaluationCtx.Err() != nil && request.err != nil {
 			request.seriesCount = min(2*request.seriesCount+1000, int(s.config.MemoryLimit/storeMemoryDivisor/seriesBytes)) // The next batch is smaller.

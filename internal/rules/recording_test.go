@@ -81,7 +81,7 @@ func TestBoundaryWaitsForTheEpochOfItsPoints(t *testing.T) {
 	f := newFixture(t, recordingRules)
 	node := f.startNode()
 	f.Publish(startTime)
-	marker := labels.FromStrings("__name__", boundaryMetric, ruleLabel, "shared")
+	marker := labels.FromStrings("__name__", BoundaryMetric, ruleLabel, "shared")
 	f.Cluster.Append(marker, startTime-pane, float64(f.Epoch().Number+2))
 	for _, expected := range []int64{0, startTime - pane} {
 		f.Publish(startTime)

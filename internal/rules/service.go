@@ -188,7 +188,10 @@ func New(config Config) (*Service, error) {
 		alertMemory:    config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
 	}
-	s.evaluator = evaluator{Service: s, mainGroup: ruleGroup{batchSteps: 1}, savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}}}
+	s.evaluator = evaluator{
+		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
+		savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}},
+	}
 	s.incomplete.isRestored = true
 	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
 	s.history.reads = semaphore.NewWeighted(1)
@@ -218,6 +221,7 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 func (s *Service) Close() error {
 	s.stop()
 	s.tasks.Wait()
+	s.evaluator.backgroundRuns.Wait()
 	s.httpClient.CloseIdleConnections()
 	return nil
 }
