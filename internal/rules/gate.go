@@ -28,6 +28,8 @@ const (
 	// A set with under 1/staleSetDivisor of its producers behind stays in use for staleSetLifetime more.
 	// Most of them would have to end, and not be replaced, before those were a majority.
 	staleSetLifetime, staleSetDivisor = 3000_000, 20
+	// Listing up to maxRelistedSeries costs no more than compiling a matcher for the new producers.
+	maxRelistedSeries = 1000
 	// faultMargin is how long after a fault the senders' retries can delay new samples.
 	faultMargin       = 30 * time.Second
 	maxReportInterval = 10 * time.Second
@@ -50,6 +52,7 @@ type gate struct {
 type producerSet struct {
 	hashes              []uint64
 	listedAt, expiresAt int64
+	seriesCount         int
 	// checkedAt is the last watermark for which the newer producers that were behind have been added.
 	checkedAt int64
 }
@@ -109,7 +112,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
 				g.limits[source] = g.computeLimit(set)
 			} else {
-				outdated[source] = &task{text: "group by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: steps, isOneOff: true}
+				outdated[source] = &task{text: "count by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: steps, isOneOff: true}
 			}
 		}
 	}
@@ -134,7 +137,7 @@ func (g *gate) selectUnlisted(source string, matchers []*labels.Matcher) string 
 		}
 	}
 	// A small set is cheap to list, which also drops the producers that have ended.
-	if len(instances) == 0 || len(instances) > maxMatcherValues || len(g.sets[source].hashes) <= maxMatcherValues || g.sets[source].expiresAt <= g.lag.epoch.Watermark {
+	if len(instances) == 0 || len(instances) > maxMatcherValues || g.sets[source].seriesCount <= maxRelistedSeries || g.sets[source].expiresAt <= g.lag.epoch.Watermark {
 		delete(g.sets, source)
 		return source
 	}
@@ -147,7 +150,10 @@ func (g *gate) extendSet(source string, evaluated *task) *producerSet {
 	now := g.lag.epoch.Watermark
 	set := cmp.Or(g.sets[source], &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))})
 	set.checkedAt = now
-	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, _ float64) {
+	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, count float64) {
+		if time == now {
+			set.seriesCount += int(count)
+		}
 		if key := getProducerKey(result.Labels[row]); time == now || key == (producerKey{}) || g.lag.getLimits(key.getID()).completeThrough < now {
 			set.hashes = append(set.hashes, key.getHash())
 		}

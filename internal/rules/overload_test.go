@@ -73,7 +73,7 @@ func TestNewProducerIsLookedUpAlone(t *testing.T) {
 	f := newFixture(t, formatAlertRules("sum(load) > 0"))
 	node := f.startNode()
 	engine := node.recordQueries()
-	for host := range 2 * maxMatcherValues {
+	for host := range maxRelistedSeries + 1 {
 		f.write("load", strconv.Itoa(host), startTime, 1)
 	}
 	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime}, "", "0"}}
@@ -82,8 +82,8 @@ func TestNewProducerIsLookedUpAlone(t *testing.T) {
 	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime + pane + 1, FirstSeen: startTime + pane + 1, IsRecovering: true}, "", "new"}}
 	engine.queries = nil
 	node.advance(startTime + 3*pane)
-	require.Equal(t, []string{`group by (job, instance) ({__name__="load",instance=~"new"})`}, engine.queries)
-	require.Contains(t, node.getEvaluation("R0").LastError, `1 of its 401 producers, such as job="", instance="new"`)
+	require.Equal(t, []string{`count by (job, instance) ({__name__="load",instance=~"new"})`}, engine.queries)
+	require.Contains(t, node.getEvaluation("R0").LastError, `1 of its 1002 producers, such as job="", instance="new"`)
 }
 
 func TestSlowRuleDelaysNoOther(t *testing.T) {
