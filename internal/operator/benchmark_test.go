@@ -32,7 +32,6 @@ const (
 	scrapeInterval     = 20_000
 	recentStart        = start + 130*minute
 	recentScrapes      = 13
-	measuredPaneCount  = 17
 	lookaheadPaneCount = 8
 	lateFraction       = 0.001
 	// The series of this many hosts are created in interleaved parts, one per queue.
@@ -47,6 +46,8 @@ type partitionBenchmark struct {
 	epochs   []topology.Epoch
 	// evicting is written before each measured call, to empty the CPU caches.
 	evicting []byte
+	// cyclePaneCount is the number of panes that one recording serves, if that is not lookaheadPaneCount.
+	cyclePaneCount int
 }
 
 type sampleBatch struct {
@@ -243,16 +244,17 @@ func (p *partitionBenchmark) runPanes(b *testing.B, listCalls func(pane matrix.S
 	defer evaluator.Close()
 	// The last panes are one cycle of the lookaheads, after the allocation of their memory.
 	var steady measurement
-	for age := measuredPaneCount - 1; age >= 0; age-- {
+	cyclePaneCount := cmp.Or(p.cyclePaneCount, lookaheadPaneCount)
+	for age := 2 * cyclePaneCount; age >= 0; age-- {
 		measured := p.measureColdCalls(b, evaluator, listCalls(p.listPanes(age, 1))...)
-		if age == measuredPaneCount-1 {
+		if age == 2*cyclePaneCount {
 			b.ReportMetric(float64(measured.cpu)/1e6, "first-ms")
-		} else if age < lookaheadPaneCount {
+		} else if age < cyclePaneCount {
 			steady.add(measured)
 		}
 	}
 	_, cacheBytes := evaluator.SweepCache(0)
-	b.ReportMetric(float64(steady.cpu)/lookaheadPaneCount/1e6, "ms/pane")
+	b.ReportMetric(float64(steady.cpu)/float64(cyclePaneCount)/1e6, "ms/pane")
 	b.ReportMetric(float64(steady.cpu)/float64(steady.seriesCount), "ns/series-evaluation")
 	b.ReportMetric(float64(evaluator.GetLookaheadBytes())/1e6, "lookahead-MB")
 	b.ReportMetric(float64(cacheBytes)/1e6, "cache-MB")

@@ -19,7 +19,7 @@ func loadMonth(b *testing.B) *partitionBenchmark {
 	opened, err := store.Open(b.TempDir(), nil, store.Options{})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, opened.Close()) })
-	p, random := &partitionBenchmark{store: opened}, rand.New(rand.NewPCG(1, 1))
+	p, random := &partitionBenchmark{store: opened, cyclePaneCount: 32}, rand.New(rand.NewPCG(1, 1))
 	var batch sampleBatch
 	for index := range hostCount * hostSeriesCount {
 		set := newLabels("requests_total", "instance", fmt.Sprint(index/hostSeriesCount), "handler", fmt.Sprint(index%hostSeriesCount))

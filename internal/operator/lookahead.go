@@ -19,7 +19,8 @@ const (
 	// lookaheadPaneCount is the number of pane closes that one recording serves. Memory
 	// grows with it; journal/operator-lookahead.md has the figures.
 	lookaheadPaneCount = 8
-	lookaheadSpan      = (lookaheadPaneCount - 1) * topology.PaneWidth
+	// longLookaheadPaneCount is the same for a long window. It has one width, whose edge is in a large block.
+	longLookaheadPaneCount = 32
 	// maxLookaheadDelay is how far a request may be behind the newest one and still be served.
 	maxLookaheadDelay = 12 * topology.PaneWidth
 	// maxShardLookaheads bounds the lookaheads of one shard.
@@ -30,6 +31,14 @@ const (
 	// partition has probably moved to another node, or its summaries have been dropped.
 	lookaheadIdleTimeout = 3 * time.Duration(topology.PaneWidth) * time.Millisecond
 )
+
+// getLookaheadSpan returns the time from the first to the last pane close that one recording serves.
+func getLookaheadSpan(key window.LookaheadKey) int64 {
+	if key.LongWidth > 0 {
+		return (longLookaheadPaneCount - 1) * topology.PaneWidth
+	}
+	return (lookaheadPaneCount - 1) * topology.PaneWidth
+}
 
 // cachedLookahead is a window.Lookahead over the series of one source in one shard that
 // any request has selected lately.
@@ -163,7 +172,7 @@ func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceK
 	if key.Kind == window.NoLookahead || l.ends.End() > l.reader.Epoch().Watermark || !l.isRetained(key, l.reader.RetentionCutoff()) {
 		return nil, nil
 	}
-	if l.shard != nil && l.ends.End()-l.ends.Start <= lookaheadSpan {
+	if l.shard != nil && l.ends.End()-l.ends.Start <= getLookaheadSpan(key) {
 		cached, err := l.prepareLookahead(key, source, ids)
 		if err != nil {
 			return nil, err
@@ -247,7 +256,7 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 			cached.idleRestarts[row]++
 		}
 		cached.delays = [2]int64{0, cached.delays[0]}
-		l.restartLookahead(cached, ids, l.ends.Start+lookaheadSpan)
+		l.restartLookahead(cached, ids, l.ends.Start+getLookaheadSpan(key))
 	case needsRestart:
 		l.restartLookahead(cached, ids, lastEnd)
 	case !isCovered:
@@ -296,7 +305,7 @@ func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourc
 	cached := &cachedLookahead{Lookahead: window.NewLookahead(key, 0), source: source, lastUses: map[int64]int64{}, newestEnd: l.ends.End()}
 	l.recordWidths(cached)
 	// A random first length spreads the later recordings evenly over the panes.
-	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(lookaheadPaneCount)*topology.PaneWidth))
+	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(getLookaheadSpan(key)/topology.PaneWidth+1)*topology.PaneWidth))
 	return l.updateLookahead(cached)
 }
 

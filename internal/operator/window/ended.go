@@ -79,16 +79,16 @@ func (r *Recorder) endRow(current *run, row, keptCount int, markerTime int64) {
 	}
 	ended := endedRow{row: int32(row), markerTime: markerTime}
 	if keptCount > 0 {
-		last := current.samples[keptCount-1]
+		last := current.samples.get(keptCount - 1)
 		ended.sampleCount, ended.lastTime = last.getOrdinal()+1, r.target.lastEnd-last.getAge()
 	}
-	current.endedRows = slices.Insert(current.endedRows, index, ended)
+	current.editExceptions().endedRows = slices.Insert(current.endedRows, index, ended)
 }
 
 // padRows ends the rows from r.filledCount up to endRow, which lack the samples that
 // an extension has added to their run.
 func (r *Recorder) padRows(current *run, endRow int) {
-	keptCount := len(current.samples) - r.addedCount
+	keptCount := current.samples.getCount() - r.addedCount
 	for ; r.filledCount < endRow; r.filledCount++ {
 		r.endRow(current, r.filledCount, keptCount, noMarker)
 		var buffer [2]float64
@@ -96,7 +96,7 @@ func (r *Recorder) padRows(current *run, endRow int) {
 		if keptCount > 0 && r.target.key.Kind != sumKind {
 			padding = current.getValues(keptCount-1, r.filledCount, padding)
 		}
-		for sample := keptCount; sample < len(current.samples); sample++ {
+		for sample := keptCount; sample < current.samples.getCount(); sample++ {
 			r.packer.setValues(current, sample, r.filledCount*len(padding), padding)
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Recorder) padRows(current *run, endRow int) {
 
 // repairEndedRows sets the points of the rows that have ended before the last sample of the window.
 func (p *Replayer) repairEndedRows(spec *Spec, first int, points []float64) {
-	from, to := p.run.samples[first], p.run.samples[p.last]
+	from, to := p.run.samples.get(first), p.run.samples.get(p.last)
 	for _, ended := range p.run.endedRows {
 		row, count := ended.row, ended.sampleCount-from.getOrdinal()
 		switch {

@@ -32,10 +32,10 @@ func (r *Recorder) extendRuns(reader *store.Reader, ids []store.SeriesID, throug
 
 // prefetchRun starts to load the last sample of a run, and the memory for the next.
 func (r *Recorder) prefetchRun(index int) {
-	if index < len(r.target.runs) {
+	if index < len(r.target.runs) && r.target.runs[index].state == recordedRun {
 		next := &r.target.runs[index]
-		last := len(next.samples) - 1
-		prefetchSlice(next.samples[max(last, 0):])
+		last := next.samples.getCount() - 1
+		prefetchSlice(next.samples.words[max(len(next.samples.words)-1, 0):])
 		next.values.prefetchBases()
 		next.values.prefetchRow(last)
 		next.values.prefetchRow(last + 1)
@@ -70,7 +70,7 @@ func (r *Recorder) addMarker(row int, timestamp int64) {
 	if current.state != recordedRun {
 		return
 	}
-	keptCount := len(current.samples)
+	keptCount := current.samples.getCount()
 	if r.filledCount > 0 {
 		keptCount -= r.addedCount
 	}
@@ -124,15 +124,18 @@ func (r *Recorder) extendRun(current *run, firstRow, rowCount int, timestamps []
 func (r *Recorder) addTimestamps(current *run, timestamps []int64) bool {
 	lastEnd := r.target.lastEnd
 	if r.filledCount > 0 {
-		return slices.EqualFunc(current.samples[len(current.samples)-r.addedCount:], timestamps,
-			func(sample keptSample, timestamp int64) bool { return lastEnd-sample.getAge() == timestamp })
+		matches := len(timestamps) == r.addedCount
+		for i := 0; matches && i < len(timestamps); i++ {
+			matches = lastEnd-current.samples.get(current.samples.getCount()-r.addedCount+i).getAge() == timestamps[i]
+		}
+		return matches
 	}
 	for _, timestamp := range timestamps {
 		var ordinal int32
-		if count := len(current.samples); count > 0 {
-			ordinal = current.samples[count-1].getOrdinal() + 1
+		if count := current.samples.getCount(); count > 0 {
+			ordinal = current.samples.get(count-1).getOrdinal() + 1
 		}
-		current.samples = append(current.samples, newKeptSample(lastEnd-timestamp, ordinal))
+		current.samples.appendSample(newKeptSample(lastEnd-timestamp, ordinal))
 	}
 	r.addedCount = len(timestamps)
 	current.values.addRows(r.addedCount)
@@ -153,7 +156,7 @@ func (r *Recorder) addValues(current *run, rowCount int, values []float64) {
 				added[row*columnCount] = values[row*r.addedCount+index]
 			}
 		}
-		sample := len(current.samples) - r.addedCount + index
+		sample := current.samples.getCount() - r.addedCount + index
 		r.packer.setValues(current, sample, r.filledCount*columnCount, added)
 		if kind == counterKind && sample > 0 {
 			r.addResets(current, sample, added)
@@ -165,7 +168,7 @@ func (r *Recorder) addResets(current *run, sample int, values []float64) {
 	r.previous = sliceutil.Resize(r.previous, len(values))
 	for row, previous := range current.getValues(sample-1, r.filledCount, r.previous) {
 		if values[row] < previous {
-			current.resets = append(current.resets, counterReset{int32(r.filledCount + row), current.samples[sample].getOrdinal(), previous})
+			current.editExceptions().addReset(counterReset{int32(r.filledCount + row), current.samples.get(sample).getOrdinal(), previous})
 		}
 	}
 }

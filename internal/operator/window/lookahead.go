@@ -105,33 +105,50 @@ type run struct {
 	firstEnd int64
 	// samples lists the kept samples. The first pastCount are at or before firstEnd.
 	// The last of those and all later ones are kept.
-	samples   []keptSample
+	samples   sampleList
 	pastCount int
 	// values has, by kept sample and row, the value. Sums and extremes
 	// have the aggregate from that sample up to firstEnd, and values only after it.
 	// A sum takes two columns, for its two words.
 	values packedValues
+	// Only editExceptions gives write access. It may be nil in a stale run.
+	*rowExceptions
+}
+
+// rowExceptions is what few runs have.
+type rowExceptions struct {
 	// resets is in time order within each row.
-	resets []counterReset
+	resets           []counterReset
+	lastResetOrdinal int32
 	// endedRows ascends by row.
 	endedRows []endedRow
 }
 
-func (r *run) getEndRow() int { return r.firstRow + r.rowCount }
-
-// keptSample has the age of a sample, which is Lookahead.lastEnd minus its timestamp, and
-// in the low bits its ordinal, which is the number of earlier samples, kept or not.
-type keptSample uint64
-
-const ordinalBits, maxOrdinal = 28, 1<<28 - 1
-
-func newKeptSample(age int64, ordinal int32) keptSample {
-	return keptSample(age)<<ordinalBits | keptSample(ordinal)
+func (e *rowExceptions) addReset(reset counterReset) {
+	e.resets, e.lastResetOrdinal = append(e.resets, reset), max(e.lastResetOrdinal, reset.ordinal)
 }
 
-func (s keptSample) getAge() int64 { return int64(s >> ordinalBits) }
+// copyTo returns a copy whose arrays are in memory.
+func (e *rowExceptions) copyTo(memory *slab) *rowExceptions {
+	if len(e.resets)+len(e.endedRows) == 0 {
+		return &noExceptions
+	}
+	return &rowExceptions{
+		resets: append(allocate[counterReset](memory, len(e.resets)), e.resets...), lastResetOrdinal: e.lastResetOrdinal,
+		endedRows: append(allocate[endedRow](memory, len(e.endedRows)), e.endedRows...),
+	}
+}
 
-func (s keptSample) getOrdinal() int32 { return int32(s & maxOrdinal) }
+var noExceptions rowExceptions
+
+func (r *run) editExceptions() *rowExceptions {
+	if r.rowExceptions == &noExceptions {
+		r.rowExceptions = &rowExceptions{}
+	}
+	return r.rowExceptions
+}
+
+func (r *run) getEndRow() int { return r.firstRow + r.rowCount }
 
 // counterReset is a sample that is below its predecessor. row is relative to the run.
 type counterReset struct {
@@ -240,8 +257,10 @@ func (l *Lookahead) Bytes() int {
 	total := l.long.measureBytes() + 8*len(l.memory.words) + cap(l.runs)*int(unsafe.Sizeof(run{}))
 	for i := range l.runs {
 		r := &l.runs[i]
-		total += measureOutside(&l.memory, r.samples) + measureOutside(&l.memory, r.resets) + measureOutside(&l.memory, r.endedRows) +
-			measureOutside(&l.memory, r.values.data)
+		total += measureOutside(&l.memory, r.samples.words) + measureOutside(&l.memory, r.values.data)
+		if r.rowExceptions != nil && r.rowExceptions != &noExceptions {
+			total += int(unsafe.Sizeof(noExceptions)) + measureOutside(&l.memory, r.resets) + measureOutside(&l.memory, r.endedRows)
+		}
 	}
 	return total
 }

@@ -94,7 +94,7 @@ func (r *run) getValues(sample, firstColumn int, buffer []float64) []float64 {
 		return viewAs[float64](elements)
 	}
 	bases, slopes := p.getBases()[firstColumn:], p.getSlopes()[firstColumn:]
-	switch ordinal, divisor := float64(r.samples[sample].getOrdinal()), packingDivisors[p.divisorIndex]; {
+	switch ordinal, divisor := float64(r.samples.get(sample).getOrdinal()), packingDivisors[p.divisorIndex]; {
 	case unpackVectors(buffer, bases, slopes, elements, ordinal, divisor):
 	case p.elementBytes == 1:
 		unpackDeltas(buffer, bases, slopes, viewAs[int8](elements), ordinal, divisor)
@@ -183,6 +183,7 @@ type packer struct {
 
 	ordinals, bases, columns, row []float64
 	slopes                        []float32
+	samples                       []keptSample
 	deltas                        []int32 // column-major
 }
 
@@ -284,7 +285,7 @@ func (k *packer) setValues(r *run, sample, firstColumn int, values []float64) {
 	if k.trySetValues(r, sample, firstColumn, values) {
 		return
 	}
-	rowCount, columnCount := len(r.samples), int(r.values.columnCount)
+	rowCount, columnCount := r.samples.getCount(), int(r.values.columnCount)
 	k.columns, k.row = sliceutil.Resize(k.columns, rowCount*columnCount), sliceutil.Resize(k.row, columnCount)
 	for row := range rowCount {
 		for column, value := range r.getValues(row, 0, k.row) {
@@ -294,7 +295,8 @@ func (k *packer) setValues(r *run, sample, firstColumn int, values []float64) {
 	for i, value := range values {
 		k.columns[(firstColumn+i)*rowCount+sample] = value
 	}
-	r.values = k.packValues(k.columns, r.samples, columnCount, cap(r.samples))
+	k.samples = r.samples.appendTo(k.samples[:0])
+	r.values = k.packValues(k.columns, k.samples, columnCount, rowCount*cap(r.samples.words)/len(r.samples.words))
 }
 
 // trySetValues is setValues in the present format. It reports whether the values fit.
@@ -310,7 +312,7 @@ func (k *packer) trySetValues(r *run, sample, firstColumn int, values []float64)
 	}
 	k.deltas = sliceutil.Resize(k.deltas, len(values))
 	bases, slopes, deltas := p.getBases()[firstColumn:][:len(values)], p.getSlopes()[firstColumn:][:len(values)], k.deltas[:len(values)]
-	ordinal, divisor := float64(r.samples[sample].getOrdinal()), packingDivisors[p.divisorIndex]
+	ordinal, divisor := float64(r.samples.get(sample).getOrdinal()), packingDivisors[p.divisorIndex]
 	var difference uint64
 	for i, value := range values {
 		delta, changedBits := packValue(value, predictValue(bases[i], slopes[i], ordinal), divisor)

@@ -15,7 +15,7 @@ func TestPackingKeepsEveryBit(t *testing.T) {
 	random, formats := rand.New(rand.NewPCG(5, 5)), map[uint8]bool{}
 	specials := []float64{math.NaN(), matrix.Absent, math.Inf(1), math.Copysign(0, -1), 1e300, math.Pi, 0}
 	for range 5000 {
-		columnCount, packedCount, addedCount := 1+random.IntN(20), random.IntN(20), random.IntN(5)
+		columnCount, packedCount, addedCount := 1+random.IntN(20), random.IntN(30), random.IntN(5)
 		rowCount, noise, divisor := packedCount+addedCount, 1<<(4*random.IntN(9)), packingDivisors[random.IntN(len(packingDivisors))]
 		values, slope := make([]float64, rowCount*columnCount), random.IntN(2)*random.IntN(1e6)
 		var samples []keptSample
@@ -35,7 +35,7 @@ func TestPackingKeepsEveryBit(t *testing.T) {
 				}
 			}
 		}
-		k, r := packer{memory: &slab{}, isCounter: random.IntN(2) == 0}, run{samples: samples}
+		k, r := packer{memory: &slab{}, isCounter: random.IntN(2) == 0}, run{samples: newSampleList(samples, rowCount, &slab{})}
 		r.values = k.packValues(columns, samples[:packedCount], columnCount, packedCount+random.IntN(5))
 		formats[r.values.elementBytes] = true
 		r.values.addRows(addedCount)
@@ -51,4 +51,16 @@ func TestPackingKeepsEveryBit(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[uint8]bool{0: true, 1: true, 2: true, 4: true, 8: true}, formats)
+}
+
+func TestSampleListWidensForLargeOrdinals(t *testing.T) {
+	list, expected := newSampleList(nil, 0, &slab{}), []keptSample{}
+	for index := range 6 {
+		expected = append(expected, newKeptSample(maxNarrowAge-int64(10*index), maxNarrowOrdinal-2+int32(index)))
+		list.appendSample(expected[index])
+		require.Equal(t, expected, list.appendTo(nil))
+		require.Equal(t, index > 2, list.isWide)
+		require.Equal(t, index+1, list.countOlder(expected[index].getAge()))
+		require.Equal(t, index, list.countOlder(expected[index].getAge()+1))
+	}
 }

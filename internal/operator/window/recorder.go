@@ -20,6 +20,8 @@ type Recorder struct {
 	// open is the run that takes further rows. It has timestamps, of which those at
 	// keptIndexes are kept, and staged holds its values by column.
 	open        run
+	kept        []keptSample
+	exceptions  rowExceptions
 	token       uint64
 	omitted     omission
 	timestamps  []int64
@@ -96,7 +98,7 @@ func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.Series
 // recordRuns appends to r.runs the replacements of consecutive stale runs.
 func (r *Recorder) recordRuns(reader *store.Reader, ids []store.SeriesID, stale []run, firstEnd int64) error {
 	l, firstRow, endRow := r.target, stale[0].firstRow, stale[len(stale)-1].getEndRow()
-	r.open = run{firstRow: firstRow, firstEnd: firstEnd, samples: r.open.samples, resets: r.open.resets, endedRows: r.open.endedRows}
+	r.open = run{firstRow: firstRow, firstEnd: firstEnd, rowExceptions: &r.exceptions}
 	defer r.closeRun()
 	if l.key.LongWidth > 0 {
 		for chunk := range slices.Chunk(ids[firstRow:endRow], maxRunLength) {
@@ -198,10 +200,10 @@ func (r *Recorder) stageValues(values []float64) {
 func (r *Recorder) stageResets(values []float64) {
 	start, row := len(r.open.resets), int32(r.open.rowCount)
 	for _, index := range r.series.getResets() {
-		r.open.resets = append(r.open.resets, counterReset{row, r.getOrdinal(int(index)), values[index-1]})
+		r.open.addReset(counterReset{row, r.getOrdinal(int(index)), values[index-1]})
 	}
 	for _, reset := range r.interiorResets {
-		r.open.resets = append(r.open.resets, counterReset{row, r.getOrdinal(r.omitted.index), reset.value})
+		r.open.addReset(counterReset{row, r.getOrdinal(r.omitted.index), reset.value})
 	}
 	if len(r.interiorResets) > 0 {
 		slices.SortStableFunc(r.open.resets[start:], func(a, b counterReset) int { return cmp.Compare(a.ordinal, b.ordinal) })
@@ -250,12 +252,12 @@ func (r *Recorder) stageExtremes(values, extremes []float64) {
 // firstEnd to the first of that at the last end; and those from the last few of the past on.
 func (r *Recorder) openRun(timestamps []int64) {
 	l, open := r.target, &r.open
-	open.state, open.samples, open.resets, open.endedRows = recordedRun, open.samples[:0], open.resets[:0], open.endedRows[:0]
+	open.state, r.kept, r.exceptions = recordedRun, r.kept[:0], rowExceptions{resets: open.resets[:0], endedRows: open.endedRows[:0]}
 	r.timestamps, r.keptIndexes, r.staged = append(r.timestamps[:0], timestamps...), r.keptIndexes[:0], r.staged[:0]
 	next := 0
 	keepNext := func() {
 		r.keptIndexes = append(r.keptIndexes, int32(next))
-		open.samples = append(open.samples, newKeptSample(l.lastEnd-timestamps[next], r.getOrdinal(next)))
+		r.kept = append(r.kept, newKeptSample(l.lastEnd-timestamps[next], r.getOrdinal(next)))
 		next++
 	}
 	pastCount := searchThrough(timestamps, open.firstEnd)
@@ -276,7 +278,7 @@ func (r *Recorder) openRun(timestamps []int64) {
 	for next < pastCount {
 		keepNext()
 	}
-	for open.pastCount = len(open.samples); next < len(timestamps); {
+	for open.pastCount = len(r.kept); next < len(timestamps); {
 		keepNext()
 	}
 }
@@ -288,14 +290,12 @@ func (r *Recorder) closeRun() {
 		return
 	}
 	r.open.firstRow, r.open.rowCount = closed.getEndRow(), 0
-	if closed.state == unsupportedRun {
-		closed.samples, closed.resets, closed.endedRows = nil, nil, nil
-	} else {
-		capacity := len(closed.samples) + r.predictSampleCount()
-		closed.samples = append(allocate[keptSample](&l.memory, capacity), closed.samples...)
-		closed.resets = append(allocate[counterReset](&l.memory, len(closed.resets)), closed.resets...)
-		closed.endedRows = append(allocate[endedRow](&l.memory, len(closed.endedRows)), closed.endedRows...)
-		closed.values = r.packer.packValues(r.staged, closed.samples, closed.rowCount*l.key.Kind.getColumnCount(), capacity)
+	closed.rowExceptions = &noExceptions
+	if closed.state == recordedRun {
+		capacity := len(r.kept) + r.predictSampleCount()
+		closed.samples = newSampleList(r.kept, capacity, &l.memory)
+		closed.values = r.packer.packValues(r.staged, r.kept, closed.rowCount*l.key.Kind.getColumnCount(), capacity)
+		closed.rowExceptions = r.exceptions.copyTo(&l.memory)
 	}
 	r.runs = append(r.runs, closed)
 }

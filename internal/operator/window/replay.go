@@ -5,7 +5,6 @@ import (
 
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
-	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
@@ -34,9 +33,9 @@ type Replayer struct {
 	// bounds has, by run and step, the last kept sample and then the first of each column.
 	bounds []int
 
-	buffers                 [3][]float64
+	buffers                 [3][2 * maxRunLength]float64
 	firstValues, lastValues []float64
-	points, lows            []float64
+	points, lows            [maxRunLength]float64
 }
 
 // selectedRun is a run and the requested rows in it.
@@ -63,17 +62,17 @@ func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, en
 			p.selected, done = append(p.selected, selectedRun{r, rows[done:][:count], done}), done+count
 		}
 	}
-	for runs := range slices.Chunk(p.selected, prefetchedRunCount) {
-		p.locateWindows(runs, ends, columns)
-		for i, r := range runs {
-			if r.state == recordedRun && r.firstEnd <= ends.Start && p.evaluateRun(r, p.bounds[i*ends.Count*(1+len(columns)):], ends, columns) {
-				continue
-			}
-			if last := len(missing) - 1; last >= 0 && missing[last].To == r.outputRow {
-				missing[last].To += len(r.rows)
-			} else {
-				missing = append(missing, RowRange{r.outputRow, r.outputRow + len(r.rows)})
-			}
+	p.bounds = p.bounds[:0]
+	// A pipeline of three stages overlaps the cache misses with the arithmetic.
+	for i := -2 * prefetchedRunCount; i < len(p.selected); i++ {
+		if next := i + 2*prefetchedRunCount; next < len(p.selected) {
+			prefetchSlice(p.selected[next].samples.words)
+		}
+		if next := i + prefetchedRunCount; next >= 0 && next < len(p.selected) {
+			p.locateWindows(p.selected[next].run, ends, columns)
+		}
+		if i >= 0 && !p.evaluateRun(&p.selected[i], p.bounds[i*ends.Count*(1+len(columns)):], ends, columns) {
+			missing = p.selected[i].appendRows(missing)
 		}
 	}
 	clear(p.selected)
@@ -84,41 +83,48 @@ func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, en
 // prefetchedRunCount is the number of runs whose cache misses are overlapped.
 const prefetchedRunCount = 8
 
-// locateWindows sets p.bounds for runs, and prefetches the values there.
-func (p *Replayer) locateWindows(runs []selectedRun, ends matrix.Steps, columns []Column) {
-	for _, r := range runs {
-		prefetchSlice(r.samples)
+// appendRows adds the rows of the columns that r fills to ranges.
+func (r *selectedRun) appendRows(ranges []RowRange) []RowRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].To == r.outputRow {
+		ranges[last].To += len(r.rows)
+		return ranges
 	}
-	p.bounds = p.bounds[:0]
-	for _, r := range runs {
-		r.values.prefetchBases()
-		for step := range ends.Count {
-			age := p.lookahead.lastEnd - ends.Time(step)
-			p.bounds = append(p.bounds, r.countOlderSamples(age)-1)
-			for j := range columns {
-				p.bounds = append(p.bounds, r.countOlderSamples(min(age+columns[j].Spec.Width, p.expiredAge)))
-			}
-			for _, sample := range p.bounds[len(p.bounds)-1-len(columns):] {
-				r.values.prefetchRow(sample)
+	return append(ranges, RowRange{r.outputRow, r.outputRow + len(r.rows)})
+}
+
+// locateWindows appends the bounds of r to p.bounds, and prefetches the values there.
+func (p *Replayer) locateWindows(r *run, ends matrix.Steps, columns []Column) {
+	r.values.prefetchBases()
+	for step := range ends.Count {
+		age := p.lookahead.lastEnd - ends.Time(step)
+		last := r.samples.countOlder(age) - 1
+		r.values.prefetchRow(last)
+		p.bounds = append(p.bounds, last)
+		for i := range columns {
+			first := r.samples.countOlder(min(age+columns[i].Spec.Width, p.expiredAge))
+			p.bounds = append(p.bounds, first)
+			if columns[i].Spec.Function != Instant {
+				r.values.prefetchRow(first)
 			}
 		}
 	}
 }
 
-func (p *Replayer) evaluateRun(r selectedRun, bounds []int, ends matrix.Steps, columns []Column) bool {
-	p.run, p.points, p.lows = r.run, sliceutil.Resize(p.points, r.rowCount), sliceutil.Resize(p.lows, r.rowCount)
-	for i := range p.buffers {
-		p.buffers[i] = sliceutil.Resize(p.buffers[i], int(r.values.columnCount))
+// evaluateRun reports false if r must be scanned.
+func (p *Replayer) evaluateRun(r *selectedRun, bounds []int, ends matrix.Steps, columns []Column) bool {
+	if r.state != recordedRun || r.firstEnd > ends.Start {
+		return false
 	}
+	p.run = r.run
 	isInPlace := ends.Count == 1 && len(r.rows) == r.rowCount
 	for step := range ends.Count {
 		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]
 		firsts := bounds[step*(1+len(columns))+1:]
 		if p.last >= 0 && p.lookahead.key.Kind <= counterKind {
-			p.lastValues = r.getValues(p.last, 0, p.buffers[0])
+			p.lastValues = p.getValues(p.last, 0)
 		}
 		for i := range columns {
-			column, points := &columns[i], p.points
+			column, points := &columns[i], p.points[:r.rowCount]
 			if isInPlace {
 				points = column.Points[r.outputRow:][:r.rowCount]
 			}
@@ -129,27 +135,23 @@ func (p *Replayer) evaluateRun(r selectedRun, bounds []int, ends matrix.Steps, c
 				r.copyPoints(column.Points[step:], ends.Count, points)
 			}
 			if column.Lows != nil {
-				r.copyPoints(column.Lows[step:], ends.Count, p.lows)
+				r.copyPoints(column.Lows[step:], ends.Count, p.lows[:])
 			}
 		}
 	}
 	return true
 }
 
+// getValues returns all values of a kept sample. It may use the buffer with the given index.
+func (p *Replayer) getValues(sample, bufferIndex int) []float64 {
+	return p.run.getValues(sample, 0, p.buffers[bufferIndex][:p.run.values.columnCount])
+}
+
 // copyPoints copies the requested ones of a run's points to a column.
-func (r selectedRun) copyPoints(column []float64, stride int, points []float64) {
+func (r *selectedRun) copyPoints(column []float64, stride int, points []float64) {
 	for i, row := range r.rows {
 		column[(r.outputRow+i)*stride] = points[int(row)-r.firstRow]
 	}
-}
-
-// countOlderSamples returns the number of kept samples with at least the given age.
-func (r *run) countOlderSamples(age int64) (count int) {
-	samples := r.samples
-	for span := len(samples) + 1; span > 1; span -= span / 2 {
-		count += span / 2 & int((age-samples[count+span/2-1].getAge()-1)>>63)
-	}
-	return count
 }
 
 // evaluateWindow sets points, and p.lows for a Sum. It reports false if the run must be scanned.
@@ -157,10 +159,10 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 	kind := p.lookahead.key.Kind
 	if first > p.last || first == p.last && spec.Function.IsExtrapolated() {
 		matrix.FillAbsent(points)
-		matrix.FillAbsent(p.lows)
+		matrix.FillAbsent(p.lows[:len(points)])
 		return true
 	}
-	count := p.run.samples[p.last].getOrdinal() - p.run.samples[first].getOrdinal() + 1
+	count := p.run.samples.get(p.last).getOrdinal() - p.run.samples.get(first).getOrdinal() + 1
 	switch {
 	case spec.Function.IsExtrapolated():
 		p.extrapolateRows(spec, first, count-1, points)
@@ -169,7 +171,7 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 	case spec.Function == InstantRate || spec.Function == InstantDelta:
 		return p.evaluateLastPair(spec.Function, first, points)
 	case spec.Function == First:
-		copy(points, p.run.getValues(first, 0, p.buffers[1]))
+		copy(points, p.getValues(first, 1))
 	case kind == boundsKind:
 		if spec.Function == Present {
 			count = 1
@@ -196,10 +198,10 @@ func (p *Replayer) evaluateLastPair(function Function, first int, points []float
 	}
 	for _, ended := range r.endedRows {
 		last := p.last
-		for last > first && r.samples[last].getOrdinal() >= ended.sampleCount {
+		for last > first && r.samples.get(last).getOrdinal() >= ended.sampleCount {
 			last--
 		}
-		isKept := last == p.last || r.samples[last].getOrdinal() >= ended.sampleCount-1
+		isKept := last == p.last || r.samples.get(last).getOrdinal() >= ended.sampleCount-1
 		if !isKept || !p.evaluatePair(function, first, last, int(ended.row), points[ended.row:][:1]) {
 			return false
 		}
@@ -217,16 +219,16 @@ func (p *Replayer) evaluatePair(function Function, first, last, firstRow int, po
 	}
 	previous, values := r.getValues(last-1, firstRow, p.buffers[1][:len(points)]), r.getValues(last, firstRow, p.buffers[2][:len(points)])
 	for row := range points {
-		points[row] = function.applyToPair(previous[row], values[row], r.samples[last-1].getAge()-r.samples[last].getAge())
+		points[row] = function.applyToPair(previous[row], values[row], r.samples.get(last-1).getAge()-r.samples.get(last).getAge())
 	}
-	return r.samples[last-1].getOrdinal() == r.samples[last].getOrdinal()-1
+	return r.samples.get(last-1).getOrdinal() == r.samples.get(last).getOrdinal()-1
 }
 
 func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points []float64) {
 	r, lastEnd, divisor := p.run, p.lookahead.lastEnd, spec.getRateDivisor()
-	from, to := r.samples[first], r.samples[p.last]
+	from, to := r.samples.get(first), r.samples.get(p.last)
 	x := newExtension(p.end-spec.Width, lastEnd-from.getAge(), lastEnd-to.getAge(), p.end, gapCount, divisor)
-	p.firstValues = r.getValues(first, 0, p.buffers[1])
+	p.firstValues = p.getValues(first, 1)
 	firsts, lasts := p.firstValues[:len(points)], p.lastValues[:len(points)]
 	if spec.Function == Delta {
 		for row := range points {
@@ -237,8 +239,11 @@ func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points
 	for row := x.extrapolateRowVectors(points, firsts, lasts, divisor); row < len(points); row++ {
 		points[row] = x.extrapolate(firsts[row], lasts[row]-firsts[row], divisor)
 	}
+	if r.lastResetOrdinal <= from.getOrdinal() {
+		return
+	}
 	// The resets of a row are added one by one, in order, because their rounding is observable.
-	increases := p.buffers[2]
+	increases := p.buffers[2][:]
 	for _, reset := range r.resets {
 		increases[reset.row] = lasts[reset.row] - firsts[reset.row]
 	}
@@ -254,10 +259,10 @@ func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points
 func (r *run) getFirstUncovered(first int) int { return max(first+1, r.pastCount) }
 
 func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points []float64) bool {
-	words := p.buffers[0]
+	words := p.buffers[0][:2*len(points)]
 	copy(words, p.run.getValues(first, 0, words))
 	for sample := p.run.getFirstUncovered(first); sample <= p.last; sample++ {
-		values := p.run.getValues(sample, 0, p.buffers[1])
+		values := p.getValues(sample, 1)
 		for i := 0; i < len(words); i += 2 {
 			var isExact bool
 			words[i], words[i+1], isExact = exactsum.AddToWords(words[i], words[i+1], values[i:i+1])
@@ -282,11 +287,11 @@ func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points [
 
 func (p *Replayer) evaluateExtremes(first int, points []float64) {
 	inversion := p.lookahead.key.Kind.getInversion()
-	for row, value := range p.run.getValues(first, 0, p.buffers[0]) {
+	for row, value := range p.getValues(first, 0) {
 		points[row] = decodeKey(encodeKey(value, inversion), inversion)
 	}
 	for sample := p.run.getFirstUncovered(first); sample <= p.last; sample++ {
-		for row, value := range p.run.getValues(sample, 0, p.buffers[0]) {
+		for row, value := range p.getValues(sample, 0) {
 			points[row] = decodeKey(max(encodeKey(points[row], inversion), encodeKey(value, inversion)), inversion)
 		}
 	}
