@@ -16,7 +16,11 @@ const (
 	// interval. Frames are then large enough to bear the cost, and a busy cluster
 	// needs the rest of the time to commit them (journal/replication-speed.md).
 	busyBytesPerSecond = 1 << 20
-	// rateWindow is the time over which that rate is measured.
+	// With fewer than minArrivalsPerInterval, flushes are immediate: a delay would save under half of them.
+	minArrivalsPerInterval = 2
+	// arrivalWidth is the time within which commands, such as those of one request, count as one arrival.
+	arrivalWidth = 4 * time.Millisecond
+	// rateWindow is the time over which those rates are measured.
 	rateWindow = time.Second
 )
 
@@ -29,12 +33,18 @@ type flusher struct {
 	pendingBytes atomic.Int64
 	// lastArrival is the time of the last Enqueue, since clockOrigin.
 	lastArrival atomic.Int64
+	// arrivalCount counts the arrivals since the last paced flush.
+	arrivalCount atomic.Int64
 }
 
 var clockOrigin = time.Now()
 
 func (f *flusher) notify(cost int64) {
-	f.lastArrival.Store(int64(time.Since(clockOrigin)))
+	now := time.Since(clockOrigin)
+	previous := time.Duration(f.lastArrival.Swap(int64(now)))
+	if previous/arrivalWidth != now/arrivalWidth {
+		f.arrivalCount.Add(1)
+	}
 	if total := f.queuedBytes.Add(cost); total == cost || total >= flushBytes && total-cost < flushBytes {
 		syncutil.Signal(f.wake)
 	}
@@ -51,17 +61,19 @@ type pacer struct {
 	// immediateCount flushes remain before the next delayed one.
 	immediateCount, burstSize int
 
-	windowStart time.Duration
-	windowBytes int64
-	isBusy      bool // in the last window
+	windowStart                 time.Duration
+	windowBytes, windowArrivals int64
+	isBusy, isSparse            bool // in the last window
 }
 
 // recordLoad notes that a flush at now took sizeBytes of commands.
-func (p *pacer) recordLoad(now time.Duration, sizeBytes int64, peerCount int) {
+func (p *pacer) recordLoad(now time.Duration, sizeBytes, arrivalCount int64, peerCount int) {
 	p.windowBytes += sizeBytes
+	p.windowArrivals += arrivalCount
 	if elapsed := now - p.windowStart; elapsed >= rateWindow {
 		p.isBusy = peerCount > 0 && float64(p.windowBytes) >= busyBytesPerSecond*float64(peerCount)*elapsed.Seconds()
-		p.windowStart, p.windowBytes = now, 0
+		p.isSparse = time.Duration(p.windowArrivals)*p.interval < minArrivalsPerInterval*elapsed
+		p.windowStart, p.windowBytes, p.windowArrivals = now, 0, 0
 	}
 }
 
@@ -69,6 +81,9 @@ func (p *pacer) recordLoad(now time.Duration, sizeBytes int64, peerCount int) {
 func (p *pacer) getDelay(now time.Duration) time.Duration {
 	if p.immediateCount > 0 {
 		p.immediateCount--
+		return 0
+	}
+	if p.isSparse {
 		return 0
 	}
 	if p.isBusy {
@@ -117,7 +132,7 @@ func (h *Host) runFlusher() {
 		now := time.Since(clockOrigin)
 		pacer.recordFlush(now, delay, time.Duration(f.lastArrival.Load()))
 		sizeBytes, peerCount := h.flush(false)
-		pacer.recordLoad(now, sizeBytes, peerCount)
+		pacer.recordLoad(now, sizeBytes, f.arrivalCount.Swap(0), peerCount)
 	}
 }
 
