@@ -180,7 +180,7 @@ func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Re
 	if err != nil {
 		return err
 	}
-	r.batch.ReplicaLabels = r.service.config.Limits.ReplicaLabels
+	r.batch.SetReplicaLabels(r.service.config.Limits.ReplicaLabels)
 	if err := r.readBody(writer, httpRequest, selected.defaultEncoding); err != nil {
 		return err
 	}

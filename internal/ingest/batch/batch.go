@@ -75,18 +75,20 @@ type Batch struct {
 	Now int64
 	// SeriesMajor is set if consecutive rows belong to the same series.
 	SeriesMajor bool
-	// ReplicaLabels names the labels that identify a sender and are no part of a series.
-	ReplicaLabels []string
-	// HasSenders is set once one was removed, which may have changed the body in Buffer.
+	// HasSenders is set once a replica label was removed, which may have changed the body in Buffer.
 	HasSenders bool
 
-	cluster       *topology.Map
-	histograms    []*histogram.FloatHistogram
-	labels        []label
-	reserver      Reserver
-	usedBytes     int64
-	reservedBytes int64
-	err           error
+	cluster         *topology.Map
+	histograms      []*histogram.FloatHistogram
+	labels          []Label
+	reserver        Reserver
+	usedBytes       int64
+	reservedBytes   int64
+	err             error
+	partitionPrefix uint64 // of the name of the partition label
+	replicaLabels   []string
+	// mayBeReplica is indexed by hashPrefix, and set for replicaLabels.
+	mayBeReplica [1 << prefixHashBits]bool
 	// Consecutive series mostly have one instance, which is then hashed once.
 	lastInstance  []byte
 	lastPartition topology.PartitionID
@@ -98,6 +100,9 @@ func (b *Batch) Reset(cluster *topology.Map, now int64, reserver Reserver) {
 	*b = Batch{
 		Buffer: b.Buffer[:0], Rows: b.Rows[:0], Metadata: b.Metadata[:0], labels: b.labels[:0], lastInstance: b.lastInstance[:0],
 		Now: now, cluster: cluster, reserver: reserver,
+	}
+	if cluster != nil {
+		b.partitionPrefix = GetNamePrefix(cluster.PartitionLabel)
 	}
 }
 
@@ -149,7 +154,9 @@ func (b *Batch) selectInstance(instance []byte) {
 }
 
 // EstimateKeyBytes returns the size of the key of set, if its labels are under 128 bytes.
-func EstimateKeyBytes(set labels.Labels) int { return int(set.ByteSize()) + 4*set.Len() }
+func EstimateKeyBytes(set labels.Labels) int {
+	return int(set.ByteSize()) + shortLabelOverhead*set.Len()
+}
 
 // Grow reserves and allocates the memory of keys and rows that are about to be added.
 func (b *Batch) Grow(keyBytes, rowCount int) {
@@ -166,7 +173,7 @@ func (b *Batch) BindLabels(set labels.Labels) Series {
 	}
 	offset := len(b.Buffer)
 	b.Buffer = serieskey.Append(b.Buffer, set)
-	return b.bindLastKey(offset, serieskey.FindValue(b.Buffer[offset:], b.PartitionLabel()), slices.ContainsFunc(b.ReplicaLabels, set.Has))
+	return b.bindLastKey(offset, serieskey.FindValue(b.Buffer[offset:], b.PartitionLabel()), slices.ContainsFunc(b.replicaLabels, set.Has))
 }
 
 // bindLastKey returns the series whose key is Buffer[offset:].

@@ -2,9 +2,7 @@ package batch
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"panedb/internal/serieskey"
@@ -13,12 +11,13 @@ import (
 const (
 	// labelBytes is the memory charged for each label while its series is built.
 	labelBytes = 48
-	// maxLabelOverhead bounds the tags and lengths of one label in a key.
-	maxLabelOverhead = 18
-	// copyWidth is the size of the fixed-width copy of a short text.
-	copyWidth = 32
+	// shortLabelOverhead is the size of the tags and lengths of a label under 128 bytes.
+	shortLabelOverhead = 6
+	// copyWidth is the size of the fixed-width copy of a short label.
+	copyWidth = 64
 	// maxInsertionSort is the label count above which insertion sort is too slow.
 	maxInsertionSort = 32
+	prefixHashBits   = 10
 )
 
 // Span is a range of Batch.Buffer.
@@ -26,90 +25,114 @@ type Span struct{ Offset, Length uint32 }
 
 func (s Span) getBytes(buffer []byte) []byte { return buffer[s.Offset:][:s.Length] }
 
-type label struct {
-	name, value Span
-	// namePrefix holds the first 8 bytes of the name, big-endian and padded with
-	// zeros. It decides nearly every comparison.
-	namePrefix uint64
+// Label is the range that holds a label as serieskey.AppendLabel encodes it. It is
+// empty if the label's value is.
+type Label struct {
+	Span
+	// NamePrefix is GetNamePrefix of the name. It decides nearly every comparison.
+	NamePrefix uint64
+}
+
+func (l Label) split(buffer []byte) (name, value []byte) {
+	name, value, _, _ = serieskey.Next(l.getBytes(buffer))
+	return name, value
+}
+
+// GetNamePrefix returns the first 8 bytes of name, big-endian and padded with zeros.
+func GetNamePrefix[Text string | []byte](name Text) (prefix uint64) {
+	if len(name) >= 8 {
+		return binary.BigEndian.Uint64([]byte(name[:8]))
+	}
+	for index := range len(name) {
+		prefix |= uint64(name[index]) << (56 - 8*index)
+	}
+	return prefix
+}
+
+func hashPrefix(prefix uint64) uint64 { return prefix * 0x9e3779b97f4a7c15 >> (64 - prefixHashBits) }
+
+// EncodeLabel appends a label to the buffer.
+func (b *Batch) EncodeLabel(name, value []byte) Label {
+	if len(value) == 0 || !b.Charge(len(name)+len(value)+shortLabelOverhead) {
+		return Label{}
+	}
+	start := len(b.Buffer)
+	b.Buffer = serieskey.AppendLabel(b.Buffer, name, value)
+	return Label{Span{uint32(start), uint32(len(b.Buffer) - start)}, GetNamePrefix(name)}
 }
 
 // AddLabel adds a label, in any order, to the series that the next call to
-// BindAddedLabels returns. A label with an empty value is ignored.
-func (b *Batch) AddLabel(name, value Span) {
-	if value.Length > 0 && (len(b.labels) < cap(b.labels) || b.Charge(labelBytes*len(b.labels))) {
-		b.labels = append(b.labels, label{name: name, value: value})
+// BindAddedLabels returns. An empty one is ignored.
+func (b *Batch) AddLabel(label Label) {
+	if len(b.labels) < cap(b.labels) || b.chargeLabels() {
+		b.labels = append(b.labels, label)
 	}
 }
+
+func (b *Batch) chargeLabels() bool { return b.Charge(labelBytes * len(b.labels)) }
 
 // BindAddedLabels returns the series of the labels added since its last call.
 func (b *Batch) BindAddedLabels() Series {
 	added := b.labels
 	b.labels = b.labels[:0]
-	textSize := 0
-	for index := range added {
-		textSize += int(added[index].name.Length) + int(added[index].value.Length)
-	}
-	if !b.Charge(textSize + 6*len(added)) {
-		return Series{}
-	}
-	// The spare capacity lets loads and copies of fixed width pass the end of a text.
-	start := len(b.Buffer)
-	buffer := slices.Grow(b.Buffer, textSize+maxLabelOverhead*len(added)+copyWidth)
-	buffer = buffer[:cap(buffer)]
-	sortLabels(added, buffer)
-
-	end, hasReplicaLabel := start, false
+	size, hasReplicaLabel := 0, false
 	var instance []byte
-	for index := range added {
-		label := &added[index]
-		end = writeLabel(buffer, end, label)
-		name := label.name.getBytes(buffer)
+	for _, label := range added {
+		size += int(label.Length)
+		if label.NamePrefix != b.partitionPrefix && !b.MayBeReplicaLabel(label.NamePrefix) {
+			continue
+		}
+		name, value := label.split(b.Buffer)
 		hasReplicaLabel = hasReplicaLabel || b.IsReplicaLabel(name)
 		if string(name) == b.cluster.PartitionLabel {
-			instance = label.value.getBytes(buffer)
+			instance = value
 		}
 	}
-	b.Buffer = buffer[:end]
+	if !b.Charge(size) {
+		return Series{}
+	}
+	sortLabels(added, b.Buffer)
+	start := len(b.Buffer)
+	b.Buffer = appendLabels(b.Buffer, added, size)
 	return b.bindLastKey(start, instance, hasReplicaLabel)
 }
 
-func sortLabels(list []label, buffer []byte) {
-	for index := range list {
-		name := list[index].name
-		list[index].namePrefix = binary.BigEndian.Uint64(buffer[name.Offset:]) &^ (math.MaxUint64 >> (8 * uint64(name.Length)))
+func sortLabels(list []Label, buffer []byte) {
+	if len(list) > maxInsertionSort {
+		slices.SortFunc(list, func(left, right Label) int { return compareNames(left, right, buffer) })
+		return
 	}
-	// Insertion sort by prefix, which is complete unless two prefixes are equal.
-	isSorted := len(list) <= maxInsertionSort
-	for next := 1; next < len(list) && isSorted; next++ {
+	for next := 1; next < len(list); next++ {
 		inserted, position := list[next], next
-		for ; position > 0 && list[position-1].namePrefix > inserted.namePrefix; position-- {
+		for ; position > 0 && list[position-1].NamePrefix > inserted.NamePrefix; position-- {
+			list[position] = list[position-1]
+		}
+		for ; position > 0 && list[position-1].NamePrefix == inserted.NamePrefix && compareNames(list[position-1], inserted, buffer) > 0; position-- {
 			list[position] = list[position-1]
 		}
 		list[position] = inserted
-		isSorted = position == 0 || list[position-1].namePrefix != inserted.namePrefix
-	}
-	if !isSorted {
-		slices.SortFunc(list, func(left, right label) int {
-			if left.namePrefix != right.namePrefix {
-				return cmp.Compare(left.namePrefix, right.namePrefix)
-			}
-			return bytes.Compare(left.name.getBytes(buffer), right.name.getBytes(buffer))
-		})
 	}
 }
 
-// writeLabel writes at buffer[offset:] what serieskey.AppendLabel appends, and
-// returns the new offset. It may overwrite copyWidth further bytes.
-func writeLabel(buffer []byte, offset int, label *label) int {
-	name, value := label.name, label.value
-	if name.Length > copyWidth || value.Length > copyWidth {
-		return len(serieskey.AppendLabel(buffer[:offset], name.getBytes(buffer), value.getBytes(buffer)))
+func compareNames(left, right Label, buffer []byte) int {
+	leftName, _ := left.split(buffer)
+	rightName, _ := right.split(buffer)
+	return bytes.Compare(leftName, rightName)
+}
+
+// appendLabels appends labels of buffer, which have size bytes in total.
+func appendLabels(buffer []byte, list []Label, size int) []byte {
+	// The spare capacity lets a copy of fixed width pass the end of a label.
+	end := len(buffer)
+	buffer = slices.Grow(buffer, size+copyWidth)[:end+size+copyWidth]
+	for _, label := range list {
+		if label.Length <= copyWidth {
+			text := [copyWidth]byte(buffer[label.Offset:])
+			*(*[copyWidth]byte)(buffer[end:]) = text
+		} else {
+			copy(buffer[end:], label.getBytes(buffer))
+		}
+		end += int(label.Length)
 	}
-	nameText, valueText := [copyWidth]byte(buffer[name.Offset:]), [copyWidth]byte(buffer[value.Offset:])
-	nameEnd := offset + 4 + int(name.Length)
-	*(*[4]byte)(buffer[offset:]) = [4]byte{serieskey.LabelTag, byte(4 + name.Length + value.Length), serieskey.NameTag, byte(name.Length)}
-	*(*[copyWidth]byte)(buffer[offset+4:]) = nameText
-	*(*[2]byte)(buffer[nameEnd:]) = [2]byte{serieskey.ValueTag, byte(value.Length)}
-	*(*[copyWidth]byte)(buffer[nameEnd+2:]) = valueText
-	return nameEnd + 2 + int(value.Length)
+	return buffer[:end]
 }

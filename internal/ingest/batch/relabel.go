@@ -9,9 +9,22 @@ import (
 	"panedb/internal/wire"
 )
 
-// IsReplicaLabel reports whether name is one of b.ReplicaLabels.
+// SetReplicaLabels names the labels that identify a sender and are no part of a series.
+func (b *Batch) SetReplicaLabels(names []string) {
+	b.replicaLabels = names
+	for _, name := range names {
+		b.mayBeReplica[hashPrefix(GetNamePrefix(name))] = true
+	}
+}
+
+// MayBeReplicaLabel is false if no replica label has namePrefix.
+func (b *Batch) MayBeReplicaLabel(namePrefix uint64) bool {
+	return b.mayBeReplica[hashPrefix(namePrefix)]
+}
+
+// IsReplicaLabel reports whether name is one of those of SetReplicaLabels.
 func (b *Batch) IsReplicaLabel(name []byte) bool {
-	return slices.Contains(b.ReplicaLabels, wire.BorrowString(name))
+	return slices.Contains(b.replicaLabels, wire.BorrowString(name))
 }
 
 // BindReplicaKey is BindKey for a key that has replica labels, the first of them
@@ -39,9 +52,9 @@ func (b *Batch) BindReplicaKey(series *Series, offset, length, firstReplica int,
 
 // SetLabels adds extra to the series of every row, replacing labels of the same name.
 func (b *Batch) SetLabels(extra map[string]string) {
-	var added []label
+	var added []Label
 	for name, value := range extra {
-		added = append(added, label{name: b.appendText(name), value: b.appendText(value)})
+		added = append(added, b.EncodeLabel([]byte(name), []byte(value)))
 	}
 	var series Series
 	var sourceKey Span
@@ -50,7 +63,7 @@ func (b *Batch) SetLabels(extra map[string]string) {
 		if index == 0 || row.key != sourceKey {
 			b.addLabelsExcept(row.key, extra)
 			for _, label := range added {
-				b.AddLabel(label.name, label.value)
+				b.AddLabel(label)
 			}
 			sourceKey, series = row.key, b.BindAddedLabels()
 		}
@@ -61,17 +74,13 @@ func (b *Batch) SetLabels(extra map[string]string) {
 	}
 }
 
-func (b *Batch) appendText(text string) Span {
-	b.Buffer = append(b.Buffer, text...)
-	return Span{uint32(len(b.Buffer) - len(text)), uint32(len(text))}
-}
-
 func (b *Batch) addLabelsExcept(key Span, excluded map[string]string) {
-	// A slice of Buffer starts where its capacity says.
-	getSpan := func(text []byte) Span { return Span{uint32(cap(b.Buffer) - cap(text)), uint32(len(text))} }
-	for name, value, rest, ok := serieskey.Next(key.getBytes(b.Buffer)); ok; name, value, rest, ok = serieskey.Next(rest) {
+	start := key.Offset
+	for name, _, rest, ok := serieskey.Next(key.getBytes(b.Buffer)); ok; name, _, rest, ok = serieskey.Next(rest) {
+		end := key.Offset + key.Length - uint32(len(rest))
 		if _, isExcluded := excluded[string(name)]; !isExcluded {
-			b.AddLabel(getSpan(name), getSpan(value))
+			b.AddLabel(Label{Span{start, end - start}, GetNamePrefix(name)})
 		}
+		start = end
 	}
 }

@@ -13,7 +13,21 @@ import (
 
 // labelWindow is long enough for any offset that a label's one-byte lengths give,
 // so indexing it needs no bounds check.
-type labelWindow [4 + math.MaxUint8 + 2]byte
+type labelWindow [windowBytes]byte
+
+const windowBytes = 4 + math.MaxUint8 + 2
+
+// isShortLabel reports whether w starts with a canonical label that is under 128 bytes.
+func (w *labelWindow) isShortLabel() bool {
+	nameLength := int(w[3])
+	valueLength := int(w[1]) - 4 - nameLength
+	return binary.LittleEndian.Uint32(w[:])&shortLabelMask == shortLabelHeader && valueLength > 0 &&
+		w[4+nameLength] == serieskey.ValueTag && int(w[5+nameLength]) == valueLength
+}
+
+func (w *labelWindow) getNamePrefix() uint64 {
+	return binary.BigEndian.Uint64(w[4:]) & namePrefixMasks[w[3]]
+}
 
 // namePrefixMasks keeps the first min(index, 8) bytes of a big-endian number.
 var namePrefixMasks = func() (masks [math.MaxUint8 + 1]uint64) {
@@ -28,22 +42,12 @@ type keyScanner struct {
 	partitionLabel  string
 	partitionPrefix uint64
 	output          *batch.Batch
-	// mayBeReplica is indexed by hashPrefix, and set for the names of replica labels.
-	mayBeReplica [1 << prefixHashBits]bool
 	// firstReplica is the offset of the first replica label in the last key, or -1.
 	firstReplica int
 }
 
-const prefixHashBits = 10
-
-func hashPrefix(prefix uint64) uint64 { return prefix * 0x9e3779b97f4a7c15 >> (64 - prefixHashBits) }
-
 func newKeyScanner(output *batch.Batch) keyScanner {
-	scanner := keyScanner{partitionLabel: output.PartitionLabel(), partitionPrefix: getNamePrefix(output.PartitionLabel()), output: output}
-	for _, name := range output.ReplicaLabels {
-		scanner.mayBeReplica[hashPrefix(getNamePrefix(name))] = true
-	}
-	return scanner
+	return keyScanner{partitionLabel: output.PartitionLabel(), partitionPrefix: batch.GetNamePrefix(output.PartitionLabel()), output: output}
 }
 
 // scanKey returns the length of the longest prefix of message that is a series
@@ -52,7 +56,7 @@ func newKeyScanner(output *batch.Batch) keyScanner {
 func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
 	var previousName []byte
 	s.firstReplica = -1
-	for previousPrefix := uint64(0); ; previousPrefix = getNamePrefix(previousName) {
+	for previousPrefix := uint64(0); ; previousPrefix = batch.GetNamePrefix(previousName) {
 		end, lastStart, candidateStart := s.skipPlainLabels(message, keyLength, previousPrefix)
 		if candidateStart >= 0 {
 			if name, value := splitShortLabel(message[candidateStart:]); string(name) == s.partitionLabel {
@@ -85,16 +89,12 @@ func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
 // label. It returns where it stopped, the start of the last label skipped, and that of
 // the label with s.partitionPrefix or -1.
 func (s *keyScanner) skipPlainLabels(message []byte, start int, previousPrefix uint64) (end, lastStart, soughtStart int) {
-	const windowBytes = len(labelWindow{})
 	limit := min(len(message), cap(message)-windowBytes)
 	soughtStart = -1
 	for start < limit {
 		window := (*labelWindow)(message[start : start+windowBytes : start+windowBytes])
-		size, nameLength := int(window[1]), int(window[3])
-		valueLength, next := size-4-nameLength, start+2+size
-		prefix := binary.BigEndian.Uint64(window[4:]) & namePrefixMasks[nameLength]
-		if binary.LittleEndian.Uint32(window[:])&shortLabelMask != shortLabelHeader || valueLength <= 0 || next > len(message) || prefix <= previousPrefix ||
-			window[4+nameLength] != serieskey.ValueTag || int(window[5+nameLength]) != valueLength || s.mayBeReplica[hashPrefix(prefix)] {
+		prefix, next := window.getNamePrefix(), start+2+int(window[1])
+		if !window.isShortLabel() || next > len(message) || prefix <= previousPrefix || s.output.MayBeReplicaLabel(prefix) {
 			break
 		}
 		if prefix == s.partitionPrefix {
@@ -109,17 +109,6 @@ func (s *keyScanner) skipPlainLabels(message []byte, start int, previousPrefix u
 func splitShortLabel(label []byte) (name, value []byte) {
 	nameEnd := 4 + int(label[3])
 	return label[4:nameEnd], label[nameEnd+2 : 2+int(label[1])]
-}
-
-// getNamePrefix returns the first 8 bytes of name, big-endian and padded with zeros.
-func getNamePrefix[Text string | []byte](name Text) (prefix uint64) {
-	if len(name) >= 8 {
-		return binary.BigEndian.Uint64([]byte(name[:8]))
-	}
-	for index := range len(name) {
-		prefix |= uint64(name[index]) << (56 - 8*index)
-	}
-	return prefix
 }
 
 // splitCanonicalLabel reads the label at message[start]. It returns empty

@@ -1,7 +1,6 @@
 package remotewrite
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/prometheus/prometheus/model/metadata"
@@ -91,20 +90,19 @@ func isOneSample(fields []byte) bool {
 	return len(fields) >= 2 && uint64(fields[0]) == v1SampleTag && fields[1] < 0x80 && int(fields[1]) == len(fields)-2
 }
 
-// measureShortLabel returns the end of the name and the end of the label that
-// starts at message[start], if it is under 128 bytes and has its canonical
-// encoding. Otherwise end is 0.
-func measureShortLabel(message []byte, start int) (nameEnd, end int) {
-	if start+4 > len(message) {
-		return 0, 0
+// addShortLabels adds the leading labels of the message at output.Buffer[offset] that are
+// canonical and under 128 bytes, and returns their length. It may read the capacity of message.
+func addShortLabels(output *batch.Batch, message []byte, offset int) (length int) {
+	for limit := min(len(message), cap(message)-windowBytes); length < limit; {
+		window := (*labelWindow)(message[length : length+windowBytes : length+windowBytes])
+		size := 2 + int(window[1])
+		if !window.isShortLabel() || length+size > len(message) {
+			break
+		}
+		output.AddLabel(batch.Label{Span: batch.Span{Offset: uint32(offset + length), Length: uint32(size)}, NamePrefix: window.getNamePrefix()})
+		length += size
 	}
-	header := binary.LittleEndian.Uint32(message[start:])
-	nameEnd, end = start+4+int(header>>24), start+2+int(header>>8&0xff)
-	if header&shortLabelMask != shortLabelHeader || end > len(message) || nameEnd+2 > end ||
-		message[nameEnd] != serieskey.ValueTag || int(message[nameEnd+1]) != end-nameEnd-2 {
-		return 0, 0
-	}
-	return nameEnd, end
+	return length
 }
 
 func hasLabelField(message []byte) bool {
@@ -123,36 +121,34 @@ func hasLabelField(message []byte) bool {
 // addV1Labels passes every label of the TimeSeries message at output.Buffer[offset]
 // to output.AddLabel. It returns a suffix of message that has all other fields.
 func addV1Labels(output *batch.Batch, message []byte, offset int) (rest []byte, err error) {
-	start := 0
-	for nameEnd, end := measureShortLabel(message, 0); end > 0; nameEnd, end = measureShortLabel(message, start) {
-		output.AddLabel(
-			batch.Span{Offset: uint32(offset + start + 4), Length: uint32(nameEnd - start - 4)},
-			batch.Span{Offset: uint32(offset + nameEnd + 2), Length: uint32(end - nameEnd - 2)})
-		start = end
-	}
-	rest = message[start:]
+	rest = message[addShortLabels(output, message, offset):]
 	if isOneSample(rest) {
 		return rest, nil
 	}
 	reader := fieldReader{rest: rest}
 	for reader.readField() {
-		if reader.tag != serieskey.LabelTag {
-			continue
+		if reader.tag == serieskey.LabelTag {
+			reader.setError(addV1Label(output, reader.bytes))
+			reader.rest = reader.rest[addShortLabels(output, reader.rest, offset+len(message)-len(reader.rest)):]
 		}
-		var name, value batch.Span
-		label, labelEnd := fieldReader{rest: reader.bytes}, offset+len(message)-len(reader.rest)
-		for label.readField() {
-			switch label.tag {
-			case serieskey.NameTag:
-				name = label.getSpan(labelEnd)
-			case serieskey.ValueTag:
-				value = label.getSpan(labelEnd)
-			}
-		}
-		output.AddLabel(name, value)
-		reader.setError(label.err)
 	}
 	return rest, reader.err
+}
+
+// addV1Label adds a Label message of any encoding.
+func addV1Label(output *batch.Batch, message []byte) error {
+	var name, value []byte
+	reader := fieldReader{rest: message}
+	for reader.readField() {
+		switch reader.tag {
+		case serieskey.NameTag:
+			name = reader.bytes
+		case serieskey.ValueTag:
+			value = reader.bytes
+		}
+	}
+	output.AddLabel(output.EncodeLabel(name, value))
+	return reader.err
 }
 
 func addV1Metadata(output *batch.Batch, message []byte) error {

@@ -32,7 +32,7 @@ const (
 )
 
 const (
-	symbolBytes      = 32 // memory charged for one symbol
+	symbolBytes      = 64 // memory charged for one symbol
 	maxPooledSymbols = 1 << 16
 )
 
@@ -45,6 +45,9 @@ var (
 type symbol struct {
 	batch.Span
 	isMetricNameLabel bool
+	// label is the last label with this value, and labelName the index of its name plus 1.
+	labelName uint32
+	label     batch.Label
 	// lastMetadata is what was last reported for the metric of this name, so
 	// that the series of one metric add one entry to the batch.
 	lastMetadata metadataReferences
@@ -141,7 +144,10 @@ func (d *v2Decoder) addLabels(message []byte) error {
 		if name.isMetricNameLabel {
 			d.metricName = value
 		}
-		d.output.AddLabel(name.Span, value.Span)
+		if value.labelName != pairs[0]+1 {
+			value.labelName, value.label = pairs[0]+1, d.output.EncodeLabel(d.getBytes(name), d.getBytes(value))
+		}
+		d.output.AddLabel(value.label)
 	}
 	return nil
 }
@@ -177,9 +183,9 @@ func (d *v2Decoder) readReferences(message []byte) error {
 	return reader.err
 }
 
-func (d *v2Decoder) getText(symbol *symbol) string {
-	return wire.BorrowString(d.body[symbol.Offset:][:symbol.Length])
-}
+func (d *v2Decoder) getBytes(symbol *symbol) []byte { return d.body[symbol.Offset:][:symbol.Length] }
+
+func (d *v2Decoder) getText(symbol *symbol) string { return wire.BorrowString(d.getBytes(symbol)) }
 
 func (d *v2Decoder) newReferenceError(field string, reference uint32) error {
 	return fmt.Errorf("%s refers to symbol %d, and the request has %d symbols", field, reference, len(d.symbols))
