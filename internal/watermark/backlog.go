@@ -74,6 +74,10 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
+		// The parts of a scrape that arrive together count once.
+		if servingTime-p.unsettled[index].heardAt > batchDeadline {
+			p.extendGapTimeouts(write.Timestamp, servingTime)
+		}
 		p.unsettled[index].add(write, servingTime)
 	} else {
 		start, next := p.settled.timestamp, p.newest
@@ -84,32 +88,26 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 			next = p.unsettled[index]
 		}
 		p.splitGap(start, write.Timestamp, next.timestamp)
-		// The rest of the gap keeps its timeout, unless a backlog is arriving newest first.
 		inserted := scrape{timestamp: write.Timestamp, awaitedSince: next.awaitedSince}
-		if servingTime-next.heardAt <= int64(p.interval)+batchDeadline {
-			inserted.awaitedSince = servingTime
-		}
 		inserted.add(write, servingTime)
 		p.insertUnsettled(index, inserted)
+		p.extendGapTimeouts(write.Timestamp, servingTime)
 	}
 	p.settleScrapes(servingTime)
 }
 
-// extendGapTimeouts is called for a write to an older scrape that an outage, which ended at
-// outageEnd, has delayed. Every gap stays open while such writes follow each other closely. A
-// producer's ordinary late scrapes do not, and would keep each other's gaps open.
-func (p *producer) extendGapTimeouts(timestamp, outageEnd, servingTime int64) {
-	isRecent := func(s scrape) bool {
-		isOtherScrape := max(s.timestamp-timestamp, timestamp-s.timestamp) >= sameScrapeSpan
-		return isOtherScrape && s.timestamp <= outageEnd && servingTime-s.heardAt < int64(p.interval)/2
-	}
-	if !slices.ContainsFunc(p.unsettled, isRecent) {
+// extendGapTimeouts is called for a write to an older scrape at timestamp. Each scrape of a backlog
+// gives every gap one more period, up to its whole timeout. A backlog that arrives as fast as it was
+// produced thus keeps them open in any order, and a producer's few ordinary late scrapes do not.
+func (p *producer) extendGapTimeouts(timestamp, servingTime int64) {
+	if timestamp > p.backlogEnd {
 		return
 	}
+	extendTimeout := func(s *scrape) { s.awaitedSince = min(s.awaitedSince+p.getPeriod(), servingTime) }
 	for index := range p.unsettled {
-		p.unsettled[index].awaitedSince = servingTime
+		extendTimeout(&p.unsettled[index])
 	}
-	p.newest.awaitedSince = servingTime
+	extendTimeout(&p.newest)
 }
 
 // settleScrapes moves p.settled over contiguous scrapes, and over gaps that have timed out.

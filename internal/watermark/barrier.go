@@ -86,7 +86,7 @@ func (t *Tracker) advanceServingTime(request Request) {
 // recordOutage gives each producer that was sending the whole silenceTimeout to return. It does so
 // once per silence, so that repeated outages do not keep a dead producer expected.
 func (t *Tracker) recordOutage(request Request, length int64) {
-	t.outageLength, t.outageEnd = t.outageLength+length, request.Clock
+	t.outageLength += length
 	floor, lastWatermark := int64(Unbounded), cmp.Or(t.watermark, request.LiveWatermark)
 	for index := range t.producers {
 		p := &t.producers[index]

@@ -24,7 +24,7 @@ type sender struct {
 	end      int64 // if not 0, the sender has nothing after this timestamp
 	skew     int64 // the producer's clock minus the true one
 	maxDelay int64 // a scrape arrives in two parts, each up to this long after it was taken
-	// lateShare of the scrapes are sent with those of up to 9 minutes later.
+	// lateShare of the scrapes are sent with those of up to 12 minutes later.
 	lateShare float64
 	speed     float64
 	credit    float64 // event time that the sender may still send; speed refills it
@@ -134,8 +134,11 @@ func (f *fleet) send(s *sender) {
 		s.credit -= float64(s.interval)
 		sentAt := s.next - s.skew
 		if s.lateShare > 0 && f.random.Float64() < s.lateShare {
-			delay := f.random.Int64N(9 * minute)
-			sentAt = max(sentAt+delay, f.clock+int64(float64(delay)/s.speed))
+			delay := f.random.Int64N(12 * minute)
+			sentAt += delay
+			if sentAt < startClock { // History is late by the same event time.
+				sentAt = f.clock + int64(float64(delay)/s.speed)
+			}
 		}
 		for range 2 {
 			arrival := sentAt + f.random.Int64N(s.maxDelay+1)

@@ -184,7 +184,7 @@ func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
 }
 
 func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
-	for outage, maxRecoveryTime := range map[int64]int64{minute: 10 * second, 12 * minute: 110 * second, 20 * minute: 110 * second} {
+	for outage, maxRecoveryTime := range map[int64]int64{minute: 10 * second, 11 * minute: 160 * second, 15 * minute: 160 * second, 20 * minute: 160 * second} {
 		f := newFleet()
 		f.addSenders(60, sender{interval: 5 * second, next: startClock - 15*minute, speed: 50, lateShare: 0.15})
 		f.runUntil(hour, func() bool { return f.getAge() < 30*second })

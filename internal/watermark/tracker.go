@@ -49,7 +49,6 @@ type trackerState struct {
 	clock, watermark int64
 	servingTime      int64
 	outageLength     int64 // of the outage in progress, or 0
-	outageEnd        int64 // cluster clock; not in checkpoints, because a restart is an outage
 	outageHolds      []outageHold
 	epochs           []epochRecord
 }
@@ -75,9 +74,6 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 		p.lastHeard, p.isRefused = t.clock, write.IsRefused
 		if write.IsRefused {
 			continue
-		}
-		if p.recoveryEnd != 0 && write.Timestamp > p.settled.timestamp && write.Timestamp <= min(t.outageEnd, p.newest.timestamp-sameScrapeSpan) {
-			p.extendGapTimeouts(write.Timestamp, t.outageEnd, t.servingTime)
 		}
 		p.observe(write, t.entryCount, now, t.servingTime)
 	}
