@@ -41,10 +41,11 @@ type testNode struct {
 	service    *Service
 
 	// While dropsCommands is set, Enqueue accepts commands and never completes them.
-	dropsCommands atomic.Bool
-	droppedCount  atomic.Int64
-	enqueuedCount atomic.Int64
-	enqueuedBytes atomic.Int64
+	dropsCommands       atomic.Bool
+	lastDroppedCallback atomic.Pointer[func(any, error)]
+	droppedCount        atomic.Int64
+	enqueuedCount       atomic.Int64
+	enqueuedBytes       atomic.Int64
 	// While isOverloaded is set, CheckCapacity fails.
 	isOverloaded atomic.Bool
 	refusedCount atomic.Int64
@@ -63,6 +64,7 @@ func (n *testNode) CheckCapacity(group replica.GroupID) error {
 
 func (n *testNode) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
 	if n.dropsCommands.Load() {
+		n.lastDroppedCallback.Store(new(done))
 		n.droppedCount.Add(1)
 		return nil
 	}

@@ -61,11 +61,7 @@ type messageHeader struct {
 	ticket   uint64 // 0 if no command of the first message is in flight
 }
 
-// exchangeShares sends one message. earlier holds the shares of the message that got header.ticket.
-func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, header messageHeader, shares, earlier []*share) (ticket uint64, err error) {
-	encoder := messageEncoderPool.Get().(*wire.Encoder)
-	defer messageEncoderPool.Put(encoder)
-	encoder.Bytes = encoder.Bytes[:0]
+func encodeMessage(encoder *wire.Encoder, header messageHeader, shares []*share) {
 	encoder.Bool(header.isSecond)
 	encoder.Uvarint(header.ticket)
 	encoder.Count(len(shares))
@@ -79,6 +75,14 @@ func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, head
 		share.samples.Encode(encoder)
 		partition.EncodeMetadataList(encoder, share.metadata)
 	}
+}
+
+// exchangeShares sends one message. earlier holds the shares of the message that got header.ticket.
+func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, header messageHeader, shares, earlier []*share) (ticket uint64, err error) {
+	encoder := messageEncoderPool.Get().(*wire.Encoder)
+	defer messageEncoderPool.Put(encoder)
+	encoder.Bytes = encoder.Bytes[:0]
+	encodeMessage(encoder, header, shares)
 	// A request for keys must not wait for the commit of other messages.
 	mayLackKeys := func(share *share) bool { return len(share.command) == 0 && len(share.samples.Keys) == 0 }
 	response, err := s.getOutbox(peer).exchangeMessage(ctx, encoder.Bytes, !header.isSecond && !slices.ContainsFunc(shares, mayLackKeys))

@@ -72,8 +72,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Service is the write path of one node. It is safe for concurrent use. No
-// goroutine outlives a request, so it needs no Close.
+// Service is the write path of one node. It is safe for concurrent use. Its
+// goroutines end with their requests, so it needs no Close.
 type Service struct {
 	config Config
 	memory writeMemory
