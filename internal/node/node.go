@@ -113,6 +113,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.handleClusterEndpoints()
 	backup.Register(n.server, backup.Config{
 		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, VisitUnstoredPoints: n.rules.VisitUnstoredPoints,
+		Memory: n.memory,
 	})
 	backfill.RegisterDeletion(n.server, n.coordinator, n.ingest)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})

@@ -52,6 +52,11 @@ func (n *Node) startReadPath() error {
 		Logger:         n.config.Logger,
 		Registerer:     n.registry,
 	})
+	stopPrefetching := n.engine.StartPrefetching()
+	n.addCloser(func() error {
+		stopPrefetching()
+		return nil
+	})
 	n.summaries.HandleForwarded(n.engine.ServeForwarded)
 	n.server.HandleQueries(n.engine)
 	return nil
