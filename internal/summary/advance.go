@@ -66,7 +66,7 @@ type transition struct {
 // isCurrent reports whether a set is live and has kept up with laneMain.
 func (o *owner) isCurrent(t *tileSet) bool {
 	isInMainLane := t.transition != nil && t.transition.lane == laneMain
-	return t.isLive() && !t.isFilling && (isInMainLane || t.epoch.Number >= max(o.mainEpoch, 1))
+	return t.isLive() && !t.isFilling && (isInMainLane || t.epoch.Number >= o.mainEpoch)
 }
 
 // chooseTarget returns the next epoch of a set. Its number is 0 if there is none. However far a set
@@ -77,8 +77,7 @@ func (o *owner) chooseTarget(t *tileSet) (target topology.Epoch) {
 			target = epoch
 		}
 	}
-	// A set from disk has the epoch 0 until it has been validated.
-	if t.isLive() || t.epoch.Number == 0 {
+	if t.isLive() {
 		addCandidate(o.publishedEpoch)
 		addCandidate(o.newestEpoch)
 	}
@@ -157,7 +156,7 @@ func (o *owner) newAdvanceRequest(t *tileSet, move *transition) operator.Request
 		oldest = getOlderEpoch(oldest, waiter.epoch)
 	}
 	t.history.KeepEpoch(oldest.Number)
-	if t.epoch.Number != 0 && t.epoch.Watermark <= move.target.Watermark {
+	if t.epoch.Watermark <= move.target.Watermark {
 		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.target, max(t.maxAge, t.getRetainedAge())+t.epoch.Watermark-oldest.Watermark)
 	}
 	return request

@@ -39,15 +39,18 @@ type batchable[Request any] interface {
 	canJoin(first Request, batchCost time.Duration) bool
 }
 
-// batcher runs one batch of each tier at a time: the first waiting request of the tier, and
+// batcher starts one batch of each tier at a time: the first waiting request of the tier, and
 // all that can join it. A request to an idle tier runs at once, and batches grow with the load.
 type batcher[Request batchable[Request]] struct {
 	tasks *taskGroup
-	run   func(ctx context.Context, requests []Request)
+	// run may call allowNext once it leaves cores idle. The next batch of the tier then overlaps its end.
+	run func(ctx context.Context, requests []Request, allowNext func())
 
-	mutex     sync.Mutex
-	waiting   []*batchMember[Request]
-	isRunning [tierCount]bool
+	mutex   sync.Mutex
+	waiting []*batchMember[Request]
+	// isBlocked reports a running batch that has not called allowNext.
+	isBlocked    [tierCount]bool
+	runnerCounts [tierCount]int
 }
 
 type batchMember[Request any] struct {
@@ -64,9 +67,7 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request, order ba
 	member, tier := &batchMember[Request]{order, request, make(chan struct{})}, order.tier
 	b.mutex.Lock()
 	b.waiting = slices.Insert(b.waiting, sort.Search(len(b.waiting), func(i int) bool { return b.waiting[i].dueAt.After(order.dueAt) }), member)
-	if !b.isRunning[tier] {
-		b.isRunning[tier] = b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, tier) })
-	}
+	b.startRunner(tier)
 	b.mutex.Unlock()
 	var timeout <-chan time.Time
 	if order.maxWait > 0 {
@@ -83,7 +84,7 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request, order ba
 			return ctx.Err()
 		case <-timeout:
 			if b.removeMember(member) {
-				b.run(ctx, []Request{request})
+				b.run(ctx, []Request{request}, func() {})
 				return nil
 			}
 		}
@@ -97,13 +98,6 @@ func (b *batcher[Request]) removeMember(member *batchMember[Request]) bool {
 	count := len(b.waiting)
 	b.waiting = slices.DeleteFunc(b.waiting, func(other *batchMember[Request]) bool { return other == member })
 	return len(b.waiting) < count
-}
-
-// hasWaiting reports whether isMatch is true of a waiting request.
-func (b *batcher[Request]) hasWaiting(isMatch func(Request) bool) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return slices.ContainsFunc(b.waiting, func(member *batchMember[Request]) bool { return isMatch(member.request) })
 }
 
 // releaseWaiting ends the wait of the requests for which serve reports true.
@@ -125,22 +119,47 @@ func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 		for i, member := range members {
 			requests[i] = member.request
 		}
-		b.run(ctx, requests)
+		allowNext := sync.OnceFunc(func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.isBlocked[tier] = false
+			b.startRunner(tier)
+		})
+		b.run(ctx, requests, allowNext)
 		for _, member := range members {
 			close(member.done)
 		}
+		allowNext()
 	}
 }
 
-// takeBatch returns nothing, and marks the tier as idle, if none of its requests waits.
+// startRunner calls runBatches on a new goroutine, if the tier can start a batch. It requires the mutex.
+func (b *batcher[Request]) startRunner(tier costTier) {
+	const maxRunners = 2
+	if b.runnerCounts[tier] < maxRunners && b.findFirst(tier) >= 0 {
+		b.runnerCounts[tier]++
+		b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, tier) })
+	}
+}
+
+// findFirst returns the index of the request that can start a batch of the tier now, or -1. It requires the mutex.
+func (b *batcher[Request]) findFirst(tier costTier) int {
+	if b.isBlocked[tier] {
+		return -1
+	}
+	return slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return member.tier == tier })
+}
+
+// takeBatch returns nothing, which ends the runner, if the tier can start no batch.
 func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Request]) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index := slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return member.tier == tier })
+	index := b.findFirst(tier)
 	if index < 0 {
-		b.isRunning[tier] = false
+		b.runnerCounts[tier]--
 		return nil
 	}
+	b.isBlocked[tier] = true
 	first, all := b.waiting[index], b.waiting
 	members, b.waiting = append(members, first), nil
 	batchCost := first.addedCost

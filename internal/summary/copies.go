@@ -10,8 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"panedb/internal/cell"
-	"panedb/internal/compiler"
+	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -21,9 +20,8 @@ import (
 // A page continues after the entry with the sequence number. The last one has no set.
 //
 //	request = header uvarint(caller) uvarint(n) n*uvarint(owner) uvarint(sequence)
-//	reply   = *( uvarint(sequence) summary epoch uvarint(change epoch) varint(min time)
-//	             varint(max age) varint(fill cost) byte(tier) table )
-const copyMethod = "owner.copy"
+//	reply   = *( uvarint(sequence) snapshot )
+const copyMethod = "copy.tiles"
 
 const (
 	// copyInterval keeps a copy within the panes that one call can advance with lookaheads.
@@ -94,7 +92,9 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 			decoder := wire.NewDecoder(reply)
 			for len(decoder.Rest()) > 0 && decoder.Err() == nil {
 				sequence = decoder.Uvarint()
-				copiedBytes.Add(o.addCopy(decoder))
+				if copied := decodeSnapshot(decoder); decoder.Err() == nil {
+					copiedBytes.Add(o.restoreSet(copied))
+				}
 			}
 			if len(reply) == 0 || decoder.Err() != nil {
 				return
@@ -102,48 +102,6 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 		}
 	})
 	return copiedBytes.Load()
-}
-
-// addCopy replaces the idle sets of an entry, unless they are in use here. It returns the added bytes.
-func (o *owner) addCopy(decoder *wire.Decoder) int64 {
-	summary, epoch, v := compiler.DecodeSummary(decoder), decodeEpoch(decoder), validity{decoder.Uvarint(), decoder.Varint()}
-	maxAge, cost := decoder.Varint(), time.Duration(decoder.Varint())
-	tier, table := min(costTier(decoder.Byte()), tierCount-1), cell.DecodeTable(decoder)
-	if decoder.Err() != nil || table == nil {
-		return 0
-	}
-	d, panes := o.service.getDescriptor(summary), table.Steps()
-	history := cell.NewHistory(table.Spec(), panes.Interval, panes.Count, epoch)
-	history.Load(table, epoch.Number)
-	isOwned := o.service.peers.isLocal(o.service.FindOwner(summary))
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	e := o.addEntry(d, panes.Interval)
-	if e.isLive() && !e.isFilling() && len(e.sets) > 0 {
-		return 0
-	}
-	for _, t := range slices.Backward(e.sets) {
-		if !t.isPinned() && t.epoch.Number != 0 {
-			t.remove()
-		}
-	}
-	t := e.addSet(epoch, panes.Count)
-	t.history, e.isCopy, e.hasRepeated = history, !isOwned, isOwned
-	t.setValidity(v)
-	e.tier, e.costs.Fills = max(e.tier, tier), max(e.costs.Fills, cost)
-	t.publishState(nil)
-	o.markAge(e, maxAge-e.paneWidth, time.Now())
-	syncutil.Signal(o.wake)
-	return t.bytes
-}
-
-// activateCopies makes all copies of some metrics live, so that they catch up in one scan. It requires o.mutex.
-func (o *owner) activateCopies(scanKey string) {
-	for _, e := range o.entries {
-		if e.isCopy && e.scanKey == scanKey {
-			e.isCopy, e.hasRepeated, e.isInUse, e.readAt = false, true, true, time.Now()
-		}
-	}
 }
 
 func (s *Service) handleCopy(ctx context.Context, request []byte) ([]byte, error) {
@@ -154,10 +112,12 @@ func (s *Service) handleCopy(ctx context.Context, request []byte) ([]byte, error
 	}
 	var encoder wire.Encoder
 	for _, e := range s.owner.listEntriesToCopy(caller, append(owners, caller), sequence) {
-		// An advance can commit during an export, and is published soon after.
-		const maxAttempts, retryDelay = 3, 20 * time.Millisecond
-		for attempt := 0; attempt < maxAttempts && len(encoder.Bytes) < copyPageBytes && !s.owner.exportEntry(&encoder, e); attempt++ {
-			syncutil.Sleep(ctx, retryDelay)
+		if len(encoder.Bytes) >= copyPageBytes || ctx.Err() != nil {
+			break
+		}
+		if copied, isTaken := s.owner.takeSnapshot(e, func(set *exportedSet) matrix.Steps { return set.newestRun }); isTaken {
+			encoder.Uvarint(e.sequence)
+			copied.encode(&encoder)
 		}
 	}
 	return encoder.Bytes, nil
@@ -180,34 +140,4 @@ func (o *owner) listEntriesToCopy(caller topology.NodeID, owners []topology.Node
 	})
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) })
 	return entries
-}
-
-// exportEntry appends the longest newest run of panes among the sets of e, if there is one.
-// It reports false if that set is between two published states.
-func (o *owner) exportEntry(encoder *wire.Encoder, e *entry) bool {
-	o.mutex.Lock()
-	sets := slices.DeleteFunc(slices.Clone(e.sets), func(t *tileSet) bool {
-		return t.isFilling || t.isSuperseded() || len(t.panes) == 0 || t.epoch.Number == 0
-	})
-	if len(sets) == 0 {
-		o.mutex.Unlock()
-		return true
-	}
-	t := slices.MaxFunc(sets, func(a, b *tileSet) int { return a.panes[len(a.panes)-1].Count - b.panes[len(b.panes)-1].Count })
-	published, v, panes, maxAge, cost, tier := t.epoch, t.validity, t.panes[len(t.panes)-1], max(e.maxAge, e.getRetainedAge()), e.costs.Fills, e.tier
-	o.mutex.Unlock()
-	epoch, table := t.history.Export(panes)
-	if table == nil || epoch != published {
-		return false
-	}
-	encoder.Uvarint(e.sequence)
-	e.summary.Encode(encoder)
-	encodeEpoch(encoder, epoch)
-	encoder.Uvarint(v.changeEpoch)
-	encoder.Varint(v.minTime)
-	encoder.Varint(maxAge)
-	encoder.Varint(int64(cost))
-	encoder.Byte(byte(tier))
-	table.Encode(encoder)
-	return true
 }

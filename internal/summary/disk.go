@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,169 +16,222 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"panedb/internal/cell"
-	"panedb/internal/compiler"
 	"panedb/internal/matrix"
-	"panedb/internal/store"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
-// A tile file holds the settled panes of one tile. It is only a cache, so it is never
-// synced, and one that is damaged or foreign is deleted.
+// A tile file holds one settled tile of a source, or all its later panes. It is only a cache, so it is
+// never synced, and one that is damaged or foreign is deleted.
 //
-//	file = version(1 byte) text(cluster ID) summary uvarint(epoch number) table uint64(XXH3 of all before)
+//	file = version(1 byte) text(cluster ID) snapshot uint64(XXH3 of all before)
 const (
-	tileFileVersion = 1
-	// saveInterval separates the passes that make the files match the tiles in memory.
-	saveInterval = 30 * time.Second
-	// minSavedPanes keeps out the tiles that are cheaper to compute with the live tail than to read.
-	minSavedPanes = 4
+	tileFileVersion = 2
+	// A save is followed by a pause of saveDutyFactor times its duration, within these bounds.
+	// The partitions can list the changes since a saved epoch for store.DefaultEpochRetention.
+	saveDutyFactor, minSaveInterval, maxSaveInterval = 300, 30 * time.Second, 4 * time.Minute
+	// finalSaveTimeout bounds the delay of a shutdown.
+	finalSaveTimeout = 5 * time.Second
 )
 
 // tileFiles is the directory of tile files. One goroutine at a time uses it.
 type tileFiles struct {
 	owner *owner
-	// savedEpochs has the epoch number of each file, by name.
-	savedEpochs map[string]uint64
+	// saved has the files that are in use.
+	saved map[Key][]tileFile
 }
 
-func formatTileName(summary compiler.Summary, panes matrix.Steps) string {
-	return fmt.Sprintf("%s-%d-%d-%02d.tile", summary.Fingerprint(), panes.Interval, panes.End(), panes.Count)
+type tileFile struct {
+	name        string
+	panes       matrix.Steps
+	epochNumber uint64
+	isSettled   bool
 }
 
-func encodeTile(clusterID string, summary compiler.Summary, epoch uint64, table *cell.Table) []byte {
+func describeTileFile(d *descriptor, s snapshot) tileFile {
+	panes := s.table.Steps()
+	name := fmt.Sprintf("%s-%d.%d-%d.tile", d.fingerprint, panes.Interval, panes.End(), s.epoch.Number)
+	return tileFile{name, panes, s.epoch.Number, panes.End() <= getSettledTime(s.epoch, d)}
+}
+
+// isValidAt reports whether the file has the cells of the epoch of newest, which is not earlier than its own.
+func (f tileFile) isValidAt(newest snapshot) bool {
+	return f.epochNumber == newest.epoch.Number || f.isSettled && f.epochNumber >= newest.validity.changeEpoch && f.panes.Start >= newest.validity.minTime
+}
+
+func encodeTile(clusterID string, s snapshot) []byte {
 	encoder := wire.Encoder{Bytes: []byte{tileFileVersion}}
 	encoder.Text(clusterID)
-	summary.Encode(&encoder)
-	encoder.Uvarint(epoch)
-	table.Encode(&encoder)
+	s.encode(&encoder)
 	encoder.Uint64(xxh3.Hash(encoder.Bytes))
 	return encoder.Bytes
 }
 
-func decodeTile(clusterID string, data []byte) (summary compiler.Summary, epoch uint64, table *cell.Table, err error) {
+func decodeTile(clusterID string, data []byte) (snapshot, error) {
 	size := len(data) - 8
 	if size < 0 || xxh3.Hash(data[:size]) != binary.LittleEndian.Uint64(data[size:]) {
-		return summary, 0, nil, errors.New("the checksum does not match")
+		return snapshot{}, errors.New("the checksum does not match")
 	}
 	decoder := wire.NewDecoder(data[:size])
 	decoder.Version("tile file", tileFileVersion)
 	if id := decoder.Text(); id != clusterID {
 		decoder.Failf("the tile is from cluster %q", id)
 	}
-	summary, epoch, table = compiler.DecodeSummary(decoder), decoder.Uvarint(), cell.DecodeTable(decoder)
-	if table == nil || table.Steps().Count == 0 {
-		decoder.Failf("the tile has no panes")
-	}
-	return summary, epoch, table, decoder.Finish()
+	return decodeSnapshot(decoder), decoder.Finish()
 }
 
-// run loads the files, and then keeps them current until ctx ends.
+// run loads the files, keeps them current until ctx ends, and then saves once more.
 func (f *tileFiles) run(ctx context.Context) {
 	f.loadTiles(ctx)
 	close(f.owner.isLoaded)
-	for syncutil.Sleep(ctx, saveInterval) {
-		if err := f.saveTiles(ctx); err != nil {
+	saveContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	context.AfterFunc(ctx, func() { time.AfterFunc(finalSaveTimeout, cancel) })
+	for pause, isRunning := minSaveInterval, ctx.Err() == nil; isRunning; {
+		isRunning = syncutil.Sleep(ctx, pause)
+		start := time.Now()
+		if err := f.saveTiles(saveContext); err != nil {
 			f.owner.service.config.Logger.Warn("Saving tiles failed; a restart will compute them again", "err", err)
 		}
+		pause = min(max(saveDutyFactor*time.Since(start), minSaveInterval), maxSaveInterval)
 	}
 }
 
-// loadTiles adds one set per source. Its epoch is 0, so its first advance validates the tiles.
+// waitLoaded waits for loadTiles, which needs to know an epoch.
+func (o *owner) waitLoaded(ctx context.Context, epoch topology.Epoch) error {
+	select {
+	case <-o.isLoaded:
+		return nil
+	default:
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.announceEpoch(epoch, false)
+	return o.waitFor(ctx, o.isLoaded)
+}
+
+// waitNewestEpoch returns the epoch 0 if ctx ends before one is known.
+func (o *owner) waitNewestEpoch(ctx context.Context) topology.Epoch {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for o.newestEpoch.Number == 0 && o.waitFor(ctx, o.dispatched) == nil {
+	}
+	return o.newestEpoch
+}
+
+// loadTiles restores one set per source.
 func (f *tileFiles) loadTiles(ctx context.Context) {
-	o, config := f.owner, f.owner.service.config
+	config := f.owner.service.config
 	files, _ := os.ReadDir(config.Directory) // A missing directory has no tiles.
 	namesBySource := map[string][]string{}
 	for _, file := range files {
-		fingerprint, rest, _ := strings.Cut(file.Name(), "-")
-		paneWidth, _, _ := strings.Cut(rest, "-")
-		namesBySource[fingerprint+paneWidth] = append(namesBySource[fingerprint+paneWidth], file.Name())
-		f.savedEpochs[file.Name()] = 0
+		source, _, _ := strings.Cut(file.Name(), ".")
+		namesBySource[source] = append(namesBySource[source], file.Name())
 	}
 	sources := slices.Collect(maps.Values(namesBySource))
+	keys, loaded := make([]Key, len(sources)), make([][]tileFile, len(sources))
 	var loadedBytes atomic.Int64
 	runParallel(len(sources), maxConcurrentMerges, func(i int) {
-		var t *tileSet
-		for _, name := range slices.Backward(sources[i]) {
-			if ctx.Err() != nil || loadedBytes.Load() > config.SummaryMemory {
-				break
-			}
-			data, readErr := os.ReadFile(filepath.Join(config.Directory, name))
-			summary, epoch, table, err := decodeTile(config.ClusterID, data)
-			if err != nil || name != formatTileName(summary, table.Steps()) {
-				config.Logger.Warn("Ignoring a tile file", "file", name, "err", cmp.Or(readErr, err))
-				continue
-			}
-			d := o.service.getDescriptor(summary)
-			o.mutex.Lock()
-			if t == nil {
-				t = o.addEntry(d, table.Steps().Interval).addSet(topology.Epoch{Watermark: math.MaxInt64}, math.MaxInt32)
-				t.isFilling = true
-			}
-			f.savedEpochs[name] = epoch
-			t.maxAge += int64(table.Steps().Count) * t.paneWidth
-			o.mutex.Unlock()
-			t.history.Load(table, epoch)
-			loadedBytes.Add(int64(table.CellBytes()))
+		if ctx.Err() != nil || loadedBytes.Load() > config.SummaryMemory {
+			return
 		}
-		if t != nil {
-			o.mutex.Lock()
-			defer o.mutex.Unlock()
-			t.isFilling, t.maxAge = false, t.maxAge+store.SettledAge+t.history.GetTileWidth()
-			t.publishState(nil)
+		if snapshots, files := f.readSource(ctx, sources[i]); len(files) > 0 {
+			loadedBytes.Add(f.owner.restoreSet(snapshots...))
+			keys[i], loaded[i] = Source{snapshots[0].summary, files[0].panes.Interval}.Key(), files
 		}
 	})
+	for i, key := range keys {
+		f.saved[key] = loaded[i]
+	}
 }
 
-// saveTiles writes the settled tiles of the plan that have no current file, and deletes
-// the files of tiles that have left memory.
+// readSource returns the file of one source that has the newest epoch, and then those that are valid at that epoch.
+func (f *tileFiles) readSource(ctx context.Context, names []string) (snapshots []snapshot, files []tileFile) {
+	s := f.owner.service
+	var all []snapshot
+	for _, name := range names {
+		data, readErr := os.ReadFile(filepath.Join(s.config.Directory, name))
+		decoded, err := decodeTile(s.config.ClusterID, data)
+		if err == nil && (name != describeTileFile(s.getDescriptor(decoded.summary), decoded).name || decoded.epoch.Number > f.owner.waitNewestEpoch(ctx).Number) {
+			err = fmt.Errorf("it has the contents of another file, or the cluster has not reached its epoch %d", decoded.epoch.Number)
+		}
+		if err != nil {
+			s.config.Logger.Warn("Ignoring a tile file", "file", name, "err", cmp.Or(ctx.Err(), readErr, err))
+			continue
+		}
+		all = append(all, decoded)
+	}
+	slices.SortFunc(all, func(a, b snapshot) int { return cmp.Compare(b.epoch.Number, a.epoch.Number) })
+	for _, decoded := range all {
+		if file := describeTileFile(s.getDescriptor(decoded.summary), decoded); file.isValidAt(all[0]) {
+			snapshots, files = append(snapshots, decoded), append(files, file)
+		}
+	}
+	return snapshots, files
+}
+
+// saveTiles brings the files of the plan up to date, and deletes those of sources that have left memory.
 func (f *tileFiles) saveTiles(ctx context.Context) error {
-	o, config := f.owner, f.owner.service.config
-	type savedSet struct {
-		*tileSet
-		changeEpoch uint64
-		isPlanned   bool
-	}
-	var sets []savedSet
+	o, directory := f.owner, f.owner.service.config.Directory
 	o.mutex.Lock()
-	for _, e := range o.entries {
-		for _, t := range e.sets {
-			sets = append(sets, savedSet{t, t.validity.changeEpoch, !t.isEvictable() && t.epoch.Number > 0})
-		}
-	}
+	planned := slices.Clone(o.planned)
+	maps.DeleteFunc(f.saved, func(key Key, _ []tileFile) bool { return o.entries[key] == nil })
 	o.mutex.Unlock()
-	err := os.MkdirAll(config.Directory, 0o700)
-	// The oldest tile loses a pane at each pane close, so a file is found by its last pane.
-	namesByEnd, kept := map[string]string{}, map[string]uint64{}
-	for name := range f.savedEpochs {
-		namesByEnd[name[:max(strings.LastIndex(name, "-"), 0)]] = name
+	err := os.MkdirAll(directory, 0o700)
+	for i := 0; i < len(planned) && err == nil; i++ {
+		err = cmp.Or(f.saveEntry(planned[i]), ctx.Err())
 	}
-	for _, t := range sets {
-		for _, panes := range t.history.ListTiles() {
-			name := formatTileName(t.summary, panes)
-			if saved := namesByEnd[name[:strings.LastIndex(name, "-")]]; saved >= name && f.savedEpochs[saved] >= max(t.changeEpoch, 1) {
-				kept[saved] = f.savedEpochs[saved]
-				continue
-			}
-			if err != nil || ctx.Err() != nil || !t.isPlanned || panes.Count < minSavedPanes || panes.End() > getSettledTime(t.history.Epoch(), t.descriptor) {
-				continue
-			}
-			if epoch, table := t.history.Export(panes); table != nil {
-				err = os.WriteFile(filepath.Join(config.Directory, name), encodeTile(config.ClusterID, t.summary, epoch.Number, table), 0o600)
-				f.savedEpochs[name] = 0
-				if err == nil {
-					kept[name] = epoch.Number
-				}
-			}
+	isKept := map[string]bool{}
+	for _, files := range f.saved {
+		for _, file := range files {
+			isKept[file.name] = true
 		}
 	}
-	for name := range f.savedEpochs {
-		if kept[name] == 0 {
-			err = cmp.Or(err, os.RemoveAll(filepath.Join(config.Directory, name)))
+	files, listErr := os.ReadDir(directory)
+	for _, file := range files {
+		if !isKept[file.Name()] {
+			err = cmp.Or(err, os.RemoveAll(filepath.Join(directory, file.Name())))
 		}
 	}
-	f.savedEpochs = kept
+	return cmp.Or(err, listErr)
+}
+
+// saveEntry writes the settled tiles of e that have no valid file, and one file with all later panes.
+func (f *tileFiles) saveEntry(e *entry) (err error) {
+	o, config, key := f.owner, f.owner.service.config, Key{e.fingerprint, e.paneWidth}
+	set := o.exportSet(e)
+	if set == nil {
+		return nil
+	}
+	var files []tileFile
+	savePanes := func(selectPanes func(*exportedSet) matrix.Steps) {
+		if s, isTaken := o.takeSnapshot(e, selectPanes); isTaken && err == nil {
+			file := describeTileFile(e.descriptor, s)
+			err = os.WriteFile(filepath.Join(config.Directory, file.name), encodeTile(config.ClusterID, s), 0o600)
+			files = append(files, file)
+		}
+	}
+	savedTime := set.newestRun.Start - 1
+	for _, panes := range set.history.ListTiles() {
+		// The oldest tile loses a pane at each pane close, so its file may have more.
+		holdsTile := func(file tileFile) bool {
+			return file.panes.Start <= panes.Start && file.panes.End() == panes.End() && file.isValidAt(set.header)
+		}
+		if index := slices.IndexFunc(f.saved[key], holdsTile); index >= 0 {
+			files = append(files, f.saved[key][index])
+		} else if panes.End() <= getSettledTime(set.header.epoch, e.descriptor) {
+			savePanes(func(*exportedSet) matrix.Steps { return panes })
+		} else {
+			break
+		}
+		savedTime = panes.End()
+	}
+	savePanes(func(set *exportedSet) matrix.Steps {
+		return set.newestRun.Slice(set.newestRun.CountThrough(savedTime), set.newestRun.Count)
+	})
+	if err == nil {
+		f.saved[key] = files
+	}
 	return err
 }

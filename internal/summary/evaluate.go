@@ -45,6 +45,8 @@ type evaluation struct {
 	metricNames []string
 	// knownGroups is parallel to requests if they are from another node.
 	knownGroups []cell.KnownGroups
+	// onReply, unless it is nil, is called for each accepted reply. It is not sent.
+	onReply func()
 }
 
 // addRequest sets the summary and the partitions of request, and appends it.
@@ -134,6 +136,9 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 			return part, failed, err
 		},
 		accept: func(part outcome) error {
+			if batch.onReply != nil {
+				batch.onReply()
+			}
 			merged.merge(part.epochBounds)
 			bytes := mergeResults(merged.results, part, batch.requests)
 			if !slices.ContainsFunc(merged.results, func(r operator.Result) bool { return r.Err == nil }) {

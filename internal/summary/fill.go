@@ -21,8 +21,6 @@ const (
 	maxFillCost  = 30 * time.Second
 	// A short scan takes all cores for less than shortScanTime.
 	shortScanTime = 100 * time.Millisecond
-	// A read that shares a scan adds 1/scanSharing of its cost, or 1/windowSharing if it shares the window function too.
-	scanSharing, windowSharing = 2, 10
 )
 
 // fillRequest asks for tiles that cover the steps of usage at epoch.
@@ -53,21 +51,15 @@ func (r *fillRequest) sharesScan(other *fillRequest) bool {
 		r.getTier() <= other.getTier()
 }
 
-func (r *fillRequest) sharesWindow(other *fillRequest) bool {
-	return r.sharesScan(other) && r.family == other.family
-}
-
 // canJoin lets a request share the scan of its metrics, or the fan-out of a small batch.
 func (r *fillRequest) canJoin(first *fillRequest, batchCost time.Duration) bool {
 	return r.sharesScan(first) || r.getTier() == first.getTier() && getCostTier(batchCost/4) < heavyTier
 }
 
-func (r *fillRequest) isUrgent() bool { return r.isRepeated || r.getTier() < heavyTier }
-
 // assign requires o.mutex.
 func (r *fillRequest) assign(selected selectedSet) {
 	r.selected = selected
-	if selected.epoch.Watermark < r.usage.Steps.End() && (r.isRepeated || !r.isScanned) {
+	if r.isRepeated && selected.epoch.Number < r.epoch.Number || !r.isScanned && selected.epoch.Watermark < r.usage.Steps.End() {
 		selected.hasRepeated, selected.isInUse, selected.readAt = true, true, time.Now()
 	}
 	if !r.isAbandoned {
@@ -116,13 +108,7 @@ func (o *owner) submitFill(ctx context.Context, request *fillRequest) error {
 	if request.origin.IsReserved {
 		return o.reservedFills.submit(ctx, request, batchOrder{tier: request.getTier()})
 	}
-	addedCost := request.cost
-	if o.fills.hasWaiting(request.sharesWindow) {
-		addedCost /= windowSharing
-	} else if o.fills.hasWaiting(request.sharesScan) {
-		addedCost /= scanSharing
-	}
-	order, release, err := o.backlog.admit(ctx, flow{request.origin.Shape, request.getTier()}, addedCost, o.countCores())
+	order, release, err := o.backlog.admit(ctx, request, o.countCores())
 	if err != nil {
 		return err
 	}
@@ -144,7 +130,7 @@ func (o *owner) findSet(request *fillRequest) bool {
 func (o *owner) getFillBytes() int64 { return min(maxFillBytes, o.service.config.Budget.GetLimit()/32) }
 
 // runFills computes the tiles of requests in one scan, at the epoch of chooseFillEpoch.
-func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
+func (o *owner) runFills(ctx context.Context, requests []*fillRequest, allowNext func()) {
 	requests = slices.DeleteFunc(requests, o.findSet)
 	usages := make([]Usage, len(requests))
 	for i, r := range requests {
@@ -161,7 +147,7 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest) {
 		families[f.entry.family] = true
 	}
 	o.fills.releaseWaiting(func(r *fillRequest) bool { return families[r.family] && o.findSet(r) })
-	o.computeFills(work.WithOrigin(ctx, o.chooseOrigin(requests, fills)), epoch, fills)
+	o.computeFills(work.WithOrigin(ctx, o.chooseOrigin(requests, fills)), epoch, fills, allowNext)
 	o.service.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
 
@@ -180,15 +166,14 @@ func (o *owner) chooseFillEpoch(requests []*fillRequest) topology.Epoch {
 	return epoch
 }
 
-// chooseOrigin reserves a scan that is short, shared or repeated. The nodes' queues would put it behind every
+// chooseOrigin reserves a scan that is short or shared, or that delays shared ones. The nodes' queues would put it behind every
 // smaller job, while it blocks its tier, and only such tiles can end an overload. The batcher bounds these scans.
 func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin {
 	origin, cost := requests[0].origin, time.Duration(0)
 	for _, r := range requests {
 		cost += r.cost
 	}
-	isUrgent := slices.ContainsFunc(requests, (*fillRequest).isUrgent) && (len(requests) > 1 || o.backlog.wasCongested())
-	origin.IsReserved = origin.IsReserved || o.isShortScan(cost) || len(fills) < len(requests) || isUrgent
+	origin.IsReserved = origin.IsReserved || o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared()
 	return origin
 }
 
@@ -274,7 +259,7 @@ func uniteFills(fills []*fill) (united []*fill) {
 
 // createSet requires o.mutex.
 func (f *fill) createSet(epoch topology.Epoch) {
-	f.set = f.entry.addSet(epoch, f.panes.Count)
+	f.set = f.entry.addSet(cell.NewHistory(getSpec(f.entry.summary), f.entry.paneWidth, max(f.panes.Count, f.entry.retainedPanes), epoch))
 	f.set.panes, f.set.isFilling = []matrix.Steps{f.panes}, true
 }
 
@@ -284,9 +269,10 @@ func (f *fill) isHeavy() bool {
 }
 
 // computeFills evaluates fills, in as few scans as memory allows, and loads their sets.
-func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
+// It calls onReply, unless that is nil, whenever a node has finished its part.
+func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill, onReply func()) {
 	for len(fills) > 0 {
-		batch := evaluation{epoch: epoch}
+		batch := evaluation{epoch: epoch, onReply: onReply}
 		if !slices.ContainsFunc(fills, (*fill).isHeavy) && !o.isOverloaded() {
 			batch.hedgeDelay = readHedgeDelay
 		}
@@ -340,71 +326,4 @@ func (t *tileSet) setValidity(v validity) { t.validity, t.minTime = v, max(t.min
 
 func (e *entry) isFilling() bool {
 	return slices.ContainsFunc(e.sets, func(t *tileSet) bool { return t.isFilling })
-}
-
-// findMissingPanes returns the newest run of retained panes that no set of an entry will cover.
-func (o *owner) findMissingPanes(e *entry) matrix.Steps {
-	epoch := o.newestEpoch
-	panes := cell.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark, e.paneWidth)
-	for {
-		start, end := 0, panes.Count
-		for _, t := range e.sets {
-			if from, to := t.findCovered(epoch, panes, 0); to == panes.Count && !t.isSuperseded() {
-				end = min(end, from)
-			} else if !t.isSuperseded() {
-				start = max(start, to)
-			}
-		}
-		if end == panes.Count {
-			return panes.Slice(start, end)
-		}
-		panes.Count = end
-	}
-}
-
-// startPlannedFills computes the missing panes of the plan, most valuable first. Reads
-// compute what they lack themselves, so these scans give way to theirs.
-func (o *owner) startPlannedFills() {
-	if o.isFillingPlan || o.newestEpoch.Number == 0 || o.isOverloaded() {
-		return
-	}
-	var due []*fill
-	for _, e := range o.planned {
-		if !e.isFilling() && o.getState(e) == StateWarming {
-			due = append(due, &fill{entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
-		}
-	}
-	if len(due) == 0 {
-		return
-	}
-	epoch, scanKey := o.newestEpoch, due[0].entry.scanKey
-	fills := uniteFills(slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey != scanKey }))
-	for _, f := range fills {
-		f.createSet(epoch)
-	}
-	o.isFillingPlan = o.service.tasks.start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
-}
-
-// runPlannedFills acquires o.mutex.
-func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
-	var totalCost time.Duration
-	for _, f := range fills {
-		cost, bytes := o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
-		o.mutex.Lock()
-		f.entry.tier, f.bytes = max(f.entry.tier, getCostTier(cost)), bytes
-		o.mutex.Unlock()
-		totalCost += cost
-	}
-	start := time.Now()
-	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills)
-	// These scans take at most a third of the time.
-	pause := 2 * time.Since(start)
-	if len(fills[0].set.history.ListPanes()) == 0 {
-		pause = max(pause, time.Second)
-	}
-	syncutil.Sleep(ctx, pause)
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.isFillingPlan = false
-	syncutil.Signal(o.wake)
 }

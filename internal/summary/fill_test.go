@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/compiler"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -94,7 +95,7 @@ func TestRequestOutsideABatchJoinsItsSet(t *testing.T) {
 	first := fillRequest{descriptor: read.descriptor, readEpoch: read.getReadEpoch(), usage: read.describe(read.Steps), maxBytes: defaultMaxBytes}
 	second := first
 	o.fills.waiting = []*batchMember[*fillRequest]{{request: &second, done: make(chan struct{})}}
-	o.runFills(t.Context(), []*fillRequest{&first})
+	o.runFills(t.Context(), []*fillRequest{&first}, nil)
 	require.Empty(t, o.fills.waiting)
 	require.Same(t, first.selected.tileSet, second.selected.tileSet)
 }
@@ -103,7 +104,7 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks, batches := newTaskGroup(), make(chan []*fillRequest, 4)
 		defer tasks.stop()
-		b := batcher[*fillRequest]{tasks: tasks, run: func(_ context.Context, requests []*fillRequest) {
+		b := batcher[*fillRequest]{tasks: tasks, run: func(_ context.Context, requests []*fillRequest, _ func()) {
 			batches <- requests
 			time.Sleep(time.Second)
 		}}
@@ -123,13 +124,34 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 	})
 }
 
-// Reads take three times their estimate, and arrive at ten times the capacity.
+func TestAtMostOneBatchOverlapsTheEndOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks, start, startTimes := newTaskGroup(), time.Now(), make([]time.Duration, 3)
+		defer tasks.stop()
+		b := batcher[*rebuildRequest]{tasks: tasks, run: func(_ context.Context, requests []*rebuildRequest, allowNext func()) {
+			startTimes[requests[0].epoch.Number] = time.Since(start)
+			time.Sleep(time.Second)
+			allowNext()
+			time.Sleep(9 * time.Second)
+		}}
+		var submissions sync.WaitGroup
+		for number := range uint64(3) {
+			submissions.Go(func() {
+				_ = b.submit(t.Context(), &rebuildRequest{epoch: topology.Epoch{Number: number}}, batchOrder{})
+			})
+			synctest.Wait()
+		}
+		submissions.Wait()
+		require.Equal(t, []time.Duration{0, time.Second, 10 * time.Second}, startTimes)
+	})
+}
+
 func TestRebuildRunsAloneIfTheRunningBatchExceedsMaxWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks, blocked, second := newTaskGroup(), &rebuildRequest{}, &rebuildRequest{}
 		defer tasks.stop()
 		var served []*rebuildRequest
-		b := batcher[*rebuildRequest]{tasks: tasks, run: func(ctx context.Context, requests []*rebuildRequest) {
+		b := batcher[*rebuildRequest]{tasks: tasks, run: func(ctx context.Context, requests []*rebuildRequest, _ func()) {
 			if requests[0] == blocked {
 				<-ctx.Done()
 				return
@@ -143,12 +165,31 @@ func TestRebuildRunsAloneIfTheRunningBatchExceedsMaxWait(t *testing.T) {
 	})
 }
 
+func newCostedRequest(shape uint64, window int, cost time.Duration) *fillRequest {
+	return &fillRequest{descriptor: &descriptor{family: family{fingerprint: compiler.Fingerprint(window)}}, origin: work.Origin{Shape: shape}, cost: cost}
+}
+
+func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
+	for readsPerWindow, expectedWindows := range map[int]int{1: 11, 6: 20} {
+		synctest.Test(t, func(t *testing.T) {
+			var b backlog
+			for i := 0; ; i++ {
+				if _, _, err := b.admit(t.Context(), newCostedRequest(1, i/readsPerWindow, time.Second-1), assumedSlowdown); err != nil {
+					require.Equal(t, expectedWindows, i/readsPerWindow)
+					return
+				}
+			}
+		})
+	}
+}
+
+// Reads take three times their estimate, and arrive at ten times the capacity.
 func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backlog
 		var waiting []func(bool)
 		for tick := range 3000 {
-			if _, release, err := b.admit(t.Context(), flow{shape: 1}, time.Second/3, 1); err == nil {
+			if _, release, err := b.admit(t.Context(), newCostedRequest(1, tick, time.Second/3), 1); err == nil {
 				waiting = append(waiting, release)
 			} else {
 				require.ErrorIs(t, err, work.ErrOverloaded)
@@ -159,8 +200,8 @@ func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 				waiting = waiting[1:]
 			}
 		}
-		require.InDelta(t, maxFillDelay.Seconds(), len(waiting), 3)
-		order, _, err := b.admit(t.Context(), flow{shape: 2}, time.Second/3, 1)
+		require.InDelta(t, fillDelayPerRead.Seconds(), len(waiting), 3)
+		order, _, err := b.admit(t.Context(), newCostedRequest(2, 0, time.Second/3), 1)
 		require.NoError(t, err)
 		require.Less(t, time.Until(order.dueAt), 2*time.Second)
 	})
@@ -179,7 +220,7 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			}
 		}
 	}
-	const planFirstCase = "plan before routing"
+	const planFirstCase, expiredCase = "plan before routing", "expired epoch"
 	for name, test := range map[string]struct {
 		change       func(*testCluster, *Config)
 		areFilesUsed bool
@@ -191,7 +232,27 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 		}, true},
 		"old sample": {func(c *testCluster, _ *Config) {
 			c.appendWithFlags(newHostSeries("load", 1), c.epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
+		}, true},
+		"epoch that the cluster has not reached": {func(c *testCluster, config *Config) {
+			damageFiles(func(data []byte) []byte {
+				decoded, err := decodeTile("", data)
+				require.NoError(t, err)
+				decoded.epoch.Number += 10
+				name := describeTileFile(c.nodes[0].getDescriptor(decoded.summary), decoded).name
+				require.NoError(t, os.WriteFile(filepath.Join(config.Directory, name), encodeTile("", decoded), 0o600))
+				return nil
+			})(c, config)
 		}, false},
+		expiredCase: {func(c *testCluster, _ *Config) {
+			saved := c.epoch
+			c.append(newHostSeries("load", 1), c.epoch.Watermark-39*paneWidth, 7)
+			c.setHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
+				if epoch == saved {
+					return store.ErrEpochUnavailable
+				}
+				return nil
+			})
+		}, true},
 		"other cluster": {func(_ *testCluster, config *Config) { config.ClusterID = "other" }, false},
 		"truncated":     {damageFiles(func(data []byte) []byte { return data[:len(data)/2] }), false},
 		"flipped bit": {damageFiles(func(data []byte) []byte {
@@ -206,14 +267,14 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			node := c.nodes[1]
 			node.Close()
 			node.config.Directory = t.TempDir()
-			require.NoError(t, (&tileFiles{owner: node.owner, savedEpochs: map[string]uint64{}}).saveTiles(t.Context()))
+			require.NoError(t, (&tileFiles{owner: node.owner, saved: map[Key][]tileFile{}}).saveTiles(t.Context()))
 
 			config := node.config
 			test.change(c, &config)
 			node.Service = New(config)
 			t.Cleanup(node.Close)
 			if name == planFirstCase {
-				<-node.owner.isLoaded
+				require.NoError(t, node.owner.waitLoaded(t.Context(), c.epoch))
 				node.SetPlan(Plan{})
 			}
 			c.setOwners(2)
@@ -221,9 +282,12 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			read := Read{Summary: summary, Steps: c.getLastSteps(stepCount)}
 			result := c.nodes[0].readAt(c.epoch, read)
 			c.requireRebuildEquals(c.epoch, read, result)
-			if test.areFilesUsed {
-				require.Less(t, result.RebuiltSteps, stepCount/2)
-			} else {
+			switch {
+			case name == expiredCase:
+				require.EqualValues(t, store.SettledAge/paneWidth+2, result.RebuiltSteps)
+			case test.areFilesUsed:
+				require.Zero(t, result.RebuiltSteps)
+			default:
 				require.Equal(t, stepCount, result.RebuiltSteps)
 			}
 		})

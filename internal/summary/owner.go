@@ -54,7 +54,7 @@ type owner struct {
 	coresPerByte float64
 	// newestEpoch is the newest known epoch, and publishedEpoch the newest that queries are known to get.
 	newestEpoch, publishedEpoch topology.Epoch
-	// mainEpoch is the number of the last target of laneMain.
+	// mainEpoch is the number of the last target of laneMain or, while no set is current, that of the second newest epoch.
 	mainEpoch     uint64
 	isLaneBusy    [laneCount]bool
 	isFillingPlan bool
@@ -72,11 +72,11 @@ type entry struct {
 	isRemoved atomic.Bool
 	// retainedPanes is 0 unless the entry is in the plan.
 	retainedPanes int
-	// hasRepeated reports that a read has needed a later pane than the tiles had. isInUse
+	// hasRepeated reports that a read has repeated at a later epoch, or has needed a later pane. isInUse
 	// then keeps the entry live, memory permitting, until useTime after its last read.
 	hasRepeated, isInUse bool
-	// isCopy reports tiles from another owner that no read has used yet.
-	isCopy bool
+	// isRestored reports tiles from a snapshot that no read has used yet.
+	isRestored bool
 	// tier is that of the most expensive read that has computed tiles.
 	tier costTier
 	// failure stops scans until demotionTime after failedAt.
@@ -193,6 +193,9 @@ func (o *owner) waitFor(ctx context.Context, done <-chan struct{}) error {
 // too, because the coordinator skips a node that is busy or unreachable.
 func (o *owner) announceEpoch(epoch topology.Epoch, isPublished bool) {
 	if epoch.Number > o.newestEpoch.Number {
+		if !slices.ContainsFunc(slices.Collect(o.iterateSets), o.isCurrent) {
+			o.mainEpoch = epoch.Number - 1
+		}
 		// The coordinator opens an epoch only after it has finished the previous one.
 		o.publishedEpoch, o.newestEpoch = o.newestEpoch, epoch
 		syncutil.Signal(o.wake)
@@ -264,9 +267,8 @@ func (o *owner) markAge(e *entry, maxAge int64, now time.Time) {
 
 func (e *entry) getRetainedAge() int64 { return int64(e.retainedPanes) * e.paneWidth }
 
-// addSet adds a set that holds no pane.
-func (e *entry) addSet(epoch topology.Epoch, paneCount int) *tileSet {
-	history := cell.NewHistory(getSpec(e.summary), e.paneWidth, max(paneCount, e.retainedPanes), epoch)
+func (e *entry) addSet(history *cell.History) *tileSet {
+	epoch := history.Epoch()
 	e.sets = append(e.sets, &tileSet{
 		entry: e, history: history, views: viewCache{views: map[compiler.Fingerprint]*cachedView{}}, epoch: epoch, firstEpoch: epoch.Number,
 		waiters: map[readEpoch]int{}, next: &setEvent{done: make(chan struct{})},

@@ -52,7 +52,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 	}
 	cost, nodeCount := requests[0].cost, time.Duration(s.peers.countNodes())
 	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > nodeCount*smallRebuildCost {
-		s.runRebuilds(ctx, requests)
+		s.runRebuilds(ctx, requests, nil)
 	} else if err := s.rebuilds.submit(ctx, requests[0], batchOrder{tier: getCostTier(cost), maxWait: nodeCount * rebuildWait}); err != nil {
 		first.result.Err = err
 		return
@@ -61,7 +61,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 	s.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
 
-func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest) {
+func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest, _ func()) {
 	batch, origin := evaluation{epoch: requests[0].epoch, hedgeDelay: readHedgeDelay}, requests[0].origin
 	for _, r := range requests {
 		batch.addRequest(r.descriptor, r.request, topology.Epoch{})

@@ -134,10 +134,8 @@ var errNoTiles = errors.New("the steps can have no tiles")
 // it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
 func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
 	request := &fillRequest{descriptor: r.descriptor, readEpoch: r.getReadEpoch(), origin: work.GetOrigin(ctx), usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
-	select {
-	case <-o.isLoaded:
-	case <-ctx.Done():
-		return selected, false, ctx.Err()
+	if err := o.waitLoaded(ctx, r.epoch); err != nil {
+		return selected, false, err
 	}
 	routes := o.listRoutes(r.descriptor)
 	o.mutex.Lock()
@@ -258,8 +256,8 @@ func (o *owner) selectSet(request *fillRequest, routes []route) {
 	}
 	if best.tileSet != nil {
 		request.assign(best)
-		if best.isCopy {
-			o.activateCopies(best.scanKey)
+		if best.isRestored {
+			o.activateRestoredSets(best.scanKey)
 		}
 	}
 }

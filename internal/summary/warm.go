@@ -1,0 +1,82 @@
+package summary
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"panedb/internal/cell"
+	"panedb/internal/matrix"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+// The functions from here to runPlannedFills require o.mutex.
+
+// findMissingPanes returns the newest run of retained panes that no set of an entry will cover.
+func (o *owner) findMissingPanes(e *entry) matrix.Steps {
+	epoch := o.newestEpoch
+	panes := cell.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark, e.paneWidth)
+	for {
+		start, end := 0, panes.Count
+		for _, t := range e.sets {
+			if from, to := t.findCovered(epoch, panes, 0); to == panes.Count && !t.isSuperseded() {
+				end = min(end, from)
+			} else if !t.isSuperseded() {
+				start = max(start, to)
+			}
+		}
+		if end == panes.Count {
+			return panes.Slice(start, end)
+		}
+		panes.Count = end
+	}
+}
+
+// startPlannedFills computes the missing panes of the plan, most valuable first. Reads
+// compute what they lack themselves, so these scans give way to theirs.
+func (o *owner) startPlannedFills() {
+	if o.isFillingPlan || o.newestEpoch.Number == 0 || o.isOverloaded() {
+		return
+	}
+	var due []*fill
+	for _, e := range o.planned {
+		if !e.isFilling() && o.getState(e) == StateWarming {
+			due = append(due, &fill{entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	epoch, scanKey := o.newestEpoch, due[0].entry.scanKey
+	fills := uniteFills(slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey != scanKey }))
+	for _, f := range fills {
+		f.createSet(epoch)
+	}
+	o.isFillingPlan = o.service.tasks.start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
+}
+
+// runPlannedFills acquires o.mutex.
+func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
+	var totalCost time.Duration
+	for _, f := range fills {
+		cost, bytes := o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
+		o.mutex.Lock()
+		f.entry.tier, f.bytes = max(f.entry.tier, getCostTier(cost)), bytes
+		o.mutex.Unlock()
+		totalCost += cost
+	}
+	start := time.Now()
+	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills, nil)
+	// These scans take at most a third of the time.
+	pause := 2 * time.Since(start)
+	if len(fills[0].set.history.ListPanes()) == 0 {
+		pause = max(pause, time.Second)
+	}
+	syncutil.Sleep(ctx, pause)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isFillingPlan = false
+	syncutil.Signal(o.wake)
+}
