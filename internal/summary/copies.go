@@ -32,9 +32,9 @@ const (
 	copyPageBytes                              = 16 << 20
 )
 
-// runCopyLoop copies tiles from the other owners, whenever they change and after each copyInterval.
+// runCopyLoop copies tiles from the other owners, whenever the Routing changes and after each copyInterval.
 func (o *owner) runCopyLoop(ctx context.Context) {
-	var previous []topology.NodeID
+	var previous Routing
 	var copiedAt time.Time
 	s, markCopied := o.service, sync.OnceFunc(func() { close(o.isCopied) })
 	for {
@@ -43,17 +43,18 @@ func (o *owner) runCopyLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		owners := s.routing.Load().Owners
-		if slices.ContainsFunc(owners, s.peers.isLocal) && (!slices.Equal(owners, previous) || time.Since(copiedAt) > copyInterval) {
+		routing := *s.routing.Load()
+		isUnchanged := slices.Equal(routing.Owners, previous.Owners) && maps.Equal(routing.Weights, previous.Weights) && maps.Equal(routing.Assignments, previous.Assignments)
+		if slices.ContainsFunc(routing.Owners, s.peers.isLocal) && (!isUnchanged || time.Since(copiedAt) > copyInterval) {
 			timer := time.AfterFunc(firstCopyTimeout, markCopied)
-			if o.copyTiles(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(owners, previous))))) > 0 {
+			if o.copyTiles(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(routing.Owners, previous.Owners))))) > 0 {
 				syncutil.Sleep(ctx, settleTime)
 			}
 			timer.Stop()
 			markCopied()
 			copiedAt = time.Now()
 		}
-		previous = owners
+		previous = routing
 	}
 }
 
@@ -133,7 +134,7 @@ func (o *owner) listEntriesToCopy(caller topology.NodeID, owners []topology.Node
 		if e.sequence <= sequence || !e.isLive() || e.getBytes() > o.getFillBytes() {
 			return true
 		}
-		ranked := e.rankNodes(slices.Clone(owners), len(o.service.routing.Load().Owners))
+		ranked := o.service.routing.Load().rankNodes(e.descriptor, slices.Clone(owners))
 		isSuccessor := len(ranked) > 1 && o.service.peers.isLocal(ranked[0]) && ranked[1] == caller
 		isCopied := ranked[0] == caller || isSuccessor && !isOverloaded && e.tier >= heavyTier && o.getIdleTimeout(e) == idleTimeout
 		return !isCopied
