@@ -1,14 +1,17 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/matrix"
+	"panedb/internal/query"
 )
 
 // The duplicate is on an instance that the query does not select, and no rule runs between the epochs.
@@ -72,4 +75,32 @@ func TestSamplesOfAClientCountInTheirFirstEpoch(t *testing.T) {
 	segments, err := node.GetViews().Rewrite(t.Context(), f.getPublished(), "sum(r)", listSteps(startTime+230*pane, startTime+259*pane, pane))
 	require.NoError(t, err)
 	require.Equal(t, "sum(label_replace(load, \"__name__\", \"r\", \"\", \"\"))", segments[0].Text, "stored points are not taken for samples of a client")
+}
+
+// rangeCountingEngine counts the queries of shared checks.
+type rangeCountingEngine struct {
+	Engine
+	count atomic.Int64
+}
+
+func (e *rangeCountingEngine) Range(ctx context.Context, request query.Request) (*query.Result, error) {
+	e.count.Add(1)
+	return e.Engine.Range(ctx, request)
+}
+
+func TestChecksOfRecentQueriesArePrefetched(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: unread, expr: load}]}]`)
+	f.Publish(startTime - pane)
+	node := f.startNode()
+	engine := &rangeCountingEngine{Engine: node.queries}
+	node.engine = engine
+	node.queryInstant("sum(r)")
+	f.write("r", "client", startTime, 3)
+	f.Publish(startTime)
+	node.prefetchSharedChecks(t.Context(), f.getPublished())
+	require.EqualValues(t, 2, engine.count.Load())
+	require.Equal(t, map[string]float64{"{}": 3}, node.queryInstant("sum(r)"))
+	f.Publish(startTime + prefetchPeriod + pane)
+	node.prefetchSharedChecks(t.Context(), f.getPublished())
+	require.EqualValues(t, 2, engine.count.Load())
 }

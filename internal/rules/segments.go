@@ -135,13 +135,15 @@ func recomputesStoredPoints(uses []rewrite.Use, markers *recordingMarkers, publi
 // findFirstExactStep returns the time from which the expansion of uses equals a query at steps.
 func (s *Service) findFirstExactStep(ctx context.Context, published topology.Published, set *ruleSet, markers *recordingMarkers, uses []rewrite.Use, steps matrix.Steps) (first int64, err error) {
 	current, history := getScope(ctx), s.history.newest.Load()
-	if recomputesStoredPoints(uses, markers, published, steps.Start) {
+	needsHistory := recomputesStoredPoints(uses, markers, published, steps.Start)
+	if !current.isBatch && current.depth == 0 {
+		s.sharedChecks.recordUses(uses, needsHistory, published.Watermark)
+	}
+	if needsHistory {
 		history, err = s.getHistory(ctx, published)
 	}
 	if err != nil {
 		return 0, err
-	} else if !current.isBatch {
-		s.sharedChecks.recordUses(uses, published.Number)
 	}
 	times, err := s.runChecks(ctx, published, listChecks(set, markers, published, uses, steps, current)...)
 	if err != nil {

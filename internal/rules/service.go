@@ -194,6 +194,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.incomplete.isRestored = true
 	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
+	s.sharedChecks.prefetches = make(chan prefetchRequest)
 	s.history.reads = semaphore.NewWeighted(1)
 	s.history.newest.Store(&historyState{})
 	s.alertRules.Store(&map[string]*alertRule{})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -20,14 +22,26 @@ import (
 
 const (
 	maxConcurrentChecks = 16
-	// prefetchEpochCount is the number of epochs after a query whose checks start at their publication.
-	prefetchEpochCount = 4
+	// prefetchPeriod is how long after a client's query, in milliseconds of event time, its checks precede each publication.
+	prefetchPeriod = 75_000
+	// maxPrefetchWait bounds the delay of a publication by those checks.
+	maxPrefetchWait = 200 * time.Millisecond
+	// checkSpanUnit rounds the range of a check, in milliseconds, so that it is the same request at every pane.
+	checkSpanUnit = 4 * storeInterval
 )
 
 type sharedChecks struct {
 	flights singleflight.Group
-	// lastUses maps a *rewrite.Rule to the number of the last epoch at which a client's query expanded it.
+	// lastUses maps a *rewrite.Rule to the last watermark at which a client's query expanded it.
 	lastUses sync.Map
+	// historyUsedAt is the last watermark at which such a query needed Service.getHistory.
+	historyUsedAt atomic.Int64
+	prefetches    chan prefetchRequest
+}
+
+type prefetchRequest struct {
+	epoch topology.Epoch
+	done  chan struct{}
 }
 
 // clientEngine evaluates each query of a batch as that of a client.
@@ -40,6 +54,9 @@ func (e clientEngine) RangeBatch(ctx context.Context, published topology.Publish
 	for i, batched := range queries {
 		request := query.Request{Query: batched.Query, Start: batched.Steps.Start, End: batched.Steps.End(), Step: batched.Steps.Interval}
 		request.At = &published
+		if batched.Steps.Count > 1 && request.End+request.Step > published.Watermark {
+			request.End = request.Start + roundDown(request.End-request.Start, checkSpanUnit) + checkSpanUnit
+		}
 		result, err := e.Range(withScope(ctx, current), request)
 		results[i].Err = err
 		if err == nil {
@@ -82,33 +99,72 @@ func (s *Service) evaluateSharedCheck(published topology.Published, requested ch
 	return times, err
 }
 
-func (c *sharedChecks) recordUses(uses []rewrite.Use, epochNumber uint64) {
+func (c *sharedChecks) recordUses(uses []rewrite.Use, needsHistory bool, watermark int64) {
+	if needsHistory {
+		c.historyUsedAt.Store(watermark)
+	}
 	for _, use := range uses {
-		if previous, _ := c.lastUses.Load(use.Rule); previous != epochNumber {
-			c.lastUses.Store(use.Rule, epochNumber)
+		if previous, _ := c.lastUses.Load(use.Rule); previous != watermark {
+			c.lastUses.Store(use.Rule, watermark)
 		}
 	}
 }
 
-// runCheckPrefetcher takes the checks of frequently read names out of the latency of their queries.
+// listRecentUses also forgets the other rules.
+func (c *sharedChecks) listRecentUses(set *ruleSet, watermark int64) (uses []rewrite.Use) {
+	for key, usedAt := range c.lastUses.Range {
+		used := key.(*rewrite.Rule)
+		if usedAt.(int64)+prefetchPeriod >= watermark && used.Index < len(set.allRules) && set.allRules[used.Index].recorded == used {
+			uses = append(uses, rewrite.Use{Rule: used})
+		} else {
+			c.lastUses.Delete(key)
+		}
+	}
+	return uses
+}
+
+// Advance reads what Rewrite will need at an epoch that is about to be published, so that no query waits for it.
+func (v Views) Advance(ctx context.Context, epoch topology.Epoch) {
+	s, done := v.service, make(chan struct{})
+	select {
+	case s.sharedChecks.prefetches <- prefetchRequest{epoch, done}:
+	default: // The service is not running, or is busy with an earlier epoch.
+		return
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(maxPrefetchWait):
+	}
+}
+
 func (s *Service) runCheckPrefetcher(ctx context.Context) {
-	s.visitEpochs(ctx, func(published topology.Published) {
-		set := s.getRuleSet()
-		var uses []rewrite.Use
-		for key, usedAt := range s.sharedChecks.lastUses.Range {
-			used := key.(*rewrite.Rule)
-			if usedAt.(uint64)+prefetchEpochCount >= published.Number && used.Index < len(set.allRules) && set.allRules[used.Index].recorded == used {
-				uses = append(uses, rewrite.Use{Rule: used})
-			} else {
-				s.sharedChecks.lastUses.Delete(key)
-			}
-		}
-		if len(uses) == 0 {
+	for {
+		select {
+		case <-ctx.Done():
 			return
+		case request := <-s.sharedChecks.prefetches:
+			s.prefetchSharedChecks(ctx, topology.Published{Epoch: request.epoch, Lateness: s.config.Cluster.GuessEpoch().Lateness})
+			close(request.done)
 		}
-		// After an error, the next query repeats the read and reports it.
-		if markers, err := s.getMarkers(ctx, published); err == nil {
-			_, _ = s.runChecks(ctx, published, listChecks(set, markers, published, uses, matrix.Steps{}, scope{})...)
-		}
-	})
+	}
+}
+
+// prefetchSharedChecks ignores errors: the next query repeats the read and reports them.
+func (s *Service) prefetchSharedChecks(ctx context.Context, published topology.Published) {
+	set := s.getRuleSet()
+	uses := s.sharedChecks.listRecentUses(set, published.Watermark)
+	if len(uses) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	var history sync.WaitGroup
+	defer history.Wait()
+	if s.sharedChecks.historyUsedAt.Load()+prefetchPeriod >= published.Watermark {
+		history.Go(func() { _, _ = s.getHistory(ctx, published) })
+	}
+	if markers, err := s.getMarkers(ctx, published); err == nil {
+		_, _ = s.runChecks(ctx, published, listChecks(set, markers, published, uses, matrix.Steps{}, scope{})...)
+	}
 }
