@@ -84,7 +84,7 @@ func deriveFilter(neededTree, maintainedTree parser.Expr, maintained Summary) ([
 		filter = append(filter, subtractMatchers(extraMatchers[selector], filter)...)
 	}
 	for _, matcher := range filter {
-		isInGroups := maintained.Merge == MergeRows || keepsLabel(maintained.Grouping, maintained.Without, matcher.Name)
+		isInGroups := maintained.hasWholeRows() || keepsLabel(maintained.Grouping, maintained.Without, matcher.Name)
 		if !isInGroups || (lifting{matcher, extraMatchers}).getEffect(neededTree) != effectFilter {
 			return nil, false
 		}

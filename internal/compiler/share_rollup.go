@@ -14,6 +14,9 @@ import "slices"
 // deriveRollUp reports whether each group of needed is a union of groups of
 // maintained, and whether the two differ.
 func deriveRollUp(needed, maintained Summary) (regroup, ok bool) {
+	if needed.Merge == MergeRows { // RestLabel depends on the grouping.
+		return false, slices.Equal(needed.Grouping, maintained.Grouping)
+	}
 	isKept := func(name string) bool { return keepsLabel(maintained.Grouping, maintained.Without, name) }
 	if needed.Without {
 		ok = maintained.Without && isEvery(maintained.Grouping, func(name string) bool { return !keepsLabel(needed.Grouping, true, name) })

@@ -22,7 +22,8 @@ type Merge = cell.Merge
 
 // The merge functions.
 const (
-	// MergeRows keeps the rows themselves. Grouping is empty.
+	// MergeRows keeps the rows themselves. Unless Grouping is empty, their other labels
+	// are replaced by RestLabel.
 	MergeRows = cell.Rows
 	// MergeSum keeps the exact sum and the count of each group. If Local is a
 	// call of sum_over_time, its per-series sums are merged unrounded.
@@ -42,6 +43,9 @@ const (
 	// a range selector.
 	MergeSketch = cell.Sketch
 )
+
+// RestLabel holds a hash of the labels that a trimmed row has lost, so rows stay distinct.
+const RestLabel = "__rest__"
 
 // Summary is the unit of evaluation and of placement: a local expression, and
 // the way its rows are grouped and merged. Treat it as immutable.
@@ -78,9 +82,11 @@ func (s Summary) Equal(other Summary) bool {
 		s.K == other.K && slices.Equal(s.Grouping, other.Grouping)
 }
 
+func (s Summary) hasWholeRows() bool { return s.Merge == MergeRows && len(s.Grouping) == 0 }
+
 // String returns s in PromQL-like notation, for people.
 func (s Summary) String() string {
-	if s.Merge == MergeRows {
+	if s.hasWholeRows() {
 		return s.Local
 	}
 	clause, parameter := "", ""

@@ -15,9 +15,9 @@ import (
 	"panedb/internal/work"
 )
 
-// fetch is a running read of new steps of a source. After a cold start or a slow pane close,
-// hundreds of panels lack the same steps at once, and they wait for one fetch. Its columns stay
-// in the source even if the query then fails on another input.
+// fetch is a read of new steps of a source. After a cold start or a slow pane close,
+// hundreds of panels lack the same steps at once, and they wait for one fetch. It stays listed
+// while its query waits for other inputs. Its recent columns stay in the source even if one fails.
 type fetch struct {
 	epoch uint64
 	steps matrix.Steps
@@ -62,6 +62,9 @@ func (r *Refresh) FetchSources(ctx context.Context, options summary.ReadOptions)
 		}
 	}
 	running.Wait()
+	for _, read := range r.reads {
+		read.source.removeFetch(read.fetch)
+	}
 	work.Record(ctx, meter.GetCounts())
 	r.request.ReadCost = meter.GetCounts().GetCost()
 	return results
@@ -93,7 +96,7 @@ func (r *sourceRead) beginFetch(epoch uint64) (_ *fetch, isAdded bool) {
 	}
 	from, to := r.findHeldSteps()
 	added := &fetch{epoch: epoch, steps: r.request.Steps, newStepCount: r.request.Count - (to - from), done: make(chan struct{})}
-	s.fetches = append(s.fetches, added)
+	s.fetches, r.fetch = append(s.fetches, added), added
 	return added, true
 }
 
@@ -134,7 +137,12 @@ func (r *sourceRead) waitForFetch(ctx context.Context, other *fetch) error {
 }
 
 func (r *sourceRead) runFetch(ctx context.Context, running *fetch, summaries Summaries, epoch topology.Epoch, options summary.ReadOptions) error {
-	defer r.source.finishFetch(running)
+	defer func() {
+		if running.versions == nil {
+			r.source.removeFetch(running)
+		}
+		close(running.done)
+	}()
 	var reads []summary.Read
 	r.listReads(epoch.Number, func(read summary.Read) int {
 		reads = append(reads, read)
@@ -181,9 +189,8 @@ func (f *fetch) protectContext(parent context.Context) (context.Context, context
 	}
 }
 
-func (s *source) finishFetch(finished *fetch) {
+func (s *source) removeFetch(finished *fetch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fetches = slices.DeleteFunc(s.fetches, func(other *fetch) bool { return other == finished })
-	close(finished.done)
 }

@@ -21,6 +21,7 @@ type sourceRead struct {
 	stamp    *readStamp
 	// readIndexes are the indexes of its results, in the order of their steps.
 	readIndexes []int
+	fetch       *fetch
 
 	// These describe the results.
 	newRowCount, pointCount, newBytes int64

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -27,9 +28,21 @@ type subtree struct {
 	delegatedSteps matrix.Steps
 }
 
+// Advancer is an optional interface of Views, which Engine.Advance calls.
+type Advancer interface {
+	Advance(ctx context.Context, epoch topology.Epoch)
+}
+
 // Advance prepares the maintained answers for an epoch. Call it after the summaries have
 // advanced, and before the epoch is published.
-func (e *Engine) Advance(ctx context.Context, epoch topology.Epoch) { e.graph.Advance(ctx, epoch) }
+func (e *Engine) Advance(ctx context.Context, epoch topology.Epoch) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	if views, canAdvance := e.config.Views.(Advancer); canAdvance {
+		running.Go(func() { views.Advance(ctx, epoch) })
+	}
+	e.graph.Advance(ctx, epoch)
+}
 
 // StartPrefetching refreshes the answers of periodic queries ahead of their requests. Call stop
 // before closing Config.Summaries.
