@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 )
@@ -20,10 +21,11 @@ const (
 type sender struct {
 	id       uint64
 	interval int64
-	next     int64 // timestamp of the next scrape to send
-	end      int64 // if not 0, the sender has nothing after this timestamp
-	skew     int64 // the producer's clock minus the true one
-	maxDelay int64 // a scrape arrives in two parts, each up to this long after it was taken
+	next     int64  // timestamp of the next scrape to send
+	end      int64  // if not 0, the sender has nothing after this timestamp
+	skew     int64  // the producer's clock minus the true one
+	maxDelay int64  // a scrape arrives in two parts, each up to this long after it was taken
+	size     uint32 // of a scrape; 0 is scrapeSize
 	// lateShare of the scrapes are sent with those of up to 12 minutes later.
 	lateShare float64
 	speed     float64
@@ -142,7 +144,7 @@ func (f *fleet) send(s *sender) {
 		}
 		for range 2 {
 			arrival := sentAt + f.random.Int64N(s.maxDelay+1)
-			f.inFlight = append(f.inFlight, delayedWrite{arrival, Write{Producer: s.id, Series: uint32(s.id), Timestamp: s.next, Samples: scrapeSize / 2}})
+			f.inFlight = append(f.inFlight, delayedWrite{arrival, Write{Producer: s.id, Series: uint32(s.id), Timestamp: s.next, Samples: cmp.Or(s.size, scrapeSize) / 2}})
 		}
 	}
 }

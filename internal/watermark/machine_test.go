@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -22,6 +23,23 @@ func TestPaneClosesOnceItsScrapesHaveArrived(t *testing.T) {
 		require.LessOrEqual(t, slices.Max(f.closeDelays), maxDelay+2*roundTime)
 		require.LessOrEqual(t, f.lateCount, f.savedCount/1000)
 		require.Equal(t, 2000, f.progress.Producers)
+	}
+}
+
+func TestSeveralScrapePathsDoNotDelayAPane(t *testing.T) {
+	for _, maxDelay := range []int64{500, 5 * second} {
+		f := newFleet()
+		template := sender{interval: 30 * second, next: startClock, maxDelay: maxDelay, speed: 50}
+		f.addSenders(1500, template)
+		for index, path := range f.addSenders(300, template) {
+			path.id, path.size = uint64(1500+index/3), []uint32{2000, 300, 20}[index%3]
+		}
+		f.run(4 * minute)
+		f.resetStatistics()
+		f.run(10 * minute)
+		t.Logf("delay up to %d ms: panes close within %d ms, %d of %d writes are late", maxDelay, slices.Max(f.closeDelays), f.lateCount, f.savedCount)
+		assert.LessOrEqual(t, slices.Max(f.closeDelays), maxDelay+2*roundTime)
+		assert.LessOrEqual(t, f.lateCount, f.savedCount/500)
 	}
 }
 

@@ -35,13 +35,14 @@ type producer struct {
 	recoveryEnd int64
 	firstSeen   int64 // event time
 
-	interval        int32  // between scrapes; 0 until learned
-	lastGap         int32  // newest - previous, or 0 if over maxInterval
-	expectedSamples uint32 // in the previous scrape
-	lastEntry       uint32 // the call of Observe that last started a scrape
-	arrivalCount    uint8  // of such calls, up to periodicArrivalCount
-	isInterrupted   bool   // an outage has begun since the last write
-	isRefused       bool   // the last write was too late
+	interval        int32     // between scrapes; 0 until learned
+	lastGap         int32     // newest - previous, or 0 if over maxInterval
+	expectedSamples uint32    // in the previous scrape, without stale markers
+	earlierSamples  [3]uint32 // in the scrapes before it; not in checkpoints
+	lastEntry       uint32    // the call of Observe that last started a scrape
+	arrivalCount    uint8     // of such calls, up to periodicArrivalCount
+	isInterrupted   bool      // an outage has begun since the last write
+	isRefused       bool      // the last write was too late
 
 	lastHeard int64 // cluster clock
 	heardAt   int64 // serving time of the last write from settled on
@@ -96,7 +97,7 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	} else {
 		p.addToOlderScrape(write, servingTime)
 		if timestamp >= p.previous && timestamp < p.previous+sameScrapeSpan {
-			p.expectedSamples += write.Samples
+			p.expectedSamples += write.Samples - write.StaleMarkers
 		}
 	}
 	if now-p.lowArrival >= lowWindow {
@@ -132,7 +133,9 @@ func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64
 	}
 	p.arrivalGap = int32(min(now-p.scrapeArrival, maxInterval))
 	p.series, p.scrapeArrival = write.Series, now
-	p.previous, p.expectedSamples = p.newest.timestamp, p.newest.samples
+	copy(p.earlierSamples[1:], p.earlierSamples[:])
+	p.earlierSamples[0] = p.expectedSamples
+	p.previous, p.expectedSamples = p.newest.timestamp, p.newest.samples-p.newest.staleMarkers
 	p.newest = scrape{timestamp: write.Timestamp}
 }
 
@@ -224,13 +227,15 @@ func (p *producer) getSilence(servingTime int64) int64 {
 }
 
 // getFrontier returns the timestamp up to which no pane waits for the producer. A scrape is complete
-// once it is as large as the previous one, or after batchDeadline.
+// once it is as large as the previous one, or after batchDeadline. A producer with several scrape
+// paths repeats the size of an earlier scrape instead, and is certain to send only once per period.
 func (p *producer) getFrontier(now int64) int64 {
-	isComplete := (p.expectedSamples != 0 && p.newest.samples >= p.expectedSamples) || now-p.scrapeArrival >= batchDeadline
+	isComplete := (p.expectedSamples != 0 && p.newest.samples >= p.expectedSamples) || now-p.scrapeArrival >= batchDeadline ||
+		slices.Contains(p.earlierSamples[:], p.newest.samples)
 	if !isComplete {
 		return p.newest.timestamp - 1
 	}
-	return p.newest.timestamp + max(int64(p.interval)-1, 0)
+	return p.newest.timestamp + max(p.getPeriod()-1, 0)
 }
 
 // isOverdue reports whether the next write should have arrived. A producer that sends faster than
@@ -239,7 +244,7 @@ func (p *producer) isOverdue(now int64) bool {
 	if p.interval == 0 {
 		return now-p.lastArrival >= batchDeadline
 	}
-	return now-p.scrapeArrival >= min(int64(p.interval), 2*int64(p.arrivalGap))+overdueAfter
+	return now-p.scrapeArrival >= min(p.getPeriod(), 2*int64(p.arrivalGap))+overdueAfter
 }
 
 // getHold returns the highest watermark that protects the producer's backlog, or Unbounded if it
