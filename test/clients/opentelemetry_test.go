@@ -65,11 +65,19 @@ func TestOpenTelemetrySDKExportsWithPrometheusNames(t *testing.T) {
 	}
 }
 
-func TestOpenTelemetryDeltasAreRefusedWithTheRemedy(t *testing.T) {
+func TestOpenTelemetryDeltasAddUpOverTime(t *testing.T) {
 	t.Parallel()
 	nodeURL := startNode(t)
-	err := exportMeasurements(t, nodeURL, otlpmetrichttp.WithTemporalitySelector(sdk.DeltaTemporalitySelector))
-	require.ErrorContains(t, err, "OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative")
-	require.NoError(t, exportMeasurements(t, nodeURL))
-	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, nodeURL, "sum(count_over_time(http_requests_total[1h]))", time.Now().UnixMilli()))
+	for range 3 {
+		require.NoError(t, exportMeasurements(t, nodeURL, otlpmetrichttp.WithTemporalitySelector(sdk.DeltaTemporalitySelector)))
+		time.Sleep(2 * time.Millisecond) // Timestamps have a resolution of 1 ms.
+	}
+	now := time.Now().UnixMilli()
+	for expression, expected := range map[string]float64{
+		`sum_over_time(http_requests_total[1h])`:                    9,
+		`sum_over_time(http_duration_seconds_bucket{le="0.5"}[1h])`: 3,
+		`histogram_count(sum_over_time(payload_size_bytes[1h]))`:    6,
+	} {
+		require.Equal(t, map[string]float64{"{}": expected}, harness.Query(t, nodeURL, "sum("+expression+")", now), expression)
+	}
 }

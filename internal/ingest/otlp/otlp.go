@@ -1,9 +1,9 @@
 // Package otlp decodes OTLP/HTTP metrics requests into a batch.Batch, with
 // Prometheus's translator, and encodes the replies.
 //
-// Resources that differ get different labels. Data points that have no Prometheus
-// equivalent (no timestamp, a temporality other than cumulative, an unusable name) are
-// counted as refused; the others are kept.
+// Resources that differ get different labels. A delta is stored as it is, so that a
+// resent or late one counts once. Data points that have no Prometheus equivalent (no
+// timestamp or temporality, an unusable name) are counted as refused; the others are kept.
 package otlp
 
 import (
@@ -48,6 +48,7 @@ const (
 
 var translatorSettings = prometheusremotewrite.Settings{
 	AddMetricSuffixes:                    true,
+	AllowDeltaTemporality:                true,
 	PromoteResourceAttributes:            prometheusremotewrite.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: promotedAttributes}),
 	LookbackDelta:                        time.Duration(topology.LookbackDelta) * time.Millisecond,
 	LabelNameUnderscoreSanitization:      true,
@@ -197,11 +198,9 @@ func filterDataPoints[Point dataPoint](
 	metric pmetric.Metric, points dataPointSlice[Point], temporality pmetric.AggregationTemporality, refusals *batch.Refusals,
 ) int {
 	count := points.Len()
-	if temporality != pmetric.AggregationTemporalityCumulative {
+	if temporality != pmetric.AggregationTemporalityCumulative && temporality != pmetric.AggregationTemporalityDelta {
 		if refusals.Add(batch.Untranslatable, count) {
-			refusals.SetExample(batch.Untranslatable, "metric %.128q has temporality %s, not Cumulative; set "+
-				"OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, or use the Collector's deltatocumulative processor",
-				metric.Name(), temporality)
+			refusals.SetExample(batch.Untranslatable, "metric %.128q is neither cumulative nor delta", metric.Name())
 		}
 		return 0
 	}

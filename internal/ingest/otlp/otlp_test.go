@@ -71,20 +71,6 @@ func TestDecodeTranslatesAsPrometheusDoes(t *testing.T) {
 	}
 }
 
-func TestDeltaSumsAndHistogramsAreRefused(t *testing.T) {
-	body := strings.NewReplacer(`"aggregationTemporality": 2`, `"aggregationTemporality": 1`, `"..."`, `"temperature"`).Replace(exampleJSON)
-	output := batchtest.NewBatch([]byte(body))
-	_, err := JSON.Decode(t.Context(), output)
-	require.NoError(t, err)
-	var names []string
-	for index := range output.Rows {
-		names = append(names, string(serieskey.FindValue(output.GetKey(&output.Rows[index]), "__name__")))
-	}
-	require.Equal(t, []string{"temperature", "target_info"}, names)
-	require.Equal(t, 7, output.Refusals.GetTotal())
-	require.ErrorContains(t, output.Refusals.Err(), `metric "http.requests" has temporality Delta, not Cumulative`)
-}
-
 func TestResourcesThatDifferBecomeDifferentSeries(t *testing.T) {
 	metrics := pmetric.NewMetrics()
 	for _, pairs := range [][]string{
