@@ -105,34 +105,36 @@ func (e *Encoder) Matchers(matchers []*labels.Matcher) {
 
 // Decoder reads the values that an Encoder wrote.
 type Decoder struct {
-	rest    []byte
+	// Reads advance offset instead of reslicing data, which would be a GC write barrier.
+	data    []byte
+	offset  int
 	err     error
 	builder labels.ScratchBuilder
 }
 
 // NewDecoder returns a Decoder over data, which it does not copy.
-func NewDecoder(data []byte) *Decoder { return &Decoder{rest: data} }
+func NewDecoder(data []byte) *Decoder { return &Decoder{data: data} }
 
 // Err returns the first error.
 func (d *Decoder) Err() error { return d.err }
 
 // Finish returns the first error, or an error if unread bytes remain.
 func (d *Decoder) Finish() error {
-	if len(d.rest) > 0 {
-		d.Failf("%d trailing bytes", len(d.rest))
+	if len(d.Rest()) > 0 {
+		d.Failf("%d trailing bytes", len(d.Rest()))
 	}
 	return d.err
 }
 
 // Rest returns the unread bytes without consuming them.
-func (d *Decoder) Rest() []byte { return d.rest }
+func (d *Decoder) Rest() []byte { return d.data[d.offset:] }
 
 // Failf records an error unless there is one already, and ends the input.
 func (d *Decoder) Failf(format string, arguments ...any) {
 	if d.err == nil {
 		d.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	d.rest = nil
+	d.data, d.offset = nil, 0
 }
 
 // Version reads one byte and fails unless it is the expected format version.
@@ -144,12 +146,12 @@ func (d *Decoder) Version(format string, expected byte) {
 
 // Next returns the next size bytes, which alias the input, or nil on error.
 func (d *Decoder) Next(size int) []byte {
-	if uint(size) > uint(len(d.rest)) {
-		d.Failf("need %d bytes, %d remain", size, len(d.rest))
+	if uint(size) > uint(len(d.Rest())) {
+		d.Failf("need %d bytes, %d remain", size, len(d.Rest()))
 		return nil
 	}
-	value := d.rest[:size:size]
-	d.rest = d.rest[size:]
+	value := d.Rest()[:size:size]
+	d.offset += size
 	return value
 }
 
@@ -166,12 +168,12 @@ func (d *Decoder) Bool() bool { return d.Byte() != 0 }
 
 // Uvarint reads an unsigned varint.
 func (d *Decoder) Uvarint() uint64 {
-	value, size := binary.Uvarint(d.rest)
+	value, size := binary.Uvarint(d.Rest())
 	if size <= 0 {
 		d.Failf("truncated or oversized varint")
 		return 0
 	}
-	d.rest = d.rest[size:]
+	d.offset += size
 	return value
 }
 
@@ -185,8 +187,8 @@ func (d *Decoder) Varint() int64 {
 // least one byte, so the result is safe to allocate for.
 func (d *Decoder) Count() int {
 	count := d.Uvarint()
-	if count > uint64(len(d.rest)) {
-		d.Failf("count %d exceeds the %d remaining bytes", count, len(d.rest))
+	if count > uint64(len(d.Rest())) {
+		d.Failf("count %d exceeds the %d remaining bytes", count, len(d.Rest()))
 		return 0
 	}
 	return int(count)
