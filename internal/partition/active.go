@@ -98,12 +98,14 @@ func (r *Replica) AddActiveSeries(sums []int, groups []SeriesGroup) {
 // GetSeriesLimitLabel returns the name of the label whose values are the groups.
 func (s *Set) GetSeriesLimitLabel() string { return s.config.SeriesLimitLabel }
 
-// activePage holds one bit per series and generation, the newest generation first.
-type activePage [activeGenerations][activePageWords]uint64
+// activeWord holds a bit for each of 64 series and each generation, the newest generation first.
+type activeWord [activeGenerations]uint64
 
-func (p *activePage) getActiveBits(word uint32) (active uint64) {
-	for generation := range p {
-		active |= p[generation][word]
+type activePage [activePageWords]activeWord
+
+func (w *activeWord) getActiveBits() (active uint64) {
+	for _, generation := range w {
+		active |= generation
 	}
 	return active
 }
@@ -192,19 +194,23 @@ func (a *activeSeries) markActive(firstID store.SeriesID, mask uint64) {
 	if mask == 0 {
 		return
 	}
-	page, word := getOrCreatePage(&a.pages, firstID/activePageLength), firstID/64%activePageWords
-	if mask&^(page[0][word]|page[1][word]) != 0 {
-		a.countSeries(firstID, mask&^page.getActiveBits(word), 1)
+	word := a.getWord(firstID)
+	if added := mask &^ word.getActiveBits(); added != 0 {
+		a.countSeries(firstID, added, 1)
 	}
-	page[0][word] |= mask
+	word[0] |= mask
 }
 
 func (a *activeSeries) markEnded(id store.SeriesID) {
-	page, word, mask := getOrCreatePage(&a.pages, id/activePageLength), id/64%activePageWords, uint64(1)<<(id%64)
-	a.countSeries(id&^63, mask&page.getActiveBits(word), -1)
-	for generation := range page {
-		page[generation][word] &^= mask
+	word, mask := a.getWord(id), uint64(1)<<(id%64)
+	a.countSeries(id&^63, mask&word.getActiveBits(), -1)
+	for generation := range word {
+		word[generation] &^= mask
 	}
+}
+
+func (a *activeSeries) getWord(id store.SeriesID) *activeWord {
+	return &getOrCreatePage(&a.pages, id/activePageLength)[id/64%activePageWords]
 }
 
 // advanceClock starts at most one generation, so an outage expires no series.
@@ -218,11 +224,12 @@ func (a *activeSeries) advanceClock(clock int64) {
 		if page == nil {
 			continue
 		}
-		oldest := page[activeGenerations-1]
-		copy(page[1:], page[:])
-		clear(page[0][:])
-		for word := range uint32(activePageWords) {
-			isKnown := a.countSeries(uint32(pageIndex)*activePageLength+64*word, oldest[word]&^page.getActiveBits(word), -1)
+		for wordIndex := range uint32(activePageWords) {
+			word := &page[wordIndex]
+			oldest := word[activeGenerations-1]
+			copy(word[1:], word[:])
+			word[0] = 0
+			isKnown := a.countSeries(uint32(pageIndex)*activePageLength+64*wordIndex, oldest&^word.getActiveBits(), -1)
 			areAllKnown = areAllKnown && isKnown
 		}
 		if *page == (activePage{}) {
@@ -252,7 +259,7 @@ func (a *activeSeries) recountSeries() {
 	a.changes.Merge(a.counts, -1)
 	for pageIndex, page := range a.pages {
 		for word := uint32(0); page != nil && word < activePageWords; word++ {
-			a.countSeries(uint32(pageIndex)*activePageLength+64*word, page.getActiveBits(word), 1)
+			a.countSeries(uint32(pageIndex)*activePageLength+64*word, page[word].getActiveBits(), 1)
 		}
 	}
 	a.publishChanges()

@@ -18,8 +18,12 @@ func (a *activeSeries) encode(encoder *wire.Encoder) {
 	a.counts.encode(encoder)
 	a.baselines.encode(encoder)
 	encodePages(encoder, a.pages, func(page *activePage) {
-		for generation := range page {
-			encodeRuns(encoder, page[generation][:], 0)
+		var column [activePageWords]uint64
+		for generation := range activeGenerations {
+			for index := range page {
+				column[index] = page[index][generation]
+			}
+			encodeRuns(encoder, column[:], 0)
 		}
 	})
 }
@@ -30,8 +34,12 @@ func (a *activeSeries) decode(decoder *wire.Decoder) {
 	a.counts.decode(decoder)
 	a.baselines.decode(decoder)
 	a.pages = decodePages(decoder, activePageLength, func(page *activePage) {
-		for generation := range page {
-			decodeRuns(decoder, page[generation][:], 0)
+		var column [activePageWords]uint64
+		for generation := range activeGenerations {
+			decodeRuns(decoder, column[:], 0)
+			for index := range page {
+				page[index][generation] = column[index]
+			}
 		}
 	})
 }
