@@ -297,7 +297,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	key.bases, key.shardKey = bases.id, j.shardKey.getID()
 	f := c.familiesByKey[key]
 	if f == nil {
-		f = &family{familyKey: key, program: newProgram(bases), allSteps: j.steps, ages: emptyAges}
+		f = &family{familyKey: key, program: newProgram(bases, key.mode == recurringMode), allSteps: j.steps, ages: emptyAges}
 		f.profileLabels = f.addProfileLabels(c.ctx)
 		c.families, c.familiesByKey[key] = append(c.families, f), f
 	}

@@ -33,6 +33,9 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 	partition := &c.partitions[partitionIndex]
 	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases)
+	if f.jobs[0].shardKey != nil {
+		changes = c.selectChanges(f, partition.Reader, changes)
+	}
 	if len(changes) == 0 {
 		return nil
 	}
@@ -51,6 +54,31 @@ func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 		return units
 	}
 	return f.planKeyedCorrections(partition, changes, steps)
+}
+
+// selectChanges removes, in place, the changes whose series no selector of f matches.
+func (c *call) selectChanges(f *family, reader *store.Reader, changes []store.LateChange) []store.LateChange {
+	w, selected := c.workers.Get().(*worker), changes[:0]
+	var selectors []int
+	for index := range f.program.shapes {
+		if f.program.shapes[index].kind == selectShape {
+			selectors = append(selectors, index)
+		}
+	}
+	var rows sourceScan
+	for chunk := range slices.Chunk(changes, maxShardSeries) {
+		w.attachPrivately(f.program, reader, listChangedSeries(chunk))
+		rows.collectRows(&w.binder, selectors)
+		for _, change := range chunk {
+			if len(rows.ids) > 0 && rows.ids[0] == change.ID {
+				selected, rows.ids = append(selected, change), rows.ids[1:]
+			}
+		}
+		f.sharedWork.add(w.binder.work)
+		w.detachShard()
+	}
+	c.workers.Put(w)
+	return selected
 }
 
 // planKeyedCorrections returns units for all series that share their key with a change.

@@ -32,7 +32,7 @@
 //   - A digest stands for the interior of a window over 80 minutes, and slides with
 //     it. A first read builds it from block headers (window/long.go).
 //
-// Lookaheads serve selectors, rate, increase, delta, irate, idelta, and sum, avg, count, min, max,
+// Lookaheads serve selectors, timestamp, rate, increase, delta, irate, idelta, and sum, avg, count, min, max,
 // first, last and present_over_time. Other functions, native histograms, sums over NaN
 // or infinity, and digests with over 512 resets scan whole windows.
 //

@@ -27,7 +27,7 @@ func listLongWindowSummaries() (summaries []compiler.Summary) {
 			"irate(%s[1m])", "rate(%s[10m] offset 37s)", "sum by (instance) (rate(%s[9m]))", "sum by (instance) (rate(%s[22m]))", "max by (instance) (%s)",
 			`rate(%s{service="db",code!="404",le!="2"}[4m] offset 5s)`, `rate(%s{le!="0.5",code!="200"}[1m] offset 5s)`, `sum_over_time(%s{service="web"}[3m] offset 5s)`,
 			"avg_over_time(%s[11m])", "sum_over_time(%s[50s])", "count_over_time(%s[4m])", "sum by (instance) (sum_over_time(%s[7m]))",
-			"%s", "%s offset 50s", "delta(%s[3m])", "first_over_time(%s[2m])", "last_over_time(%s[20s])", "present_over_time(%s[1m])",
+			"%s", "timestamp(%s)", "%s offset 50s", "delta(%s[3m])", "first_over_time(%s[2m])", "last_over_time(%s[20s])", "present_over_time(%s[1m])",
 			"min_over_time(%s[13m])", "min_over_time(%s[10s])", "max_over_time(%s[6m])", "max_over_time(%s[90s] offset 1m)",
 		} {
 			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf(format, name), Merge: cell.Rows})
@@ -192,7 +192,7 @@ func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
 
 // The series of one scrape end, with or without a stale marker, and some resume.
 func TestLookaheadKeepsEndedSeriesInTheirRun(t *testing.T) {
-	summaries := []compiler.Summary{{Local: "m", Merge: cell.Rows}, {Local: "sum_over_time(m[2m])", Merge: cell.Sum}}
+	summaries := []compiler.Summary{{Local: "m", Merge: cell.Rows}, {Local: "timestamp(m)", Merge: cell.Rows}, {Local: "sum_over_time(m[2m])", Merge: cell.Sum}}
 	for _, function := range []string{"rate", "delta", "irate", "idelta", "sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time"} {
 		for _, width := range []string{"40s", "4m", "2h"} {
 			summaries = append(summaries, compiler.Summary{Local: fmt.Sprintf("%s(m[%s])", function, width), Merge: cell.Rows})

@@ -18,6 +18,8 @@ type program struct {
 	// slotCount bounds programShape.slot.
 	slotCount int
 
+	// separateLookaheads gives each lookahead a source, which has only the series that need it.
+	separateLookaheads        bool
 	bases                     baseSet
 	nodeIndexes, shapeIndexes map[identity]int
 }
@@ -46,6 +48,8 @@ type sourceKey struct {
 	name     string
 	selector identity // only if there is no single name
 	offset   int64
+	// lookahead is set only if the program has separateLookaheads.
+	lookahead window.LookaheadKey
 }
 
 // source is one scan. It reads the series of any of its selectors.
@@ -63,8 +67,8 @@ type column struct {
 	selectors   []int
 }
 
-func newProgram(bases baseSet) *program {
-	return &program{bases: bases, nodeIndexes: map[identity]int{}, shapeIndexes: map[identity]int{}}
+func newProgram(bases baseSet, separateLookaheads bool) *program {
+	return &program{bases: bases, separateLookaheads: separateLookaheads, nodeIndexes: map[identity]int{}, shapeIndexes: map[identity]int{}}
 }
 
 func (p *program) addShape(s *shape) int {
@@ -123,6 +127,9 @@ func (p *program) addColumn(leaf *node, selector int) int {
 	key := sourceKey{name: leaf.shape.name, offset: leaf.window.Offset}
 	if leaf.shape.hasMixedNames {
 		key.selector = leaf.shape.id
+	}
+	if p.separateLookaheads {
+		key.lookahead = leaf.window.GetLookaheadKey()
 	}
 	sourceIndex := slices.IndexFunc(p.sources, func(s source) bool { return s.key == key })
 	if sourceIndex < 0 {

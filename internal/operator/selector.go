@@ -143,17 +143,34 @@ func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
 	return &binding{rowCount: len(positions), indexes: slices.Clone(positions)}
 }
 
+// labelScratch holds the buffers for reading labels outside a unit.
+type labelScratch struct {
+	table  store.LabelTable
+	column store.LabelColumn
+	rows   []labels.Label
+	ends   []int32
+}
+
+var labelScratchPool = sync.Pool{New: func() any { return new(labelScratch) }}
+
+func acquireLabelScratch() *labelScratch { return labelScratchPool.Get().(*labelScratch) }
+
+func (s *labelScratch) release() {
+	s.table.Clear()
+	labelScratchPool.Put(s)
+}
+
 // visitLabelValues calls visit with convert of one label of each of ids.
 // It converts a value that neighboring series repeat only once.
 func visitLabelValues[T any](reader *store.Reader, ids []store.SeriesID, name string, convert func(value string) T, visit func(position int, converted T)) {
-	var table store.LabelTable
-	defer table.Clear()
-	var column store.LabelColumn
+	scratch := acquireLabelScratch()
+	defer scratch.release()
+	table, column := &scratch.table, &scratch.column
 	var converted []T
 	for start := 0; start < len(ids); start += maxShardSeries {
 		batch := ids[start:min(start+maxShardSeries, len(ids))]
 		table.Load(reader, batch)
-		table.ReadColumn(&column, name)
+		table.ReadColumn(column, name)
 		converted = converted[:0]
 		for _, value := range column.Values {
 			converted = append(converted, convert(value))

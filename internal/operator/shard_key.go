@@ -83,17 +83,15 @@ func (k *shardKey) hashSeries(reader *store.Reader, ids []store.SeriesID) []keyH
 		}
 		return hashes
 	}
-	var table store.LabelTable
-	defer table.Clear()
-	var rows []labels.Label
-	var ends []int32
+	scratch := acquireLabelScratch()
+	defer scratch.release()
 	keepKeyLabels := vector.NewGrouping(k.names, true)
 	for first := 0; first < len(ids); first += maxKeyedShardSeries {
-		table.Load(reader, ids[first:min(first+maxKeyedShardSeries, len(ids))])
-		rows, ends = table.ReadRows(rows[:0], ends[:0])
+		scratch.table.Load(reader, ids[first:min(first+maxKeyedShardSeries, len(ids))])
+		scratch.rows, scratch.ends = scratch.table.ReadRows(scratch.rows[:0], scratch.ends[:0])
 		var start int32
-		for offset, end := range ends {
-			for seed, label := range keepKeyLabels(rows[start:end]) {
+		for offset, end := range scratch.ends {
+			for seed, label := range keepKeyLabels(scratch.rows[start:end]) {
 				hashes[first+offset] += k.hashLabel(label.Name, label.Value, seed)
 			}
 			start = end

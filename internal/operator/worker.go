@@ -68,17 +68,27 @@ func (c *call) runUnit(u *unit) {
 		u.shard.bindingBytes += w.binder.addedBytes
 		c.cache.account.Add(w.binder.addedBytes + w.binder.addedGroupBytes)
 	} else {
-		w.privateBindings = sliceutil.Resize(w.privateBindings, u.family.program.slotCount)
-		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, w.privateBindings)
+		w.attachPrivately(u.family.program, u.partition.Reader, u.shard.ids)
 		w.evaluateShard(c, u)
-		clear(w.privateBindings)
 	}
 	c.cache.checkReader(u.partition.Reader)
-	clear(w.jobs)
-	w.binder.detach()
+	w.detachShard()
 	if w.current.shared.Bytes()+w.current.temporary.Bytes() <= maxRetainedBytes {
 		c.workers.Put(w)
 	}
+}
+
+// attachPrivately attaches the binder to series without cached bindings.
+func (w *worker) attachPrivately(p *program, reader *store.Reader, ids []store.SeriesID) {
+	w.privateBindings = sliceutil.Resize(w.privateBindings, p.slotCount)
+	w.binder.attach(p, reader, ids, w.privateBindings)
+}
+
+func (w *worker) detachShard() {
+	clear(w.privateBindings)
+	clear(w.jobs)
+	w.privateBindings = w.privateBindings[:0]
+	w.binder.detach()
 }
 
 // listActiveJobs sets w.jobs and returns the sum of their weights in the scans.

@@ -113,6 +113,8 @@ func (p *Replayer) repairEndedRows(spec *Spec, first int, points []float64) {
 		case ended.sampleCount > to.getOrdinal():
 		case spec.Function.IsExtrapolated():
 			points[row] = p.extrapolateEndedRow(spec, from, ended)
+		case spec.Function == Timestamp:
+			points[row] = getSampleTime(ended.lastTime, p.lastValues[row])
 		case spec.Function == Count:
 			points[row] = float64(count)
 		case spec.Function == Average:

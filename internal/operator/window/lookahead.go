@@ -37,7 +37,7 @@ type LookaheadKey struct {
 }
 
 var lookaheadKinds = [StandardVariance + 1]LookaheadKind{
-	Instant: instantKind, Delta: boundsKind, Count: boundsKind, First: boundsKind, Last: boundsKind, Present: boundsKind,
+	Instant: instantKind, Timestamp: instantKind, Delta: boundsKind, Count: boundsKind, First: boundsKind, Last: boundsKind, Present: boundsKind,
 	Rate: counterKind, Increase: counterKind, InstantRate: counterKind, InstantDelta: boundsKind,
 	Sum: sumKind, Average: sumKind, Minimum: minimumKind, Maximum: maximumKind,
 }

@@ -103,7 +103,7 @@ func (p *Replayer) locateWindows(r *run, ends matrix.Steps, columns []Column) {
 		for i := range columns {
 			first := r.samples.countOlder(min(age+columns[i].Spec.Width, p.expiredAge))
 			p.bounds = append(p.bounds, first)
-			if columns[i].Spec.Function != Instant {
+			if p.lookahead.key.Kind != instantKind {
 				r.values.prefetchRow(first)
 			}
 		}
@@ -170,6 +170,10 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 		copy(points, p.lastValues)
 	case spec.Function == InstantRate || spec.Function == InstantDelta:
 		return p.evaluateLastPair(spec.Function, first, points)
+	case spec.Function == Timestamp:
+		for row, value := range p.lastValues {
+			points[row] = getSampleTime(p.lookahead.lastEnd-p.run.samples.get(p.last).getAge(), value)
+		}
 	case spec.Function == First:
 		copy(points, p.getValues(first, 1))
 	case kind == boundsKind:

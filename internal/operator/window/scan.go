@@ -141,3 +141,11 @@ func computeVariance(values []float64) float64 {
 	}
 	return squares.round() / float64(len(values))
 }
+
+// getSampleTime returns the point of Timestamp for a sample, which may be a stale marker.
+func getSampleTime(timestamp int64, value float64) float64 {
+	if matrix.IsAbsent(value) {
+		return matrix.Absent
+	}
+	return float64(timestamp) / 1000
+}

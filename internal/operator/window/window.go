@@ -252,8 +252,8 @@ func (k *Kernel) evaluateInstant(input *samples, output []float64) {
 		return
 	}
 	for step, point := range output {
-		if !matrix.IsAbsent(point) {
-			output[step] = float64(input.timestamps[to[step]-1]) / 1000
+		if k.to[step] > 0 {
+			output[step] = getSampleTime(input.timestamps[k.to[step]-1], point)
 		}
 	}
 }
