@@ -38,6 +38,10 @@ const (
 	DefaultReplaceAfter = 10 * time.Minute
 )
 
+// The metadata group's election timeout grows by its base value for each nodesPerElectionTimeout nodes.
+// A new coordinator dials every node, and that load must not cause the next election.
+const nodesPerElectionTimeout = 400
+
 // Published is an epoch that queries may read, with its count of producers and of lagging ones.
 type Published = metadata.Published
 
@@ -154,6 +158,7 @@ func (s *Service) openHost() (err error) {
 		Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
 		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange,
 		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval, Budget: s.config.Budget,
+		GetMetadataTimeoutFactor: func() uint64 { return 1 + uint64(len(s.Map().Nodes)/nodesPerElectionTimeout) },
 	})
 	if err != nil {
 		return err

@@ -39,6 +39,9 @@ type Config struct {
 
 	// TickInterval is the unit of heartbeat and election timeouts: 100 ms.
 	TickInterval time.Duration
+	// GetMetadataTimeoutFactor, optional, returns the multiple of TickInterval at which the metadata
+	// group ticks, at least 1. It must not block or call the Host.
+	GetMetadataTimeoutFactor func() uint64
 	// FlushInterval is the longest delay of an enqueued command: 40 ms.
 	FlushInterval time.Duration
 	// MaxLogBytes is the size that the write-ahead log is kept under by forcing
@@ -65,6 +68,9 @@ func (c *Config) setDefaults() {
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
 	if c.OnChange == nil {
 		c.OnChange = func(GroupID) {}
+	}
+	if c.GetMetadataTimeoutFactor == nil {
+		c.GetMetadataTimeoutFactor = func() uint64 { return 1 }
 	}
 	if c.ResolveAddress == nil {
 		c.ResolveAddress = func(topology.NodeID) string { return "" }

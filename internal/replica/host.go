@@ -233,7 +233,9 @@ func (h *Host) runTicker() {
 			h.tickCount++
 			h.network.tick()
 			for _, g := range *h.groups.Load() {
-				g.tick()
+				if g.id != MetadataGroup || h.tickCount%h.config.GetMetadataTimeoutFactor() == 0 {
+					g.tick()
+				}
 			}
 			h.updateMemoryAccount()
 		})
