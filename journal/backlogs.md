@@ -57,3 +57,17 @@ Restarting every timeout at each outage would let a flapping cluster wait foreve
 |---|---|---|
 | 9 minutes | not run | Nothing lost; readable and evaluated 57 s after the restart |
 | 12 minutes | vmagent's oldest 11 scrapes refused | Nothing lost; readable 102 s after the restart |
+
+## Late scrapes after an outage
+
+After outages of 11 to 20 minutes, the fault checker's watermark was current after 185 to 190 s, with a limit of 180 s. A seventh of its scrapes are minutes late.
+
+Wrong guess: that one late scrape restarting the timeout of its gap was the whole cause. Commit 9af9d70 fixed that, and the simulation showed 101 s, but the checker still took 170 s. The simulated lateness had ended before the timeout did. With lateness of up to 12 minutes, the simulation showed the other cause: among 60 producers, two late scrapes of one nearly always arrive within half an interval, which counted as a flowing backlog.
+
+No threshold separates the two, so each older scrape now gives every gap one more period. A backlog that arrives at the rate of the clock keeps its gaps open in any order; before, random order needed twice that rate. The price: a backlog that arrives newest first and slower than the clock eventually times out.
+
+| Seconds until current after 20 minutes; ten simulated runs | 5% late | 15% late | 30% late |
+|---|---|---|---|
+| Before | 108 to 121 | 121 to 206 | 216 to 328 |
+| 9af9d70 | 108 to 121 | 120 to 206 | 206 to 328 |
+| One period per scrape | 111 to 126 | 140 to 151 | 186 to 236 |

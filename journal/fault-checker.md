@@ -131,7 +131,7 @@ Levels change every 20 to 45 s, so one step that lacks one scrape often moves a 
 
 The doubled step appeared in one CI run, and in none of the dozens of other runs with witnesses. So passing runs are weak evidence for its fix; the unit test is the evidence.
 
-**Open: the watermark after a long outage.** With the witnessed series, whose scrapes keep arriving minutes late, it was current about 185 to 190 s after outages of 11 to 20 minutes. The limit is 180 s, and was not raised. All five such runs from d33f398 on failed on that alone, one of them without the delayed sender. The fleet alone takes about 102 s. One late scrape inside a gap restarts the 95 s timeout of the part before it. Keeping the gap's old time was rejected: the same field shows that a shuffled backlog is still arriving, so samples could be refused. A fix needs a second time per scrape in the tracker's checkpoint.
+**The watermark after a long outage.** With the witnessed series, whose scrapes keep arriving minutes late, it was current about 185 to 190 s after outages of 11 to 20 minutes. The limit is 180 s, and was not raised. All five such runs from d33f398 on failed on that alone, one of them without the delayed sender. The fleet alone takes about 102 s. One late scrape inside a gap restarts the 95 s timeout of the part before it. Keeping the gap's old time was rejected: the same field shows that a shuffled backlog is still arriving, so samples could be refused. The [fix](backlogs.md#late-scrapes-after-an-outage) has a second time per scrape in the tracker's checkpoint.
 
 ### Mistakes in the test
 

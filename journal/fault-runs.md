@@ -23,7 +23,7 @@ The da79500 runs used earlier forms of the fleet's rules. After outages of 11 mi
 | 9 of random faults, one with 8 MiB of summary memory: 133 faults | 3ee33a9 | Passed |
 | A rolling upgrade of five nodes to a build with the next cluster version | 3ee33a9 | Passed |
 | `go test ./test/faults` | 3ee33a9 | **`counted-once`**, fixed in ba2037e |
-| Outages of 12 and 11 minutes, with witnesses | 3ee33a9, 2c1a4c9 | **`liveness`**, still open |
+| Outages of 12 and 11 minutes, with witnesses | 3ee33a9, 2c1a4c9 | **`liveness`**, [fixed later](backlogs.md#late-scrapes-after-an-outage) |
 | 8 of random faults: 98 faults | 2c1a4c9 | Passed |
 | 18 random faults, built with `-race` | 9e5727a | Passed, no data race |
 | 10 runs of 61 faults, 8 of them with `maintain-all` and `kill-all` | ba2037e | Passed |

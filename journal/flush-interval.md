@@ -22,3 +22,14 @@
 | 40 ms again | 133, 130, 96 | 24.6, 24.6, 24.2 |
 
 The interval is again 40 ms, or 25 ms in a busy cluster.
+
+## Sparse writes
+
+Below two arrivals per interval, a delay saves under half of the flushes and still sets the p99. Such writes are now flushed at once. One node with 1,000 hosts and no queries, side by side on a shared machine for 2 minutes, once; the p99 is of the last 2 s.
+
+| Workload | ns of CPU per sample: before, after | Write p99, ms |
+|---|---|---|
+| Real clients, about 30 requests/s | 3,233; 3,415 | 41.5; 11.5 |
+| Kubernetes, about 11 requests/s | 3,693; 3,624 | 15.0; 17.2 |
+
+At 3,000 hosts the rate is above the threshold, and the wait stays.

@@ -36,7 +36,9 @@ A series now remembers where its last gap ends. Before that time, a standby's sa
 
 ## Deltas
 
-OTLP deltas raised a similar choice. Accumulating them makes `rate` work, but a late delta would change every later sample, and saved samples are immutable. They are stored as sent.
+OTLP deltas raised a similar choice. Accumulating them makes `rate` work, but a late delta would change every later sample, and saved samples are immutable. They are stored as sent, so `rate` misreads them.
+
+Refusing them, as Prometheus does by default, was commit b8e4954. It was reverted: a sender that exports only deltas could write nothing. A zero after each start time would make every delta a counter reset, with no state. That was rejected on paper: it halves the mean distance between samples, so `rate` stops extrapolating to the edges of its window and reads up to 15% low for deltas of 60 s over 5 minutes, which looks plausible. It also changes `avg_over_time` and `count_over_time`.
 
 ## A gap of 30 s, not 36
 
@@ -50,4 +52,15 @@ The gap exceeded two intervals only if the standby scrapes within 6 s after the 
 
 A handover follows from timestamps, so all series of a scrape make it at the same scrape, in either arrival order. It needs an interval over 12 s; at 12 s the old bound is already 30 s. Three senders 5 s apart would pass a series around for ever, so a second handover waits 10 minutes.
 
-Simulating a million shuffled backlogs showed an older fault. The interval doubled with each consecutive gap, so a later gap went unnoticed and the standby's samples in it were dropped. A sender's own gaps now lengthen the interval by only 1/128 per sample. Consecutive takeovers still double it, because they look the same as a longer interval: about 4 in 100,000 fully shuffled backlogs, with one sender down for a part, keep a gap of over three intervals plus 6 s.
+Simulating a million shuffled backlogs showed an older fault. The interval doubled with each consecutive gap, so a later gap went unnoticed and the standby's samples in it were dropped. A sender's own gaps now lengthen the interval by only 1/128 per sample. Consecutive takeovers still doubled it, because they look the same as a longer interval: about 4 in 100,000 fully shuffled backlogs, with one sender down for a part, kept a gap of over three intervals plus 6 s.
+
+## Consecutive takeovers
+
+The saved timestamps cannot tell a longer interval from a shuffle. But a longer interval predicts exactly one standby sample, at the offset that the last two takeovers showed. Only that one is now dropped, and the interval stays. The offset fits in the padding of the 40 bytes. Learning the standby's own interval from its dropped samples was not built: they would have to enter the log.
+
+| 2 million shuffled backlogs, in a throwaway simulation | Gaps over three intervals plus 6 s | Longest gap, against that bound |
+|---|---|---|
+| Doubling | 81 | 56.5 s over |
+| One predicted sample | 0 | 8.9 s under |
+
+The rule decides which samples are saved, and replicas replay from different checkpoints. So the new rule has its own command kind, and the old kind still doubles.

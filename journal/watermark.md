@@ -39,3 +39,12 @@ A sender on the same machine confirms a wrong clock, so retention has its own ru
 ## Cost
 
 A report over 60,000 producers takes 2.7 ms (`BenchmarkProgressOf60000Producers`), spread over the leaders, two to four times a second: about 0.01 cores in the whole cluster. An incremental histogram was not worth building.
+
+## Kubelets delayed every pane
+
+A kubelet's three scrape paths are one producer. A small scrape after a large one looked incomplete for 5 s, and the shortest gap predicted scrapes that never came, which were awaited for 6 s. Kubelets are 4% of the producers, so some always did that. A scrape is now also complete when it repeats the size of an earlier one, stale markers do not count toward the expected size, and the next scrape is due after the longest usual gap.
+
+| 1,500 simulated producers and 100 kubelets, every 30 s | Slowest close before | After | Late writes before, after |
+|---|---|---|---|
+| Delays up to 0.5 s | 6.25 s | 0.5 s | 0, 0 |
+| Delays up to 5 s | 9.5 s | 5.0 s | 0, 24 of 72,011 |

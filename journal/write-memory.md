@@ -39,3 +39,19 @@ The remaining excess was the one command, of any size, that each leader could al
 |---|---|---|
 | Whole commands | 225,000; 240,000; 230,000 | 0.60, 0.66, 0.63 |
 | Partial commands | 200,643; 200,728; 200,946 | 0.75, 1.03, 1.09 |
+
+## Exact limits
+
+The excess follows the followers' lag. Wrong guess: that it came from the minimum part per commit. With a hundredth of that minimum, three leaders on a busy machine still admitted 19,004, 19,195 and 19,541 series for a bound of 19,000.
+
+| Option | Verdict |
+|---|---|
+| A quota per partition, decided in the log | Unfair to a large exporter, and it converges by one barrier per round. Not built |
+| Reserve on every replica's node | Needs a release, and a timeout for a dead leader. Not built |
+| Record a claim, then read the other leaders' counts and claims | Chosen: no state on the peer. Exactly 19,000 in nine of nine runs |
+
+It costs one round trip per message with new series, and only within a million series of a limit.
+
+The bits and counts are now in the checkpoint. Before, a restarted node counted from 0 until every series had been scraped again.
+
+A limit per job does not protect the other jobs if they already hold over a fifth of the node's limit, or if that limit was lowered. A reserve closed to large jobs would refuse a large steady job before a small exploding one. It is therefore closed by growth over a 30-minute moving average. The price: a new cluster with one job gets 95% of the limit at first.

@@ -1,0 +1,52 @@
+# Forwarded writes, and the floor of each stage
+
+## Problem
+
+On three machines with real clients, writes took about 75 of 180 profiled CPU-seconds: 1,600 ns per sample, all copies included. The profile is of commit b936e8a, over 30 s and 47 million samples. The floors are estimates, not measurements.
+
+| Stage | ns per sample | Floor | Basis of the floor |
+|---|---|---|---|
+| HTTP and its system calls | 170 | 50 | Two calls of 20 µs per request of 800 samples |
+| Decompress | 59 | 32 | The library with its input in the cache |
+| Decode and hash | 142 | 60 | The hash, and one pass over 250 bytes |
+| Route, forward, resolve, encode | 250 | 50 | One overlapped cache miss, and two copies |
+| Peer transport and Raft | about 250 | 60 | 240 frames a second each way, and 15 bytes |
+| Log | 100 | 60 | 360 appends a second with fsync, at 250 µs |
+| Apply, three times | 350 | 120 | Two overlapped cache misses per copy |
+| Scheduler | about 210 | 40 | One thread wake-up per request |
+
+No stage is over a quarter of the whole, so no single change can give much. On one node with 1,000 hosts a sample costs 3,300 ns, of which the handler and apply are about a quarter. The rest is paid per flush, per tick, per partition and per wake-up.
+
+## Resolving on the follower
+
+A receiving node with a replica now sends the finished command (43ba557). That was [rejected earlier](write-path.md#labels-series-and-syncs), because a forced recovery can give a lost series' ID to another. The command carries the follower's Raft term, which such a recovery raises. A second check, of one series' ID, was redundant and was removed. After any failure the share goes by hashes.
+
+| Full size, one run each | Before | After |
+|---|---|---|
+| Forwarded bytes per received sample | 12.6 | 3.9 |
+
+The follower also knows which series are new, so their keys need no second round trip. The body is now evicted after that lookup: decompressing it again had been half of snappy's time on Kubernetes. A standby sender's samples do not leave the node.
+
+## Sharing calls
+
+Messages for one peer wait up to 8 ms to share a call, if another is unanswered (fb04ee6). Three processes on an otherwise idle machine, 1.56 million samples/s, three alternating runs of 12 s:
+
+| | Calls/s | ns per sample | Write p99, ms |
+|---|---|---|---|
+| One call per message | 1,840 | 1,932; 1,872; 1,888 | 33 |
+| Shared calls | 720 | 1,791; 1,633; 1,884 | 39 |
+
+The gain is about 5%, and the ranges overlap. Delaying frames by 5 ms in the transport gave 5% too, in two runs side by side on a shared machine, but it delays the replies as well. Sending just before the leader's flush was rejected on paper: each miss costs a whole interval, which would set the p99.
+
+## Smaller changes
+
+| Change | Measure, one run on a shared machine | Before | After |
+|---|---|---|---|
+| Apply the writes of one log entry together | Apply's time over snappy's, with batches that mix hosts | 1.8 | 1.4 |
+| Copy labels that are already encoded | ns to decode a sample with unsorted labels | 409 | 227 |
+| The same, with each label encoded once | The same for remote write 2.0 | 549 | 286 |
+| No change, as a control | The same for sorted labels | 151 | 119 |
+
+`wire.Decoder` resliced a pointer field at each read. During garbage collection that is a write barrier, and barriers took 7 of the 84 CPU-seconds of writes on an overloaded Kubernetes cluster. It now advances an offset. That gain was not measured by itself.
+
+Not built: hashing a key before its labels are checked, and checking only unknown ones. It would save about 35 ns, and decode the requests of senders with unsorted labels twice.
