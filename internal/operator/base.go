@@ -118,7 +118,7 @@ func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel str
 	for _, group := range groups {
 		group.Range(func(label labels.Label) {
 			// A row has the partition label of its series, and all others if it is one series.
-			if label.Name == partitionLabel || x.shardKey == nil && !schema.IsMetadataLabel(label.Name) {
+			if label.Name == partitionLabel || x.shardKey == nil && !schema.IsMetadataLabel(label.Name) && label.Name != compiler.RestLabel {
 				names[label.Name] = true
 			}
 		})

@@ -2,7 +2,9 @@ package operator_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -136,4 +138,23 @@ func TestSummaryStaysInTheFamilyOfOneWithWiderPanes(t *testing.T) {
 	require.Equal(t, []float64{5}, f.evaluateValues(narrow))
 	familyCount, _ := f.evaluator.SweepCache(0)
 	require.Equal(t, 1, familyCount)
+}
+
+func TestProjectedRowsKeepTheirIdentity(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	f.appendPod(1, start, 5, false)
+	f.appendPod(8, start, 5, false)
+	f.Publish(start)
+	request := operator.Request{Summary: compiler.Summary{Local: "usage", Merge: cell.Rows, Grouping: []string{"__name__", "pod"}}, Steps: f.listLastPanes(1)}
+	result, err := finalizeResult(f.evaluate(request))
+	require.NoError(t, err)
+	podsByHash := map[string][]string{}
+	for _, set := range result.Matrix.Labels {
+		hash := set.Get(compiler.RestLabel)
+		require.Equal(t, newLabels("usage", compiler.RestLabel, hash, "pod", set.Get("pod")), set)
+		podsByHash[hash] = append(podsByHash[hash], set.Get("pod"))
+	}
+	require.Equal(t, [][]string{{"1", "8"}, {"1", "8"}}, slices.Collect(maps.Values(podsByHash)))
+	request.Groups = result.Matrix.Labels[:1]
+	require.Equal(t, []float64{5}, f.evaluateValues(request))
 }

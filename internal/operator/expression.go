@@ -109,7 +109,7 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 		return nil, err
 	}
 	if c.spec.Merge == cell.Rows {
-		c.groups = c.root.shape.newResultShape()
+		c.groups = c.root.shape.newResultShape(summary.Grouping)
 	} else {
 		c.groups = c.root.shape.group(summary.Grouping, summary.Without)
 	}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -119,11 +120,34 @@ func (s *shape) group(grouping []string, without bool) *shape {
 	return result
 }
 
-// newResultShape returns the shape that keeps the labels of the rows of s.
-func (s *shape) newResultShape() *shape {
-	result := s.newRelabel("result", vector.KeepAll)
+// newResultShape returns the shape that keeps the labels of the rows of s: keptNames, or all if that is empty.
+func (s *shape) newResultShape(keptNames []string) *shape {
+	result := s.newRelabel(fmt.Sprintf("result %q", keptNames), vector.KeepAll)
 	result.kind = resultShape
+	if len(keptNames) > 0 {
+		result.transform = func(set []labels.Label) []labels.Label { return projectLabels(set, keptNames) }
+	}
 	return result
+}
+
+// projectLabels replaces, in place, the labels that are not in keptNames with their hash in compiler.RestLabel.
+func projectLabels(set []labels.Label, keptNames []string) []labels.Label {
+	kept, dropped := set[:0], make([]byte, 0, 1024)
+	for _, label := range set {
+		if slices.Contains(keptNames, label.Name) {
+			kept = append(kept, label)
+			continue
+		}
+		for _, text := range [...]string{label.Name, label.Value} {
+			dropped = append(binary.AppendUvarint(dropped, uint64(len(text))), text...)
+		}
+	}
+	if len(dropped) == 0 {
+		return kept
+	}
+	hash := xxh3.Hash128(dropped).Bytes()
+	index, _ := slices.BinarySearchFunc(kept, compiler.RestLabel, func(label labels.Label, name string) int { return strings.Compare(label.Name, name) })
+	return slices.Insert(kept, index, labels.Label{Name: compiler.RestLabel, Value: string(hash[:])})
 }
 
 // listStoredNames returns the storedNames of a grouping of s, or nil.
