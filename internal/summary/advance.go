@@ -214,6 +214,9 @@ func uniteRuns(a, b []matrix.Steps) (united []matrix.Steps) {
 // runTransition pulls the new panes and the corrections of sets, with one request
 // per node, and commits them (I7).
 func (o *owner) runTransition(ctx context.Context, move *transition, batch evaluation) {
+	if move.lane == laneMain {
+		defer o.service.config.Queue.BeginAdvance()()
+	}
 	start := time.Now()
 	changes := o.service.evaluate(ctx, batch)
 	o.commitChanges(ctx, batch, move.sets, changes)

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sort"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -37,58 +34,117 @@ func (o *owner) serveRead(ctx context.Context, r *activeRead) {
 	if r.epoch.Number == 0 {
 		closedCount = 0
 	}
-	heldCount, parts, uncovered := o.readTiles(ctx, r, r.Steps.Slice(0, closedCount))
-	for _, steps := range append(uncovered, r.Steps.Slice(closedCount, r.Steps.Count)) {
-		if steps.Count > 0 && r.result.Err == nil {
-			parts = append(parts, o.service.rebuildSteps(ctx, r, steps))
+	reader := &tileReader{owner: o, activeRead: r, pending: []matrix.Steps{r.Steps.Slice(0, closedCount)}}
+	for len(reader.pending) > 0 && r.result.Err == nil {
+		// No cell is read before all scans have ended, so a read that times out or restarts wastes no work.
+		for _, run := range reader.acquireRuns(ctx) {
+			reader.readRun(ctx, run)
 		}
 	}
-	r.joinParts(r.Steps.Slice(heldCount, r.Steps.Count), parts)
+	for _, steps := range append(reader.uncovered, r.Steps.Slice(closedCount, r.Steps.Count)) {
+		if steps.Count > 0 && r.result.Err == nil {
+			reader.parts = append(reader.parts, o.service.rebuildSteps(ctx, r, steps))
+		}
+	}
+	r.joinParts(r.Steps.Slice(reader.heldCount, r.Steps.Count), reader.parts)
 	o.service.recordRead(r, true)
 }
 
-// readTiles divides steps into the first heldCount, which the caller of the read has,
+// tileReader divides the steps of a read into the first heldCount, which its caller has,
 // parts from tiles, and uncovered runs that can have none.
-func (o *owner) readTiles(ctx context.Context, r *activeRead, steps matrix.Steps) (heldCount int, parts []*matrix.Matrix, uncovered []matrix.Steps) {
-	var failedSets []*tileSet
-	for pending := []matrix.Steps{steps}; len(pending) > 0 && r.result.Err == nil; pending = pending[1:] {
-		steps := pending[0]
+type tileReader struct {
+	*activeRead
+	owner              *owner
+	heldCount          int
+	parts              []*matrix.Matrix
+	pending, uncovered []matrix.Steps
+	failedSets         []*tileSet
+}
+
+// acquiredRun is some steps of a read, and a set that should cover them.
+type acquiredRun struct {
+	selectedSet
+	steps matrix.Steps
+	// isComputed reports that no existing set did.
+	isComputed bool
+}
+
+// acquireRuns empties pending, and reserves the memory of the points. The caller passes each run to readRun.
+func (r *tileReader) acquireRuns(ctx context.Context) (runs []acquiredRun) {
+	for ; len(r.pending) > 0 && r.result.Err == nil; r.pending = r.pending[1:] {
+		steps := r.pending[0]
 		if steps.Count == 0 {
 			continue
 		}
-		selected, isComputed, err := o.acquireSet(ctx, r, steps, failedSets)
-		var part *matrix.Matrix
-		if err == nil {
-			if steps == r.Steps {
-				heldCount = selected.readChanges(r, min(r.Held.Count, steps.Count))
-				steps = steps.Slice(heldCount, steps.Count)
-			}
-			part, err = o.readSteps(ctx, r, selected, steps)
-			o.releaseSet(selected.tileSet, r.getReadEpoch())
+		run, err := r.owner.acquireSet(ctx, r.activeRead, steps, r.failedSets)
+		if err != nil {
+			r.handleFailure(run, err)
+			continue
 		}
-		switch {
-		case part != nil:
-			parts = append(parts, part)
-			pending = append(pending, steps.Slice(0, steps.CountThrough(part.Steps.Start-1)), steps.Slice(steps.CountThrough(part.Steps.End()), steps.Count))
-			if isComputed {
-				r.result.RebuiltSteps += part.Steps.Count
-			}
-		case isTransient(err):
-			r.result.Err = err
-		case isComputed || errors.Is(err, errNoTiles):
-			if selected.tileSet != nil {
-				// The next read will have tiles, so this rebuild must cache no bindings.
-				r.isRepeated = false
-				o.service.config.Logger.Debug("A read rebuilds steps that its tiles did not cover", "summary", r.summary, "steps", steps, "err", err)
-			}
-			uncovered = append(uncovered, steps)
-		case err == nil && o.canRestart(r):
-			r.result.Err = ErrEpochSkipped // The set has no version of the epoch.
-		default:
-			failedSets, pending = append(failedSets, selected.tileSet), append(pending, steps)
+		if steps == r.Steps {
+			r.heldCount = run.readChanges(r.activeRead, min(r.Held.Count, steps.Count))
+			steps = steps.Slice(r.heldCount, steps.Count)
 		}
+		run.steps = r.owner.narrowSteps(run.selectedSet, r.epoch, steps)
+		r.addRemainders(steps, run.steps)
+		rowCount, _ := run.getView(r.descriptor).CountGroups()
+		runs, r.result.Err = append(runs, run), r.memory.Grow(min(8*int64(rowCount)*int64(run.steps.Count), getTableLimit(r.options.MaxBytes)))
 	}
-	return heldCount, parts, uncovered
+	return runs
+}
+
+// narrowSteps returns the last part of steps that the panes of a set cover, or all steps if there is none.
+func (o *owner) narrowSteps(s selectedSet, epoch topology.Epoch, steps matrix.Steps) matrix.Steps {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if from, to := s.findCovered(epoch, steps, getReach(s.derivation)); from < to {
+		return steps.Slice(from, to)
+	}
+	return steps
+}
+
+// addRemainders adds the steps before and after covered to pending.
+func (r *tileReader) addRemainders(steps, covered matrix.Steps) {
+	if covered.Count < steps.Count {
+		r.pending = append(r.pending, steps.Slice(0, steps.CountThrough(covered.Start-1)), steps.Slice(steps.CountThrough(covered.End()), steps.Count))
+	}
+}
+
+// readRun releases the set of run.
+func (r *tileReader) readRun(ctx context.Context, run acquiredRun) {
+	defer r.owner.releaseSet(run.tileSet, r.getReadEpoch())
+	if r.result.Err != nil {
+		return
+	}
+	part, err := r.owner.readSteps(ctx, r.activeRead, run.selectedSet, run.steps)
+	if part == nil {
+		r.handleFailure(run, err)
+		return
+	}
+	r.parts = append(r.parts, part)
+	r.addRemainders(run.steps, part.Steps)
+	if run.isComputed {
+		r.result.RebuiltSteps += part.Steps.Count
+	}
+}
+
+// handleFailure finds another source for the steps of run, or fails the read. err is nil if the set did not cover them.
+func (r *tileReader) handleFailure(run acquiredRun, err error) {
+	switch {
+	case isTransient(err):
+		r.result.Err = err
+	case run.isComputed || errors.Is(err, errNoTiles):
+		if run.tileSet != nil {
+			// The next read will have tiles, so this rebuild must cache no bindings.
+			r.isRepeated = false
+			r.owner.service.config.Logger.Debug("A read rebuilds steps that its tiles did not cover", "summary", r.summary, "steps", run.steps, "err", err)
+		}
+		r.uncovered = append(r.uncovered, run.steps)
+	case err == nil && r.owner.canRestart(r.activeRead):
+		r.result.Err = ErrEpochSkipped // The set has no version of the epoch.
+	default:
+		r.failedSets, r.pending = append(r.failedSets, run.tileSet), append(r.pending, run.steps)
+	}
 }
 
 // rebuildSteps returns some steps of r, or sets its error.
@@ -131,11 +187,11 @@ func exceedsLimit(parts []*matrix.Matrix, maxRows int64) bool {
 var errNoTiles = errors.New("the steps can have no tiles")
 
 // acquireSet returns a set that should cover some of steps at the read's epoch. Unless
-// it fails, the caller passes the set to releaseSet. isComputed reports that no existing set did.
-func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (selected selectedSet, isComputed bool, err error) {
+// it fails, the caller passes the set to releaseSet.
+func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Steps, excluded []*tileSet) (run acquiredRun, err error) {
 	request := &fillRequest{descriptor: r.descriptor, readEpoch: r.getReadEpoch(), origin: work.GetOrigin(ctx), usage: r.describe(steps), isRepeated: r.isRepeated, excluded: excluded}
 	if err := o.waitLoaded(ctx, r.epoch); err != nil {
-		return selected, false, err
+		return run, err
 	}
 	routes := o.listRoutes(r.descriptor)
 	o.mutex.Lock()
@@ -146,8 +202,8 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 		err = o.requestFill(ctx, r, request)
 		o.mutex.Lock()
 	}
-	selected, request.isAbandoned = request.selected, true
-	isComputed = request.isScanned || selected.tileSet == nil
+	selected := request.selected
+	run, request.isAbandoned = acquiredRun{selected, steps, request.isScanned || selected.tileSet == nil}, true
 	if selected.tileSet != nil && err == nil {
 		o.markAge(selected.entry, r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
 		err = o.waitReadable(ctx, selected.tileSet, request.readEpoch)
@@ -159,12 +215,12 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	}
 	o.mutex.Unlock()
 	if selected.tileSet == nil {
-		return selected, isComputed, cmp.Or(err, errNoTiles)
+		return run, cmp.Or(err, errNoTiles)
 	}
 	if err != nil {
 		o.releaseSet(selected.tileSet, r.getReadEpoch())
 	}
-	return selected, isComputed, err
+	return run, err
 }
 
 func (o *owner) releaseSet(t *tileSet, epoch readEpoch) {
@@ -285,114 +341,4 @@ func (t *tileSet) findCovered(epoch topology.Epoch, steps matrix.Steps, reach in
 		}
 	}
 	return 0, 0
-}
-
-// getOutput adapts the output of a count to the cells of a sum.
-func (r *activeRead) getOutput() cell.Output {
-	if r.summary.Merge == compiler.MergeCount && r.Output.Function == cell.OutputValue {
-		return cell.Output{Function: cell.OutputCount}
-	}
-	return r.Output
-}
-
-// readChanges returns how many of the first heldCount steps of r are current, given the Changed rows that it sets.
-func (s selectedSet) readChanges(r *activeRead, heldCount int) int {
-	if heldCount == 0 {
-		return 0
-	}
-	validCount, changed := s.getView(r.descriptor).ReadChanges(r.Held.Epoch, r.epoch.Number, r.Steps.Slice(0, heldCount), r.getOutput())
-	if changed != nil {
-		s.applyThreshold(r, changed)
-		r.result.Changed = changed
-	}
-	return validCount
-}
-
-// readSteps returns a contiguous part of steps, or nil. Whatever the cells cannot answer, a rebuild answers or refuses.
-func (o *owner) readSteps(ctx context.Context, r *activeRead, s selectedSet, steps matrix.Steps) (*matrix.Matrix, error) {
-	view := s.getView(r.descriptor)
-	rowCount, sourceCount := view.CountGroups()
-	if cost := (work.Counts{work.CellsMerged: int64(sourceCount) * int64(steps.Count)}).GetCost(); getCostTier(cost) > 0 {
-		ticket, err := o.service.config.Queue.Admit(ctx, cost)
-		if err != nil {
-			return nil, err
-		}
-		defer ticket.Release()
-	}
-	maxBytes := getTableLimit(r.options.MaxBytes)
-	if err := cmp.Or(ctx.Err(), o.reservePoints(ctx, r, min(8*int64(rowCount)*int64(steps.Count), maxBytes))); err != nil {
-		return nil, err
-	}
-	part, _ := view.Read(r.epoch.Number, steps, r.getOutput(), maxBytes)
-	if part == nil {
-		return nil, nil
-	}
-	s.applyThreshold(r, part)
-	if s.derivation.Threshold != nil {
-		part = part.SortRows()
-	}
-	return part, nil
-}
-
-// reservePoints lets the large reads of an overloaded node hold only a small share of its
-// memory. Most would time out, after evicting the caches that pane closes need.
-func (o *owner) reservePoints(ctx context.Context, r *activeRead, bytes int64) error {
-	const largeReadBytes, limitDivisor = 4 << 20, 16
-	s := o.service
-	usedBytes := s.replyAccount.GetUsedBytes() - r.memory.GetBytes()
-	if bytes > largeReadBytes && usedBytes > s.config.Budget.GetLimit()/limitDivisor && !work.GetOrigin(ctx).IsReserved && o.isOverloaded() {
-		return work.ErrOverloaded.Errorf("the node is too busy for a read of %d bytes: other reads hold %d; retry later", bytes, usedBytes)
-	}
-	return r.memory.Grow(bytes)
-}
-
-// applyThreshold completes points that were read from the set, and counts their work.
-func (s selectedSet) applyThreshold(r *activeRead, points *matrix.Matrix) {
-	rowCount, sourceCount := s.getView(r.descriptor).CountGroups()
-	r.counts[work.CellsMerged] += int64(len(points.Values)) * int64(sourceCount) / int64(max(rowCount, 1))
-	for i := 0; s.derivation.Threshold != nil && i < len(points.Values); i++ {
-		if !s.derivation.Threshold.Passes(points.Values[i]) {
-			points.Values[i] = matrix.Absent
-		}
-	}
-}
-
-// viewCache holds the views of one tile set, by the summary that they derive.
-type viewCache struct {
-	bytes atomic.Int64
-	mutex sync.Mutex
-	views map[compiler.Fingerprint]*cachedView
-}
-
-type cachedView struct {
-	*cell.View
-	summary compiler.Summary
-	bytes   int64
-	usedAt  time.Time
-}
-
-func (s selectedSet) getView(d *descriptor) *cell.View {
-	c, now := &s.views, time.Now()
-	c.mutex.Lock()
-	cached := c.views[d.fingerprint]
-	if cached != nil && cached.summary.Equal(d.summary) {
-		cached.usedAt = now
-		c.mutex.Unlock()
-		return cached.View
-	}
-	c.mutex.Unlock()
-	view := s.history.NewView(cell.Projection{
-		Filter: s.derivation.Filter, Regroup: s.derivation.Regroup, Grouping: d.summary.Grouping, Without: d.summary.Without, K: d.summary.K, Panes: s.derivation.Panes,
-	})
-	cached = &cachedView{view, d.summary, int64(len(d.summary.Local) + view.MeasureBytes()), now}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.views[d.fingerprint] = cached
-	maps.DeleteFunc(c.views, func(_ compiler.Fingerprint, other *cachedView) bool { return now.Sub(other.usedAt) > idleTimeout })
-	var bytes int64
-	for _, other := range c.views {
-		bytes += other.bytes
-	}
-	c.bytes.Store(bytes)
-	return view
 }

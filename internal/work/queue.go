@@ -23,6 +23,9 @@ const (
 	// A query passes it several times, so long waits would only spend work on queries that time out.
 	// A job then waits at most saturatedDelay, plus delayPerCost times its cost.
 	saturationTime, saturatedDelay, delayPerCost = 10 * time.Second, 4 * time.Second, 10
+	// During an advance, a job of over longJobCost starts only if fewer than longJobLimit jobs have a lower tag.
+	// Such jobs run outside the evaluation workers too, where they would take the cores from the advance.
+	longJobCost, longJobLimit = 20 * time.Millisecond, 2
 )
 
 // Queue admits jobs by fair queueing. In virtual time, a job begins with the earliest
@@ -38,6 +41,7 @@ type Queue struct {
 	// jobs holds the waiting and running jobs, by tag. The first coreCount run.
 	jobs         []*Ticket
 	waitingCount int
+	advanceCount int
 	// throughput counts the time in which some job was waiting. emptyAt is when none last was.
 	throughput         Throughput
 	updatedAt, emptyAt time.Time
@@ -84,6 +88,23 @@ func (q *Queue) Admit(ctx context.Context, cost time.Duration) (*Ticket, error) 
 		ticket.Release()
 		return nil, ctx.Err()
 	}
+}
+
+// BeginAdvance limits the long jobs that start until the caller calls end.
+func (q *Queue) BeginAdvance() (end func()) {
+	q.addAdvances(1)
+	return func() { q.addAdvances(-1) }
+}
+
+func (q *Queue) addAdvances(count int) {
+	if q == nil {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.updateThroughput()
+	q.advanceCount += count
+	q.startJobs()
 }
 
 func (q *Queue) insertJob(ticket *Ticket) {
@@ -145,8 +166,8 @@ func (q *Queue) findVirtualStart(shape uint64) (start time.Duration) {
 
 // startJobs requires the mutex.
 func (q *Queue) startJobs() {
-	for _, job := range q.jobs[:min(len(q.jobs), q.coreCount)] {
-		if job.decision != nil {
+	for index, job := range q.jobs[:min(len(q.jobs), q.coreCount)] {
+		if job.decision != nil && (q.advanceCount == 0 || index < longJobLimit || job.cost <= longJobCost) {
 			q.decideJob(job, nil)
 		}
 	}

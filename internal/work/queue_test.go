@@ -130,3 +130,22 @@ func TestSaturatedQueueRefusesWaitsThatABurstMayHave(t *testing.T) {
 		require.False(t, queue.IsSaturated())
 	})
 }
+
+func TestLongJobsWaitDuringAnAdvance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, admitted := NewQueue(8), make(chan time.Duration, 5)
+		end := queue.BeginAdvance()
+		for _, cost := range []time.Duration{time.Second, time.Second, time.Second, time.Second, time.Millisecond} {
+			go func() {
+				if _, err := queue.Admit(t.Context(), cost); err == nil {
+					admitted <- cost
+				}
+			}()
+			synctest.Wait()
+		}
+		require.Len(t, admitted, longJobLimit+1)
+		end()
+		synctest.Wait()
+		require.Len(t, admitted, 5)
+	})
+}
