@@ -32,3 +32,11 @@ Without demotion, all 50 default seeds of the last history fail.
 A leader whose two followers had full disks heard their heartbeats, and reported that it was serving. The watermark stayed current, and after 10 minutes the backlog was refused. Reporting each follower's disk state would cover only that cause. Every partition commits a barrier every 2 s, so the coordinator now takes 5 s without one as not serving, whatever the cause.
 
 Five processes, two of them on full disks for 11 minutes, refused no sample afterwards, and `panedb status` exited 1 meanwhile. That was run once with two metadata voters among the full nodes, and once with none.
+
+## A graceful stop just after a death
+
+A node that stops now first asks the voters of its groups, and has the leaders demote those that do not answer. `TestRestartJustAfterAnotherNodeDiesNeedsNoForcedRemoval` covers it.
+
+A crash, or a death after the stop, has no sound remedy. Let B run throughout, A restart and C stay dead. B sees the same if it was cut off, A and C went on without it, and A then came back with an old disk. A token that A leaves with one witness at its stop would prove its disk, but only if that witness is the survivor; it was not built.
+
+A forced recovery can lose entries that tiles already reflect. It therefore always raises the term by at least 65,536, and each replica invalidates derived results at the first entry after such a jump.

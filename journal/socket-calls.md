@@ -36,3 +36,18 @@ At the request rate of full Moraine (three nodes, 60,000 hosts of 60 series, no 
 ## Large replies
 
 In a full-size Kubernetes run, copying frames into the send queue took 21 of 531 CPU-seconds and allocated 28.6 GB for 16 GB sent. A copy of hundreds of megabytes cannot be preempted, so it also held up the garbage collector, and every frame behind it. A reply over 256 KiB is now queued by reference and sent in fragments, between which other frames pass. The gain was not measured by itself.
+
+## A window for large replies
+
+Fragments let small frames pass in the process, but TCP still filled the buffers of the path, which all connections to a peer may share. A connection of their own would not help there. A fixed send buffer would cap a long link. So fragments are acknowledged, and their window grows from 512 KiB only while the round trip stays within 4 ms of its minimum.
+
+| `BenchmarkCallBesideLargeReplies`: one emulated FIFO of 50 MB/s | p99 of small calls, ms | MB/s |
+|---|---|---|
+| Before | 160, 161, 161 | 49.9 |
+| With the window | 14, 12, 12 | 50.0 |
+
+## Batching forwarded writes: lost
+
+Commit ce97e96 let requests and replies wait 4 ms for others, to share system calls, and ed8c35d removed that. Three nodes with 60,000 hosts of 60 series took 1.10, 1.16 and 1.16 cores with it and 1.10, 1.20 and 1.27 without. The write p99 rose from 45 to 53 ms.
+
+In a full-size profile of 180 CPU-s, peer sockets and TLS took 10, the log 4, Raft 5 and the scheduler 13, part of that for HTTP. No single item is above 3.5%. Handlers now reuse goroutines, whose stack growth was 0.6%; that gain is too small to measure.
