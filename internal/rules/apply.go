@@ -41,8 +41,9 @@ func (a *application) getDeferredAge(state *alertRule) int64 {
 	if !state.rule.hasProducerLabels || state.rule.waitsForAllProducers() {
 		return 0
 	}
+	sets := a.gate.listSets(state.rule)
 	for _, producer := range a.lag.sending {
-		if a.gate.mayReadInstance(state.rule, producer.Instance, producer.FirstSeen) {
+		if sets.mayReadInstance(producer.hash, producer.FirstSeen) {
 			return max(0, state.evaluatedAt-producer.CompleteThrough)
 		}
 	}

@@ -29,6 +29,7 @@ type deferredRange struct {
 	instance       string
 	after, through int64
 	firstSeen      int64
+	hash           uint64
 }
 
 // deferredTasks collects the deferred steps that the gate's report allows.
@@ -58,7 +59,7 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 	}
 	for id, limits := range previous.limits {
 		if through := d.gate.lag.getLimits(id).decidedThrough; through > limits.decidedThrough {
-			ranges = append(ranges, deferredRange{limits.instance, limits.decidedThrough, through, limits.firstSeen})
+			ranges = append(ranges, deferredRange{limits.instance, limits.decidedThrough, through, limits.firstSeen, producerKey{instance: limits.instance}.getHash()})
 		}
 	}
 	d.ranges[previous] = ranges
@@ -67,13 +68,13 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 
 // listRanges returns the ranges with a step of the rule that may start, continue or end an alert.
 func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
-	progress := d.listProgress(state.lag)
+	progress, sets := d.listProgress(state.lag), d.gate.listSets(state.rule)
 	hasSteps := func(candidate deferredRange) bool {
 		return listSteps(max(candidate.after, state.startedAt), min(candidate.through, state.appliedAt), state.rule.interval).Count > 0
 	}
 	for _, candidate := range progress {
 		isSkipped := len(progress) > maxMatcherValues && candidate.through >= state.appliedAt && state.appliedAt-candidate.after <= maxBriefLag
-		if !isSkipped && hasSteps(candidate) && d.gate.mayReadInstance(state.rule, candidate.instance, candidate.firstSeen) {
+		if !isSkipped && sets.mayReadInstance(candidate.hash, candidate.firstSeen) && hasSteps(candidate) {
 			ranges = append(ranges, candidate)
 		}
 	}

@@ -176,19 +176,26 @@ func (s *producerSet) isOlderThan(firstSeen int64) bool {
 	return firstSeen >= s.listedAt-topology.PaneWidth
 }
 
-// mayReadInstance is false only if no selector of a rule is known to read a producer of an instance.
-func (g *gate) mayReadInstance(reader *rule, instance string, firstSeen int64) bool {
-	prefix := producerKey{instance: instance}.getHash() >> jobHashBits
+// producerSets holds the set of each selector of a rule, or nil where that is unknown.
+type producerSets []*producerSet
+
+func (g *gate) listSets(reader *rule) (sets producerSets) {
 	for source := range reader.sources {
-		set := g.sets[source]
+		sets = append(sets, g.sets[source])
+	}
+	return sets
+}
+
+// mayReadInstance is false only if no set can have a producer with the instance of the producer with that hash.
+func (s producerSets) mayReadInstance(hash uint64, firstSeen int64) bool {
+	prefix := hash >> jobHashBits
+	return slices.ContainsFunc(s, func(set *producerSet) bool {
 		if set == nil || set.isOlderThan(firstSeen) {
 			return true
 		}
-		if index, _ := slices.BinarySearch(set.hashes, prefix<<jobHashBits); index < len(set.hashes) && set.hashes[index]>>jobHashBits == prefix {
-			return true
-		}
-	}
-	return false
+		index, _ := slices.BinarySearch(set.hashes, prefix<<jobHashBits)
+		return index < len(set.hashes) && set.hashes[index]>>jobHashBits == prefix
+	})
 }
 
 // isConclusive reports whether the producers that are newer than set cannot change its limit.

@@ -31,7 +31,7 @@ type historyCache struct {
 	reads  *semaphore.Weighted
 }
 
-// getHistory asks the partitions about once per epoch.
+// getHistory reads the state about once per epoch.
 func (s *Service) getHistory(ctx context.Context, published topology.Published) (*historyState, error) {
 	isValid := func(state *historyState) bool {
 		return state.epochNumber >= published.Number && state.generation <= published.Number+1
@@ -67,7 +67,7 @@ func (s *Service) readHistory(ctx context.Context, published topology.Published)
 		return nil, err
 	}
 	read := summary.Read{Summary: plan.Root.Summary, Output: plan.Root.Output, Steps: matrix.Steps{Start: published.Watermark, Interval: topology.PaneWidth, Count: 1}}
-	result := s.config.Summaries.Read(ctx, published.Epoch, []summary.Read{read}, summary.ReadOptions{Recurring: true})[0]
+	result := s.config.Summaries.Read(ctx, published.Epoch, []summary.Read{read}, summary.ReadOptions{})[0]
 	state := &historyState{epochNumber: published.Number, generation: result.Generation, minTime: result.MinTime}
 	if result.Generation != 1 {
 		state.changedThrough = published.GetSettledTime()

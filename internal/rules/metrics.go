@@ -12,7 +12,7 @@ type metrics struct {
 	evaluations, evaluationFailures, skippedSteps prometheus.Counter
 	droppedSamples, refusedWrites                 prometheus.Counter
 	incomplete, reloadSuccessful                  prometheus.Gauge
-	notifications                                 *prometheus.CounterVec
+	notifications, inexactExpansions              *prometheus.CounterVec
 	queuedNotifications                           *prometheus.GaugeVec
 
 	alertWork, countWork, deferredWork, producerWork, probeWork, checkWork, storeWork work.Meter
@@ -56,6 +56,9 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		notifications: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "panedb_alert_notifications_total", Help: "Alerts for Alertmanager, by outcome: sent, retried, refused, expired or dropped.",
 		}, []string{"alertmanager", "outcome"}),
+		inexactExpansions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "panedb_rule_inexact_expansions_total", Help: "Selectors of a recorded name that gathered raw points, because the name differs from its expression at some of their steps.",
+		}, []string{"name", "cause"}),
 		queuedNotifications: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "panedb_alert_notifications_queued", Help: "Alerts that wait to be sent.",
 		}, []string{"alertmanager"}),

@@ -19,6 +19,9 @@ import (
 // treeBytesPerTextByte approximates the size of a parsed query.
 const treeBytesPerTextByte = 16
 
+// inexactCauses names why a recorded name can differ from the expression of its rule.
+var inexactCauses = [...]string{"reload", "client-sample", "import-or-deletion", "failure"}
+
 // rewriteKey identifies the uses of a text if grid is 0, and otherwise its expansion.
 type rewriteKey struct {
 	version uint64
@@ -155,11 +158,16 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 		if time := getLastTime(times[2*i]); time > checkedAt {
 			writtenAt = time
 		}
-		after := max(member.Since, member.Until+member.interval, writtenAt+topology.LookbackDelta, min(history.changedThrough, checkedAt))
+		lastTimes := [len(inexactCauses)]int64{max(member.Since, member.Until+member.interval), writtenAt + topology.LookbackDelta, min(history.changedThrough, checkedAt)}
 		if !current.isStrict {
-			after = max(after, getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(times[2*i+1]))
+			lastTimes[len(lastTimes)-1] = max(getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(times[2*i+1]))
 		}
-		first = max(first, after+use.MaxAge+1)
+		for cause, time := range lastTimes {
+			first = max(first, time+use.MaxAge+1)
+			if time+use.MaxAge >= steps.Start {
+				s.metrics.inexactExpansions.WithLabelValues(member.Name, inexactCauses[cause]).Inc()
+			}
+		}
 	}
 	return first, nil
 }
