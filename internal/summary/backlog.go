@@ -48,8 +48,22 @@ type backlog struct {
 	updatedAt, congestedAt time.Time
 }
 
+// admission is one read in a backlog.
+type admission struct {
+	flow  flow
+	scan  sharedScan
+	order batchOrder
+}
+
+// getOrder returns the batchOrder of one scan of the read.
+func (a *admission) getOrder(request *fillRequest) batchOrder {
+	order := a.order
+	order.tier, order.addedCost = request.getTier(), min(order.addedCost, request.cost)
+	return order
+}
+
 // admit adds a read until the caller calls release, or refuses it if the reads ahead of it will take too long.
-func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int) (_ batchOrder, release func(isServed bool), err error) {
+func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int) (*admission, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.costs == nil {
@@ -67,22 +81,26 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 	}
 	delay := b.predictDelay(b.costs[own] + cost)
 	if delay > timeout {
-		return batchOrder{}, nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
+		return nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
 	b.costs[own], b.readCounts[scan], b.readCount = b.costs[own]+cost, b.readCounts[scan]+1, b.readCount+1
 	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(maxBatchTime) * b.throughput.GetCores())}
-	return order, func(isServed bool) { b.removeRead(own, scan, cost, isServed) }, nil
+	return &admission{own, scan, order}, nil
 }
 
-func (b *backlog) removeRead(own flow, scan sharedScan, cost time.Duration, isServed bool) {
+// release removes a read, unless a is nil.
+func (b *backlog) release(a *admission, isServed bool) {
+	if a == nil {
+		return
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.updateBusyTime()
 	if isServed && b.isBusy() {
-		b.throughput.ServedCost += cost
+		b.throughput.ServedCost += a.order.addedCost
 	}
-	subtractCount(b.costs, own, cost)
-	subtractCount(b.readCounts, scan, 1)
+	subtractCount(b.costs, a.flow, a.order.addedCost)
+	subtractCount(b.readCounts, a.scan, 1)
 	b.readCount--
 }
 

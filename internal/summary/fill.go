@@ -87,34 +87,43 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	if o.findSet(request) || !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
 		return nil
 	}
-	for usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
-		half := *usage
-		half.Steps = half.Steps.Slice(half.Steps.Count/2, half.Steps.Count)
-		cost, bytes := o.service.getPolicy().EstimateScan(ctx, r.epoch, half)
-		// With a long window, each part would cost almost as much as the whole.
-		if request.bytes <= o.getFillBytes() && cost > request.cost*2/3 {
-			break
-		}
-		*usage, request.cost, request.bytes = half, cost, bytes
+	// A read is admitted once, with the cost of all its scans, so that none of them is wasted by a later refusal.
+	var err error
+	if r.admission == nil && !request.origin.IsReserved {
+		r.admission, err = o.backlog.admit(ctx, request, o.countCores())
 	}
-	if err := o.submitFill(ctx, request); err != nil {
+	if err != nil {
 		return err
+	}
+	stepCount := usage.Steps.Count
+	o.shortenRequest(ctx, request)
+	if request.origin.IsReserved {
+		err = o.reservedFills.submit(ctx, request, batchOrder{tier: request.getTier()})
+	} else {
+		err = o.fills.submit(ctx, request, r.admission.getOrder(request))
+	}
+	if err != nil {
+		return err
+	}
+	if request.err == nil && usage.Steps.Count == stepCount {
+		o.backlog.release(r.admission, true)
+		r.admission = nil
 	}
 	return request.err
 }
 
-// submitFill returns once a scan has handled request, unless the backlog refuses it.
-func (o *owner) submitFill(ctx context.Context, request *fillRequest) error {
-	if request.origin.IsReserved {
-		return o.reservedFills.submit(ctx, request, batchOrder{tier: request.getTier()})
+// shortenRequest keeps as many of the newest steps as fit one scan.
+func (o *owner) shortenRequest(ctx context.Context, request *fillRequest) {
+	for request.usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
+		half := request.usage
+		half.Steps = half.Steps.Slice(half.Steps.Count/2, half.Steps.Count)
+		cost, bytes := o.service.getPolicy().EstimateScan(ctx, request.epoch, half)
+		// With a long window, each part would cost almost as much as the whole.
+		if request.bytes <= o.getFillBytes() && cost > request.cost*2/3 {
+			return
+		}
+		request.usage, request.cost, request.bytes = half, cost, bytes
 	}
-	order, release, err := o.backlog.admit(ctx, request, o.countCores())
-	if err != nil {
-		return err
-	}
-	err = o.fills.submit(ctx, request, order)
-	release(err == nil && request.err == nil)
-	return err
 }
 
 // findSet assigns request an existing set, which may still be filling, and reports whether there is one.

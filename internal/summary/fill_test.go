@@ -174,7 +174,7 @@ func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var b backlog
 			for i := 0; ; i++ {
-				if _, _, err := b.admit(t.Context(), newCostedRequest(1, i/readsPerWindow, time.Second-1), assumedSlowdown); err != nil {
+				if _, err := b.admit(t.Context(), newCostedRequest(1, i/readsPerWindow, time.Second-1), assumedSlowdown); err != nil {
 					require.Equal(t, expectedWindows, i/readsPerWindow)
 					return
 				}
@@ -187,23 +187,23 @@ func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
 func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backlog
-		var waiting []func(bool)
+		var waiting []*admission
 		for tick := range 3000 {
-			if _, release, err := b.admit(t.Context(), newCostedRequest(1, tick, time.Second/3), 1); err == nil {
-				waiting = append(waiting, release)
+			if admitted, err := b.admit(t.Context(), newCostedRequest(1, tick, time.Second/3), 1); err == nil {
+				waiting = append(waiting, admitted)
 			} else {
 				require.ErrorIs(t, err, work.ErrOverloaded)
 			}
 			time.Sleep(time.Second / 10)
 			if tick%10 == 9 {
-				waiting[0](true)
+				b.release(waiting[0], true)
 				waiting = waiting[1:]
 			}
 		}
 		require.InDelta(t, fillDelayPerRead.Seconds(), len(waiting), 3)
-		order, _, err := b.admit(t.Context(), newCostedRequest(2, 0, time.Second/3), 1)
+		admitted, err := b.admit(t.Context(), newCostedRequest(2, 0, time.Second/3), 1)
 		require.NoError(t, err)
-		require.Less(t, time.Until(order.dueAt), 2*time.Second)
+		require.Less(t, time.Until(admitted.order.dueAt), 2*time.Second)
 	})
 }
 

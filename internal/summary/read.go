@@ -37,8 +37,10 @@ type activeRead struct {
 	isRepeated bool
 	// memory holds the parts of the result while the owner serves the read.
 	memory *budget.Reservation
-	result Result
-	counts work.Counts
+	// admission is not nil while the read has further scans to request.
+	admission *admission
+	result    Result
+	counts    work.Counts
 }
 
 func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {
