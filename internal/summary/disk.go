@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
+	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -31,6 +33,9 @@ const (
 	// A save is followed by a pause of saveDutyFactor times its duration, within these bounds.
 	// The partitions can list the changes since a saved epoch for store.DefaultEpochRetention.
 	saveDutyFactor, minSaveInterval, maxSaveInterval = 300, 30 * time.Second, 4 * time.Minute
+	// A save uses at most 1/diskShareDivisor of the space that other files leave. If that space has halved
+	// at a check, the next save starts at once.
+	diskShareDivisor, diskCheckInterval = 10, 2 * time.Second
 	// finalSaveTimeout bounds the delay of a shutdown.
 	finalSaveTimeout = 5 * time.Second
 )
@@ -39,7 +44,18 @@ const (
 type tileFiles struct {
 	owner *owner
 	// saved has the files that are in use.
-	saved map[Key][]tileFile
+	saved        map[Key][]tileFile
+	getFreeBytes func(directory string) (int64, error)
+}
+
+func newTileFiles(o *owner) *tileFiles {
+	return &tileFiles{owner: o, saved: map[Key][]tileFile{}, getFreeBytes: getFreeBytes}
+}
+
+func getFreeBytes(directory string) (int64, error) {
+	var filesystem unix.Statfs_t
+	err := unix.Statfs(directory, &filesystem)
+	return int64(filesystem.Bavail * uint64(filesystem.Bsize)), err
 }
 
 type tileFile struct {
@@ -47,12 +63,20 @@ type tileFile struct {
 	panes       matrix.Steps
 	epochNumber uint64
 	isSettled   bool
+	bytes       int64
 }
 
-func describeTileFile(d *descriptor, s snapshot) tileFile {
+func sumFileBytes(files []tileFile) (bytes int64) {
+	for _, file := range files {
+		bytes += file.bytes
+	}
+	return bytes
+}
+
+func describeTileFile(d *descriptor, s snapshot, data []byte) tileFile {
 	panes := s.table.Steps()
 	name := fmt.Sprintf("%s-%d.%d-%d.tile", d.fingerprint, panes.Interval, panes.End(), s.epoch.Number)
-	return tileFile{name, panes, s.epoch.Number, panes.End() <= getSettledTime(s.epoch, d)}
+	return tileFile{name, panes, s.epoch.Number, panes.End() <= getSettledTime(s.epoch, d), int64(len(data))}
 }
 
 // isValidAt reports whether the file has the cells of the epoch of newest, which is not earlier than its own.
@@ -89,13 +113,31 @@ func (f *tileFiles) run(ctx context.Context) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { time.AfterFunc(finalSaveTimeout, cancel) })
 	for pause, isRunning := minSaveInterval, ctx.Err() == nil; isRunning; {
-		isRunning = syncutil.Sleep(ctx, pause)
+		isRunning = f.waitForSave(ctx, time.Now().Add(pause))
 		start := time.Now()
 		if err := f.saveTiles(saveContext); err != nil {
 			f.owner.service.config.Logger.Warn("Saving tiles failed; a restart will compute them again", "err", err)
 		}
 		pause = min(max(saveDutyFactor*time.Since(start), minSaveInterval), maxSaveInterval)
 	}
+}
+
+// waitForSave returns at dueAt, or earlier if the disk is filling up. It reports false if ctx has ended.
+func (f *tileFiles) waitForSave(ctx context.Context, dueAt time.Time) bool {
+	for syncutil.Sleep(ctx, diskCheckInterval) {
+		if usedBytes, limitBytes := f.measureUsage(); usedBytes > 2*limitBytes || !time.Now().Before(dueAt) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *tileFiles) measureUsage() (usedBytes, limitBytes int64) {
+	for _, files := range f.saved {
+		usedBytes += sumFileBytes(files)
+	}
+	freeBytes, _ := f.getFreeBytes(f.owner.service.config.Directory) // After an error, no space counts as free.
+	return usedBytes, (freeBytes + usedBytes) / diskShareDivisor
 }
 
 // waitLoaded waits for loadTiles, which needs to know an epoch.
@@ -150,44 +192,61 @@ func (f *tileFiles) loadTiles(ctx context.Context) {
 func (f *tileFiles) readSource(ctx context.Context, names []string) (snapshots []snapshot, files []tileFile) {
 	s := f.owner.service
 	var all []snapshot
+	filesByTable := map[*cell.Table]tileFile{}
 	for _, name := range names {
 		data, readErr := os.ReadFile(filepath.Join(s.config.Directory, name))
 		decoded, err := decodeTile(s.config.ClusterID, data)
-		if err == nil && (name != describeTileFile(s.getDescriptor(decoded.summary), decoded).name || decoded.epoch.Number > f.owner.waitNewestEpoch(ctx).Number) {
-			err = fmt.Errorf("it has the contents of another file, or the cluster has not reached its epoch %d", decoded.epoch.Number)
-		}
 		if err != nil {
-			s.config.Logger.Warn("Ignoring a tile file", "file", name, "err", cmp.Or(ctx.Err(), readErr, err))
+			s.config.Logger.Warn("Ignoring a tile file", "file", name, "err", cmp.Or(readErr, err))
+			continue
+		}
+		file := describeTileFile(s.getDescriptor(decoded.summary), decoded, data)
+		if file.name != name || file.epochNumber > f.owner.waitNewestEpoch(ctx).Number {
+			s.config.Logger.Warn("Ignoring a tile file that is misnamed or from a future epoch", "file", name, "epoch", file.epochNumber)
 			continue
 		}
 		all = append(all, decoded)
+		filesByTable[decoded.table] = file
 	}
 	slices.SortFunc(all, func(a, b snapshot) int { return cmp.Compare(b.epoch.Number, a.epoch.Number) })
 	for _, decoded := range all {
-		if file := describeTileFile(s.getDescriptor(decoded.summary), decoded); file.isValidAt(all[0]) {
+		if file := filesByTable[decoded.table]; file.isValidAt(all[0]) {
 			snapshots, files = append(snapshots, decoded), append(files, file)
 		}
 	}
 	return snapshots, files
 }
 
-// saveTiles brings the files of the plan up to date, and deletes those of sources that have left memory.
+// saveTiles brings the files of the plan up to date, most valuable first. It deletes those that
+// exceed the limit of measureUsage, and those of sources that have left memory.
 func (f *tileFiles) saveTiles(ctx context.Context) error {
 	o, directory := f.owner, f.owner.service.config.Directory
-	o.mutex.Lock()
-	planned := slices.Clone(o.planned)
-	maps.DeleteFunc(f.saved, func(key Key, _ []tileFile) bool { return o.entries[key] == nil })
-	o.mutex.Unlock()
 	err := os.MkdirAll(directory, 0o700)
-	for i := 0; i < len(planned) && err == nil; i++ {
-		err = cmp.Or(f.saveEntry(planned[i]), ctx.Err())
+	_, remainingBytes := f.measureUsage()
+	o.mutex.Lock()
+	entries, plannedCount := slices.Clone(o.planned), len(o.planned)
+	for key := range f.saved {
+		if e := o.entries[key]; e != nil && e.retainedPanes == 0 {
+			entries = append(entries, e)
+		}
 	}
-	isKept := map[string]bool{}
-	for _, files := range f.saved {
+	o.mutex.Unlock()
+	saved, isKept := map[Key][]tileFile{}, map[string]bool{}
+	for i, e := range entries {
+		key := Key{e.fingerprint, e.paneWidth}
+		files := f.saved[key]
+		if i < plannedCount && cmp.Or(err, ctx.Err()) == nil {
+			files, err = f.saveEntry(e, files, remainingBytes)
+		}
+		if sumFileBytes(files) > remainingBytes {
+			continue
+		}
+		saved[key], remainingBytes = files, remainingBytes-sumFileBytes(files)
 		for _, file := range files {
 			isKept[file.name] = true
 		}
 	}
+	f.saved = saved
 	files, listErr := os.ReadDir(directory)
 	for _, file := range files {
 		if !isKept[file.Name()] {
@@ -197,18 +256,29 @@ func (f *tileFiles) saveTiles(ctx context.Context) error {
 	return cmp.Or(err, listErr)
 }
 
-// saveEntry writes the settled tiles of e that have no valid file, and one file with all later panes.
-func (f *tileFiles) saveEntry(e *entry) (err error) {
-	o, config, key := f.owner, f.owner.service.config, Key{e.fingerprint, e.paneWidth}
+// saveEntry writes, within maxBytes, the settled tiles of e that have no valid file among
+// previous, and one file with all later panes. It returns the files to keep.
+func (f *tileFiles) saveEntry(e *entry, previous []tileFile, maxBytes int64) (files []tileFile, err error) {
+	o, config := f.owner, f.owner.service.config
 	set := o.exportSet(e)
 	if set == nil {
-		return nil
+		return previous, nil
 	}
-	var files []tileFile
+	if bytes, _ := set.history.Bytes(); int64(bytes) > maxBytes {
+		return nil, nil
+	}
 	savePanes := func(selectPanes func(*exportedSet) matrix.Steps) {
-		if s, isTaken := o.takeSnapshot(e, selectPanes); isTaken && err == nil {
-			file := describeTileFile(e.descriptor, s)
-			err = os.WriteFile(filepath.Join(config.Directory, file.name), encodeTile(config.ClusterID, s), 0o600)
+		s, isTaken := o.takeSnapshot(e, selectPanes)
+		if !isTaken || err != nil {
+			return
+		}
+		data := encodeTile(config.ClusterID, s)
+		file := describeTileFile(e.descriptor, s, data)
+		if sumFileBytes(files)+file.bytes > maxBytes {
+			return
+		}
+		err = os.WriteFile(filepath.Join(config.Directory, file.name), data, 0o600)
+		if err == nil {
 			files = append(files, file)
 		}
 	}
@@ -218,8 +288,8 @@ func (f *tileFiles) saveEntry(e *entry) (err error) {
 		holdsTile := func(file tileFile) bool {
 			return file.panes.Start <= panes.Start && file.panes.End() == panes.End() && file.isValidAt(set.header)
 		}
-		if index := slices.IndexFunc(f.saved[key], holdsTile); index >= 0 {
-			files = append(files, f.saved[key][index])
+		if index := slices.IndexFunc(previous, holdsTile); index >= 0 {
+			files = append(files, previous[index])
 		} else if panes.End() <= getSettledTime(set.header.epoch, e.descriptor) {
 			savePanes(func(*exportedSet) matrix.Steps { return panes })
 		} else {
@@ -230,8 +300,5 @@ func (f *tileFiles) saveEntry(e *entry) (err error) {
 	savePanes(func(set *exportedSet) matrix.Steps {
 		return set.newestRun.Slice(set.newestRun.CountThrough(savedTime), set.newestRun.Count)
 	})
-	if err == nil {
-		f.saved[key] = files
-	}
-	return err
+	return files, err
 }

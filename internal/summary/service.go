@@ -65,7 +65,7 @@ func New(config Config) *Service {
 	s.tasks.start(s.owner.runDispatchLoop)
 	s.tasks.start(s.owner.runCopyLoop)
 	if config.Directory != "" {
-		s.tasks.start((&tileFiles{s.owner, map[Key][]tileFile{}}).run)
+		s.tasks.start(newTileFiles(s.owner).run)
 	} else {
 		close(s.owner.isLoaded)
 	}
