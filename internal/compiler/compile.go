@@ -42,6 +42,7 @@ func Compile(text string, options Options) (*Plan, error) {
 	if plan.ReadsRawSamples() {
 		markHistogramStatistics(root, text)
 	}
+	trimRows(plan.Root, nil)
 	assignIDs(plan.Root)
 	plan.IsApproximate, plan.ReadsSamples = c.isApproximate, len(listSelectors(root)) > 0
 	return plan, nil

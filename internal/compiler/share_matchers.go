@@ -21,6 +21,10 @@ import (
 // isLiftable excludes the labels that functions drop.
 func isLiftable(matcher *labels.Matcher) bool { return !schema.IsMetadataLabel(matcher.Name) }
 
+func isNegative(matcher *labels.Matcher) bool {
+	return matcher.Type == labels.MatchNotEqual || matcher.Type == labels.MatchNotRegexp
+}
+
 // These bound the labels that are tried, and the number of candidates of one summary.
 const (
 	maxLiftedLabels       = 16
@@ -36,7 +40,7 @@ func liftMatchers(needed Summary, tree parser.Expr) []Summary {
 		for _, matcher := range selector.LabelMatchers {
 			if isLiftable(matcher) {
 				names = append(names, matcher.Name)
-				isNegated[matcher.Name] = matcher.Type == labels.MatchNotEqual || matcher.Type == labels.MatchNotRegexp
+				isNegated[matcher.Name] = isNegative(matcher)
 			}
 		}
 	}

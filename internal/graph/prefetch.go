@@ -93,7 +93,7 @@ func (g *Graph) announceEpoch(epoch topology.Epoch) {
 // schedulePrefetch is called after recordRequest. It requires the mutex.
 func (g *Graph) schedulePrefetch(requested *answer) {
 	last := requested.lastRequest
-	if g.prefetcher.ctx == nil || last.IsRule || last.IsOneOff {
+	if g.prefetcher.ctx == nil || !last.HasClient || last.IsOneOff {
 		return
 	}
 	previous, isPeriodic := requested.history.addArrival(arrival{time.Now(), last.Steps.Start})
