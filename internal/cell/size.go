@@ -22,17 +22,22 @@ func (h *History) Bytes() (current, undo int) {
 }
 
 func (h *History) measureSize() Size {
-	const undoRunBytes = 48
 	size := Size{Groups: int(h.dictionary.bytes.Load()) + 4*(cap(h.numbers)+cap(h.groupsByNumber)+cap(h.renumbered)) + 8*cap(h.correctedEpochs)}
 	for _, t := range h.tiles {
 		size.Cells += t.getBytes()
 	}
+	size.Undo = h.measureUndoBytes()
+	return size
+}
+
+func (h *History) measureUndoBytes() (bytes int) {
+	const runBytes = 48
 	for _, version := range h.versions {
 		if version.undo != nil {
-			size.Undo += version.undo.cells.getBytes() + undoRunBytes*len(version.undo.runs)
+			bytes += version.undo.cells.getBytes() + runBytes*len(version.undo.runs)
 		}
 	}
-	return size
+	return bytes
 }
 
 // generalCellBytes is the size of a cell in a table, without the buckets of a sketch and the members of a top-k cell.

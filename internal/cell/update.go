@@ -321,8 +321,12 @@ func (h *History) Commit(update *Update) {
 }
 
 func (h *History) hasLargeUndo() bool {
+	const minBytes = 4096
+	if h.measureUndoBytes() <= minBytes {
+		return false
+	}
 	size := h.measureSize()
-	return size.Undo > (size.Groups+size.Cells)/16+4096
+	return size.Undo > (size.Groups+size.Cells)/16+minBytes
 }
 
 // writeCorrections copies the corrected cells into the tiles and returns the

@@ -65,6 +65,8 @@ type profile struct {
 	// listGeneralizations returns the summaries that the compiler can derive this one from, itself first.
 	listGeneralizations func() []generalization
 	size                atomic.Pointer[size]
+	// byteFactor is the last ratio of measured to estimated bytes. It keeps a summary that did not fit from entering the plan again.
+	byteFactor atomic.Pointer[float64]
 }
 
 type generalization struct {
@@ -143,11 +145,6 @@ func (p *profile) getShape(s size) cell.Shape {
 	return cell.Shape{Spec: cell.Spec{Merge: p.summary.Merge, K: p.summary.K}, GroupCount: s.groupCount, SeriesPerGroup: s.seriesCount / s.groupCount, LabelBytes: s.labelBytes}
 }
 
-func estimateBytes(p *profile, s size, paneCount int) int64 {
-	size := p.getShape(s).EstimateHistory(paneCount)
-	return int64(size.Groups + size.Cells + 1024 + len(p.summary.Local))
-}
-
 // countOperatorWork returns the work on the series of a summary. A summary that cannot be evaluated has none.
 func (e *estimator) countOperatorWork(p *profile, seriesCount float64, g grid, isRecurring bool) work.Counts {
 	request := operator.Request{Summary: p.summary, Steps: matrix.Steps{Interval: g.paneWidth, Count: g.paneCount}, Recurring: isRecurring}
@@ -155,9 +152,9 @@ func (e *estimator) countOperatorWork(p *profile, seriesCount float64, g grid, i
 	return counts
 }
 
-// countCellWork returns the work of creating, sending and merging the nodes' partial cells.
-func (e *estimator) countCellWork(p *profile, s size, paneCount int) work.Counts {
-	const groupBytes, cellBytes = 60, 17
+// countCellWork returns the work of creating, sending and merging the nodes' partial cells, with labelBytes for each group.
+func (e *estimator) countCellWork(p *profile, s size, paneCount int, labelBytes float64) work.Counts {
+	const encodedCellBytes = 12
 	// A group has a partial cell on each node that holds any of its series.
 	groups, nodeCount := s.groupCount, float64(e.nodeCount.Load())
 	if !p.isPinned && !p.keepsLabel(e.partitionLabel) {
@@ -166,30 +163,29 @@ func (e *estimator) countCellWork(p *profile, s size, paneCount int) work.Counts
 	cells := groups * float64(paneCount) * (1 + p.getShape(s).CountCellItems())
 	return work.Counts{
 		work.GroupsCreated: int64(3 * groups), work.CellsMerged: int64(2 * cells),
-		work.BytesSent: int64((groupBytes*groups + cellBytes*cells) * (1 - 1/nodeCount)),
+		work.BytesSent: int64((labelBytes*groups + encodedCellBytes*cells) * (1 - 1/nodeCount)),
 	}
 }
 
 // estimateScan returns the cost of computing a summary on a grid from samples.
 func (e *estimator) estimateScan(p *profile, s size, g grid) float64 {
 	counts := e.countOperatorWork(p, s.seriesCount, g, false)
-	counts.Add(e.countCellWork(p, s, g.paneCount))
+	counts.Add(e.countCellWork(p, s, g.paneCount, s.labelBytes))
 	if !p.isPinned {
 		counts[work.Calls], counts[work.IndexSearches] = e.nodeCount.Load(), e.partitionCount.Load()*int64(len(p.populations))
 	}
 	return counts.GetCost().Seconds()
 }
 
-// estimateUpkeep returns the cores that the pane closes of a summary take, and those of
+// estimatePane returns the cost of one pane close of a summary, and that of
 // the scan of its metrics, which all their live summaries share.
-func (e *estimator) estimateUpkeep(p *profile, s size, paneWidth int64) (ownCores, scanCores float64) {
+func (e *estimator) estimatePane(p *profile, s size, paneWidth int64) (ownCost, scanCost float64) {
 	own, whole, scan := e.countOperatorWork(p, s.seriesCount, grid{paneWidth, 1}, true), e.countOperatorWork(p, s.metricSeries, grid{paneWidth, 1}, true), work.Counts{}
 	for _, kind := range []work.Kind{work.SeriesScanned, work.BatchesScanned, work.SamplesDecoded} {
 		own[kind], scan[kind] = 0, whole[kind]
 	}
-	own.Add(e.countCellWork(p, s, 1))
-	panesPerSecond := 1000 / float64(paneWidth)
-	return own.GetCost().Seconds() * panesPerSecond, scan.GetCost().Seconds() * panesPerSecond
+	own.Add(e.countCellWork(p, s, 1, 0))
+	return own.GetCost().Seconds(), scan.GetCost().Seconds()
 }
 
 // estimateRead returns the cost of reading stepCount steps of a demand from the tiles of source.

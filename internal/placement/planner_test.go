@@ -220,3 +220,28 @@ func TestOwnersAreTheNodesThatStay(t *testing.T) {
 	delete(cluster.Nodes, 1)
 	require.Equal(t, summary.Routing{Owners: []topology.NodeID{2, 3}}, chooseRouting(cluster, ModeMaintainAll))
 }
+
+func TestMeasuredSummariesCalibrateTheOthersOfTheirMetric(t *testing.T) {
+	p := newTestPlanner(t)
+	var panels []summary.Usage
+	for _, matcher := range []string{`zone="0"`, `zone=~"1|2"`, `service="7"`, `service=~"1."`, `code="1"`} {
+		panels = append(panels, p.describePanel(fmt.Sprintf(`max by (instance) (requests{%s})`, matcher), topology.PaneWidth))
+	}
+	solved, _ := p.refreshPanels(ModeMaintainAll, 1<<40, panels...)
+	// The rows are constant, a pane costs three times the formula, and corrections as much again.
+	for i, c := range solved.listChosen() {
+		formulas, status := solved.applyFormulas(c.profile, c.size, c.grid), &p.statuses[i]
+		status.HeldPanes, status.GroupCount, status.CellBytes = c.paneCount, int(c.size.groupCount), int64(formulas[cellBytes]/10)
+		status.Bytes = status.CellBytes + int64(formulas[groupBytes])
+		cost := time.Duration(3 * formulas[paneSeconds] * float64(time.Second))
+		status.Costs = summary.Costs{PaneCount: 1, Panes: cost, Corrections: cost}
+	}
+	solved, _ = p.refreshPanels(ModeMaintainAll, 1<<40, panels...)
+	described := solved.getStatus(1, StatusRequest{Limit: 10}).Summaries
+	require.Len(t, described, len(panels))
+	for _, c := range described {
+		require.InEpsilon(t, c.Measured.Bytes, c.Predicted.Bytes, 0.1, c.Summary)
+		require.InEpsilon(t, c.Measured.UpkeepCores, c.Predicted.UpkeepCores, 0.1, c.Summary)
+		require.InEpsilon(t, c.Measured.CorrectionCores, c.Predicted.CorrectionCores, 0.1, c.Summary)
+	}
+}

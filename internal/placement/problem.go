@@ -31,6 +31,7 @@ type problem struct {
 	solution   solver.Solution
 
 	statuses map[summary.Key]*summary.Status
+	calibration
 	// proposals lists the distinct summaries of the candidates, by local expression.
 	proposals map[string][]*proposal
 }
@@ -76,6 +77,7 @@ type candidate struct {
 	size  size
 	// status is nil unless the node has tiles of the summary at that pane width.
 	status *summary.Status
+	// Price leaves out the work that the live summaries of a metric share.
 	Price
 }
 
@@ -85,6 +87,7 @@ func (e *estimator) newProblem(demands []demand, statuses []summary.Status, hori
 	for i, status := range statuses {
 		p.statuses[status.Placement.Key()] = &statuses[i]
 	}
+	p.calibrate(statuses)
 	var proposals []*proposal
 	demandCounts := map[string]float64{}
 	for _, d := range demands {
@@ -200,7 +203,7 @@ func (p *problem) getSizes(target *profile, paneWidth int64) (priced, measured s
 	const maxBias = 3
 	priced = p.getSize(target)
 	measured = priced
-	if status := p.statuses[summary.Key{Fingerprint: target.fingerprint, PaneWidth: paneWidth}]; status != nil && status.Bytes > 0 && status.HeldPanes > 0 {
+	if status := p.statuses[summary.Key{Fingerprint: target.fingerprint, PaneWidth: paneWidth}]; hasTiles(status) {
 		measured.groupCount = float64(max(status.GroupCount, 1))
 	}
 	if ratio := measured.groupCount / priced.groupCount; max(ratio, 1/ratio) > maxBias {
@@ -213,8 +216,8 @@ func (p *problem) getSizes(target *profile, paneWidth int64) (priced, measured s
 func (p *problem) priceDemand(d *pricedDemand, sharingCount float64) {
 	d.size, _ = p.getSizes(d.profile, d.paneWidth)
 	d.cost = p.estimateScan(d.profile, d.size, grid{d.last.Steps.Interval, d.last.Steps.Count})
-	_, d.scanCores = p.estimateUpkeep(d.profile, d.size, d.paneWidth)
-	d.scanCores /= sharingCount
+	_, scanCost := p.estimatePane(d.profile, d.size, d.paneWidth)
+	d.scanCores = p.calibration.getLine(d.profile, paneSeconds).slope * scanCost * 1000 / float64(d.paneWidth) / sharingCount
 	for _, general := range d.listGeneralizations() {
 		sourceGrid := d.grid
 		if width := general.derivation.PaneWidth; general.derivation.Panes > 1 {
@@ -280,14 +283,25 @@ func (p *problem) addCandidate(proposed *proposal, g grid, horizon time.Duration
 	if status != nil && status.State == summary.StateDemoted || slices.ContainsFunc(proposed.candidates, func(c *candidate) bool { return c.grid == g }) {
 		return
 	}
-	pricedSize, measuredSize := p.getSizes(proposed.profile, g.paneWidth)
-	c := &candidate{profile: proposed.profile, grid: g, index: len(p.candidates), size: pricedSize, status: status}
-	c.UpkeepCores, _ = p.estimateUpkeep(c.profile, c.size, g.paneWidth)
-	c.WarmUpCPU, c.Bytes = p.estimateScan(c.profile, c.size, g), estimateBytes(c.profile, measuredSize, g.paneCount)
-	priced := solver.Candidate{
-		Cost:      c.UpkeepCores + placementOverhead + minCoresPerByte*float64(estimateBytes(c.profile, c.size, g.paneCount)),
-		EntryCost: c.WarmUpCPU / horizon.Seconds(), Bytes: c.Bytes,
+	c := &candidate{profile: proposed.profile, grid: g, index: len(p.candidates), status: status}
+	c.size, _ = p.getSizes(c.profile, g.paneWidth)
+	ownCost, _ := p.estimatePane(c.profile, c.size, g.paneWidth)
+	marginal := applySizeFormulas(c.profile, c.size, g.paneCount)
+	marginal[paneSeconds], marginal[correctionCores] = ownCost, ownCost
+	for q := range quantityCount {
+		marginal[q] *= p.calibration.getLine(c.profile, q).slope
 	}
+	marginal[groupBytes] += defaultLines[groupBytes].intercept
+	c.Price = marginal.getPrice(g.paneWidth)
+	c.WarmUpCPU = p.estimateScan(c.profile, c.size, g)
+	cost := c.UpkeepCores + placementOverhead + minCoresPerByte*float64(c.Bytes)
+	if hasTiles(status) {
+		c.byteFactor.Store(new(float64(c.measurePrice().Bytes) / float64(c.Bytes)))
+	}
+	if factor := c.byteFactor.Load(); factor != nil {
+		c.Bytes = int64(*factor * float64(c.Bytes))
+	}
+	priced := solver.Candidate{Cost: cost, EntryCost: c.WarmUpCPU / horizon.Seconds(), Bytes: c.Bytes}
 	if status != nil {
 		priced.IsCurrent = status.Placement.RetainedPanes == g.paneCount
 		priced.EntryCost *= max(1-float64(max(status.HeldPanes, status.Placement.RetainedPanes))/float64(g.paneCount), 0)

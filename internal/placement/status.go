@@ -92,6 +92,8 @@ type Candidate struct {
 type Price struct {
 	// UpkeepCores covers pane closes and corrections.
 	UpkeepCores float64 `json:"upkeepCores"`
+	// CorrectionCores is the part of UpkeepCores that late samples cause.
+	CorrectionCores float64 `json:"correctionCores"`
 	// WarmUpCPU is the cost of computing its tiles from samples.
 	WarmUpCPU float64 `json:"warmUpCpu"`
 	Bytes     int64   `json:"bytes"`
@@ -163,11 +165,10 @@ func (s *Status) keepLargest(limit int) {
 
 // getCountedUpkeep returns the cores that pane closes and corrections have taken so far, or 0.
 func (c *candidate) getCountedUpkeep() float64 {
-	if c.status == nil || c.status.Costs.PaneCount == 0 {
+	if c.status == nil {
 		return 0
 	}
-	costs := c.status.Costs
-	return (costs.Panes + costs.Corrections).Seconds() * 1000 / float64(int64(costs.PaneCount)*c.paneWidth)
+	return measureQuantities(c.status).getPrice(c.paneWidth).UpkeepCores
 }
 
 func (p *problem) sumSolution(solution solver.Solution) Totals {
@@ -251,21 +252,20 @@ func (p *problem) listReaders() map[int][]*pricedDemand {
 func (p *problem) describeCandidate(node topology.NodeID, c *candidate, readers []*pricedDemand) Candidate {
 	described := Candidate{
 		Fingerprint: c.fingerprint.String(), Summary: c.summary.String(), PaneWidth: c.paneWidth, RetainedPanes: c.paneCount,
-		SeriesCount: int(c.size.seriesCount), GroupCount: int(c.size.groupCount), Predicted: c.Price,
+		SeriesCount: int(c.size.seriesCount), GroupCount: int(c.size.groupCount), Predicted: p.predictPrice(c),
 		BenefitCores: p.solution.Benefits[c.index], ReaderCount: len(readers),
 	}
-	for i, d := range readers {
-		described.Predicted.UpkeepCores += d.scanCores
-		if i < maxListedReaders {
-			described.Readers = append(described.Readers, d.summary.String())
-		}
+	for _, d := range readers[:min(len(readers), maxListedReaders)] {
+		described.Readers = append(described.Readers, d.summary.String())
 	}
 	if p.solution.IsChosen[c.index] {
 		described.Owners, described.State = []topology.NodeID{node}, summary.StateWarming
 	}
-	if status := c.status; status != nil {
-		described.State, described.Measured = status.State, Price{WarmUpCPU: status.Costs.Fills.Seconds(), Bytes: status.Bytes}
-		described.Measured.UpkeepCores = c.getCountedUpkeep()
+	if c.status != nil {
+		described.State = c.status.State
+	}
+	if hasTiles(c.status) {
+		described.Measured = c.measurePrice()
 	}
 	return described
 }

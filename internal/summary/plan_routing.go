@@ -96,8 +96,3 @@ func (s *Service) FindOwner(summary compiler.Summary) topology.NodeID {
 	}
 	return append(s.rankOwners(s.getDescriptor(summary)), 0)[0]
 }
-
-// rankNodes is Routing.rankNodes with no weights or assignments.
-func (d *descriptor) rankNodes(nodes []topology.NodeID, ownerCount int) []topology.NodeID {
-	return (&Routing{Owners: make([]topology.NodeID, ownerCount)}).rankNodes(d, nodes)
-}

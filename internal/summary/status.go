@@ -30,9 +30,10 @@ const (
 
 // Costs is the cumulative counted work for one Source, on all nodes.
 type Costs struct {
-	// PaneCount counts the panes of the live tail, and Panes is their cost.
-	PaneCount int
-	Panes     time.Duration
+	// PaneCount counts the panes of the live tail. Panes is their cost, without that of the
+	// FirstPaneCount panes of the first advance, which also binds the series and so counts among Fills.
+	PaneCount, FirstPaneCount int
+	Panes                     time.Duration
 	// Corrections is the cost of late samples, and Fills that of missing tiles and of catching up.
 	Corrections, Fills time.Duration
 }
@@ -42,8 +43,13 @@ func (c *Costs) addAdvance(request operator.Request, result operator.Result) {
 		c.Fills += result.Work.GetCost() + result.CorrectionWork.GetCost()
 		return
 	}
+	if c.PaneCount == 0 {
+		c.FirstPaneCount = request.Steps.Count
+		c.Fills += result.Work.GetCost()
+	} else {
+		c.Panes += result.Work.GetCost()
+	}
 	c.PaneCount += request.Steps.Count
-	c.Panes += result.Work.GetCost()
 	c.Corrections += result.CorrectionWork.GetCost()
 }
 
@@ -58,10 +64,10 @@ type Status struct {
 	// Epoch is the number of the newest epoch that the tiles reflect.
 	Epoch uint64
 	// Bytes is the size of HeldPanes panes of GroupCount groups.
-	// CellBytes is the part that grows with the panes, and ViewBytes the part that belongs to readers.
-	Bytes, CellBytes, ViewBytes int64
-	HeldPanes, GroupCount       int
-	Costs                       Costs
+	// CellBytes is the part that grows with the panes.
+	Bytes, CellBytes      int64
+	HeldPanes, GroupCount int
+	Costs                 Costs
 }
 
 // getState requires o.mutex.
@@ -84,7 +90,7 @@ func (s *Service) ListStatuses() []Status {
 	statuses, histories := s.owner.listStatuses()
 	// A history may be locked for a long load, so o.mutex is not held.
 	for i, history := range histories {
-		statuses[i].CellBytes = min(int64(history.MeasureSize().Cells), statuses[i].Bytes-statuses[i].ViewBytes)
+		statuses[i].CellBytes = min(int64(history.MeasureSize().Cells), statuses[i].Bytes)
 	}
 	return statuses
 }
@@ -102,7 +108,7 @@ func (o *owner) listStatuses() (statuses []Status, histories map[int]*cell.Histo
 		if len(e.sets) > 0 {
 			largest := slices.MaxFunc(e.sets, func(a, b *tileSet) int { return cmp.Compare(a.bytes, b.bytes) })
 			status.Epoch, status.Bytes, status.GroupCount = largest.epoch.Number, largest.bytes, largest.groupCount
-			histories[len(statuses)], status.ViewBytes = largest.history, min(largest.views.bytes.Load(), largest.bytes)
+			histories[len(statuses)] = largest.history
 			for _, run := range largest.panes {
 				status.HeldPanes += run.Count
 			}
