@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -65,7 +66,7 @@ type head struct {
 	// heapSize estimates the bytes of branches and histograms.
 	heapSize                 int
 	seriesCount, sampleCount int
-	// chunkCount counts a shared chunk once for each use.
+	// chunkCount counts a constant chunk once for each use.
 	chunkCount int
 	// searchSteps counts the nodes visited to find duplicates.
 	searchSteps int
@@ -119,8 +120,8 @@ type valueChunk struct {
 	values   [chunkLength]float64
 }
 
-// A series whose values are all 0, or all 1, has no chunk of its own. Most series of a Kubernetes
-// cluster are such. They share one of these, which is full and is its own previous chunk.
+// A constant chunk is its own previous chunk, and holds any number of equal values. A constant series
+// thus needs one chunk, and none if it shares one of these, as most series of a Kubernetes cluster do.
 const (
 	zeroChunk = 1 + iota
 	oneChunk
@@ -134,16 +135,19 @@ func (h *head) addSharedChunks() {
 	}
 }
 
-// findSharedChunk returns the shared chunk of value, or a reference that no chunk has.
+// findSharedChunk returns the shared chunk of value, or 0.
 func findSharedChunk(value float64) (reference uint32) {
-	reference = math.MaxUint32
-	if math.Float64bits(value) == 0 {
-		reference = zeroChunk
+	switch math.Float64bits(value) {
+	case math.Float64bits(0):
+		return zeroChunk
+	case math.Float64bits(1):
+		return oneChunk
 	}
-	if math.Float64bits(value) == math.Float64bits(1) {
-		reference = oneChunk
-	}
-	return reference
+	return 0
+}
+
+func (c *valueChunk) holdsOnly(value float64) bool {
+	return !slices.ContainsFunc(c.values[:], func(other float64) bool { return math.Float64bits(other) != math.Float64bits(value) })
 }
 
 type lateEntry struct {
@@ -179,7 +183,7 @@ func (h *head) getSize() int {
 	return h.cellPages.Size() + h.nodes.Size() + h.chunks.Size() + h.lateLog.Size() + h.heapSize
 }
 
-// getUnsharedSize is getSize as if no chunk were shared. It bounds the work of a seal.
+// getUnsharedSize is getSize as if no chunk were constant. It bounds the work of a seal.
 func (h *head) getUnsharedSize() int {
 	return h.getSize() + (h.chunkCount-h.chunks.Count())*int(unsafe.Sizeof(valueChunk{}))
 }
@@ -327,34 +331,46 @@ func (h *head) addNode(node timelineNode) uint32 {
 
 // addValue writes value at slot and then publishes it by moving cell to node.
 func (h *head) addValue(cell *atomic.Uint64, state cellState, node, slot uint32, value float64) {
-	reference, shared := state.getChunk(), findSharedChunk(value)
-	h.sampleCount++
+	reference := state.getChunk()
+	chunk := h.chunks.Get(reference)
 	if slot == 0 {
 		h.chunkCount++
+		reference = h.selectNextChunk(reference, value)
+		chunk = h.chunks.Get(reference)
 	}
-	if reference == shared || (reference == 0 && shared <= oneChunk) {
-		cpu.StoreRelease(cell, uint64(newCellState(node, shared)))
-		return
+	switch {
+	case chunk.previous != reference:
+		chunk.setValue(slot, value)
+	case math.Float64bits(value) != math.Float64bits(chunk.values[0]):
+		reference = h.chunks.Allocate()
+		*h.chunks.Get(reference) = *chunk
+		h.chunks.Get(reference).setValue(slot, value)
 	}
-	if slot == 0 || reference <= oneChunk {
-		reference = h.addChunk(reference)
-	}
-	chunk := h.chunks.Get(reference)
-	chunk.values[slot] = value
-	if math.IsNaN(value) {
-		chunk.hasNaN = true
-	}
+	h.sampleCount++
 	cpu.StoreRelease(cell, uint64(newCellState(node, reference)))
 }
 
-// addChunk returns a new chunk after previous. It has the values of previous if that is shared.
-func (h *head) addChunk(previous uint32) uint32 {
-	reference := h.chunks.Allocate()
-	chunk := h.chunks.Get(reference)
-	chunk.previous = previous
-	if previous == oneChunk {
-		fill(chunk.values[:], 1)
+func (c *valueChunk) setValue(slot uint32, value float64) {
+	c.values[slot] = value
+	if math.IsNaN(value) {
+		c.hasNaN = true
 	}
+}
+
+// selectNextChunk returns a constant or a new chunk for the value after a full chunk, or after none if that is 0.
+func (h *head) selectNextChunk(full uint32, value float64) uint32 {
+	chunk := h.chunks.Get(full)
+	if shared := findSharedChunk(value); full == 0 && shared != 0 {
+		return shared
+	}
+	if full != 0 && chunk.previous == 0 && chunk.holdsOnly(value) {
+		chunk.previous = full
+	}
+	if full != 0 && chunk.previous == full {
+		return full
+	}
+	reference := h.chunks.Allocate()
+	h.chunks.Get(reference).previous = full
 	return reference
 }
 

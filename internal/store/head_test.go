@@ -1,0 +1,36 @@
+package store
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConstantSeriesReuseChunks(t *testing.T) {
+	s := openTestStore(t, Options{})
+	const sampleCount = 3 * chunkLength
+	for index, test := range []struct {
+		constant, changed       float64
+		changeIndex, chunkCount int
+	}{{0, 0, 0, 0}, {1, 1, 0, 0}, {5, 5, 0, 1}, {math.NaN(), math.NaN(), 0, 1}, {0, math.Copysign(0, -1), 20, 1}, {1, 0, 3, 3}, {5, 6, 7, 3}, {5, 6, 14, 2}, {5, 6, 16, 2}} {
+		ids, countBefore := []SeriesID{s.CreateSeries(newTestKey("host", index))}, max(s.writer.head.chunks.Count(), oneChunk)
+		var expected []testSample
+		for position := range sampleCount {
+			value := test.constant
+			if position == test.changeIndex {
+				value = test.changed
+			}
+			s.Append(int64(position), ids, []float64{value}, make([]Outcome, 1), 0)
+			expected = append(expected, testSample{int64(position), math.Float64bits(value), false})
+		}
+		require.Equal(t, test.chunkCount, s.writer.head.chunks.Count()-countBefore, "%v", test)
+		s.advance(sampleCount)
+		reader, err := s.OpenReader(s.epoch)
+		require.NoError(t, err)
+		actual, err := scanSamples(reader, ids, 0, sampleCount)
+		reader.Close()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual[ids[0]])
+	}
+}
