@@ -18,6 +18,8 @@ type vectorLayout struct {
 	// isSupported is false for a code that the kernel leaves to decodeFrame.
 	isSupported, isNarrow bool
 	_                     [20]byte
+	// partBytes is bytes for AVX2, which loads each part of 16 bytes from its own first byte.
+	partBytes [64]byte
 }
 
 var vectorLayouts [256]vectorLayout
@@ -33,6 +35,7 @@ func (l *vectorLayout) setPacking(code packingCode) {
 	for index := range l.bytes {
 		bitOffset := (index/laneSize-l.order)*l.width + 8*l.startOffset
 		l.bytes[index], l.shifts[index-index%laneSize] = byte(bitOffset/8+index%laneSize), byte(bitOffset%8)
+		l.partBytes[index] = l.bytes[index] - l.bytes[index-index%16]
 	}
 }
 
@@ -56,12 +59,22 @@ func (l *headerLayout) setSizes(sizes byte) {
 }
 
 var (
-	// reciprocals is parallel to powersOfTen, and powersOfTwo is indexed by the shift.
-	reciprocals [len(powersOfTen)]float64
-	powersOfTwo [64]float64
+	// divisors and reciprocals are indexed by the scale, and powersOfTwo by the shift.
+	divisors, reciprocals [scaleMask + 1]float64
+	powersOfTwo           [64]float64
 	// prefixMasks[n] has the bits [0, n).
 	prefixMasks [MaxFrameLength + 1][2]uint64
 )
+
+// constantTable holds the constant vectors of the AVX2 loops.
+type constantTable struct {
+	narrowLanes [8]uint32
+	// maskShifts moves the high bits of a repeated byte to the signs of the lanes.
+	lanes, maskShifts            [4]uint64
+	lowBias, highBias, totalBias [4]float64
+}
+
+var vectorConstants = constantTable{narrowLanes: [8]uint32{0, 1, 2, 3, 4, 5, 6, 7}, lanes: [4]uint64{0, 1, 2, 3}, maskShifts: [4]uint64{3, 2, 1, 0}}
 
 // scaleCount is the number of decimal scales.
 const scaleCount = len(powersOfTen) //nolint:unused // The assembly reads it.
@@ -77,10 +90,13 @@ func init() {
 		headerLayouts[sizes].setSizes(byte(sizes))
 	}
 	for scale, power := range powersOfTen {
-		reciprocals[scale] = 1 / power
+		divisors[scale], reciprocals[scale] = power, 1/power
 	}
 	for shift := range powersOfTwo {
 		powersOfTwo[shift] = float64(uint64(1) << shift)
+	}
+	for lane := range vectorConstants.lanes {
+		vectorConstants.lowBias[lane], vectorConstants.highBias[lane], vectorConstants.totalBias[lane] = 1<<52, 1<<84+1<<63, 1<<84+1<<63+1<<52
 	}
 	for count := range prefixMasks {
 		prefixMasks[count] = [2]uint64{1<<count - 1, 1<<max(count-64, 0) - 1}
@@ -90,13 +106,13 @@ func init() {
 // decodeCommonFrames runs job from row on, and returns the first row that it leaves to
 // decodeFrame: one with exceptions, residuals of 64 bits or an error, or near an end of job.data.
 func decodeCommonFrames(job *batchJob, row int) int {
-	if !hasAVX512 {
+	if !hasAVX2 {
 		return row
 	}
 	from, to := &prefixMasks[job.from], &prefixMasks[job.to]
 	job.mask[0], job.mask[1] = to[0]&^from[0], to[1]&^from[1]
-	return decodeFramesAVX512(job, row)
+	return decodeFramesAVX(job, row)
 }
 
 //go:noescape
-func decodeFramesAVX512(job *batchJob, row int) int
+func decodeFramesAVX(job *batchJob, row int) int

@@ -1,84 +1,15 @@
 #include "go_asm.h"
 #include "textflag.h"
+#include "batch_amd64.h"
 
-// READ_FIELD sets result to the zigzag integer of BX bits at source. It overwrites BX.
-#define READ_FIELD(source, result) \
-	BZHIQ BX, source, result; \
-	SHRQ  $1, result;         \
-	SBBQ  BX, BX;             \
-	XORQ  BX, result
-
-// READ_HEADER_FIELD is READ_FIELD for two members of the headerLayout in R15.
-#define READ_HEADER_FIELD(offset, width, result) \
-	MOVBLZX offset(R15), result; \
-	MOVBLZX width(R15), BX;      \
-	READ_FIELD((SI)(result*1), result)
-
-// UNPACK sets Z0 to the 8 differences at SI.
-#define UNPACK \
-	VPERMB  (SI), Z9, Z0;  \
-	VPSRLVQ Z8, Z0, Z0;    \
-	VPANDQ  Z10, Z0, Z0;   \
-	VPADDQ  (R11), Z0, Z0; \
-	VPADDQ  Z12, Z0, Z0
-
-// RUNNING_SUM replaces Z0 by its running sums plus carry, and updates carry.
-#define RUNNING_SUM(carry) \
-	VALIGNQ $7, Z30, Z0, Z1; \
-	VPADDQ  Z1, Z0, Z0;      \
-	VALIGNQ $6, Z30, Z0, Z1; \
-	VPADDQ  Z1, Z0, Z0;      \
-	VALIGNQ $4, Z30, Z0, Z1; \
-	VPADDQ  Z1, Z0, Z0;      \
-	VPERMQ  Z0, Z31, Z1;     \
-	VPADDQ  carry, Z0, Z0;   \
-	VPADDQ  Z1, carry, carry
-
-// These are UNPACK and RUNNING_SUM for 16 elements of 32 bits.
-#define UNPACK_NARROW \
-	VPERMB  (SI), Z9, Z0; \
-	VPSRLVD Z8, Z0, Z0;   \
-	VPANDD  Z10, Z0, Z0;  \
-	VPADDD  Z12, Z0, Z0
-
-#define RUNNING_SUM_NARROW(carry) \
-	VALIGND $15, Z30, Z0, Z1; \
-	VPADDD  Z1, Z0, Z0;       \
-	VALIGND $14, Z30, Z0, Z1; \
-	VPADDD  Z1, Z0, Z0;       \
-	VALIGND $12, Z30, Z0, Z1; \
-	VPADDD  Z1, Z0, Z0;       \
-	VALIGND $8, Z30, Z0, Z1;  \
-	VPADDD  Z1, Z0, Z0;       \
-	VPERMD  Z0, Z31, Z1;      \
-	VPADDD  carry, Z0, Z0;    \
-	VPADDD  Z1, carry, carry
-
-// LOAD_DIVISOR sets Z17 to 10^R12, and Z19 to its reciprocal.
-#define LOAD_DIVISOR \
-	LEAQ         ·powersOfTen(SB), BX; \
-	VBROADCASTSD (BX)(R12*8), Z17;     \
-	LEAQ         ·reciprocals(SB), BX; \
-	VBROADCASTSD (BX)(R12*8), Z19
-
-// DIVIDE divides vector by Z17. Correcting the product with its exact remainder gives the
-// correctly rounded quotient (Markstein's method), in a third of the time of VDIVPD.
-#define DIVIDE(vector) \
-	VMULPD       Z19, vector, Z2; \
-	VFNMADD231PD Z17, Z2, vector; \
-	VFMADD213PD  Z2, Z19, vector
-
-// func decodeFramesAVX512(job *batchJob, row int) int
+// func decodeFramesAVX(job *batchJob, row int) int
 //
 // AX job, CX row, SI input, R8 end of the frame, R9 width, R10 order, R11 patches,
 // R12 scale, which is scaleBits for integer output, R14 vectorLayout, R15 headerLayout.
-TEXT ·decodeFramesAVX512(SB), NOSPLIT, $24-24
-	MOVQ       job+0(FP), AX
-	MOVQ       row+8(FP), CX
-	VPXORQ     Z30, Z30, Z30
-	VPTERNLOGQ $0xff, Z30, Z30, Z31 // selects the last lane
-	MOVL       $2, BX
-	KMOVW      BX, K3
+TEXT ·decodeFramesAVX(SB), NOSPLIT, $24-24
+	MOVQ  job+0(FP), AX
+	MOVQ  row+8(FP), CX
+	VPXOR X3, X3, X3
 
 	// Loads reach less than 16 bytes before a frame, and less than 128 past it.
 	MOVQ    (batchJob_data+8)(AX), BX
@@ -151,23 +82,29 @@ startRow:
 	JEQ  loadLayout
 	CMPL R12, $const_scaleCount
 	JGE  done
-	LOAD_DIVISOR
 
 loadLayout:
-	VMOVDQU64 vectorLayout_bytes(R14), Z9
-	VMOVDQU64 vectorLayout_shifts(R14), Z8
-	KMOVW     vectorLayout_initialLanes(R14), K1
-	SUBQ      vectorLayout_startOffset(R14), SI
-	VPXORQ    Z14, Z14, Z14
-	VPXORQ    Z16, Z16, Z16
-	SHRL      $8, R13
+	// X15 holds first. DI becomes the address of element 0 in the output, and R13 the shift.
+	SUBQ  vectorLayout_startOffset(R14), SI
+	SHRL  $8, R13
+	VMOVQ DI, X15
+	MOVQ  batchJob_stride(AX), DI
+	IMULQ CX, DI
+	SHLQ  $3, DI
+	ADDQ  origin-16(SP), DI
+	CMPB  ·hasAVX512(SB), $0
+	JEQ   startAVX2
 
-	// Z15 holds first. DI becomes the address of element 0 in the output.
-	VPBROADCASTQ DI, Z15
-	MOVQ         batchJob_stride(AX), DI
-	IMULQ        CX, DI
-	SHLQ         $3, DI
-	ADDQ         origin-16(SP), DI
+	LOAD_DIVISOR(Z17, Z19)
+	VMOVDQU64    vectorLayout_bytes(R14), Z9
+	VMOVDQU64    vectorLayout_shifts(R14), Z8
+	KMOVW        vectorLayout_initialLanes(R14), K1
+	KSHIFTRW     $1, K1, K3
+	KSHIFTLW     $1, K3, K3                 // the lane of delta
+	VPTERNLOGQ   $0xff, Z3, Z3, Z31         // selects the last lane
+	VPXORQ       Z14, Z14, Z14
+	VPXORQ       Z16, Z16, Z16
+	VPBROADCASTQ X15, Z15
 	CMPB         vectorLayout_isNarrow(R14), $0
 	JEQ          startWide
 
@@ -212,8 +149,8 @@ convertNarrow:
 	VFMADD213PD   Z15, Z11, Z1
 	TESTL         R12, R12
 	JZ            storeNarrow
-	DIVIDE(Z0)
-	DIVIDE(Z1)
+	DIVIDE(Z0, Z17, Z19, Z2)
+	DIVIDE(Z1, Z17, Z19, Z2)
 
 storeNarrow:
 	KMOVB     (DX), K1
@@ -282,7 +219,7 @@ convert:
 	VCVTQQ2PD Z0, Z0
 	TESTL     R12, R12
 	JZ        store
-	DIVIDE(Z0)
+	DIVIDE(Z0, Z17, Z19, Z2)
 
 store:
 	KMOVB     (DX), K1
@@ -290,6 +227,139 @@ store:
 	SUBQ      $8, R13
 	JGT       nextVector
 	JMP       finishRow
+
+startAVX2:
+	LOAD_DIVISOR(Y8, Y9)
+	VPXOR X13, X13, X13
+	VPXOR X14, X14, X14
+	VMOVQ DX, X12
+	VMOVQ R13, X11
+	LEAQ  batchJob_mask(AX), DX
+	CMPB  vectorLayout_isNarrow(R14), $0
+	JEQ   startWideAVX2
+
+	VPBROADCASTD vectorLayout_valueMask(R14), Y10
+	VPBROADCASTD X12, Y12
+	UNPACK_NARROW_AVX2
+	VPBROADCASTD vectorLayout_order(R14), Y2
+	VPCMPGTD     CONSTANT(constantTable_narrowLanes), Y2, Y2
+	VPANDN       Y0, Y2, Y0
+	SHLQ         $32, R11
+	VMOVQ        R11, X2
+	CMPL         R12, $const_scaleBits
+	JEQ          finishFirstAVX2
+	VMOVQ        X15, BX
+	VCVTSI2SDQ   BX, X3, X15
+	LEAQ         ·powersOfTwo(SB), BX
+	VMOVQ        (BX)(R13*8), X11
+	JMP          finishFirstAVX2
+
+startWideAVX2:
+	VPBROADCASTQ vectorLayout_valueMask(R14), Y10
+	VPBROADCASTQ X12, Y12
+	XCHGQ        R15, R11
+	UNPACK_AVX2
+	VPBROADCASTQ vectorLayout_order(R14), Y2
+	VPCMPGTQ     CONSTANT(constantTable_lanes), Y2, Y2
+	VPANDN       Y0, Y2, Y0
+	VPINSRQ      $1, R15, X3, X2
+
+finishFirstAVX2:
+	VPOR         Y2, Y0, Y0
+	VPBROADCASTQ X15, Y15
+	VPBROADCASTQ X11, Y11
+	MOVQ         batchJob_to(AX), R13
+	MOVBLZX      vectorLayout_isNarrow(R14), R15
+	TESTL        R15, R15
+	JNZ          unpackedNarrowAVX2
+	JMP          unpackedAVX2
+
+nextWideAVX2:
+	ADDQ $64, R11
+	UNPACK_AVX2
+
+unpackedAVX2:
+	CMPL R10, $1
+	JLT  convertAVX2
+	JEQ  firstOrderAVX2
+	RUNNING_SUM_AVX2(Y0, Y13)
+	RUNNING_SUM_AVX2(Y1, Y13)
+
+firstOrderAVX2:
+	RUNNING_SUM_AVX2(Y0, Y14)
+	RUNNING_SUM_AVX2(Y1, Y14)
+
+convertAVX2:
+	VPSLLVQ Y11, Y0, Y0
+	VPSLLVQ Y11, Y1, Y1
+	VPADDQ  Y15, Y0, Y0
+	VPADDQ  Y15, Y1, Y1
+	CMPL    R12, $const_scaleBits
+	JEQ     storeAVX2
+	CONVERT_AVX2(Y0)
+	CONVERT_AVX2(Y1)
+	JMP     divideAVX2
+
+extendNarrowAVX2:
+	VPMOVSXDQ X0, Y0
+	VPMOVSXDQ X1, Y1
+	JMP       convertAVX2
+
+	PCALIGN $32
+
+nextAVX2:
+	ADDQ  R9, SI
+	ADDQ  $64, DI
+	INCQ  DX
+	TESTL R15, R15
+	JZ    nextWideAVX2
+	UNPACK_NARROW_AVX2
+
+unpackedNarrowAVX2:
+	CMPL R10, $1
+	JLT  convertNarrowAVX2
+	JEQ  firstOrderNarrowAVX2
+	RUNNING_SUM_NARROW_AVX2(Y13)
+
+firstOrderNarrowAVX2:
+	RUNNING_SUM_NARROW_AVX2(Y14)
+
+convertNarrowAVX2:
+	VEXTRACTI128 $1, Y0, X1
+	CMPL         R12, $const_scaleBits
+	JEQ          extendNarrowAVX2
+	VCVTDQ2PD    X0, Y0
+	VCVTDQ2PD    X1, Y1
+	VFMADD213PD  Y15, Y11, Y0
+	VFMADD213PD  Y15, Y11, Y1
+
+divideAVX2:
+	TESTL R12, R12
+	JZ    storeAVX2
+	DIVIDE(Y0, Y8, Y9, Y2)
+	DIVIDE(Y1, Y8, Y9, Y2)
+
+storeAVX2:
+	// A masked store is slow on AMD's CPUs, so only the ends of the range use one.
+	CMPB    (DX), $0xff
+	JNE     storePartAVX2
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y1, 32(DI)
+
+storedAVX2:
+	SUBQ $8, R13
+	JGT  nextAVX2
+	JMP  finishRow
+
+storePartAVX2:
+	CMPB         (DX), $0
+	JEQ          storedAVX2
+	VPBROADCASTB (DX), Y2
+	VPSLLVQ      CONSTANT(constantTable_maskShifts), Y2, Y2
+	VPMASKMOVQ   Y1, Y2, 32(DI)
+	VPSLLQ       $4, Y2, Y2
+	VPMASKMOVQ   Y0, Y2, (DI)
+	JMP          storedAVX2
 
 readDelta:
 	CMPQ    batchJob_count(AX), $2
@@ -309,10 +379,11 @@ readPatches:
 	LEAQ  batchJob_patches(AX), R15
 
 clearPatches:
-	VMOVDQU64 Z30, (R15)
-	ADDQ      $64, R15
-	SUBQ      $8, BX
-	JGT       clearPatches
+	VMOVDQU Y3, (R15)
+	VMOVDQU Y3, 32(R15)
+	ADDQ    $64, R15
+	SUBQ    $8, BX
+	JGT     clearPatches
 
 	// R9 holds the size of a patch, and R15 the next one. DI and DX are kept in X0 and X1.
 	VMOVQ   DI, X0

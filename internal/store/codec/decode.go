@@ -37,7 +37,7 @@ func (f *Frame) decode(output []int64, asFloats bool) (hasNaN bool, err error) {
 	if len(f.patches) > 0 {
 		f.unpackPatched(&job)
 	} else {
-		unpack(&job)
+		unpackResiduals(&job)
 	}
 	for exceptions := f.exceptions; len(exceptions) > 0; exceptions = exceptions[exceptionSize:] {
 		if index := int(exceptions[0]); index < len(output) {
@@ -51,7 +51,7 @@ func isNaNPattern(pattern int64) bool { return math.IsNaN(math.Float64frombits(u
 
 // unpackPatched runs job with the patches of f.
 func (f *Frame) unpackPatched(job *unpackJob) {
-	unpack(&unpackJob{output: job.output, packed: job.packed, width: job.width, shift: job.shift, base: job.base})
+	unpackResiduals(&unpackJob{output: job.output, packed: job.packed, width: job.width, shift: job.shift, base: job.base})
 	for patches := (fieldReader{data: f.patches}); patches.position < len(f.patches); {
 		index, residual := int(patches.readByte()), patches.readSigned(f.patchSize)
 		if index < len(job.output) {
@@ -60,7 +60,73 @@ func (f *Frame) unpackPatched(job *unpackJob) {
 	}
 	job.packed = unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(job.output))), 8*cap(job.output))[:8*len(job.output)]
 	job.width, job.shift, job.base = 64, 0, 0
-	unpack(job)
+	unpackResiduals(job)
+}
+
+// unpackJob describes the decoding of len(output) residuals.
+type unpackJob struct {
+	output []int64
+	// packed holds at least width bits for each residual. It may alias output if width is 64.
+	packed       []byte
+	width, shift uint64
+	base         int64
+	// order is the number of running sums. They start from value and, for order 2, delta.
+	order        int
+	value, delta int64
+	// divisor, if not 0, turns each integer into the bits of float64(integer) / divisor.
+	divisor float64
+}
+
+func unpackResiduals(job *unpackJob) {
+	output, width, base, value, delta := job.output, job.width, job.base, job.value, job.delta
+	packed := job.packed
+	if len(packed)+8 > cap(packed) {
+		packed = append(make([]byte, 0, len(packed)+8), packed...)
+	}
+	start := unsafe.Pointer(unsafe.SliceData(packed))
+	mask, step, offset := uint64(1)<<width-1, int64(1)<<job.shift, uint64(0)
+	switch job.order {
+	case 0:
+		for index := range output {
+			output[index] = base + int64(loadBits(start, offset)&mask)*step
+			offset += width
+		}
+	case 1:
+		for index := range output {
+			value += base + int64(loadBits(start, offset)&mask)*step
+			output[index] = value
+			offset += width
+		}
+	default:
+		for index := range output {
+			delta += base + int64(loadBits(start, offset)&mask)*step
+			value += delta
+			output[index] = value
+			offset += width
+		}
+	}
+	if divisor := job.divisor; divisor != 0 {
+		for index, integer := range output {
+			output[index] = convertInteger(integer, divisor)
+		}
+	}
+}
+
+// loadBits returns at least maxLoadWidth bits from a bit offset. It reads 8 bytes.
+func loadBits(packed unsafe.Pointer, offset uint64) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(packed, offset>>3))[:]) >> (offset & 7)
+}
+
+// convertInteger applies unpackJob.divisor to one integer.
+func convertInteger(integer int64, divisor float64) int64 {
+	switch divisor {
+	case 0:
+		return integer
+	case 1:
+		return int64(math.Float64bits(float64(integer)))
+	default:
+		return int64(math.Float64bits(float64(integer) / divisor))
+	}
 }
 
 // ReadUvarint returns the uvarint at offset and the offset after it. Unlike binary.Uvarint

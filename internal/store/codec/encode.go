@@ -82,6 +82,12 @@ func (e *Encoder) convertDecimals(integers []int64, values []float64, scale int)
 		}
 		value := values[index]
 		for larger := scale + 1; larger < len(powersOfTen) && math.Abs(value)*powersOfTen[larger] < maxScaledInteger; larger++ {
+			// Only a product within its rounding error of an integer is worth a division.
+			const roundingBias, maxRelativeError = 1 << 52, 1.0 / (1 << 51)
+			scaled := float64(math.Abs(value) * powersOfTen[larger])
+			if math.Abs(scaled+roundingBias-roundingBias-scaled) > scaled*maxRelativeError {
+				continue
+			}
 			if _, exact := scaleDecimal(value, powersOfTen[larger]); exact {
 				return larger
 			}

@@ -3,77 +3,10 @@ package codec
 import (
 	"encoding/binary"
 	"math"
-	"unsafe"
 )
 
-// This file holds the portable versions of the inner loops. kernels_amd64.s has
-// AVX-512 versions with equal results.
-
-// unpackJob describes the decoding of len(output) residuals.
-type unpackJob struct {
-	output []int64
-	// packed holds at least width bits for each residual. It may alias output if width is 64.
-	packed       []byte
-	width, shift uint64
-	base         int64
-	// order is the number of running sums. They start from value and, for order 2, delta.
-	order        int
-	value, delta int64
-	// divisor, if not 0, turns each integer into the bits of float64(integer) / divisor.
-	divisor float64
-}
-
-func unpackPortable(job *unpackJob) {
-	output, width, base, value, delta := job.output, job.width, job.base, job.value, job.delta
-	packed := job.packed
-	if len(packed)+8 > cap(packed) {
-		packed = append(make([]byte, 0, len(packed)+8), packed...)
-	}
-	start := unsafe.Pointer(unsafe.SliceData(packed))
-	mask, step, offset := uint64(1)<<width-1, int64(1)<<job.shift, uint64(0)
-	switch job.order {
-	case 0:
-		for index := range output {
-			output[index] = base + int64(loadBits(start, offset)&mask)*step
-			offset += width
-		}
-	case 1:
-		for index := range output {
-			value += base + int64(loadBits(start, offset)&mask)*step
-			output[index] = value
-			offset += width
-		}
-	default:
-		for index := range output {
-			delta += base + int64(loadBits(start, offset)&mask)*step
-			value += delta
-			output[index] = value
-			offset += width
-		}
-	}
-	if divisor := job.divisor; divisor != 0 {
-		for index, integer := range output {
-			output[index] = convertInteger(integer, divisor)
-		}
-	}
-}
-
-// loadBits returns at least maxLoadWidth bits from a bit offset. It reads 8 bytes.
-func loadBits(packed unsafe.Pointer, offset uint64) uint64 {
-	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(packed, offset>>3))[:]) >> (offset & 7)
-}
-
-// convertInteger applies unpackJob.divisor to one integer.
-func convertInteger(integer int64, divisor float64) int64 {
-	switch divisor {
-	case 0:
-		return integer
-	case 1:
-		return int64(math.Float64bits(float64(integer)))
-	default:
-		return int64(math.Float64bits(float64(integer) / divisor))
-	}
-}
+// This file holds the portable versions of the encoder's loops. kernels_amd64.s has
+// vector versions with equal results.
 
 // scaleDecimal returns value * power as an integer, and whether decoding it gives value.
 func scaleDecimal(value, power float64) (integer int64, exact bool) {
@@ -109,16 +42,18 @@ type differenceSummary struct {
 // at least 2 elements.
 func computeDifferencesPortable(deltas, values []int64, summary *differenceSummary) {
 	previous := values[0]
-	s := differenceSummary{minValue: previous, maxValue: previous, minDelta: math.MaxInt64, maxDelta: math.MinInt64, minUnsignedDelta: math.MaxUint64}
+	// The fields of a large struct would stay in memory.
+	minValue, maxValue, minDelta, maxDelta := previous, previous, int64(math.MaxInt64), int64(math.MinInt64)
+	minUnsignedDelta, changedBits, negativeCount := uint64(math.MaxUint64), uint64(0), 0
 	for index, value := range values[1:] {
 		delta := value - previous
 		deltas[index], previous = delta, value
-		s.minValue, s.maxValue = min(s.minValue, value), max(s.maxValue, value)
-		s.minDelta, s.maxDelta, s.minUnsignedDelta = min(s.minDelta, delta), max(s.maxDelta, delta), min(s.minUnsignedDelta, uint64(delta))
-		s.changedBits |= uint64(delta)
-		s.negativeCount += int(uint64(delta) >> 63)
+		minValue, maxValue = min(minValue, value), max(maxValue, value)
+		minDelta, maxDelta, minUnsignedDelta = min(minDelta, delta), max(maxDelta, delta), min(minUnsignedDelta, uint64(delta))
+		changedBits |= uint64(delta)
+		negativeCount += int(uint64(delta) >> 63)
 	}
-	*summary = s
+	*summary = differenceSummary{minValue, maxValue, minDelta, maxDelta, minUnsignedDelta, changedBits, negativeCount}
 }
 
 // packPadding is how many bytes after its result packResiduals may overwrite.
@@ -128,6 +63,15 @@ const packPadding = 16
 func packResidualsPortable(output []byte, differences []int64, base int64, shift, width uint) {
 	var pending uint64
 	var position, pendingBits uint
+	// Narrow residuals are combined in fours, which shortens the dependency chain.
+	for shift &= 63; width <= maxLoadWidth/4 && len(differences) >= 4; differences = differences[4:] {
+		low := uint64(differences[0]-base)>>shift | uint64(differences[1]-base)>>shift<<(width&63)
+		high := uint64(differences[2]-base)>>shift | uint64(differences[3]-base)>>shift<<(width&63)
+		pending |= (low | high<<(2*width&63)) << (pendingBits & 7)
+		binary.LittleEndian.PutUint64(output[position:position+8], pending)
+		pendingBits += 4 * width
+		position, pending, pendingBits = position+pendingBits>>3, pending>>(pendingBits&56), pendingBits&7
+	}
 	for _, difference := range differences {
 		pending |= uint64(difference-base) >> (shift & 63) << (pendingBits & 7)
 		binary.LittleEndian.PutUint64(output[position:position+8], pending)

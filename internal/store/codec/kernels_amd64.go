@@ -2,22 +2,20 @@ package codec
 
 import "golang.org/x/sys/cpu"
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL &&
-	cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT
-
-func unpack(job *unpackJob) {
-	if hasAVX512 {
-		unpackAVX512(job)
-	} else if !unpackNarrow(job) {
-		unpackPortable(job)
-	}
-}
+var (
+	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasFMA && cpu.X86.HasBMI2
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI && cpu.X86.HasPOPCNT
+)
 
 func scaleDecimals(integers []int64, values []float64, power float64) int {
 	if hasAVX512 {
 		return scaleDecimalsAVX512(integers[:len(values)], values, power)
 	}
-	return scaleDecimalsPortable(integers, values, power)
+	count := 0
+	if hasAVX2 && len(values) >= 4 {
+		count = scaleDecimalsAVX2(integers[:len(values)], values, power)
+	}
+	return count + scaleDecimalsPortable(integers[count:], values[count:], power)
 }
 
 func computeDifferences(deltas, values []int64, summary *differenceSummary) {
@@ -40,8 +38,10 @@ func packResiduals(output []byte, differences []int64, base int64, shift, width 
 //go:noescape
 func packResidualsAVX512(output []byte, differences []int64, base int64, shift, width uint)
 
+// scaleDecimalsAVX2 may stop before the first inexact value.
+//
 //go:noescape
-func unpackAVX512(job *unpackJob)
+func scaleDecimalsAVX2(integers []int64, values []float64, power float64) int
 
 //go:noescape
 func scaleDecimalsAVX512(integers []int64, values []float64, power float64) int

@@ -1,29 +1,8 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// These functions process 8 elements at a time with masked loads and stores, so they
+// The AVX-512 functions process 8 elements at a time with masked loads and stores, so they
 // touch no memory outside their slices. They use only Z16 to Z31, which need no VZEROUPPER.
-
-DATA laneIndexes<>+0(SB)/8, $0x0
-DATA laneIndexes<>+8(SB)/8, $0x1
-DATA laneIndexes<>+16(SB)/8, $0x2
-DATA laneIndexes<>+24(SB)/8, $0x3
-DATA laneIndexes<>+32(SB)/8, $0x4
-DATA laneIndexes<>+40(SB)/8, $0x5
-DATA laneIndexes<>+48(SB)/8, $0x6
-DATA laneIndexes<>+56(SB)/8, $0x7
-GLOBL laneIndexes<>(SB), RODATA|NOPTR, $64
-
-// lowByteSpread makes VPSHUFB copy the low byte of each element to its 8 bytes.
-DATA lowByteSpread<>+0(SB)/8, $0x0
-DATA lowByteSpread<>+8(SB)/8, $0x808080808080808
-DATA lowByteSpread<>+16(SB)/8, $0x0
-DATA lowByteSpread<>+24(SB)/8, $0x808080808080808
-DATA lowByteSpread<>+32(SB)/8, $0x0
-DATA lowByteSpread<>+40(SB)/8, $0x808080808080808
-DATA lowByteSpread<>+48(SB)/8, $0x0
-DATA lowByteSpread<>+56(SB)/8, $0x808080808080808
-GLOBL lowByteSpread<>(SB), RODATA|NOPTR, $64
 
 // SET_MASK sets mask to the low min(count, 64) bits. It overwrites BX and DX.
 #define SET_MASK(count, mask) \
@@ -34,19 +13,6 @@ GLOBL lowByteSpread<>(SB), RODATA|NOPTR, $64
 	BZHIQ   DX, BX, BX; \
 	KMOVQ   BX, mask
 
-// RUNNING_SUM replaces Z16 by its running sums plus carry, and updates carry.
-// Z30 is zero and Z31 holds 7 in each element.
-#define RUNNING_SUM(carry) \
-	VALIGNQ $7, Z30, Z16, Z17; \
-	VPADDQ  Z17, Z16, Z16;     \
-	VALIGNQ $6, Z30, Z16, Z17; \
-	VPADDQ  Z17, Z16, Z16;     \
-	VALIGNQ $4, Z30, Z16, Z17; \
-	VPADDQ  Z17, Z16, Z16;     \
-	VPERMQ  Z16, Z31, Z17;     \
-	VPADDQ  carry, Z16, Z16;   \
-	VPADDQ  Z17, carry, carry
-
 // REDUCE combines the 8 elements of vector with operation and stores the result.
 #define REDUCE(operation, vector, destination) \
 	VALIGNQ   $4, vector, vector, Z16; \
@@ -56,91 +22,6 @@ GLOBL lowByteSpread<>(SB), RODATA|NOPTR, $64
 	VALIGNQ   $1, vector, vector, Z16; \
 	operation Z16, vector, Z16;        \
 	VMOVQ     X16, destination
-
-// func unpackAVX512(job *unpackJob)
-// 8 residuals take width bytes, so one byte permutation serves every group.
-TEXT ·unpackAVX512(SB), NOSPLIT, $0-8
-	MOVQ  job+0(FP), AX
-	MOVQ  unpackJob_output(AX), DI
-	MOVQ  (unpackJob_output+8)(AX), CX
-	TESTQ CX, CX
-	JZ    done
-	MOVQ  unpackJob_packed(AX), SI
-	MOVQ  (unpackJob_packed+8)(AX), R8
-	MOVQ  unpackJob_width(AX), R9
-	MOVQ  unpackJob_order(AX), R10
-	MOVQ  unpackJob_divisor(AX), R11
-	MOVQ  $0x3ff0000000000000, R12 // 1.0
-
-	VPXORQ       Z30, Z30, Z30
-	MOVQ         $7, DX
-	VPBROADCASTQ DX, Z31
-	MOVQ         $0x0706050403020100, DX
-	VPBROADCASTQ DX, Z17
-	VPBROADCASTQ R9, Z16
-	VPMULUDQ     laneIndexes<>(SB), Z16, Z18
-	VPSRLQ       $3, Z18, Z19
-	VPSHUFB      lowByteSpread<>(SB), Z19, Z19
-	VPADDB       Z17, Z19, Z19                 // The byte permutation.
-	VPANDQ       Z31, Z18, Z18                 // The bit offset in the first byte.
-	VPTERNLOGQ   $0xff, Z30, Z30, Z20
-	VPSLLVQ      Z16, Z20, Z20                 // The bits above width.
-	VPBROADCASTQ unpackJob_shift(AX), Z21
-	VPBROADCASTQ unpackJob_base(AX), Z22
-	VPBROADCASTQ unpackJob_value(AX), Z23
-	VPBROADCASTQ unpackJob_delta(AX), Z24
-	VPBROADCASTQ R11, Z25
-
-loop:
-	CMPQ      R8, $64
-	JLT       partial
-	VMOVDQU64 (SI), Z16
-
-loaded:
-	VPERMB  Z16, Z19, Z16
-	VPSRLVQ Z18, Z16, Z16
-	VPANDNQ Z16, Z20, Z16
-	VPSLLVQ Z21, Z16, Z16
-	VPADDQ  Z22, Z16, Z16
-	CMPQ    R10, $1
-	JLT     convert
-	JEQ     first_order
-	RUNNING_SUM(Z24)
-
-first_order:
-	RUNNING_SUM(Z23)
-
-convert:
-	TESTQ     R11, R11
-	JZ        store
-	VCVTQQ2PD Z16, Z16
-	CMPQ      R11, R12
-	JEQ       store
-	VDIVPD    Z25, Z16, Z16
-
-store:
-	CMPQ      CX, $8
-	JLE       last
-	VMOVDQU64 Z16, (DI)
-	ADDQ      $64, DI
-	ADDQ      R9, SI
-	SUBQ      R9, R8
-	SUBQ      $8, CX
-	JMP       loop
-
-partial:
-	MOVQ       $-1, BX
-	BZHIQ      R8, BX, BX
-	KMOVQ      BX, K1
-	VMOVDQU8.Z (SI), K1, Z16
-	JMP        loaded
-
-last:
-	SET_MASK(CX, K1)
-	VMOVDQU64 Z16, K1, (DI)
-
-done:
-	RET
 
 // func scaleDecimalsAVX512(integers []int64, values []float64, power float64) int
 TEXT ·scaleDecimalsAVX512(SB), NOSPLIT, $0-64
@@ -253,4 +134,43 @@ loop:
 	ADDQ        $64, SI
 	SUBQ        $8, CX
 	JGT         loop
+	RET
+
+// func scaleDecimalsAVX2(integers []int64, values []float64, power float64) int
+// Adding 1.5 * 2^52 rounds a value below 2^51 to an integer, and leaves that in the low bits.
+TEXT ·scaleDecimalsAVX2(SB), NOSPLIT, $0-64
+	MOVQ         integers_base+0(FP), DI
+	MOVQ         values_base+24(FP), SI
+	MOVQ         values_len+32(FP), CX
+	VBROADCASTSD power+48(FP), Y4
+	MOVQ         $0x4338000000000000, AX
+	VMOVQ        AX, X5
+	VPBROADCASTQ X5, Y5
+	LEAQ         -4(CX), DX
+	XORL         AX, AX
+
+loop:
+	// The last vector overlaps the previous one.
+	CMPQ    AX, DX
+	CMOVQGT DX, AX
+	VMOVUPD (SI)(AX*8), Y0
+	VMULPD  Y4, Y0, Y1
+	VADDPD  Y5, Y1, Y1
+	VPSUBQ  Y5, Y1, Y2
+	VMOVDQU Y2, (DI)(AX*8)
+	VPXOR   Y5, Y1, Y2
+	VPSRLQ  $52, Y2, Y2    // not 0 if the value is too large
+	VSUBPD  Y5, Y1, Y1
+	VDIVPD  Y4, Y1, Y1
+	VPXOR   Y0, Y1, Y1
+	VPOR    Y2, Y1, Y1
+	VPTEST  Y1, Y1
+	JNZ     done
+	ADDQ    $4, AX
+	CMPQ    AX, CX
+	JLT     loop
+
+done:
+	MOVQ AX, ret+56(FP)
+	VZEROUPPER
 	RET

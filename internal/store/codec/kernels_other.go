@@ -2,8 +2,6 @@
 
 package codec
 
-func unpack(job *unpackJob) { unpackPortable(job) }
-
 func decodeCommonFrames(_ *batchJob, row int) int { return row }
 
 func scaleDecimals(integers []int64, values []float64, power float64) int {

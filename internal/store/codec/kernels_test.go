@@ -19,27 +19,9 @@ func TestKernelsEqualTheirPortableVersions(t *testing.T) {
 	}
 	for range 20000 {
 		count := random.IntN(MaxFrameLength + 1)
-		initial := generateIntegers(3)
-		job := unpackJob{
-			width: uint64(random.IntN(maxLoadWidth + 2)), shift: uint64(random.IntN(64)), order: random.IntN(3),
-			base: initial[0], value: initial[1], delta: initial[2], divisor: []float64{0, 1, 100, 1e18}[random.IntN(4)],
-		}
-		if job.width > maxLoadWidth {
-			job.width = 64
-		}
-		job.packed = make([]byte, (count*int(job.width)+7)/8)
-		for index := range job.packed {
-			job.packed[index] = byte(random.Uint32())
-		}
 		// The elements after count must stay unchanged.
 		expected := generateIntegers(count + 8)
 		actual := slices.Clone(expected)
-		job.output = expected[:count]
-		unpackPortable(&job)
-		job.output = actual[:count]
-		unpack(&job)
-		require.Equal(t, expected, actual)
-
 		values := generateValues(random, patterns[random.IntN(len(patterns))], count+1)
 		values[random.IntN(len(values))] = specialValues[random.IntN(len(specialValues))]
 		power := powersOfTen[random.IntN(4)]
@@ -55,14 +37,14 @@ func TestKernelsEqualTheirPortableVersions(t *testing.T) {
 		require.Equal(t, expectedSummary, actualSummary)
 		require.Equal(t, expected, actual)
 
-		width, shift := 1+random.UintN(16), random.UintN(48)
+		base, width, shift := int64(random.Uint64()), 1+random.UintN(16), random.UintN(48)
 		for index := range integers {
-			integers[index] = job.base + random.Int64N(1<<width)<<shift
+			integers[index] = base + random.Int64N(1<<width)<<shift
 		}
 		size := (len(integers)*int(width) + 7) / 8
 		expectedBytes, actualBytes := make([]byte, size+packPadding), make([]byte, size+packPadding)
-		packResidualsPortable(expectedBytes, integers, job.base, shift, width)
-		packResiduals(actualBytes, integers, job.base, shift, width)
+		packResidualsPortable(expectedBytes, integers, base, shift, width)
+		packResiduals(actualBytes, integers, base, shift, width)
 		require.Equal(t, expectedBytes[:size], actualBytes[:size])
 	}
 }
