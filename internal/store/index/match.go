@@ -11,10 +11,14 @@ import (
 
 // postingsBytesPerRow is the size of the postings that take as long to decode as one
 // label of one series takes to read.
-const postingsBytesPerRow = 16
+const postingsBytesPerRow = 8
 
-// skippedBytesPerRow is the same for postings that are verified and mostly skipped.
-const skippedBytesPerRow = 512
+// estimateFilterCost returns the size of the postings that take as long to decode as filterRows takes.
+func estimateFilterCost(candidates runs.List) int {
+	// The call and each run cost as much as this many series.
+	const rowsPerCall, rowsPerRun = 32, 4
+	return postingsBytesPerRow * (rowsPerCall + rowsPerRun*len(candidates) + candidates.Count())
+}
 
 func isEquality(matcher *labels.Matcher) bool {
 	return matcher.Type == labels.MatchEqual && matcher.Value != ""
@@ -51,7 +55,10 @@ func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.Lis
 	}
 	slices.SortFunc(equalities, func(a, b equality) int { return cmp.Compare(a.size, b.size) })
 	for index, next := range equalities {
-		if index == 0 || next.size <= skippedBytesPerRow*candidates.Count() {
+		if len(candidates) == 0 {
+			return nil
+		}
+		if index == 0 || part.estimateIntersectionCost(candidates, next.pair) <= estimateFilterCost(candidates) {
 			candidates = part.IntersectPostings(candidates, next.pair)
 		} else {
 			candidates = filterRows(part, candidates, next.name, func(pair uint32) bool { return pair == next.pair })
@@ -99,11 +106,11 @@ func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List) runs
 		}
 	}
 	// Each list also costs an allocation and a share of the union.
-	cost := 4 * postingsBytesPerRow * len(differing)
+	cost := 8 * postingsBytesPerRow * len(differing)
 	for _, pair := range differing {
-		cost += part.getPostingsSize(pair)
+		cost += part.estimateIntersectionCost(candidates, pair)
 	}
-	if cost > postingsBytesPerRow*rowCount {
+	if cost > estimateFilterCost(candidates) {
 		return filterRows(part, candidates, matcher.Name, matchesPair)
 	}
 	lists := make([]runs.List, len(differing))

@@ -348,15 +348,35 @@ func (m *Memtable) GetPairValue(pair uint32) string {
 }
 
 // GetPostings implements Source.
-func (m *Memtable) GetPostings(pair uint32) runs.List {
+func (m *Memtable) GetPostings(pair uint32) runs.List { return m.getPostingsFrom(pair, 0) }
+
+// getPostingsFrom returns the runs of a pair that end after firstID.
+func (m *Memtable) getPostingsFrom(pair, firstID uint32) runs.List {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	list, link := make(runs.List, m.pairs[pair].runCount), m.pairs[pair].lastRun
-	for index := len(list) - 1; index > 0; index-- {
-		list[index], link = link.Run, m.closedRuns[link.previous]
+	runCount := int(m.pairs[pair].runCount)
+	list := make(runs.List, 0, m.estimateRunCount(pair, firstID))
+	for link := m.pairs[pair].lastRun; link.End > firstID; link = m.closedRuns[link.previous] {
+		list = append(list, link.Run)
+		if len(list) == runCount {
+			break
+		}
 	}
-	list[0] = link.Run
+	slices.Reverse(list)
 	return list
+}
+
+// estimateRunCount returns the likely length of getPostingsFrom. The caller holds the lock.
+func (m *Memtable) estimateRunCount(pair, firstID uint32) int {
+	return int(m.pairs[pair].runCount) * min(max(int(m.index.bounds.End)-int(firstID), 0), len(m.rows)) / len(m.rows)
+}
+
+func (m *Memtable) estimateIntersectionCost(candidates runs.List, pair uint32) int {
+	// Each link is a cache miss, which the next one waits for.
+	const linkCost = 4 * postingsBytesPerRow
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return linkCost * m.estimateRunCount(pair, candidates[0].Start)
 }
 
 func (m *Memtable) getPostingsSize(pair uint32) int {
@@ -367,7 +387,10 @@ func (m *Memtable) getPostingsSize(pair uint32) int {
 
 // IntersectPostings implements Part.
 func (m *Memtable) IntersectPostings(candidates runs.List, pair uint32) runs.List {
-	return runs.Intersect(candidates, m.GetPostings(pair))
+	if len(candidates) == 0 {
+		return nil
+	}
+	return runs.Intersect(candidates, m.getPostingsFrom(pair, candidates[0].Start))
 }
 
 // SamplePostings implements Part.

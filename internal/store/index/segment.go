@@ -429,6 +429,14 @@ func (g *Segment) getPostingsSize(pair uint32) int {
 	return end - start
 }
 
+func (g *Segment) estimateIntersectionCost(candidates runs.List, pair uint32) int {
+	// A run of candidates needs at least one chunk, and a skipped chunk costs as much as one run.
+	const runBytes = 3
+	size := g.getPostingsSize(pair)
+	decodedSize := size*candidates.Count()/g.CountSeries() + runBytes*runs.ChunkLength*len(candidates)
+	return min(size, size/runs.ChunkLength+decodedSize)
+}
+
 // GetPostings implements Source.
 func (g *Segment) GetPostings(pair uint32) runs.List {
 	return runs.Decode(g.postings.Slice(g.getPostingsRange(pair)))

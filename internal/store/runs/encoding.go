@@ -8,8 +8,8 @@ import (
 	"panedb/internal/store/codec"
 )
 
-// chunkLength is the number of runs that IntersectEncoded can skip at once.
-const chunkLength = 32
+// ChunkLength is the number of runs that IntersectEncoded can skip at once.
+const ChunkLength = 32
 
 // AppendEncoded appends the compressed form of l. All numbers are uvarints:
 //
@@ -18,9 +18,9 @@ const chunkLength = 32
 //	run   = 2*distance+hasLength length?     distance from the previous run; the default length is 1
 func (l List) AppendEncoded(buffer []byte) []byte {
 	var end uint32
-	for ; len(l) > chunkLength; l, end = l[chunkLength:], l[chunkLength-1].End {
-		chunk := l[:chunkLength].appendRuns(make([]byte, 0, 10*chunkLength), end)
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(chunk))), uint64(l[chunkLength-1].End-end))
+	for ; len(l) > ChunkLength; l, end = l[ChunkLength:], l[ChunkLength-1].End {
+		chunk := l[:ChunkLength].appendRuns(make([]byte, 0, 10*ChunkLength), end)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(chunk))), uint64(l[ChunkLength-1].End-end))
 		buffer = append(buffer, chunk...)
 	}
 	return l.appendRuns(append(buffer, 0), end)
