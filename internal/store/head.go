@@ -37,7 +37,11 @@ type head struct {
 	// deletionCount is the number of deletions before the first sample.
 	deletionCount uint64
 
-	groups    atomic.Pointer[[]*pageGroup]
+	// groups starts as firstGroups, for the reason that arena.Arena gives.
+	groups           atomic.Pointer[[]atomic.Pointer[pageGroup]]
+	firstGroupsSlice []atomic.Pointer[pageGroup]
+	firstGroups      [32]atomic.Pointer[pageGroup]
+
 	cellPages arena.Arena[[cellPageLength]atomic.Uint64]
 	nodes     arena.Arena[timelineNode]
 	chunks    arena.Arena[valueChunk]
@@ -159,7 +163,8 @@ type lateEntry struct {
 
 func (s *Store) newHead(sequence, deletionCount uint64) *head {
 	h := &head{sequence: sequence, deletionCount: deletionCount, maxImportedTime: math.MinInt64}
-	h.groups.Store(new([]*pageGroup))
+	h.firstGroupsSlice = h.firstGroups[:]
+	h.groups.Store(&h.firstGroupsSlice)
 	h.minTime.Store(math.MaxInt64)
 	h.maxTime.Store(math.MinInt64)
 	h.charge.account = s.options.Memory.heads
@@ -191,10 +196,10 @@ func (h *head) getUnsharedSize() int {
 // findCell returns the cell of a series, or nil if its page does not exist.
 func (h *head) findCell(id SeriesID) *atomic.Uint64 {
 	groups := *h.groups.Load()
-	if int(id/groupSpan) >= len(groups) || groups[id/groupSpan] == nil {
+	if int(id/groupSpan) >= len(groups) || groups[id/groupSpan].Load() == nil {
 		return nil
 	}
-	page := groups[id/groupSpan][id/cellPageLength%pageGroupLength].Load()
+	page := groups[id/groupSpan].Load()[id/cellPageLength%pageGroupLength].Load()
 	if page == 0 {
 		return nil
 	}
@@ -204,17 +209,21 @@ func (h *head) findCell(id SeriesID) *atomic.Uint64 {
 // createCell adds the page of a series for which findCell returned nil.
 func (h *head) createCell(id SeriesID) *atomic.Uint64 {
 	groups, index := *h.groups.Load(), int(id/groupSpan)
-	if index >= len(groups) || groups[index] == nil {
-		extended := make([]*pageGroup, max(len(groups), index+1))
-		copy(extended, groups)
-		extended[index] = new(pageGroup)
+	if index >= len(groups) {
+		extended := make([]atomic.Pointer[pageGroup], index+len(h.firstGroups))
+		for position := range groups {
+			extended[position].Store(groups[position].Load())
+		}
 		h.groups.Store(&extended)
 		groups = extended
+	}
+	if groups[index].Load() == nil {
+		groups[index].Store(new(pageGroup))
 	}
 	if h.chunks.Count() == 0 {
 		h.addSharedChunks()
 	}
-	groups[index][id/cellPageLength%pageGroupLength].Store(h.cellPages.Allocate())
+	groups[index].Load()[id/cellPageLength%pageGroupLength].Store(h.cellPages.Allocate())
 	return h.findCell(id)
 }
 
@@ -222,7 +231,9 @@ func (h *head) createCell(id SeriesID) *atomic.Uint64 {
 func (h *head) listSeries(minTime int64) runs.List {
 	var list runs.List
 	includesAll := minTime <= h.minTime.Load()
-	for groupIndex, group := range *h.groups.Load() {
+	groups := *h.groups.Load()
+	for groupIndex := range groups {
+		group := groups[groupIndex].Load()
 		for pageIndex := 0; group != nil && pageIndex < pageGroupLength; pageIndex++ {
 			page := group[pageIndex].Load()
 			if page == 0 {

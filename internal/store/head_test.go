@@ -34,3 +34,12 @@ func TestConstantSeriesReuseChunks(t *testing.T) {
 		require.Equal(t, expected, actual[ids[0]])
 	}
 }
+
+func TestHeadFindsCellsOfAllIDs(t *testing.T) {
+	h, ids := openTestStore(t, Options{}).writer.head, []SeriesID{3, groupSpan, 40 * groupSpan, NoSeries - 1}
+	for _, id := range ids {
+		require.Nil(t, h.findCell(id))
+		h.addValue(h.createCell(id), 0, h.extendTimeline(0, sampleKey{}), 0, 2)
+	}
+	require.Equal(t, ids, h.listSeries(minTimestamp).Expand())
+}

@@ -128,8 +128,8 @@ func (v *view) getActiveRetiredIDs() runs.List {
 // resolve searches the parts, those most likely to hold a written series first.
 func (v *view) resolve(lookup *index.Lookup) {
 	lookup.Retired = v.getActiveRetiredIDs()
-	for position := 0; position < len(v.segments) && len(lookup.Pending) > 0; position++ {
-		v.segments[position].Resolve(lookup)
+	for position := 0; position < len(v.activeSegments) && len(lookup.Pending) > 0; position++ {
+		v.activeSegments[position].Resolve(lookup)
 	}
 	for position := 0; position < len(v.memtables) && len(lookup.Pending) > 0; position++ {
 		v.memtables[position].Resolve(lookup)

@@ -44,8 +44,6 @@ type Store struct {
 
 	// tierMutex orders the changes that move series between the tiers of the index.
 	tierMutex sync.Mutex
-	// verified is reset at the start of each read, merge and search by the writer.
-	verified mapped.VerifiedPages
 
 	writer writerState
 
@@ -64,6 +62,10 @@ type Store struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+
+	// verified is reset at the start of each read, merge and search by the writer. It is
+	// last because it is large.
+	verified mapped.VerifiedPages
 }
 
 // writerState is used only by the writer methods.

@@ -86,12 +86,12 @@ func (s *Store) writeSegment(output *newFiles, inputs []index.Input, tier index.
 
 // isActive reports whether the active tier holds a series that exists.
 func (v *view) isActive(id SeriesID) bool {
-	return id >= v.memtables[0].GetFirstID() || slices.ContainsFunc(v.segments, func(g *segment) bool { return g.Contains(id) })
+	return id >= v.firstMemtableID || slices.ContainsFunc(v.segments, func(g *segment) bool { return g.Contains(id) })
 }
 
 // findArchivedSeries divides those of ids that are only in archives among the archives.
 func (v *view) findArchivedSeries(ids runs.List) (found []partSeries) {
-	ids = runs.Intersect(ids, runs.FromRange(0, v.memtables[0].GetFirstID()))
+	ids = runs.Intersect(ids, runs.FromRange(0, v.firstMemtableID))
 	for _, active := range v.segments {
 		ids = runs.Subtract(ids, active.FilterSeries(ids))
 	}

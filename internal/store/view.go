@@ -49,6 +49,10 @@ type view struct {
 	sealedMaxTime int64
 	// firstBlockEnd is the least maxTime of the blocks, or math.MaxInt64.
 	firstBlockEnd int64
+	// firstMemtableID and activeSegments spare each write some dependent cache misses.
+	firstMemtableID    SeriesID
+	activeSegments     []*index.Segment
+	activeSegmentArray [6]*index.Segment
 }
 
 var lastViewVersion atomic.Uint64
@@ -91,7 +95,11 @@ func (v *view) activate() *view {
 	}
 	slices.SortStableFunc(v.segments, func(a, b *segment) int { return cmp.Compare(b.CountSeries(), a.CountSeries()) })
 	slices.SortStableFunc(v.archives, func(a, b *segment) int { return cmp.Compare(a.MaxEndTime, b.MaxEndTime) })
-	v.hasRetiredSeries = runs.Overlap(v.retired.ids, runs.FromRange(v.memtables[0].GetFirstID(), NoSeries)) ||
+	v.firstMemtableID, v.activeSegments = v.memtables[0].GetFirstID(), v.activeSegmentArray[:0]
+	for _, active := range v.segments {
+		v.activeSegments = append(v.activeSegments, active.Segment)
+	}
+	v.hasRetiredSeries = runs.Overlap(v.retired.ids, runs.FromRange(v.firstMemtableID, NoSeries)) ||
 		slices.ContainsFunc(v.segments, func(g *segment) bool { return len(g.FilterSeries(v.retired.ids)) > 0 })
 	v.visitResources((*resource).retain)
 	v.free = func() { v.visitResources((*resource).release) }
@@ -124,14 +132,14 @@ func (v *view) listFiles() []*storedFile {
 
 // findIndexPart returns a part that holds id if any does. It may otherwise return nil.
 func (v *view) findIndexPart(id SeriesID) index.Part {
-	for _, active := range slices.Backward(v.memtables) {
-		if id >= active.GetFirstID() {
+	for position := len(v.memtables) - 1; id >= v.firstMemtableID; position-- {
+		if active := v.memtables[position]; id >= active.GetFirstID() {
 			return active.Memtable
 		}
 	}
-	for _, active := range v.segments {
+	for _, active := range v.activeSegments {
 		if active.Contains(id) {
-			return active.Segment
+			return active
 		}
 	}
 	for _, archive := range slices.Backward(v.archives) {

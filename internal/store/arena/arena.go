@@ -7,6 +7,7 @@ package arena
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -24,10 +25,14 @@ type Arena[T any] struct {
 	// before the first Allocate.
 	StartsHuge bool
 
-	slabs    atomic.Pointer[[]unsafe.Pointer]
-	mappings [][]byte
 	count    uint32
 	capacity uint64
+	// slabs has nil for the slabs that do not exist yet. It starts as firstSlabs, so that
+	// reading an Arena that is not in the CPU cache takes one miss and not three.
+	slabs           atomic.Pointer[[]unsafe.Pointer]
+	firstSlabsSlice []unsafe.Pointer
+	firstSlabs      [32]unsafe.Pointer
+	mappings        [][]byte
 }
 
 // Allocate returns the reference of a new zeroed element. References are
@@ -88,12 +93,13 @@ func (a *Arena[T]) addSlab() {
 		panic("arena: the element count exceeds 2^32")
 	}
 	mapping := acquireSlab(a.StartsHuge || len(a.mappings) > 0)
-	a.mappings = append(a.mappings, mapping)
-
-	var slabs []unsafe.Pointer
-	if current := a.slabs.Load(); current != nil {
-		slabs = *current
+	slabs := a.slabs.Load()
+	if slabs == nil {
+		a.firstSlabsSlice, slabs = a.firstSlabs[:], &a.firstSlabsSlice
+	} else if len(*slabs) == len(a.mappings) {
+		slabs = new(slices.Concat(*slabs, make([]unsafe.Pointer, len(*slabs))))
 	}
-	slabs = append(slabs, unsafe.Pointer(&alignSlab(mapping)[0]))
-	a.slabs.Store(&slabs)
+	(*slabs)[len(a.mappings)] = unsafe.Pointer(&alignSlab(mapping)[0])
+	a.mappings = append(a.mappings, mapping)
+	a.slabs.Store(slabs)
 }

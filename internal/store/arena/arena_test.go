@@ -7,7 +7,7 @@ import (
 )
 
 func TestElementsKeepTheirValuesAcrossSlabs(t *testing.T) {
-	const count = 3 * slabSize / 40
+	const count = 34 * slabSize / 40
 	var elements Arena[[5]uint64]
 	defer elements.Free()
 	for expected := uint32(1); expected <= count; expected++ {
