@@ -219,6 +219,7 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 		return nil, nil, fmt.Errorf("write the retired series: %w", err)
 	}
 	s.countSealedActiveSeries(state.epochs.getLast().watermark)
+	s.releaseOldPages(state.epochs.getLast().watermark)
 	s.dropAppliedDeletions(limit.deletionCount)
 	names := s.listCheckpointFiles(limit)
 	files = names.listAll()
@@ -229,6 +230,17 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 	}
 	s.startCompaction()
 	return encodeManifest(state, names), files, nil
+}
+
+// releaseOldPages keeps the blocks that only long queries read from accumulating in the resident set.
+func (s *Store) releaseOldPages(watermark int64) {
+	current := s.acquireView()
+	defer current.release()
+	for _, b := range current.blocks {
+		if b.maxTime < watermark-recentWidth {
+			b.file.ReleasePages()
+		}
+	}
 }
 
 // flushMemtables replaces the memtables of a checkpoint by one segment.

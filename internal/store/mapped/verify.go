@@ -60,10 +60,14 @@ func (f *File) prefetchPages(first, last uintptr) {
 	}
 }
 
-// VerifyAll verifies the whole file. It then removes the pages from the resident
-// set, so that only those in use count toward it; they stay in the page cache.
+// ReleasePages removes the pages from the resident set and the page tables. They stay in the page cache.
+func (f *File) ReleasePages() {
+	_ = unix.Madvise(f.data, unix.MADV_DONTNEED) // Advice only.
+}
+
+// VerifyAll verifies the whole file, and then releases its pages.
 func (f *File) VerifyAll() error {
-	defer func() { _ = unix.Madvise(f.data, unix.MADV_DONTNEED) }() // Advice only.
+	defer f.ReleasePages()
 	return f.CatchDamage(func() error {
 		f.verifyPages(0, uintptr(len(f.checksums)-1))
 		return nil
