@@ -1,13 +1,16 @@
 package compiler
 
 import (
+	"fmt"
 	"maps"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
 
 	"panedb/internal/budget"
 )
@@ -32,29 +35,81 @@ func newParser() parser.Parser {
 // PooledQuantileFunction.
 func Parser() parser.Parser { return promQLParser }
 
-// regexMatchers holds recent matchers, by their text. One that was compiled takes about
+// regexMatchers holds recent matchers, by their pattern. One that was compiled takes about
 // 10 KB, and occurs in the trees of many summaries and their candidates.
 var regexMatchers = budget.NewCache[string, *labels.Matcher](nil, "regex-matchers", 8<<20)
 
+// placeholderLength is the length from which a pattern is not left to the parser, which would compile it again.
+const placeholderLength = 16
+
 // parseExpression returns a tree that shares its regular expressions with earlier ones.
 func parseExpression(text string) (parser.Expr, error) {
-	root, err := promQLParser.ParseExpr(text)
+	substituted, compiled := replaceLongPatterns(text)
+	root, err := promQLParser.ParseExpr(substituted)
 	if err != nil {
-		return nil, err
+		return promQLParser.ParseExpr(text) // The error quotes the text.
 	}
 	for _, selector := range listSelectors(root) {
-		for i, matcher := range selector.LabelMatchers {
+		for _, matcher := range selector.LabelMatchers {
 			if matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
 				continue
 			}
-			if shared, found := regexMatchers.Get(matcher.String()); found {
-				selector.LabelMatchers[i] = shared
-			} else {
-				regexMatchers.Put(matcher.String(), matcher, TextSize{PatternSize: measurePattern(matcher.Value)}.EstimateBytes())
+			shared, found := regexMatchers.Get(matcher.Value)
+			if len(compiled) > 0 && len(matcher.Value) == placeholderLength {
+				index, _ := strconv.Atoi(matcher.Value[1:])
+				shared = compiled[index]
+			} else if !found {
+				shared = cacheMatcher(new(*matcher))
 			}
+			matchType, name := matcher.Type, matcher.Name
+			*matcher = *shared
+			matcher.Type, matcher.Name = matchType, name
 		}
 	}
 	return root, nil
+}
+
+func cacheMatcher(matcher *labels.Matcher) *labels.Matcher {
+	regexMatchers.Put(matcher.Value, matcher, TextSize{PatternSize: measurePattern(matcher.Value)}.EstimateBytes())
+	return matcher
+}
+
+// replaceLongPatterns replaces every pattern of at least placeholderLength by its index in compiled, or none
+// if one is invalid. A placeholder keeps all positions, and matches the empty value if its pattern does.
+func replaceLongPatterns(text string) (_ string, compiled []*labels.Matcher) {
+	if !strings.Contains(text, "~") {
+		return text, nil
+	}
+	substituted, lexer := []byte(text), parser.Lex(text)
+	var item, previous parser.Item
+	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
+		if item.Typ == parser.COMMENT {
+			continue
+		}
+		var pattern string
+		if item.Typ == parser.STRING && (previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX) {
+			pattern, _ = strutil.Unquote(item.Val) // The parser reports an invalid string.
+		}
+		previous = item
+		if len(pattern) < placeholderLength {
+			continue
+		}
+		matcher, found := regexMatchers.Get(pattern)
+		if !found {
+			created, err := labels.NewMatcher(labels.MatchRegexp, "", strings.Clone(pattern))
+			if err != nil {
+				return text, nil
+			}
+			matcher = cacheMatcher(created)
+		}
+		placeholder := fmt.Sprintf("%0*d", placeholderLength, len(compiled))
+		if matcher.Matches("") == (matcher.Type == labels.MatchRegexp) {
+			placeholder = "|" + placeholder[1:]
+		}
+		copy(substituted[item.Pos:], `"`+placeholder+`"`+strings.Repeat(" ", len(item.Val)-placeholderLength-2))
+		compiled = append(compiled, matcher)
+	}
+	return string(substituted), compiled
 }
 
 // durationResolver replaces duration expressions, such as [2 * step()], by
