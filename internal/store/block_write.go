@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -232,6 +233,7 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 		valuesStart := b.pendingRuns[len(b.pendingRuns)-2].valuesEnd
 		b.rowOffsets = append(b.rowOffsets, uint16(len(b.pendingValues)-valuesStart))
 		b.encodeValues(run.rowCount, batch.GetValues(position), batch.histograms)
+		b.shareEqualFrames(valuesStart)
 		run.rowCount++
 		if run.rowCount == maxRunLength || len(b.pendingValues)-valuesStart >= 1<<rowOffsetWidth || batch.histograms != nil {
 			b.finishRun()
@@ -259,6 +261,15 @@ func (b *blockBuilder) encodeValues(row uint32, values []float64, histograms [][
 	if summary, isValid := summarizeValues(values); isValid {
 		summary.row = row
 		b.pendingHeaders = append(b.pendingHeaders, summary)
+	}
+}
+
+// shareEqualFrames gives the last row the offset of the one before it if their frames are equal,
+// as those of a histogram's highest buckets often are. valuesStart is that of their run.
+func (b *blockBuilder) shareEqualFrames(valuesStart int) {
+	last, values := len(b.rowOffsets)-1, b.pendingValues[valuesStart:]
+	if last > 0 && bytes.Equal(values[b.rowOffsets[last-1]:b.rowOffsets[last]], values[b.rowOffsets[last]:]) {
+		b.pendingValues, b.rowOffsets[last] = b.pendingValues[:valuesStart+int(b.rowOffsets[last])], b.rowOffsets[last-1]
 	}
 }
 

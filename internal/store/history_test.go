@@ -255,8 +255,8 @@ func (h *history) generateBits(id SeriesID, timestamp int64) uint64 {
 	case 1:
 		return h.random.Uint64()
 	default:
-		if id%5 < 3 {
-			return math.Float64bits(float64(id % 5))
+		if id/2%5 < 3 {
+			return math.Float64bits(float64(id / 2 % 5))
 		}
 		return math.Float64bits(float64((timestamp-testStartTime)/100+h.random.Int64N(3)) / 100)
 	}
