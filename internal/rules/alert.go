@@ -37,8 +37,12 @@ type alertLabels struct {
 
 // load resets builder to the labels of the alert.
 func (l alertLabels) load(builder *labels.Builder) *labels.Builder {
-	builder.Reset(l.source.Value())
-	l.added.Value().Range(func(label labels.Label) { builder.Set(label.Name, label.Value) })
+	return loadAlertLabels(builder, l.source.Value(), l.added)
+}
+
+func loadAlertLabels(builder *labels.Builder, source labels.Labels, added labelSet) *labels.Builder {
+	builder.Reset(source)
+	added.Value().Range(func(label labels.Label) { builder.Set(label.Name, label.Value) })
 	return builder.Del(model.MetricNameLabel)
 }
 
@@ -136,23 +140,25 @@ func hashLabels(set labels.Labels, buffer *[]byte) serieskey.Hash {
 // observation is one element of the result of a step.
 type observation struct {
 	// alert is an active alert, or a new inactive one. It is nil until it is identified.
-	alert *alert
-	// alertLabels is the zero value if the alert has these labels already.
-	alertLabels
+	alert  *alert
+	source labels.Labels
+	// added is the zero value if the alert has the labels of this row already.
+	added     labelSet
 	value     float64
 	histogram *histogram.FloatHistogram
 }
 
 func (o observation) getProducer() producerID {
-	if o.source == (labelSet{}) {
+	if o.added == (labelSet{}) {
 		return o.alert.producer
 	}
-	return getProducerKey(o.source.Value()).getID()
+	return getProducerKey(o.source).getID()
 }
 
 func (a *alert) setObservation(observed observation, stepTime int64) {
 	if observed.added != (labelSet{}) {
-		a.alertLabels, a.producer, a.isOrdered = observed.alertLabels, observed.getProducer(), a.isOrdered && a.source == observed.source
+		source := unique.Make(observed.source)
+		a.alertLabels, a.producer, a.isOrdered = alertLabels{source, observed.added}, observed.getProducer(), a.isOrdered && a.source == source
 	}
 	a.value, a.histogram, a.seenAt, a.keepFiringSince = observed.value, observed.histogram, stepTime, 0
 }
@@ -164,7 +170,7 @@ func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, t
 	for i := range observations {
 		if observed := &observations[i]; observed.alert == nil {
 			unknown = append(unknown, observed)
-			samples = append(samples, promql.Sample{Metric: observed.source.Value(), T: stepTime, F: observed.value, H: observed.histogram})
+			samples = append(samples, promql.Sample{Metric: observed.source, T: stepTime, F: observed.value, H: observed.histogram})
 		}
 	}
 	if len(unknown) == 0 {
@@ -181,7 +187,7 @@ func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, t
 			added = unique.Make(expanded[i])
 		}
 		observed.added = added
-		key := hashLabels(observed.load(builder).Labels(), &buffer)
+		key := hashLabels(loadAlertLabels(builder, observed.source, added).Labels(), &buffer)
 		observed.alert = r.active[key]
 		if observed.alert == nil {
 			observed.alert = &alert{key: key}
@@ -198,7 +204,7 @@ func checkDistinct(observations []observation, unknown []*observation) error {
 	}
 	for i := range observations {
 		if other := first[observations[i].alert.key]; other != nil && other != &observations[i] {
-			set := other.load(labels.NewBuilder(labels.EmptyLabels())).Labels()
+			set := loadAlertLabels(labels.NewBuilder(labels.EmptyLabels()), other.source, other.added).Labels()
 			return errRuleResult.Errorf("vector contains metrics with the same labelset after applying alert labels: %s", set)
 		}
 	}

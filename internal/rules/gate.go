@@ -17,6 +17,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -30,8 +31,13 @@ const (
 	staleSetLifetime, staleSetDivisor = 3000_000, 20
 	// Listing up to maxRelistedSeries costs no more than compiling a matcher for the new producers.
 	maxRelistedSeries = 1000
-	// faultMargin is how long after a fault the senders' retries can delay new samples.
+	// A step that is over maxCachedAge milliseconds old scans whole windows. Rules that wait so long advance
+	// to multiples of oldStepAlignment, so that one scan serves many steps and rules.
+	maxCachedAge, oldStepAlignment = 12 * topology.PaneWidth, 8 * topology.PaneWidth
+	// A fault that is too short to count as an outage can delay the samples up to faultMargin after it.
+	// A sender's timeout and backoff are over retryPeriod later.
 	faultMargin       = 30 * time.Second
+	retryPeriod       = time.Minute
 	maxReportInterval = 10 * time.Second
 )
 
@@ -69,11 +75,17 @@ type sourceLimit struct {
 // recordFault records that senders may have been unable to write until now.
 func (g *gate) recordFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
 
-// recordError ignores a query that was slow or refused, which has stopped no sender.
+// recordError ignores a query that was slow, refused or at an expired epoch, which has stopped no sender.
 func (g *gate) recordError(err error) {
-	if errors.Is(err, summary.ErrIncomplete) {
+	if errors.Is(err, summary.ErrIncomplete) && !errors.Is(err, store.ErrEpochUnavailable) {
 		g.recordFault()
 	}
+}
+
+// mayBeInterrupted reports that the first missing sample of a producer may still be retried after a fault.
+func (g *gate) mayBeInterrupted(producer *sendingProducer) bool {
+	faultEnd := g.faultEnd.Load()
+	return producer.CompleteThrough < faultEnd && g.reportedAt.UnixMilli() < faultEnd+retryPeriod.Milliseconds()
 }
 
 // needsReport doubles the interval between the reports of one pane, which are large while rules wait.
@@ -206,7 +218,7 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		case set.contains(producer.hash):
 			behindCount++
 		case !set.isOlderThan(producer.FirstSeen), !producer.isSelectable(matchers):
-		case producer.isAwaited || producer.CompleteThrough < g.faultEnd.Load():
+		case producer.isAwaited || g.mayBeInterrupted(&producer):
 			return set.checkedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
@@ -237,23 +249,35 @@ func (g *gate) computeLimit(set *producerSet) sourceLimit {
 // is before the watermark. It requires an update with that rule.
 func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 	through = g.lag.epoch.Watermark
-	faultEnd := g.faultEnd.Load()
 	for source := range state.rule.sources {
 		limit := g.limits[source]
 		for rank, index := range limit.behind {
 			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
 			producer := &g.lag.sending[index]
-			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && producer.CompleteThrough < faultEnd
+			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && g.mayBeInterrupted(producer)
 			if producer.CompleteThrough >= through {
 				break
 			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {
 				through = producer.CompleteThrough
-				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",
-					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance)
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q%s",
+					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance, describeDelayCause(producer, isInterrupted))
 			}
 		}
 	}
+	if through < g.lag.epoch.Watermark-maxCachedAge {
+		through = roundDown(through, oldStepAlignment)
+	}
 	return through, cause
+}
+
+func describeDelayCause(producer *sendingProducer, isInterrupted bool) string {
+	switch {
+	case producer.isAwaited:
+		return ", which an outage has delayed"
+	case isInterrupted:
+		return ", which fell behind during a fault"
+	}
+	return ""
 }
 
 func formatTime(milliseconds int64) string {

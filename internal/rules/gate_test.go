@@ -302,3 +302,16 @@ func TestBriefLagsOfManyProducersFireNoFalseAlert(t *testing.T) {
 	node.advance(startTime + 4*pane)
 	require.Equal(t, []string{"0 from 4"}, node.dispatchChanges())
 }
+
+func TestRuleThatIsFarBehindAdvancesInAlignedBatches(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", 1)
+	fleet.runPromptly(0, 0)
+	var lastSteps []int64
+	for step := int64(21); step <= 40; step++ {
+		fleet.runStep(step, func(int) int64 { return step - 20 })
+		for _, state := range *fleet.node.alertRules.Load() {
+			lastSteps = append(lastSteps, (state.evaluatedAt-startTime)/pane)
+		}
+	}
+	require.Equal(t, []int64{0, 8, 16}, slices.Compact(lastSteps))
+}

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"slices"
-	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -19,7 +18,7 @@ func (r *alertRule) appendObservations(observations []observation, result *matri
 		remaining = nil
 	}
 	for row, source := range result.Labels {
-		observed := observation{histogram: result.Histogram(row, step)}
+		observed := observation{source: source, histogram: result.Histogram(row, step)}
 		if observed.histogram == nil {
 			observed.value = result.Values[row*result.Steps.Count+step]
 		}
@@ -27,9 +26,6 @@ func (r *alertRule) appendObservations(observations []observation, result *matri
 			continue
 		}
 		observed.alert, remaining = findAlertOfRow(remaining, source)
-		if observed.alert == nil {
-			observed.source = unique.Make(source)
-		}
 		observations = append(observations, observed)
 	}
 	return observations
