@@ -89,6 +89,8 @@ type Output struct {
 	Function Function
 	// Quantile is the parameter of OutputQuantile.
 	Quantile float64
+	// IsUnordered allows rows in any order, which spares sorting their labels.
+	IsUnordered bool
 }
 
 // Projection derives the cells of one summary from those of a more detailed

@@ -33,27 +33,71 @@ func (t *Table) EncodeFor(encoder *wire.Encoder, known KnownGroups) {
 	encoder.Count(max(t.spec.K, 0))
 	EncodeSteps(encoder, t.steps)
 	groups, indexes := t.listOccupiedGroups()
-	groups.encode(encoder, known)
-	const typicalCellBytes = 10
-	ReserveBytes(encoder, typicalCellBytes*len(indexes))
-	packed := make([]packedCell, t.steps.Count*min(len(indexes), 1))
-	for _, group := range indexes {
+	headers, size := t.listRowHeaders(indexes)
+	groups.encode(encoder, known, size)
+	for i, group := range indexes {
+		header := rowHeader{count: 1}
+		if headers != nil {
+			header = headers[i]
+			header.encode(encoder)
+		}
+		ReserveBytes(encoder, encodedCellBytes[t.spec.Merge]*header.countCells())
 		page, first := t.cells.locate(int(group))
-		if t.steps.Count == 1 {
-			page.encode(encoder, first, first+1)
-			continue
-		}
-		from, to := t.getOccupiedRange(int(group))
-		encoder.Count(from)
-		if isConstant(page, first+from, packed[:to-from]) {
-			encoder.Count(2*(to-from) + 1)
-			to = from + 1
-		} else {
-			encoder.Count(2 * (to - from))
-		}
-		ReserveBytes(encoder, 2*typicalCellBytes*(to-from+1))
-		page.encode(encoder, first+from, first+to)
+		page.encode(encoder, first+int(header.from), first+int(header.from)+header.countCells())
 	}
+}
+
+// encodedCellBytes is the size that the encoding of a cell seldom exceeds.
+var encodedCellBytes = [...]int{Rows: 9, Sum: 18, Count: 2, Min: 9, Max: 9, TopK: 64, BottomK: 64, Sketch: 64}
+
+// rowHeader describes the count steps of an encoded row, from the index from on.
+type rowHeader struct {
+	from, count int32
+	isConstant  bool
+}
+
+func (h rowHeader) countCells() int {
+	if h.isConstant {
+		return 1
+	}
+	return int(h.count)
+}
+
+func (h rowHeader) encode(encoder *wire.Encoder) {
+	length := 2 * int(h.count)
+	if h.isConstant {
+		length++
+	}
+	encoder.Count(int(h.from))
+	encoder.Count(length)
+}
+
+func decodeRowHeader(decoder *wire.Decoder, stepCount int) rowHeader {
+	if stepCount == 1 {
+		return rowHeader{count: 1}
+	}
+	from, length := decoder.Uvarint(), decoder.Uvarint()
+	if length < 2 || from > uint64(stepCount) || length/2 > uint64(stepCount)-from {
+		decoder.Failf("a row has %d cells from step %d in a table of %d steps", length/2, from, stepCount)
+	}
+	return rowHeader{int32(from), int32(length / 2), length%2 == 1}
+}
+
+// listRowHeaders returns the headers of some groups, or nil in a table of one step, and the approximate size of their rows.
+func (t *Table) listRowHeaders(groups []int32) (headers []rowHeader, size int) {
+	const headerBytes = 4
+	if t.steps.Count == 1 {
+		return nil, len(groups) * encodedCellBytes[t.spec.Merge]
+	}
+	headers = make([]rowHeader, len(groups))
+	packed := make([]packedCell, t.steps.Count*min(len(groups), 1))
+	for i, group := range groups {
+		page, first := t.cells.locate(int(group))
+		from, to := t.getOccupiedRange(int(group))
+		headers[i] = rowHeader{int32(from), int32(to - from), isConstant(page, first+from, packed[:to-from])}
+		size += headerBytes + headers[i].countCells()*encodedCellBytes[t.spec.Merge]
+	}
+	return headers, size
 }
 
 // isConstant reports whether len(buffer) cells, from the index first on, are packed and equal.
@@ -112,7 +156,7 @@ func (r *Receiver) mergeTableBody(total *Table, decoder *wire.Decoder, maxCells 
 	total = r.dictionary.extendTable(total, spec, steps, numbers)
 	var scratch storage
 	for _, number := range numbers {
-		from, count, stride := decodeRowHeader(decoder, steps.Count)
+		header := decodeRowHeader(decoder, steps.Count)
 		if decoder.Err() != nil {
 			return nil
 		}
@@ -121,35 +165,25 @@ func (r *Receiver) mergeTableBody(total *Table, decoder *wire.Decoder, maxCells 
 		// New groups were created in the order of numbers, and are still empty.
 		isEmpty := group == nextGroup
 		nextGroup = max(nextGroup, group+1)
-		if isEmpty && stride == 1 {
-			page.decode(decoder, first+from, first+from+count)
+		first += int(header.from)
+		if isEmpty && !header.isConstant {
+			page.decode(decoder, first, first+int(header.count))
 			continue
 		}
 		if scratch == nil {
 			resetScratch(&scratch, spec, steps.Count)
 		}
-		scratch.decode(decoder, 0, max(stride*count, 1))
+		scratch.decode(decoder, 0, header.countCells())
 		if decoder.Err() == nil {
-			page.merge(first+from, scratch, 0, stride, count)
-			scratch.clear(0, max(stride*count, 1))
+			// A stride of 0 repeats the one cell of a constant row.
+			page.merge(first, scratch, 0, min(header.countCells()-1, 1), int(header.count))
+			scratch.clear(0, header.countCells())
 		}
 	}
 	if decoder.Err() != nil {
 		return nil
 	}
 	return total
-}
-
-// decodeRowHeader returns the steps of a row. stride is 0 for a constant row, and otherwise 1.
-func decodeRowHeader(decoder *wire.Decoder, stepCount int) (from, count, stride int) {
-	if stepCount == 1 {
-		return 0, 1, 1
-	}
-	first, header := decoder.Uvarint(), decoder.Uvarint()
-	if header < 2 || first > uint64(stepCount) || header/2 > uint64(stepCount)-first {
-		decoder.Failf("a row has %d cells from step %d in a table of %d steps", header/2, first, stepCount)
-	}
-	return int(first), int(header / 2), int(1 - header%2)
 }
 
 // maxStepCount bounds decoded steps. It is far above any query's step count.
@@ -176,6 +210,6 @@ func DecodeSteps(decoder *wire.Decoder) matrix.Steps {
 // would allocate five times the size of a large message.
 func ReserveBytes(encoder *wire.Encoder, bytes int) {
 	if cap(encoder.Bytes)-len(encoder.Bytes) < bytes {
-		encoder.Bytes = matrix.Extend(encoder.Bytes, max(bytes, len(encoder.Bytes)))[:len(encoder.Bytes)]
+		encoder.Bytes = matrix.Extend(encoder.Bytes, max(bytes+bytes/64, len(encoder.Bytes)))[:len(encoder.Bytes)]
 	}
 }

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -25,12 +26,13 @@ func NewNumberingID() uint64 { return max(rand.Uint64(), 1) }
 type Dictionary struct {
 	id uint64
 	// published is a copy of list, for readers without the mutex.
-	published atomic.Pointer[labelList]
-	bytes     atomic.Int64
+	published                 atomic.Pointer[labelList]
+	labelBytes, postingsBytes atomic.Int64
 	// usedCount is the most groups that one table or history has had since TakeUsage.
 	usedCount atomic.Int64
-	// history is one of the histories that use d.
-	history atomic.Pointer[weak.Pointer[History]]
+
+	historyMutex sync.Mutex
+	histories    []weak.Pointer[History]
 
 	mutex sync.Mutex
 	list  labelList
@@ -40,6 +42,11 @@ type Dictionary struct {
 
 	rankMutex sync.Mutex
 	ranks     labelRanks
+
+	postingsMutex sync.Mutex
+	postings      map[string]*labelPostings
+	selectors     weakCache[selector]
+	regroupings   weakCache[regrouping]
 }
 
 // NewDictionary returns a Dictionary with no groups.
@@ -60,12 +67,38 @@ func (d *Dictionary) GetLabels(number int32) labels.Labels {
 // CountGroups returns the number of label sets.
 func (d *Dictionary) CountGroups() int { return len(d.published.Load().locations) }
 
-// GetUnsharedBytes returns the approximate heap size, or 0 if History.Bytes includes it.
+// GetUnsharedBytes returns the approximate heap size, or 0 if the sizes of histories include it.
 func (d *Dictionary) GetUnsharedBytes() int64 {
-	if history := d.history.Load(); history != nil && history.Value() != nil {
+	if d.countHistories() > 0 {
 		return 0
 	}
-	return d.bytes.Load()
+	return d.getBytes()
+}
+
+func (d *Dictionary) getBytes() int64 {
+	bytes := d.labelBytes.Load() + d.postingsBytes.Load()
+	d.regroupings.visitValues(func(g *regrouping) {
+		bytes += g.dictionary.getBytes() + 4*int64(d.CountGroups()+g.dictionary.CountGroups())
+	})
+	return bytes
+}
+
+// countHistories returns the number of histories that use d and have not been collected.
+func (d *Dictionary) countHistories() int {
+	d.historyMutex.Lock()
+	defer d.historyMutex.Unlock()
+	d.histories = slices.DeleteFunc(d.histories, func(pointer weak.Pointer[History]) bool { return pointer.Value() == nil })
+	return len(d.histories)
+}
+
+func (d *Dictionary) setHistory(h *History, isUser bool) {
+	d.historyMutex.Lock()
+	defer d.historyMutex.Unlock()
+	pointer := weak.Make(h)
+	d.histories = slices.DeleteFunc(d.histories, func(other weak.Pointer[History]) bool { return other == pointer })
+	if isUser {
+		d.histories = append(d.histories, pointer)
+	}
 }
 
 // TakeUsage returns the most groups that one table or history has had since the last call.
@@ -95,7 +128,7 @@ func (d *Dictionary) update(modify func()) {
 			bytes += 4 * cap(t.numbers)
 		}
 	}
-	d.bytes.Store(int64(bytes))
+	d.labelBytes.Store(int64(bytes))
 }
 
 // addLabels returns the number of set, which it copies if it is new. Only the argument of update calls it.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"weak"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -42,11 +41,6 @@ type History struct {
 	versions []version
 	// changes describes the newest updates, oldest first.
 	changes []change
-	index   groupIndex
-	// generation counts the times that groups were renumbered. renumbered maps each
-	// group of the previous generation to one of this generation, or to -1.
-	generation int
-	renumbered []int32
 }
 
 // version is one readable epoch.
@@ -128,7 +122,7 @@ func (h *History) Load(table *Table, epoch uint64) {
 		from = panes.CountThrough(held.End())
 	}
 	h.addPanes(table, panes.Slice(from, panes.Count), epoch)
-	h.recordDictionaryUsage()
+	h.dictionary.recordUsage(len(h.numbers))
 }
 
 // addPanes copies panes that h does not hold from a table of its dictionary.
@@ -179,26 +173,24 @@ func (h *History) addGroup(number int32) int {
 	return h.findGroup(number)
 }
 
-func (h *History) getLabels(group int) labels.Labels { return h.dictionary.GetLabels(h.numbers[group]) }
+// isCorrectedAfter reports whether the group with a number of the dictionary has changed after an epoch.
+func (h *History) isCorrectedAfter(number int32, epoch uint64) bool {
+	group := h.findGroup(number)
+	return group >= 0 && h.correctedEpochs[group] > epoch
+}
 
 // adoptDictionary moves the labels of the groups to d, unless d is nil.
 func (h *History) adoptDictionary(d *Dictionary) {
 	if d == nil || d == h.dictionary {
 		return
 	}
-	h.setNumbers(d, d.numberGroups(len(h.numbers), h.getLabels))
-}
-
-// recordDictionaryUsage tells the dictionary that h needs its groups, and counts its bytes.
-func (h *History) recordDictionaryUsage() {
-	h.dictionary.recordUsage(len(h.numbers))
-	if history := h.dictionary.history.Load(); history == nil || history.Value() == nil {
-		h.dictionary.history.Store(new(weak.Make(h)))
-	}
+	h.dictionary.setHistory(h, false)
+	d.setHistory(h, true)
+	h.setNumbers(d, d.numberGroups(len(h.numbers), func(group int) labels.Labels { return h.dictionary.GetLabels(h.numbers[group]) }))
 }
 
 func (h *History) setNumbers(d *Dictionary, numbers []int32) {
-	h.dictionary, h.numbers, h.groupsByNumber, h.index.postings = d, numbers, make([]int32, d.CountGroups()), nil
+	h.dictionary, h.numbers, h.groupsByNumber = d, numbers, make([]int32, d.CountGroups())
 	for group, number := range numbers {
 		h.groupsByNumber[number] = int32(group + 1)
 	}
@@ -302,7 +294,7 @@ func (h *History) removeDeadGroups() {
 	if len(h.numbers)-liveCount <= len(h.numbers)/8 {
 		return
 	}
-	h.generation, h.renumbered, h.correctedEpochs = h.generation+1, renumbered, keepLiveGroups(h.correctedEpochs, renumbered)
+	h.correctedEpochs = keepLiveGroups(h.correctedEpochs, renumbered)
 	h.setNumbers(h.dictionary, keepLiveGroups(h.numbers, renumbered))
 	for _, t := range h.tiles {
 		t.rows = keepLiveGroups(t.rows, renumbered)

@@ -24,6 +24,7 @@ type rowReader struct {
 	sourceStride int
 	segments     []segment
 	buffer       packBuffer
+	groups       []int32
 	// Scratch cells, allocated on first use.
 	merged, restored, windows storage
 	// hasHistograms makes finalizeRow leave the cells of its row in lastRow.
@@ -64,16 +65,29 @@ func resetScratch(scratch *storage, spec Spec, count int) storage {
 
 // mayHaveCells is exact unless the source has changed since the read's epoch.
 func (r *rowReader) mayHaveCells(source int32) bool {
-	return hasCells(r.segments, int(source)) || r.hasUndo(int(source))
+	group := r.history.findGroup(source)
+	return group >= 0 && (hasCells(r.segments, group) || r.hasUndo(group))
+}
+
+// listGroups returns the groups of the History that an output merges. They are valid until the next call.
+func (r *rowReader) listGroups(output int32) []int32 {
+	r.groups = r.groups[:0]
+	for _, source := range r.getSources(int(output)) {
+		if group := r.history.findGroup(source); group >= 0 {
+			r.groups = append(r.groups, int32(group))
+		}
+	}
+	return r.groups
 }
 
 // readValues returns a row for each of the ascending outputs. It visits them in that
 // order, which is nearly that of their cells in memory.
 func (r *rowReader) readValues(outputs []int32, output Output) (*matrix.Matrix, error) {
-	groups := groupList{len(outputs), func(i int) labels.Labels { return r.getLabels(r.history, int(outputs[i])) }, r.numberingID, outputs}
-	result, rows := groups.newMatrix(r.steps, r.ranks)
+	selector := r.selector.Load()
+	groups := groupList{len(outputs), func(i int) labels.Labels { return selector.target.GetLabels(r.numbers[outputs[i]]) }, selector.numberingID, outputs}
+	result, rows := groups.newMatrix(r.steps, output, selector.getRanks)
 	for i, row := range rows {
-		if !r.finalizeRow(result.Row(int(row)), r.getSources(int(outputs[i])), output) {
+		if !r.finalizeRow(result.Row(int(row)), r.listGroups(outputs[i]), output) {
 			return nil, newDuplicateError(result.Labels[row])
 		}
 		if r.hasHistograms {
@@ -110,7 +124,7 @@ func removeEmptyRows(m *matrix.Matrix) {
 func (r *rowReader) readMembers(outputs []int32) (*matrix.Matrix, error) {
 	rows := NewTable(Spec{Merge: Rows}, r.steps)
 	for _, output := range outputs {
-		r.mergeWindows(r.mergeSources(r.getSources(int(output)))).(*rankStorage).copyMembers(rows)
+		r.mergeWindows(r.mergeSources(r.listGroups(output))).(*rankStorage).copyMembers(rows)
 	}
 	return rows.Finalize(Output{})
 }

@@ -14,7 +14,7 @@ const (
 	// are below maxSparsity times their count. Otherwise a translation costs more than it saves.
 	minNumberedGroups, maxSparsity = 16, 32
 	// maxTranslations is the number of numberings that a Dictionary remembers per sender.
-	maxTranslations = 4
+	maxTranslations = 8
 )
 
 // translation maps the numbers of a sender's Numbering to those of a Dictionary, whose
@@ -129,34 +129,34 @@ func (g groupList) usesNumbers() bool {
 	return g.numberingID != 0 && g.count >= minNumberedGroups && int(slices.Max(g.numbers)) < maxSparsity*g.count
 }
 
-// encode appends the groups.
+// encode appends the groups, and makes room for followingBytes after them.
 //
 //	groups = uvarint(n) false n*labels
 //	       | uvarint(n) true uint64(numbering ID) n*( varint(2*(number - previous number) + is new) [labels] )
-func (g groupList) encode(encoder *wire.Encoder, known KnownGroups) {
-	encodeLabels := func(index int) {
-		set := g.getLabels(index)
-		ReserveBytes(encoder, int(set.ByteSize())+16)
-		EncodeLabels(encoder, set)
+func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingBytes int) {
+	usesNumbers, knownNumbers, size := g.usesNumbers(), known[g.numberingID], 3*g.count
+	for i := range g.count {
+		if !usesNumbers || !knownNumbers.contains(g.numbers[i]) {
+			size += 2 + int(g.getLabels(i).ByteSize())
+		}
 	}
-	usesNumbers := g.usesNumbers()
+	ReserveBytes(encoder, size+followingBytes)
 	encoder.Count(g.count)
 	encoder.Bool(usesNumbers)
 	if !usesNumbers {
 		for i := range g.count {
-			encodeLabels(i)
+			EncodeLabels(encoder, g.getLabels(i))
 		}
 		return
 	}
 	encoder.Uint64(g.numberingID)
-	ReserveBytes(encoder, 2*g.count)
-	knownNumbers, previous := known[g.numberingID], int32(0)
+	previous := int32(0)
 	for i, number := range g.numbers {
 		if knownNumbers.contains(number) {
 			encoder.Varint(2 * int64(number-previous))
 		} else {
 			encoder.Varint(2*int64(number-previous) + 1)
-			encodeLabels(i)
+			EncodeLabels(encoder, g.getLabels(i))
 		}
 		previous = number
 	}
@@ -210,9 +210,9 @@ func (r *Receiver) translateGroups(groups groupList) []int32 {
 	return numbers
 }
 
-// EncodeRows appends the labels of m, except for those in known.
-func EncodeRows(encoder *wire.Encoder, m *matrix.Matrix, known KnownGroups) {
-	groupList{len(m.Labels), func(row int) labels.Labels { return m.Labels[row] }, m.Numbering, m.Numbers}.encode(encoder, known)
+// EncodeRows appends the labels of m, except for those in known, and makes room for followingBytes after them.
+func EncodeRows(encoder *wire.Encoder, m *matrix.Matrix, known KnownGroups, followingBytes int) {
+	groupList{len(m.Labels), func(row int) labels.Labels { return m.Labels[row] }, m.Numbering, m.Numbers}.encode(encoder, known, followingBytes)
 }
 
 // DecodeRows sets the labels and numbers of m to what EncodeRows wrote.

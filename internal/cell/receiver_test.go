@@ -89,7 +89,7 @@ func TestMatrixRowsKeepTheirNumbers(t *testing.T) {
 		require.NoError(t, err)
 		var reply wire.Encoder
 		receiver, received := reader.NewReceiver(1), &matrix.Matrix{}
-		EncodeRows(&reply, sent, sendKnownGroups(receiver))
+		EncodeRows(&reply, sent, sendKnownGroups(receiver), 0)
 		receiver.DecodeRows(wire.NewDecoder(reply.Bytes), received)
 		require.Equal(t, sent.Labels, received.Labels)
 		for row, number := range received.Numbers {

@@ -1,228 +1,224 @@
 package cell
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"weak"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// groupIndex is an inverted index of a History's group labels. It indexes a
-// label name when a filter first uses it, and new groups on the next use.
-type groupIndex struct {
-	mutex    sync.Mutex
-	postings map[string]*labelPostings
+// weakCache shares a value among its users, for as long as it has any.
+type weakCache[Value any] struct {
+	mutex  sync.Mutex
+	values map[string]weak.Pointer[Value]
+	// sweepLength is the length at which the collected values are removed.
+	sweepLength int
 }
 
-// labelPostings lists, per value of one label, the ascending groups below
-// groupCount. Groups without the label are under the empty value.
-type labelPostings struct {
-	byValue    map[string][]int32
-	groupCount int
-}
-
-// getPostings requires the mutex of the index.
-func (h *History) getPostings(name string) map[string][]int32 {
-	x := &h.index
-	postings := x.postings[name]
-	if postings == nil {
-		if x.postings == nil {
-			x.postings = map[string]*labelPostings{}
-		}
-		postings = &labelPostings{byValue: map[string][]int32{}}
-		x.postings[name] = postings
+func (c *weakCache[Value]) getOrCreate(key string, create func() *Value) *Value {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	value := c.values[key].Value()
+	if value != nil {
+		return value
 	}
-	for ; postings.groupCount < len(h.numbers); postings.groupCount++ {
-		value := h.getLabels(postings.groupCount).Get(name)
-		postings.byValue[value] = append(postings.byValue[value], int32(postings.groupCount))
+	if c.values == nil {
+		c.values = map[string]weak.Pointer[Value]{}
 	}
-	return postings.byValue
+	if len(c.values) > c.sweepLength {
+		maps.DeleteFunc(c.values, func(_ string, pointer weak.Pointer[Value]) bool { return pointer.Value() == nil })
+		c.sweepLength = 2 * len(c.values)
+	}
+	value = create()
+	c.values[key] = weak.Make(value)
+	return value
 }
 
-// findGroups returns, ascending, the groups from firstGroup on that satisfy every matcher.
-func (h *History) findGroups(filter []*labels.Matcher, firstGroup int) (groups []int32) {
-	if len(filter) > 0 && firstGroup == 0 {
-		groups = h.findCandidates(filter)
-	} else {
-		groups = make([]int32, len(h.numbers)-firstGroup)
-		for i := range groups {
-			groups[i] = int32(firstGroup + i)
+func (c *weakCache[Value]) visitValues(visit func(*Value)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pointer := range c.values {
+		if value := pointer.Value(); value != nil {
+			visit(value)
 		}
 	}
-	return slices.DeleteFunc(groups, func(group int32) bool { return !satisfiesFilter(h.getLabels(int(group)), filter) })
 }
 
-func satisfiesFilter(set labels.Labels, filter []*labels.Matcher) bool {
-	return !slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool { return !matcher.Matches(set.Get(matcher.Name)) })
-}
-
-// findCandidates returns the groups of the most selective equality matcher or,
-// if there is none, those of the first matcher.
-func (h *History) findCandidates(filter []*labels.Matcher) []int32 {
-	h.index.mutex.Lock()
-	defer h.index.mutex.Unlock()
-	var candidates []int32
-	hasEquality := false
-	for _, matcher := range filter {
-		if matcher.Type != labels.MatchEqual {
-			continue
-		}
-		if matched := h.getPostings(matcher.Name)[matcher.Value]; !hasEquality || len(matched) < len(candidates) {
-			candidates, hasEquality = matched, true
-		}
-	}
-	if hasEquality {
-		return slices.Clone(candidates)
-	}
-	for value, matched := range h.getPostings(filter[0].Name) {
-		if filter[0].Matches(value) {
-			candidates = append(candidates, matched...)
-		}
-	}
-	slices.Sort(candidates)
-	return candidates
-}
-
-// selection maps the output groups of a projection to the source groups that each merges.
-// It is immutable. Its successors keep the numbers of the outputs, including those without a source.
-type selection struct {
-	// generation and groupCount identify the groups of the History that it was computed from.
-	generation, groupCount int
-	numberingID            uint64
-	// dictionary has the labels of the outputs. It is nil if each has the labels of its only source.
+// regrouping holds the labels that one grouping gives the groups of a Dictionary, for all filters.
+type regrouping struct {
 	dictionary *Dictionary
-	// Output i merges sources[offsets[i]:offsets[i+1]].
-	offsets, sources []int32
-	ranks            labelRanks
-	// liveCount is the number of outputs with a source.
-	liveCount int
+
+	mutex sync.Mutex
+	// numbers has, by source, the number in dictionary plus one, or 0 until a selection includes the source.
+	numbers []int32
+	// outputs is scratch space, by number in dictionary. It is zero between calls.
+	outputs []int32
 }
 
-func newSelection(h *History, projection *Projection) *selection {
-	s := &selection{generation: h.generation, numberingID: NewNumberingID(), offsets: []int32{0}}
-	if projection.Regroup {
-		s.dictionary = NewDictionary()
+// addSources returns the output of each ascending source. It extends outputNumbers, which has the number of each output.
+func (g *regrouping) addSources(source *Dictionary, projection *Projection, sources, outputNumbers []int32) (outputs, extended []int32) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.numbers = extendTo(g.numbers, source.CountGroups())
+	g.dictionary.update(func() {
+		var buffer []byte
+		for _, number := range sources {
+			if g.numbers[number] == 0 {
+				buffer = projection.appendGroupLabels(buffer[:0], source.GetLabels(number))
+				g.numbers[number] = g.dictionary.addLabels(borrowLabels(buffer)) + 1
+			}
+		}
+	})
+	g.outputs, outputs = extendTo(g.outputs, g.dictionary.CountGroups()), make([]int32, len(sources))
+	for output, number := range outputNumbers {
+		g.outputs[number] = int32(output + 1)
 	}
-	return s
+	for i := range sources {
+		number := g.numbers[sources[i]] - 1
+		if g.outputs[number] == 0 {
+			outputNumbers = append(outputNumbers, number)
+			g.outputs[number] = int32(len(outputNumbers))
+		}
+		outputs[i] = g.outputs[number] - 1
+	}
+	for _, number := range outputNumbers {
+		g.outputs[number] = 0
+	}
+	return outputs, outputNumbers
 }
 
-func (s *selection) countOutputs() int { return len(s.offsets) - 1 }
+// selector applies the filter and the grouping of a Projection to a Dictionary. The views of
+// all histories of that dictionary share it, so labels are matched, regrouped and sorted once.
+type selector struct {
+	source      *Dictionary
+	projection  Projection
+	numberingID uint64
+	// regrouping is nil unless the projection regroups. target has the labels of the outputs.
+	regrouping *regrouping
+	target     *Dictionary
+
+	// mutex serializes the updates of selection.
+	mutex     sync.Mutex
+	selection atomic.Pointer[selection]
+
+	rankMutex sync.Mutex
+	ranks     labelRanks
+}
+
+// selection maps the output groups of a selector to the source groups that each merges.
+// It is immutable. Its successors keep the indexes of the outputs.
+type selection struct {
+	// sourceCount is the number of groups of the source dictionary that it covers.
+	sourceCount int
+	// Output i has the labels with the number numbers[i], and merges sources[offsets[i]:offsets[i+1]].
+	// Without a regrouping, offsets is nil and sources is numbers.
+	numbers, offsets, sources []int32
+}
+
+func (d *Dictionary) getSelector(projection Projection) *selector {
+	groupingKey := fmt.Sprintf("%t %q", projection.Without, projection.Grouping)
+	return d.selectors.getOrCreate(fmt.Sprint(projection.Filter, projection.Regroup, groupingKey), func() *selector {
+		s := &selector{source: d, projection: projection, numberingID: NewNumberingID(), target: d}
+		s.selection.Store(&selection{})
+		if projection.Regroup {
+			s.regrouping = d.regroupings.getOrCreate(groupingKey, func() *regrouping { return &regrouping{dictionary: NewDictionary()} })
+			s.target = s.regrouping.dictionary
+		}
+		return s
+	})
+}
+
+// getSelection returns the selection of the present groups. Under churn
+// there are new groups at every pane, so it reads only their labels.
+func (s *selector) getSelection() *selection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	old, sourceCount := s.selection.Load(), s.source.CountGroups()
+	if old.sourceCount == sourceCount {
+		return old
+	}
+	next := *old
+	next.sourceCount = sourceCount
+	if sources := s.source.findGroups(s.projection.Filter, old.sourceCount, sourceCount); s.regrouping == nil {
+		next.numbers = append(old.numbers, sources...)
+		next.sources = next.numbers
+	} else if len(sources) > 0 {
+		outputs, numbers := s.regrouping.addSources(s.source, &s.projection, sources, old.numbers)
+		next.numbers = numbers
+		next.offsets, next.sources = old.insertSources(len(numbers), sources, outputs)
+	}
+	s.selection.Store(&next)
+	return &next
+}
+
+// getRanks returns the label order of the outputs of all selections so far.
+func (s *selector) getRanks() labelRanks {
+	s.rankMutex.Lock()
+	defer s.rankMutex.Unlock()
+	numbers := s.selection.Load().numbers
+	// Large selections take their order from the dictionary, which sorts once for all of them.
+	if len(numbers)-len(s.ranks) > s.target.CountGroups()/8 {
+		s.ranks = s.target.getRanks().listRows(numbers)
+	}
+	s.ranks = s.ranks.extendTo(len(numbers), func(output int) labels.Labels { return s.target.GetLabels(numbers[output]) })
+	return s.ranks
+}
 
 func (s *selection) getSources(output int) []int32 {
+	if s.offsets == nil {
+		return s.sources[output : output+1]
+	}
 	return s.sources[s.offsets[output]:s.offsets[output+1]]
 }
 
-func (s *selection) getLabels(h *History, output int) labels.Labels {
-	if s.dictionary != nil {
-		return s.dictionary.GetLabels(int32(output))
+// insertSources returns the arrays of a selection of outputCount outputs, in which outputs[i] also has added[i].
+func (s *selection) insertSources(outputCount int, added, outputs []int32) (offsets, sources []int32) {
+	offsets, sources = make([]int32, outputCount+1), make([]int32, len(s.sources)+len(added))
+	for _, output := range outputs {
+		offsets[output+1]++
 	}
-	return h.getLabels(int(s.sources[s.offsets[output]]))
+	// offsets[output+1] becomes the index of the output's first added source, and then its end.
+	end := int32(0)
+	for output := range outputCount {
+		if output < len(s.numbers) {
+			for _, source := range s.getSources(output) {
+				sources[end], end = source, end+1
+			}
+		}
+		offsets[output+1], end = end, end+offsets[output+1]
+	}
+	for i, output := range outputs {
+		sources[offsets[output+1]] = added[i]
+		offsets[output+1]++
+	}
+	return offsets, sources
 }
 
-// listOutputs returns, ascending, the outputs that have a source for which isSelected is true.
-func (s *selection) listOutputs(buffer []int32, isSelected func(source int32) bool) []int32 {
-	for output := range s.countOutputs() {
+// listOutputs appends, ascending, the outputs that have a source for which isSelected is true.
+func (s *selection) listOutputs(outputs []int32, isSelected func(source int32) bool) []int32 {
+	for output := range s.numbers {
 		if slices.ContainsFunc(s.getSources(output), isSelected) {
-			buffer = append(buffer, int32(output))
+			outputs = append(outputs, int32(output))
 		}
 	}
-	return buffer
+	return outputs
 }
 
 // listCorrectedOutputs is listOutputs for the few sources that were corrected after an epoch.
 func (s *selection) listCorrectedOutputs(h *History, epoch uint64) (outputs []int32) {
 	for index, source := range s.sources {
-		if h.correctedEpochs[source] > epoch && (len(outputs) == 0 || int32(index) >= s.offsets[outputs[len(outputs)-1]+1]) {
+		if !h.isCorrectedAfter(source, epoch) {
+			continue
+		}
+		if s.offsets != nil {
 			next, _ := slices.BinarySearch(s.offsets, int32(index+1))
-			outputs = append(outputs, int32(next-1))
+			index = next - 1
 		}
+		outputs = append(outputs, int32(index))
 	}
-	return outputs
-}
-
-// update returns the selection of the present groups of h. s may be nil. Under churn
-// there are new groups at every pane, so it reads only their labels.
-func (s *selection) update(h *History, projection *Projection) *selection {
-	if s != nil && s.generation+1 == h.generation {
-		s = s.renumberSources(h)
-	}
-	if s == nil || s.generation != h.generation || s.liveCount < s.countOutputs()/2 {
-		s = newSelection(h, projection)
-	}
-	if s.groupCount == len(h.numbers) {
-		return s
-	}
-	extended := *s
-	extended.groupCount = len(h.numbers)
-	if sources := h.findGroups(projection.Filter, s.groupCount); len(sources) > 0 {
-		extended.insertSources(sources, s.numberOutputs(h, projection, sources))
-		extended.ranks = s.ranks.extendTo(extended.countOutputs(), func(output int) labels.Labels { return extended.getLabels(h, output) })
-	}
-	return &extended
-}
-
-// numberOutputs returns the output of each new source.
-func (s *selection) numberOutputs(h *History, projection *Projection, sources []int32) []int32 {
-	if s.dictionary != nil {
-		var buffer []byte
-		return s.dictionary.numberGroups(len(sources), func(i int) labels.Labels {
-			buffer = projection.appendGroupLabels(buffer[:0], h.getLabels(int(sources[i])))
-			return borrowLabels(buffer)
-		})
-	}
-	outputs := make([]int32, len(sources))
-	for i := range outputs {
-		outputs[i] = int32(s.countOutputs() + i)
-	}
-	return outputs
-}
-
-// insertSources replaces the arrays of s by ones in which outputs[i] also has sources[i].
-func (s *selection) insertSources(sources, outputs []int32) {
-	old, outputCount := *s, max(s.countOutputs(), int(slices.Max(outputs))+1)
-	s.offsets, s.sources, s.liveCount = make([]int32, outputCount+1), make([]int32, len(old.sources)+len(sources)), 0
-	for _, output := range outputs {
-		s.offsets[output+1]++
-	}
-	// offsets[output+1] becomes the index of the output's first new source, and then its end.
-	end := int32(0)
-	for output := range outputCount {
-		start := end
-		if output < old.countOutputs() {
-			for _, source := range old.getSources(output) {
-				s.sources[end], end = source, end+1
-			}
-		}
-		s.offsets[output+1], end = end, end+s.offsets[output+1]
-		s.liveCount += int(min(end-start, 1))
-	}
-	for i, output := range outputs {
-		s.sources[s.offsets[output+1]] = sources[i]
-		s.offsets[output+1]++
-	}
-}
-
-// renumberSources returns s in the next generation of h.
-func (s *selection) renumberSources(h *History) *selection {
-	next := &selection{
-		generation: h.generation, numberingID: s.numberingID, dictionary: s.dictionary, ranks: slices.Clone(s.ranks),
-		offsets: make([]int32, len(s.offsets)), sources: make([]int32, 0, len(s.sources)),
-	}
-	for _, group := range h.renumbered[:s.groupCount] {
-		next.groupCount = max(next.groupCount, int(group)+1)
-	}
-	for output := range s.countOutputs() {
-		for _, source := range s.getSources(output) {
-			if h.renumbered[source] >= 0 {
-				next.sources = append(next.sources, h.renumbered[source])
-			}
-		}
-		next.offsets[output+1] = int32(len(next.sources))
-		if len(next.getSources(output)) > 0 {
-			next.liveCount++
-		} else if s.dictionary == nil {
-			next.ranks[output] = noRank
-		}
-	}
-	return next
+	return slices.Compact(outputs)
 }

@@ -45,13 +45,23 @@ func TestUpdatedViewEqualsANewOne(t *testing.T) {
 			expected, err := history.NewView(projection).Read(epoch.Number, steps, Output{}, math.MaxInt64)
 			require.NoError(t, err)
 			require.Equal(t, formatMatrix(t, expected), formatMatrix(t, actual))
+			var parts []*matrix.Matrix
+			for step := range expected.Steps.Count {
+				part, err := view.Read(epoch.Number, expected.Steps.Slice(step, step+1), Output{IsUnordered: true}, math.MaxInt64)
+				require.NoError(t, err)
+				if random.IntN(10) == 0 {
+					part.Numbering = 0
+				}
+				parts = append(parts, part)
+			}
+			require.Equal(t, formatMatrix(t, expected), formatMatrix(t, Concatenate(expected.Steps, parts, Output{IsUnordered: true}).SortRows()))
 			for row, number := range actual.Numbers {
 				key := [2]uint64{actual.Numbering, uint64(number)}
 				require.Equal(t, cmp.Or(labelsByNumber[key], actual.Labels[row]), actual.Labels[row])
 				labelsByNumber[key] = actual.Labels[row]
 			}
 		}
-		require.Greater(t, history.generation, 10)
+		require.Less(t, len(history.numbers), 150)
 	}
 }
 
@@ -95,7 +105,7 @@ func BenchmarkManyGroups(b *testing.B) {
 	runStage("SendRows", func() {
 		var encoder wire.Encoder
 		receiver := reader.NewReceiver(1)
-		EncodeRows(&encoder, result, sendKnownGroups(receiver))
+		EncodeRows(&encoder, result, sendKnownGroups(receiver), 0)
 		receiver.DecodeRows(wire.NewDecoder(encoder.Bytes), &matrix.Matrix{})
 	})
 }

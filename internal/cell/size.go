@@ -8,7 +8,7 @@ type Size struct {
 	Undo int
 }
 
-// MeasureSize returns the approximate size of h. It includes the whole dictionary, which other histories may share.
+// MeasureSize returns the approximate size of h. The histories of a dictionary have equal parts of its size.
 func (h *History) MeasureSize() Size {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -22,7 +22,7 @@ func (h *History) Bytes() (current, undo int) {
 }
 
 func (h *History) measureSize() Size {
-	size := Size{Groups: int(h.dictionary.bytes.Load()) + 4*(cap(h.numbers)+cap(h.groupsByNumber)+cap(h.renumbered)) + 8*cap(h.correctedEpochs)}
+	size := Size{Groups: int(h.dictionary.getBytes())/max(h.dictionary.countHistories(), 1) + 4*(cap(h.numbers)+cap(h.groupsByNumber)) + 8*cap(h.correctedEpochs)}
 	for _, t := range h.tiles {
 		size.Cells += t.getBytes()
 	}

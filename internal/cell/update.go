@@ -310,7 +310,7 @@ func (h *History) Commit(update *Update) {
 		h.addPanes(h.dictionary.convertTable(table), GetPanes(table.steps.Start, table.steps.End(), h.paneWidth), update.epoch.Number)
 	}
 	h.dropPanesBefore(update.watched.Start)
-	h.recordDictionaryUsage()
+	h.dictionary.recordUsage(len(h.numbers))
 	for len(h.versions) > maxVersions || len(h.versions) > minVersions && h.hasLargeUndo() {
 		if kept := h.keptEpoch.Load(); kept != 0 && h.versions[0].epoch.Number >= kept {
 			break

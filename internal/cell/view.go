@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"panedb/internal/matrix"
@@ -19,9 +18,9 @@ type View struct {
 	history    *History
 	projection Projection
 	spec       Spec
-	// mutex serializes the updates of selection.
-	mutex     sync.Mutex
-	selection atomic.Pointer[selection]
+	// selector is that of the dictionary at the last read, and groupCount the groups of the History then.
+	selector   atomic.Pointer[selector]
+	groupCount atomic.Int64
 }
 
 // NewView returns a View of h.
@@ -72,7 +71,7 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 		return nil, nil
 	}
 	reader := newRowReader(v, v.getSelection(), epoch, covered)
-	outputs := reader.listOutputs(make([]int32, 0, reader.liveCount), reader.mayHaveCells)
+	outputs := reader.listOutputs(make([]int32, 0, len(reader.numbers)), reader.mayHaveCells)
 	if 8*int64(len(outputs))*int64(covered.Count) > maxBytes {
 		return nil, ErrResultTooLarge
 	}
@@ -135,10 +134,13 @@ func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Outpu
 
 // getSelection returns the selection of the History's groups. It requires a read lock.
 func (v *View) getSelection() *selection {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.selection.Store(v.selection.Load().update(v.history, &v.projection))
-	return v.selection.Load()
+	h, current := v.history, v.selector.Load()
+	if current == nil || current.source != h.dictionary {
+		current = h.dictionary.getSelector(v.projection)
+		v.selector.Store(current)
+	}
+	v.groupCount.Store(int64(len(h.numbers)))
+	return current.getSelection()
 }
 
 // MeasureBytes returns the approximate size of the mapping that v caches.
@@ -146,15 +148,11 @@ func (v *View) MeasureBytes() int {
 	v.history.mutex.RLock()
 	defer v.history.mutex.RUnlock()
 	selected := v.getSelection()
-	size := 4 * (len(selected.offsets) + len(selected.sources) + len(selected.ranks))
-	if selected.dictionary != nil {
-		size += int(selected.dictionary.bytes.Load())
-	}
-	return size
+	return 4 * (2*len(selected.offsets) + len(selected.sources) + len(selected.numbers))
 }
 
-// CountGroups returns the output groups, and the source groups that they merge, at the last read.
+// CountGroups returns upper bounds of the output groups, and of the source groups that they merge, at the last read.
 func (v *View) CountGroups() (outputCount, sourceCount int) {
-	selected := v.selection.Load()
-	return selected.liveCount, len(selected.sources)
+	selected, groupCount := v.selector.Load().selection.Load(), int(v.groupCount.Load())
+	return min(len(selected.numbers), groupCount), min(len(selected.sources), groupCount)
 }

@@ -164,8 +164,8 @@ func decodeFailures(decoder *wire.Decoder) failures {
 
 // EncodeMatrix appends a matrix, which may be nil.
 func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
-	encodeMatrix(encoder, m, func() {
-		cell.ReserveBytes(encoder, int(m.MeasureBytes())-8*len(m.Values))
+	encodeMatrix(encoder, m, func(pointBytes int) {
+		cell.ReserveBytes(encoder, int(m.MeasureBytes())-8*len(m.Values)+pointBytes)
 		encodeList(encoder, m.Labels, cell.EncodeLabels)
 	})
 }
@@ -177,14 +177,14 @@ func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
 
 // encodeMatrixFor is EncodeMatrix for a cell.Receiver that has the labels of the known groups.
 func encodeMatrixFor(encoder *wire.Encoder, m *matrix.Matrix, known cell.KnownGroups) {
-	encodeMatrix(encoder, m, func() { cell.EncodeRows(encoder, m, known) })
+	encodeMatrix(encoder, m, func(pointBytes int) { cell.EncodeRows(encoder, m, known, pointBytes) })
 }
 
-func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix, encodeRows func()) {
+func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix, encodeRows func(pointBytes int)) {
 	encoder.Bool(m != nil)
 	if m != nil {
 		cell.EncodeSteps(encoder, m.Steps)
-		encodeRows()
+		encodeRows(measurePoints(m.Values))
 		encodePoints(encoder, m.Values)
 		encodeHistograms(encoder, m.Histograms)
 	}
@@ -207,6 +207,18 @@ func decodeMatrix(decoder *wire.Decoder, decodeRows func(*wire.Decoder, *matrix.
 	return m
 }
 
+// measurePoints returns the bytes that encodePoints appends.
+func measurePoints(points []float64) int {
+	previous, wordCount := math.Float64bits(matrix.Absent), (len(points)+63)/64
+	for _, point := range points {
+		if math.Float64bits(point) != previous {
+			wordCount++
+		}
+		previous = math.Float64bits(point)
+	}
+	return 8 * wordCount
+}
+
 // encodePoints leaves out repeated points, which are most of a top-k result or an info series.
 func encodePoints(encoder *wire.Encoder, points []float64) {
 	previous := math.Float64bits(matrix.Absent)
@@ -218,7 +230,6 @@ func encodePoints(encoder *wire.Encoder, points []float64) {
 				changed[count], mask, count, previous = point, mask|1<<i, count+1, math.Float64bits(point)
 			}
 		}
-		cell.ReserveBytes(encoder, 8*(count+1))
 		encoder.Uint64(mask)
 		encoder.Float64s(changed[:count])
 	}

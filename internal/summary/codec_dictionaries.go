@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,6 +54,20 @@ func drawCheckTime(now time.Time) time.Time {
 	return now.Add(dictionaryCheckInterval + rand.N(dictionaryCheckInterval))
 }
 
+// getDictionaryKey is equal for summaries that differ only in their windows, since those have nearly the same groups.
+func getDictionaryKey(summary compiler.Summary) compiler.Fingerprint {
+	isInWindow, isInString, previous := false, false, rune(0)
+	summary.Local = strings.Map(func(character rune) rune {
+		isInString = isInString != (character == '"' && previous != '\\')
+		isInWindow, previous = !isInString && (character == '[' || isInWindow && character != ']'), character
+		if isInWindow {
+			return -1
+		}
+		return character
+	}, summary.Local)
+	return summary.Fingerprint()
+}
+
 func (c *dictionaryCache) getDictionary(fingerprint compiler.Fingerprint) *cell.Dictionary {
 	now := time.Now()
 	c.mutex.Lock()
@@ -71,7 +86,7 @@ func (c *dictionaryCache) listDictionaries(requests []operator.Request) []*cell.
 	dictionaries := make([]*cell.Dictionary, len(requests))
 	for i, request := range requests {
 		if request.Steps.Count > 0 {
-			dictionaries[i] = c.getDictionary(request.Summary.Fingerprint())
+			dictionaries[i] = c.getDictionary(getDictionaryKey(request.Summary))
 		}
 	}
 	return dictionaries

@@ -19,7 +19,7 @@ import (
 // readMethod reads a summary on its owner, which filters, merges and rounds, so that
 // only final floats travel.
 //
-//	request = header summary epoch steps function(1 byte) float64(quantile) uvarint(held steps)
+//	request = header summary epoch steps function(1 byte) float64(quantile) bool(unordered) uvarint(held steps)
 //	          uvarint(their epoch) varint(max bytes) varint(pending time) bool(may restart) known
 //	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts
 const readMethod = "owner.read"
@@ -150,12 +150,13 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	cell.EncodeSteps(encoder, r.Steps)
 	encoder.Byte(byte(r.Output.Function))
 	encoder.Float64(r.Output.Quantile)
+	encoder.Bool(r.Output.IsUnordered)
 	encoder.Count(r.Held.Count)
 	encoder.Uvarint(r.Held.Epoch)
 	encoder.Varint(r.options.MaxBytes)
 	encoder.Varint(r.options.PendingTime)
 	encoder.Bool(r.options.MayRestart)
-	receiver := s.dictionaries.getDictionary(r.fingerprint).NewReceiver(uint32(owner))
+	receiver := s.dictionaries.getDictionary(getDictionaryKey(r.summary)).NewReceiver(uint32(owner))
 	receiver.EncodeKnownGroups(encoder)
 	reply, err := s.callOwner(ctx, owner, readMethod, encoder.Bytes)
 	if err != nil {
@@ -177,7 +178,7 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 
 func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
 	summary, epoch := compiler.DecodeSummary(decoder), decodeEpoch(decoder)
-	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64()}}
+	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64(), IsUnordered: decoder.Bool()}}
 	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint()}
 	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint(), MayRestart: decoder.Bool()}
 }

@@ -166,7 +166,7 @@ func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
 		r.result = Result{Err: r.result.Err}
 		return
 	}
-	r.result.Matrix = matrix.Concatenate(steps, parts)
+	r.result.Matrix = cell.Concatenate(steps, parts, r.Output)
 }
 
 // exceedsLimit reports whether parts have more than maxRows distinct rows.

@@ -16,7 +16,7 @@ import (
 // getOutput adapts the output of a count to the cells of a sum.
 func (r *activeRead) getOutput() cell.Output {
 	if r.summary.Merge == compiler.MergeCount && r.Output.Function == cell.OutputValue {
-		return cell.Output{Function: cell.OutputCount}
+		return cell.Output{Function: cell.OutputCount, IsUnordered: r.Output.IsUnordered}
 	}
 	return r.Output
 }
