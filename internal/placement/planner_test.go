@@ -184,6 +184,14 @@ func TestScanIsSharedOnlyIfEnoughReadsWait(t *testing.T) {
 	}
 }
 
+func TestSingleReadIsNotLiftedToAGroupPerHost(t *testing.T) {
+	p := newTestPlanner(t)
+	for _, text := range []string{`sum by (service) (requests)`, `max by (zone) (increase(requests{instance!~"7|8"}[8m47s]))`} {
+		panel := p.describePanel(text, topology.PaneWidth)
+		require.Equal(t, []summary.Source{panel.Source}, p.chooseSources([]summary.Usage{panel}, nil, 1<<30, 0))
+	}
+}
+
 func TestTightBudgetKeepsWhatSavesMostPerByteAndExplainsTheRest(t *testing.T) {
 	p := newTestPlanner(t)
 	small, large := p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth), p.describePanel(`sum by (instance) (rate(requests[1m]))`, topology.PaneWidth)

@@ -18,6 +18,7 @@ import (
 var wideSeriesPerGroup = [...]float64{2000, 200}
 
 // wideDiscount is the share of its price that a wide summary is expected to repay by serving future reads.
+// One with few series per group has none, or a single read would be computed with a group per host.
 const wideDiscount = 0.25
 
 // problem is some demands, the summaries that can serve them, and their prices.
@@ -306,7 +307,7 @@ func (p *problem) addCandidate(proposed *proposal, g grid, horizon time.Duration
 		priced.IsCurrent = status.Placement.RetainedPanes == g.paneCount
 		priced.EntryCost *= max(1-float64(max(status.HeldPanes, status.Placement.RetainedPanes))/float64(g.paneCount), 0)
 	}
-	if proposed.isWide {
+	if proposed.isWide && c.size.seriesCount >= c.size.groupCount*slices.Min(wideSeriesPerGroup[:]) {
 		priced.Cost, priced.EntryCost = priced.Cost*(1-wideDiscount), priced.EntryCost*(1-wideDiscount)
 	}
 	proposed.candidates, p.candidates, p.prices.Candidates = append(proposed.candidates, c), append(p.candidates, c), append(p.prices.Candidates, priced)
