@@ -181,16 +181,16 @@ func New(config Config) *Graph {
 // BeginRefresh returns nil unless the request has an answer, or should have one at once. It may
 // call addRead, which returns the index of a read's result, for what has changed.
 func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
-	if request.IsOneOff {
-		return nil
-	}
 	g.mutex.Lock()
-	_, hasAnswer := g.answers[request.getKey()]
+	hasAnswer := g.answers[request.getKey()] != nil && !request.IsOneOff
 	hasLargeSource := !hasAnswer && g.hasLargeSource(request.Plan)
 	g.mutex.Unlock()
-	// The size of a new source is unknown, and only the graph shares its read.
-	if !hasAnswer && (request.Plan.Kind == compiler.KindSummary || !hasLargeSource && (!request.FetchesSources || !g.acceptsAnswer(request.getKey()))) {
-		return nil
+	if !hasAnswer {
+		// The size of a new source is unknown, and only the graph shares its read.
+		mayShareReads := hasLargeSource || request.FetchesSources && !request.IsOneOff && g.acceptsAnswer(request.getKey())
+		if request.Plan.Kind == compiler.KindSummary || !mayShareReads {
+			return nil
+		}
 	}
 	return g.beginRequest(g.registerRequest(request, usage{}), request, false, addRead)
 }

@@ -30,8 +30,6 @@ const (
 	// The part of a client's refresh above slowRefreshCost counts slowRefreshWeight times.
 	slowRefreshCost   = 5 * time.Millisecond
 	slowRefreshWeight = 3
-	// From minPrefetchedCost, a request has an answer even if only for the sake of prefetching.
-	minPrefetchedCost = time.Millisecond
 	// An answer is dropped after idleIntervalCount intervals without a request. An
 	// interval is assumedInterval until the second request, and at most maxInterval.
 	idleIntervalCount = 3
@@ -94,11 +92,12 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	isLarge := pointCount >= largePointCount
 	// The answer of a bare summary spares its roll-up. A large one would only be a second copy.
 	savesWork := hasOperators && rowCount >= minLabeledRowCount || isConfirmable && !request.IsRule && (hasOperators || !isLarge)
-	if savesTime := request.ReadCost >= minPrefetchedCost && !isLarge; !savesWork && !savesTime {
+	canPrefetch := request.HasClient && request.FetchesSources && !isLarge
+	if !savesWork && !canPrefetch {
 		return usage{}, false
 	}
 	if request.IsOneOff {
-		return usage{}, isLarge
+		return usage{}, hasOperators && rowCount >= minLabeledRowCount
 	}
 	known, _ := g.candidates.Get(key)
 	previous = known.usage

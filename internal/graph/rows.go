@@ -153,17 +153,22 @@ func sortByLabels(all vector.Rows, rows []int32) []labeledRow {
 	if len(rows) == 0 {
 		return nil
 	}
-	sorted, set := make([]labeledRow, len(rows)), make([]labels.Label, 0, labelBufferLength)
+	sets, indexes, buffer := make([]labels.Labels, len(rows)), make([]int, len(rows)), make([]labels.Label, 0, labelBufferLength)
 	stored, isStored := all.(vector.StoredRows)
 	for i, row := range rows {
+		indexes[i] = i
 		if isStored {
-			sorted[i] = labeledRow{row, stored[row]}
+			sets[i] = stored[row]
 		} else {
-			set = all.ReadLabels(set, int(row))
-			sorted[i] = labeledRow{row, labels.New(set...)}
+			buffer = all.ReadLabels(buffer, int(row))
+			sets[i] = labels.New(buffer...)
 		}
 	}
-	slices.SortFunc(sorted, func(a, b labeledRow) int { return labels.Compare(a.labels, b.labels) })
+	matrix.SortByLabels(indexes, sets)
+	sorted := make([]labeledRow, len(rows))
+	for i, index := range indexes {
+		sorted[i] = labeledRow{rows[index], sets[index]}
+	}
 	return sorted
 }
 

@@ -135,6 +135,7 @@ func (s *source) translateRows(points *matrix.Matrix) (rows, unknown []int32) {
 			unknown = append(unknown, int32(i))
 		}
 	}
+	s.index.Reserve(len(unknown) - len(s.rows))
 	return rows, unknown
 }
 

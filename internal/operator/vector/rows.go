@@ -14,6 +14,7 @@ package vector
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
@@ -115,14 +116,25 @@ func (x *LabelIndex) GetCount() int { return len(x.hashes) }
 // MeasureBytes returns the size of the arrays.
 func (x *LabelIndex) MeasureBytes() int64 { return 4*int64(len(x.slots)) + 16*int64(cap(x.hashes)) }
 
+// Reserve makes space for count more hashes.
+func (x *LabelIndex) Reserve(count int) {
+	if 2*(len(x.hashes)+count) <= len(x.slots) {
+		return
+	}
+	x.slots, x.hashes = make([]int32, 2<<bits.Len(uint(len(x.hashes)+count-1)|3)), slices.Grow(x.hashes, count)
+	mask := uint64(len(x.slots) - 1)
+	for number, known := range x.hashes {
+		position := known.Lo
+		for x.slots[position&mask] != 0 {
+			position++
+		}
+		x.slots[position&mask] = int32(number + 1)
+	}
+}
+
 // Insert returns the number of hash, which is the next one if hash is new.
 func (x *LabelIndex) Insert(hash xxh3.Uint128) int32 {
-	if 2*len(x.hashes) >= len(x.slots) {
-		x.slots = make([]int32, max(2*len(x.slots), 8))
-		for number, known := range x.hashes {
-			*x.findSlot(known) = int32(number + 1)
-		}
-	}
+	x.Reserve(1)
 	slot := x.findSlot(hash)
 	if *slot == 0 {
 		x.hashes = append(x.hashes, hash)
