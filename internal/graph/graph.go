@@ -89,11 +89,10 @@ type Request struct {
 	Span int64
 	// IsRule marks a request that repeats at every pane, and that no client waits for.
 	IsRule bool
-	// HasClient marks a request whose latency matters, so it may be prefetched.
-	HasClient bool
 	// IsOneOff marks a request for which nothing is kept.
 	IsOneOff bool
 	// FetchesSources says that the caller calls Refresh.FetchSources, which shares reads between queries.
+	// Such a request may be prefetched.
 	FetchesSources bool
 	// A Variant other than 0 identifies the steps of PrependSteps that begin the result. Plan
 	// has the same values only from the time ExactFrom.

@@ -92,7 +92,7 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	isLarge := pointCount >= largePointCount
 	// The answer of a bare summary spares its roll-up. A large one would only be a second copy.
 	savesWork := hasOperators && rowCount >= minLabeledRowCount || isConfirmable && !request.IsRule && (hasOperators || !isLarge)
-	canPrefetch := request.HasClient && request.FetchesSources && !isLarge
+	canPrefetch := request.canPrefetch() && !isLarge
 	if !savesWork && !canPrefetch {
 		return usage{}, false
 	}
@@ -103,7 +103,10 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	previous = known.usage
 	known.usage.recordRequest(now)
 	g.candidates.Put(key, known, candidateBytes)
-	mayRepeat := request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
+	g.mutex.Lock()
+	mayRepeat := canPrefetch && g.prefetcher.expectsRepeats()
+	g.mutex.Unlock()
+	mayRepeat = mayRepeat || request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
 	return previous, isLarge || mayRepeat && g.acceptsAnswer(key)
 }
 

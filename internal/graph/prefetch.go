@@ -1,8 +1,8 @@
 package graph
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,52 +14,15 @@ import (
 // before its next request, at each epoch that the request may get, and the request only
 // looks up the result (journal/prefetching.md).
 const (
-	// Requests are periodic if two consecutive gaps, of minPeriod to maxInterval, differ by at most periodTolerance.
-	minPeriod       = 4 * time.Second
-	periodTolerance = 100 * time.Millisecond
-	// maxArrivalCount covers two periods of 32 viewers. More find the result of their epoch anyway.
-	maxArrivalCount = 64
 	// A prefetch begins periodTolerance plus twice the duration of the last one before the
 	// request, up to maxPrefetchLead. It is canceled prefetchTimeout after the request was due.
 	maxPrefetchLead = time.Second
 	prefetchTimeout = 2 * time.Second
 )
 
-// arrival is a client's request.
-type arrival struct {
-	time time.Time
-	// start is the time of its first step.
-	start int64
-}
-
-// arrivalHistory finds the period of the requests of one answer, which may have several viewers.
-type arrivalHistory struct {
-	arrivals []arrival
-	period   time.Duration
-}
-
-// addArrival returns the previous request of the same viewer, if the requests are periodic.
-func (h *arrivalHistory) addArrival(added arrival) (previous arrival, isPeriodic bool) {
-	lastPeriod := h.period
-	for _, other := range slices.Backward(h.arrivals) {
-		gap := added.time.Sub(other.time)
-		// Requests of different viewers can be equidistant, but only the real period recurs.
-		isCandidate := gap >= minPeriod && gap <= maxInterval && (!isPeriodic || (gap-lastPeriod).Abs() <= periodTolerance)
-		if isCandidate && h.hasArrival(other.time.Add(-gap)) {
-			previous, isPeriodic, h.period = other, true, gap
-		}
-	}
-	h.arrivals = append(slices.Delete(h.arrivals, 0, len(h.arrivals)/maxArrivalCount), added)
-	return previous, isPeriodic
-}
-
-func (h *arrivalHistory) hasArrival(expected time.Time) bool {
-	index, _ := slices.BinarySearchFunc(h.arrivals, expected.Add(-periodTolerance), func(a arrival, earliest time.Time) int { return a.time.Compare(earliest) })
-	return index < len(h.arrivals) && h.arrivals[index].time.Sub(expected) <= periodTolerance
-}
-
 // prefetcher is the state of the prefetches of a Graph. Graph.mutex guards it.
 type prefetcher struct {
+	arrivalPredictor
 	// ctx is nil unless prefetching has been started.
 	ctx     context.Context
 	running sync.WaitGroup
@@ -90,22 +53,25 @@ func (g *Graph) announceEpoch(epoch topology.Epoch) {
 	g.prefetcher.advanced, g.prefetcher.nextAdvance = epoch, make(chan struct{})
 }
 
+// canPrefetch excludes the requests that have no home node, where all their repeats would arrive.
+func (r Request) canPrefetch() bool { return r.FetchesSources && !r.IsOneOff }
+
 // schedulePrefetch is called after recordRequest. It requires the mutex.
 func (g *Graph) schedulePrefetch(requested *answer) {
 	last := requested.lastRequest
-	if g.prefetcher.ctx == nil || !last.HasClient || last.IsOneOff {
+	if g.prefetcher.ctx == nil || !last.canPrefetch() {
 		return
 	}
-	previous, isPeriodic := requested.history.addArrival(arrival{time.Now(), last.Steps.Start})
-	if !isPeriodic {
+	next := g.prefetcher.predictArrival(&requested.history, arrival{time.Now(), last.Steps.Start})
+	if next.period == 0 {
 		return
 	}
-	lead := min(periodTolerance+2*requested.prefetchDuration, maxPrefetchLead)
-	time.AfterFunc(requested.history.period-lead, func() {
+	lead := min(periodTolerance+2*cmp.Or(requested.prefetchDuration, periodTolerance), maxPrefetchLead)
+	time.AfterFunc(next.period-lead, func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		if ctx := g.prefetcher.ctx; ctx != nil {
-			g.prefetcher.running.Go(func() { g.runPrefetch(ctx, requested, last, last.Steps.Start-previous.start, lead) })
+		if ctx := g.prefetcher.ctx; ctx != nil && (!next.isSpeculative || g.prefetcher.expectsRepeats()) {
+			g.prefetcher.running.Go(func() { g.runPrefetch(ctx, requested, last, next.stride, lead) })
 		}
 	})
 }
