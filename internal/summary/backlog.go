@@ -10,16 +10,22 @@ import (
 )
 
 const (
-	// fillDelayPerRead, times the mean number of reads that share a scan, bounds the predicted wait for missing
-	// tiles. Unrelated queries are thus refused early enough that the admitted ones finish even if the
-	// prediction is far too low, while the panels of a cold start may wait until maxFillDelay, Grafana's timeout.
-	fillDelayPerRead, maxFillDelay = 10 * time.Second, 30 * time.Second
-	// maxBatchTime bounds the predicted duration of one scan for many reads.
-	maxBatchTime = 6 * time.Second
-	// A read that shares the window function of a waiting one adds 1/windowSharing of its cost.
-	windowSharing = 10
+	// The reads that share the window function of n waiting ones add 1/(windowSharing*n) of their cost.
+	windowSharing = 3
+	// A backlog is congested from a predicted congestedDelay until congestionTimeout after that.
+	congestedDelay, congestionTimeout = 3 * time.Second, 20 * time.Second
 	// Until it is measured, the throughput is 1/assumedSlowdown of the cores.
 	assumedSlowdown = 3
+)
+
+// delayLimits bounds three predictions: the wait of a read, its flow's part of that, and the duration of one batch.
+type delayLimits struct{ total, flow, batch time.Duration }
+
+var (
+	// Reads that repeat or share scans, as in a cold start, end their own overload. They may wait until Grafana's timeout.
+	sharedLimits = delayLimits{total: 30 * time.Second, flow: 30 * time.Second, batch: 6 * time.Second}
+	// Others must finish even though further flows and owners take most of the throughput meanwhile.
+	unsharedLimits = delayLimits{total: 10 * time.Second, flow: 2 * time.Second, batch: time.Second}
 )
 
 // flow is the reads of one query shape and cost tier. Flows share the scans of an owner equally.
@@ -44,7 +50,7 @@ type backlog struct {
 	readCount  int
 	// throughput includes the gain of scans that several window functions share.
 	throughput work.Throughput
-	// congestedAt is when the backlog last exceeded maxBatchTime/2.
+	// congestedAt is when the backlog last exceeded congestedDelay.
 	updatedAt, congestedAt time.Time
 }
 
@@ -68,23 +74,23 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 	defer b.mutex.Unlock()
 	if b.costs == nil {
 		b.costs, b.readCounts = map[flow]time.Duration{}, map[sharedScan]int{}
-		b.throughput = work.Throughput{ServedCost: time.Duration(coreCount) * maxBatchTime / assumedSlowdown, BusyTime: maxBatchTime}
+		b.throughput = work.Throughput{ServedCost: time.Duration(coreCount) * sharedLimits.batch / assumedSlowdown, BusyTime: sharedLimits.batch}
 	}
 	b.updateBusyTime()
 	own, scan, cost := flow{request.origin.Shape, request.getTier()}, sharedScan{request.family, request.getTier()}, request.cost
-	if b.readCounts[scan] > 0 {
-		cost /= windowSharing
+	limits, sharerCount := unsharedLimits, b.readCounts[scan]
+	if sharerCount > 0 || request.isRepeated || b.hasSharedScans() {
+		limits, cost = sharedLimits, cost/time.Duration(max(windowSharing*sharerCount, 1))
 	}
-	timeout := min(fillDelayPerRead*time.Duration(b.readCount+1)/time.Duration(len(b.readCounts)+1), maxFillDelay)
 	if deadline, found := ctx.Deadline(); found {
-		timeout = min(timeout, max(time.Until(deadline), 0))
+		limits.total = min(limits.total, max(time.Until(deadline), 0))
 	}
 	delay := b.predictDelay(b.costs[own] + cost)
-	if delay > timeout {
+	if delay > limits.total || b.throughput.PredictDuration(b.costs[own]) > limits.flow {
 		return nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
 	b.costs[own], b.readCounts[scan], b.readCount = b.costs[own]+cost, b.readCounts[scan]+1, b.readCount+1
-	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(maxBatchTime) * b.throughput.GetCores())}
+	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(limits.batch) * b.throughput.GetCores())}
 	return &admission{own, scan, order}, nil
 }
 
@@ -116,7 +122,7 @@ func subtractCount[Key comparable, Count ~int | ~int64](counts map[Key]Count, ke
 func (b *backlog) isShared() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.readCount >= 2*max(len(b.readCounts), 1)
+	return b.hasSharedScans()
 }
 
 // wasCongested reports that reads have had a long wait recently.
@@ -124,10 +130,12 @@ func (b *backlog) wasCongested() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.updateBusyTime()
-	return time.Since(b.congestedAt) < maxFillDelay
+	return time.Since(b.congestedAt) < congestionTimeout
 }
 
 // The methods below require the mutex.
+
+func (b *backlog) hasSharedScans() bool { return b.readCount >= 2*max(len(b.readCounts), 1) }
 
 // predictDelay returns the time until every flow has been served up to cost.
 func (b *backlog) predictDelay(cost time.Duration) time.Duration {
@@ -146,7 +154,7 @@ func (b *backlog) updateBusyTime() {
 	if b.isBusy() {
 		b.throughput.AddBusyTime(now.Sub(b.updatedAt))
 	}
-	if b.predictDelay(math.MaxInt64) > maxBatchTime/2 {
+	if b.predictDelay(math.MaxInt64) > congestedDelay {
 		b.congestedAt = now
 	}
 	b.updatedAt = now

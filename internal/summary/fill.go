@@ -115,14 +115,14 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 // shortenRequest keeps as many of the newest steps as fit one scan.
 func (o *owner) shortenRequest(ctx context.Context, request *fillRequest) {
 	for request.usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
-		half := request.usage
-		half.Steps = half.Steps.Slice(half.Steps.Count/2, half.Steps.Count)
-		cost, bytes := o.service.getPolicy().EstimateScan(ctx, request.epoch, half)
+		shorter := request.usage
+		shorter.Steps = shorter.Steps.Slice((shorter.Steps.Count+3)/4, shorter.Steps.Count)
+		cost, bytes := o.service.getPolicy().EstimateScan(ctx, request.epoch, shorter)
 		// With a long window, each part would cost almost as much as the whole.
-		if request.bytes <= o.getFillBytes() && cost > request.cost*2/3 {
+		if request.bytes <= o.getFillBytes() && cost > request.cost*5/6 {
 			return
 		}
-		request.usage, request.cost, request.bytes = half, cost, bytes
+		request.usage, request.cost, request.bytes = shorter, cost, bytes
 	}
 }
 

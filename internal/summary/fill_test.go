@@ -167,7 +167,7 @@ func newCostedRequest(shape uint64, window int, cost time.Duration) *fillRequest
 }
 
 func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
-	for readsPerWindow, expectedWindows := range map[int]int{1: 11, 6: 20} {
+	for readsPerWindow, expectedWindows := range map[int]int{1: 3, 6: 17} {
 		synctest.Test(t, func(t *testing.T) {
 			var b backlog
 			for i := 0; ; i++ {
@@ -197,7 +197,7 @@ func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 				waiting = waiting[1:]
 			}
 		}
-		require.InDelta(t, fillDelayPerRead.Seconds(), len(waiting), 3)
+		require.InDelta(t, unsharedLimits.flow.Seconds(), len(waiting), 1)
 		admitted, err := b.admit(t.Context(), newCostedRequest(2, 0, time.Second/3), 1)
 		require.NoError(t, err)
 		require.Less(t, time.Until(admitted.order.dueAt), 2*time.Second)
