@@ -130,7 +130,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newWitnessScenario("none"), history.RuleRecomputation,
 	},
 	"wrong-tile-cells": {
-		sourceEdit{"internal/summary/disk.go", []string{"t.history.Load(", "_, _, again, _ := decodeTile(config.ClusterID, data); table.Merge(again); t.history.Load("}, ""},
+		sourceEdit{"internal/summary/disk.go", []string{"all = append(all, decoded)", "again, _ := decodeTile(s.config.ClusterID, data); decoded.table.Merge(again.table); all = append(all, decoded)"}, ""},
 		newWitnessScenario("none", "tiles-missing"), history.RuleCountedOnce,
 	},
 	"no-relay": {
