@@ -45,3 +45,9 @@ Two earlier runs of 20,000 seeds were clean and still missed the last bug: any c
 **No sound rule exists for two at once.** Take a group whose only voters are A and B. In history 1 both restart, and every other node is dead. In history 2 the group moves on, both are restored to that moment, and they are cut off. A and B have the same disks and receive the same messages in both. A rule that recovers in 1 forks in 2. Refusing 1 needs a third witness, which a three-node cluster with one node removed does not have; that state is the documented way out of a lost node. Asking the metadata group only moves the question to that group.
 
 **One after the other is fixed.** The danger lasted as long as the first disk held a replica of a group that it had left. If its former peers were gone, that was for ever, and `/-/ready` did not show it. Such a replica now probes the voters of the catalog, and readiness waits. The catalog only selects whom to ask; the deletion still needs a committed membership, so a stale catalog deletes nothing. `TestRestoredNodeDeletesTheReplicasThatItHadLeft` fails without it.
+
+## Entries before the checkpoint
+
+After a restart of three full-size nodes, one that had been behind took 150 s to be ready: it received 65 snapshots of 12 GB. Replay had dropped every entry before a checkpoint, although 3 GB of log were on disk. It now keeps the run of entries that leads to the checkpoint. The gain was not measured at that size.
+
+None of those 12 GB was reused, because replicas take checkpoints at different indexes and so have different files. A node that is further behind than the log reaches, 4 GiB, still copies everything.

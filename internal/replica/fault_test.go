@@ -368,3 +368,17 @@ func TestRestartsAndMovesUnderLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedLeaderCatchesUpAFollowerFromBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	c.stop(3)
+	commands := makeCommands("a", 1, 2<<20)
+	c.propose(testGroup, commands...)
+	c.waitForCheckpoint(testGroup, 1, 2)
+	c.stop(1, 2)
+	c.start(1, 2, 3)
+	c.requireCommands(testGroup, commands, 3)
+	require.Zero(t, testutil.ToFloat64(c.getHost(3).metrics.snapshotInstalls))
+}

@@ -33,10 +33,10 @@ func (g *Group) FinishCheckpoint(checkpoint Checkpoint) {
 	if g.node == nil {
 		return
 	}
-	state, index := g.state, checkpoint.Position.Index
+	state := g.state
 	state.checkpoint = checkpoint
 	state.memberships = slices.DeleteFunc(state.memberships, func(m Membership) bool { return m.Version < checkpoint.Membership.Version })
-	state.compact(index - min(index, maxLogEntries))
+	state.trimPrefix()
 }
 
 // Retention says which segments of the write-ahead log a group uses. A segment
@@ -72,6 +72,8 @@ func (g *Group) GetRetention() Retention {
 			index = min(index, progress.Match)
 		})
 		retention.FollowerSegment = g.state.findSegment(index + 1)
+	} else if len(g.known.Learners) > 0 {
+		retention.FollowerSegment = g.state.findSegment(0) // This replica may lead when a demoted one returns.
 	}
 	return retention
 }

@@ -86,6 +86,7 @@ type Group struct {
 
 // NewGroup restarts a group from what was on disk.
 func NewGroup(config Config, state *State) *Group {
+	state.finishReplay()
 	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}, followers: map[ReplicaID]followerProgress{}}
 	g.config.BufferBytes = cmp.Or(config.BufferBytes, MaxBufferBytes)
 	g.reads.nonce = config.Random.Uint64()

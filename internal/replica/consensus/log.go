@@ -46,6 +46,8 @@ type State struct {
 
 	// isDamaged is set if the end of the log is known or suspected to be lost.
 	isDamaged bool
+	// prefix holds, until finishReplay, the last contiguous run of replayed entries up to the checkpoint.
+	prefix *State
 }
 
 // NewState returns the state at a checkpoint. Replay adds the log to it.
@@ -71,6 +73,7 @@ func (s *State) Replay(record *Record) error {
 	}
 	previous, entries := record.Previous, record.Entries
 	if previous.Index < s.base.Index {
+		s.replayPrefix(record)
 		skipCount := s.base.Index - previous.Index
 		if skipCount > uint64(len(entries)) || entries[skipCount-1].Position != s.base {
 			entries = nil // the checkpoint supersedes this log
@@ -91,6 +94,39 @@ func (s *State) Replay(record *Record) error {
 	}
 	s.commit = min(max(record.Commit, s.base.Index), s.lastIndex())
 	return nil
+}
+
+func (s *State) replayPrefix(record *Record) {
+	if s.prefix == nil || !s.prefix.contains(record.Previous) {
+		s.prefix = &State{base: record.Previous}
+	}
+	s.prefix.truncateAfter(record.Previous.Index)
+	for _, entry := range record.Entries {
+		if entry.Index <= s.base.Index {
+			s.prefix.indexEntry(entry)
+		}
+	}
+}
+
+// finishReplay extends the log backwards by the entries that lead to the checkpoint. They spare a
+// follower that is behind a snapshot of the whole state machine.
+func (s *State) finishReplay() {
+	prefix := s.prefix
+	s.prefix = nil
+	if prefix == nil || prefix.lastPosition() != s.base {
+		return
+	}
+	for i := range s.entries {
+		s.entries[i].endOffset += prefix.offsetAt(s.base.Index)
+	}
+	s.base, s.entries = prefix.base, slices.Concat(prefix.entries, s.entries)
+	s.trimPrefix()
+}
+
+// trimPrefix keeps at most maxLogEntries before the checkpoint.
+func (s *State) trimPrefix() {
+	index := s.checkpoint.Position.Index
+	s.compact(index - min(index, maxLogEntries))
 }
 
 // MarkDamaged notes, between two calls of Replay, that records may be missing.
@@ -184,13 +220,17 @@ func (s *State) appendEntry(entry Entry) error {
 		}
 		s.memberships = append(s.memberships, membership)
 	}
+	s.indexEntry(entry)
+	return nil
+}
+
+func (s *State) indexEntry(entry Entry) {
 	s.entries = append(s.entries, indexEntry{
 		term:         entry.Term,
 		endOffset:    s.offsetAt(s.lastIndex()) + uint64(entry.Size),
 		location:     entry.Location,
 		isMembership: entry.IsMembership,
 	})
-	return nil
 }
 
 // appendRaftEntries replaces the end of the log and returns the record to write.

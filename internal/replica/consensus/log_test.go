@@ -6,15 +6,39 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReplay(t *testing.T) {
-	// newRecord returns a record with one entry per term, after (previousTerm, previousIndex).
-	newRecord := func(previousTerm, previousIndex uint64, terms ...uint64) Record {
-		record := Record{Replica: 1, Previous: Position{previousTerm, previousIndex}}
-		for i, term := range terms {
-			record.Entries = append(record.Entries, Entry{Position: Position{term, previousIndex + 1 + uint64(i)}})
-		}
-		return record
+// newRecord returns a record with one entry per term, after (previousTerm, previousIndex).
+func newRecord(previousTerm, previousIndex uint64, terms ...uint64) Record {
+	record := Record{Replica: 1, Previous: Position{previousTerm, previousIndex}}
+	for i, term := range terms {
+		record.Entries = append(record.Entries, Entry{Position: Position{term, previousIndex + 1 + uint64(i)}, Size: uint32(term)})
 	}
+	return record
+}
+
+func TestReplayKeepsTheEntriesThatLeadToTheCheckpoint(t *testing.T) {
+	for name, c := range map[string]struct {
+		records []Record
+		base    Position
+	}{
+		"contiguous":                {[]Record{newRecord(1, 1, 1, 1), newRecord(1, 3, 2, 2, 3)}, Position{1, 1}},
+		"after an overwrite":        {[]Record{newRecord(1, 2, 1, 1, 1), newRecord(1, 3, 2, 2, 3)}, Position{1, 2}},
+		"after a gap":               {[]Record{newRecord(1, 1, 1), newRecord(1, 3, 2, 2, 3)}, Position{1, 3}},
+		"before a snapshot":         {[]Record{newRecord(1, 1, 1, 1), newRecord(2, 5, 3)}, Position{2, 5}},
+		"conflicts with a snapshot": {[]Record{newRecord(1, 3, 1, 1), newRecord(2, 5, 3)}, Position{2, 5}},
+	} {
+		state := NewState(Checkpoint{Replica: 1, Position: Position{2, 5}})
+		for _, record := range c.records {
+			require.NoError(t, state.Replay(&record))
+		}
+		state.finishReplay()
+		require.Equal(t, []Position{c.base, {3, 6}}, []Position{state.base, state.lastPosition()}, name)
+		for _, entry := range state.getEntries(c.base.Index+1, 6) {
+			require.EqualValues(t, entry.Term, entry.Size, name)
+		}
+	}
+}
+
+func TestReplay(t *testing.T) {
 	cases := []struct {
 		name      string
 		records   []Record
