@@ -374,7 +374,7 @@ func TestRestartedLeaderCatchesUpAFollowerFromBeforeItsCheckpoint(t *testing.T) 
 	c := newTestCluster(t, 3, nil)
 	c.createGroup(testGroup, 1, 2, 3)
 	c.stop(3)
-	commands := makeCommands("a", 1, 2<<20)
+	commands := []string{"a", "b", "checkpoint"}
 	c.propose(testGroup, commands...)
 	c.waitForCheckpoint(testGroup, 1, 2)
 	c.stop(1, 2)
