@@ -35,8 +35,9 @@ type evaluator struct {
 	published  topology.Published
 	savedTimes savedTimes
 	// hasNewState reports that state has been queued since published was opened.
-	hasNewState bool
-	gate        gate
+	hasNewState     bool
+	isDroppingState bool
+	gate            gate
 	// start is when the present epoch was received.
 	start                   time.Time
 	mainGroup, catchUpGroup ruleGroup

@@ -127,7 +127,6 @@ type Service struct {
 	dispatchRequests chan struct{}
 	stateBatches     chan stateBatch
 	stateSaved       chan struct{}
-	isDroppingState  bool // only the evaluator uses it
 	queuedPoints     atomic.Int64
 	queuedBatches    atomic.Int64
 

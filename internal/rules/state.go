@@ -44,9 +44,11 @@ const (
 	// maxQueuedBatches bounds the state that waits to be saved, as Service.getMaxQueuedPoints does.
 	maxQueuedBatches = 64
 	maxQueueWait     = 15 * time.Second
-	// appendBatchSize is the number of samples, or of state points, in one write.
+	// appendBatchSize is the number of samples in one write. A write of state points is larger if a node
+	// at its alert budget would otherwise need more than writeRoundsPerPane write latencies.
 	appendBatchSize     = 20_000
 	maxConcurrentWrites = 4
+	writeRoundsPerPane  = 4
 	// maxFlushWait is how long the evaluator waits for its queued state before it reads saved state.
 	maxFlushWait = 5 * time.Second
 )
@@ -160,32 +162,37 @@ func (b stateBatch) countPoints() (count int64) {
 // getMaxQueuedPoints allows a few panes of a node that is at its alert budget.
 func (s *Service) getMaxQueuedPoints() int64 { return 4 * int64(s.alertBudget) }
 
-// enqueueState waits for room, which slows a catch-up to the speed of writes. If
-// writes are stuck it drops batches without waiting, so that alerts stay on time.
+// enqueueState waits for room, which slows a catch-up to the speed of writes. If writes stay
+// behind, it stops waiting, so that alerts stay on time, and drops first the unchanged points, then whole batches.
 func (e *evaluator) enqueueState(batch stateBatch) {
 	if len(batch) == 0 {
 		return
 	}
-	s := e.Service
 	e.hasNewState = true
 	count, timeout := batch.countPoints(), time.After(maxQueueWait)
-	for queued := s.queuedPoints.Load(); len(s.stateBatches) == maxQueuedBatches || queued > 0 && queued+count > s.getMaxQueuedPoints(); queued = s.queuedPoints.Load() {
-		if s.isDroppingState {
-			s.dropState(batch)
-			return
-		}
+	for !e.isDroppingState && !e.canQueue(count, e.getMaxQueuedPoints()) {
 		select {
-		case <-s.stateSaved:
-		case <-s.ctx.Done():
+		case <-e.stateSaved:
+		case <-e.ctx.Done():
 			return
 		case <-timeout:
-			s.isDroppingState = true
+			e.isDroppingState = true
 		}
 	}
-	s.isDroppingState = false
-	s.queuedPoints.Add(count)
-	s.queuedBatches.Add(1)
-	s.stateBatches <- batch // The evaluator is the only sender, so there is room.
+	e.isDroppingState = !e.canQueue(count, e.getMaxQueuedPoints())
+	if e.isDroppingState {
+		batch = e.dropPoints(batch)
+	}
+	if batch != nil {
+		e.queuedPoints.Add(batch.countPoints())
+		e.queuedBatches.Add(1)
+		e.stateBatches <- batch // The evaluator is the only sender, so there is room.
+	}
+}
+
+func (s *Service) canQueue(pointCount, maxQueuedPoints int64) bool {
+	queued := s.queuedPoints.Load()
+	return len(s.stateBatches) < maxQueuedBatches && (queued == 0 || queued+pointCount <= maxQueuedPoints)
 }
 
 // flushState waits for the queued state to be saved, at most maxFlushWait.
@@ -200,15 +207,26 @@ func (e *evaluator) flushState(ctx context.Context) {
 	}
 }
 
-// dropState makes the next step of each rule save all its alerts, since a marker will vouch for them.
-func (s *Service) dropState(batch stateBatch) {
-	s.metrics.droppedSamples.Add(float64(batch.countPoints()))
-	s.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", batch.countPoints())
-	for _, output := range batch {
-		if state := (*s.alertRules.Load())[output.rule.id]; state != nil {
-			state.refreshedAt = 0
-		}
+// dropPoints returns the points that a restore needs, or nil if those do not fit twice the queue either.
+// The next step of each rule then saves all its alerts, since its marker covers them.
+func (e *evaluator) dropPoints(batch stateBatch) stateBatch {
+	count := batch.countPoints()
+	isUnchanged := func(point statePoint) bool { return !point.savesValue && point.state == point.previous }
+	for i, output := range batch {
+		batch[i].points = slices.Clone(slices.DeleteFunc(output.points, isUnchanged))
 	}
+	if !e.canQueue(batch.countPoints(), 2*e.getMaxQueuedPoints()) {
+		for _, output := range batch {
+			if state := (*e.alertRules.Load())[output.rule.id]; state != nil {
+				state.refreshedAt = 0
+			}
+		}
+		batch = nil
+	}
+	count -= batch.countPoints()
+	e.metrics.droppedSamples.Add(float64(count))
+	e.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", count)
+	return batch
 }
 
 func (s *Service) runStateWriter(ctx context.Context) {
@@ -225,7 +243,7 @@ func (s *Service) runStateWriter(ctx context.Context) {
 func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
-	for _, chunk := range batch.splitPoints(appendBatchSize) {
+	for _, chunk := range batch.splitPoints(min(max(appendBatchSize, s.alertBudget/(writeRoundsPerPane*maxConcurrentWrites)), maxWritePoints)) {
 		writes.Go(func() error {
 			buffer := sampleBuffers.Get().(*[]ingest.Sample)
 			defer releaseSampleBuffer(buffer)
