@@ -30,6 +30,8 @@ A cluster of 1,000 now gets 291 partitions, not 1,000. Each storage node still h
 
 Summaries move only at the last level, after two minutes: an owner that is busy because of one metric would [pass it on without end](thousand-nodes.md). With one of three local nodes limited to a third of the others' processors, it kept 13 of 64 leaderships after 65 s (one run).
 
+On 40 machines, levels changed 16 times in 7 minutes, and nearly all rules waited as after an outage. The likely cause: a round that ended between the old and the new leader's report counted as one. Such a round is now skipped.
+
 ## A huge instance
 
 One `instance` of 3.9 million series, on one node of 4 shared cores, one run: 0.12 cores, 0.44 GiB, a write p99 under 50 ms, and history at 3.2 million samples/s, 16 times its live rate. Spreading an instance over partitions was therefore not built.

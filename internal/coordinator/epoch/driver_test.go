@@ -22,7 +22,7 @@ type scenario struct {
 	agents [5]Agent
 	log    []string
 
-	isSilent, failsBarriers                [4]bool
+	isSilent, failsBarriers, leadsNothing  [4]bool
 	advanceTimes, advanceEnds, cpuPercents [4]int64
 	retentions, latenesses                 [4]int64
 	clockError                             int64 // of every node
@@ -104,6 +104,9 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError, s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
 		report.Retention, report.Lateness, report.CPUPercent = s.retentions[id], s.latenesses[id], s.cpuPercents[id]
+		if s.leadsNothing[id] {
+			report.Groups = nil
+		}
 		s.driver.Receive(*report, s.now)
 	}
 	return len(effects.Barriers) > 0 || hasAdvanced || effects.Report != nil
@@ -378,4 +381,16 @@ func TestRaisedLatenessGrowsWithTheWatermark(t *testing.T) {
 	require.Equal(t, settledTime, s.state.Published.GetSettledTime())
 	s.wait(topology.MaxLateness)
 	require.Equal(t, s.latenesses[3], s.state.Published.Lateness)
+}
+
+func TestOnlyALongGapInLeadershipIsAnOutage(t *testing.T) {
+	for gap, isOutage := range map[int64]bool{1_000: false, 5_000: true} {
+		s := newScenario(t)
+		s.wait(60_000)
+		s.leadsNothing[2] = true
+		s.wait(gap)
+		s.leadsNothing[2] = false
+		s.wait(1_000)
+		require.Equal(t, isOutage, s.driver.request.ServingFor < 60_000, "gap of %d ms", gap)
+	}
 }

@@ -50,7 +50,7 @@ func (d *Driver) GetHealth(now int64) Health {
 		described := GroupHealth{Leader: d.getLeader(index, now), Series: UnknownSize, DiskBytes: UnknownSize}
 		if described.Leader != 0 {
 			described.Behind, described.Series, described.DiskBytes = slices.Clone(group.behind), group.series, group.diskBytes
-			described.IsServing = group.isServing && d.isCommitting(index, now)
+			described.IsServing = d.isGroupServing(index, now)
 		}
 		if now-group.waitingAt <= maxReportAge {
 			described.WaitingFor = group.waitingFor

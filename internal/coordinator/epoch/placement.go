@@ -223,6 +223,11 @@ func (d *Driver) getLeader(group int, now int64) topology.NodeID {
 	return d.groups[group].leader
 }
 
+// isGroupServing reports whether a group has recently had a leader that commits new entries.
+func (d *Driver) isGroupServing(group int, now int64) bool {
+	return d.getLeader(group, now) != 0 && d.groups[group].isServing && d.isCommitting(group, now)
+}
+
 // isCommitting reports whether a partition keeps up with the barriers. A leader whose followers
 // have full or stalled disks still hears their heartbeats, but commits nothing.
 func (d *Driver) isCommitting(group int, now int64) bool {

@@ -324,6 +324,12 @@ func (d *Driver) finishRound(now int64) {
 			observation.Progress.MergeAt(member.report.Progress, d.request.Watermark)
 		}
 	}
+	for group := 1; group < len(d.groups); group++ {
+		// Between the reports of an old and a new leader, the progress is incomplete but there is no outage.
+		if !isServing[group] && d.hasCounts && d.isGroupServing(group, now) {
+			return
+		}
+	}
 	observation.Serving = !slices.Contains(isServing[1:], false)
 	d.machine.Observe(observation)
 	if observation.Serving {
