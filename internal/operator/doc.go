@@ -26,8 +26,8 @@
 //   - Shards, bindings and group numbers save label work, for 2 to 4 bytes per series
 //     and shape. A shard is bound again when one of its keys gains a series, or a
 //     quarter of its series have ended (layout.go).
-//   - A lookahead saves decoding for 8 panes, at any phase, for 4 bytes per kept
-//     sample, or twice that for sums and full-precision floats. A late sample records
+//   - A lookahead saves decoding for 8 to 32 panes, at any phase, for 0 to 4 bytes per kept
+//     sample, 8 for full-precision floats, and twice that for sums. A late sample records
 //     the series of its scrape again (lookahead.go).
 //   - A digest stands for the interior of a window over 80 minutes, and slides with
 //     it. A first read builds it from block headers (window/long.go).

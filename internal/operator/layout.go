@@ -139,7 +139,7 @@ func (e *layoutEdit) dropEndedSeries(ended runs.List) runs.List {
 		if compactionDivisor*len(endedPositions) < len(old.ids) {
 			continue
 		}
-		compacted := &shard{}
+		compacted := &shard{hasGrowingKeys: old.hasGrowingKeys}
 		for position, id := range old.ids {
 			if len(endedPositions) > 0 && int(endedPositions[0]) == position {
 				endedPositions, dropped = endedPositions[1:], append(dropped, runs.Run{Start: id, End: id + 1})
@@ -198,23 +198,31 @@ func (e *layoutEdit) extendShards(added *shard) (remaining *shard) {
 	}
 	var shards []*shard
 	for index, s := range e.shards {
-		if additions[index] != nil {
-			s = concatenateShards(s, additions[index])
-		}
-		if additions[index] != nil && len(s.ids) > 2*e.targetSize {
-			parts := e.packShards(s)
-			parts[0].inheritLookaheads(s)
-			shards = append(shards, parts...)
-		} else {
+		if additions[index] == nil {
 			shards = append(shards, s)
+		} else {
+			shards = append(shards, e.splitGrownShard(concatenateShards(s, additions[index]))...)
 		}
 	}
 	e.shards = shards
 	return remaining
 }
 
+// splitGrownShard bounds the series that the next growth of a key of grown binds again.
+func (e *layoutEdit) splitGrownShard(grown *shard) []*shard {
+	parts := []*shard{grown}
+	if len(grown.ids) > 2*maxKeyedShardSeries {
+		parts = sharder{e.key, maxKeyedShardSeries}.packShards(grown)
+		parts[0].inheritLookaheads(grown)
+	}
+	for _, part := range parts {
+		part.hasGrowingKeys = true
+	}
+	return parts
+}
+
 func concatenateShards(first, second *shard) *shard {
-	result := &shard{ids: slices.Concat(first.ids, second.ids), keys: slices.Concat(first.keys, second.keys)}
+	result := &shard{ids: slices.Concat(first.ids, second.ids), keys: slices.Concat(first.keys, second.keys), hasGrowingKeys: first.hasGrowingKeys || second.hasGrowingKeys}
 	if len(second.ids) > len(first.ids) {
 		first = second
 	}
@@ -243,5 +251,8 @@ func (e *layoutEdit) shouldMerge(larger, smaller *shard) bool {
 		larger, smaller = smaller, larger
 	}
 	total := len(larger.ids) + len(smaller.ids)
+	if total > maxKeyedShardSeries && (larger.hasGrowingKeys || smaller.hasGrowingKeys) {
+		return false
+	}
 	return total <= e.targetSize && (total <= smallShardSeries || larger.isUnpublished() || len(larger.ids) <= 2*len(smaller.ids))
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -16,11 +15,8 @@ import (
 )
 
 const (
-	// lookaheadPaneCount is the number of pane closes that one recording serves. Memory
-	// grows with it; journal/operator-lookahead.md has the figures.
-	lookaheadPaneCount = 8
-	// longLookaheadPaneCount is the same for a long window. It has one width, whose edge is in a large block.
-	longLookaheadPaneCount = 32
+	// minLookaheadSpan is the least time from the first to the last pane close that one recording serves.
+	minLookaheadSpan = 7 * topology.PaneWidth
 	// maxLookaheadDelay is how far a request may be behind the newest one and still be served.
 	maxLookaheadDelay = 12 * topology.PaneWidth
 	// maxShardLookaheads bounds the lookaheads of one shard.
@@ -32,21 +28,13 @@ const (
 	lookaheadIdleTimeout = 3 * time.Duration(topology.PaneWidth) * time.Millisecond
 )
 
-// getLookaheadSpan returns the time from the first to the last pane close that one recording serves.
-func getLookaheadSpan(key window.LookaheadKey) int64 {
-	if key.LongWidth > 0 {
-		return (longLookaheadPaneCount - 1) * topology.PaneWidth
-	}
-	return (lookaheadPaneCount - 1) * topology.PaneWidth
-}
-
 // cachedLookahead is a window.Lookahead over the series of one source in one shard that
 // any request has selected lately.
 //
 // From checkedCutoff on, a recorded row holds the samples of checkedEpoch. A later epoch first
 // invalidates the rows with late samples. An earlier one scans those, and modifies no row.
 type cachedLookahead struct {
-	*window.Lookahead
+	window.Lookahead
 	source sourceKey
 	// ids is in the order of the shard or, if isInherited is set, of its predecessor.
 	// idleRestarts counts, for each, the restarts since it was requested.
@@ -61,14 +49,30 @@ type cachedLookahead struct {
 	checkedCutoff int64
 	// generation is its Reader.HistoryGeneration. ListLateChanges omits imports and deletions.
 	generation uint64
-	// lastUses maps each width to the last window end that was requested.
-	lastUses map[int64]int64
+	// widthUses has, for each width, the last window end that was requested.
+	widthUses []widthUse
 	// newestEnd is the last window end of any request. delays has the greatest distance
 	// of a request from it, since the last restart and in the period before.
 	newestEnd int64
 	delays    [2]int64
 	lastUsed  time.Time
 	bytes     int64
+}
+
+type widthUse struct{ width, lastEnd int64 }
+
+// getSpan returns the time from the first to the last pane close that a recording serves. The time per pane
+// falls with it and the memory grows, so their weighted sum is least at the square root of the cost of a
+// recording over the memory per pane. journal/operator-lookahead.md has the figures.
+func (c *cachedLookahead) getSpan() int64 {
+	// Locating a series costs as much as decoding fixedCost milliseconds of it, and the edges of a long window at most maxCost.
+	const fixedCost, maxCost, weight = 25 * 60_000, 5 * 3600_000, 1.7
+	var widest int64
+	for _, use := range c.widthUses {
+		widest = max(widest, use.width)
+	}
+	ratio := float64(min(fixedCost+widest, maxCost)) / float64(topology.PaneWidth) / float64(len(c.widthUses)+1)
+	return max(int64(math.Sqrt(weight*ratio))*topology.PaneWidth, minLookaheadSpan)
 }
 
 func (c *cachedLookahead) isIdle(now time.Time) bool {
@@ -172,13 +176,14 @@ func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceK
 	if key.Kind == window.NoLookahead || l.ends.End() > l.reader.Epoch().Watermark || !l.isRetained(key, l.reader.RetentionCutoff()) {
 		return nil, nil
 	}
-	if l.shard != nil && l.ends.End()-l.ends.Start <= getLookaheadSpan(key) {
+	// A digest is worth keeping for a longer catch-up.
+	if span := l.ends.End() - l.ends.Start; l.shard != nil && (span <= minLookaheadSpan || key.LongWidth > 0 && span < maxCachedStepCount*topology.PaneWidth) {
 		cached, err := l.prepareLookahead(key, source, ids)
 		if err != nil {
 			return nil, err
 		} else if cached != nil {
 			cached.lastUsed = time.Now()
-			return cached.Lookahead, nil
+			return &cached.Lookahead, nil
 		}
 	}
 	if key.LongWidth == 0 || !key.PrefersEdges(l.ends, l.reader.GetOldestTime()) {
@@ -256,7 +261,7 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 			cached.idleRestarts[row]++
 		}
 		cached.delays = [2]int64{0, cached.delays[0]}
-		l.restartLookahead(cached, ids, l.ends.Start+getLookaheadSpan(key))
+		l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+cached.getSpan()))
 	case needsRestart:
 		l.restartLookahead(cached, ids, lastEnd)
 	case !isCovered:
@@ -302,10 +307,10 @@ func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourc
 		l.cause = causeFullCache
 		return nil, nil
 	}
-	cached := &cachedLookahead{Lookahead: window.NewLookahead(key, 0), source: source, lastUses: map[int64]int64{}, newestEnd: l.ends.End()}
+	cached := &cachedLookahead{Lookahead: *window.NewLookahead(key, 0), source: source, newestEnd: l.ends.End()}
 	l.recordWidths(cached)
 	// A random first length spreads the later recordings evenly over the panes.
-	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(getLookaheadSpan(key)/topology.PaneWidth+1)*topology.PaneWidth))
+	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(cached.getSpan()/topology.PaneWidth+1)*topology.PaneWidth))
 	return l.updateLookahead(cached)
 }
 
@@ -350,7 +355,12 @@ func (l *lookaheadScanner) replaceSeries(cached *cachedLookahead, ids []store.Se
 
 func (l *lookaheadScanner) recordWidths(cached *cachedLookahead) {
 	for _, c := range l.columns {
-		cached.lastUses[c.Spec.Width] = max(cached.newestEnd, l.ends.End())
+		current := widthUse{c.Spec.Width, max(cached.newestEnd, l.ends.End())}
+		if index := slices.IndexFunc(cached.widthUses, func(use widthUse) bool { return use.width == current.width }); index >= 0 {
+			cached.widthUses[index] = current
+		} else {
+			cached.widthUses = append(cached.widthUses, current)
+		}
 	}
 }
 
@@ -364,13 +374,17 @@ func (l *lookaheadScanner) getFirstEnd(cached *cachedLookahead) int64 {
 func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store.SeriesID, lastEnd int64) {
 	cached.needsRestart = false
 	l.updateSeries(cached, ids)
-	maps.DeleteFunc(cached.lastUses, func(_, lastUse int64) bool { return lastUse < l.ends.Start-idleTimeout.Milliseconds() })
-	cached.Restart(slices.Collect(maps.Keys(cached.lastUses)), l.getFirstEnd(cached), lastEnd, l.reader.RetentionCutoff())
+	cached.widthUses = slices.DeleteFunc(cached.widthUses, func(use widthUse) bool { return use.lastEnd < l.ends.Start-idleTimeout.Milliseconds() })
+	widths := make([]int64, len(cached.widthUses))
+	for i, use := range cached.widthUses {
+		widths[i] = use.width
+	}
+	cached.Restart(widths, l.getFirstEnd(cached), lastEnd, l.reader.RetentionCutoff())
 }
 
 // updateLookahead adds cached to the shard, unless that fails.
 func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLookahead, error) {
-	if err := l.recorder.Update(cached.Lookahead, l.reader, cached.ids, l.getFirstEnd(cached), cached.newestEnd); err != nil {
+	if err := l.recorder.Update(&cached.Lookahead, l.reader, cached.ids, l.getFirstEnd(cached), cached.newestEnd); err != nil {
 		return nil, err
 	}
 	const fixedBytes = 512

@@ -15,8 +15,8 @@ const (
 	shardPointCount = 64 << 10
 	// maxShardSeries bounds a shard with few steps.
 	maxShardSeries = 2048
-	// maxKeyedShardSeries is the same for a shard with a shardKey, which is bound
-	// again whenever one of its keys gains a series.
+	// maxKeyedShardSeries is the same for a shard with a shardKey that is bound often: for
+	// each call, or whenever one of its keys gains a series.
 	maxKeyedShardSeries = 512
 )
 
@@ -28,6 +28,8 @@ type shard struct {
 	keys []keyHash
 	// epochNumber is, for a cached shard, an epoch that knows all its series.
 	epochNumber uint64
+	// hasGrowingKeys says that a key of the shard, or of a predecessor, has gained a series.
+	hasGrowingKeys bool
 
 	// mutex guards the remaining fields, which only a cached shard uses.
 	mutex        sync.Mutex
@@ -68,7 +70,7 @@ func (f *family) newSharder(stepCount int) sharder {
 		pointCount = max(2*shardPointCount/(1+max(len(f.program.columns), 1)), shardPointCount/4)
 	}
 	s := sharder{key: f.jobs[0].shardKey, targetSize: min(max(pointCount/stepCount, minShardSeries), maxShardSeries)}
-	if s.key != nil {
+	if s.key != nil && f.state == nil {
 		s.targetSize = min(s.targetSize, maxKeyedShardSeries)
 	}
 	return s

@@ -93,8 +93,8 @@ func (r *Recorder) padRows(current *run, endRow int) {
 		r.endRow(current, r.filledCount, keptCount, noMarker)
 		var buffer [2]float64
 		padding := buffer[:r.target.key.Kind.getColumnCount()]
-		if keptCount > 0 && r.target.key.Kind != sumKind {
-			padding = current.getValues(keptCount-1, r.filledCount, padding)
+		if keptCount > current.pastCount || keptCount > 0 && r.target.key.Kind != sumKind {
+			padding = current.getValues(keptCount-1, r.filledCount*len(padding), padding)
 		}
 		for sample := keptCount; sample < current.samples.getCount(); sample++ {
 			r.packer.setValues(current, sample, r.filledCount*len(padding), padding)

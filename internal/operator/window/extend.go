@@ -157,10 +157,22 @@ func (r *Recorder) addValues(current *run, rowCount int, values []float64) {
 			}
 		}
 		sample := current.samples.getCount() - r.addedCount + index
+		if kind == sumKind && sample > current.pastCount {
+			r.addPreviousTotals(current, sample, added)
+		}
 		r.packer.setValues(current, sample, r.filledCount*columnCount, added)
 		if kind == counterKind && sample > 0 {
 			r.addResets(current, sample, added)
 		}
+	}
+}
+
+// addPreviousTotals converts words, the values of a sample in the columns of a sumKind, to totals.
+func (r *Recorder) addPreviousTotals(current *run, sample int, words []float64) {
+	r.previous = sliceutil.Resize(r.previous, len(words))
+	totals := current.getValues(sample-1, 2*r.filledCount, r.previous)
+	for i := 0; i < len(words); i += 2 {
+		words[i], words[i+1] = addToTotal(totals[i], totals[i+1], words[i])
 	}
 }
 

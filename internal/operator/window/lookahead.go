@@ -108,8 +108,8 @@ type run struct {
 	samples   sampleList
 	pastCount int
 	// values has, by kept sample and row, the value. Sums and extremes
-	// have the aggregate from that sample up to firstEnd, and values only after it.
-	// A sum takes two columns, for its two words.
+	// have the aggregate from that sample up to firstEnd, and after it
+	// extremes have values, and sums the total from firstEnd on. A sum takes two columns, for its two words.
 	values packedValues
 	// Only editExceptions gives write access. It may be nil in a stale run.
 	*rowExceptions

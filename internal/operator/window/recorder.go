@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"panedb/internal/exactsum"
@@ -226,7 +227,6 @@ func (r *Recorder) getSkippedRange(kept int) (from, to int32) {
 }
 
 func (r *Recorder) stageSums(values, highs, lows []float64) {
-	clear(lows)
 	var high, low float64
 	for kept := r.open.pastCount - 1; kept >= 0; kept-- {
 		from, to := r.getSkippedRange(kept)
@@ -237,6 +237,20 @@ func (r *Recorder) stageSums(values, highs, lows []float64) {
 		}
 		highs[kept], lows[kept] = high, low
 	}
+	high, low = 0, 0
+	for kept := r.open.pastCount; kept < len(highs); kept++ {
+		high, low = addToTotal(high, low, highs[kept])
+		highs[kept], lows[kept] = high, low
+	}
+}
+
+// addToTotal adds value to a two-word sum. The result is NaN unless it is exact.
+func addToTotal(high, low, value float64) (newHigh, newLow float64) {
+	high, low, isExact := exactsum.AddToWords(high, low, []float64{value})
+	if !isExact {
+		return math.NaN(), 0
+	}
+	return high, low
 }
 
 func (r *Recorder) stageExtremes(values, extremes []float64) {

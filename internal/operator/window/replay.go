@@ -259,17 +259,23 @@ func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points
 	}
 }
 
-// getFirstUncovered returns the first sample that the values of first do not include.
-func (r *run) getFirstUncovered(first int) int { return max(first+1, r.pastCount) }
-
 func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points []float64) bool {
 	words := p.buffers[0][:2*len(points)]
-	copy(words, p.run.getValues(first, 0, words))
-	for sample := p.run.getFirstUncovered(first); sample <= p.last; sample++ {
-		values := p.getValues(sample, 1)
+	switch {
+	case first < p.run.pastCount:
+		copy(words, p.getValues(first, 0))
+	case first == p.run.pastCount:
+		clear(words)
+	default:
+		for i, word := range p.getValues(first-1, 0) {
+			words[i] = -word
+		}
+	}
+	if p.last >= p.run.pastCount {
+		totals := p.getValues(p.last, 1)
 		for i := 0; i < len(words); i += 2 {
 			var isExact bool
-			words[i], words[i+1], isExact = exactsum.AddToWords(words[i], words[i+1], values[i:i+1])
+			words[i], words[i+1], isExact = exactsum.AddToWords(words[i], words[i+1], totals[i:i+2])
 			if !isExact {
 				return false
 			}
@@ -294,7 +300,7 @@ func (p *Replayer) evaluateExtremes(first int, points []float64) {
 	for row, value := range p.getValues(first, 0) {
 		points[row] = decodeKey(encodeKey(value, inversion), inversion)
 	}
-	for sample := p.run.getFirstUncovered(first); sample <= p.last; sample++ {
+	for sample := max(first+1, p.run.pastCount); sample <= p.last; sample++ {
 		for row, value := range p.getValues(sample, 0) {
 			points[row] = decodeKey(max(encodeKey(points[row], inversion), encodeKey(value, inversion)), inversion)
 		}
