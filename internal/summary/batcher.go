@@ -15,7 +15,7 @@ type costTier int
 const (
 	// Work from heavyTier on costs over 64 ms, far more than its fan-out.
 	heavyTier costTier = 2
-	tierCount costTier = 4
+	tierCount costTier = 5
 )
 
 func getCostTier(cost time.Duration) costTier {

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"panedb/internal/cell"
+	"panedb/internal/disk"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -49,13 +49,7 @@ type tileFiles struct {
 }
 
 func newTileFiles(o *owner) *tileFiles {
-	return &tileFiles{owner: o, saved: map[Key][]tileFile{}, getFreeBytes: getFreeBytes}
-}
-
-func getFreeBytes(directory string) (int64, error) {
-	var filesystem unix.Statfs_t
-	err := unix.Statfs(directory, &filesystem)
-	return int64(filesystem.Bavail * uint64(filesystem.Bsize)), err
+	return &tileFiles{owner: o, saved: map[Key][]tileFile{}, getFreeBytes: disk.GetFreeBytes}
 }
 
 type tileFile struct {

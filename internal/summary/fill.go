@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// One scan computes at most about maxFillBytes of tables, and maxFillCost for one
-	// read. A larger read takes several, and keeps their tiles even if it times out.
-	maxFillBytes = 256 << 20
-	maxFillCost  = 30 * time.Second
+	// One scan computes at most about maxFillBytes of tables, and for one read maxFillCostPerCore
+	// on each core of the cluster. A larger read takes several, and keeps their tiles even if it times out.
+	maxFillBytes       = 256 << 20
+	maxFillCostPerCore = 3 * time.Second
 	// A short scan takes all cores for less than shortScanTime.
 	shortScanTime = 100 * time.Millisecond
 )
@@ -114,7 +114,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 
 // shortenRequest keeps as many of the newest steps as fit one scan.
 func (o *owner) shortenRequest(ctx context.Context, request *fillRequest) {
-	for request.usage.Steps.Count > 1 && (request.cost > maxFillCost || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
+	for request.usage.Steps.Count > 1 && (request.cost/time.Duration(o.countCores()) > maxFillCostPerCore || request.bytes > min(o.getFillBytes(), request.maxBytes/2)) {
 		shorter := request.usage
 		shorter.Steps = shorter.Steps.Slice((shorter.Steps.Count+3)/4, shorter.Steps.Count)
 		cost, bytes := o.service.getPolicy().EstimateScan(ctx, request.epoch, shorter)

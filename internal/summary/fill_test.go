@@ -22,7 +22,7 @@ type sharingPolicy struct {
 }
 
 func (sharingPolicy) EstimateScan(context.Context, topology.Epoch, Usage) (time.Duration, int64) {
-	return maxFillCost, 0
+	return maxFillCostPerCore, 0
 }
 
 func (p sharingPolicy) ChooseSources(usages []Usage) []Source {
