@@ -123,6 +123,7 @@ func newSourceNode(plan *compiler.Node) *node {
 		id: plan.ID, read: summary.Read{Summary: needed, Output: plan.Output}, isAnnotated: len(plan.Annotations) > 0,
 		isNameless: hasGroupLabels && !needed.Without && !slices.ContainsFunc(needed.Grouping, schema.IsMetadataLabel),
 	}
+	created.read.Output.IsUnordered = true
 	created.source.Store(newSource())
 	return created
 }

@@ -109,8 +109,11 @@ func (f *fleet) publishEpoch(paneCount, changeCount, maxAge int) {
 	}
 }
 
-func (f *fleet) readPoints(name string, steps matrix.Steps, isSelected func(*series) bool) *matrix.Matrix {
-	selected := slices.DeleteFunc(slices.Clone(f.metrics[name]), func(member *series) bool { return steps.Count == 0 || !isSelected(member) })
+func (f *fleet) readPoints(read summary.Read, steps matrix.Steps, isSelected func(*series) bool) *matrix.Matrix {
+	selected := slices.DeleteFunc(slices.Clone(f.metrics[read.Summary.Local]), func(member *series) bool { return steps.Count == 0 || !isSelected(member) })
+	if read.Output.IsUnordered {
+		slices.Reverse(selected)
+	}
 	result := matrix.New(steps, make([]labels.Labels, len(selected)))
 	result.Numbering = f.epoch.Number / 4 % 7 // With 0, the rows have only labels.
 	for row, member := range selected {
@@ -131,8 +134,8 @@ func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, 
 	for _, read := range reads {
 		name, steps := read.Summary.Local, read.Steps
 		results = append(results, summary.Result{
-			Matrix:     f.readPoints(name, steps.Slice(read.Held.Count, steps.Count), func(member *series) bool { return member.hasPoint(steps.Slice(read.Held.Count, steps.Count)) }),
-			Changed:    f.readPoints(name, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
+			Matrix:     f.readPoints(read, steps.Slice(read.Held.Count, steps.Count), func(member *series) bool { return member.hasPoint(steps.Slice(read.Held.Count, steps.Count)) }),
+			Changed:    f.readPoints(read, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
 			Generation: f.generation,
 		})
 		f.readPointCount.Add(int64(len(f.metrics[name])*(steps.Count-read.Held.Count) + len(results[len(results)-1].Changed.Values)))

@@ -70,7 +70,8 @@ func (g *Graph) schedulePrefetch(requested *answer) {
 	time.AfterFunc(next.period-lead, func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		if ctx := g.prefetcher.ctx; ctx != nil && (!next.isSpeculative || g.prefetcher.expectsRepeats()) {
+		// If the last request has failed or is still running, a prefetch would only add to an overload.
+		if ctx := g.prefetcher.ctx; ctx != nil && requested.version.Load().epoch.Number >= last.Epoch.Number && (!next.isSpeculative || g.prefetcher.expectsRepeats()) {
 			g.prefetcher.running.Go(func() { g.runPrefetch(ctx, requested, last, next.stride, lead) })
 		}
 	})

@@ -48,8 +48,8 @@ func (r *sourceRead) holdVersion(index int, version columnVersion) {
 	}
 }
 
-// listReads calls addRead for what versions lacks. If that is all steps, it is the one read that
-// the ordinary evaluator makes.
+// listReads calls addRead for what versions lacks. If that is all steps, the read of the ordinary
+// evaluator serves too.
 func (r *sourceRead) listReads(epoch uint64, addRead func(summary.Read) int) {
 	from, to := r.findHeldSteps()
 	read, request := r.node.read, r.request

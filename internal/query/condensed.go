@@ -56,7 +56,7 @@ func (v *evaluation) readWindows(call *compiler.Node, steps matrix.Steps) (*Cond
 	_, isNative := v.getWindowSpec(node, function)
 	selector, _ := v.getSelector(node)
 	if hasKernel && canCondense && hasCondenser && isNative && node.Kind == compiler.KindRangeSelector &&
-		v.published.Watermark != 0 && v.engine.config.Views.IsView(selector.LabelMatchers) {
+		v.published.Watermark != 0 && v.isView(selector.LabelMatchers) {
 		ends, length := v.getWindows(node, steps)
 		condensed, err := condenser.ReadCondensed(v.ctx, v.published, CondensedRead{v.getSelection(node, steps), ends.End() - length, ends.Start, condensing})
 		if err != nil {

@@ -150,7 +150,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 		e.metrics.compilations.Inc()
 		compiled, err := compiler.Compile(request.Query, options)
 		plan = preparedPlan{compiled, size.Shape, sync.OnceValue(func() map[string]bool { return findPinnedValues(compiled, e.config.PartitionLabel) })}
-		if err == nil && !plan.DependsOnSteps {
+		if err == nil && !plan.DependsOnSteps && !request.isOneOff {
 			e.plans.Put(key, plan, size.EstimateBytes())
 		}
 		return err

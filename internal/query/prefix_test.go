@@ -115,3 +115,10 @@ func TestPrefixFollowsDeletionInAnotherPartition(t *testing.T) {
 	}
 	require.True(t, matrix.IsAbsent(getFirstPoint()))
 }
+
+func TestStoredSegmentDoesNotReadViews(t *testing.T) {
+	engine := newEngine(newSmallCluster(t), func(config *query.Config) { config.Views = &recordedViews{boundary: watermark} })
+	result, err := engine.Instant(t.Context(), query.Request{Query: `view[1m]`})
+	require.NoError(t, err)
+	require.Empty(t, result.Samples)
+}

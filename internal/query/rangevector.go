@@ -83,9 +83,13 @@ func (v *evaluation) getSelection(node *compiler.Node, steps matrix.Steps) summa
 	return selection
 }
 
+func (v *evaluation) isView(matchers []*labels.Matcher) bool {
+	return v.engine.config.Views != nil && !v.request.ignoresViews && v.engine.config.Views.IsView(matchers)
+}
+
 func (v *evaluation) readSelection(selection summary.Selection) ([]summary.Series, error) {
-	if views := v.engine.config.Views; views != nil && views.IsView(selection.MatcherSets[0]) {
-		return views.ReadSamples(v.ctx, v.published, selection)
+	if v.isView(selection.MatcherSets[0]) {
+		return v.engine.config.Views.ReadSamples(v.ctx, v.published, selection)
 	}
 	return v.engine.config.Summaries.ReadSamples(v.ctx, v.published.Epoch, selection)
 }

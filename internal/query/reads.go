@@ -68,7 +68,7 @@ type readSet struct {
 	indexes map[readKey]int
 }
 
-// addRead returns the index of a read, which equal reads share.
+// addRead returns the index of a read, which equal reads share. It is ordered if any of them is.
 func (s *readSet) addRead(read summary.Read) int {
 	var encoder wire.Encoder
 	read.Summary.Encode(&encoder)
@@ -81,6 +81,7 @@ func (s *readSet) addRead(read summary.Read) int {
 		index, s.reads = len(s.reads), append(s.reads, read)
 		s.indexes[key] = index
 	}
+	s.reads[index].Output.IsUnordered = s.reads[index].Output.IsUnordered && read.Output.IsUnordered
 	return index
 }
 
