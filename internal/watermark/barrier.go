@@ -102,8 +102,7 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 		if completeTime >= lastWatermark-catchUpAge {
 			floor = min(floor, completeTime, lastWatermark)
 		}
-		// One pane can close between the start of an outage and its detection.
-		if completeTime >= lastWatermark-maxBarrierGap || p.recoveryEnd != 0 {
+		if completeTime >= lastWatermark-outageDetectionLag || p.recoveryEnd != 0 {
 			p.recoveryEnd = t.servingTime + max(t.outageLength, laggingWindow)
 		}
 	}

@@ -46,8 +46,11 @@ const (
 	// maximum allows for nodes that become ready after the last partition takes writes.
 	minHoldTimeout = 20_000
 	maxHoldTimeout = silenceTimeout + 10_000
-	// maxBarrierGap is the time without a barrier that counts as an outage of a partition.
-	maxBarrierGap = 15_000
+	// maxBarrierGap is the time without a barrier that counts as an outage of a partition. It exceeds
+	// the coordinator's longest wait for owners; Request.ServingFor reveals shorter outages.
+	maxBarrierGap = 30_000
+	// outageDetectionLag is how far the watermark can advance between the start of an outage and its detection.
+	outageDetectionLag = 15_000
 	// laggingWindow is how far behind the watermark a silent producer still counts as lagging.
 	laggingWindow = 600_000
 	// lowWindow is the width of the two windows in which a producer's oldest write is remembered.

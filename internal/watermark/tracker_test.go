@@ -257,3 +257,12 @@ func TestOneLateScrapeOfASilentProducerIsNoBacklog(t *testing.T) {
 		require.Equal(t, expectedHold, l.Progress(l.request, l.request.Clock-startClock).hold, "%d scrapes", scrapeCount)
 	}
 }
+
+func TestSlowPublicationIsNoOutage(t *testing.T) {
+	l := newPartitionLog()
+	l.run(minute, l.sendEvery10Seconds)
+	l.request.Clock += 27 * second
+	require.False(t, l.Progress(l.request, 87*second).isStalled)
+	l.run(second, nil)
+	require.Equal(t, []BehindProducer{{Producer: 1, FirstSeen: startClock + 10*second, CompleteThrough: startClock + 70*second - 1}}, l.listBehind())
+}
