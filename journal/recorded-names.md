@@ -46,7 +46,7 @@ on an otherwise idle machine, alternately. The commit also adds the waiting for 
 A query with pushed-down matchers does not see a duplicate in another namespace, which fails the whole step in
 Prometheus. Evaluating the whole rule for each read would be exact, and would stop those dashboards for 15 minutes
 after one failed step. Probes write the failed steps as markers instead. Alert rules ignore the markers, so that their
-result does not depend on when a failure was noticed.
+result does not depend on when a failure was noticed. [Checks at each epoch](recorded-name-checks.md) have since replaced the probes' markers.
 
 ## Long windows
 

@@ -65,3 +65,30 @@ went from 15 minutes to an hour. Longer would delay a dead man's switch further.
 On 992 nodes, each retried against the coordinator every second. A node now compares its own copy of the
 rule set first. If it must publish, it waits for its turn, counted in published epochs and not in
 seconds, so that a coordinator in trouble gets no further callers.
+
+## Long waits
+
+Not awaiting the last 1% broke promise A1: a fleet-wide sum could fire because an outage had delayed one sender. A step
+now waits for every producer that an outage has delayed. The price is that one ordinary late scrape looks the same, so
+after an outage the rules over a large fleet stay up to 2 minutes late for some minutes.
+
+The run in which rules waited for seven minutes kept no causes. The rule lists of later runs showed single producers
+that held dozens of rules, and we found four ways in which such a wait was renewed:
+
+| Cause | Now |
+|---|---|
+| A late scrape of a silent producer made it a sending one again, for up to 10 minutes | A producer that a step has passed is no longer awaited |
+| Any refusal, such as for memory or an expired epoch, counted as a fault | Only an unreadable partition does |
+| So did each change from "no recovering sender" to "one" | Silent producers count too, so there is one change per outage |
+| A transfer of leadership counted as an outage. At ten times Moraine, 7,949 of 8,000 rules waited, probably for that reason | It does not |
+
+Wrong guess: that a brief fault needs no bound by the clock, only by event time (`744eca0`). While the watermark is
+behind, every late scrape then holds all rules, so `e482845` restored it.
+
+Not built: letting a rule whose rows each depend on one instance defer an outage's stragglers, instead of waiting.
+
+## The producer report
+
+Every evaluator asked every leader at each epoch while a rule waited: 1.1 MB per call in one run. Reports within a pane now
+back off, a node answers equal requests once, and above 48 leaders one relay per block of nodes gathers them. One
+relay for the whole cluster was not built, because it would send the whole report to every evaluator.

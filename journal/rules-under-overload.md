@@ -37,7 +37,7 @@ are for the first 45 s, the history load included. Three alternating runs, befor
 
 Every timeout counted as a fault, after which any late producer holds its rules for 90 s, so repeated timeouts held
 them for good. A stall of 18 s has the same effect once: 583 rules waited, and 8 did 105 s later. One run at full size
-had 150 waiting for seven minutes after a failure at its start. That was not reproduced.
+had 150 waiting for seven minutes after a failure at its start. See [long waits](rule-completeness.md#long-waits).
 
 ## Slow rules
 
@@ -54,4 +54,5 @@ run, rules with its selector still took 3.5 s, probably waiting for the operator
 
 A marker was final, although a late stale marker can remove the duplicate that caused it. Probes now check marked steps
 again, by their risks alone; a rule whose risks are never empty stays marked until the step is stored. Checking the
-risks in each query would close the remaining pane of delay, at the price of a fan-out over the whole rule. Not built.
+risks in each query would close the remaining pane of delay, at the price of a fan-out over the whole rule. That was
+[built later](recorded-name-checks.md).

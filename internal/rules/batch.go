@@ -81,7 +81,15 @@ func (t *task) hasPermanentError() bool {
 	return slices.ContainsFunc(t.parts, func(p part) bool { return p.Err != nil && !isTransient(p.Err) })
 }
 
-func (r *alertRule) wasTooLarge() bool { return r.rowCount > len(r.active) }
+func (r *alertRule) wasTooLarge() bool { return r.rowCount > len(r.active) && r.health.err != nil }
+
+// getSharedExpression keeps a rule that was too large apart, or its task would be counted, split and counted again.
+func (r *alertRule) getSharedExpression() string {
+	if r.wasTooLarge() && !r.rule.isSequential {
+		return r.rule.text
+	}
+	return r.rule.sharingKey
+}
 
 // needsCount reports that the size of the result is unknown, was too large, or may jump in a history load.
 func (t *sharedTask) needsCount() bool {

@@ -135,7 +135,7 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 	for _, state := range states {
 		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
 			run.members = append(run.members, state)
-			run.due.addRule(state, sharingKey{expression: state.rule.sharingKey, steps: steps}, nil)
+			run.due.addRule(state, sharingKey{expression: state.getSharedExpression(), steps: steps}, nil)
 			if !deferred.addSteps(state) {
 				state.lag = e.gate.lag
 			}
