@@ -54,10 +54,12 @@ func findGrid(usage summary.Usage) grid {
 	if !usage.IsOwned || usage.PaneWidth == 0 {
 		return grid{}
 	}
+	g := newGrid(usage.PaneWidth, usage.MaxAge+usage.PaneWidth)
 	if usage.IsIncremental {
-		usage.MaxAge = min(usage.MaxAge, store.SettledAge+2*usage.PaneWidth)
+		// The reader fetches again the unsettled panes, and those that have settled since its last read.
+		g.paneCount = min(g.paneCount, int(store.SettledAge/g.paneWidth)+3)
 	}
-	if g := newGrid(usage.PaneWidth, usage.MaxAge+usage.PaneWidth); g.paneCount <= maxRetainedPanes {
+	if g.paneCount <= maxRetainedPanes {
 		return g
 	}
 	return grid{}
