@@ -110,6 +110,11 @@ func (p *profile) keepsLabel(name string) bool {
 	return p.summary.Merge == compiler.MergeRows || slices.Contains(p.summary.Grouping, name) != p.summary.Without
 }
 
+// hasTrimmedRows reports whether compiler.RestLabel replaces the labels outside the grouping.
+func (p *profile) hasTrimmedRows() bool {
+	return p.summary.Merge == compiler.MergeRows && len(p.summary.Grouping) > 0
+}
+
 // thresholdSelectivity is the share of rows that are assumed to pass a comparison, until tiles show it.
 const thresholdSelectivity = 0.02
 
@@ -128,11 +133,15 @@ func (e *estimator) getSize(p *profile) size {
 	}
 	for i, selector := range p.summary.Selectors() {
 		if sample := result.samples[i]; sample != nil {
-			seriesCount, groupCount, labelBytes := sample.estimateSize(selector.LabelMatchers, p.keepsLabel)
+			seriesCount, groupCount, labelBytes := sample.estimateSize(selector.LabelMatchers, p)
 			result.seriesCount += seriesCount
 			result.metricSeries += sample.totalCount
 			result.groupCount, result.labelBytes = max(result.groupCount, groupCount), max(result.labelBytes, labelBytes)
 		}
+	}
+	if p.hasTrimmedRows() {
+		const restLabelBytes = float64(2 + len(compiler.RestLabel) + 16)
+		result.labelBytes += restLabelBytes
 	}
 	if p.hasThreshold() {
 		result.groupCount = max(result.groupCount*thresholdSelectivity, 1)
@@ -145,10 +154,10 @@ func (p *profile) getShape(s size) cell.Shape {
 	return cell.Shape{Spec: cell.Spec{Merge: p.summary.Merge, K: p.summary.K}, GroupCount: s.groupCount, SeriesPerGroup: s.seriesCount / s.groupCount, LabelBytes: s.labelBytes}
 }
 
-// countOperatorWork returns the work on the series of a summary. A summary that cannot be evaluated has none.
-func (e *estimator) countOperatorWork(p *profile, seriesCount float64, g grid, isRecurring bool) work.Counts {
-	request := operator.Request{Summary: p.summary, Steps: matrix.Steps{Interval: g.paneWidth, Count: g.paneCount}, Recurring: isRecurring}
-	counts, _ := e.evaluator.EstimateWork(request, int(seriesCount), math.MinInt64)
+// countOperatorWork returns the work on the series of a summary, whose samples begin at
+// oldestTime. A summary that cannot be evaluated has none.
+func (e *estimator) countOperatorWork(p *profile, seriesCount float64, steps matrix.Steps, oldestTime int64, isRecurring bool) work.Counts {
+	counts, _ := e.evaluator.EstimateWork(operator.Request{Summary: p.summary, Steps: steps, Recurring: isRecurring}, int(seriesCount), oldestTime)
 	return counts
 }
 
@@ -167,10 +176,15 @@ func (e *estimator) countCellWork(p *profile, s size, paneCount int, labelBytes 
 	}
 }
 
-// estimateScan returns the cost of computing a summary on a grid from samples.
+// estimateScan returns the cost of computing a summary on a grid from samples that cover it.
 func (e *estimator) estimateScan(p *profile, s size, g grid) float64 {
-	counts := e.countOperatorWork(p, s.seriesCount, g, false)
-	counts.Add(e.countCellWork(p, s, g.paneCount, s.labelBytes))
+	return e.estimateSteps(p, s, matrix.Steps{Interval: g.paneWidth, Count: g.paneCount}, math.MinInt64)
+}
+
+// estimateSteps returns the cost of computing steps from samples that begin at oldestTime.
+func (e *estimator) estimateSteps(p *profile, s size, steps matrix.Steps, oldestTime int64) float64 {
+	counts := e.countOperatorWork(p, s.seriesCount, steps, oldestTime, false)
+	counts.Add(e.countCellWork(p, s, steps.Count-steps.CountThrough(oldestTime), s.labelBytes))
 	if !p.isPinned {
 		counts[work.Calls], counts[work.IndexSearches] = e.nodeCount.Load(), e.partitionCount.Load()*int64(len(p.populations))
 	}
@@ -180,7 +194,8 @@ func (e *estimator) estimateScan(p *profile, s size, g grid) float64 {
 // estimatePane returns the cost of one pane close of a summary, and that of
 // the scan of its metrics, which all their live summaries share.
 func (e *estimator) estimatePane(p *profile, s size, paneWidth int64) (ownCost, scanCost float64) {
-	own, whole, scan := e.countOperatorWork(p, s.seriesCount, grid{paneWidth, 1}, true), e.countOperatorWork(p, s.metricSeries, grid{paneWidth, 1}, true), work.Counts{}
+	pane := matrix.Steps{Interval: paneWidth, Count: 1}
+	own, whole, scan := e.countOperatorWork(p, s.seriesCount, pane, math.MinInt64, true), e.countOperatorWork(p, s.metricSeries, pane, math.MinInt64, true), work.Counts{}
 	for _, kind := range []work.Kind{work.SeriesScanned, work.BatchesScanned, work.SamplesDecoded} {
 		own[kind], scan[kind] = 0, whole[kind]
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	scanHorizon = 2 * time.Minute
 	// maxSharedScanBytes bounds the shared summaries of one scan. Their tables are merged by one node while reads wait.
 	maxSharedScanBytes = 192 << 20
+	// No read waits for a shared summary that costs over maxScanFactor times the waiting reads.
+	maxScanFactor = 10
 	// priceMargin lowers the price of a member, and raises that of a newcomer. A wholly
 	// different plan must also save minSaving of the total cost.
 	priceMargin = 0.15
@@ -65,17 +68,50 @@ func (p *problem) getPlan() (plan summary.Plan, flipCount int) {
 	return plan, flipCount
 }
 
+// listScanStatuses returns the argument of chooseSources. A scan computes only missing
+// tiles, so the statuses have none, and retain only the panes that they lack.
+func listScanStatuses(statuses []summary.Status) map[string][]summary.Status {
+	byLocal := map[string][]summary.Status{}
+	for _, status := range statuses {
+		placement := status.Placement
+		if placement.RetainedPanes > 0 || status.State == summary.StateDemoted {
+			placement.RetainedPanes = max(placement.RetainedPanes-status.HeldPanes, 0)
+			byLocal[placement.Summary.Local] = append(byLocal[placement.Summary.Local], summary.Status{Placement: placement, State: status.State})
+		}
+	}
+	return byLocal
+}
+
 // chooseSources solves the same problem for the reads that wait for one scan. Each is assumed
-// to repeat, and is computed by itself unless a shared summary costs less.
-func (e *estimator) chooseSources(usages []summary.Usage, demoted []summary.Status, maxBytes int64, bytePrice float64) []summary.Source {
-	demands := make([]demand, len(usages))
+// to repeat, and is computed by itself unless a shared summary costs less. The tables fit maxBytes.
+func (e *estimator) chooseSources(usages []summary.Usage, statusesByLocal map[string][]summary.Status, maxBytes int64, bytePrice float64) []summary.Source {
+	demands, locals := make([]demand, len(usages)), map[string]bool{}
 	for i, usage := range usages {
 		demands[i] = demand{last: usage, grid: newGrid(usage.PaneWidth, usage.Steps.End()-usage.Steps.Start+usage.PaneWidth)}
+		for _, general := range e.getProfile(usage.Summary).listGeneralizations() {
+			locals[general.summary.Local] = true
+		}
 	}
-	p := e.newProblem(demands, demoted, scanHorizon)
+	var statuses []summary.Status
+	for _, local := range slices.Sorted(maps.Keys(locals)) {
+		statuses = append(statuses, statusesByLocal[local]...)
+	}
+	p := e.newProblem(demands, statuses, scanHorizon)
 	p.prices.Budget = maxBytes
-	for i := range p.prices.Candidates {
-		p.prices.Candidates[i].Cost += bytePrice * float64(p.prices.Candidates[i].Bytes)
+	waitingCost := 0.0
+	for _, d := range p.demands {
+		waitingCost += d.cost
+	}
+	for i, c := range p.candidates {
+		priced := &p.prices.Candidates[i]
+		priced.Cost, priced.Bytes = priced.Cost+bytePrice*float64(priced.Bytes), c.getShape(c.size).EstimateTableBytes(c.paneCount)
+		// The plan pays the upkeep of its summaries in any case, and the scan of the panes that they lack.
+		if c.status != nil {
+			priced.Cost = 0
+		}
+		if c.WarmUpCPU > maxScanFactor*waitingCost {
+			priced.Bytes = maxBytes + 1
+		}
 	}
 	for i, d := range p.demands {
 		for _, o := range p.prices.Demands[i].Options {

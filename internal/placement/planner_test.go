@@ -192,6 +192,28 @@ func TestSingleReadIsNotLiftedToAGroupPerHost(t *testing.T) {
 	}
 }
 
+func TestScanPrefersAPlannedSummaryThatLacksItsPanes(t *testing.T) {
+	p := newTestPlanner(t)
+	panels := p.listServicePanels(80)
+	for range 3 {
+		p.refreshPanels(ModeAuto, 1<<30, panels...)
+	}
+	planned := p.statuses[0].Placement
+	require.Equal(t, planned.Source, p.chooseSources(panels[:15], listScanStatuses(p.statuses), 1<<30, 0)[0])
+	require.Equal(t, panels[0].Source, p.chooseSources(panels[:1], listScanStatuses(p.statuses), 1<<30, 0)[0])
+
+	p.statuses[0].HeldPanes = planned.RetainedPanes
+	require.Equal(t, panels[0].Source, p.chooseSources(panels[:15], listScanStatuses(p.statuses), 1<<30, 0)[0])
+}
+
+func TestScanEstimateCountsOnlyStoredSamples(t *testing.T) {
+	p := newTestPlanner(t)
+	panel := p.describePanel(`sum by (instance) (rate(requests[5m]))`, topology.PaneWidth)
+	read := p.getProfile(panel.Summary)
+	estimate := func(oldestTime int64) float64 { return p.estimateSteps(read, p.getSize(read), panel.Steps, oldestTime) }
+	require.Less(t, estimate(panel.Steps.Time(230)), 0.9*estimate(panel.Steps.Start))
+}
+
 func TestTightBudgetKeepsWhatSavesMostPerByteAndExplainsTheRest(t *testing.T) {
 	p := newTestPlanner(t)
 	small, large := p.describePanel(`sum by (zone) (rate(requests[5m]))`, topology.PaneWidth), p.describePanel(`sum by (instance) (rate(requests[1m]))`, topology.PaneWidth)

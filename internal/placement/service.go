@@ -102,7 +102,8 @@ type round struct {
 	plannedAt time.Time
 	// flipCount is cumulative.
 	flipCount int
-	demoted   []summary.Status
+	// scanStatuses has, by local expression, the summaries that are demoted or in the plan.
+	scanStatuses map[string][]summary.Status
 }
 
 // Start starts a Service on a node that has joined a cluster, and registers its handlers with the transport.
@@ -148,14 +149,20 @@ func (s *Service) EstimateScan(ctx context.Context, epoch topology.Epoch, usage 
 	if !read.isPinned && slices.Contains(readSize.samples, nil) {
 		return unknownScanCost, maxSharedScanBytes
 	}
-	seconds := e.estimateScan(read, readSize, grid{usage.Steps.Interval, usage.Steps.Count})
+	oldestTime := epoch.Watermark
+	for _, sample := range readSize.samples {
+		if sample != nil {
+			oldestTime = min(oldestTime, sample.oldestTime)
+		}
+	}
+	seconds := e.estimateSteps(read, readSize, usage.Steps, oldestTime)
 	return time.Duration(seconds * float64(time.Second)), read.getShape(readSize).EstimateTableBytes(usage.Steps.Count)
 }
 
 // ChooseSources implements summary.Policy.
 func (s *Service) ChooseSources(usages []summary.Usage) []summary.Source {
 	last := s.last.Load()
-	return s.estimator.chooseSources(usages, last.demoted, min(last.prices.Budget/2, maxSharedScanBytes), last.solution.BytePrice)
+	return s.estimator.chooseSources(usages, last.scanStatuses, min(last.prices.Budget/2, maxSharedScanBytes), last.solution.BytePrice)
 }
 
 func (s *Service) runPlanLoop(ctx context.Context) {
@@ -201,7 +208,7 @@ func (s *Service) updatePlan(ctx context.Context) {
 	s.config.Summaries.SetPlan(plan)
 
 	next.flipCount = s.last.Load().flipCount + flipCount
-	next.demoted = slices.DeleteFunc(slices.Clone(statuses), func(status summary.Status) bool { return status.State != summary.StateDemoted })
+	next.scanStatuses = listScanStatuses(s.config.Summaries.ListStatuses())
 	s.last.Store(next)
 	s.metrics.flips.Add(float64(flipCount))
 	s.metrics.setTotals(next.sumSolution(next.solution))

@@ -37,6 +37,8 @@ type statistics struct {
 	columns    map[string]*column
 	sampledAt  time.Time
 	lifetime   time.Duration
+	// oldestTime is a lower bound of the timestamps of the series.
+	oldestTime int64
 	// usedLabels is the set of labels by which reads group or filter. It outlives a sample.
 	usedLabels *sync.Map
 }
@@ -50,7 +52,7 @@ type column struct {
 }
 
 func newStatistics(sample summary.SeriesSample) *statistics {
-	s := &statistics{rowCount: len(sample.Series), totalCount: sample.TotalCount, columns: map[string]*column{}, lifetime: minSampleAge, usedLabels: &sync.Map{}}
+	s := &statistics{rowCount: len(sample.Series), totalCount: sample.TotalCount, oldestTime: sample.OldestTime, columns: map[string]*column{}, lifetime: minSampleAge, usedLabels: &sync.Map{}}
 	codes := map[labels.Label]uint16{}
 	for row, series := range sample.Series {
 		series.Range(func(label labels.Label) {
@@ -98,16 +100,18 @@ func (s *statistics) selectRows(matchers []*labels.Matcher) []int {
 	return rows
 }
 
-// estimateSize returns how many series satisfy matchers, how many groups they form
-// by the labels for which isKept is true, and the mean size of those labels.
-func (s *statistics) estimateSize(matchers []*labels.Matcher, isKept func(name string) bool) (seriesCount, groupCount, labelBytes float64) {
+// estimateSize returns how many series satisfy matchers, how many groups of target
+// they form, and the mean size of a group's labels.
+func (s *statistics) estimateSize(matchers []*labels.Matcher, target *profile) (seriesCount, groupCount, labelBytes float64) {
 	rows, weight := s.selectRows(matchers), s.totalCount/float64(max(s.rowCount, 1))
 	keys := make([]uint64, len(rows))
 	for name, c := range s.columns {
-		if !isKept(name) {
+		if !target.keepsLabel(name) {
 			continue
 		}
-		labelBytes += float64(c.labelBytes) / float64(s.rowCount)
+		if !target.hasTrimmedRows() || slices.Contains(target.summary.Grouping, name) {
+			labelBytes += float64(c.labelBytes) / float64(s.rowCount)
+		}
 		factor := xxh3.HashString(name) | 1
 		for i, row := range rows {
 			keys[i] += factor * uint64(c.codes[row])

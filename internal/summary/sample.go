@@ -21,12 +21,16 @@ type SeriesSample struct {
 	Series []labels.Labels
 	// TotalCount estimates how many there are. It is exact if the sample has them all.
 	TotalCount float64
+	// OldestTime is a lower bound of the timestamps in the partitions of Series.
+	OldestTime int64
 }
 
 // sampledSeries is a series and its pseudorandom rank. A sample is those of the lowest ranks.
 type sampledSeries struct {
 	rank   uint64
 	labels labels.Labels
+	// oldestTime is that of the partition.
+	oldestTime int64
 }
 
 var sampledSeriesQuery = rawQuery[sampledSeries]{
@@ -36,9 +40,10 @@ var sampledSeriesQuery = rawQuery[sampledSeries]{
 	encode: func(encoder *wire.Encoder, series sampledSeries) {
 		encoder.Uint64(series.rank)
 		cell.EncodeLabels(encoder, series.labels)
+		encoder.Varint(series.oldestTime)
 	},
 	decode: func(decoder *wire.Decoder) sampledSeries {
-		return sampledSeries{decoder.Uint64(), cell.DecodeLabels(decoder)}
+		return sampledSeries{decoder.Uint64(), cell.DecodeLabels(decoder), decoder.Varint()}
 	},
 }
 
@@ -64,8 +69,9 @@ const pilotMaxRank = math.MaxUint64 - 1
 
 func (s *Service) gatherSample(ctx context.Context, request rawRequest) (sample SeriesSample, err error) {
 	items, err := sampledSeriesQuery.run(ctx, s, request)
+	sample.OldestTime = request.MinTime
 	for _, item := range items {
-		sample.Series = append(sample.Series, item.labels)
+		sample.Series, sample.OldestTime = append(sample.Series, item.labels), min(sample.OldestTime, item.oldestTime)
 	}
 	sample.TotalCount = float64(len(items))
 	if len(items) == request.Limit {
@@ -82,9 +88,10 @@ func gatherSampledSeries(partition operator.Partition, request rawRequest, colle
 		maxRank = min(maxRank, math.MaxUint64/uint64(len(ids))*uint64(2*request.Limit))
 	}
 	var key [8]byte
+	oldestTime := partition.Reader.GetOldestTime()
 	for _, id := range ids {
 		binary.LittleEndian.PutUint64(key[:], uint64(id)^uint64(partition.ID)<<40)
-		series := sampledSeries{rank: xxh3.Hash(key[:])}
+		series := sampledSeries{rank: xxh3.Hash(key[:]), oldestTime: oldestTime}
 		if series.rank > maxRank || collected.isPastLimit(series) {
 			continue
 		}
