@@ -358,3 +358,16 @@ func TestOneSampleConfirmsALongDowntime(t *testing.T) {
 	f.run(20 * second)
 	require.LessOrEqual(t, f.getAge(), paneWidth)
 }
+
+func TestLateScrapeOfAnEndedProducerDoesNotProlongAnOutage(t *testing.T) {
+	f := newLiveFleet(8)
+	f.stopCluster(20 * minute)
+	ended := f.senders[0]
+	withheld := ended.next
+	ended.next, ended.end = withheld+ended.interval, withheld+minute
+	f.run(80 * second)
+	f.save(Write{Timestamp: withheld, Samples: scrapeSize})
+	f.run(70 * second)
+	require.Empty(t, f.refusedIDs)
+	require.Less(t, f.getAge(), 30*second)
+}

@@ -12,7 +12,7 @@ const (
 	// expected to continue. Before that it may be a one-off push, which lags only for oneOffLagSpan.
 	periodicArrivalCount = 3
 	oneOffLagSpan        = 15_000
-	// A silent producer counts as sending again once it has delivered 1/resumptionFactor of its
+	// A silent or recovering producer counts as sending again once it has delivered 1/resumptionFactor of its
 	// silence. One late scrape of a producer that has ended is then not taken for a backlog.
 	resumptionFactor = 10
 )
@@ -45,7 +45,7 @@ type producer struct {
 	isRefused       bool      // the last write was too late
 
 	lastHeard int64 // cluster clock
-	heardAt   int64 // serving time of the last write from settled on
+	heardAt   int64 // serving time from which the producer counts as silent; see recordHeard
 
 	// steps holds the longestGap at each of the last barriers that had one, and longStep the second
 	// largest. They exceed interval if several scrape paths share the producer.
@@ -73,7 +73,7 @@ func newProducer(write Write, now, servingTime int64) producer {
 	first := scrape{timestamp: write.Timestamp}
 	p := producer{
 		id: write.Producer, series: write.Series, newest: first, settled: first, firstSeen: write.Timestamp,
-		arrivalCount: 1, steppedTo: write.Timestamp, steppedAt: servingTime,
+		arrivalCount: 1, steppedTo: write.Timestamp, steppedAt: servingTime, heardAt: servingTime,
 	}
 	p.resetArrivals(now)
 	return p
@@ -110,12 +110,13 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	p.lastArrival = now
 }
 
+// recordHeard ends or shortens the silence for a write at timestamp.
 func (p *producer) recordHeard(timestamp, servingTime int64) {
 	switch {
 	case timestamp <= p.settled.timestamp-sameScrapeSpan:
 		return // A late sample of a settled span does not show that the producer goes on.
-	case p.getSilence(servingTime) >= maxHoldTimeout && p.recoveryEnd == 0:
-		p.heardAt = min(p.heardAt+resumptionFactor*max(timestamp-p.newest.timestamp, 0), servingTime)
+	case p.getSilence(servingTime) >= maxHoldTimeout || p.recoveryEnd != 0:
+		p.heardAt = min(p.heardAt+max(resumptionFactor*(timestamp-p.newest.timestamp), p.getPeriod()), servingTime)
 	default:
 		p.heardAt = servingTime
 	}
