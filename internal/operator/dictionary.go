@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -25,14 +26,18 @@ type groupList struct {
 
 type groupEntry struct {
 	hash identity
-	// The labels.Labels.Bytes of the group are chunks[chunk][start:end].
-	chunk, start, end uint32
+	// The encoded labels begin at chunks[chunk][start], after their length as a uvarint.
+	chunk, start uint32
 }
 
-func (g *groupList) getLabelBytes(number int32) []byte {
-	entry := &g.entries[number]
-	return g.chunks[entry.chunk][entry.start:entry.end]
+func (g *groupList) getEncodedLabels(number int32) []byte {
+	data := g.chunks[g.entries[number].chunk][g.entries[number].start:]
+	length, size := binary.Uvarint(data)
+	return data[size:][:length]
 }
+
+// anchorInterval is the number of groups of a cached dictionary that are encoded against the first of them.
+const anchorInterval = 16
 
 // These fail to compile unless labels.Labels is one string.
 var (
@@ -41,15 +46,17 @@ var (
 )
 
 // borrowLabels converts a result of labels.Labels.Bytes, which must not change afterwards.
-func borrowLabels(encoded string) labels.Labels {
-	return *(*labels.Labels)(unsafe.Pointer(&encoded))
+func borrowLabels(encoded []byte) labels.Labels {
+	text := wire.BorrowString(encoded)
+	return *(*labels.Labels)(unsafe.Pointer(&text))
 }
 
 // dictionary numbers the groups of one shape, across all partitions of the node. It never
 // drops a group. A cached one is replaced as it grows, and only the groups of remaining
 // series are copied to its successor.
 type dictionary struct {
-	// id is 0 unless the dictionary is cached.
+	// id is 0 unless the dictionary is cached. Each label set is then read about once, and
+	// is kept as a difference (label_delta.go) instead of as labels.Labels.Bytes.
 	id uint64
 
 	mutex  sync.RWMutex
@@ -60,6 +67,7 @@ type dictionary struct {
 	slots []int32
 	// freeBytes is what remains of the last chunk, and chunkBytes the size of all.
 	freeBytes, chunkBytes int
+	delta                 []byte
 }
 
 // GetID implements cell.Numbering.
@@ -67,7 +75,11 @@ func (d *dictionary) GetID() uint64 { return d.id }
 
 // GetLabels implements cell.Numbering.
 func (d *dictionary) GetLabels(number int32) labels.Labels {
-	return borrowLabels(wire.BorrowString(d.published.Load().getLabelBytes(number)))
+	groups := d.published.Load()
+	if d.id == 0 {
+		return borrowLabels(groups.getEncodedLabels(number))
+	}
+	return decodeLabelDelta(groups.getEncodedLabels(number), groups.getEncodedLabels(number-number%anchorInterval))
 }
 
 // findSlot returns the slot of hash, or the free one where it belongs.
@@ -106,15 +118,24 @@ func (d *dictionary) reserveSlot() {
 	}
 }
 
+// appendGroup takes the labels.Labels.Bytes of a group.
 func (d *dictionary) appendGroup(hash identity, encoded []byte) {
-	if len(encoded) > d.freeBytes || d.groups.chunks == nil {
-		d.freeBytes = max(len(encoded), min(d.chunkBytes, maxLabelChunkBytes))
+	if number := int32(len(d.groups.entries)); d.id != 0 {
+		var anchor []byte
+		if number%anchorInterval != 0 {
+			anchor = d.groups.getEncodedLabels(number - number%anchorInterval)
+		}
+		d.delta = appendLabelDelta(d.delta[:0], borrowLabels(encoded), anchor)
+		encoded = d.delta
+	}
+	if size := binary.MaxVarintLen32 + len(encoded); size > d.freeBytes {
+		d.freeBytes = max(size, min(d.chunkBytes, maxLabelChunkBytes))
 		d.groups.chunks, d.chunkBytes = append(d.groups.chunks, make([]byte, d.freeBytes)), d.chunkBytes+d.freeBytes
 	}
 	chunk := len(d.groups.chunks) - 1
 	start := len(d.groups.chunks[chunk]) - d.freeBytes
-	d.freeBytes -= copy(d.groups.chunks[chunk][start:], encoded)
-	d.groups.entries = append(d.groups.entries, groupEntry{hash, uint32(chunk), uint32(start), uint32(start + len(encoded))})
+	d.freeBytes -= len(append(binary.AppendUvarint(d.groups.chunks[chunk][start:start], uint64(len(encoded))), encoded...))
+	d.groups.entries = append(d.groups.entries, groupEntry{hash, uint32(chunk), uint32(start)})
 }
 
 // newGroups is the groups of some rows that a dictionary lacks. It reuses its buffers.

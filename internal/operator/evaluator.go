@@ -109,6 +109,7 @@ type Evaluator struct {
 	pool        *pool.Pool
 	expressions *budget.Cache[compiler.Fingerprint, *expression]
 	cache       *bindingCache
+	lateChanges *budget.Cache[lateChangeKey, []store.LateChange]
 	selections  *budget.Cache[selectionKey, *cachedSelection]
 	workers     sync.Pool // of *worker
 	// The tables of queries and of reserved calls are reserved from different accounts.
@@ -135,6 +136,7 @@ func New(config Config) *Evaluator {
 		queryTables:    config.Budget.NewAccount("evaluation-tables", budget.ClassRead),
 		reservedTables: config.Budget.NewAccount("evaluation-tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
+		lateChanges:    budget.NewCache[lateChangeKey, []store.LateChange](config.Budget, "late-changes", config.Budget.GetLimit()/lateChangeCacheDivisor),
 		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor),
 	}
 	e.workers.New = func() any { return new(worker) }

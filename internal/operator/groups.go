@@ -105,7 +105,10 @@ func (b *binder) renumberGroups(old *binding, target *dictionary) {
 	for row, number := range oldNumbers {
 		b.hashes[row] = groups.entries[number].hash
 	}
-	b.addedGroupBytes += target.numberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte { return groups.getLabelBytes(oldNumbers[row]) })
+	b.addedGroupBytes += target.numberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte {
+		b.encodedLabels = old.dictionary.GetLabels(oldNumbers[row]).Bytes(b.encodedLabels)
+		return b.encodedLabels
+	})
 }
 
 // encodeLabels returns the labels.Labels.Bytes of a row, valid until the next call.

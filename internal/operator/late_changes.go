@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -20,17 +21,29 @@ type lateChangeKey struct {
 	from, to   topology.Epoch
 }
 
-// getLateChanges is Reader.ListLateChanges, once per call.
+// lateChangeCacheDivisor gives the share of the budget for lists of late changes. The repeated
+// queries of one epoch mostly need the same lists.
+const lateChangeCacheDivisor = 1024
+
+// getLateChanges is Reader.ListLateChanges, at most once per call.
 func (c *call) getLateChanges(reader *store.Reader, key lateChangeKey) ([]store.LateChange, error) {
 	list, found := c.knownChanges.Load(key)
 	if !found {
-		list, _ = c.knownChanges.LoadOrStore(key, sync.OnceValues(func() ([]store.LateChange, error) {
-			changes, err := reader.ListLateChanges(key.metricName, key.from, key.to)
-			c.sharedWork.addSelection(0, 1+len(changes), lateChangeWeight)
-			return changes, err
-		}))
+		list, _ = c.knownChanges.LoadOrStore(key, sync.OnceValues(func() ([]store.LateChange, error) { return c.loadLateChanges(reader, key) }))
 	}
 	return list.(func() ([]store.LateChange, error))()
+}
+
+func (c *call) loadLateChanges(reader *store.Reader, key lateChangeKey) ([]store.LateChange, error) {
+	if changes, found := c.lateChanges.Get(key); found {
+		return changes, nil
+	}
+	changes, err := reader.ListLateChanges(key.metricName, key.from, key.to)
+	c.sharedWork.addSelection(0, 1+len(changes), lateChangeWeight)
+	if err == nil && len(changes) > 0 {
+		c.lateChanges.Put(key, changes, int64(len(changes))*int64(unsafe.Sizeof(changes[0])))
+	}
+	return changes, err
 }
 
 // visitChangedRows calls visit for each of changes, which ascend, whose series is in ids, with its index there.

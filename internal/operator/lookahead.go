@@ -36,6 +36,10 @@ const (
 type cachedLookahead struct {
 	window.Lookahead
 	source sourceKey
+	// lagClass separates the readers that stay over maxLookaheadDelay behind the watermark.
+	lagClass int64
+	// missedCount counts the series that were scanned since the last restart, for lack of a width or a window end.
+	missedCount int
 	// ids is in the order of the shard or, if isInherited is set, of its predecessor.
 	// idleRestarts counts, for each, the restarts since it was requested.
 	ids          []store.SeriesID
@@ -178,7 +182,7 @@ func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceK
 	}
 	// A digest is worth keeping for a longer catch-up.
 	if span := l.ends.End() - l.ends.Start; l.shard != nil && (span <= minLookaheadSpan || key.LongWidth > 0 && span < maxCachedStepCount*topology.PaneWidth) {
-		cached, err := l.prepareLookahead(key, source, ids)
+		cached, err := l.prepareLookahead(source, ids)
 		if err != nil {
 			return nil, err
 		} else if cached != nil {
@@ -209,10 +213,14 @@ func (l *lookaheadScanner) readsBefore(cutoff int64) bool {
 }
 
 // prepareLookahead is findLookahead for the lookaheads of the shard.
-func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
-	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool { return cached.GetKey() == key && cached.source == source })
+func (l *lookaheadScanner) prepareLookahead(source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
+	var lagClass int64
+	if source.lookahead.LongWidth == 0 {
+		lagClass = max(l.reader.Epoch().Watermark-source.offset-l.ends.Start, 0) / maxLookaheadDelay
+	}
+	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool { return cached.source == source && cached.lagClass == lagClass })
 	if index < 0 {
-		return l.createLookahead(key, source, ids)
+		return l.createLookahead(source, lagClass, ids)
 	}
 	cached := l.shard.lookaheads[index]
 	l.cause = causeDelay
@@ -229,6 +237,11 @@ func (l *lookaheadScanner) prepareLookahead(key window.LookaheadKey, source sour
 		return nil, nil
 	}
 	l.recordWidths(cached)
+	// A restart records every series, so scans take its place until they have cost as much.
+	if !hasWindows && l.ends.End() <= lastEnd && cached.missedCount+len(ids) < len(cached.ids) {
+		l.cause, cached.missedCount = causeWindow, cached.missedCount+len(ids)
+		return nil, nil
+	}
 	if l.reader.Epoch().Number < cached.checkedEpoch.Number {
 		l.cause, cached.lacksSeries = causeOldEpoch, cached.lacksSeries || len(l.rows) < len(ids)
 		cached.needsRestart = cached.needsRestart || !hasWindows
@@ -294,12 +307,16 @@ func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesI
 }
 
 // createLookahead returns nil if there is no room, or if it would probably not be used again.
-func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
+func (l *lookaheadScanner) createLookahead(source sourceKey, lagClass int64, ids []store.SeriesID) (*cachedLookahead, error) {
 	if !l.isRecurring {
 		l.cause = causeRebuild
 		return nil, nil
 	}
-	if !l.isRepeated && key.LongWidth == 0 {
+	if lagClass > 0 && l.ends.Count > 1 { // A catch-up soon leaves its class.
+		l.cause = causeDelay
+		return nil, nil
+	}
+	if !l.isRepeated && source.lookahead.LongWidth == 0 {
 		l.cause = causeFirstCall
 		return nil, nil
 	}
@@ -307,7 +324,7 @@ func (l *lookaheadScanner) createLookahead(key window.LookaheadKey, source sourc
 		l.cause = causeFullCache
 		return nil, nil
 	}
-	cached := &cachedLookahead{Lookahead: *window.NewLookahead(key, 0), source: source, newestEnd: l.ends.End()}
+	cached := &cachedLookahead{Lookahead: *window.NewLookahead(source.lookahead, 0), source: source, lagClass: lagClass, newestEnd: l.ends.End()}
 	l.recordWidths(cached)
 	// A random first length spreads the later recordings evenly over the panes.
 	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(cached.getSpan()/topology.PaneWidth+1)*topology.PaneWidth))
@@ -372,7 +389,7 @@ func (l *lookaheadScanner) getFirstEnd(cached *cachedLookahead) int64 {
 // restartLookahead keeps the series and widths that any request has used lately, because
 // summaries with wide panes skip most pane closes.
 func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store.SeriesID, lastEnd int64) {
-	cached.needsRestart = false
+	cached.needsRestart, cached.missedCount = false, 0
 	l.updateSeries(cached, ids)
 	cached.widthUses = slices.DeleteFunc(cached.widthUses, func(use widthUse) bool { return use.lastEnd < l.ends.Start-idleTimeout.Milliseconds() })
 	widths := make([]int64, len(cached.widthUses))

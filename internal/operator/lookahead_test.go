@@ -285,3 +285,19 @@ func TestOneOffRequestUsesLookaheadsButAddsNone(t *testing.T) {
 		require.Equal(t, lookaheadBytes, f.evaluator.GetLookaheadBytes(), local)
 	}
 }
+
+func TestReaderWithLongDelayGetsItsOwnLookahead(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	var decodedCount, rebuildDecodedCount int64
+	for index := range int64(160) {
+		f.appendHosts(start+index*pane, 0, 5)
+		require.NoError(t, f.evaluate(newRecurringRequest("count_over_time(m[20m])", start+index*pane)).Err)
+		request := newRecurringRequest("count_over_time(m[20m])", start+index*pane-5*minute)
+		result := f.evaluate(request)
+		request.Recurring = false
+		expected := f.rebuild(request)
+		requireEqualResults(t, request.Summary, expected, result)
+		decodedCount, rebuildDecodedCount = decodedCount+result.Work[work.SamplesDecoded], rebuildDecodedCount+expected.Work[work.SamplesDecoded]
+	}
+	require.Less(t, decodedCount, rebuildDecodedCount/4)
+}

@@ -12,6 +12,8 @@ const (
 	causeSteps
 	causeFirstCall
 	causeDelay
+	// causeWindow is a few series with a width or a window end that their lookahead lacks until its next recording.
+	causeWindow
 	causeOldEpoch
 	causeFullCache
 	// causeRows is single runs that were recorded too late, or that hold unsupported samples.
@@ -20,7 +22,7 @@ const (
 )
 
 var scanCauseNames = [scanCauseCount]string{
-	"rebuild", "correction", "function", "steps", "first-call", "delay", "old-epoch", "full-cache", "rows",
+	"rebuild", "correction", "function", "steps", "first-call", "delay", "window", "old-epoch", "full-cache", "rows",
 }
 
 // getUncachedCause returns the scanCause of a unit of f that uses no cached shard.

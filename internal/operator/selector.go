@@ -149,6 +149,7 @@ type labelScratch struct {
 	column store.LabelColumn
 	rows   []labels.Label
 	ends   []int32
+	text   []byte
 }
 
 var labelScratchPool = sync.Pool{New: func() any { return new(labelScratch) }}
