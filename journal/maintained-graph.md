@@ -57,6 +57,31 @@ Sending the mapping to the partitions was not built. The last row bounds its gai
 - **One node was the home of most joins,** with 318 MB of graph against 40 and 68 MB, because it owned their left operands. Choosing between both owners by their shared matchers gave 214, 144 and 26 MB (2,000 hosts, one run each). But half of the joins then received their varying side, at 8 bytes a point, instead of a constant info series, at one bit. Separate machines turned out to be bound by the network, so a join runs on the owner of its "many" side again. That gain is computed, not measured.
 - **As a cache, the graph was evicted in proportion with gigabytes of tiles.** `--summary-memory` bounds it, so it is now an ordinary account.
 
+## Pages under churn
+
+At half of Kubernetes with high churn, the graph's pages took 3 GB. With 1% of the pods replaced per pane, three quarters of an info series' pages differed from their predecessors, so the sharing had stopped.
+
+A page is now 64 rows: a pointer to values, and a mask of the present rows (53de295). Pages that differ only in presence share their values. `topk`, `and` and a product with an info series share those of their input. For that, a join's output rows have the offsets of its "many" rows, and operators bind a row at its first point. A match group that breaks the alignment, such as a pod that moves to another node, is evaluated by itself.
+
+`BenchmarkChurn`, `-cpu 8`, three alternating runs on an idle AMD EPYC machine:
+
+| Commit | 21 first evaluations, ms | Pane, ms | Correction, ms | Counted MB |
+|---|---|---|---|---|
+| 193d655 | 1,881-2,219 | 27-38 | 8-12 | 140 |
+| 53de295 | 818-980 | 28-39 | 9-11 | 86 |
+
+Wrong guess: that panes would get cheaper too. The first evaluations also gain from an index that all filters on one label share, which was not measured separately.
+
+Not built: reusing the numbers of ended rows. Refreshes in progress read labels through those numbers. So a source is still renumbered once half of its rows have ended, and its operators bind again.
+
+## Sharing reads
+
+Full Kubernetes collapsed after a cold start: reading and decoding tiles took 66 of 534 CPU-seconds, and the operators that use them 30. Only first evaluations waited for each other. After a slow pane close, the 240 panels over the joins by node each read the same missing steps. And a query that timed out on one input discarded the others.
+
+Now each source has its own fetches. A refresh waits for one that has at least half of its missing steps, and at most four times as many. A fetch turns its matrix into pages at once, and outlives its client if others wait. The size of a new source is unknown, so every query with final operators begins on the graph. That made Prometheus's suite find two old bugs: a lost annotation of `rate` over a subquery, and a division by zero over native histograms.
+
+Sources read their rows in memory order. In a later cold start, sorting them had taken 11 of 427 CPU-seconds.
+
 ## The corpus
 
 `panedb loadgen shapes --hosts 100` (770,000 series), one node on 4 cores of a machine with a load average of 80, one run of 62 s. Of 733 shapes, 731 had a median refresh within 25 ms. The other two, at 32 and 26 ms, are instant rules with many selectors: the API server's availability, and pods that are not ready. The median first answer took 123 ms, and the slowest 4.5 s, with all shapes starting together. The query engine, reads included, had 4% of the CPU. No checked answer was wrong.

@@ -41,3 +41,19 @@ Prometheus's engine was not a sufficient oracle. It cannot check ties, exact sum
 - Matchers are not copied across joins. `a{instance="x"} * on (instance) b` reads `b` in every partition. Copying would be faster, but would hide the duplicate-match errors that Prometheus reports for other instances.
 - A matcher is not lifted through an inner aggregation that drops its label, as in `topk(5, sum by (instance) (x{service="a"}))`.
 - Native histograms are always read as raw samples, and never maintained.
+
+## Trimmed rows
+
+On half of Kubernetes, 38% of the bytes of the 300 listed summaries were rows that only feed a join or a quantile under an aggregation. A cAdvisor row has about 450 bytes of labels, held by the operator's cache, the tiles and the graph.
+
+| Option | Outcome |
+|---|---|
+| Push the `sum` below the join | Rejected: it would round twice, and equal the product only if the info series is 1 |
+| Send each partial sum as two floats | Not built: exact if the info series is 1. It would shrink the many request rates of a pod, but not its one network rate |
+| **Keep the labels that are read, and a hash of the others** | Chosen |
+
+The hash covers only the removed labels, so a duplicate match is still found. It therefore depends on the kept labels, and two summaries are shared only if those are equal. The "one" side of a join stays whole, because errors quote it.
+
+## Tests
+
+`go test ./internal/query ./internal/graph` runs Prometheus's suite, and random queries and histories under every placement. One case of the suite (`metric11`) expects an inexact average. `PANEDB_TEST_SEEDS=N` sets the seeds, and `PANEDB_QUERY_CORPUS` names a file of `{"expr": "..."}` lines to compare with Prometheus.
