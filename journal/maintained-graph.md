@@ -72,7 +72,9 @@ A page is now 64 rows: a pointer to values, and a mask of the present rows (53de
 
 Wrong guess: that panes would get cheaper too. The first evaluations also gain from an index that all filters on one label share, which was not measured separately.
 
-Not built: reusing the numbers of ended rows. Refreshes in progress read labels through those numbers. So a source is still renumbered once half of its rows have ended, and its operators bind again.
+Not built: reusing the numbers of ended rows. Refreshes in progress read labels through those numbers. So a source is still renumbered once half of its rows have ended, and its operators bind again. They do that in the background, before the new source replaces the old. In a request, it had taken 81 ms on a fifteenth of the fleet.
+
+Hash indexes were 1.1 of the graph's 4.8 GB on full Kubernetes. A source now builds one only when its summary changes its numbering, and a join only for the match groups whose output labels can collide.
 
 ## Sharing reads
 

@@ -25,12 +25,15 @@ const (
 	advanceTimeout = 2 * time.Second
 )
 
-// Advance applies the placement policy. If epoch closes a pane, it also drops settled
+// Advance starts the prefetches of epoch. If that closes a pane, it applies the placement policy, drops settled
 // steps, and computes the new steps of large answers. Call it after the summaries have
 // advanced and before the epoch is published.
 func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 	defer g.announceEpoch(epoch)
-	g.selectAnswers(g.config.Summaries.ShareMemory(g.account.GetUsedBytes()))
+	if g.watermark.Swap(epoch.Watermark) >= epoch.Watermark {
+		return
+	}
+	g.selectAnswers(g.shareMemory())
 	nodes, pending := g.listPaneWork(epoch)
 	if len(nodes) == 0 {
 		return
@@ -39,6 +42,7 @@ func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 	for _, member := range nodes {
 		member.dropSteps(epoch.Watermark)
 	}
+	defer g.startCompaction(ctx, nodes, epoch.Watermark)
 	ctx, cancel := context.WithTimeout(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: true}), advanceTimeout)
 	defer cancel()
 	var group errgroup.Group
@@ -81,15 +85,10 @@ type pendingAnswer struct {
 	request Request
 }
 
-// listPaneWork returns all nodes, and the answers to advance, the largest first. It
-// returns nothing unless epoch has a new watermark.
+// listPaneWork returns all nodes, and the answers to advance, the largest first.
 func (g *Graph) listPaneWork(epoch topology.Epoch) (nodes []*node, pending []pendingAnswer) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if epoch.Watermark <= g.watermark {
-		return nil, nil
-	}
-	g.watermark = epoch.Watermark
 	now := g.config.Now()
 	for _, current := range g.answers {
 		request, isLive := predictRequest(current.lastRequest, epoch)

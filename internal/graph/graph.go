@@ -67,12 +67,13 @@ type Graph struct {
 	account *budget.Account
 	// candidates holds the requests that have no answer.
 	candidates *budget.Cache[answerKey, candidate]
+	// watermark is that of the last Advance, and limit the last result of shareMemory.
+	watermark, limit atomic.Int64
+	compacting       sync.Mutex
 
 	mutex   sync.Mutex
 	nodes   map[compiler.NodeID]*node
 	answers map[answerKey]*answer
-	// watermark is that of the last Advance.
-	watermark int64
 	// minValue is the saving, in cores per byte, that the last selectAnswers required.
 	minValue   float64
 	prefetcher prefetcher
@@ -316,20 +317,20 @@ func (g *Graph) removeAnswer(removed *answer) {
 
 // countBytes updates the account with the sizes of an answer and its nodes. It requires the mutex.
 func (g *Graph) countBytes(counted *answer) {
+	var addedBytes int64
 	for _, member := range counted.nodes {
 		bytes := nodeOverheadBytes + member.bytes.Load()
-		g.account.Add(bytes - member.countedBytes)
+		addedBytes += bytes - member.countedBytes
 		member.countedBytes = bytes
 	}
 	bytes := nodeOverheadBytes + counted.version.Load().bytes + cmp.Or(counted.olderVersion.Load(), emptyVersion).bytes
-	g.account.Add(bytes - counted.countedBytes)
+	g.account.Add(addedBytes + bytes - counted.countedBytes)
 	counted.countedBytes = bytes
 }
 
 // finishRefresh stores the result of a refresh, which is nil after a failure.
 func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt bool) {
 	g.metrics.countRefresh(run, next != nil)
-	limit, price := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
 	g.mutex.Lock()
 	if finished := run.answer; g.answers[finished.key] == finished {
 		finished.rowCount, finished.sourceRowCount = countRows(run.nodes)
@@ -351,7 +352,14 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 		g.countBytes(finished)
 	}
 	g.mutex.Unlock()
-	if g.account.GetUsedBytes() > limit {
-		g.selectAnswers(limit, price)
+	if g.account.GetUsedBytes() > g.limit.Load() {
+		g.selectAnswers(g.shareMemory())
 	}
+}
+
+// shareMemory takes a busy lock of the summaries, so an ordinary refresh does not call it.
+func (g *Graph) shareMemory() (limit int64, coresPerByte float64) {
+	limit, coresPerByte = g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
+	g.limit.Store(limit)
+	return limit, coresPerByte
 }

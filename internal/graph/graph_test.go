@@ -43,6 +43,7 @@ var queries = []string{
 	`usage * on (pod) group_left (node) info`, `info * on (pod) max by (pod) (+usage)`, `info > on (pod) group_left (node) min by (pod) (+usage)`,
 	`sum by (pod) (usage * on (pod) group_left (node) info and on (node) label_replace(vector(1), "node", "spare", "", ""))`,
 	// These fail at some steps, or at all.
+	`label_replace(label_replace(+usage > 7.5, "__name__", "n$1", "container", "(.)"), "container", "", "", "") * on (pod) group_left info`,
 	`count((+usage > 7.5) > on (pod) group_left (container) info)`, `sum(info * on (pod) (+usage > 7.97))`, `sum(label_replace(+usage, "container", "", "", ""))`,
 }
 

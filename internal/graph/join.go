@@ -2,9 +2,12 @@ package graph
 
 import (
 	"math/bits"
+	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
@@ -68,7 +71,10 @@ type joinOperator struct {
 	// irregularRows holds the "many" rows of irregularGroups that have had a match.
 	irregularGroups, irregularRows rowMask
 
-	// outputRows is indexed by the numbers of outputIndex.
+	// outputIndex has the outputs of indexedGroups, whose labels may collide. outputRows is indexed by its numbers.
+	indexedGroups rowMask
+	// metadata is that of the first "many" row.
+	metadata    schema.Metadata
 	outputIndex labelIndex
 	outputRows  []int32
 	// irregularOutputs lists the output rows of each irregular group.
@@ -104,13 +110,47 @@ func newJoinOperator(operation vector.Operation, clause *parser.VectorMatching) 
 }
 
 func (o *joinOperator) bindRow(input int, row int32, set []labels.Label) error {
-	if input == manySide {
-		o.pairs = extendTo(o.pairs, int(row)+1, pair{noRow, noRow})
-		for ; len(o.outputPages)*pageLength < len(o.pairs); o.outputPageCount++ {
-			o.outputPages = append(o.outputPages, o.outputPageCount)
+	if input == oneSide {
+		return o.matching.bindRow(input, row, set)
+	}
+	metadata := schema.Metadata{Name: vector.GetLabel(set, model.MetricNameLabel), Type: model.MetricType(vector.GetLabel(set, model.MetricTypeLabel)), Unit: vector.GetLabel(set, model.MetricUnitLabel)}
+	if len(o.pairs) == 0 {
+		o.metadata = metadata
+	}
+	losesLabels := metadata != o.metadata || slices.ContainsFunc(set, func(label labels.Label) bool { return slices.Contains(o.output.clause.Include, label.Name) })
+	o.pairs = extendTo(o.pairs, int(row)+1, pair{noRow, noRow})
+	for ; len(o.outputPages)*pageLength < len(o.pairs); o.outputPageCount++ {
+		o.outputPages = append(o.outputPages, o.outputPageCount)
+	}
+	err := o.matching.bindRow(input, row, set)
+	if losesLabels || o.output.clause.Card == parser.CardOneToOne && o.sides[manySide].nextRows[row] != noRow {
+		o.indexGroup(o.findGroup(manySide, row))
+	}
+	return err
+}
+
+// indexGroup adds the outputs of a group, which are distinct so far, to outputIndex.
+func (o *joinOperator) indexGroup(group int32) {
+	if o.indexedGroups.hasRow(group) {
+		return
+	}
+	o.indexedGroups.addRow(group)
+	for row := range o.sides[manySide].iterateGroup(group) {
+		if matched := o.pairs[row]; matched.oneRow != noRow {
+			o.insertOutputLabels(row, matched.oneRow)
+			o.outputRows = append(o.outputRows, matched.outputRow)
 		}
 	}
-	return o.matching.bindRow(input, row, set)
+}
+
+func (o *joinOperator) insertOutputLabels(manyRow, oneRow int32) (number int32) {
+	o.buffer = o.output.readPairLabels(o.buffer, [2]int32{manyRow, oneRow})
+	return o.outputIndex.insertLabels(o.buffer)
+}
+
+func (o *joinOperator) addOutput(row, manyRow, oneRow int32) {
+	o.output.inputRows = extendTo(o.output.inputRows, int(row)+1, [2]int32{noRow, noRow})
+	o.output.inputRows[row] = [2]int32{manyRow, oneRow}
 }
 
 func (o *joinOperator) setInputRows(inputs []vector.Rows) { o.output.sides = [2]vector.Rows(inputs) }
@@ -243,16 +283,22 @@ func (o *joinOperator) bindPair(manyRow, oneRow int32) {
 	}
 	index, offset := locateRow(manyRow)
 	group, alignedRow := o.findGroup(manySide, manyRow), getRow(int(o.outputPages[index]), offset)
-	o.buffer = o.output.readPairLabels(o.buffer, [2]int32{manyRow, oneRow})
-	number := o.outputIndex.insertLabels(o.buffer)
+	isFirstMatch := o.pairs[manyRow].oneRow == noRow
+	if isFirstMatch && !o.indexedGroups.hasRow(group) {
+		o.addOutput(alignedRow, manyRow, oneRow)
+		o.pairs[manyRow] = pair{oneRow, alignedRow}
+		return
+	}
+	o.indexGroup(group)
+	number := o.insertOutputLabels(manyRow, oneRow)
 	isNew := int(number) == len(o.outputRows)
 	if isNew {
 		row := alignedRow
-		if o.pairs[manyRow].oneRow != noRow {
+		if !isFirstMatch {
 			row = o.allocateOverflowRow()
 		}
-		o.outputRows, o.output.inputRows = append(o.outputRows, row), extendTo(o.output.inputRows, int(row)+1, [2]int32{noRow, noRow})
-		o.output.inputRows[row] = [2]int32{manyRow, oneRow}
+		o.outputRows = append(o.outputRows, row)
+		o.addOutput(row, manyRow, oneRow)
 	}
 	row := o.outputRows[number]
 	if row != alignedRow || o.irregularGroups.hasRow(group) {

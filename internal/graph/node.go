@@ -30,8 +30,9 @@ type node struct {
 	subquery    *compiler.Subquery
 	mutex       sync.Mutex
 	// state is nil before the first evaluation. After an input has been renumbered, previousState
-	// serves the refreshes that began earlier, until the next pane closes.
+	// serves the refreshes with the old numbering, until it has been unused for a pane.
 	state, previousState *operatorState
+	usesPreviousState    bool
 
 	rowCount, bytes atomic.Int64
 
@@ -91,10 +92,11 @@ func (n *node) evaluateOperator(run *Refresh, request stepRequest, inputs []tabl
 func (n *node) findState(inputs []table) *operatorState {
 	for _, state := range []*operatorState{n.state, n.previousState} {
 		if state != nil && !state.isUpdating && state.isBoundTo(inputs) {
+			n.usesPreviousState = n.usesPreviousState || state != n.state
 			return state
 		}
 	}
-	n.state, n.previousState = newOperatorState(n.newOperator(), inputs), n.state
+	n.state, n.previousState, n.usesPreviousState = newOperatorState(n.newOperator(), inputs), n.state, true
 	return n.state
 }
 
@@ -128,8 +130,6 @@ func (n *node) listStepInputs(request stepRequest, inputs []table, index int) []
 func (n *node) dropSteps(watermark int64) {
 	if source := n.source.Load(); source != nil {
 		source.dropSteps(watermark)
-		source = source.compactRows()
-		n.source.Store(source)
 		n.bytes.Store(source.measureBytes())
 		return
 	}
@@ -137,7 +137,10 @@ func (n *node) dropSteps(watermark int64) {
 		return
 	}
 	defer n.mutex.Unlock()
-	n.previousState = nil
+	if !n.usesPreviousState {
+		n.previousState = nil
+	}
+	n.usesPreviousState = false
 	if n.state != nil {
 		maps.DeleteFunc(n.state.steps, func(_ int64, step *stepState) bool { return step.expiry < watermark })
 		n.bytes.Store(n.state.measureBytes())

@@ -2,7 +2,6 @@ package graph
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -103,17 +102,14 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	previous = known.usage
 	known.usage.recordRequest(now)
 	g.candidates.Put(key, known, candidateBytes)
-	g.mutex.Lock()
-	mayRepeat := canPrefetch && g.prefetcher.expectsRepeats()
-	g.mutex.Unlock()
-	mayRepeat = mayRepeat || request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
+	mayRepeat := canPrefetch && g.expectsRepeats() || request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
 	return previous, isLarge || mayRepeat && g.acceptsAnswer(key)
 }
 
 // acceptsAnswer reports false if the graph may hold nothing, or has recently dropped that answer.
 func (g *Graph) acceptsAnswer(key answerKey) bool {
 	known, _ := g.candidates.Get(key)
-	limit, _ := g.config.Summaries.ShareMemory(g.account.GetUsedBytes())
+	limit, _ := g.shareMemory()
 	return limit > 0 && g.config.Now().Sub(known.rejectedAt) >= rejectionTime
 }
 
@@ -210,8 +206,9 @@ func (g *Graph) listParts(now time.Time, coresPerByte float64) []answerPart {
 			continue
 		}
 		g.countBytes(current)
-		if !current.isMeasured { // It is dropped last.
-			parts = append(parts, answerPart{current, true, math.MaxFloat64})
+		if !current.isMeasured { // Its first refresh has not ended, so only the limit can drop it.
+			current.rowCount, current.sourceRowCount = countRows(current.nodes)
+			parts = append(parts, answerPart{current, true, max(current.estimateNodeValue(current.nodes), coresPerByte)})
 			continue
 		}
 		resultValue := current.estimateResultValue(coresPerByte)

@@ -68,13 +68,28 @@ func (g *Graph) schedulePrefetch(requested *answer) {
 	}
 	lead := min(periodTolerance+2*cmp.Or(requested.prefetchDuration, periodTolerance), maxPrefetchLead)
 	time.AfterFunc(next.period-lead, func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
 		// If the last request has failed or is still running, a prefetch would only add to an overload.
-		if ctx := g.prefetcher.ctx; ctx != nil && requested.version.Load().epoch.Number >= last.Epoch.Number && (!next.isSpeculative || g.prefetcher.expectsRepeats()) {
-			g.prefetcher.running.Go(func() { g.runPrefetch(ctx, requested, last, next.stride, lead) })
+		if requested.version.Load().epoch.Number >= last.Epoch.Number && (!next.isSpeculative || g.expectsRepeats()) {
+			g.startTask(func(ctx context.Context) { g.runPrefetch(ctx, requested, last, next.stride, lead) })
 		}
 	})
+}
+
+func (g *Graph) expectsRepeats() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.prefetcher.expectsRepeats()
+}
+
+// startTask runs task on a new goroutine, unless prefetching is stopped.
+func (g *Graph) startTask(task func(context.Context)) (isStarted bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	ctx := g.prefetcher.ctx
+	if ctx != nil {
+		g.prefetcher.running.Go(func() { task(ctx) })
+	}
+	return ctx != nil
 }
 
 // runPrefetch refreshes an answer at the published epoch, and at those that advance within lead.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/query/querytest"
+	"panedb/internal/topology"
 )
 
 func TestPeriodicRequestsReadNothing(t *testing.T) {
@@ -57,5 +58,21 @@ func TestPeriodicRequestsReadNothing(t *testing.T) {
 				require.Zero(t, f.readPointCount.Load(), "the viewers have left")
 			})
 		})
+	}
+}
+
+func TestAdvanceKeepsTheResultOfThePublishedEpoch(t *testing.T) {
+	f := newFleet(rand.New(rand.NewPCG(1, 10)), 2000, 120)
+	reference, engine := f.newEngine(0, 0), f.newEngine(math.MaxInt64, 0)
+	f.publishEpoch(100, 0, 1)
+	refreshPanel(t, f, engine, joinQuery, 80)
+	refreshPanel(t, f, engine, joinQuery, 80)
+	next := topology.Epoch{Number: f.epoch.Number + 1, Watermark: f.epoch.Watermark + pane}
+	engine.Advance(t.Context(), next)
+	for _, f.epoch = range []topology.Epoch{f.epoch, next} {
+		f.readPointCount.Store(0)
+		refreshPanel(t, f, engine, joinQuery, 80)
+		require.Zero(t, f.readPointCount.Load())
+		checkAnswer(t, f.newRequest(joinQuery, 80, pane), reference, engine)
 	}
 }

@@ -13,13 +13,15 @@ import (
 )
 
 // source is a copy of the recent steps of one finalized summary, wherever that is
-// placed. Its rows keep their numbers until compactRows replaces the whole source.
+// placed. Its rows keep their numbers until a compaction replaces the whole source.
 type source struct {
 	numbering uint64
 
 	mutex sync.Mutex
 	rows  vector.StoredRows
-	index vector.LabelIndex
+	// While all reads have had soleNumbering, their numbers identify the rows, and index is empty.
+	soleNumbering uint64
+	index         vector.LabelIndex
 	// translations holds the most recently used ones, the newest first.
 	translations []*translation
 	steps        map[int64]*sourceStep
@@ -135,7 +137,6 @@ func (s *source) translateRows(points *matrix.Matrix) (rows, unknown []int32) {
 			unknown = append(unknown, int32(i))
 		}
 	}
-	s.index.Reserve(len(unknown) - len(s.rows))
 	return rows, unknown
 }
 
@@ -155,27 +156,47 @@ func sortByLastPoint(points *matrix.Matrix, rows []int32) []int32 {
 	return slices.Concat(byAge...)
 }
 
-// insertRows sets the elements of rows with the given indexes, by their labels.
+// insertRows sets the elements of rows with the given indexes.
 func (s *source) insertRows(points *matrix.Matrix, indexes, rows []int32) {
-	hashes := make([]xxh3.Uint128, len(indexes))
-	var buffer []byte
-	for i, index := range indexes {
-		buffer = points.Labels[index].Bytes(buffer)
-		hashes[i] = xxh3.Hash128(buffer)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for i, index := range indexes {
-		rows[index] = s.index.Insert(hashes[i])
-		s.rows = extendTo(s.rows, int(rows[index])+1, points.Labels[index])
+	if len(s.rows) == 0 {
+		s.soleNumbering, s.rows = points.Numbering, slices.Grow(s.rows, len(rows))
+	}
+	if points.Numbering == 0 || points.Numbering != s.soleNumbering {
+		s.soleNumbering = 0
+		s.insertLabels(points.Labels, indexes, rows)
 	}
 	if points.Numbering == 0 {
 		return
 	}
 	known := s.getTranslation(points.Numbering)
 	for _, index := range indexes {
-		known.rows = extendTo(known.rows, int(points.Numbers[index])+1, noRow)
-		known.rows[points.Numbers[index]] = rows[index]
+		number := points.Numbers[index]
+		known.rows = extendTo(known.rows, int(number)+1, noRow)
+		if s.soleNumbering == 0 {
+			known.rows[number] = rows[index]
+		} else if known.rows[number] == noRow {
+			known.rows[number], s.rows = int32(len(s.rows)), append(s.rows, points.Labels[index])
+		}
+		rows[index] = known.rows[number]
+	}
+}
+
+// insertLabels is insertRows by labels. It requires the mutex.
+func (s *source) insertLabels(sets []labels.Labels, indexes, rows []int32) {
+	var buffer []byte
+	insertSet := func(set labels.Labels) int32 {
+		buffer = set.Bytes(buffer)
+		return s.index.Insert(xxh3.Hash128(buffer))
+	}
+	s.index.Reserve(max(len(s.rows), len(sets)) - s.index.GetCount())
+	for _, set := range s.rows[s.index.GetCount():] {
+		insertSet(set)
+	}
+	for _, index := range indexes {
+		rows[index] = insertSet(sets[index])
+		s.rows = extendTo(s.rows, int(rows[index])+1, sets[index])
 	}
 }
 
@@ -186,46 +207,8 @@ func (s *source) dropSteps(watermark int64) {
 	maps.DeleteFunc(s.steps, func(_ int64, step *sourceStep) bool { return step.expiry < watermark })
 }
 
-// minEndedRowCount keeps small sources from being renumbered.
-const minEndedRowCount = 256
-
-// compactRows returns s or, once most of its rows have ended, a source without them.
-// Operators then bind all rows again, which costs no more than binding the ended ones did.
-func (s *source) compactRows() *source {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	columns := []*column{s.latest}
-	hasFewEndedRows := func() bool { return len(s.rows) < 2*findPresentRows(columns).countRows()+minEndedRowCount }
-	if hasFewEndedRows() {
-		return s
-	}
-	times := slices.Sorted(maps.Keys(s.steps))
-	for _, time := range times {
-		columns = append(columns, s.steps[time].versions[0].column)
-	}
-	if hasFewEndedRows() {
-		return s
-	}
-	compacted, liveRows := newSource(), slices.Collect(findPresentRows(columns).iterateRows)
-	sets := make([]labels.Labels, len(liveRows))
-	for i, row := range liveRows {
-		sets[i] = s.rows[row]
-	}
-	compacted.findRows(&matrix.Matrix{Labels: sets})
-	for _, time := range times {
-		step, output := s.steps[time], newColumnWriter(emptyColumn)
-		for index := range countPages(len(liveRows)) {
-			points := make([]float64, 0, pageLength)
-			for _, oldRow := range getPageElements(liveRows, index) {
-				points = append(points, step.versions[0].column.getPoint(oldRow))
-			}
-			output.setPoints(index, points, [2]page{compacted.latest.getPage(index)})
-		}
-		compacted.latest = output.finishColumn(compacted.latest)
-		compacted.steps[time] = &sourceStep{[2]columnVersion{{compacted.latest, step.versions[0].stamp}}, step.expiry, min(step.bytes, compacted.latest.measureBytes())}
-	}
-	return compacted
-}
+// getRowView requires the mutex.
+func (s *source) getRowView() rowView { return rowView{s.rows, s.numbering, len(s.rows)} }
 
 func (s *source) measureBytes() int64 {
 	s.mutex.Lock()

@@ -136,7 +136,7 @@ func (r *sourceRead) acceptResults(results []summary.Result, epoch uint64) (hasO
 		}
 		r.versions[index] = s.storeVersion(r.request, r.request.Time(index), columnVersion{current, r.stamp})
 	}
-	r.rows = rowView{s.rows, s.numbering, len(s.rows)}
+	r.rows = s.getRowView()
 	return true
 }
 

@@ -80,8 +80,8 @@ type Matrix struct {
 	// Histograms is nil, or parallel to Values. Where an element is not nil, it
 	// is the point, and the element of Values is Absent.
 	Histograms []*histogram.FloatHistogram
-	// Unless Numbering is 0, Numbers is parallel to Labels, and a number has the same labels in
-	// all matrices with that Numbering. Numbers are dense. Derived matrices have neither.
+	// Unless Numbering is 0, Numbers is parallel to Labels, and rows of all matrices with that Numbering
+	// have equal numbers exactly if they have equal labels. Numbers are dense. Derived matrices have neither.
 	Numbering uint64
 	Numbers   []int32
 }
