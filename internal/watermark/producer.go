@@ -12,8 +12,8 @@ const (
 	// expected to continue. Before that it may be a one-off push, which lags only for oneOffLagSpan.
 	periodicArrivalCount = 3
 	oneOffLagSpan        = 15_000
-	// A silent or recovering producer counts as sending again once it has delivered 1/resumptionFactor of its
-	// silence. One late scrape of a producer that has ended is then not taken for a backlog.
+	// A silent producer, or any after an outage, counts as sending again once it has delivered
+	// 1/resumptionFactor of its silence. One late scrape of a producer that has ended is then no backlog.
 	resumptionFactor = 10
 )
 
@@ -87,7 +87,6 @@ func (p *producer) resetArrivals(now int64) {
 
 func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	timestamp := write.Timestamp
-	p.recordHeard(timestamp, servingTime)
 	if timestamp >= p.newest.timestamp+sameScrapeSpan {
 		p.startScrape(write, entry, now, servingTime)
 	}
@@ -111,11 +110,11 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 }
 
 // recordHeard ends or shortens the silence for a write at timestamp.
-func (p *producer) recordHeard(timestamp, servingTime int64) {
+func (p *producer) recordHeard(timestamp, servingTime int64, followsOutage bool) {
 	switch {
 	case timestamp <= p.settled.timestamp-sameScrapeSpan:
 		return // A late sample of a settled span does not show that the producer goes on.
-	case p.getSilence(servingTime) >= maxHoldTimeout || p.recoveryEnd != 0:
+	case p.getSilence(servingTime) >= maxHoldTimeout || followsOutage:
 		p.heardAt = min(p.heardAt+max(resumptionFactor*(timestamp-p.newest.timestamp), p.getPeriod()), servingTime)
 	default:
 		p.heardAt = servingTime

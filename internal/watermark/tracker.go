@@ -75,6 +75,7 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 		if write.IsRefused {
 			continue
 		}
+		p.recordHeard(write.Timestamp, t.servingTime, len(t.outageHolds) > 0)
 		p.observe(write, t.entryCount, now, t.servingTime)
 	}
 }
