@@ -186,7 +186,13 @@ func (h *History) adoptDictionary(d *Dictionary) {
 	}
 	h.dictionary.setHistory(h, false)
 	d.setHistory(h, true)
-	h.setNumbers(d, d.numberGroups(len(h.numbers), func(group int) labels.Labels { return h.dictionary.GetLabels(h.numbers[group]) }))
+	h.setNumbers(d, h.translateGroups(d))
+}
+
+// translateGroups returns the number of each group in d. A second call hashes only the labels of new groups.
+func (h *History) translateGroups(d *Dictionary) []int32 {
+	getLabels := func(group int) labels.Labels { return h.dictionary.GetLabels(h.numbers[group]) }
+	return d.NewReceiver(0).translateGroups(groupList{len(h.numbers), getLabels, h.dictionary.id, h.numbers})
 }
 
 func (h *History) setNumbers(d *Dictionary, numbers []int32) {

@@ -114,12 +114,12 @@ func growTo[T any](elements []T, length int) []T {
 
 func (t *tile) reserveRows(groupCount int) { t.rows = growTo(t.rows, groupCount) }
 
-// setSlot sets one element of a column's array. An array that outgrows its capacity doubles, until trimColumns.
+// setSlot sets one element of a column's array. An array that outgrows its capacity grows eightfold, until trimColumns.
 func setSlot[T any](t *tile, array *[]T, slot int, value T) {
 	if slot >= len(*array) {
 		length := t.slotCount
 		if length > cap(*array) {
-			length = max(length, min(2*cap(*array), len(t.rows)))
+			length = max(length, min(8*cap(*array), len(t.rows)))
 		}
 		*array = growTo(*array, length)
 	}
@@ -134,7 +134,7 @@ func (t *tile) setVaryingCell(pane, slot int, packed packedCell) {
 	}
 }
 
-// trimColumns frees the room that doubling has left.
+// trimColumns frees the room that setSlot has left.
 func (t *tile) trimColumns() {
 	maxLength := t.slotCount + t.slotCount/8
 	for i := range t.columns {

@@ -96,6 +96,10 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	u := &Update{epoch: target, appended: delta.Appended, dictionary: h.dictionary, change: change{h.getEpoch().Number, target.Number, delta.Watched, math.MaxInt64, math.MinInt64}}
+	if table := delta.Appended; table != nil && table.dictionary != nil && table.dictionary != h.dictionary {
+		// Commit adopts that dictionary, and would block reads while it hashes every group.
+		h.translateGroups(table.dictionary)
+	}
 	if delta.Corrections == (Corrections{}) && delta.Recomputed == nil {
 		return u
 	}
