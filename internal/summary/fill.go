@@ -79,7 +79,8 @@ type fill struct {
 // requestFill computes the newest steps of request, unless they can have no tiles.
 func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillRequest) error {
 	usage := &request.usage
-	if usage.PaneWidth == 0 {
+	// Reserved reads are rebuilt, so that they never wait for the scans of panels.
+	if usage.PaneWidth == 0 || request.origin.IsReserved {
 		return nil
 	}
 	request.maxBytes = getTableLimit(r.options.MaxBytes)
@@ -89,7 +90,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	}
 	// A read is admitted once, with the cost of all its scans, so that none of them is wasted by a later refusal.
 	var err error
-	if r.admission == nil && !request.origin.IsReserved {
+	if r.admission == nil {
 		r.admission, err = o.backlog.admit(ctx, request, o.countCores())
 	}
 	if err != nil {
@@ -97,12 +98,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	}
 	stepCount := usage.Steps.Count
 	o.shortenRequest(ctx, request)
-	if request.origin.IsReserved {
-		err = o.reservedFills.submit(ctx, request, batchOrder{tier: request.getTier()})
-	} else {
-		err = o.fills.submit(ctx, request, r.admission.getOrder(request))
-	}
-	if err != nil {
+	if err := o.fills.submit(ctx, request, r.admission.getOrder(request)); err != nil {
 		return err
 	}
 	if request.err == nil && usage.Steps.Count == stepCount {
@@ -182,7 +178,7 @@ func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin
 	for _, r := range requests {
 		cost += r.cost
 	}
-	origin.IsReserved = origin.IsReserved || o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared()
+	origin.IsReserved = o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared()
 	return origin
 }
 

@@ -61,27 +61,23 @@ func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
 	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum(load{zone="1"})`), 10), 0, 144)
 }
 
-func TestScanOfARuleStartsBesideThatOfAPanel(t *testing.T) {
+func TestReservedReadDoesNotWaitForTheScanOfAPanel(t *testing.T) {
 	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
 	c.setOwners(2)
-	unblock, results, o := c.blockOpens(), make(chan Result), c.nodes[1].owner
-	for i, stepCount := range []int{10, 1} {
-		ctx := work.WithOrigin(t.Context(), work.Origin{IsReserved: stepCount == 1})
-		go func() {
-			results <- c.nodes[0].Read(ctx, c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(stepCount)}}, ReadOptions{})[0]
-		}()
-		waitUntil(t, func() bool {
-			o.mutex.Lock()
-			defer o.mutex.Unlock()
-			e := o.entries[Source{summary, paneWidth}.Key()]
-			return e != nil && len(e.sets) == i+1
-		})
-	}
-	unblock()
-	for range 2 {
-		result := <-results
-		requireConstant(t, result, result.RebuiltSteps, sumsByService...)
-	}
+	released, panel := make(chan struct{}), make(chan Result)
+	c.setHook(func(ctx context.Context, _ topology.PartitionID, _ topology.Epoch) error {
+		if !work.GetOrigin(ctx).IsReserved {
+			<-released
+		}
+		return nil
+	})
+	go func() { panel <- c.nodes[0].readLast(summary, 10) }()
+	waitUntil(t, func() bool { return c.nodes[1].owner.countWaiters() == 1 })
+	ctx := work.WithOrigin(t.Context(), work.Origin{IsReserved: true})
+	reserved := c.nodes[0].Read(ctx, c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(10)}}, ReadOptions{})[0]
+	close(released)
+	requireConstant(t, reserved, 10, sumsByService...)
+	requireConstant(t, <-panel, 10, sumsByService...)
 }
 
 func TestRequestOutsideABatchJoinsItsSet(t *testing.T) {

@@ -33,9 +33,8 @@ const (
 // owner holds the tiles of this node.
 type owner struct {
 	service *Service
-	// Rules use reservedFills, so that they never wait for the scans of panels.
-	fills, reservedFills batcher[*fillRequest]
-	backlog              backlog
+	fills   batcher[*fillRequest]
+	backlog backlog
 	// wake asks for a call of dispatch. routingSet follows each SetRouting.
 	wake, routingSet chan struct{}
 	// These are closed once the tile files, and the first copies from other owners, have been read.
@@ -134,7 +133,6 @@ func newOwner(s *Service) *owner {
 		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
 	}
 	o.fills.tasks, o.fills.run = s.tasks, o.runFills
-	o.reservedFills.tasks, o.reservedFills.run = s.tasks, o.runFills
 	o.liveAccount = s.config.Budget.NewAccount("live-tiles", budget.ClassWrite)
 	o.cacheAccount = s.config.Budget.NewCacheAccount("cached-tiles", func(bytes int64) {
 		o.mutex.Lock()

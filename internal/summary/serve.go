@@ -300,8 +300,8 @@ func (o *owner) selectSet(request *fillRequest, routes []route) {
 	for _, route := range routes {
 		for _, t := range route.entry.sets {
 			from, to := t.findCovered(request.epoch, request.usage.Steps, getReach(route.derivation))
-			// A cheap read does not wait for a far larger scan, nor a rule for that of a longer range.
-			isTooSlow := t.isFilling && (request.getTier() < min(t.tier, heavyTier) || request.origin.IsReserved && t.panes[0].Count > 4*request.usage.Steps.Count)
+			// A cheap read does not wait for a far larger scan, nor a reserved read for any.
+			isTooSlow := t.isFilling && (request.getTier() < min(t.tier, heavyTier) || request.origin.IsReserved)
 			if from >= to || t.skipsEpoch(request.epoch.Number) && t.skipsEpoch(servingEpoch.Number) || slices.Contains(request.excluded, t) || isTooSlow {
 				continue
 			}

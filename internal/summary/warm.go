@@ -69,8 +69,8 @@ func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills
 	}
 	start := time.Now()
 	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills, nil)
-	// These scans take at most a third of the time.
-	pause := 2 * time.Since(start)
+	// These scans take at most half of the time.
+	pause := time.Since(start)
 	if len(fills[0].set.history.ListPanes()) == 0 {
 		pause = max(pause, time.Second)
 	}
