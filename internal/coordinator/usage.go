@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/disk"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
 )
@@ -68,9 +69,8 @@ func (s *Service) measureUsage(statuses []replica.Status) usage {
 			delete(measured.groups, status.Group)
 		}
 	}
-	var filesystem unix.Statfs_t
-	if unix.Statfs(s.config.Directory, &filesystem) == nil {
-		measured.freeBytes = int64(filesystem.Bavail * uint64(filesystem.Bsize))
+	if freeBytes, err := disk.GetFreeBytes(s.config.Directory); err == nil {
+		measured.freeBytes = freeBytes
 	}
 	return measured
 }
