@@ -32,6 +32,8 @@ Summaries move only at the last level, after two minutes: an owner that is busy 
 
 On 40 machines, levels changed 16 times in 7 minutes, and nearly all rules waited as after an outage. The likely cause: a round that ended between the old and the new leader's report counted as one. Such a round is now skipped.
 
+In that run the coordinator was as busy as any node, and the epoch read was the longest stage of 46 of 181 slow queries under 1 s. It now leads fewer partitions; that gain is not measured.
+
 ## A huge instance
 
 One `instance` of 3.9 million series, on one node of 4 shared cores, one run: 0.12 cores, 0.44 GiB, a write p99 under 50 ms, and history at 3.2 million samples/s, 16 times its live rate. Spreading an instance over partitions was therefore not built.

@@ -246,3 +246,10 @@ func TestLeadersFollowTheShedLevel(t *testing.T) {
 		require.InDelta(t, 64*level.GetLeaderWeight()/(2+level.GetLeaderWeight()), len(led), 2)
 	}
 }
+
+func TestCoordinatorOfFortyNodesLeadsAtMostOnePartition(t *testing.T) {
+	cluster := newCluster(40, 3, 120)
+	converge(t, cluster)
+	led := slices.DeleteFunc(slices.Clone(cluster.Groups[1:]), func(group Group) bool { return group.Leader != cluster.Groups[0].Leader })
+	require.LessOrEqual(t, len(led), 1)
+}

@@ -3,12 +3,16 @@ package allocation
 import (
 	"cmp"
 	"slices"
+
+	"panedb/internal/topology"
 )
 
 const (
 	// The destinations considered in one plan are the least loaded nodes of each zone.
 	maxDestinationsPerZone = 8
 	maxDestinations        = 32
+	// Every query waits for the coordinator, so from unloadCoordinatorSize nodes it has the least share of leaders.
+	unloadCoordinatorSize = 16
 )
 
 // balanceReplicas moves replicas from the most to the least loaded nodes. A move must narrow the
@@ -91,6 +95,9 @@ func (p *planner) chargeExcessLoad() (meanLeaderLoad float64) {
 // balanceLeaders moves leaderships off slow, draining and dedicated nodes, and evens out the rest.
 func (p *planner) balanceLeaders() {
 	meanLoad := p.chargeExcessLoad()
+	if coordinator := p.byID[p.groups[0].Leader]; coordinator != nil && p.activeCount >= unloadCoordinatorSize {
+		coordinator.ShedLevel = topology.MaxShedLevel
+	}
 	for index := range p.groups {
 		group := &p.groups[index]
 		leader := p.byID[group.Leader]
