@@ -23,15 +23,15 @@ func (o *sumOperator) updateStep(step *stepState, inputs []*column) error {
 }
 
 func (o *sumOperator) evaluateGroup(group int32, update *stepUpdate) (kept groupState, err error) {
-	o.members = o.listMembers(o.members, group, update.inputs[0])
+	members := o.listGroupMembers(group, update)
 	state := &o.scratch
-	if len(o.members) >= largeGroupSize {
+	if len(members) >= largeGroupSize {
 		state = new(sumState)
 		kept = state
 	}
-	state.function, state.count = o.function, int64(len(o.members))
+	state.function, state.count = o.function, int64(len(members))
 	state.sum.Reset()
-	for _, member := range o.members {
+	for _, member := range members {
 		state.sum.Add(member.point)
 	}
 	update.output.setPoint(group, state.getPoint())
@@ -122,13 +122,13 @@ func (o *extremeOperator) updateStep(step *stepState, inputs []*column) error {
 }
 
 func (o *extremeOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
-	o.members = o.listMembers(o.members, group, update.inputs[0])
+	members := o.listGroupMembers(group, update)
 	extreme := matrix.Absent
-	for _, member := range o.members {
+	for _, member := range members {
 		extreme = vector.MergeExtreme(extreme, member.point, o.isMinimum)
 	}
 	update.output.setPoint(group, extreme)
-	if len(o.members) < largeGroupSize {
+	if len(members) < largeGroupSize {
 		return nil, nil
 	}
 	return o, nil

@@ -39,11 +39,14 @@ type stepUpdate struct {
 	step   *stepState
 	inputs []*column
 	output *columnWriter
+	buffer *memberBuffer
 }
 
 // updateGroups is updateStep for a groupOperator.
 func updateGroups(operator groupOperator, step *stepState, inputs []*column) error {
-	update := &stepUpdate{step: step, inputs: inputs}
+	update := &stepUpdate{step: step, inputs: inputs, buffer: memberBuffers.Get().(*memberBuffer)}
+	defer memberBuffers.Put(update.buffer)
+	update.buffer.offsets = update.buffer.offsets[:0]
 	var err error
 	if changes, isSparse := listChanges(operator, step.inputs, inputs); isSparse {
 		err = update.applyChanges(operator, changes)
@@ -78,6 +81,9 @@ func (u *stepUpdate) evaluateAllGroups(operator groupOperator) error {
 		if isDone || err != nil {
 			return err
 		}
+	}
+	if grouped, hasOneInput := operator.(interface{ sortMembers(*stepUpdate) }); hasOneInput {
+		grouped.sortMembers(u)
 	}
 	for group := range int32(operator.getGroupCount()) {
 		if err := u.evaluateGroup(operator, group); err != nil {

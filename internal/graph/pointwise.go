@@ -122,12 +122,12 @@ func (o *relabelOperator) updateStep(step *stepState, inputs []*column) error {
 }
 
 func (o *relabelOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
-	o.members = o.listMembers(o.members, group, update.inputs[0])
-	switch row := o.output.inputRows[group]; len(o.members) {
+	members := o.listGroupMembers(group, update)
+	switch row := o.output.inputRows[group]; len(members) {
 	case 0:
 		update.output.setPoint(row, matrix.Absent)
 	case 1:
-		update.output.setPoint(row, o.members[0].point)
+		update.output.setPoint(row, members[0].point)
 	default:
 		return nil, errUnsupported
 	}

@@ -28,8 +28,9 @@ func (o *quantileOperator) updateStep(step *stepState, inputs []*column) error {
 }
 
 func (o *quantileOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
-	o.members, o.keys = o.listMembers(o.members, group, update.inputs[0]), o.keys[:0]
-	for _, member := range o.members {
+	members := o.listGroupMembers(group, update)
+	o.keys = o.keys[:0]
+	for _, member := range members {
 		o.keys = append(o.keys, vector.NewOrderKey(member.point))
 	}
 	switch {
@@ -126,19 +127,20 @@ func (o *bucketOperator) updateStep(step *stepState, inputs []*column) error {
 
 func (o *bucketOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
 	delete(update.step.repairs, group)
-	o.members, o.buckets = o.listMembers(o.members, group, update.inputs[0]), o.buckets[:0]
-	if len(o.members) == 0 {
+	members := o.listGroupMembers(group, update)
+	o.buckets = o.buckets[:0]
+	if len(members) == 0 {
 		update.output.setPoint(group, matrix.Absent)
 		return nil, nil
 	}
-	slices.SortFunc(o.members, func(a, b member) int {
+	slices.SortFunc(members, func(a, b member) int {
 		if order := cmp.Compare(o.upperBounds[a.row], o.upperBounds[b.row]); order != 0 {
 			return order
 		}
 		// The counts of "1" and "1.0" are added in label order.
 		return new(labelOrder).compareRows(o.output.input, a.row, b.row)
 	})
-	for _, member := range o.members {
+	for _, member := range members {
 		o.buckets = append(o.buckets, vector.Bucket{UpperBound: o.upperBounds[member.row], Count: member.point})
 	}
 	point, repair := vector.ComputeBucketQuantile(o.quantile, o.buckets)

@@ -33,15 +33,15 @@ func (o *rankOperator) getKey(point float64) vector.OrderKey {
 }
 
 func (o *rankOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
-	o.members = o.listMembers(o.members, group, update.inputs[0])
+	members := o.listGroupMembers(group, update)
 	o.clearGroup(group, update.output)
-	if len(o.members) <= o.k {
-		update.output.selectMembers(update.inputs[0], o.members...)
+	if len(members) <= o.k {
+		update.output.selectMembers(update.inputs[0], members...)
 		return nil, nil
 	}
-	threshold := o.findKey(o.members, o.k, func(member member) vector.OrderKey { return o.getKey(member.point) })
-	tied, freeCount := o.members[:0], o.k
-	for _, member := range o.members {
+	threshold := o.findKey(members, o.k, func(member member) vector.OrderKey { return o.getKey(member.point) })
+	tied, freeCount := members[:0], o.k
+	for _, member := range members {
 		if key := o.getKey(member.point); key < threshold {
 			update.output.selectMembers(update.inputs[0], member)
 			freeCount--
@@ -50,7 +50,7 @@ func (o *rankOperator) evaluateGroup(group int32, update *stepUpdate) (groupStat
 		}
 	}
 	update.output.selectMembers(update.inputs[0], o.selectLowestLabels(tied, freeCount)...)
-	if len(o.members) < largeGroupSize {
+	if len(members) < largeGroupSize {
 		return nil, nil
 	}
 	return &rankState{o, threshold}, nil

@@ -115,8 +115,6 @@ type grouping struct {
 	membership
 	output mappedRows
 	index  labelIndex
-	// members is scratch space.
-	members []member
 }
 
 func newGrouping(transform vector.Transform) grouping {
@@ -139,7 +137,7 @@ func (g *grouping) getGroupCount() int { return len(g.firstRows) }
 func (g *grouping) findGroup(_ int, row int32) int32 { return g.groups[row] }
 
 func (g *grouping) measureBytes() int64 {
-	return g.membership.measureBytes() + g.index.MeasureBytes() + 4*int64(cap(g.output.inputRows)) + 16*int64(cap(g.members))
+	return g.membership.measureBytes() + g.index.MeasureBytes() + 4*int64(cap(g.output.inputRows))
 }
 
 // labeledRow is a row and its labels.
