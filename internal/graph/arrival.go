@@ -81,10 +81,10 @@ func (p *arrivalPredictor) predictArrival(history *arrivalHistory, added arrival
 		p.countVote(period)
 	}
 	if previous := history.findArrival(added.time.Add(-period)); previous != nil && period > 0 {
-		next, history.period = prediction{period: period, stride: added.start - previous.start}, period
-		if previous == &history.arrivals[0] {
+		if history.period == 0 {
 			p.repeatShare = min(p.repeatShare+1.0/statisticsWindow, 1)
 		}
+		next, history.period = prediction{period: period, stride: added.start - previous.start}, period
 	} else if len(history.arrivals) == 0 {
 		next = prediction{period, period.Milliseconds(), true}
 		p.repeatShare *= 1 - 1.0/statisticsWindow
