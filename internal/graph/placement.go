@@ -29,6 +29,9 @@ const (
 	// The part of a client's refresh above slowRefreshCost counts slowRefreshWeight times.
 	slowRefreshCost   = 5 * time.Millisecond
 	slowRefreshWeight = 3
+	// prefetchBenefit is the work that equals a client's wait for a read. Without it, the small
+	// answers lose their nodes, and so their prefetches.
+	prefetchBenefit = 500 * time.Microsecond
 	// An answer is dropped after idleIntervalCount intervals without a request. An
 	// interval is assumedInterval until the second request, and at most maxInterval.
 	idleIntervalCount = 3
@@ -134,7 +137,7 @@ func (a *answer) convertToCores(costPerRequest time.Duration) float64 {
 }
 
 // estimateNodeValue returns the cores that the nodes of an answer save per byte: the
-// label work and the unsettled steps. The new step counts because it can be prefetched.
+// label work and the unsettled steps. The new step counts if it can be prefetched.
 func (a *answer) estimateNodeValue(nodes []*node) float64 {
 	var bytes int64
 	for _, member := range nodes {
@@ -144,12 +147,11 @@ func (a *answer) estimateNodeValue(nodes []*node) float64 {
 		}
 		bytes += (nodeOverheadBytes + member.bytes.Load()) / int64(userCount)
 	}
-	stepCount := int64(a.lastRequest.Steps.Count) - a.countSettledSteps()
-	if a.lastRequest.IsRule {
-		stepCount--
+	saved := work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost() + a.estimateSteps(int64(a.lastRequest.Steps.Count-1)-a.countSettledSteps())
+	if a.lastRequest.canPrefetch() {
+		saved += a.estimateSteps(1) + prefetchBenefit
 	}
-	labelCost := work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost()
-	return a.convertToCores(labelCost+a.estimateSteps(stepCount)) / float64(max(bytes, 1))
+	return a.convertToCores(saved) / float64(max(bytes, 1))
 }
 
 // estimateResultValue returns the cores that the kept result saves per byte: the settled
