@@ -212,7 +212,7 @@ func (g *Graph) registerRequest(request Request, previous usage) *answer {
 	defer g.mutex.Unlock()
 	requested := g.answers[request.getKey()]
 	if requested == nil || request.IsOneOff {
-		requested = &answer{key: request.getKey(), usage: previous, computing: make(chan struct{}, 1)}
+		requested = &answer{key: request.getKey(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
 		requested.version.Store(emptyVersion)
 	}
 	if !request.IsOneOff {

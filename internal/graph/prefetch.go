@@ -1,7 +1,6 @@
 package graph
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -14,9 +13,10 @@ import (
 // before its next request, at each epoch that the request may get, and the request only
 // looks up the result (journal/prefetching.md).
 const (
-	// A prefetch begins periodTolerance plus twice the duration of the last one before the
-	// request, up to maxPrefetchLead. It is canceled prefetchTimeout after the request was due.
-	maxPrefetchLead = time.Second
+	// A prefetch begins periodTolerance plus twice the duration of the recent ones before the request, up
+	// to maxPrefetchLead. The first have that lead, because their tiles may have to catch up.
+	// A prefetch is canceled prefetchTimeout after the request was due.
+	maxPrefetchLead = 2 * time.Second
 	prefetchTimeout = 2 * time.Second
 )
 
@@ -66,7 +66,7 @@ func (g *Graph) schedulePrefetch(requested *answer) {
 	if next.period == 0 {
 		return
 	}
-	lead := min(periodTolerance+2*cmp.Or(requested.prefetchDuration, periodTolerance), maxPrefetchLead)
+	lead := min(periodTolerance+2*requested.prefetchDuration, maxPrefetchLead)
 	time.AfterFunc(next.period-lead, func() {
 		// If the last request has failed or is still running, a prefetch would only add to an overload.
 		if requested.version.Load().epoch.Number >= last.Epoch.Number && (!next.isSpeculative || g.expectsRepeats()) {
@@ -125,7 +125,7 @@ func (g *Graph) prefetchEpoch(ctx context.Context, expected *answer, last Reques
 	g.metrics.prefetches.Inc()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	expected.prefetchDuration = time.Since(start)
+	expected.prefetchDuration = max(time.Since(start), expected.prefetchDuration/2)
 	return err
 }
 
