@@ -104,7 +104,7 @@ func (m *historyModel) checkChanges() (validCount int) {
 	last := len(m.epochs) - 1
 	first := max(last-m.random.IntN(5), 0)
 	steps := GetPanes(m.epochs[first].Watermark-5*testPaneWidth, m.epochs[first].Watermark, testPaneWidth)
-	validCount, changed := m.history.NewView(Projection{}).ReadChanges(m.epochs[first].Number, m.epochs[last].Number, steps, getOutput(m.spec))
+	validCount, changed := m.history.NewView(Projection{}).ReadChangedRows(m.epochs[first].Number, m.epochs[first].Number, m.epochs[last].Number, steps, getOutput(m.spec))
 	steps.Count = validCount
 	kept := slices.DeleteFunc(slices.Clone(m.points[first]), func(p point) bool {
 		return changed != nil && p.time >= changed.Steps.Start && slices.Contains(changed.Labels, getGroup(m.spec, p.series, "service", "zone"))

@@ -81,9 +81,22 @@ func TestRecomputationReportsOnlyTheGroupsThatDiffer(t *testing.T) {
 	recomputed := buildDenseTable(Max, 9, panes, 1, getValue)
 	recomputed.Add(1, 5, 100)
 	history.Commit(history.Prepare(topology.Epoch{Number: 2, Watermark: panes.End()}, Delta{Watched: panes, Recomputed: recomputed}))
-	validCount, changed := history.NewView(Projection{}).ReadChanges(1, 2, panes, Output{})
+	validCount, changed := history.NewView(Projection{}).ReadChangedRows(1, 1, 2, panes, Output{})
 	require.Equal(t, panes.Count, validCount)
 	require.Equal(t, []labels.Labels{newSeries(1), newSeries(9)}, changed.Labels)
 	require.Equal(t, []float64{0, 1, 2, 3, 4, 100, 6, 7}, changed.Row(0))
 	require.True(t, changed.IsRowEmpty(1))
+}
+
+func TestStepsFromASkippedEpochAreNotConfirmed(t *testing.T) {
+	panes := matrix.Steps{Interval: testPaneWidth, Count: 8}
+	history := NewHistory(Spec{Merge: Max}, testPaneWidth, panes.Count, topology.Epoch{Number: 1, Watermark: panes.End()})
+	history.Load(buildDenseTable(Max, 1, panes, 1, func(int, int) float64 { return 1 }), 1)
+	for _, number := range []uint64{2, 5, 6} {
+		history.Commit(history.Prepare(topology.Epoch{Number: number, Watermark: panes.End()}, Delta{Watched: panes}))
+	}
+	for held, expected := range map[[2]uint64]int{{1, 2}: panes.Count, {5, 5}: panes.Count, {3, 3}: 0, {1, 4}: 0, {4, 5}: 0} {
+		validCount, _ := history.NewView(Projection{}).ReadChangedRows(held[0], held[1], 6, panes, Output{})
+		require.Equal(t, expected, validCount, held)
+	}
 }

@@ -85,10 +85,15 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	return result, err
 }
 
-// ReadChanges serves a caller that has steps as of epochs from the number since through
-// epoch. The first validCount of them are current once the rows of changed, which may be
-// nil or hold empty rows, have replaced the caller's.
+// ReadChanges is ReadChangedRows for steps from one epoch.
 func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Output) (validCount int, changed *matrix.Matrix) {
+	return v.ReadChangedRows(since, since, epoch, steps, output)
+}
+
+// ReadChangedRows serves a caller that has each of steps as of epoch, or of one from the number since through
+// newest. The first validCount of them are current at epoch once the rows of changed, which may be
+// nil or hold empty rows, have replaced the caller's.
+func (v *View) ReadChangedRows(since, newest, epoch uint64, steps matrix.Steps, output Output) (validCount int, changed *matrix.Matrix) {
 	h := v.history
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -103,7 +108,9 @@ func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Outpu
 		if c.to > epoch {
 			continue
 		}
-		if c.watched.Start > start || c.maxUnheldTime >= start {
+		// An update has only the net change, so it misses a cell that changed at a skipped epoch and back.
+		skipsHeldEpoch := c.to > c.from+1 && newest > c.from
+		if skipsHeldEpoch || c.watched.Start > start || c.maxUnheldTime >= start {
 			return 0, nil
 		}
 		// A pane that was appended since then is current if the update skipped no epoch.
