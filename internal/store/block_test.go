@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/store/runs"
 	"panedb/internal/topology"
 )
 
@@ -97,6 +98,11 @@ func TestRunsOfAllLengthsAreScannedAndMerged(t *testing.T) {
 		s.requireRandomScans(timestamps)
 		reader, err := s.OpenReader(s.epoch)
 		require.NoError(t, err)
+		for _, b := range reader.view.blocks {
+			var visited []runs.Run
+			b.visitRuns(0, b.rowCount, func(run rowRun) { visited = append(visited, runs.Run{Start: run.id, End: run.id + run.rowCount}) })
+			require.Equal(t, b.listSeries(minTimestamp), runs.Normalize(visited))
+		}
 		changes, err := reader.ListLateChanges("", from, s.epoch)
 		reader.Close()
 		require.NoError(t, err)

@@ -69,8 +69,10 @@ type LabelTable struct {
 	// The values of newPairs are yet to be copied, each to the element of a result in newIndexes.
 	newPairs   []uint32
 	newIndexes []int32
-	// firstUses has, for each label of a span in ReadRows, the index of the first with its value.
-	firstUses []int32
+	// In ReadRows, firstUses has the index in distinctLabels of each pair of rows.
+	rows           index.PairRows
+	firstUses      []int32
+	distinctLabels []labels.Label
 	// values caches the first uses of the current one of readCount reads.
 	values    []cachedValue
 	readCount uint64
@@ -213,26 +215,45 @@ func (t *LabelTable) ReadRows(rows []labels.Label, ends []int32) ([]labels.Label
 func (t *LabelTable) appendRows(outputRows *[]labels.Label, outputEnds *[]int32) {
 	defer t.reader.guardFaults().finish(nil)
 	rows, ends, firstNumber := *outputRows, *outputEnds, t.resetValues(rowCacheLength)
+	t.distinctLabels = t.distinctLabels[:0]
 	for _, span := range t.spans {
 		if span.part == nil {
 			ends = append(ends, int32(len(rows)))
 			continue
 		}
-		spanStart := len(rows)
-		t.newPairs, t.newIndexes, t.firstUses = t.newPairs[:0], t.newIndexes[:0], t.firstUses[:0]
-		for _, location := range t.locations[span.from:span.to] {
-			start := len(rows)
-			rows, t.pairs = span.part.AppendRow(rows, t.pairs[:0], location)
-			for position, pair := range t.pairs {
-				entry, _ := t.findValue(firstNumber+span.partIndex, pair, start+position)
-				t.firstUses = append(t.firstUses, entry.firstUse)
+		// The buffers of one batch fit the L1 cache.
+		const batchLength = 64
+		for locations := range slices.Chunk(t.locations[span.from:span.to], batchLength) {
+			span.part.ReadRows(&t.rows, locations)
+			t.findLabels(span.part, firstNumber+span.partIndex)
+			for _, end := range t.rows.Ends {
+				ends = append(ends, int32(len(rows))+end)
 			}
-			ends = append(ends, int32(len(rows)))
-		}
-		t.copyValues(span.part, func(target int32, value string) { rows[target].Value = value })
-		for position, firstUse := range t.firstUses {
-			rows[spanStart+position].Value = rows[firstUse].Value
+			rows = sliceutil.Reserve(rows, len(t.firstUses))
+			for _, firstUse := range t.firstUses {
+				rows = append(rows, t.distinctLabels[firstUse])
+			}
 		}
 	}
 	*outputRows, *outputEnds = rows, ends
+}
+
+// findLabels sets t.firstUses, and copies the labels that are new.
+func (t *LabelTable) findLabels(part index.Part, partNumber uint64) {
+	pairs, firstUses := t.rows.Pairs, sliceutil.Resize(t.firstUses, len(t.rows.Pairs))
+	t.newPairs, t.newIndexes, t.firstUses = t.newPairs[:0], t.newIndexes[:0], firstUses
+	// Most labels equal those of the previous series, which mostly has as many.
+	rowLength := max(int(t.rows.Ends[0]), 1)
+	for position, pair := range pairs {
+		if position >= rowLength && pairs[position-rowLength] == pair {
+			firstUses[position] = firstUses[position-rowLength]
+			continue
+		}
+		entry, found := t.findValue(partNumber, pair, len(t.distinctLabels))
+		firstUses[position] = entry.firstUse
+		if !found {
+			t.distinctLabels = append(t.distinctLabels, labels.Label{Name: part.GetPairName(pair)})
+		}
+	}
+	t.copyValues(part, func(target int32, value string) { t.distinctLabels[target].Value = value })
 }

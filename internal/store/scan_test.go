@@ -57,6 +57,10 @@ func TestInterleavedSeriesFormBatches(t *testing.T) {
 	var column LabelColumn
 	var table LabelTable
 	table.Load(reader, ids)
+	rows, ends := table.ReadRows(nil, []int32{0})
+	for i, id := range ids {
+		require.True(t, slices.Equal(reader.AppendLabels(nil, id), rows[ends[i]:ends[i+1]]), "series %d", id)
+	}
 	for _, name := range []string{"__name__", "index", "instance", "missing"} {
 		table.ReadColumn(&column, name)
 		require.Len(t, column.Indexes, len(ids))

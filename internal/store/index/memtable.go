@@ -206,9 +206,15 @@ func (m *Memtable) getValue(pair uint32) string {
 	return wire.BorrowString(m.text[m.pairs[pair].valueStart:m.pairs[pair].end])
 }
 
-// appendPairs and getHash take no lock: WriteSegment reads only a Memtable that has stopped growing.
-func (m *Memtable) appendPairs(buffer []uint32, id uint32) []uint32 {
-	return append(buffer, m.getRowPairs(id)...)
+// readSeries and getHash take no lock: WriteSegment reads only a Memtable that has stopped growing.
+func (m *Memtable) readSeries(rows *PairRows, ids []uint32) { readMemtableRows(m, rows, ids) }
+
+func readMemtableRows[ID uint32 | Location](m *Memtable, rows *PairRows, ids []ID) {
+	rows.reset()
+	for _, id := range ids {
+		rows.Pairs = append(rows.Pairs, m.getRowPairs(uint32(id))...)
+		rows.finishRow()
+	}
 }
 
 func (m *Memtable) getHash(id uint32) serieskey.Hash { return m.index.getHash(id) }
@@ -398,14 +404,18 @@ func (m *Memtable) SamplePostings(candidates runs.List, pair uint32) runs.List {
 	return m.IntersectPostings(candidates, pair)
 }
 
-// AppendRow implements Part.
-func (m *Memtable) AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32) {
+// ReadRows implements Part.
+func (m *Memtable) ReadRows(rows *PairRows, locations []Location) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	for _, pair := range m.getRowPairs(uint32(location)) {
-		names, pairs = append(names, labels.Label{Name: m.names[m.pairs[pair].name]}), append(pairs, pair)
-	}
-	return names, pairs
+	readMemtableRows(m, rows, locations)
+}
+
+// GetPairName implements Part.
+func (m *Memtable) GetPairName(pair uint32) string {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.names[m.pairs[pair].name]
 }
 
 // PrefetchValues implements Part.

@@ -31,8 +31,8 @@ type Source interface {
 	GetPairValue(pair uint32) string
 	GetPostings(pair uint32) runs.List
 
-	// appendPairs appends the pairs of a series, sorted by name.
-	appendPairs(buffer []uint32, id uint32) []uint32
+	// readSeries sets rows to the pairs of ids, which the Source holds.
+	readSeries(rows *PairRows, ids []uint32)
 	getHash(id uint32) serieskey.Hash
 }
 
@@ -57,8 +57,9 @@ type Part interface {
 	LocateLabels(locations []Location, ids []uint32) []Location
 	// ReadPairs sets pairs[i] to the pair with name of locations[i], or to NoPair.
 	ReadPairs(name string, locations []Location, pairs []uint32)
-	// AppendRow appends the labels of a series without their values, and their pairs.
-	AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32)
+	// ReadRows sets rows to the pairs of each of locations.
+	ReadRows(rows *PairRows, locations []Location)
+	GetPairName(pair uint32) string
 	// PrefetchValues starts to load what GetPairValue reads for each of pairs.
 	PrefetchValues(pairs []uint32)
 
@@ -77,6 +78,16 @@ type Part interface {
 
 // Location is the position of the labels of a series in its Part.
 type Location uint64
+
+// PairRows holds the pairs of several series, each sorted by name. Ends has the end of each in Pairs.
+type PairRows struct {
+	Pairs     []uint32
+	Ends      []int32
+	locations []Location
+}
+
+func (r *PairRows) reset()     { r.Pairs, r.Ends = r.Pairs[:0], r.Ends[:0] }
+func (r *PairRows) finishRow() { r.Ends = append(r.Ends, int32(len(r.Pairs))) }
 
 // HashMetricName returns the hash that groups the rows of a block. A collision is harmless.
 func HashMetricName(name string) uint32 { return uint32(xxh3.HashString(name)) }

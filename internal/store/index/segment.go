@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
-	"panedb/internal/sliceutil"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -257,12 +256,9 @@ func (g *Segment) findRecord(id uint32) record {
 	return record{g.fields.Slice(int(s.fieldsStart), int(s.fieldsEnd)), data, start % 8}
 }
 
-func (g *Segment) appendPairs(buffer []uint32, id uint32) []uint32 {
-	r := g.findRecord(id)
-	for index := range r.fields {
-		buffer = append(buffer, r.getPair(&r.fields[index]))
-	}
-	return buffer
+func (g *Segment) readSeries(rows *PairRows, ids []uint32) {
+	rows.locations = g.LocateLabels(rows.locations[:0], ids)
+	g.ReadRows(rows, rows.locations)
 }
 
 // AppendLabels implements Part.
@@ -452,15 +448,30 @@ func (g *Segment) SamplePostings(candidates runs.List, pair uint32) runs.List {
 	return runs.IntersectEncodedPrefix(candidates, g.postings.Slice(g.getPostingsRange(pair)), 1)
 }
 
-// AppendRow implements Part.
-func (g *Segment) AppendRow(names []labels.Label, pairs []uint32, location Location) ([]labels.Label, []uint32) {
-	schemaIndex, start := g.splitLocation(location)
-	r, table := record{g.getFields(schemaIndex), g.labelBits.Unverified, start}, g.getNames()
-	names = sliceutil.Reserve(names, len(r.fields))
-	for index := range r.fields {
-		names, pairs = append(names, labels.Label{Name: table.names[r.fields[index].name]}), append(pairs, r.getPair(&r.fields[index]))
+// ReadRows implements Part.
+func (g *Segment) ReadRows(rows *PairRows, locations []Location) {
+	rows.reset()
+	r, loadedSchema := record{data: g.labelBits.Unverified}, -1
+	for _, location := range locations {
+		schemaIndex, start := g.splitLocation(location)
+		if schemaIndex != loadedSchema {
+			loadedSchema, r.fields = schemaIndex, g.getFields(schemaIndex)
+		}
+		r.firstBit = start
+		pairs := rows.Pairs
+		for index := range r.fields {
+			pairs = append(pairs, r.getPair(&r.fields[index]))
+		}
+		rows.Pairs = pairs
+		rows.finishRow()
 	}
-	return names, pairs
+}
+
+// GetPairName implements Part.
+func (g *Segment) GetPairName(pair uint32) string {
+	table := g.getNames()
+	next, _ := slices.BinarySearch(table.starts, pair+1)
+	return table.names[next-1]
 }
 
 func (g *Segment) countSearchedPairs(name string) int {

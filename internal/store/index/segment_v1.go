@@ -78,3 +78,11 @@ func (g *segmentV1) getHash(id uint32) serieskey.Hash {
 	row, _ := g.findRow(id)
 	return g.hashes.Get(row)
 }
+
+func (g *segmentV1) readSeries(rows *PairRows, ids []uint32) {
+	rows.reset()
+	for _, id := range ids {
+		rows.Pairs = g.appendPairs(rows.Pairs, id)
+		rows.finishRow()
+	}
+}

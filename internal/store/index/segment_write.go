@@ -154,16 +154,21 @@ func (b *segmentBuilder) addPairs(sorted []inputPair) {
 
 // visitRows calls visit with the new row and pairs of each series, input by input.
 func (b *segmentBuilder) visitRows(visit func(row int, pairs []uint32)) {
-	var pairs []uint32
+	const batchLength = 256
+	var rows PairRows
 	for inputIndex, input := range b.inputs {
 		newPairs := b.newPairs[inputIndex]
-		for id := range input.IDs.All {
-			pairs = input.Source.appendPairs(pairs[:0], id)
-			for index, pair := range pairs {
-				pairs[index] = newPairs[pair]
+		for ids := range input.IDs.IterateBatches(batchLength) {
+			input.Source.readSeries(&rows, ids)
+			for index, pair := range rows.Pairs {
+				rows.Pairs[index] = newPairs[pair]
 			}
-			row, _ := b.ids.findRow(id)
-			visit(row, pairs)
+			var start int32
+			for index, end := range rows.Ends {
+				row, _ := b.ids.findRow(ids[index])
+				visit(row, rows.Pairs[start:end])
+				start = end
+			}
 		}
 	}
 }
