@@ -13,9 +13,6 @@ import (
 	"panedb/internal/wire"
 )
 
-// ruleProgressMetric holds epoch numbers, which mean nothing in another cluster. It is not restored.
-const ruleProgressMetric = "panedb_rule_stored"
-
 // serveRecorded streams the points of recording rules that queries show at an epoch but
 // that are not stored yet. It returns the end of the response:
 //

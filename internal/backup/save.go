@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
+	"panedb/internal/rules"
 )
 
 // samplesPerWrite bounds the memory of restoring a page.
@@ -33,7 +34,8 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 		return err
 	}
 	err := decodePage(page, func(decoded Series) error {
-		if decoded.Labels.Get(model.MetricNameLabel) == ruleProgressMetric {
+		// That metric holds epoch numbers, which mean nothing in another cluster.
+		if decoded.Labels.Get(model.MetricNameLabel) == rules.BoundaryMetric {
 			return nil
 		}
 		for index, timestamp := range decoded.Timestamps {
