@@ -33,6 +33,8 @@ const (
 	benchmarkPartCount = 11
 	// prometheusQueues is the number of queues over which a sender hashes the series of a scrape.
 	prometheusQueues = 8
+	// flushInterval is the time, in milliseconds, that a queue collects scrapes.
+	flushInterval = 2000
 	// minEntryLength is the least number of samples in a log entry.
 	minEntryLength = 32
 )
@@ -98,10 +100,13 @@ func (f *benchmarkFleet) generateBatches(startTime int64, queueCount int) (batch
 			f.sampleCount += len(timestamps) * len(f.stores)
 		}
 	}
-	slices.SortStableFunc(parts, func(a, b *benchmarkBatch) int { return cmp.Compare(a.timestamps[0], b.timestamps[0]) })
+	getQueue := func(part *benchmarkBatch) int { return int(part.hashes[0].Hi>>32) % queueCount }
+	slices.SortStableFunc(parts, func(a, b *benchmarkBatch) int {
+		return cmp.Or(cmp.Compare(a.timestamps[0]/flushInterval, b.timestamps[0]/flushInterval), getQueue(a)-getQueue(b), cmp.Compare(a.timestamps[0], b.timestamps[0]))
+	})
 	queues := make([]*benchmarkBatch, queueCount)
 	for _, part := range parts {
-		if queue := &queues[int(part.hashes[0].Hi>>32)%queueCount]; *queue != nil && len((*queue).ids) < minEntryLength {
+		if queue := &queues[getQueue(part)]; *queue != nil && len((*queue).ids) < minEntryLength {
 			(*queue).extend(part)
 		} else {
 			*queue, batches = part, append(batches, part)
