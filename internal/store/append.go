@@ -66,7 +66,6 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 	fill(outcomes[:len(ids)], Retry)
 	defer s.guardFaults(s.writer.view).finish(nil)
 	head := s.writer.head
-	cpu.PrefetchValue(head)
 	s.writer.hasResetPages = false
 	searchesSealed := flags&BypassLateness == 0 || stride == 0 ||
 		s.hasSealedSamples(ids, slices.Min(timestamps[:len(ids)]), slices.Max(timestamps[:len(ids)]))

@@ -184,14 +184,10 @@ func (c *runCursor) loadGroup(index int) {
 	}
 	c.recordPages.Verify(int(group.offset), int(next.offset))
 	c.group, c.groupIndex, c.layout = *group, index, group.getLayout(next.row, next.valuesStart)
-	firstID, endID := group.id, next.id
-	if index == c.start {
-		firstID = 0
-	}
+	c.records, c.firstID, c.idCount = c.block.runRecords.Unverified[group.offset:], group.id, next.id-group.id
 	if index+1 == c.end {
-		endID = NoSeries
+		c.idCount = NoSeries - group.id
 	}
-	c.records, c.firstID, c.idCount = c.block.runRecords.Unverified[group.offset:], firstID, endID-firstID
 	c.index, c.run = -1, rowRun{row: group.row, valuesEnd: group.valuesStart}
 }
 

@@ -12,7 +12,6 @@ const (
 	locatedLength = 256
 	// maxBatchValueCount keeps the values of a batch of several series in the L1 cache.
 	maxBatchValueCount = 4096
-	recentMetricCount  = 4
 )
 
 // scannedSeries holds the samples of one batch from all sources, whatever their
@@ -59,8 +58,6 @@ type scanner struct {
 	// on, and metrics what a block has found out about it.
 	consecutiveCounts [locatedLength]uint16
 	metrics           [locatedLength]knownMetric
-	// recentMetrics starts with the metric of the last series that a block has found.
-	recentMetrics []uint32
 }
 
 type knownMetric struct {
@@ -154,18 +151,17 @@ func (s *scanner) scanBatches(ids []SeriesID, visit func(first int, batch *scann
 	return s.err
 }
 
-// selectMetric starts a stream for id in each block. It takes each step in all blocks
+// selectMetric leaves each block with only the metric of id. It takes each step in all blocks
 // in turn, so that their cache misses overlap.
 func (s *scanner) selectMetric(id SeriesID) {
 	metric, _ := s.index.findMetric(id)
-	s.recentMetrics = append(s.recentMetrics[:0], metric)
 	for index := range s.blocks {
 		b := s.blocks[index].block
 		b.metrics.Prefetch(b.estimateMetricIndex(metric), b.estimateMetricIndex(metric)+1)
 	}
 	for index := range s.blocks {
-		s.blocks[index].streamCount = 0
-		s.blocks[index].selectStream(metric, id)
+		s.blocks[index].metricCount = 0
+		s.blocks[index].addMetric(metric, id)
 	}
 }
 

@@ -26,24 +26,17 @@ type blockCursor struct {
 	// and the first prefetchedCount have been prefetched.
 	extents                  []rowExtent
 	current, prefetchedCount int
-	// streamCount counts the streams that were started; a new one replaces the oldest.
-	streamCount uint32
+	// metrics has a cursor for each recent metric, because a join alternates between a few.
+	metrics                        [4]runCursor
+	metricCount, recentMetricIndex uint
 	// gap holds IDs that the block is known to lack. It precedes the span with spanIndex.
 	gap       runs.Run
 	spanIndex int
 
-	timelinePages mapped.Cursor[byte]
-	cache         windowCache
+	valuePages, timelinePages mapped.Cursor[byte]
+	cache                     windowCache
 	// window is that of the current batch, or nil if it has no sample here.
-	window  *timelineWindow
-	streams [16]rowStream
-}
-
-// rowStream reads ascending rows of one metric. A join alternates between a few metrics, and the
-// order of GroupByProducer between the ranges of IDs that the queues of a sender have created.
-type rowStream struct {
-	runCursor
-	valuePages mapped.Cursor[byte]
+	window *timelineWindow
 }
 
 // rowExtent is the located series [start, end). They are the rows of run after the first
@@ -51,16 +44,15 @@ type rowStream struct {
 type rowExtent struct {
 	start, end, skipCount uint32
 	// lateList is noLateList if the scanner lists no late sample of the rows.
-	lateList    uint32
-	run         rowRun
-	streamIndex uint32
+	lateList uint32
+	run      rowRun
 }
 
 const noTimeline = ^uint32(0)
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
-	c.block, c.keyBase, c.streamCount, c.gap, c.spanIndex = source, keyBase, 0, runs.Run{}, 0
-	c.timelinePages = mapped.NewCursor(&source.timelines)
+	c.block, c.keyBase, c.metricCount, c.gap, c.spanIndex = source, keyBase, 0, runs.Run{}, 0
+	c.valuePages, c.timelinePages = mapped.NewCursor(&source.values), mapped.NewCursor(&source.timelines)
 	c.cache.reset(source.deletionCount)
 }
 
@@ -70,16 +62,14 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
 	for offset := uint32(0); int(offset) < len(ids); count++ {
 		id, extent := ids[offset], &extents[count]
 		length := uint32(s.consecutiveCounts[offset])
-		streamIndex, found := c.findRun(s, id, &s.metrics[offset])
-		if found {
-			run := &c.streams[streamIndex].run
+		if run := c.findRun(s, id, &s.metrics[offset]); run != nil {
 			if c.block.maxTag >= s.minTag && (run.row < late.start || run.row >= late.end) {
 				late = c.block.findLateRows(run.row)
 			}
 			// Copying the whole struct would wait for the stores that have just written its fields.
 			extent.run.row, extent.run.rowCount, extent.run.timeline = run.row, run.rowCount, run.timeline
 			extent.run.valuesStart, extent.run.valuesEnd = run.valuesStart, run.valuesEnd
-			extent.skipCount, extent.lateList, extent.streamIndex = id-run.id, late.list, streamIndex
+			extent.skipCount, extent.lateList = id-run.id, late.list
 			length = min(length, run.rowCount-extent.skipCount)
 		} else {
 			extent.run.timeline, extent.lateList = noTimeline, noLateList
@@ -92,70 +82,60 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
 	c.prefetchRows(s, 0)
 }
 
-// findRun moves a stream to the run of id, or puts id in c.gap. The blocks of a scan share metric.
-func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) (streamIndex uint32, found bool) {
+// findRun returns the run of id, or nil with id in c.gap. The blocks of a scan share metric.
+func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *rowRun {
 	if id >= c.gap.Start && id < c.gap.End {
-		return 0, false
+		return nil
 	}
 	// A scan mostly stays within a few metrics, so the index is read only after a miss.
-	candidates := s.recentMetrics
-	if metric.isKnown {
-		candidates = []uint32{metric.hash}
-	}
-	for index := 0; index < len(candidates) && id < c.block.endID; index++ {
-		streamIndex = c.selectStream(candidates[index], id)
-		if c.streams[streamIndex].seek(id) {
-			metric.hash, metric.isKnown = candidates[index], true
-			candidates[index], candidates[0] = candidates[0], metric.hash
-			return streamIndex, true
+	for attempt := range min(c.metricCount, uint(len(c.metrics))) {
+		if attempt > 0 {
+			c.recentMetricIndex = (c.recentMetricIndex + 1) % min(c.metricCount, uint(len(c.metrics)))
+		}
+		cursor := &c.metrics[c.recentMetricIndex]
+		if (!metric.isKnown || metric.hash == cursor.metric) && id < c.block.endID && cursor.seek(id) {
+			metric.hash, metric.isKnown = cursor.metric, true
+			return &cursor.run
 		}
 	}
 	c.gap, c.spanIndex = c.block.findGap(id, c.spanIndex)
 	if id < c.gap.End || id == NoSeries {
-		return 0, false
+		return nil
 	}
-	metric.hash, metric.isKnown = s.index.findMetric(id)
+	if !metric.isKnown {
+		metric.hash, metric.isKnown = s.index.findMetric(id)
+	}
 	// The index drops a series only once no epoch shows its samples.
 	if !metric.isKnown {
 		c.gap.End = id + 1
-		return 0, false
+		return nil
 	}
-	s.recentMetrics = slices.Insert(s.recentMetrics[:min(len(s.recentMetrics), recentMetricCount-1)], 0, metric.hash)
-	streamIndex = c.selectStream(metric.hash, id)
-	if !c.streams[streamIndex].seek(id) {
+	cursor := c.addMetric(metric.hash, id)
+	if !cursor.seek(id) {
 		panic(c.block.file.Errorf("the row of series %d is missing", id))
 	}
-	return streamIndex, true
+	return &cursor.run
 }
 
-// selectStream returns the stream of metric that is closest before id. It starts one if there is none.
-func (c *blockCursor) selectStream(metric uint32, id SeriesID) (streamIndex uint32) {
-	minDistance := uint64(id) + 1
-	for index := range min(c.streamCount, uint32(len(c.streams))) {
-		if distance := uint64(id) - uint64(c.streams[index].firstID); distance < minDistance && c.streams[index].metric == metric {
-			streamIndex, minDistance = index, distance
-		}
-	}
-	if minDistance > uint64(id) {
-		streamIndex, c.streamCount = c.streamCount%uint32(len(c.streams)), c.streamCount+1
-		c.streams[streamIndex].reset(c.block, metric, id)
-		c.streams[streamIndex].valuePages = mapped.NewCursor(&c.block.values)
-	}
-	return streamIndex
+// addMetric replaces the oldest element of c.metrics.
+func (c *blockCursor) addMetric(metric uint32, id SeriesID) *runCursor {
+	c.recentMetricIndex, c.metricCount = c.metricCount%uint(len(c.metrics)), c.metricCount+1
+	cursor := &c.metrics[c.recentMetricIndex]
+	cursor.reset(c.block, metric, id)
+	return cursor
 }
 
 // prefetchRows starts to load the timelines and values of the located series that follow
 // those before offset. The hardware prefetcher stops at the end of a 4 KiB page.
 func (c *blockCursor) prefetchRows(s *scanner, offset int) {
 	for ; c.prefetchedCount < len(c.extents) && int(c.extents[c.prefetchedCount].start) < offset+prefetchedSeriesCount; c.prefetchedCount++ {
-		extent := &c.extents[c.prefetchedCount]
-		run := &extent.run
+		run := &c.extents[c.prefetchedCount].run
 		if run.timeline == noTimeline {
 			continue
 		}
 		c.timelinePages.Prefetch(int(run.timeline), int(run.timeline)+timelinePrefetchBytes)
 		if !s.skipValues {
-			c.streams[extent.streamIndex].valuePages.Prefetch(int(run.valuesStart), min(int(run.valuesEnd), int(run.valuesStart)+maxValuePrefetchBytes))
+			c.valuePages.Prefetch(int(run.valuesStart), min(int(run.valuesEnd), int(run.valuesStart)+maxValuePrefetchBytes))
 		}
 	}
 }
@@ -188,7 +168,7 @@ func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
 	first, readsHistograms := &c.extents[c.current], c.window != nil && c.block.hasHistograms && !s.skipValues
 	for index := c.current; ; index++ {
 		extent := &c.extents[index]
-		if extent.run.timeline != first.run.timeline || extent.lateList != first.lateList || (readsHistograms && c.hasHistogramRow(extent)) {
+		if extent.run.timeline != first.run.timeline || extent.lateList != first.lateList || (readsHistograms && c.hasHistogramRow(&extent.run)) {
 			return max(int(extent.start)-offset, 1)
 		}
 		if int(extent.end) >= offset+limit {
@@ -197,17 +177,17 @@ func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
 	}
 }
 
-func (c *blockCursor) hasHistogramRow(extent *rowExtent) bool {
-	if extent.run.rowCount > 1 {
+func (c *blockCursor) hasHistogramRow(run *rowRun) bool {
+	if run.rowCount > 1 {
 		return false
 	}
 	var frame codec.Frame
-	_, err := frame.Parse(c.block.frameVersion, c.getFrames(extent), c.window.totalCount)
+	_, err := frame.Parse(c.block.frameVersion, c.getFrames(run), c.window.totalCount)
 	return err == nil && frame.IsOpaque
 }
 
-func (c *blockCursor) getFrames(extent *rowExtent) []byte {
-	return c.streams[extent.streamIndex].valuePages.Slice(int(extent.run.valuesStart), int(extent.run.valuesEnd))
+func (c *blockCursor) getFrames(run *rowRun) []byte {
+	return c.valuePages.Slice(int(run.valuesStart), int(run.valuesEnd))
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
@@ -216,7 +196,7 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 	if window == nil {
 		return 0
 	}
-	first, length := &c.extents[c.current], len(window.timestamps)
+	first, length := &c.extents[c.current].run, len(window.timestamps)
 	c.prefetchRows(s, offset+s.batch.SeriesCount)
 	var err error
 	mayHaveNaN := true
@@ -230,7 +210,7 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 	}
 	s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN
 	if err != nil {
-		s.setError(b.file.Errorf("one of %d rows from %d on: %v", s.batch.SeriesCount, first.run.row, err))
+		s.setError(b.file.Errorf("one of %d rows from %d on: %v", s.batch.SeriesCount, first.row, err))
 	}
 	return length
 }
@@ -240,7 +220,7 @@ func (c *blockCursor) readPositions(positions []uint32, offset uint32) {
 	for index := c.current; len(positions) > 0; index++ {
 		extent := &c.extents[index]
 		run, count := &extent.run, min(extent.end-offset, uint32(len(positions)))
-		c.streams[extent.streamIndex].valuePages.Verify(int(run.valuesStart), int(run.valuesEnd))
+		c.valuePages.Verify(int(run.valuesStart), int(run.valuesEnd))
 		positions[0] = run.valuesStart
 		if run.rowCount > 1 {
 			run.readPositions(positions[:count], c.block.values.Unverified, extent.skipCount+offset-extent.start)

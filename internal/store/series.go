@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"panedb/internal/serieskey"
-	"panedb/internal/store/cpu"
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
 )
@@ -80,25 +79,14 @@ func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
 }
 
 func (v *view) findProducers(ids []SeriesID, producers []ProducerID) {
-	cpu.PrefetchValue(v)
-	for len(ids) > 0 {
-		count := v.findLeadingProducers(ids, producers)
-		ids, producers = ids[count:], producers[count:]
-	}
-}
-
-// findLeadingProducers handles the leading ids that are in one part, or else one ID, and counts them.
-func (v *view) findLeadingProducers(ids []SeriesID, producers []ProducerID) int {
-	for position := range v.writeIndexes {
-		if count := v.writeIndexes[position].FindProducers(ids, producers); count > 0 {
-			return count
+	for position := 0; position < len(ids); {
+		count := 1
+		producers[position] = 0
+		if part := v.findIndexPart(ids[position]); part != nil {
+			count = max(part.FindProducers(ids[position:], producers[position:]), 1)
 		}
+		position += count
 	}
-	producers[0] = 0
-	if part := v.findIndexPart(ids[0]); part != nil {
-		return max(part.FindProducers(ids, producers), 1)
-	}
-	return 1
 }
 
 // searchStrides are the distances between the hashes that the rounds of Resolve search for.
@@ -109,7 +97,6 @@ var searchStrides = [...]int{128, 8, 1}
 // consecutive IDs and overlaps cache misses, so pass whole batches. A damaged
 // index can give NoSeries for a series that exists, but never a wrong ID.
 func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
-	cpu.PrefetchValue(s.current.Load())
 	current := s.acquireView()
 	defer current.release()
 	fill(ids[:len(hashes)], NoSeries)
@@ -141,18 +128,14 @@ func (v *view) getActiveRetiredIDs() runs.List {
 // resolve searches the parts, those most likely to hold a written series first.
 func (v *view) resolve(lookup *index.Lookup) {
 	lookup.Retired = v.getActiveRetiredIDs()
-	// The few hashes of such a round leave the CPU room for the misses of the later segments.
-	for position := 1; position < len(v.writeIndexes) && lookup.ResolvesNeighbors; position++ {
-		v.writeIndexes[position].PrefetchSlots(lookup)
-	}
-	for position := 0; position < len(v.writeIndexes) && len(lookup.Pending) > 0; position++ {
-		v.writeIndexes[position].Resolve(lookup)
+	for position := 0; position < len(v.activeSegments) && len(lookup.Pending) > 0; position++ {
+		v.activeSegments[position].Resolve(lookup)
 	}
 	for position := 0; position < len(v.memtables) && len(lookup.Pending) > 0; position++ {
 		v.memtables[position].Resolve(lookup)
 	}
+	lookup.Retired = v.retired.ids
 	for position := len(v.archives) - 1; position >= 0 && len(lookup.Pending) > 0; position-- {
-		lookup.Retired = v.retired.ids
 		v.archives[position].Resolve(lookup)
 	}
 }

@@ -49,10 +49,10 @@ type view struct {
 	sealedMaxTime int64
 	// firstBlockEnd is the least maxTime of the blocks, or math.MaxInt64.
 	firstBlockEnd int64
-	// firstMemtableID and the copies in writeIndexes, parallel to segments, spare each write some dependent cache misses.
-	firstMemtableID SeriesID
-	writeIndexes    []index.WriteIndex
-	writeIndexArray [4]index.WriteIndex
+	// firstMemtableID and activeSegments spare each write some dependent cache misses.
+	firstMemtableID    SeriesID
+	activeSegments     []*index.Segment
+	activeSegmentArray [6]*index.Segment
 }
 
 var lastViewVersion atomic.Uint64
@@ -95,9 +95,9 @@ func (v *view) activate() *view {
 	}
 	slices.SortStableFunc(v.segments, func(a, b *segment) int { return cmp.Compare(b.CountSeries(), a.CountSeries()) })
 	slices.SortStableFunc(v.archives, func(a, b *segment) int { return cmp.Compare(a.MaxEndTime, b.MaxEndTime) })
-	v.firstMemtableID, v.writeIndexes = v.memtables[0].GetFirstID(), v.writeIndexArray[:0]
+	v.firstMemtableID, v.activeSegments = v.memtables[0].GetFirstID(), v.activeSegmentArray[:0]
 	for _, active := range v.segments {
-		v.writeIndexes = append(v.writeIndexes, active.WriteIndex)
+		v.activeSegments = append(v.activeSegments, active.Segment)
 	}
 	v.hasRetiredSeries = runs.Overlap(v.retired.ids, runs.FromRange(v.firstMemtableID, NoSeries)) ||
 		slices.ContainsFunc(v.segments, func(g *segment) bool { return len(g.FilterSeries(v.retired.ids)) > 0 })
@@ -137,9 +137,9 @@ func (v *view) findIndexPart(id SeriesID) index.Part {
 			return active.Memtable
 		}
 	}
-	for position := range v.writeIndexes {
-		if v.writeIndexes[position].Contains(id) {
-			return v.segments[position].Segment
+	for _, active := range v.activeSegments {
+		if active.Contains(id) {
+			return active
 		}
 	}
 	for _, archive := range slices.Backward(v.archives) {

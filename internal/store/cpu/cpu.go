@@ -10,8 +10,3 @@ func PrefetchAll[T any](pointers []*T) {
 		prefetchPointers(unsafe.Pointer(&pointers[0]), len(pointers))
 	}
 }
-
-// PrefetchValue starts to load all of *pointer, whose cache lines would otherwise miss one after another.
-func PrefetchValue[T any](pointer *T) {
-	PrefetchRange(unsafe.Pointer(pointer), int(unsafe.Sizeof(*pointer)))
-}

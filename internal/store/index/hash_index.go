@@ -3,6 +3,7 @@ package index
 import (
 	"math"
 	"math/bits"
+	"runtime"
 	"unsafe"
 
 	"panedb/internal/serieskey"
@@ -164,22 +165,16 @@ func (x *hashIndex) Resolve(lookup *Lookup) {
 	lookup.Pending = lookup.Pending[:remainingCount]
 }
 
-// PrefetchSlots starts to load what Resolve reads first.
-func (x *hashIndex) PrefetchSlots(lookup *Lookup) {
-	var slots [ResolveBatchLength]*uint32
-	for position, index := range lookup.Pending {
-		slot, _ := x.table.locate(lookup.Hashes[index])
-		slots[position] = &x.table.slots.Unverified[slot]
-	}
-	cpu.PrefetchAll(slots[:len(lookup.Pending)])
-}
-
 // findLikelyRows sets rows[i] to the first row with the fingerprint of pending lookup i, or
 // to -1, and loads its hash into the CPU cache. Each loop is short, so that its misses overlap.
 func (x *hashIndex) findLikelyRows(lookup *Lookup, rows *[ResolveBatchLength]int32) {
 	table, hashes := x.table, lookup.Hashes
 	slots := table.slots.Unverified
-	x.PrefetchSlots(lookup)
+	var sum uint64
+	for _, index := range lookup.Pending {
+		slot, _ := table.locate(hashes[index])
+		sum += uint64(slots[slot])
+	}
 	for position, index := range lookup.Pending {
 		slot, fingerprint := table.locate(hashes[index])
 		if lookup.VerifiesMisses {
@@ -201,6 +196,7 @@ func (x *hashIndex) findLikelyRows(lookup *Lookup, rows *[ResolveBatchLength]int
 			cpu.PrefetchRange(unsafe.Pointer(&stored[start]), (end-start)*int(unsafe.Sizeof(stored[0])))
 		}
 	}
+	runtime.KeepAlive(sum)
 }
 
 // hashTable is an open-addressing table with linear probing. A slot is 0, or

@@ -76,24 +76,17 @@ type field struct {
 // Segment is an immutable Part in a mapped file.
 type Segment struct {
 	segmentHeader
-	WriteIndex
+	hashIndex
 
-	values, postings, labelBits, locations, nameData mapped.Array[byte]
+	values, postings, labelBits, locations, rowProducers, nameData mapped.Array[byte]
 
 	pairs      mapped.Array[pairEntry]
+	producers  mapped.Array[uint64]
 	schemas    mapped.Array[schema]
 	fields     mapped.Array[field]
 	nameStarts mapped.Array[uint32]
 	// names is decoded at its first use, so an archive that no query reads costs no memory.
 	names atomic.Pointer[nameTable]
-}
-
-// WriteIndex is the part of a Segment that every write reads. A copy of it is valid as long as the Segment.
-type WriteIndex struct {
-	hashIndex
-	rowProducers     []byte
-	rowProducerWidth uint8
-	producers        mapped.Array[uint64]
 }
 
 // nameTable holds the sorted label names, and the first pair of each, with a final element.
@@ -126,8 +119,9 @@ func LoadSegment(file *mapped.File) *Segment {
 	g := &Segment{
 		segmentHeader: header.Get(0),
 		values:        getBytes(sectionValues), postings: getBytes(sectionPostings), labelBits: getBytes(sectionLabels),
-		locations: getBytes(sectionLocations), nameData: getBytes(sectionNames),
+		locations: getBytes(sectionLocations), rowProducers: getBytes(sectionRowProducers), nameData: getBytes(sectionNames),
 		pairs:      mapped.GetSection[pairEntry](file, sectionPairs),
+		producers:  mapped.GetSection[uint64](file, sectionProducers),
 		schemas:    mapped.GetSection[schema](file, sectionSchemas),
 		fields:     mapped.GetSection[field](file, sectionFields),
 		nameStarts: mapped.GetSection[uint32](file, sectionNameStarts),
@@ -135,8 +129,6 @@ func LoadSegment(file *mapped.File) *Segment {
 	g.idSet = idSet{g.idBounds, mapped.GetSection[rankEntry](file, sectionIDGroups), mapped.GetSection[rankEntry](file, sectionIDWords), g.IsArchive}
 	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries()), g.rowCount}
 	g.hashes = mapped.GetSection[taggedHash](file, sectionHashes)
-	g.rowProducers, g.rowProducerWidth = getBytes(sectionRowProducers).Unverified, g.producerWidth
-	g.producers = mapped.GetSection[uint64](file, sectionProducers)
 	if g.IsArchive {
 		g.loadArchivedHash = func(row int) taggedHash {
 			id := g.findID(row)
@@ -223,16 +215,16 @@ func (g *Segment) FindMetrics(ids, metrics []uint32) int {
 
 // FindProducers implements Part. It runs for every written sample and verifies no row: a
 // producer decides only the order of a scan and who counts as lagging, never an answer.
-func (x *WriteIndex) FindProducers(ids []uint32, producers []uint64) int {
-	rows := findRows(&x.idSet, ids, producers)
-	count, width, data := len(rows), x.rowProducerWidth, x.rowProducers
+func (g *Segment) FindProducers(ids []uint32, producers []uint64) int {
+	rows := findRows(&g.idSet, ids, producers)
+	count, width, data := len(rows), g.producerWidth, g.rowProducers.Unverified
 	for position, row := range rows {
 		producers[position] = mapped.ReadBits(data, row*uint64(width), width)
 	}
 	var previous, producer uint64
 	for position, index := range producers[:count] {
 		if index != previous || position == 0 {
-			previous, producer = index, x.producers.Get(min(int(index), x.producers.Len()-1))
+			previous, producer = index, g.producers.Get(min(int(index), g.producers.Len()-1))
 		}
 		producers[position] = producer
 	}
