@@ -24,9 +24,9 @@ import (
 
 const (
 	// producerSetLifetime is how long, in milliseconds of event time, the producers of a
-	// selector are remembered at most.
+	// selector are current.
 	producerSetLifetime = 600_000
-	// A set with under 1/staleSetDivisor of its producers behind stays in use for staleSetLifetime more.
+	// Without a fault, a set with under 1/staleSetDivisor of its producers behind stays in use for staleSetLifetime more.
 	// Most of them would have to end, and not be replaced, before those were a majority.
 	staleSetLifetime, staleSetDivisor = 3000_000, 20
 	// Listing up to maxRelistedSeries costs no more than compiling a matcher for the new producers.
@@ -82,10 +82,13 @@ func (g *gate) recordError(err error) {
 	}
 }
 
+func (g *gate) isInRetryPeriod() bool {
+	return g.reportedAt.Add(-retryPeriod).UnixMilli() < g.faultEnd.Load()
+}
+
 // mayBeInterrupted reports that the first missing sample of a producer may still be retried after a fault.
 func (g *gate) mayBeInterrupted(producer *sendingProducer) bool {
-	faultEnd := g.faultEnd.Load()
-	return producer.CompleteThrough < faultEnd && g.reportedAt.UnixMilli() < faultEnd+retryPeriod.Milliseconds()
+	return producer.CompleteThrough < g.faultEnd.Load() && g.isInRetryPeriod()
 }
 
 // needsReport doubles the interval between the reports of one pane, which are large while rules wait.
@@ -225,7 +228,7 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		}
 	}
 	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
-		return len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
+		return !g.isInRetryPeriod() && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
 	}
 	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
 }

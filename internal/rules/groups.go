@@ -137,7 +137,11 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 		}
 		if !group.isRunning && !now.Before(group.resumeAt) {
 			members[group] = append(members[group], state)
+			continue
 		}
+		state.mutex.Lock()
+		state.health.setWaitCause(cmp.Or(state.health.waitCause, "the rule waits for the next batch of a catch-up"), now)
+		state.mutex.Unlock()
 	}
 	for group, whole := range members {
 		if !group.isSlow || len(isolated)+groupSplitCount > maxIsolatedGroups {

@@ -86,7 +86,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	if err != nil || !slices.ContainsFunc(held, func(state *alertRule) bool { return !isHeld(times, state) }) {
 		return false // The rules keep reporting what they wait for.
 	}
-	// Barriers reach partitions at different moments, so only the next epoch surely has what the markers vouch for.
+	// Barriers reach partitions at different moments, so only the next epoch surely has the samples that precede the markers.
 	if e.waitForSavedState(ctx) != nil {
 		return false
 	}

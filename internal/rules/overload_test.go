@@ -229,3 +229,26 @@ func TestFullStateQueueKeepsTheChanges(t *testing.T) {
 	node.advance(startTime + 2*pane)
 	require.Equal(t, []string{"a from 0", "b from 1"}, describeSent(node.dispatch()))
 }
+
+func TestExpiredProducerSetIsListedAgainOnlyIfItCouldHoldAStep(t *testing.T) {
+	f := newFixture(t, formatAlertRules("sum(load) > 0"))
+	node := f.startNode()
+	engine := node.recordQueries()
+	countListings := func(time int64, behindCount int) int {
+		f.behind, engine.queries = nil, nil
+		for host := range 2 * maxMatcherValues {
+			f.write("load", strconv.Itoa(host), time-1, 1)
+			if host < behindCount {
+				f.behind = append(f.behind, BehindProducer{watermark.BehindProducer{CompleteThrough: time - 1}, "", strconv.Itoa(host)})
+			}
+		}
+		node.advance(time)
+		return len(slices.DeleteFunc(engine.queries, func(text string) bool { return !strings.Contains(text, "by (job, instance)") }))
+	}
+	require.Equal(t, 1, countListings(startTime, 1))
+	require.Equal(t, 0, countListings(startTime+producerSetLifetime, 1))
+	require.Equal(t, 1, countListings(startTime+producerSetLifetime+pane, 30))
+	require.Equal(t, 0, countListings(startTime+3*producerSetLifetime+pane, 1))
+	node.evaluator.gate.recordFault()
+	require.Equal(t, 1, countListings(startTime+3*producerSetLifetime+2*pane, 1))
+}

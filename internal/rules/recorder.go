@@ -223,7 +223,7 @@ func (s *Service) loadBoundary(ctx context.Context, published topology.Published
 		start = min(start, since)
 		if request.rules[i].Since == 0 && request.err == nil {
 			// The expression may have values before the start, where the name has none. No search ends off the pane grid.
-			request.markers = []ingest.Sample{newMarker(checkedMetric, request.name, start-1, float64(start))}
+			request.markers = []ingest.Sample{newMarker(checkedMetric, request.name, start-1, float64(start-topology.LookbackDelta))}
 		}
 	}
 	request.after, request.through = start, start
@@ -256,7 +256,7 @@ func (s *Service) checkSettledSamples(ctx context.Context, published topology.Pu
 		}
 	}
 	times, err := s.evaluateChecks(withReservedCapacity(ctx), s.engine, published, checks)
-	if err != nil {
+	if err != nil || len(due) == 0 {
 		return err
 	}
 	samples := make([]ingest.Sample, len(due))
@@ -266,11 +266,11 @@ func (s *Service) checkSettledSamples(ctx context.Context, published topology.Pu
 			samples[i].Value = float64(time)
 		}
 	}
-	err = s.saveSamples(ctx, samples)
-	for i := 0; err == nil && i < len(due); i++ {
+	refusal, err := s.appendChunk(ctx, samples)
+	for i := 0; err == nil && refusal == nil && i < len(due); i++ {
 		due[i].checkedAt = samples[i].Timestamp
 	}
-	return err
+	return cmp.Or(err, refusal)
 }
 
 // getFinalTime returns the time through which the points of a name can be stored now.
