@@ -157,6 +157,29 @@ func (c *candidate) measurePrice() Price {
 	return price
 }
 
+// byteFactorKey is equal for summaries of one metric that are probably of equal size.
+type byteFactorKey struct {
+	merge      compiler.Merge
+	groupCount float64
+	paneWidth  int64
+}
+
+// correctBytes returns the measured bytes of c, or c.Bytes corrected by the last measurement of an equal
+// summary. Otherwise one that exceeded its estimate would be replaced by such a summary, or return.
+func (c *candidate) correctBytes() int64 {
+	if len(c.size.samples) == 0 || c.size.samples[0] == nil {
+		return c.Bytes
+	}
+	factors, key := &c.size.samples[0].byteFactors, byteFactorKey{c.summary.Merge, c.size.groupCount, c.paneWidth}
+	if hasTiles(c.status) {
+		factors.Store(key, float64(c.measurePrice().Bytes)/float64(c.Bytes))
+	}
+	if factor, found := factors.Load(key); found {
+		return int64(factor.(float64) * float64(c.Bytes))
+	}
+	return c.Bytes
+}
+
 // measureQuantities returns what the owner has counted for a summary.
 func measureQuantities(status *summary.Status) (measured quantities) {
 	measured[groupBytes], measured[cellBytes] = float64(status.Bytes-status.CellBytes), float64(status.CellBytes)

@@ -65,8 +65,6 @@ type profile struct {
 	// listGeneralizations returns the summaries that the compiler can derive this one from, itself first.
 	listGeneralizations func() []generalization
 	size                atomic.Pointer[size]
-	// byteFactor is the last ratio of measured to estimated bytes. It keeps a summary that did not fit from entering the plan again.
-	byteFactor atomic.Pointer[float64]
 }
 
 type generalization struct {

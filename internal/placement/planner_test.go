@@ -56,7 +56,7 @@ func (p *testPlanner) describePanel(text string, step int64) summary.Usage {
 	require.NoError(p, err)
 	usage := assumeDemand(plan.ListSummaries()[0]).last
 	usage.PaneWidth, usage.Steps = step, cell.GetPanes(0, usage.MaxAge, step)
-	p.loadStatistics(p.Context(), topology.Epoch{}, usage.Summary, time.Hour)
+	p.loadStatistics(p.Context(), topology.Epoch{}, usage, (*statistics).canPriceScan)
 	return usage
 }
 

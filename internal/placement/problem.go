@@ -296,12 +296,7 @@ func (p *problem) addCandidate(proposed *proposal, g grid, horizon time.Duration
 	c.Price = marginal.getPrice(g.paneWidth)
 	c.WarmUpCPU = p.estimateScan(c.profile, c.size, g)
 	cost := c.UpkeepCores + placementOverhead + minCoresPerByte*float64(c.Bytes)
-	if hasTiles(status) {
-		c.byteFactor.Store(new(float64(c.measurePrice().Bytes) / float64(c.Bytes)))
-	}
-	if factor := c.byteFactor.Load(); factor != nil {
-		c.Bytes = int64(*factor * float64(c.Bytes))
-	}
+	c.Bytes = c.correctBytes()
 	priced := solver.Candidate{Cost: cost, EntryCost: c.WarmUpCPU / horizon.Seconds(), Bytes: c.Bytes}
 	if status != nil {
 		priced.IsCurrent = status.Placement.RetainedPanes == g.paneCount

@@ -143,7 +143,7 @@ const unknownScanCost = time.Second
 // EstimateScan implements summary.Policy.
 func (s *Service) EstimateScan(ctx context.Context, epoch topology.Epoch, usage summary.Usage) (cost time.Duration, bytes int64) {
 	e := s.estimator
-	e.loadStatistics(ctx, epoch, usage.Summary, maxSampleAge)
+	e.loadStatistics(ctx, epoch, usage, (*statistics).canPriceScan)
 	read := e.getProfile(usage.Summary)
 	readSize := e.getSize(read)
 	if !read.isPinned && slices.Contains(readSize.samples, nil) {
@@ -189,7 +189,7 @@ func (s *Service) renewStatistics(ctx context.Context, demands []demand) {
 	published, err := s.config.Cluster.ReadEpoch(ctx)
 	for _, d := range demands {
 		if err == nil && ctx.Err() == nil && d.paneWidth > 0 {
-			s.estimator.loadStatistics(ctx, published.Epoch, d.last.Summary, 0)
+			s.estimator.loadStatistics(ctx, published.Epoch, d.last, (*statistics).isCurrent)
 		}
 	}
 }

@@ -41,6 +41,8 @@ type statistics struct {
 	oldestTime int64
 	// usedLabels is the set of labels by which reads group or filter. It outlives a sample.
 	usedLabels *sync.Map
+	// byteFactors has, by byteFactorKey, the last ratio of a summary's measured to its estimated bytes.
+	byteFactors sync.Map
 }
 
 // column is one label of a sample. The value with the code 0 is the empty one.
@@ -161,20 +163,32 @@ func findPopulation(matchers []*labels.Matcher, partitionLabel string) populatio
 	return population{fmt.Sprint(matchers), matchers}
 }
 
-// loadStatistics samples the populations of a summary that have no statistics, or none
-// that expired less than tolerance ago. After a failure the earlier ones stay.
-func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, target compiler.Summary, tolerance time.Duration) {
-	for _, p := range e.getProfile(target).populations {
+func (s *statistics) isCurrent() bool { return time.Since(s.sampledAt) < s.lifetime }
+
+// canPriceScan spares a read the wait for a new sample of a large metric. It distrusts an
+// empty sample, since a recorded metric gains all its series at once.
+func (s *statistics) canPriceScan() bool {
+	switch s.rowCount {
+	case 0:
+		return time.Since(s.sampledAt) < tickInterval
+	case sampleSize:
+		return time.Since(s.sampledAt) < 2*maxSampleAge
+	}
+	return s.isCurrent()
+}
+
+// loadStatistics samples the populations of a read that have no usable statistics. After a failure the earlier ones stay.
+func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, read summary.Usage, isUsable func(*statistics) bool) {
+	for _, p := range e.getProfile(read.Summary).populations {
 		old, found := e.statistics.Get(p.key)
-		if found && time.Since(old.sampledAt) < old.lifetime+tolerance {
+		if found && isUsable(old) {
 			continue
 		}
 		_, _, _ = e.samplings.Do(p.key, func() (any, error) {
-			// With the origin of its read, a sample would wait behind all scans of that shape. Reserved
-			// work also goes to the leaders, whose connections are open.
-			sample, err := e.summaries.SampleSeries(work.WithOrigin(ctx, work.Origin{IsReserved: true}), epoch, summary.Selection{
-				MatcherSets: [][]*labels.Matcher{p.matchers}, MinTime: epoch.Watermark - activeTime.Milliseconds(), MaxTime: epoch.Watermark, Limit: sampleSize,
-			})
+			sample, err := e.samplePopulation(ctx, epoch, p, epoch.Watermark)
+			if err == nil && len(sample.Series) == 0 && read.Steps.Start < epoch.Watermark {
+				sample, err = e.samplePopulation(ctx, epoch, p, read.Steps.Start)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -190,4 +204,13 @@ func (e *estimator) loadStatistics(ctx context.Context, epoch topology.Epoch, ta
 			return nil, nil
 		})
 	}
+}
+
+// samplePopulation samples the series that are active at any step from minTime on.
+func (e *estimator) samplePopulation(ctx context.Context, epoch topology.Epoch, p population, minTime int64) (summary.SeriesSample, error) {
+	// With the origin of its read, a sample would wait behind all scans of that shape. Reserved
+	// work also goes to the leaders, whose connections are open.
+	return e.summaries.SampleSeries(work.WithOrigin(ctx, work.Origin{IsReserved: true}), epoch, summary.Selection{
+		MatcherSets: [][]*labels.Matcher{p.matchers}, MinTime: minTime - activeTime.Milliseconds(), MaxTime: epoch.Watermark, Limit: sampleSize,
+	})
 }
