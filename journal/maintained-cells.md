@@ -1,5 +1,7 @@
 # Layout and versioning of maintained cells
 
+[packed-tiles.md](packed-tiles.md) continues this entry.
+
 ## Problem
 
 A panel reads up to 600 groups by 241 steps out of 3,600 groups, and should take under 1 ms. Reads must keep their epoch while the owner advances. Late samples arrive in every epoch and change cells of the last 40 panes or more.
