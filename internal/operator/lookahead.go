@@ -36,8 +36,6 @@ const (
 type cachedLookahead struct {
 	window.Lookahead
 	source sourceKey
-	// lagClass separates the readers that stay over maxLookaheadDelay behind the watermark.
-	lagClass int64
 	// missedCount counts the series that were scanned since the last restart, for lack of a width or a window end.
 	missedCount int
 	// ids is in the order of the shard or, if isInherited is set, of its predecessor.
@@ -212,21 +210,33 @@ func (l *lookaheadScanner) readsBefore(cutoff int64) bool {
 	return slices.ContainsFunc(l.columns, func(c window.Column) bool { return l.ends.Start-c.Spec.Width+1 < cutoff })
 }
 
+// findNearestLookahead returns the index of the lookahead of source that is nearest to l.ends, or -1.
+// hasOthers reports one that is over maxLookaheadDelay ahead.
+func (l *lookaheadScanner) findNearestLookahead(source sourceKey) (nearest int, hasOthers bool) {
+	nearest, minDistance := -1, int64(math.MaxInt64)
+	for index, cached := range l.shard.lookaheads {
+		switch delay := cached.newestEnd - l.ends.Start; {
+		case cached.source != source:
+		case delay > maxLookaheadDelay:
+			hasOthers = true
+		case max(delay, -delay) < minDistance:
+			nearest, minDistance = index, max(delay, -delay)
+		}
+	}
+	return nearest, hasOthers
+}
+
 // prepareLookahead is findLookahead for the lookaheads of the shard.
 func (l *lookaheadScanner) prepareLookahead(source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
-	var lagClass int64
-	if source.lookahead.LongWidth == 0 {
-		lagClass = max(l.reader.Epoch().Watermark-source.offset-l.ends.Start, 0) / maxLookaheadDelay
-	}
-	index := slices.IndexFunc(l.shard.lookaheads, func(cached *cachedLookahead) bool { return cached.source == source && cached.lagClass == lagClass })
-	if index < 0 {
-		return l.createLookahead(source, lagClass, ids)
+	index, hasOthers := l.findNearestLookahead(source)
+	switch {
+	case index < 0 && hasOthers && (l.ends.Count > 1 || source.lookahead.LongWidth > 0):
+		l.cause = causeDelay // A catch-up soon reaches the others.
+		return nil, nil
+	case index < 0:
+		return l.createLookahead(source, ids)
 	}
 	cached := l.shard.lookaheads[index]
-	l.cause = causeDelay
-	if cached.newestEnd-l.ends.Start > maxLookaheadDelay {
-		return nil, nil
-	}
 	firstEnd, through, lastEnd := cached.GetRange()
 	hasWindows := l.ends.Start >= firstEnd && !slices.ContainsFunc(l.columns, func(c window.Column) bool { return !cached.HasWidth(c.Spec.Width) })
 	isCovered := l.findRows(cached, ids) && hasWindows
@@ -307,13 +317,9 @@ func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesI
 }
 
 // createLookahead returns nil if there is no room, or if it would probably not be used again.
-func (l *lookaheadScanner) createLookahead(source sourceKey, lagClass int64, ids []store.SeriesID) (*cachedLookahead, error) {
+func (l *lookaheadScanner) createLookahead(source sourceKey, ids []store.SeriesID) (*cachedLookahead, error) {
 	if !l.isRecurring {
 		l.cause = causeRebuild
-		return nil, nil
-	}
-	if lagClass > 0 && l.ends.Count > 1 { // A catch-up soon leaves its class.
-		l.cause = causeDelay
 		return nil, nil
 	}
 	if !l.isRepeated && source.lookahead.LongWidth == 0 {
@@ -324,7 +330,7 @@ func (l *lookaheadScanner) createLookahead(source sourceKey, lagClass int64, ids
 		l.cause = causeFullCache
 		return nil, nil
 	}
-	cached := &cachedLookahead{Lookahead: *window.NewLookahead(source.lookahead, 0), source: source, lagClass: lagClass, newestEnd: l.ends.End()}
+	cached := &cachedLookahead{Lookahead: *window.NewLookahead(source.lookahead, 0), source: source, newestEnd: l.ends.End()}
 	l.recordWidths(cached)
 	// A random first length spreads the later recordings evenly over the panes.
 	l.restartLookahead(cached, ids, max(l.ends.End(), l.ends.Start+rand.Int64N(cached.getSpan()/topology.PaneWidth+1)*topology.PaneWidth))

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"math"
 	"slices"
 
 	"panedb/internal/exactsum"
@@ -25,17 +26,32 @@ type digest struct {
 	count         int32
 	first, last   timedValue
 	// resets has the timestamp of each sample below its predecessor, and the value of that predecessor.
-	resets []timedValue
-	// high+low is the exact sum.
-	high, low float64
-	// extremeKey is the largest encodeKey. Some sample from extremeTime on has it.
-	extremeKey, extremeTime int64
+	// It is nil for most series.
+	resets *[]timedValue
+	// words has the two terms of the exact sum or, for extremes, the bits of getExtreme.
+	words [2]uint64
+}
+
+func (d *digest) listResets() []timedValue {
+	if d.resets == nil {
+		return nil
+	}
+	return *d.resets
+}
+
+func (d *digest) getSum() (high, low float64) {
+	return math.Float64frombits(d.words[0]), math.Float64frombits(d.words[1])
+}
+
+// getExtreme returns the largest encodeKey. Some sample from timestamp on has it.
+func (d *digest) getExtreme() (key, timestamp int64) {
+	return int64(d.words[0]) ^ nanKey, int64(d.words[1])
 }
 
 // appendBounds adds count samples, which follow those of d, but not their aggregates.
 func (d *digest) appendBounds(kind LookaheadKind, count int, first, last timedValue) {
 	if d.count == 0 {
-		d.first, d.extremeKey = first, nanKey
+		d.first = first
 	} else if kind == counterKind && first.value < d.last.value {
 		d.appendReset(first.timestamp, d.last.value)
 	}
@@ -44,22 +60,22 @@ func (d *digest) appendBounds(kind LookaheadKind, count int, first, last timedVa
 }
 
 func (d *digest) appendReset(timestamp int64, previous float64) {
-	if len(d.resets) == maxDigestResets {
+	if len(d.listResets()) == maxDigestResets {
 		d.isUnsupported = true
 		return
 	}
-	d.resets = append(d.resets, timedValue{timestamp, previous})
+	d.resets = new(append(d.listResets(), timedValue{timestamp, previous}))
 }
 
 func (d *digest) addTerms(terms ...float64) {
-	var isExact bool
-	d.high, d.low, isExact = exactsum.AddToWords(d.high, d.low, terms)
-	d.isUnsupported = d.isUnsupported || !isExact
+	high, low := d.getSum()
+	high, low, isExact := exactsum.AddToWords(high, low, terms)
+	d.words, d.isUnsupported = [2]uint64{math.Float64bits(high), math.Float64bits(low)}, d.isUnsupported || !isExact
 }
 
 func (d *digest) addExtreme(key, timestamp int64) {
-	if key >= d.extremeKey {
-		d.extremeKey, d.extremeTime = key, timestamp
+	if extremeKey, _ := d.getExtreme(); key >= extremeKey {
+		d.words = [2]uint64{uint64(key ^ nanKey), uint64(timestamp)}
 	}
 }
 
@@ -79,7 +95,8 @@ func (d *digest) appendSamples(kind LookaheadKind, added samples) {
 		d.addTerms(added.values...)
 	case minimumKind, maximumKind:
 		largest, index := findLargestKey(added.values, kind.getInversion()), count-1
-		for largest >= d.extremeKey && encodeKey(added.values[index], kind.getInversion()) != largest {
+		extremeKey, _ := d.getExtreme()
+		for largest >= extremeKey && encodeKey(added.values[index], kind.getInversion()) != largest {
 			index--
 		}
 		d.addExtreme(largest, added.timestamps[index])
@@ -116,13 +133,16 @@ func (d *digest) removeSamples(kind LookaheadKind, edge samples, count int) bool
 	d.count, d.first = d.count-int32(count), edge.getSample(count)
 	switch kind {
 	case counterKind:
-		d.resets = slices.DeleteFunc(d.resets, func(reset timedValue) bool { return reset.timestamp <= d.first.timestamp })
+		if d.resets != nil {
+			*d.resets = slices.DeleteFunc(*d.resets, func(reset timedValue) bool { return reset.timestamp <= d.first.timestamp })
+		}
 	case sumKind:
 		for _, value := range edge.values[:count] {
 			d.addTerms(-value)
 		}
 	case minimumKind, maximumKind:
-		return d.extremeTime >= d.first.timestamp
+		_, extremeTime := d.getExtreme()
+		return extremeTime >= d.first.timestamp
 	}
 	return true
 }
@@ -137,9 +157,10 @@ func (d *digest) appendSubstitutes(kind LookaheadKind, target *samples) {
 		target.timestamps, target.values = append(target.timestamps, first.timestamp), append(target.values, first.value)
 		return
 	case kind == sumKind:
-		first.value, last.value = d.high, d.low
+		first.value, last.value = d.getSum()
 	case kind == minimumKind || kind == maximumKind:
-		first.value = decodeKey(d.extremeKey, kind.getInversion())
+		extremeKey, _ := d.getExtreme()
+		first.value = decodeKey(extremeKey, kind.getInversion())
 	}
 	target.timestamps, target.values = append(target.timestamps, first.timestamp, last.timestamp), append(target.values, first.value, last.value)
 }

@@ -36,9 +36,7 @@ func (r *Recorder) prefetchRun(index int) {
 		next := &r.target.runs[index]
 		last := next.samples.getCount() - 1
 		prefetchSlice(next.samples.words[max(len(next.samples.words)-1, 0):])
-		next.values.prefetchBases()
-		next.values.prefetchRow(last)
-		next.values.prefetchRow(last + 1)
+		next.values.prefetchRows(last, last+1)
 	}
 }
 

@@ -53,7 +53,7 @@ func (l *digestList) setTarget(width, firstEnd, lastEnd, cutoff int64) {
 func (l *digestList) measureBytes() int {
 	total := len(l.digests) * int(unsafe.Sizeof(digest{}))
 	for i := range l.digests {
-		total += cap(l.digests[i].resets) * int(unsafe.Sizeof(timedValue{}))
+		total += cap(l.digests[i].listResets()) * int(unsafe.Sizeof(timedValue{}))
 	}
 	return total
 }
@@ -171,7 +171,7 @@ func (r *Recorder) addLongRow(d *digest, left, right samples) {
 		from, _ := slices.BinarySearch(resets, index)
 		to, _ := slices.BinarySearch(resets, index+1)
 		r.series.resets = slices.Delete(resets, from, to)
-		r.interiorResets = d.resets
+		r.interiorResets = d.listResets()
 	}
 	r.addRow(rowTraits{omitted, d.isUnsupported, noMarker})
 	r.interiorResets = nil

@@ -17,15 +17,14 @@ import (
 //	1, 2, 4       bases, slopes, deltas     (base + slope*ordinal + delta) / divisor
 //	8             values
 //
-// Each column has a float64 base and, if hasSlopes is set, a float32 slope.
+// Each column has a float64 base and, for a counter, a float32 slope. They take headerBytes.
 type packedValues struct {
-	data                       []byte
-	columnCount                int32
-	elementBytes, divisorIndex uint8
-	hasSlopes                  bool
+	data                                    []byte
+	columnCount                             int32
+	elementBytes, headerBytes, divisorIndex uint8
 }
 
-const constantBytes, floatBytes = 0, 8
+const constantBytes, slopeBytes, floatBytes = 0, 4, 8
 
 // packingDivisors are the usual resolutions of counters and gauges.
 var packingDivisors = [...]float64{1, 1e2, 1e3, 1e6}
@@ -46,19 +45,15 @@ func allocateBytes(memory *slab, capacity int) []byte {
 
 // getRowOffset returns the position of a row in data.
 func (p *packedValues) getRowOffset(row int) int {
-	columnBytes := row * int(p.elementBytes)
-	if p.hasSlopes {
-		columnBytes += 8 + 4
-	} else if p.elementBytes != floatBytes {
-		columnBytes += 8
-	}
-	return columnBytes * int(p.columnCount)
+	return (int(p.headerBytes) + row*int(p.elementBytes)) * int(p.columnCount)
 }
+
+func (p *packedValues) hasSlopes() bool { return p.headerBytes > floatBytes }
 
 func (p *packedValues) getBases() []float64 { return viewAs[float64](p.data[:8*p.columnCount]) }
 
 func (p *packedValues) getSlopes() []float32 {
-	if !p.hasSlopes {
+	if !p.hasSlopes() {
 		return zeroSlopes[:p.columnCount]
 	}
 	return viewAs[float32](p.data[8*p.columnCount : 12*p.columnCount])
@@ -86,30 +81,34 @@ func packValue(value, predicted, divisor float64) (delta int32, changedBits uint
 // getValues returns len(buffer) values of a kept sample from firstColumn on. It may use buffer.
 func (r *run) getValues(sample, firstColumn int, buffer []float64) []float64 {
 	p := &r.values
-	if p.elementBytes == constantBytes {
-		return p.getBases()[firstColumn:][:len(buffer)]
-	}
-	elements := p.getElements(sample, firstColumn, len(buffer))
-	if p.elementBytes == floatBytes {
-		return viewAs[float64](elements)
-	}
-	bases, slopes := p.getBases()[firstColumn:], p.getSlopes()[firstColumn:]
-	switch ordinal, divisor := float64(r.samples.get(sample).getOrdinal()), packingDivisors[p.divisorIndex]; {
-	case unpackVectors(buffer, bases, slopes, elements, ordinal, divisor):
-	case p.elementBytes == 1:
-		unpackDeltas(buffer, bases, slopes, viewAs[int8](elements), ordinal, divisor)
-	case p.elementBytes == 2:
-		unpackDeltas(buffer, bases, slopes, viewAs[int16](elements), ordinal, divisor)
+	switch p.elementBytes {
+	case constantBytes:
+		return viewAs[float64](p.data)[firstColumn:][:len(buffer)]
+	case floatBytes:
+		return viewAs[float64](p.data)[sample*int(p.columnCount)+firstColumn:][:len(buffer)]
+	case 1:
+		unpackDeltas[int8](r, sample, firstColumn, buffer)
+	case 2:
+		unpackDeltas[int16](r, sample, firstColumn, buffer)
 	default:
-		unpackDeltas(buffer, bases, slopes, viewAs[int32](elements), ordinal, divisor)
+		unpackDeltas[int32](r, sample, firstColumn, buffer)
 	}
 	return buffer
 }
 
-func unpackDeltas[T int8 | int16 | int32](output, bases []float64, slopes []float32, deltas []T, ordinal, divisor float64) {
-	output, bases, slopes = output[:len(deltas)], bases[:len(deltas)], slopes[:len(deltas)]
+func unpackDeltas[T int8 | int16 | int32](r *run, sample, firstColumn int, output []float64) {
+	p := &r.values
+	deltas, bases := viewAs[T](p.data[p.getRowOffset(sample):])[firstColumn:][:len(output)], viewAs[float64](p.data)[firstColumn:][:len(output)]
+	slopes, ordinal, divisor := p.getSlopes()[firstColumn:][:len(output)], float64(r.samples.get(sample).getOrdinal()), packingDivisors[p.divisorIndex]
+	if prefersVectors(len(output)) {
+		unpackVectors(output, bases, slopes, p.getElements(sample, firstColumn, len(output)), ordinal, divisor)
+		return
+	}
 	for i, delta := range deltas {
-		output[i] = (predictValue(bases[i], slopes[i], ordinal) + float64(delta)) / divisor
+		output[i] = predictValue(bases[i], slopes[i], ordinal) + float64(delta)
+		if divisor != 1 {
+			output[i] /= divisor
+		}
 	}
 }
 
@@ -166,13 +165,24 @@ func prefetchSlice[T any](elements []T) {
 	}
 }
 
-func (p *packedValues) prefetchBases() { prefetchSlice(p.data[:p.getRowOffset(0)]) }
-
-// prefetchRow does nothing for a row outside the capacity.
-func (p *packedValues) prefetchRow(row int) {
-	if end := p.getRowOffset(row + 1); row >= 0 && end <= cap(p.data) {
-		prefetchSlice(p.data[p.getRowOffset(row):end])
+// prefetchRows starts to load the header and two rows, which may be outside the array.
+func (p *packedValues) prefetchRows(first, second int) {
+	const cacheLineBytes = 64
+	data := p.data[:cap(p.data)]
+	if len(data) == 0 {
+		return
 	}
+	headerBytes, rowBytes := p.getRowOffset(0), int(p.elementBytes)*int(p.columnCount)
+	firstRow := unsafe.Pointer(&data[min(uint(headerBytes+first*rowBytes), uint(len(data)-1))])
+	secondRow := unsafe.Pointer(&data[min(uint(headerBytes+second*rowBytes), uint(len(data)-1))])
+	if rowBytes <= cacheLineBytes/2 && headerBytes <= cacheLineBytes/2 {
+		// Such a header mostly shares a line with the end of run.samples.
+		cpu.Prefetch(firstRow, secondRow)
+		return
+	}
+	prefetchSlice(data[:headerBytes])
+	cpu.PrefetchRange(firstRow, rowBytes)
+	cpu.PrefetchRange(secondRow, rowBytes)
 }
 
 // packer writes packedValues. It reuses its buffers.
@@ -205,7 +215,7 @@ func (k *packer) packValues(values []float64, samples []keptSample, columnCount,
 		}
 	default:
 		copy(p.getBases(), k.bases)
-		if p.hasSlopes {
+		if p.hasSlopes() {
 			copy(p.getSlopes(), k.slopes)
 		}
 		p.storeDeltas(p.data[p.getRowOffset(0):], k.deltas, rowCount)
@@ -216,7 +226,7 @@ func (k *packer) packValues(values []float64, samples []keptSample, columnCount,
 // selectFormat returns packedValues without data. For a format with deltas, it leaves them in k.
 func (k *packer) selectFormat(values []float64, samples []keptSample) packedValues {
 	if len(samples) >= minPackedSampleCount && hasConstantColumns(values, len(samples)) {
-		return packedValues{elementBytes: constantBytes}
+		return packedValues{elementBytes: constantBytes, headerBytes: floatBytes}
 	}
 	k.ordinals = sliceutil.Resize(k.ordinals, len(samples))
 	for row, sample := range samples {
@@ -226,7 +236,10 @@ func (k *packer) selectFormat(values []float64, samples []keptSample) packedValu
 		if len(samples) == 0 || !k.computeDeltas(values, divisor) {
 			continue
 		}
-		p := packedValues{elementBytes: 4, divisorIndex: uint8(index), hasSlopes: k.isCounter}
+		p := packedValues{elementBytes: 4, headerBytes: floatBytes, divisorIndex: uint8(index)}
+		if k.isCounter {
+			p.headerBytes += slopeBytes
+		}
 		if len(samples) >= minPackedSampleCount {
 			const extensionMargin = 2
 			p.elementBytes = findElementBytes(k.deltas, extensionMargin)

@@ -94,17 +94,15 @@ func (r *selectedRun) appendRows(ranges []RowRange) []RowRange {
 
 // locateWindows appends the bounds of r to p.bounds, and prefetches the values there.
 func (p *Replayer) locateWindows(r *run, ends matrix.Steps, columns []Column) {
-	r.values.prefetchBases()
 	for step := range ends.Count {
 		age := p.lookahead.lastEnd - ends.Time(step)
 		last := r.samples.countOlder(age) - 1
-		r.values.prefetchRow(last)
 		p.bounds = append(p.bounds, last)
 		for i := range columns {
 			first := r.samples.countOlder(min(age+columns[i].Spec.Width, p.expiredAge))
 			p.bounds = append(p.bounds, first)
-			if p.lookahead.key.Kind != instantKind {
-				r.values.prefetchRow(first)
+			if i%2 == 0 || i == len(columns)-1 {
+				r.values.prefetchRows(p.bounds[len(p.bounds)-2], first)
 			}
 		}
 	}
@@ -190,7 +188,9 @@ func (p *Replayer) evaluateWindow(spec *Spec, first int, points []float64) bool 
 	default:
 		p.evaluateExtremes(first, points)
 	}
-	p.repairEndedRows(spec, first, points)
+	if len(p.run.endedRows) > 0 {
+		p.repairEndedRows(spec, first, points)
+	}
 	return true
 }
 

@@ -100,15 +100,13 @@ func reduceKeyVectors(values []float64, inversion int64) (largest int64, done in
 }
 
 // minRowCount is the number of rows from which a masked vector is faster than a loop.
-const minRowCount = 3
+const minRowCount = 5
 
-// unpackVectors is unpackDeltas. It reports whether it ran.
-func unpackVectors(output, bases []float64, slopes []float32, elements []byte, ordinal, divisor float64) bool {
-	if !useVectors || len(output) < minRowCount {
-		return false
-	}
+func prefersVectors(rowCount int) bool { return useVectors && rowCount >= minRowCount }
+
+// unpackVectors is the loop of unpackDeltas. It requires prefersVectors.
+func unpackVectors(output, bases []float64, slopes []float32, elements []byte, ordinal, divisor float64) {
 	unpackAVX512(output, &bases[0], &slopes[0], elements, ordinal, divisor)
-	return true
 }
 
 // packColumnVectors is packColumn.
@@ -121,7 +119,7 @@ func packColumnVectors(deltas []int32, values, ordinals []float64, base, slope, 
 
 // extrapolateRowVectors is extension.extrapolate for counters without resets.
 func (x *extension) extrapolateRowVectors(points, firsts, lasts []float64, divisor float64) int {
-	if !useVectors || len(points) < minRowCount {
+	if !prefersVectors(len(points)) {
 		return 0
 	}
 	extrapolateRowsAVX512(x, points, firsts, lasts, divisor, zeroMargin)

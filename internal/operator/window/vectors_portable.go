@@ -15,7 +15,9 @@ func skipNonDecreasing([]float64) int { return 1 }
 
 func reduceKeyVectors([]float64, int64) (largest int64, done int) { return nanKey, 0 }
 
-func unpackVectors(_, _ []float64, _ []float32, _ []byte, _, _ float64) bool { return false }
+func prefersVectors(int) bool { return false }
+
+func unpackVectors(_, _ []float64, _ []float32, _ []byte, _, _ float64) {}
 
 func packColumnVectors(_ []int32, _, _ []float64, _, _, _ float64) (isExact, hasRun bool) {
 	return false, false
