@@ -93,8 +93,9 @@ type Request struct {
 	// IsOneOff marks a request for which nothing is kept.
 	IsOneOff bool
 	// FetchesSources says that the caller calls Refresh.FetchSources, which shares reads between queries.
-	// Such a request may be prefetched.
 	FetchesSources bool
+	// HasFixedEpoch marks a request that does not simply take the newest epoch.
+	HasFixedEpoch bool
 	// A Variant other than 0 identifies the steps of PrependSteps that begin the result. Plan
 	// has the same values only from the time ExactFrom.
 	Variant   uint64

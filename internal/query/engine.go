@@ -270,8 +270,8 @@ func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan prepare
 	if result, err := run.forwardQuery(plan.Plan, steps); result != nil || err != nil {
 		return result, err
 	}
-	// The reads of a few instances are small, and one call carries them all.
-	run.fetchesSources = request.At == nil && plan.getPinnedValues() == nil
+	// The reads of a few instances and those of rules are rebuilt, and one fan-out carries them all.
+	run.fetchesSources = !work.GetOrigin(ctx).IsReserved && plan.getPinnedValues() == nil
 	if request.prefix.stepCount > 0 {
 		return run.evaluateWithPrefix(plan.Plan, steps)
 	}

@@ -62,7 +62,8 @@ func (v *evaluation) isSubtreeRoot(node *compiler.Node, steps matrix.Steps) bool
 func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) graph.Request {
 	return graph.Request{
 		Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, Variant: v.request.prefix.getVariant(),
-		ExactFrom: v.request.prefix.exactFrom, IsRule: v.request.isBatched, IsOneOff: v.request.isOneOff, FetchesSources: v.fetchesSources,
+		ExactFrom: v.request.prefix.exactFrom, IsRule: v.request.isBatched, IsOneOff: v.request.isOneOff,
+		FetchesSources: v.fetchesSources, HasFixedEpoch: v.request.At != nil,
 	}
 }
 
