@@ -94,8 +94,8 @@ type Request struct {
 	IsOneOff bool
 	// FetchesSources says that the caller calls Refresh.FetchSources, which shares reads between queries.
 	FetchesSources bool
-	// HasFixedEpoch marks a request that does not simply take the newest epoch.
-	HasFixedEpoch bool
+	// IsInternal marks a request that the server makes for itself, so it has no period.
+	IsInternal bool
 	// A Variant other than 0 identifies the steps of PrependSteps that begin the result. Plan
 	// has the same values only from the time ExactFrom.
 	Variant   uint64
@@ -188,7 +188,7 @@ func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *R
 	g.mutex.Unlock()
 	if !hasAnswer {
 		// The size of a new source is unknown, and only the graph shares its read.
-		mayShareReads := hasLargeSource || request.FetchesSources && !request.IsOneOff && g.acceptsAnswer(request.getKey())
+		mayShareReads := hasLargeSource || request.FetchesSources && g.acceptsAnswer(request.getKey())
 		if request.Plan.Kind == compiler.KindSummary || !mayShareReads {
 			return nil
 		}

@@ -54,7 +54,7 @@ func (g *Graph) announceEpoch(epoch topology.Epoch) {
 }
 
 // canPrefetch excludes the requests that have no home node, where all their repeats would arrive.
-func (r Request) canPrefetch() bool { return r.FetchesSources && !r.HasFixedEpoch && !r.IsOneOff }
+func (r Request) canPrefetch() bool { return r.FetchesSources && !r.IsInternal }
 
 // schedulePrefetch is called after recordRequest. It requires the mutex.
 func (g *Graph) schedulePrefetch(requested *answer) {

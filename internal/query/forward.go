@@ -24,7 +24,7 @@ import (
 //
 //	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta)
 //	          varint(span) varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
-//	          varint(lagging producers) bool(ignores views) bool(is one-off) bool(may restart) prefix
+//	          varint(lagging producers) bool(ignores views) bool(is prefix) bool(may restart) prefix
 //	prefix  = text(query) uvarint(steps) varint(exact from)
 //	reply   = counts stageCount*varint(duration in ns) text(error ID) (text(error) | matrix texts(warnings) texts(infos))
 //	texts   = uvarint(n) n*text
@@ -140,7 +140,7 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 		encoder.Varint(number)
 	}
 	encoder.Bool(request.ignoresViews)
-	encoder.Bool(request.isOneOff)
+	encoder.Bool(request.isPrefix)
 	encoder.Bool(request.mayRestart)
 	encoder.Text(request.prefix.query)
 	encoder.Count(request.prefix.stepCount)
@@ -159,7 +159,7 @@ func decodeForwarded(data []byte) (request Request, steps matrix.Steps, publishe
 	steps = cell.DecodeSteps(decoder)
 	published.Number, published.Watermark = decoder.Uvarint(), decoder.Varint()
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
-	request.ignoresViews, request.isOneOff, request.mayRestart = decoder.Bool(), decoder.Bool(), decoder.Bool()
+	request.ignoresViews, request.isPrefix, request.mayRestart = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	request.prefix = prefix{decoder.Text(), int(min(decoder.Uvarint(), uint64(steps.Count))), decoder.Varint()}
 	return request, steps, published, decoder.Finish()
 }

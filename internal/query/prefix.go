@@ -1,14 +1,17 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
 	"panedb/internal/graph"
 	"panedb/internal/matrix"
+	"panedb/internal/panics"
 	"panedb/internal/topology"
 )
 
@@ -102,18 +105,30 @@ func (v *evaluation) evaluateWithPrefix(plan *compiler.Plan, steps matrix.Steps)
 		result.Matrix = points
 		return v.finishResult(result, err)
 	}
-	tail, err := v.evaluatePlan(plan, steps.Slice(v.request.prefix.stepCount, steps.Count))
+	ctx, cancel := context.WithCancel(v.ctx)
+	defer cancel()
+	var head *Result
+	var group errgroup.Group
+	request := v.request
+	group.Go(func() error {
+		return panics.Catch(func() (err error) {
+			head, err = v.engine.executeSegments(ctx, request.getPrefixRequest(), v.published, steps.Slice(0, request.prefix.stepCount))
+			return err
+		})
+	})
+	tail, err := v.evaluatePlan(plan, steps.Slice(request.prefix.stepCount, steps.Count))
 	if err != nil {
-		return nil, err
+		cancel()
 	}
-	original := Request{Query: v.request.prefix.query, Start: v.request.Start, End: v.request.End, Step: v.request.Step, span: v.request.span, isOneOff: graph.IsSupported(root)}
-	original.mayRestart = v.request.mayRestart
-	head, err := v.engine.executeSegments(v.ctx, original, v.published, steps.Slice(0, v.request.prefix.stepCount))
-	if err != nil {
+	if err := cmp.Or(err, group.Wait()); err != nil {
 		return nil, err
 	}
 	v.engine.graph.PrependSteps(v.newGraphRequest(root, tail.Matrix.Steps), head.Matrix)
 	return concatenateResults(steps, []*Result{head, tail}), nil
+}
+
+func (r Request) getPrefixRequest() Request {
+	return Request{Consistency: Consistency{mayRestart: r.mayRestart}, Query: r.prefix.query, Start: r.Start, End: r.End, Step: r.Step, span: r.span, isPrefix: true}
 }
 
 // refreshWithPrefix fails with graph.ErrNeedsAllSteps unless the answer of maintained, which

@@ -44,6 +44,8 @@ type Request struct {
 	// span is the length of the range that the client asked for, before any segments.
 	span   int64
 	prefix prefix
+	// isPrefix marks the evaluation of the prefix of another request.
+	isPrefix bool
 	// isOneOff marks a request that will not repeat, so the graph keeps nothing for it.
 	isOneOff bool
 	// isBatched marks a member of a batch.
