@@ -30,6 +30,8 @@ Three equidistant requests give a period, also among several viewers. The prefet
 
 The second and third request of a panel have no period yet. They are about 3% of all requests, and their tiles are the least likely to be current, so they alone could set the p99. They get the node's most common period. That would double the cost of queries that never repeat, so it applies only while over half of the new ones do.
 
+A log of every request on Kubernetes showed that 9% were still not prefetched: the nodes of small answers saved too little work for their memory. The saved wait now counts as 0.5 ms of work. At full size, the only repeated queries over 0.5 s were second refreshes, whose new tiles waited for a pane close. The first prefetches therefore begin 2 s ahead.
+
 Queries that select an `instance` are not prefetched: they run on whichever node receives them.
 
 ## Gain

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,7 @@ func TestNewPanelsShareOneRead(t *testing.T) {
 		f.readsAllowed = make(chan struct{})
 		requests, results := make([]query.Request, 6), make([]*query.Result, 6)
 		var cancels []func()
+		var traces [6]query.Trace
 		var group sync.WaitGroup
 		for i := range requests {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -32,16 +34,18 @@ func TestNewPanelsShareOneRead(t *testing.T) {
 			requests[i] = f.newRequest(fmt.Sprintf(`topk(%d, +usage)`, i+1), paneCount, pane)
 			group.Go(func() {
 				var err error
-				results[i], err = engine.Range(ctx, requests[i])
+				results[i], err = engine.Range(query.WithTrace(ctx, &traces[i]), requests[i])
 				assert.Equal(t, ctx.Err(), err)
 			})
 			synctest.Wait()
 		}
 		cancels[0]() // The client of the fetch disconnects.
-		synctest.Wait()
+		time.Sleep(3 * time.Second)
 		close(f.readsAllowed)
 		group.Wait()
 		require.EqualValues(t, len(f.metrics["usage"])*(paneCount+1), f.readPointCount.Load())
+		require.Equal(t, map[string]float64{"read": 3}, traces[0].GetSeconds())
+		require.Equal(t, map[string]float64{"sharedRead": 3}, traces[5].GetSeconds())
 		expected, err := f.newEngine(0, 0).Range(t.Context(), requests[5])
 		require.Equal(t, querytest.FormatData(expected, err), querytest.FormatData(results[5], nil))
 	})

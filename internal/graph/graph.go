@@ -314,6 +314,8 @@ func (g *Graph) removeAnswer(removed *answer) {
 	delete(g.answers, removed.key)
 	g.account.Release(removed.countedBytes)
 	removed.countedBytes = 0
+	removed.version.Store(emptyVersion) // The timer of a prefetch may still refer to the answer.
+	removed.olderVersion.Store(nil)
 }
 
 // countBytes updates the account with the sizes of an answer and its nodes. It requires the mutex.

@@ -3,6 +3,8 @@ package query_test
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,5 +84,28 @@ func TestAnswerIsThatOfTheConfirmedEpoch(t *testing.T) {
 				require.Equal(t, expected, <-epochs.readEpochs)
 			}
 		})
+	}
+}
+
+// skippingSummaries skips the epoch of every read that permits it.
+type skippingSummaries struct {
+	query.Summaries
+	skipCount atomic.Int64
+}
+
+func (s *skippingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	if !options.MayRestart {
+		return s.Summaries.Read(ctx, epoch, reads, options)
+	}
+	s.skipCount.Add(1)
+	return slices.Repeat([]summary.Result{{Err: summary.ErrEpochSkipped}}, len(reads))
+}
+
+func TestQueryRestartsTwiceAfterSkippedEpochs(t *testing.T) {
+	for _, text := range []string{"max(clock)", "max(+clock)"} {
+		var summaries skippingSummaries
+		engine := newEngine(newSmallCluster(t), func(config *query.Config) { summaries.Summaries, config.Summaries = config.Summaries, &summaries })
+		requireData(t, engine, query.Request{Query: text}, `{} => 600 @[600000]`)
+		require.EqualValues(t, 2, summaries.skipCount.Load())
 	}
 }
