@@ -93,3 +93,17 @@ func sumCells(t *testing.T, table *cell.Table) (sum float64) {
 	}
 	return sum
 }
+
+func TestAdvanceWaitsForALightSetThatIsBehind(t *testing.T) {
+	c, current, behind := newTestCluster(t, nil), compileSummary(t, `sum(load)`), compileSummary(t, `max(load)`)
+	c.maintain(2, 10, current)
+	requireConstant(t, c.nodes[0].readLast(behind, 10), 10, testHostCount-1)
+	for range 4 {
+		c.closePanes(1)
+	}
+	c.nodes[1].SetPlan(newPlan(10, current, behind))
+	c.closePanes(1)
+	for _, status := range c.nodes[1].ListStatuses() {
+		require.Equal(t, c.epoch.Number, status.Epoch)
+	}
+}

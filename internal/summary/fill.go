@@ -1,7 +1,9 @@
 package summary
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	// on each core of the cluster. A larger read takes several, and keeps their tiles even if it times out.
 	maxFillBytes       = 256 << 20
 	maxFillCostPerCore = 3 * time.Second
+	// maxLightBytes fails a table that was priced as light and is far larger, before it delays the rest of its batch.
+	maxLightBytes = 32 << 20
 	// A short scan takes all cores for less than shortScanTime.
 	shortScanTime = 100 * time.Millisecond
 )
@@ -69,11 +73,14 @@ func (r *fillRequest) assign(selected selectedSet) {
 
 // fill is one summary's part of a scan.
 type fill struct {
+	source          *descriptor
 	entry           *entry
+	tier            costTier
 	panes           matrix.Steps
 	bytes, maxBytes int64
 	set             *tileSet
-	requests        []*fillRequest
+	// requests has the way to derive each read from the set.
+	requests map[*fillRequest]compiler.Derivation
 }
 
 // requestFill computes the newest steps of request, unless they can have no tiles.
@@ -145,7 +152,7 @@ func (o *owner) runFills(ctx context.Context, requests []*fillRequest, allowNext
 		return
 	}
 	start, epoch := time.Now(), o.chooseFillEpoch(requests)
-	fills := o.planFills(epoch, requests, o.service.getPolicy().ChooseSources(usages))
+	fills := o.planFills(ctx, epoch, requests, o.service.getPolicy().ChooseSources(usages))
 	// Requests that did not fit the batch join its sets now. At their turn, the sets would have passed their epochs.
 	families := map[family]bool{}
 	for _, f := range fills {
@@ -193,46 +200,59 @@ func (o *owner) isShortScan(cost time.Duration) bool {
 	return cost > 0 && cost < time.Duration(o.countCores())*shortScanTime
 }
 
-// planFills creates a set for each distinct source, and assigns it to its requests.
-func (o *owner) planFills(epoch topology.Epoch, requests []*fillRequest, sources []Source) (fills []*fill) {
-	descriptors, derivations := make([]*descriptor, len(requests)), map[*fillRequest]compiler.Derivation{}
+// newFill prices the panes of source that cover r, or those of r's own summary if it does not derive from source.
+func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillRequest, source Source) *fill {
+	if form := r.getPaneForm(r.usage.Steps); form != nil && source.Summary.Equal(r.summary) {
+		source = *form
+	}
+	derivation, isDerivable := r.deriveFrom(source)
+	if !isDerivable {
+		source, derivation = r.usage.Source, compiler.Derivation{}
+	}
+	// Only a set that holds the newest pane gets later ones.
+	steps, end := r.usage.Steps, epoch.Watermark
+	if steps.End()+max(min(steps.Interval, steps.End()-steps.Start), source.PaneWidth) <= r.epoch.Watermark {
+		end = min(end, steps.End())
+	}
+	end = cell.AlignDown(end, source.PaneWidth)
+	f := &fill{
+		source: o.service.getDescriptor(source.Summary), panes: cell.GetPanes(min(steps.Start-getReach(derivation), end), end, source.PaneWidth),
+		maxBytes: r.maxBytes, requests: map[*fillRequest]compiler.Derivation{r: derivation},
+	}
+	o.estimateFill(ctx, epoch, f)
+	if f.tier < heavyTier {
+		f.maxBytes = min(f.maxBytes, maxLightBytes)
+	}
+	return f
+}
+
+func (o *owner) estimateFill(ctx context.Context, epoch topology.Epoch, f *fill) (cost time.Duration) {
+	cost, f.bytes = o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: Source{f.source.summary, f.panes.Interval}, Steps: f.panes})
+	f.tier = getCostTier(cost)
+	return cost
+}
+
+// planFills creates a set for each distinct source, and assigns it to its requests. It returns the smallest first.
+func (o *owner) planFills(ctx context.Context, epoch topology.Epoch, requests []*fillRequest, sources []Source) (fills []*fill) {
 	for i, r := range requests {
-		if form := r.getPaneForm(r.usage.Steps); form != nil && sources[i].Summary.Equal(r.summary) {
-			sources[i] = *form
-		}
-		if derivation, isDerivable := r.deriveFrom(sources[i]); isDerivable {
-			derivations[r] = derivation
-		} else {
-			sources[i] = r.usage.Source
-		}
-		descriptors[i] = o.service.getDescriptor(sources[i].Summary)
+		fills = append(fills, o.newFill(ctx, epoch, r, sources[i]))
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for i, r := range requests {
-		e := o.addEntry(descriptors[i], sources[i].PaneWidth)
-		if e.failure != nil {
-			continue
-		}
-		// Only a set that holds the newest pane gets later ones.
-		end := epoch.Watermark
-		if steps := r.usage.Steps; steps.End()+max(min(steps.Interval, steps.End()-steps.Start), e.paneWidth) <= r.epoch.Watermark {
-			end = min(end, steps.End())
-		}
-		end = cell.AlignDown(end, e.paneWidth)
-		panes := cell.GetPanes(min(r.usage.Steps.Start-getReach(derivations[r]), end), end, e.paneWidth)
-		fills = append(fills, &fill{entry: e, panes: panes, bytes: r.bytes, maxBytes: r.maxBytes, requests: []*fillRequest{r}})
+	for _, f := range fills {
+		f.entry = o.addEntry(f.source, f.panes.Interval)
 	}
-	fills = uniteFills(fills)
+	fills = uniteFills(slices.DeleteFunc(fills, func(f *fill) bool { return f.entry.failure != nil }))
 	for _, f := range fills {
 		f.createSet(epoch)
-		for _, r := range f.requests {
-			f.entry.tier = max(f.entry.tier, r.getTier())
+		f.entry.tier = max(f.entry.tier, f.tier)
+		for r, derivation := range f.requests {
 			o.markAge(f.entry, r.epoch.Watermark-f.panes.Start, time.Now())
 			r.isScanned = true
-			r.assign(selectedSet{f.set, derivations[r]})
+			r.assign(selectedSet{f.set, derivation})
 		}
 	}
+	slices.SortStableFunc(fills, func(a, b *fill) int { return cmp.Compare(a.bytes, b.bytes) })
 	return fills
 }
 
@@ -254,7 +274,8 @@ func uniteFills(fills []*fill) (united []*fill) {
 	for i, f := range fills {
 		f.panes = ranges[rangeIndexes[i]]
 		if index := slices.IndexFunc(united, func(other *fill) bool { return other.entry == f.entry && other.panes == f.panes }); index >= 0 {
-			united[index].requests, united[index].bytes = append(united[index].requests, f.requests...), max(united[index].bytes, f.bytes)
+			maps.Copy(united[index].requests, f.requests)
+			united[index].bytes = max(united[index].bytes, f.bytes)
 		} else {
 			united = append(united, f)
 		}
@@ -270,7 +291,7 @@ func (f *fill) createSet(epoch topology.Epoch) {
 
 // isHeavy reports a scan that is slow on every replica, or that no read waits for.
 func (f *fill) isHeavy() bool {
-	return len(f.requests) == 0 || slices.ContainsFunc(f.requests, func(r *fillRequest) bool { return r.getTier() >= heavyTier })
+	return len(f.requests) == 0 || f.tier >= heavyTier
 }
 
 // computeFills evaluates fills, in as few scans as memory allows, and loads their sets.
@@ -309,7 +330,7 @@ func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	defer syncutil.Signal(o.wake)
-	for _, r := range f.requests {
+	for r := range f.requests {
 		r.counts, r.err = result.Work.Scale(1/float64(len(f.requests))), result.Err
 	}
 	t.costs.Fills += result.Work.GetCost()

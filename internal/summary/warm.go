@@ -43,7 +43,7 @@ func (o *owner) startPlannedFills() {
 	var due []*fill
 	for _, e := range o.planned {
 		if !e.isFilling() && o.getState(e) == StateWarming {
-			due = append(due, &fill{entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
+			due = append(due, &fill{source: e.descriptor, entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
 		}
 	}
 	if len(due) == 0 {
@@ -61,11 +61,10 @@ func (o *owner) startPlannedFills() {
 func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills []*fill) {
 	var totalCost time.Duration
 	for _, f := range fills {
-		cost, bytes := o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: f.entry.getSource(), Steps: f.panes})
+		totalCost += o.estimateFill(ctx, epoch, f)
 		o.mutex.Lock()
-		f.entry.tier, f.bytes = max(f.entry.tier, getCostTier(cost)), bytes
+		f.entry.tier = max(f.entry.tier, f.tier)
 		o.mutex.Unlock()
-		totalCost += cost
 	}
 	start := time.Now()
 	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills, nil)
