@@ -107,3 +107,31 @@ func TestAdvanceWaitsForALightSetThatIsBehind(t *testing.T) {
 		require.Equal(t, c.epoch.Number, status.Epoch)
 	}
 }
+
+func TestFullyHeldReadDoesNotRestart(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c.maintain(2, 10, summary)
+	read := Read{Summary: summary, Steps: c.getLastSteps(10), Held: HeldSteps{Count: 10, Epoch: c.epoch.Number}}
+	c.closePanes(0)
+	earlier := c.epoch
+	c.closePanes(0)
+	c.closePanes(0)
+	result := c.nodes[0].readWithOptions(earlier, read, ReadOptions{MayRestart: true})
+	require.NoError(t, result.Err)
+	require.Zero(t, result.Matrix.Steps.Count)
+}
+
+func TestStepHeldFromASkippedEpochIsReadAgain(t *testing.T) {
+	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c.setOwners(2)
+	requireConstant(t, c.nodes[0].readLast(summary, 2), 2, 276)
+	held := HeldSteps{Count: 2, Epoch: c.epoch.Number, NewestEpoch: c.epoch.Number + 1}
+	// The second sample reverts the first, so the transition over both epochs has no correction.
+	for i, value := range []float64{1000, 4} {
+		c.append(newHostSeries("load", 4), c.epoch.Watermark-10+int64(i), value)
+		c.applyBarrier(0)
+	}
+	result := c.nodes[0].readWithOptions(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(2), Held: held}, ReadOptions{MayRestart: true})
+	requireConstant(t, result, 0, 276)
+	require.Equal(t, c.epoch.Watermark, result.Matrix.Steps.End())
+}

@@ -20,7 +20,7 @@ import (
 // only final floats travel.
 //
 //	request = header summary epoch steps function(1 byte) float64(quantile) bool(unordered) uvarint(held steps)
-//	          uvarint(their epoch) varint(max bytes) varint(pending time) bool(may restart) known
+//	          uvarint(their oldest epoch) uvarint(their newest) varint(max bytes) varint(pending time) bool(may restart) known
 //	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts
 const readMethod = "owner.read"
 
@@ -153,6 +153,7 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	encoder.Bool(r.Output.IsUnordered)
 	encoder.Count(r.Held.Count)
 	encoder.Uvarint(r.Held.Epoch)
+	encoder.Uvarint(r.Held.NewestEpoch)
 	encoder.Varint(r.options.MaxBytes)
 	encoder.Varint(r.options.PendingTime)
 	encoder.Bool(r.options.MayRestart)
@@ -179,7 +180,7 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
 	summary, epoch := compiler.DecodeSummary(decoder), decodeEpoch(decoder)
 	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64(), IsUnordered: decoder.Bool()}}
-	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint()}
+	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint(), NewestEpoch: decoder.Uvarint()}
 	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint(), MayRestart: decoder.Bool()}
 }
 

@@ -114,7 +114,7 @@ func (r *tileReader) addRemainders(steps, covered matrix.Steps) {
 // readRun releases the set of run.
 func (r *tileReader) readRun(ctx context.Context, run acquiredRun) {
 	defer r.owner.releaseSet(run.tileSet, r.getReadEpoch())
-	if r.result.Err != nil {
+	if r.result.Err != nil || run.steps.Count == 0 {
 		return
 	}
 	part, err := r.owner.readSteps(ctx, r.activeRead, run.selectedSet, run.steps)

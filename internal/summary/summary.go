@@ -99,6 +99,8 @@ type Read struct {
 type HeldSteps struct {
 	Count int
 	Epoch uint64
+	// NewestEpoch, unless it is 0, is the newest of those epochs below that of the read. The default is Epoch.
+	NewestEpoch uint64
 }
 
 // ReadOptions apply to all reads of one call.

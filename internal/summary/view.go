@@ -26,7 +26,7 @@ func (s selectedSet) readChanges(r *activeRead, heldCount int) int {
 	if heldCount == 0 {
 		return 0
 	}
-	validCount, changed := s.getView(r.descriptor).ReadChanges(r.Held.Epoch, r.epoch.Number, r.Steps.Slice(0, heldCount), r.getOutput())
+	validCount, changed := s.getView(r.descriptor).ReadChangedRows(r.Held.Epoch, max(r.Held.Epoch, r.Held.NewestEpoch), r.epoch.Number, r.Steps.Slice(0, heldCount), r.getOutput())
 	if changed != nil {
 		s.applyThreshold(r, changed)
 		r.result.Changed = changed
