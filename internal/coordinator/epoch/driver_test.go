@@ -394,3 +394,13 @@ func TestOnlyALongGapInLeadershipIsAnOutage(t *testing.T) {
 		require.Equal(t, isOutage, s.driver.request.ServingFor < 60_000, "gap of %d ms", gap)
 	}
 }
+
+func TestContinuousLeaderChangesDoNotStopObservations(t *testing.T) {
+	s := newScenario(t)
+	s.wait(10_000)
+	for index := range 30 {
+		s.leadsNothing = [4]bool{1: index%2 == 0, 2: index%2 == 1}
+		s.wait(1_000)
+		require.LessOrEqual(t, s.now-s.driver.observedAt, int64(maxObservationGap))
+	}
+}

@@ -28,6 +28,8 @@ const (
 	slowRecoveryTime = 30_000
 	// maxReportAge is how long a report stands in for a newer one.
 	maxReportAge = 3_000
+	// maxObservationGap bounds how long changes of leaders can keep panes from closing.
+	maxObservationGap = 6_000
 	// localPause is the delay of a Step that means that the coordinator itself was paused.
 	localPause = 500
 
@@ -93,6 +95,7 @@ type roundState struct {
 	awaitedReports   map[topology.NodeID]bool
 	isRoundDue       bool // the nodes have something new to learn
 	nextRoundAt      int64
+	observedAt       int64
 	checkedAt        int64
 
 	// clockOffset is the median of the members' offsets, so that no single clock moves the
@@ -326,12 +329,13 @@ func (d *Driver) finishRound(now int64) {
 	}
 	for group := 1; group < len(d.groups); group++ {
 		// Between the reports of an old and a new leader, the progress is incomplete but there is no outage.
-		if !isServing[group] && d.hasCounts && d.isGroupServing(group, now) {
+		if !isServing[group] && d.hasCounts && now-d.observedAt < maxObservationGap && d.isGroupServing(group, now) {
 			return
 		}
 	}
 	observation.Serving = !slices.Contains(isServing[1:], false)
 	d.machine.Observe(observation)
+	d.observedAt = now
 	if observation.Serving {
 		d.hasCounts, d.producerCount, d.laggingCount = true, observation.Progress.Producers, observation.Progress.Lagging
 		d.silentCount = observation.Progress.Silent
