@@ -3,9 +3,8 @@ package rules
 import (
 	"cmp"
 	"context"
-	"math"
+	"fmt"
 	"slices"
-	"strconv"
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
@@ -19,7 +18,7 @@ import (
 // checkBytes approximates the memory of a cached check.
 const checkBytes = 256
 
-// check asks for the failed steps of rule or, if that is nil, for the times of stored samples of name.
+// check asks for the failed steps of rule or, if that is nil, for the steps whose preceding interval has a stored sample of name.
 type check struct {
 	rule        *rule
 	name        string
@@ -50,15 +49,12 @@ func newFailureCheck(member *rule, markers *recordingMarkers, published topology
 	return created
 }
 
-// newSampleCheck covers the times of read. Its first lookback window may begin earlier.
+// newSampleCheck covers the times of read with one step, or with one per pane unless isBatch.
 func newSampleCheck(name string, published topology.Published, read timeRange, isBatch bool) check {
-	created := check{name: name, epochNumber: published.Number}
-	switch through := min(read.through, published.Watermark); {
-	case through <= read.after:
-	case isBatch:
-		created.steps = listLookbackSteps(read.after, through)
-	default:
-		created.steps = listSteps(min(read.after+topology.LookbackDelta, through)-topology.PaneWidth, through, topology.PaneWidth)
+	through := min(read.through, published.Watermark)
+	created := check{name: name, steps: listSteps(read.after, through, topology.PaneWidth), epochNumber: published.Number}
+	if isBatch && read.after < through {
+		created.steps = matrix.Steps{Start: through, Interval: through - read.after, Count: 1}
 	}
 	return created
 }
@@ -163,7 +159,7 @@ type checkRun struct {
 func newCheckRun(requested check, published topology.Published) checkRun {
 	run := checkRun{check: requested, result: task{steps: requested.steps, isOneOff: requested.steps.End() <= published.GetSettledTime()}}
 	if requested.rule == nil {
-		run.result.text = "max(timestamp({__name__=" + strconv.Quote(requested.name) + "}))"
+		run.result.text = fmt.Sprintf("group(present_over_time({__name__=%q}[%dms]))", requested.name, requested.steps.Interval)
 		return run
 	}
 	run.result.text, run.result.needsSingleSteps = requested.rule.recorded.FormatCount(), requested.rule.dependsOnRange
@@ -227,9 +223,7 @@ func (r *checkRun) addFailedSteps(evaluated *task) {
 func (r *checkRun) applyResult() error {
 	r.addFailedSteps(&r.result)
 	if r.rule == nil {
-		r.result.visitPoints(func(_ *matrix.Matrix, _ int, _ int64, seconds float64) {
-			r.times = append(r.times, int64(math.Round(seconds*1000)))
-		})
+		r.times = append(r.times, r.result.listPointTimes()...)
 	}
 	slices.Sort(r.times)
 	r.times = slices.Compact(r.times)

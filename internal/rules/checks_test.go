@@ -55,12 +55,16 @@ func TestDuplicateDoesNotFailAJoinWithAnEmptyOperand(t *testing.T) {
 func TestSamplesOfAClientCountInTheirFirstEpoch(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {alert: High, expr: r > 5}]}]`)
 	node, random := f.startNode(), rand.New(rand.NewPCG(1, 0))
-	for step := range int64(260) {
+	for step := range int64(360) {
 		f.write("load", "a", startTime+step*pane, 1)
-		if step%50 == 45 && step < 150 {
+		if step == 45 || step == 95 || step == 245 {
 			time := startTime + step*pane - random.Int64N(40*pane)*min(step/50, 1)
-			f.write("r", "client", time, 10)
-			f.write("copy", "client", time, 10)
+			for _, name := range []string{"r", "copy"} {
+				f.write(name, "client", time, 10)
+				if step > 100 {
+					f.write(name, "client", time+1, matrix.Absent)
+				}
+			}
 		}
 		f.Publish(startTime + step*pane)
 		if step%5 == 0 {
@@ -72,7 +76,7 @@ func TestSamplesOfAClientCountInTheirFirstEpoch(t *testing.T) {
 			require.Equal(t, []string{"client from 45"}, node.dispatchChanges())
 		}
 	}
-	segments, err := node.GetViews().Rewrite(t.Context(), f.getPublished(), "sum(r)", listSteps(startTime+230*pane, startTime+259*pane, pane))
+	segments, err := node.GetViews().Rewrite(t.Context(), f.getPublished(), "sum(r)", listSteps(startTime+330*pane, startTime+359*pane, pane))
 	require.NoError(t, err)
 	require.Equal(t, "sum(label_replace(load, \"__name__\", \"r\", \"\", \"\"))", segments[0].Text, "stored points are not taken for samples of a client")
 }

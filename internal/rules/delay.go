@@ -37,12 +37,12 @@ func (l *publicationLog) addWatermark(watermark int64, now time.Time) {
 	}
 }
 
-// getReceiveTime returns when the watermark reached eventTime, which an added one has.
+// getReceiveTime returns when the watermark reached eventTime. The log must not be empty.
 func (l *publicationLog) getReceiveTime(eventTime int64) time.Time {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index, _ := slices.BinarySearchFunc(l.publications, eventTime, func(p publication, eventTime int64) int { return cmp.Compare(p.watermark, eventTime) })
-	return l.publications[index].receivedAt
+	return l.publications[min(index, len(l.publications)-1)].receivedAt
 }
 
 // observeDelay records that the rule has applied a new step, or that the step has failed permanently.

@@ -261,10 +261,7 @@ func (s *Service) checkSettledSamples(ctx context.Context, published topology.Pu
 	}
 	samples := make([]ingest.Sample, len(due))
 	for i, owned := range due {
-		samples[i] = newMarker(checkedMetric, owned.name, checks[i].steps.End(), 0)
-		if time := getLastTime(times[i]); time > max(owned.checkedAt, markers.getCheckedTime(owned.recording, published)) {
-			samples[i].Value = float64(time)
-		}
+		samples[i] = newMarker(checkedMetric, owned.name, checks[i].steps.End(), float64(getLastTime(times[i])))
 	}
 	refusal, err := s.appendChunk(ctx, samples)
 	for i := 0; err == nil && refusal == nil && i < len(due); i++ {

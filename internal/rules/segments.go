@@ -154,10 +154,7 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 	}
 	for i, use := range uses {
 		member := set.allRules[use.Rule.Index]
-		checkedAt, writtenAt := markers.getCheckedTime(set.recordings[member.Name], published), markers.irregularTimes[member.Name]
-		if time := getLastTime(times[2*i]); time > checkedAt {
-			writtenAt = time
-		}
+		checkedAt, writtenAt := markers.getCheckedTime(set.recordings[member.Name], published), max(markers.irregularTimes[member.Name], getLastTime(times[2*i]))
 		lastTimes := [len(inexactCauses)]int64{max(member.Since, member.Until+member.interval), writtenAt + topology.LookbackDelta, min(history.changedThrough, checkedAt)}
 		if !current.isStrict {
 			lastTimes[len(lastTimes)-1] = max(getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(times[2*i+1]))
