@@ -35,23 +35,36 @@ func (s *sharedTable) addRows(w *worker, j *job, rows value, firstStep int) erro
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	// Workers that waited at a page would follow each other through the next ones too.
+	s.addGroups(w, rows, firstStep, (*sync.Mutex).TryLock)
+	s.addGroups(w, rows, firstStep, func(mutex *sync.Mutex) bool { mutex.Lock(); return true })
+	return nil
+}
+
+// addGroups adds the groups of w.groups for whose page lockPage succeeds, and removes them there.
+func (s *sharedTable) addGroups(w *worker, rows value, firstStep int, lockPage func(*sync.Mutex) bool) {
 	var locked *sync.Mutex
 	unlockPage := func() {
 		if locked != nil {
 			locked.Unlock()
 		}
+		locked = nil
 	}
 	defer unlockPage()
 	table := s.accumulator.table
 	for group, groupRows := range w.listGroupRows(table.GroupCount()) {
 		if mutex := &s.pageMutexes[table.FindPage(group)%len(s.pageMutexes)]; mutex != locked {
 			unlockPage()
-			mutex.Lock()
+			if !lockPage(mutex) {
+				continue
+			}
 			locked = mutex
 		}
 		table.AddGroupRows(group, groupRows, firstStep, rows.StepCount, rows.Values)
+		for _, row := range groupRows {
+			w.groups[row] = -1
+		}
 	}
-	return nil
 }
 
 func (s *sharedTable) lookUpGroups(w *worker, j *job, rows value) bool {
