@@ -13,11 +13,21 @@ import (
 // label of one series takes to read.
 const postingsBytesPerRow = 8
 
+// candidateSize describes a list of candidates that is not empty.
+type candidateSize struct {
+	firstID            uint32
+	runCount, rowCount int
+}
+
+func measureCandidates(candidates runs.List) candidateSize {
+	return candidateSize{candidates[0].Start, len(candidates), candidates.Count()}
+}
+
 // estimateFilterCost returns the size of the postings that take as long to decode as filterRows takes.
-func estimateFilterCost(candidates runs.List) int {
+func (c candidateSize) estimateFilterCost() int {
 	// The call and each run cost as much as this many series.
 	const rowsPerCall, rowsPerRun = 32, 4
-	return postingsBytesPerRow * (rowsPerCall + rowsPerRun*len(candidates) + candidates.Count())
+	return postingsBytesPerRow * (rowsPerCall + rowsPerRun*c.runCount + c.rowCount)
 }
 
 func isEquality(matcher *labels.Matcher) bool {
@@ -58,7 +68,7 @@ func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.Lis
 		if len(candidates) == 0 {
 			return nil
 		}
-		if index == 0 || part.estimateIntersectionCost(candidates, next.pair) <= estimateFilterCost(candidates) {
+		if size := measureCandidates(candidates); index == 0 || part.estimateIntersectionCost(size, next.pair) <= size.estimateFilterCost() {
 			candidates = part.IntersectPostings(candidates, next.pair)
 		} else {
 			candidates = filterRows(part, candidates, next.name, func(pair uint32) bool { return pair == next.pair })
@@ -88,7 +98,7 @@ func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List) runs
 		values = []string{matcher.Value}
 	}
 	pairCount, getPair := part.ListPairs(matcher.Name)
-	rowCount := candidates.Count()
+	size := measureCandidates(candidates)
 	switch {
 	case len(values) > 0 && !slices.Contains(values, ""):
 		for _, value := range values {
@@ -96,7 +106,7 @@ func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List) runs
 				differing = append(differing, pair)
 			}
 		}
-	case rowCount < 2*pairCount:
+	case size.rowCount < 2*pairCount:
 		return filterRows(part, candidates, matcher.Name, matchesPair)
 	default:
 		for index := range pairCount {
@@ -108,9 +118,9 @@ func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List) runs
 	// Each list also costs an allocation and a share of the union.
 	cost := 8 * postingsBytesPerRow * len(differing)
 	for _, pair := range differing {
-		cost += part.estimateIntersectionCost(candidates, pair)
+		cost += part.estimateIntersectionCost(size, pair)
 	}
-	if cost > estimateFilterCost(candidates) {
+	if cost > size.estimateFilterCost() {
 		return filterRows(part, candidates, matcher.Name, matchesPair)
 	}
 	lists := make([]runs.List, len(differing))

@@ -377,12 +377,12 @@ func (m *Memtable) estimateRunCount(pair, firstID uint32) int {
 	return int(m.pairs[pair].runCount) * min(max(int(m.index.bounds.End)-int(firstID), 0), len(m.rows)) / len(m.rows)
 }
 
-func (m *Memtable) estimateIntersectionCost(candidates runs.List, pair uint32) int {
+func (m *Memtable) estimateIntersectionCost(candidates candidateSize, pair uint32) int {
 	// Each link is a cache miss, which the next one waits for.
 	const linkCost = 4 * postingsBytesPerRow
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return linkCost * m.estimateRunCount(pair, candidates[0].Start)
+	return linkCost * m.estimateRunCount(pair, candidates.firstID)
 }
 
 func (m *Memtable) getPostingsSize(pair uint32) int {

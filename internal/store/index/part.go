@@ -68,8 +68,8 @@ type Part interface {
 	findPair(name, value string) (pair uint32, found bool)
 	// getPostingsSize returns the approximate bytes of the encoded postings of a pair.
 	getPostingsSize(pair uint32) int
-	// estimateIntersectionCost returns about how many of them IntersectPostings decodes. candidates is not empty.
-	estimateIntersectionCost(candidates runs.List, pair uint32) int
+	// estimateIntersectionCost returns about how many of them IntersectPostings decodes.
+	estimateIntersectionCost(candidates candidateSize, pair uint32) int
 	// IntersectPostings returns the candidates that have a pair.
 	IntersectPostings(candidates runs.List, pair uint32) runs.List
 	// SamplePostings returns a part of IntersectPostings that is empty only if that is.

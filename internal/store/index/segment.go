@@ -425,11 +425,11 @@ func (g *Segment) getPostingsSize(pair uint32) int {
 	return end - start
 }
 
-func (g *Segment) estimateIntersectionCost(candidates runs.List, pair uint32) int {
+func (g *Segment) estimateIntersectionCost(candidates candidateSize, pair uint32) int {
 	// A run of candidates needs at least one chunk, and a skipped chunk costs as much as one run.
 	const runBytes = 3
 	size := g.getPostingsSize(pair)
-	decodedSize := size*candidates.Count()/g.CountSeries() + runBytes*runs.ChunkLength*len(candidates)
+	decodedSize := size*candidates.rowCount/g.CountSeries() + runBytes*runs.ChunkLength*candidates.runCount
 	return min(size, size/runs.ChunkLength+decodedSize)
 }
 
