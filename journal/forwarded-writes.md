@@ -50,3 +50,17 @@ The gain is about 5%, and the ranges overlap. Delaying frames by 5 ms in the tra
 `wire.Decoder` resliced a pointer field at each read. During garbage collection that is a write barrier, and barriers took 7 of the 84 CPU-seconds of writes on an overloaded Kubernetes cluster. It now advances an offset. That gain was not measured by itself.
 
 Not built: hashing a key before its labels are checked, and checking only unknown ones. It would save about 35 ns, and decode the requests of senders with unsorted labels twice.
+
+## All changes together
+
+Commits b936e8a and 46c8f5a, which also differ in the store and in Raft. Three alternating runs of 12 s, with no queries, on a machine of 32 cores that ran only these three clusters. Hosts were scraped every 2 s, so there were a tenth of the series that these rates usually have.
+
+| Nodes; samples/s | ns per sample before | After | Write p99 before, ms | After |
+|---|---|---|---|---|
+| 1; 26,000 | 2,695; 2,603; 2,737 | 2,676; 2,483; 3,084 | 44 to 45 | 5 to 8 |
+| 1; 78,000 | 1,573; 1,446; 1,475 | 1,513; 1,396; 1,758 | 45 | 44 to 46 |
+| 3; 1.56 million | 1,886; 1,656; 1,726 | 1,566; 1,413; 1,859 | 32 to 33 | 39 to 40 |
+
+Three nodes gained 9% at the median, with overlapping ranges. **One node gained no CPU**, so the goal of five times VictoriaMetrics is still missed.
+
+One run side by side on a shared machine bounds what is left at 26,000 samples/s: 3,857 ns per sample as built, 3,380 with 4 partitions instead of 64, 3,201 with one processor, and 2,604 with both. Even both would not reach the goal, and they would cost growth and query latency.
