@@ -121,8 +121,6 @@ func (r *request) chooseTarget(share *share) {
 // sendToTargets makes one attempt for each share, with one message for each
 // target, and returns when every share has a reply.
 func (r *request) sendToTargets(ctx context.Context, shares []*share) {
-	ctx, stop := r.service.watchLeaders(ctx, shares)
-	defer stop()
 	slices.SortFunc(shares, func(left, right *share) int { return cmp.Compare(left.route.target, right.route.target) })
 	var attempts sync.WaitGroup
 	var inline []*share // The local target if there is one: its series are in this CPU's cache.
@@ -147,6 +145,8 @@ func (r *request) sendToTargets(ctx context.Context, shares []*share) {
 
 func (r *request) sendToTarget(ctx context.Context, shares []*share, beforeWait func()) {
 	service, target := r.service, shares[0].route.target
+	ctx, stop := service.watchLeaders(ctx, shares)
+	defer stop()
 	if target == service.config.View.LocalNode() {
 		started := service.proposeShares(ctx, shares, r.supplyKeys)
 		beforeWait()
@@ -176,16 +176,16 @@ func (r *request) supplyKeys(share *share) (hasSamples bool) {
 func (s *Service) watchLeaders(ctx context.Context, shares []*share) (context.Context, context.CancelFunc) {
 	// The check can outlive the shares, which are reused.
 	type assignment struct {
-		partition      topology.PartitionID
-		leader, target topology.NodeID
+		partition topology.PartitionID
+		leader    topology.NodeID
 	}
-	assignments := make([]assignment, len(shares))
+	target, assignments := shares[0].route.target, make([]assignment, len(shares))
 	for index, share := range shares {
-		assignments[index] = assignment{share.partition, share.route.presumedLeader, share.route.target}
+		assignments[index] = assignment{share.partition, share.route.presumedLeader}
 	}
 	hasNewLeader := func(previous assignment) bool {
 		leader := s.config.View.Leader(previous.partition)
-		return leader != 0 && leader != previous.target && leader != previous.leader
+		return leader != 0 && leader != target && leader != previous.leader
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var timer atomic.Pointer[time.Timer]
