@@ -25,7 +25,7 @@ A receiving node with a replica now sends the finished command (43ba557). That w
 |---|---|---|
 | Forwarded bytes per received sample | 12.6 | 3.9 |
 
-The follower also knows which series are new, so their keys need no second round trip. The body is now evicted after that lookup: decompressing it again had been half of snappy's time on Kubernetes. A standby sender's samples do not leave the node.
+The follower also knows which series are new, so their keys need no second round trip. The body is now evicted after that lookup: decompressing it again had been half of snappy's time on Kubernetes. It first also dropped a standby sender's samples, but its elections can be minutes old, so that is left to the leader.
 
 ## Sharing calls
 
@@ -48,6 +48,8 @@ The gain is about 5%, and the ranges overlap. Delaying frames by 5 ms in the tra
 | No change, as a control | The same for sorted labels | 151 | 119 |
 
 `wire.Decoder` resliced a pointer field at each read. During garbage collection that is a write barrier, and barriers took 7 of the 84 CPU-seconds of writes on an overloaded Kubernetes cluster. It now advances an offset. That gain was not measured by itself.
+
+One watch for new leaders per request, instead of one per target, was commit 2fc1320. It was reverted: one transfer canceled the attempts on all nodes.
 
 Not built: hashing a key before its labels are checked, and checking only unknown ones. It would save about 35 ns, and decode the requests of senders with unsorted labels twice.
 

@@ -65,7 +65,12 @@ func (s *Service) findFollower(share *share) (local *partition.Replica, term uin
 
 func (r *request) resolveShare(encoder *partition.WriteEncoder, local *partition.Replica, term uint64, share *share) (mustBeSent bool) {
 	if _, isResolved := resolveSamples(encoder, local, share); !isResolved {
-		return share.reply.kind == replyNewSeries && r.supplyKeys(share)
+		if share.reply.kind == replyNewSeries {
+			return r.supplyKeys(share)
+		}
+		// Only the leader may drop a standby's samples: the elections of a follower can be old.
+		share.reply = shareReply{err: errNotConfirmed}
+		return true
 	}
 	start := len(r.commands)
 	r.commands = append(r.commands, encoder.Encode(&share.samples, nil)...)

@@ -16,6 +16,7 @@ func (n *testNode) resolveSeries(t *testing.T, leader *testNode, series ...promp
 	require.NoError(t, err)
 	t.Cleanup(request.release)
 	request.acquireBuffer()
+	request.batch.SetReplicaLabels(DefaultReplicaLabels)
 	request.batch.Buffer = marshalMessage(&prompb.WriteRequest{Timeseries: series})
 	require.NoError(t, remotewrite.DecodeV1(&request.batch))
 	request.orderRows()
@@ -60,4 +61,11 @@ func TestLeaderRefusesSeriesIDsOfAnotherTerm(t *testing.T) {
 	require.NoError(t, follower.service.forwardShares(t.Context(), leader.id, []*share{current, outdated}, nil))
 	require.ErrorIs(t, outdated.reply.err, ErrUnavailable)
 	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`}, cluster.readSamples())
+}
+
+func TestFollowerLeavesStandbySamplesToTheLeader(t *testing.T) {
+	cluster := startFollowedPartition(t, newSeries(0, 1, "__name__", "a", "__replica__", "1"), newSeries(10_000, 1, "__name__", "a", "__replica__", "1"))
+	standby := newSeries(13_000, 2, "__name__", "a", "__replica__", "2")
+	require.Empty(t, cluster.nodes[1].resolveSeries(t, cluster.nodes[0], standby).command)
+	require.Equal(t, "1", cluster.nodes[1].writeSeries(standby).Header().Get(deduplicatedHeader))
 }
