@@ -15,6 +15,7 @@ import (
 const (
 	activeGenerations   = 3
 	generationWidth     = 60_000 // milliseconds
+	generationStagger   = 937    // milliseconds between partitions, whose expiry would otherwise delay all writes at once
 	baselineGenerations = 30     // the time constant of the moving average of the counts
 	activePageWords     = 64
 	activePageLength    = 64 * activePageWords

@@ -25,6 +25,7 @@ type applyScratch struct {
 var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
 
 // maxCombinedBytes of commands are applied together, which keeps their columns in the CPU cache.
+// Producer progress counts such groups, so the value must be equal on all replicas.
 const maxCombinedBytes = 16 << 10
 
 // Apply implements replica.StateMachine. If the replica has failed, the result

@@ -51,7 +51,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 		return
 	}
 	r.setLateness(applied.request.Lateness)
-	r.active.advanceClock(applied.request.Clock)
+	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)
 	if applied.request.Watermark != previous.Watermark {
 		r.elections.expire(applied.request.Watermark, applied.request.Lateness)
 	}
