@@ -11,6 +11,8 @@ Rules were about a quarter of the CPU, and writes most of the rest. Counted cost
 | Probes | 1.7 | 0.2 | [Checks](recorded-name-checks.md) replace their searches |
 | Row counts, since the start | 10.8 | 2.2 | They keep their bindings for the rule, and are skipped where a count gathers as many rows as the rule |
 
+After a restart at full size, probes counted 18 s, nearly all to size the batches of recording rules. A marker now holds that size.
+
 ## Applying a step
 
 The floor is to read a row's labels and its alert once: about 250 bytes, or 25 ns. A step hashed each row three

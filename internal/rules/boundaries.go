@@ -23,6 +23,8 @@ const (
 	// barriers reach partitions at different moments, so an earlier epoch can hold
 	// this sample without them.
 	BoundaryMetric = "panedb_rule_stored"
+	// sizeMetric accompanies BoundaryMetric with the number of series that were stored.
+	sizeMetric = "panedb_rule_series"
 	// failedMetric has a sample at each stored step that failed, of the recording rule whose points key is its ruleLabel.
 	failedMetric = "panedb_rule_failed"
 	// checkedMetric has a sample at each settled time through which a recorded name has been searched for
@@ -41,8 +43,8 @@ func newMarker(metric, key string, time int64, value float64) ingest.Sample {
 // recordingMarkers is the marker series of all recorded names at one epoch. It is
 // immutable, and gives valid boundaries for any other epoch too.
 type recordingMarkers struct {
-	epoch      topology.Epoch
-	boundaries map[string]summary.Series
+	epoch             topology.Epoch
+	boundaries, sizes map[string]summary.Series
 	// checkedTimes and irregularTimes hold the last time and the greatest value of checkedMetric, by name.
 	checkedTimes, irregularTimes map[string]int64
 	failedSteps                  map[string][]int64
@@ -98,16 +100,18 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 }
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{BoundaryMetric, checkedMetric, failedMetric})
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{BoundaryMetric, sizeMetric, checkedMetric, failedMetric})
 	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
 	if err != nil {
 		return nil, err
 	}
-	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
+	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) {
 		case BoundaryMetric:
 			markers.boundaries[key] = series
+		case sizeMetric:
+			markers.sizes[key] = series
 		case failedMetric:
 			markers.failedSteps[key] = series.Timestamps
 		case checkedMetric:

@@ -252,3 +252,18 @@ func TestExpiredProducerSetIsListedAgainOnlyIfItCouldHoldAStep(t *testing.T) {
 	node.evaluator.gate.recordFault()
 	require.Equal(t, 1, countListings(startTime+3*producerSetLifetime+2*pane, 1))
 }
+
+func TestRestartDoesNotEvaluateRecordingRulesForTheirSize(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	for step := range int64(70) {
+		f.write("load", "a", startTime+step*pane, 1)
+		f.write("load", "b", startTime+step*pane, 1)
+		node.advance(startTime + step*pane)
+	}
+	node = f.startNode()
+	node.engine = interceptedEngine{node.queries, func(context.Context, []query.BatchQuery) error { return context.DeadlineExceeded }}
+	node.probeRecordings(t.Context(), f.getPublished())
+	require.Equal(t, "ok", node.getEvaluation("r").Health)
+	require.Equal(t, 2, node.ownedRecordings["r"].seriesCount)
+}

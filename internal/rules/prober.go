@@ -33,8 +33,12 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.probeWork), evaluationTimeout)
 	defer cancel()
 	_, _ = s.getHistory(ctx, published) // The sooner a change is seen, the fewer points it is presumed to affect.
+	markers, err := s.getMarkers(ctx, published)
 	var risks, counts []*task
 	for _, pending := range probes {
+		if err == nil { // Otherwise the rule is counted.
+			pending.owner.restoreSize(markers.sizes[pending.owner.name])
+		}
 		risks = append(risks, pending.risks...)
 	}
 	runTasks(ctx, s.engine, published, risks...)
@@ -87,7 +91,7 @@ func (o *ownedRecording) isProbed(member *rule) bool {
 func (p *probe) needsCount() bool {
 	isPresent := func(risk *task) bool { return risk.getError() != nil || risk.getMaxCount() > 0 }
 	return p.rule.Limit > 0 || slices.ContainsFunc(p.risks, isPresent) ||
-		!p.owner.isProbed(p.rule) || p.owner.needsSeriesCount() || isRuleFailure(p.owner.getHealth(p.rule).err)
+		p.owner.needsSeriesCount() || isRuleFailure(p.owner.getHealth(p.rule).err)
 }
 
 func (p *probe) getTransientError() error {

@@ -78,6 +78,15 @@ func (o *ownedRecording) needsSeriesCount() bool {
 	return o.seriesCount == 0 && o.storedRange <= initialHistory
 }
 
+// restoreSize continues from the samples of sizeMetric, so that a new evaluator need not evaluate the name to size its batches.
+func (o *ownedRecording) restoreSize(sizes summary.Series) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if last := len(sizes.Values) - 1; last >= 0 && o.seriesCount == 0 && o.storedRange == 0 {
+		o.seriesCount, o.storedRange = int(sizes.Values[last]), sizes.Timestamps[last]-sizes.Timestamps[0]
+	}
+}
+
 // assignedRecording is a recorded name that this node evaluates.
 type assignedRecording struct {
 	*recording
@@ -152,6 +161,7 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		if request.err == nil {
 			request.boundary, request.seriesCount = request.through, max(len(request.series), request.seriesCount*3/4)
 			request.storedRange += request.through - request.after
+			request.markers = append(request.markers, newMarker(sizeMetric, request.name, request.through, float64(len(request.series))))
 			boundaries = append(boundaries, newMarker(BoundaryMetric, request.name, request.through, 0))
 		}
 		if evaluationCtx.Err() != nil && request.err != nil {
@@ -216,6 +226,7 @@ func (s *Service) loadBoundary(ctx context.Context, published topology.Published
 		return
 	}
 	request.boundary = markers.getStoredTime(request.name, math.MaxUint64)
+	request.restoreSize(markers.sizes[request.name])
 	start := int64(math.MaxInt64)
 	for i := 0; request.boundary == 0 && request.err == nil && i < len(request.rules); i++ {
 		var since int64
