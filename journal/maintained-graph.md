@@ -74,7 +74,7 @@ Wrong guess: that panes would get cheaper too. The first evaluations also gain f
 
 Not built: reusing the numbers of ended rows. Refreshes in progress read labels through those numbers. So a source is still renumbered once half of its rows have ended, and its operators bind again. They do that in the background, before the new source replaces the old. In a request, it had taken 81 ms on a fifteenth of the fleet.
 
-Hash indexes were 1.1 of the graph's 4.8 GB on full Kubernetes. A source now builds one only when its summary changes its numbering, and a join only for the match groups whose output labels can collide.
+Hash indexes were 1.1 of the graph's 4.8 GB on full Kubernetes. A source now builds one only when its summary changes its numbering, and a join only for the match groups whose output labels can collide. A review found that empty reads could evict the one translation that such a source depends on, which would have counted its rows twice.
 
 ## Sharing reads
 

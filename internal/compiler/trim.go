@@ -66,6 +66,9 @@ func listUsedLabels(node *Node, input int, used []string) []string {
 	}
 	switch expression := node.Expression.(type) {
 	case *parser.BinaryExpr:
+		if mayHaveHistograms(node.Inputs[1-input]) { // Some of their sums depend on the order of rows.
+			return nil
+		}
 		return listOperandLabels(expression, input, used)
 	case *parser.Call:
 		if name := expression.Func.Name; !windowFunctions[name] && !pointFunctions[name] {
@@ -73,6 +76,11 @@ func listUsedLabels(node *Node, input int, used []string) []string {
 		}
 	}
 	return used
+}
+
+func mayHaveHistograms(node *Node) bool {
+	return node.Kind == KindSummary && node.Summary.Merge == MergeSum || node.Kind == KindSelector || node.Kind == KindRangeSelector ||
+		slices.ContainsFunc(node.Inputs, mayHaveHistograms)
 }
 
 func listOperandLabels(binary *parser.BinaryExpr, input int, used []string) []string {

@@ -29,6 +29,7 @@ type fetch struct {
 	// versions is parallel to steps, or nil after a failure.
 	versions []columnVersion
 	err      error
+	deadline time.Time
 }
 
 // FetchResult is the outcome of FetchSources for one source.
@@ -130,7 +131,9 @@ func (r *sourceRead) waitForFetch(ctx context.Context, other *fetch) error {
 			r.holdVersion(index, version)
 		}
 	}
-	if errors.Is(other.err, work.ErrOverloaded) || errors.Is(other.err, summary.ErrIncomplete) {
+	deadline, _ := ctx.Deadline()
+	hasSimilarDeadline := 2*time.Until(other.deadline) >= time.Until(deadline)
+	if hasSimilarDeadline && (errors.Is(other.err, work.ErrOverloaded) || other.epoch == r.stamp.epoch && errors.Is(other.err, summary.ErrIncomplete)) {
 		return other.err
 	}
 	return nil
@@ -154,12 +157,10 @@ func (r *sourceRead) runFetch(ctx context.Context, running *fetch, summaries Sum
 		defer cancel()
 		results = summaries.Read(protected, epoch, reads, options)
 		for _, result := range results {
-			if result.Err == nil {
-				continue
-			} else if protected.Err() == nil { // The waiters have their own deadlines.
+			if result.Err != nil {
 				running.err = result.Err
+				return result.Err
 			}
-			return result.Err
 		}
 	}
 	r.measureResults(results)
@@ -172,8 +173,8 @@ func (r *sourceRead) runFetch(ctx context.Context, running *fetch, summaries Sum
 // protectContext lets a fetch outlive a client that disconnects, up to its deadline, if others
 // wait for it. Otherwise a fetch that takes longer than the clients wait would never end.
 func (f *fetch) protectContext(parent context.Context) (context.Context, context.CancelFunc) {
-	deadline, _ := parent.Deadline() // Every request has one.
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(parent), deadline)
+	f.deadline, _ = parent.Deadline() // Every request has one.
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(parent), f.deadline)
 	stop := context.AfterFunc(parent, func() {
 		isDisconnected := errors.Is(context.Cause(parent), context.Canceled)
 		if errors.Is(parent.Err(), context.Canceled) && (!isDisconnected || !f.hasWaiters.Load()) {

@@ -100,6 +100,9 @@ func (s *source) getTranslation(numbering uint64) *translation {
 	index := slices.IndexFunc(s.translations, func(known *translation) bool { return known.numbering == numbering })
 	if index < 0 {
 		index = min(len(s.translations), maxTranslationCount-1)
+		if index < len(s.translations) && s.translations[index].numbering == s.soleNumbering {
+			s.soleNumbering = 0
+		}
 		s.translations = append(s.translations[:index], &translation{numbering: numbering})
 	}
 	found := s.translations[index]

@@ -60,6 +60,11 @@ func (r *sourceRead) listReads(epoch uint64, addRead func(summary.Read) int) {
 	if to > from {
 		r.stamp = slices.MinFunc(r.versions[from:to], func(a, b columnVersion) int { return cmp.Compare(a.stamp.epoch, b.stamp.epoch) }).stamp
 		read.Held = summary.HeldSteps{Count: to - from, Epoch: r.stamp.epoch}
+		for _, version := range r.versions[from:to] {
+			if version.stamp.epoch < epoch {
+				read.Held.NewestEpoch = max(read.Held.NewestEpoch, version.stamp.epoch)
+			}
+		}
 	}
 	if to < request.Count || r.stamp.epoch < epoch {
 		read.Steps = request.Slice(from, request.Count)
