@@ -46,3 +46,9 @@ for samples advanced by 1.25 steps per scan. They now advance to multiples of 2 
 |---|---|
 | Run a catch-up as an ordinary query | Not built: a saturated queue refuses it, exactly when it matters |
 | A background group with 24 steps per batch, idle for half of the time, but at least three times as fast as the clock | Chosen. Current rules no longer wait for it. Not measured alone |
+
+## At full size
+
+Kubernetes with 60,000 hosts on three machines, 8 minutes after a restart, 30 s of one run of `35597e6`: all 1,144 steps were applied
+within 2 s of their publication, after 0.99 s on average. Rules counted 0.43 cores, of which alert queries took 0.34. Earlier in that
+run, 6,740 steps waited for the samples of the restart's gap, for 83 s on average.

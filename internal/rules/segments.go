@@ -20,7 +20,7 @@ import (
 const treeBytesPerTextByte = 16
 
 // inexactCauses names why a recorded name can differ from the expression of its rule.
-var inexactCauses = [...]string{"reload", "client-sample", "import-or-deletion", "failure"}
+var inexactCauses = [...]string{"reload", "client-sample-or-start", "import-or-deletion", "failure"}
 
 // rewriteKey identifies the uses of a text if grid is 0, and otherwise its expansion.
 type rewriteKey struct {
