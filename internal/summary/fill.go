@@ -95,16 +95,18 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	if o.findSet(request) || !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
 		return nil
 	}
-	// A read is admitted once, with the cost of all its scans, so that none of them is wasted by a later refusal.
-	var err error
-	if r.admission == nil {
-		r.admission, err = o.backlog.admit(ctx, request, o.countCores())
-	}
-	if err != nil {
-		return err
-	}
 	stepCount := usage.Steps.Count
 	o.shortenRequest(ctx, request)
+	if r.admission == nil {
+		// A read is admitted once, with the cost of all its scans, so that none of them is wasted by a later refusal.
+		whole := *request
+		whole.cost = time.Duration(float64(request.cost) * float64(stepCount) / float64(usage.Steps.Count))
+		admitted, err := o.backlog.admit(ctx, &whole, o.countCores())
+		if err != nil {
+			return err
+		}
+		r.admission = admitted
+	}
 	if err := o.fills.submit(ctx, request, r.admission.getOrder(request)); err != nil {
 		return err
 	}
@@ -189,7 +191,7 @@ func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin
 	return origin
 }
 
-// isOverloaded stops the work that is optional: planned fills, hedges, and rebuilds in place of a wait.
+// isOverloaded stops the work that is optional: planned fills, hedges and standby copies.
 func (o *owner) isOverloaded() bool {
 	return o.backlog.wasCongested() || o.service.config.Queue.IsSaturated()
 }

@@ -27,7 +27,7 @@ type Origin struct {
 	// IsReserved marks pane closes, corrections and rules, which never wait in the
 	// Queue and are never refused.
 	IsReserved bool
-	// IsAdvance marks the reserved work that the publication of an epoch waits for. It runs before all other work.
+	// IsAdvance marks the reserved work that the publication of an epoch waits for. It runs before other reserved work.
 	IsAdvance bool
 }
 
