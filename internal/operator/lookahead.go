@@ -289,6 +289,10 @@ func (l *lookaheadScanner) prepareLookahead(source sourceKey, ids []store.Series
 		l.restartLookahead(cached, ids, lastEnd)
 	case !isCovered:
 		l.updateSeries(cached, ids)
+		// A restart then costs little more. It serves a whole span, and reuses the memory of the stale rows.
+		if 2*cached.CountStaleRows() > len(cached.ids) {
+			l.restartLookahead(cached, ids, max(lastEnd, l.ends.Start+cached.getSpan()))
+		}
 	}
 	return l.updateLookahead(cached)
 }

@@ -234,6 +234,16 @@ func (l *Lookahead) AllowsCutoff(cutoff int64) bool {
 // CountRuns returns the number of sets of consecutive rows with equal timestamps.
 func (l *Lookahead) CountRuns() int { return len(l.runs) }
 
+// CountStaleRows returns the number of rows that the next update records.
+func (l *Lookahead) CountStaleRows() (count int) {
+	for i := range l.runs {
+		if l.runs[i].state == staleRun {
+			count += l.runs[i].rowCount
+		}
+	}
+	return count
+}
+
 // HasWidth reports whether l serves windows of a width.
 func (l *Lookahead) HasWidth(width int64) bool { return slices.Contains(l.widths, width) }
 
