@@ -71,3 +71,14 @@ No threshold separates the two, so each older scrape now gives every gap one mor
 | Before | 108 to 121 | 121 to 206 | 216 to 328 |
 | 9af9d70 | 108 to 121 | 120 to 206 | 206 to 328 |
 | One period per scrape | 111 to 126 | 140 to 151 | 186 to 236 |
+
+The checker then took 177.5 s. Wrong guess: that missed scrapes had inflated the period. Replaying its record through the tracker named the holder: series without `instance` make a producer that ends in one partition when its pod does, and each of its late scrapes renewed its 100 s. After an outage, a write now shortens the silence only by what it delivers. Limiting that to recovering producers changed nothing, probably because that one had also begun during the outage.
+
+| Fault checker, one run each on a shared machine | Healthy after, s | Violations |
+|---|---|---|
+| 14 minutes, all senders and witnesses | 129 | 0 |
+| 11 minutes, the same with seed 2 | 109 | 0 |
+| 12 minutes, `parallel` alone | 102 | 0 |
+| 9 minutes, `returning` alone | 8 | 0 |
+
+Those nodes started as e6c0367, and restarted after the outage as 46c8f5a.

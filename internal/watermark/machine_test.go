@@ -12,6 +12,7 @@ import (
 // All times in these scenarios are simulated.
 
 func TestPaneClosesOnceItsScrapesHaveArrived(t *testing.T) {
+	t.Parallel()
 	for _, maxDelay := range []int64{100, 5 * second} {
 		f := newFleet()
 		f.addSenders(2000, sender{interval: 20 * second, next: startClock, maxDelay: maxDelay, speed: 50})
@@ -27,6 +28,7 @@ func TestPaneClosesOnceItsScrapesHaveArrived(t *testing.T) {
 }
 
 func TestSeveralScrapePathsDoNotDelayAPane(t *testing.T) {
+	t.Parallel()
 	for _, maxDelay := range []int64{500, 5 * second} {
 		f := newFleet()
 		template := sender{interval: 30 * second, next: startClock, maxDelay: maxDelay, speed: 50}
@@ -44,6 +46,7 @@ func TestSeveralScrapePathsDoNotDelayAPane(t *testing.T) {
 }
 
 func TestStalledProducersDoNotHoldTheWatermark(t *testing.T) {
+	t.Parallel()
 	for _, stalledCount := range []int{1, 300, 600, 1000} {
 		t.Run(fmt.Sprint(stalledCount), func(t *testing.T) {
 			f := newLiveFleet(1000)
@@ -62,6 +65,7 @@ func TestStalledProducersDoNotHoldTheWatermark(t *testing.T) {
 }
 
 func TestLaggingProducersAreCountedForTenMinutes(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(8)
 	f.senders[0].end = f.senders[0].next - 1
 	f.senders[4].end = f.senders[4].next - 1
@@ -78,6 +82,7 @@ func TestLaggingProducersAreCountedForTenMinutes(t *testing.T) {
 }
 
 func TestSkewedClocksDoNotDragTheWatermark(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []int64{-hour, -9 * minute, -40 * second, 40 * second, 9 * minute} {
 		for _, healthyCount := range []int{0, 1, 100} {
 			f := newLiveFleet(max(healthyCount, 1))
@@ -93,6 +98,7 @@ func TestSkewedClocksDoNotDragTheWatermark(t *testing.T) {
 }
 
 func TestSlowClockDelaysANewClusterOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	f := newFleet()
 	f.addSenders(20, sender{interval: 15 * second, next: startClock, speed: 50})
 	f.addSenders(1, sender{interval: 15 * second, next: startClock, skew: -hour, speed: 50})
@@ -103,6 +109,7 @@ func TestSlowClockDelaysANewClusterOnlyBriefly(t *testing.T) {
 }
 
 func TestBacklogOfAClusterOutageIsAccepted(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []int64{20 * second, 3 * minute, 20 * minute, 2 * hour} {
 		f := newLiveFleet(500)
 		f.senders[0].end = f.clock // one host is gone for good
@@ -125,6 +132,7 @@ func TestBacklogOfAClusterOutageIsAccepted(t *testing.T) {
 }
 
 func TestBacklogOfAnUnavailablePartitionIsAccepted(t *testing.T) {
+	t.Parallel()
 	for _, hidesOutage := range []bool{false, true} {
 		f := newLiveFleet(100)
 		f.isDown[1], f.hidesOutage = true, hidesOutage
@@ -139,6 +147,7 @@ func TestBacklogOfAnUnavailablePartitionIsAccepted(t *testing.T) {
 }
 
 func TestSendersHave90SecondsToReturnAfterAnyOutage(t *testing.T) {
+	t.Parallel()
 	for outage := 7 * minute; outage <= 12*minute; outage += 10 * second {
 		f := newLiveFleet(8)
 		f.stopCluster(outage)
@@ -152,6 +161,7 @@ func TestSendersHave90SecondsToReturnAfterAnyOutage(t *testing.T) {
 }
 
 func TestBacklogIsAcceptedNewestFirst(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []int64{8 * minute, 12 * minute, hour} {
 		f := newLiveFleet(8)
 		f.stopCluster(outage)
@@ -172,6 +182,7 @@ func TestBacklogIsAcceptedNewestFirst(t *testing.T) {
 }
 
 func TestBacklogIsAcceptedNewestFirstAtTheRateOfTheClock(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(8)
 	f.stopCluster(8 * minute)
 	reversed := f.senders[0]
@@ -185,6 +196,7 @@ func TestBacklogIsAcceptedNewestFirstAtTheRateOfTheClock(t *testing.T) {
 }
 
 func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []int64{20 * minute, 2 * hour} {
 		f := newLiveFleet(8)
 		f.stopCluster(outage)
@@ -202,6 +214,7 @@ func TestSlowBacklogIsAcceptedInRandomOrder(t *testing.T) {
 }
 
 func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
+	t.Parallel()
 	for outage, maxRecoveryTime := range map[int64]int64{minute: 10 * second, 11 * minute: 160 * second, 15 * minute: 160 * second, 20 * minute: 160 * second} {
 		f := newFleet()
 		f.addSenders(60, sender{interval: 5 * second, next: startClock - 15*minute, speed: 50, lateShare: 0.15})
@@ -216,6 +229,7 @@ func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
 }
 
 func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(20)
 	f.senders[0].end = f.clock
 	for range 40 {
@@ -226,6 +240,7 @@ func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
 }
 
 func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(10)
 	f.stopCluster(20 * minute)
 	f.senders[0].speed = 0.6
@@ -236,6 +251,7 @@ func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
 }
 
 func TestWatermarkFollowsTheClockWhenTheFleetIsGoneAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(10)
 	f.senders, f.inFlight = nil, nil
 	f.stopCluster(hour)
@@ -244,6 +260,7 @@ func TestWatermarkFollowsTheClockWhenTheFleetIsGoneAfterAnOutage(t *testing.T) {
 }
 
 func TestHistoryFromParallelSendersIsNeverRefused(t *testing.T) {
+	t.Parallel()
 	for _, speeds := range [][]float64{{20_000, 20_000}, {50_000, 3_000, 100}, {1_000, 2}, {1_000, 1_000, 1_000, 0.5}} {
 		f := newFleet()
 		start, end := startClock-48*hour, startClock-47*hour
@@ -269,6 +286,7 @@ func TestHistoryFromParallelSendersIsNeverRefused(t *testing.T) {
 }
 
 func TestHistoryOfOneProducerFromParallelSendersIsNeverRefused(t *testing.T) {
+	t.Parallel()
 	f := newFleet()
 	for _, speed := range []float64{100_000, 300} {
 		f.addSenders(1, sender{interval: 15 * second, next: startClock - 3*hour, speed: speed})[0].id = 0
@@ -279,6 +297,7 @@ func TestHistoryOfOneProducerFromParallelSendersIsNeverRefused(t *testing.T) {
 }
 
 func TestLateSamplesDoNotHoldTheEndOfACatchUp(t *testing.T) {
+	t.Parallel()
 	f := newFleet()
 	f.addSenders(100, sender{interval: 20 * second, next: startClock - hour, speed: 200})
 	elapsed := f.runUntil(hour, func() bool {
@@ -296,6 +315,7 @@ func TestLateSamplesDoNotHoldTheEndOfACatchUp(t *testing.T) {
 }
 
 func TestSingleImportedSampleBecomesVisible(t *testing.T) {
+	t.Parallel()
 	for age, expectedDelay := range map[int64]int64{-second: paneWidth, 0: 5 * second, 2 * minute: 5 * second, 8 * minute: 5 * second, 400 * 24 * hour: 5 * second} {
 		f := newFleet()
 		f.run(minute)
@@ -309,6 +329,7 @@ func TestSingleImportedSampleBecomesVisible(t *testing.T) {
 }
 
 func TestSampleImportedAfterARestartBecomesVisible(t *testing.T) {
+	t.Parallel()
 	f := newFleet()
 	f.save(Write{Timestamp: f.clock, Samples: 1})
 	f.run(minute)
@@ -319,6 +340,7 @@ func TestSampleImportedAfterARestartBecomesVisible(t *testing.T) {
 }
 
 func TestWatermarkIgnoresAClockJumpThatNoSampleConfirms(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]struct{ clockError, downtime int64 }{
 		"15 minutes while running": {clockError: 15 * minute},
 		"a year while running":     {clockError: 365 * 24 * hour},
@@ -349,6 +371,7 @@ func TestWatermarkIgnoresAClockJumpThatNoSampleConfirms(t *testing.T) {
 }
 
 func TestOneSampleConfirmsALongDowntime(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(10)
 	f.senders, f.inFlight = nil, nil
 	f.stopCluster(30 * 24 * hour)
@@ -360,6 +383,7 @@ func TestOneSampleConfirmsALongDowntime(t *testing.T) {
 }
 
 func TestLateScrapeOfAnEndedProducerDoesNotProlongAnOutage(t *testing.T) {
+	t.Parallel()
 	f := newLiveFleet(8)
 	f.stopCluster(20 * minute)
 	ended := f.senders[0]
