@@ -99,7 +99,7 @@ func (b *blockBuffers) release() {
 }
 
 // blockWriteBytesPerSeries estimates the memory of writeBlock.
-const blockWriteBytesPerSeries = 64
+const blockWriteBytesPerSeries = 80
 
 // writeBlock merges the samples in bounds of blocks, or else of frozen heads, into one block
 // of output, without the late tags below minTag. It adds none if no sample remains.
@@ -125,6 +125,12 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	defer s.options.Memory.chargeWriter(ids.Count() * blockWriteBytesPerSeries).release()
 	builder.blockBuffers = acquireBlockBuffers()
 	defer builder.release()
+	if len(inputs.heads) > 0 {
+		// Growing would copy megabytes, which the runtime cannot preempt for a collection.
+		const usualBytesPerSample = 2
+		builder.pendingValues = slices.Grow(builder.pendingValues[:0], usualBytesPerSample*int(sampleCount))
+		builder.pendingRuns = slices.Grow(builder.pendingRuns[:0], ids.Count()+1)
+	}
 	builder.filter = make([]uint64, min(8+sampleCount/1024, 1<<17))
 	builder.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)
 	if err := builder.addSeries(s.lifetime, inputs.index, ids, len(inputs.heads) > 0); err != nil || builder.rowCount == 0 {

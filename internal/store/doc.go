@@ -4,9 +4,9 @@
 //
 // One goroutine at a time calls the writer methods: the CreateSeries and Append
 // methods, DeleteSeries, InvalidateHistory, HasSample, FindLabelValue, ProducerOf,
-// FindProducers, SetLateness, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint, Checkpoint and Close.
-// Every other method is safe for concurrent use and does not block the writer for
-// longer than an index lookup.
+// FindProducers, SetLateness, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint,
+// Checkpoint and Close. Every other method is safe for concurrent use and does not
+// block the writer for longer than an index lookup.
 //
 // Series IDs, outcomes and the samples visible at an epoch depend only on the
 // sequence of writer calls. They do not depend on when checkpoints, compactions
@@ -28,8 +28,9 @@
 //	series ID -> cell -> node  -> parent   -> ...   a trie of timestamps, shared between series
 //	                  -> chunk -> previous -> ...   7 values in one cache line
 //
-// The head is outside the Go heap, and readers take no lock. These sizes ask for a
-// checkpoint (invariant I4), and then hold back writes, as three failed checkpoints do:
+// The head is outside the Go heap, and readers take no lock. These sizes, in which a
+// constant chunk counts once for each use, ask for a checkpoint (invariant I4), and
+// then hold back writes, as three failed checkpoints do:
 //
 //	                                  checkpoint               overload
 //	head per active series            2.125 chunks or 1 KiB    twice that

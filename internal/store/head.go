@@ -29,7 +29,9 @@ const (
 // The nodes form a trie of timestamp sequences. The series of one scrape take the
 // same path, so a scrape costs one node, and a series with its own timestamps or
 // with a gap takes its own branch. Nodes and values are immutable once a cell
-// refers to them, so readers need no lock.
+// refers to them, so readers need no lock. Two fields of a published chunk do change:
+// hasNaN, before the NaN is published, and previous, from 0 to the chunk itself,
+// which only a read from a later node follows.
 type head struct {
 	resource
 	// sequence orders the head among checkpoints: checkpoint n writes the heads below n.

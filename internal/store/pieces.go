@@ -128,6 +128,7 @@ func (p *pieceScan) visitBlock(b *block) {
 func (p *pieceScan) loadHeaders(b *block) {
 	p.locator.reset(sources{index: p.reader.view, blocks: []*block{b}}, minTimestamp, math.MaxInt64, math.MaxUint64)
 	p.locator.skipValues = true
+	p.locator.selectMetric(p.ids[0])
 	p.locator.locate(p.ids)
 	clear(p.headers[:len(p.ids)])
 	cursor, summaries, next := &p.locator.blocks[0], b.headers.Unverified, 0

@@ -160,8 +160,7 @@ func (s *scanner) selectMetric(id SeriesID) {
 		b.metrics.Prefetch(b.estimateMetricIndex(metric), b.estimateMetricIndex(metric)+1)
 	}
 	for index := range s.blocks {
-		s.blocks[index].metricCount = 0
-		s.blocks[index].addMetric(metric, id)
+		s.blocks[index].startScan(metric, id)
 	}
 }
 

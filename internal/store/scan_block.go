@@ -51,9 +51,15 @@ type rowExtent struct {
 const noTimeline = ^uint32(0)
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
-	c.block, c.keyBase, c.metricCount, c.gap, c.spanIndex = source, keyBase, 0, runs.Run{}, 0
-	c.valuePages, c.timelinePages = mapped.NewCursor(&source.values), mapped.NewCursor(&source.timelines)
+	c.block, c.keyBase, c.gap, c.spanIndex = source, keyBase, runs.Run{}, 0
 	c.cache.reset(source.deletionCount)
+}
+
+// startScan selects the metric of the first series. It forgets the verified pages, so
+// that a merge trusts a page only for one of its scans.
+func (c *blockCursor) startScan(metric uint32, id SeriesID) {
+	c.valuePages, c.timelinePages, c.metricCount = mapped.NewCursor(&c.block.values), mapped.NewCursor(&c.block.timelines), 0
+	c.addMetric(metric, id)
 }
 
 // locate sets the extents of ids.
