@@ -74,4 +74,4 @@ The first deployment held 13 GB of lookaheads on three nodes, where 5 were expec
 
 ## Not covered
 
-Sketches and the other functions still scan their windows; [operator-churn.md](operator-churn.md) and [long-windows.md](long-windows.md) add instant selectors, delayed reads and long windows. A recording is still about a quarter of a pane close. Offsets of 16 bits from an anchor per width would save an estimated 40% of the values' memory, and were not built.
+Sketches and the other functions still scan their windows; [operator-churn.md](operator-churn.md) and [long-windows.md](long-windows.md) add instant selectors, delayed reads and long windows. A recording is still about a quarter of a pane close. [operator-recurring.md](operator-recurring.md) has the later packing, and the number of panes.

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -65,7 +64,7 @@ type widthUse struct{ width, lastEnd int64 }
 
 // getSpan returns the time from the first to the last pane close that a recording serves. The time per pane
 // falls with it and the memory grows, so their weighted sum is least at the square root of the cost of a
-// recording over the memory per pane. journal/operator-lookahead.md has the figures.
+// recording over the memory per pane. journal/operator-recurring.md has the figures.
 func (c *cachedLookahead) getSpan() int64 {
 	// Locating a series costs as much as decoding fixedCost milliseconds of it, and the edges of a long window at most maxCost.
 	const fixedCost, maxCost, weight = 25 * 60_000, 5 * 3600_000, 1.7
@@ -259,11 +258,11 @@ func (l *lookaheadScanner) prepareLookahead(source sourceKey, ids []store.Series
 			return nil, nil
 		}
 		changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.partition, source.name, l.reader.Epoch(), cached.checkedEpoch})
-		if errors.Is(err, store.ErrEpochUnavailable) {
-			return nil, nil
+		if err != nil {
+			return nil, nil //nolint:nilerr // A scan does not need the newer epoch, and reports the errors of its own.
 		}
 		l.newerChanges = changes
-		return cached, err
+		return cached, nil
 	}
 	needsRestart := !hasWindows || cached.needsRestart || !cached.AllowsCutoff(l.reader.RetentionCutoff())
 	isCovered = isCovered && !needsRestart && !cached.lacksSeries

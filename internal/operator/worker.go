@@ -57,6 +57,7 @@ func (c *call) runUnit(u *unit) {
 			u.shard.bindings = slices.Concat(u.shard.bindings, make([]*binding, missingCount))
 		}
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
+		// The index of an older epoch can lack series of the shard, and a binding also serves later epochs.
 		if u.partition.Reader.Epoch().Number >= u.shard.epochNumber {
 			w.binder.selectors = u.selectors
 		}
