@@ -26,3 +26,7 @@ Restored samples bypass the lateness check and do not count as progress, so a ne
 ## Staggered compaction
 
 At full size all 64 partitions of a node reach each merge level within the same 5 minutes, and inputs stay until the next checkpoint. By estimate, the merge at 75 minutes would hold 9 GB of inputs beside 8 GB of output. The first merge of each level now takes 2 to 5 blocks at random, which spreads the partitions over the cycle. Its effect at full size has not been measured.
+
+## Memory
+
+The unstored points of all recording rules were one response, outside the budget. They are now streamed a page at a time, with a trailer that carries an error. Paging by rule was not built, because one rule can have millions of series. One rule's batch is still reserved only after it has been computed, and the client holds the whole response. A restored page is reserved by its stated sizes, and cannot expand beyond them.

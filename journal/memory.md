@@ -50,3 +50,27 @@ A full-size node allocated 310 MB/s, half of it for tables of cells that grow on
 `append` grows a large slice by a quarter, and so allocates five times its final size. Doubling the
 first page instead, with 3,000 hosts and 1,000 panels side by side for 60 s: 1.95 GB allocated before
 and 1.48 after, in 17.1 and 15.1 CPU-seconds. Next are block writing (8%) and received frames (7%).
+
+## Headroom by the collector's cost
+
+A period of 20 s ignores what a collection costs. With real clients, a node kept 3.1 GB of garbage to
+avoid collections of under a CPU-second. The collector needs `rate * cost / garbage` cores, so a price
+for memory gives the least total at `sqrt(rate * cost * bytesPerCore)`. The goals allow about 6 GB per
+core. Cores matter more, so the price is 16 GiB.
+
+Single readings of one full-size node each, in bytes per series copy. Caches and heads changed in between.
+
+| Part | Real clients, before | After | Kubernetes, after |
+|---|---|---|---|
+| Heads | 108 | 89 | 62 |
+| Bindings and lookaheads | 103 | 72 | 64 |
+| Tiles and graph | 22 | 22 | 139 |
+| Other accounts | 15 | 15 | 27 |
+| Garbage, fragmentation, idle slabs | 133 | 85 | 170 |
+| **Anonymous** | **381** | **283** | **462** |
+
+The Kubernetes node with the most tiles had 667. Collections with real clients rose from 1 or 2 in 20 s to 3.
+
+With 3,000 hosts on a shared machine, the resident set was still 1.2 GiB, of which 0.45 were mapped files.
+A checkpoint now releases the pages of blocks that are over 70 minutes old, which bounds that part but
+does not change such a short run.

@@ -1,6 +1,6 @@
 # Store: the cost of each stage
 
-These figures include [verified reads](store-verified-reads.md) and the [index tiers](store-index-tiers.md).
+These figures include [verified reads](store-verified-reads.md) and the [index tiers](store-index-tiers.md). They predate [runs of rows](store-runs.md).
 
 ```sh
 go test ./internal/store -run '^$' -bench Partition -benchtime 1x
