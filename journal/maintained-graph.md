@@ -63,7 +63,7 @@ At half of Kubernetes with high churn, the graph's pages took 3 GB. With 1% of t
 
 A page is now 64 rows: a pointer to values, and a mask of the present rows (53de295). Pages that differ only in presence share their values. `topk`, `and` and a product with an info series share those of their input. For that, a join's output rows have the offsets of its "many" rows, and operators bind a row at its first point. A match group that breaks the alignment, such as a pod that moves to another node, is evaluated by itself.
 
-`BenchmarkChurn`, `-cpu 8`, three alternating runs on an idle AMD EPYC machine:
+`BenchmarkChurn`, `-cpu 8`, three alternating runs on an idle AMD EPYC machine. It then subtracted the time of its fixture's reads. It no longer does: reads now overlap, so that showed a fourfold gain per pane that the CPU time did not confirm.
 
 | Commit | 21 first evaluations, ms | Pane, ms | Correction, ms | Counted MB |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ import (
 )
 
 // BenchmarkChurn maintains a fleet panel and 20 panels of one node each, over one join of
-// 60,000 pods of which 0.6% are replaced per pane. Its times exclude the reads.
+// 60,000 pods of which 0.6% are replaced per pane. Its times include the fixture's reads.
 func BenchmarkChurn(b *testing.B) {
 	const join = `(usage * on (namespace, pod) group_left (node) topk by (namespace, pod) (1, +info))`
 	texts := []string{`topk(10, sum by (namespace, pod) ` + join + `)`}
@@ -27,7 +27,7 @@ func BenchmarkChurn(b *testing.B) {
 			for _, text := range texts {
 				refreshPanel(b, f, engine, text, 60)
 			}
-			return 1000 * (time.Since(start) - time.Duration(f.readTime.Swap(0))).Seconds()
+			return 1000 * time.Since(start).Seconds()
 		}
 		b.ReportMetric(measureRefreshes(60), "load-ms")
 		var paneTime, correctionTime float64

@@ -83,7 +83,7 @@ func (r *sourceRead) fetchSteps(ctx context.Context, summaries Summaries, epoch 
 	}
 }
 
-// beginFetch returns a running fetch that is worth waiting for. If there is none, it adds one.
+// beginFetch returns a fetch that is worth waiting for. If there is none, it adds one.
 func (r *sourceRead) beginFetch(epoch uint64) (_ *fetch, isAdded bool) {
 	s := r.source
 	s.mutex.Lock()

@@ -28,8 +28,8 @@ type fleet struct {
 	limits          query.Limits
 	generation      uint64
 	// metrics holds the series of each name, in label order.
-	metrics                  map[string][]*series
-	readPointCount, readTime atomic.Int64
+	metrics        map[string][]*series
+	readPointCount atomic.Int64
 	// readsAllowed, unless it is nil, blocks reads until it is closed.
 	readsAllowed chan struct{}
 }
@@ -130,7 +130,6 @@ func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, 
 	if f.readsAllowed != nil {
 		<-f.readsAllowed
 	}
-	defer func(start time.Time) { f.readTime.Add(int64(time.Since(start))) }(time.Now())
 	for _, read := range reads {
 		name, steps := read.Summary.Local, read.Steps
 		results = append(results, summary.Result{

@@ -19,6 +19,7 @@
 // An answer is a root node on one grid of steps. It keeps its whole result. The nodes
 // keep only the steps that late samples can still change. The two are placed separately:
 // an answer whose nodes were dropped evaluates those steps on temporary ones.
+// Concurrent refreshes share the reads of a source, and periodic ones run ahead of their requests.
 package graph
 
 import (

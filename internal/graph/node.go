@@ -126,7 +126,7 @@ func (n *node) listStepInputs(request stepRequest, inputs []table, index int) []
 	return columns
 }
 
-// dropSteps removes the steps that expire before watermark, and ended rows.
+// dropSteps removes the steps that expire before watermark.
 func (n *node) dropSteps(watermark int64) {
 	if source := n.source.Load(); source != nil {
 		source.dropSteps(watermark)
