@@ -285,7 +285,7 @@ func (h *History) Rebase(target topology.Epoch, maxTime int64, minEpoch uint64) 
 
 // removeDeadGroups renumbers the groups if over an eighth of them have no cell at any readable epoch.
 func (h *History) removeDeadGroups() {
-	// View.ReadChanges must still find a group that a remembered update corrected.
+	// View.ReadChangedRows must still find a group that a remembered update corrected.
 	oldestEpoch := h.versions[0].epoch.Number
 	if len(h.changes) > 0 {
 		oldestEpoch = min(oldestEpoch, h.changes[0].from)

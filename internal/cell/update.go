@@ -15,7 +15,7 @@ const (
 	// their undo cells are small beside the tiles.
 	minVersions = 3
 	maxVersions = 12
-	// maxChanges bounds the updates that View.ReadChanges can look back.
+	// maxChanges bounds the updates that View.ReadChangedRows can look back.
 	maxChanges = 256
 )
 

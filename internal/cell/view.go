@@ -85,11 +85,6 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	return result, err
 }
 
-// ReadChanges is ReadChangedRows for steps from one epoch.
-func (v *View) ReadChanges(since, epoch uint64, steps matrix.Steps, output Output) (validCount int, changed *matrix.Matrix) {
-	return v.ReadChangedRows(since, since, epoch, steps, output)
-}
-
 // ReadChangedRows serves a caller that has each of steps as of epoch, or of one from the number since through
 // newest. The first validCount of them are current at epoch once the rows of changed, which may be
 // nil or hold empty rows, have replaced the caller's.
