@@ -66,19 +66,6 @@ func (c *choice) updateCurrent() {
 	c.complete(c.Budget + c.Slack)
 }
 
-// restoreCurrent takes back the current members that pay, smallest first, within half of the slack.
-// A new choice that fills the budget would otherwise replace many of them to save a few bytes each.
-func (c *choice) restoreCurrent() {
-	var members []int
-	for index, candidate := range c.Candidates {
-		if candidate.IsCurrent {
-			members = append(members, index)
-		}
-	}
-	slices.SortStableFunc(members, func(a, b int) int { return cmp.Compare(c.Candidates[a].Bytes, c.Candidates[b].Bytes) })
-	c.addAll(members, c.Budget+c.Slack/2)
-}
-
 func (c *choice) getBiasedCost() float64 {
 	total := c.demandCost
 	for index, isChosen := range c.isChosen {

@@ -111,8 +111,6 @@ func Solve(problem Problem) Solution {
 	saving := 1 - best.getBiasedCost()/max(incremental.getBiasedCost(), math.SmallestNonzeroFloat64)
 	if saving <= problem.MinSaving {
 		best = incremental
-	} else {
-		best.restoreCurrent()
 	}
 	solution := best.toSolution()
 	solution.BytePrice = bytePrice
