@@ -36,6 +36,8 @@ The floor for that hour is computed, not measured: 220 bytes from memory (20 ns)
 | Block bytes per sample | 1.219; 1.143 | 1.249; 1.202 | 1.123; 1.087 |
 | Head bytes per series, at the end | 139; 119 | 112; 97 | 76; 61 |
 
+With AVX-512 the hour gained little. On a shared machine, with 250 hosts and three alternating runs, it took 262 ns (178 to 268) before and 244 (226 to 249) after; 5 minutes took 117 and 93, a seal 25 and 19, and merges 26 and 19. About half of that hour is now the decoding kernel, and its largest part is the running sums.
+
 **The goal of a third of the scan time was missed.** At full size, single profiles of three nodes later showed scans at 15 and 18 CPU-seconds of about 190, but their callers had changed too.
 
 ## What each change gained by itself
