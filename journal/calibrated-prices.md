@@ -28,6 +28,18 @@ Relative errors favor low predictions: the median summary cost 1.31 times its pr
 Only a line's slope enters decisions. It is the same for all candidates of a read, so an unmeasured one has no advantage. Bytes of members are measured, though, and under a tight budget
 `sum by (job, pod)` then gave way to the equally large `sum by (metrics_path, pod)`. Summaries of equal estimated size now share their measurement.
 
+## Flips
+
+With 1,000 unchanging panels and ample memory, none of 546 summaries flipped in 2 minutes. **Tight budgets still flip**, and neither remedy helped (one run each):
+
+| Flips in 2 minutes | 300 MiB | 206 MiB |
+|---|---|---|
+| Before | 56 | |
+| Shared measurements (`9296b9a`; other parts had changed too) | 111 and 121 | 284 |
+| Also restoring present summaries after a plan is replaced (`c2916b3`, removed) | 121 | 277 |
+
+In the two runs that I inspected, the graph was still growing, so the tiles' budget shrank by 6 to 8%. I suspect that this forces whole new plans.
+
 ## Owners
 
 | Option | Outcome |
