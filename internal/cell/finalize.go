@@ -89,7 +89,7 @@ func Concatenate(steps matrix.Steps, parts []*matrix.Matrix, output Output) *mat
 	numbers, sets := make([]int32, 0, parts[0].RowCount()), make([]labels.Labels, 0, parts[0].RowCount())
 	for _, part := range parts {
 		for row, number := range part.Numbers {
-			rows = extendTo(rows, int(number)+1)
+			rows = ensureLength(rows, int(number)+1)
 			if rows[number] == 0 {
 				numbers, sets = append(numbers, number), append(sets, part.Labels[row])
 				rows[number] = int32(len(numbers))

@@ -167,7 +167,7 @@ func (h *History) findGroup(number int32) int {
 func (h *History) addGroup(number int32) int {
 	if h.findGroup(number) < 0 {
 		h.numbers, h.correctedEpochs = append(h.numbers, number), append(h.correctedEpochs, 0)
-		h.groupsByNumber = extendTo(h.groupsByNumber, h.dictionary.CountGroups())
+		h.groupsByNumber = ensureLength(h.groupsByNumber, h.dictionary.CountGroups())
 		h.groupsByNumber[number] = int32(len(h.numbers))
 	}
 	return h.findGroup(number)

@@ -34,13 +34,13 @@ func (b bitset) contains(number int32) bool {
 }
 
 func (t *translation) addNumber(foreign, number int32) {
-	t.numbers, t.known = extendTo(t.numbers, int(foreign)+1), extendTo(t.known, int(foreign>>3)+1)
+	t.numbers, t.known = ensureLength(t.numbers, int(foreign)+1), ensureLength(t.known, int(foreign>>3)+1)
 	t.numbers[foreign] = number + 1
 	t.known[foreign>>3] |= 1 << (foreign & 7)
 }
 
-// extendTo appends zero elements until there are at least length.
-func extendTo[T any](elements []T, length int) []T {
+// ensureLength is matrix.Extend up to a length, which elements may have already.
+func ensureLength[T any](elements []T, length int) []T {
 	if length <= len(elements) {
 		return elements
 	}

@@ -63,7 +63,7 @@ type regrouping struct {
 func (g *regrouping) addSources(source *Dictionary, projection *Projection, sources, outputNumbers []int32) (outputs, extended []int32) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.numbers = extendTo(g.numbers, source.CountGroups())
+	g.numbers = ensureLength(g.numbers, source.CountGroups())
 	g.dictionary.update(func() {
 		var buffer []byte
 		for _, number := range sources {
@@ -73,7 +73,7 @@ func (g *regrouping) addSources(source *Dictionary, projection *Projection, sour
 			}
 		}
 	})
-	g.outputs, outputs = extendTo(g.outputs, g.dictionary.CountGroups()), make([]int32, len(sources))
+	g.outputs, outputs = ensureLength(g.outputs, g.dictionary.CountGroups()), make([]int32, len(sources))
 	for output, number := range outputNumbers {
 		g.outputs[number] = int32(output + 1)
 	}

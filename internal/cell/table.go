@@ -132,13 +132,13 @@ func (t *Table) addNumbers(numbers []int32) {
 	}
 	for ; t.indexedNumberCount < len(t.numbers); t.indexedNumberCount++ {
 		number := t.numbers[t.indexedNumberCount]
-		t.numberIndex = extendTo(t.numberIndex, int(number)+1)
+		t.numberIndex = ensureLength(t.numberIndex, int(number)+1)
 		t.numberIndex[number] = int32(t.indexedNumberCount + 1)
 	}
 	if len(numbers) == 0 {
 		return
 	}
-	t.numberIndex = extendTo(t.numberIndex, int(slices.Max(numbers))+1)
+	t.numberIndex = ensureLength(t.numberIndex, int(slices.Max(numbers))+1)
 	for _, number := range numbers {
 		if t.numberIndex[number] == 0 {
 			t.numbers = append(t.numbers, number)
