@@ -59,16 +59,23 @@ func newSampleCheck(name string, published topology.Published, read timeRange, i
 	return created
 }
 
-// listChecks returns two checks for each use by a query at steps: that of its name, and that of its rule.
+// The indexes of the checks of one use.
+const (
+	sampleCheckIndex = iota
+	failureCheckIndex
+	checksPerUse
+)
+
+// listChecks returns checksPerUse checks for each use by a query at steps.
 func listChecks(set *ruleSet, markers *recordingMarkers, published topology.Published, uses []rewrite.Use, steps matrix.Steps, current scope) []check {
-	checks := make([]check, 2*len(uses))
+	checks := make([]check, checksPerUse*len(uses))
 	for i, use := range uses {
 		read := current.getCheckedRange(timeRange{steps.Start - use.MaxAge - 1, steps.End() - use.MinAge})
 		if !current.isStrict {
-			checks[2*i+1] = newFailureCheck(set.allRules[use.Rule.Index], markers, published, read)
+			checks[checksPerUse*i+failureCheckIndex] = newFailureCheck(set.allRules[use.Rule.Index], markers, published, read)
 		}
 		read.after = max(read.after-topology.LookbackDelta+1, markers.getCheckedTime(set.recordings[use.Rule.Name], published))
-		checks[2*i] = newSampleCheck(use.Rule.Name, published, read, current.isBatch)
+		checks[checksPerUse*i+sampleCheckIndex] = newSampleCheck(use.Rule.Name, published, read, current.isBatch)
 	}
 	return checks
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
@@ -170,7 +171,7 @@ func (s *Service) collectHalves(ctx context.Context, epoch topology.Epoch, selec
 		return set, err
 	}
 	first, second := key, key
-	first.through = roundDown(key.through-1, 1<<(bits.Len64(uint64(key.after^(key.through-1)))-1))
+	first.through = cell.AlignDown(key.through-1, 1<<(bits.Len64(uint64(key.after^(key.through-1)))-1))
 	second.after = first.through
 	for _, halfKey := range []digestKey{first, second} {
 		half, err := s.getDigests(ctx, epoch, selection, halfKey)

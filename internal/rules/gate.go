@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/store"
@@ -268,7 +269,7 @@ func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 		}
 	}
 	if through < g.lag.epoch.Watermark-maxCachedAge {
-		through = roundDown(through, oldStepAlignment)
+		through = cell.AlignDown(through, oldStepAlignment)
 	}
 	return through, cause
 }

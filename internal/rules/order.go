@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"panedb/internal/cell"
 	"panedb/internal/topology"
 )
 
@@ -34,7 +35,7 @@ func (t savedTimes) getLimit(reader *rule) (through int64, limiting *rule) {
 		} else if saved != nil {
 			savedAt = max(savedAt, saved.evaluatedAt)
 		}
-		limit := roundDown(savedAt, input.rule.interval) + input.rule.interval
+		limit := cell.AlignDown(savedAt, input.rule.interval) + input.rule.interval
 		if input.isEarlier {
 			limit--
 		}

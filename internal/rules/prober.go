@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"panedb/internal/cell"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -64,7 +65,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 func (s *Service) listProbes(published topology.Published) (probes []*probe) {
 	for _, owned := range s.assignRecordings() {
 		for _, member := range owned.rules {
-			last := roundDown(published.Watermark, member.interval)
+			last := cell.AlignDown(published.Watermark, member.interval)
 			if member.Until != 0 || last <= owned.probedAt && owned.isProbed(member) {
 				continue
 			}

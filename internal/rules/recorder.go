@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/cell"
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/rules/rewrite"
@@ -246,8 +247,8 @@ func (r *recording) getDueTime(published topology.Published) int64 {
 	for _, member := range r.rules {
 		final = min(final, published.GetSettledTime()-member.lookahead)
 	}
-	phase := roundDown(int64(xxh3.HashString(r.rules[0].shardKey)%storeInterval), topology.PaneWidth)
-	return roundDown(final-phase, storeInterval) + phase
+	phase := cell.AlignDown(int64(xxh3.HashString(r.rules[0].shardKey)%storeInterval), topology.PaneWidth)
+	return cell.AlignDown(final-phase, storeInterval) + phase
 }
 
 // checkSettledSamples writes checkedMetric for the names that are due, and updates s.recorder.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/serieskey"
 	"panedb/internal/summary"
@@ -164,7 +165,7 @@ func (r *alertRule) restoreAlert(restored *alert, series summary.Series) {
 			continue
 		}
 		if endAt := series.Timestamps[i]; restored.activeAt != 0 && endAt > r.deliveredThrough {
-			queueStart(roundDown(endAt-1, r.rule.interval))
+			queueStart(cell.AlignDown(endAt-1, r.rule.interval))
 			if restored.state == stateFiring {
 				r.addChange(restored.endAt(endAt))
 			}

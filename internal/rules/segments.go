@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
@@ -18,9 +19,6 @@ import (
 
 // treeBytesPerTextByte approximates the size of a parsed query.
 const treeBytesPerTextByte = 16
-
-// inexactCauses names why a recorded name can differ from the expression of its rule.
-var inexactCauses = [...]string{"reload", "client-sample-or-start", "import-or-deletion", "failure"}
 
 // rewriteKey identifies the uses of a text if grid is 0, and otherwise its expansion.
 type rewriteKey struct {
@@ -122,7 +120,7 @@ func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published 
 	for _, use := range uses {
 		boundary := max(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Since, published.GetSettledTime()-maxBacklog)
 		if use.Rule.Until == 0 || boundary < use.Rule.Until+use.Rule.Interval {
-			last = min(last, roundDown(boundary, use.Rule.Interval)+use.Rule.Interval-1+use.MinAge)
+			last = min(last, cell.AlignDown(boundary, use.Rule.Interval)+use.Rule.Interval-1+use.MinAge)
 		}
 	}
 	return last
@@ -131,7 +129,7 @@ func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published 
 // recomputesStoredPoints reports whether a step with these expanded uses covers points that are stored.
 func recomputesStoredPoints(uses []rewrite.Use, markers *recordingMarkers, published topology.Published, stepTime int64) bool {
 	return slices.ContainsFunc(uses, func(use rewrite.Use) bool {
-		return stepTime-use.MaxAge <= roundDown(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Interval)
+		return stepTime-use.MaxAge <= cell.AlignDown(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Interval)
 	})
 }
 
@@ -154,16 +152,18 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 	}
 	for i, use := range uses {
 		member := set.allRules[use.Rule.Index]
-		checkedAt, writtenAt := markers.getCheckedTime(set.recordings[member.Name], published), max(markers.irregularTimes[member.Name], getLastTime(times[2*i]))
-		lastTimes := [len(inexactCauses)]int64{max(member.Since, member.Until+member.interval), writtenAt + topology.LookbackDelta, min(history.changedThrough, checkedAt)}
-		if !current.isStrict {
-			lastTimes[len(lastTimes)-1] = max(getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(times[2*i+1]))
-		}
-		for cause, time := range lastTimes {
+		found := times[checksPerUse*i:]
+		excludeThrough := func(time int64, cause string) {
 			first = max(first, time+use.MaxAge+1)
 			if time+use.MaxAge >= steps.Start {
-				s.metrics.inexactExpansions.WithLabelValues(member.Name, inexactCauses[cause]).Inc()
+				s.metrics.inexactExpansions.WithLabelValues(member.Name, cause).Inc()
 			}
+		}
+		excludeThrough(max(member.Since, member.Until+member.interval), "reload")
+		excludeThrough(max(markers.irregularTimes[member.Name], getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
+		excludeThrough(min(history.changedThrough, markers.getCheckedTime(set.recordings[member.Name], published)), "import-or-deletion")
+		if !current.isStrict {
+			excludeThrough(max(getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(found[failureCheckIndex])), "failure")
 		}
 	}
 	return first, nil

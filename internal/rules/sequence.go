@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -62,7 +63,7 @@ func (q *sequence) getPoints(ctx context.Context, definition *rule, after, throu
 		if err != nil {
 			return rulePoints{}, err
 		}
-		progress = &sequenceProgress{boundary: boundary, nextStep: roundDown(boundary, definition.interval) + definition.interval}
+		progress = &sequenceProgress{boundary: boundary, nextStep: cell.AlignDown(boundary, definition.interval) + definition.interval}
 		progress.failures, q.progress[definition] = map[int64]error{}, progress
 		// The last successful step decides the first stale markers.
 		for time := progress.nextStep - definition.interval; time > definition.Since; time -= definition.interval {

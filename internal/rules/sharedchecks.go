@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/panics"
 	"panedb/internal/query"
@@ -55,7 +56,7 @@ func (e clientEngine) RangeBatch(ctx context.Context, published topology.Publish
 		request := query.Request{Query: batched.Query, Start: batched.Steps.Start, End: batched.Steps.End(), Step: batched.Steps.Interval}
 		request.At = &published
 		if batched.Steps.Count > 1 && request.End+request.Step > published.Watermark {
-			request.End = request.Start + roundDown(request.End-request.Start, checkSpanUnit) + checkSpanUnit
+			request.End = request.Start + cell.AlignDown(request.End-request.Start, checkSpanUnit) + checkSpanUnit
 		}
 		result, err := e.Range(withScope(ctx, current), request)
 		results[i].Err = err

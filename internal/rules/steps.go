@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 
+	"panedb/internal/cell"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
@@ -71,7 +72,7 @@ func (t *task) getMaxCount() (count int) {
 
 // listSteps returns the multiples of interval in (after, through].
 func listSteps(after, through, interval int64) matrix.Steps {
-	first, last := roundDown(after, interval)+interval, roundDown(through, interval)
+	first, last := cell.AlignDown(after, interval)+interval, cell.AlignDown(through, interval)
 	return matrix.Steps{Start: first, Interval: interval, Count: int(max(0, (last-first)/interval+1))}
 }
 
@@ -80,9 +81,6 @@ func listLookbackSteps(after, through int64) matrix.Steps {
 	count := max(through-after-1, 0)/topology.LookbackDelta + 1
 	return matrix.Steps{Start: through - (count-1)*topology.LookbackDelta, Interval: topology.LookbackDelta, Count: int(count)}
 }
-
-// roundDown returns the greatest multiple of interval that is at most time.
-func roundDown(time, interval int64) int64 { return time - (time%interval+interval)%interval }
 
 // isTransient reports whether the same evaluation may succeed at a later epoch.
 func isTransient(err error) bool {

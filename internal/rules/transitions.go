@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"panedb/internal/cell"
 )
 
 // applyStep advances the alerts to stepTime, with Prometheus's transitions, as far as lag
@@ -119,7 +121,7 @@ func (r *rule) getActiveState(activeAt, stepTime int64) alertState {
 
 // getFiringTime returns the first step at which an alert that stays active fires.
 func (r *rule) getFiringTime(activeAt int64) int64 {
-	return roundDown(activeAt+r.For.Milliseconds()-1, r.interval) + r.interval
+	return cell.AlignDown(activeAt+r.For.Milliseconds()-1, r.interval) + r.interval
 }
 
 // changeState requires the mutex. state may be the alert's current state.

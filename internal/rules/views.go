@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/cell"
 	"panedb/internal/errid"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -185,7 +186,7 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 	} else if step != nil { // All steps of the reader share one request.
 		read.after, read.through = max(read.minTime-(step.time-step.firstTime), boundary), step.through
 	}
-	read.after, read.through, read.text = roundDown(read.after, selected.interval), roundDown(read.through, selected.interval), selected.text
+	read.after, read.through, read.text = cell.AlignDown(read.after, selected.interval), cell.AlignDown(read.through, selected.interval), selected.text
 	if !selected.isSequential && selected.Limit == 0 {
 		read.text = selected.recorded.Restrict(read.matchers).String()
 	}
@@ -229,7 +230,7 @@ func (r *viewRead) checkFailures(current scope) error {
 		return r.err
 	}
 	for time, err := range r.failures {
-		if time >= roundDown(r.maxTime-current.stepSpan, r.rule.interval) && time <= r.maxTime {
+		if time >= cell.AlignDown(r.maxTime-current.stepSpan, r.rule.interval) && time <= r.maxTime {
 			return newInputError(r.rule, err)
 		}
 	}
