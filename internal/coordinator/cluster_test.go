@@ -50,7 +50,13 @@ type fakePartition struct {
 	tracker watermark.Tracker
 }
 
-func (p *fakePartition) Apply(_ uint64, data []byte) any {
+func (p *fakePartition) Apply(_ uint64, commands [][]byte, results []any) {
+	for index, command := range commands {
+		results[index] = p.applyCommand(command)
+	}
+}
+
+func (p *fakePartition) applyCommand(data []byte) any {
 	command, err := metadata.Decode[fakeCommand](data)
 	state := p.state.get()
 	if command.Barrier.Number == 0 {

@@ -30,8 +30,14 @@ func openMetadataMachine(service *Service, manifest []byte) (*metadataMachine, e
 	return machine, nil
 }
 
-// Apply returns nil or the error that refused the command.
-func (m *metadataMachine) Apply(_ uint64, data []byte) any {
+// Apply implements replica.StateMachine. A result is nil or the error that refused the command.
+func (m *metadataMachine) Apply(_ uint64, commands [][]byte, results []any) {
+	for index, command := range commands {
+		results[index] = m.applyCommand(command)
+	}
+}
+
+func (m *metadataMachine) applyCommand(data []byte) error {
 	m.appliedBytes += len(data)
 	command, err := metadata.Decode[metadata.Command](data)
 	if err != nil {

@@ -48,10 +48,14 @@ func (s *Service) demoteUnreachableVoters() {
 	canDemote := func(status replica.Status) bool {
 		return !status.Recovering && len(listSurvivors(status.Voters, unreachable)) < len(status.Voters) && hasMajorityWithout(status.Voters, unreachable)
 	}
-	for isWaiting := true; isWaiting; isWaiting = slices.ContainsFunc(s.host.Statuses(), canDemote) && syncutil.Sleep(ctx, demotionPollInterval) {
+	for isWaiting := true; isWaiting; {
 		asked := listSurvivors(slices.Collect(maps.Keys(isVoter)), unreachable)
 		replies := callNodes[topology.NodeID](ctx, s, asked, demoteMethod, unreachable)
 		unreachable = append(unreachable, slices.DeleteFunc(asked, func(id topology.NodeID) bool { return replies[id] == id })...)
+		if !slices.ContainsFunc(s.host.Statuses(), canDemote) {
+			return
+		}
+		isWaiting = syncutil.Sleep(ctx, demotionPollInterval)
 	}
 }
 

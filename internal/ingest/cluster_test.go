@@ -23,6 +23,7 @@ import (
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // testNow is the fixed clock of a testCluster.
@@ -145,11 +146,12 @@ func (c *testCluster) countCommands() (count int64) {
 }
 
 // closeEpoch appends a barrier to every partition.
-func (c *testCluster) closeEpoch(watermark int64) {
-	c.epoch = topology.Epoch{Number: c.epoch.Number + 1, Watermark: watermark}
+func (c *testCluster) closeEpoch(paneEnd int64) {
+	c.epoch = topology.Epoch{Number: c.epoch.Number + 1, Watermark: paneEnd}
+	barrier := partition.EncodeEpochBarrier(c.epoch, math.MinInt64, watermark.Request{Clock: paneEnd, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64})
 	for id := range c.layout.Partitions {
 		proposeBarrier := func(node *testNode) bool {
-			_, err := node.Propose(c.t.Context(), replica.PartitionGroup(topology.PartitionID(id)), partition.EncodeBarrier(c.epoch, math.MinInt64))
+			_, err := node.Propose(c.t.Context(), replica.PartitionGroup(topology.PartitionID(id)), barrier)
 			return err == nil
 		}
 		require.Eventually(c.t, func() bool { return slices.ContainsFunc(c.nodes, proposeBarrier) }, waitTimeout, 5*time.Millisecond)

@@ -20,7 +20,7 @@ func TestSeriesAreActiveUntilTheyEndOrStop(t *testing.T) {
 	}
 	applyBarrier(t, local, 1, 0)
 	require.Nil(t, applySamples(local, testSample{"live", 1, 1}, testSample{"live", 2, 1}, testSample{"ended", 1, 1}, testSample{"stopped", 1, 1}))
-	require.Nil(t, local.Apply(1, encodeSamples(local, store.BypassLateness|store.Imported, testSample{"imported", -1, 1})))
+	require.Nil(t, applyCommand(local, encodeSamples(local, store.BypassLateness|store.Imported, testSample{"imported", -1, 1})))
 	requireActive(3)
 	require.Nil(t, applySamples(local, testSample{"ended", 2, math.Float64frombits(value.StaleNaN)}))
 	for minute, expected := range []int{2, 2, 1, 1} {

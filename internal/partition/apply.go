@@ -28,18 +28,10 @@ var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
 // Producer progress counts such groups, so the value must be equal on all replicas.
 const maxCombinedBytes = 16 << 10
 
-// Apply implements replica.StateMachine. If the replica has failed, the result
-// of every command is an error.
-func (r *Replica) Apply(index uint64, command []byte) any {
-	var results [1]any
-	r.ApplyEntry(index, [][]byte{command}, results[:])
-	return results[0]
-}
-
-// ApplyEntry sets results[i] to the result of Apply for commands[i]. A batch that mixes hosts
-// gives each partition a few samples, so consecutive writes are combined to overlap their cache misses.
-func (r *Replica) ApplyEntry(index uint64, commands [][]byte, results []any) {
-	clear(results)
+// Apply implements replica.StateMachine. If the replica has failed, the result of every command is
+// an error. A batch that mixes hosts gives each partition a few samples, so consecutive writes are
+// combined to overlap their cache misses.
+func (r *Replica) Apply(index uint64, commands [][]byte, results []any) {
 	for len(commands) > 0 {
 		count := countCombinableCommands(commands)
 		if err := r.applyUnlessFailed(index, commands[:count], results); err != nil {

@@ -28,12 +28,7 @@ func EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request wat
 	return encoder.Bytes
 }
 
-// EncodeBarrier is EncodeEpochBarrier for a cluster with no outage and the default
-// lateness window, whose clock is the watermark.
-func EncodeBarrier(epoch topology.Epoch, retentionCutoff int64) []byte {
-	return EncodeEpochBarrier(epoch, retentionCutoff, newDefaultRequest(epoch.Watermark))
-}
-
+// newDefaultRequest describes a cluster with no outage and the default lateness window, whose clock is the watermark.
 func newDefaultRequest(epochWatermark int64) watermark.Request {
 	return watermark.Request{Clock: epochWatermark, Watermark: epochWatermark, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64}
 }

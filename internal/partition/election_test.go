@@ -25,7 +25,7 @@ func sendFrom(local *Replica, sender SenderID, list ...testSample) int {
 	if encoder.AreAllStandby(local, &samples) {
 		return len(list)
 	}
-	if result, ok := local.Apply(1, encoder.Encode(&samples, newSeriesIndexes)).(*WriteResult); ok {
+	if result, ok := applyCommand(local, encoder.Encode(&samples, newSeriesIndexes)).(*WriteResult); ok {
 		return result.Deduplicated
 	}
 	return 0
@@ -204,7 +204,7 @@ func TestConsecutiveTakeoversDeduplicateOneFurtherSample(t *testing.T) {
 			var encoder WriteEncoder
 			command := encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
 			command[1] = kind
-			require.Nil(t, local.Apply(1, command))
+			require.Nil(t, applyCommand(local, command))
 		}
 		deduplicatedCount := 0
 		for offset := int64(410_000); offset < 600_000; offset += 10_000 {

@@ -50,6 +50,16 @@ func newSamples(flags store.Flags, list ...testSample) Samples {
 	return samples
 }
 
+func applyCommand(local *Replica, command []byte) any {
+	var results [1]any
+	local.Apply(1, [][]byte{command}, results[:])
+	return results[0]
+}
+
+func encodeDefaultBarrier(epoch topology.Epoch) []byte {
+	return EncodeEpochBarrier(epoch, math.MinInt64, newDefaultRequest(epoch.Watermark))
+}
+
 func encodeSamples(local *Replica, flags store.Flags, list ...testSample) []byte {
 	samples := newSamples(flags, list...)
 	var encoder WriteEncoder
@@ -57,12 +67,12 @@ func encodeSamples(local *Replica, flags store.Flags, list ...testSample) []byte
 }
 
 func applySamples(local *Replica, list ...testSample) any {
-	return local.Apply(1, encodeSamples(local, 0, list...))
+	return applyCommand(local, encodeSamples(local, 0, list...))
 }
 
 func applyBarrier(t *testing.T, local *Replica, number uint64, offset int64) topology.Epoch {
 	epoch := topology.Epoch{Number: number, Watermark: startTime + offset}
-	require.Nil(t, local.Apply(1, EncodeBarrier(epoch, math.MinInt64)))
+	require.Nil(t, applyCommand(local, encodeDefaultBarrier(epoch)))
 	return epoch
 }
 
@@ -91,7 +101,7 @@ func TestApplyDecidesDuplicatesThenConflictsThenLateness(t *testing.T) {
 		&WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 1}, TooLate: SampleCount{Total: 2, FirstIndex: 2}, Watermark: first.Watermark, Lateness: topology.MaxLateness},
 		applySamples(local, testSample{"b", offset - topology.MaxLateness, 1}, testSample{"a", 2, 21},
 			testSample{"a", 3, 30}, testSample{"b", offset - topology.MaxLateness - 1, 1}))
-	require.Nil(t, local.Apply(1, encodeSamples(local, store.BypassLateness, testSample{"a", 4, 40})))
+	require.Nil(t, applyCommand(local, encodeSamples(local, store.BypassLateness, testSample{"a", 4, 40})))
 	second := applyBarrier(t, local, 2, offset)
 
 	require.Equal(t, []testSample{{"a", 1, 10}, {"a", 2, 20}}, readSamples(t, local, first))
@@ -105,8 +115,8 @@ func TestCommandsEncodedConcurrentlyShareNewSeries(t *testing.T) {
 	require.Nil(t, applySamples(local, testSample{"a", 1, 1}))
 	first := encodeSamples(local, 0, testSample{"b", 2, 2}, testSample{"a", 2, 3}, testSample{"c", 2, 4})
 	second := encodeSamples(local, 0, testSample{"c", 3, 5}, testSample{"b", 3, 6}, testSample{"a", 3, 7})
-	require.Nil(t, local.Apply(1, first))
-	require.Nil(t, local.Apply(1, second))
+	require.Nil(t, applyCommand(local, first))
+	require.Nil(t, applyCommand(local, second))
 	require.Equal(t, []testSample{{"a", 1, 1}, {"a", 2, 3}, {"a", 3, 7}, {"b", 2, 2}, {"b", 3, 6}, {"c", 2, 4}, {"c", 3, 5}},
 		readSamples(t, local, applyBarrier(t, local, 1, 10)))
 }
@@ -115,7 +125,7 @@ func TestCheckpointRestoresEverything(t *testing.T) {
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
 	entries := []MetricMetadata{{Family: "m", Metadata: metadata.Metadata{Type: "gauge", Help: "Help."}}}
-	require.Nil(t, local.Apply(1, local.EncodeNewMetadata(entries)))
+	require.Nil(t, applyCommand(local, local.EncodeNewMetadata(entries)))
 	require.Nil(t, applySamples(local, testSample{"a", 0, 1}, testSample{"a", 15_000, 2}))
 	epoch := applyBarrier(t, local, 7, 30_000)
 	writeCheckpoint := local.Checkpoint()
@@ -146,7 +156,7 @@ func TestProgressCountsOnlyLiveProducers(t *testing.T) {
 	require.Nil(t, applySamples(local, testSample{"live", 0, 1}, testSample{"stalled", 0, 1}, testSample{"gone", 0, 1}))
 	require.Nil(t, applySamples(local, testSample{"live", 45_000, 1}, testSample{"stalled", 15_000, 1},
 		testSample{"gone", 15_000, math.Float64frombits(value.StaleNaN)}))
-	require.Nil(t, local.Apply(1, encodeSamples(local, store.BypassLateness, testSample{"recorded", 0, 1})))
+	require.Nil(t, applyCommand(local, encodeSamples(local, store.BypassLateness, testSample{"recorded", 0, 1})))
 	progress := local.set.Progress(testPartition, newProgressRequest(applyBarrier(t, local, 1, 45_000)))
 	require.Equal(t, 2, progress.Producers)
 	require.Equal(t, 1, progress.Lagging)
@@ -159,7 +169,7 @@ func TestProgressCountsOnlyLiveProducers(t *testing.T) {
 
 func TestBarrierOfTheFirstReleaseApplies(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
-	require.Nil(t, local.Apply(1, []byte{1, 2, 9, 60, 20}))
+	require.Nil(t, applyCommand(local, []byte{1, 2, 9, 60, 20}))
 	require.Equal(t, topology.Epoch{Number: 9, Watermark: 30}, local.LastBarrier())
 	reader, err := local.set.OpenReader(t.Context(), testPartition, local.LastBarrier())
 	require.NoError(t, err)
@@ -192,7 +202,7 @@ func TestWaitBarrier(t *testing.T) {
 func TestUnreadableCommandStopsTheReplica(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
 	epoch := applyBarrier(t, local, 1, 0)
-	require.ErrorIs(t, local.Apply(2, []byte{commandVersion + 1, kindWrite}).(error), ErrUnreadableCommand)
+	require.ErrorIs(t, applyCommand(local, []byte{commandVersion + 1, kindWrite}).(error), ErrUnreadableCommand)
 	require.ErrorIs(t, applySamples(local, testSample{"a", 1, 1}).(error), ErrUnreadableCommand)
 	_, err := local.set.OpenReader(t.Context(), testPartition, epoch)
 	require.ErrorIs(t, err, ErrUnreadableCommand)
@@ -226,7 +236,7 @@ func TestLatenessWindowFollowsTheBarriersAndSurvivesACheckpoint(t *testing.T) {
 	const hour = 3_600_000
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
-	require.Nil(t, local.Apply(1, EncodeEpochBarrier(topology.Epoch{Number: 1, Watermark: startTime}, math.MinInt64, watermark.Request{Lateness: hour})))
+	require.Nil(t, applyCommand(local, EncodeEpochBarrier(topology.Epoch{Number: 1, Watermark: startTime}, math.MinInt64, watermark.Request{Lateness: hour})))
 	snapshot, err := local.Checkpoint()()
 	require.NoError(t, err)
 	require.NoError(t, local.Close())
@@ -257,12 +267,12 @@ func TestCombinedWritesHaveTheResultsOfSingleOnes(t *testing.T) {
 			var encoder WriteEncoder
 			commands = append(commands, encoder.Encode(&samples, encoder.FindNewSeries(single, &samples)))
 		}
-		barrier := EncodeBarrier(topology.Epoch{Number: uint64(entry + 1), Watermark: startTime + entry*60_000}, math.MinInt64)
+		barrier := encodeDefaultBarrier(topology.Epoch{Number: uint64(entry + 1), Watermark: startTime + entry*60_000})
 		commands = slices.Insert(commands, random.IntN(len(commands)+1), barrier)
 		results := make([]any, len(commands))
-		combined.ApplyEntry(1, commands, results)
+		combined.Apply(1, commands, results)
 		for position, command := range commands {
-			require.Equal(t, single.Apply(1, command), results[position])
+			require.Equal(t, applyCommand(single, command), results[position])
 		}
 		require.Equal(t, single.set.CountActiveSeries(0), combined.set.CountActiveSeries(0))
 	}

@@ -19,7 +19,7 @@ const benchmarkGroupCount = 64
 
 type emptyMachine struct{}
 
-func (emptyMachine) Apply(uint64, []byte) any { return nil }
+func (emptyMachine) Apply(uint64, [][]byte, []any) {}
 func (emptyMachine) NeedsCheckpoint() bool    { return false }
 func (emptyMachine) Close() error             { return nil }
 func (emptyMachine) Checkpoint() func() (Snapshot, error) {

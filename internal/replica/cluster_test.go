@@ -45,7 +45,13 @@ type listMachine struct {
 	needsCheckpoint bool
 }
 
-func (m *listMachine) Apply(_ uint64, command []byte) any {
+func (m *listMachine) Apply(_ uint64, commands [][]byte, results []any) {
+	for index, command := range commands {
+		results[index] = m.applyCommand(command)
+	}
+}
+
+func (m *listMachine) applyCommand(command []byte) any {
 	m.node.applyGate.RLock()
 	defer m.node.applyGate.RUnlock()
 	m.mutex.Lock()

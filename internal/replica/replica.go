@@ -41,10 +41,10 @@ func (id GroupID) String() string {
 // StateMachine is the replicated state of one group. The host never calls two
 // of its methods concurrently.
 type StateMachine interface {
-	// Apply executes one committed command deterministically and returns the
-	// result for its proposer. Commands that were coalesced into one log entry
-	// share their index. command is read-only and valid only during the call.
-	Apply(index uint64, command []byte) any
+	// Apply deterministically executes the commands of one committed log entry, in order. It
+	// sets results[i], which starts as nil, for the proposer of commands[i]. commands is
+	// read-only and valid only during the call.
+	Apply(index uint64, commands [][]byte, results []any)
 
 	// NeedsCheckpoint reports whether the state machine requests a checkpoint.
 	// It is called after every batch of commands, so it must be cheap. The host
@@ -60,12 +60,6 @@ type StateMachine interface {
 
 	// Close releases the state machine. It need not persist anything.
 	Close() error
-}
-
-// EntryApplier is a StateMachine that gains from applying the commands of a log entry together.
-type EntryApplier interface {
-	// ApplyEntry replaces the calls of Apply for one index, and sets one result for each command.
-	ApplyEntry(index uint64, commands [][]byte, results []any)
 }
 
 // LossObserver is a StateMachine from whose state others keep derived results.

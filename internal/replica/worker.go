@@ -164,13 +164,7 @@ func (g *group) applyCommands(entry consensus.Entry, b *batch) (appliedCount int
 		}
 	}
 	w.results = sliceutil.Resize(w.results, len(w.commands))
-	if applier, isApplier := w.machine.(EntryApplier); isApplier {
-		applier.ApplyEntry(entry.Index, w.commands, w.results)
-	} else {
-		for i, command := range w.commands {
-			w.results[i] = w.machine.Apply(entry.Index, command)
-		}
-	}
+	w.machine.Apply(entry.Index, w.commands, w.results)
 	for i := 0; b != nil && i < len(w.results); i++ {
 		b.callbacks[i](w.results[i], nil)
 	}

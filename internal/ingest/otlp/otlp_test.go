@@ -15,7 +15,6 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
-	"panedb/internal/serieskey"
 )
 
 const exampleJSON = `{"resourceMetrics": [{
@@ -91,7 +90,7 @@ func TestResourcesThatDifferBecomeDifferentSeries(t *testing.T) {
 	require.NoError(t, err)
 	var series []string
 	for index := range output.Rows {
-		series = append(series, serieskey.ToLabels(output.GetKey(&output.Rows[index])).String())
+		series = append(series, batchtest.DecodeKey(output.GetKey(&output.Rows[index])).String())
 	}
 	require.Equal(t, `{__name__="m"}`, series[0])
 	require.Contains(t, series[1], `k8s_pod_name="a"`)

@@ -61,7 +61,7 @@ func FormatRows(input *batch.Batch) []string {
 func formatFields(
 	key []byte, hash serieskey.Hash, partition topology.PartitionID, timestamp int64, value float64, sample *histogram.FloatHistogram,
 ) string {
-	line := fmt.Sprintf("%s key=%x hash=%x partition=%d at %d: ", serieskey.ToLabels(key), key, hash, partition, timestamp)
+	line := fmt.Sprintf("%s key=%x hash=%x partition=%d at %d: ", DecodeKey(key), key, hash, partition, timestamp)
 	if sample != nil {
 		return line + fmt.Sprintf("%+v", *sample)
 	}
@@ -77,10 +77,19 @@ func CheckIdentities(input *batch.Batch) error {
 		if _, err := limits.ValidateKey(input.GetKey(row)); err != nil {
 			continue
 		}
-		sorted := labels.FromMap(serieskey.ToLabels(input.GetKey(row)).Map())
+		sorted := labels.FromMap(DecodeKey(input.GetKey(row)).Map())
 		if expected := FormatSample(sorted, row.Timestamp, row.Value, input.GetHistogram(row)); actual != expected {
 			return fmt.Errorf("row %d is %s, expected %s", index, actual, expected)
 		}
 	}
 	return nil
+}
+
+// DecodeKey returns the labels of a series key, in their encoded order.
+func DecodeKey(key []byte) labels.Labels {
+	var builder labels.ScratchBuilder
+	for name, value, rest, ok := serieskey.Next(key); ok; name, value, rest, ok = serieskey.Next(rest) {
+		builder.Add(string(name), string(value))
+	}
+	return builder.Labels()
 }
