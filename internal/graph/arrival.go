@@ -89,7 +89,10 @@ func (p *arrivalPredictor) predictArrival(history *arrivalHistory, added arrival
 		next = prediction{period, period.Milliseconds(), true}
 		p.repeatShare *= 1 - 1.0/statisticsWindow
 	}
-	history.arrivals = append(slices.Delete(history.arrivals, 0, len(history.arrivals)/maxArrivalCount), added)
+	if len(history.arrivals) == maxArrivalCount {
+		history.arrivals = slices.Delete(history.arrivals, 0, 1)
+	}
+	history.arrivals = append(history.arrivals, added)
 	return next
 }
 

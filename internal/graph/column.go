@@ -29,7 +29,8 @@ func (c *column) getPage(index int) page {
 
 // getPoint returns matrix.Absent for any row without a point, and for noRow.
 func (c *column) getPoint(row int32) float64 {
-	return c.getPage(int(uint32(row) / pageLength)).getPoint(int(uint32(row) % pageLength))
+	index, offset := locateRow(row)
+	return c.getPage(index).getPoint(offset)
 }
 
 func (c *column) isEmpty() bool {
@@ -83,7 +84,7 @@ func (w *columnWriter) reservePages(count int) {
 		w.pages, w.capacities = append(make([]page, 0, count), w.pages...), make([]uint8, count)
 	}
 	if count > len(w.pages) {
-		w.pages, w.capacities = extendTo(w.pages, count, page{}), extendTo(w.capacities, count, 0)
+		w.pages, w.capacities = padTo(w.pages, count, page{}), padTo(w.capacities, count, 0)
 	}
 }
 
@@ -122,7 +123,8 @@ func (w *columnWriter) shareValues(index int, points []float64, mask uint64, sim
 // setPoints replaces a page. It allocates nothing if one of similar has its values.
 func (w *columnWriter) setPoints(index int, points []float64, similar [2]page) {
 	mask := findPresentPoints(points)
-	if !w.shareValues(index, points, mask, similar) {
+	isShared := w.shareValues(index, points, mask, similar)
+	if !isShared {
 		w.allocatePage(index, points, mask, bits.Len64(mask))
 	}
 }

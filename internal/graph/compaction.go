@@ -36,7 +36,8 @@ func (g *Graph) startCompaction(ctx context.Context, nodes []*node, watermark in
 			}
 		}
 	}
-	if !g.startTask(compact) {
+	isStarted := g.startTask(compact)
+	if !isStarted {
 		compact(ctx)
 	}
 }

@@ -164,7 +164,8 @@ func (r *sourceRead) runFetch(ctx context.Context, running *fetch, summaries Sum
 		}
 	}
 	r.measureResults(results)
-	if r.acceptResults(results, epoch.Number) {
+	hasOnlyFloats := r.acceptResults(results, epoch.Number)
+	if hasOnlyFloats {
 		running.versions = r.versions
 	}
 	return nil

@@ -30,7 +30,7 @@ func (o *indexOperator) setInputRows(inputs []vector.Rows) { o.output.Rows = inp
 func (o *indexOperator) bindRow(_ int, row int32, set []labels.Label) error {
 	value := vector.GetLabel(set, o.name)
 	valueIndex := o.index.Insert(xxh3.HashString128(value))
-	o.output.values = extendTo(o.output.values, int(valueIndex)+1, value)
+	o.output.values = padTo(o.output.values, int(valueIndex)+1, value)
 	o.output.entries = append(o.output.entries, indexEntry{row, valueIndex})
 	return nil
 }

@@ -118,7 +118,7 @@ func (o *joinOperator) bindRow(input int, row int32, set []labels.Label) error {
 		o.metadata = metadata
 	}
 	losesLabels := metadata != o.metadata || slices.ContainsFunc(set, func(label labels.Label) bool { return slices.Contains(o.output.clause.Include, label.Name) })
-	o.pairs = extendTo(o.pairs, int(row)+1, pair{noRow, noRow})
+	o.pairs = padTo(o.pairs, int(row)+1, pair{noRow, noRow})
 	for ; len(o.outputPages)*pageLength < len(o.pairs); o.outputPageCount++ {
 		o.outputPages = append(o.outputPages, o.outputPageCount)
 	}
@@ -149,7 +149,7 @@ func (o *joinOperator) insertOutputLabels(manyRow, oneRow int32) (number int32) 
 }
 
 func (o *joinOperator) addOutput(row, manyRow, oneRow int32) {
-	o.output.inputRows = extendTo(o.output.inputRows, int(row)+1, [2]int32{noRow, noRow})
+	o.output.inputRows = padTo(o.output.inputRows, int(row)+1, [2]int32{noRow, noRow})
 	o.output.inputRows[row] = [2]int32{manyRow, oneRow}
 }
 

@@ -104,7 +104,7 @@ func (s *operatorState) bindRows(inputs []*column, counts *work.Counts) (isDone 
 	var set []labels.Label
 	limit := counts[work.SeriesBound] + maxBindCount
 	for i := 0; isBinder && i < len(inputs); i++ {
-		s.boundRows[i] = extendTo(s.boundRows[i], len(inputs[i].pages), 0)
+		s.boundRows[i] = padTo(s.boundRows[i], len(inputs[i].pages), 0)
 		for index, bound := range s.boundRows[i][:len(inputs[i].pages)] {
 			for offset := range iterateBits(inputs[i].pages[index].mask &^ bound) {
 				row := getRow(index, offset)

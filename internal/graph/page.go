@@ -118,7 +118,7 @@ type rowMask []uint64
 // findPresentRows returns the rows that have a point in any of the columns.
 func findPresentRows(columns []*column) (mask rowMask) {
 	for _, current := range columns {
-		mask = extendTo(mask, len(current.pages), 0)
+		mask = padTo(mask, len(current.pages), 0)
 		for index, present := range current.pages {
 			mask[index] |= present.mask
 		}
@@ -140,7 +140,7 @@ func (m rowMask) hasRow(row int32) bool {
 
 func (m *rowMask) addRow(row int32) {
 	index, offset := locateRow(row)
-	*m = extendTo(*m, index+1, 0)
+	*m = padTo(*m, index+1, 0)
 	(*m)[index] |= 1 << offset
 }
 
@@ -166,8 +166,8 @@ func (m rowMask) iterateRows(yield func(int32) bool) {
 	}
 }
 
-// extendTo appends filler until slice has at least length elements.
-func extendTo[S ~[]E, E any](slice S, length int, filler E) S {
+// padTo appends filler until slice has at least length elements.
+func padTo[S ~[]E, E any](slice S, length int, filler E) S {
 	slice = slices.Grow(slice, max(length-len(slice), 0))
 	for len(slice) < length {
 		slice = append(slice, filler)

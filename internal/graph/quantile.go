@@ -116,7 +116,7 @@ func (o *bucketOperator) bindRow(input int, row int32, set []labels.Label) error
 	if err != nil || math.IsNaN(upperBound) {
 		return errUnsupported
 	}
-	o.upperBounds = extendTo(o.upperBounds, int(row)+1, 0)
+	o.upperBounds = padTo(o.upperBounds, int(row)+1, 0)
 	o.upperBounds[row] = upperBound
 	return o.grouping.bindRow(input, row, set)
 }

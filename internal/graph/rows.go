@@ -64,8 +64,8 @@ type membership struct {
 }
 
 func (m *membership) addRow(row, group int32) {
-	m.groups, m.nextRows = extendTo(m.groups, int(row)+1, noRow), extendTo(m.nextRows, int(row)+1, noRow)
-	m.firstRows = extendTo(m.firstRows, int(group)+1, noRow)
+	m.groups, m.nextRows = padTo(m.groups, int(row)+1, noRow), padTo(m.nextRows, int(row)+1, noRow)
+	m.firstRows = padTo(m.firstRows, int(group)+1, noRow)
 	m.groups[row], m.nextRows[row], m.firstRows[group] = group, m.firstRows[group], row
 }
 
@@ -126,7 +126,7 @@ func (g *grouping) setInputRows(inputs []vector.Rows) { g.output.input = inputs[
 func (g *grouping) bindRow(_ int, row int32, set []labels.Label) error {
 	group := g.index.insertLabels(g.output.transform(set))
 	g.addRow(row, group)
-	g.output.inputRows = extendTo(g.output.inputRows, int(group)+1, row)
+	g.output.inputRows = padTo(g.output.inputRows, int(group)+1, row)
 	return nil
 }
 
@@ -186,7 +186,7 @@ func (o *labelOrder) compareRows(rows vector.Rows, a, b int32) int {
 
 // getRanks returns the position of some rows, those of members among them, in label order. It sorts only new rows.
 func (o *labelOrder) getRanks(rows vector.Rows, members []member) []int32 {
-	o.ranks = extendTo(o.ranks, rows.RowCount(), noRow)
+	o.ranks = padTo(o.ranks, rows.RowCount(), noRow)
 	var added []int32
 	for _, member := range members {
 		if o.ranks[member.row] == noRow {

@@ -78,7 +78,7 @@ func (o *unionOperator) setInputRows(inputs []vector.Rows) { o.output.sides = [2
 func (o *unionOperator) bindRow(side int, row int32, set []labels.Label) error {
 	outputRow := o.outputIndex.insertLabels(set)
 	err := o.matching.bindRow(side, row, set)
-	o.outputRows[side] = extendTo(o.outputRows[side], int(row)+1, noRow)
+	o.outputRows[side] = padTo(o.outputRows[side], int(row)+1, noRow)
 	o.outputRows[side][row] = outputRow
 	if int(outputRow) == len(o.output.origins) {
 		o.output.origins = append(o.output.origins, rowOrigin{int32(side), row})

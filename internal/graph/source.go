@@ -176,7 +176,7 @@ func (s *source) insertRows(points *matrix.Matrix, indexes, rows []int32) {
 	known := s.getTranslation(points.Numbering)
 	for _, index := range indexes {
 		number := points.Numbers[index]
-		known.rows = extendTo(known.rows, int(number)+1, noRow)
+		known.rows = padTo(known.rows, int(number)+1, noRow)
 		if s.soleNumbering == 0 {
 			known.rows[number] = rows[index]
 		} else if known.rows[number] == noRow {
@@ -199,7 +199,7 @@ func (s *source) insertLabels(sets []labels.Labels, indexes, rows []int32) {
 	}
 	for _, index := range indexes {
 		rows[index] = insertSet(sets[index])
-		s.rows = extendTo(s.rows, int(rows[index])+1, sets[index])
+		s.rows = padTo(s.rows, int(rows[index])+1, sets[index])
 	}
 }
 
