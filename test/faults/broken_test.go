@@ -129,6 +129,12 @@ var brokenBuilds = map[string]brokenBuild{
 		sourceEdit{"internal/graph/sourceread.go", []string{"if r.changed.Matrix != nil {", "if false {"}, ""},
 		newWitnessScenario("none"), history.RuleRecomputation,
 	},
+	"stale-prefetch": {
+		sourceEdit{"internal/graph/prefetch.go", []string{
+			"start := time.Now()", "start := time.Now(); stale := *expected.version.Load(); stale.epoch = epoch; expected.version.Store(&stale)",
+		}, ""},
+		newWitnessScenario("none", "none"), history.RuleRecomputation,
+	},
 	"wrong-tile-cells": {
 		sourceEdit{"internal/summary/disk.go", []string{"all = append(all, decoded)", "again, _ := decodeTile(s.config.ClusterID, data); decoded.table.Merge(again.table); all = append(all, decoded)"}, ""},
 		newWitnessScenario("none", "tiles-missing"), history.RuleCountedOnce,

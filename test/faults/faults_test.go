@@ -73,6 +73,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"rebuild-all":  {"rebuild-all", []string{"wipe", "torn-log", "membership"}, false},
 		"auto":         {"auto", []string{"rollback-majority", "corrupt", "partition"}, false},
 		"tiles":        {"maintain-all", []string{"tiles-corrupt", "rolling-restart", "tiles-missing", "tiles-old"}, false},
+		"slow-node":    {"maintain-all", []string{"throttle", "restart-all", "none"}, false},
 		"dead-node":    {"auto", []string{"cut-link", "dead-and-restart", "cut-link", "partition"}, true},
 		"no-fault":     {"auto", slices.Repeat([]string{"none"}, 6), true},
 		"outage":       {"auto", []string{"cut-link", "outage"}, true},

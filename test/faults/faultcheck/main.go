@@ -43,7 +43,7 @@ type runCommand struct {
 	Nodes           int               `default:"3" help:"Initial number of nodes, from 3 to 5."`
 	Option          map[string]string `help:"Flag of every node, such as placement=maintain-all. Without placement, the mode changes at random times."`
 	Tmpfs           bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
-	NextBinary      string            `type:"existingfile" help:"The binary to which the first rolling-restart upgrades."`
+	NextBinary      string            `type:"existingfile" help:"The binary to which the first rolling-restart or restart-all upgrades."`
 	Outage          time.Duration     `default:"1m" help:"Length of each outage."`
 	MaxInterruption time.Duration     `default:"10s" help:"How long one cut link or stopped node may interrupt the running nodes."`
 	Faults          []string          `help:"Faults to run first, in order: ${faults}. Random ones follow until --duration has passed."`

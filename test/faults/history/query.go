@@ -74,6 +74,11 @@ var Expressions = []Expression{
 	{Text: `sum_over_time($left[30s]) / on (service) group_left () sum by (service) (sum_over_time($right[30s]))`, Window: 30_000, TopCount: 4},
 	{Text: `rate($left[1m])`, Window: 60_000, SumBy: "service", Recorded: `$rates`},
 	{Text: `rate($left[1m])`, Window: 60_000, TopCount: 3, Recorded: `1 * $rates`},
+	// These joins span partitions, so their left rows have trimmed labels.
+	{Text: `rate($left[1m]) / on (service) group_left () max by (service) (max_over_time($right[30s]))`, Window: 60_000, SumBy: "pod"},
+	{Text: `max by (shard) (increase($left[45s]) and on (service, pod) (max_over_time($right[15s]) > 1e12))`, Window: 45_000},
+	{Text: `max by (service) (sum_over_time($right[10m]))`, Window: 600_000},
+	{Text: `min by (service) (timestamp($left))`, Window: 300_000},
 }
 
 // Kind selects what a Query sends.

@@ -19,6 +19,8 @@ var faults = map[string]func(*injector) error{
 	"kill-during-replay":  (*injector).killDuringReplay,
 	"kill-during-install": (*injector).killDuringInstall,
 	"rolling-restart":     (*injector).restartEach,
+	"restart-all":         (*injector).restartAll,
+	"throttle":            (*injector).throttleOne,
 	"pause":               (*injector).pauseSome,
 	"partition":           (*injector).partitionMinority,
 	"partition-one-way":   (*injector).partitionOneWay,
@@ -108,6 +110,19 @@ func (i *injector) killAll() error {
 			return err
 		}
 		i.sleepUpTo(time.Second)
+	}
+	return nil
+}
+
+// throttleOne lets a node run for 20 ms at a time, during three panes. Each pause is shorter than
+// the failure detector's timeout, so the node stays an owner and its tiles fall behind the epochs.
+func (i *injector) throttleOne() error {
+	member := i.pickMember()
+	i.recordStep("throttle %v", member)
+	for end := time.Now().Add(45 * time.Second); time.Now().Before(end) && workload.Sleep(i.ctx, 20*time.Millisecond); {
+		member.Signal(syscall.SIGSTOP)
+		i.sleepUpTo(1500 * time.Millisecond)
+		member.Signal(syscall.SIGCONT)
 	}
 	return nil
 }

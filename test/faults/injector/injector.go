@@ -25,7 +25,7 @@ import (
 
 // Config describes a run.
 type Config struct {
-	// Executable is the panedb binary. The first rolling-restart upgrades to NextExecutable, if that is set.
+	// Executable is the panedb binary. The first rolling-restart or restart-all upgrades to NextExecutable, if that is set.
 	Executable, NextExecutable string
 	// Directory receives the nodes' files and the record. It must not hold an earlier run.
 	Directory string

@@ -1,6 +1,7 @@
 package injector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,14 +133,25 @@ func (i *injector) restartBesideDeadNode() error {
 	}))
 }
 
-// restartEach stops one node at a time, while the others serve. It upgrades each to
-// Config.NextExecutable, if that is set.
-func (i *injector) restartEach() error {
-	if i.config.NextExecutable != "" {
-		for _, n := range i.nodes {
-			n.Executable = i.config.NextExecutable
-		}
+// selectNextExecutable makes later starts run Config.NextExecutable, if that is set.
+func (i *injector) selectNextExecutable() {
+	for _, n := range i.nodes {
+		n.Executable = cmp.Or(i.config.NextExecutable, n.Executable)
 	}
+}
+
+// restartAll stops all nodes gracefully, so that they save their tiles, and upgrades them.
+func (i *injector) restartAll() error {
+	i.selectNextExecutable()
+	i.recordStep("stop all nodes, to start %s", i.nodes[0].Executable)
+	i.stopNodes(syscall.SIGTERM, i.listMembers()...)
+	i.holdFault()
+	return nil
+}
+
+// restartEach stops and upgrades one node at a time, while the others serve.
+func (i *injector) restartEach() error {
+	i.selectNextExecutable()
 	members := i.shuffleMembers()
 	for index, member := range members {
 		i.recordStep("stop %v, to start %s", member, member.Executable)

@@ -105,7 +105,7 @@ func formatSeconds(milliseconds int64) string {
 	return strconv.FormatFloat(float64(milliseconds)/1000, 'f', 3, 64)
 }
 
-func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.Query) history.Answer {
+func (w *Workload) fetchAnswer(ctx context.Context, nodeURL string, query history.Query) history.Answer {
 	path, form := "/api/v1/query", url.Values{"query": {w.layout.FormatQuery(query)}, "timeout": {queryTimeout}}
 	if query.Kind == history.Series {
 		path, form = "/api/v1/series", url.Values{"match[]": form["query"], "start": {formatSeconds(query.Start)}, "end": {formatSeconds(query.End)}}
@@ -125,6 +125,12 @@ func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.
 	answer.Status, header, answer.Body = w.post(ctx, nodeURL+path, formContentType, strings.NewReader(form.Encode()))
 	answer.Watermark, answer.Epoch = header.Get("X-Panedb-Watermark"), header.Get("X-Panedb-Epoch")
 	answer.QuantileError = header.Get("X-Panedb-Quantile-Error")
+	return answer
+}
+
+// sendQuery records the answer too.
+func (w *Workload) sendQuery(ctx context.Context, nodeURL string, query history.Query) history.Answer {
+	answer := w.fetchAnswer(ctx, nodeURL, query)
 	w.Recorder.Record(history.Event{Answer: &answer})
 	if watermark, err := strconv.ParseInt(answer.Watermark, 10, 64); err == nil {
 		w.watermark.Store(watermark)

@@ -140,6 +140,9 @@ func (w *Workload) runPhases(ctx context.Context, injectFaults func(*Workload)) 
 		for index := range dashboards {
 			clients.Go(func() { w.runDashboard(load, index) })
 		}
+		for index := range periodicReaderCount {
+			clients.Go(func() { w.runPeriodicReader(load, index) })
+		}
 	}
 	if w.config.AdminToken != "" {
 		clients.Go(func() { w.flipPlacement(load) })
