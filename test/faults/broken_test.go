@@ -126,7 +126,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newWitnessScenario("partition", "pause"), history.RuleCountedOnce,
 	},
 	"graph-ignores-corrections": {
-		sourceEdit{"internal/graph/sourceread.go", []string{"if r.changed.Matrix != nil {", "if false {"}, ""},
+		sourceEdit{"internal/graph/sourceread.go", []string{"if result.Changed != nil {", "if false {"}, ""},
 		newWitnessScenario("none"), history.RuleRecomputation,
 	},
 	"stale-prefetch": {
@@ -161,7 +161,8 @@ var brokenBuilds = map[string]brokenBuild{
 	},
 }
 
-func buildBroken(t *testing.T, edit sourceEdit) string {
+// writeOverlay returns the path of a file for `go build -overlay`.
+func writeOverlay(t *testing.T, edit sourceEdit) string {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join("..", "..", edit.path))
 	require.NoError(t, err)
@@ -173,7 +174,13 @@ func buildBroken(t *testing.T, edit sourceEdit) string {
 	edited := harness.WriteFile(t, "edited.go", strings.NewReplacer(edit.replacements...).Replace(string(source))+edit.appended)
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
 	require.NoError(t, err)
-	return buildExecutable(t, "-overlay", harness.WriteFile(t, "overlay.json", string(overlay)))
+	return harness.WriteFile(t, "overlay.json", string(overlay))
+}
+
+func TestEditsOfBrokenBuildsMatchTheSource(t *testing.T) {
+	for name, broken := range brokenBuilds {
+		t.Run(name, func(t *testing.T) { require.FileExists(t, writeOverlay(t, broken.edit)) })
+	}
 }
 
 // violationWatcher is a log that ends the run at the first violation of a rule.
@@ -200,7 +207,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		broken.run.faults = slices.Repeat(broken.run.faults, faultRepeatCount)
-		config := newConfig(t, broken.run, buildBroken(t, broken.edit))
+		config := newConfig(t, broken.run, buildExecutable(t, "-overlay", writeOverlay(t, broken.edit)))
 		config.MaxInterruption = 15 * time.Second
 		config.Log = io.MultiWriter(config.Log, violationWatcher{broken.expected, cancel})
 		report, err := injector.Run(ctx, config)
