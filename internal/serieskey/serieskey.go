@@ -14,8 +14,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"panedb/internal/wire"
 )
 
 // Protobuf tags of TimeSeries.labels, Label.name and Label.value.
@@ -81,13 +79,4 @@ func splitField(data []byte, tag byte) (field, rest []byte, ok bool) {
 		return nil, nil, false
 	}
 	return field, data[1+size:], true
-}
-
-// ToLabels returns the label set of a key. The result does not alias key.
-func ToLabels(key []byte) labels.Labels {
-	builder := labels.NewScratchBuilder(12)
-	for name, value, rest, ok := Next(key); ok; name, value, rest, ok = Next(rest) {
-		builder.Add(wire.BorrowString(name), wire.BorrowString(value))
-	}
-	return builder.Labels()
 }

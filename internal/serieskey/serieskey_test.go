@@ -16,7 +16,12 @@ func TestKeyEqualsRemoteWriteEncoding(t *testing.T) {
 		expected, err := (&prompb.TimeSeries{Labels: prompb.FromLabels(set, nil)}).Marshal()
 		require.NoError(t, err)
 		require.Equal(t, expected, Append(nil, set))
-		require.True(t, labels.Equal(set, ToLabels(expected)))
+		set.Range(func(label labels.Label) {
+			name, value, rest, _ := Next(expected)
+			require.Equal(t, label, labels.Label{Name: string(name), Value: string(value)})
+			expected = rest
+		})
+		require.Empty(t, expected)
 	})
 }
 

@@ -89,18 +89,6 @@ func (l List) Expand() []uint32 {
 	return ids
 }
 
-// HasElements reports whether the elements of l are exactly the ascending ids.
-func (l List) HasElements(ids []uint32) bool {
-	for _, run := range l {
-		count := int(run.End - run.Start)
-		if count > len(ids) || ids[0] != run.Start || ids[count-1] != run.End-1 {
-			return false
-		}
-		ids = ids[count:]
-	}
-	return len(ids) == 0
-}
-
 // Contains reports whether id is an element.
 func (l List) Contains(id uint32) bool {
 	l = l.skipTo(id)

@@ -48,8 +48,6 @@ func TestOperationsMatchBooleanArrays(t *testing.T) {
 		require.True(t, gap.Start == cut && (gap.End > universeSize || inA[gap.End]))
 		ids := a.Expand()
 		require.Len(t, ids, a.Count())
-		require.True(t, a.HasElements(ids))
-		require.Equal(t, slices.Equal(a, b), b.HasElements(ids))
 		require.Equal(t, a, filterUniverse(func(id uint32) bool { return slices.Contains(ids, id) }))
 	}
 }
