@@ -52,3 +52,7 @@ for samples advanced by 1.25 steps per scan. They now advance to multiples of 2 
 Kubernetes with 60,000 hosts on three machines, 8 minutes after a restart, 30 s of one run of `35597e6`: all 1,144 steps were applied
 within 2 s of their publication, after 0.99 s on average. Rules counted 0.43 cores, of which alert queries took 0.34. Earlier in that
 run, 6,740 steps waited for the samples of the restart's gap, for 83 s on average.
+
+At ten times Moraine (one run, one profile of about 15 s), 2 of 8,000 rules waited, but steps took 13 s on average and none met 2 s. The workers
+were saturated, with rules at 16% of the reserved cost. Slow batches had been split, so 65 ran in the background, each with its own
+scans. Not built: telling a slow cluster from a slow rule before a split.
