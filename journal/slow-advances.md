@@ -40,3 +40,7 @@ Requests also name their metrics now. Before, every node parsed every summary to
   86,000 restarts in 5 minutes; its share is not known.
 - **A jump lists only the net change.** A step held from a skipped epoch could keep a value that a later sample had reverted.
   Reads now state the newest epoch of their held steps.
+- **Heavy sets still caught up without priority.** In a run at ten times Moraine on `818ad09`, 30% of the queries missed for 6 minutes.
+  One node's transport had deadlocked, and another had 146 waiting evaluations, on which only advances made progress. Hundreds of sets
+  stayed behind, and scans that no lookahead could serve were over half of all scanned series. Now every transition has the
+  priority, the publication waits for all live sets, and clusters of 8 or more nodes hedge every scan.

@@ -22,14 +22,14 @@ const (
 	maxConcurrentMerges = 4
 )
 
-// Advance moves the live summaries of this node to epoch. It returns when those that are current,
-// or cheap to catch up, have reached it or have failed to, or when ctx ends; the work goes on.
+// Advance moves the live summaries of this node to epoch. It returns when those that had
+// tiles at the call have reached it or have failed to, or when ctx ends; the work goes on.
 func (s *Service) Advance(ctx context.Context, epoch topology.Epoch) {
 	o := s.owner
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.announceEpoch(epoch, false)
-	awaited := slices.DeleteFunc(slices.Collect(o.iterateSets), func(t *tileSet) bool { return t.isFilling || !o.isCurrent(t) && t.tier >= heavyTier })
+	awaited := slices.DeleteFunc(slices.Collect(o.iterateSets), func(t *tileSet) bool { return t.isFilling })
 	isDone := func(t *tileSet) bool {
 		return max(t.epoch.Number, t.failedEpoch) >= epoch.Number || !t.isLive() || t.isSuperseded() || !t.isListed()
 	}
@@ -142,7 +142,7 @@ func (o *owner) startTransition(move *transition) {
 	}
 	o.isLaneBusy[move.lane] = true
 	o.service.tasks.start(func(ctx context.Context) {
-		o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: move.lane != laneHeavy}), move, batch)
+		o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: true}), move, batch)
 	})
 }
 

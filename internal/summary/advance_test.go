@@ -94,9 +94,10 @@ func sumCells(t *testing.T, table *cell.Table) (sum float64) {
 	return sum
 }
 
-func TestAdvanceWaitsForALightSetThatIsBehind(t *testing.T) {
+func TestAdvanceWaitsForAHeavySetThatIsBehind(t *testing.T) {
 	c, current, behind := newTestCluster(t, nil), compileSummary(t, `sum(load)`), compileSummary(t, `max(load)`)
 	c.maintain(2, 10, current)
+	c.nodes[1].SetPolicy(sharingPolicy{source: Source{behind, paneWidth}})
 	requireConstant(t, c.nodes[0].readLast(behind, 10), 10, testHostCount-1)
 	for range 4 {
 		c.closePanes(1)

@@ -23,6 +23,9 @@ const (
 	maxFillCostPerCore = 3 * time.Second
 	// maxLightBytes fails a table that was priced as light and is far larger, before it delays the rest of its batch.
 	maxLightBytes = 32 << 20
+	// From minHedgingNodeCount nodes on, every scan is hedged: one busy node would delay all scans, and
+	// the others can take its part. In a smaller cluster that would only move the overload.
+	minHedgingNodeCount = 8
 	// A short scan takes all cores for less than shortScanTime.
 	shortScanTime = 100 * time.Millisecond
 )
@@ -301,7 +304,7 @@ func (f *fill) isHeavy() bool {
 func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill, onReply func()) {
 	for len(fills) > 0 {
 		batch := evaluation{epoch: epoch, onReply: onReply}
-		if !slices.ContainsFunc(fills, (*fill).isHeavy) && !o.isOverloaded() {
+		if o.service.peers.countNodes() >= minHedgingNodeCount || !slices.ContainsFunc(fills, (*fill).isHeavy) && !o.isOverloaded() {
 			batch.hedgeDelay = readHedgeDelay
 		}
 		for _, f := range fills {

@@ -89,7 +89,8 @@ func (r *tileReader) acquireRuns(ctx context.Context) (runs []acquiredRun) {
 		run.steps = r.owner.narrowSteps(run.selectedSet, r.epoch, steps)
 		r.addRemainders(steps, run.steps)
 		rowCount, _ := run.getView(r.descriptor).CountGroups()
-		runs, r.result.Err = append(runs, run), r.memory.Grow(min(8*int64(rowCount)*int64(run.steps.Count), getTableLimit(r.options.MaxBytes)))
+		runs = append(runs, run)
+		r.result.Err = r.memory.Grow(min(8*int64(rowCount)*int64(run.steps.Count), getTableLimit(r.options.MaxBytes)))
 	}
 	return runs
 }
@@ -204,7 +205,8 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 		o.mutex.Lock()
 	}
 	selected := request.selected
-	run, request.isAbandoned = acquiredRun{selected, steps, request.isScanned || selected.tileSet == nil}, true
+	run = acquiredRun{selected, steps, request.isScanned || selected.tileSet == nil}
+	request.isAbandoned = true
 	if selected.tileSet != nil && err == nil {
 		o.markAge(selected.entry, r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
 		err = o.waitReadable(ctx, selected.tileSet, request.readEpoch)
@@ -295,17 +297,20 @@ func (o *owner) listRoutes(d *descriptor) []route {
 // selectSet assigns request the best set that covers any of its steps. It requires o.mutex.
 func (o *owner) selectSet(request *fillRequest, routes []route) {
 	var best selectedSet
-	var bestRank [5]int
+	var bestRank [6]int
 	servingEpoch := o.getServingEpoch(request.readEpoch)
 	for _, route := range routes {
 		for _, t := range route.entry.sets {
 			from, to := t.findCovered(request.epoch, request.usage.Steps, getReach(route.derivation))
 			// A cheap read does not wait for a far larger scan, nor a reserved read for any.
 			isTooSlow := t.isFilling && (request.getTier() < min(t.tier, heavyTier) || request.origin.IsReserved)
-			if from >= to || t.skipsEpoch(request.epoch.Number) && t.skipsEpoch(servingEpoch.Number) || slices.Contains(request.excluded, t) || isTooSlow {
+			needsRestart := t.skipsEpoch(request.epoch.Number)
+			isUsable := from < to && (!needsRestart || !t.skipsEpoch(servingEpoch.Number))
+			if !isUsable || slices.Contains(request.excluded, t) || isTooSlow {
 				continue
 			}
-			rank := [...]int{countTrue(t.isFilling), -to, countTrue(t.isEvictable()) + 2*countTrue(t.epoch.Number < request.epoch.Number || t.skipsEpoch(request.epoch.Number)), from, t.groupCount}
+			isDelayed := t.epoch.Number < request.epoch.Number || needsRestart
+			rank := [...]int{countTrue(t.isFilling), -to, countTrue(isDelayed), countTrue(t.isEvictable()), from, t.groupCount}
 			if best.tileSet == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestRank = selectedSet{t, route.derivation}, rank
 			}
