@@ -61,19 +61,27 @@ func (c *connection) call(ctx context.Context, method string, payload []byte) ([
 	}
 }
 
-func (c *connection) startHandler(request frame) {
-	t := c.transport
+// addIncomingCall returns the context of the handler of request.
+func (c *connection) addIncomingCall(request frame) (ctx context.Context, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.incomingCalls) >= maxCallsPerConnection {
-		c.sendError(request.callID, ErrOverloaded.Errorf("peer %s is serving %d calls", t.address, len(c.incomingCalls)))
-		return
+		return nil, ErrOverloaded.Errorf("peer %s is serving %d calls", c.transport.address, len(c.incomingCalls))
 	}
-	var ctx context.Context
 	if request.timeoutMillis > 0 {
 		ctx, c.incomingCalls[request.callID] = context.WithTimeout(c.ctx, time.Duration(request.timeoutMillis)*time.Millisecond)
 	} else {
 		ctx, c.incomingCalls[request.callID] = context.WithCancel(c.ctx)
+	}
+	return ctx, nil
+}
+
+func (c *connection) startHandler(request frame) {
+	t := c.transport
+	ctx, err := c.addIncomingCall(request)
+	if err != nil {
+		c.sendError(request.callID, err)
+		return
 	}
 	served := t.getEndpoint(request.name)
 	served.countRequest(request.payload)

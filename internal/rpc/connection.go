@@ -34,6 +34,7 @@ type connection struct {
 	isDialed bool
 	monitorState
 
+	// The monitor locks mutex while it holds Transport.mutex, so its holder must take no other lock.
 	mutex         sync.Mutex
 	lastCallID    uint64
 	outgoingCalls map[uint64]chan frame

@@ -2,10 +2,13 @@ package rpc
 
 import (
 	"context"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func listenOnLoopback(t *testing.T) *Transport {
@@ -59,4 +62,26 @@ func TestSharedLaneHasOneConnectionForBothDirections(t *testing.T) {
 	require.Equal(t, 0, callAndCountDialed(t, second, first, "shared.ping"))
 	require.Equal(t, 2, callAndCountDialed(t, first, second, "bulk.ping"))
 	require.Equal(t, 1, callAndCountDialed(t, second, first, "bulk.ping"))
+}
+
+func TestMonitorDoesNotDeadlockWithCallsOnASharedConnection(t *testing.T) {
+	caller, callee := listenOnLoopback(t), listenOnLoopback(t)
+	caller.ConfigureLane("shared", Lane{IsShared: true})
+	callee.Handle("shared.ping", replyEmpty)
+	var monitor sync.WaitGroup
+	t.Cleanup(monitor.Wait)
+	monitor.Go(func() {
+		for t.Context().Err() == nil {
+			callee.tickConnections()
+			runtime.Gosched()
+		}
+	})
+	var calls errgroup.Group
+	for range 5000 {
+		calls.Go(func() error {
+			_, err := caller.Call(t.Context(), callee.Address(), "shared.ping", nil)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
 }
