@@ -136,3 +136,16 @@ func TestStepHeldFromASkippedEpochIsReadAgain(t *testing.T) {
 	requireConstant(t, result, 0, 276)
 	require.Equal(t, c.epoch.Watermark, result.Matrix.Steps.End())
 }
+
+// A new set can skip the epoch of its read while that read still waits for the rest of its batch.
+func TestReadRestartsInsteadOfRepeatingItsScan(t *testing.T) {
+	c := newTestCluster(t, nil)
+	node, steps := c.nodes[0], c.getLastSteps(10)
+	read := node.newActiveRead(c.epoch, Read{Summary: compileSummary(t, `sum(load)`), Steps: steps}, ReadOptions{MayRestart: true})
+	c.closePanes(0)
+	c.closePanes(0)
+	reader := &tileReader{owner: node.owner, activeRead: read}
+	reader.handleFailure(acquiredRun{steps: steps, isComputed: true}, nil)
+	require.ErrorIs(t, read.result.Err, ErrEpochSkipped)
+	require.Empty(t, reader.uncovered)
+}

@@ -135,6 +135,8 @@ func (r *tileReader) handleFailure(run acquiredRun, err error) {
 	switch {
 	case isTransient(err):
 		r.result.Err = err
+	case err == nil && r.owner.canRestart(r.activeRead):
+		r.result.Err = ErrEpochSkipped // The set has no version of the epoch.
 	case run.isComputed || errors.Is(err, errNoTiles):
 		if run.tileSet != nil {
 			// The next read will have tiles, so this rebuild must cache no bindings.
@@ -142,8 +144,6 @@ func (r *tileReader) handleFailure(run acquiredRun, err error) {
 			r.owner.service.config.Logger.Debug("A read rebuilds steps that its tiles did not cover", "summary", r.summary, "steps", run.steps, "err", err)
 		}
 		r.uncovered = append(r.uncovered, run.steps)
-	case err == nil && r.owner.canRestart(r.activeRead):
-		r.result.Err = ErrEpochSkipped // The set has no version of the epoch.
 	default:
 		r.failedSets, r.pending = append(r.failedSets, run.tileSet), append(r.pending, run.steps)
 	}
