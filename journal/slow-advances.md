@@ -44,3 +44,4 @@ Requests also name their metrics now. Before, every node parsed every summary to
   One node's transport had deadlocked, and another had 146 waiting evaluations, on which only advances made progress. Hundreds of sets
   stayed behind, and scans that no lookahead could serve were over half of all scanned series. Now every transition has the
   priority, the publication waits for all live sets, and clusters of 8 or more nodes hedge every scan.
+- **A new set could skip the epoch of its own read**, while the rest of the batch ran. That read then rebuilt all its steps. It now restarts.
