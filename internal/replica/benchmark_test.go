@@ -20,8 +20,8 @@ const benchmarkGroupCount = 64
 type emptyMachine struct{}
 
 func (emptyMachine) Apply(uint64, [][]byte, []any) {}
-func (emptyMachine) NeedsCheckpoint() bool    { return false }
-func (emptyMachine) Close() error             { return nil }
+func (emptyMachine) NeedsCheckpoint() bool         { return false }
+func (emptyMachine) Close() error                  { return nil }
 func (emptyMachine) Checkpoint() func() (Snapshot, error) {
 	return func() (Snapshot, error) { return Snapshot{}, nil }
 }
