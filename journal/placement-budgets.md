@@ -46,3 +46,24 @@ The share of CPU divides the priced by the measured cores, each less those of th
 ## Open questions
 
 The graph takes 40 to 45% of a tight budget, while the tiles below it are rebuilt. Tight budgets also flip three times as often, and their fills are in no price. I suspect that both explain the unpriced CPU, but profiled neither. The direction of the prediction errors was not recorded.
+
+## After packed tiles and calibrated prices
+
+Commit `4a94843`, ten nodes side by side, in three rounds of 60 s after a warm-up of 60 s, so the flips include the end of the cold start. The plot now shows
+these runs. No query missed, and no checked answer was wrong.
+
+| Panels | Placement | Tiles + graph; unshared dictionaries, MiB | Cores in each round | Fleet p99 in each round, ms | Priced cores | Upkeep, bytes within 25% | Flips |
+|---|---|---|---|---|---|---|---|
+| 0 |  | 0 + 3; 25 | 0.232, 0.184, 0.185 |  | 0.014 | | |
+| 200 | `rebuild-all` | 0 + 0; 43 | 0.556, 0.492, 0.488 | 892, 696, 800 | 0.237 | | |
+| 200 | `auto`, 25 MiB | 14 + 8; 48 | 0.503, 0.452, 0.419 | 790, 636, 527 | 0.104 | 58%, 59% | 76 |
+| 200 | `auto`, 63 MiB | 32 + 27; 48 | 0.397, 0.344, 0.325 | 417, 314, 375 | 0.081 | 55%, 59% | 85 |
+| 200 | `auto`, 126 MiB | 73 + 49; 19 | 0.290, 0.256, 0.249 | 139, 58, 197 | 0.051 | 42%, 69% | 41 |
+| 200 | `auto`, 252 MiB | 85 + 82; 18 | 0.264, 0.228, 0.222 | 10, 9, 8 | 0.049 | 52%, 66% | 4 |
+| 200 | `maintain-all` | 166 + 81; 9 | 0.270, 0.226, 0.230 | 5, 19, 8 | 0.056 | 40%, 73% | 70 |
+| 1,000 | `auto`, 206 MiB | 107 + 96; 54 | 0.635, 0.562, 0.519 | 183, 207, 203 | 0.154 | 58%, 72% | 286 |
+| 1,000 | `auto`, 412 MiB | 184 + 173; 35 | 0.389, 0.338, 0.328 | 25, 30, 21 | 0.095 | 59%, 75% | 142 |
+| 1,000 | `maintain-all` | 565 + 222; 8 | 0.394, 0.333, 0.324 | 10, 10, 9 | 0.123 | 49%, 72% | 485 |
+
+`auto` now holds the service levels with about 170 MiB instead of 287. But `maintain-all` shrank as much, so the quarter is still missed. With five times the panels,
+they share more, and half is nearly enough. Fills, final operators and printing are still in no price of the plan.
