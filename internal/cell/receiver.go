@@ -135,10 +135,16 @@ func (g groupList) usesNumbers() bool {
 //	       | uvarint(n) true uint64(numbering ID) n*( varint(2*(number - previous number) + is new) [labels] )
 func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingBytes int) {
 	usesNumbers, knownNumbers, size := g.usesNumbers(), known[g.numberingID], 3*g.count
-	for i := range g.count {
-		if !usesNumbers || !knownNumbers.contains(g.numbers[i]) {
-			size += 2 + int(g.getLabels(i).ByteSize())
+	// getLabels may have to decode, so one set stands for sampleInterval, with a margin of one.
+	const sampleInterval = 8
+	for i, newCount := 0, 0; i < g.count; i++ {
+		if usesNumbers && knownNumbers.contains(g.numbers[i]) {
+			continue
 		}
+		if newCount%sampleInterval == 0 {
+			size += (sampleInterval + 1) * (2 + int(g.getLabels(i).ByteSize()))
+		}
+		newCount++
 	}
 	ReserveBytes(encoder, size+followingBytes)
 	encoder.Count(g.count)
