@@ -45,3 +45,6 @@ Requests also name their metrics now. Before, every node parsed every summary to
   stayed behind, and scans that no lookahead could serve were over half of all scanned series. Now every transition has the
   priority, the publication waits for all live sets, and clusters of 8 or more nodes hedge every scan.
 - **A new set could skip the epoch of its own read**, while the rest of the batch ran. That read then rebuilt all its steps. It now restarts.
+
+With all but the last of these changes (`3dcc214`, one run), ten times Moraine missed 0.02% after 4.5 minutes. A mean advance took 5.7 s, and the
+p99 of corrections was 10 to 14 s, and up to 26 s before that.

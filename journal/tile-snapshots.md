@@ -28,3 +28,9 @@ The special epoch 0 of loaded sets went away. If the epoch has expired, the set 
 - A forced recovery can lose samples that tiles hold. It now raises the history generation, which drops them.
 - On full Kubernetes, 3 GB of tile files filled a disk, and the write-ahead log failed. The files now take a tenth of the
   space that other files leave, and shrink with it.
+
+## Not met at full size
+
+With real clients at full size, a graceful restart of all nodes still missed about 600 queries over 45 s (one run). The cause was not
+traced. Probably a summary that the planner adds later holds only the live tail, as its scans of 48 panes show, while the older steps
+are in maintained answers, which are not saved. The local restart above came 55 s after its panels started, when most tiles still had whole ranges.
