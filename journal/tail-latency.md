@@ -111,3 +111,23 @@ Per-query timers and execution traces on the same machines:
 
 The shared development machine, at a load average of 40 to 70 and without `netem`, showed CPU costs
 but no scheduling effect under 10 ms.
+
+## Stalls of 100 to 200 ms
+
+With real clients at full size, host panels, rule queries and writes were slow together in one of ten intervals.
+
+Wrong guesses: a paused machine, and the network. A real-time process that slept 2 ms saw no gap over 25 ms in 100 s, and
+UDP echoes between all four machines stayed under 40 ms during a stall.
+
+An execution trace of all three nodes held one stall. On one node, the collector marked for 196 ms, and requests spent
+8.5 s in mark assists, on all ten processors without a mark worker. Other cycles were as long and delayed no request by 70 ms.
+The likely difference is how far below its heap goal a cycle starts.
+
+The node now starts a collection itself when the headroom is used, and gives the runtime twice that headroom.
+
+| Same machines, one run each, with a few other commits between them | 10 s intervals with a host p99 over 80 ms |
+|---|---|
+| The runtime starts collections | 8 of 75 |
+| The node starts them | 1 of 32 |
+
+These counts are too small to prove the gain. The price is up to twice the garbage during a burst of under 2 s.

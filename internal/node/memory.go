@@ -68,6 +68,8 @@ type memoryUsage struct {
 	// liveBytes is the Go heap that the last of collectionCount collections kept.
 	liveBytes, collectionCount int64
 	allocatedBytes             int64
+	// heapBytes is liveBytes plus the objects that no collection has freed yet.
+	heapBytes int64
 	// collectionSeconds is the CPU time of all collections.
 	collectionSeconds float64
 	// offHeapBytes is the anonymous memory that the Go runtime does not manage.
@@ -78,15 +80,21 @@ func readMemoryUsage() memoryUsage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+		{Name: "/memory/classes/heap/objects:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
-	usage := memoryUsage{liveBytes: getValue(0), collectionCount: getValue(1), allocatedBytes: getValue(2), collectionSeconds: samples[5].Value.Float64()}
+	usage := memoryUsage{liveBytes: getValue(0), collectionCount: getValue(1), allocatedBytes: getValue(2), collectionSeconds: samples[5].Value.Float64(), heapBytes: getValue(6)}
 	if offHeapBytes := readAnonymousMemory() - float64(getValue(3)-getValue(4)); offHeapBytes > 0 {
 		usage.offHeapBytes = int64(offHeapBytes)
 	}
 	return usage
 }
+
+// heapGoalFactor is the runtime's headroom as a multiple of that at which controlMemory starts a
+// collection. The runtime starts its own so close to the goal that a burst of allocation makes
+// every request mark objects for over 100 ms (journal/tail-latency.md).
+const heapGoalFactor = 2
 
 // controlMemory keeps the process within memoryLimit until ctx ends. It charges the
 // budget for the live memory that no account has reserved, and lets the garbage
@@ -103,17 +111,19 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 		usage, refusalCount := readMemoryUsage(), memory.CountRefusals()
 		// A limit below the live heap would only make the collector run without pause.
 		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/20*17-usage.offHeapBytes, usage.liveBytes/10*11)))
+		// Refused requests allocate little, so nothing else would renew the reading of the live heap.
+		isReadingStale := refusalCount > previousRefusalCount && memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2
+		isHeadroomUsed := setsGCPercent && usage.heapBytes > usage.liveBytes/100*int64(100+gcPercent)
 		if usage.collectionCount != previous.collectionCount {
 			collectionSeconds = (usage.collectionSeconds - previous.collectionSeconds) / float64(usage.collectionCount-previous.collectionCount)
 			reservedBytes := memory.TakePeakBytes() - unreserved.GetUsedBytes()
 			unreserved.Set(max(usage.liveBytes+usage.offHeapBytes-reservedBytes, 0))
-		} else if refusalCount > previousRefusalCount && memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 {
-			// Refused requests allocate little, so nothing else would renew the reading.
+		} else if isReadingStale || isHeadroomUsed {
 			runtime.GC()
 		}
 		allocationRate += (float64(usage.allocatedBytes-previous.allocatedBytes)/gcTuningInterval.Seconds() - allocationRate) / allocationSmoothing
 		if percent := computeGCPercent(float64(usage.liveBytes), allocationRate, collectionSeconds, memoryLimit); setsGCPercent && percent != gcPercent {
-			debug.SetGCPercent(percent)
+			debug.SetGCPercent(heapGoalFactor * percent)
 			gcPercent = percent
 		}
 		previous, previousRefusalCount = usage, refusalCount
