@@ -74,3 +74,22 @@ The Kubernetes node with the most tiles had 667. Collections with real clients r
 With 3,000 hosts on a shared machine, the resident set was still 1.2 GiB, of which 0.45 were mapped files.
 A checkpoint now releases the pages of blocks that are over 70 minutes old, which bounds that part but
 does not change such a short run.
+
+## Two overruns on an overloaded machine
+
+Two memory tests failed once the machine's load was three times its cores. Both reproduced there.
+
+**Held tiles.** A read of one day of 200,000 sparse series takes hundreds of scans, and holds all their
+sets until the last. The budget counted those as evictable, and no longer at all 10 s after a merge. Empty
+tiles also got a row per group. Held sets now count as required memory, and empty ones allocate nothing per group.
+
+**Garbage of refused reads.** Of 100 concurrent rebuilds, most allocate part of a table and are then refused:
+1.5 GB in a few seconds, while the starved collector fell behind. Finalizing a table was not reserved either.
+It is now, the soft limit is 80% instead of 85%, and reads are refused above 85% of measured memory.
+
+| Shared machine, MiB | Limit | Before | After |
+|---|---|---|---|
+| Held tiles: peak live heap, 3 runs each | 1,024 | 679, 692, 1,678 | 252, 471, 473 |
+| Concurrent rebuilds: peak anonymous memory | 256 | 222 to 290 (11 runs, 3 over) | 197 to 248 (24 runs) |
+
+The changes were not measured separately. The guard is no hard bound: granted reservations still allocate.

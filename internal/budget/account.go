@@ -90,6 +90,10 @@ func (r *Reservation) Grow(bytes int64) error {
 		r.account.refusalCount.Add(1)
 		return ErrExhausted.Errorf("%d more bytes for %s do not fit: running queries hold %d of %d; retry later, or raise --rebuild-memory",
 			bytes, r.account.name, b.queryBytes.Load(), b.MaxQueryBytes)
+	case r.account.class == ClassRead && !b.HeapGuard.allowsGrowth(bytes):
+		r.account.refusalCount.Add(1)
+		return ErrExhausted.Errorf("%d more bytes for %s do not fit: with its garbage, the node uses over %d; retry later, or raise --memory-limit",
+			bytes, r.account.name, b.HeapGuard.MaxBytes)
 	default:
 		if err := r.account.reserve(bytes, totalBytes); err != nil {
 			return err

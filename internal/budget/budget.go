@@ -10,6 +10,7 @@
 //   - Reads leave a share of the limit to writes and to pane closes.
 //   - One Reservation may hold at most as much as it leaves free, so large requests
 //     cannot exclude small ones.
+//   - Reads are refused while garbage outgrows the collector; see HeapGuard.
 //
 // A nil *Budget has no limit. Every method is safe for concurrent use.
 package budget
@@ -49,6 +50,8 @@ type Budget struct {
 	// MaxQueryBytes, if positive, bounds all Reservations of ClassRead together
 	// (--rebuild-memory). Set it before the first one.
 	MaxQueryBytes int64
+	// HeapGuard may be nil. Set it before the first Reservation.
+	HeapGuard *HeapGuard
 
 	limit int64
 	// requiredBytes is held by ClassWrite and ClassRead, and cachedBytes by classCache.

@@ -83,3 +83,16 @@ func TestLargeCacheGivesWayBeforeSmallOne(t *testing.T) {
 		require.Equal(t, []int64{250, 50}, []int64{large.GetUsedBytes(), small.GetUsedBytes()})
 	})
 }
+
+func TestHeapGuardRefusesOnlyReadsUntilGarbageIsCollected(t *testing.T) {
+	memory, measuredBytes := New(100_000), int64(256_001)
+	memory.HeapGuard = &HeapGuard{MaxBytes: 256_000, MeasureBytes: func() int64 { return measuredBytes }}
+	read, write := memory.NewAccount("queries", ClassRead).NewReservation(), memory.NewAccount("writes", ClassWrite).NewReservation()
+	require.NoError(t, read.Grow(999), "too small to cause a measurement")
+	require.ErrorIs(t, read.Grow(1), ErrExhausted)
+	require.ErrorIs(t, read.Grow(1), ErrExhausted)
+	require.NoError(t, write.Grow(5000))
+	measuredBytes--
+	require.NoError(t, read.Grow(1))
+	require.EqualValues(t, 1000, read.GetBytes())
+}

@@ -137,7 +137,9 @@ func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 	h.createTiles(panes)
 	segments, offset := h.listSegments(panes), table.getStepOffset(panes)
 	for _, s := range segments {
-		s.reserveRows(len(h.numbers))
+		if len(table.numbers) > 0 {
+			s.reserveRows(len(h.numbers))
+		}
 		for pane := range s.count {
 			s.heldSince[s.firstPane+pane] = epoch
 		}
@@ -196,7 +198,10 @@ func (h *History) translateGroups(d *Dictionary) []int32 {
 }
 
 func (h *History) setNumbers(d *Dictionary, numbers []int32) {
-	h.dictionary, h.numbers, h.groupsByNumber = d, numbers, make([]int32, d.CountGroups())
+	h.dictionary, h.numbers, h.groupsByNumber = d, numbers, nil
+	if len(numbers) > 0 {
+		h.groupsByNumber = make([]int32, d.CountGroups())
+	}
 	for group, number := range numbers {
 		h.groupsByNumber[number] = int32(group + 1)
 	}

@@ -100,3 +100,18 @@ func TestStepsFromASkippedEpochAreNotConfirmed(t *testing.T) {
 		require.Equal(t, expected, validCount, held)
 	}
 }
+
+func TestEmptyPanesTakeNoMemoryPerGroup(t *testing.T) {
+	const groupCount = 100_000
+	panes := matrix.Steps{Interval: testPaneWidth, Count: 129}
+	epoch := topology.Epoch{Number: 1, Watermark: panes.End()}
+	full, empty := NewHistory(Spec{Merge: Max}, testPaneWidth, panes.Count, epoch), NewHistory(Spec{Merge: Max}, testPaneWidth, panes.Count, epoch)
+	full.Load(buildDenseTable(Max, groupCount, panes.Slice(128, 129), 1, func(int, int) float64 { return 1 }), 1)
+	empty.Load(full.dictionary.convertTable(NewTable(Spec{Merge: Max}, panes.Slice(0, 128))), 1)
+	require.Same(t, full.dictionary, empty.dictionary)
+	require.Zero(t, len(empty.groupsByNumber))
+	cellBytes := full.MeasureSize().Cells
+	full.Absorb(empty)
+	require.Equal(t, []matrix.Steps{panes}, full.ListPanes())
+	require.Less(t, full.MeasureSize().Cells-cellBytes, groupCount)
+}

@@ -31,6 +31,10 @@ const (
 	allocationSmoothing = 8
 
 	gcTuningInterval = 2 * time.Second
+
+	// The collector aims at softLimitPercent of the memory limit. Above guardPercent, reads are refused.
+	softLimitPercent = 80
+	guardPercent     = 85
 )
 
 // memoryPerWorker is the node memory that supports one evaluation worker. A worker
@@ -60,6 +64,7 @@ func computeGCPercent(liveBytes, allocationRate, collectionSeconds float64, memo
 func newBudget(config Config) *budget.Budget {
 	memory := budget.New(config.MemoryLimit / 10 * 7)
 	memory.MaxQueryBytes = config.RebuildMemory
+	memory.HeapGuard = &budget.HeapGuard{MaxBytes: config.MemoryLimit / 100 * guardPercent, MeasureBytes: func() int64 { return int64(readAnonymousMemory()) }}
 	return memory
 }
 
@@ -110,9 +115,9 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, gcTuningInterval) {
 		usage, refusalCount := readMemoryUsage(), memory.CountRefusals()
 		// A limit below the live heap would only make the collector run without pause.
-		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/20*17-usage.offHeapBytes, usage.liveBytes/10*11)))
+		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/100*softLimitPercent-usage.offHeapBytes, usage.liveBytes/10*11)))
 		// Refused requests allocate little, so nothing else would renew the reading of the live heap.
-		isReadingStale := refusalCount > previousRefusalCount && memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2
+		isReadingStale := refusalCount > previousRefusalCount && (memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 || memory.HeapGuard.IsExceeded())
 		isHeadroomUsed := setsGCPercent && usage.heapBytes > usage.liveBytes/100*int64(100+gcPercent)
 		if usage.collectionCount != previous.collectionCount {
 			collectionSeconds = (usage.collectionSeconds - previous.collectionSeconds) / float64(usage.collectionCount-previous.collectionCount)

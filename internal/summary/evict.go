@@ -17,7 +17,7 @@ func (o *owner) removeExpired(now time.Time) {
 		e.isInUse = !isOwnerless && e.hasRepeated && now.Sub(e.readAt) < useTime
 		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > o.getIdleTimeout(e))
 		for _, t := range slices.Backward(e.sets) {
-			if isIdle && len(t.waiters) == 0 || t.isSuperseded() && now.Sub(t.supersededAt) > supersededTime {
+			if len(t.waiters) == 0 && (isIdle || t.isSuperseded() && now.Sub(t.supersededAt) > supersededTime) {
 				t.remove()
 			}
 		}
@@ -36,11 +36,12 @@ func (o *owner) removeExpired(now time.Time) {
 	}
 }
 
-// countBytes returns the size of all tiles, and reports it to the node's budget.
+// countBytes returns the size of all tiles, and reports it to the node's budget. A set
+// that a read holds cannot give way, and a long read holds all its sets until its last scan.
 func (o *owner) countBytes() int64 {
 	var liveBytes, cachedBytes int64
 	for t := range o.iterateSets {
-		if t.isEvictable() {
+		if t.isEvictable() && len(t.waiters) == 0 {
 			cachedBytes += t.bytes
 		} else {
 			liveBytes += t.bytes

@@ -39,7 +39,7 @@ type owner struct {
 	wake, routingSet chan struct{}
 	// These are closed once the tile files, and the first copies from other owners, have been read.
 	isLoaded, isCopied chan struct{}
-	// liveAccount holds the bytes of the plan's tiles, and cacheAccount those of all others.
+	// liveAccount holds the bytes of the tiles that the plan or a read needs, and cacheAccount those of all others.
 	liveAccount, cacheAccount *budget.Account
 
 	// mutex guards the fields below and the mutable ones of every entry and tileSet.

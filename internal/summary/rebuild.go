@@ -57,7 +57,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 		first.result.Err = err
 		return
 	}
-	runParallel(len(reads), maxConcurrentMerges, func(i int) { s.finishRebuild(reads[i], requests[i]) })
+	runParallel(len(reads), maxConcurrentMerges, func(i int) { s.finishRebuild(ctx, reads[i], requests[i]) })
 	s.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
 
@@ -80,7 +80,7 @@ func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest, _
 	}
 }
 
-func (s *Service) finishRebuild(r *activeRead, rebuilt *rebuildRequest) {
+func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *rebuildRequest) {
 	table, err := rebuilt.result.Table, rebuilt.result.Err
 	r.result.RebuiltSteps = r.Steps.Count
 	r.counts.Add(rebuilt.result.Work)
@@ -91,6 +91,12 @@ func (s *Service) finishRebuild(r *activeRead, rebuilt *rebuildRequest) {
 	}
 	r.rebuildCost.Store(int64(rebuilt.result.Work.GetCost()))
 	r.setValidity(rebuilt.bounds.getValidity(r.descriptor))
+	memory := s.newReservation(ctx)
+	defer memory.Close()
+	r.result.Err = memory.Grow(int64(table.Bytes()) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
+	if r.result.Err != nil {
+		return
+	}
 	if form := r.getPaneForm(r.Steps); form != nil {
 		derivation, _ := r.deriveFrom(*form)
 		history := cell.NewHistory(table.Spec(), form.PaneWidth, table.Steps().Count, topology.Epoch{Number: 1})
