@@ -75,7 +75,7 @@ With 3,000 hosts on a shared machine, the resident set was still 1.2 GiB, of whi
 A checkpoint now releases the pages of blocks that are over 70 minutes old, which bounds that part but
 does not change such a short run.
 
-## Two overruns on an overloaded machine
+## Three overruns on an overloaded machine
 
 Two memory tests failed once the machine's load was three times its cores. Both reproduced there.
 
@@ -93,3 +93,7 @@ It is now, the soft limit is 80% instead of 85%, and reads are refused above 85%
 | Concurrent rebuilds: peak anonymous memory | 256 | 222 to 290 (11 runs, 3 over) | 197 to 248 (24 runs) |
 
 The changes were not measured separately. The guard is no hard bound: granted reservations still allocate.
+
+**Joined steps.** With those fixed, 1 of 6 long reads still reached 2,402 MiB. A matrix gives every row every step,
+so joining small sparse parts can be far larger than the parts, and the graph joined slices, chunks and settled
+steps with no limit. The graph and the join of segments now apply `--query-max-memory`. 8 runs then peaked at 583 to 708 MiB.

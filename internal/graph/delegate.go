@@ -29,7 +29,10 @@ func (r *Refresh) FinishDelegated(points *matrix.Matrix, hasAnnotations bool, re
 	}
 	if r.settledCount > 0 {
 		steps := r.request.Steps
-		points = matrix.Concatenate(steps, []*matrix.Matrix{r.previous.points.SelectSteps(steps.Slice(0, r.settledCount)), points})
+		points, err = r.concatenateParts(steps, r.previous.points.SelectSteps(steps.Slice(0, r.settledCount)), points)
+		if err != nil {
+			return nil, err
+		}
 	}
 	next.points = points
 	if hasAnnotations || points.Histograms != nil || points.Steps.Count == 1 {

@@ -51,7 +51,7 @@ type Summaries interface {
 // Config holds the dependencies of a Graph. Budget, Queue and Registerer may be nil.
 type Config struct {
 	Summaries Summaries
-	// MaxReadBytes is the summary.ReadOptions.MaxBytes of the reads of Advance.
+	// MaxReadBytes is the summary.ReadOptions.MaxBytes of the reads of Advance. It also bounds each result.
 	MaxReadBytes int64
 	// GuessEpoch returns the published epoch that a request would probably get, or the zero epoch.
 	GuessEpoch func() topology.Epoch

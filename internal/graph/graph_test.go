@@ -142,6 +142,26 @@ func TestRangeOverTheMemoryLimitIsMaintainedInSlices(t *testing.T) {
 	checkAnswer(t, f.newRequest(joinQuery, 240, pane), reference, maintaining)
 }
 
+func TestRowsOfOneNewStepCannotExceedTheMemoryLimit(t *testing.T) {
+	const paneCount, text = 260, `sum by (pod) (+usage)`
+	f := newFleet(rand.New(rand.NewPCG(1, 9)), 500, paneCount)
+	for pod := range 10_000 {
+		added := &series{labels: labels.FromStrings("__name__", "usage", "pod", fmt.Sprintf("sudden-%05d", pod)), points: slices.Repeat([]float64{matrix.Absent}, paneCount)}
+		added.points[251], added.number = 1, int32(len(f.metrics["usage"]))
+		f.metrics["usage"] = append(f.metrics["usage"], added)
+	}
+	f.limits.MaxMemoryBytes = 16 << 20 // The last result would have 20 MB.
+	engine := f.newEngine(math.MaxInt64, 0)
+	f.publishEpoch(250, 0, 1)
+	refreshPanel(t, f, engine, text, 240)
+	refreshPanel(t, f, engine, text, 240)
+	require.Equal(t, 1, engine.GetGraphSize().AnswerCount)
+	f.publishEpoch(2, 0, 1)
+	_, err := engine.Range(t.Context(), f.newRequest(text, 240, pane))
+	require.ErrorIs(t, err, query.ErrMemoryLimit)
+	require.Less(t, engine.GetGraphSize().Bytes, f.limits.MaxMemoryBytes)
+}
+
 func TestAnswersShareNodesAndExpire(t *testing.T) {
 	f := newFleet(rand.New(rand.NewPCG(1, 3)), 500, 120)
 	engine, expensive := f.newEngine(math.MaxInt64, 1e-12), f.newEngine(math.MaxInt64, 1)

@@ -203,8 +203,10 @@ func (r *Refresh) getStoredVersion(next *version) *version {
 	}
 	stored, held, steps := *next, r.previous.points.Steps, r.request.Steps
 	if r.request.Span > 0 && held.Count > 0 && r.previous.epoch == next.epoch && held.End()+steps.Interval == steps.Start && slices.Equal(r.previous.generations, next.generations) {
-		stored.points = matrix.Concatenate(held.Unite(steps), []*matrix.Matrix{r.previous.points, next.points})
-		stored.notes = slices.Concat(r.previous.notes, next.notes)
+		points, err := r.concatenateParts(held.Unite(steps), r.previous.points, next.points)
+		if err == nil { // Otherwise the query fails when it joins its slices.
+			stored.points, stored.notes = points, slices.Concat(r.previous.notes, next.notes)
+		}
 	}
 	const noteBytes, labeledRowBytes = 48, 24
 	stored.bytes = stored.points.MeasureBytes() + int64(noteBytes*cap(stored.notes)+labeledRowBytes*cap(stored.order.rows))
@@ -243,10 +245,31 @@ func (r *Refresh) computeVersion(ctx context.Context, results []summary.Result, 
 		}
 		clear(r.tables)
 		next.order = next.order.selectPresentRows(result)
-		parts = append(parts, next.order.collectPoints(result, request.Steps))
+		part := next.order.collectPoints(result, request.Steps)
+		if 8*int64(part.RowCount())*int64(steps.Count) > r.graph.config.MaxReadBytes {
+			return nil, r.newLimitError(steps)
+		}
+		parts = append(parts, part)
 	}
-	next.points, next.notes = matrix.Concatenate(steps, parts), r.notes
+	next.points, err = r.concatenateParts(steps, parts...)
+	if err != nil {
+		return nil, err
+	}
+	next.notes = r.notes
 	return next, nil
+}
+
+// concatenateParts is matrix.Concatenate within Config.MaxReadBytes.
+func (r *Refresh) concatenateParts(steps matrix.Steps, parts ...*matrix.Matrix) (*matrix.Matrix, error) {
+	if matrix.ExceedsBytes(steps, parts, r.graph.config.MaxReadBytes) {
+		return nil, r.newLimitError(steps)
+	}
+	return matrix.Concatenate(steps, parts), nil
+}
+
+func (r *Refresh) newLimitError(steps matrix.Steps) error {
+	return summary.ErrMemoryLimit.Errorf("a result of %d steps needs more memory than the limit of %d bytes; select fewer series or steps, or raise --query-max-memory",
+		steps.Count, r.graph.config.MaxReadBytes)
 }
 
 // beginVersion returns a version without points, unless the settled steps have changed.

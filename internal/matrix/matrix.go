@@ -204,6 +204,28 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 	return result
 }
 
+// ExceedsBytes reports whether joining parts, with rows in any order, would allocate over maxBytes
+// of points. That can be far more than the parts have, since each row gets every step.
+func ExceedsBytes(steps Steps, parts []*Matrix, maxBytes int64) bool {
+	maxRowCount, totalRowCount := maxBytes/8/int64(max(steps.Count, 1)), 0
+	for _, part := range parts {
+		totalRowCount += part.RowCount()
+	}
+	if len(parts) < 2 || int64(totalRowCount) <= maxRowCount {
+		return false
+	}
+	rows := map[labels.Labels]bool{}
+	for _, part := range parts {
+		for _, row := range part.Labels {
+			rows[row] = true
+			if int64(len(rows)) > maxRowCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // UniteRows returns the labels of the concatenation of parts.
 func UniteRows(parts []*Matrix) (rows []labels.Labels) {
 	for _, part := range parts {

@@ -123,8 +123,11 @@ func (v *evaluation) evaluateWithPrefix(plan *compiler.Plan, steps matrix.Steps)
 	if err := cmp.Or(err, group.Wait()); err != nil {
 		return nil, err
 	}
-	v.engine.graph.PrependSteps(v.newGraphRequest(root, tail.Matrix.Steps), head.Matrix)
-	return concatenateResults(steps, []*Result{head, tail}), nil
+	result, err := v.engine.concatenateResults(steps, []*Result{head, tail})
+	if err == nil {
+		v.engine.graph.PrependSteps(v.newGraphRequest(root, tail.Matrix.Steps), head.Matrix)
+	}
+	return result, err
 }
 
 func (r Request) getPrefixRequest() Request {

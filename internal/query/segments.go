@@ -77,12 +77,19 @@ func (e *Engine) executeSegments(ctx context.Context, request Request, published
 			return nil, err
 		}
 	}
-	return concatenateResults(steps, results), nil
+	return e.concatenateResults(steps, results)
 }
 
-func concatenateResults(steps matrix.Steps, results []*Result) *Result {
+func (e *Engine) concatenateParts(steps matrix.Steps, parts []*matrix.Matrix) (*matrix.Matrix, error) {
+	if matrix.ExceedsBytes(steps, parts, e.config.Limits.MaxMemoryBytes) {
+		return nil, e.config.Limits.newMemoryError()
+	}
+	return matrix.Concatenate(steps, parts), nil
+}
+
+func (e *Engine) concatenateResults(steps matrix.Steps, results []*Result) (*Result, error) {
 	if len(results) == 1 {
-		return results[0]
+		return results[0], nil
 	}
 	joined, parts := Result{Type: results[0].Type, Time: results[0].Time, Coverage: results[0].Coverage}, make([]*matrix.Matrix, len(results))
 	for i, result := range results {
@@ -91,8 +98,12 @@ func concatenateResults(steps matrix.Steps, results []*Result) *Result {
 	}
 	slices.Sort(joined.Warnings)
 	slices.Sort(joined.Infos)
-	joined.Matrix, joined.Warnings, joined.Infos = matrix.Concatenate(steps, parts), slices.Compact(joined.Warnings), slices.Compact(joined.Infos)
-	return &joined
+	points, err := e.concatenateParts(steps, parts)
+	if err != nil {
+		return nil, err
+	}
+	joined.Matrix, joined.Warnings, joined.Infos = points, slices.Compact(joined.Warnings), slices.Compact(joined.Infos)
+	return &joined, nil
 }
 
 // executeBatchSegments is executeBatch for queries that may select views.
@@ -131,7 +142,7 @@ func (e *Engine) executeBatchSegments(ctx context.Context, published topology.Pu
 	}
 	for i, original := range queries {
 		if results[i].Err == nil {
-			results[i].Matrix = matrix.Concatenate(original.Steps, parts[i])
+			results[i].Matrix, results[i].Err = e.concatenateParts(original.Steps, parts[i])
 		}
 	}
 	return results

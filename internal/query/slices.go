@@ -29,6 +29,8 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 			length = (length + sliceDivisor - 1) / sliceDivisor
 		case err != nil || slice == steps:
 			return part, err
+		case getMatrixBytes(part.RowCount(), steps.Count) > v.engine.config.Limits.MaxMemoryBytes:
+			return nil, v.engine.config.Limits.newMemoryError()
 		default:
 			if err := v.reserveMemory(part.MeasureBytes()); err != nil {
 				return nil, err

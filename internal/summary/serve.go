@@ -8,8 +8,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
@@ -160,7 +158,7 @@ func (s *Service) rebuildSteps(ctx context.Context, r *activeRead, steps matrix.
 }
 
 func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
-	if r.result.Err == nil && len(parts) > 1 && exceedsLimit(parts, getTableLimit(r.options.MaxBytes)/8/int64(steps.Count)) {
+	if r.result.Err == nil && matrix.ExceedsBytes(steps, parts, getTableLimit(r.options.MaxBytes)) {
 		r.result.Err = explainLimit(errOverLimit, r.summary.String(), r.options.MaxBytes)
 	}
 	if r.result.Err != nil {
@@ -168,21 +166,6 @@ func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
 		return
 	}
 	r.result.Matrix = cell.Concatenate(steps, parts, r.Output)
-}
-
-// exceedsLimit reports whether parts have more than maxRows distinct rows.
-func exceedsLimit(parts []*matrix.Matrix, maxRows int64) bool {
-	total := 0
-	for _, part := range parts {
-		total += len(part.Labels)
-	}
-	rows := map[labels.Labels]bool{}
-	for i := 0; i < len(parts) && int64(total) > maxRows; i++ {
-		for _, row := range parts[i].Labels {
-			rows[row] = true
-		}
-	}
-	return int64(len(rows)) > maxRows
 }
 
 // errNoTiles sends a read to a rebuild.
