@@ -166,6 +166,19 @@ func (c *testCluster) requireRebuildEquals(epoch topology.Epoch, read Read, actu
 	requireSameMatrix(c.t, expected.result.Matrix, actual.Matrix, read.Summary.String())
 }
 
+// disableHedges keeps a slow reply or a failed probe from causing a second request, which countOpens would count.
+func (c *testCluster) disableHedges() {
+	future := time.Now().Add(time.Hour)
+	for _, node := range c.nodes {
+		node.peers.mutex.Lock()
+		for id := range c.layout.Nodes {
+			state := node.peers.getState(id)
+			state.probedAt, state.readHedges.hedgeAfter, state.recurringHedges.hedgeAfter = future, future, future
+		}
+		node.peers.mutex.Unlock()
+	}
+}
+
 func (c *testCluster) waitWarm() {
 	for _, node := range c.nodes {
 		waitUntil(c.t, func() bool { return !slices.Contains(listStates(node), StateWarming) })

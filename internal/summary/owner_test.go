@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -131,6 +132,8 @@ func TestSummaryOverBudgetIsDemoted(t *testing.T) {
 		c.append(newHostSeries("load", 100+host), c.epoch.Watermark+1, 0)
 	}
 	c.closePanes(1)
+	// The budget is enforced by the dispatch after the advance.
+	waitUntil(t, func() bool { return slices.Contains(listStates(c.nodes[0]), StateDemoted) })
 	require.Equal(t, []State{StateWarm, StateDemoted}, listStates(c.nodes[0]))
 	require.Contains(t, c.nodes[0].ListStatuses()[1].DemotionReason, "--summary-memory=20000")
 	require.EqualValues(t, c.nodes[0].ListStatuses()[0].Bytes, c.nodes[0].owner.liveAccount.GetUsedBytes())

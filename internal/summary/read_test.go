@@ -30,6 +30,7 @@ func setShortTimeout(config *Config) { config.UnavailableTimeout = 50 * time.Mil
 
 func TestRebuildReadsEachPartitionOnce(t *testing.T) {
 	c := newTestCluster(t, nil)
+	c.disableHedges()
 	for _, node := range c.nodes {
 		requireConstant(t, node.readLast(compileSummary(t, `sum by (service) (load)`), 10), 10, sumsByService...)
 	}

@@ -29,6 +29,7 @@ func newTreeCluster(t *testing.T) *testCluster {
 
 func TestRelaysReadEachPartitionOnce(t *testing.T) {
 	c := newTreeCluster(t)
+	c.disableHedges()
 	summary := compileSummary(t, "sum by (zone) (load)")
 	for _, node := range c.nodes {
 		requireConstant(t, node.readLast(summary, 5), 5, 132, 144)
@@ -120,6 +121,7 @@ func BenchmarkMergeAtRoot(b *testing.B) {
 
 func TestLargeRepliesAreMergedThroughRelays(t *testing.T) {
 	c := newSizedCluster(t, 6, 12, func(config *Config) { config.Budget = budget.New(4 << 30) })
+	c.disableHedges()
 	for _, node := range c.nodes {
 		node.peers.tree.radix = 2
 	}
