@@ -2,6 +2,42 @@
 
 [The checker](fault-checker.md) has the design and the findings.
 
+## With prefetches and slow nodes
+
+One shared 32-core virtual machine, at load averages of about 15 to 350. Every run had a new seed, except that the
+comparisons with b936e8a reused two. No run had a violation.
+
+| Build | Runs | Faults | Witnessed samples acknowledged | Answers |
+|---|---|---|---|---|
+| 818ad09 to a1dc38b | 15 | 268 | 3,295,463 | 276,496 |
+| 747da09 | 8 | 152 | 1,899,433 | 178,374 |
+
+| Run on 747da09 | Seed | Healthy after at most, s |
+|---|---|---|
+| Outage of 12 minutes, with witnesses and `maintain-all` | 9601 | 156.5, of a limit of 180 (123 on 818ad09) |
+| Outage of 15 minutes, `parallel` alone | 9602 | 89 |
+| Two of five disks full for 11 minutes | 9603 | 1.4 |
+| 15 minutes of random faults and placement changes | 9604 | 6 |
+| The same on five nodes, after a rolling upgrade to the next cluster version | 9605 | 22 |
+| The same on three with `maintain-all` | 9606 | 6 |
+| The same with placement changes, 8 MiB of summary memory and a memory limit of 1 GiB | 9607 | 5 |
+| 7 minutes, built with `-race`: no data race | 9608 | 5 |
+
+A cut link or a stopped node interrupted a running node for at most 3.8 s. The checker failed on all thirteen broken builds.
+
+**The checker had missed prefetching.** Its dashboards paused for 4 s between refreshes, which is no constant period: one
+node had made no prefetch after a minute. With periodic readers, three nodes made 1,267 in about that time. In runs with the
+new fault `throttle`, each node restarted 1 to 6 queries. A rename had also left one broken build without its edit, which a fast test now notices.
+
+**Old data opens whole.** Clusters of da79500 and of b936e8a each took 19 hours of samples and were killed. 747da09
+returned all 171,000 bit for bit on every node, and all 359,400 after 21 more hours and another kill. The 2.6 million
+samples of a Kubernetes fleet had the same hash before and after a graceful upgrade from each.
+
+**A short outage can hold the watermark for 100 s.** At least 5 of 49 outages of one minute did, and instant queries were
+refused for up to a minute. Wrong guess: late scrapes. Replaying three records through the tracker showed, each time, the producer
+without `instance`. Its series move between partitions, and it had just returned to one after nearly 10 minutes. That gap
+cannot be told from a backlog. b936e8a showed no hold in 6 outages, which is too few to compare.
+
 ## With senders and notifications
 
 Local runs are on one shared 32-core virtual machine, at load averages of about 30 to 85. Each cell is one run.
