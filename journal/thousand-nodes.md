@@ -1,7 +1,7 @@
 # Many one-core nodes
 
-The target is Moraine on 1,000 nodes of one core. **That run has no result.** A rehearsal on 128
-machines has: it went from never settling to settling in a minute.
+The target is Moraine on 1,000 nodes of one core. A rehearsal on 128 machines went from never settling to
+settling in a minute. The first attempt at full size had no result; the [latest](#996-machines) missed no query.
 
 ## The rehearsal
 
@@ -50,3 +50,18 @@ ended before a third start. No sample was written.
 The rehearsal had lost no machine, so it had not shown this. At this size, founding must tolerate
 absent peers. The next design to try: the first peer founds the cluster with those that answer within
 a timeout, provided that they are a large majority and none is a member of a cluster; the others join later.
+
+## 996 machines
+
+One run of `46c8f5a`, after [roles](node-roles.md), [paced rounds](epoch-pacing.md) and [group numbers](group-numbers.md).
+The figures are in docs/scaling.md. The rehearsal used 260 machines, because above 256 this network delays the first
+packet to a peer. Its p99 was 76 to 79 ms, where 128 machines with half the series had had 200 to 700 ms. No change has a gain of its own.
+
+Before the load, each of the 96 request nodes got 150 trivial queries. That made them gateways while their replicas were empty.
+
+| Finding | Cause | Next |
+|---|---|---|
+| Ingest stood almost still for 30 s after the first samples | The errors name one partition, which had no leader. It is probably that of the million-series exporter, created on one core | Split an instance, or apply in slices that leave time for heartbeats |
+| Three coordinators were elected | The two elections that the kept logs show were during founding | |
+| The p99 is 145 to 257 ms, at a median of 20 | Not traced. The processes used 51 of 996 cores, so it is not capacity | Read the stages of the slow queries on the owners |
+| The slowest write took 6.8 s when 20 nodes died | Not traced | |
