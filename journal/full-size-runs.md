@@ -114,17 +114,19 @@ because the disks were nearly full, so it does not show that the limit prevents 
 Next: charge the mapped index and the recent blocks to the memory budget, so that caches give way to them, and advise random
 access for the index.
 
-## Ten times Moraine converges
+## Ten times Moraine nearly converges
 
 | Commit | Missed, 5 minutes after the cold start | Finding |
 |---|---|---|
 | `7e01c7d` | 3%, after 4 minutes | 7,949 of 8,000 rules were waiting. A leadership transfer had counted as an outage |
 | `818ad09` | 30% | Heavy sets caught up without priority, behind one slow node. Another node had deadlocked |
 | `3dcc214` | 0.02% | 192 cores. Epochs take 10 s, so the watermark was up to 36 s old |
+| `747da09` | 0.6%, after 6 minutes | Other machines; the difference is not traced |
 
 The deadlock was a lock-order inversion in the transport: the monitor locked a connection under the transport's mutex, and a
 connection looked up a handler under its own. It needs a call within microseconds of a tick, so three nodes had never shown it. It
-was older than these runs. A test that ticks without pause hangs at once on the old code.
+was older than these runs. A test that ticks without pause hangs at once on the old code. A static analysis, and a build that
+recorded the order of 104 of the 106 mutex classes under load, found no other cycle. Neither sees channels or semaphores.
 
 Ten times the load takes over thirty times the cores. Two causes are measured: writes make 100,000 calls a second, and counted work
 takes over three times its price in worker time. Also, with so little history, many rules fire for every host.
