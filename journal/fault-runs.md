@@ -158,3 +158,12 @@ corrections per epoch. The last has 0.3 s, and 152 of its requests got a 503 and
 sent again. Single late samples were corrected within 3.9 s during either large burst.
 
 The fleet class misses the goal of 50 ms. In the last run only the first 5 s miss it: afterwards its p99 is 18 ms.
+
+## Separate machines, on `747da09`
+
+Three zones with round trips of 20 ms, 9 minutes, with rules and placement flips. One zone was cut off for 70 s, one node lost
+power, one was paused, one was wiped, and then all three lost power. There was no violation among 3.28 million acknowledged
+samples, 24,393 answers and 862 expected alert transitions.
+
+On `818ad09`, the seven inputs of `test/guards` also passed under cgroup limits of 256 MiB and 2 GiB, equal to `--memory-limit`.
+The peaks were 211 and 1,468 MiB.
