@@ -135,11 +135,11 @@ takes over three times its price in worker time. Also, with so little history, m
 
 | Figures | Commit |
 |---|---|
-| Three machines, steady and with a node killed; stalled and paused producers; all nodes restarted on Moraine; ten times Moraine; query shapes | `747da09` |
+| Three machines, steady and with a node killed; stalled and paused producers; all nodes restarted on Moraine; ten times Moraine; growth; query shapes | `747da09` |
 | High churn; real clients against the peer | `a1dc38b` |
 | Replaced dashboards, overload, late burst, flips | `031a759` |
 | Moraine and Kubernetes against the peer | `3dcc214` |
 | All nodes restarted with real clients | A few commits before `a1dc38b`, with its change |
 | Memory under a cgroup limit | `818ad09` |
 | 996 machines; 260 machines | `46c8f5a`; `35597e6` |
-| Empty disk, growth, Prometheus | Before `b936e8a` |
+| Empty disk, Prometheus | Before `b936e8a` |
