@@ -33,18 +33,6 @@ import (
 // keyCount plus a series ID. The write-ahead log checksums the entry.
 const commandVersion = 1
 
-const (
-	kindWrite      byte = iota + 1
-	kindOldBarrier      // only in logs of release 0.1
-	kindMetadata
-	kindBarrier
-	// kindOldPairWrite is only in existing logs, whose replay must save the same samples: each of
-	// its takeovers doubles the interval of the series.
-	kindOldPairWrite
-	kindDeletion
-	kindPairWrite
-)
-
 func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
 	return &wire.Encoder{Bytes: append(buffer, commandVersion, kind)}
 }

@@ -14,10 +14,14 @@ import (
 
 // The manifest of a checkpoint (invariant I5). The host checksums it.
 //
-//	manifest = version:byte producers metadata lateness:varint elections activeSeries length storeManifest
+//	manifest = version:byte producers metadata lateness:varint elections activeSeries sections length storeManifest
 //
-// Version 1 lacks lateness, elections and activeSeries, and version 2 activeSeries.
-const manifestVersion = 3
+// Version 1 lacks lateness, elections, activeSeries and sections, version 2 the last two, and
+// version 3 sections. Version 3 is written while all sections are empty.
+const (
+	manifestVersion                = 4
+	manifestVersionWithoutSections = 3
+)
 
 // Replica is the local copy of one partition. It implements
 // replica.StateMachine; its other methods are safe for concurrent use.
@@ -63,6 +67,9 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		if version > 2 {
 			r.active.decode(decoder)
 		}
+		if version > manifestVersionWithoutSections {
+			decodeSections(decoder, r.listSections())
+		}
 		storeManifest = decoder.Blob()
 		if err := decoder.Finish(); err != nil {
 			return nil, store.ErrCorrupt.Errorf("manifest of partition %d: %w", r.id, err)
@@ -99,12 +106,15 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 	if err := r.state.Load().err; err != nil {
 		return func() (replica.Snapshot, error) { return replica.Snapshot{}, err }
 	}
-	encoder := &wire.Encoder{Bytes: []byte{manifestVersion}}
+	encoder := &wire.Encoder{Bytes: []byte{manifestVersionWithoutSections}}
 	r.producers.Encode(encoder)
 	EncodeMetadataList(encoder, r.metadata.listEntries(""))
 	encoder.Varint(r.GetLateness())
 	r.elections.encode(encoder)
 	r.active.encode(encoder)
+	if encodeSections(encoder, r.listSections()) {
+		encoder.Bytes[0] = manifestVersion
+	}
 	writeStore := r.store.Checkpoint()
 	return func() (replica.Snapshot, error) {
 		storeManifest, files, err := writeStore()

@@ -13,8 +13,12 @@ type ClusterVersion uint32
 // MinClusterVersion is the oldest version that this build can run at.
 const MinClusterVersion ClusterVersion = 1
 
+// ClusterVersion2 adds the command kinds from partition's kindConditional on, the sections of
+// the partition manifest, and the fields of peer messages that name this constant.
+const ClusterVersion2 ClusterVersion = 2
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "1"
+var maxClusterVersion = "2"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {

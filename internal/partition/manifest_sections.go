@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"maps"
+	"slices"
+
+	"panedb/internal/wire"
+)
+
+// manifestSection is replicated state that only commands of topology.ClusterVersion2 or later can
+// create. So a replica writes manifests that older releases read until it applies such a command.
+//
+//	sections = count (id:byte length bytes)*     the sections that are not empty, by ID
+type manifestSection interface {
+	isEmpty() bool
+	encode(*wire.Encoder)
+	// decode is called on an empty section, before the store is open.
+	decode(*wire.Decoder)
+}
+
+// sectionID values are in checkpoints, and never change.
+type sectionID byte
+
+const (
+	sectionDeletionCount sectionID = iota + 1
+	sectionAlertState
+	sectionSenders
+	sectionBacklogs
+	sectionRetention
+)
+
+func (r *Replica) listSections() map[sectionID]manifestSection {
+	return map[sectionID]manifestSection{}
+}
+
+// encodeSections appends nothing, and returns false, if all sections are empty.
+func encodeSections(encoder *wire.Encoder, sections map[sectionID]manifestSection) bool {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(sections)), func(id sectionID) bool { return sections[id].isEmpty() })
+	if len(ids) == 0 {
+		return false
+	}
+	encoder.Count(len(ids))
+	for _, id := range ids {
+		var content wire.Encoder
+		sections[id].encode(&content)
+		encoder.Byte(byte(id))
+		encoder.Blob(content.Bytes)
+	}
+	return true
+}
+
+func decodeSections(decoder *wire.Decoder, sections map[sectionID]manifestSection) {
+	for range decoder.Count() {
+		id, content := sectionID(decoder.Byte()), wire.NewDecoder(decoder.Blob())
+		section, isKnown := sections[id]
+		if !isKnown {
+			decoder.Failf("unknown section %d", id)
+			return
+		}
+		section.decode(content)
+		if err := content.Finish(); err != nil {
+			decoder.Failf("section %d: %v", id, err)
+			return
+		}
+	}
+}
