@@ -6,6 +6,7 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
+	"panedb/internal/topology"
 )
 
 // ErrNotReady means that the node cannot yet take writes and answer queries.
@@ -60,7 +61,7 @@ func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 	if s.hasJoinedGroups.Load() {
 		return nil
 	}
-	self, fullCount := catalog.Nodes[s.identity.Node], min(catalog.ReplicaCount, catalog.CountActiveNodes())
+	self, activeCount := catalog.Nodes[s.identity.Node], catalog.CountActiveNodes()
 	for index, group := range catalog.Groups {
 		id := replica.GroupID(index)
 		status, isLocal := s.host.Status(id)
@@ -78,7 +79,11 @@ func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 			node := catalog.Nodes[member]
 			replacesMember = replacesMember || (node.State == metadata.Lost && node.PeerAddress == self.PeerAddress)
 		}
-		if replacesMember || (len(group.Replicas) < fullCount && self.State == metadata.Active && catalog.CountActiveNodes() <= catalog.ReplicaCount) {
+		replicaCount := catalog.ReplicaCount
+		if id == replica.MetadataGroup {
+			replicaCount = topology.DefaultReplicaCount // --replicas does not apply to it
+		}
+		if replacesMember || (len(group.Replicas) < activeCount && self.State == metadata.Active && activeCount <= replicaCount) {
 			return ErrNotReady.Errorf("%s is being copied", id)
 		}
 	}

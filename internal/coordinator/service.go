@@ -156,7 +156,7 @@ func (s *Service) openHost() (err error) {
 	s.host, err = replica.Open(replica.Config{
 		Node: s.identity.Node, ClusterID: s.identity.Founding.ClusterID,
 		Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
-		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange,
+		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange, GetReplicaCount: s.getReplicaCount,
 		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval, Budget: s.config.Budget,
 		GetMetadataTimeoutFactor: func() uint64 { return 1 + uint64(len(s.Map().Nodes)/nodesPerElectionTimeout) },
 	})
@@ -172,6 +172,15 @@ func (s *Service) openHost() (err error) {
 		}
 	}
 	return nil
+}
+
+// getReplicaCount returns the number of replicas of a complete group. That of the metadata group depends on the node count.
+func (s *Service) getReplicaCount(group replica.GroupID) int {
+	catalog := s.getCatalog()
+	if group == replica.MetadataGroup {
+		return len(catalog.Groups[group].Desired)
+	}
+	return catalog.ReplicaCount
 }
 
 func (s *Service) openStateMachine(group replica.GroupID, directory string, manifest []byte) (replica.StateMachine, error) {

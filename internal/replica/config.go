@@ -28,6 +28,9 @@ type Config struct {
 	// It must not block or call the Host.
 	ResolveAddress func(topology.NodeID) string
 	Factory        Factory
+	// GetReplicaCount, optional, returns the number of replicas of a complete group. A command is
+	// committed on a majority of them, however few are voters. It must not block or call the Host.
+	GetReplicaCount func(GroupID) int
 	// OnChange, optional, is called after a replica was created or deleted, or a
 	// field of its Status other than the indexes changed. It must not block; of
 	// the Host's methods it may call only Status, Statuses and Leader.
@@ -68,6 +71,9 @@ func (c *Config) setDefaults() {
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
 	if c.OnChange == nil {
 		c.OnChange = func(GroupID) {}
+	}
+	if c.GetReplicaCount == nil {
+		c.GetReplicaCount = func(GroupID) int { return topology.DefaultReplicaCount }
 	}
 	if c.GetMetadataTimeoutFactor == nil {
 		c.GetMetadataTimeoutFactor = func() uint64 { return 1 }

@@ -100,6 +100,7 @@ func (g *group) tick() {
 	if cause := g.corruption.Swap(nil); cause != nil {
 		g.repair(*cause, false)
 	}
+	g.protocol.SetReplicaCount(g.host.config.GetReplicaCount(g.id))
 	g.touch().Tick()
 	status := g.status.Load()
 	if status != nil && status.Leader == 0 {

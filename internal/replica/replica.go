@@ -1,7 +1,7 @@
 // Package replica hosts all Raft groups of one node.
 //
 // A Host replicates opaque commands to a StateMachine per group. A command
-// whose proposal succeeded is fsynced on a majority of the group's voters and
+// whose proposal succeeded is fsynced on a majority of the group's replicas and
 // is applied exactly once, in the same order, by every replica.
 //
 // All groups share one write-ahead log (package wal) and one batched message

@@ -44,6 +44,7 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	g.reads.sentTicket = g.reads.confirmedTicket
 	g.resetElectionTimer(leaseTicks)
 	clear(g.followers)
+	clear(g.ackedIndexes)
 	if leader != 0 {
 		g.election.eagerTicks = 0
 		g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = nil, nil, false

@@ -73,6 +73,9 @@ type Group struct {
 	desired []topology.NodeID
 	// followers is empty unless this replica leads.
 	followers map[ReplicaID]followerProgress
+	// replicaCount and ackedIndexes, which is empty unless this replica leads, belong to copies.go.
+	replicaCount int
+	ackedIndexes map[ReplicaID]uint64
 	// withheldAck is the last acknowledgement that isPrematureAck held back.
 	withheldAck *pb.Message
 
@@ -88,6 +91,7 @@ type Group struct {
 func NewGroup(config Config, state *State) *Group {
 	state.finishReplay()
 	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}, followers: map[ReplicaID]followerProgress{}}
+	g.ackedIndexes = map[ReplicaID]uint64{}
 	g.config.BufferBytes = cmp.Or(config.BufferBytes, MaxBufferBytes)
 	g.reads.nonce = config.Random.Uint64()
 	g.recovery.sequence = config.Random.Uint64() >> 1
@@ -190,15 +194,22 @@ func (g *Group) stepRaft(m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
 		g.needsEmptyAppends = true
 	}
-	if m.GetType() == pb.MsgAppResp && g.isPrematureAck(m) {
+	if m.GetType() == pb.MsgAppResp {
+		g.receiveAck(m)
+	} else {
+		_ = g.node.Step(m) // It fails only for a response from a replica that is no longer a member.
+	}
+}
+
+func (g *Group) stepAck(m *pb.Message) {
+	if g.isPrematureAck(m) {
 		g.withheldAck = m
 		return
 	}
-	// Step fails only for a response from a replica that is no longer a member.
-	_ = g.node.Step(m)
-	if withheld := g.withheldAck; withheld != nil && m.GetType() == pb.MsgAppResp {
+	_ = g.node.Step(m) // See stepRaft.
+	if withheld := g.withheldAck; withheld != nil {
 		g.withheldAck = nil
-		g.stepRaft(withheld)
+		g.stepAck(withheld)
 	}
 }
 
@@ -218,7 +229,8 @@ func (g *Group) Tick() {
 		g.drain()
 		g.tickFollowers()
 		g.reconcile()
-		g.effects.StatusChanged = g.effects.StatusChanged || g.withheldAck != nil // WaitingFor changes with time
+		// WaitingFor changes with time.
+		g.effects.StatusChanged = g.effects.StatusChanged || g.withheldAck != nil || g.isLeader() && g.exceedsVoterQuorum()
 		return
 	}
 	g.tickRecovery()

@@ -84,7 +84,7 @@ func (g *Group) hasAllDesiredVoters(membership Membership) bool {
 // because under I1 it would block the restart of any other replica.
 func (g *Group) findRemovableMember(membership Membership) ReplicaID {
 	for _, id := range membership.Members() {
-		if g.isDesired(id.Node()) || id == g.id() {
+		if g.isDesired(id.Node()) || id == g.id() || g.wouldLowerCopies(membership, id) {
 			continue
 		}
 		if !membership.isVoter(id) {
@@ -109,8 +109,9 @@ func (g *Group) listCurrentMembers() (replicas []ReplicaID) {
 }
 
 func (g *Group) hasCurrentQuorum(membership Membership) bool {
-	voters := slices.DeleteFunc(g.listCurrentMembers(), func(id ReplicaID) bool { return !membership.isVoter(id) })
-	return len(voters) >= membership.quorumSize()
+	members := g.listCurrentMembers()
+	voters := slices.DeleteFunc(slices.Clone(members), func(id ReplicaID) bool { return !membership.isVoter(id) })
+	return len(voters) >= membership.quorumSize() && len(members) >= g.countRequiredCopies(g.membership())
 }
 
 // isPrematureAck reports whether a voter acknowledges its own removal or demotion,
@@ -193,6 +194,7 @@ func (g *Group) applyMembership(previous, next Membership) {
 		if !next.hasMember(id) {
 			apply(pb.ConfChangeRemoveNode, id)
 			delete(g.followers, id)
+			delete(g.ackedIndexes, id)
 			if g.isLeader() {
 				g.sendControl(KindReport, id, 0) // lets it delete its files without a timeout
 			}

@@ -79,7 +79,7 @@ func (g *Group) ForceRecover(lostNodes, survivingNodes []topology.NodeID) {
 	if g.node == nil {
 		return
 	}
-	hasQuorum := hasQuorumWithout(g.known, lostNodes) && hasQuorumWithout(g.getPendingMembership(), lostNodes)
+	hasQuorum := g.hasQuorumWithout(g.known, lostNodes) && g.hasQuorumWithout(g.getPendingMembership(), lostNodes)
 	if g.leader != 0 && !slices.Contains(lostNodes, g.leader.Node()) && hasQuorum {
 		return
 	}
@@ -87,11 +87,6 @@ func (g *Group) ForceRecover(lostNodes, survivingNodes []topology.NodeID) {
 	g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = slices.Clone(lostNodes), slices.Clone(survivingNodes), true
 	g.beginRecovery()
 	g.advanceRecovery()
-}
-
-func hasQuorumWithout(membership Membership, lostNodes []topology.NodeID) bool {
-	isLost := func(id ReplicaID) bool { return slices.Contains(lostNodes, id.Node()) }
-	return len(slices.DeleteFunc(slices.Clone(membership.Voters), isLost)) >= membership.quorumSize()
 }
 
 // getPendingMembership returns the newest configuration, committed or not.
@@ -257,7 +252,7 @@ func (g *Group) needsForcedMembership() bool {
 		}
 	}
 	lostNodes := g.recovery.lostNodes
-	hasQuorum := hasQuorumWithout(g.known, lostNodes) && hasQuorumWithout(newestVoter.Pending, lostNodes)
+	hasQuorum := g.hasQuorumWithout(g.known, lostNodes) && g.hasQuorumWithout(newestVoter.Pending, lostNodes)
 	return local.Last.Index > 0 && (!hasQuorum || newestVoter.Last.Less(g.getVoteFloor()))
 }
 
@@ -293,6 +288,9 @@ func (g *Group) listAwaitedNodes() []topology.NodeID {
 	}
 	if g.withheldAck != nil {
 		return ListNodes(slices.DeleteFunc(slices.Clone(g.getPendingMembership().Voters), g.isActive))
+	}
+	if g.isLeader() {
+		return g.listMissingCopies()
 	}
 	if g.leader != 0 {
 		return nil

@@ -68,6 +68,7 @@ func (s *simulator) checkApply(n *simulatedNode, machine simulatedMachine, entry
 	if entry.Index == uint64(len(s.applied)) {
 		s.applied, s.appliedTerm = append(s.applied, machine), entry.Term
 		s.counts["entries"]++
+		s.checkCopies(entry.Position)
 		if entry.IsMembership {
 			previous := s.membership
 			s.membership, _ = parseMembershipEntry(entry.Position, entry.Data)

@@ -127,6 +127,9 @@ type simulator struct {
 	sequence uint64
 	nodes    []*simulatedNode // node ID i is at index i-1
 
+	// replicaCount is passed to SetReplicaCount. minCopyCount, unless 0, enables checkCopies.
+	replicaCount, minCopyCount int
+
 	lossRate, slowRate float64
 	blockedLinks       map[[2]topology.NodeID]bool
 
@@ -200,6 +203,7 @@ func (s *simulator) start(n *simulatedNode) {
 	_ = state.Replay(&n.disk.term) // has no entries
 	config := Config{Node: n.id, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler)}
 	n.process = &simulatedProcess{group: NewGroup(config, state), machine: n.disk.machine, reads: map[uint64]uint64{}}
+	n.process.group.SetReplicaCount(s.replicaCount)
 	n.pausedUntil = 0
 	s.tracef("node %d starts with replica %x and last entry %v", n.id, state.checkpoint.Replica, state.lastPosition())
 	s.executeEffects(n)
