@@ -44,7 +44,9 @@ type format struct {
 	protocol        protocol
 	defaultEncoding string
 	decode          func(context.Context, *batch.Batch) error
-	err             error // set if the request names an unsupported format
+	// save replaces decode in a format that is decoded and saved in parts.
+	save func(ctx context.Context, r *request, extraLabels map[string]string) error
+	err  error // set if the request names an unsupported format
 }
 
 // writeOutcome is the result of one request.
@@ -66,22 +68,6 @@ func (s *Service) ServeRemoteWrite(writer http.ResponseWriter, httpRequest *http
 // ServeTextImport handles the text exposition format and OpenMetrics.
 func (s *Service) ServeTextImport(writer http.ResponseWriter, httpRequest *http.Request) {
 	writePlainReply(writer, s.serveWrite(writer, httpRequest, selectTextFormat(httpRequest.Header)))
-}
-
-// ServeOTLP handles OTLP/HTTP metrics, in protobuf and JSON.
-func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Request) {
-	mediaType, _ := parseContentType(httpRequest.Header)
-	encoding, dataPointCount := otlp.Encoding(mediaType), 0
-	selected := format{protocol: protocolOTLP, defaultEncoding: encodingIdentity}
-	selected.decode = func(ctx context.Context, output *batch.Batch) (err error) {
-		dataPointCount, err = encoding.Decode(ctx, output)
-		return err
-	}
-	if encoding != otlp.Protobuf && encoding != otlp.JSON {
-		selected.err = newContentTypeError(httpRequest.Header, string(otlp.Protobuf+" or "+otlp.JSON))
-		encoding = otlp.JSON
-	}
-	writeOTLPReply(writer, s.serveWrite(writer, httpRequest, selected), encoding, dataPointCount)
 }
 
 // RefuseWrite answers a write that is not decoded, in the error format of its endpoint.
@@ -184,23 +170,36 @@ func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Re
 	if err := r.readBody(writer, httpRequest, selected.defaultEncoding); err != nil {
 		return err
 	}
+	if selected.save != nil {
+		err = selected.save(ctx, r, extraLabels)
+	} else {
+		err = r.decodeAndSaveWhole(ctx, selected, extraLabels)
+	}
+	if err != nil {
+		return err
+	}
+	return r.saveMetadata(ctx)
+}
+
+func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extraLabels map[string]string) error {
 	bodySize := len(r.batch.Buffer)
 	if err := selected.decode(ctx, &r.batch); err != nil {
 		return err
 	}
+	if selected.protocol == protocolRemoteWrite1 && len(extraLabels) == 0 {
+		r.allowEviction(bodySize)
+	}
+	return r.labelAndSave(ctx, extraLabels)
+}
+
+func (r *request) labelAndSave(ctx context.Context, extraLabels map[string]string) error {
 	if len(extraLabels) > 0 {
 		r.batch.SetLabels(extraLabels)
 	}
 	if err := r.batch.Err(); err != nil {
 		return err
 	}
-	if selected.protocol == protocolRemoteWrite1 {
-		r.allowEviction(bodySize)
-	}
-	if err := r.saveSamples(ctx); err != nil {
-		return err
-	}
-	return r.saveMetadata(ctx)
+	return r.saveSamples(ctx)
 }
 
 // parseExtraLabels returns the labels of the extra_label=name=value parameters of a URL.
@@ -273,18 +272,4 @@ func writePlainReply(writer http.ResponseWriter, outcome *writeOutcome) {
 	if outcome.err == nil {
 		_, _ = io.WriteString(writer, "saved: "+strconv.Itoa(outcome.savedFloats+outcome.savedHistograms)+"\n")
 	}
-}
-
-func writeOTLPReply(writer http.ResponseWriter, outcome *writeOutcome, encoding otlp.Encoding, dataPointCount int) {
-	status := http.StatusOK
-	var body []byte
-	if outcome.err != nil {
-		status, body = getErrorStatus(outcome.err), encoding.EncodeStatus(outcome.err.Error())
-	} else {
-		// One data point can become several samples.
-		body = encoding.EncodeResponse(min(outcome.refusals.GetTotal(), dataPointCount), outcome.refusals.Err())
-	}
-	writeHeaders(writer, outcome, status, string(encoding))
-	// A failed write means that the client is gone.
-	_, _ = writer.Write(body)
 }

@@ -168,5 +168,5 @@ func TestUnrepresentableLabelIsRefused(t *testing.T) {
 		requireReply(t, reply, http.StatusBadRequest, 0, 0, "line 2:", "(write-malformed)")
 	}
 	body := bytes.Replace(newOTLPGauge(0), []byte(`"b"`), []byte(`"`+strings.Repeat("x", batch.MaxLabelBytes+2)+`"`), 1)
-	requireReply(t, sendRequest(node.service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusBadRequest, 0, 0, "(write-malformed)")
+	requireReply(t, sendRequest(node.service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 0, 0, `"rejectedDataPoints":"1"`, "label-too-long")
 }

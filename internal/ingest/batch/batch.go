@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
-	"github.com/prometheus/prometheus/model/value"
 
 	"panedb/internal/serieskey"
 	"panedb/internal/topology"
@@ -131,6 +130,33 @@ func (b *Batch) extendReservation() bool {
 	return true
 }
 
+// GetUsedBytes returns the sum of all charges.
+func (b *Batch) GetUsedBytes() int64 { return b.usedBytes }
+
+// Refund takes back a charge for memory that is no longer used. It stays reserved.
+func (b *Batch) Refund(size int) { b.usedBytes -= int64(size) }
+
+// Mark is the state of a batch that has no rows.
+type Mark struct {
+	bufferLength int
+	usedBytes    int64
+}
+
+// MarkRows returns the argument of DiscardRows. It precedes the first row.
+func (b *Batch) MarkRows() Mark {
+	return Mark{len(b.Buffer), b.usedBytes - int64(len(b.Metadata)*metadataBytes)}
+}
+
+// DiscardRows removes all rows and their keys, so that later ones reuse their memory.
+func (b *Batch) DiscardRows(mark Mark) {
+	clear(b.histograms)
+	b.Buffer, b.Rows, b.histograms = b.Buffer[:mark.bufferLength], b.Rows[:0], b.histograms[:0]
+	b.usedBytes, b.SeriesMajor = mark.usedBytes+int64(len(b.Metadata)*metadataBytes), false
+}
+
+// GetClusterVersion returns the version at which the request is decoded.
+func (b *Batch) GetClusterVersion() topology.ClusterVersion { return b.cluster.ClusterVersion }
+
 // PartitionLabel returns the name of the label that selects the partition.
 func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 
@@ -161,7 +187,7 @@ func EstimateKeyBytes(set labels.Labels) int {
 // Grow reserves and allocates the memory of keys and rows that are about to be added.
 func (b *Batch) Grow(keyBytes, rowCount int) {
 	if size := keyBytes + rowCount*rowBytes; b.Charge(size) {
-		b.usedBytes -= int64(size) // Each is charged when it is added.
+		b.Refund(size) // Each is charged when it is added.
 		b.Buffer, b.Rows = slices.Grow(b.Buffer, keyBytes), slices.Grow(b.Rows, rowCount)
 	}
 }
@@ -189,36 +215,6 @@ func (b *Batch) bindLastKey(offset int, instance []byte, hasReplicaLabel bool) (
 // AddFloat adds a float sample, or counts it as refused.
 func (b *Batch) AddFloat(series *Series, timestamp int64, value float64) {
 	b.addRow(series, timestamp, value, 0)
-}
-
-// AddHistogram adds a native histogram sample, or counts it as refused. The
-// batch takes ownership of sample, whose memory the caller has charged.
-func (b *Batch) AddHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram) {
-	if err := normalizeHistogram(sample); err != nil {
-		if b.Refusals.Add(InvalidHistogram, 1) {
-			b.Refusals.SetExample(InvalidHistogram, "%s: %v", DescribeSample(series.key.getBytes(b.Buffer), timestamp), err)
-		}
-		return
-	}
-	b.histograms = append(b.histograms, sample)
-	b.addRow(series, timestamp, 0, uint32(len(b.histograms)))
-}
-
-// normalizeHistogram validates sample and, as Prometheus does, reduces a
-// resolution above the supported maximum.
-func normalizeHistogram(sample *histogram.FloatHistogram) error {
-	if value.IsStaleNaN(sample.Sum) {
-		*sample = histogram.FloatHistogram{Sum: sample.Sum}
-	}
-	if sample.CounterResetHint > histogram.GaugeType {
-		sample.CounterResetHint = histogram.UnknownCounterReset
-	}
-	if histogram.IsExponentialSchemaReserved(sample.Schema) && sample.Schema > histogram.ExponentialSchemaMax {
-		if err := sample.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
-			return err
-		}
-	}
-	return sample.Validate()
 }
 
 func (b *Batch) addRow(series *Series, timestamp int64, value float64, histogramNumber uint32) {

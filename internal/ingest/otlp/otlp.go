@@ -1,25 +1,19 @@
 // Package otlp decodes OTLP/HTTP metrics requests into a batch.Batch, with
 // Prometheus's translator, and encodes the replies.
 //
-// Resources that differ get different labels. A delta is stored as it is, so that a
-// resent or late one counts once. Data points that have no Prometheus equivalent (no
-// timestamp or temporality, an unusable name) are counted as refused; the others are kept.
+// Resources that differ get different labels, and so do the streams of one request. A delta is
+// stored as it is, so that a resent or late one counts once. Each data point is translated by
+// itself, so one that has no Prometheus equivalent is counted as refused and affects no other.
 package otlp
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"time"
+	"math"
+	"slices"
 
-	"github.com/prometheus/prometheus/config"
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
-	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
@@ -39,56 +33,84 @@ const (
 // maxAttributes bounds a resource or data point, whose translation takes quadratic time.
 const maxAttributes = 1024
 
-// Memory charged for each byte of the body (a packed varint grows eightfold), and for one translated histogram.
-const (
-	bodyExpansion  = 8
-	histogramBytes = 512
-	bucketBytes    = 24
-)
+// bodyExpansion is the memory charged for each byte of the body: a packed varint grows eightfold.
+const bodyExpansion = 8
 
-var translatorSettings = prometheusremotewrite.Settings{
-	AddMetricSuffixes:                    true,
-	AllowDeltaTemporality:                true,
-	PromoteResourceAttributes:            prometheusremotewrite.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: promotedAttributes}),
-	LookbackDelta:                        time.Duration(topology.LookbackDelta) * time.Millisecond,
-	LabelNameUnderscoreSanitization:      true,
-	LabelNamePreserveMultipleUnderscores: true,
+// minPartBytes is the size of a part if the parsed request leaves less memory.
+const minPartBytes = 256 << 10
+
+// Request is a parsed ExportMetricsServiceRequest.
+type Request struct {
+	// RejectedPointCount counts the data points that Parse and Translate have refused.
+	RejectedPointCount int
+
+	output    *batch.Batch
+	points    []point // by pane, and within one in the order of the request
+	partBytes int
+	// isVersion2 enables the translations that differ from those of cluster version 1. All
+	// nodes must give a data point the same series and value.
+	isVersion2 bool
 }
 
-// Decode decodes the ExportMetricsServiceRequest in output.Buffer and returns
-// its number of data points.
-func (e Encoding) Decode(ctx context.Context, output *batch.Batch) (dataPointCount int, err error) {
-	request := pmetricotlp.NewExportRequest()
-	if err := e.unmarshalRequest(request, output); err != nil {
-		return 0, batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s",
+// Parse parses the request in output.Buffer. memoryLimit is the most that output can hold.
+func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error) {
+	parsed := pmetricotlp.NewExportRequest()
+	if err := e.unmarshalRequest(parsed, output); err != nil {
+		return nil, batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s",
 			e, batch.TruncateText(err.Error(), 300))
 	}
-	metrics := request.Metrics()
-	dataPointCount = metrics.DataPointCount()
-	prepareMetrics(metrics, &output.Refusals)
-	if err := translateMetrics(ctx, metrics, output); err != nil {
-		return 0, err
+	pointCount := parsed.Metrics().DataPointCount()
+	if !output.Charge(pointCount*pointBytes+parsed.Metrics().ResourceMetrics().Len()*resourceBytes) || output.Err() != nil {
+		return nil, output.Err()
 	}
-	return dataPointCount, errors.Join(output.Err(), ctx.Err())
+	r := &Request{
+		output: output, points: make([]point, 0, pointCount), isVersion2: output.GetClusterVersion() >= topology.ClusterVersion2,
+		// extra_label copies each key, and a growing buffer is copied too.
+		partBytes: max(int(memoryLimit-output.GetUsedBytes())/3, minPartBytes),
+	}
+	for _, source := range parsed.Metrics().ResourceMetrics().All() {
+		r.addResource(source)
+	}
+	totalBytes := 0
+	for index := range r.points {
+		totalBytes += r.points[index].sizeBytes
+	}
+	if totalBytes > math.MaxUint32 {
+		return nil, batch.ErrRequestTooLarge.Errorf("the translated request is larger than 4 GiB; split it")
+	}
+	if r.isVersion2 {
+		r.separateStreams()
+	}
+	r.refuseCollidingDeltas()
+	selectTargetInfoPoints(r.points)
+	// As with segments, a later part must not be too late because of an earlier one.
+	slices.SortStableFunc(r.points, func(left, right point) int {
+		return cmp.Compare(left.getTimestamp()/topology.PaneWidth, right.getTimestamp()/topology.PaneWidth)
+	})
+	return r, nil
 }
 
-// translateMetrics turns a panic of the translator into an error. It panics for a
-// label above batch.MaxLabelBytes, and a sender would repeat such a request forever.
-func translateMetrics(ctx context.Context, metrics pmetric.Metrics, output *batch.Batch) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = batch.ErrMalformedRequest.Errorf("the request cannot be translated: %v", cause)
-		}
-	}()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	_, failures := prometheusremotewrite.NewPrometheusConverter(&appender{output: output, cancel: cancel}).FromMetrics(ctx, metrics, translatorSettings)
-	// The translator does not say how many data points an error affects.
-	count, first := countErrors(failures)
-	if output.Refusals.Add(batch.Untranslatable, count) {
-		output.Refusals.SetExample(batch.Untranslatable, "%.300q", first.Error())
+func (r *Request) addResource(source pmetric.ResourceMetrics) {
+	if attributeCount := source.Resource().Attributes().Len(); attributeCount > maxAttributes {
+		removed := pmetric.NewMetrics()
+		source.MoveTo(removed.ResourceMetrics().AppendEmpty())
+		r.refusePoints(batch.TooManyLabels, removed.DataPointCount(), "a resource has %d attributes, and the limit is %d", attributeCount, maxAttributes)
+		return
 	}
-	return nil
+	owner := r.newResource(source.Resource())
+	for _, scope := range source.ScopeMetrics().All() {
+		scopeHash := hashScope(scope.Scope())
+		for _, metric := range scope.Metrics().All() {
+			r.addMetric(&instrument{resource: owner, scope: scope.Scope(), scopeHash: scopeHash, metric: metric})
+		}
+	}
+}
+
+func (r *Request) refusePoints(reason batch.Reason, count int, format string, arguments ...any) {
+	r.RejectedPointCount += count
+	if r.output.Refusals.Add(reason, count) {
+		r.output.Refusals.SetExample(reason, format, arguments...)
+	}
 }
 
 // unmarshalRequest bounds the nesting and the memory first, because pdata limits neither.
@@ -115,137 +137,3 @@ func (e Encoding) unmarshalRequest(request pmetricotlp.ExportRequest, output *ba
 	}
 	return unmarshal(body)
 }
-
-// countErrors returns the number of leaves in a tree made by errors.Join, and the first.
-// The text of the whole tree takes quadratic time.
-func countErrors(err error) (count int, first error) {
-	for pending := []error{err}; len(pending) > 0; {
-		err, pending = pending[len(pending)-1], pending[:len(pending)-1]
-		if joined, ok := err.(interface{ Unwrap() []error }); ok {
-			pending = append(pending, joined.Unwrap()...)
-		} else if err != nil {
-			count, first = count+1, err
-		}
-	}
-	return count, first
-}
-
-// prepareMetrics gives each resource its hash, and removes and counts the data points
-// that cannot be translated.
-func prepareMetrics(metrics pmetric.Metrics, refusals *batch.Refusals) {
-	metrics.ResourceMetrics().RemoveIf(func(resource pmetric.ResourceMetrics) bool {
-		attributes := resource.Resource().Attributes()
-		if attributeCount := attributes.Len(); attributeCount > maxAttributes {
-			removed := pmetric.NewMetrics()
-			resource.MoveTo(removed.ResourceMetrics().AppendEmpty())
-			if refusals.Add(batch.TooManyLabels, removed.DataPointCount()) {
-				refusals.SetExample(batch.TooManyLabels, "a resource has %d attributes, and the limit is %d", attributeCount, maxAttributes)
-			}
-			return true
-		}
-		addResourceHash(attributes)
-		for _, scope := range resource.ScopeMetrics().All() {
-			scope.Metrics().RemoveIf(func(metric pmetric.Metric) bool { return filterMetric(metric, refusals) == 0 })
-		}
-		return false
-	})
-}
-
-// filterMetric returns the number of data points that remain in metric.
-func filterMetric(metric pmetric.Metric, refusals *batch.Refusals) int {
-	const cumulative = pmetric.AggregationTemporalityCumulative
-	switch metric.Type() {
-	case pmetric.MetricTypeGauge:
-		return filterDataPoints(metric, metric.Gauge().DataPoints(), cumulative, refusals)
-	case pmetric.MetricTypeSummary:
-		return filterDataPoints(metric, metric.Summary().DataPoints(), cumulative, refusals)
-	case pmetric.MetricTypeSum:
-		return filterDataPoints(metric, metric.Sum().DataPoints(), metric.Sum().AggregationTemporality(), refusals)
-	case pmetric.MetricTypeHistogram:
-		removeInvalidHistograms(metric, refusals)
-		return filterDataPoints(metric, metric.Histogram().DataPoints(), metric.Histogram().AggregationTemporality(), refusals)
-	case pmetric.MetricTypeExponentialHistogram:
-		data := metric.ExponentialHistogram()
-		return filterDataPoints(metric, data.DataPoints(), data.AggregationTemporality(), refusals)
-	}
-	return 0
-}
-
-func removeInvalidHistograms(metric pmetric.Metric, refusals *batch.Refusals) {
-	metric.Histogram().DataPoints().RemoveIf(func(point pmetric.HistogramDataPoint) bool {
-		bucketCount, boundCount := point.BucketCounts().Len(), point.ExplicitBounds().Len()
-		if bucketCount == 0 || bucketCount == boundCount+1 {
-			return false
-		}
-		if refusals.Add(batch.InvalidHistogram, 1) {
-			refusals.SetExample(batch.InvalidHistogram, "metric %.128q has %d bucket_counts for %d explicit_bounds", metric.Name(), bucketCount, boundCount)
-		}
-		return true
-	})
-}
-
-type dataPoint interface {
-	Timestamp() pcommon.Timestamp
-	Attributes() pcommon.Map
-}
-
-type dataPointSlice[Point dataPoint] interface {
-	Len() int
-	RemoveIf(func(Point) bool)
-}
-
-func filterDataPoints[Point dataPoint](
-	metric pmetric.Metric, points dataPointSlice[Point], temporality pmetric.AggregationTemporality, refusals *batch.Refusals,
-) int {
-	count := points.Len()
-	if temporality != pmetric.AggregationTemporalityCumulative && temporality != pmetric.AggregationTemporalityDelta {
-		if refusals.Add(batch.Untranslatable, count) {
-			refusals.SetExample(batch.Untranslatable, "metric %.128q is neither cumulative nor delta", metric.Name())
-		}
-		return 0
-	}
-	points.RemoveIf(func(point Point) bool { return point.Timestamp() == 0 })
-	if refusals.Add(batch.Untranslatable, count-points.Len()) {
-		refusals.SetExample(batch.Untranslatable, "a data point of metric %.128q has no time_unix_nano", metric.Name())
-	}
-	count = points.Len()
-	points.RemoveIf(func(point Point) bool { return point.Attributes().Len() > maxAttributes })
-	if refusals.Add(batch.TooManyLabels, count-points.Len()) {
-		refusals.SetExample(batch.TooManyLabels, "a data point of metric %.128q has over %d attributes", metric.Name(), maxAttributes)
-	}
-	return points.Len()
-}
-
-// appender receives the translator's output.
-type appender struct {
-	output     *batch.Batch
-	lastFamily string
-	// cancel stops the translator, which otherwise continues after an error.
-	cancel context.CancelFunc
-}
-
-func (a *appender) Append(
-	_ storage.SeriesRef, set labels.Labels, _, timestamp int64, value float64,
-	integerHistogram *histogram.Histogram, floatHistogram *histogram.FloatHistogram, options storage.AppendV2Options,
-) (storage.SeriesRef, error) {
-	if options.MetricFamilyName != a.lastFamily {
-		a.lastFamily = options.MetricFamilyName
-		a.output.AddMetadata(options.MetricFamilyName, options.Metadata)
-	}
-	if integerHistogram != nil {
-		floatHistogram = integerHistogram.ToFloat(nil)
-	}
-	series := a.output.BindLabels(set)
-	if floatHistogram == nil {
-		a.output.AddFloat(&series, timestamp, value)
-	} else if a.output.Charge(histogramBytes + bucketBytes*(len(floatHistogram.PositiveBuckets)+len(floatHistogram.NegativeBuckets))) {
-		a.output.AddHistogram(&series, timestamp, floatHistogram)
-	}
-	if a.output.Err() != nil {
-		a.cancel()
-	}
-	return 0, a.output.Err()
-}
-
-func (*appender) Commit() error   { return nil }
-func (*appender) Rollback() error { return nil }

@@ -35,6 +35,16 @@ const exampleJSON = `{"resourceMetrics": [{
     {"name": "...", "gauge": {"dataPoints": [{"asDouble": 1, "timeUnixNano": "5000000000"}]}}
   ]}]}]}`
 
+// decodeWhole leaves all rows in output.
+func decodeWhole(t *testing.T, encoding Encoding, output *batch.Batch) (rejectedCount int, err error) {
+	request, err := encoding.Parse(output, 1<<40)
+	if err != nil {
+		return 0, err
+	}
+	err = request.Translate(t.Context(), func([]int) error { return nil })
+	return request.RejectedPointCount, err
+}
+
 func getExampleProtobuf(t require.TestingT) []byte {
 	request := pmetricotlp.NewExportRequest()
 	require.NoError(t, request.UnmarshalJSON([]byte(exampleJSON)))
@@ -49,11 +59,11 @@ func TestDecodeTranslatesAsPrometheusDoes(t *testing.T) {
 	}
 	for encoding, body := range map[Encoding][]byte{JSON: []byte(exampleJSON), Protobuf: getExampleProtobuf(t)} {
 		output := batchtest.NewBatch(body)
-		dataPointCount, err := encoding.Decode(t.Context(), output)
+		rejectedCount, err := decodeWhole(t, encoding, output)
 		require.NoError(t, err)
-		require.Equal(t, 8, dataPointCount)
+		require.Equal(t, 5, rejectedCount)
 		require.ErrorContains(t, output.Refusals.Err(), "invalid-histogram: 1 refused")
-		require.Equal(t, []string{
+		require.ElementsMatch(t, []string{
 			formatSample("http_requests_total", 7, nil, "http_method", "GET"),
 			formatSample("latency_seconds_sum", 4, nil),
 			formatSample("latency_seconds_count", 3, nil),
@@ -81,12 +91,14 @@ func TestResourcesThatDifferBecomeDifferentSeries(t *testing.T) {
 		}
 		metric := resource.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
 		metric.SetName("m")
-		metric.SetEmptyGauge().DataPoints().AppendEmpty().SetTimestamp(1e9)
+		data := metric.SetEmptyGauge().DataPoints().AppendEmpty()
+		data.SetTimestamp(1e9)
+		data.SetIntValue(1)
 	}
 	body, err := pmetricotlp.NewExportRequestFromMetrics(metrics).MarshalProto()
 	require.NoError(t, err)
 	output := batchtest.NewBatch(body)
-	_, err = Protobuf.Decode(t.Context(), output)
+	_, err = decodeWhole(t, Protobuf, output)
 	require.NoError(t, err)
 	var series []string
 	for index := range output.Rows {
@@ -103,7 +115,7 @@ func TestEmptyElementsAreChargedBeforeTheyAreUnmarshaled(t *testing.T) {
 		Protobuf: strings.Repeat("\x0a\x00", 1<<20),
 		JSON:     `{"resourceMetrics":[{}` + strings.Repeat(",{}", 1<<20) + "]}",
 	} {
-		_, err := encoding.Decode(t.Context(), batchtest.NewBatch([]byte(body)))
+		_, err := decodeWhole(t, encoding, batchtest.NewBatch([]byte(body)))
 		require.ErrorIs(t, err, batch.ErrRequestTooLarge)
 	}
 }
@@ -113,12 +125,12 @@ func TestDeepNestingIsRefused(t *testing.T) {
 	for range 2 * maxNesting {
 		nested = protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), nested)
 	}
-	_, err := Protobuf.Decode(t.Context(), batchtest.NewBatch(nested))
+	_, err := decodeWhole(t, Protobuf, batchtest.NewBatch(nested))
 	require.ErrorIs(t, err, batch.ErrMalformedRequest)
 	require.ErrorContains(t, err, "nested more than 100 deep")
 
 	text := `{"resourceMetrics":[{"resource":{"attributes":[{"value":` + strings.Repeat(`{"arrayValue":{"values":[`, 100_000)
-	_, err = JSON.Decode(t.Context(), batchtest.NewBatch([]byte(text)))
+	_, err = decodeWhole(t, JSON, batchtest.NewBatch([]byte(text)))
 	require.ErrorIs(t, err, batch.ErrMalformedRequest)
 	require.ErrorContains(t, err, "exceeded max depth")
 }
@@ -142,7 +154,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, encoding := range []Encoding{JSON, Protobuf} {
 			output := batchtest.NewBatch(body)
-			if _, err := encoding.Decode(t.Context(), output); err == nil {
+			if _, err := decodeWhole(t, encoding, output); err == nil {
 				require.NoError(t, batchtest.CheckIdentities(output))
 			}
 		}

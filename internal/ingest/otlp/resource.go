@@ -1,19 +1,34 @@
 package otlp
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
-	"github.com/zeebo/xxh3"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"panedb/internal/topology"
 )
 
 // resourceHashAttribute becomes the label that keeps resources apart whatever attribute
 // they differ in. Stored series depend on its value.
-const resourceHashAttribute = "otel.resource.hash"
+const (
+	resourceHashAttribute = "otel.resource.hash"
+	resourceHashLabel     = "otel_resource_hash"
+)
+
+const (
+	serviceName      = "service.name"
+	serviceNamespace = "service.namespace"
+	serviceInstance  = "service.instance.id"
+)
 
 // serviceAttributes become job and instance.
-var serviceAttributes = []string{"service.name", "service.namespace", "service.instance.id"}
+var serviceAttributes = []string{serviceName, serviceNamespace, serviceInstance}
 
 // promotedAttributes are the resource attributes that become labels of every series.
 var promotedAttributes = []string{
@@ -21,16 +36,101 @@ var promotedAttributes = []string{
 	"k8s.cluster.name", "k8s.container.name", "k8s.namespace.name", "k8s.node.name", "k8s.pod.name",
 }
 
-// addResourceHash sets resourceHashAttribute if there is any attribute besides
-// serviceAttributes. The hash does not depend on their order.
-func addResourceHash(attributes pcommon.Map) {
-	var sum uint64
+// targetInfoInterval keeps target_info within the lookback of every data point.
+const targetInfoInterval = topology.LookbackDelta / 2
+
+// resourceBytes is the memory charged for a resource and the input of the translator.
+const resourceBytes = 1536
+
+// resource is one ResourceMetrics message.
+type resource struct {
+	request    *Request
+	attributes pcommon.Map
+	// identity has the values of job, instance and the resource's hash, by attribute name.
+	identity      map[string]string
+	replicaLabels []labels.Label
+	hash          uint64
+	// labelBytes estimates the labels that each series gets from the resource.
+	labelBytes int
+
+	// input, the argument of the translator, has the attributes that become such labels.
+	input pmetric.Metrics
+	// targetInfo is empty if the resource has none, and nil before its translation.
+	targetInfo *labels.Labels
+}
+
+func (r *Request) newResource(source pcommon.Resource) *resource {
+	attributes := source.Attributes()
+	result := &resource{request: r, attributes: attributes}
+	result.addResourceHash()
+	var kept pcommon.Map
+	result.input, kept = newTranslatorInput()
 	for name, value := range attributes.All() {
-		if !slices.Contains(serviceAttributes, name) {
-			sum += xxh3.HashStringSeed(value.AsString(), xxh3.HashString(name))
+		if slices.Contains(serviceAttributes, name) || slices.Contains(promotedAttributes, name) {
+			// Of a repeated name the translator reads the first service attribute, and the last promoted one.
+			if _, isRepeated := kept.Get(name); !isRepeated || slices.Contains(promotedAttributes, name) {
+				value.CopyTo(kept.PutEmpty(name))
+			}
+		}
+	}
+	result.labelBytes = measureAttributes(kept)
+	job, hasName := getText(kept, serviceName)
+	if namespace, hasNamespace := getText(kept, serviceNamespace); hasName && hasNamespace {
+		job = namespace + "/" + job
+	}
+	instance, _ := getText(kept, serviceInstance)
+	resourceHash, _ := getText(kept, resourceHashAttribute)
+	result.identity = map[string]string{model.JobLabel: job, model.InstanceLabel: instance, resourceHashLabel: resourceHash, resourceHashAttribute: resourceHash}
+	result.hash = hashTexts(0, job, instance, resourceHash)
+	return result
+}
+
+func getText(attributes pcommon.Map, name string) (text string, isSet bool) {
+	value, isSet := attributes.Get(name)
+	if !isSet {
+		return "", false
+	}
+	return value.AsString(), true
+}
+
+// addResourceHash sets resourceHashAttribute if there is any attribute that job and instance do
+// not determine, apart from replica labels. The hash does not depend on the order of attributes.
+func (r *resource) addResourceHash() {
+	isVersion2 := r.request.isVersion2
+	name, hasName := getText(r.attributes, serviceName)
+	var sum uint64
+	for key, value := range r.attributes.All() {
+		// job is namespace/name, or absent if there is no name.
+		isAmbiguous := key == serviceNamespace && !hasName || key == serviceName && strings.Contains(name, "/")
+		if label := getLabelName(key); isVersion2 && r.request.output.IsReplicaLabel([]byte(label)) {
+			r.replicaLabels = append(r.replicaLabels, labels.Label{Name: label, Value: value.AsString()})
+		} else if !slices.Contains(serviceAttributes, key) || isVersion2 && isAmbiguous {
+			sum += hashAttribute(key, value)
 		}
 	}
 	if sum != 0 {
-		attributes.PutStr(resourceHashAttribute, strconv.FormatUint(sum, 16))
+		r.attributes.PutStr(resourceHashAttribute, strconv.FormatUint(sum, 16))
+	}
+}
+
+// selectTargetInfoPoints marks the points at whose times their resource gets a sample of
+// target_info: its first, its last, and enough others to precede each by under targetInfoInterval.
+// The points of a resource are consecutive.
+func selectTargetInfoPoints(points []point) {
+	var ordered []*point
+	for index := range points {
+		ordered = append(ordered, &points[index])
+		if index+1 < len(points) && points[index+1].resource == points[index].resource {
+			continue
+		}
+		slices.SortFunc(ordered, func(left, right *point) int { return cmp.Compare(left.getTimestamp(), right.getTimestamp()) })
+		selected, last := ordered[0], ordered[len(ordered)-1]
+		selected.hasTargetInfo = true
+		for _, p := range ordered {
+			if gap := p.getTimestamp() - selected.getTimestamp(); gap >= targetInfoInterval || p == last && gap > 0 {
+				selected, p.hasTargetInfo = p, true
+			}
+		}
+		ordered = ordered[:0]
 	}
 }

@@ -120,14 +120,23 @@ func addSample(output *batch.Batch, series *batch.Series, message []byte) error 
 
 // addHistogram decodes a Histogram message. Version 2.0 only adds a field to it.
 func addHistogram(output *batch.Batch, series *batch.Series, message []byte) error {
-	if !output.Charge(256 + histogramExpansion*len(message)) {
+	decodingBytes := 256 + histogramExpansion*len(message)
+	if !output.Charge(decodingBytes) {
 		return output.Err()
 	}
 	var decoded prompb.Histogram
 	if err := decoded.Unmarshal(message); err != nil {
 		return fmt.Errorf("histogram: %w", err)
 	}
-	output.AddHistogram(series, decoded.Timestamp, decoded.ToFloatHistogram())
+	// Floats take 8 bytes in the message too, so most of the bound is unused.
+	elementCount := cap(decoded.PositiveDeltas) + cap(decoded.NegativeDeltas) + cap(decoded.PositiveCounts) + cap(decoded.NegativeCounts) +
+		len(decoded.PositiveSpans) + len(decoded.NegativeSpans) + cap(decoded.CustomValues)
+	output.Refund(max(decodingBytes-batch.EstimateHistogramBytes(elementCount), 0))
+	if decoded.IsFloatHistogram() {
+		output.AddHistogram(series, decoded.Timestamp, decoded.ToFloatHistogram())
+	} else {
+		output.AddIntegerHistogram(series, decoded.Timestamp, decoded.ToIntHistogram())
+	}
 	return nil
 }
 

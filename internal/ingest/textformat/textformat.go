@@ -32,6 +32,7 @@ const (
 var (
 	errUnexpectedCharacter = errors.New("unexpected NUL character; the text must be UTF-8")
 	errCarriageReturn      = errors.New("a line ends with CR alone; use LF or CRLF")
+	errJoinedLines         = errors.New("the body is one comment with no line end; curl -d removes line ends, so use --data-binary")
 	errUnescapedNewline    = errors.New(`a quoted string continues on the next line; write a newline as \n`)
 )
 
@@ -58,6 +59,7 @@ type decoder struct {
 	offset int
 	// removedLines holds, for each blank line of the body, its offset in text.
 	removedLines []uint32
+	hasLineEnd   bool
 	family       string
 	description  metadata.Metadata
 }
@@ -93,6 +95,7 @@ func (d *decoder) normalizeLines() {
 		return
 	}
 	d.text = make([]byte, 0, len(body)+1)
+	d.hasLineEnd = bytes.ContainsRune(body, '\n')
 	longestLine := 0
 	for line := range bytes.Lines(body) {
 		longestLine = max(longestLine, len(line))
@@ -107,11 +110,20 @@ func (d *decoder) normalizeLines() {
 	d.output.Buffer = d.output.Buffer[:0]
 }
 
-// checkComments refuses a carriage return inside a first line that is a comment.
-// With such line ends the whole body would be that comment, and be lost silently.
+// checkComments refuses a comment that may have absorbed samples, which would be lost silently:
+// one with a carriage return that ends a line, or one that is the whole body and has no line end.
 func (d *decoder) checkComments() error {
-	if line, _, _ := bytes.Cut(d.text, []byte("\n")); bytes.HasPrefix(line, []byte("#")) && bytes.ContainsRune(line, '\r') {
-		return d.newSyntaxError(errCarriageReturn)
+	if !d.hasLineEnd && bytes.HasPrefix(d.text, []byte("#")) && string(d.text) != "# EOF\n" && !bytes.ContainsRune(d.text, '\r') {
+		return d.newSyntaxError(errJoinedLines)
+	}
+	offset := 0
+	for line := range bytes.Lines(d.text) {
+		// A help text can have CRLF, of which only LF is escaped.
+		if line[0] == '#' && bytes.Count(line, []byte("\r")) > bytes.Count(line, []byte("\r\\n")) {
+			d.offset = offset
+			return d.newSyntaxError(errCarriageReturn)
+		}
+		offset += len(line)
 	}
 	return nil
 }

@@ -104,3 +104,12 @@ func FuzzDecode(f *testing.F) {
 func TestCarriageReturnLineEndsAreRefused(t *testing.T) {
 	require.ErrorContains(t, DecodePrometheus(batchtest.NewBatch([]byte("# HELP a The help.\ra 1\r"))), "CR alone")
 }
+
+func TestCommentThatAbsorbsSamplesIsRefused(t *testing.T) {
+	decode := func(text string) error { return DecodePrometheus(batchtest.NewBatch([]byte(text))) }
+	require.ErrorContains(t, decode("a 1\n\n# HELP b The help.\rb 1\r"), "line 3: a line ends with CR alone")
+	require.ErrorContains(t, decode("# HELP a The help.# TYPE a countera 1"), "use --data-binary")
+	require.NoError(t, decode("# HELP a Two\r\\nlines.\na 1"))
+	require.NoError(t, decode("# HELP a The help.\n"))
+	require.NoError(t, DecodeOpenMetrics(batchtest.NewBatch([]byte("# EOF"))))
+}
