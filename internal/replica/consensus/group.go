@@ -37,6 +37,8 @@ type Config struct {
 	Logger *slog.Logger
 	// BufferBytes bounds the cached entries, and separately those in flight to each follower.
 	BufferBytes uint64
+	// RequiresSoleVoterConfirmation makes a starting sole voter wait for ConfirmSoleVoter.
+	RequiresSoleVoterConfirmation bool
 }
 
 // Group is one node's part in a Raft group. The node need not hold a replica.
@@ -71,6 +73,10 @@ type Group struct {
 	reads    readState
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
+	// sources lists the members that stay until all of desired are voters.
+	sources []topology.NodeID
+	// hasForked is Status.HasForked.
+	hasForked bool
 	// followers is empty unless this replica leads.
 	followers map[ReplicaID]followerProgress
 	// replicaCount and ackedIndexes, which is empty unless this replica leads, belong to copies.go.
@@ -148,7 +154,7 @@ func (g *Group) Step(message *Message) {
 	case g.install != nil:
 	case message.Kind != KindRaft:
 		g.stepControl(message)
-	case g.node == nil || message.To != g.id(), g.recovery.isSilent && !g.known.hasMember(message.From):
+	case g.node == nil || message.To != g.id(), g.recovery.isSilent && !g.known.hasMember(message.From), g.isFromOtherHistory(message.Raft):
 		// The reply names the replica that belongs here and its peers. Those on an old disk may all be gone.
 		if message.Raft.GetType() == pb.MsgHeartbeat {
 			g.sendControl(KindProbe, message.From, 0)
@@ -280,6 +286,10 @@ type Status struct {
 	Membership Membership
 	CaughtUp   bool
 	Recovering bool
+	// NeedsConfirmation is set while the replica waits for ConfirmSoleVoter.
+	NeedsConfirmation bool
+	// HasForked is set once a replica that was active as a sole voter has learned that the group had grown.
+	HasForked bool
 	// IsDamaged is set if committed entries may be lost and no peer has them.
 	IsDamaged  bool
 	WaitingFor []topology.NodeID
@@ -297,9 +307,11 @@ func (g *Group) GetStatus() Status {
 		Membership: g.known,
 		CaughtUp:   g.node != nil && g.isCaughtUp(),
 		Recovering: g.recovery.isSilent,
+		HasForked:  g.hasForked,
 	}
 	if g.node != nil {
 		status.WaitingFor, status.Stalled = g.listAwaitedNodes(), ListNodes(g.listStalledVoters())
+		status.NeedsConfirmation = g.needsConfirmation()
 		status.IsDamaged = g.state.isDamaged && g.recovery.isSilent && len(status.WaitingFor) == 0
 	}
 	return status

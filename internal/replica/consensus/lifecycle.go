@@ -61,10 +61,17 @@ func (g *Group) observeMembership(membership Membership) {
 	if membership.Version <= g.known.Version {
 		return
 	}
+	isOutgrown := g.isOutgrown(membership)
+	g.hasForked = g.hasForked || isOutgrown && !g.recovery.isSilent
 	g.known = membership
 	g.effects.StatusChanged = true
 	id := membership.FindMember(g.config.Node)
 	if id == g.id() {
+		if isOutgrown {
+			// This or an earlier run may have committed other entries at the same terms and indexes.
+			g.beginInstall(InstallRepair, Checkpoint{Replica: id, Known: membership})
+			g.beginRecovery()
+		}
 		return
 	}
 	checkpoint := Checkpoint{Replica: id, Known: membership}

@@ -14,13 +14,14 @@ import (
 const maxPromotionLag = 16
 
 // SetDesired sets the nodes that this leader makes the group's voters, and
-// reports whether they already are its only members.
-func (g *Group) SetDesired(nodes []topology.NodeID) (isConverged bool, err error) {
+// reports whether they already are its only members. Until they all vote, a member
+// among sources is kept like a desired one, so that its restart costs no copy.
+func (g *Group) SetDesired(nodes []topology.NodeID, sources ...topology.NodeID) (isConverged bool, err error) {
 	g.drain()
 	if !g.isLeader() {
 		return false, ErrNotLeader
 	}
-	g.desired = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	g.desired, g.sources = slices.Compact(slices.Sorted(slices.Values(nodes))), sources
 	membership := g.membership()
 	if g.canChangeMembership() && len(membership.Learners) == 0 && slices.Equal(ListNodes(membership.Voters), g.desired) {
 		g.desired = nil
@@ -38,6 +39,11 @@ func (g *Group) canChangeMembership() bool {
 }
 
 func (g *Group) isDesired(node topology.NodeID) bool { return slices.Contains(g.desired, node) }
+
+// isKept reports whether the member on node should vote for now.
+func (g *Group) isKept(node topology.NodeID) bool {
+	return g.isDesired(node) || slices.Contains(g.sources, node) && !g.hasAllDesiredVoters(g.membership())
+}
 
 // reconcile takes the leader's next step toward g.desired, one member at a time.
 // It demotes a stalled voter even if nothing is desired.
@@ -79,12 +85,12 @@ func (g *Group) hasAllDesiredVoters(membership Membership) bool {
 	return !slices.ContainsFunc(g.desired, func(node topology.NodeID) bool { return !membership.isVoter(membership.FindMember(node)) })
 }
 
-// findRemovableMember returns an undesired member that can go now, or 0. A live
-// voter stays until its replacement votes. An unreachable one goes first,
+// findRemovableMember returns an undesired member that can go now, or 0. A source or
+// a live voter stays until its replacement votes. Any other goes first,
 // because under I1 it would block the restart of any other replica.
 func (g *Group) findRemovableMember(membership Membership) ReplicaID {
 	for _, id := range membership.Members() {
-		if g.isDesired(id.Node()) || id == g.id() || g.wouldLowerCopies(membership, id) {
+		if g.isKept(id.Node()) || id == g.id() || g.wouldLowerCopies(membership, id) {
 			continue
 		}
 		if !membership.isVoter(id) {
@@ -152,7 +158,7 @@ func (g *Group) findPromotableLearner() ReplicaID {
 		return 0
 	}
 	for _, id := range g.listCurrentMembers() {
-		if !g.membership().isVoter(id) && g.isDesired(id.Node()) && !g.isStalled(id) {
+		if !g.membership().isVoter(id) && g.isKept(id.Node()) && !g.isStalled(id) {
 			return id
 		}
 	}

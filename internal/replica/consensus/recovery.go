@@ -50,6 +50,8 @@ type recoveryState struct {
 	reports map[topology.NodeID]sequencedReport
 	// committed is an entry that was committed in a log that has been discarded.
 	committed Position
+	// isConfirmed is set by ConfirmSoleVoter.
+	isConfirmed bool
 	// The rest holds the operator's ForceRecover until a leader is known.
 	lostNodes, survivingNodes []topology.NodeID
 	isForced                  bool
@@ -198,6 +200,9 @@ func (g *Group) advanceRecovery() {
 	}
 	if g.state.isDamaged && len(recovery.reports) == 0 && !recovery.isForced {
 		return // no peer can restore the lost entries
+	}
+	if g.needsConfirmation() {
+		return
 	}
 	term := g.state.term
 	for _, report := range recovery.reports {

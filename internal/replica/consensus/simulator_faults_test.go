@@ -135,7 +135,7 @@ func (s *simulator) runClients() {
 			case draw < 26:
 				p.reads[p.group.RequestRead()] = uint64(len(s.applied) - 1)
 			case draw < 36:
-				_, _ = p.group.SetDesired(s.desired) // fails on followers
+				_, _ = p.group.SetDesired(s.desired, s.listSources()...) // fails on followers
 			case draw < 38:
 				p.group.Found(s.founders)
 			case draw < 39:

@@ -130,6 +130,9 @@ type simulator struct {
 	// replicaCount is passed to SetReplicaCount. minCopyCount, unless 0, enables checkCopies.
 	replicaCount, minCopyCount int
 
+	// requiresConfirmation is Config.RequiresSoleVoterConfirmation. keepsSources passes the members as the sources of SetDesired.
+	requiresConfirmation, keepsSources bool
+
 	lossRate, slowRate float64
 	blockedLinks       map[[2]topology.NodeID]bool
 
@@ -202,6 +205,7 @@ func (s *simulator) start(n *simulatedNode) {
 	}
 	_ = state.Replay(&n.disk.term) // has no entries
 	config := Config{Node: n.id, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler)}
+	config.RequiresSoleVoterConfirmation = s.requiresConfirmation
 	n.process = &simulatedProcess{group: NewGroup(config, state), machine: n.disk.machine, reads: map[uint64]uint64{}}
 	n.process.group.SetReplicaCount(s.replicaCount)
 	n.pausedUntil = 0
