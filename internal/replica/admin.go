@@ -53,8 +53,12 @@ func (h *Host) CreateGroup(group GroupID, initialVoters []topology.NodeID) error
 		return err
 	}
 	isOpen := h.update(func() {
-		// A group whose descriptor is corrupt is not new.
-		if g := h.getOrCreateGroup(group); g.failure == nil {
+		switch g := h.getOrCreateGroup(group); {
+		case g.failure != nil: // A group whose descriptor is corrupt is not new.
+		case h.isLogCorrupt && len(initialVoters) == 1 && g.protocol.GetStatus().Membership.Version == 0:
+			// The lost part of the log may have been this group's, and no other founder would tell.
+			g.repair(g.directory.newMissingDescriptorError(), true)
+		default:
 			g.touch().Found(initialVoters)
 		}
 	})
@@ -213,6 +217,7 @@ func newStatus(id GroupID, status consensus.Status, err error) *Status {
 		Recovering:        status.Recovering,
 		WaitingFor:        status.WaitingFor,
 		Stalled:           status.Stalled,
+		IsLogDamaged:      status.IsDamaged,
 		Err:               err,
 	}
 }

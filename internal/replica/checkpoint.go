@@ -55,7 +55,7 @@ func (g *group) startCheckpoint() {
 		g.worker.checkpointWriter.Go(func() {
 			snapshot, err := write()
 			if err == nil {
-				err = g.directory.commitCheckpoint(descriptor{Checkpoint: checkpoint}, snapshot)
+				err = g.directory.commitCheckpoint(descriptor{Checkpoint: checkpoint}, snapshot, h.config.VerifyFile)
 			}
 			h.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
 			g.finishCheckpoint(checkpoint, installCount, err)
@@ -74,6 +74,9 @@ func (g *group) finishCheckpoint(checkpoint consensus.Checkpoint, installCount u
 			g.logger.Error("The checkpoint failed; retrying", "err", err)
 			h.metrics.checkpointFailures.Inc()
 			g.checkpoint = checkpointState{isRequested: true, notBeforeTick: h.tickCount + checkpointRetryTicks}
+			if errors.Is(err, errNewFileUnreadable) && !isTransient(err) {
+				g.repair(err, false)
+			}
 		default:
 			g.touch().FinishCheckpoint(checkpoint)
 		}
@@ -119,12 +122,19 @@ func (h *Host) planRetention(segments []wal.Segment) uint32 {
 	checkpointHorizon, followerHorizon := findFirstSegmentWithin(segments, limit/4*3), findFirstSegmentWithin(segments, limit)
 	firstRequired, firstUseful := uint32(math.MaxUint32), findFirstSegmentWithin(segments, limit/16)
 	for _, g := range *h.groups.Load() {
+		if status := g.status.Load(); status != nil && status.IsLogDamaged {
+			firstRequired = 0 // The log stays as it is, so that the next start finds the damage too.
+			continue
+		}
 		retention := g.touch().GetRetention()
 		isOld := retention.RestartSegment != 0 && retention.RestartSegment < checkpointHorizon
 		if isOld && retention.IsCheckpointCurrent {
 			g.protocol.RewriteLog()
 		} else {
 			g.checkpoint.request(isOld || retention.IsLogLong)
+		}
+		if g.pinnedSegment != 0 && g.directory.getDescriptor().generation == 0 && len(h.network.peers) > 0 && h.config.GetReplicaCount(g.id) > 1 {
+			g.pinnedSegment = 0 // If the group has moved to other nodes, no install would ever release the log.
 		}
 		for _, segment := range []uint32{retention.RestartSegment, g.pinnedSegment} {
 			if segment != 0 {

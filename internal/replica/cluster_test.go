@@ -99,11 +99,16 @@ type testNode struct {
 	host      atomic.Pointer[Host]
 	machines  sync.Map // GroupID to *listMachine
 	diskError atomic.Pointer[error]
+	// openError is the result of the Factory.
+	openError atomic.Pointer[error]
 	// applyGate stalls Apply while it is write-locked.
 	applyGate sync.RWMutex
 }
 
 func (n *testNode) openMachine(group GroupID, directory string, manifest []byte) (StateMachine, error) {
+	if err := n.openError.Load(); err != nil {
+		return nil, *err
+	}
 	m := &listMachine{node: n, directory: directory, files: strings.Fields(string(manifest))}
 	for _, name := range m.files {
 		data, err := os.ReadFile(filepath.Join(directory, name))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,12 +23,18 @@ type Config struct {
 	ClusterID string
 	// Directory holds the write-ahead log and the state machines.
 	Directory string
-	Transport *rpc.Transport
+	// ExtentPath is the file that records how much of the write-ahead log is durable. Outside
+	// Directory, it also detects the loss of that. The default is inside.
+	ExtentPath string
+	Transport  *rpc.Transport
 	// ResolveAddress returns the peer address of a node, or "" if it is unknown.
 	// The address from which the node last wrote to this host takes precedence.
 	// It must not block or call the Host.
 	ResolveAddress func(topology.NodeID) string
 	Factory        Factory
+	// VerifyFile, optional, checks a file of a Snapshot against the checksums that it got while it was
+	// written. The host calls it before it trusts a hash of the file, concurrently and for any group.
+	VerifyFile func(path string) error
 	// GetReplicaCount, optional, returns the number of replicas of a complete group. A command is
 	// committed on a majority of them, however few are voters. It must not block or call the Host.
 	GetReplicaCount func(GroupID) int
@@ -71,6 +78,10 @@ func (c *Config) setDefaults() {
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
 	if c.OnChange == nil {
 		c.OnChange = func(GroupID) {}
+	}
+	c.ExtentPath = cmp.Or(c.ExtentPath, filepath.Join(c.Directory, ExtentFileName))
+	if c.VerifyFile == nil {
+		c.VerifyFile = func(string) error { return nil }
 	}
 	if c.GetReplicaCount == nil {
 		c.GetReplicaCount = func(GroupID) int { return topology.DefaultReplicaCount }

@@ -26,6 +26,14 @@ const (
 	incomingDirectoryName = "incoming"
 )
 
+// ExtentFileName is the base name of Config.ExtentPath.
+const ExtentFileName = "log-extent"
+
+var (
+	errDescriptorMissing = errors.New("is missing, although the replica existed; restore it, or a backup")
+	errNewFileUnreadable = errors.New("read a new file of the checkpoint")
+)
+
 // groupDirectory manages the files of one group. Calls that replace the
 // descriptor are serialized by the group's worker.
 type groupDirectory struct {
@@ -65,6 +73,10 @@ func (d *groupDirectory) load() error {
 	path := filepath.Join(d.path, descriptorFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		// The first descriptor is durable before the first state directory is created.
+		if d.hasStateDirectory() {
+			return d.newMissingDescriptorError()
+		}
 		return nil
 	}
 	if err == nil {
@@ -81,6 +93,15 @@ func (d *groupDirectory) load() error {
 		return err
 	}
 	return errors.Join(os.RemoveAll(d.getIncomingPath()), removeUnlistedFiles(d.getStatePath(d.current.generation), d.current.indexFiles()))
+}
+
+func (d *groupDirectory) hasStateDirectory() bool {
+	entries, _ := os.ReadDir(d.path) // A missing directory has none.
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.IsDir() && entry.Name() != incomingDirectoryName })
+}
+
+func (d *groupDirectory) newMissingDescriptorError() error {
+	return fmt.Errorf("%s %w", filepath.Join(d.path, descriptorFileName), errDescriptorMissing)
 }
 
 func (d *groupDirectory) removeOtherGenerations(generation uint64) error {
@@ -138,7 +159,7 @@ func (d *groupDirectory) writeDescriptor(next descriptor) error {
 
 // commitCheckpoint makes a Snapshot of the running state machine durable, and
 // deletes the files that only earlier ones listed, committed or not.
-func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot) error {
+func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot, verify func(path string) error) error {
 	previous := d.getDescriptor()
 	statePath, hashed := d.getStatePath(previous.generation), previous.indexFiles()
 	next.generation, next.manifest = previous.generation, snapshot.Manifest
@@ -152,9 +173,14 @@ func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot) er
 			if !slices.Contains(d.uncommittedNames, name) {
 				d.uncommittedNames = append(d.uncommittedNames, name)
 			}
+			// The file may have been damaged since it was written. If it is intact after the hash, it was before.
 			var err error
-			if contents, err = hashFile(filepath.Join(statePath, name)); err != nil {
-				return err
+			path := filepath.Join(statePath, name)
+			if contents, err = hashFile(path); err == nil {
+				err = verify(path)
+			}
+			if err != nil {
+				return fmt.Errorf("%w: %w", errNewFileUnreadable, err)
 			}
 		}
 		next.files = append(next.files, fileDescriptor{name, contents})

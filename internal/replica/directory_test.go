@@ -10,6 +10,8 @@ import (
 	"panedb/internal/disk"
 )
 
+func acceptFile(string) error { return nil }
+
 func TestFilesOfAFailedCheckpointAreDeleted(t *testing.T) {
 	directory := groupDirectory{path: t.TempDir()}
 	statePath := directory.getStatePath(0)
@@ -21,11 +23,11 @@ func TestFilesOfAFailedCheckpointAreDeleted(t *testing.T) {
 	// A directory at the descriptor's path makes its replacement fail.
 	descriptorPath := filepath.Join(directory.path, descriptorFileName)
 	require.NoError(t, disk.CreateDirectory(descriptorPath))
-	require.Error(t, directory.commitCheckpoint(descriptor{}, Snapshot{Files: []string{"kept", "replaced"}}))
+	require.Error(t, directory.commitCheckpoint(descriptor{}, Snapshot{Files: []string{"kept", "replaced"}}, acceptFile))
 	require.FileExists(t, filepath.Join(statePath, "replaced"))
 
 	require.NoError(t, os.Remove(descriptorPath))
-	require.NoError(t, directory.commitCheckpoint(descriptor{}, Snapshot{Files: []string{"kept", "merged"}}))
+	require.NoError(t, directory.commitCheckpoint(descriptor{}, Snapshot{Files: []string{"kept", "merged"}}, acceptFile))
 	paths, err := filepath.Glob(filepath.Join(statePath, "*"))
 	require.NoError(t, err)
 	require.Equal(t, []string{filepath.Join(statePath, "kept"), filepath.Join(statePath, "merged")}, paths)

@@ -123,8 +123,14 @@ func TestTornLogTail(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, nil)
 	c.createGroup(testGroup, 1)
-	c.propose(testGroup, "a", "torn")
+	c.propose(testGroup, "a")
+	extentPath := c.listFiles(1, ExtentFileName)[0]
+	extent, err := os.ReadFile(extentPath)
+	require.NoError(t, err)
+	c.propose(testGroup, "torn")
 	c.stop(1)
+	// A frame is torn before its fsync, and so before the extent covers it.
+	require.NoError(t, os.WriteFile(extentPath, extent, disk.FileMode))
 	path := slices.Max(c.listFiles(1, "wal/*"))
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)

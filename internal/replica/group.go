@@ -15,7 +15,7 @@ import (
 )
 
 var errLogDamaged = errors.New("the write-ahead log is corrupt and no other replica can restore it; " +
-	"a forced recovery continues without the lost entries")
+	"restore its files and restart, or run `panedb node remove --force` without a node to continue without the lost entries")
 
 // group connects the protocol of one Raft group to the disk, the network and
 // its state machine. It exists from the first time the group is mentioned, with
@@ -27,6 +27,9 @@ type group struct {
 	directory groupDirectory
 	worker    worker
 	queue     commandQueue
+
+	// verifiedFiles holds the files that have passed Config.VerifyFile. It belongs to the scrubber.
+	verifiedFiles map[fileContents]bool
 
 	// status is nil if there is no replica.
 	status                    atomic.Pointer[Status]
@@ -45,7 +48,7 @@ type group struct {
 	checkpoint     checkpointState
 	transfers      map[consensus.SnapshotRequest]context.CancelFunc
 	incoming       *incomingSnapshot
-	// failure is why the state machine is unusable, until the next install.
+	// failure is why the state machine is unusable, until the next install or a successful retry.
 	failure        error
 	pinnedSegment  uint32
 	needsNewStatus bool
@@ -164,14 +167,29 @@ func (g *group) updateEligibility() {
 func (g *group) repair(cause error, isUnusable bool) {
 	g.host.metrics.corruptions.Inc()
 	if g.touch().Repair() {
-		g.logger.Error("The replica is corrupt; repairing it from a peer", "err", cause)
+		g.logger.Error("The replica is corrupt; it waits for a copy from a peer", "err", cause)
 	} else {
 		g.logger.Error("The replica is corrupt and has no peer to repair it from", "err", cause)
 		if !isUnusable {
 			return
 		}
 	}
-	g.failure = ErrStorageFailed.Errorf("the replica of %s on node %d is corrupt: %w", g.id, g.host.config.Node, cause)
+	g.setFailure(ErrStorageFailed.Errorf("the replica of %s on node %d is corrupt: %w", g.id, g.host.config.Node, cause))
+}
+
+// handleOpenError repairs a state machine that is damaged, and opens any other again.
+func (g *group) handleOpenError(cause error) {
+	if !isTransient(cause) {
+		g.repair(cause, true)
+		return
+	}
+	g.logger.Error("The replica cannot be opened; retrying", "err", cause)
+	g.setFailure(ErrStorageFailed.Errorf("node %d cannot open its replica of %s: %w", g.host.config.Node, g.id, cause))
+	g.scheduleReopen()
+}
+
+func (g *group) setFailure(failure error) {
+	g.failure = failure
 	g.failProposals(g.failure)
 	g.failReaders(g.failure)
 	g.updateEligibility()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,6 +16,13 @@ import (
 const hashChunkBytes = 256 << 10
 
 var errFileChecksum = errors.New("fails its checksum")
+
+// isTransient reports whether an operation on files failed for a reason other than their contents,
+// such as a full disk, so that it can succeed later and nothing may be discarded.
+func isTransient(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.EIO, syscall.EBADMSG}, errno)
+}
 
 // hashFile hashes a file through the page cache.
 func hashFile(path string) (fileContents, error) { return hashChunks(os.Open, path, nil) }

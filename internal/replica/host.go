@@ -1,20 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/budget"
 	"panedb/internal/replica/consensus"
@@ -33,6 +28,8 @@ type Host struct {
 	metrics *metrics
 	log     *wal.Log
 	memory  *budget.Account
+	// isLogCorrupt is set if Open found that durable records are missing.
+	isLogCorrupt bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -96,81 +93,6 @@ func Open(config Config) (*Host, error) {
 	return h, nil
 }
 
-// restoredGroup is a group as it was found on disk.
-type restoredGroup struct {
-	*group
-	state     *consensus.State
-	openError error
-}
-
-// restorer is the wal.Visitor of a start.
-type restorer struct {
-	host   *Host
-	groups map[GroupID]*restoredGroup
-}
-
-func (r *restorer) VisitRecord(record *wal.Record) error {
-	if group := r.groups[GroupID(record.Group)]; group != nil {
-		return group.state.Replay(&record.Record)
-	}
-	return nil
-}
-
-func (r *restorer) VisitCorruption(cause error) {
-	r.host.config.Logger.Error("The write-ahead log is corrupt; affected replicas recover from their peers", "err", cause)
-	for _, group := range r.groups {
-		group.state.MarkDamaged()
-	}
-}
-
-// restoreGroups reads the descriptors and the log, and opens the state machines.
-func (h *Host) restoreGroups() (*restorer, error) {
-	entries, err := os.ReadDir(filepath.Join(h.config.Directory, groupsDirectoryName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	restored := &restorer{host: h, groups: map[GroupID]*restoredGroup{}}
-	for _, entry := range entries {
-		if id, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
-			if restored.groups[GroupID(id)], err = h.loadGroup(GroupID(id)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	h.log, err = wal.Open(wal.Options{
-		Directory:    filepath.Join(h.config.Directory, logDirectoryName),
-		SegmentBytes: min(h.config.MaxLogBytes/64, maxSegmentBytes),
-		Sync:         h.config.syncLog,
-	}, restored)
-	if err != nil {
-		return nil, err
-	}
-	var openers errgroup.Group
-	openers.SetLimit(cap(h.applySlots))
-	for _, group := range restored.groups {
-		openers.Go(func() error {
-			group.openError = errors.Join(group.openError, group.openMachine())
-			return nil
-		})
-	}
-	return restored, openers.Wait()
-}
-
-func (h *Host) loadGroup(id GroupID) (*restoredGroup, error) {
-	restored := &restoredGroup{group: newGroup(h, id)}
-	if err := restored.directory.load(); errors.Is(err, errDescriptorChecksum) {
-		restored.openError = err
-	} else if err != nil {
-		return nil, err
-	}
-	checkpoint := restored.directory.getDescriptor().Checkpoint
-	if owner := checkpoint.Replica.Node(); owner != 0 && owner != h.config.Node {
-		return nil, fmt.Errorf("%s belongs to node %d, but this is node %d", restored.directory.path, owner, h.config.Node)
-	}
-	restored.state = consensus.NewState(checkpoint)
-	return restored, nil
-}
-
 // startGroup adds a group to the host. The caller holds h.mutex.
 func (h *Host) startGroup(restored *restoredGroup) {
 	g := restored.group
@@ -184,8 +106,8 @@ func (h *Host) startGroup(restored *restoredGroup) {
 	g.updateEligibility()
 	if restored.openError != nil {
 		// The fault may be transient, so the log is kept for the next start.
-		g.pinnedSegment = restored.state.OldestSegment()
-		g.repair(restored.openError, true)
+		g.pinnedSegment = cmp.Or(restored.firstSegment, restored.state.OldestSegment())
+		g.handleOpenError(restored.openError)
 	}
 }
 

@@ -90,7 +90,7 @@ type Snapshot struct {
 // when a replica is created, and after a snapshot from a peer is installed, in
 // a new directory and after the previous state machine was closed. Calls for
 // different groups are concurrent. After an error the host repairs the replica
-// from a peer.
+// from a peer; after one of the system, such as a full disk, it calls the Factory again.
 type Factory func(group GroupID, directory string, manifest []byte) (StateMachine, error)
 
 // The refusals of a Host. All of them may be retried.
@@ -136,6 +136,8 @@ type Status struct {
 	WaitingFor []topology.NodeID
 	// Stalled lists, on the leader, the voters that have long been silent or behind without progress.
 	Stalled []topology.NodeID
+	// IsLogDamaged is set if the only voter has lost entries, and waits for ForceRecover.
+	IsLogDamaged bool
 	// Err is the storage or state machine failure that affects the replica.
 	Err error
 }

@@ -2,10 +2,7 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -30,20 +27,27 @@ func (h *Host) runScrubber() {
 
 // scrub reports the first file of the checkpoint that is missing, unreadable or changed.
 func (g *group) scrub(ctx context.Context, limiter *rate.Limiter) {
-	scrubbed := g.directory.getDescriptor()
+	scrubbed, verified := g.directory.getDescriptor(), map[fileContents]bool{}
+	defer func() { g.verifiedFiles = verified }()
 	for name, expected := range scrubbed.indexFiles() {
 		if status := g.status.Load(); status == nil || status.Err != nil {
 			return
 		}
-		err := verifyFile(filepath.Join(g.directory.getStatePath(scrubbed.generation), name), expected, func(size int) error {
+		path := filepath.Join(g.directory.getStatePath(scrubbed.generation), name)
+		err := verifyFile(path, expected, func(size int) error {
 			g.host.metrics.scrubbedBytes.Add(float64(size))
 			return limiter.WaitN(ctx, size)
 		})
+		// Earlier releases took a file's hash without verifying the file.
+		if err == nil && !g.verifiedFiles[expected] {
+			err = g.host.config.VerifyFile(path)
+		}
+		verified[expected] = err == nil
 		switch {
 		case ctx.Err() != nil:
 			return
 		case err == nil || !g.directory.isListed(scrubbed.generation, name):
-		case errors.Is(err, errFileChecksum), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
+		case !isTransient(err):
 			g.host.ReportCorruption(g.id, err)
 			return
 		default:

@@ -164,6 +164,11 @@ func (h *Host) fetchFile(ctx context.Context, header *snapshotHeader, fileIndex 
 	if hasher.Sum128() != expected.checksum {
 		return errSnapshotCorrupt.Errorf("file %s of %s fails its checksum", expected.name, header.group)
 	}
+	if err := h.config.VerifyFile(path); isTransient(err) {
+		return err
+	} else if err != nil {
+		return errSnapshotCorrupt.Errorf("file %s of %s: %w", expected.name, header.group, err)
+	}
 	return file.Sync()
 }
 

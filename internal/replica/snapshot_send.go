@@ -136,7 +136,7 @@ func (g *group) sendSnapshot(ctx context.Context, request consensus.SnapshotRequ
 	if errors.Is(err, errSnapshotCorrupt) {
 		for _, file := range outgoing.files {
 			path := filepath.Join(outgoing.directory, file.name)
-			if ctx.Err() == nil && !isIntact(path, file.fileContents) && g.directory.getDescriptor().generation == header.descriptor.generation {
+			if ctx.Err() == nil && (!isIntact(path, file.fileContents) || h.config.VerifyFile(path) != nil) && g.directory.getDescriptor().generation == header.descriptor.generation {
 				h.ReportCorruption(g.id, fmt.Errorf("%s fails its checksum", path))
 			}
 		}

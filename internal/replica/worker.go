@@ -81,6 +81,29 @@ func (g *group) openMachine() error {
 	return err
 }
 
+// scheduleReopen retries openMachine until it succeeds or an install replaces the state machine.
+// The applies wait behind it.
+func (g *group) scheduleReopen() {
+	h, installCount := g.host, g.installCount
+	g.worker.schedule(func() {
+		for isRetrying := true; isRetrying && syncutil.Sleep(h.ctx, checkpointRetryTicks*h.config.TickInterval); {
+			err := g.openMachine()
+			h.update(func() {
+				isRetrying = installCount == g.installCount && isTransient(err)
+				switch {
+				case installCount != g.installCount || isRetrying:
+				case err != nil:
+					g.repair(err, true)
+				default:
+					g.logger.Info("The replica is open")
+					g.failure, g.pinnedSegment = nil, 0
+					g.updateEligibility()
+				}
+			})
+		}
+	})
+}
+
 func (g *group) closeMachine() error {
 	g.worker.checkpointWriter.Wait()
 	machine := g.worker.machine
@@ -192,7 +215,7 @@ func (g *group) scheduleInstall(install consensus.Install) {
 			g.corruption.Store(nil)
 			g.updateEligibility()
 			if err != nil {
-				g.repair(err, true)
+				g.handleOpenError(err)
 			}
 		})
 		if install.Reason == consensus.InstallSnapshot {

@@ -28,15 +28,34 @@ func Open(options Options, visitor Visitor) (*Log, error) {
 	if options.Sync == nil {
 		options.Sync = disk.SyncData
 	}
-	l := &Log{options: options, terms: map[uint32]Record{}}
+	l := &Log{options: options, extent: extentFile{path: options.ExtentPath, owner: options.Owner}, terms: map[uint32]Record{}}
+	l.extent.load()
 	err := l.openSegments()
+	if err == nil {
+		l.checkFirstSegment(visitor)
+	}
 	for i := 0; err == nil && i < len(l.segments); i++ {
 		err = l.replaySegment(i, visitor)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the write-ahead log in %s: %w", options.Directory, err), l.Close())
 	}
+	if end := l.extent.current.end; end.Number > l.GetLastSegmentNumber() {
+		l.missingEnd = end
+		visitor.VisitCorruption(fmt.Errorf("%s is missing", l.segmentPath(end.Number)))
+	}
 	return l, nil
+}
+
+func (l *Log) checkFirstSegment(visitor Visitor) {
+	switch known := &l.extent.current; {
+	case len(l.segments) == 0:
+	case known.end.Number < l.GetLastSegmentNumber():
+		// The extent is out of date: a release that does not keep it may have deleted segments.
+		known.firstSegment = l.segments[0].Number
+	case known.firstSegment < l.segments[0].Number:
+		visitor.VisitCorruption(fmt.Errorf("%s is missing", l.segmentPath(known.firstSegment)))
+	}
 }
 
 func (l *Log) openSegments() error {
@@ -64,7 +83,7 @@ func (l *Log) openSegments() error {
 		return nil
 	}
 	last := l.getLastSegment()
-	if reader := newFrameReader(last, last.Size); reader.readFrame() == nil && reader.err == nil {
+	if reader := newFrameReader(last, last.Size); last.Number > l.extent.current.end.Number && reader.readFrame() == nil && reader.err == nil {
 		// The crash interrupted the creation of this segment.
 		l.segments = l.segments[:len(l.segments)-1]
 		return errors.Join(last.file.Close(), os.Remove(last.file.Name()))
@@ -109,7 +128,10 @@ func (l *Log) replaySegment(i int, visitor Visitor) error {
 			return fmt.Errorf("frame at offset %d of %s: %w", reader.frameOffset, segment.file.Name(), err)
 		}
 	}
-	if i+1 == len(l.segments) {
+	if end := l.extent.current.end; i+1 == len(l.segments) && segment.Number == end.Number && validEnd < end.Size {
+		reportCorruption(end.Size)
+		segment.Size = end.Size // The next header declares it, as evidence for the next Open.
+	} else if i+1 == len(l.segments) {
 		segment.Size = validEnd
 	} else if validEnd != size {
 		reportCorruption(size)

@@ -5,12 +5,13 @@
 // appended to after a failed write or a restart; the header of the next segment
 // records where it ends. format.go has the layout.
 //
-// An invalid frame at the very end of the log is a torn write, which was never
-// acknowledged. Anywhere else it is corruption: Open reports it and continues
-// with the next valid frame.
+// An invalid frame at the end of the log, beyond its extent (extent.go), is a torn
+// write, which was never acknowledged. Anywhere else it is corruption: Open reports
+// it and continues with the next valid frame.
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -37,6 +38,8 @@ type Record struct {
 // Options configures a Log.
 type Options struct {
 	Directory string
+	// ExtentPath, optional, is the extent file. It is ignored if it was written with another Owner.
+	ExtentPath, Owner string
 	// SegmentBytes is the size beyond which the next Write starts a new segment.
 	SegmentBytes int64
 	// Sync makes a segment's data durable. The default is disk.SyncData.
@@ -58,12 +61,15 @@ type segmentFile struct {
 // itself or Close; all other calls may be concurrent.
 type Log struct {
 	options Options
+	extent  extentFile
 
 	mutex    sync.RWMutex
 	segments []*segmentFile
 
 	// The remaining fields belong to the writer.
 	isWritable bool // the last segment accepts another frame
+	// missingEnd is the end of the log according to the extent, if that segment is missing.
+	missingEnd Segment
 	buffer     []byte
 	// terms holds the last term and vote of each group. Every segment header
 	// repeats them, so that an idle group does not keep old segments alive.
@@ -81,13 +87,20 @@ func (l *Log) Write(records []Record) error {
 	segment := l.getLastSegment()
 	if !l.isWritable || segment.Size >= l.options.SegmentBytes {
 		l.isWritable = false
+		previous := segment.Segment
+		if l.missingEnd.Number > previous.Number {
+			previous = l.missingEnd // The gap remains as evidence for the next Open.
+		}
 		var err error
-		if segment, err = l.createSegment(segment.Segment); err != nil {
+		if segment, err = l.createSegment(previous); err != nil {
 			return err
 		}
 	}
 	l.buffer = encodeFrame(l.buffer[:0], segment.Segment, nil, records)
 	err := l.writeFrame(segment, l.buffer)
+	if err == nil {
+		err = l.extent.update(func(e *extent) { e.firstSegment, e.end = cmp.Or(e.firstSegment, segment.Number), segment.Segment })
+	}
 	l.isWritable = err == nil
 	if cap(l.buffer) > maxReusedBufferBytes {
 		l.buffer = nil
@@ -131,6 +144,10 @@ func (l *Log) writeFrame(segment *segmentFile, frame []byte) error {
 }
 
 func (l *Log) createSegment(previous Segment) (*segmentFile, error) {
+	// An extent file that cannot be written must fail before each retry has added a segment.
+	if err := l.extent.update(func(*extent) {}); err != nil {
+		return nil, err
+	}
 	segment := &segmentFile{Segment: Segment{Number: previous.Number + 1}}
 	var err error
 	if segment.file, err = os.OpenFile(l.segmentPath(segment.Number), os.O_RDWR|os.O_CREATE|os.O_TRUNC, disk.FileMode); err != nil {
@@ -190,7 +207,8 @@ func (l *Log) ListSegments() []Segment {
 	return segments
 }
 
-// Release deletes the segments before firstKept, except the last one.
+// Release deletes the segments before firstKept, except the last one. It must not be called
+// concurrently with itself.
 func (l *Log) Release(firstKept uint32) error {
 	for {
 		l.mutex.Lock()
@@ -198,7 +216,15 @@ func (l *Log) Release(firstKept uint32) error {
 			l.mutex.Unlock()
 			return nil
 		}
-		file := l.segments[0].file
+		file, next := l.segments[0].file, l.segments[1].Number
+		l.mutex.Unlock()
+		if err := l.extent.update(func(e *extent) { e.firstSegment = next }); err != nil {
+			// On a full disk, an empty extent file needs no space, and the deletion may free some.
+			if err := os.Truncate(l.options.ExtentPath, 0); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		l.mutex.Lock()
 		l.segments = slices.Delete(l.segments, 0, 1)
 		l.mutex.Unlock()
 		// Each deletion is synced, since a gap in the numbers counts as corruption.
@@ -212,7 +238,7 @@ func (l *Log) Release(firstKept uint32) error {
 func (l *Log) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var err error
+	err := l.extent.close()
 	for _, segment := range l.segments {
 		err = errors.Join(err, segment.file.Close())
 	}
