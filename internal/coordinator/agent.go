@@ -149,7 +149,7 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request 
 	if cutoff == 0 {
 		cutoff = math.MinInt64
 	}
-	command := s.config.Partitions.EncodeEpochBarrier(opened.Epoch, cutoff, request)
+	command := s.config.Partitions.EncodeEpochBarrier(s.getCatalog().GetClusterVersion(), opened.Epoch, cutoff, request)
 	for _, group := range groups {
 		done := func(result any, err error) {
 			_, isRefused := result.(error)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"slices"
@@ -107,7 +106,7 @@ func (f *fakePartitions) Open(group replica.GroupID, _ string, manifest []byte) 
 	return opened, nil
 }
 
-func (f *fakePartitions) EncodeEpochBarrier(epoch topology.Epoch, cutoff int64, _ watermark.Request) []byte {
+func (f *fakePartitions) EncodeEpochBarrier(_ topology.ClusterVersion, epoch topology.Epoch, cutoff int64, _ watermark.Request) []byte {
 	return metadata.Encode(fakeCommand{Barrier: epoch, Cutoff: cutoff})
 }
 
@@ -121,12 +120,7 @@ func (f *fakePartitions) ListLagging(partition topology.PartitionID, request wat
 
 func (f *fakePartitions) Usage(topology.PartitionID) (series, diskBytes int64) { return 100, 1000 }
 
-func (f *fakePartitions) CutoffForSize(_ topology.PartitionID, maxBytes int64) int64 {
-	if maxBytes >= 1000 {
-		return math.MinInt64
-	}
-	return f.sizeCutoff
-}
+func (f *fakePartitions) CutoffForSize(int64) int64 { return f.sizeCutoff }
 
 type testNode struct {
 	*Service

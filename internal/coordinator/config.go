@@ -20,16 +20,16 @@ type Partitions interface {
 	Open(group replica.GroupID, directory string, manifest []byte) (replica.StateMachine, error)
 	// EncodeEpochBarrier returns the command that ends an epoch. retentionCutoff is the oldest
 	// timestamp to keep; it can be math.MinInt64, and lower than an earlier one.
-	EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
+	EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
 	// Progress returns the report of the local replica's Tracker, or the zero value.
 	Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress
 	// ListLagging returns up to limit lagging producers of the local replica, with their labels.
 	ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer
 	// Usage measures the local replica. It is called every few seconds for each partition led here.
 	Usage(partition topology.PartitionID) (series, diskBytes int64)
-	// CutoffForSize returns the retention cutoff that reduces the local replica to maxBytes, or
-	// math.MinInt64 if it is within that size.
-	CutoffForSize(partition topology.PartitionID, maxBytes int64) int64
+	// CutoffForSize returns the retention cutoff that reduces all local replicas to maxBytes, or
+	// math.MinInt64 if they are within that size.
+	CutoffForSize(maxBytes int64) int64
 }
 
 // Config configures a Service. Zero values of the optional fields select defaults.

@@ -1,9 +1,7 @@
 package coordinator
 
 import (
-	"maps"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +19,7 @@ type usage struct {
 	groups                  map[replica.GroupID]groupUsage
 	diskBytes, freeBytes    int64
 	requestRate, cpuPercent int64
-	// sizeCutoff is the retention cutoff that meets Config.RetentionBytes, or 0 if it is met.
+	// sizeCutoff is that of epoch.Report.
 	sizeCutoff int64
 }
 
@@ -32,9 +30,10 @@ type groupUsage struct{ series, diskBytes int64 }
 func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
 
 func (s *Service) runUsageMeter() {
+	var limiter sizeLimiter
 	previousCPUTime := getCPUTime()
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
-		measured, cpuTime := s.measureUsage(s.host.Statuses()), getCPUTime()
+		measured, cpuTime := s.measureUsage(s.host.Statuses(), &limiter), getCPUTime()
 		measured.cpuPercent = min(int64(100*(cpuTime-previousCPUTime)/usageInterval)/coreCount, 100)
 		previousCPUTime = cpuTime
 		s.usage.set(measured)
@@ -51,7 +50,7 @@ func getCPUTime() time.Duration {
 }
 
 // measureUsage leaves out of usage.groups the replicas that have not caught up.
-func (s *Service) measureUsage(statuses []replica.Status) usage {
+func (s *Service) measureUsage(statuses []replica.Status, limiter *sizeLimiter) usage {
 	measured := usage{groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
 	for _, status := range statuses {
 		if status.Group == replica.MetadataGroup {
@@ -61,35 +60,15 @@ func (s *Service) measureUsage(statuses []replica.Status) usage {
 		measured.diskBytes += diskBytes
 		measured.groups[status.Group] = groupUsage{series: series, diskBytes: diskBytes}
 	}
-	if limit := s.config.RetentionBytes; limit > 0 && measured.diskBytes > limit {
-		measured.sizeCutoff = s.computeSizeCutoff(measured, float64(limit)/float64(measured.diskBytes))
-	}
+	replicaCount := len(measured.groups)
 	for _, status := range statuses {
 		if !status.CaughtUp {
 			delete(measured.groups, status.Group)
 		}
 	}
+	measured.sizeCutoff = s.computeSizeCutoff(limiter, measured.diskBytes, len(measured.groups) == replicaCount)
 	if freeBytes, err := disk.GetFreeBytes(s.config.Directory); err == nil {
 		measured.freeBytes = freeBytes
 	}
 	return measured
-}
-
-// computeSizeCutoff asks each replica which cutoff shrinks it to fraction of its size, and returns
-// the median by bytes. The maximum would let one small replica, whose single file holds all its
-// history, delete the whole cluster's.
-func (s *Service) computeSizeCutoff(measured usage, fraction float64) int64 {
-	bytesByCutoff := map[int64]int64{}
-	for group, size := range measured.groups {
-		cutoff := s.config.Partitions.CutoffForSize(group.Partition(), int64(float64(size.diskBytes)*fraction))
-		bytesByCutoff[max(cutoff, 0)] += size.diskBytes
-	}
-	remainingBytes := measured.diskBytes / 2
-	for _, cutoff := range slices.Sorted(maps.Keys(bytesByCutoff)) {
-		remainingBytes -= bytesByCutoff[cutoff]
-		if remainingBytes < 0 {
-			return cutoff
-		}
-	}
-	return 0
 }

@@ -148,7 +148,7 @@ func (c *testCluster) countCommands() (count int64) {
 // closeEpoch appends a barrier to every partition.
 func (c *testCluster) closeEpoch(paneEnd int64) {
 	c.epoch = topology.Epoch{Number: c.epoch.Number + 1, Watermark: paneEnd}
-	barrier := partition.EncodeEpochBarrier(c.epoch, math.MinInt64, watermark.Request{Clock: paneEnd, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64})
+	barrier := partition.EncodeEpochBarrier(topology.ClusterVersion2, c.epoch, math.MinInt64, watermark.Request{Clock: paneEnd, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64})
 	for id := range c.layout.Partitions {
 		proposeBarrier := func(node *testNode) bool {
 			_, err := node.Propose(c.t.Context(), replica.PartitionGroup(topology.PartitionID(id)), barrier)

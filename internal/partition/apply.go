@@ -84,7 +84,7 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		return r.applyWrites(commands, results)
 	case kindDeletion:
 		r.applyDeletion(decoder)
-	case kindBarrier, kindOldBarrier:
+	case kindBarrier, kindBarrier2, kindOldBarrier:
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
 			r.applyBarrier(decoded)
 		}

@@ -10,17 +10,23 @@ import (
 
 // barrier is the command that ends an epoch. The watermark of request is the epoch's.
 type barrier struct {
+	kind            byte
 	number          uint64
 	retentionCutoff int64
 	request         watermark.Request
 }
 
 // EncodeEpochBarrier returns the command that ends an epoch. From that epoch on,
-// samples before retentionCutoff are hidden; math.MinInt64 hides none. request is
+// samples before retentionCutoff are hidden; math.MinInt64 hides none. From
+// topology.ClusterVersion2 on, a lower cutoff than the last admits older samples again. request is
 // that of the coordinator's round. Its Lateness applies to the writes that follow.
 // The result of the command is nil.
-func EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
-	encoder := appendCommandHeader(nil, kindBarrier)
+func EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
+	kind := kindBarrier
+	if version >= topology.ClusterVersion2 {
+		kind = kindBarrier2
+	}
+	encoder := appendCommandHeader(nil, kind)
 	encoder.Uvarint(epoch.Number)
 	encoder.Varint(retentionCutoff)
 	request.Watermark = epoch.Watermark
@@ -35,9 +41,9 @@ func newDefaultRequest(epochWatermark int64) watermark.Request {
 
 func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
 	if kind == kindOldBarrier {
-		return barrier{number: decoder.Uvarint(), request: newDefaultRequest(decoder.Varint()), retentionCutoff: decoder.Varint()}
+		return barrier{kind: kind, number: decoder.Uvarint(), request: newDefaultRequest(decoder.Varint()), retentionCutoff: decoder.Varint()}
 	}
-	return barrier{number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
+	return barrier{kind: kind, number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
 }
 
 func (r *Replica) applyBarrier(applied barrier) {
@@ -49,6 +55,9 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)
 	if applied.request.Watermark != previous.Watermark {
 		r.elections.expire(applied.request.Watermark, applied.request.Lateness)
+	}
+	if applied.kind == kindBarrier2 {
+		r.store.LowerRetentionCutoff(applied.retentionCutoff)
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)
 	r.store.ApplyBarrier(topology.Epoch{Number: applied.number, Watermark: applied.request.Watermark})

@@ -15,8 +15,9 @@ import (
 
 // The log holds commands in this format. Unmarked integers are uvarints.
 //
-//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion)
+//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2)
 //	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
+//	barrier2   = barrier                                   later fields follow, and are read if bytes remain
 //	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
 //	metadata   = count (family type help unit)*            each a length and bytes
 //	write      = flags:byte keys sampleCount values timestamps references histograms

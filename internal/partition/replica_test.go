@@ -57,7 +57,7 @@ func applyCommand(local *Replica, command []byte) any {
 }
 
 func encodeDefaultBarrier(epoch topology.Epoch) []byte {
-	return EncodeEpochBarrier(epoch, math.MinInt64, newDefaultRequest(epoch.Watermark))
+	return EncodeEpochBarrier(topology.ClusterVersion2, epoch, math.MinInt64, newDefaultRequest(epoch.Watermark))
 }
 
 func encodeSamples(local *Replica, flags store.Flags, list ...testSample) []byte {
@@ -236,7 +236,7 @@ func TestLatenessWindowFollowsTheBarriersAndSurvivesACheckpoint(t *testing.T) {
 	const hour = 3_600_000
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
-	require.Nil(t, applyCommand(local, EncodeEpochBarrier(topology.Epoch{Number: 1, Watermark: startTime}, math.MinInt64, watermark.Request{Lateness: hour})))
+	require.Nil(t, applyCommand(local, EncodeEpochBarrier(topology.ClusterVersion2, topology.Epoch{Number: 1, Watermark: startTime}, math.MinInt64, watermark.Request{Lateness: hour})))
 	snapshot, err := local.Checkpoint()()
 	require.NoError(t, err)
 	require.NoError(t, local.Close())

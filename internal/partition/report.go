@@ -2,7 +2,6 @@ package partition
 
 import (
 	"context"
-	"math"
 
 	"github.com/prometheus/common/model"
 
@@ -15,8 +14,8 @@ import (
 // partition with no local replica, each method reports an empty one.
 
 // EncodeEpochBarrier calls the function of the same name.
-func (*Set) EncodeEpochBarrier(epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
-	return EncodeEpochBarrier(epoch, retentionCutoff, request)
+func (*Set) EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
+	return EncodeEpochBarrier(version, epoch, retentionCutoff, request)
 }
 
 // ListBehind waits for the barrier of epoch, and returns the producers of which
@@ -61,13 +60,14 @@ func (s *Set) Usage(partition topology.PartitionID) (series, diskBytes int64) {
 	return int64(load.ActiveSeries), load.BlockBytes + load.IndexBytes
 }
 
-// CutoffForSize returns the retention cutoff that reduces the files of a
-// partition to maxBytes, or math.MinInt64 if they are within it.
-func (s *Set) CutoffForSize(partition topology.PartitionID, maxBytes int64) int64 {
-	if local := s.findReplica(partition); local != nil {
-		return local.store.CutoffForSize(maxBytes)
+// CutoffForSize returns the retention cutoff that reduces the files of all
+// replicas to maxBytes, or math.MinInt64 if they are within it.
+func (s *Set) CutoffForSize(maxBytes int64) int64 {
+	var stores []*store.Store
+	for _, local := range s.List() {
+		stores = append(stores, local.store)
 	}
-	return math.MinInt64
+	return store.CutoffForSize(stores, maxBytes)
 }
 
 // Progress reports on the producers of a partition.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"sort"
+	"sync/atomic"
 
 	"panedb/internal/store/codec"
 	"panedb/internal/store/mapped"
@@ -79,6 +80,8 @@ type block struct {
 	frameVersion codec.Version
 	// legacy is nil unless the block has an older format, and so no runGroups.
 	legacy *legacyRows
+	// ageSamples caches Store.getAgeSamples.
+	ageSamples atomic.Pointer[[]int64]
 
 	spans                        mapped.Array[seriesSpan]
 	filter                       mapped.Array[uint64]

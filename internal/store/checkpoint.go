@@ -127,7 +127,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if compactedAt := s.compactedAt.Load(); compactedAt != nil && time.Since(*compactedAt) > s.options.EpochRetention {
 		return true
 	}
-	return w.view.firstBlockEnd < s.epochs.getOldestCutoff()
+	return w.isTrimDue || w.view.firstBlockEnd < s.epochs.getOldestCutoff()
 }
 
 // Checkpoint freezes the current state. The returned function writes it, on any
@@ -138,7 +138,7 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 	w := &s.writer
 	s.staggerNextHead()
 	w.checkpointSequence++
-	w.checkpointWatermark = s.epochs.getLast().watermark
+	w.checkpointWatermark, w.isTrimDue = s.epochs.getLast().watermark, false
 	s.freezeHead()
 	if w.nextID > w.memtable.GetFirstID() {
 		s.updateView(func(next *view) { next.memtables = append(next.memtables, s.newMemtable(w.nextID)) })
@@ -209,6 +209,10 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 	defer s.guardFaults(nil).finish(&err)
 	s.verified.Reset()
 	limit := s.horizon.advance(state)
+	// If the cutoff was lowered, the new blocks can hold samples that compaction would still discard.
+	s.mutex.Lock()
+	s.horizon.cutoff = min(s.horizon.cutoff, limit.cutoff)
+	s.mutex.Unlock()
 	if err := s.flushMemtables(state); err != nil {
 		return nil, nil, fmt.Errorf("write an index segment: %w", err)
 	}

@@ -97,7 +97,7 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 }
 
 // planBlockMerge returns the oldest blockFanIn neighbors in time of one level within the
-// limits, or else one block with deleted samples that no epoch shows, or a recent one of an older format.
+// limits, or else one block with deleted or many expired samples that no epoch shows, or a recent one of an older format.
 //
 // The first merge of a level takes 2 to 5 blocks, chosen by two bits of phase.
 // Otherwise all partitions would merge in the same minutes, and the inputs, which
@@ -128,7 +128,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 		groups[key] = group
 	}
 	needsRewrite := func(b *block) bool {
-		return limit.deletions.affectsBlock(b) || (b.legacy != nil && watermark-b.maxTime < recentWidth)
+		return limit.deletions.affectsBlock(b) || b.needsTrimming(watermark, limit.cutoff) || (b.legacy != nil && watermark-b.maxTime < recentWidth)
 	}
 	if index := slices.IndexFunc(blocks, needsRewrite); index >= 0 {
 		return blocks[index : index+1]

@@ -52,21 +52,26 @@ func (l deletionList) affectsBlock(b *block) bool {
 
 // DeleteSeries removes the stored samples in [minTime, maxTime] of the series that match
 // any of matcherSets, from the epoch of the next barrier on. It is a writer method.
-// Compaction frees their disk space once no readable epoch shows them.
-func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) {
+// Compaction frees their disk space once no readable epoch shows them. It reports whether
+// any series matches, with or without samples in the range.
+func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
 	s.refreshWriterView()
+	return s.addDeletion(s.matchAllSeries(matcherSets), minTime, maxTime)
+}
+
+func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64) (isAdded bool) {
 	w := &s.writer
-	ids := s.matchAllSeries(matcherSets)
 	// The bounds leave room for callers to add a window or an offset without overflow.
 	minTime, maxTime = max(minTime, math.MinInt64/2), min(maxTime, math.MaxInt64/2)
 	if len(ids) == 0 || minTime > maxTime {
-		return
+		return false
 	}
 	w.deletionCount++
 	w.pendingChange.extend(minTime, maxTime)
 	added := &deletion{w.deletionCount, s.epochs.getLast().number, ids, minTime, maxTime}
 	s.updateView(func(next *view) { next.deletions = append(slices.Clone(next.deletions), added) })
 	s.freezeHead()
+	return true
 }
 
 func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher) runs.List {

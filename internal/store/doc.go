@@ -4,8 +4,8 @@
 //
 // One goroutine at a time calls the writer methods: the CreateSeries and Append
 // methods, DeleteSeries, InvalidateHistory, HasSample, FindLabelValue, ProducerOf,
-// FindProducers, SetLateness, SetRetentionCutoff, ApplyBarrier, NeedsCheckpoint,
-// Checkpoint and Close. Every other method is safe for concurrent use and does not
+// FindProducers, SetLateness, SetRetentionCutoff, LowerRetentionCutoff, ApplyBarrier,
+// NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent use and does not
 // block the writer for longer than an index lookup.
 //
 // Series IDs, outcomes and the samples visible at an epoch depend only on the
@@ -52,7 +52,8 @@
 //   - A deletion is a tombstone over the blocks and heads that precede it. Compaction
 //     applies it once no readable epoch shows the samples.
 //   - Each barrier carries a retention cutoff. If a log skips an epoch's barrier, a read
-//     at that epoch fails if a sample lies between the neighboring cutoffs.
+//     at that epoch fails if a sample lies between the neighboring cutoffs. A lower
+//     cutoff comes with a deletion of everything before the previous one.
 //   - Series without samples are retired whenever the cutoff has advanced by an eighth
 //     of the retention.
 //   - The files of a checkpoint hold nothing after it (I5), and compaction discards only

@@ -31,6 +31,8 @@ type epochHistory struct {
 	// expiredNumber is the number of the newest barrier that was dropped.
 	expiredNumber uint64
 	changes       historyChanges
+	// lowestCutoff is that of any of barriers.
+	lowestCutoff int64
 }
 
 // noBarrier stands for the start of the log.
@@ -49,7 +51,14 @@ func (h *epochHistory) getOldestCutoff() int64 {
 	if len(h.barriers) == 0 || (h.expiredNumber == 0 && h.barriers[0].number > 1) {
 		return math.MinInt64
 	}
-	return h.barriers[0].cutoff
+	return h.lowestCutoff
+}
+
+func (h *epochHistory) updateLowestCutoff() {
+	h.lowestCutoff = math.MaxInt64
+	for index := range h.barriers {
+		h.lowestCutoff = min(h.lowestCutoff, h.barriers[index].cutoff)
+	}
 }
 
 // add appends a barrier and drops those superseded more than retention ago.
@@ -58,10 +67,11 @@ func (h *epochHistory) add(next barrier, retention time.Duration) {
 	for len(h.barriers) > maxBarrierCount || (len(h.barriers) > 1 && next.appliedAt.Sub(h.barriers[1].appliedAt) > retention) {
 		h.expiredNumber, h.barriers = h.barriers[0].number, h.barriers[1:]
 	}
+	h.updateLowestCutoff()
 }
 
 // find returns the barrier that ends epoch: the first with at least its number. The
-// epoch's retention cutoff is between minCutoff and that barrier's. The two differ only
+// epoch's retention cutoff is between minCutoff and that barrier's, or that barrier has lowered it. The two differ only
 // if the log lacks the epoch's own barrier.
 func (h *epochHistory) find(epoch topology.Epoch) (found barrier, minCutoff int64, err error) {
 	if epoch.Number == 0 && h.expiredNumber == 0 {
@@ -105,6 +115,7 @@ func (s *Store) ApplyBarrier(epoch topology.Epoch) {
 	s.settled.add(s.writer.settledMetrics, last.number+1)
 	clear(s.writer.settledMetrics)
 	s.epochs.add(next, s.options.EpochRetention)
+	s.writer.isTrimDue = s.hasBlockToTrim()
 	s.mutex.Unlock()
 	s.publishLoad()
 }

@@ -67,10 +67,11 @@ type history struct {
 
 	now, interval, retention int64
 	// hostGenerations holds the churn counter of each host.
-	hostGenerations []int
-	epochs          []topology.Epoch
-	sent            []sentSample
-	hasDeletions    bool
+	hostGenerations  []int
+	epochs           []topology.Epoch
+	sent             []sentSample
+	hasDeletions     bool
+	changesRetention bool
 
 	// log holds the writer calls since the durable checkpoint, with their checks.
 	log          []func()
@@ -116,11 +117,12 @@ func newHistory(t *testing.T, seed uint64) *history {
 	random := rand.New(rand.NewPCG(seed, 1))
 	h := &history{
 		t: t, random: random, directory: filepath.Join(t.TempDir(), "store"), now: testStartTime,
-		options:         Options{Lateness: 5 * time.Minute, MinHeadBytes: 1 << (10 + random.IntN(8))},
-		model:           &model{lateness: 5 * minute, idByLabels: map[string]SeriesID{}, retirementCutoff: math.MinInt64},
-		interval:        []int64{2, 15_000, 60_000, 60_000, 300_000, 300_000, 300_000}[seed%7],
-		hasDeletions:    seed%5 >= 2,
-		hostGenerations: make([]int, 1+random.IntN(4)),
+		options:          Options{Lateness: 5 * time.Minute, MinHeadBytes: 1 << (10 + random.IntN(8))},
+		model:            &model{lateness: 5 * minute, idByLabels: map[string]SeriesID{}, retirementCutoff: math.MinInt64},
+		interval:         []int64{2, 15_000, 60_000, 60_000, 300_000, 300_000, 300_000}[seed%7],
+		hasDeletions:     seed%5 >= 2,
+		changesRetention: seed%3 > 0,
+		hostGenerations:  make([]int, 1+random.IntN(4)),
 	}
 	if seed%4 >= 2 {
 		h.retention = max(20*minute, 60*h.interval)
@@ -366,10 +368,14 @@ func (h *history) applyBarrier() {
 	}
 	cutoff := int64(math.MinInt64)
 	if h.retention > 0 {
+		if h.changesRetention && h.random.IntN(12) == 0 {
+			h.retention = max(20*minute, h.interval<<h.random.IntN(8))
+		}
 		cutoff = epoch.Watermark - h.retention
 	}
 	h.model.applyBarrier(epoch, cutoff)
 	h.applyAndLog(func() {
+		h.store.LowerRetentionCutoff(cutoff)
 		h.store.SetRetentionCutoff(cutoff)
 		h.store.ApplyBarrier(epoch)
 		h.store.ApplyBarrier(topology.Epoch{Number: epoch.Number, Watermark: math.MaxInt64})

@@ -95,6 +95,7 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		next.seriesCount += SeriesID(decoder.Uvarint())
 		state.epochs.barriers = append(state.epochs.barriers, next)
 	}
+	state.epochs.updateLowestCutoff()
 	names = fileNames{blocks: decoder.Texts(), segments: decoder.Texts(), retired: decoder.Text()}
 	names.deletionCounts, state.pendingChange = make([]uint64, len(names.blocks)), noHistoryChange
 	if version > 1 {

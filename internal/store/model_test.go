@@ -121,12 +121,16 @@ func (m *model) deleteSeries(matchers []*labels.Matcher, minTime, maxTime int64)
 			continue
 		}
 		m.addChange(minTime, maxTime)
-		for timestamp, sample := range series.samples {
-			if timestamp >= minTime && timestamp <= maxTime {
-				sample.deletedAt = len(m.barriers)
-				series.deleted = append(series.deleted, sample)
-				delete(series.samples, timestamp)
-			}
+		m.deleteSamples(series, minTime, maxTime)
+	}
+}
+
+func (m *model) deleteSamples(series *modelSeries, minTime, maxTime int64) {
+	for timestamp, sample := range series.samples {
+		if timestamp >= minTime && timestamp <= maxTime {
+			sample.deletedAt = len(m.barriers)
+			series.deleted = append(series.deleted, sample)
+			delete(series.samples, timestamp)
 		}
 	}
 }
@@ -144,6 +148,15 @@ func (m *model) findBarrier(epoch topology.Epoch) (index int, minCutoff, maxCuto
 }
 
 func (m *model) applyBarrier(epoch topology.Epoch, cutoff int64) {
+	if count := len(m.barriers); count > 0 && cutoff < m.barriers[count-1].cutoff {
+		if len(m.series) > 0 {
+			m.addChange(math.MinInt64, m.barriers[count-1].cutoff-1)
+		}
+		for _, series := range m.series {
+			m.deleteSamples(series, math.MinInt64, m.barriers[count-1].cutoff-1)
+		}
+		m.retirementCutoff = cutoff
+	}
 	m.barriers = append(m.barriers, modelBarrier{epoch, cutoff})
 	if m.retirementCutoff == math.MinInt64 {
 		m.retirementCutoff = cutoff

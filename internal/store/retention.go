@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -39,27 +38,49 @@ func (h horizon) advance(state checkpointState) horizon {
 }
 
 // SetRetentionCutoff hides the samples before cutoff from the epoch of the next
-// accepted barrier on, and deletes them later. The cutoff never decreases.
+// accepted barrier on, and deletes them later. It ignores a cutoff below the current one.
 func (s *Store) SetRetentionCutoff(cutoff int64) {
 	s.writer.pendingCutoff = max(s.writer.pendingCutoff, cutoff)
 }
 
-// CutoffForSize returns the retention cutoff that would reduce the files to
-// maxBytes, or math.MinInt64 if they are within it. It never gives up samples
-// within the lateness window, so that writes keep being accepted.
-func (s *Store) CutoffForSize(maxBytes int64) int64 {
-	current := s.acquireView()
-	defer current.release()
-	var size int64
-	for _, file := range current.listFiles() {
-		size += file.file.Size()
+// LowerRetentionCutoff admits the samples from cutoff on after the next barrier, unless the
+// current cutoff does already. That barrier must follow at once. Samples that have expired
+// are deleted, because replicas differ in which of them are still on disk.
+func (s *Store) LowerRetentionCutoff(cutoff int64) {
+	w := &s.writer
+	if cutoff >= w.pendingCutoff {
+		return
 	}
-	cutoff := int64(math.MinInt64)
-	byAge := slices.SortedFunc(slices.Values(current.blocks), func(a, b *block) int { return cmp.Compare(a.maxTime, b.maxTime) })
-	for ; size > maxBytes && len(byAge) > 0; byAge = byAge[1:] {
-		size, cutoff = size-byAge[0].file.Size(), byAge[0].maxTime+1
+	s.refreshWriterView()
+	// Retired series are included: their samples would otherwise count as within retention again.
+	s.addDeletion(runs.FromRange(0, w.nextID), minTimestamp, w.pendingCutoff-1)
+	w.pendingCutoff, w.retirementCutoff = cutoff, cutoff
+}
+
+// trimDivisor gives the part of a block that must have expired before it is rewritten.
+const trimDivisor = 8
+
+// needsTrimming reports whether b is rewritten without its expired samples. Most blocks expire only
+// as a whole. The exceptions are those that a size limit has sampled, and those that span more
+// than merges allow, as imported ones do.
+func (b *block) needsTrimming(watermark, cutoff int64) bool {
+	if samples := b.ageSamples.Load(); samples != nil {
+		return getTrimTime(*samples) < cutoff
 	}
-	return min(cutoff, s.LastBarrier().Watermark-s.lateness.Load())
+	span := uint64(b.maxTime - b.minTime)
+	return b.minTime < cutoff && span > uint64(getBlockSpanLimit(watermark, b.minTime)) && uint64(cutoff-b.minTime) > span/trimDivisor
+}
+
+// getTrimTime returns the timestamp whose expiry causes the rewrite of a block with ageSamples.
+func getTrimTime(ageSamples []int64) int64 { return ageSamples[ageSampleCount/trimDivisor] }
+
+// hasBlockToTrim reports whether a checkpoint would let compaction rewrite a block that it cannot rewrite now.
+// It requires Store.mutex.
+func (s *Store) hasBlockToTrim() bool {
+	watermark, cutoff := s.epochs.getLast().watermark, s.epochs.getOldestCutoff()
+	return slices.ContainsFunc(s.writer.view.blocks, func(b *block) bool {
+		return b.needsTrimming(watermark, cutoff) && !b.needsTrimming(watermark, s.horizon.cutoff)
+	})
 }
 
 // retireExpiredSeries removes the series without a sample at or after the cutoff

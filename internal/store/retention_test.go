@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,4 +53,82 @@ func TestRetirementNeverOverloadsTheStore(t *testing.T) {
 		s.checkpointIfNeeded()
 		require.False(t, s.Overloaded(), "watermark %d", watermark)
 	}
+}
+
+// importSeriesMajor saves timestamps for each series in turn, with a checkpoint after every four.
+func (s *testStore) importSeriesMajor(ids []SeriesID, timestamps []int64) {
+	values, outcomes := make([]float64, len(timestamps)), make([]Outcome, len(timestamps))
+	for position, id := range ids {
+		for index, timestamp := range timestamps {
+			values[index] = computeValue(id, timestamp)
+		}
+		s.AppendBatch(timestamps, slices.Repeat([]SeriesID{id}, len(timestamps)), values, outcomes, BypassLateness|Imported)
+		require.Equal(s.t, []Outcome{Saved}, slices.Compact(slices.Clone(outcomes)))
+		if position%4 == 3 {
+			s.checkpoint()
+		}
+	}
+	s.background.Wait()
+}
+
+func listTimestamps(start, step int64, count int) []int64 {
+	timestamps := make([]int64, count)
+	for index := range timestamps {
+		timestamps[index] = start + int64(index)*step
+	}
+	return timestamps
+}
+
+func TestSizeLimitExpiresPartsOfLongBlocks(t *testing.T) {
+	const count, seriesCount, day = 10_000, 16, 24 * 60 * minute
+	for name, timestamps := range map[string][]int64{
+		"even":           listTimestamps(testStartTime, minute, count),
+		"dense at first": append(listTimestamps(testStartTime, 1000, count-1), testStartTime+7*day),
+		"dense at last":  append([]int64{testStartTime}, listTimestamps(testStartTime+6*day, 1000, count-1)...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := openTestStore(t, Options{EpochRetention: time.Nanosecond})
+			s.importSeriesMajor(s.createHost("host", seriesCount), timestamps)
+			s.advance(testStartTime + 8*day)
+			size := s.Stats().BlockBytes + s.Stats().IndexBytes
+			for _, percent := range []int64{90, 40} {
+				for range 6 {
+					s.SetRetentionCutoff(CutoffForSize([]*Store{s.Store}, size*percent/100))
+					s.advance(s.epoch.Watermark)
+					s.checkpointIfNeeded()
+				}
+				remaining, err := countSamples(s.Store, s.epoch)
+				require.NoError(t, err)
+				require.InDelta(t, percent-8, 100*remaining/(count*seriesCount), 10)
+				require.LessOrEqual(t, s.Stats().BlockBytes+s.Stats().IndexBytes, size*percent/100)
+			}
+		})
+	}
+}
+
+func TestSizeLimitAppliesBeforeTheFirstWatermark(t *testing.T) {
+	s := openTestStore(t, Options{})
+	s.advance(0)
+	s.importSeriesMajor(s.createHost("host", 4), listTimestamps(testStartTime, minute, 10_000))
+	require.InDelta(t, testStartTime+5_000*minute, CutoffForSize([]*Store{s.Store}, s.Stats().BlockBytes/2+s.Stats().IndexBytes), float64(500*minute))
+}
+
+func TestLowerCutoffAdmitsSamplesAndRestoresNone(t *testing.T) {
+	s := openTestStore(t, Options{EpochRetention: time.Nanosecond})
+	ids := s.createHost("host", 4)
+	s.advance(testStartTime + 100*minute)
+	s.importSeriesMajor(ids, listTimestamps(testStartTime, minute, 100))
+	s.SetRetentionCutoff(testStartTime + 20*minute)
+	s.advance(s.epoch.Watermark)
+	s.checkpoint()
+	s.requireSampleCount(4 * 80)
+
+	s.LowerRetentionCutoff(testStartTime - 100*minute)
+	s.advance(s.epoch.Watermark)
+	s.requireSampleCount(4 * 80)
+	s.importSeriesMajor(ids, listTimestamps(testStartTime-100*minute, minute, 110))
+	s.advance(s.epoch.Watermark)
+	s.checkpoint()
+	s.reopen()
+	s.requireSampleCount(4 * 190)
 }

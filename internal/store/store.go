@@ -81,6 +81,8 @@ type writerState struct {
 	// retirementCutoff is the cutoff at which expired series were last retired.
 	retirementCutoff int64
 	deletionCount    uint64
+	// isTrimDue is the result of hasBlockToTrim at the last barrier, unless a checkpoint has followed.
+	isTrimDue bool
 	// pendingChange covers the imports and deletions since the last barrier.
 	pendingChange historyChange
 	// settledMetrics holds the metrics with a sample over SettledAge late since the last barrier.

@@ -415,17 +415,17 @@ func TestRetentionBySize(t *testing.T) {
 	const maxBytes = 1 << 20
 	s := openTestStore(t, Options{EpochRetention: time.Nanosecond, MinHeadBytes: 1})
 	ids := s.createHost("host", 2000)
-	require.Equal(t, int64(math.MinInt64), s.CutoffForSize(maxBytes))
+	require.Equal(t, int64(math.MinInt64), CutoffForSize([]*Store{s.Store}, maxBytes))
 	for step := range int64(1500) {
 		s.appendScrape(testStartTime+step*minute, ids, Saved)
-		s.SetRetentionCutoff(s.CutoffForSize(maxBytes))
+		s.SetRetentionCutoff(CutoffForSize([]*Store{s.Store}, maxBytes))
 		s.advance(testStartTime + step*minute)
 		s.checkpointIfNeeded()
 		require.Less(t, s.Stats().BlockBytes+s.Stats().IndexBytes, int64(maxBytes*5/4))
 	}
 	require.Greater(t, s.Stats().BlockBytes, int64(maxBytes/4))
 	s.checkpoint() // The newest block now reaches into the lateness window.
-	require.Equal(t, s.epoch.Watermark-10*minute, s.CutoffForSize(0))
+	require.Equal(t, s.epoch.Watermark-10*minute, CutoffForSize([]*Store{s.Store}, 0))
 }
 
 func TestLateSamplesCostAboutAsMuchDiskAsOthers(t *testing.T) {

@@ -42,10 +42,6 @@ const (
 	maxAdvanceTime = topology.PaneWidth
 	// commitTimeout is how long a partition may leave a barrier uncommitted and still count as serving.
 	commitTimeout = 5_000
-	// minRetention is the span that a size limit never deletes.
-	minRetention = 3_600_000
-	// maxRetentionStep is the longest step of the watermark that retention follows at once.
-	maxRetentionStep = 3_600_000
 	// waitTick is the resolution of timeouts while replies are outstanding.
 	waitTick = 50
 )
@@ -279,39 +275,14 @@ func (d *Driver) openEpoch(now int64) {
 	opened := metadata.Opened{
 		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
 		Lateness:      d.getLateness(state.Watermark),
-		LiveWatermark: state.LiveWatermark, RetentionCutoff: d.opened.RetentionCutoff, RetentionLag: d.getRetentionLag(state.Watermark, now),
+		LiveWatermark: state.LiveWatermark,
 	}
-	if state.Watermark != 0 && d.calibratedRound != 0 {
-		timeCutoff := min(state.Watermark-opened.RetentionLag, d.getClock(now)) - max(d.getLongestRetention(), opened.Lateness+topology.LookbackDelta)
-		opened.RetentionCutoff = max(opened.RetentionCutoff, timeCutoff, min(d.sizeCutoff, state.Watermark-max(minRetention, opened.Lateness+topology.LookbackDelta)))
-	}
+	d.setRetention(&opened, now)
 	if d.isDemanded {
 		d.nextDemandAt = max(d.nextDemandAt, now-demandWindow) + demandInterval
 	}
 	d.phase, d.openedAt, d.isDemanded = phaseOpening, now, false
 	d.propose(metadata.Command{Open: &opened})
-}
-
-// getRetentionLag returns the RetentionLag of the next epoch. A long downtime and a wrong clock look
-// alike, and a deletion cannot be undone, so after a jump of the watermark the cutoff catches up at
-// twice the rate of the monotonic clock. The skipped span holds no samples, so that costs no space.
-func (d *Driver) getRetentionLag(nextWatermark, now int64) int64 {
-	elapsed := now - max(d.openedAt, d.startedAt)
-	lag := d.opened.RetentionLag + nextWatermark - d.opened.Watermark - 2*elapsed
-	if d.opened.LiveWatermark == 0 || lag <= maxRetentionStep {
-		return 0
-	}
-	return lag
-}
-
-// getLongestRetention returns the longest retention that any member has reported in this term,
-// because a deletion cannot be undone. The first calibrated round has collected the reports.
-func (d *Driver) getLongestRetention() int64 {
-	retention := d.config.Retention.Milliseconds()
-	for _, member := range d.memberList {
-		retention = max(retention, member.report.Retention)
-	}
-	return retention
 }
 
 // getLateness returns the longest lateness window that any member has. A shorter one refuses

@@ -68,7 +68,7 @@ type Report struct {
 	RequestRate int64
 	// CPUPercent is the recent use of the node's cores, from 0 to 100.
 	CPUPercent int64
-	// SizeCutoff is the retention cutoff that the node's disk limit needs, or 0.
+	// SizeCutoff is the retention cutoff that the node's disk limit needs, NearSizeLimit, or 0.
 	SizeCutoff int64
 	// Retention and Lateness are the node's settings, in milliseconds.
 	Retention, Lateness int64

@@ -36,6 +36,9 @@ type Opened struct {
 	// RetentionLag is the part of a jump of the watermark that retention has not counted yet. Only
 	// the coordinator needs it, so directives omit it.
 	RetentionLag int64 `json:",omitempty"`
+	// Retention is the longest setting of any member, in milliseconds, or 0 if that is unknown. It is
+	// set from topology.ClusterVersion2 on. Directives omit it.
+	Retention int64 `json:",omitempty"`
 }
 
 // Published is an epoch that queries may read.

@@ -1,0 +1,82 @@
+package epoch
+
+import (
+	"slices"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+// Durations in milliseconds.
+const (
+	// minRetention is the span that a size limit never deletes.
+	minRetention = 3_600_000
+	// maxRetentionStep is the longest step of the watermark that retention follows at once.
+	maxRetentionStep = 3_600_000
+	// minCutoffDecrease keeps a clock that is slewed from lowering the cutoff, which invalidates all tiles.
+	minCutoffDecrease = 60_000
+)
+
+// NearSizeLimit is the Report.SizeCutoff of a node that needs no expiry, but has no room for more history.
+const NearSizeLimit = 1
+
+// setRetention sets the retention fields of the next epoch, whose other fields are set.
+func (d *Driver) setRetention(next *metadata.Opened, now int64) {
+	next.RetentionCutoff, next.RetentionLag = d.opened.RetentionCutoff, d.getRetentionLag(next.Watermark, now)
+	retention, isKnown := d.getLongestRetention()
+	hasVersion2 := d.catalog.GetClusterVersion() >= topology.ClusterVersion2
+	if isKnown && hasVersion2 {
+		next.Retention = retention
+	}
+	if d.calibratedRound == 0 {
+		return
+	}
+	// An import into a new cluster precedes the first watermark, and only the size limit applies to it.
+	newest, minSpan := d.getClock(now), next.Lateness+topology.LookbackDelta
+	var cutoff int64
+	if next.Watermark != 0 {
+		newest = next.Watermark
+		if isKnown {
+			cutoff = max(min(newest-next.RetentionLag, d.getClock(now))-max(retention, minSpan), 0)
+		}
+	}
+	if d.sizeCutoff > NearSizeLimit {
+		cutoff = max(cutoff, min(d.sizeCutoff, newest-max(minRetention, minSpan)))
+	}
+	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && hasVersion2 && d.canLowerCutoff(now)) {
+		next.RetentionCutoff = cutoff
+	}
+}
+
+// canLowerCutoff reports whether the cluster may accept samples before the current cutoff again.
+// Each partition deletes what its own last cutoff has hidden, so all must have the same one.
+func (d *Driver) canLowerCutoff(now int64) bool {
+	lacksBarrier := func(group groupState) bool { return group.barrier < d.opened.Number }
+	mayBeFull := func(m *member) bool { return m.report.SizeCutoff != 0 || (m.report.Round == 0 && !m.isDead(now)) }
+	return !slices.ContainsFunc(d.groups[1:], lacksBarrier) && !slices.ContainsFunc(d.memberList, mayBeFull)
+}
+
+// getRetentionLag returns the RetentionLag of the next epoch. A long downtime and a wrong clock look
+// alike, and a deletion cannot be undone, so after a jump of the watermark the cutoff catches up at
+// twice the rate of the monotonic clock. The skipped span holds no samples, so that costs no space.
+func (d *Driver) getRetentionLag(nextWatermark, now int64) int64 {
+	elapsed := now - max(d.openedAt, d.startedAt)
+	lag := d.opened.RetentionLag + nextWatermark - d.opened.Watermark - 2*elapsed
+	if d.opened.LiveWatermark == 0 || lag <= maxRetentionStep {
+		return 0
+	}
+	return lag
+}
+
+// getLongestRetention returns the longest retention of any member. One that has not reported in
+// this term counts with the committed retention. If there is none, the result is unknown.
+func (d *Driver) getLongestRetention() (retention int64, isKnown bool) {
+	retention, isKnown = d.config.Retention.Milliseconds(), true
+	for _, member := range d.memberList {
+		retention = max(retention, member.report.Retention)
+		if member.report.Round == 0 {
+			retention, isKnown = max(retention, d.opened.Retention), d.opened.Retention != 0
+		}
+	}
+	return retention, isKnown
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"panedb/internal/store/mapped"
+)
+
+// ageSampleCount is the number of timestamps that describe how the bytes of a block are distributed in time.
+const ageSampleCount = 512
+
+// CutoffForSize returns the retention cutoff that would reduce the files of stores to maxBytes in
+// total, or math.MinInt64 if they are within it. It never gives up samples within the lateness
+// window, so that writes keep being accepted.
+func CutoffForSize(stores []*Store, maxBytes int64) int64 {
+	type storedBlock struct {
+		*block
+		store *Store
+		view  *view
+	}
+	var blocks []storedBlock
+	excessBytes, maxCutoff := -maxBytes, int64(math.MinInt64)
+	for _, s := range stores {
+		current := s.acquireView()
+		defer current.release()
+		watermark := s.LastBarrier().Watermark
+		for _, file := range current.listFiles() {
+			excessBytes += file.file.Size()
+		}
+		for _, b := range current.blocks {
+			blocks = append(blocks, storedBlock{b, s, current})
+		}
+		if len(current.blocks) > 0 {
+			// An import into a new cluster precedes the first watermark.
+			maxCutoff = max(maxCutoff, cmp.Or(watermark, current.blocks[len(current.blocks)-1].maxTime)-s.lateness.Load())
+		}
+	}
+	parts := make([]timedBytes, len(blocks))
+	for index, b := range blocks {
+		parts[index] = timedBytes{b.maxTime, float64(b.file.Size())}
+	}
+	// Whole blocks expire without a rewrite, which is preferred if that costs at most a quarter of maxBytes more.
+	maxCutoff = min(maxCutoff, findCutoff(parts, excessBytes))
+	blocks = slices.DeleteFunc(blocks, func(b storedBlock) bool { return b.minTime >= maxCutoff })
+	var affectedBytes int64
+	for _, b := range blocks {
+		affectedBytes += b.file.Size()
+	}
+	if affectedBytes <= max(excessBytes, 0)+maxBytes/4 {
+		return maxCutoff
+	}
+	parts = parts[:0]
+	for _, b := range blocks {
+		samples := b.store.getAgeSamples(b.view, b.block)
+		for _, timestamp := range samples {
+			parts = append(parts, timedBytes{max(timestamp, getTrimTime(samples)), float64(b.file.Size()) / ageSampleCount})
+		}
+	}
+	return min(maxCutoff, findCutoff(parts, excessBytes))
+}
+
+// timedBytes is disk space that a cutoff after timestamp frees.
+type timedBytes struct {
+	timestamp int64
+	size      float64
+}
+
+// findCutoff returns the lowest cutoff that frees excessBytes, or else all of parts. It sorts parts.
+func findCutoff(parts []timedBytes, excessBytes int64) int64 {
+	slices.SortFunc(parts, func(a, b timedBytes) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	cutoff := int64(math.MinInt64)
+	for remaining := float64(excessBytes); remaining > 0 && len(parts) > 0; parts = parts[1:] {
+		remaining, cutoff = remaining-parts[0].size, parts[0].timestamp+1
+	}
+	return cutoff
+}
+
+// getAgeSamples returns ageSampleCount ascending timestamps of b, each of which stands for an equal part of
+// its bytes. It returns nil if b is damaged. An imported block can span years, and unevenly.
+func (s *Store) getAgeSamples(current *view, b *block) []int64 {
+	if cached := b.ageSamples.Load(); cached != nil {
+		return *cached
+	}
+	defer s.guardFaults(current).finish(nil)
+	getSize := func(run rowRun) int64 { return int64(run.valuesEnd-run.valuesStart) + int64(run.rowCount) }
+	var totalSize, visitedSize int64
+	b.visitRuns(0, b.rowCount, func(run rowRun) { totalSize += getSize(run) })
+	samples := make([]int64, 0, ageSampleCount)
+	reader, cursor := &scanner{minTime: minTimestamp, maxTime: math.MaxInt64}, blockCursor{block: b, timelinePages: mapped.NewCursor(&b.timelines)}
+	var window timelineWindow
+	b.visitRuns(0, b.rowCount, func(run rowRun) {
+		visitedSize += getSize(run)
+		for int64(len(samples)) < ageSampleCount*visitedSize/totalSize {
+			if len(samples) == 0 || window.key != uint64(run.timeline) {
+				cursor.loadWindow(reader, &window, run.timeline)
+			}
+			// Multiples of the golden ratio are evenly spread over the timeline, whatever their number.
+			fraction := uint64(len(samples)+1) * hashMultiplier >> 32
+			samples = append(samples, window.timestamps[fraction*uint64(len(window.timestamps))>>32])
+		}
+	})
+	slices.Sort(samples)
+	b.ageSamples.Store(&samples)
+	return samples
+}
