@@ -19,6 +19,8 @@ const (
 	// window, a rate is too low, and a rule on it can hold for every host.
 	historyAge       = 2 * time.Minute
 	maxHistoryAlerts = 10_000
+	// The labels that the templates of one step expand to may take 1/labelMemoryDivisor of Config.MemoryLimit.
+	labelMemoryDivisor = 16
 	// batchesPerBudget gives the rows of one batch as a fraction of the alert budget.
 	batchesPerBudget = 2
 )
@@ -74,3 +76,17 @@ func (a *admission) addAlerts(count int) {
 	defer a.mutex.Unlock()
 	a.activeCount += count
 }
+
+// backlog is the size of one kind of output of a node's rules that waits to be delivered or written.
+type backlog struct{ total, limit, share int64 }
+
+func measureBacklog(limit int, states map[string]*alertRule, count func(*alertRule) int64) backlog {
+	measured := backlog{limit: int64(limit), share: int64(limit / max(1, len(states)))}
+	for _, state := range states {
+		measured.total += count(state)
+	}
+	return measured
+}
+
+// isExceededBy reports whether the backlog is over its limit, and a rule with count elements over its even share.
+func (b backlog) isExceededBy(count int64) bool { return b.total > b.limit && count > b.share }

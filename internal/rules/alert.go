@@ -71,14 +71,10 @@ type alert struct {
 	isOrdered         bool
 }
 
-func (a *alert) getSample() promql.Sample {
-	return promql.Sample{Metric: a.source.Value(), T: a.seenAt, F: a.value, H: a.histogram}
-}
-
 // alertRule is the state of one alert rule on its evaluating node.
 type alertRule struct {
 	// mutex guards the fields and the alerts. Only the evaluator changes the fields
-	// before changes, so it reads them without it.
+	// before external, so it reads them without it.
 	mutex sync.Mutex
 	rule  *rule
 	// isRestored is false until the saved state has been read.
@@ -113,21 +109,22 @@ type alertRule struct {
 	// isolatedGroup is nil for a rule of the main group.
 	isolatedGroup *ruleGroup
 
-	// changes holds the starts and ends of firing that no sender has been given, in order.
-	changes []alert
-	// recentEnds holds the ends that were given to the senders, for resolvedResendPeriod.
-	recentEnds map[serieskey.Hash]*alert
+	// external is the external labels with which the firing alerts were sent.
+	external labelSet
+	outbox   outbox
+	// recentEnds holds the ends of the last resolvedResendPeriod, unless their alerts have fired again.
+	recentEnds map[serieskey.Hash]*change
 	resendAt   time.Time
-	// queuedChangeCount is the number of changes in the senders' queues.
-	queuedChangeCount atomic.Int64
+	// isKnownEmpty reports that the node has had the rule since before the first watermark, so it has no saved state.
+	isKnownEmpty atomic.Bool
 	// isRetired is set by the fence.
 	isRetired atomic.Bool
 }
 
 func newAlertRule(definition *rule) *alertRule {
 	return &alertRule{
-		rule: definition, rowCount: -1,
-		active: map[serieskey.Hash]*alert{}, recentEnds: map[serieskey.Hash]*alert{},
+		rule: definition, rowCount: -1, external: unique.Make(labels.EmptyLabels()), outbox: outbox{cursors: map[string]*laneCursors{}},
+		active: map[serieskey.Hash]*alert{}, recentEnds: map[serieskey.Hash]*change{},
 	}
 }
 
@@ -164,34 +161,36 @@ func (a *alert) setObservation(observed observation, stepTime int64) {
 }
 
 // identifyAlerts sets the alert of each observation that has none, from its expanded labels.
-func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, templates *expander) error {
+// It fails if those are over maxBytes in all.
+func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, templates *expander, maxBytes int64) error {
 	var unknown []*observation
-	var samples []promql.Sample
+	var buffer []byte
+	var added labelSet
+	var addedBytes int64
+	builder := labels.NewBuilder(labels.EmptyLabels())
 	for i := range observations {
-		if observed := &observations[i]; observed.alert == nil {
-			unknown = append(unknown, observed)
-			samples = append(samples, promql.Sample{Metric: observed.source, T: stepTime, F: observed.value, H: observed.histogram})
+		observed := &observations[i]
+		if observed.alert != nil {
+			continue
+		}
+		expanded := templates.expand(r.rule, r.rule.alertLabelTemplates, promql.Sample{Metric: observed.source, T: stepTime, F: observed.value, H: observed.histogram})
+		if templates.transientErr != nil && r.rule.hasVolatileLabels {
+			return templates.transientErr
+		}
+		if len(unknown) == 0 || !labels.Equal(expanded, added.Value()) {
+			added, addedBytes = unique.Make(expanded), addedBytes+int64(expanded.ByteSize())
+		}
+		if addedBytes > maxBytes {
+			return errAlertLimit.Errorf("the label templates of %d alerts expand to over %d bytes; shorten them, or raise --memory-limit", len(unknown)+1, maxBytes)
+		}
+		key := hashLabels(loadAlertLabels(builder, observed.source, added).Labels(), &buffer)
+		observed.added, observed.alert, unknown = added, r.active[key], append(unknown, observed)
+		if observed.alert == nil {
+			observed.alert = &alert{key: key}
 		}
 	}
 	if len(unknown) == 0 {
 		return nil
-	}
-	var buffer []byte
-	var added labelSet
-	builder, expanded := labels.NewBuilder(labels.EmptyLabels()), templates.expand(r.rule.Name, r.rule.alertLabelTemplates, samples, stepTime+r.rule.QueryOffset.Milliseconds())
-	if templates.transientErr != nil && r.rule.hasVolatileLabels {
-		return templates.transientErr
-	}
-	for i, observed := range unknown {
-		if i == 0 || !labels.Equal(expanded[i], expanded[i-1]) {
-			added = unique.Make(expanded[i])
-		}
-		observed.added = added
-		key := hashLabels(loadAlertLabels(builder, observed.source, added).Labels(), &buffer)
-		observed.alert = r.active[key]
-		if observed.alert == nil {
-			observed.alert = &alert{key: key}
-		}
 	}
 	return checkDistinct(observations, unknown)
 }

@@ -389,14 +389,11 @@ func listHostSamples(count int) []promql.Sample {
 
 func BenchmarkExpand(b *testing.B) {
 	templates, samples := map[string]string{"summary": "{{ $labels.instance }} is at {{ $value | humanize }}"}, listHostSamples(60_000)
-	for _, batchSize := range []int{1, len(samples)} {
-		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
-			for b.Loop() {
-				for batch := range slices.Chunk(samples, batchSize) {
-					(&expander{ctx: b.Context()}).expand("High", templates, batch, 0)
-				}
-			}
-		})
+	for b.Loop() {
+		expanding := &expander{ctx: b.Context(), maxOutputBytes: maxTemplateBytes}
+		for _, sample := range samples {
+			expanding.expand(&rule{}, templates, sample)
+		}
 	}
 }
 
@@ -413,7 +410,7 @@ func BenchmarkStep(b *testing.B) {
 	applyPane := func() {
 		result.Steps.Start += pane
 		observations = state.appendObservations(observations[:0], result, 0)
-		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context()}))
+		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context(), maxOutputBytes: maxTemplateBytes}, 1<<30))
 		state.applyStep(result.Steps.Start, observations, lag)
 		state.finishStep(result.Steps.Start, nil)
 	}

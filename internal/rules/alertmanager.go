@@ -10,21 +10,22 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/strutil"
 	"golang.org/x/time/rate"
-
-	"panedb/internal/retry"
 )
 
 const (
 	alertsPath = "/api/v2/alerts"
-	// maxRequestAlerts and maxRequestBytes bound one request to Alertmanager.
+	// maxRequestAlerts and maxRequestBytes bound a request of several alerts to Alertmanager.
 	maxRequestAlerts = 1000
 	maxRequestBytes  = 1 << 20
 	requestTimeout   = 30 * time.Second
+	// shortAnnotationBytes bounds each annotation of an alert that was refused with its full ones.
+	shortAnnotationBytes = 1024
 	// laneCount is the number of concurrent requests to one Alertmanager.
 	laneCount = 4
 )
@@ -49,15 +50,27 @@ func ParseHTTPURL(text string) (*url.URL, error) {
 
 // sender delivers notifications to one Alertmanager, and retries until they expire.
 type sender struct {
-	service    *Service
-	endpoint   *url.URL
+	service  *Service
+	endpoint *url.URL
+	// name is endpoint without its password.
+	name       string
 	stop       context.CancelFunc
 	logLimiter rate.Sometimes
+	// isFailing reports that the last request got no answer, or one that asks for a retry.
+	isFailing atomic.Bool
 	// An alert always takes the same lane, so its notifications stay in order.
 	lanes [laneCount]lane
 }
 
-// getSenders returns one running sender for each configured Alertmanager. A
+func (s *Service) newSender(endpoint *url.URL) *sender {
+	created := &sender{service: s, endpoint: endpoint, name: endpoint.Redacted(), logLimiter: rate.Sometimes{Interval: resendInterval}}
+	for i := range created.lanes {
+		created.lanes[i] = lane{sender: created, index: uint64(i), wake: make(chan struct{}, 1), alertLimit: maxRequestAlerts}
+	}
+	return created
+}
+
+// getSenders returns one running sender for each configured Alertmanager, by name. A
 // node without --alertmanager-url uses those of the node that loaded the rules.
 func (s *Service) getSenders() map[string]*sender {
 	addresses := s.config.AlertmanagerURLs
@@ -71,32 +84,29 @@ func (s *Service) getSenders() map[string]*sender {
 		return s.senders
 	}
 	for _, previous := range s.senders {
-		previous.stop()
+		previous.stop() // Its successor continues from the cursors in the rules' outboxes.
+		s.metrics.queuedNotifications.DeleteLabelValues(previous.name)
 	}
 	s.senders, s.sendersKey = map[string]*sender{}, key
 	for _, address := range addresses {
-		if base, err := ParseHTTPURL(address); err == nil && s.senders[address] == nil {
-			base.Path = strings.TrimSuffix(strings.TrimSuffix(base.Path, "/"), alertsPath) + alertsPath
+		endpoint, err := ParseHTTPURL(address)
+		if err != nil {
+			continue
+		}
+		endpoint.Path = strings.TrimSuffix(strings.TrimSuffix(endpoint.Path, "/"), alertsPath) + alertsPath
+		if added := s.newSender(endpoint); s.senders[added.name] == nil {
 			ctx, stop := context.WithCancel(s.ctx)
-			added := &sender{service: s, endpoint: base, stop: stop, logLimiter: rate.Sometimes{Interval: resendInterval}}
+			s.senders[added.name], added.stop = added, stop
 			for i := range added.lanes {
-				added.lanes[i] = lane{sender: added, wake: make(chan struct{}, 1)}
 				s.tasks.Go(func() { added.lanes[i].run(ctx) })
 			}
-			s.senders[address] = added
 		}
 	}
 	return s.senders
 }
 
 func (d *sender) countNotifications(outcome string, count int) {
-	d.service.metrics.notifications.WithLabelValues(d.endpoint.Redacted(), outcome).Add(float64(count))
-}
-
-// payload is the JSON of one alert of a rule.
-type payload struct {
-	state *alertRule
-	json  []byte
+	d.service.metrics.notifications.WithLabelValues(d.name, outcome).Add(float64(count))
 }
 
 // getReportedTime returns the time that Prometheus would report for the step at stepTime.
@@ -104,77 +114,96 @@ func (r *rule) getReportedTime(stepTime int64) time.Time {
 	return time.UnixMilli(stepTime).Add(r.QueryOffset).UTC()
 }
 
-// encodeAlerts returns the JSON of each alert, with fresh annotations.
-func (d *sender) encodeAlerts(ctx context.Context, deliveries []delivery) (payloads []payload) {
-	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity).UTC()
-	for _, sent := range deliveries {
-		generatorURL := strings.TrimSuffix(d.service.externalURL.text, "/") + strutil.TableLinkForExpression(sent.rule.query)
-		for i, annotations := range templates.annotate(sent.rule, sent.alerts, sent.evaluatedAt) {
-			current := &sent.alerts[i]
-			current.load(builder)
-			for name, value := range templates.externalLabels {
-				if builder.Get(name) == "" {
-					builder.Set(name, value)
-				}
-			}
-			posted := postableAlert{builder.Labels(), annotations, sent.rule.getReportedTime(current.firedAt), validUntil, generatorURL}
-			if current.resolvedAt != 0 {
-				posted.EndsAt = sent.rule.getReportedTime(max(current.resolvedAt, current.firedAt))
-			} else if sent.state == d.service.incomplete {
-				posted.EndsAt = validUntil.Add(incompleteAlertValidity - alertValidity)
-			}
-			encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
-			payloads = append(payloads, payload{sent.state, encoded})
+// loadWithExternal resets builder to the labels by which Alertmanager knows an alert.
+func (l alertLabels) loadWithExternal(builder *labels.Builder, external labelSet) *labels.Builder {
+	l.load(builder)
+	external.Value().Range(func(label labels.Label) {
+		if builder.Get(label.Name) == "" {
+			builder.Set(label.Name, label.Value)
 		}
-	}
-	return payloads
-}
-
-// sendDeliveries returns once each alert is accepted, refused, expired or fenced, or ctx ends.
-func (d *sender) sendDeliveries(ctx context.Context, deliveries []delivery) {
-	for payloads := d.encodeAlerts(ctx, deliveries); len(payloads) > 0; {
-		count := 0
-		for size := 0; count < len(payloads) && size < maxRequestBytes; count++ {
-			size += len(payloads[count].json)
-		}
-		d.postWithRetries(ctx, payloads[:count], deliveries[0].expiresAt)
-		payloads = payloads[count:]
-	}
-}
-
-func (d *sender) postWithRetries(ctx context.Context, payloads []payload, expiresAt time.Time) {
-	ctx, cancel := context.WithDeadline(ctx, expiresAt)
-	defer cancel()
-	outcome := "expired"
-	err := retryPolicy.Run(ctx, func() error {
-		d.service.checkFence()
-		payloads = slices.DeleteFunc(payloads, func(queued payload) bool { return queued.state.isRetired.Load() })
-		if len(payloads) == 0 {
-			return nil
-		}
-		body := []byte{'['}
-		for _, queued := range payloads {
-			body = append(append(body, queued.json...), ',')
-		}
-		body[len(body)-1] = ']'
-		status, err := d.post(ctx, body)
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
-		d.logLimiter.Do(func() {
-			d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.endpoint.Redacted(), "alerts", len(payloads), "err", err)
-		})
-		if status == http.StatusBadRequest { // Alertmanager has taken the valid alerts of the request.
-			outcome = "refused"
-			return retry.MarkPermanent(err)
-		}
-		d.countNotifications("retried", len(payloads))
-		return err
 	})
-	if err == nil {
-		outcome = "sent"
+	return builder
+}
+
+// encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.
+func (d *sender) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
+	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity).UTC()
+	templates.maxOutputBytes = maxAnnotationBytes
+	var generatorURL string
+	for body = []byte{'['}; count < len(batch); count++ {
+		sent := &batch[count]
+		if count == 0 || sent.rule != batch[count-1].rule {
+			generatorURL = strings.TrimSuffix(d.service.externalURL.text, "/") + strutil.TableLinkForExpression(sent.rule.query)
+		}
+		posted := postableAlert{
+			sent.loadWithExternal(builder, sent.external).Labels(), templates.annotate(sent.rule, &sent.alert),
+			sent.rule.getReportedTime(sent.firedAt), validUntil, generatorURL,
+		}
+		if sent.resolvedAt != 0 {
+			posted.EndsAt = sent.rule.getReportedTime(max(sent.resolvedAt, sent.firedAt))
+		} else if sent.state == d.service.incomplete {
+			posted.EndsAt = validUntil.Add(incompleteAlertValidity - alertValidity)
+		}
+		encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
+		if count > 0 && len(body)+len(encoded)+1 > maxRequestBytes {
+			break
+		}
+		body = append(append(body, encoded...), ',')
 	}
-	d.countNotifications(outcome, len(payloads))
+	body[len(body)-1] = ']'
+	return body, count
+}
+
+// isContentRefused reports a refusal of a whole request that can be due to its size or to one of its alerts.
+func isContentRefused(status int) bool {
+	return status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
+}
+
+// sendRequest posts the first alerts of batch. It returns how many of them were accepted or
+// refused for good, and an error if the next request should wait.
+func (d *lane) sendRequest(ctx context.Context, batch []notification) (finishedCount int, err error) {
+	if len(batch) == 0 {
+		return 0, nil
+	}
+	count, status, err := d.postAlerts(ctx, batch, maxTemplateBytes)
+	if count == 1 && isContentRefused(status) {
+		count, status, err = d.postAlerts(ctx, batch[:1], shortAnnotationBytes)
+	}
+	if count == 0 || ctx.Err() != nil {
+		return 0, nil
+	}
+	// With status 400, Alertmanager has taken the valid alerts of the request.
+	isRefused := status == http.StatusBadRequest || count == 1 && isContentRefused(status)
+	d.isFailing.Store(err != nil && !isRefused && !isContentRefused(status))
+	if err == nil {
+		d.alertLimit = min(max(d.alertLimit, 2*count), maxRequestAlerts)
+		d.countNotifications("sent", count)
+		return count, nil
+	}
+	d.logLimiter.Do(func() {
+		d.service.config.Logger.Error("Sending alerts failed", "alertmanager", d.name, "alerts", count, "err", err)
+	})
+	if isRefused {
+		d.countNotifications("refused", count)
+		return count, nil
+	}
+	d.alertLimit = max(1, count/2)
+	d.countNotifications("retried", count)
+	if isContentRefused(status) {
+		return 0, nil
+	}
+	return 0, err
+}
+
+// postAlerts posts the first count alerts of batch. count is 0 if the rule of one of them was retired meanwhile.
+func (d *sender) postAlerts(ctx context.Context, batch []notification, maxAnnotationBytes int) (count, status int, err error) {
+	body, count := d.encodeRequest(ctx, batch, maxAnnotationBytes)
+	d.service.checkFence()
+	if slices.ContainsFunc(batch[:count], func(sent notification) bool { return sent.state.isRetired.Load() }) {
+		return 0, 0, nil
+	}
+	status, err = d.post(ctx, body)
+	return count, status, err
 }
 
 func (d *sender) post(ctx context.Context, body []byte) (status int, err error) {

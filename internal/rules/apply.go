@@ -105,7 +105,7 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 		expectedCount := len(state.active) + growth
 		defer func() { a.admitted.addAlerts(len(state.active) - expectedCount) }()
 	}
-	if err := state.identifyAlerts(observations, stepTime, a.templates); err != nil {
+	if err := state.identifyAlerts(observations, stepTime, a.templates, a.config.MemoryLimit/labelMemoryDivisor); err != nil {
 		return err
 	}
 	state.mutex.Lock()

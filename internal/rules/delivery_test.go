@@ -7,14 +7,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -99,15 +98,6 @@ func TestNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T) {
 	require.Empty(t, node.dispatch(), "delivered changes are not sent again")
 }
 
-func listFiringAlerts(count int) []alert {
-	alerts := make([]alert, count)
-	for i := range alerts {
-		alerts[i] = *newAlertWithLabels(labels.FromStrings("instance", strconv.Itoa(i)))
-		alerts[i].firedAt, alerts[i].state = startTime, stateFiring
-	}
-	return alerts
-}
-
 func TestSenderRetriesAndDropsNothing(t *testing.T) {
 	const alertCount = 10_000
 	var requestCount, acceptedCount atomic.Int64
@@ -120,50 +110,160 @@ func TestSenderRetriesAndDropsNothing(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	f := newFixture(t, "")
+	f := newFixture(t, formatAlertRule("", ""))
 	f.alertmanagerURL = server.URL + "/prefix/"
-	node, state := f.startNode(), newAlertRule(&rule{})
-	state.changes, state.isRestored = listFiringAlerts(alertCount), true
-	state.dispatch(node.getSenders(), time.Now())
-	node.waitForEmptyQueues()
+	f.writeHosts("load", alertCount, startTime, 2)
+	node := f.startNode()
+	node.advance(startTime)
+	node.dispatch()
 	require.EqualValues(t, alertCount, acceptedCount.Load())
-	require.Zero(t, state.queuedChangeCount.Load())
 }
 
-// newIdleLane returns a lane that sends only when the test calls it.
-func newIdleLane(t *testing.T, node *testNode) *lane {
-	endpoint, err := url.Parse(node.alertmanagerURL)
-	require.NoError(t, err)
-	return &lane{sender: &sender{service: node.Service, endpoint: endpoint}}
+func TestResendOvertakesNoChange(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	f.write("load", "a", startTime, 2)
+	f.write("load", "a", startTime+pane, 0)
+	f.write("load", "a", startTime+2*pane, 2)
+	node := f.startNode()
+	node.advance(startTime)
+	node.dispatch()
+	node.advance(startTime + 2*pane)
+	state := slices.Collect(maps.Values(*node.alertRules.Load()))[0]
+	key := state.ordered[0].key
+	queue := &node.getSender(f.alertmanagerURL).lanes[getLaneIndex(key)]
+	require.Empty(t, state.appendResends(nil, queue, []serieskey.Hash{key}))
+	require.Equal(t, []string{"a from 0 to 1", "a from 2"}, node.dispatchChanges())
+	require.Len(t, state.appendResends(nil, queue, []serieskey.Hash{key}), 1)
 }
 
-func TestChangeOvertakesResendWhichThenHasTheNewState(t *testing.T) {
-	node, state, alerts := newFixture(t, "").startNode(), newAlertRule(&rule{}), listFiringAlerts(2)
-	queue := newIdleLane(t, node)
-	state.active[alerts[0].key], state.active[alerts[1].key] = &alerts[0], &alerts[1]
-	queue.addResend(resend{state, []serieskey.Hash{alerts[0].key, alerts[1].key}})
-	state.changeState(&alerts[1], stateInactive, startTime+pane)
-	change := state.newDelivery()
-	change.alerts = state.takeChanges()
-	queue.addChanges(change)
-	for range 2 {
-		require.True(t, queue.sendNextRequest(t.Context()))
+func TestBodyLimitOfAProxyBlocksNoAlert(t *testing.T) {
+	const hostCount = 4000
+	for _, test := range []struct{ maxBodyBytes, annotationBytes, hostCount, expectedBytes int }{
+		{maxRequestBytes, 1200, hostCount, 1200},
+		{16 << 10, 1200, 100, 1200},
+		{16 << 10, 32 << 10, 10, shortAnnotationBytes + len(truncationMark)},
+	} {
+		f := newFixture(t, formatAlertRule("", "annotations: {text: "+strings.Repeat("x", test.annotationBytes)+"}"))
+		f.getStatus.Store(new(func(body []byte) int {
+			assert.LessOrEqual(t, len(body), maxRequestBytes)
+			if len(body) > test.maxBodyBytes {
+				return http.StatusRequestEntityTooLarge
+			}
+			return http.StatusOK
+		}))
+		f.writeHosts("load", test.hostCount, startTime, 2)
+		node := f.startNode()
+		node.advance(startTime)
+		sent := node.dispatch()
+		require.Len(t, sent, test.hostCount)
+		require.Len(t, sent[0].Annotations.Get("text"), test.expectedBytes)
 	}
-	require.False(t, queue.sendNextRequest(t.Context()))
-	require.Equal(t, []string{"1 from 0 to 1", "0 from 0", "1 from 0 to 1"}, describeSent([]postableAlert{<-node.received, <-node.received, <-node.received}))
 }
 
-func TestFullLaneDropsItsOldestChanges(t *testing.T) {
-	f := newFixture(t, "")
-	f.memoryLimit = laneCount * memoryPerAlert // Two changes for each lane.
-	node, state := f.startNode(), newAlertRule(&rule{})
-	queue, change := newIdleLane(t, node), state.newDelivery()
-	change.alerts = listFiringAlerts(5)
-	queue.addChanges(change)
-	require.True(t, queue.sendNextRequest(t.Context()))
-	require.Equal(t, []string{"3 from 0", "4 from 0"}, describeSent([]postableAlert{<-node.received, <-node.received}))
-	require.Equal(t, 3.0, testutil.ToFloat64(node.metrics.notifications.WithLabelValues(f.alertmanagerURL, "dropped")))
-	require.Zero(t, state.queuedChangeCount.Load())
+func TestRefusedRuleBlocksNoOther(t *testing.T) {
+	for _, status := range []int{http.StatusUnprocessableEntity, http.StatusForbidden} {
+		f := newFixture(t, formatAlertRules("load > 0", "load > 1"))
+		f.getStatus.Store(new(func(body []byte) int {
+			if strings.Contains(string(body), `"R0"`) {
+				return status
+			}
+			return http.StatusOK
+		}))
+		f.writeHosts("load", laneCount, startTime, 2)
+		node := f.startNode()
+		node.advance(startTime)
+		node.dispatchAlerts(node.getClock())
+		for acceptedCount := 0; acceptedCount < laneCount; {
+			if (<-f.received).Labels.Get("alertname") == "R1" {
+				acceptedCount++
+			}
+		}
+	}
+}
+
+// runFlappingRule makes 8 alerts of the first rule change at each step, and one of the second fire at step 1.
+func runFlappingRule(node *testNode, stepCount int64, afterDispatch func()) {
+	for step := range stepCount {
+		node.writeHosts("load", 8, startTime+step*pane, float64(1-step%2))
+		node.write("errors", "a", startTime+step*pane, float64(step))
+		node.advance(startTime + step*pane)
+		node.dispatchAlerts(node.getClock())
+		afterDispatch()
+	}
+}
+
+func TestFullQueueHoldsItsRuleAndDropsNothing(t *testing.T) {
+	const stepCount = 10
+	f := newFixture(t, formatAlertRules("load > 0", "errors == 1"))
+	f.memoryLimit = 10 * memoryPerAlert
+	f.setStatus(http.StatusServiceUnavailable)
+	node := f.startNode()
+	runFlappingRule(node, stepCount, func() {})
+	require.Contains(t, node.getEvaluation("R0").LastError, "Alertmanager has not accepted 24 starts and ends")
+	require.Equal(t, "ok", node.getEvaluation("R1").Health)
+	f.advanceClock(2 * alertValidity)
+	f.setStatus(http.StatusOK)
+	var sent []string
+	for range stepCount {
+		sent = append(sent, node.dispatchChanges()...)
+		node.advance(startTime + (stepCount-1)*pane)
+	}
+	require.Subset(t, sent, []string{"a from 1", "a from 1 to 2"})
+	slices.Sort(sent)
+	require.Len(t, slices.Compact(sent), 8*stepCount+2)
+}
+
+func TestFailingAlertmanagerHoldsNoRuleWhileAnotherWorks(t *testing.T) {
+	const stepCount = 10
+	f, failing := newFixture(t, formatAlertRules("load > 0", "errors == 1")), newReceiver(t)
+	f.memoryLimit, f.otherAlertmanagerURLs = 10*memoryPerAlert, []string{failing.alertmanagerURL}
+	failing.setStatus(http.StatusServiceUnavailable)
+	node := f.startNode()
+	runFlappingRule(node, stepCount, func() {
+		node.waitForEmptyQueues()
+		require.Eventually(t, node.getSender(failing.alertmanagerURL).isFailing.Load, time.Minute, time.Millisecond)
+	})
+	require.Len(t, slices.Compact(describeSent(node.dispatch())), 8*stepCount+2)
+	failing.setStatus(http.StatusOK)
+	node.waitForSender(failing.alertmanagerURL)
+	require.Subset(t, describeSent(failing.takeReceived()), []string{"a from 1", "a from 1 to 2"}, "a small rule loses nothing")
+}
+
+func TestAddedAlertmanagerDropsNoQueuedChange(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	f.write("load", "a", startTime, 2)
+	f.write("load", "a", startTime+pane, 0)
+	f.setStatus(http.StatusServiceUnavailable)
+	node := f.startNode()
+	node.config.AlertmanagerURLs = nil
+	node.advance(startTime)
+	node.advance(startTime + pane)
+	node.dispatchAlerts(node.getClock())
+	f.otherAlertmanagerURLs = []string{newReceiver(t).alertmanagerURL}
+	require.NoError(t, f.startNode().Reload(t.Context()))
+	require.Len(t, node.getSenders(), 2)
+	f.setStatus(http.StatusOK)
+	require.Subset(t, node.dispatchChanges(), []string{"a from 0", "a from 0 to 1"})
+}
+
+func TestEndsOfARemovedRuleExpire(t *testing.T) {
+	for ruleFile, expected := range map[string][]string{
+		"groups: []": {"a from 0 to 1"},
+		"groups: [{name: renamed, rules: [{alert: High, expr: load > 5}]}]": nil,
+	} {
+		f := newFixture(t, formatAlertRule("", ""))
+		f.write("load", "a", startTime, 2)
+		node := f.startNode()
+		node.advance(startTime)
+		f.writeRules(ruleFile)
+		require.NoError(t, node.Reload(t.Context()))
+		node.advance(startTime + pane)
+		require.Equal(t, []string{"a from 0", "a from 0 to 1"}, node.dispatchChanges())
+		node.advance(startTime + 10*pane)
+		require.Equal(t, expected, describeSent(node.dispatch()))
+		node.advance(startTime + 2*pane + resolvedResendPeriod)
+		require.Empty(t, node.dispatch())
+	}
 }
 
 // While a node is cut off, another evaluates its rule. The alert of host a resolves and fires
@@ -206,4 +306,13 @@ func TestNextEvaluatorRepeatsNoDeliveredChange(t *testing.T) {
 	node = f.startNode()
 	node.advance(startTime + 2*pane)
 	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()))
+}
+
+func listFiringAlerts(count int) []alert {
+	alerts := make([]alert, count)
+	for i := range alerts {
+		alerts[i] = *newAlertWithLabels(labels.FromStrings("instance", strconv.Itoa(i)))
+		alerts[i].firedAt, alerts[i].state = startTime, stateFiring
+	}
+	return alerts
 }

@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"unique"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
 )
@@ -35,6 +38,9 @@ func (s *Service) runDispatcher(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			for _, target := range s.getSenders() {
+				s.metrics.queuedNotifications.WithLabelValues(target.name).Set(float64(target.countQueued(s.listDispatchedRules())))
+			}
 		case <-s.dispatchRequests:
 		}
 		now := s.getClock()
@@ -43,44 +49,89 @@ func (s *Service) runDispatcher(ctx context.Context) {
 	}
 }
 
+func (s *Service) listDispatchedRules() []*alertRule {
+	return append(slices.Collect(maps.Values(*s.alertRules.Load())), s.incomplete)
+}
+
+// dispatchRound is what one call of dispatchAlerts knows about all rules.
+type dispatchRound struct {
+	senders   map[string]*sender
+	rules     *ruleSet
+	backlog   backlog
+	watermark int64
+	now       time.Time
+}
+
 func (s *Service) dispatchAlerts(now time.Time) {
+	s.incomplete.setExternalLabels(s.getExternalLabels())
 	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
-	senders := s.getSenders()
-	for _, state := range append(slices.Collect(maps.Values(*s.alertRules.Load())), s.incomplete) {
-		state.dispatch(senders, now)
+	round := dispatchRound{s.getSenders(), s.getRuleSet(), s.measureChangeBacklog(), s.progress.getWatermark(), now}
+	for _, state := range s.listDispatchedRules() {
+		state.dispatch(round)
 	}
 }
 
-// dispatch gives the senders the rule's changes, and the resends that are due.
-// It does so under the mutex, which keeps the changes of concurrent calls in order.
-func (r *alertRule) dispatch(senders map[string]*sender, now time.Time) {
+// measureChangeBacklog allows a start and an end of every alert of a node that is at its alert budget.
+func (s *Service) measureChangeBacklog() backlog {
+	return measureBacklog(2*s.alertBudget, *s.alertRules.Load(), (*alertRule).countChanges)
+}
+
+func (s *Service) getExternalLabels() labelSet {
+	return unique.Make(labels.FromMap(s.getRuleSet().ExternalLabels))
+}
+
+// setExternalLabels ends the firing alerts under the labels that Alertmanager has, and starts them under the new ones.
+func (r *alertRule) setExternalLabels(external labelSet) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.external
+	if external == previous {
+		return
+	}
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for _, current := range r.active {
+		if current.state == stateFiring && !labels.Equal(current.loadWithExternal(builder, previous).Labels(), current.loadWithExternal(builder, external).Labels()) {
+			r.external = previous
+			r.addChange(current.endAt(max(r.evaluatedAt, r.restoredAt)))
+			r.external = external
+			r.addChange(*current)
+		}
+	}
+	r.external = external
+}
+
+// dispatch tells the senders of the rule's changes, and gives them the resends that are due.
+func (r *alertRule) dispatch(round dispatchRound) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isRetired.Load() || !r.isRestored {
 		return
-	} else if r.evaluatedAt < r.restoredAt && now.Before(r.resendAt) {
+	} else if r.evaluatedAt < r.restoredAt && round.now.Before(r.resendAt) {
 		return // The restored alerts have no values yet.
 	}
-	changes := r.takeChanges()
+	r.outbox.releasedSequence = r.outbox.getNextSequence()
+	r.outbox.trim(round.senders, round.backlog.isExceededBy(int64(len(r.outbox.changes))), round.now)
 	var resends []serieskey.Hash
-	if r.takeResendTurn(now) && len(senders) > 0 {
-		resends = r.listResends(changes)
+	if r.takeResendTurn(round.now) {
+		r.expireEnds(round)
+		resends = r.listResends(round.senders)
 	}
-	for _, target := range senders {
-		target.enqueue(r, changes, resends)
+	for _, target := range round.senders {
+		target.enqueue(r, resends)
 	}
 }
 
-// takeChanges requires the mutex.
-func (r *alertRule) takeChanges() (changes []alert) {
-	for _, change := range r.changes {
-		delete(r.recentEnds, change.key)
-		if change.resolvedAt != 0 {
-			r.recentEnds[change.key] = new(change)
+// expireEnds requires the mutex. A removed rule has no further steps, and
+// its ends would resolve the alerts of a current rule with its name.
+func (r *alertRule) expireEnds(round dispatchRound) {
+	eventTime := r.evaluatedAt
+	if r.rule.Until != 0 && len(r.recentEnds) > 0 {
+		eventTime = round.watermark - r.rule.QueryOffset.Milliseconds()
+		if slices.ContainsFunc(round.rules.rules, func(current *rule) bool { return !current.IsRecording && current.Name == r.rule.Name }) {
+			clear(r.recentEnds)
 		}
 	}
-	changes, r.changes = r.changes, nil
-	return changes
+	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *change) bool { return eventTime-ended.resolvedAt > resolvedResendPeriod })
 }
 
 // takeResendTurn returns true once in each resendInterval. It requires the mutex.
@@ -93,48 +144,40 @@ func (r *alertRule) takeResendTurn(now time.Time) bool {
 	default:
 		r.resendAt = now.Add(resendInterval)
 	}
-	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *alert) bool {
-		return r.evaluatedAt-ended.resolvedAt > resolvedResendPeriod
-	})
 	return true
 }
 
-// listResends returns the alerts that are firing or have recently ended, except those
-// among changes. It requires the mutex.
-func (r *alertRule) listResends(changes []alert) (keys []serieskey.Hash) {
+// listResends returns the alerts that are firing or have recently ended, except those with a
+// change that no sender has finished. It requires the mutex.
+func (r *alertRule) listResends(senders map[string]*sender) (keys []serieskey.Hash) {
+	if len(senders) == 0 {
+		return nil
+	}
 	for key, current := range r.active {
 		if current.state == stateFiring {
 			keys = append(keys, key)
 		}
 	}
 	keys = slices.AppendSeq(keys, maps.Keys(r.recentEnds))
-	isChanged := make(map[serieskey.Hash]bool, len(changes))
-	for _, change := range changes {
-		isChanged[change.key] = true
-	}
-	return slices.DeleteFunc(keys, func(key serieskey.Hash) bool { return isChanged[key] })
-}
-
-// copyAlerts returns the present state of the alerts with keys that are firing or have recently ended.
-func (r *alertRule) copyAlerts(keys []serieskey.Hash) delivery {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	copied := r.newDelivery()
-	for _, key := range keys {
-		if current := r.active[key]; current != nil && current.state == stateFiring {
-			copied.alerts = append(copied.alerts, *current)
-		} else if ended := r.recentEnds[key]; ended != nil {
-			copied.alerts = append(copied.alerts, *ended)
+	var finished laneCursors
+	for _, target := range senders {
+		for i, cursor := range r.outbox.getCursors(target) {
+			finished[i] = max(finished[i], cursor)
 		}
 	}
-	return copied
+	isChanged := map[serieskey.Hash]bool{}
+	for sequence := finished.getMin(); sequence < r.outbox.getNextSequence(); sequence++ {
+		key := r.outbox.getChange(sequence).key
+		isChanged[key] = sequence >= finished[getLaneIndex(key)]
+	}
+	return slices.DeleteFunc(keys, func(key serieskey.Hash) bool { return isChanged[key] })
 }
 
 // updateDeliveredThrough notes that nothing is undelivered, if so. The evaluator calls it between steps.
 func (r *alertRule) updateDeliveredThrough() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.changes) == 0 && r.queuedChangeCount.Load() == 0 {
+	if len(r.outbox.changes) == 0 {
 		r.deliveredThrough = max(r.evaluatedAt, r.restoredAt)
 	}
 }

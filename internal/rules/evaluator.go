@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -45,6 +46,8 @@ type evaluator struct {
 	backgroundRuns sync.WaitGroup
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
+	// changeBacklog is measured before each batch.
+	changeBacklog backlog
 }
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
@@ -62,10 +65,17 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	}
 	states := slices.Collect(maps.Values(e.assignAlertRules()))
 	if published.Watermark == 0 {
+		for _, state := range states {
+			state.isKnownEmpty.Store(true)
+		}
 		return
 	}
 	ctx = withScope(work.WithMeter(ctx, &e.metrics.alertWork), scope{isStrict: true})
 	e.restoreAlertRules(ctx, states)
+	external := e.getExternalLabels()
+	for _, state := range states {
+		state.setExternalLabels(external)
+	}
 	e.resolveEndedRules(states)
 	e.confirmDeliveries(states)
 	hasEvaluated := false
@@ -98,6 +108,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	}
 	e.skipToNewestEpoch(ctx)
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
+	e.changeBacklog = e.measureChangeBacklog()
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {
 		run := e.prepareRun(group, members, admitted)
@@ -149,6 +160,9 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 	steps := state.listDueSteps(e.published.Watermark)
 	through, cause := e.getStepLimit(state)
+	if count := state.countChanges(); e.changeBacklog.isExceededBy(count) {
+		through, cause = max(state.evaluatedAt, state.restoredAt), fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", count)
+	}
 	if through >= steps.End() {
 		cause = ""
 	} else {
@@ -203,6 +217,7 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 		state := previous[id]
 		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)
+			state.external = e.getExternalLabels()
 		} else if state.rule != definition && !state.isRunning() {
 			state.replaceRule(definition)
 		}

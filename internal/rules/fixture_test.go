@@ -4,21 +4,24 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/ingest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -55,27 +58,67 @@ type fixture struct {
 	storeMutex sync.Mutex
 	outcomes   map[store.Outcome]int
 
+	*receiver
+	// otherAlertmanagerURLs follow that of receiver in the nodes' configuration.
+	otherAlertmanagerURLs []string
+	budget                *budget.Budget
+}
+
+// receiver is an Alertmanager.
+type receiver struct {
 	alertmanagerURL string
 	received        chan postableAlert
+	// getStatus, if set, decides on a request by its body. Only status 200 accepts the alerts.
+	getStatus atomic.Pointer[func(body []byte) int]
+}
+
+func newReceiver(t testing.TB) *receiver {
+	created := &receiver{received: make(chan postableAlert, 20_000)}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return // The sender has stopped.
+		}
+		if getStatus := created.getStatus.Load(); getStatus != nil {
+			if status := (*getStatus)(body); status != http.StatusOK {
+				w.WriteHeader(status)
+				return
+			}
+		}
+		var alerts []postableAlert
+		assert.NoError(t, json.Unmarshal(body, &alerts))
+		for _, alert := range alerts {
+			created.received <- alert
+		}
+	}))
+	t.Cleanup(server.Close)
+	created.alertmanagerURL = server.URL
+	return created
+}
+
+func (r *receiver) setStatus(status int) {
+	r.getStatus.Store(new(func([]byte) int { return status }))
+}
+
+// takeReceived returns the accepted alerts, except the node's own, by labels and then in order of arrival.
+func (r *receiver) takeReceived() (sent []postableAlert) {
+	for len(r.received) > 0 {
+		if alert := <-r.received; alert.Labels.Get("alertname") != IncompleteAlertName {
+			sent = append(sent, alert)
+		}
+	}
+	slices.SortStableFunc(sent, func(a, b postableAlert) int { return labels.Compare(a.Labels, b.Labels) })
+	return sent
 }
 
 func newFixture(t testing.TB, ruleFile string) *fixture {
 	f := &fixture{
 		Cluster:     querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 4}),
 		memoryLimit: 4 << 30,
-		t:           t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, received: make(chan postableAlert, 100_000),
+		t:           t, path: filepath.Join(t.TempDir(), "rules.yaml"), outcomes: map[store.Outcome]int{}, receiver: newReceiver(t),
 	}
 	f.writeRules(ruleFile)
 	f.clock.Store(startTime)
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var alerts []postableAlert
-		assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts))
-		for _, alert := range alerts {
-			f.received <- alert
-		}
-	}))
-	t.Cleanup(server.Close)
-	f.alertmanagerURL = server.URL
 	return f
 }
 
@@ -154,6 +197,13 @@ func (f *fixture) write(metric, instance string, timestamp int64, value float64)
 	require.Equal(f.t, store.Saved, f.Cluster.Append(labels.FromStrings("__name__", metric, "instance", instance), timestamp, value))
 }
 
+// writeHosts saves a raw sample of each of the hosts 0 to hostCount-1.
+func (f *fixture) writeHosts(metric string, hostCount int, timestamp int64, value float64) {
+	for host := range hostCount {
+		f.write(metric, strconv.Itoa(host), timestamp, value)
+	}
+}
+
 type switchedSummaries struct {
 	query.Summaries
 	isUnavailable *atomic.Bool
@@ -179,7 +229,8 @@ func (f *fixture) startNode() *testNode { return f.startNodeWith(f.t.TempDir(), 
 func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode {
 	config := f.NewConfig(0)
 	service, err := New(Config{
-		Patterns: patterns, AlertmanagerURLs: []string{f.alertmanagerURL}, ExternalURL: "http://panedb.test", Directory: directory, MemoryLimit: f.memoryLimit,
+		Patterns: patterns, AlertmanagerURLs: append([]string{f.alertmanagerURL}, f.otherAlertmanagerURLs...), Budget: f.budget,
+		ExternalURL: "http://panedb.test", Directory: directory, MemoryLimit: f.memoryLimit,
 		ExternalLabels: f.externalLabels, Cluster: f, Producers: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
 	})
 	require.NoError(f.t, err)
@@ -227,17 +278,18 @@ func (n *testNode) advance(watermark int64) {
 func (n *testNode) dispatch() (sent []postableAlert) {
 	n.dispatchAlerts(n.getClock())
 	n.waitForEmptyQueues()
-	for len(n.received) > 0 {
-		if alert := <-n.received; alert.Labels.Get("alertname") != IncompleteAlertName {
-			sent = append(sent, alert)
-		}
-	}
-	slices.SortStableFunc(sent, func(a, b postableAlert) int { return labels.Compare(a.Labels, b.Labels) })
-	return sent
+	return n.takeReceived()
 }
 
-func (n *testNode) waitForEmptyQueues() {
-	for testutil.ToFloat64(n.metrics.queuedNotifications.WithLabelValues(n.getSenders()[n.alertmanagerURL].endpoint.Redacted())) > 0 {
+// waitForEmptyQueues waits for the first Alertmanager.
+func (n *testNode) waitForEmptyQueues() { n.waitForSender(n.alertmanagerURL) }
+
+func (n *testNode) getSender(url string) *sender {
+	return n.getSenders()[strings.TrimSuffix(url, "/")+alertsPath]
+}
+
+func (n *testNode) waitForSender(url string) {
+	for n.getSender(url).countQueued(n.listDispatchedRules()) > 0 {
 		time.Sleep(100 * time.Microsecond)
 	}
 }
@@ -270,7 +322,9 @@ func (n *testNode) listAlerts() (alerts []Alert) {
 }
 
 func (n *testNode) describeRule(state *alertRule) Evaluation {
-	return state.describe(n.newExpander(n.t.Context()), false, n.getClock(), "")
+	memory := n.statusMemory.NewReservation()
+	defer memory.Close()
+	return state.describe(n.newExpander(n.t.Context()), memory, false, n.getClock(), "")
 }
 
 // getEvaluation returns what the API says about the rule with a name.

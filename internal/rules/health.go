@@ -102,6 +102,12 @@ func (p *progress) observeWatermark(watermark int64, now time.Time) {
 	}
 }
 
+func (p *progress) getWatermark() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.watermark
+}
+
 // restart forgets the watermark after a pause of the process, during which other nodes have evaluated its rules.
 func (p *progress) restart(now time.Time) {
 	p.mutex.Lock()

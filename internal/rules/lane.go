@@ -4,25 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"panedb/internal/serieskey"
 	"panedb/internal/syncutil"
 )
-
-// delivery is alerts of one rule on their way to Alertmanager. They are encoded when they are sent.
-type delivery struct {
-	rule        *rule
-	evaluatedAt int64
-	expiresAt   time.Time
-	alerts      []alert
-	state       *alertRule
-}
-
-// newDelivery requires the mutex.
-func (r *alertRule) newDelivery() delivery {
-	return delivery{state: r, rule: r.rule, evaluatedAt: r.evaluatedAt, expiresAt: time.Now().Add(alertValidity)}
-}
 
 // resend names alerts of one rule. Their state is read when they are sent, so
 // that it is never older than a change that has overtaken them.
@@ -31,38 +17,36 @@ type resend struct {
 	keys  []serieskey.Hash
 }
 
-// lane is a queue with one request in flight. It sends every change, in order and
-// ahead of any resend.
+// lane has one request in flight. It sends the changes of each rule in order and ahead of
+// resends. Rules take turns, so that neither a large nor a refused one holds the others.
 type lane struct {
 	*sender
-	wake chan struct{}
+	index uint64
+	wake  chan struct{}
+	// alertLimit bounds the next request. It halves after a failure, and doubles after a success.
+	alertLimit int
+	// prefersResends is set after a failed request of changes, which must not let firing alerts expire.
+	prefersResends bool
+	// resendCount is the number of keys in resends and in flight.
+	resendCount atomic.Int64
 
-	mutex sync.Mutex
-	// changes holds changeCount alerts. Beyond the lane's share of the alert budget the oldest are dropped.
-	changes     []delivery
-	changeCount int
-	// resends has at most one element per rule.
-	resends   []resend
-	isStopped bool
+	// mutex must not be held while that of a rule is taken. Each queue has at most one element per rule.
+	mutex        sync.Mutex
+	changedRules []*alertRule
+	resends      []resend
 }
 
 func getLaneIndex(key serieskey.Hash) uint64 { return key.Lo % laneCount }
 
 // enqueue requires the mutex of state.
-func (d *sender) enqueue(state *alertRule, changes []alert, resends []serieskey.Hash) {
-	var laneChanges [laneCount][]alert
+func (d *sender) enqueue(state *alertRule, resends []serieskey.Hash) {
 	var laneResends [laneCount][]serieskey.Hash
-	for _, change := range changes {
-		laneChanges[getLaneIndex(change.key)] = append(laneChanges[getLaneIndex(change.key)], change)
-	}
 	for _, key := range resends {
 		laneResends[getLaneIndex(key)] = append(laneResends[getLaneIndex(key)], key)
 	}
 	for i := range d.lanes {
-		if len(laneChanges[i]) > 0 {
-			added := state.newDelivery()
-			added.alerts = laneChanges[i]
-			d.lanes[i].addChanges(added)
+		if state.outbox.seekChange(&d.lanes[i]) {
+			d.lanes[i].addChangedRule(state)
 		}
 		if len(laneResends[i]) > 0 {
 			d.lanes[i].addResend(resend{state, laneResends[i]})
@@ -70,110 +54,147 @@ func (d *sender) enqueue(state *alertRule, changes []alert, resends []serieskey.
 	}
 }
 
-// countQueued keeps the gauge current.
-func (d *lane) countQueued(difference int) {
-	d.service.metrics.queuedNotifications.WithLabelValues(d.endpoint.Redacted()).Add(float64(difference))
+// countQueued returns the number of alerts of states that the sender has yet to send.
+func (d *sender) countQueued(states []*alertRule) (count int) {
+	for _, state := range states {
+		state.mutex.Lock()
+		if !state.isRetired.Load() {
+			count += state.outbox.countUnsent(d, state.outbox.releasedSequence)
+		}
+		state.mutex.Unlock()
+	}
+	for i := range d.lanes {
+		count += int(d.lanes[i].resendCount.Load())
+	}
+	return count
 }
 
-func (d *lane) addChanges(added delivery) {
+func (d *lane) addChangedRule(state *alertRule) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isStopped {
-		return
+	if !slices.Contains(d.changedRules, state) {
+		d.changedRules = append(d.changedRules, state)
+		syncutil.Signal(d.wake)
 	}
-	added.state.queuedChangeCount.Add(int64(len(added.alerts)))
-	d.countQueued(len(added.alerts))
-	d.changes, d.changeCount = append(d.changes, added), d.changeCount+len(added.alerts)
-	if excess := d.changeCount - 2*d.service.alertBudget/laneCount; excess > 0 {
-		d.countNotifications("dropped", excess)
-		d.finishChanges(d.takeChanges(excess))
+}
+
+// takeChangedRule returns nil if the queue is empty.
+func (d *lane) takeChangedRule() (state *alertRule) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.changedRules) > 0 {
+		state = d.changedRules[0]
+		d.changedRules = slices.Delete(d.changedRules, 0, 1)
 	}
-	syncutil.Signal(d.wake)
+	return state
+}
+
+// findResend returns the index of the rule's element of resends, or -1. It requires the mutex.
+func (d *lane) findResend(state *alertRule) int {
+	return slices.IndexFunc(d.resends, func(queued resend) bool { return queued.state == state })
 }
 
 // addResend is ignored while the rule's previous resend waits, so that all its alerts get their turn.
 func (d *lane) addResend(added resend) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.isStopped && !slices.ContainsFunc(d.resends, func(queued resend) bool { return queued.state == added.state }) {
+	if d.findResend(added.state) < 0 {
 		d.resends = append(d.resends, added)
-		d.countQueued(len(added.keys))
+		d.resendCount.Add(int64(len(added.keys)))
 		syncutil.Signal(d.wake)
 	}
 }
 
-// takeChanges removes the oldest changes, up to limit. It requires the mutex.
-func (d *lane) takeChanges(limit int) (taken []delivery) {
-	for len(d.changes) > 0 && limit > 0 {
-		first := d.changes[0]
-		count := min(limit, len(first.alerts))
-		first.alerts, d.changes[0].alerts = first.alerts[:count], first.alerts[count:]
-		if len(d.changes[0].alerts) == 0 {
-			d.changes[0], d.changes = delivery{}, d.changes[1:]
-		}
-		taken, limit, d.changeCount = append(taken, first), limit-count, d.changeCount-count
-	}
-	return taken
-}
-
-func (d *lane) finishChanges(finished []delivery) {
-	for _, sent := range finished {
-		sent.state.queuedChangeCount.Add(-int64(len(sent.alerts)))
-		d.countQueued(-len(sent.alerts))
-	}
-}
-
-// takeResends removes the oldest resends, up to limit alerts. It requires the mutex.
-func (d *lane) takeResends(limit int) (taken []resend) {
-	for len(d.resends) > 0 && limit > 0 {
+// takeResends removes up to limit keys from the oldest resends.
+func (d *lane) takeResends(limit int) (taken []resend, keyCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for len(d.resends) > 0 && keyCount < limit {
 		first := d.resends[0]
-		count := min(limit, len(first.keys))
+		count := min(limit-keyCount, len(first.keys))
 		first.keys, d.resends[0].keys = first.keys[:count], first.keys[count:]
 		if len(d.resends[0].keys) == 0 {
-			d.resends[0], d.resends = resend{}, d.resends[1:]
+			d.resends = slices.Delete(d.resends, 0, 1)
 		}
-		taken, limit = append(taken, first), limit-count
+		taken, keyCount = append(taken, first), keyCount+count
 	}
-	return taken
+	return taken, keyCount
 }
 
-func (d *lane) finishResends(finished []resend) {
-	for _, sent := range finished {
-		d.countQueued(-len(sent.keys))
-	}
-}
-
-// sendNextRequest returns false if nothing is queued.
-func (d *lane) sendNextRequest(ctx context.Context) bool {
+// requeueResends puts alerts that were taken and not sent at the end of their rules' resends.
+func (d *lane) requeueResends(unsent []notification) {
 	d.mutex.Lock()
-	changes := d.takeChanges(maxRequestAlerts)
-	var resends []resend
-	if len(changes) == 0 {
-		resends = d.takeResends(maxRequestAlerts)
+	defer d.mutex.Unlock()
+	for i := range unsent {
+		index := d.findResend(unsent[i].state)
+		if index < 0 {
+			index, d.resends = len(d.resends), append(d.resends, resend{state: unsent[i].state})
+		}
+		d.resends[index].keys = append(d.resends[index].keys, unsent[i].key)
 	}
-	d.mutex.Unlock()
-	deliveries := changes
-	for _, due := range resends {
-		deliveries = append(deliveries, due.state.copyAlerts(due.keys))
+}
+
+// sendChanges makes at most one request. It returns false if no change is queued.
+func (d *lane) sendChanges(ctx context.Context) (hasWork bool, err error) {
+	var batch []notification
+	var states []*alertRule
+	for len(batch) < d.alertLimit {
+		state := d.takeChangedRule()
+		if state == nil {
+			break
+		} else if !slices.Contains(states, state) { // The dispatcher can queue it again meanwhile.
+			batch, states = state.appendChanges(batch, d, d.alertLimit), append(states, state)
+		}
 	}
-	d.sendDeliveries(ctx, deliveries)
-	d.finishChanges(changes)
-	d.finishResends(resends)
-	return len(deliveries) > 0
+	finishedCount, err := d.sendRequest(ctx, batch)
+	for i := range states {
+		if state := states[(i+1)%len(states)]; state.finishChanges(batch[:finishedCount], d) {
+			d.addChangedRule(state)
+		}
+	}
+	return len(states) > 0, err
+}
+
+// sendResends makes at most one request. It returns false if no resend is queued.
+func (d *lane) sendResends(ctx context.Context) (hasWork bool, err error) {
+	var batch []notification
+	taken, keyCount := d.takeResends(d.alertLimit)
+	for _, due := range taken {
+		batch = due.state.appendResends(batch, d, due.keys)
+	}
+	finishedCount, err := d.sendRequest(ctx, batch)
+	d.requeueResends(batch[finishedCount:])
+	d.resendCount.Add(int64(len(batch) - finishedCount - keyCount))
+	return keyCount > 0, err
+}
+
+// sendNextRequest returns false if nothing is queued, and an error if the next request should wait.
+func (d *lane) sendNextRequest(ctx context.Context) (hasWork bool, err error) {
+	if d.prefersResends {
+		d.prefersResends = false
+		if hasWork, err = d.sendResends(ctx); hasWork {
+			return true, err
+		}
+	}
+	if hasWork, err = d.sendChanges(ctx); hasWork {
+		d.prefersResends = err != nil
+		return true, err
+	}
+	return d.sendResends(ctx)
 }
 
 func (d *lane) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		if !d.sendNextRequest(ctx) {
+		var hasWork bool
+		_ = retryPolicy.Run(ctx, func() (err error) { // It fails only when ctx ends.
+			hasWork, err = d.sendNextRequest(ctx)
+			return err
+		})
+		if !hasWork {
 			select {
 			case <-ctx.Done():
 			case <-d.wake:
 			}
 		}
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.isStopped = true
-	d.finishChanges(d.takeChanges(d.changeCount))
-	d.finishResends(d.resends)
 }

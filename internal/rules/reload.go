@@ -68,8 +68,8 @@ func (s *Service) Reload(ctx context.Context) error {
 	case err != nil:
 	case len(s.config.Patterns) == 0:
 		err = ErrInvalidRules.Errorf("this node has no --rules; reload a node that has the rule files")
-	case len(listUnmatchedPatterns(s.config.Patterns)) == len(s.config.Patterns) && len(s.getRuleSet().rules) > 0:
-		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove all rules, load a file that holds \"groups: []\"", s.config.Patterns)
+	case s.lacksFiles(s.getRuleSet()) && len(s.getRuleSet().rules) > 0:
+		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove their rules, load a file there that holds \"groups: []\"", listUnmatchedPatterns(s.config.Patterns))
 	default:
 		err = s.publish(ctx, newDocument(definitions, s.config), func(*ruleSet) bool { return true })
 	}

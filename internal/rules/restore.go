@@ -91,7 +91,7 @@ func (r *alertRule) restore(saved *savedState, now time.Time) {
 	if r.rule.hasProducerLabels && listSteps(saved.completeThrough, r.restoredAt, r.rule.interval).Count > 0 {
 		r.restoreDeferral(saved)
 	}
-	if len(r.active)+len(r.changes) > 0 {
+	if len(r.active)+len(r.outbox.changes) > 0 {
 		r.evaluatedAt = min(saved.deliveredThrough, saved.completeThrough) - r.rule.interval - r.rule.KeepFiringFor.Milliseconds()
 	}
 }
@@ -103,9 +103,9 @@ func newAlertOfSeries(series summary.Series) *alert {
 // restoreEndTimes moves the undelivered ends of deferred steps from the time of their saving to that of their step.
 func (r *alertRule) restoreEndTimes(applied []summary.Series) {
 	ends := map[serieskey.Hash][]*alert{}
-	for i, change := range r.changes {
+	for i, change := range r.outbox.changes {
 		if change.resolvedAt != 0 {
-			ends[change.key] = append(ends[change.key], &r.changes[i])
+			ends[change.key] = append(ends[change.key], &r.outbox.changes[i].alert)
 		}
 	}
 	for i := 0; len(ends) > 0 && i < len(applied); i++ {
@@ -118,6 +118,16 @@ func (r *alertRule) restoreEndTimes(applied []summary.Series) {
 					end.resolvedAt = min(end.resolvedAt, time)
 				}
 			}
+		}
+	}
+	r.updateRecentEnds()
+}
+
+// updateRecentEnds copies the corrections that a restore has made to the ends in the outbox.
+func (r *alertRule) updateRecentEnds() {
+	for _, change := range r.outbox.changes {
+		if ended := r.recentEnds[change.key]; ended != nil && change.resolvedAt != 0 {
+			*ended = change
 		}
 	}
 }
@@ -193,13 +203,14 @@ func (r *alertRule) restoreValues(stepTime int64, observations []observation) {
 		if current := r.active[observed.alert.key]; current != nil && stepTime <= current.appliedAt {
 			current.setObservation(observed, stepTime)
 		}
-		if len(r.changes) > 0 {
+		if len(r.outbox.changes) > 0 {
 			byKey[observed.alert.key] = observed
 		}
 	}
 	r.sortAlerts()
-	for i := range r.changes {
-		change := &r.changes[i]
+	defer r.updateRecentEnds()
+	for i := range r.outbox.changes {
+		change := &r.outbox.changes[i]
 		if observed, found := byKey[change.key]; found && stepTime < cmp.Or(change.resolvedAt, math.MaxInt64) {
 			change.setObservation(observed, stepTime)
 		}

@@ -143,6 +143,7 @@ type Service struct {
 	checkCache                           *budget.Cache[check, []int64]
 	startCache                           *budget.Cache[startKey, int64]
 	alertMemory, pointMemory, viewMemory *budget.Account
+	statusMemory                         *budget.Account
 
 	// mutex guards the fields below. Each map is immutable.
 	mutex           sync.Mutex
@@ -185,7 +186,7 @@ func New(config Config) (*Service, error) {
 		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
 		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		alertMemory:    config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
-		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
+		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead), statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead),
 	}
 	s.evaluator = evaluator{
 		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
@@ -268,16 +269,18 @@ func (s *Service) throttleDuringHistory(visit func(topology.Published)) func(top
 }
 
 func (s *Service) newExpander(ctx context.Context) *expander {
-	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL, externalLabels: s.getRuleSet().ExternalLabels}
+	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL, externalLabels: s.getRuleSet().ExternalLabels, maxOutputBytes: maxTemplateBytes}
 }
 
-// visitHealth calls visit for each rule that this node evaluates.
+// visitHealth calls visit for each current rule that this node evaluates.
 func (s *Service) visitHealth(visit func(*rule, health)) {
 	for _, state := range *s.alertRules.Load() {
 		state.mutex.Lock()
 		definition, current := state.rule, state.health
 		state.mutex.Unlock()
-		visit(definition, current)
+		if definition.Until == 0 {
+			visit(definition, current)
+		}
 	}
 	s.mutex.Lock()
 	owned := s.ownedRecordings

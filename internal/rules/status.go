@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/topology"
 )
@@ -24,6 +25,10 @@ const (
 	// statusMethod takes a statusRequest and returns a statusReply, both as JSON.
 	statusMethod  = "rules.status.v1"
 	statusTimeout = 30 * time.Second
+	// A list of alerts takes statusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
+	statusMemoryFactor, alertJSONBytes = 4, 160
+	// unknownState is the state of a rule whose alerts could not be read.
+	unknownState = "unknown"
 )
 
 // Alert is an active alert in the format of the Prometheus API.
@@ -98,7 +103,8 @@ type statusRequest struct {
 type statusReply map[string]Evaluation
 
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
-// not answer has the health "unknown", and the cause as its last error.
+// not answer has the health "unknown", and the cause as its last error. The memory of the
+// result stays reserved until ctx ends.
 func (s *Service) ListRules(ctx context.Context, filter Filter) []GroupStatus {
 	owners := s.getAssignment()
 	selected := slices.DeleteFunc(slices.Clone(owners.set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
@@ -140,6 +146,9 @@ func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.Node
 	status.Health = cmp.Or(status.Health, "unknown")
 	if !definition.IsRecording {
 		status.Type, status.State = "alerting", cmp.Or(status.State, stateInactive.String())
+		if status.IsStateUnknown {
+			status.State = unknownState
+		}
 		status.Duration, status.KeepFiringFor = new(definition.For.Seconds()), new(definition.KeepFiringFor.Seconds())
 		status.Annotations, status.Alerts = map[string]string{}, append([]Alert{}, status.Alerts...)
 		maps.Copy(status.Annotations, definition.Annotations)
@@ -156,6 +165,8 @@ func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.Node
 }
 
 func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids map[topology.NodeID][]string, excludeAlerts bool) map[topology.NodeID]statusReply {
+	memory := s.statusMemory.NewReservation()
+	defer context.AfterFunc(ctx, memory.Close)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	replies := map[topology.NodeID]statusReply{}
@@ -166,6 +177,9 @@ func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids 
 		calls.Go(func() {
 			request, _ := json.Marshal(statusRequest{nodeIDs, excludeAlerts}) // Strings always marshal.
 			encoded, err := s.config.Transport.Call(ctx, cluster.Nodes[node].PeerAddress, statusMethod, request)
+			if err == nil {
+				err = memory.Grow(statusMemoryFactor * int64(len(encoded)))
+			}
 			if err == nil {
 				err = json.Unmarshal(encoded, &reply)
 			}
@@ -184,12 +198,14 @@ func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, err
 		return nil, err
 	}
 	templates, owned, now := s.newExpander(ctx), *s.alertRules.Load(), s.getClock()
-	reply, stall := statusReply{IncompleteAlertName: s.incomplete.describe(templates, request.ExcludeAlerts, now, "")}, s.progress.describeStall(now)
+	memory := s.statusMemory.NewReservation()
+	defer memory.Close()
+	reply, stall := statusReply{IncompleteAlertName: s.incomplete.describe(templates, memory, request.ExcludeAlerts, now, "")}, s.progress.describeStall(now)
 	recordingHealth := map[string]health{}
 	s.visitHealth(func(definition *rule, current health) { recordingHealth[definition.id] = current })
 	for _, id := range request.IDs {
 		if state := owned[id]; state != nil {
-			reply[id] = state.describe(templates, request.ExcludeAlerts, now, stall)
+			reply[id] = state.describe(templates, memory, request.ExcludeAlerts, now, stall)
 		} else if current, found := recordingHealth[id]; found {
 			reply[id] = current.describe(now, stall)
 		} else {
@@ -199,9 +215,9 @@ func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, err
 	return json.Marshal(reply)
 }
 
-func (r *alertRule) describe(templates *expander, excludeAlerts bool, now time.Time, stall string) Evaluation {
+func (r *alertRule) describe(templates *expander, memory *budget.Reservation, excludeAlerts bool, now time.Time, stall string) Evaluation {
 	r.mutex.Lock()
-	evaluation, definition, evaluatedAt, state := r.health.describe(now, stall), r.rule, r.evaluatedAt, stateInactive
+	evaluation, definition, state := r.health.describe(now, stall), r.rule, stateInactive
 	var alerts []alert
 	for _, current := range r.active {
 		state = max(state, current.state)
@@ -211,22 +227,28 @@ func (r *alertRule) describe(templates *expander, excludeAlerts bool, now time.T
 			break
 		}
 	}
-	if !r.isRestored && r.health.err != nil {
-		evaluation.Health, evaluation.IsStateUnknown = "unknown", true
+	if !r.isRestored && !r.isKnownEmpty.Load() {
+		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, cmp.Or(evaluation.LastError, "its node is reading its saved state")
 	} else if r.isRetired.Load() {
 		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, "the rule waits, because its node has lost contact with the coordinator"
 	}
 	r.mutex.Unlock()
 	evaluation.State = state.String()
-	builder := labels.NewBuilder(labels.EmptyLabels())
-	for i, annotations := range templates.annotate(definition, alerts, evaluatedAt) {
+	builder, previousBytes := labels.NewBuilder(labels.EmptyLabels()), memory.GetBytes()
+	for i := range alerts {
 		current := &alerts[i]
 		described := Alert{
-			Labels: current.load(builder).Labels(), Annotations: annotations, State: current.state.String(),
+			Labels: current.load(builder).Labels(), Annotations: templates.annotate(definition, current), State: current.state.String(),
 			ActiveAt: definition.getReportedTime(current.activeAt), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
 		}
 		if current.keepFiringSince != 0 {
 			described.KeepFiringSince = definition.getReportedTime(current.keepFiringSince)
+		}
+		if err := memory.Grow(statusMemoryFactor * int64(alertJSONBytes+described.Labels.ByteSize()+described.Annotations.ByteSize())); err != nil {
+			memory.Shrink(memory.GetBytes() - previousBytes)
+			evaluation.Alerts, evaluation.IsStateUnknown = nil, true
+			evaluation.LastError = fmt.Sprintf("the labels and annotations of its %d alerts are too large to list; use exclude_alerts=true: %v", len(alerts), err)
+			break
 		}
 		evaluation.Alerts = append(evaluation.Alerts, described)
 	}

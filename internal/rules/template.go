@@ -1,20 +1,24 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	texttemplate "text/template"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 
+	"panedb/internal/panics"
 	"panedb/internal/query"
 )
 
@@ -24,11 +28,18 @@ const (
 	outputSeparator = "\xff"
 	// templateTimeout bounds the queries of the templates that one expander runs.
 	templateTimeout = 20 * time.Second
+	// maxTemplateBytes bounds the output of one template for one alert. A longer one ends in truncationMark.
+	maxTemplateBytes = 1 << 20
+	truncationMark   = " [truncated]"
+	// maxCachedRows bounds the results of queries that one expander keeps, besides the last.
+	maxCachedRows = 50_000
 )
+
+var errOutputTooLong = errors.New("the output is too long")
 
 // volatilePattern matches the templates whose output can change while the labels do not.
 // A bare "." or "$" is the whole template data, which includes the value.
-var volatilePattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now|[.$][\s|)}])`)
+var volatilePattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now|externalLabels|[.$][\s|)}])`)
 
 func isVolatile(templates map[string]string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(templates)), volatilePattern.MatchString)
@@ -48,11 +59,24 @@ type expander struct {
 	engine         Engine
 	externalURL    externalURL
 	externalLabels map[string]string
+	maxOutputBytes int
+	// time is the evaluation time of the present expansion.
+	time   int64
+	parsed map[templateKey]parsedTemplate
 	// transientErr is the error of a query that may succeed later.
 	transientErr error
 	// deadline is set by the first query.
 	deadline time.Time
-	results  map[templateQuery]templateResult
+	// results holds cachedRowCount rows.
+	results        map[templateQuery]templateResult
+	cachedRowCount int
+}
+
+type templateKey struct{ ruleName, text string }
+
+type parsedTemplate struct {
+	template *texttemplate.Template
+	err      error
 }
 
 type templateQuery struct {
@@ -65,76 +89,89 @@ type templateResult struct {
 	err    error
 }
 
-// expand returns, for each sample, the templates of a rule as a label set.
-func (e *expander) expand(ruleName string, templates map[string]string, samples []promql.Sample, time int64) []labels.Labels {
-	if len(samples) == 0 {
-		return nil
-	}
-	var data []any
-	outputs := map[string][]string{}
+// expand returns the templates of a rule as a label set, for a sample at the time of a step.
+func (e *expander) expand(definition *rule, templates map[string]string, sample promql.Sample) labels.Labels {
+	e.time = sample.T + definition.QueryOffset.Milliseconds()
+	var data any
+	builder := labels.NewScratchBuilder(len(templates))
 	for name, text := range templates {
-		if !strings.Contains(text, "{{") {
-			continue
-		}
-		for _, sample := range samples[len(data):] {
-			data = append(data, template.AlertTemplateData(sample.Metric.Map(), e.externalLabels, e.externalURL.text, sample))
-		}
-		outputs[name] = e.expandText(ruleName, text, data, time)
-	}
-	if len(outputs) == 0 {
-		return slices.Repeat([]labels.Labels{labels.FromMap(templates)}, len(samples))
-	}
-	names, sets, builder := slices.Sorted(maps.Keys(templates)), make([]labels.Labels, len(samples)), labels.NewScratchBuilder(len(templates))
-	for i := range sets {
-		builder.Reset()
-		for _, name := range names {
-			if output, found := outputs[name]; found {
-				builder.Add(name, strings.ToValidUTF8(output[i], "\ufffd"))
-			} else {
-				builder.Add(name, templates[name])
+		output := limitedOutput{maxBytes: e.maxOutputBytes}
+		var err error
+		if strings.Contains(text, "{{") {
+			if data == nil {
+				data = template.AlertTemplateData(sample.Metric.Map(), e.externalLabels, e.externalURL.text, sample)
 			}
+			err = e.executeTemplate(templateKey{definition.Name, text}, data, &output)
+		} else {
+			_, err = output.Write([]byte(text))
 		}
-		sets[i] = builder.Labels()
-	}
-	return sets
-}
-
-// annotate returns the annotations of alerts of a rule. time is its last step.
-func (e *expander) annotate(definition *rule, alerts []alert, time int64) []labels.Labels {
-	samples := make([]promql.Sample, len(alerts))
-	for i := range alerts {
-		samples[i] = alerts[i].getSample()
-	}
-	return e.expand(definition.Name, definition.Annotations, samples, time+definition.QueryOffset.Milliseconds())
-}
-
-// expandText expands text for each element of data. Prometheus's expander
-// parses its text in every call, so all elements go through one call. A text
-// that fails that way, such as one with its own "define", is expanded per element.
-func (e *expander) expandText(ruleName, text string, data []any, time int64) []string {
-	run := func(text string, data any) (string, error) {
-		return template.NewTemplateExpander(e.ctx, text, "__alert_"+ruleName, data, model.Time(time), e.runQuery, e.externalURL.parsed, nil).Expand()
-	}
-	joined, err := run(`{{define "alert"}}`+templateVariables+text+`{{end}}{{range .}}{{template "alert" .}}`+outputSeparator+`{{end}}`, data)
-	if outputs := strings.Split(joined, outputSeparator); err == nil && len(outputs) == len(data)+1 {
-		return outputs[:len(data)]
-	}
-	outputs := make([]string, len(data))
-	for i := range data {
-		if outputs[i], err = run(templateVariables+text, data[i]); err != nil {
-			outputs[i] = fmt.Sprintf("<error expanding template: %s>", err)
+		if errors.Is(err, errOutputTooLong) {
+			output.bytes = append(output.bytes, truncationMark...)
+		} else if err != nil {
+			output.bytes = fmt.Appendf(nil, "<error expanding template: %.*s>", e.maxOutputBytes, err)
 		}
+		builder.Add(name, strings.ToValidUTF8(string(output.bytes), "\ufffd"))
 	}
-	return outputs
+	builder.Sort()
+	return builder.Labels()
 }
 
-func (e *expander) runQuery(ctx context.Context, text string, evaluationTime time.Time) (promql.Vector, error) {
-	key := templateQuery{text, evaluationTime.UnixMilli()}
+// annotate returns the annotations of an alert at the last step that had its row, as Prometheus keeps them.
+func (e *expander) annotate(definition *rule, current *alert) labels.Labels {
+	sample := promql.Sample{Metric: current.source.Value(), T: cmp.Or(current.seenAt, current.firedAt, current.activeAt), F: current.value, H: current.histogram}
+	return e.expand(definition, definition.Annotations, sample)
+}
+
+// limitedOutput keeps the first maxBytes that are written to it, and then fails.
+type limitedOutput struct {
+	bytes    []byte
+	maxBytes int
+}
+
+func (o *limitedOutput) Write(data []byte) (count int, err error) {
+	count = min(len(data), o.maxBytes-len(o.bytes))
+	if o.bytes = append(o.bytes, data[:count]...); count < len(data) {
+		err = errOutputTooLong
+	}
+	return count, err
+}
+
+func (e *expander) executeTemplate(key templateKey, data any, output *limitedOutput) error {
+	parsed, found := e.parsed[key]
+	if !found {
+		parsed.template, parsed.err = texttemplate.New("__alert_" + key.ruleName).Funcs(e.buildFunctions()).Option("missingkey=zero").Parse(templateVariables + key.text)
+		if e.parsed == nil {
+			e.parsed = map[templateKey]parsedTemplate{}
+		}
+		e.parsed[key] = parsed
+	}
+	if parsed.err != nil {
+		return fmt.Errorf("error parsing template __alert_%s: %w", key.ruleName, parsed.err)
+	}
+	if err := panics.Catch(func() error { return parsed.template.Execute(output, data) }); err != nil {
+		return fmt.Errorf("error executing template __alert_%s: %w", key.ruleName, err)
+	}
+	return nil
+}
+
+// buildFunctions returns Prometheus's template functions, at e.time. Its Expander does not export
+// them, and cannot be used itself: it parses the text in every call, and has no bound on its output.
+func (e *expander) buildFunctions() texttemplate.FuncMap {
+	field := reflect.ValueOf(template.NewTemplateExpander(e.ctx, "", "", nil, 0, e.runQuery, e.externalURL.parsed, nil)).Elem().FieldByName("funcMap")
+	functions := *(*texttemplate.FuncMap)(field.Addr().UnsafePointer())
+	functions["now"] = func() float64 { return float64(e.time) / 1000 }
+	return functions
+}
+
+func (e *expander) runQuery(ctx context.Context, text string, _ time.Time) (promql.Vector, error) {
+	key := templateQuery{text, e.time}
 	if cached, found := e.results[key]; found {
 		return cached.vector, cached.err
 	}
 	if e.results == nil {
 		e.results, e.deadline = map[templateQuery]templateResult{}, time.Now().Add(templateTimeout)
+	} else if e.cachedRowCount > maxCachedRows {
+		e.results, e.cachedRowCount = map[templateQuery]templateResult{}, 0
 	}
 	ctx, cancel := context.WithDeadline(ctx, e.deadline)
 	defer cancel()
@@ -149,6 +186,6 @@ func (e *expander) runQuery(ctx context.Context, text string, evaluationTime tim
 	if isTransient(err) {
 		e.transientErr = err
 	}
-	e.results[key] = templateResult{vector, err}
+	e.results[key], e.cachedRowCount = templateResult{vector, err}, e.cachedRowCount+len(vector)+1
 	return vector, err
 }

@@ -136,10 +136,6 @@ func (r *alertRule) changeState(current *alert, state alertState, stepTime int64
 	}
 }
 
-func (r *alertRule) addChange(change alert) {
-	r.changes, r.hasUnconfirmedChanges = append(r.changes, change), true
-}
-
 func (a alert) endAt(stepTime int64) alert {
 	a.resolvedAt = stepTime
 	return a

@@ -8,14 +8,15 @@ import (
 
 func TestTemplatesThatCanPrintTheValueAreVolatile(t *testing.T) {
 	for text, expected := range map[string]bool{
-		`page`:                   false,
-		`{{ $labels.instance }}`: false,
-		`{{ .Labels.job }}`:      false,
-		`{{ $value }}`:           true,
-		`{{ . }}`:                true,
-		`{{$}}`:                  true,
-		`{{ (print .) }}`:        true,
-		`{{ .|printf "%v" }}`:    true,
+		`page`:                    false,
+		`{{ $labels.instance }}`:  false,
+		`{{ .Labels.job }}`:       false,
+		`{{ $value }}`:            true,
+		`{{ $externalLabels.a }}`: true,
+		`{{ . }}`:                 true,
+		`{{$}}`:                   true,
+		`{{ (print .) }}`:         true,
+		`{{ .|printf "%v" }}`:     true,
 	} {
 		require.Equal(t, expected, isVolatile(map[string]string{"label": text}), text)
 	}

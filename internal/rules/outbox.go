@@ -1,0 +1,194 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"panedb/internal/serieskey"
+)
+
+// maxDeliveryTime is how long an evaluator tries to deliver a change.
+const maxDeliveryTime = maxBacklog * time.Millisecond
+
+// change is the start or, with resolvedAt, the end of the firing of an alert.
+type change struct {
+	alert
+	// external is the external labels with which Alertmanager knows the alert.
+	external labelSet
+	// expiresAt is zero until the dispatcher has seen the change.
+	expiresAt time.Time
+}
+
+// notification is a change, or the present state of an alert, on its way to Alertmanager.
+type notification struct {
+	change
+	state *alertRule
+	rule  *rule
+	// sequence is the change's number in its outbox.
+	sequence uint64
+}
+
+// laneCursors holds, for each lane of one sender, the sequence number of the first change that it has not finished.
+type laneCursors [laneCount]uint64
+
+func (c *laneCursors) getMin() uint64 { return slices.Min(c[:]) }
+
+// outbox is the log of a rule's changes that some Alertmanager has not accepted. The rule's mutex guards it.
+type outbox struct {
+	changes []change
+	// firstSequence is the sequence number of changes[0]. Only the changes before releasedSequence may be sent.
+	firstSequence, releasedSequence uint64
+	// cursors is keyed by sender.name.
+	cursors map[string]*laneCursors
+}
+
+func (o *outbox) getNextSequence() uint64 { return o.firstSequence + uint64(len(o.changes)) }
+
+func (o *outbox) getChange(sequence uint64) *change { return &o.changes[sequence-o.firstSequence] }
+
+// getCursors starts a new sender at the oldest change.
+func (o *outbox) getCursors(target *sender) *laneCursors {
+	if o.cursors[target.name] == nil {
+		o.cursors[target.name] = &laneCursors{}
+	}
+	cursors := o.cursors[target.name]
+	for i := range cursors {
+		cursors[i] = max(cursors[i], o.firstSequence)
+	}
+	return cursors
+}
+
+// seekChange moves the cursor of a lane to its next released change, and reports whether there is one.
+func (o *outbox) seekChange(target *lane) bool {
+	cursor := &o.getCursors(target.sender)[target.index]
+	for *cursor < o.releasedSequence && getLaneIndex(o.getChange(*cursor).key) != target.index {
+		*cursor++
+	}
+	return *cursor < o.releasedSequence
+}
+
+// countUnsent returns the number of changes before endSequence that target has not finished.
+func (o *outbox) countUnsent(target *sender, endSequence uint64) (count int) {
+	cursors := o.getCursors(target)
+	for sequence := cursors.getMin(); sequence < endSequence; sequence++ {
+		if sequence >= cursors[getLaneIndex(o.getChange(sequence).key)] {
+			count++
+		}
+	}
+	return count
+}
+
+// removeChanges removes the changes before endSequence, and counts the unsent ones under outcome.
+func (o *outbox) removeChanges(endSequence uint64, senders map[string]*sender, outcome string) {
+	if endSequence <= o.firstSequence {
+		return
+	}
+	for _, target := range senders {
+		if count := o.countUnsent(target, endSequence); count > 0 {
+			target.countNotifications(outcome, count)
+		}
+	}
+	o.changes, o.firstSequence = o.changes[endSequence-o.firstSequence:], endSequence
+	if len(o.changes) == 0 {
+		o.changes = nil
+	}
+}
+
+// trim removes the changes that all senders have finished, and the expired ones. If isOverLimit, a
+// failing sender loses those that another has finished, so that it does not hold the rule.
+func (o *outbox) trim(senders map[string]*sender, isOverLimit bool, now time.Time) {
+	maps.DeleteFunc(o.cursors, func(name string, _ *laneCursors) bool { return senders[name] == nil })
+	finished, hasWorkingSender := o.releasedSequence, false
+	for _, target := range senders {
+		hasWorkingSender = hasWorkingSender || !target.isFailing.Load()
+	}
+	for _, target := range senders {
+		if !isOverLimit || !hasWorkingSender || !target.isFailing.Load() {
+			finished = min(finished, o.getCursors(target).getMin())
+		}
+	}
+	o.removeChanges(finished, senders, "dropped")
+	for i := len(o.changes) - 1; i >= 0 && o.changes[i].expiresAt.IsZero(); i-- {
+		o.changes[i].expiresAt = now.Add(maxDeliveryTime)
+	}
+	expired := o.firstSequence
+	for expired < o.releasedSequence && now.After(o.getChange(expired).expiresAt) {
+		expired++
+	}
+	o.removeChanges(expired, senders, "expired")
+}
+
+// removeFinished removes the changes that all senders with a cursor have finished.
+func (o *outbox) removeFinished() {
+	finished := o.releasedSequence
+	for _, cursors := range o.cursors {
+		finished = min(finished, cursors.getMin())
+	}
+	o.removeChanges(finished, nil, "")
+}
+
+// addChange requires the mutex.
+func (r *alertRule) addChange(changed alert) {
+	added := change{alert: changed, external: r.external}
+	r.outbox.changes, r.hasUnconfirmedChanges = append(r.outbox.changes, added), true
+	delete(r.recentEnds, added.key)
+	if added.resolvedAt != 0 {
+		r.recentEnds[added.key] = &added
+	}
+}
+
+func (r *alertRule) countChanges() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return int64(len(r.outbox.changes))
+}
+
+// appendChanges appends the next changes of a lane, until batch has limit elements.
+func (r *alertRule) appendChanges(batch []notification, target *lane, limit int) []notification {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sequence := r.outbox.getCursors(target.sender)[target.index]
+	for ; sequence < r.outbox.releasedSequence && len(batch) < limit && !r.isRetired.Load(); sequence++ {
+		if next := r.outbox.getChange(sequence); getLaneIndex(next.key) == target.index {
+			batch = append(batch, notification{*next, r, r.rule, sequence})
+		}
+	}
+	return batch
+}
+
+// finishChanges moves the cursor of a lane past its changes in finished, and reports whether it has more.
+func (r *alertRule) finishChanges(finished []notification, target *lane) (hasMore bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	cursors := r.outbox.getCursors(target.sender)
+	for i := range finished {
+		if finished[i].state == r {
+			cursors[target.index] = max(cursors[target.index], finished[i].sequence+1)
+		}
+	}
+	hasMore = r.outbox.seekChange(target) && !r.isRetired.Load()
+	r.outbox.removeFinished()
+	return hasMore
+}
+
+// appendResends appends the present state of the alerts with keys that are firing or have recently
+// ended. It omits those with a change that the lane has yet to send, which a resend must not overtake.
+func (r *alertRule) appendResends(batch []notification, target *lane, keys []serieskey.Hash) []notification {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isChanged := map[serieskey.Hash]bool{}
+	for sequence := r.outbox.getCursors(target.sender)[target.index]; sequence < r.outbox.getNextSequence(); sequence++ {
+		isChanged[r.outbox.getChange(sequence).key] = true
+	}
+	for _, key := range keys {
+		switch current, ended := r.active[key], r.recentEnds[key]; {
+		case isChanged[key] || r.isRetired.Load():
+		case current != nil && current.state == stateFiring:
+			batch = append(batch, notification{change: change{alert: *current, external: r.external}, state: r, rule: r.rule})
+		case ended != nil:
+			batch = append(batch, notification{change: *ended, state: r, rule: r.rule})
+		}
+	}
+	return batch
+}
