@@ -75,12 +75,13 @@ func (h *Host) CreateGroup(group GroupID, initialVoters []topology.NodeID) error
 // leadership if it is one of them. The target is forgotten when the leader
 // changes, so call Reconcile on the current leader until it has converged.
 // Call it also whenever the group has a learner: a leader demotes a stalled voter by itself.
-func (h *Host) Reconcile(id GroupID, desired []topology.NodeID) (converged bool, err error) {
+// A member among sources is not removed before all desired nodes vote, even if it is unreachable.
+func (h *Host) Reconcile(id GroupID, desired []topology.NodeID, sources ...topology.NodeID) (converged bool, err error) {
 	if err := validateNodes(desired); err != nil {
 		return false, err
 	}
 	err = h.updateReplica(id, func(g *group) error {
-		if converged, err = g.touch().SetDesired(desired); err != nil {
+		if converged, err = g.touch().SetDesired(desired, sources...); err != nil {
 			return g.newNotLeaderError()
 		}
 		return nil
@@ -161,6 +162,14 @@ func (h *Host) ProbeMembership(id GroupID, nodes []topology.NodeID) error {
 	})
 }
 
+// ConfirmSoleVoter lets a replica whose Status.NeedsConfirmation is set elect itself.
+func (h *Host) ConfirmSoleVoter(id GroupID) error {
+	return h.updateReplica(id, func(g *group) error {
+		g.touch().ConfirmSoleVoter()
+		return nil
+	})
+}
+
 // ReportCorruption tells the host that a file of the group's state machine
 // failed its checksum. If the group has other voters, the host closes the state
 // machine and repairs it from a peer. It never blocks.
@@ -215,6 +224,8 @@ func newStatus(id GroupID, status consensus.Status, err error) *Status {
 		Leadership:        status.GetLeadership(),
 		CaughtUp:          status.CaughtUp,
 		Recovering:        status.Recovering,
+		NeedsConfirmation: status.NeedsConfirmation,
+		HasForked:         status.HasForked,
 		WaitingFor:        status.WaitingFor,
 		Stalled:           status.Stalled,
 		IsLogDamaged:      status.IsDamaged,

@@ -42,6 +42,8 @@ type Config struct {
 	// field of its Status other than the indexes changed. It must not block; of
 	// the Host's methods it may call only Status, Statuses and Leader.
 	OnChange func(GroupID)
+	// RequiresSoleVoterConfirmation makes a replica whose disk names no other voter wait for ConfirmSoleVoter.
+	RequiresSoleVoterConfirmation bool
 	// Budget, optional, is charged for pending commands and cached entries, and scales their limits.
 	Budget     *budget.Budget
 	Logger     *slog.Logger

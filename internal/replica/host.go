@@ -97,7 +97,9 @@ func Open(config Config) (*Host, error) {
 func (h *Host) startGroup(restored *restoredGroup) {
 	g := restored.group
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	g.protocol = consensus.NewGroup(consensus.Config{Node: h.config.Node, Random: random, Logger: g.logger, BufferBytes: h.getGroupBufferBytes()}, restored.state)
+	g.protocol = consensus.NewGroup(consensus.Config{
+		Node: h.config.Node, Random: random, Logger: g.logger, BufferBytes: h.getGroupBufferBytes(), RequiresSoleVoterConfirmation: h.config.RequiresSoleVoterConfirmation,
+	}, restored.state)
 	g.protocol.SetReplicaCount(h.config.GetReplicaCount(g.id))
 	groups := maps.Clone(*h.groups.Load())
 	groups[g.id] = g

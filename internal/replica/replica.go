@@ -132,6 +132,8 @@ type Status struct {
 	CaughtUp bool
 	// Recovering is set while the replica may not send Raft messages (I1).
 	Recovering bool
+	// NeedsConfirmation and HasForked are those of consensus.Status.
+	NeedsConfirmation, HasForked bool
 	// WaitingFor lists the nodes without which the replica cannot make progress.
 	WaitingFor []topology.NodeID
 	// Stalled lists, on the leader, the voters that have long been silent or behind without progress.
