@@ -155,7 +155,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 	switch {
 	case !isResolved:
 		return nil
-	case len(newSeriesIndexes) > 0 && share.samples.Flags&store.Imported == 0:
+	case len(newSeriesIndexes) > 0 && share.samples.Flags&(store.Imported|store.BypassSeriesLimits) == 0:
 		return s.encodeWithinQuota(encoder, share, newSeriesIndexes)
 	}
 	return encoder.Encode(&share.samples, newSeriesIndexes)

@@ -121,6 +121,8 @@ type AppendOptions struct {
 	Recorded bool
 	// Imported marks history. It implies Recorded, and its series do not count as active.
 	Imported bool
+	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts. It needs topology.ClusterVersion2.
+	BypassSeriesLimits bool
 }
 
 // Append saves samples as a write request would, but keeps replica labels.
@@ -139,6 +141,9 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	}
 	if options.Imported {
 		request.flags = store.BypassLateness | store.Imported
+	}
+	if options.BypassSeriesLimits && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
+		request.flags |= store.BypassSeriesLimits
 	}
 	keyBytes := 0
 	for index, sample := range samples {

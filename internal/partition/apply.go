@@ -88,6 +88,8 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
 			r.applyBarrier(decoded)
 		}
+	case kindAlertState:
+		results[0] = r.alerts.apply(decoder)
 	case kindMetadata:
 		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
 			r.metadata.addEntries(entries)

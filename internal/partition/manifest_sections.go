@@ -30,7 +30,9 @@ const (
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
-	return map[sectionID]manifestSection{}
+	return map[sectionID]manifestSection{
+		sectionAlertState: &r.alerts,
+	}
 }
 
 // encodeSections appends nothing, and returns false, if all sections are empty.

@@ -34,6 +34,7 @@ type Replica struct {
 	metadata  metadataTable
 	elections electionTable
 	active    activeSeries
+	alerts    AlertTable
 	lateness  atomic.Int64
 
 	appliedSamples atomic.Uint64

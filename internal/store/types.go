@@ -46,6 +46,8 @@ const (
 	// Imported makes a saved sample at or before the watermark a change of history:
 	// see Reader.HistoryGeneration. Set it together with BypassLateness.
 	Imported
+	// BypassSeriesLimits makes a leader admit new series at any count of active ones. No replica acts on it.
+	BypassSeriesLimits
 )
 
 var (
