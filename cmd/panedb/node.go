@@ -53,6 +53,9 @@ func (c *nodeDrainCommand) Run(ctx context.Context) error {
 			fmt.Printf("Node %d is drained. Remove it with: panedb node remove %[1]d\n", c.Node)
 			return nil
 		}
+		if status.Nodes[index].State != "draining" {
+			return fmt.Errorf("the drain has ended, because node %d is now %s", c.Node, status.Nodes[index].State)
+		}
 		if replicaCount := status.Nodes[index].Replicas; replicaCount != lastReplicaCount {
 			fmt.Printf("Node %d holds %d replicas\n", c.Node, replicaCount)
 			lastReplicaCount = replicaCount

@@ -52,9 +52,6 @@ func (s *Service) receiveDirective(payload []byte) {
 	switch {
 	case err != nil:
 		return
-	case !s.isStarted.Load():
-		s.bootstrapper.Invite(directive.CoordinatorAddress)
-		return
 	case directive.ClusterID != s.identity.Founding.ClusterID:
 		s.agent.foreignLogOnce.Do(func() {
 			s.logger.Error("another cluster expects a member at this node's peer address; to join it, empty the data directory and set it as the seed",
@@ -186,9 +183,9 @@ func (s *Service) reconcileGroups(statuses []replica.Status, catalog *metadata.C
 		if !status.IsLeader || int(status.Group) >= len(catalog.Groups) {
 			continue
 		}
-		desired := catalog.Groups[status.Group].Desired
-		if isNewCatalog || len(status.Learners) > 0 || !slices.Equal(status.Voters, desired) {
-			if _, err := s.host.Reconcile(status.Group, desired); err != nil {
+		group := catalog.Groups[status.Group]
+		if isNewCatalog || len(status.Learners) > 0 || !slices.Equal(status.Voters, group.Desired) {
+			if _, err := s.host.Reconcile(status.Group, group.Desired); err != nil {
 				s.logger.Debug("reconciliation postponed", "group", status.Group, "err", err)
 			}
 		}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -50,7 +51,7 @@ func (s *Service) waitDocuments(ctx context.Context, epochNumber uint64) error {
 		_, err = s.view.waitUntil(ctx, func(current view) bool { return current.catalog.Version >= version })
 	}
 	if err != nil {
-		return ErrNotReady.Errorf("node %d has not received the rules and the cluster map of epoch %d: %w", s.identity.Node, epochNumber, err)
+		return cmp.Or(s.checkMember(), ErrNotReady.Errorf("node %d has not received the rules and the cluster map of epoch %d: %w", s.identity.Node, epochNumber, err))
 	}
 	s.hasCurrentDocuments.Store(true)
 	return nil

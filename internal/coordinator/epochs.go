@@ -45,8 +45,11 @@ type epochBatch struct {
 
 // ReadEpoch returns the newest published epoch, linearizably. It was opened at most epoch.MaxAge before.
 func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
+	if err := s.checkMember(); err != nil {
+		return Published{}, err
+	}
 	published, err := s.readEpochBatched(ctx)
-	if err == nil && s.hasCurrentDocuments.Load() {
+	if err == nil && s.isFollowingCoordinator(published) {
 		return published, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
@@ -55,10 +58,16 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 		published, err = s.readEpochBatched(ctx)
 		return err
 	})
-	if err == nil && !s.hasCurrentDocuments.Load() {
+	if err == nil && !s.isFollowingCoordinator(published) {
 		err = s.waitDocuments(ctx, published.Number)
 	}
 	return published, err
+}
+
+// isFollowingCoordinator reports whether the node has had current documents, and has received the
+// directives up to an epoch. A removed node can still read epochs, but gets no directive or document.
+func (s *Service) isFollowingCoordinator(published Published) bool {
+	return s.hasCurrentDocuments.Load() && s.announcedEpoch.get() >= published.Number
 }
 
 func (s *Service) readEpochBatched(ctx context.Context) (Published, error) {
@@ -131,6 +140,9 @@ func (s *Service) GuessEpoch() Published {
 // WaitEpoch returns an epoch that was opened after the call and has at least minWatermark. So it
 // holds every sample that was acknowledged before the call.
 func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published Published, err error) {
+	if err := s.checkMember(); err != nil {
+		return Published{}, err
+	}
 	request := wire.Encoder{Bytes: []byte{epochCallVersion}}
 	request.Varint(minWatermark)
 	err = s.retryCall(ctx, func() (err error) {
@@ -142,7 +154,7 @@ func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published 
 			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", formatTime(current), formatTime(minWatermark))
 		}
 	}
-	if err == nil && !s.hasCurrentDocuments.Load() {
+	if err == nil && !s.isFollowingCoordinator(published) {
 		err = s.waitDocuments(ctx, published.Number)
 	}
 	return published, err

@@ -128,3 +128,21 @@ func inspectNode[Reply any](ctx context.Context, s *Service, node topology.NodeI
 	defer cancel()
 	return decodeReply[Reply](s.config.Transport.Call(ctx, s.resolveAddress(node), method, metadata.Encode(request)))
 }
+
+// callAddresses runs call, with a short timeout, for each distinct address of another node.
+func (s *Service) callAddresses(addresses []string, call func(ctx context.Context, address string)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		if address == "" || address == s.config.Transport.Address() {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, inspectionTimeout)
+			defer cancel()
+			call(ctx, address)
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+}

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
+	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
 
@@ -34,6 +35,8 @@ type leadership struct {
 	freshness atomic.Pointer[[2]epoch.Freshness]
 	// mustSkipAhead is set from a forced recovery until metadata.Command.SkipAhead is applied.
 	mustSkipAhead atomic.Bool
+	// survivorsEpoch is the newest epoch that the survivors of a forced recovery reported.
+	survivorsEpoch variable[topology.Epoch]
 	// nextRound keeps round numbers increasing across the Drivers of one term.
 	nextRound uint64
 }
@@ -102,8 +105,7 @@ func (s *Service) catchUpAsLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if s.leadership.mustSkipAhead.Load() {
-		directive, _ := s.agent.getDirective()
-		return s.propose(ctx, metadata.Command{SkipAhead: &directive.Opened.Epoch})
+		return s.propose(ctx, metadata.Command{SkipAhead: new(s.getNewestEpoch())})
 	}
 	_, err := s.host.ReadIndex(ctx, replica.MetadataGroup)
 	return err

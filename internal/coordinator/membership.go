@@ -46,10 +46,14 @@ func (s *Service) handleJoin(ctx context.Context, request bootstrap.JoinRequest)
 		return metadata.Delta{}, ErrNoCoordinator.Errorf("node %d does not know node %d at %s", s.identity.Node, node.ID, node.PeerAddress)
 	}
 	// The coordinator is involved only if the command would change the catalog.
+	// The request itself may be a delayed copy, so only its sender repeats an outdated one.
 	command := metadata.Command{Join: &node}
 	predicted, err := metadata.NewState(catalog).Apply(command)
 	if predicted.Catalog != catalog {
-		err = s.submitCommand(ctx, command)
+		_, err = s.sendProposal(ctx, command, request.CatalogVersion)
+		if previous := catalog.FindAddress(node.PeerAddress); node.ID == 0 && previous != 0 && isInvalid(err) {
+			err = ErrNotReady.Errorf("this node has an empty data directory and the peer address of node %d, which cannot be replaced yet: %v", previous, err)
+		}
 	}
 	return s.getCatalog().GetDelta(request.CatalogVersion), err
 }
@@ -69,7 +73,7 @@ func (s *Service) runRegistration() {
 			policy := retry.Policy{MinDelay: retryDelay, MaxDelay: retryDelay + spacing/20}
 			if err := policy.Run(s.ctx, s.register); isInvalid(err) {
 				s.logger.Error("this node cannot be a member", "err", err)
-				s.fault.Store(&err)
+				s.fault.set(err)
 				return
 			}
 		}
@@ -81,15 +85,36 @@ func (s *Service) runRegistration() {
 	}
 }
 
+// listContacts returns the addresses of the seeds, the first initial peers and the metadata group.
+func (s *Service) listContacts(catalog *metadata.Catalog) []string {
+	addresses := slices.Concat(s.config.Seeds, s.config.InitialPeers[:min(len(s.config.InitialPeers), 3)])
+	for _, id := range catalog.Groups[0].Replicas {
+		addresses = append(addresses, s.resolveAddress(id))
+	}
+	return addresses
+}
+
+// WaitFatalError returns the reason why the process must exit, or the error of ctx. A removed node
+// keeps running, so that its clients get metadata.ErrNodeRemoved.
+func (s *Service) WaitFatalError(ctx context.Context) error {
+	fault, err := s.fault.waitUntil(ctx, func(fault error) bool { return fault != nil && !errors.Is(fault, metadata.ErrNodeRemoved) })
+	return cmp.Or(err, fault)
+}
+
+// checkMember returns an error if this node can no longer follow the cluster.
+func (s *Service) checkMember() error {
+	if s.getCatalog().Nodes[s.identity.Node].State == metadata.Lost {
+		return metadata.ErrNodeRemoved.Errorf("node %d was removed from the cluster", s.identity.Node)
+	}
+	return s.fault.get()
+}
+
 // register asks the coordinator or, if it is silent, a random voter or seed. It fails while the
 // node is not registered, and permanently if the cluster refuses it.
 func (s *Service) register() error {
 	address, catalog := s.CoordinatorAddress(), s.getCatalog()
 	if _, age := s.agent.getDirective(); age > maxDirectiveAge {
-		addresses := slices.Concat(s.config.Seeds, s.config.InitialPeers[:min(len(s.config.InitialPeers), 3)])
-		for _, id := range catalog.Groups[0].Replicas {
-			addresses = append(addresses, s.resolveAddress(id))
-		}
+		addresses := s.listContacts(catalog)
 		address = addresses[rand.IntN(len(addresses))]
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, registrationTimeout)

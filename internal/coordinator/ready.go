@@ -14,14 +14,12 @@ var ErrNotReady = errid.Define("not-ready", errid.Unavailable)
 
 // Ready returns nil once the node can take writes and answer queries, or the reason why not.
 func (s *Service) Ready() error {
-	if fault := s.fault.Load(); fault != nil {
-		return *fault
+	if err := s.checkMember(); err != nil {
+		return err
 	}
 	directive, age := s.agent.getDirective()
 	catalog := s.getCatalog()
 	switch {
-	case catalog.Nodes[s.identity.Node].State == metadata.Lost:
-		return metadata.ErrNodeRemoved.Errorf("node %d was removed from the cluster", s.identity.Node)
 	case age > maxDirectiveAge:
 		return ErrNotReady.Errorf("%s", s.explainCoordinator())
 	case directive.Published.Number == 0:
@@ -36,7 +34,13 @@ func (s *Service) Ready() error {
 			return err
 		}
 	}
-	return s.checkJoined(catalog)
+	if err := s.checkJoined(catalog); err != nil {
+		return err
+	}
+	if err := s.servingFault.get(); err != nil {
+		return ErrNotReady.Errorf("%v", err)
+	}
+	return nil
 }
 
 // checkReplica fails if a replica should vote, but cannot serve.
@@ -61,7 +65,7 @@ func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 	if s.hasJoinedGroups.Load() {
 		return nil
 	}
-	self, activeCount := catalog.Nodes[s.identity.Node], catalog.CountActiveNodes()
+	self := catalog.Nodes[s.identity.Node]
 	for index, group := range catalog.Groups {
 		id := replica.GroupID(index)
 		status, isLocal := s.host.Status(id)
@@ -74,19 +78,27 @@ func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 			}
 			continue
 		}
-		replacesMember := false
-		for _, member := range group.Replicas {
-			node := catalog.Nodes[member]
-			replacesMember = replacesMember || (node.State == metadata.Lost && node.PeerAddress == self.PeerAddress)
-		}
-		replicaCount := catalog.ReplicaCount
-		if id == replica.MetadataGroup {
-			replicaCount = topology.DefaultReplicaCount // --replicas does not apply to it
-		}
-		if replacesMember || (len(group.Replicas) < activeCount && self.State == metadata.Active && activeCount <= replicaCount) {
+		if self.State == metadata.Active && isAwaitedCopy(catalog, index, self) {
 			return ErrNotReady.Errorf("%s is being copied", id)
 		}
 	}
 	s.hasJoinedGroups.Store(true)
 	return nil
+}
+
+// isAwaitedCopy reports whether a group that a node is not in lacks a copy for which that node
+// answers: as the successor of a lost node, as the destination, or as the only possible one.
+func isAwaitedCopy(catalog *metadata.Catalog, index int, self metadata.Node) bool {
+	group, replicaCount, activeCount := catalog.Groups[index], catalog.ReplicaCount, catalog.CountActiveNodes()
+	if replica.GroupID(index) == replica.MetadataGroup {
+		replicaCount = topology.DefaultReplicaCount // --replicas does not apply to it
+	}
+	copies := slices.DeleteFunc(slices.Clone(group.Replicas), func(id topology.NodeID) bool { return catalog.Nodes[id].State == metadata.Lost })
+	if len(copies) == len(group.Replicas) && len(copies) >= min(replicaCount, activeCount) {
+		return false
+	}
+	isPredecessor := func(node metadata.Node) bool {
+		return node.State == metadata.Lost && node.PeerAddress == self.PeerAddress
+	}
+	return activeCount <= replicaCount || slices.Contains(group.Desired, self.ID) || slices.ContainsFunc(catalog.ListNodes(), isPredecessor)
 }

@@ -18,13 +18,17 @@ type recoveryRequest struct {
 	// Surviving lists the nodes that answered the unconfirmed request.
 	Surviving []topology.NodeID
 	Confirm   bool
+	// Epoch has the highest number and watermark that any of Surviving knows.
+	Epoch topology.Epoch
 }
 
 // recoveryReply lists a node's replicas.
 type recoveryReply struct {
 	Node           topology.NodeID
 	CatalogVersion uint64
-	Groups         []surveyedGroup
+	// Epoch has the highest number and watermark that the node knows.
+	Epoch  topology.Epoch
+	Groups []surveyedGroup
 }
 
 type surveyedGroup struct {
@@ -59,7 +63,11 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 		return recovery, err
 	}
 	s.logger.Warn("removing nodes by force", "nodes", nodes, "risks", recovery.Risks)
-	confirmed := s.broadcastRecovery(ctx, catalog, recoveryRequest{Lost: nodes, Surviving: slices.Sorted(maps.Keys(replies)), Confirm: true})
+	request := recoveryRequest{Lost: nodes, Surviving: slices.Sorted(maps.Keys(replies)), Confirm: true}
+	for _, reply := range replies {
+		request.Epoch = mergeEpochs(request.Epoch, reply.Epoch)
+	}
+	confirmed := s.broadcastRecovery(ctx, catalog, request)
 	for id := range replies {
 		if _, found := confirmed[id]; !found {
 			return recovery, ErrNoCoordinator.Errorf("node %d did not confirm the removal; run the command again", id)
@@ -106,14 +114,19 @@ func (s *Service) broadcastRecovery(ctx context.Context, catalog *metadata.Catal
 	if request.Confirm {
 		skipped = request.Lost
 	}
-	replies := inspectNodes[recoveryReply](ctx, s, catalog, skipped, recoverMethod, request)
+	return listOwnReplies(inspectNodes[recoveryReply](ctx, s, catalog, skipped, recoverMethod, request))
+}
+
+// listOwnReplies drops the replies that came from another node at the same address.
+func listOwnReplies(replies map[topology.NodeID]recoveryReply) map[topology.NodeID]recoveryReply {
 	maps.DeleteFunc(replies, func(id topology.NodeID, reply recoveryReply) bool { return reply.Node != id })
 	return replies
 }
 
 func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (recoveryReply, error) {
 	catalog := s.getCatalog()
-	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: catalog.Version}
+	s.leadership.survivorsEpoch.update(func(known topology.Epoch) (topology.Epoch, bool) { return mergeEpochs(known, request.Epoch), true })
+	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: catalog.Version, Epoch: s.getNewestEpoch()}
 	isLost := func(id topology.NodeID) bool { return slices.Contains(request.Lost, id) }
 	var errs []error
 	for _, status := range s.host.Statuses() {
@@ -136,6 +149,19 @@ func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (re
 		errs = append(errs, s.host.ForceRecover(status.Group, request.Lost, request.Surviving))
 	}
 	return reply, errors.Join(errs...)
+}
+
+// getNewestEpoch returns the highest epoch number and watermark that this node has heard of.
+func (s *Service) getNewestEpoch() topology.Epoch {
+	directive, _ := s.agent.getDirective()
+	return mergeEpochs(directive.Opened.Epoch, s.published.get().Epoch, s.state.get().Opened.Epoch, s.leadership.survivorsEpoch.get())
+}
+
+func mergeEpochs(epochs ...topology.Epoch) (merged topology.Epoch) {
+	for _, epoch := range epochs {
+		merged = topology.Epoch{Number: max(merged.Number, epoch.Number), Watermark: max(merged.Watermark, epoch.Watermark)}
+	}
+	return merged
 }
 
 func listSurvivors(voters, lost []topology.NodeID) []topology.NodeID {

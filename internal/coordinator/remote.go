@@ -24,12 +24,14 @@ const (
 	reportMethod    = "control.report"
 	readEpochMethod = "control.read-epoch"
 	waitEpochMethod = "control.wait-epoch"
+	servingMethod   = "control.serving"
 	inspectMethod   = "admin.inspect"
 	proposeMethod   = "admin.propose"
 	statusMethod    = "admin.status"
 	laggingMethod   = "admin.lagging"
 	demoteMethod    = "admin.demote"
 	recoverMethod   = "admin.recover"
+	addressMethod   = "admin.addresses"
 )
 
 const (
@@ -105,6 +107,7 @@ func (d peerDirectory) ChooseRelay(target string) string {
 func (s *Service) registerHandlers() {
 	transport := s.config.Transport
 	transport.SetDirectory(peerDirectory{s})
+	transport.HandleMessage(directiveMethod, s.receiveDirective)
 	transport.HandleMessage(reportMethod, s.receiveReport)
 	transport.Handle(readEpochMethod, s.handleReadEpoch)
 	transport.Handle(quorumReadMethod, s.handleQuorumRead)
@@ -116,6 +119,8 @@ func (s *Service) registerHandlers() {
 	handle(s, laggingMethod, s.handleLagging)
 	handle(s, demoteMethod, s.handleDemotion)
 	handle(s, recoverMethod, s.handleRecovery)
+	handle(s, addressMethod, s.handleAddresses)
+	handle(s, servingMethod, s.handleServing)
 	handle(s, bootstrap.JoinMethod, s.handleJoin)
 }
 
@@ -222,32 +227,4 @@ func formatNodes(nodes []topology.NodeID, separator string) string {
 		names[index] = fmt.Sprint(node)
 	}
 	return strings.Join(names, separator)
-}
-
-// proposal is the request of proposeMethod.
-type proposal struct {
-	Command metadata.Command
-	// CatalogVersion is the caller's. The reply is the delta from it.
-	CatalogVersion uint64
-}
-
-// submitCommand commits an idempotent command through the coordinator. When it returns, the local
-// catalog reflects the command.
-func (s *Service) submitCommand(ctx context.Context, command metadata.Command) error {
-	request := metadata.Encode(proposal{Command: command, CatalogVersion: s.getCatalog().Version})
-	delta, err := decodeReply[metadata.Delta](s.callCoordinator(ctx, proposeMethod, request))
-	if err == nil {
-		s.installDelta(delta)
-	}
-	return err
-}
-
-func (s *Service) handleProposal(ctx context.Context, request proposal) (metadata.Delta, error) {
-	if s.leadership.mustSkipAhead.Load() {
-		return metadata.Delta{}, ErrNoCoordinator.Errorf("node %d is recovering the metadata group", s.identity.Node)
-	}
-	if err := s.propose(ctx, request.Command); err != nil {
-		return metadata.Delta{}, err
-	}
-	return s.state.get().Catalog.GetDelta(request.CatalogVersion), nil
 }

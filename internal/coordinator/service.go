@@ -88,8 +88,11 @@ type Service struct {
 	usage        variable[usage]
 	requestCount atomic.Int64 // since the last usage
 
-	hasJoinedGroups atomic.Bool           // see checkJoined
-	fault           atomic.Pointer[error] // why this node can never become ready
+	addresses addressBook
+
+	hasJoinedGroups atomic.Bool     // see checkJoined
+	servingFault    variable[error] // see runServingCheck
+	fault           variable[error] // why this node can never become ready
 }
 
 // Start opens the node's identity, or blocks until it has founded or joined a cluster, and then
@@ -99,8 +102,8 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	if config.PartitionCount < 0 || config.ReplicaCount < 1 {
 		return nil, fmt.Errorf("the partition count (%d) and the replica count (%d) must be positive", config.PartitionCount, config.ReplicaCount)
 	}
-	if lateness := config.MaxLateness.Milliseconds(); lateness < topology.MaxLateness || lateness > topology.MaxLatenessLimit {
-		return nil, fmt.Errorf("--max-lateness is %s; it must be from 10m to 24h", config.MaxLateness)
+	if err := config.ValidateLateness(); err != nil {
+		return nil, err
 	}
 	directory, err := filepath.Abs(config.Directory)
 	if err != nil {
@@ -119,11 +122,11 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, logger: config.Logger, bootstrapper: bootstrapper}
+	s.servingFault.set(errServingUnchecked)
 	s.agent.wake, s.leadership.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	s.coordinator.set(newCoordinatorLink(s.ctx, ""))
 	s.usage.set(usage{diskBytes: epoch.UnknownSize, freeBytes: epoch.UnknownSize})
-	config.Transport.HandleMessage(directiveMethod, s.receiveDirective)
 	if s.identity, err = bootstrapper.Establish(ctx); err == nil {
 		err = s.openHost()
 	}
@@ -132,12 +135,23 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 	s.metrics = newMetrics(config.Registerer, s)
-	s.registerHandlers()
 	s.isStarted.Store(true)
-	for _, loop := range []func(){s.runAgent, s.runLeadership, s.runRegistration, s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter} {
+	s.registerHandlers()
+	for _, loop := range []func(){
+		s.runAgent, s.runLeadership, s.runRegistration, s.runAddressAnnouncer, s.runServingCheck,
+		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter,
+	} {
 		s.spawn(loop)
 	}
 	return s, nil
+}
+
+// ValidateLateness returns an error unless MaxLateness is 0 or within its range.
+func (c Config) ValidateLateness() error {
+	if lateness := c.withDefaults().MaxLateness.Milliseconds(); lateness < topology.MaxLateness || lateness > topology.MaxLatenessLimit {
+		return fmt.Errorf("--max-lateness is %s; it must be from 10m to 24h", c.MaxLateness)
+	}
+	return nil
 }
 
 func (c Config) withDefaults() Config {
@@ -237,16 +251,6 @@ func (s *Service) Leader(partition topology.PartitionID) topology.NodeID {
 }
 
 func (s *Service) getCatalog() *metadata.Catalog { return s.view.get().catalog }
-
-func (s *Service) resolveAddress(id topology.NodeID) string {
-	if id == s.identity.Node {
-		return s.config.Transport.Address()
-	}
-	if node := s.getCatalog().Nodes[id]; node.State != metadata.Lost {
-		return node.PeerAddress
-	}
-	return ""
-}
 
 // installCatalog replaces the view with derive(current catalog), if that is newer.
 func (s *Service) installCatalog(derive func(*metadata.Catalog) *metadata.Catalog) {

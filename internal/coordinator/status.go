@@ -113,12 +113,13 @@ func buildStatus(catalog *metadata.Catalog, coordinator topology.NodeID, publish
 }
 
 // countExpectedCopies counts removed nodes too, since a removal does not make a lost copy unneeded.
+// The addresses cover the removals from before metadata.Catalog.PeakMemberCount.
 func countExpectedCopies(catalog *metadata.Catalog) int {
 	addresses := map[string]bool{}
 	for _, node := range catalog.Nodes {
 		addresses[node.PeerAddress] = true
 	}
-	return min(catalog.ReplicaCount, len(addresses))
+	return min(catalog.ReplicaCount, max(len(addresses), catalog.CountMembers(), catalog.PeakMemberCount))
 }
 
 func getKnownSize(size int64) *int64 {

@@ -66,3 +66,14 @@ func TestStatusOfFullDisksAsksForSpaceAndNoRemoval(t *testing.T) {
 	}, status.Problems)
 	require.Nil(t, status.Nodes[0].Series)
 }
+
+func TestRemovedNodeCountsAfterAMemberTakesItsAddress(t *testing.T) {
+	catalog, health := newHealthyCluster(3)
+	catalog.ClusterVersion = topology.ClusterVersion2
+	state, err := metadata.NewState(catalog).Apply(metadata.Command{SetState: &metadata.SetState{Node: 3, State: metadata.Lost, Force: true}})
+	require.NoError(t, err)
+	moved := state.Catalog.Nodes[2]
+	moved.PeerAddress = catalog.Nodes[3].PeerAddress
+	state.Catalog.Nodes[2] = moved
+	require.Equal(t, 3, buildStatus(catalog.WithDelta(state.Catalog.GetDelta(catalog.Version)), 1, Published{}, health).ExpectedCopies)
+}

@@ -27,7 +27,7 @@ import (
 )
 
 // stopTimeout is how long a node has to stop after SIGTERM before it is killed.
-const stopTimeout = 30 * time.Second
+const stopTimeout = 45 * time.Second
 
 // ErrNodeFailed reports a node that exited with an error of its own, not by a signal.
 var ErrNodeFailed = errors.New("the node failed")

@@ -76,7 +76,7 @@ func (c Config) Validate() error {
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:
 		return fmt.Errorf("%s and %s must be at most %d bytes", batch.FlagMaxLabelNameBytes, batch.FlagMaxLabelValueBytes, batch.MaxLabelBytes)
 	}
-	return errors.Join(c.validateLimits(), c.validateListener(), c.validateRules())
+	return errors.Join(c.Cluster.ValidateLateness(), c.validateLimits(), c.validateListener(), c.validateRules())
 }
 
 // validateLimits checks the counts. The parsers of sizes and durations refuse negative values.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,5 +21,14 @@ func TestNegativeLimitsAreRefused(t *testing.T) {
 		require.ErrorContains(t, config.Validate(), flag+" is -1")
 		*limit = 0
 		require.NoError(t, config.Validate())
+	}
+}
+
+func TestLatenessOutOfRangeIsRefused(t *testing.T) {
+	config := Config{ListenAddress: "127.0.0.1:0", PeerListenAddress: "127.0.0.1:0"}
+	config.Cluster.ReplicaCount = 1
+	for lateness, isValid := range map[time.Duration]bool{time.Minute: false, 10 * time.Minute: true, 24 * time.Hour: true, 48 * time.Hour: false} {
+		config.Cluster.MaxLateness = lateness
+		require.Equal(t, isValid, config.Validate() == nil, "--max-lateness %s", lateness)
 	}
 }

@@ -41,12 +41,12 @@ type connection struct {
 	incomingCalls map[uint64]context.CancelFunc
 }
 
-func (t *Transport) newConnection() *connection {
+func (t *Transport) newConnection(binding *clusterBinding) *connection {
 	c := &connection{
 		transport: t, queue: newFrameQueue(t.memory), failed: make(chan struct{}),
 		outgoingCalls: map[uint64]chan frame{}, incomingCalls: map[uint64]context.CancelFunc{},
 	}
-	c.ctx, c.cancel = context.WithCancelCause(t.ctx)
+	c.ctx, c.cancel = context.WithCancelCause(binding.ctx)
 	return c
 }
 
@@ -92,7 +92,8 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) serveSocket(socket net.Conn) {
-	stream := tls.Server(t.wrapSocket(socket), t.tlsConfigs.server)
+	binding := t.binding.Load()
+	stream := tls.Server(t.wrapSocket(socket), binding.server)
 	switch err := completeHandshake(t.ctx, stream); {
 	case t.ctx.Err() != nil:
 		socket.Close()
@@ -101,7 +102,7 @@ func (t *Transport) serveSocket(socket net.Conn) {
 	case stream.ConnectionState().NegotiatedProtocol == relayProtocol:
 		t.serveRelay(stream)
 	default:
-		c := t.newConnection()
+		c := t.newConnection(binding)
 		err := c.exchangeFrames(stream)
 		t.unregisterConnection(c)
 		c.failCalls(c.key.address, err)
@@ -132,6 +133,9 @@ func (c *connection) failCalls(address string, cause error) {
 }
 
 func (c *connection) receiveFrame(f frame) {
+	if c.ctx.Err() != nil {
+		return // After SetClusterID, buffered frames may be from another cluster.
+	}
 	c.queue.recordReceived(f)
 	switch f.kind {
 	case kindRequest:

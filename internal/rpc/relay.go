@@ -16,7 +16,7 @@ func (t *Transport) dialTunnel(ctx context.Context, address, relay string) (*tls
 	if err != nil {
 		return nil, err
 	}
-	tunnel := tls.Client(t.wrapSocket(socket), t.tlsConfigs.relayClient)
+	tunnel := tls.Client(t.wrapSocket(socket), t.binding.Load().relayClient)
 	if err := completeHandshake(ctx, tunnel); err != nil {
 		return nil, err
 	}

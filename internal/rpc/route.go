@@ -56,7 +56,7 @@ func (t *Transport) ListRelayedPeers() (addresses []string) {
 }
 
 func (t *Transport) reportDialFailure(address string, cause error) {
-	if errors.Is(cause, ErrOtherArchitecture) {
+	if errors.Is(cause, ErrOtherArchitecture) || errors.Is(cause, errOtherCluster) {
 		t.logLimiter.Do(func() { t.logger.Error("Refused a peer", "peer", address, "err", cause) })
 		return
 	}

@@ -61,7 +61,7 @@ func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls
 	if err != nil {
 		return nil, err
 	}
-	stream := tls.Client(t.wrapSocket(socket), t.tlsConfigs.client)
+	stream := tls.Client(t.wrapSocket(socket), t.binding.Load().client)
 	return stream, completeHandshake(ctx, stream)
 }
 

@@ -26,7 +26,10 @@ const (
 // MinClusterKeyLength is the length in bytes of the shortest accepted key.
 const MinClusterKeyLength = 16
 
-var errWrongClusterKey = errors.New("the peer has a different cluster key")
+var (
+	errWrongClusterKey = errors.New("the peer has a different cluster key")
+	errOtherCluster    = errors.New("the peer belongs to another cluster")
+)
 
 // ErrOtherArchitecture is the cause of an ErrUnreachable if the peer computes other floating-point results.
 var ErrOtherArchitecture = errors.New("all nodes of a cluster must have the same processor architecture, or their answers would differ")
@@ -52,8 +55,9 @@ func newTLSConfigs(base *tls.Config) tlsConfigs {
 }
 
 // newTLSConfig derives one Ed25519 key pair from the cluster key. Each end of a
-// connection proves in the handshake that it has the private key, and names its architecture.
-func newTLSConfig(clusterKey, architecture string) (*tls.Config, error) {
+// connection proves in the handshake that it has the private key, and names its architecture
+// and, unless it is "", its clusterID.
+func newTLSConfig(clusterKey, architecture, clusterID string) (*tls.Config, error) {
 	if len(clusterKey) < MinClusterKeyLength {
 		return nil, fmt.Errorf("the cluster key has %d bytes, at least %d are required", len(clusterKey), MinClusterKeyLength)
 	}
@@ -63,7 +67,7 @@ func newTLSConfig(clusterKey, architecture string) (*tls.Config, error) {
 	}
 	privateKey := ed25519.NewKeyFromSeed(seed)
 	publicKey := privateKey.Public().(ed25519.PublicKey)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: architecture}, NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: architecture, SerialNumber: clusterID}, NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	if err != nil {
 		return nil, err
@@ -80,6 +84,9 @@ func newTLSConfig(clusterKey, architecture string) (*tls.Config, error) {
 			}
 			if other := state.PeerCertificates[0].Subject.CommonName; other != architecture {
 				return fmt.Errorf("%w: this node has %s and the peer has %s", ErrOtherArchitecture, architecture, other)
+			}
+			if other := state.PeerCertificates[0].Subject.SerialNumber; other != clusterID && other != "" && clusterID != "" {
+				return fmt.Errorf("%w: this node is a member of %s and the peer of %s", errOtherCluster, clusterID, other)
 			}
 			return nil
 		},

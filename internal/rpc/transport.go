@@ -1,7 +1,8 @@
 // Package rpc carries calls and one-way messages between the nodes of a cluster.
 //
 // Peers authenticate each other with TLS 1.3 and a certificate derived from the
-// cluster key. A method is named "lane.name". Each peer and lane has one
+// cluster key. The certificate names the node's cluster, and members of different
+// clusters refuse each other. A method is named "lane.name". Each peer and lane has one
 // multiplexed connection, so a large query reply never delays a Raft heartbeat.
 // A connection is dialed on first use and closed after IdleTimeout without one.
 // Frames queued while a write is in progress are coalesced into the next write.
@@ -20,6 +21,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -78,10 +80,13 @@ type Transport struct {
 	dial       func(ctx context.Context, address string) (net.Conn, error)
 	wrapSocket func(net.Conn) net.Conn
 	dialSlots  *semaphore.Weighted
-	tlsConfigs tlsConfigs
 	memory     *budget.Account
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
+
+	clusterKey, architecture string
+	hasFixedAddress          bool
+	binding                  atomic.Pointer[clusterBinding]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -103,10 +108,6 @@ type Transport struct {
 // Listen starts a Transport. Until a method has a handler, calls to it fail
 // with ErrUnreachable and messages to it are dropped.
 func Listen(config Config) (*Transport, error) {
-	tlsConfig, err := newTLSConfig(config.ClusterKey, cmp.Or(config.Architecture, getArchitecture()))
-	if err != nil {
-		return nil, err
-	}
 	listenConfig := net.ListenConfig{Control: setUserTimeout, KeepAliveConfig: keepAlive}
 	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Address)
 	if err != nil {
@@ -118,7 +119,8 @@ func Listen(config Config) (*Transport, error) {
 		dial:         config.Dial,
 		wrapSocket:   config.WrapSocket,
 		dialSlots:    semaphore.NewWeighted(maxConcurrentDials),
-		tlsConfigs:   newTLSConfigs(tlsConfig),
+		clusterKey:   config.ClusterKey,
+		architecture: cmp.Or(config.Architecture, getArchitecture()),
 		memory:       config.Budget.NewAccount("peer-messages", budget.ClassWrite),
 		logger:       config.Logger,
 		logLimiter:   rate.Sometimes{Interval: 10 * time.Second},
@@ -128,6 +130,8 @@ func Listen(config Config) (*Transport, error) {
 		routes:       map[string]route{},
 		checkLimiter: rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
 	}
+	_, port, _ := net.SplitHostPort(config.Address) // Listen has parsed it.
+	t.hasFixedAddress = t.address != "" || (port != "0" && port != "")
 	if t.address == "" {
 		t.address = listener.Addr().String()
 	}
@@ -141,6 +145,9 @@ func Listen(config Config) (*Transport, error) {
 		t.logger = slog.New(slog.DiscardHandler)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if err := t.SetClusterID(""); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
 	t.handlers = workerPool{goroutines: &t.goroutines, tasks: make(chan func())}
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.runMonitor)
@@ -250,7 +257,7 @@ func (t *Transport) getConnection(address, method string) (*connection, error) {
 	}
 	c := t.connections[key]
 	if c == nil {
-		c = t.newConnection()
+		c = t.newConnection(t.binding.Load())
 		c.key, c.isDialed, t.connections[key] = key, true, c
 		if t.lanes[lane].IsShared {
 			c.queue.pushControl(frame{kind: kindHello, name: lane, payload: []byte(t.address)})

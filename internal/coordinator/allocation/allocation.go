@@ -50,6 +50,8 @@ type Node struct {
 	Draining       bool
 	// Lost marks a node that will never return.
 	Lost bool
+	// HasStorageFault is set while the node cannot store a further replica.
+	HasStorageFault bool
 	// CanLead is false while the node is slow or its replicas are catching up.
 	CanLead bool
 	// Slow makes the node give up its leaderships.
@@ -179,10 +181,29 @@ type planner struct {
 	plan        Plan
 }
 
+// suspendDrains returns the nodes, with as many draining ones made active as the replica count
+// needs. Nodes can fail after a drain has begun, and a drain must not lower the number of copies.
+func suspendDrains(cluster Cluster) []Node {
+	nodes, missingCount := slices.Clone(cluster.Nodes), cluster.ReplicaCount
+	isUsable := func(node Node) bool { return !node.Lost && node.UnreachableFor <= cluster.ReplaceAfter }
+	for _, node := range nodes {
+		if isUsable(node) && !node.Draining {
+			missingCount--
+		}
+	}
+	for index, node := range nodes {
+		if missingCount > 0 && isUsable(node) && node.Draining {
+			nodes[index].Draining = false
+			missingCount--
+		}
+	}
+	return nodes
+}
+
 func newPlanner(cluster Cluster) *planner {
 	p := &planner{cluster: cluster, groups: slices.Clone(cluster.Groups), byID: make(map[topology.NodeID]*nodeState, len(cluster.Nodes))}
 	zones := map[string]bool{}
-	for _, node := range cluster.Nodes {
+	for _, node := range suspendDrains(cluster) {
 		state := &nodeState{Node: node}
 		p.nodes, p.byID[node.ID] = append(p.nodes, state), state
 		if state.isActive() {
@@ -273,7 +294,7 @@ func (p *planner) countInZone(members []topology.NodeID, zone string) int {
 // canJoin reports whether node may become a further member of a group.
 func (p *planner) canJoin(node *nodeState, group int, members []topology.NodeID) bool {
 	fitsRole := !node.Role.IsDedicated() || (group != 0 && !node.holdsNoPartition && p.hasLeaderCandidate(members))
-	return fitsRole && node.canReceive() && !slices.Contains(members, node.ID)
+	return fitsRole && node.canReceive() && !node.HasStorageFault && !slices.Contains(members, node.ID)
 }
 
 // chooseDestination returns the node that should join members: in the least used zone, then with

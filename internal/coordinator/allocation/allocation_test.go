@@ -253,3 +253,42 @@ func TestCoordinatorOfFortyNodesLeadsAtMostOnePartition(t *testing.T) {
 	led := slices.DeleteFunc(slices.Clone(cluster.Groups[1:]), func(group Group) bool { return group.Leader != cluster.Groups[0].Leader })
 	require.LessOrEqual(t, len(led), 1)
 }
+
+func TestDrainKeepsTheReplicaCountAfterARemoval(t *testing.T) {
+	cluster := newCluster(4, 1, 16)
+	cluster.Nodes[2].Draining = true
+	converge(t, cluster)
+	cluster.Nodes[3].Lost = true
+	converge(t, cluster)
+	for _, group := range cluster.Groups {
+		require.Equal(t, []topology.NodeID{1, 2, 3}, group.Replicas)
+	}
+
+	addNodes(cluster, 1, 1)
+	converge(t, cluster)
+	for _, group := range cluster.Groups {
+		require.Equal(t, []topology.NodeID{1, 2, 5}, group.Replicas)
+	}
+}
+
+func TestMovesAvoidANodeWithAStorageFault(t *testing.T) {
+	cluster := newCluster(6, 1, 32)
+	cluster.Nodes[4].Draining = true
+	for _, move := range ComputePlan(*cluster).Moves {
+		cluster.Groups[move.Group].Desired = move.Desired
+	}
+	isDestination := func(group Group) bool {
+		return slices.Contains(group.Desired, 6) && !slices.Contains(group.Replicas, 6)
+	}
+	require.True(t, slices.ContainsFunc(cluster.Groups, isDestination))
+
+	cluster.Nodes[5].HasStorageFault = true
+	for range 3 {
+		for _, move := range ComputePlan(*cluster).Moves {
+			cluster.Groups[move.Group].Desired = move.Desired
+		}
+		require.False(t, slices.ContainsFunc(cluster.Groups, isDestination))
+	}
+	converge(t, cluster)
+	require.False(t, slices.ContainsFunc(cluster.Groups, func(group Group) bool { return slices.Contains(group.Replicas, 5) }))
+}

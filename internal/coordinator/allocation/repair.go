@@ -35,7 +35,7 @@ func (p *planner) repairGroup(index int) {
 // isAbandoned reports whether id is the destination of a move that cannot complete.
 func (p *planner) isAbandoned(group *Group, id topology.NodeID) bool {
 	node := p.byID[id]
-	return !slices.Contains(group.Replicas, id) && (!node.isActive() || node.UnreachableFor >= abandonMoveAfter)
+	return !slices.Contains(group.Replicas, id) && (!node.isActive() || node.HasStorageFault || node.UnreachableFor >= abandonMoveAfter)
 }
 
 // dropFromMove takes a dead voter out of a move in progress. The move cannot be left to finish

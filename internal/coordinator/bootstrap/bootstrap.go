@@ -31,7 +31,7 @@ const (
 	maxRetryDelay       = 300 * time.Millisecond
 	maxConcurrentProbes = 256
 	// maxFounderCandidates is how many of the initial peers a node without an ID asks. If all of
-	// those are gone, the coordinator invites it.
+	// those are gone, it joins through a member that calls it.
 	maxFounderCandidates = 8
 )
 
@@ -61,18 +61,21 @@ type probeReply struct {
 	Founding *metadata.Catalog
 	// LeaseHolder is the token of the only founder that may count this node.
 	LeaseHolder string
-	address     string
+	// Settings is set by a node that is not a member, except in older releases.
+	Settings *foundingSettings `json:",omitempty"`
+	address  string
 }
 
 // Bootstrapper establishes a node's identity and answers the probes of other nodes.
 type Bootstrapper struct {
-	config    Config
-	createdAt time.Time
-	progress  foundingProgress // Only Establish uses it.
+	config Config
+	// sortedPeers orders the candidates for founding, so the order of config.InitialPeers may differ between nodes.
+	sortedPeers []string
+	createdAt   time.Time
+	progress    foundingProgress // Only Establish uses it.
 
 	mutex       sync.Mutex
 	identity    Identity
-	invitation  string
 	leaseHolder string
 	leasedAt    time.Time
 	// memberReply is the encoded probeReply of a member, or nil. Every other founder asks for it.
@@ -85,8 +88,7 @@ func New(config Config) (*Bootstrapper, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.InitialPeers = slices.Compact(slices.Sorted(slices.Values(config.InitialPeers)))
-	b := &Bootstrapper{config: config, identity: identity, createdAt: time.Now()}
+	b := &Bootstrapper{config: config, identity: identity, createdAt: time.Now(), sortedPeers: slices.Compact(slices.Sorted(slices.Values(config.InitialPeers)))}
 	config.Transport.Handle(probeMethod, b.handleProbe)
 	return b, nil
 }
@@ -101,10 +103,11 @@ func (b *Bootstrapper) handleProbe(_ context.Context, founderToken []byte) ([]by
 		}
 		return b.memberReply, nil
 	}
-	if token := string(founderToken); token != "" && (token == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
+	// A node that an existing cluster calls counts towards no new one.
+	if token := string(founderToken); token != "" && len(b.config.Transport.ListCallers()) == 0 && (token == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
 		b.leaseHolder, b.leasedAt = token, time.Now()
 	}
-	reply.LeaseHolder = b.leaseHolder
+	reply.LeaseHolder, reply.Settings = b.leaseHolder, new(b.getSettings())
 	return metadata.EncodeCompressed(reply), nil
 }
 
@@ -115,11 +118,10 @@ func (b *Bootstrapper) describeIdentity(identity Identity) metadata.Node {
 	return metadata.Node{ID: identity.Node, Token: identity.Token, Registration: b.config.Registration}
 }
 
-// Invite records the address of a coordinator that expects a member at this node's address.
-func (b *Bootstrapper) Invite(address string) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.invitation = address
+// IsListening reports whether a cluster that has a member at this node's address may not have
+// called it yet. Until then, an empty or single-node data directory does not prove that the node is alone.
+func (b *Bootstrapper) IsListening() bool {
+	return b.config.Transport.HasFixedAddress() && time.Since(b.createdAt) < listeningTimeout
 }
 
 func (b *Bootstrapper) getIdentity() Identity {
@@ -128,27 +130,49 @@ func (b *Bootstrapper) getIdentity() Identity {
 	return b.identity
 }
 
-// Establish returns the node's identity, retrying until it has one or ctx ends.
-func (b *Bootstrapper) Establish(ctx context.Context) (Identity, error) {
-	identity := b.getIdentity()
-	if identity.Node != 0 {
-		return identity, identity.Catalog.CheckVersion(b.config.Registration)
+// Establish returns the node's identity, retrying until it has one or ctx ends. From then on the
+// transport refuses members of other clusters.
+func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err error) {
+	if identity = b.getIdentity(); identity.Node == 0 {
+		identity, err = b.createMembership(ctx, identity)
+	} else if err = identity.Catalog.CheckVersion(b.config.Registration); err == nil {
+		err = b.retryAttempt(ctx, "check the data directory against the peers", func() error { return b.checkSavedIdentity(ctx, identity) })
 	}
+	if err != nil {
+		return Identity{}, err
+	}
+	return identity, b.config.Transport.SetClusterID(identity.Founding.ClusterID)
+}
+
+// retryAttempt repeats attempt until it succeeds, fails permanently, or ctx ends.
+func (b *Bootstrapper) retryAttempt(ctx context.Context, purpose string, attempt func() error) error {
 	// The delay keeps the probes that the first peer receives near 1,000 a second.
-	spacing := time.Duration(len(b.config.InitialPeers)) * time.Millisecond
+	spacing := time.Duration(len(b.sortedPeers)) * time.Millisecond
 	policy, logLimit := retry.Policy{MinDelay: minRetryDelay + spacing, MaxDelay: maxRetryDelay + spacing}, rate.Sometimes{Interval: 5 * time.Second}
-	err := policy.Run(ctx, func() (err error) {
-		identity.Founding, identity.Catalog, err = b.findCluster(ctx)
+	err := policy.Run(ctx, func() error {
+		err := attempt()
 		if _, kind := errid.From(err); kind == errid.Invalid || errors.Is(err, errDuplicateFounder) || errors.Is(err, rpc.ErrOtherArchitecture) {
 			return retry.MarkPermanent(err)
 		}
-		if err != nil && time.Since(b.createdAt) > 3*time.Second {
-			logLimit.Do(func() { b.config.Logger.Warn("waiting to found or join a cluster", "reason", err) })
+		if err != nil && time.Since(b.createdAt) > listeningTimeout {
+			logLimit.Do(func() { b.config.Logger.Warn("waiting to "+purpose, "reason", err) })
 		}
 		return err
 	})
 	if err != nil {
-		return Identity{}, fmt.Errorf("found or join a cluster: %w", errors.Join(ctx.Err(), err))
+		return fmt.Errorf("%s: %w", purpose, errors.Join(ctx.Err(), err))
+	}
+	return nil
+}
+
+// createMembership founds or joins a cluster, and saves the completed identity.
+func (b *Bootstrapper) createMembership(ctx context.Context, identity Identity) (Identity, error) {
+	err := b.retryAttempt(ctx, "found or join a cluster", func() (err error) {
+		identity.Founding, identity.Catalog, err = b.findCluster(ctx)
+		return err
+	})
+	if err != nil {
+		return Identity{}, err
 	}
 	node, _ := identity.Catalog.FindToken(identity.Token)
 	identity.Node = node.ID
@@ -164,15 +188,15 @@ func (b *Bootstrapper) Establish(ctx context.Context) (Identity, error) {
 
 // findCluster makes one attempt. The catalog that it returns includes this node.
 func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *metadata.Catalog, err error) {
-	self, candidates := b.Describe(), b.config.InitialPeers[:min(len(b.config.InitialPeers), maxFounderCandidates)]
-	b.mutex.Lock()
-	seeds := slices.Clone(b.config.Seeds)
-	if b.invitation != "" {
-		seeds = append(seeds, b.invitation)
-	}
-	b.mutex.Unlock()
+	self, candidates := b.Describe(), b.sortedPeers[:min(len(b.sortedPeers), maxFounderCandidates)]
+	// Only members use shared lanes, so a caller expects a member of its cluster at this address.
+	callers := b.config.Transport.ListCallers()
+	seeds := slices.Concat(b.config.Seeds, callers[:min(len(callers), maxFounderCandidates)])
 	if len(candidates) == 0 && len(seeds) == 0 {
-		founding = b.newFounding([]metadata.Node{self})
+		if b.IsListening() {
+			return nil, nil, errListening
+		}
+		founding = newFounding([]metadata.Node{self}, b.getSettings())
 		return founding, founding, nil
 	}
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,8 @@ import (
 )
 
 func newConfig(t *testing.T) Config {
-	return Config{Directory: t.TempDir(), Transport: rpctest.NewTransport(t), PartitionCount: 4, ReplicaCount: 3, Logger: slog.New(slog.DiscardHandler)}
+	transport := rpctest.NewTransport(t)
+	return Config{Directory: t.TempDir(), Transport: transport, Registration: metadata.Registration{PeerAddress: transport.Address()}, PartitionCount: 4, ReplicaCount: 3, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func establish(t *testing.T, config Config) (Identity, error) {
@@ -42,36 +44,65 @@ func TestIdentityIsKeptAndChecked(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first, second)
 
-	path := filepath.Join(config.Directory, identityFileName)
-	require.NoError(t, os.Truncate(path, 40))
+	require.NoError(t, os.MkdirAll(filepath.Join(ReplicaDirectory(config.Directory), "wal"), 0o750))
+	path, copyPath := filepath.Join(config.Directory, identityFileName), filepath.Join(config.Directory, identityCopyFileName)
+	truncateFile := func(path string) error { return os.Truncate(path, 40) }
+	for _, damageFile := range []func(string) error{truncateFile, os.Remove} {
+		for _, damagedPath := range []string{path, copyPath, path} {
+			require.NoError(t, damageFile(damagedPath))
+			restored, err := establish(t, config)
+			require.NoError(t, err)
+			require.Equal(t, first, restored)
+		}
+	}
+
+	require.NoError(t, truncateFile(path))
+	require.NoError(t, truncateFile(copyPath))
 	_, err = establish(t, config)
 	require.ErrorIs(t, err, wire.ErrMalformed)
 
 	require.NoError(t, os.Remove(path))
-	require.NoError(t, os.MkdirAll(filepath.Join(ReplicaDirectory(config.Directory), "wal"), 0o750))
 	_, err = establish(t, config)
 	require.ErrorContains(t, err, "holds replicas but no identity file")
 }
 
-func TestInvitedSoleFounderJoins(t *testing.T) {
-	member := newConfig(t)
-	existing, err := establish(t, member)
-	require.NoError(t, err)
-	member.Transport.Handle(JoinMethod, func(_ context.Context, request []byte) ([]byte, error) {
-		join, _ := metadata.Decode[JoinRequest](request)
-		state, err := metadata.NewState(existing.Catalog).Apply(metadata.Command{Join: &join.Node})
-		return metadata.Encode(state.Catalog.GetDelta(join.CatalogVersion)), err
-	})
+func TestDirectoryOfAnotherClusterDoesNotJoin(t *testing.T) {
+	member, used := newConfig(t), newConfig(t)
+	for _, config := range []Config{member, used} {
+		_, err := establish(t, config)
+		require.NoError(t, err)
+	}
+	used.Transport, used.Seeds = rpctest.NewTransport(t), []string{member.Transport.Address()}
+	_, err := establish(t, used)
+	require.ErrorIs(t, err, metadata.ErrMembership)
+	require.ErrorContains(t, err, "empty the data directory")
+}
 
-	config := newConfig(t)
-	config.InitialPeers = []string{config.Transport.Address()}
+func TestSingleNodeDirectoryWaitsForItsSeeds(t *testing.T) {
+	config, seed := newConfig(t), newConfig(t)
+	_, err := establish(t, config)
+	require.NoError(t, err)
+	config.Seeds = []string{config.Transport.Address(), seed.Transport.Address()}
 	bootstrapper, err := New(config)
 	require.NoError(t, err)
-	bootstrapper.Invite(member.Transport.Address())
-	joined, err := bootstrapper.Establish(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err = bootstrapper.Establish(ctx)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	_, err = New(seed)
 	require.NoError(t, err)
-	require.Equal(t, topology.NodeID(2), joined.Node)
-	require.Equal(t, existing.Founding, joined.Founding)
+	_, err = bootstrapper.Establish(t.Context())
+	require.NoError(t, err)
+}
+
+func TestFirstListedPeerDecidesTheSettings(t *testing.T) {
+	peers := newInitialPeers(t, 3)
+	slices.Reverse(peers[0].config.InitialPeers)
+	peers[2].config.PartitionCount, peers[2].config.ReplicaCount, peers[2].config.PartitionLabel = 7, 2, "host"
+	founding, _, err := peers[0].findCluster(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []any{7, 2, "host"}, []any{len(founding.Groups) - 1, founding.ReplicaCount, founding.PartitionLabel})
 }
 
 // newInitialPeers returns the bootstrappers of one list of initial peers, in its order.

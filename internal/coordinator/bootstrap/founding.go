@@ -19,15 +19,38 @@ const (
 	absentShareDivisor = 5
 	// absenceTimeout is how long founding waits for one more of those to appear.
 	absenceTimeout = 5 * time.Second
-	// invitationTimeout is how long the only initial peer listens for a coordinator before it founds
-	// a cluster: the cluster that it founded before losing its disk may have grown.
-	invitationTimeout = 1500 * time.Millisecond
+	// listeningTimeout is how long a node waits for calls before it acts without any other member: the
+	// cluster that it founded may have grown. It exceeds an election timeout, after which followers call their leader.
+	listeningTimeout = 3 * time.Second
 	// A node counts towards one founder's quorum at a time, for leaseDuration after that founder's
 	// last probe. So two peers that do not reach each other do not both found a cluster.
 	leaseDuration = 30 * time.Second
 )
 
-var errDuplicateFounder = errors.New("the initial peers must be distinct nodes")
+var (
+	errDuplicateFounder = errors.New("the initial peers must be distinct nodes")
+	errListening        = errors.New("listening for an existing cluster")
+)
+
+// foundingSettings are the settings that are fixed when a cluster is founded.
+type foundingSettings struct {
+	PartitionCount, ReplicaCount int
+	PartitionLabel               string
+}
+
+func (b *Bootstrapper) getSettings() foundingSettings {
+	return foundingSettings{PartitionCount: b.config.PartitionCount, ReplicaCount: b.config.ReplicaCount, PartitionLabel: b.config.PartitionLabel}
+}
+
+// chooseSettings returns the settings of the founder that comes first in Config.InitialPeers.
+func (b *Bootstrapper) chooseSettings(founders []probeReply) foundingSettings {
+	for _, address := range b.config.InitialPeers {
+		if index := slices.IndexFunc(founders, func(reply probeReply) bool { return reply.address == address && reply.Settings != nil }); index >= 0 {
+			return *founders[index].Settings
+		}
+	}
+	return b.getSettings()
+}
 
 // foundingProgress is the largest number of initial peers that have answered, and when it last grew.
 type foundingProgress struct {
@@ -41,7 +64,7 @@ func (b *Bootstrapper) foundOrJoin(ctx context.Context) (founding, catalog *meta
 	var replies []probeReply
 	for _, founderToken := range []string{"", b.Describe().Token} {
 		probeContext, cancel := context.WithTimeout(ctx, leaseDuration/2)
-		replies, err = b.probeAll(probeContext, b.config.InitialPeers, founderToken)
+		replies, err = b.probeAll(probeContext, b.sortedPeers, founderToken)
 		cancel()
 		if slices.ContainsFunc(replies, isMember) {
 			return b.joinAny(ctx, replies)
@@ -60,7 +83,7 @@ func (b *Bootstrapper) foundOrJoin(ctx context.Context) (founding, catalog *meta
 		}
 		founders[index], addressByToken[reply.Node.Token] = reply.Node, reply.address
 	}
-	founding = b.newFounding(founders)
+	founding = newFounding(founders, b.chooseSettings(replies))
 	return founding, founding, nil
 }
 
@@ -69,7 +92,7 @@ func (b *Bootstrapper) checkFounding(available []probeReply) error {
 	if len(available) > b.progress.peerCount {
 		b.progress = foundingProgress{peerCount: len(available), changedAt: time.Now()}
 	}
-	peerCount := len(b.config.InitialPeers)
+	peerCount := len(b.sortedPeers)
 	switch quorum := peerCount - peerCount/absentShareDivisor; {
 	case len(available) < quorum:
 		return fmt.Errorf("%d of %d initial peers are available, and founding needs %d", len(available), peerCount, quorum)
@@ -77,14 +100,14 @@ func (b *Bootstrapper) checkFounding(available []probeReply) error {
 		return fmt.Errorf("%d initial peers may still be starting", peerCount-len(available))
 	case available[0].Node.Token != b.Describe().Token:
 		return fmt.Errorf("%s is founding the cluster", available[0].address)
-	case peerCount == 1 && time.Since(b.createdAt) < invitationTimeout:
-		return errors.New("listening for an existing cluster")
+	case b.IsListening():
+		return errListening
 	}
 	return nil
 }
 
-func (b *Bootstrapper) newFounding(founders []metadata.Node) *metadata.Catalog {
-	return NewFounding(rand.Text(), founders, b.config.PartitionCount, b.config.ReplicaCount, b.config.PartitionLabel)
+func newFounding(founders []metadata.Node, settings foundingSettings) *metadata.Catalog {
+	return NewFounding(rand.Text(), founders, settings.PartitionCount, settings.ReplicaCount, settings.PartitionLabel)
 }
 
 // choosePartitionCount gives a node three partitions to lead, which can be balanced. In a large

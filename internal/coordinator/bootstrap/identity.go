@@ -18,7 +18,11 @@ import (
 	"panedb/internal/topology"
 )
 
-const identityFileName = "identity"
+// No peer can tell a node which ID its directory has, so the identity is stored twice.
+const (
+	identityFileName     = "identity"
+	identityCopyFileName = "identity-copy"
+)
 
 // Identity is the content of the identity file, in the envelope of metadata.Encode.
 type Identity struct {
@@ -32,39 +36,54 @@ type Identity struct {
 	Catalog *metadata.Catalog
 }
 
-// loadIdentity reads the identity file, creating it with a new token if there is none.
+// loadIdentity reads the identity file, or creates it with a new token in a directory without
+// replicas. It restores the file or its copy, if one is missing or corrupt, from the other.
 func loadIdentity(directory string) (Identity, error) {
 	path := filepath.Join(directory, identityFileName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err := checkEmpty(directory); err != nil {
+	identity, err := readIdentity(path)
+	copied, copyError := readIdentity(filepath.Join(directory, identityCopyFileName))
+	replicas, _ := os.ReadDir(ReplicaDirectory(directory))
+	switch isMissing := errors.Is(err, fs.ErrNotExist); {
+	case isMissing && len(replicas) == 0:
+		identity = Identity{Token: rand.Text()}
+		if err := disk.CreateDirectory(directory); err != nil {
 			return Identity{}, err
 		}
-		identity := Identity{Token: rand.Text()}
 		return identity, SaveIdentity(directory, identity)
+	case err == nil:
+		if copyError != nil || copied.Token != identity.Token || copied.Node != identity.Node {
+			_ = SaveIdentity(directory, identity) // A full disk must not prevent the start.
+		}
+		return identity, nil
+	case copyError == nil && (copied.Node != 0 || len(replicas) == 0):
+		_ = SaveIdentity(directory, copied) // If this fails, the next start reads the copy again.
+		return copied, nil
+	case isMissing:
+		err = fmt.Errorf("%s holds replicas but no %s file", directory, identityFileName)
+	default:
+		err = fmt.Errorf("read %s: %w", path, err)
 	}
+	return Identity{}, fmt.Errorf("%w; restore the file, or empty the data directory to join as a new node", err)
+}
+
+func readIdentity(path string) (Identity, error) {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return Identity{}, err
 	}
-	identity, err := metadata.Decode[Identity](data)
-	if err != nil {
-		return Identity{}, fmt.Errorf("read %s: %w; restore the file, or empty the data directory to join as a new node", path, err)
-	}
-	return identity, nil
+	return metadata.Decode[Identity](data)
 }
 
 // ReplicaDirectory returns the replica host's directory within a data directory.
 func ReplicaDirectory(directory string) string { return filepath.Join(directory, "replicas") }
 
-// checkEmpty creates directory, and fails if it holds the replicas of an unknown node.
-func checkEmpty(directory string) error {
-	if entries, _ := os.ReadDir(ReplicaDirectory(directory)); len(entries) > 0 {
-		return fmt.Errorf("%s holds replicas but no %s file; restore the file, or empty the data directory to join as a new node", directory, identityFileName)
-	}
-	return disk.CreateDirectory(directory)
-}
-
-// SaveIdentity replaces the identity file atomically and durably.
+// SaveIdentity replaces the identity file and then its copy, each atomically and durably.
 func SaveIdentity(directory string, identity Identity) error {
-	return disk.ReplaceFile(filepath.Join(directory, identityFileName), metadata.Encode(identity), disk.PrivateFileMode)
+	data := metadata.Encode(identity)
+	for _, name := range []string{identityFileName, identityCopyFileName} {
+		if err := disk.ReplaceFile(filepath.Join(directory, name), data, disk.PrivateFileMode); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -71,21 +71,24 @@ type Catalog struct {
 	Nodes          map[topology.NodeID]Node `json:"nodes"`
 	Groups         []Group                  `json:"groups"` // indexed by replica.GroupID
 	Documents      map[string]Document      `json:"documents,omitempty"`
+	// PeakMemberCount is the highest number of members before any removal, from cluster version 2 on.
+	PeakMemberCount int `json:"peakMemberCount,omitempty"`
 }
 
 // Delta holds the entries of the catalog at Version that changed after From.
 type Delta struct {
-	ClusterVersion topology.ClusterVersion `json:"clusterVersion,omitempty"`
-	From           uint64                  `json:"from"`
-	Version        uint64                  `json:"version"`
-	Nodes          []Node                  `json:"nodes,omitempty"`
-	Groups         map[int]Group           `json:"groups,omitempty"`
-	Documents      map[string]Document     `json:"documents,omitempty"`
+	ClusterVersion  topology.ClusterVersion `json:"clusterVersion,omitempty"`
+	From            uint64                  `json:"from"`
+	Version         uint64                  `json:"version"`
+	Nodes           []Node                  `json:"nodes,omitempty"`
+	Groups          map[int]Group           `json:"groups,omitempty"`
+	Documents       map[string]Document     `json:"documents,omitempty"`
+	PeakMemberCount int                     `json:"peakMemberCount,omitempty"`
 }
 
 // GetDelta returns the changes after version from.
 func (c *Catalog) GetDelta(from uint64) Delta {
-	delta := Delta{ClusterVersion: c.ClusterVersion, From: from, Version: c.Version, Groups: map[int]Group{}, Documents: map[string]Document{}}
+	delta := Delta{ClusterVersion: c.ClusterVersion, PeakMemberCount: c.PeakMemberCount, From: from, Version: c.Version, Groups: map[int]Group{}, Documents: map[string]Document{}}
 	for _, node := range c.Nodes {
 		if node.Version > from {
 			delta.Nodes = append(delta.Nodes, node)
@@ -121,7 +124,7 @@ func (c *Catalog) WithDelta(delta Delta) *Catalog {
 		return c
 	}
 	next := c.clone()
-	next.Version, next.ClusterVersion = delta.Version, delta.ClusterVersion
+	next.Version, next.ClusterVersion, next.PeakMemberCount = delta.Version, delta.ClusterVersion, delta.PeakMemberCount
 	for _, node := range delta.Nodes {
 		next.Nodes[node.ID] = node
 	}
@@ -178,6 +181,17 @@ func (c *Catalog) CountActiveNodes() int {
 	count := 0
 	for _, node := range c.Nodes {
 		if node.State == Active {
+			count++
+		}
+	}
+	return count
+}
+
+// CountMembers returns the number of nodes that are not Lost.
+func (c *Catalog) CountMembers() int {
+	count := 0
+	for _, node := range c.Nodes {
+		if node.State != Lost {
 			count++
 		}
 	}

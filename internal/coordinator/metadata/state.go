@@ -10,7 +10,7 @@ import (
 
 // The refusals of Apply.
 var (
-	// ErrStaleCommand means that another coordinator has acted since the command was made.
+	// ErrStaleCommand means that another coordinator or sender has acted since the command was made.
 	ErrStaleCommand = errid.Define("stale-coordinator", errid.Unavailable)
 	// ErrMembership means that a membership change is not allowed in the current state.
 	ErrMembership = errid.Define("membership-refused", errid.Invalid)
@@ -58,7 +58,7 @@ func NewState(catalog *Catalog) State {
 	return State{Catalog: catalog, LastNode: topology.NodeID(len(catalog.Nodes))}
 }
 
-// Command is one entry of the metadata log. Exactly one field is set.
+// Command is one entry of the metadata log. Exactly one field other than SeenVersion is set.
 type Command struct {
 	// Open opens the epoch after State.Opened.
 	Open *Opened `json:"open,omitempty"`
@@ -75,6 +75,11 @@ type Command struct {
 	// It leaves a gap in epoch numbers, catalog versions and node IDs, so that none is used twice.
 	// Its value is the newest epoch that the proposer has heard of, whose watermark is kept.
 	SkipAhead *topology.Epoch `json:"skipAhead,omitempty"`
+
+	// SeenVersion, unless it is 0, is the catalog version that the sender of a Join, SetState or
+	// PutDocument knew. The command is refused if its node or document has a later version, and
+	// otherwise gives it one. So a delayed copy undoes no later command. It needs cluster version 2.
+	SeenVersion uint64 `json:"seenVersion,omitempty"`
 }
 
 // Update is the argument of Command.Update.
@@ -106,6 +111,9 @@ type PutDocument struct {
 
 // Apply returns the state after command. After an error the state is unchanged.
 func (s State) Apply(command Command) (State, error) {
+	if version := s.Catalog.getTargetVersion(command); command.SeenVersion != 0 && version > command.SeenVersion {
+		return s, ErrStaleCommand.Errorf("the command was made at catalog version %d, and its target changed at version %d", command.SeenVersion, version)
+	}
 	switch {
 	case command.Open != nil:
 		opened := *command.Open
@@ -123,9 +131,9 @@ func (s State) Apply(command Command) (State, error) {
 	case command.Join != nil:
 		return s.join(*command.Join)
 	case command.SetState != nil:
-		return s.setNodeState(*command.SetState)
+		return s.setNodeState(*command.SetState, command.SeenVersion != 0)
 	case command.PutDocument != nil:
-		if put := command.PutDocument; !bytes.Equal(s.Catalog.Documents[put.Key].Value, put.Value) {
+		if put := command.PutDocument; command.SeenVersion != 0 || !bytes.Equal(s.Catalog.Documents[put.Key].Value, put.Value) {
 			s.Catalog = s.Catalog.clone()
 			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
 		}
@@ -136,6 +144,20 @@ func (s State) Apply(command Command) (State, error) {
 		s.Catalog = s.Catalog.withSkippedVersions()
 	}
 	return s, nil
+}
+
+// getTargetVersion returns the version of the node or document that a command changes, or 0.
+func (c *Catalog) getTargetVersion(command Command) uint64 {
+	switch {
+	case command.Join != nil:
+		node, _ := c.FindToken(command.Join.Token)
+		return node.Version
+	case command.SetState != nil:
+		return c.Nodes[command.SetState.Node].Version
+	case command.PutDocument != nil:
+		return c.Documents[command.PutDocument.Key].Version
+	}
+	return 0
 }
 
 // putNode stores a node in a catalog that is not shared yet.
@@ -220,14 +242,17 @@ func (s State) join(joining Node) (State, error) {
 	return s, nil
 }
 
-func (s State) setNodeState(change SetState) (State, error) {
+// setNodeState gives a node that already has the state a new version only if isVersioned is set.
+func (s State) setNodeState(change SetState, isVersioned bool) (State, error) {
 	node, found := s.Catalog.Nodes[change.Node]
 	var err error
 	switch {
 	case !found:
 		err = ErrMembership.Errorf("the cluster has no node %d", change.Node)
 	case node.State == change.State:
-		return s, nil
+		if !isVersioned {
+			return s, nil
+		}
 	case node.State == Lost:
 		err = ErrMembership.Errorf("node %d was removed", node.ID)
 	case change.State == Draining && s.Catalog.CountActiveNodes() <= s.Catalog.ReplicaCount:
@@ -241,6 +266,9 @@ func (s State) setNodeState(change SetState) (State, error) {
 	}
 	node.State = change.State
 	s.Catalog = s.Catalog.clone()
+	if change.State == Lost && s.Catalog.GetClusterVersion() >= topology.ClusterVersion2 {
+		s.Catalog.PeakMemberCount = max(s.Catalog.PeakMemberCount, s.Catalog.CountMembers())
+	}
 	s.Catalog.putNode(node)
 	s.Catalog.RaiseClusterVersion()
 	return s, nil

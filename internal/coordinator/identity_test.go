@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+// copyDirectory restarts a node, and returns a copy of the data directory that it had in between.
+func (c *testCluster) copyDirectory(node *testNode) string {
+	directory := c.TempDir()
+	c.crash(node)
+	require.NoError(c, os.CopyFS(directory, os.DirFS(node.config.Directory)))
+	c.start(node)
+	c.waitUntilReady(node)
+	return directory
+}
+
+func TestWipedFoundersJoinTheGrownCluster(t *testing.T) {
+	for name, founderCount := range map[string]int{"single node without peers in its flags": 1, "two initial peers": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, founderCount, func(node *testNode) { node.config.Zone = "a" })
+			founders, clusterID := slices.Clone(c.nodes), c.nodes[0].ClusterID()
+			for _, zone := range []string{"b", "c"} {
+				node := c.addNode(founders[0].address)
+				node.config.Zone = zone
+				c.start(node)
+			}
+			c.waitUntil(func(t *assert.CollectT) {
+				for _, group := range c.nodes[founderCount].getCatalog().Groups {
+					assert.Len(t, group.Replicas, 3)
+					assert.Subset(t, group.Replicas, []topology.NodeID{topology.NodeID(founderCount + 1), topology.NodeID(founderCount + 2)})
+				}
+			})
+			c.writeToAll()
+			for _, node := range founders {
+				c.wipe(node)
+				if founderCount == 1 {
+					node.config.InitialPeers = nil
+				}
+			}
+			c.start(founders...)
+			for _, node := range founders {
+				require.Equal(t, clusterID, node.ClusterID())
+			}
+			c.waitUntilReady(c.nodes...)
+			c.requireWriteCount(1)
+		})
+	}
+}
+
+func TestEmptyDirectoryDoesNotReplaceTheLastCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, func(node *testNode) { node.config.ReplicaCount = 1 })
+	c.writeToAll()
+	node := c.getNode(3)
+	volume := node.config.Directory
+	c.crash(node)
+	node.config.Directory = t.TempDir()
+	ctx, cancel := context.WithTimeout(c.ctx, 8*time.Second)
+	defer cancel()
+	require.ErrorIs(t, node.start(ctx), context.DeadlineExceeded)
+
+	node.config.Directory = volume
+	c.start(node)
+	c.waitUntilReady(c.nodes...)
+	c.requireWriteCount(1)
+}
+
+func TestCopyOfARunningMemberIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	original, copied := c.getNode(3), c.addNode(c.nodes[0].address)
+	copied.config.Directory = c.copyDirectory(original)
+	require.ErrorContains(t, copied.start(c.ctx), "is a copy of its directory")
+
+	// The coordinator checks too, since the copy may not know the original's address.
+	moved := original.bootstrapper.Describe()
+	moved.PeerAddress = copied.address
+	require.ErrorContains(t, c.getNode(1).submitCommand(c.ctx, metadata.Command{Join: &moved}), "is a copy of its directory")
+}
+
+func TestRemovedNodeReadsNoEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	member, removed := c.getNode(1), c.getNode(4)
+	_, err := removed.ReadEpoch(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, member.SetDraining(c.ctx, 4, true))
+	c.waitUntil(func(t *assert.CollectT) { assert.NoError(t, member.RemoveNode(c.ctx, 4)) })
+	require.NoError(t, member.PutDocument(c.ctx, "rules", []byte("after the removal")))
+	_, err = member.WaitEpoch(c.ctx, 0)
+	require.NoError(t, err)
+
+	_, err = removed.ReadEpoch(c.ctx)
+	require.Error(t, err)
+	c.waitUntil(func(t *assert.CollectT) {
+		_, err := removed.ReadEpoch(c.ctx)
+		assert.ErrorIs(t, err, metadata.ErrNodeRemoved)
+	})
+}
+
+func TestMajorityRestartsAtNewAddresses(t *testing.T) {
+	for name, moveNodes := range map[string]func(t *testing.T, nodes []*testNode){
+		"two new addresses": func(t *testing.T, nodes []*testNode) {
+			nodes[1].address, nodes[2].address = reserveAddress(t), reserveAddress(t)
+		},
+		"swapped addresses": func(_ *testing.T, nodes []*testNode) {
+			nodes[1].address, nodes[2].address = nodes[2].address, nodes[1].address
+		},
+		"three new addresses and one seed": func(t *testing.T, nodes []*testNode) {
+			for _, node := range nodes {
+				node.address = reserveAddress(t)
+				node.config.Seeds = []string{nodes[0].address}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.writeToAll()
+			c.crash(c.nodes...)
+			moveNodes(t, c.nodes)
+			c.start(c.nodes...)
+			c.waitUntilReady(c.nodes...)
+			c.requireWriteCount(1)
+		})
+	}
+}
+
+func TestForcedRemovalKeepsTheSurvivorsEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, func(node *testNode) { node.config.ReplicaCount = 4 })
+	voters := c.findCoordinator().getCatalog().Groups[0].Replicas
+	observer := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return !slices.Contains(voters, node.LocalNode()) })]
+	outdated := c.getNode(voters[0])
+	c.crash(outdated)
+	c.writeToAll()
+	before, err := observer.WaitEpoch(c.ctx, 1)
+	require.NoError(t, err)
+	c.crash(c.getNode(voters[1]), c.getNode(voters[2]))
+	c.start(outdated)
+
+	_, err = observer.ForceRemoveNodes(c.ctx, voters[1:], true)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, outdated.state.get().Opened.Watermark, before.Watermark)
+}

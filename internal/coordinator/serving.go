@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+)
+
+const (
+	// The checks are servingInterval apart, or servingRetryInterval after a failure, plus servingSpacing per node.
+	servingInterval      = time.Second
+	servingRetryInterval = 100 * time.Millisecond
+	servingSpacing       = 3 * time.Millisecond
+	// maxServingGap is how long the checks may fail, as during an election, before the node is not ready.
+	maxServingGap = 5 * time.Second
+)
+
+var errServingUnchecked = errors.New("the node has not yet checked that it reaches its peers and that all partitions serve")
+
+// runServingCheck maintains s.servingFault. A node's own replicas do not show whether it can take
+// writes and answer queries: those need every partition, and connections that this node dials.
+func (s *Service) runServingCheck() {
+	var succeededAt time.Time
+	var peer topology.NodeID
+	for {
+		interval := servingRetryInterval
+		var err error
+		if peer, err = s.checkOutboundConnection(peer); err == nil {
+			err = s.checkPartitionsServe()
+		}
+		if err == nil {
+			succeededAt, interval = time.Now(), servingInterval
+		}
+		interval += time.Duration(len(s.getCatalog().Nodes)) * servingSpacing
+		if err == nil || time.Since(succeededAt) > maxServingGap+interval {
+			s.servingFault.set(err)
+		}
+		if !syncutil.Sleep(s.ctx, interval) {
+			return
+		}
+	}
+}
+
+func (s *Service) checkPartitionsServe() error {
+	if s.getCatalog().GetClusterVersion() < topology.ClusterVersion2 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, inspectionTimeout)
+	defer cancel()
+	problem, err := decodeReply[string](s.callCoordinatorOnce(ctx, servingMethod, metadata.Encode(struct{}{})))
+	if problem != "" {
+		return errors.New(problem)
+	}
+	return err
+}
+
+// handleServing returns the reason why the cluster refuses writes or queries, or "".
+func (s *Service) handleServing(ctx context.Context, _ struct{}) (string, error) {
+	health, isCoordinator := s.readDriverHealth(ctx)
+	if !isCoordinator {
+		return "", s.newNotCoordinatorError()
+	}
+	var stopped []int
+	for index, group := range health.Groups[1:] {
+		if !group.IsServing {
+			stopped = append(stopped, index)
+		}
+	}
+	switch {
+	case len(stopped) > 0:
+		return fmt.Sprintf("writes and queries are refused because of %s; `panedb status` names the cause", describePartitions(stopped)), nil
+	case !health.ServesEpoch:
+		return "the coordinator has not published a recent epoch", nil
+	}
+	return "", nil
+}
+
+// checkOutboundConnection calls the peer that answered last time or, if it is 0, a random live
+// one, on a lane that this node must dial. It returns the peer for the next check.
+func (s *Service) checkOutboundConnection(peer topology.NodeID) (topology.NodeID, error) {
+	if nodes := s.Map().Nodes; !nodes[peer].Alive {
+		var live []topology.NodeID
+		for id, node := range nodes {
+			if node.Alive && id != s.identity.Node {
+				live = append(live, id)
+			}
+		}
+		if len(live) == 0 {
+			return 0, nil
+		}
+		peer = live[rand.IntN(len(live))]
+	}
+	if _, err := inspectNode[inspection](s.ctx, s, peer, inspectMethod, struct{}{}); err != nil {
+		return 0, fmt.Errorf("this node cannot connect to its peers, such as node %d: %w", peer, err)
+	}
+	return peer, nil
+}

@@ -1,0 +1,13 @@
+# A forced removal lowered the watermark
+
+**Found by** a model's independent test, membership/18.
+
+**Symptom.** For about a second, answers covered 45 s less.
+
+**Cause.** The new coordinator continued from its own last directive, and had none after its restart.
+
+**Fix.** The survey collects every survivor's newest epoch, and the confirmation carries the highest.
+
+**Test.** `TestForcedRemovalKeepsTheSurvivorsEpoch`.
+
+**Cost.** None.
