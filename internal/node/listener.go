@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
 
+	"panedb/internal/api"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
 )
@@ -65,14 +66,16 @@ func (n *Node) getClientAddress(listenAddress *net.TCPAddr) string {
 
 // startHTTP serves clients until the node stops.
 func (n *Node) startHTTP(listener net.Listener) {
+	limiter := api.NewConnectionLimiter(listener, n.config.MemoryLimit)
 	n.httpServer = &http.Server{
+		ConnState:         limiter.TrackState,
 		Handler:           http.HandlerFunc(n.serveHTTP),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() {
-		err := web.Serve(listener, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
+		err := web.Serve(limiter, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
 		if !errors.Is(err, http.ErrServerClosed) {
 			n.fail(fmt.Errorf("serve clients: %w", err))
 		}
@@ -82,6 +85,7 @@ func (n *Node) startHTTP(listener net.Listener) {
 // serveHTTP answers the health checks itself, and refuses other requests with a
 // status that clients retry until every endpoint is registered.
 func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	defer api.LimitCompletion(w)
 	path := r.URL.Path
 	isWrite := path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath
 	if isWrite {
