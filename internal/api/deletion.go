@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -15,9 +14,9 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
 		s.handleForm(Admin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
 			p := parameters{form: e.request.Form}
-			matcherSets, start, end := p.getSelectors(), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
-			if len(matcherSets) == 0 || slices.ContainsFunc(matcherSets, matchesEmptyLabels) {
-				p.fail("match[]", `selectors that each require a label; for all series, use {__name__=~".+"}`)
+			matcherSets, start, end := p.getSelectors(s.engine), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
+			if len(matcherSets) == 0 {
+				p.fail("match[]", "at least one selector")
 			}
 			if end < start {
 				p.fail("end", `a time that is not before "start"`)
@@ -36,9 +35,4 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 			return nil
 		})
 	}
-}
-
-// matchesEmptyLabels is true for a selector such as {job=""}, which an unset variable gives.
-func matchesEmptyLabels(matchers []*labels.Matcher) bool {
-	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches("") })
 }

@@ -7,25 +7,38 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/metadata"
+	"golang.org/x/sync/semaphore"
 )
 
 // HandleMetricMetadata adds /api/v1/metadata. read returns the descriptions of
 // one metric family, or of all if family is empty, in a new map.
 func (s *Server) HandleMetricMetadata(read func(ctx context.Context, family string) (map[string][]metadata.Metadata, error)) {
-	s.HandleData(Read, "GET /api/v1/metadata", func(r *http.Request) (any, error) {
+	getFamilies := func(r *http.Request) (any, error) {
 		p := parameters{form: r.Form}
-		familyLimit, entryLimit := p.getLimit("limit"), p.getLimit("limit_per_metric")
+		// As in Prometheus, only a negative limit is none, but so is a limit_per_metric of 0.
+		familyLimit, entryLimit := p.getInteger("limit", -1), p.getInteger("limit_per_metric", -1)
 		if p.err != nil {
 			return nil, p.err
 		}
 		families, err := read(r.Context(), r.Form.Get("metric"))
 		for index, family := range slices.Sorted(maps.Keys(families)) {
-			if familyLimit > 0 && index >= familyLimit {
+			if familyLimit >= 0 && index >= familyLimit {
 				delete(families, family)
 			} else if entryLimit > 0 && len(families[family]) > entryLimit {
 				families[family] = families[family][:entryLimit]
 			}
 		}
 		return families, err
+	}
+	// The size of the whole table is unknown until several copies of it exist, so one request at a time builds them.
+	listing := semaphore.NewWeighted(1)
+	s.handleBody(Read, "GET /api/v1/metadata", func(e exchange) ([]byte, error) {
+		if e.request.Form.Get("metric") == "" {
+			if err := listing.Acquire(e.request.Context(), 1); err != nil {
+				return nil, err
+			}
+			defer listing.Release(1)
+		}
+		return e.marshalData(getFamilies)
 	})
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/query"
 )
@@ -104,15 +104,24 @@ func (p *parameters) getDuration(name string) int64 {
 }
 
 func (p *parameters) getLimit(name string) int {
-	text := p.getText(name)
-	if text == "" {
-		return 0
-	}
-	limit, err := strconv.Atoi(text)
-	if err != nil || limit < 0 {
+	limit := p.getInteger(name, 0)
+	if limit < 0 {
 		p.fail(name, "a non-negative integer")
 	}
 	return limit
+}
+
+// getInteger returns absent if the parameter is.
+func (p *parameters) getInteger(name string, absent int) int {
+	text := p.getText(name)
+	if text == "" {
+		return absent
+	}
+	number, err := strconv.Atoi(text)
+	if err != nil {
+		p.fail(name, "an integer")
+	}
+	return number
 }
 
 func (p *parameters) requireID(name string) uint32 {
@@ -132,12 +141,9 @@ func (p *parameters) getQuery() query.Request {
 	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit("limit"), LookbackDelta: p.getDuration("lookback_delta")}
 }
 
-func (p *parameters) getSelectors() [][]*labels.Matcher {
-	return p.parseSelectors(compiler.Parser().ParseMetricSelectors)
-}
-
-func (p *parameters) parseSelectors(parse func(texts []string) ([][]*labels.Matcher, error)) [][]*labels.Matcher {
-	selectors, err := parse(p.form["match[]"])
+// getSelectors parses match[] within the limits of a query. Like Prometheus, it refuses a selector that matches every series.
+func (p *parameters) getSelectors(engine Engine) [][]*labels.Matcher {
+	selectors, err := engine.ParseSelectors(p.form["match[]"])
 	if err != nil && p.err == nil {
 		id, kind := errid.From(err)
 		if kind == errid.Internal {
@@ -145,7 +151,15 @@ func (p *parameters) parseSelectors(parse func(texts []string) ([][]*labels.Matc
 		}
 		p.err = id.Errorf(`invalid parameter "match[]": %w`, err)
 	}
+	if slices.ContainsFunc(selectors, matchesEmptyLabels) {
+		p.fail("match[]", `selectors that each require a label; for all series, use {__name__=~".+"}`)
+	}
 	return selectors
+}
+
+// matchesEmptyLabels is true for a selector such as {job=""}, which an unset variable gives.
+func matchesEmptyLabels(matchers []*labels.Matcher) bool {
+	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches("") })
 }
 
 func (p *parameters) getMetadataRequest() query.MetadataRequest {

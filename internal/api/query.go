@@ -14,8 +14,9 @@ import (
 	"panedb/internal/work"
 )
 
-// HandleQueries adds the read endpoints of the Prometheus API.
+// HandleQueries adds the read endpoints of the Prometheus API. It precedes HandleRules and HandleDeletion, whose selectors engine parses.
 func (s *Server) HandleQueries(engine Engine) {
+	s.engine = engine
 	handleQuery := func(pattern string, serve func(context.Context, exchange) error) {
 		s.handleForm(Read, pattern, func(e exchange) error {
 			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(ctx, e) })
@@ -103,7 +104,7 @@ func (q queryEndpoints) serveLabelValues(ctx context.Context, e exchange) error 
 func (q queryEndpoints) serveMetadata(ctx context.Context, e exchange, read func(context.Context, query.MetadataRequest) (*query.MetadataResult, error)) error {
 	p := parameters{form: e.request.Form}
 	request := p.getMetadataRequest()
-	request.Selectors = p.parseSelectors(q.engine.ParseSelectors)
+	request.Selectors = p.getSelectors(q.engine)
 	if p.err != nil {
 		return p.err
 	}

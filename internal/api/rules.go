@@ -23,7 +23,7 @@ func (s *Server) HandleRules(service Rules) {
 	s.Handle(Read, "GET /graph", http.HandlerFunc(redirectGraphLink))
 	s.HandleData(Read, "GET /api/v1/rules", func(r *http.Request) (any, error) {
 		p := parameters{form: r.Form}
-		filter := p.getRuleFilter()
+		filter := p.getRuleFilter(s.engine)
 		if p.err != nil {
 			return nil, p.err
 		}
@@ -40,10 +40,10 @@ func (s *Server) HandleRules(service Rules) {
 	}
 }
 
-func (p *parameters) getRuleFilter() rules.Filter {
+func (p *parameters) getRuleFilter(engine Engine) rules.Filter {
 	filter := rules.Filter{
 		Type:  strings.ToLower(p.getText("type")),
-		Names: p.form["rule_name[]"], Groups: p.form["rule_group[]"], Files: p.form["file[]"], Selectors: p.getSelectors(),
+		Names: p.form["rule_name[]"], Groups: p.form["rule_group[]"], Files: p.form["file[]"], Selectors: p.getSelectors(engine),
 	}
 	if filter.Type != "" && filter.Type != "alert" && filter.Type != "record" {
 		p.fail("type", `"alert" or "record"`)

@@ -47,6 +47,7 @@ type Config struct {
 // Server routes client requests. Endpoints may be added while it serves.
 type Server struct {
 	mux         *http.ServeMux
+	engine      Engine
 	tokens      Tokens
 	memory      *budget.Account
 	queryLog    *querylog.Log
@@ -111,20 +112,31 @@ func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
 // HandleData serves the result of getData as the `data` of a Prometheus API
 // response. The request's form is parsed before the call.
 func (s *Server) HandleData(role Role, pattern string, getData func(*http.Request) (any, error)) {
+	s.handleBody(role, pattern, func(e exchange) ([]byte, error) { return e.marshalData(getData) })
+}
+
+// handleBody serves the JSON that getBody returns.
+func (s *Server) handleBody(role Role, pattern string, getBody func(exchange) ([]byte, error)) {
 	s.handleForm(role, pattern, func(e exchange) error {
-		data, err := getData(e.request)
-		if err != nil {
-			return err
-		}
-		body, err := json.Marshal(Response[any]{Status: "success", Data: data})
-		if err == nil {
-			err = e.memory.Grow(int64(len(body)))
-		}
+		body, err := getBody(e)
 		if err == nil {
 			writeJSON(e.response, http.StatusOK, body)
 		}
 		return err
 	})
+}
+
+// marshalData returns the response that holds the result of getData, and reserves its memory.
+func (e exchange) marshalData(getData func(*http.Request) (any, error)) ([]byte, error) {
+	data, err := getData(e.request)
+	if err != nil {
+		return nil, err
+	}
+	body, err := json.Marshal(Response[any]{Status: "success", Data: data})
+	if err != nil {
+		return nil, err
+	}
+	return body, e.memory.Grow(int64(len(body)))
 }
 
 // handleForm parses the form, calls serve, and writes the error that it returns.

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxTableLength bounds each table of a partition. Beyond it the smallest counts are dropped.
+	// maxTableLength and maxTableBytes, the size of the names, bound each table of a partition.
+	// Beyond them the smallest counts are dropped.
 	maxTableLength = 10_000
+	maxTableBytes  = 2 << 20
 	// maxValueHashes is the number of values of a label that are counted exactly. Above
 	// it the standard error is 1/sqrt(maxValueHashes), or 1.6%.
 	maxValueHashes = 4096
@@ -27,26 +29,44 @@ type Entry struct {
 	Value int64  `json:"value"`
 }
 
-type table map[string]int64
-
-func (t table) add(name string, count int64) {
-	if len(t) >= 8*maxTableLength {
-		kept := t.listTop(4 * maxTableLength)
-		clear(t)
-		for _, entry := range kept {
-			t[entry.Name] = entry.Value
-		}
-	}
-	t[name] += count
+type table struct {
+	values    map[string]int64
+	nameBytes int
 }
 
-func (t table) listTop(limit int) []Entry {
-	entries := make([]Entry, 0, len(t))
-	for name, value := range t {
+func newTable() *table { return &table{values: map[string]int64{}} }
+
+// add reports whether it has dropped other names.
+func (t *table) add(name string, count int64) (hasDropped bool) {
+	hasDropped = len(t.values) >= 8*maxTableLength || t.nameBytes >= 8*maxTableBytes
+	if hasDropped {
+		kept := t.listTop(4*maxTableLength, 4*maxTableBytes)
+		clear(t.values)
+		t.nameBytes = 0
+		for _, entry := range kept {
+			t.add(entry.Name, entry.Value)
+		}
+	}
+	if _, found := t.values[name]; !found {
+		t.nameBytes += len(name)
+	}
+	t.values[name] += count
+	return hasDropped
+}
+
+// listTop returns the largest counts: at most limit, whose names have at most maxBytes.
+func (t *table) listTop(limit, maxBytes int) []Entry {
+	entries := make([]Entry, 0, len(t.values))
+	for name, value := range t.values {
 		entries = append(entries, Entry{name, value})
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(b.Value, a.Value), strings.Compare(a.Name, b.Name)) })
-	return entries[:min(limit, len(entries))]
+	for index, entry := range entries {
+		if maxBytes -= len(entry.Name); index == limit || maxBytes < 0 {
+			return entries[:index]
+		}
+	}
+	return entries
 }
 
 // valueSketch counts distinct values by their least hashes (the k-minimum-values estimator).
@@ -75,19 +95,19 @@ func (s valueSketch) estimateCount() int64 {
 // counts describes the series of some partitions. Counts of different partitions merge.
 type counts struct {
 	seriesCount                         int64
-	byMetric, byJob, byPair, labelBytes table
+	byMetric, byJob, byPair, labelBytes *table
 	valuesByName                        map[string]valueSketch
 }
 
 func newCounts() *counts {
-	return &counts{byMetric: table{}, byJob: table{}, byPair: table{}, labelBytes: table{}, valuesByName: map[string]valueSketch{}}
+	return &counts{byMetric: newTable(), byJob: newTable(), byPair: newTable(), labelBytes: newTable(), valuesByName: map[string]valueSketch{}}
 }
 
 // addLabel does not keep value.
 func (c *counts) addLabel(name, value string, seriesCount int) {
 	pair := name + "=" + value
 	c.byPair.add(pair, int64(seriesCount))
-	c.labelBytes.add(name, int64(seriesCount)*int64(len(name)+len(value)))
+	c.addLabelBytes(name, int64(seriesCount)*int64(len(name)+len(value)))
 	c.addValueHash(name, xxh3.HashString(value))
 	switch name {
 	case model.MetricNameLabel:
@@ -97,11 +117,14 @@ func (c *counts) addLabel(name, value string, seriesCount int) {
 	}
 }
 
-// addValueHash keeps sketches only for the names that c.labelBytes has kept.
-func (c *counts) addValueHash(name string, hash uint64) {
-	if len(c.valuesByName) > 16*maxTableLength {
-		maps.DeleteFunc(c.valuesByName, func(name string, _ valueSketch) bool { return c.labelBytes[name] == 0 })
+// addLabelBytes drops the sketches of the names that c.labelBytes drops.
+func (c *counts) addLabelBytes(name string, bytes int64) {
+	if c.labelBytes.add(name, bytes) {
+		maps.DeleteFunc(c.valuesByName, func(name string, _ valueSketch) bool { return c.labelBytes.values[name] == 0 })
 	}
+}
+
+func (c *counts) addValueHash(name string, hash uint64) {
 	c.valuesByName[name] = c.valuesByName[name].add(hash)
 }
 
@@ -109,8 +132,8 @@ func (c *counts) addValueHash(name string, hash uint64) {
 func (c *counts) encode(encoder *wire.Encoder) {
 	encoder.Varint(c.seriesCount)
 	var entries []Entry
-	for _, t := range []table{c.byMetric, c.byJob, c.byPair, c.labelBytes} {
-		entries = t.listTop(maxTableLength)
+	for _, t := range []*table{c.byMetric, c.byJob, c.byPair, c.labelBytes} {
+		entries = t.listTop(maxTableLength, maxTableBytes)
 		encoder.Count(len(entries))
 		for _, entry := range entries {
 			encoder.Text(entry.Name)
@@ -131,10 +154,13 @@ func (c *counts) encode(encoder *wire.Encoder) {
 // mergeEncoded adds the result of encode.
 func (c *counts) mergeEncoded(decoder *wire.Decoder) {
 	c.seriesCount += decoder.Varint()
-	for _, t := range []table{c.byMetric, c.byJob, c.byPair, c.labelBytes} {
+	for _, t := range []*table{c.byMetric, c.byJob, c.byPair} {
 		for range decoder.Count() {
 			t.add(decoder.Text(), decoder.Varint())
 		}
+	}
+	for range decoder.Count() {
+		c.addLabelBytes(decoder.Text(), decoder.Varint())
 	}
 	for range decoder.Count() {
 		name := decoder.Text()
@@ -162,12 +188,14 @@ type Report struct {
 }
 
 func (c *counts) buildReport(limit int) Report {
-	report := Report{SeriesByMetric: c.byMetric.listTop(limit), SeriesByJob: c.byJob.listTop(limit), SeriesByPair: c.byPair.listTop(limit), BytesByLabel: c.labelBytes.listTop(limit)}
-	valueCounts := table{}
+	listTop := func(t *table) []Entry { return t.listTop(limit, math.MaxInt) }
+	report := Report{SeriesByMetric: listTop(c.byMetric), SeriesByJob: listTop(c.byJob), SeriesByPair: listTop(c.byPair), BytesByLabel: listTop(c.labelBytes)}
+	valueCounts := newTable()
 	for name, hashes := range c.valuesByName {
-		valueCounts[name] = hashes.estimateCount()
-		report.HeadStats.LabelPairCount += valueCounts[name]
+		count := hashes.estimateCount()
+		valueCounts.add(name, count)
+		report.HeadStats.LabelPairCount += count
 	}
-	report.HeadStats.SeriesCount, report.ValuesByLabel = c.seriesCount, valueCounts.listTop(limit)
+	report.HeadStats.SeriesCount, report.ValuesByLabel = c.seriesCount, listTop(valueCounts)
 	return report
 }

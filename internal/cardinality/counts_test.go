@@ -34,3 +34,18 @@ func TestPartitionsMergeWithinBounds(t *testing.T) {
 	require.InEpsilon(t, 200_000, report.ValuesByLabel[0].Value, 0.05)
 	require.Equal(t, Entry{"__name__", 3}, report.ValuesByLabel[1])
 }
+
+func TestLongLabelsStayWithinBounds(t *testing.T) {
+	local := newCounts()
+	local.addLabel("job", "api", 100)
+	for index := range 20_000 {
+		text := fmt.Sprintf("%04000d", index)
+		local.addLabel("text", text, 1)
+		local.addLabel(text, "a", 1)
+	}
+	var encoder wire.Encoder
+	local.encode(&encoder)
+	require.Less(t, len(local.valuesByName), 5000)
+	require.Less(t, len(encoder.Bytes), 8<<20)
+	require.Equal(t, []Entry{{"job=api", 100}}, local.buildReport(1).SeriesByPair)
+}
