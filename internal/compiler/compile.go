@@ -29,12 +29,13 @@ func Compile(text string, options Options) (*Plan, error) {
 	if err := durations.resolveTree(root); err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", err)
 	}
-	if err := checkRelabelings(root); err != nil {
+	calls := relabelings{isCostly: map[parser.Expr]bool{}}
+	if _, err := calls.boundLabelLengths(root); err != nil {
 		return nil, err
 	}
 	propagateMatchers(root)
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
-	c := compilation{options: options, locality: map[parser.Expr]bool{}}
+	c := compilation{options: options, relabelings: calls, locality: map[parser.Expr]bool{}}
 	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps}
 	if c.err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", c.err)
@@ -51,6 +52,7 @@ func Compile(text string, options Options) (*Plan, error) {
 // compilation is the state of one call of Compile.
 type compilation struct {
 	options       Options
+	relabelings   relabelings
 	locality      map[parser.Expr]bool
 	isApproximate bool
 	err           error
@@ -88,7 +90,9 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 	for _, operand := range listOperands(expression) {
 		inputs = append(inputs, c.compile(operand))
 	}
-	return newOperatorNode(expression, inputs...)
+	node := newOperatorNode(expression, inputs...)
+	node.IsCostlyRelabeling = c.relabelings.isCostly[expression]
+	return node
 }
 
 func newOperatorNode(expression parser.Expr, inputs ...*Node) *Node {

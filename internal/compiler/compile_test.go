@@ -195,3 +195,19 @@ func BenchmarkDerive(b *testing.B) {
 		compiler.Derive(needed, maintained)
 	}
 }
+
+func TestMetadataPartitionLabelKeepsOtherPartitionsApart(t *testing.T) {
+	for text, expected := range map[string][]string{
+		`max(sum by (__name__) (rate({job="a"}[5m])))`: nil,
+		`max(sum by (__name__) (rate(a[5m])))`:         {`sum by (__name__) (rate(a[5m]))`},
+		`rate(a[5m]) and on (__name__) rate(b[5m])`:    {`rate(a[5m])`, `rate(b[5m])`},
+	} {
+		plan, err := compiler.Compile(text, compiler.Options{PartitionLabel: "__name__"})
+		require.NoError(t, err)
+		var actual []string
+		for _, summary := range plan.ListSummaries() {
+			actual = append(actual, summary.String())
+		}
+		require.Equal(t, expected, actual, text)
+	}
+}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/panics"
 )
 
 // Derivation computes the cells of a needed summary from those of a maintained
@@ -63,10 +65,19 @@ func (d Derivation) Matches(set labels.Labels) bool {
 // Derive reports whether maintained can answer needed with the same bytes, and
 // how. The merge functions are equal, except that MergeSum also serves
 // MergeCount. It costs microseconds, so callers cache its result.
-func Derive(needed, maintained Summary) (Derivation, bool) {
+func Derive(needed, maintained Summary) (derivation Derivation, isDerivable bool) {
 	if needed.Equal(maintained) {
 		return Derivation{}, true
 	}
+	// Sharing is optional, and background goroutines call this with the expressions of clients.
+	_ = panics.Catch(func() error {
+		derivation, isDerivable = findDerivation(needed, maintained)
+		return nil
+	})
+	return derivation, isDerivable
+}
+
+func findDerivation(needed, maintained Summary) (Derivation, bool) {
 	regroup, ok := deriveRollUp(needed, maintained)
 	if !ok || !servesMerge(maintained.Merge, needed.Merge) {
 		return Derivation{}, false
@@ -138,6 +149,15 @@ func (s Summary) Family() Fingerprint {
 // Candidates returns summaries from which needed can be derived, needed itself
 // first. They are the ones that related queries are likely to have in common.
 func Candidates(needed Summary) []Summary {
+	candidates := []Summary{needed}
+	_ = panics.Catch(func() error { // As in Derive.
+		candidates = listCandidates(needed)
+		return nil
+	})
+	return candidates
+}
+
+func listCandidates(needed Summary) []Summary {
 	candidates := []Summary{needed}
 	// Each candidate is parsed, which compiles its regular expressions again.
 	if MeasureText(needed.Local).PatternSize > MaxPatternSize/16 {

@@ -13,7 +13,7 @@ import (
 // The grammar of Summary.Local. The operator package evaluates all of it.
 //
 //	vector: selector [offset d]                  d > 0; never @, never a subquery
-//	      | window(selector[d] [offset d])       windowFunctions; other arguments are scalars
+//	      | window(selector[d] [offset d])       windowFunctions; other arguments are scalars without time()
 //	      | point(vector, scalar...)             pointFunctions
 //	      | -vector | vector op scalar | scalar op vector
 //	  and, at LevelInstance only:
@@ -72,7 +72,8 @@ func (c *compilation) isNotLocal(expression parser.Expr) bool { return !c.isLoca
 
 // isLocalOperator is isLocal for one node, whatever its operands.
 func (c *compilation) isLocalOperator(expression parser.Expr) bool {
-	combinesSeries := c.options.Level == LevelInstance
+	// Most functions drop a metadata label, so grouping by one does not keep rows in their partition.
+	combinesSeries := c.options.Level == LevelInstance && !schema.IsMetadataLabel(c.options.PartitionLabel)
 	switch node := expression.(type) {
 	case *parser.NumberLiteral, *parser.StringLiteral:
 		return true
@@ -93,15 +94,25 @@ func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 		case "time", "pi":
 			return true
 		case "label_replace", "label_join":
-			return combinesSeries && getString(node.Args[1]) != c.options.PartitionLabel && isValidRelabeling(node)
+			return combinesSeries && getString(node.Args[1]) != c.options.PartitionLabel && !c.relabelings.isCostly[node] && isValidRelabeling(node)
 		default:
-			return len(node.Args) > 0 && (windowFunctions[name] || pointFunctions[name])
+			return len(node.Args) > 0 && (windowFunctions[name] && !slices.ContainsFunc(node.Args, callsTime) || pointFunctions[name])
 		}
 	}
 	return false
 }
 
+func callsTime(expression parser.Expr) bool {
+	return getCall(expression, "time") != nil || slices.ContainsFunc(listOperands(expression), callsTime)
+}
+
 func (c *compilation) isLocalSelector(selector *parser.VectorSelector) bool {
+	if label := c.options.PartitionLabel; schema.IsMetadataLabel(label) {
+		// Series of different partitions would be duplicates once a function has dropped the label.
+		if values, _ := FindPinnedValues(selector.LabelMatchers, label); len(values) != 1 {
+			return false
+		}
+	}
 	return c.options.Level != LevelRaw && !selector.Anchored && !selector.Smoothed &&
 		getShift(selector) == Shift{} && selector.OriginalOffset%time.Millisecond == 0 &&
 		(c.options.IsView == nil || !c.options.IsView(selector.LabelMatchers))

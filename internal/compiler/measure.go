@@ -1,10 +1,10 @@
 package compiler
 
 import (
-	"regexp"
 	"regexp/syntax"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 	"github.com/zeebo/xxh3"
@@ -41,6 +41,8 @@ func MeasureText(text string) TextSize {
 	var item, previous parser.Item
 	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
 		switch {
+		case item.Typ == parser.COMMENT: // The parser skips it, so it is never the previous token.
+			continue
 		case item.Typ == parser.LEFT_BRACE || item.Typ == parser.RIGHT_BRACE:
 			isInBraces = item.Typ == parser.LEFT_BRACE
 		case item.Typ == parser.LEFT_PAREN:
@@ -100,93 +102,13 @@ func countInstructions(tree *syntax.Regexp) int {
 	return count * max(tree.Min, tree.Max, 1)
 }
 
-// Each nested call of label_join or label_replace can multiply the length of a label
-// value. A query may turn values of sampleLabelLength into at most maxLabelLength.
-const (
-	sampleLabelLength = 64
-	maxLabelLength    = 16 << 10
-	// maxReplacePatternSize is lower than MaxPatternSize because label_replace runs
-	// its pattern on every row, with no index.
-	maxReplacePatternSize = 1 << 15
-)
-
-// checkRelabelings refuses an expression that could build overlong label values.
-func checkRelabelings(root parser.Expr) error {
-	_, err := boundLabelLengths(root)
-	return err
+// IsCostlyMatcher reports a regular expression that can take milliseconds for one value. Only code
+// that checks its deadline between values may evaluate it. A long list of alternatives is not costly.
+func IsCostlyMatcher(matcher *labels.Matcher) bool {
+	return (matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp) && isCostlyPattern(matcher.Value)
 }
 
-// boundLabelLengths returns an upper bound on the length of each label that the
-// tree of node writes.
-func boundLabelLengths(node parser.Node) (lengths map[string]int, err error) {
-	for child := range parser.ChildrenIter(node) {
-		childLengths, err := boundLabelLengths(child)
-		if err != nil {
-			return nil, err
-		}
-		if len(childLengths) > len(lengths) {
-			lengths, childLengths = childLengths, lengths
-		}
-		for name, length := range childLengths {
-			lengths[name] = max(lengths[name], length)
-		}
-	}
-	call, isCall := node.(*parser.Call)
-	if !isCall || !isRelabeling(call) {
-		return lengths, nil
-	}
-	getLength := func(name parser.Expr) int { return max(lengths[getString(name)], sampleLabelLength) }
-	destination, text, length := getString(call.Args[1]), getString(call.Args[2]), 0
-	if call.Func.Name == "label_join" {
-		for _, source := range call.Args[3:] {
-			length += getLength(source) + len(text)
-		}
-	} else {
-		pattern := getString(call.Args[4])
-		if size := measurePattern(pattern); size > maxReplacePatternSize {
-			return nil, ErrQueryTooComplex.Errorf("the regular expression of label_replace has about %d instructions, over the limit of %d; simplify it", size, maxReplacePatternSize)
-		}
-		length = len(text) + countCopies(text, pattern)*getLength(call.Args[3])
-	}
-	if length > maxLabelLength {
-		return nil, ErrQueryTooComplex.Errorf("%s could build a value of %d bytes for the label %.100q from values of %d bytes, over the limit of %d; use fewer copies",
-			call.Func.Name, length, destination, sampleLabelLength, maxLabelLength)
-	}
-	if lengths == nil {
-		lengths = map[string]int{}
-	}
-	lengths[destination] = max(lengths[destination], length)
-	return lengths, nil
-}
-
-var groupReferencePattern = regexp.MustCompile(`\$\{?(\d*)`)
-
-// countCopies returns how many times replacement can repeat one byte of a value
-// that matches pattern. Capture groups overlap only if they are nested.
-func countCopies(replacement, pattern string) int {
-	references := groupReferencePattern.FindAllStringSubmatch(replacement, maxLabelLength)
-	tree, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return len(references)
-	}
-	counts, maxCount, otherCount := map[string]int{}, 0, 0
-	for _, reference := range references {
-		if number := strings.TrimLeft(reference[1], "0"); number == "" { // The whole match, or a name.
-			otherCount++
-		} else {
-			counts[number]++
-			maxCount = max(maxCount, counts[number])
-		}
-	}
-	return min(len(references), otherCount+maxCount*measureCaptureDepth(tree))
-}
-
-func measureCaptureDepth(tree *syntax.Regexp) (depth int) {
-	for _, child := range tree.Sub {
-		depth = max(depth, measureCaptureDepth(child))
-	}
-	if tree.Op == syntax.OpCapture {
-		depth++
-	}
-	return depth
+func isCostlyPattern(pattern string) bool {
+	const maxCheapSize = 1024
+	return strings.ContainsAny(pattern, "*+?{") && measurePattern(pattern) > maxCheapSize
 }

@@ -45,7 +45,7 @@ func (p *printer) writeExpression(expression parser.Expr) {
 	}
 	switch node := UnwrapParentheses(expression).(type) {
 	case *parser.StringLiteral:
-		p.write(strconv.Quote(node.Val))
+		p.write(quoteString(node.Val))
 	case *parser.VectorSelector:
 		p.writeSelector(node, 0)
 	case *parser.MatrixSelector:
@@ -159,13 +159,14 @@ func (p *printer) writeSelector(selector *parser.VectorSelector, window time.Dur
 				name = matcher.Value
 			}
 		}
-		texts = append(texts, quoteLabelName(matcher.Name)+matcher.Type.String()+strconv.Quote(matcher.Value))
+		texts = append(texts, quoteLabelName(matcher.Name)+matcher.Type.String()+quoteString(matcher.Value))
 	}
 	if name != "" && nameMatcherCount == 1 {
 		p.write(name)
 		texts = slices.DeleteFunc(texts, func(text string) bool { return strings.HasPrefix(text, model.MetricNameLabel+"=") })
 	}
-	if len(texts) > 0 {
+	// A selector with nothing left is "{}", which does not parse. Printed as "", it would turn hour({a="b"}) into hour().
+	if len(texts) > 0 || name == "" {
 		p.write("{", strings.Join(sortDistinct(texts), ","), "}")
 	}
 	if window > 0 {
@@ -228,7 +229,12 @@ func quoteLabelName(name string) string {
 	if model.LegacyValidation.IsValidLabelName(name) && isIdentifier(name) {
 		return name
 	}
-	return strconv.Quote(name)
+	return quoteString(name)
+}
+
+// quoteString escapes U+FFFD too, which Prometheus's lexer takes for invalid UTF-8.
+func quoteString(text string) string {
+	return strings.ReplaceAll(strconv.Quote(text), "\ufffd", `\ufffd`)
 }
 
 func isVector(expression parser.Expr) bool { return expression.Type() == parser.ValueTypeVector }

@@ -102,6 +102,8 @@ type Node struct {
 	// IsOrdered reports that, in an instant query, the order of the node's rows
 	// is part of its result, as after sort or topk.
 	IsOrdered bool
+	// IsCostlyRelabeling marks a label_join or label_replace that can build long values, or has a slow pattern.
+	IsCostlyRelabeling bool
 }
 
 // Walk calls visit for n and all nodes below it, parents first.

@@ -89,7 +89,7 @@ func deriveFilter(neededTree, maintainedTree parser.Expr, maintained Summary) ([
 	}
 	for _, matcher := range filter {
 		isInGroups := maintained.hasWholeRows() || keepsLabel(maintained.Grouping, maintained.Without, matcher.Name)
-		if !isInGroups || (lifting{matcher, extraMatchers}).getEffect(neededTree) != effectFilter {
+		if !isInGroups || IsCostlyMatcher(matcher) || (lifting{matcher, extraMatchers}).getEffect(neededTree) != effectFilter {
 			return nil, false
 		}
 	}

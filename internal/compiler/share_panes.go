@@ -17,6 +17,10 @@ import (
 
 const paneWidth = time.Duration(topology.PaneWidth) * time.Millisecond
 
+// MaxPaneCount bounds the panes that tile one window, or the windows of one read. Each pane
+// takes memory even if it has no cells. At 15 s they span 45 days.
+const MaxPaneCount = 1 << 18
+
 // paneFunctions lists the window functions that merge over time as the merge
 // function does over series.
 var paneFunctions = map[Merge][]string{
@@ -45,7 +49,7 @@ func findPaneWindow(tree parser.Expr, merge Merge) time.Duration {
 // needed one, or zeros.
 func derivePanes(needed, maintained parser.Expr, merge Merge) (time.Duration, int) {
 	window, pane := findPaneWindow(needed, merge), findPaneWindow(maintained, merge)
-	if pane == 0 || window <= pane || window%pane != 0 {
+	if pane == 0 || window <= pane || window%pane != 0 || window/pane > MaxPaneCount {
 		return 0, 0
 	}
 	return pane, int(window / pane)

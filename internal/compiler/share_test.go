@@ -180,3 +180,15 @@ func TestPanesChangeNoAnswer(t *testing.T) {
 		return fmt.Sprintf(format, metric+pick("", `{service="db"}`)+pick("[30s]", "[1m]", "[80s]", "[5m]")+offset), fmt.Sprintf(format, metric+pick("[15s]", "[30s]", "[20s]")+offset)
 	})
 }
+
+func TestCandidatesKeepTheirSelectors(t *testing.T) {
+	for _, text := range []string{`max(hour({job="a"}))`, `sum({job="a"} - 1)`, `sum(year({job="a", zone="b"}) + time())`} {
+		needed := compileSummary(t, text)
+		require.Equal(t, needed.Family(), compileSummary(t, strings.Replace(text, `"a"`, `"c"`, 1)).Family(), text)
+		for _, candidate := range compiler.Candidates(needed) {
+			require.Len(t, candidate.Selectors(), 1, "%s: %s", text, candidate)
+		}
+	}
+	// It has the shape of hour(), but for the selector.
+	require.NotEqual(t, compiler.Summary{Local: `hour()`}.Family(), compiler.Summary{Local: `hour({job="a"})`}.Family())
+}

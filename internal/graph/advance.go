@@ -125,6 +125,10 @@ func (g *Graph) advanceAnswer(ctx context.Context, pending pendingAnswer) {
 // refreshAnswer evaluates a request that no client has made yet.
 func (g *Graph) refreshAnswer(ctx context.Context, pending pendingAnswer, options summary.ReadOptions) error {
 	return panics.Catch(func() error {
+		// After a jump of the watermark, a predicted request has more steps than the one that was checked.
+		if sumNodeStepBytes(pending.nodes[len(pending.nodes)-1], pending.request.Steps) > float64(g.GetMaxStepBytes()) {
+			return ErrNeedsAllSteps
+		}
 		pending.request.FetchesSources = true
 		refresh := g.newRefresh(pending.answer, pending.nodes, pending.request, false, nil)
 		if refresh.LacksPrefix() || refresh.isDelegated {

@@ -27,8 +27,10 @@ func isTreeSupported(plan *compiler.Node) bool {
 
 func isNodeSupported(plan *compiler.Node) bool {
 	switch plan.Kind {
-	case compiler.KindNumber, compiler.KindString, compiler.KindSummary, compiler.KindFilter:
+	case compiler.KindNumber, compiler.KindString, compiler.KindSummary:
 		return true
+	case compiler.KindFilter:
+		return !compiler.IsCostlyMatcher(plan.Matcher)
 	case compiler.KindSubquery:
 		// Each step refers to all columns of its window. A Note belongs to one step of the answer.
 		const maxWindowColumnCount = 4096
@@ -63,8 +65,10 @@ func isOperatorSupported(plan *compiler.Node) bool {
 		return vector.IsAggregation(expression.Op) && !plan.IsSumOfWindowSums()
 	case *parser.Call:
 		switch name := expression.Func.Name; name {
-		case "time", "vector", "scalar", "label_replace", "label_join":
+		case "time", "vector", "scalar":
 			return true
+		case "label_replace", "label_join":
+			return !plan.IsCostlyRelabeling
 		case "histogram_quantile", "quantile_over_time":
 			return isNumberIn(0, 0, 1)
 		case "predict_linear":

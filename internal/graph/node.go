@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"context"
 	"maps"
 	"runtime"
 	"sync"
@@ -57,13 +58,17 @@ func (n *node) getInputRequest(request stepRequest) stepRequest {
 const maxLockTime = time.Millisecond
 
 // evaluateOperator returns the node's table, given those of its inputs.
-func (n *node) evaluateOperator(run *Refresh, request stepRequest, inputs []table) (table, error) {
+func (n *node) evaluateOperator(ctx context.Context, run *Refresh, request stepRequest, inputs []table) (table, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	state, columns := n.findState(inputs), make([]*column, 0, request.Count)
 	state.isUpdating = true
 	state.setInputRows(inputs)
 	for base, lockedAt := state.latest, time.Now(); len(columns) < request.Count; {
+		if err := ctx.Err(); err != nil {
+			state.isUpdating = false // Every step is complete.
+			return table{}, err
+		}
 		stepTime := request.Time(len(columns))
 		if state.steps[stepTime] == nil && time.Since(lockedAt) > maxLockTime {
 			if err := n.yieldMutex(state); err != nil {

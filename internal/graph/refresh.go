@@ -314,7 +314,7 @@ func (r *Refresh) evaluateNode(ctx context.Context, current *node, request stepR
 	}
 	if current.newOperator == nil {
 		result = r.evaluateSource(current, request)
-	} else if result, err = current.evaluateOperator(r, request, inputs); err != nil {
+	} else if result, err = current.evaluateOperator(ctx, r, request, inputs); err != nil {
 		return table{}, err
 	}
 	current.rowCount.Store(int64(result.rows.RowCount()))

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/syncutil"
 )
 
 // memoryCheckInterval is the number of new groups between two checks of the
@@ -210,7 +211,7 @@ func (v value) hasResiduals() bool {
 func (w *worker) addUnrounded(table *cell.Table, rows value, firstStep int) {
 	for row, group := range w.groups {
 		for step, point := range rows.Row(row) {
-			if group >= 0 && !matrix.IsAbsent(point) {
+			if group >= 0 && !matrix.IsAbsent(point) && !syncutil.IsClosed(w.binder.interrupt) {
 				w.sum.Reset()
 				rows.residuals.AddExact(&w.sum, point, row*rows.StepCount+step)
 				table.AddSum(int(group), firstStep+step, &w.sum)

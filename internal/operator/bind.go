@@ -5,6 +5,7 @@ import (
 
 	"panedb/internal/operator/vector"
 	"panedb/internal/store"
+	"panedb/internal/syncutil"
 	"panedb/internal/work"
 )
 
@@ -70,6 +71,8 @@ type binder struct {
 	ids       []store.SeriesID
 	bindings  []*binding
 	selectors indexedSelectors
+	// interrupt is closed when the call has failed. Selectors and kernels then stop, with undefined results.
+	interrupt <-chan struct{}
 	// The bindings have grown by addedBytes, and the dictionaries by addedGroupBytes.
 	addedBytes, addedGroupBytes int64
 	// work counts for the job that is being evaluated. Between jobs it is sharedWork.
@@ -116,7 +119,7 @@ func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, 
 
 // detach drops every reference to the reader and to its labels.
 func (b *binder) detach() {
-	b.program, b.reader, b.ids, b.bindings, b.selectors = nil, nil, nil, nil, nil
+	b.program, b.reader, b.ids, b.bindings, b.selectors, b.interrupt = nil, nil, nil, nil, nil, nil
 	clear(b.buffer[:cap(b.buffer)])
 	for _, column := range b.labelColumns {
 		clear(column.Values)
@@ -165,6 +168,9 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 			bound = b.bindSeries(matchSeries())
 		} else {
 			bound = b.bindSelector(s.filter)
+		}
+		if syncutil.IsClosed(b.interrupt) {
+			return emptyBinding // It is not kept, and evaluateShard starts no pass.
 		}
 	case relabelShape:
 		bound = b.bindRelabel(s)

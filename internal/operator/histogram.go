@@ -2,8 +2,10 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	promvalue "github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -59,7 +61,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 			w.kernel.Evaluate(&w.series, points)
 			a.table.AddRange(int(group), firstStep, points)
 		default:
-			err = visitHistogramRates(call, spec, samples, steps, func(step int, point promql.Sample) {
+			err = visitHistogramRates(j.call.ctx, call, spec, samples, steps, func(step int, point promql.Sample) {
 				a.table.AddHistogram(int(group), firstStep+step, point.H)
 			})
 		}
@@ -68,14 +70,16 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 }
 
 // visitHistogramRates calls visit with each point of call over one series.
-func visitHistogramRates(call *parser.Call, spec window.Spec, samples *store.Samples, steps matrix.Steps, visit func(step int, point promql.Sample)) error {
+func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spec, samples *store.Samples, steps matrix.Steps, visit func(step int, point promql.Sample)) error {
 	var all []promql.HPoint
+	var previous *histogram.FloatHistogram
 	for i, sample := range samples.Histograms {
 		if sample == nil && !promvalue.IsStaleNaN(samples.Values[i]) {
 			return newHistogramError()
 		}
 		if sample != nil && !promvalue.IsStaleNaN(sample.Sum) {
-			all = append(all, promql.HPoint{T: samples.Timestamps[i], H: sample})
+			previous = matrix.NormalizeHistogram(sample, previous)
+			all = append(all, promql.HPoint{T: samples.Timestamps[i], H: previous})
 		}
 	}
 	// The offset is applied here, because the engine has not prepared call.
@@ -85,6 +89,9 @@ func visitHistogramRates(call *parser.Call, spec window.Spec, samples *store.Sam
 	function, input, helper := promql.FunctionCalls[call.Func.Name], promql.Matrix{{}}, &promql.EvalNodeHelper{}
 	from, to := 0, 0
 	for step := range steps.Count {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		helper.Ts, helper.Out = steps.Time(step)-spec.Offset, helper.Out[:0]
 		for to < len(all) && all[to].T <= helper.Ts {
 			to++

@@ -199,6 +199,7 @@ func (c *columnScan) prepare(b *binder, spec *column, source *sourceScan, steps 
 		}
 	}
 	c.kernel.Reset(spec.spec, steps)
+	c.kernel.Interrupt = b.interrupt
 	c.points = vector.Points{Values: arena.Allocate(len(source.ids) * steps.Count), StepCount: steps.Count}
 	c.isUnrounded, c.residuals = spec.isUnrounded, window.Residuals{}
 	if c.isUnrounded {

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
+	"panedb/internal/syncutil"
 	"panedb/internal/work"
 )
 
@@ -120,7 +121,7 @@ func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
 		column := b.getLabelColumn(matcher.Name)
 		b.isMatched = b.isMatched[:0]
 		for _, value := range column.Values {
-			b.isMatched = append(b.isMatched, matcher.Matches(value))
+			b.isMatched = append(b.isMatched, !syncutil.IsClosed(b.interrupt) && matcher.Matches(value))
 		}
 		switch {
 		case !slices.Contains(b.isMatched, true):

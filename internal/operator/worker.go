@@ -48,6 +48,7 @@ type activeJob struct {
 
 func (c *call) runUnit(u *unit) {
 	w := c.workers.Get().(*worker)
+	w.binder.interrupt, w.kernel.Interrupt = c.ctx.Done(), c.ctx.Done()
 	w.current.scanner.lookahead.uncachedCause, w.previous.scanner.lookahead.uncachedCause = u.family.getUncachedCause(), causeCorrection
 	w.current.scanner.counters, w.previous.scanner.counters = &c.scannedSeries, &c.scannedSeries
 	if u.family.state != nil && u.shard.isKnownTo(u.partition.Reader) {

@@ -90,6 +90,9 @@ func (s *statistics) selectRows(matchers []*labels.Matcher) []int {
 		rows[row] = row
 	}
 	for _, matcher := range matchers {
+		if compiler.IsCostlyMatcher(matcher) { // An estimate has no deadline. It may be too large.
+			continue
+		}
 		c := cmp.Or(s.columns[matcher.Name], &column{values: []string{""}})
 		isMatched := make([]bool, len(c.values))
 		for code, value := range c.values {

@@ -57,13 +57,20 @@ func (v *evaluation) admitOperator(inputs []*matrix.Matrix) (*work.Ticket, error
 
 // admitWindows admits a function over the windows of a selector or subquery node.
 func (v *evaluation) admitWindows(node *compiler.Node, samples []summary.Series, steps matrix.Steps) (*work.Ticket, error) {
-	_, length := v.getWindows(node, steps)
-	windowsPerSample := min(length/steps.Interval+1, int64(steps.Count))
 	return v.admitWork(work.Counts{
 		work.SeriesBound:    int64(len(samples)),
 		work.SeriesSteps:    int64(len(samples)) * int64(steps.Count),
-		work.SamplesDecoded: countSamples(samples) * windowsPerSample,
+		work.SamplesDecoded: countSamples(samples) * v.countWindowsPerSample(node, steps),
 	})
+}
+
+// countWindowsPerSample returns how many windows of a selector or subquery node can hold one sample.
+func (v *evaluation) countWindowsPerSample(node *compiler.Node, steps matrix.Steps) int64 {
+	ends, length := v.getWindows(node, steps)
+	if ends.Count < steps.Count { // An @ modifier gives all steps the same window.
+		return int64(steps.Count)
+	}
+	return min(length/steps.Interval+1, int64(steps.Count))
 }
 
 // checkMemory fails if the evaluation may not allocate that many more bytes.

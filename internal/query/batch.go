@@ -120,6 +120,7 @@ func evaluateBatchMembers(members []*batchMember) {
 	group.SetLimit(maxBatchConcurrency)
 	for _, member := range members {
 		if member.result.Err != nil {
+			member.memory.Close()
 			continue
 		}
 		group.Go(func() error {

@@ -101,13 +101,14 @@ func TestNewClusterGivesEmptyAnswers(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
 	cluster.Append(newLabels("x", "a"), 0, 1)
 	engine := newEngine(cluster, func(config *query.Config) { config.Now = time.Now })
-	for _, text := range []string{`x`, `absent(y)`, `x[1m]`} {
+	for _, text := range []string{`x`, `absent(y)`, `x[1m]`, `absent(y)[2m:1m]`} {
 		require.Zero(t, requireData(t, engine, query.Request{Query: text}, ``).Coverage.Watermark)
 	}
 	now := time.Now().UnixMilli()
 	require.Empty(t, requireData(t, engine, query.Request{Query: `x`, Start: now - 60_000, End: now, Step: 15_000}, ``).Warnings)
 	requireData(t, engine, query.Request{Query: `1+1`, Time: new(int64(4000))}, `scalar: 2 @[0]`)
 	requireData(t, engine, query.Request{Query: `scalar(x)`}, `scalar: NaN @[0]`)
+	requireData(t, engine, query.Request{Query: `scalar(absent(x))`}, `scalar: NaN @[0]`)
 }
 
 func TestMinWatermark(t *testing.T) {

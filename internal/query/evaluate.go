@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type evaluation struct {
 	// readCost is the counted work of results. It is 0 in a batch.
 	readCost time.Duration
 	subtrees map[*compiler.Node]*subtree
+	// subtreeBytes is the part of memory that is reserved for the steps of subtrees.
+	subtreeBytes int64
 	// With fetchesSources, the graph reads for the refreshes in fetching.
 	fetchesSources bool
 	fetching       []*graph.Refresh
@@ -62,10 +65,14 @@ func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Res
 	switch {
 	case plan.Type == parser.ValueTypeString:
 		result.String = plan.Root.Text
+	case v.published.Watermark == 0 && plan.ReadsSamples: // A new cluster knows nothing, not even absence.
+		if result.Type == parser.ValueTypeScalar {
+			result.Matrix = newScalar(steps, func(int) float64 { return math.NaN() })
+		} else if plan.Type != parser.ValueTypeMatrix {
+			result.Matrix = matrix.New(steps, nil)
+		}
 	case plan.Type == parser.ValueTypeMatrix:
-		result.Samples, err = v.evaluateRangeVector(plan.Root, steps)
-	case v.published.Watermark == 0 && plan.ReadsSamples && result.Type != parser.ValueTypeScalar:
-		result.Matrix = matrix.New(steps, nil) // A new cluster knows nothing, not even absence.
+		result.Samples, err = evaluateRoot(v, plan.Root, steps, v.evaluateRangeVector)
 	default:
 		result.Matrix, err = v.evaluateSlices(plan.Root, steps)
 	}
@@ -199,8 +206,10 @@ func (v *evaluation) evaluateFilter(node *compiler.Node, steps matrix.Steps) (*m
 	if err != nil {
 		return nil, err
 	}
-	isRejected := func(row int) bool { return !node.Matcher.Matches(input.Labels[row].Get(node.Matcher.Name)) }
-	return input.SelectRows(slices.DeleteFunc(listIndexes(input.RowCount()), isRejected)), nil
+	isRejected := func(row int) bool {
+		return v.ctx.Err() != nil || !node.Matcher.Matches(input.Labels[row].Get(node.Matcher.Name))
+	}
+	return input.SelectRows(slices.DeleteFunc(listIndexes(input.RowCount()), isRejected)), v.ctx.Err()
 }
 
 func (v *evaluation) evaluateShift(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {

@@ -75,6 +75,38 @@ func (v *evaluation) applyFallback(node *compiler.Node, inputs []*matrix.Matrix,
 	return v.runFallbackToMatrix(replaceOperands(node.Expression, operands), source, steps, lookback)
 }
 
+// applyWindowFallback is applyFallback for a range-vector function. Prometheus's engine checks its context only
+// between series, so it gets as many steps at a time as bound the samples in the windows of one series.
+func (v *evaluation) applyWindowFallback(node *compiler.Node, inputs []*matrix.Matrix, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+	const maxVisitCount = 1 << 22
+	rangeNode, sampleCount := getRangeInput(node), 1
+	for _, series := range samples {
+		sampleCount = max(sampleCount, len(series.Timestamps))
+	}
+	if int64(sampleCount)*v.countWindowsPerSample(rangeNode, steps) <= maxVisitCount {
+		return v.applyFallback(node, inputs, samples, steps)
+	}
+	var parts []*matrix.Matrix
+	for from, length := 0, max(maxVisitCount/sampleCount, 1); from < steps.Count; from += length {
+		slice, sliceInputs := steps.Slice(from, min(from+length, steps.Count)), make([]*matrix.Matrix, len(inputs))
+		for i, input := range inputs {
+			if input != nil {
+				sliceInputs[i] = input.SelectSteps(slice)
+			}
+		}
+		ends, width := v.getWindows(rangeNode, slice)
+		part, err := v.applyFallback(node, sliceInputs, selectTimeRange(samples, ends.Start-width, ends.End()), slice)
+		if err == nil {
+			err = v.reserveMemory(part.MeasureBytes())
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part.SortRows())
+	}
+	return v.engine.concatenateParts(steps, parts)
+}
+
 // replaceOperands returns a copy of an operator that Prometheus may modify.
 func replaceOperands(operator parser.Expr, operands []parser.Expr) parser.Expr {
 	switch node := operator.(type) {
@@ -101,6 +133,8 @@ func (v *evaluation) newSelectorInput(node *compiler.Node, samples []summary.Ser
 	converted := convertSamples(samples, isAnySample)
 	if node.Kind == compiler.KindSubquery {
 		clearResetHints(converted)
+	} else {
+		normalizeHistograms(converted)
 	}
 	original, window := v.getSelector(node)
 	selector := &parser.VectorSelector{

@@ -3,9 +3,13 @@ package query_test
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
@@ -22,15 +26,17 @@ func nestCalls(count int, prefix, inner, suffix string) string {
 func TestComplexQueriesAreRefusedBeforeEvaluation(t *testing.T) {
 	engine := newSmallCluster(t).Engines[0]
 	for name, text := range map[string]string{
-		"label_join":       nestCalls(40, `label_join(`, `clock`, `, "instance", "", "instance", "instance")`),
-		"label_replace":    nestCalls(70, `label_replace(`, `clock`, `, "instance", "$1$1", "instance", "(.*)")`),
-		"nested groups":    nestCalls(70, `label_replace(`, `clock`, `, "instance", "$1${2}", "instance", "((.*))")`),
-		"named group":      nestCalls(70, `label_replace(`, `clock`, `, "instance", "$1$all", "instance", "(?P<all>.*)")`),
-		"replace pattern":  `label_replace(clock, "a", "b", "instance", "` + strings.Repeat("a{1000}", 100) + `")`,
-		"repetitions":      `clock{instance=~"` + strings.Repeat("a{1000}", 3000) + `"}`,
-		"many matchers":    `clock{` + strings.Repeat(`instance=~"a{1000}",`, 3000) + `}`,
-		"Unicode classes":  "clock{instance=~`" + strings.Repeat(`\pL`, 100_000) + "`}",
-		"tokens and depth": nestCalls(400, "(", "1", strings.Repeat("+("+strings.Repeat("1+", 100)+"1)", 1)+")"),
+		"label_join":            nestCalls(40, `label_join(`, `clock`, `, "instance", "", "instance", "instance")`),
+		"label_replace":         nestCalls(70, `label_replace(`, `clock`, `, "instance", "$1$1", "instance", "(.*)")`),
+		"nested groups":         nestCalls(70, `label_replace(`, `clock`, `, "instance", "$1${2}", "instance", "((.*))")`),
+		"named group":           nestCalls(70, `label_replace(`, `clock`, `, "instance", "$1$all", "instance", "(?P<all>.*)")`),
+		"replace pattern":       `label_replace(clock, "a", "b", "instance", "` + strings.Repeat("a{1000}", 100) + `")`,
+		"repetitions":           `clock{instance=~"` + strings.Repeat("a{1000}", 3000) + `"}`,
+		"comment":               "clock{instance=~ # comment\n`" + strings.Repeat("a{1000}", 3000) + "`}",
+		"many replace patterns": nestCalls(100, `label_replace(`, `clock`, `, "a", "b", "instance", "`+strings.Repeat("a{1000}", 10)+`")`),
+		"many matchers":         `clock{` + strings.Repeat(`instance=~"a{1000}",`, 3000) + `}`,
+		"Unicode classes":       "clock{instance=~`" + strings.Repeat(`\pL`, 100_000) + "`}",
+		"tokens and depth":      nestCalls(400, "(", "1", strings.Repeat("+("+strings.Repeat("1+", 100)+"1)", 1)+")"),
 	} {
 		_, err := engine.Instant(t.Context(), query.Request{Query: text})
 		require.ErrorIs(t, err, compiler.ErrQueryTooComplex, name)
@@ -103,5 +109,101 @@ func TestMetadataRangeKeepsItsLengthPastTheWatermark(t *testing.T) {
 		values, err := engine.LabelValues(t.Context(), "instance", request)
 		require.NoError(t, err)
 		require.Len(t, values.Values, int(test.expected), test)
+	}
+}
+
+// measureAllocation must not run in a parallel test.
+func measureAllocation(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestLimitsPrecedeAllocation(t *testing.T) {
+	cluster := newSmallCluster(t)
+	for series := range 200 {
+		cluster.Append(labels.FromStrings("__name__", "info", "instance", fmt.Sprint(series), "text", strings.Repeat("s", 4000)), watermark, 1)
+	}
+	cluster.Publish(watermark)
+	cluster.SetMaintained(10, querytest.ListSummaries(`sum(clock)`)...)
+	engine := newEngine(cluster, func(config *query.Config) { config.Forwarder, config.Limits.MaxMemoryBytes = nil, 16<<20 })
+	for _, test := range []struct {
+		request  query.Request
+		expected error
+	}{
+		{query.Request{Query: `max_over_time(max_over_time(sum(clock)[4s:1ms])[6h:1h])`}, query.ErrStepLimit},
+		{query.Request{Query: `max_over_time(sum(clock)[4s:1ms])`, Start: watermark - 20_000, End: watermark, Step: 1}, nil},
+		{query.Request{Query: `quantile_over_time_by(0.5, unknown[5y])`, Start: watermark - 60_000, End: watermark, Step: 15_000}, nil},
+		{query.Request{Query: `quantile_over_time_by(0.5, clock[397d], "instance")`, Start: watermark - 30_000, End: watermark, Step: 15_000}, nil},
+		{query.Request{Query: `label_join(info, "joined", ""` + strings.Repeat(`, "text"`, 250) + `)`}, query.ErrMemoryLimit},
+	} {
+		bytes := measureAllocation(func() {
+			_, err := querytest.Run(t.Context(), engine, test.request)
+			require.ErrorIs(t, err, test.expected, "%.80s", test.request.Query)
+		})
+		require.Less(t, bytes, uint64(128<<20), "%.80s", test.request.Query)
+	}
+}
+
+// Without checks of the deadline, each of these queries takes from many minutes to hours.
+func TestLongLoopsEndAtTheTimeout(t *testing.T) {
+	const stepCount = 200_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
+	for i := range int64(stepCount) {
+		cluster.Append(newLabels("dense", "a"), watermark-stepCount+i, float64(i%7))
+		if i%10 == 0 {
+			cluster.AppendHistogram(newLabels("native", "a"), watermark-stepCount+i, newCountedHistogram(float64(i), histogram.UnknownCounterReset, 0))
+			cluster.Append(labels.FromStrings("__name__", "wide", "instance", "a", "path", fmt.Sprint(strings.Repeat("/a", 500), i)), watermark, 1)
+		}
+	}
+	cluster.Publish(watermark)
+	slowMatcher := `path=~"` + strings.Repeat("[^z]?", 2000) + `[yz][ab]"`
+	for _, text := range []string{
+		`stddev_over_time(dense[200s])`, `deriv(dense[200s])`, `quantile_over_time_by(0.5, dense[200001ms])`, `sum(rate(native[200s]))`,
+		`predict_linear(dense[200s], time())`, `predict_linear(dense[200s] @ end(), 1)`, `count(wide{` + slowMatcher + `})`,
+	} {
+		for _, level := range pushedDownAndRaw {
+			request := query.Request{Query: text, Start: watermark - stepCount, End: watermark, Step: 1, Consistency: query.Consistency{Timeout: 200 * time.Millisecond}}
+			_, err := cluster.NewEngineAtLevel(level).Range(t.Context(), request)
+			require.ErrorIs(t, err, query.ErrQueryTimeout, "%.80s", text)
+		}
+	}
+}
+
+// An interrupted match must leave no incomplete selection or binding in a cache.
+func TestInterruptedMatchChangesNoLaterAnswer(t *testing.T) {
+	const seriesCount = 500
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
+	for i := range seriesCount {
+		cluster.Append(labels.FromStrings("__name__", "wide", "instance", "a", "path", fmt.Sprint(strings.Repeat("/a", 20), i)), watermark, 1)
+	}
+	cluster.Publish(watermark)
+	// The second selector is bound to the series of the whole metric, and the first is searched in the index.
+	for i, form := range []string{`count(wide{path=~"%s[yz][ab]|.+"})`, `count(wide{path!~"%s[yz][ab]"} and wide)`} {
+		request := query.Request{Query: fmt.Sprintf(form, strings.Repeat("[^z]?", 200+i))}
+		for request.Timeout = time.Millisecond; ; request.Timeout *= 2 {
+			result, err := cluster.Engines[0].Instant(t.Context(), request)
+			if err == nil {
+				require.Equal(t, []float64{seriesCount}, result.Matrix.Values)
+				break
+			}
+			require.ErrorIs(t, err, query.ErrQueryTimeout)
+		}
+	}
+}
+
+func TestLongWindowsOfTheFallbackAgreeWithPrometheus(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
+	for i := range int64(20_000) {
+		cluster.Append(newLabels("dense", "a"), watermark-i*10, float64(i%7))
+	}
+	cluster.Append(newLabels("dense", "b"), watermark-1000, 1)
+	cluster.Publish(watermark)
+	for _, text := range []string{`predict_linear(dense[190s] offset 1s, time() % 10)`, `predict_linear(dense[100s] @ 590, 60)`} {
+		request := query.Request{Query: text, Start: watermark - 5000, End: watermark, Step: 10}
+		result, err := cluster.Engines[0].Range(t.Context(), request)
+		require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), result, err, 1e-12), text)
 	}
 }

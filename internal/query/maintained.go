@@ -59,6 +59,17 @@ func (v *evaluation) isSubtreeRoot(node *compiler.Node, steps matrix.Steps) bool
 	return v.published.Watermark != 0 && steps.End() <= v.published.Watermark && node.Kind != compiler.KindNumber && !needsOrder && graph.IsSupported(node)
 }
 
+// reserveSubtree reserves what the graph allocates for the steps of node. It reports false if the
+// subtrees of the query would exceed their share of its memory. The ordinary evaluator then computes node.
+func (v *evaluation) reserveSubtree(node *compiler.Node, steps matrix.Steps) bool {
+	bytes := graph.EstimateStepBytes(node, steps)
+	if bytes > v.engine.graph.GetMaxStepBytes()-v.subtreeBytes || v.reserveMemory(bytes) != nil {
+		return false
+	}
+	v.subtreeBytes += bytes
+	return true
+}
+
 func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) graph.Request {
 	return graph.Request{
 		Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, Variant: v.request.prefix.getVariant(),

@@ -161,7 +161,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 // getRequiredLevel returns the level that the error of a read asks for.
 func getRequiredLevel(err error) compiler.Level {
 	switch {
-	case errors.Is(err, operator.ErrNeedsRawSamples):
+	case errors.Is(err, operator.ErrNeedsRawSamples), errors.Is(err, operator.ErrNotLocal):
 		return compiler.LevelRaw
 	case errors.Is(err, operator.ErrNeedsGather):
 		return compiler.LevelSeries

@@ -137,7 +137,7 @@ func (r Request) getPrefixRequest() Request {
 // refreshWithPrefix fails with graph.ErrNeedsAllSteps unless the answer of maintained, which
 // is root or its input, holds the prefix.
 func (v *evaluation) refreshWithPrefix(root, maintained *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
-	return v.runIsolated(func() (*matrix.Matrix, error) {
+	return runIsolated(v, func() (*matrix.Matrix, error) {
 		if !graph.IsSupported(maintained) || v.listReads(root, steps) != nil {
 			return nil, graph.ErrNeedsAllSteps
 		}

@@ -98,13 +98,13 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, input *Condensed, s
 	}
 	isMixed := hasHistogramSamples(samples)
 	if !hasKernel || !isNative || isMixed && !slices.Contains(strictFunctions, function) {
-		return v.applyFallback(node, inputs, samples, steps)
+		return v.applyWindowFallback(node, inputs, samples, steps)
 	}
 	floats, err := v.applyKernel(spec, node, input, steps)
 	if err != nil || !isMixed {
 		return floats, err
 	}
-	mixed, err := v.applyFallback(node, inputs, samples, steps)
+	mixed, err := v.applyWindowFallback(node, inputs, samples, steps)
 	return overlayFloats(mixed, floats), err
 }
 
@@ -143,7 +143,7 @@ func (v *evaluation) annotateWindow(spec window.Spec, node *compiler.Node, metri
 
 // visitSeries calls visit with the float samples of each series that has any.
 func (v *evaluation) visitSeries(spec window.Spec, samples []summary.Series, steps matrix.Steps, visit func(row int, kernel *window.Kernel, series *window.Series)) error {
-	var kernel window.Kernel
+	kernel := window.Kernel{Interrupt: v.ctx.Done()}
 	var series window.Series
 	kernel.Reset(spec, steps)
 	for row := range samples {
@@ -171,12 +171,36 @@ func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup 
 	}
 	spec, _ := v.getWindowSpec(rangeNode, window.Sum) // The compiler has hoisted any shift.
 	err := v.visitSeries(spec, samples, steps, func(row int, kernel *window.Kernel, series *window.Series) {
-		kernel.VisitWindows(series, func(step int, values []float64) { table.AddSamples(groups[row], step, values) })
+		// Unlike a sketch, sum_over_time has no float result for a window with a histogram.
+		hasHistogram := func(int) bool { return false }
+		if merge == cell.Sum && samples[row].Histograms != nil {
+			hasHistogram = newHistogramFinder(spec, samples[row], steps)
+		}
+		kernel.VisitWindows(series, func(step int, values []float64) {
+			if !hasHistogram(step) {
+				table.AddSamples(groups[row], step, values)
+			}
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
 	return table.Finalize(output)
+}
+
+// newHistogramFinder returns a function that reports whether the window of a step holds a histogram of series.
+func newHistogramFinder(spec window.Spec, series summary.Series, steps matrix.Steps) func(step int) bool {
+	var timestamps []int64
+	for i, sample := range series.Histograms {
+		if sample != nil && isPoint(0, sample) {
+			timestamps = append(timestamps, series.Timestamps[i])
+		}
+	}
+	return func(step int) bool {
+		minTime, maxTime := spec.GetSampleRange(steps.Slice(step, step+1))
+		index, _ := slices.BinarySearch(timestamps, minTime)
+		return index < len(timestamps) && timestamps[index] <= maxTime
+	}
 }
 
 // evaluateSumOfWindowSums rounds sum(sum_over_time(...)) once. The two operators

@@ -123,12 +123,6 @@ func clearResetHints(samples promql.Matrix) {
 // evaluateRangeVector returns the result of an instant query whose root is a
 // range selector or a subquery.
 func (v *evaluation) evaluateRangeVector(node *compiler.Node, steps matrix.Steps) (promql.Matrix, error) {
-	if err := v.listReads(node, steps); err != nil {
-		return nil, err
-	}
-	if err := v.readSummaries(); err != nil {
-		return nil, err
-	}
 	samples, err := v.readSamples(node, steps)
 	if err != nil {
 		return nil, err

@@ -18,17 +18,33 @@ import (
 
 // listReads sets v.reads to the summaries that root needs.
 func (v *evaluation) listReads(root *compiler.Node, steps matrix.Steps) error {
-	v.readIndexes, v.subtrees, v.fetching = map[*compiler.Node]int{}, map[*compiler.Node]*subtree{}, nil
+	v.readIndexes, v.subtrees, v.subtreeBytes, v.fetching = map[*compiler.Node]int{}, map[*compiler.Node]*subtree{}, 0, nil
+	if err := v.checkSubquerySteps(root, steps); err != nil {
+		return err
+	}
 	return v.collectReads(root, steps, nil)
 }
 
-// collectReads adds the reads of node, and checks the limits of its subqueries.
-// enclosing is the subtree that node belongs to, or nil.
+// checkSubquerySteps applies Limits.MaxSteps to all subqueries of node, before anything is allocated or registered for them.
+func (v *evaluation) checkSubquerySteps(node *compiler.Node, steps matrix.Steps) error {
+	if steps.Count == 0 {
+		return nil
+	}
+	steps, err := v.getInputSteps(node, steps)
+	for _, input := range node.Inputs {
+		if err == nil {
+			err = v.checkSubquerySteps(input, steps)
+		}
+	}
+	return err
+}
+
+// collectReads adds the reads of node. enclosing is the subtree that node belongs to, or nil.
 func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps, enclosing *subtree) error {
 	if steps.Count == 0 {
 		return nil
 	}
-	if enclosing == nil && v.isSubtreeRoot(node, steps) {
+	if enclosing == nil && v.isSubtreeRoot(node, steps) && v.reserveSubtree(node, steps) {
 		enclosing = v.beginSubtree(node, steps)
 		v.subtrees[node] = enclosing
 		if enclosing.refresh != nil {

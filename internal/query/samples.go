@@ -37,6 +37,21 @@ func countSamples(samples []summary.Series) (count int64) {
 	return count
 }
 
+// selectTimeRange returns, without copying them, the samples from minTime through maxTime.
+func selectTimeRange(samples []summary.Series, minTime, maxTime int64) []summary.Series {
+	selected := slices.Clone(samples)
+	for i := range selected {
+		series := &selected[i]
+		from, _ := slices.BinarySearch(series.Timestamps, minTime)
+		to, _ := slices.BinarySearch(series.Timestamps, maxTime+1)
+		series.Timestamps, series.Values = series.Timestamps[from:to], series.Values[from:to]
+		if series.Histograms != nil {
+			series.Histograms = series.Histograms[from:to]
+		}
+	}
+	return selected
+}
+
 // dropHistogramSamples returns series, or a copy that has only its floats.
 func dropHistogramSamples(series summary.Series) summary.Series {
 	if series.Histograms == nil {
@@ -66,6 +81,19 @@ func viewAsSamples(input *matrix.Matrix) []summary.Series {
 		}
 	}
 	return samples
+}
+
+// normalizeHistograms applies matrix.NormalizeHistogram to raw samples.
+func normalizeHistograms(samples promql.Matrix) {
+	for _, series := range samples {
+		var previous *histogram.FloatHistogram
+		for i, point := range series.Histograms {
+			if isPoint(0, point.H) {
+				previous = matrix.NormalizeHistogram(point.H, previous)
+				series.Histograms[i].H = previous
+			}
+		}
+	}
 }
 
 // convertSamples returns the selected samples in Prometheus's form.

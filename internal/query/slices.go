@@ -21,10 +21,8 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 	var parts []*matrix.Matrix
 	for from, length := 0, steps.Count; from < steps.Count; {
 		slice := steps.Slice(from, min(from+length, steps.Count))
-		part, err := v.runIsolated(func() (*matrix.Matrix, error) { return v.evaluateSlice(root, slice) })
+		part, err := evaluateRoot(v, root, slice, v.evaluate)
 		switch {
-		case errors.Is(err, graph.ErrNeedsAllSteps):
-			v.request.readsAllSteps = true
 		case (errors.Is(err, ErrMemoryLimit) || errors.Is(err, budget.ErrExhausted)) && length >= sliceDivisor*minSliceLength:
 			length = (length + sliceDivisor - 1) / sliceDivisor
 		case err != nil || slice == steps:
@@ -44,19 +42,29 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 	return matrix.Concatenate(steps, parts), nil
 }
 
-func (v *evaluation) evaluateSlice(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
-	if err := v.listReads(root, steps); err != nil {
-		return nil, err
+// evaluateRoot reads the summaries of root, and calls evaluate. If a maintained answer
+// cannot be refreshed, it does both again with all steps.
+func evaluateRoot[T any](v *evaluation, root *compiler.Node, steps matrix.Steps, evaluate func(*compiler.Node, matrix.Steps) (T, error)) (T, error) {
+	for {
+		result, err := runIsolated(v, func() (empty T, _ error) {
+			if err := v.listReads(root, steps); err != nil {
+				return empty, err
+			}
+			if err := v.readSummaries(); err != nil {
+				return empty, err
+			}
+			return evaluate(root, steps)
+		})
+		if !errors.Is(err, graph.ErrNeedsAllSteps) {
+			return result, err
+		}
+		v.request.readsAllSteps = true
 	}
-	if err := v.readSummaries(); err != nil {
-		return nil, err
-	}
-	return v.evaluate(root, steps)
 }
 
 // runIsolated calls evaluate, and then releases its reads and their memory. After an
 // error it leaves no annotation, because some annotations count their occurrences.
-func (v *evaluation) runIsolated(evaluate func() (*matrix.Matrix, error)) (_ *matrix.Matrix, err error) {
+func runIsolated[T any](v *evaluation, evaluate func() (T, error)) (_ T, err error) {
 	usedBefore, earlier := v.memory.GetBytes(), v.annotations
 	v.annotations = nil
 	defer func() {

@@ -37,7 +37,13 @@ type Reader struct {
 	// retired holds only series that were already retired at the epoch.
 	retired  *retiredSet
 	isClosed atomic.Bool
+	// interrupt is nil unless SetInterrupt has been called.
+	interrupt <-chan struct{}
 }
+
+// SetInterrupt makes matchers stop when interrupt is closed. From then on the results of the methods
+// that take matchers are undefined, and UpdateSelection changes nothing. Call it before any other method.
+func (r *Reader) SetInterrupt(interrupt <-chan struct{}) { r.interrupt = interrupt }
 
 // OpenReader opens a view of exactly the samples of epoch: those appended before
 // the first barrier with at least its number, from that barrier's retention

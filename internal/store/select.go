@@ -34,7 +34,7 @@ func (r *Reader) MatchSeries(matchers []*labels.Matcher, ids runs.List) runs.Lis
 	for position := range parts {
 		parts[position].ids = ids
 	}
-	return matchParts(append(parts, r.view.findArchivedSeries(ids)...), matchers)
+	return matchPartsUntil(append(parts, r.view.findArchivedSeries(ids)...), matchers, r.interrupt)
 }
 
 func (r *Reader) selectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {
@@ -96,16 +96,21 @@ func (v *view) appendReturnedParts(parts []partSeries, ids runs.Run) []partSerie
 }
 
 func matchParts(parts []partSeries, matchers []*labels.Matcher) runs.List {
+	return matchPartsUntil(parts, matchers, nil)
+}
+
+// matchPartsUntil has an undefined result once interrupt is closed.
+func matchPartsUntil(parts []partSeries, matchers []*labels.Matcher, interrupt <-chan struct{}) runs.List {
 	lists := make([]runs.List, len(parts))
 	for position, candidates := range parts {
-		lists[position] = index.Match(candidates.part, matchers, candidates.ids)
+		lists[position] = index.Match(candidates.part, matchers, candidates.ids, interrupt)
 	}
 	return runs.Unite(lists)
 }
 
 // matchSeries returns the matching series of parts that are not retired.
 func (r *Reader) matchSeries(parts []partSeries, matchers []*labels.Matcher) runs.List {
-	return runs.Subtract(matchParts(parts, matchers), r.retired.ids)
+	return runs.Subtract(matchPartsUntil(parts, matchers, r.interrupt), r.retired.ids)
 }
 
 // filterByTime is sources.filterByTime for the part of the range that the epoch shows.

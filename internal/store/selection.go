@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -70,6 +71,9 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 	sampled := s.findSampledSeries(v, checkedRange)
 	parts := v.appendReturnedParts(v.listParts(runs.Run{Start: s.matchedEnd, End: r.barrier.seriesCount}, s.matchedMinTime), runs.Run{End: r.barrier.seriesCount})
 	unchecked = runs.Unite([]runs.List{unchecked, runs.Subtract(r.matchSeries(parts, s.matchers), s.Runs)})
+	if syncutil.IsClosed(r.interrupt) {
+		return false
+	}
 	absent := v.selectSources(math.MaxUint64).findAbsentSeries(unchecked, s.selectedRange.minTime, s.selectedRange.maxTime)
 	sampled = runs.Unite([]runs.List{sampled, runs.Subtract(unchecked, absent)})
 	s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, sampled}), runs.Unite([]runs.List{runs.Subtract(s.absent, sampled), absent})

@@ -20,6 +20,9 @@ const (
 	failureDelay = 200 * time.Millisecond
 	// maxConcurrentMerges bounds the goroutines that merge the tables of one evaluation.
 	maxConcurrentMerges = 4
+	// maxKeptPanes bounds how far behind the watermark an advance keeps panes, whatever times reads have
+	// asked for. It is within the steps that peers decode. Reads compute older panes again.
+	maxKeptPanes = 1 << 20
 )
 
 // Advance moves the live summaries of this node to epoch. It returns when those that had
@@ -157,7 +160,8 @@ func (o *owner) newAdvanceRequest(t *tileSet, move *transition) operator.Request
 	}
 	t.history.KeepEpoch(oldest.Number)
 	if t.epoch.Watermark <= move.target.Watermark {
-		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.target, max(t.maxAge, t.getRetainedAge())+t.epoch.Watermark-oldest.Watermark)
+		maxAge := max(t.maxAge, t.getRetainedAge()) + t.epoch.Watermark - oldest.Watermark
+		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.target, min(maxAge, maxKeptPanes*t.paneWidth))
 	}
 	return request
 }

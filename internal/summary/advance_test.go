@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/matrix"
+
 	"panedb/internal/cell"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
@@ -148,4 +150,16 @@ func TestReadRestartsInsteadOfRepeatingItsScan(t *testing.T) {
 	reader.handleFailure(acquiredRun{steps: steps, isComputed: true}, nil)
 	require.ErrorIs(t, read.result.Err, ErrEpochSkipped)
 	require.Empty(t, reader.uncovered)
+}
+
+func TestReadOfAnOldTimeDemotesNothing(t *testing.T) {
+	c, read, other := newTestCluster(t, nil), compileSummary(t, `sum(load)`), compileSummary(t, `max(load)`)
+	c.maintain(2, 10, read, other)
+	old := matrix.Steps{Start: c.epoch.Watermark - (1<<25)*paneWidth, Interval: paneWidth, Count: 1}
+	for range 2 {
+		require.NoError(t, c.nodes[0].readAt(c.epoch, Read{Summary: read, Steps: old}).Err)
+		c.closePanes(1)
+	}
+	require.Equal(t, []State{StateWarm, StateWarm}, listStates(c.nodes[1]))
+	requireConstant(t, c.nodes[0].readLast(other, 5), 0, testHostCount-1)
 }

@@ -126,9 +126,17 @@ func getReach(derivation compiler.Derivation) int64 {
 	return int64(max(derivation.Panes-1, 0)) * derivation.PaneWidth
 }
 
-// getPaneForm returns the pane form if its panes are fewer than those in the windows of steps.
+// fitsPanes reports whether panes of paneWidth, from reach before steps to their end, are few enough to stand in for steps.
+func fitsPanes(steps matrix.Steps, reach, paneWidth int64) bool {
+	const maxPanesPerStep = 1 << 13 // A single step may merge a window of one day.
+	paneCount := int64(cell.GetPanes(steps.Start-reach, steps.End(), paneWidth).Count)
+	return paneCount <= min(compiler.MaxPaneCount, maxPanesPerStep*int64(steps.Count))
+}
+
+// getPaneForm returns the pane form if its panes are fewer than those in the windows of steps, and fit.
 func (d *descriptor) getPaneForm(steps matrix.Steps) *Source {
-	if d.paneForm == nil || steps.Count < 2 || !cell.IsAligned(steps, d.paneForm.PaneWidth) || steps.Interval >= d.maxSampleAge {
+	if d.paneForm == nil || steps.Count < 2 || !cell.IsAligned(steps, d.paneForm.PaneWidth) || steps.Interval >= d.maxSampleAge ||
+		!fitsPanes(steps, d.maxSampleAge, d.paneForm.PaneWidth) {
 		return nil
 	}
 	return d.paneForm

@@ -211,7 +211,7 @@ func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillReques
 		source = *form
 	}
 	derivation, isDerivable := r.deriveFrom(source)
-	if !isDerivable {
+	if !isDerivable || !fitsPanes(r.usage.Steps, getReach(derivation), source.PaneWidth) {
 		source, derivation = r.usage.Source, compiler.Derivation{}
 	}
 	// Only a set that holds the newest pane gets later ones.

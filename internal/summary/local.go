@@ -18,12 +18,13 @@ type replicaReaders struct {
 // openReaders opens the assigned partitions at epoch.
 func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch topology.Epoch) *replicaReaders {
 	readers := &replicaReaders{failures: failures{}}
-	ctx, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
+	barrierContext, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
 	defer cancel()
 	for _, id := range assigned.partitions {
-		if reader, err := s.config.Partitions.OpenReader(ctx, id, epoch); err != nil {
+		if reader, err := s.config.Partitions.OpenReader(barrierContext, id, epoch); err != nil {
 			readers.failures[id] = err
 		} else {
+			reader.SetInterrupt(ctx.Done()) // Every caller fails once ctx has ended.
 			readers.partitions = append(readers.partitions, operator.Partition{ID: id, Reader: reader})
 		}
 	}

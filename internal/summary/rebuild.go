@@ -93,7 +93,9 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 	r.setValidity(rebuilt.bounds.getValidity(r.descriptor))
 	memory := s.newReservation(ctx)
 	defer memory.Close()
-	r.result.Err = memory.Grow(int64(table.Bytes()) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
+	// paneBytes is the share of a tile without groups.
+	const paneBytes = 96
+	r.result.Err = memory.Grow(int64(table.Bytes()) + paneBytes*int64(table.Steps().Count) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
 	if r.result.Err != nil {
 		return
 	}

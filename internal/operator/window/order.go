@@ -80,6 +80,10 @@ func (k *Kernel) evaluateQuantiles(values, output []float64) {
 	sorted := k.scratch[:0]
 	var start, end int32
 	for step := range output {
+		if k.isInterrupted(step) {
+			output[step] = matrix.Absent
+			continue
+		}
 		from, to := k.from[step], k.to[step]
 		if changeCount := from - start + to - end; 2*changeCount > to-from || changeCount > 256 {
 			sorted = sorted[:0]

@@ -170,7 +170,7 @@ func (k *Kernel) RepairResets(series *Series, output []float64) {
 	for i, reset := range resets {
 		// The steps before step have been repaired, or hold none of resets[i:].
 		skipCount, _ := slices.BinarySearch(k.to[step:], reset+1)
-		for step += skipCount; step < len(output) && k.from[step] < reset; step++ {
+		for step += skipCount; step < len(output) && k.from[step] < reset && !k.isInterrupted(step); step++ {
 			output[step] = k.evaluateWithResets(values, resets[i:], step)
 		}
 	}

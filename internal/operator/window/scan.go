@@ -42,7 +42,7 @@ func (k *Kernel) evaluateEachWindow(input *samples, output []float64) {
 	for step := range output {
 		from, to := k.from[step], k.to[step]
 		point := matrix.Absent
-		if to-from < minCount {
+		if to-from < minCount || k.isInterrupted(step) {
 			output[step] = point
 			continue
 		}

@@ -19,6 +19,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
+	"panedb/internal/syncutil"
 )
 
 // Function is a function of the samples in a window.
@@ -91,6 +92,10 @@ func (s Spec) GetSampleRange(steps matrix.Steps) (minTime, maxTime int64) {
 // Kernel evaluates one Spec. It reuses its buffers and is not safe for
 // concurrent use. Call Reset before the first use.
 type Kernel struct {
+	// Once Interrupt, which may be nil, is closed, the functions whose time is steps times
+	// window length stop early. Their results are then undefined.
+	Interrupt <-chan struct{}
+
 	spec  Spec
 	steps matrix.Steps
 
@@ -164,10 +169,19 @@ func (k *Kernel) Evaluate(series *Series, output []float64) {
 func (k *Kernel) VisitWindows(series *Series, visit func(step int, values []float64)) {
 	k.locateWindows(&series.live)
 	for step, from := range k.from {
+		if k.isInterrupted(step) {
+			return
+		}
 		if to := k.to[step]; from < to {
 			visit(step, series.live.values[from:to])
 		}
 	}
+}
+
+// isInterrupted checks Interrupt before a long window. Short ones cost about as much as their points, which are bounded by memory.
+func (k *Kernel) isInterrupted(step int) bool {
+	const minSampleCount = 64
+	return k.to[step]-k.from[step] >= minSampleCount && syncutil.IsClosed(k.Interrupt)
 }
 
 func (k *Kernel) locateWindows(input *samples) {

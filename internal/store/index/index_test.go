@@ -71,7 +71,7 @@ func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[ui
 		expected := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
 			return slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(sets[id].Get(matcher.Name)) })
 		})
-		require.Equal(t, expected, Match(segment, matchers, all).Expand(), matchers)
+		require.Equal(t, expected, Match(segment, matchers, all, nil).Expand(), matchers)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/syncutil"
 )
 
 // postingsBytesPerRow is the size of the postings that take as long to decode as one
@@ -35,8 +36,9 @@ func isEquality(matcher *labels.Matcher) bool {
 }
 
 // Match returns the candidates that part holds and that satisfy matchers. It intersects
-// the shortest postings first and evaluates expressions last.
-func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.List {
+// the shortest postings first and evaluates expressions last. Once interrupt, which may be nil,
+// is closed, it evaluates no more expressions and its result is undefined.
+func Match(part Part, matchers []*labels.Matcher, candidates runs.List, interrupt <-chan struct{}) runs.List {
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -76,20 +78,20 @@ func Match(part Part, matchers []*labels.Matcher, candidates runs.List) runs.Lis
 	}
 	for _, matcher := range matchers {
 		if len(candidates) > 0 && !isEquality(matcher) && (matcher.Type != labels.MatchRegexp || matcher.Value != ".*") {
-			candidates = applyMatcher(part, matcher, candidates)
+			candidates = applyMatcher(part, matcher, candidates, interrupt)
 		}
 	}
 	return candidates
 }
 
 // applyMatcher returns the candidates that satisfy matcher. A missing label has the value "".
-func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List) runs.List {
+func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List, interrupt <-chan struct{}) runs.List {
 	matchesMissing := matcher.Matches("")
 	matchesPair := func(pair uint32) bool {
 		if pair == NoPair || matcher.Value == "" {
 			return matchesMissing == (pair == NoPair)
 		}
-		return matcher.Matches(part.GetPairValue(pair))
+		return !syncutil.IsClosed(interrupt) && matcher.Matches(part.GetPairValue(pair))
 	}
 	// differing holds the pairs whose result is not that of a missing label.
 	var differing []uint32

@@ -1,0 +1,32 @@
+package matrix
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// NormalizeHistogram returns sample, or a shallow copy, that is safe to pass to Prometheus's functions.
+// previous is the result for the preceding histogram of the series that is not a stale marker, or nil.
+//
+// Those functions trust a reset hint, but a sender's hint may refer to another predecessor. So, as in
+// Prometheus's storage, the counts decide. A ZeroThreshold of NaN, which earlier releases
+// saved, would make them loop forever. It counts as 0.
+func NormalizeHistogram(sample, previous *histogram.FloatHistogram) *histogram.FloatHistogram {
+	hint := sample.CounterResetHint
+	if (hint == histogram.UnknownCounterReset || hint == histogram.GaugeType) && !math.IsNaN(sample.ZeroThreshold) {
+		return sample
+	}
+	normalized := *sample
+	if math.IsNaN(sample.ZeroThreshold) {
+		normalized.ZeroThreshold = 0
+	}
+	if hint != histogram.GaugeType {
+		normalized.CounterResetHint = histogram.UnknownCounterReset
+	}
+	// No function looks for a reset before the first sample of a window.
+	if hint == histogram.NotCounterReset && (previous == nil || !normalized.DetectReset(previous)) {
+		normalized.CounterResetHint = hint
+	}
+	return &normalized
+}
