@@ -174,6 +174,8 @@ func (r *Replica) createSeries(scratch *applyScratch, references []uint32) {
 // appendSamples appends in the order of the command, so that the first of two
 // samples with one series and timestamp stays. It skips those that are deduplicated.
 func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
+	r.store.PreloadSamples(write.references, write.timestamps)
+	defer r.store.ReleasePreloadedSamples()
 	start := 0
 	appendFloats := func(end int) {
 		if start < end {

@@ -208,21 +208,16 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	if state == 0 && (id >= w.nextID || w.view.retired.contains(id)) {
 		return Retry
 	}
-	if parent := state.getNode(); parent != step.parent {
-		step.parent, step.existing = parent, head.findTimestamp(parent, step.key.timestamp)
-		step.child, step.isRepeatable = 0, false
-	}
-	if step.existing != nil {
-		stored := head.loadValue(state, step.existing)
-		if step.existing.isHistogram() {
-			return compareSamples(0, head.getHistogram(stored), value, encoded)
+	if preloaded, isPreloaded := w.preloaded[id]; isPreloaded {
+		if stored, found := preloaded[step.key.timestamp]; found {
+			return compareSamples(stored.value, stored.histogram, value, encoded)
 		}
-		return compareSamples(stored, nil, value, encoded)
-	}
-	if step.mayBeSealed {
-		if outcome := s.findSealedSample(id, value, encoded); outcome != Saved {
-			return outcome
+		if preloaded != nil && !step.isTooLate {
+			preloaded[step.key.timestamp] = storedSample{value, encoded}
 		}
+		step.moveTo(state.getNode(), nil)
+	} else if outcome := s.findStoredSample(step, id, state, value, encoded); outcome != Saved {
+		return outcome
 	}
 	if step.isTooLate {
 		return TooLate
@@ -231,7 +226,7 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	if step.child == 0 {
 		step.child = head.extendTimeline(step.parent, step.key)
 		step.slot = head.nodes.Get(step.child).position % chunkLength
-		step.isRepeatable = step.parent != 0 && step.key.attributes == 0 && !step.mayBeSealed
+		step.isRepeatable = step.parent != 0 && step.key.attributes == 0 && !step.mayBeSealed && w.preloaded == nil
 	}
 	if cell == nil {
 		cell = head.createCell(id)
@@ -255,6 +250,28 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	} else if step.isSettled && (id != w.lastSettledID || len(w.settledMetrics) == 0) {
 		metric, _ := w.view.findMetric(id)
 		w.settledMetrics[metric], w.lastSettledID = true, id
+	}
+	return Saved
+}
+
+// moveTo makes the step one of a series at another node.
+func (step *appendStep) moveTo(parent uint32, existing *timelineNode) {
+	step.parent, step.existing, step.child, step.isRepeatable = parent, existing, 0, false
+}
+
+// findStoredSample compares a sample with the stored one. It returns Saved if there is none.
+func (s *Store) findStoredSample(step *appendStep, id SeriesID, state cellState, value float64, encoded []byte) Outcome {
+	head := s.writer.head
+	if parent := state.getNode(); parent != step.parent {
+		step.moveTo(parent, head.findTimestamp(parent, step.key.timestamp))
+	}
+	switch {
+	case step.existing != nil && step.existing.isHistogram():
+		return compareSamples(0, head.getHistogram(head.loadValue(state, step.existing)), value, encoded)
+	case step.existing != nil:
+		return compareSamples(head.loadValue(state, step.existing), nil, value, encoded)
+	case step.mayBeSealed:
+		return s.findSealedSample(id, value, encoded)
 	}
 	return Saved
 }

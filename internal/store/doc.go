@@ -3,7 +3,8 @@
 // # Contract
 //
 // One goroutine at a time calls the writer methods: the CreateSeries and Append
-// methods, DeleteSeries, InvalidateHistory, HasSample, FindLabelValue, ProducerOf,
+// methods, PreloadSamples, ReleasePreloadedSamples,
+// DeleteSeries, InvalidateHistory, HasSample, FindLabelValue, ProducerOf,
 // FindProducers, SetLateness, SetRetentionCutoff, LowerRetentionCutoff, ApplyBarrier,
 // NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent use and does not
 // block the writer for longer than an index lookup.

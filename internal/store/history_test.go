@@ -143,6 +143,8 @@ func (h *history) run(operationCount int) {
 		switch choice := h.random.IntN(100); {
 		case choice < 2 && h.hasDeletions:
 			h.deleteSeries()
+		case choice < 4:
+			h.appendLongSeries()
 		case choice < 45:
 			h.appendScrape()
 		case choice < 60:
@@ -299,6 +301,31 @@ func (h *history) appendScattered() {
 	h.appendSamples(batch, []Flags{0, 0, 0, BypassLateness, BypassLateness | Imported}[h.random.IntN(5)])
 }
 
+// appendLongSeries sends so many new and stored samples of a few series that they are preloaded.
+func (h *history) appendLongSeries() {
+	if len(h.sent) == 0 {
+		return
+	}
+	var batch []sentSample
+	for range 1 + h.random.IntN(3) {
+		origin, start, resendsStored := h.sent[h.random.IntN(len(h.sent))], len(batch), h.random.IntN(2) == 0
+		for index := len(h.sent) - 1; index >= 0 && len(batch)-start < minPreloadCount && resendsStored; index-- {
+			if h.sent[index].id == origin.id {
+				batch = append(batch, h.sent[index])
+			}
+		}
+		for range minPreloadCount + 1 {
+			origin.timestamp -= h.random.Int64N(h.interval)
+			origin.bits = h.generateBits(origin.id, origin.timestamp)
+			batch = append(batch, origin)
+		}
+	}
+	if h.random.IntN(2) == 0 {
+		h.random.Shuffle(len(batch), reflect.Swapper(batch))
+	}
+	h.appendSamples(batch, []Flags{0, BypassLateness | Imported}[h.random.IntN(2)])
+}
+
 func (h *history) checkHasSample() {
 	if len(h.sent) == 0 {
 		return
@@ -327,6 +354,13 @@ func (h *history) deleteSeries() {
 
 func (h *history) appendSamples(batch []sentSample, flags Flags) {
 	h.sent = append(h.sent, batch...)
+	var sentIDs []SeriesID
+	var sentTimestamps []int64
+	for _, sample := range batch {
+		sentIDs, sentTimestamps = append(sentIDs, sample.id), append(sentTimestamps, sample.timestamp)
+	}
+	h.applyAndLog(func() { h.store.PreloadSamples(sentIDs, sentTimestamps) })
+	defer h.applyAndLog(func() { h.store.ReleasePreloadedSamples() })
 	var timestamps []int64
 	var ids []SeriesID
 	var values []float64

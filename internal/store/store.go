@@ -91,6 +91,8 @@ type writerState struct {
 	lastSettledID SeriesID
 	// sealedScanner looks for duplicates in blocks and frozen heads.
 	sealedScanner scanner
+	// preloaded is nil, or replaces the search for duplicates of some series.
+	preloaded map[SeriesID]preloadedSeries
 	// hasResetPages is true once the current append call has reset Store.verified.
 	hasResetPages bool
 	// producerQuery and producerResult spare ProducerOf two allocations.

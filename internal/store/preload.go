@@ -1,0 +1,146 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+)
+
+// The search for one duplicate is linear in the samples that a head or a block has of the series.
+// A write with many samples of one series, such as an import, therefore searches for all at once.
+const (
+	// minPreloadCount samples of one series in a write are preloaded.
+	minPreloadCount = 64
+	// maxPreloadSpan bounds the timestamps of one scan, and maxPreloadValues its values.
+	maxPreloadSpan   = uint64(48 * time.Hour / time.Millisecond)
+	maxPreloadValues = 4096
+)
+
+type storedSample struct {
+	value     float64
+	histogram []byte
+}
+
+// preloadedSeries holds the stored samples of a series at the timestamps of a write. It is nil
+// if there are none, and the write has no timestamp twice.
+type preloadedSeries map[int64]storedSample
+
+// PreloadSamples speeds up the appends of the given samples, and changes no outcome. It is a writer
+// method. No other samples may be appended, and none deleted, until ReleasePreloadedSamples.
+func (s *Store) PreloadSamples(ids []SeriesID, timestamps []int64) {
+	frequent := groupFrequentSeries(ids, timestamps)
+	if len(frequent) == 0 {
+		return
+	}
+	s.refreshWriterView()
+	w := &s.writer
+	defer s.guardFaults(w.view).finish(nil)
+	var reader *scanner
+	for id, sent := range frequent {
+		if len(sent) < minPreloadCount || id >= w.nextID || (slices.IsSorted(sent) && sent[0] > w.getMaxTime(id)) {
+			continue
+		}
+		if reader == nil {
+			reader, w.preloaded = new(scanner), map[SeriesID]preloadedSeries{}
+			s.verified.Reset()
+		}
+		loaded, err := reader.preloadSeries(w.view.selectSources(math.MaxUint64), id, sent)
+		if s.recordError(err) != nil {
+			return
+		}
+		w.preloaded[id] = loaded
+	}
+}
+
+// ReleasePreloadedSamples ends the effect of PreloadSamples. It is a writer method.
+func (s *Store) ReleasePreloadedSamples() { s.writer.preloaded = nil }
+
+// getMaxTime returns an upper bound of the stored timestamps of a series.
+func (w *writerState) getMaxTime(id SeriesID) int64 {
+	if cell := w.head.findCell(id); cell != nil && cell.Load() != 0 {
+		return max(w.view.sealedMaxTime, w.head.nodes.Get(cellState(cell.Load()).getNode()).maxTime)
+	}
+	return w.view.sealedMaxTime
+}
+
+// groupFrequentSeries returns the timestamps of each series with at least minPreloadCount samples, and of few others.
+func groupFrequentSeries(ids []SeriesID, timestamps []int64) (frequent map[SeriesID][]int64) {
+	if len(ids) < minPreloadCount {
+		return nil
+	}
+	var counts [4096]uint8
+	getCount := func(id SeriesID) *uint8 { return &counts[uint64(id)*hashMultiplier>>52] }
+	for _, id := range ids {
+		if count := getCount(id); *count < minPreloadCount {
+			*count++
+		} else if frequent == nil {
+			frequent = map[SeriesID][]int64{}
+		}
+	}
+	for index := 0; frequent != nil && index < len(ids); index++ {
+		if id := ids[index]; *getCount(id) == minPreloadCount {
+			frequent[id] = append(frequent[id], timestamps[index])
+		}
+	}
+	return frequent
+}
+
+// preloadSeries overwrites sent.
+func (s *scanner) preloadSeries(inputs sources, id SeriesID, sent []int64) (preloadedSeries, error) {
+	slices.Sort(sent)
+	loaded, remaining := preloadedSeries{}, slices.Compact(sent)
+	hasRepeats := len(remaining) < len(sent)
+	for len(remaining) > 0 {
+		count := 1
+		for count < len(remaining) && uint64(remaining[count]-remaining[0]) <= maxPreloadSpan {
+			count++
+		}
+		groups, err := s.findStoredTimestamps(inputs, id, remaining[:count])
+		for ; err == nil && len(groups) > 0; groups = groups[1:] {
+			err = s.loadStoredSamples(inputs, id, groups[0], loaded)
+		}
+		if err != nil {
+			return nil, err
+		}
+		remaining = remaining[count:]
+	}
+	if len(loaded) == 0 && !hasRepeats {
+		return nil, nil
+	}
+	return loaded, nil
+}
+
+// findStoredTimestamps returns those of the ascending timestamps at which the series has a sample,
+// in groups that each span at most maxPreloadValues stored samples.
+func (s *scanner) findStoredTimestamps(inputs sources, id SeriesID, timestamps []int64) (groups [][]int64, err error) {
+	s.reset(inputs, timestamps[0], timestamps[len(timestamps)-1], math.MaxUint64)
+	s.skipValues = true
+	err = s.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) {
+		groupEnd := 0
+		for _, timestamp := range timestamps {
+			if index, found := slices.BinarySearch(stored.Timestamps, timestamp); found {
+				if index >= groupEnd {
+					groups, groupEnd = append(groups, nil), index+maxPreloadValues
+				}
+				groups[len(groups)-1] = append(groups[len(groups)-1], timestamp)
+			}
+		}
+	})
+	return groups, err
+}
+
+// loadStoredSamples adds the samples at timestamps, which ascend and are all stored, to loaded.
+func (s *scanner) loadStoredSamples(inputs sources, id SeriesID, timestamps []int64, loaded preloadedSeries) error {
+	s.reset(inputs, timestamps[0], timestamps[len(timestamps)-1], math.MaxUint64)
+	return s.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) {
+		for _, timestamp := range timestamps {
+			index, _ := slices.BinarySearch(stored.Timestamps, timestamp)
+			sample := storedSample{value: stored.Values[index]}
+			if stored.histograms != nil {
+				sample.histogram = bytes.Clone(stored.histograms[index])
+			}
+			loaded[timestamp] = sample
+		}
+	})
+}
