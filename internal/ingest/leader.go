@@ -11,6 +11,7 @@ import (
 	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEncoder) }}
@@ -113,6 +114,12 @@ func (p *proposal) enqueueVerified(ctx context.Context, commands map[int][]byte)
 
 func (p *proposal) enqueueCommand(index int, command []byte) {
 	share := p.shares[index]
+	if share.condition.isSet {
+		buffer := messageEncoderPool.Get().(*wire.Encoder)
+		defer messageEncoderPool.Put(buffer)
+		buffer.Bytes = partition.AppendConditional(buffer.Bytes[:0], share.condition.deletionCount, command)
+		command = buffer.Bytes
+	}
 	if err := p.service.config.Host.Enqueue(replica.PartitionGroup(share.partition), command, p.completions.callbacks[index]); err != nil {
 		p.service.setFailure(share, err)
 		return
@@ -152,19 +159,30 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		return command
 	}
 	newSeriesIndexes, isResolved := resolveSamples(encoder, local, share)
-	switch {
-	case !isResolved:
+	if !isResolved {
 		return nil
-	case len(newSeriesIndexes) > 0 && share.samples.Flags&(store.Imported|store.BypassSeriesLimits) == 0:
-		return s.encodeWithinQuota(encoder, share, newSeriesIndexes)
+	}
+	if countedIndexes := selectCountedSamples(local, &share.samples, newSeriesIndexes); len(countedIndexes) > 0 {
+		return s.encodeWithinQuota(encoder, share, newSeriesIndexes, countedIndexes)
 	}
 	return encoder.Encode(&share.samples, newSeriesIndexes)
 }
 
+// selectCountedSamples returns those of indexes whose samples would add an active series.
+func selectCountedSamples(local *partition.Replica, samples *partition.Samples, indexes []int) []int {
+	if samples.Flags&(store.Imported|store.BypassSeriesLimits) != 0 {
+		return nil
+	}
+	watermark := local.LastBarrier().Watermark
+	if samples.Flags&store.BypassLateness != 0 || watermark == 0 {
+		return indexes
+	}
+	minTime := watermark - local.GetLateness()
+	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return samples.Timestamps[index] < minTime })
+}
+
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
 func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (newSeriesIndexes []int, isResolved bool) {
-	// The barrier is read before the series are resolved. A series that is then
-	// unknown has no sample from before that barrier, so none can be a duplicate.
 	samples, watermark := &share.samples, local.LastBarrier().Watermark
 	newSeriesIndexes = encoder.FindNewSeries(local, samples)
 	lacksKey := func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }
@@ -181,10 +199,10 @@ func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, s
 	return newSeriesIndexes, true
 }
 
-// encodeWithinQuota returns the command of a share whose new series count toward the limits,
-// or nil after it has set the reply.
-func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *share, newSeriesIndexes []int) []byte {
-	decision := s.seriesQuota.admitSeries(share.partition, &share.samples, newSeriesIndexes, s.countReplicas(share.partition))
+// encodeWithinQuota returns the command of a share whose samples at countedIndexes count toward
+// the limits, or nil after it has set the reply.
+func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *share, newSeriesIndexes, countedIndexes []int) []byte {
+	decision := s.seriesQuota.admitSeries(share.partition, &share.samples, countedIndexes, s.countReplicas(share.partition))
 	share.claim = decision.claim
 	switch {
 	case len(decision.refusedIndexes) > 0:
@@ -193,7 +211,7 @@ func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *shar
 	case len(decision.admittedIndexes) == 0:
 		share.reply = shareReply{kind: replyDeferred}
 		return nil
-	case len(decision.admittedIndexes) < len(newSeriesIndexes):
+	case len(decision.admittedIndexes) < len(countedIndexes):
 		share.isPartial = true
 		return encoder.EncodeNewSeries(new(selectSamples(&share.samples, decision.admittedIndexes)))
 	}
@@ -253,6 +271,8 @@ func (s *Service) setCompletion(share *share, completed completion) {
 	switch result := completed.result.(type) {
 	case error:
 		s.setFailure(share, result)
+	case partition.Outdated:
+		share.reply = shareReply{kind: replyOutdated, deletionCount: result.DeletionCount}
 	case *partition.WriteResult:
 		share.reply = shareReply{kind: replyApplied, result: *result}
 	default:

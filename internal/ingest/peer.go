@@ -16,7 +16,8 @@ import (
 // The messages of writeMethod. Unmarked integers are uvarints.
 //
 //	request      = version:byte (length message)*
-//	message      = isSecond:byte ticket count share*
+//	message      = isSecond:byte ticket count share* [condition*]
+//	condition    = isSet:byte deletionCount                   one for each share, from topology.ClusterVersion2 on
 //	share        = partition (length command followerTerm | 0 samples metadata)
 //	response     = version:byte (length ticket reply*)*       one reply for each share, and then for each
 //	                                                          share of the message that got the ticket
@@ -74,6 +75,12 @@ func encodeMessage(encoder *wire.Encoder, header messageHeader, shares []*share)
 		}
 		share.samples.Encode(encoder)
 		partition.EncodeMetadataList(encoder, share.metadata)
+	}
+	if slices.ContainsFunc(shares, func(share *share) bool { return share.condition.isSet }) {
+		for _, share := range shares {
+			encoder.Bool(share.condition.isSet)
+			encoder.Uvarint(share.condition.deletionCount)
+		}
 	}
 }
 
@@ -148,6 +155,13 @@ func (r *receivedShares) decodeMessage(message []byte) error {
 		}
 		share.samples.Decode(decoder)
 		share.metadata = partition.DecodeMetadataList(decoder)
+	}
+	hasConditions := len(decoder.Rest()) > 0
+	for _, share := range r.shares {
+		share.condition = condition{}
+		if hasConditions {
+			share.condition = condition{isSet: decoder.Bool(), deletionCount: decoder.Uvarint()}
+		}
 	}
 	return decoder.Finish()
 }

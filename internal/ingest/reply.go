@@ -9,12 +9,13 @@ import (
 
 // The encoding of a shareReply. Unmarked integers are uvarints.
 //
-//	reply        = kind:byte [failed | applied | newSeries | overLimit]
+//	reply        = kind:byte [failed | applied | newSeries | overLimit | outdated]
 //	failed       = errorID errorText leaderHint
 //	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
 //	newSeries    = watermark:varint lateness:varint count indexDelta*
 //	overLimit    = length explanation count indexDelta*
+//	outdated     = deletionCount                                        only for a share with a condition
 
 func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
 	return [...]*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry}
@@ -46,6 +47,8 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		encoder.Varint(reply.result.Watermark)
 		encoder.Varint(reply.result.Lateness)
 		encodeIndexes(encoder, reply.indexes)
+	case replyOutdated:
+		encoder.Uvarint(reply.deletionCount)
 	case replyOverLimit:
 		encoder.Text(reply.explanation)
 		encodeIndexes(encoder, reply.indexes)
@@ -95,6 +98,8 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 	case replyNewSeries:
 		reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint()}
 		reply.indexes = decodeIndexes()
+	case replyOutdated:
+		reply.deletionCount = decoder.Uvarint()
 	case replyOverLimit:
 		reply.explanation, reply.indexes = decoder.Text(), decodeIndexes()
 	default:

@@ -87,6 +87,9 @@ func (r *request) release() {
 // saveSamples saves the rows of the batch, or counts them in its refusals. An
 // error means that some are neither saved nor refused.
 func (r *request) saveSamples(ctx context.Context) error {
+	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
+		r.flags |= store.CreatesNoEmptySeries
+	}
 	r.orderRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
@@ -169,7 +172,7 @@ func (r *request) splitSegment(rowIndexes []uint32) {
 		cursors[id] = start
 		if end := start + length; length > 0 {
 			r.shares = append(r.shares, share{
-				partition: topology.PartitionID(id), rowIndexes: r.rowIndexes[start:end],
+				partition: topology.PartitionID(id), rowIndexes: r.rowIndexes[start:end], condition: r.newCondition(topology.PartitionID(id)),
 				samples: partition.Samples{
 					Flags: r.flags, HasRepeats: r.batch.SeriesMajor, Hashes: columns.Hashes[start:end],
 					Timestamps: columns.Timestamps[start:end], Values: columns.Values[start:end],

@@ -82,7 +82,7 @@ func TestWriteWithoutAQuorumIsUnavailable(t *testing.T) {
 
 func drawReply(t *rapid.T) shareReply {
 	indexes := rapid.IntRange(0, 99)
-	reply := shareReply{kind: replyKind(rapid.IntRange(0, 3).Draw(t, "kind"))}
+	reply := shareReply{kind: replyKind(rapid.IntRange(0, int(replyOutdated)).Draw(t, "kind"))}
 	switch reply.kind {
 	case replyFailed:
 		reply.err = replica.ErrNotLeader.WithText(rapid.String().Draw(t, "text"))
@@ -95,6 +95,8 @@ func drawReply(t *rapid.T) shareReply {
 		fallthrough
 	case replyNewSeries:
 		reply.result.Watermark, reply.result.Lateness = rapid.Int64().Draw(t, "watermark"), rapid.Int64().Draw(t, "lateness")
+	case replyOutdated:
+		reply.deletionCount = rapid.Uint64().Draw(t, "deletionCount")
 	case replyOverLimit:
 		reply.explanation = rapid.String().Draw(t, "explanation")
 	}

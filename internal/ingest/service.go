@@ -8,7 +8,8 @@
 //
 // A write succeeds only when every sample is committed or was saved before.
 // Applying a sample twice changes nothing, so a share is sent again after any
-// failure, until the write timeout. docs/writing.md lists the replies.
+// failure, until the write timeout. Its condition keeps a delayed copy from undoing a
+// deletion. docs/writing.md lists the replies.
 package ingest
 
 import (
@@ -79,13 +80,14 @@ type Service struct {
 	memory writeMemory
 	// prepareSlots bounds the goroutines that resolve series. They share a lock with the
 	// creation of series, which thousands of runnable readers would starve.
-	prepareSlots  chan struct{}
-	seriesQuota   *seriesQuota
-	continuations continuations
-	outboxes      sync.Map // topology.NodeID to *outbox
-	metadataCache metadataCache
-	zstdDecoders  zstdDecoders
-	telemetry     *telemetry
+	prepareSlots   chan struct{}
+	seriesQuota    *seriesQuota
+	continuations  continuations
+	outboxes       sync.Map // topology.NodeID to *outbox
+	deletionCounts knownDeletionCounts
+	metadataCache  metadataCache
+	zstdDecoders   zstdDecoders
+	telemetry      *telemetry
 }
 
 // New returns a Service and registers its peer methods on config.Transport.
@@ -187,7 +189,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	defer request.release()
 	command, shares := partition.EncodeDeletion(matcherSets, minTime, maxTime), make([]share, len(request.cluster.Partitions))
 	for id := range shares {
-		shares[id] = share{partition: topology.PartitionID(id), command: command}
+		shares[id] = share{partition: topology.PartitionID(id), command: command, condition: request.newCondition(topology.PartitionID(id))}
 	}
 	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
 }

@@ -21,6 +21,7 @@ type share struct {
 	command   []byte
 	// followerTerm is the Raft term of the follower that encoded command from samples, or 0.
 	followerTerm uint64
+	condition    condition
 	// claim, if not nil, is the part of the series quota that the share holds on its leader.
 	claim *claim
 	// isPartial is set on the leader if its command holds only the samples of claim.
@@ -41,7 +42,7 @@ const (
 	// replyApplied means that the command was applied: see result.
 	replyApplied
 	// replyNewSeries means that nothing was proposed, because the samples at
-	// indexes lack keys. result has the leader's lateness window.
+	// indexes lack keys. result has the leader's lateness window, for older releases.
 	replyNewSeries
 	// replyOverLimit means that nothing was proposed, because the samples at indexes
 	// are of new series over the limit that explanation names.
@@ -51,16 +52,19 @@ const (
 	// replyDeferred means that the leader admitted only some new series of the message, so
 	// the share must be sent again.
 	replyDeferred
+	// replyOutdated means that the share had no effect, and must be sent again with deletionCount.
+	replyOutdated
 )
 
 // shareReply is what the presumed leader answers to one share.
 type shareReply struct {
-	kind        replyKind
-	err         error
-	leaderHint  topology.NodeID
-	result      partition.WriteResult
-	indexes     []int // ascending
-	explanation string
+	kind          replyKind
+	err           error
+	leaderHint    topology.NodeID
+	result        partition.WriteResult
+	indexes       []int // ascending
+	explanation   string
+	deletionCount uint64
 }
 
 // processReply updates the request and the share from share.reply, and reports
@@ -78,6 +82,10 @@ func (r *request) processReply(share *share) (isPending bool) {
 		r.attachKeys(share)
 	case replyOverLimit:
 		r.refuseOverLimit(share)
+	case replyOutdated:
+		share.condition.deletionCount = share.reply.deletionCount
+		r.service.deletionCounts.setCount(share.partition, share.reply.deletionCount)
+		return true
 	case replyInFlight:
 		share.reply = shareReply{err: errNotConfirmed}
 	case replyFailed, replyDeferred:
@@ -118,12 +126,6 @@ func (r *request) refuseTooLate(share *share, firstIndex, count int) {
 		sample, batch.FormatTime(result.Watermark), model.Duration(time.Duration(result.Lateness)*time.Millisecond))
 }
 
-// isTooLate reports whether the log will refuse a sample that is not yet saved.
-func (s *share) isTooLate(index int) bool {
-	watermark := s.reply.result.Watermark
-	return s.samples.Flags&store.BypassLateness == 0 && watermark != 0 && s.samples.Timestamps[index] < watermark-s.reply.result.Lateness
-}
-
 func (r *request) getKey(share *share, index int) []byte {
 	r.restoreBuffer()
 	return r.batch.GetKey(&r.batch.Rows[share.rowIndexes[index]])
@@ -133,8 +135,9 @@ func (r *request) describeSample(share *share, index int) string {
 	return batch.DescribeSample(r.getKey(share, index), share.samples.Timestamps[index])
 }
 
-// attachKeys adds the keys that the leader asked for. It refuses the samples of
-// invalid series, and too-late samples, which would create an empty series.
+// attachKeys adds the keys that the leader asked for. It refuses the samples of invalid
+// series. Only the log refuses a sample as too late: a replica that is behind or damaged can lack
+// a series in which that sample is saved.
 func (r *request) attachKeys(share *share) {
 	r.keyMutex.Lock()
 	defer r.keyMutex.Unlock()
@@ -146,11 +149,6 @@ func (r *request) attachKeys(share *share) {
 	var refused []int
 	validHashes := map[serieskey.Hash]bool{}
 	for _, index := range share.reply.indexes {
-		if share.isTooLate(index) {
-			refused = append(refused, index)
-			r.refuseTooLate(share, index, 1)
-			continue
-		}
 		samples.Keys[index] = r.getKey(share, index)
 		if validHashes[samples.Hashes[index]] {
 			continue

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"bytes"
+	"math"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -14,12 +16,13 @@ import (
 // applyScratch is the working memory of applyWrites. Replicas share it through a
 // pool, which keeps it in the CPU cache.
 type applyScratch struct {
-	command   writeCommand
-	ends      []int // the sample count after each command
-	newIDs    []store.SeriesID
-	outcomes  []store.Outcome
-	producers []store.ProducerID
-	progress  []watermark.Write
+	command          writeCommand
+	ends             []int   // the sample count after each command
+	newestTimestamps []int64 // of each key
+	newIDs           []store.SeriesID
+	outcomes         []store.Outcome
+	producers        []store.ProducerID
+	progress         []watermark.Write
 }
 
 var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
@@ -44,17 +47,18 @@ func (r *Replica) Apply(index uint64, commands [][]byte, results []any) {
 	}
 }
 
-// countCombinableCommands returns the number of leading writes with equal flags and no senders, or 1.
+// countCombinableCommands returns the number of leading writes with equal conditions and flags
+// and no senders, or 1.
 func countCombinableCommands(commands [][]byte) int {
-	count := 0
-	for size := 0; count < len(commands) && size < maxCombinedBytes; count++ {
-		next := commands[count]
-		if len(next) < 3 || next[0] != commandVersion || next[1] != kindWrite || next[2] != commands[0][2] {
-			break
-		}
-		size += len(next)
+	start := getConditionLength(commands[0])
+	if header := commands[0][start:]; len(header) <= commandHeaderLength || header[0] != commandVersion || header[1] != kindWrite {
+		return 1
 	}
-	return max(count, 1)
+	count, prefix := 0, commands[0][:start+commandHeaderLength+1]
+	for size := 0; count < len(commands) && size < maxCombinedBytes && bytes.HasPrefix(commands[count], prefix); count++ {
+		size += len(commands[count])
+	}
+	return count
 }
 
 // applyUnlessFailed returns the failure of the replica, if any.
@@ -82,6 +86,8 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 	switch kind := decodeCommandHeader(decoder); kind {
 	case kindWrite, kindPairWrite, kindOldPairWrite:
 		return r.applyWrites(commands, results)
+	case kindConditional:
+		return r.applyConditional(decoder, commands, results)
 	case kindDeletion:
 		r.applyDeletion(decoder)
 	case kindBarrier, kindBarrier2, kindOldBarrier:
@@ -149,7 +155,7 @@ func (r *Replica) decodeWrites(scratch *applyScratch, commands [][]byte) error {
 			return err
 		}
 		if len(write.keys) > 0 {
-			r.createSeries(scratch, write.references[start:])
+			r.createSeries(scratch, write.references[start:], write.timestamps[start:])
 		}
 		scratch.ends = append(scratch.ends, len(write.values))
 	}
@@ -157,11 +163,21 @@ func (r *Replica) decodeWrites(scratch *applyScratch, commands [][]byte) error {
 }
 
 // createSeries creates the series of the last command's keys, and turns its references into IDs.
-func (r *Replica) createSeries(scratch *applyScratch, references []uint32) {
+func (r *Replica) createSeries(scratch *applyScratch, references []uint32, timestamps []int64) {
 	keys := scratch.command.keys
 	scratch.newIDs = sliceutil.Resize(scratch.newIDs, len(keys))
-	r.store.CreateSeriesBatch(keys, scratch.newIDs)
 	keyCount := uint32(len(keys))
+	newest := sliceutil.Resize(scratch.newestTimestamps, len(keys))
+	scratch.newestTimestamps = newest
+	for index := range newest {
+		newest[index] = math.MinInt64
+	}
+	for index, reference := range references {
+		if reference < keyCount {
+			newest[reference] = max(newest[reference], timestamps[index])
+		}
+	}
+	r.store.CreateSeriesForSamples(keys, newest, scratch.command.flags, scratch.newIDs)
 	for index, reference := range references {
 		if reference < keyCount {
 			references[index] = scratch.newIDs[reference]

@@ -15,7 +15,7 @@ import (
 
 // The log holds commands in this format. Unmarked integers are uvarints.
 //
-//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2)
+//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2 | conditional)
 //	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
 //	barrier2   = barrier                                   later fields follow, and are read if bytes remain
 //	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
@@ -33,6 +33,9 @@ import (
 // A reference below keyCount is an index into the keys. Any other reference is
 // keyCount plus a series ID. The write-ahead log checksums the entry.
 const commandVersion = 1
+
+// commandHeaderLength covers the version and the kind.
+const commandHeaderLength = 2
 
 func appendCommandHeader(buffer []byte, kind byte) *wire.Encoder {
 	return &wire.Encoder{Bytes: append(buffer, commandVersion, kind)}

@@ -19,14 +19,12 @@ func EncodeDeletion(matcherSets [][]*labels.Matcher, minTime, maxTime int64) []b
 	return encoder.Bytes
 }
 
-// applyDeletion leaves the error of a malformed command in decoder.
-func (r *Replica) applyDeletion(decoder *wire.Decoder) {
+// applyDeletion reports whether a series matched. It leaves the error of a malformed command in decoder.
+func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
 	matcherSets := make([][]*labels.Matcher, decoder.Count())
 	for index := range matcherSets {
 		matcherSets[index] = decoder.Matchers()
 	}
 	minTime, maxTime := decoder.Varint(), decoder.Varint()
-	if decoder.Finish() == nil {
-		r.store.DeleteSeries(matcherSets, minTime, maxTime)
-	}
+	return decoder.Finish() == nil && r.store.DeleteSeries(matcherSets, minTime, maxTime)
 }

@@ -31,7 +31,8 @@ const (
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
 	return map[sectionID]manifestSection{
-		sectionAlertState: &r.alerts,
+		sectionDeletionCount: &r.deletions,
+		sectionAlertState:    &r.alerts,
 	}
 }
 

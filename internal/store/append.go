@@ -196,7 +196,7 @@ func (s *Store) prepareStep(timestamp int64, flags Flags, searchesSealed bool) a
 // appendSample stores one sample: a float, or an encoded histogram if not nil.
 func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encoded []byte) Outcome {
 	w := &s.writer
-	if step.isExpired {
+	if step.isExpired || (step.isTooLate && id == NoSeries) {
 		return TooLate
 	}
 	head := w.head

@@ -20,6 +20,13 @@ func (s *Store) CreateSeries(key []byte) SeriesID {
 // CreateSeriesBatch sets ids[i] to CreateSeries(keys[i]), in order. It overlaps the
 // cache misses of the searches for existing series.
 func (s *Store) CreateSeriesBatch(keys [][]byte, ids []SeriesID) {
+	s.CreateSeriesForSamples(keys, nil, 0, ids)
+}
+
+// CreateSeriesForSamples is CreateSeriesBatch for series whose samples end at newestTimestamps
+// and are appended with flags. With CreatesNoEmptySeries, a missing series whose samples would
+// all be TooLate gets NoSeries.
+func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, flags Flags, ids []SeriesID) {
 	s.refreshWriterView()
 	w := &s.writer
 	fill(ids[:len(keys)], NoSeries)
@@ -27,6 +34,7 @@ func (s *Store) CreateSeriesBatch(keys [][]byte, ids []SeriesID) {
 	s.verified.Reset()
 	var hashes [index.ResolveBatchLength]serieskey.Hash
 	var pending [index.ResolveBatchLength]int32
+	start := 0
 	for batch := range slices.Chunk(keys, index.ResolveBatchLength) {
 		for position, key := range batch {
 			hashes[position], pending[position] = serieskey.Sum(key), int32(position)
@@ -36,11 +44,16 @@ func (s *Store) CreateSeriesBatch(keys [][]byte, ids []SeriesID) {
 			if ids[position] != NoSeries || w.nextID == NoSeries {
 				continue
 			}
+			if flags&CreatesNoEmptySeries != 0 {
+				if step := s.prepareStep(newestTimestamps[start+position], flags, false); step.isExpired || step.isTooLate {
+					continue
+				}
+			}
 			if id, isValid := w.memtable.AddSeries(key, hashes[position], w.view.retired.ids); isValid {
 				ids[position], w.nextID = id, max(w.nextID, id+1)
 			}
 		}
-		ids = ids[len(batch):]
+		ids, start = ids[len(batch):], start+len(batch)
 	}
 	w.memtable.charge.setSize(w.memtable.GetSize())
 	s.publishLoad()

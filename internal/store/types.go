@@ -48,6 +48,9 @@ const (
 	Imported
 	// BypassSeriesLimits makes a leader admit new series at any count of active ones. No replica acts on it.
 	BypassSeriesLimits
+	// CreatesNoEmptySeries modifies CreateSeriesForSamples. Older releases ignore it, so it
+	// needs topology.ClusterVersion2.
+	CreatesNoEmptySeries
 )
 
 var (
