@@ -185,7 +185,8 @@ func (s *Service) reconcileGroups(statuses []replica.Status, catalog *metadata.C
 		}
 		group := catalog.Groups[status.Group]
 		if isNewCatalog || len(status.Learners) > 0 || !slices.Equal(status.Voters, group.Desired) {
-			if _, err := s.host.Reconcile(status.Group, group.Desired); err != nil {
+			sources := slices.DeleteFunc(slices.Clone(group.Replicas), func(id topology.NodeID) bool { return catalog.Nodes[id].State == metadata.Lost })
+			if _, err := s.host.Reconcile(status.Group, group.Desired, sources...); err != nil {
 				s.logger.Debug("reconciliation postponed", "group", status.Group, "err", err)
 			}
 		}

@@ -24,6 +24,71 @@ func (c *testCluster) copyDirectory(node *testNode) string {
 	return directory
 }
 
+func (c *testCluster) growToThreeNodes() {
+	c.start(c.addNode(c.nodes[0].address), c.addNode(c.nodes[0].address))
+	c.waitUntilPlaced(replicaCounts{1: 6, 2: 6, 3: 6})
+	c.waitUntilReady(c.nodes...)
+}
+
+// requireEqualReplicas checks that a new epoch cuts all replicas of a partition after exactly writeCount writes.
+func (c *testCluster) requireEqualReplicas(writeCount int) {
+	c.requireWriteCount(writeCount)
+	for _, node := range c.listRunning() {
+		for partition := range topology.PartitionID(testPartitionCount) {
+			require.Equal(c, writeCount, node.partitions.get(partition).state.get().WriteCount, "node %d, partition %d", node.LocalNode(), partition)
+		}
+	}
+}
+
+func TestDiskFromBeforeTheGrowthIsRepaired(t *testing.T) {
+	for _, hasSeed := range []bool{false, true} {
+		t.Run(map[bool]string{false: "without a seed", true: "with a seed at a new address"}[hasSeed], func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			first := c.nodes[0]
+			c.writeToAll()
+			oldDirectory := c.copyDirectory(first)
+			c.growToThreeNodes()
+			c.writeToAll()
+
+			c.crash(first)
+			first.config.Directory, first.config.InitialPeers = oldDirectory, nil
+			if hasSeed {
+				first.address, first.config.Seeds = reserveAddress(t), []string{c.nodes[1].address}
+			}
+			c.start(first)
+			c.waitUntil(func(t *assert.CollectT) {
+				for _, status := range first.Host().Statuses() {
+					require.False(c, status.IsLeader && len(status.Voters) == 1, "%s has forked", status.Group)
+				}
+				assert.NoError(t, first.Ready())
+			})
+			c.requireEqualReplicas(2)
+		})
+	}
+}
+
+func TestNodeThatForkedInIsolationStopsAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := c.nodes[0]
+	oldDirectory := c.copyDirectory(first)
+	c.growToThreeNodes()
+	c.writeToAll()
+
+	c.crash(c.nodes...)
+	first.config.Directory = oldDirectory
+	c.start(first)
+	c.writeToAll()
+	c.writeToAll()
+	c.start(c.nodes[1:]...)
+	require.ErrorContains(t, first.WaitFatalError(c.ctx), "alone from an old data directory")
+	c.crash(first)
+	c.start(first)
+	c.waitUntilReady(c.nodes...)
+	c.requireEqualReplicas(1)
+}
+
 func TestWipedFoundersJoinTheGrownCluster(t *testing.T) {
 	for name, founderCount := range map[string]int{"single node without peers in its flags": 1, "two initial peers": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -18,7 +18,13 @@ func (s *Service) Ready() error {
 		return err
 	}
 	directive, age := s.agent.getDirective()
-	catalog := s.getCatalog()
+	catalog, statuses := s.getCatalog(), s.host.Statuses()
+	// A failed replica can be the reason why there is no coordinator.
+	for _, status := range statuses {
+		if err := s.checkReplica(status, catalog); err != nil && status.Err != nil {
+			return err
+		}
+	}
 	switch {
 	case age > maxDirectiveAge:
 		return ErrNotReady.Errorf("%s", s.explainCoordinator())
@@ -29,7 +35,7 @@ func (s *Service) Ready() error {
 			return ErrNotReady.Errorf("the node's copy of the cluster map is not current yet")
 		}
 	}
-	for _, status := range s.host.Statuses() {
+	for _, status := range statuses {
 		if err := s.checkReplica(status, catalog); err != nil {
 			return err
 		}

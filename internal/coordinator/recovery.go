@@ -130,7 +130,7 @@ func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (re
 	isLost := func(id topology.NodeID) bool { return slices.Contains(request.Lost, id) }
 	var errs []error
 	for _, status := range s.host.Statuses() {
-		isWaiting := slices.ContainsFunc(status.WaitingFor, isLost)
+		isWaiting := slices.ContainsFunc(status.WaitingFor, isLost) || (status.NeedsConfirmation && slices.ContainsFunc(s.listNewerReplicas(status, catalog), isLost))
 		isAffected := isWaiting || slices.ContainsFunc(status.Voters, isLost)
 		group := surveyedGroup{
 			Group: status.Group, Voters: status.Voters, Replicas: listReplicas(status, catalog.Groups[status.Group].Replicas), MembershipVersion: status.MembershipVersion,

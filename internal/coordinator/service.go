@@ -28,6 +28,7 @@ import (
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
+	"panedb/internal/store"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
@@ -88,7 +89,8 @@ type Service struct {
 	usage        variable[usage]
 	requestCount atomic.Int64 // since the last usage
 
-	addresses addressBook
+	addresses     addressBook
+	soleVoterWake chan struct{} // the status of a replica changed
 
 	hasJoinedGroups atomic.Bool     // see checkJoined
 	servingFault    variable[error] // see runServingCheck
@@ -121,7 +123,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{config: config, logger: config.Logger, bootstrapper: bootstrapper}
+	s := &Service{config: config, logger: config.Logger, bootstrapper: bootstrapper, soleVoterWake: make(chan struct{}, 1)}
 	s.servingFault.set(errServingUnchecked)
 	s.agent.wake, s.leadership.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
@@ -138,7 +140,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.isStarted.Store(true)
 	s.registerHandlers()
 	for _, loop := range []func(){
-		s.runAgent, s.runLeadership, s.runRegistration, s.runAddressAnnouncer, s.runServingCheck,
+		s.runAgent, s.runLeadership, s.runRegistration, s.runAddressAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
 		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter,
 	} {
 		s.spawn(loop)
@@ -172,6 +174,7 @@ func (s *Service) openHost() (err error) {
 		Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,
 		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange, GetReplicaCount: s.getReplicaCount,
 		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval, Budget: s.config.Budget,
+		RequiresSoleVoterConfirmation: true, ExtentPath: filepath.Join(s.config.Directory, replica.ExtentFileName), VerifyFile: store.VerifyFile,
 		GetMetadataTimeoutFactor: func() uint64 { return 1 + uint64(len(s.Map().Nodes)/nodesPerElectionTimeout) },
 	})
 	if err != nil {
@@ -207,6 +210,7 @@ func (s *Service) openStateMachine(group replica.GroupID, directory string, mani
 func (s *Service) handleReplicaChange(group replica.GroupID) {
 	s.agent.hasReplicaChange.Store(true)
 	syncutil.Signal(s.agent.wake)
+	syncutil.Signal(s.soleVoterWake)
 	if group == replica.MetadataGroup {
 		syncutil.Signal(s.leadership.wake)
 	}
