@@ -35,8 +35,9 @@ import (
 	"panedb/internal/work"
 )
 
-// drainTimeout is how long running client requests may take after a stop signal.
-const drainTimeout = 10 * time.Second
+// drainTimeout is how long running client requests may take after a stop signal. It leaves 10 s
+// of the supervisor's 45 s for the handover.
+const drainTimeout = 35 * time.Second
 
 // Node holds the services of a running node.
 type Node struct {
@@ -151,6 +152,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 		return err
 	}
 	n.addCloser(n.coordinator.Close)
+	go func() { n.fail(n.coordinator.WaitFatalError(ctx)) }()
 	n.partitions.SetCorruptionHandler(n.coordinator.Host().ReportCorruption)
 	return nil
 }
