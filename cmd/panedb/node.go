@@ -64,7 +64,7 @@ func (c *nodeDrainCommand) Run(ctx context.Context) error {
 }
 
 type nodeRemoveCommand struct {
-	Nodes   []topology.NodeID `arg:"" help:"Node IDs, from panedb status."`
+	Nodes   []topology.NodeID `arg:"" optional:"" help:"Node IDs, from panedb status. With --force and none, the node at --url continues without the damaged part of its log."`
 	Force   bool              `help:"Declare the nodes permanently lost, which restarts the groups that wait for them. Prints what may be lost."`
 	Confirm bool              `help:"With --force: accept the loss and apply the change."`
 	Client  clientOptions     `embed:""`
@@ -86,12 +86,20 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 	if err := c.Client.call(ctx, http.MethodPost, node.ForceRemovePath, form, &recovery); err != nil {
 		return err
 	}
-	fmt.Printf("%d groups have a replica on nodes %v.\n", len(recovery.Groups), c.Nodes)
+	if len(c.Nodes) == 0 {
+		fmt.Printf("%d groups have a damaged log and no other replica.\n", len(recovery.Groups))
+	} else {
+		fmt.Printf("%d groups have a replica on nodes %v.\n", len(recovery.Groups), c.Nodes)
+	}
 	for _, risk := range recovery.Risks {
 		fmt.Println("Risk:", risk)
 	}
 	if !recovery.Applied {
 		return errors.New("nothing was changed; repeat the command with --confirm")
+	}
+	if len(c.Nodes) == 0 {
+		fmt.Println("The groups continue without the lost entries.")
+		return nil
 	}
 	fmt.Println("The nodes are removed. Delete their data directories before they start again.")
 	return c.Client.printProblems(ctx)

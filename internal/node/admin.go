@@ -34,11 +34,19 @@ func (n *Node) handleClusterEndpoints() {
 		return n.coordinator.RemoveNode(r.Context(), id)
 	})
 	n.server.HandleData(api.Admin, "POST "+ForceRemovePath, func(r *http.Request) (any, error) {
+		confirm := r.Form.Get("confirm") == "true"
+		if !r.Form.Has("node") {
+			var barriers []topology.Epoch
+			for _, local := range n.partitions.List() {
+				barriers = append(barriers, local.LastBarrier())
+			}
+			return n.coordinator.RecoverDamagedLog(barriers, confirm)
+		}
 		ids, err := parseNodeIDs(r)
 		if err != nil {
 			return nil, err
 		}
-		return n.coordinator.ForceRemoveNodes(r.Context(), ids, r.Form.Get("confirm") == "true")
+		return n.coordinator.ForceRemoveNodes(r.Context(), ids, confirm)
 	})
 }
 

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
+	"panedb/internal/topology"
+)
+
+// RecoverDamagedLog restarts the groups whose only voter is this node, and has lost log entries. It
+// needs no coordinator. Unless confirm is set, it only reports what is lost. barriers holds the
+// newest epoch of each local partition, below which the watermark must not restart.
+func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Recovery, error) {
+	recovery := Recovery{Groups: []string{}, Risks: []string{}}
+	var groups []replica.GroupID
+	var partitions []int
+	for _, status := range s.host.Statuses() {
+		if !status.IsLogDamaged {
+			continue
+		}
+		groups, recovery.Groups = append(groups, status.Group), append(recovery.Groups, status.Group.String())
+		if status.Group == replica.MetadataGroup {
+			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan and the rules from the damage on; epoch numbers jump ahead")
+		} else {
+			partitions = append(partitions, int(status.Group.Partition()))
+		}
+	}
+	if len(groups) == 0 {
+		return recovery, metadata.ErrMembership.Errorf("no replica on node %d waits for a forced recovery of its log; to remove lost nodes, give their IDs", s.identity.Node)
+	}
+	if len(partitions) > 0 {
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the acknowledged samples and deletions of %s are lost from the damage on", describePartitions(partitions)))
+	}
+	if !confirm {
+		return recovery, nil
+	}
+	s.logger.Warn("continuing without the damaged part of the log", "risks", recovery.Risks)
+	if groups[0] == replica.MetadataGroup {
+		s.leadership.survivorsEpoch.update(func(known topology.Epoch) (topology.Epoch, bool) {
+			return mergeEpochs(append(barriers, known)...), true
+		})
+		s.leadership.mustSkipAhead.Store(true)
+	}
+	// Every other node must report first, since one may know that the group has grown.
+	var nodes []topology.NodeID
+	for _, node := range s.getCatalog().ListNodes() {
+		if node.State != metadata.Lost {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	var err error
+	for _, group := range groups {
+		err = errors.Join(err, s.host.ForceRecover(group, nil, nodes))
+	}
+	recovery.Applied = err == nil
+	return recovery, err
+}

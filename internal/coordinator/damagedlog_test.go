@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	_, err := node.RecoverDamagedLog(nil, true)
+	require.ErrorIs(t, err, metadata.ErrMembership)
+	c.writeToAll()
+	before, err := node.WaitEpoch(c.ctx, 1)
+	require.NoError(t, err)
+	c.crash(node)
+	require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
+	c.start(node)
+
+	recovery, err := node.RecoverDamagedLog(nil, false)
+	require.NoError(t, err)
+	require.Len(t, recovery.Groups, testPartitionCount+1)
+	require.Len(t, recovery.Risks, 2)
+	require.False(t, recovery.Applied)
+	require.Error(t, node.Ready())
+
+	recovery, err = node.RecoverDamagedLog([]topology.Epoch{before.Epoch}, true)
+	require.NoError(t, err)
+	require.True(t, recovery.Applied)
+	c.waitUntilReady(node)
+	after, err := node.WaitEpoch(c.ctx, 0)
+	require.NoError(t, err)
+	require.Greater(t, after.Number, before.Number)
+	require.GreaterOrEqual(t, after.Watermark, before.Watermark)
+	c.writeToAll()
+	c.requireWriteCount(1)
+	c.requireLoss(true)
+}
