@@ -90,13 +90,13 @@ func (h *Host) Reconcile(id GroupID, desired []topology.NodeID, sources ...topol
 }
 
 // TransferLeadership asks the local leader to hand over to a voter, and returns
-// at once. It does nothing if that voter is unreachable or far behind.
+// at once. It does nothing if that voter is unreachable or far behind, or has a faulty disk.
 func (h *Host) TransferLeadership(id GroupID, target topology.NodeID) error {
 	return h.updateReplica(id, func(g *group) error {
 		if !g.status.Load().IsLeader {
 			return g.newNotLeaderError()
 		}
-		g.touch().TransferLeadership(func(node topology.NodeID) bool { return node == target })
+		g.touch().TransferLeadership(func(node topology.NodeID) bool { return node == target && !g.protocol.IsPeerDegraded(node) })
 		return nil
 	})
 }

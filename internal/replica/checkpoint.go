@@ -24,6 +24,8 @@ const (
 type checkpointState struct {
 	isRequested, isRunning bool
 	notBeforeTick          uint64
+	// err is that of the last checkpoint.
+	err error
 }
 
 // request ignores a need that the running checkpoint may be about to satisfy.
@@ -31,23 +33,27 @@ func (c *checkpointState) request(isNeeded bool) {
 	c.isRequested = c.isRequested || isNeeded && !c.isRunning
 }
 
-// startCheckpoint starts a requested checkpoint if a slot is free. All of the
-// group's applies so far must have been scheduled.
+// startCheckpoint starts a requested checkpoint if a slot is free.
 func (g *group) startCheckpoint() {
 	h, state := g.host, &g.checkpoint
 	if !state.isRequested || h.checkpointCount >= maxConcurrentCheckpoints || h.tickCount < state.notBeforeTick {
 		return
 	}
 	state.isRequested = false
-	checkpoint, hasMachine := g.protocol.PrepareCheckpoint()
-	if !hasMachine || g.failure != nil {
+	if _, hasMachine := g.protocol.PrepareCheckpoint(); !hasMachine || g.failure != nil {
 		return
 	}
 	state.isRunning = true
 	h.checkpointCount++
 	installCount := g.installCount
-	g.worker.schedule(func() {
-		if !g.worker.isUsable() || h.ctx.Err() != nil {
+	g.worker.scheduleCheckpoint(func() {
+		var checkpoint consensus.Checkpoint
+		isCurrent := false
+		h.update(func() {
+			checkpoint, isCurrent = g.protocol.PrepareCheckpoint()
+			isCurrent = isCurrent && installCount == g.installCount
+		})
+		if !isCurrent || !g.worker.isUsable() {
 			g.finishCheckpoint(checkpoint, installCount, errors.New("the state machine is unusable"))
 			return
 		}
@@ -73,11 +79,12 @@ func (g *group) finishCheckpoint(checkpoint consensus.Checkpoint, installCount u
 		case err != nil:
 			g.logger.Error("The checkpoint failed; retrying", "err", err)
 			h.metrics.checkpointFailures.Inc()
-			g.checkpoint = checkpointState{isRequested: true, notBeforeTick: h.tickCount + checkpointRetryTicks}
+			g.checkpoint = checkpointState{isRequested: true, notBeforeTick: h.tickCount + checkpointRetryTicks, err: err}
 			if errors.Is(err, errNewFileUnreadable) && !isTransient(err) {
 				g.repair(err, false)
 			}
 		default:
+			g.checkpoint.err = nil
 			g.touch().FinishCheckpoint(checkpoint)
 		}
 		for _, other := range *h.groups.Load() {

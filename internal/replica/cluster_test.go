@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -43,6 +44,8 @@ type listMachine struct {
 	files           []string
 	savedCount      int
 	needsCheckpoint bool
+	// unfrozenCount counts the commands since the last Checkpoint.
+	unfrozenCount int64
 }
 
 func (m *listMachine) Apply(_ uint64, commands [][]byte, results []any) {
@@ -57,17 +60,26 @@ func (m *listMachine) applyCommand(command []byte) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.commands = append(m.commands, string(command))
+	m.unfrozenCount++
+	m.node.peakUnfrozenCount.Store(max(m.node.peakUnfrozenCount.Load(), m.unfrozenCount))
 	m.needsCheckpoint = m.needsCheckpoint || string(command) == checkpointCommand
 	return len(m.commands)
 }
 
 func (m *listMachine) NeedsCheckpoint() bool { return m.needsCheckpoint }
 
+func (m *listMachine) IsOverloaded() bool {
+	limit := m.node.maxUnfrozenCount.Load()
+	return limit > 0 && m.unfrozenCount >= limit
+}
+
+func (m *listMachine) IsTooLargeForBacklog() bool { return false }
+
 func (m *listMachine) Checkpoint() func() (Snapshot, error) {
-	m.needsCheckpoint = false
+	m.needsCheckpoint, m.unfrozenCount = false, 0
 	commands := m.getCommands()
 	return func() (Snapshot, error) {
-		if err := m.node.diskError.Load(); err != nil {
+		if err := cmp.Or(m.node.diskError.Load(), m.node.checkpointError.Load()); err != nil {
 			return Snapshot{}, *err
 		}
 		if len(m.files) >= 8 {
@@ -101,6 +113,12 @@ type testNode struct {
 	diskError atomic.Pointer[error]
 	// openError is the result of the Factory.
 	openError atomic.Pointer[error]
+	// checkpointError fails checkpoints, but not the log.
+	checkpointError atomic.Pointer[error]
+	// A listMachine is overloaded at maxUnfrozenCount, unless that is 0.
+	maxUnfrozenCount, peakUnfrozenCount atomic.Int64
+	// syncGate stalls the log's fsyncs while it is write-locked.
+	syncGate sync.RWMutex
 	// applyGate stalls Apply while it is write-locked.
 	applyGate sync.RWMutex
 }
@@ -180,6 +198,8 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 				return text
 			},
 			syncLog: func(file *os.File) error {
+				n.syncGate.RLock()
+				defer n.syncGate.RUnlock()
 				if err := n.diskError.Load(); err != nil {
 					return *err
 				}

@@ -52,6 +52,9 @@ type group struct {
 	failure        error
 	pinnedSegment  uint32
 	needsNewStatus bool
+	// isOverloaded is the last result of Throttled.IsOverloaded. It has held for overloadedTicks.
+	isOverloaded    bool
+	overloadedTicks uint64
 }
 
 func newGroup(h *Host, id GroupID) *group {
@@ -104,6 +107,7 @@ func (g *group) tick() {
 		g.repair(*cause, false)
 	}
 	g.protocol.SetReplicaCount(g.host.config.GetReplicaCount(g.id))
+	g.protocol.SetDegraded(g.host.isDegraded())
 	g.touch().Tick()
 	status := g.status.Load()
 	if status != nil && status.Leader == 0 {

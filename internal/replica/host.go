@@ -40,6 +40,8 @@ type Host struct {
 	// storageError is set while the write-ahead log cannot be written.
 	storageError atomic.Pointer[error]
 	isLogFull    atomic.Bool
+	// storageFault is set while checkpoints fail or the disk is very slow.
+	storageFault atomic.Pointer[error]
 	applySlots   chan struct{}
 	flusher      flusher
 	snapshots    snapshotService
@@ -54,6 +56,7 @@ type Host struct {
 	writer          logWriter
 	network         network
 	checkpointCount int
+	storage         storageState
 }
 
 // Open restarts the replicas in config.Directory. It opens their state machines
@@ -157,6 +160,7 @@ func (h *Host) runTicker() {
 		h.update(func() {
 			h.tickCount++
 			h.network.tick()
+			h.tickStorage()
 			for _, g := range *h.groups.Load() {
 				if g.id != MetadataGroup || h.tickCount%h.config.GetMetadataTimeoutFactor() == 0 {
 					g.tick()

@@ -69,6 +69,15 @@ type LossObserver interface {
 	ObserveLoss()
 }
 
+// Throttled is a StateMachine whose memory grows with the commands since its last checkpoint.
+type Throttled interface {
+	// IsOverloaded reports that a checkpoint must precede further commands. The host then applies only
+	// those proposed on this node, whose proposers must check it themselves.
+	IsOverloaded() bool
+	// IsTooLargeForBacklog has the same effect while the replica is far behind its log.
+	IsTooLargeForBacklog() bool
+}
+
 // Snapshot is the complete state of a StateMachine at one log index.
 //
 // The host owns the lifetime of every file that a Snapshot has listed. It

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/disk"
@@ -18,12 +19,14 @@ const retryInterval = 250 * time.Millisecond
 
 var diskRetryPolicy = retry.Policy{MinDelay: retryInterval}
 
-// worker runs a group's applies, checkpoint freezes and installs in order. Its
-// queue is bounded by Raft's limit on the bytes being applied.
+// worker runs a group's applies and installs in order, and its checkpoint freezes
+// between them. Its queue is bounded by Raft's limit on the bytes being applied.
 type worker struct {
 	wake  chan struct{}
 	mutex sync.Mutex
 	tasks []func()
+	// checkpointTask overtakes tasks, since an apply may wait for it.
+	checkpointTask atomic.Pointer[func()]
 
 	// The remaining fields belong to the worker's goroutine.
 	machine StateMachine
@@ -43,6 +46,17 @@ func (w *worker) schedule(task func()) {
 	syncutil.Signal(w.wake)
 }
 
+func (w *worker) scheduleCheckpoint(task func()) {
+	w.checkpointTask.Store(&task)
+	syncutil.Signal(w.wake)
+}
+
+func (w *worker) runCheckpointTask() {
+	if task := w.checkpointTask.Swap(nil); task != nil {
+		(*task)()
+	}
+}
+
 func (g *group) runWorker() {
 	w := &g.worker
 	var tasks []func()
@@ -55,8 +69,10 @@ func (g *group) runWorker() {
 		w.mutex.Lock()
 		tasks, w.tasks = w.tasks, tasks[:0]
 		w.mutex.Unlock()
+		w.runCheckpointTask()
 		for _, task := range tasks {
 			task()
+			w.runCheckpointTask()
 		}
 		clear(tasks)
 	}
@@ -116,15 +132,60 @@ func (g *group) closeMachine() error {
 
 func (w *worker) isUsable() bool { return w.machine != nil && !w.isBroken }
 
+func (w *worker) isOverloaded(hasBacklog bool) bool {
+	machine, isThrottled := w.machine.(Throttled)
+	return isThrottled && w.isUsable() && (machine.IsOverloaded() || hasBacklog && machine.IsTooLargeForBacklog())
+}
+
+// waitWhileOverloaded holds back an apply, and runs the checkpoints that end the overload. The
+// entries wait in the log. It returns early if the host closes or an install is due.
+func (g *group) waitWhileOverloaded(installCount uint64, hasBacklog bool) {
+	h, w := g.host, &g.worker
+	if !w.isOverloaded(hasBacklog) {
+		return
+	}
+	defer syncutil.Signal(w.wake) // The loop may consume the signal of a new task.
+	for isCurrent := true; isCurrent && h.ctx.Err() == nil && w.isOverloaded(hasBacklog); {
+		h.update(func() {
+			if isCurrent = installCount == g.installCount; isCurrent {
+				g.isOverloaded = true
+				g.checkpoint.request(true)
+				g.touch()
+			}
+		})
+		select {
+		case <-w.wake:
+		case <-time.After(h.config.TickInterval):
+		}
+		w.runCheckpointTask()
+	}
+}
+
+func hasCommands(entry consensus.Entry) bool { return !entry.IsMembership && entry.Size > 0 }
+
+// hasRemoteCommands reports whether an entry has commands that this process did not propose.
+func hasRemoteCommands(entries []consensus.Entry, batches []*batch) bool {
+	for i, entry := range entries {
+		if hasCommands(entry) && (batches == nil || batches[i] == nil) {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *group) scheduleApply(entries []consensus.Entry) {
 	batches, installCount := g.matchProposals(entries), g.installCount
+	hasBacklog := g.protocol.CountUnappliedBytes() > g.host.getGroupBufferBytes()/2
 	g.worker.schedule(func() {
+		if hasRemoteCommands(entries, batches) {
+			g.waitWhileOverloaded(installCount, hasBacklog)
+		}
 		wasUsable := g.worker.isUsable()
 		err := g.applyEntries(entries, batches)
 		if !wasUsable {
 			return
 		}
-		needsCheckpoint := err == nil && g.worker.machine.NeedsCheckpoint()
+		needsCheckpoint, isOverloaded := err == nil && g.worker.machine.NeedsCheckpoint(), g.worker.isOverloaded(false)
 		g.host.update(func() {
 			switch {
 			case installCount != g.installCount:
@@ -133,6 +194,7 @@ func (g *group) scheduleApply(entries []consensus.Entry) {
 			default:
 				g.touch().FinishApply()
 				g.checkpoint.request(needsCheckpoint)
+				g.isOverloaded = isOverloaded
 			}
 		})
 	})
@@ -158,7 +220,7 @@ func (g *group) applyEntries(entries []consensus.Entry, batches []*batch) (err e
 			observer.ObserveLoss()
 		}
 		appliedCount := 0
-		if err == nil && !entry.IsMembership && entry.Size > 0 {
+		if err == nil && hasCommands(entry) {
 			if entry.Data == nil {
 				buffer, err = g.host.log.ReadEntry(entry, buffer)
 				entry.Data = buffer
@@ -198,6 +260,7 @@ func (g *group) applyCommands(entry consensus.Entry, b *batch) (appliedCount int
 
 func (g *group) scheduleInstall(install consensus.Install) {
 	g.installCount++
+	g.checkpoint.err, g.isOverloaded = nil, false
 	g.failProposals(fmt.Errorf("the log of node %d was replaced", g.host.config.Node))
 	next, incoming := descriptor{}, g.incoming
 	if install.Reason == consensus.InstallSnapshot {

@@ -21,6 +21,9 @@ type logWriter struct {
 	isIdle  bool
 	// finishedSegment is the last segment at the time of the last finished write.
 	finishedSegment uint32
+	// isWriting is set during the write of a frame, which has lasted for pendingTicks.
+	isWriting    bool
+	pendingTicks uint64
 }
 
 func (w *logWriter) enqueue(id GroupID, record consensus.Record) {
@@ -47,6 +50,7 @@ func (w *logWriter) takeFrame(frame []wal.Record) []wal.Record {
 	remainingCount := copy(w.records, w.records[count:])
 	clear(w.records[remainingCount:])
 	w.records, w.isIdle = w.records[:remainingCount], count == 0
+	w.isWriting, w.pendingTicks = count > 0, 0
 	return frame
 }
 
@@ -96,42 +100,4 @@ func (h *Host) loadEntries(id GroupID, load func(read func(consensus.Entry) ([]b
 		h.ReportCorruption(id, err)
 	}
 	return err == nil
-}
-
-// CheckStorage returns the reason why this node cannot store new entries, or nil.
-func (h *Host) CheckStorage() error {
-	if err := h.getStorageError(); err != nil || !h.isLogFull.Load() {
-		return err
-	}
-	return h.newLogFullError()
-}
-
-func (h *Host) newLogFullError() error {
-	return ErrOverloaded.Errorf("the write-ahead log of node %d exceeds %d bytes, because checkpoints are failing or slow", h.config.Node, 2*h.config.MaxLogBytes)
-}
-
-func (h *Host) getStorageError() error {
-	if err := h.storageError.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-// setStorageError makes the node refuse proposals and entries and give up its
-// leaderships, or, if cause is nil, resume.
-func (h *Host) setStorageError(cause error) {
-	if cause == nil {
-		h.config.Logger.Info("The write-ahead log is writable again")
-		h.storageError.Store(nil)
-	} else {
-		h.config.Logger.Error("The write-ahead log cannot be written; retrying", "err", cause)
-		h.storageError.Store(new(ErrStorageFailed.Errorf("node %d cannot write its log: %w", h.config.Node, cause)))
-	}
-	for _, g := range *h.groups.Load() {
-		g.updateEligibility()
-		if cause != nil {
-			g.failBatches(g.queue.take(), h.getStorageError())
-			g.failProposals(h.getStorageError())
-		}
-	}
 }

@@ -185,8 +185,10 @@ func (s *Store) freezeHead() {
 	s.sealedActiveSeries.Store(int64(s.getActiveSeries()))
 	frozen.branches = nil
 	started := s.newHead(w.checkpointSequence, w.deletionCount)
-	started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
-	started.chunks.StartsHuge = frozen.chunks.Size() >= arena.HugeThreshold
+	if s.options.Memory.allowsHugePages() {
+		started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
+		started.chunks.StartsHuge = frozen.chunks.Size() >= arena.HugeThreshold
+	}
 	s.updateView(func(next *view) {
 		if frozen.sampleCount == 0 {
 			next.heads = next.heads[:len(next.heads)-1]

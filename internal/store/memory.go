@@ -1,6 +1,9 @@
 package store
 
-import "panedb/internal/budget"
+import (
+	"panedb/internal/budget"
+	"panedb/internal/store/arena"
+)
 
 // Memory counts what the stores of one node take from its budget, and staggers their seals.
 type Memory struct {
@@ -33,6 +36,23 @@ var headSharePercent, memtableSharePercent = [...]int64{45, 60}, [...]int64{10, 
 
 func (m *Memory) exceedsShare(account *budget.Account, percent int64) bool {
 	return account.GetUsedBytes() > m.budget.GetLimit()/100*percent
+}
+
+// IsTooLargeForBacklog reports that the head or the memtable should be sealed before more of a backlog
+// is applied. That allocates at many times the usual rate, so the shares are half of those of
+// Overloaded. It is a writer method.
+func (s *Store) IsTooLargeForBacklog() bool {
+	w, memory := &s.writer, s.options.Memory
+	return w.head.getUnsharedSize() >= s.options.MinHeadBytes && memory.exceedsShare(memory.heads, headSharePercent[levelOverloaded]/2) ||
+		w.memtable.charge.size >= s.options.MinHeadBytes && memory.exceedsShare(memory.memtables, memtableSharePercent[levelOverloaded]/2)
+}
+
+// allowsHugePages reports whether every head may start with two huge pages, whose unused part
+// no account counts, within a tenth of the budget.
+func (m *Memory) allowsHugePages() bool {
+	m.seals.mutex.Lock()
+	defer m.seals.mutex.Unlock()
+	return int64(m.seals.storeCount)*4*arena.HugeThreshold <= m.budget.GetLimit()/10
 }
 
 // chargeWriter counts the buffers of a file that is being written.

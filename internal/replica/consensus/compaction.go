@@ -12,22 +12,18 @@ import (
 // kept before it for followers, because each costs memory.
 const maxLogEntries = 1 << 15
 
-// PrepareCheckpoint describes the state machine as it is after all the batches
-// in Effects.Applies so far. It reports false if there is no state machine.
+// PrepareCheckpoint describes the state machine as it is after the last
+// FinishApply. It reports false if there is no state machine.
 func (g *Group) PrepareCheckpoint() (Checkpoint, bool) {
 	index := g.applied
-	if count := len(g.applies); count > 0 {
-		entries := g.applies[count-1].response.Entries
-		index = entries[len(entries)-1].GetIndex()
-	}
 	if g.node == nil || index == 0 {
 		return Checkpoint{}, false
 	}
 	return Checkpoint{Replica: g.id(), Position: g.state.positionAt(index), Membership: g.state.membershipAt(index), Known: g.known}, true
 }
 
-// FinishCheckpoint reports that a prepared checkpoint is durable. It must follow
-// the FinishApply of its batches, and must not follow a later Install.
+// FinishCheckpoint reports that a prepared checkpoint is durable. It must not
+// follow a later Install.
 func (g *Group) FinishCheckpoint(checkpoint Checkpoint) {
 	g.drain()
 	if g.node == nil {

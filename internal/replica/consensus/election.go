@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -39,10 +41,16 @@ type electionState struct {
 }
 
 func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
+	// The loss of a leader or a candidacy does not restart the timer. Otherwise a node that raises the
+	// term at each of its frequent starts would keep the others from ever campaigning.
+	keepsTimer := role == raft.StateFollower && leader == 0 && !g.isLeader() && g.election.timeoutTicks > 0
 	g.role, g.leader = role, leader
 	g.effects.StatusChanged = true
 	g.reads.sentTicket = g.reads.confirmedTicket
-	g.resetElectionTimer(leaseTicks)
+	if !keepsTimer {
+		g.resetElectionTimer(leaseTicks)
+	}
+	clear(g.degradation.peers)
 	clear(g.followers)
 	clear(g.ackedIndexes)
 	if leader != 0 {
@@ -100,19 +108,26 @@ func (g *Group) raiseTerm(term uint64) {
 	g.drain()
 }
 
-// handleRestarted keeps a restart from costing an election timeout. The sender
-// has raised its term by one, which deposes this leader, so it campaigns at
-// once, as after a transfer, which overrides the followers' leases.
-func (g *Group) handleRestarted(term uint64) {
-	if !g.isLeader() || term != g.state.term+1 {
+// handleRestarted keeps a restart from costing an election timeout. The sender has raised its term,
+// which deposes any leader. That leader campaigns at once, as after a transfer, which overrides the
+// followers' leases. If it was the sender, which may crash again, the first other voter does. A replica
+// without a leader adopts the term, since an election in a lower one would be void.
+func (g *Group) handleRestarted(sender ReplicaID, term uint64) {
+	hasLostLeader := g.leader != 0 && g.leader.Node() == sender.Node()
+	if term <= g.state.term || g.recovery.isSilent || g.leader != 0 && !g.isLeader() && !hasLostLeader {
 		return
 	}
-	desired := g.desired
+	successors := slices.DeleteFunc(slices.Clone(g.membership().Voters), func(id ReplicaID) bool { return id == sender })
+	isSuccessor := g.isLeader() || hasLostLeader && slices.Index(successors, g.id()) == 0
+	desired, wasCandidate := g.desired, g.role == raft.StateCandidate
 	g.raiseTerm(term)
-	if g.mayCampaign() {
+	switch {
+	case isSuccessor && g.mayCampaign():
 		g.stepRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), Term: new(term)})
 		g.drain()
 		g.desired = desired
+	case hasLostLeader || wasCandidate:
+		g.resetElectionTimer(retryTicks)
 	}
 }
 
@@ -133,10 +148,16 @@ func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
 	}
 	var best ReplicaID
 	var bestMatch uint64
+	isBetter := func(id ReplicaID, match uint64) bool {
+		if best != 0 && g.IsPeerDegraded(id.Node()) != g.IsPeerDegraded(best.Node()) {
+			return g.IsPeerDegraded(best.Node())
+		}
+		return match > bestMatch
+	}
 	g.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := ReplicaID(raftID)
 		isFit := id != g.id() && !progress.IsLearner && g.isActive(id) && progress.Match+maxTransferLag >= g.state.commit
-		if isFit && progress.Match > bestMatch && (isTarget == nil || isTarget(id.Node())) {
+		if isFit && isBetter(id, progress.Match) && (isTarget == nil || isTarget(id.Node())) {
 			best, bestMatch = id, progress.Match
 		}
 	})

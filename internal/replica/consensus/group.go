@@ -17,7 +17,6 @@ import (
 const (
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 256
-	maxApplyingBytes    = 4 << 20
 	// MaxBufferBytes is the default and the largest useful Config.BufferBytes.
 	MaxBufferBytes = 4 << 20
 	// A follower with more committed but unapplied bytes accepts no entries.
@@ -36,6 +35,7 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 	// BufferBytes bounds the cached entries, and separately those in flight to each follower.
+	// A quarter of it bounds those being applied.
 	BufferBytes uint64
 	// RequiresSoleVoterConfirmation makes a starting sole voter wait for ConfirmSoleVoter.
 	RequiresSoleVoterConfirmation bool
@@ -68,9 +68,10 @@ type Group struct {
 	// membershipTick is the tick at which the last membership change was applied.
 	membershipTick uint64
 
-	election electionState
-	recovery recoveryState
-	reads    readState
+	election    electionState
+	degradation degradationState
+	recovery    recoveryState
+	reads       readState
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
 	// sources lists the members that stay until all of desired are voters.
@@ -97,7 +98,7 @@ type Group struct {
 func NewGroup(config Config, state *State) *Group {
 	state.finishReplay()
 	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}, followers: map[ReplicaID]followerProgress{}}
-	g.ackedIndexes = map[ReplicaID]uint64{}
+	g.ackedIndexes, g.degradation.peers = map[ReplicaID]uint64{}, map[topology.NodeID]bool{}
 	g.config.BufferBytes = cmp.Or(config.BufferBytes, MaxBufferBytes)
 	g.reads.nonce = config.Random.Uint64()
 	g.recovery.sequence = config.Random.Uint64() >> 1
@@ -129,7 +130,7 @@ func (g *Group) startRaft() {
 		Applied:                   g.applied,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             min(maxMessageBytes, g.config.BufferBytes),
-		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxCommittedSizePerReady:  g.config.BufferBytes / 4,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          g.config.BufferBytes,
 		CheckQuorum:               true,
@@ -161,6 +162,7 @@ func (g *Group) Step(message *Message) {
 		}
 	case g.admitRaftMessage(message.Raft):
 		g.lastHeard[message.From.Node()] = g.ticks
+		g.observeDegradation(message.Raft)
 		g.stepRaft(message.Raft)
 	}
 }
@@ -175,7 +177,7 @@ func (g *Group) admitRaftMessage(m *pb.Message) bool {
 		if m.GetTerm() >= g.state.term {
 			g.election.elapsedTicks = 0
 		}
-		return len(m.Entries) == 0 || g.state.offsetAt(g.state.commit)-g.state.offsetAt(g.applied) < maxUnappliedBytes
+		return len(m.Entries) == 0 || g.CountUnappliedBytes() < maxUnappliedBytes
 	case pb.MsgVote, pb.MsgPreVote:
 		return !Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Less(g.getVoteFloor())
 	case pb.MsgTimeoutNow:
@@ -234,6 +236,7 @@ func (g *Group) Tick() {
 		g.node.Tick()
 		g.drain()
 		g.tickFollowers()
+		g.tickDegradation()
 		g.reconcile()
 		// WaitingFor changes with time.
 		g.effects.StatusChanged = g.effects.StatusChanged || g.withheldAck != nil || g.isLeader() && g.exceedsVoterQuorum()
@@ -315,6 +318,14 @@ func (g *Group) GetStatus() Status {
 		status.IsDamaged = g.state.isDamaged && g.recovery.isSilent && len(status.WaitingFor) == 0
 	}
 	return status
+}
+
+// CountUnappliedBytes returns the size of the entries that are committed and not yet applied.
+func (g *Group) CountUnappliedBytes() uint64 {
+	if g.node == nil {
+		return 0
+	}
+	return g.state.offsetAt(g.state.commit) - g.state.offsetAt(g.applied)
 }
 
 // GetIndexes returns the commit index and the applied index.

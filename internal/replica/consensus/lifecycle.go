@@ -50,7 +50,7 @@ func (g *Group) stepControl(message *Message) {
 	case message.Kind == KindAccept:
 		g.handleAccept(message)
 	case message.Kind == KindRestarted:
-		g.handleRestarted(message.Report.Term)
+		g.handleRestarted(message.From, message.Report.Term)
 	}
 }
 

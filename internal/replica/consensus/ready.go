@@ -44,7 +44,9 @@ func (g *Group) handleReady(ready raft.Ready) {
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 		if hard.GetTerm() != g.state.term || ReplicaID(hard.GetVote()) != g.state.vote {
 			needsWrite, g.effects.StatusChanged = true, true
-			g.election.elapsedTicks = 0
+			if hard.GetVote() != raft.None {
+				g.resetElectionTimer(leaseTicks)
+			}
 		}
 		// A new commit index waits for the next record, unless it commits a change:
 		// after a restart, I1 would wait for a voter that has been removed.
@@ -93,6 +95,7 @@ func (g *Group) maySend(m *pb.Message) bool {
 
 func (g *Group) wrapRaftMessage(m *pb.Message) Message {
 	message := Message{Kind: KindRaft, From: ReplicaID(m.GetFrom()), To: ReplicaID(m.GetTo()), Raft: m}
+	g.announceDegradation(m)
 	for _, entry := range m.Entries {
 		if isPlaceholder(entry.Data) {
 			message.unloaded = append(message.unloaded, g.state.getEntry(entry.GetIndex()))

@@ -217,6 +217,7 @@ func (g *Group) advanceRecovery() {
 		g.raiseTerm(term + 1)
 	}
 	recovery.isSilent, g.state.isDamaged = false, false
+	g.resetElectionTimer(leaseTicks)
 	for _, node := range g.listReporters() {
 		g.sendControl(KindRestarted, ReplicaID(node), 0)
 	}

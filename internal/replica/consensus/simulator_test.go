@@ -321,8 +321,7 @@ func (s *simulator) transferSnapshot(n *simulatedNode, request SnapshotRequest) 
 
 // takeCheckpoint checkpoints a node and releases every segment that it can.
 func (s *simulator) takeCheckpoint(n *simulatedNode, p *simulatedProcess) {
-	checkpoint, hasMachine := p.group.PrepareCheckpoint()
-	if !hasMachine || p.isCheckpointing {
+	if _, hasMachine := p.group.PrepareCheckpoint(); !hasMachine || p.isCheckpointing {
 		return
 	}
 	p.isCheckpointing = true
@@ -332,6 +331,7 @@ func (s *simulator) takeCheckpoint(n *simulatedNode, p *simulatedProcess) {
 		if installCount != p.installCount {
 			return
 		}
+		checkpoint, _ := p.group.PrepareCheckpoint()
 		n.disk.checkpoint, n.disk.machine = checkpoint, p.machine
 		p.group.FinishCheckpoint(checkpoint)
 		firstKept := p.group.GetRetention().RestartSegment

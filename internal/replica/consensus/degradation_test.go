@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// foundThreeVoters returns the leader of a new group.
+func (s *simulator) foundThreeVoters() *simulatedNode {
+	for range 3 {
+		s.founders = append(s.founders, s.addNode().id)
+	}
+	s.desired = s.founders
+	s.runClients()
+	s.runUntilAdvanced(s.nodes)
+	return s.findLeader()
+}
+
+func (s *simulator) findLeader() *simulatedNode {
+	for _, n := range s.nodes {
+		if n.process != nil && n.process.group.isLeader() {
+			return n
+		}
+	}
+	return nil
+}
+
+func TestDegradedLeaderHandsOverOnlyToAHealthyQuorum(t *testing.T) {
+	for degradedCount := 1; degradedCount <= 3; degradedCount++ {
+		failures, _ := simulateSeeds(func(s *simulator) {
+			leader := s.foundThreeVoters()
+			for i := range degradedCount {
+				s.nodes[(int(leader.id)-1+i)%3].process.group.SetDegraded(true)
+			}
+			electionCount := s.counts["elections"]
+			s.runFor(20 * time.Second)
+			s.runUntilAdvanced(s.nodes)
+			expectedCount := 0
+			if degradedCount == 1 {
+				expectedCount = 1
+			}
+			if count := s.counts["elections"] - electionCount; count != expectedCount || (s.findLeader() != leader) != (count == 1) {
+				panic(fmt.Sprintf("%d elections with %d degraded nodes, expected %d", count, degradedCount, expectedCount))
+			}
+		}, func(*Group) {})
+		require.Empty(t, failures)
+	}
+}
+
+// Each start raises the term. The times are simulated.
+func TestCrashLoopDoesNotBlockElections(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		s.foundThreeVoters()
+		faulty := s.pickNode()
+		appliedCount, appliedAt := 0, s.now
+		for end := s.now + time.Minute; s.now < end; {
+			s.start(faulty)
+			s.runFor(time.Duration(s.random.Int64N(int64(600 * time.Millisecond))))
+			faulty.process = nil
+			s.runFor(100 * time.Millisecond)
+			if len(s.applied) > appliedCount {
+				appliedCount, appliedAt = len(s.applied), s.now
+			} else if s.now-appliedAt > 5*time.Second {
+				panic(fmt.Sprintf("nothing was applied from %s to %s", appliedAt, s.now))
+			}
+		}
+	}, func(*Group) {})
+	require.Empty(t, failures)
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
+)
+
+func (c *testCluster) waitForStorageError(id topology.NodeID, expected error) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("the storage error of node %d is %v", id, expected), func() bool { return errors.Is(c.getHost(id).CheckStorage(), expected) })
+}
+
+func (c *testCluster) waitForOtherLeader(previous topology.NodeID) {
+	c.t.Helper()
+	c.waitUntil("another node leads", func() bool { leader := c.findLeader(testGroup); return leader != 0 && leader != previous })
+}
+
+func TestStalledDiskMovesLeadership(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	stalled := c.waitForLeader(testGroup)
+	c.getNode(stalled).syncGate.Lock()
+	resume := sync.OnceFunc(c.getNode(stalled).syncGate.Unlock)
+	defer resume()
+	_ = c.getHost(stalled).Enqueue(testGroup, []byte("a"), func(any, error) {}) // It fails if the leader has changed.
+	c.waitForOtherLeader(stalled)
+	c.propose(testGroup, "a", "b")
+	c.waitForStorageError(stalled, ErrStorageSlow)
+	resume()
+	c.requireCommands(testGroup, []string{"a", "b"}, 1, 2, 3)
+}
+
+func TestFailingCheckpointsMoveLeadership(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	faulty := c.waitForLeader(testGroup)
+	c.getNode(faulty).checkpointError.Store(new(error(syscall.ENOSPC)))
+	c.propose(testGroup, checkpointCommand)
+	c.waitForStorageError(faulty, syscall.ENOSPC)
+	c.waitForOtherLeader(faulty)
+	c.getNode(faulty).checkpointError.Store(nil)
+	c.waitForStorageError(faulty, nil)
+}
+
+func TestOnlyVoterWithFailingCheckpointsKeepsLeading(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	c.createGroup(testGroup, 1)
+	c.getNode(1).checkpointError.Store(new(error(syscall.ENOSPC)))
+	c.propose(testGroup, checkpointCommand)
+	c.waitForStorageError(1, syscall.ENOSPC)
+	require.NoError(t, c.tryPropose(testGroup, "a"))
+}
+
+// The backlog is replayed from the node's own log, or arrives from a leader.
+func TestCatchUpWaitsForCheckpoints(t *testing.T) {
+	t.Parallel()
+	for _, voters := range [][]topology.NodeID{{1}, {2, 3, 1}} {
+		c := newTestCluster(t, len(voters), nil)
+		c.createGroup(testGroup, voters...)
+		// A batch of applies has at most 1 MiB, so 2 of these commands.
+		commands := makeCommands("a", 40, 512<<10)
+		if len(voters) > 1 {
+			c.stop(1)
+			c.propose(testGroup, commands...)
+		} else {
+			c.propose(testGroup, commands...)
+			c.stop(1)
+		}
+		node := c.getNode(1)
+		node.maxUnfrozenCount.Store(4)
+		node.peakUnfrozenCount.Store(0)
+		c.start(1)
+		c.propose(testGroup, "last")
+		c.requireCommands(testGroup, append(commands, "last"), 1)
+		require.LessOrEqual(t, node.peakUnfrozenCount.Load(), int64(4+2+1))
+	}
+}
