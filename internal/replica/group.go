@@ -31,6 +31,9 @@ type group struct {
 	// verifiedFiles holds the files that have passed Config.VerifyFile. It belongs to the scrubber.
 	verifiedFiles map[fileContents]bool
 
+	// stagedFiles holds the verified files of an interrupted snapshot. It belongs to the receiver that has set incoming.
+	stagedFiles map[string]fileContents
+
 	// status is nil if there is no replica.
 	status                    atomic.Pointer[Status]
 	commitIndex, appliedIndex atomic.Uint64
@@ -60,6 +63,7 @@ type group struct {
 func newGroup(h *Host, id GroupID) *group {
 	g := &group{host: h, id: id, logger: h.config.Logger.With("group", id.String())}
 	g.directory.path = filepath.Join(h.config.Directory, groupsDirectoryName, strconv.Itoa(int(id)))
+	g.stagedFiles = map[string]fileContents{}
 	g.worker.wake = make(chan struct{}, 1)
 	g.transfers = map[consensus.SnapshotRequest]context.CancelFunc{}
 	return g

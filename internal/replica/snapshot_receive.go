@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,7 +17,11 @@ import (
 	"panedb/internal/wire"
 )
 
-const chunkTimeout = time.Minute
+const (
+	chunkTimeout = time.Minute
+	// partialSuffix marks a file in the incoming directory that is not complete.
+	partialSuffix = ".partial"
+)
 
 // incomingSnapshot is the one snapshot that a group is receiving.
 type incomingSnapshot struct {
@@ -88,14 +94,19 @@ func (g *group) receiveSnapshot(ctx context.Context, header *snapshotHeader, inc
 
 // stageFiles makes the incoming directory a durable copy of the snapshot. A file
 // is not fetched if an interrupted transfer or the current state machine has
-// its contents, which are hashed again to prove it.
+// its contents, which are hashed once to prove it.
 func (g *group) stageFiles(ctx context.Context, header *snapshotHeader) error {
 	incomingPath, current := g.directory.getIncomingPath(), g.directory.getDescriptor()
 	localPaths := map[fileContents]string{}
 	for _, file := range current.files {
 		localPaths[file.fileContents] = filepath.Join(g.directory.getStatePath(current.generation), file.name)
 	}
-	if err := errors.Join(disk.CreateDirectory(incomingPath), removeUnlistedFiles(incomingPath, header.descriptor.indexFiles())); err != nil {
+	keptFiles := header.descriptor.indexFiles()
+	maps.DeleteFunc(g.stagedFiles, func(name string, contents fileContents) bool { return keptFiles[name] != contents })
+	for _, file := range header.descriptor.files {
+		keptFiles[file.name+partialSuffix] = file.fileContents
+	}
+	if err := errors.Join(disk.CreateDirectory(incomingPath), removeUnlistedFiles(incomingPath, keptFiles)); err != nil {
 		return err
 	}
 	directories := map[string]bool{incomingPath: true}
@@ -105,12 +116,18 @@ func (g *group) stageFiles(ctx context.Context, header *snapshotHeader) error {
 		if err := errors.Join(ctx.Err(), disk.CreateDirectory(filepath.Dir(path))); err != nil {
 			return err
 		}
+		if _, err := os.Stat(path); err == nil && g.stagedFiles[file.name] == file.fileContents {
+			continue
+		}
 		if reuseFile(path, localPaths[file.fileContents], file.fileContents) {
+			_ = os.Remove(path + partialSuffix) // It rarely exists, and the next start deletes what remains.
 			g.host.metrics.snapshotBytes.WithLabelValues("reused").Add(float64(file.size))
 		} else if err := g.host.fetchFile(ctx, header, i, path); err != nil {
 			return err
 		}
+		g.stagedFiles[file.name] = file.fileContents
 	}
+	clear(g.stagedFiles)
 	for directory := range directories {
 		if err := disk.SyncDirectory(directory); err != nil {
 			return err
@@ -125,7 +142,7 @@ func reuseFile(path, localPath string, expected fileContents) bool {
 	if hasContents(path, expected) {
 		return true
 	}
-	_ = os.Remove(path) // fetchFile fails if the file still exists
+	_ = os.Remove(path) // Link fails if the file still exists
 	if localPath != "" && os.Link(localPath, path) == nil && hasContents(path, expected) {
 		return true
 	}
@@ -133,21 +150,29 @@ func reuseFile(path, localPath string, expected fileContents) bool {
 	return false
 }
 
-// fetchFile leaves either a complete and durable file, or none.
+// fetchFile creates a complete and durable file at path. If a chunk does not arrive, it leaves the
+// earlier ones in a partial file, from which the next transfer continues.
 func (h *Host) fetchFile(ctx context.Context, header *snapshotHeader, fileIndex int, path string) (err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, disk.FileMode)
+	file, err := os.OpenFile(path+partialSuffix, os.O_RDWR|os.O_CREATE, disk.FileMode)
 	if err != nil {
 		return err
 	}
+	isInterrupted := false
 	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
-			_ = os.Remove(path) // an incomplete file is never reused
+		if err = errors.Join(err, file.Close()); err == nil {
+			err = os.Rename(file.Name(), path)
+		} else if !isInterrupted {
+			_ = os.Remove(file.Name()) // The final checksum covers a file that remains.
 		}
 	}()
 	expected, hasher := header.descriptor.files[fileIndex], xxh3.New()
-	for offset := int64(0); offset < expected.size; offset += chunkBytes {
+	resumedSize, err := io.Copy(hasher, file)
+	if err != nil {
+		return err
+	}
+	for offset := resumedSize; offset < expected.size; offset += chunkBytes {
 		data, err := h.fetchChunk(ctx, header, fileIndex, offset)
-		if err != nil {
+		if isInterrupted = err != nil; isInterrupted {
 			return err
 		}
 		_, _ = hasher.Write(data) // cannot fail
@@ -164,7 +189,7 @@ func (h *Host) fetchFile(ctx context.Context, header *snapshotHeader, fileIndex 
 	if hasher.Sum128() != expected.checksum {
 		return errSnapshotCorrupt.Errorf("file %s of %s fails its checksum", expected.name, header.group)
 	}
-	if err := h.config.VerifyFile(path); isTransient(err) {
+	if err := h.config.VerifyFile(file.Name()); isTransient(err) {
 		return err
 	} else if err != nil {
 		return errSnapshotCorrupt.Errorf("file %s of %s: %w", expected.name, header.group, err)

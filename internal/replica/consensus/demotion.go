@@ -9,9 +9,9 @@ import (
 
 // Under I1 a restart waits for every other voter, so a dead voter turns the next
 // restart into an outage. The leader therefore makes a stalled voter a learner.
-// Two voters of two are as available as two of three, and a restarted replica then
-// needs only the other one, which holds every committed entry. The learner keeps its
-// files, and reconciliation promotes it when it has caught up.
+// A restarted replica then needs only the other voter, which holds every committed entry.
+// The learner keeps its files, and reconciliation promotes it when it has caught up. Until
+// then it cannot stand in for a voter that fails (journal/bugs/demoted-voter-stops-majority.md).
 
 const (
 	// stallTicks is how long a member may be silent, or behind without progress.
