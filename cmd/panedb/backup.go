@@ -58,7 +58,7 @@ func runBackupOperation(options clientOptions, verb string, run func(api.Client,
 	}
 	sampleCount, size := manifest.SumFiles()
 	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(sampleCount), humanize.IBytes(uint64(size)),
-		manifest.Epoch, time.UnixMilli(manifest.Watermark).UTC().Format(time.RFC3339), time.Since(start).Round(100*time.Millisecond))
+		manifest.Epoch, time.UnixMilli(max(manifest.Watermark, manifest.GetNewestTime())).UTC().Format(time.RFC3339), time.Since(start).Round(100*time.Millisecond))
 	return nil
 }
 

@@ -11,9 +11,10 @@ import (
 )
 
 type importCommand struct {
-	Paths     []string      `arg:"" type:"path" help:"Prometheus data directories, snapshots or blocks, and OpenMetrics files with timestamps."`
-	StateFile string        `type:"path" default:"panedb-import.state" help:"File that lets an interrupted import resume. It is deleted after a success."`
-	Client    clientOptions `embed:""`
+	Paths         []string          `arg:"" type:"path" help:"Prometheus data directories, snapshots or blocks, and OpenMetrics files with timestamps."`
+	StateFile     string            `type:"path" default:"panedb-import.state" help:"File that lets an interrupted import resume. It is deleted once every sample has been sent."`
+	ExternalLabel map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"Label for each series that lacks it. Pass Prometheus's external_labels, which remote write adds and its blocks lack. May be repeated."`
+	Client        clientOptions     `embed:""`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
@@ -23,7 +24,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	start := time.Now()
 	progress, stopPrinter := startProgressPrinter()
-	result, err := backfill.Import(ctx, client, c.Paths, c.StateFile, progress)
+	result, err := backfill.Import(ctx, client, backfill.Options{Paths: c.Paths, StateFile: c.StateFile, ExternalLabels: c.ExternalLabel}, progress)
 	stopPrinter()
 	if err != nil {
 		return err

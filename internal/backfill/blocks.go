@@ -3,86 +3,195 @@ package backfill
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 
 	"panedb/internal/backup"
+	"panedb/internal/panics"
 )
 
 // blockUnitWidth is the time range of a unit. The cluster's blocks follow the order of
 // arrival, so it also bounds their time range.
 const blockUnitWidth = int64(2 * time.Hour / time.Millisecond)
 
-// listBlockUnits returns, in time order, the units of one block or of the blocks in a directory.
-func listBlockUnits(directory string) ([]unit, error) {
-	metaFiles, _ := fs.Glob(os.DirFS(directory), "meta.json") // The patterns are valid.
-	if len(metaFiles) == 0 {
-		metaFiles, _ = fs.Glob(os.DirFS(directory), "*/meta.json")
+// shardLabels are those of meta.json with which Mimir and Cortex divide one source.
+var shardLabels = []string{"__compactor_shard_id__", "__ingester_id__", "__shard_id__"}
+
+// block is the meta.json of a block. Thanos adds the labels that tell its sources apart.
+type block struct {
+	tsdb.BlockMeta
+	Thanos struct {
+		Labels map[string]string `json:"labels"`
+	} `json:"thanos"`
+	path string
+}
+
+// isBlock is also true for the remains of a block.
+func isBlock(path string) bool {
+	if _, err := ulid.ParseStrict(filepath.Base(path)); err == nil {
+		return true
 	}
-	// Prometheus writes and deletes blocks under names such as ULID.tmp-for-creation.
-	metaFiles = slices.DeleteFunc(metaFiles, func(name string) bool { return strings.Contains(name, ".tmp") })
-	if len(metaFiles) == 0 {
-		return nil, errors.New("the directory holds no Prometheus block (a directory with meta.json)")
+	return slices.ContainsFunc([]string{"meta.json", "index", "chunks"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(path, name))
+		return err == nil
+	})
+}
+
+// listBlocks returns directory if it is a block, or else the blocks in it.
+func listBlocks(directory string) (blocks []block, err error) {
+	paths := []string{directory}
+	if !isBlock(directory) {
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			return nil, err
+		}
+		paths = nil
+		for _, entry := range entries {
+			// Prometheus writes and deletes blocks under names such as ULID.tmp-for-creation.
+			if path := filepath.Join(directory, entry.Name()); !strings.Contains(entry.Name(), ".tmp") && isBlock(path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	for _, path := range paths {
+		found := block{path: path}
+		content, err := os.ReadFile(filepath.Join(path, "meta.json"))
+		if err == nil {
+			err = json.Unmarshal(content, &found)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("block %s: %w", path, err)
+		}
+		blocks = append(blocks, found)
+	}
+	return blocks, nil
+}
+
+// getBlockEnd returns the time from which Prometheus reads its write-ahead log.
+func getBlockEnd(blocks []block) int64 {
+	end := int64(math.MinInt64)
+	for _, b := range blocks {
+		if !b.Compaction.FromOutOfOrder() {
+			end = max(end, b.MaxTime)
+		}
+	}
+	return end
+}
+
+// listBlockUnits returns, in time order, the units of one block or of a data directory.
+func listBlockUnits(ctx context.Context, directory string, externalLabels map[string]string) ([]unit, error) {
+	blocks, err := listBlocks(directory)
+	if err != nil {
+		return nil, err
 	}
 	type timedUnit struct {
 		unit
 		start int64
 	}
 	var timed []timedUnit
-	for _, name := range metaFiles {
-		path := filepath.Join(directory, filepath.Dir(name))
-		block, err := tsdb.OpenBlock(nil, path, nil, nil)
+	for _, b := range blocks {
+		minTime, maxTime, err := readTimeRange(ctx, b.path)
 		if err != nil {
-			return nil, fmt.Errorf("block %s: %w", path, err)
+			return nil, fmt.Errorf("block %s: %w", b.path, err)
 		}
-		meta := block.Meta()
-		if err := block.Close(); err != nil {
-			return nil, err
-		}
-		for start := meta.MinTime; start < meta.MaxTime; start += blockUnitWidth {
+		added := map[string]string{}
+		maps.Copy(added, b.Thanos.Labels)
+		maps.DeleteFunc(added, func(name, _ string) bool { return slices.Contains(shardLabels, name) })
+		maps.Copy(added, externalLabels)
+		for start := minTime; start <= maxTime; start += blockUnitWidth {
 			timed = append(timed, timedUnit{start: start, unit: unit{
-				key: fmt.Sprint(meta.ULID, "@", start),
+				key: fmt.Sprint(b.ULID, "@", start, labels.FromMap(added)),
 				read: func(visit func(backup.Series) error) error {
-					return readBlock(path, start, start+blockUnitWidth-1, visit)
+					return readBlock(b.path, start, start+blockUnitWidth-1, addLabels(added, visit))
 				},
 			}})
 		}
 	}
 	slices.SortStableFunc(timed, func(a, b timedUnit) int { return cmp.Compare(a.start, b.start) })
-	units := make([]unit, len(timed))
+	var units []unit
 	for index := range timed {
-		units[index] = timed[index].unit
+		units = append(units, timed[index].unit)
 	}
-	return units, nil
+	walUnits, err := listWALUnits(directory, getBlockEnd(blocks), externalLabels)
+	if err == nil && len(blocks)+len(walUnits) == 0 {
+		err = errors.New("the directory holds no Prometheus block (a directory with meta.json)")
+	}
+	return append(units, walUnits...), err
 }
+
+// readTimeRange reads the range of a block from its index, which has checksums, unlike meta.json.
+func readTimeRange(ctx context.Context, path string) (minTime, maxTime int64, err error) {
+	minTime, maxTime = math.MaxInt64, math.MinInt64
+	// The library panics for some damaged files, such as truncated tombstones.
+	err = panics.Catch(func() error {
+		opened, err := tsdb.OpenBlock(nil, path, nil, nil)
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		index, err := opened.Index()
+		if err != nil {
+			return err
+		}
+		defer index.Close()
+		postings, err := tsdb.PostingsForMatchers(ctx, index, allSeries)
+		if err != nil {
+			return err
+		}
+		var builder labels.ScratchBuilder
+		var metas []chunks.Meta
+		for postings.Next() {
+			if err := index.Series(postings.At(), &builder, &metas); err != nil {
+				return err
+			}
+			for _, meta := range metas {
+				minTime, maxTime = min(minTime, meta.MinTime), max(maxTime, meta.MaxTime)
+			}
+		}
+		return postings.Err()
+	})
+	return minTime, maxTime, err
+}
+
+var allSeries = labels.MustNewMatcher(labels.MatchEqual, "", "")
 
 // readBlock visits the samples in [minTime, maxTime] that no tombstone covers.
 func readBlock(path string, minTime, maxTime int64, visit func(backup.Series) error) error {
 	describe := func(err error) error { return ErrInvalidSource.Errorf("block %s: %w", path, err) }
-	block, err := tsdb.OpenBlock(nil, path, nil, nil)
+	opened, err := tsdb.OpenBlock(nil, path, nil, nil)
 	if err != nil {
 		return describe(err)
 	}
-	defer block.Close()
-	querier, err := tsdb.NewBlockQuerier(block, minTime, maxTime)
+	defer opened.Close()
+	querier, err := tsdb.NewBlockQuerier(opened, minTime, maxTime)
 	if err != nil {
 		return describe(err)
 	}
 	defer querier.Close()
+	return readSeries(querier, describe, visit)
+}
+
+// readSeries passes each error of querier through describe.
+func readSeries(querier storage.Querier, describe func(error) error, visit func(backup.Series) error) error {
 	var series backup.Series
 	var iterator chunkenc.Iterator
-	set := querier.Select(context.Background(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "", ""))
+	set := querier.Select(context.Background(), false, nil, allSeries)
 	for set.Next() {
 		series = backup.Series{Labels: set.At().Labels(), Timestamps: series.Timestamps[:0], Values: series.Values[:0]}
 		iterator = set.At().Iterator(iterator)

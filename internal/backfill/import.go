@@ -11,14 +11,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"math"
 	"os"
-	"slices"
-	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/api"
 	"panedb/internal/backup"
-	"panedb/internal/disk"
 	"panedb/internal/errid"
 )
 
@@ -27,7 +26,7 @@ var ErrInvalidSource = errid.Define("import-source-invalid", errid.Invalid)
 
 // unit is the part of a source that an interrupted import repeats.
 type unit struct {
-	// key identifies the content. It has no line break.
+	// key identifies the content, or is empty if that can change. It has no line break.
 	key string
 	// read calls visit for each series. visit does not keep the slices.
 	read func(visit func(backup.Series) error) error
@@ -40,46 +39,49 @@ type Result struct {
 	UnitCount, SkippedUnitCount int
 }
 
-// Import saves the samples of paths in a cluster, and returns when they can be queried. If
-// the cluster refuses some, it saves the others and returns backup.ErrSamplesRefused. It
-// resumes from stateFile, and deletes that after a success.
-func Import(ctx context.Context, client api.Client, paths []string, stateFile string, progress *backup.Progress) (result Result, err error) {
+// Options configure an import.
+type Options struct {
+	Paths []string
+	// StateFile lets an interrupted import resume. It is deleted once every unit has been sent.
+	StateFile string
+	// ExternalLabels are added to each series that lacks them, as remote write adds Prometheus's.
+	ExternalLabels map[string]string
+}
+
+// Import saves the samples of options.Paths in a cluster, and returns when they can be queried. If
+// the cluster refuses some, it saves the others and returns backup.ErrSamplesRefused.
+func Import(ctx context.Context, client api.Client, options Options, progress *backup.Progress) (result Result, err error) {
 	uploader, err := backup.NewUploader(ctx, client, progress)
 	if err != nil {
 		return result, err
 	}
-	units, err := listUnits(ctx, paths, progress)
+	units, err := listUnits(ctx, options, progress)
 	if err != nil {
 		return result, err
 	}
-	state, err := os.ReadFile(stateFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	state, err := readState(options.StateFile, uploader.GetHistoryID())
+	if err != nil {
 		return result, err
 	}
-	if len(state) > 0 && !strings.HasPrefix(string(state), stateHeader) {
-		return result, fmt.Errorf("--state-file %s exists and does not start with %q", stateFile, stateHeader)
-	}
-	lines := slices.Collect(strings.Lines(cmp.Or(string(state), stateHeader)))
 	var refusal error
-	// heldLine is that of the unit of which the uploader still holds a sample.
-	var heldLine string
+	// held is the unit of which the uploader still holds a sample.
+	var held finishedUnit
+	oldestTime := int64(math.MaxInt64)
 	result.UnitCount = len(units)
 	progress.StartStage("importing", int64(len(units)))
 	for _, next := range units {
-		line := uploader.GetClusterID() + " " + next.key + "\n"
-		if slices.Contains(lines, line) {
-			result.SkippedUnitCount++
+		if earlier, isFinished := state.find(next.key); isFinished {
+			result.SkippedUnitCount, oldestTime = result.SkippedUnitCount+1, min(oldestTime, earlier.oldestTime)
 		} else {
-			sampleCount, isComplete, err := uploader.Upload(ctx, next.read)
-			result.SampleCount += sampleCount
-			if err != nil {
-				heldLine = ""
+			upload, err := uploader.Upload(ctx, next.read)
+			result.SampleCount, oldestTime = result.SampleCount+upload.SampleCount, min(oldestTime, upload.OldestTime)
+			if finished := (finishedUnit{next.key, upload.OldestTime}); err != nil {
+				held = finishedUnit{}
 			} else {
-				if !isComplete {
-					line, heldLine = heldLine, line
+				if !upload.IsComplete {
+					finished, held = held, finished
 				}
-				lines = append(lines, line)
-				err = disk.ReplaceFile(stateFile, []byte(strings.Join(lines, "")), disk.FileMode)
+				err = state.add(finished)
 			}
 			if err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
 				return result, err
@@ -88,33 +90,47 @@ func Import(ctx context.Context, client api.Client, paths []string, stateFile st
 		}
 		progress.Done.Add(1)
 	}
-	if err := uploader.Finish(ctx); err != nil {
+	if err = uploader.Finish(ctx, oldestTime); err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
 		return result, err
 	}
-	if refusal != nil {
-		return result, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+	if refusal = cmp.Or(refusal, err); refusal != nil {
+		refusal = fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
 	}
-	if err := os.Remove(stateFile); !errors.Is(err, fs.ErrNotExist) {
-		return result, err
-	}
-	return result, nil
+	return result, errors.Join(refusal, state.remove())
 }
 
-// A state file has this line, and then "CLUSTER-ID KEY" for each finished unit.
-const stateHeader = "panedb import state, version 1\n"
+// addLabels returns visit for series that get those of added that they lack.
+func addLabels(added map[string]string, visit func(backup.Series) error) func(backup.Series) error {
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	return func(series backup.Series) error {
+		builder.Reset(series.Labels)
+		for name, value := range added {
+			if !series.Labels.Has(name) {
+				builder.Set(name, value)
+			}
+		}
+		series.Labels = builder.Labels()
+		return visit(series)
+	}
+}
 
 // listUnits opens every block and parses every file, so that bad input fails before anything is sent.
-func listUnits(ctx context.Context, paths []string, progress *backup.Progress) (units []unit, err error) {
-	progress.StartStage("checking the sources", int64(len(paths)))
-	for _, path := range paths {
+func listUnits(ctx context.Context, options Options, progress *backup.Progress) (units []unit, err error) {
+	progress.StartStage("checking the sources", int64(len(options.Paths)))
+	for _, path := range options.Paths {
 		info, err := os.Stat(path)
 		var found []unit
 		switch {
 		case err != nil:
 		case info.IsDir():
-			found, err = listBlockUnits(path)
+			found, err = listBlockUnits(ctx, path, options.ExternalLabels)
 		case info.Mode().IsRegular():
 			found, err = listTextUnits(ctx, path, textUnitBytes)
+			for index, text := range found {
+				found[index] = unit{fmt.Sprint(text.key, labels.FromMap(options.ExternalLabels)), func(visit func(backup.Series) error) error {
+					return text.read(addLabels(options.ExternalLabels, visit))
+				}}
+			}
 		default:
 			err = errors.New("expected a directory or a regular file")
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -24,7 +25,8 @@ const (
 	recordedMargin = int64(5 * time.Minute / time.Millisecond)
 )
 
-// Create writes a backup of a new epoch to directory, which must be empty or absent.
+// Create writes a backup of a new epoch to directory, which must be empty or absent. It
+// holds every sample that was acknowledged before the call, those after the watermark too.
 func Create(ctx context.Context, client api.Client, directory string, progress *Progress) (Manifest, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return Manifest{}, fmt.Errorf("output directory %s is not empty", directory)
@@ -49,29 +51,51 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 	var recentFiles []File
 	oldestTime := recentStart
 	for start := recentStart; start <= epoch.Watermark; start += sliceWidth {
-		files, sliceOldestTime, err := s.copySlice(ctx, epoch.PartitionCount, epoch.Epoch, start, min(start+sliceWidth-1, epoch.Watermark))
+		files, sliceOldestTime, err := s.copySlice(ctx, epoch.PartitionCount, map[string]int64{"epoch": int64(epoch.Epoch)}, start, min(start+sliceWidth-1, epoch.Watermark))
 		if err != nil {
 			return manifest, err
 		}
 		recentFiles, oldestTime = append(recentFiles, files...), min(oldestTime, sliceOldestTime)
 	}
+	openFiles, err := s.copyOpenPanes(ctx, epoch)
+	if err != nil {
+		return manifest, err
+	}
 	// The oldest slice comes first, because retention removes it first.
 	sliceCount := (recentStart - min(oldestTime, recentStart) + sliceWidth - 1) / sliceWidth
 	progress.StartStage("reading older samples", sliceCount*int64(epoch.PartitionCount))
 	for start := recentStart - sliceCount*sliceWidth; start < recentStart; start += sliceWidth {
-		files, _, err := s.copySlice(ctx, epoch.PartitionCount, 0, start, start+sliceWidth-1)
+		files, _, err := s.copySlice(ctx, epoch.PartitionCount, map[string]int64{"epoch": 0}, start, start+sliceWidth-1)
 		if err != nil {
 			return manifest, err
 		}
 		manifest.Files = append(manifest.Files, files...)
 	}
-	manifest.Files = append(manifest.Files, recentFiles...)
+	manifest.Files = slices.Concat(manifest.Files, recentFiles, openFiles)
 	return manifest, writeManifest(directory, manifest)
 }
 
-// copySlice writes the samples of [minTime, maxTime] to at most one file. Epoch 0
-// stands for the published one. oldestTime is at most the cluster's oldest timestamp.
-func (s *session) copySlice(ctx context.Context, partitionCount int, epoch uint64, minTime, maxTime int64) (files []File, oldestTime int64, err error) {
+// copyOpenPanes writes the samples after the watermark of epoch.
+func (s *session) copyOpenPanes(ctx context.Context, epoch epochInfo) (files []File, err error) {
+	extent, _, err := s.fetchExtent(ctx, epoch)
+	start := max(epoch.Watermark+1, extent.OldestTime)
+	if err != nil || start > extent.NewestTime {
+		return nil, err
+	}
+	s.progress.StartStage("reading the samples after the watermark", ((extent.NewestTime-start)/sliceWidth+1)*int64(epoch.PartitionCount))
+	for ; start <= extent.NewestTime; start += sliceWidth {
+		added, _, err := s.copySlice(ctx, epoch.PartitionCount, map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark}, start, start+sliceWidth-1)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, added...)
+	}
+	return files, nil
+}
+
+// copySlice writes the samples of [minTime, maxTime] to at most one file. epochParameters are
+// those of exportPath. oldestTime is at most the cluster's oldest timestamp.
+func (s *session) copySlice(ctx context.Context, partitionCount int, epochParameters map[string]int64, minTime, maxTime int64) (files []File, oldestTime int64, err error) {
 	writer, oldestTimes := newFileWriter(s.directory, minTime), make([]int64, partitionCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(clientConcurrency)
@@ -79,9 +103,9 @@ func (s *session) copySlice(ctx context.Context, partitionCount int, epoch uint6
 		group.Go(func() error {
 			defer s.progress.Done.Add(1)
 			for firstID := store.SeriesID(0); firstID != store.NoSeries; {
-				reply, err := s.fetchPage(ctx, map[string]int64{
-					"partition": int64(partition), "epoch": int64(epoch), "first_id": int64(firstID), "min_time": minTime, "max_time": maxTime,
-				})
+				parameters := map[string]int64{"partition": int64(partition), "first_id": int64(firstID), "min_time": minTime, "max_time": maxTime}
+				maps.Copy(parameters, epochParameters)
+				reply, err := s.fetchPage(ctx, parameters)
 				if err == nil && reply.sampleCount > 0 {
 					err = writer.addPage(reply)
 				}

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -15,6 +16,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"panedb/internal/disk"
@@ -35,7 +37,7 @@ type Manifest struct {
 	Version   int    `json:"version"`
 	Epoch     uint64 `json:"epoch"`
 	Watermark int64  `json:"watermark"`
-	// Files is ordered by time.
+	// Files has the recorded points that were not stored, and then the slices by time.
 	Files []File `json:"files"`
 	// FilesSHA256 is the checksum of Files as compact JSON.
 	FilesSHA256 string `json:"filesSha256"`
@@ -58,6 +60,14 @@ func (m Manifest) SumFiles() (sampleCount, size int64) {
 		sampleCount, size = sampleCount+file.SampleCount, size+file.Size
 	}
 	return sampleCount, size
+}
+
+// GetNewestTime returns the newest timestamp of any file, or the watermark if there is no file.
+func (m Manifest) GetNewestTime() int64 {
+	if len(m.Files) == 0 {
+		return m.Watermark
+	}
+	return slices.MaxFunc(m.Files, func(a, b File) int { return cmp.Compare(a.NewestTime, b.NewestTime) }).NewestTime
 }
 
 func (m Manifest) hashFiles() string {

@@ -101,6 +101,9 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 		return nil, err
 	}
 	defer reader.Close()
+	if request.maxTime > request.epoch.Watermark {
+		reader.IncludeOpenPanes()
+	}
 	release, err := acquireSlot(ctx, s.exportSlots)
 	if err != nil {
 		return nil, err

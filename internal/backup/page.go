@@ -62,6 +62,14 @@ func (s Series) slice(start, end int) Series {
 	return s
 }
 
+func (s *Series) appendSample(source Series, index int) {
+	var sample *histogram.FloatHistogram
+	if len(source.Histograms) > 0 {
+		sample = source.Histograms[index]
+	}
+	s.Timestamps, s.Values, s.Histograms = append(s.Timestamps, source.Timestamps[index]), append(s.Values, source.Values[index]), append(s.Histograms, sample)
+}
+
 // pageEncoder builds one page. The zero value is an empty page.
 type pageEncoder struct {
 	body       wire.Encoder

@@ -3,12 +3,14 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"panedb/internal/api"
+	"panedb/internal/ingest/batch"
 )
 
 // progressWidth is the range of the newest samples, which are restored last and
@@ -47,7 +49,7 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	if err != nil || len(manifest.Files) == 0 {
 		return manifest, err
 	}
-	newestTime := manifest.Files[len(manifest.Files)-1].NewestTime
+	newestTime := manifest.GetNewestTime()
 	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, math.MinInt64, newestTime-progressWidth, false)
 	if err != nil {
 		return manifest, err
@@ -56,11 +58,42 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	if err != nil {
 		return manifest, err
 	}
-	refusal = cmp.Or(refusal, newestRefusal)
-	if refusal != nil {
-		return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+	if refusal = cmp.Or(refusal, newestRefusal); refusal == nil {
+		if err = s.finishRestore(ctx, manifest); !errors.Is(err, ErrSamplesRefused) {
+			return manifest, err
+		}
+		refusal = err
 	}
-	return manifest, s.waitForWatermark(ctx, newestTime)
+	return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+}
+
+// finishRestore waits for the watermark, and checks that the oldest samples have not expired.
+func (s *session) finishRestore(ctx context.Context, manifest Manifest) error {
+	epoch, err := s.waitForWatermark(ctx, manifest.GetNewestTime())
+	if err != nil {
+		return err
+	}
+	oldestTime := int64(math.MaxInt64)
+	for _, file := range manifest.Files {
+		if file.MinTime >= oldestTime {
+			continue
+		}
+		err := readPages(s.directory, file, func(page []byte) error {
+			return decodePage(page, func(series Series) error {
+				if isRestorable(series) {
+					oldestTime = min(oldestTime, slices.Min(series.Timestamps))
+				}
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	// The restore itself takes the watermark past that of the backup, so that under an equal
+	// retention a few minutes expire, as they have in the source.
+	lead := min(max(epoch.Watermark-manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
+	return s.checkRetention(ctx, epoch, min(oldestTime, math.MaxInt64-lead)+lead)
 }
 
 // sendRange restores the samples in [minTime, maxTime]. refusal is one ErrSamplesRefused, or nil.

@@ -34,8 +34,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 		return err
 	}
 	err := decodePage(page, func(decoded Series) error {
-		// That metric holds epoch numbers, which mean nothing in another cluster.
-		if decoded.Labels.Get(model.MetricNameLabel) == rules.BoundaryMetric {
+		if !isRestorable(decoded) {
 			return nil
 		}
 		for index, timestamp := range decoded.Timestamps {
@@ -62,6 +61,11 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 		return err
 	}
 	return refusal
+}
+
+// isRestorable is false for the metric that holds epoch numbers, which mean nothing in another cluster.
+func isRestorable(series Series) bool {
+	return series.Labels.Get(model.MetricNameLabel) != rules.BoundaryMetric
 }
 
 func isRefusal(err error) bool {

@@ -13,11 +13,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"panedb/internal/api"
 	"panedb/internal/budget"
@@ -32,11 +34,13 @@ import (
 // The admin endpoints. Their parameters are integers, with times in milliseconds:
 //
 //	POST epoch     min_watermark
-//	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time
+//	POST extent    epoch
+//	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time
 //	GET  recorded  epoch, watermark, lateness
 //	POST restore   min_time, max_time, progress (1: moves the watermark); the body is a page
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
+	extentPath   = "/api/v1/admin/backup/extent"
 	exportPath   = "/api/v1/admin/backup/export"
 	recordedPath = "/api/v1/admin/backup/recorded"
 	restorePath  = "/api/v1/admin/backup/restore"
@@ -72,13 +76,21 @@ type epochInfo struct {
 	PartitionCount int    `json:"partitionCount"`
 	Lateness       int64  `json:"lateness"`
 	ClusterID      string `json:"clusterId"`
+	// The fields below are absent from the replies of earlier releases.
+	ClusterVersion topology.ClusterVersion `json:"clusterVersion"`
+	Clock          int64                   `json:"clock"`
 }
+
+// getClock returns the node's time at the reply or, if it has not stated one, the local time.
+func (e epochInfo) getClock() int64 { return cmp.Or(e.Clock, time.Now().UnixMilli()) }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
 func Register(server *api.Server, config Config) {
 	s := &Service{config, config.Memory.NewAccount("backup", budget.ClassRead), make(chan struct{}, maxConcurrentPages), make(chan struct{}, maxConcurrentPages)}
 	config.Transport.Handle(exportMethod, s.handlePeerExport)
+	config.Transport.Handle(extentMethod, s.handlePeerExtent)
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
+	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
 	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request, *budget.Reservation) ([]byte, error)) {
 		server.Handle(api.Admin, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			memory := s.memory.NewReservation()
@@ -110,7 +122,11 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return epochInfo{published.Number, published.Watermark, len(s.config.Coordinator.Map().Partitions), published.GetLateness(), s.config.Coordinator.ClusterID()}, nil
+	cluster := s.config.Coordinator.Map()
+	return epochInfo{
+		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
+		cluster.ClusterVersion, time.Now().UnixMilli(),
+	}, nil
 }
 
 // serveExport reads at the given epoch or, if that is 0, at the published one.
@@ -131,6 +147,11 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 	}
 	request.partition, request.firstID = topology.PartitionID(partitionID), uint32(firstID)
 	request.epoch = topology.Epoch{Number: uint64(epochNumber), Watermark: request.maxTime}
+	if r.URL.Query().Has("watermark") {
+		if err := parseIntegers(r.URL.Query(), map[string]*int64{"watermark": &request.epoch.Watermark}); err != nil {
+			return nil, err
+		}
+	}
 	if epochNumber == 0 {
 		published, err := s.config.Coordinator.ReadEpoch(r.Context())
 		if err != nil {

@@ -4,80 +4,141 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
+	"panedb/internal/ingest/batch"
 )
 
 // Uploader saves samples of any age in a cluster. It is not safe for concurrent use.
 type Uploader struct {
 	session
-	epoch epochInfo
-	// A cluster with no watermark shows nothing. For it, newest holds back the newest
-	// sample so far, and Finish sends that as the progress of its producer.
+	epoch         epochInfo
+	deletionCount uint64
+	// Queries show nothing after the watermark, and imported samples do not move it. So newest holds
+	// back every copy of the newest such sample, and Finish sends it as the progress of its producer.
 	newest Series
 }
 
 // NewUploader fails at once for a wrong address or token.
 func NewUploader(ctx context.Context, client api.Client, progress *Progress) (_ *Uploader, err error) {
 	u := &Uploader{session: session{client: client, progress: progress}}
-	u.epoch, err = u.openEpoch(ctx, 0)
+	if u.epoch, err = u.openEpoch(ctx, 0); err != nil {
+		return nil, err
+	}
+	extent, _, err := u.fetchExtent(ctx, u.epoch)
+	u.deletionCount = extent.DeletionCount
 	return u, err
 }
 
-// GetClusterID returns the identity of the cluster.
-func (u *Uploader) GetClusterID() string { return u.epoch.ClusterID }
+// GetHistoryID identifies the cluster and its deletions. While it is equal, no saved sample was deleted.
+func (u *Uploader) GetHistoryID() string {
+	return fmt.Sprint(u.epoch.ClusterID, "/", u.deletionCount)
+}
 
-// Upload saves the series that read visits. If isComplete is false, one sample is saved only by
-// the next such call or by Finish. After ErrSamplesRefused the other samples are saved.
-func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) error) error) (sampleCount int64, isComplete bool, err error) {
-	isComplete = true
+// UploadResult describes the samples of one Upload.
+type UploadResult struct {
+	SampleCount int64
+	// OldestTime is math.MaxInt64 if there is no sample.
+	OldestTime int64
+	// IsComplete is false if one sample is saved only by the next such upload or by Finish.
+	IsComplete bool
+}
+
+// Upload saves the series that read visits. After ErrSamplesRefused the other samples are saved.
+func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) error) error) (UploadResult, error) {
+	result := UploadResult{OldestTime: math.MaxInt64, IsComplete: true}
 	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, false, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		err := read(func(series Series) error {
-			count := len(series.Timestamps)
-			sampleCount += int64(count)
-			u.progress.SampleCount.Add(int64(count))
-			if u.epoch.Watermark != 0 || count == 0 || (u.newest.Timestamps != nil && slices.Max(series.Timestamps) <= u.newest.Timestamps[0]) {
+			if len(series.Timestamps) == 0 {
+				return nil
+			}
+			result.SampleCount, result.OldestTime = result.SampleCount+int64(len(series.Timestamps)), min(result.OldestTime, slices.Min(series.Timestamps))
+			u.progress.SampleCount.Add(int64(len(series.Timestamps)))
+			heldTime, isNewest := u.findHeldTime(series)
+			if isNewest {
+				if err := pages.addSeries(u.newest); err != nil {
+					return err
+				}
+				u.newest, result.IsComplete = Series{Labels: series.Labels}, false
+			} else if len(u.newest.Timestamps) == 0 || !labels.Equal(series.Labels, u.newest.Labels) {
 				return pages.addSeries(series)
 			}
-			index, released := slices.Index(series.Timestamps, slices.Max(series.Timestamps)), u.newest
-			held := series.slice(index, index+1)
-			u.newest, isComplete = Series{held.Labels, slices.Clone(held.Timestamps), slices.Clone(held.Values), slices.Clone(held.Histograms)}, false
-			return errors.Join(pages.addSeries(released), pages.addSeries(series.slice(0, index)), pages.addSeries(series.slice(index+1, count)))
+			for index := slices.Index(series.Timestamps, heldTime); index >= 0; index = slices.Index(series.Timestamps, heldTime) {
+				u.newest.appendSample(series, index)
+				if err := pages.addSeries(series.slice(0, index)); err != nil {
+					return err
+				}
+				series = series.slice(index+1, len(series.Timestamps))
+			}
+			return pages.addSeries(series)
 		})
 		if err != nil {
 			return err
 		}
 		return pages.flush()
 	})
-	return sampleCount, isComplete, cmp.Or(err, refusal)
+	return result, cmp.Or(err, refusal)
 }
 
-// Finish returns when queries show the uploaded samples, as far as the watermark has passed them.
-func (u *Uploader) Finish(ctx context.Context) error {
+// findHeldTime returns the timestamp of the sample to hold back, and whether series has a newer
+// one than u.newest. That must be after the watermark, and not too far ahead to be saved.
+func (u *Uploader) findHeldTime(series Series) (heldTime int64, isNewest bool) {
+	heldTime, maxTime := u.epoch.Watermark, u.epoch.getClock()+batch.MaxClockLead
+	if len(u.newest.Timestamps) > 0 {
+		heldTime = u.newest.Timestamps[0]
+	}
+	for _, timestamp := range series.Timestamps {
+		if timestamp > heldTime && timestamp <= maxTime {
+			heldTime, isNewest = timestamp, true
+		}
+	}
+	return heldTime, isNewest
+}
+
+// Finish returns when queries show the uploaded samples up to the cluster's clock. It returns
+// ErrSamplesRefused if the sample at oldestTime has expired by then.
+func (u *Uploader) Finish(ctx context.Context, oldestTime int64) error {
 	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, true, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		return errors.Join(pages.addSeries(u.newest), pages.flush())
 	})
+	if err != nil {
+		return err
+	}
+	newestTime := slices.Max(append(u.newest.Timestamps, 0))
+	if refusal != nil {
+		newestTime = 0 // The refused sample may not have moved the watermark.
+	}
+	epoch, err := u.waitForWatermark(ctx, newestTime)
 	if err := cmp.Or(err, refusal); err != nil {
 		return err
 	}
-	return u.waitForWatermark(ctx, slices.Max(append(u.newest.Timestamps, 0)))
+	return u.checkRetention(ctx, epoch, oldestTime)
 }
 
-// waitForWatermark waits for an epoch with every sample sent so far and at least minWatermark.
-func (s *session) waitForWatermark(ctx context.Context, minWatermark int64) error {
+// waitForWatermark waits for an epoch with every sample sent so far, whose watermark has reached
+// newestTime or, if that is earlier, the cluster's clock at the call.
+func (s *session) waitForWatermark(ctx context.Context, newestTime int64) (epoch epochInfo, err error) {
 	s.progress.StartStage("waiting for the watermark", 1)
-	return s.retry(ctx, func(ctx context.Context) error {
-		_, err := s.openEpoch(ctx, minWatermark)
-		return err
-	})
+	wait := func(minWatermark int64) error {
+		return s.retry(ctx, func(ctx context.Context) (err error) {
+			epoch, err = s.openEpoch(ctx, minWatermark)
+			return err
+		})
+	}
+	if err = wait(0); err == nil && epoch.Watermark < newestTime {
+		err = wait(min(newestTime, epoch.getClock()))
+	}
+	return epoch, err
 }
 
 // sendPages saves the samples in [minTime, maxTime] of the pages that produce passes to

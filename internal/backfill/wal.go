@@ -1,0 +1,77 @@
+package backfill
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/wlog"
+
+	"panedb/internal/backup"
+)
+
+const walDirectoryName = "wal"
+
+// listWALUnits returns the unit of the write-ahead log of a Prometheus data directory, if it has
+// one. The log holds the samples from blockEnd on, which are in no block yet.
+func listWALUnits(directory string, blockEnd int64, externalLabels map[string]string) ([]unit, error) {
+	if _, err := os.Stat(filepath.Join(directory, walDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	// The log changes, so the unit has no key.
+	return []unit{{read: func(visit func(backup.Series) error) error {
+		return readWAL(directory, blockEnd, addLabels(externalLabels, visit))
+	}}}, nil
+}
+
+func readWAL(directory string, blockEnd int64, visit func(backup.Series) error) error {
+	describe := func(err error) error {
+		return ErrInvalidSource.Errorf("the write-ahead log of %s: %w; stop Prometheus cleanly, or import a snapshot", directory, err)
+	}
+	// A running Prometheus moves samples from its log to a new block.
+	checkBlocks := func() error {
+		if blocks, err := listBlocks(directory); err != nil || getBlockEnd(blocks) != blockEnd {
+			return ErrInvalidSource.Errorf("the blocks of %s have changed during the import; run it again", directory)
+		}
+		return nil
+	}
+	// The library writes beside the log, and the source may be read-only, so it opens links to it.
+	sandbox, err := os.MkdirTemp("", "panedb-import")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(sandbox)
+	minTime := blockEnd
+	for _, name := range []string{walDirectoryName, wlog.WblDirName} {
+		source, err := filepath.Abs(filepath.Join(directory, name))
+		if err == nil {
+			err = os.Symlink(source, filepath.Join(sandbox, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// Out-of-order samples have a log of their own, and can be older than the blocks.
+	if _, err := os.Stat(filepath.Join(directory, wlog.WblDirName)); err == nil {
+		minTime = math.MinInt64
+	}
+	database, err := tsdb.OpenDBReadOnly(sandbox, "", nil)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	querier, err := database.Querier(minTime, math.MaxInt64)
+	if err != nil {
+		return describe(err)
+	}
+	defer querier.Close()
+	if err := checkBlocks(); err != nil {
+		return err
+	}
+	return readSeries(querier, describe, visit)
+}

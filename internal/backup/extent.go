@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/backup/anyreplica"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The messages of extentMethod, which is called from topology.ClusterVersion2 on:
+//
+//	request = version:byte partition epoch
+//	reply   = version:byte oldestTime newestTime deletionCount
+const (
+	extentMethod  = "backup.extent"
+	extentVersion = 1
+)
+
+// maxConcurrentExtentCalls bounds the partitions that are asked at a time.
+const maxConcurrentExtentCalls = 16
+
+// readExtent returns the extent of all partitions at an epoch.
+func (s *Service) readExtent(r *http.Request) (any, error) {
+	var epochNumber int64
+	if err := parseIntegers(r.Form, map[string]*int64{"epoch": &epochNumber}); err != nil {
+		return nil, err
+	}
+	total := store.EmptyExtent
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(r.Context())
+	group.SetLimit(maxConcurrentExtentCalls)
+	for id := range topology.PartitionID(len(s.config.Coordinator.Map().Partitions)) {
+		group.Go(func() error {
+			encoder := wire.Encoder{Bytes: []byte{extentVersion}}
+			encoder.Uint32(uint32(id))
+			encoder.Uvarint(uint64(epochNumber))
+			reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, id, extentMethod, encoder.Bytes)
+			if err != nil {
+				return ErrPartitionUnavailable.Errorf("no replica can read partition %d at epoch %d: %v", id, epochNumber, err)
+			}
+			decoder := wire.NewDecoder(reply)
+			decoder.Version(extentMethod, extentVersion)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.OldestTime, total.NewestTime = min(total.OldestTime, decoder.Varint()), max(total.NewestTime, decoder.Varint())
+			total.DeletionCount += decoder.Uvarint()
+			return decoder.Finish()
+		})
+	}
+	err := group.Wait()
+	return total, err
+}
+
+func (s *Service) handlePeerExtent(ctx context.Context, data []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(data)
+	decoder.Version(extentMethod, extentVersion)
+	id, epoch := topology.PartitionID(decoder.Uint32()), topology.Epoch{Number: decoder.Uvarint()}
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	extent, encoder := reader.GetExtent(), wire.Encoder{Bytes: []byte{extentVersion}}
+	encoder.Varint(extent.OldestTime)
+	encoder.Varint(extent.NewestTime)
+	encoder.Uvarint(extent.DeletionCount)
+	return encoder.Bytes, nil
+}
+
+// fetchExtent returns isKnown false for a cluster that is not at topology.ClusterVersion2 yet.
+func (s *session) fetchExtent(ctx context.Context, epoch epochInfo) (extent store.Extent, isKnown bool, err error) {
+	if epoch.ClusterVersion < topology.ClusterVersion2 {
+		return store.EmptyExtent, false, nil
+	}
+	err = s.retry(ctx, func(ctx context.Context) error {
+		return s.client.Call(ctx, http.MethodPost, extentPath, formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch)}), &extent)
+	})
+	return extent, true, err
+}
+
+// checkRetention returns ErrSamplesRefused if the sample at oldestTime has expired at epoch. A
+// cluster without a watermark accepts samples of any age, and expires them when it gets one.
+func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTime int64) error {
+	extent, isKnown, err := s.fetchExtent(ctx, epoch)
+	if err != nil || !isKnown || extent.OldestTime <= oldestTime {
+		return err
+	}
+	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",
+		time.UnixMilli(min(extent.OldestTime, epoch.Watermark)).UTC().Format(time.RFC3339))
+}

@@ -1,0 +1,31 @@
+package store
+
+import "math"
+
+// Extent bounds the samples of a Reader, those after its watermark included.
+type Extent struct {
+	// OldestTime is at most the oldest timestamp, and NewestTime at least the newest.
+	OldestTime, NewestTime int64
+	// DeletionCount rises with each deletion that may have removed a sample.
+	DeletionCount uint64
+}
+
+// EmptyExtent is that of no samples.
+var EmptyExtent = Extent{OldestTime: math.MaxInt64, NewestTime: math.MinInt64}
+
+// GetExtent returns the extent of the Reader's samples.
+func (r *Reader) GetExtent() Extent {
+	extent := Extent{OldestTime: r.GetOldestTime(), NewestTime: math.MinInt64}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	extent.NewestTime = r.view.sealedMaxTime
+	for _, head := range r.view.heads {
+		extent.NewestTime, extent.DeletionCount = max(extent.NewestTime, head.maxTime.Load()), max(extent.DeletionCount, head.deletionCount)
+	}
+	return extent
+}
+
+// IncludeOpenPanes makes the Reader also show timestamps after its watermark. It must precede
+// every other call. Those samples have no version (invariant I2), so it shows all that were
+// saved before the epoch, and some later ones. That suits a backup, but no query.
+func (r *Reader) IncludeOpenPanes() { r.epoch.Watermark = math.MaxInt64 }
