@@ -105,7 +105,7 @@ func (s *Service) catchUpAsLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if s.leadership.mustSkipAhead.Load() {
-		return s.propose(ctx, metadata.Command{SkipAhead: new(s.getNewestEpoch())})
+		return s.propose(ctx, s.newSkipAhead())
 	}
 	_, err := s.host.ReadIndex(ctx, replica.MetadataGroup)
 	return err

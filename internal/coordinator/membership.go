@@ -40,9 +40,13 @@ func (s *Service) RemoveNode(ctx context.Context, node topology.NodeID) error {
 }
 
 func (s *Service) handleJoin(ctx context.Context, request bootstrap.JoinRequest) (metadata.Delta, error) {
-	// A member's ID is set. If its token is unknown, it joined in entries that a forced recovery dropped.
+	// A member's ID is set. If a newer catalog lacks its token, it joined in entries that a forced recovery dropped.
 	catalog, node := s.getCatalog(), request.Node
-	if _, isKnown := catalog.FindToken(node.Token); request.ClusterID != catalog.ClusterID || (node.ID != 0 && !isKnown) {
+	_, isKnown := catalog.FindToken(node.Token)
+	switch isMissing := node.ID != 0 && !isKnown; {
+	case request.ClusterID == catalog.ClusterID && isMissing && catalog.Version > request.CatalogVersion:
+		return metadata.Delta{}, metadata.ErrNodeRemoved.Errorf("node %d was unreachable during a forced recovery, which dropped it from the cluster; empty its data directory to join as a new node", node.ID)
+	case request.ClusterID != catalog.ClusterID || isMissing:
 		return metadata.Delta{}, ErrNoCoordinator.Errorf("node %d does not know node %d at %s", s.identity.Node, node.ID, node.PeerAddress)
 	}
 	// The coordinator is involved only if the command would change the catalog.
@@ -65,11 +69,10 @@ func (s *Service) isRegistered() bool {
 // runRegistration announces the node when its Registration differs from the catalog's, and when
 // no coordinator contacts it: the catalog may have an old address, or the node may be removed.
 func (s *Service) runRegistration() {
-	startedAt := time.Now()
 	for isRunning := true; isRunning; {
 		spacing := time.Duration(len(s.getCatalog().Nodes)) * registrationSpacing
 		_, age := s.agent.getDirective()
-		if !s.isRegistered() || min(age, time.Since(startedAt)) > maxDirectiveAge {
+		if !s.isRegistered() || min(age, time.Since(s.startedAt)) > maxDirectiveAge {
 			policy := retry.Policy{MinDelay: retryDelay, MaxDelay: retryDelay + spacing/20}
 			if err := policy.Run(s.ctx, s.register); isInvalid(err) {
 				s.logger.Error("this node cannot be a member", "err", err)

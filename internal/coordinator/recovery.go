@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ type recoveryRequest struct {
 	Confirm   bool
 	// Epoch has the highest number and watermark that any of Surviving knows.
 	Epoch topology.Epoch
+	// Announcement, if Confirm is set, offers the newest catalog of any of Surviving.
+	Announcement announcement
 }
 
 // recoveryReply lists a node's replicas.
@@ -64,6 +67,7 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 	}
 	s.logger.Warn("removing nodes by force", "nodes", nodes, "risks", recovery.Risks)
 	request := recoveryRequest{Lost: nodes, Surviving: slices.Sorted(maps.Keys(replies)), Confirm: true}
+	request.Announcement = s.newAnnouncement(map[topology.NodeID]announcedAddress{})
 	for _, reply := range replies {
 		request.Epoch = mergeEpochs(request.Epoch, reply.Epoch)
 	}
@@ -85,6 +89,7 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 // surveyNodes returns the newest catalog of any reachable node, and the replies of its nodes. The
 // local one may be as old as the identity file, since no coordinator updates it.
 func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*metadata.Catalog, map[topology.NodeID]recoveryReply, error) {
+	s.waitForAnnouncements(ctx)
 	for {
 		surveyed := s.getCatalog()
 		replies := s.broadcastRecovery(ctx, surveyed, recoveryRequest{Lost: lost})
@@ -103,7 +108,7 @@ func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*met
 			}
 		}
 		if catalog := s.getCatalog(); hasSamePeers(surveyed, catalog) {
-			return catalog, replies, ctx.Err()
+			return catalog, replies, cmp.Or(ctx.Err(), s.checkMember())
 		}
 	}
 }
@@ -123,7 +128,10 @@ func listOwnReplies(replies map[topology.NodeID]recoveryReply) map[topology.Node
 	return replies
 }
 
-func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (recoveryReply, error) {
+func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (recoveryReply, error) {
+	if err := s.receiveAnnouncement(ctx, request.Announcement); err != nil {
+		return recoveryReply{}, err
+	}
 	catalog := s.getCatalog()
 	s.leadership.survivorsEpoch.update(func(known topology.Epoch) (topology.Epoch, bool) { return mergeEpochs(known, request.Epoch), true })
 	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: catalog.Version, Epoch: s.getNewestEpoch()}
@@ -149,6 +157,18 @@ func (s *Service) handleRecovery(_ context.Context, request recoveryRequest) (re
 		errs = append(errs, s.host.ForceRecover(status.Group, request.Lost, request.Surviving))
 	}
 	return reply, errors.Join(errs...)
+}
+
+// newSkipAhead returns the command that follows a forced recovery of the metadata group.
+func (s *Service) newSkipAhead() metadata.Command {
+	command := metadata.Command{SkipAhead: new(s.getNewestEpoch())}
+	if catalog, recovered := s.getCatalog(), s.state.get().Catalog; catalog.GetClusterVersion() >= topology.ClusterVersion2 && recovered != nil {
+		command.Restored = new(catalog.GetDelta(recovered.Version))
+		if command.Restored.EstimateBytes() > MaxDocumentBytes*3/2 {
+			command.Restored.Documents = nil // They do not fit in one log entry.
+		}
+	}
+	return command
 }
 
 // getNewestEpoch returns the highest epoch number and watermark that this node has heard of.

@@ -31,7 +31,7 @@ const (
 	laggingMethod   = "admin.lagging"
 	demoteMethod    = "admin.demote"
 	recoverMethod   = "admin.recover"
-	addressMethod   = "admin.addresses"
+	announceMethod  = "admin.announce"
 )
 
 const (
@@ -119,7 +119,7 @@ func (s *Service) registerHandlers() {
 	handle(s, laggingMethod, s.handleLagging)
 	handle(s, demoteMethod, s.handleDemotion)
 	handle(s, recoverMethod, s.handleRecovery)
-	handle(s, addressMethod, s.handleAddresses)
+	handle(s, announceMethod, s.handleAnnouncement)
 	handle(s, servingMethod, s.handleServing)
 	handle(s, bootstrap.JoinMethod, s.handleJoin)
 }

@@ -61,6 +61,7 @@ type Service struct {
 	identity     bootstrap.Identity
 	host         *replica.Host
 	isStarted    atomic.Bool // identity and host are set
+	startedAt    time.Time
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -137,10 +138,11 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 	s.metrics = newMetrics(config.Registerer, s)
+	s.startedAt = time.Now()
 	s.isStarted.Store(true)
 	s.registerHandlers()
 	for _, loop := range []func(){
-		s.runAgent, s.runLeadership, s.runRegistration, s.runAddressAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
+		s.runAgent, s.runLeadership, s.runRegistration, s.runAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
 		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter,
 	} {
 		s.spawn(loop)

@@ -58,7 +58,7 @@ func NewState(catalog *Catalog) State {
 	return State{Catalog: catalog, LastNode: topology.NodeID(len(catalog.Nodes))}
 }
 
-// Command is one entry of the metadata log. Exactly one field other than SeenVersion is set.
+// Command is one entry of the metadata log. Exactly one of the fields up to SkipAhead is set.
 type Command struct {
 	// Open opens the epoch after State.Opened.
 	Open *Opened `json:"open,omitempty"`
@@ -76,6 +76,8 @@ type Command struct {
 	// Its value is the newest epoch that the proposer has heard of, whose watermark is kept.
 	SkipAhead *topology.Epoch `json:"skipAhead,omitempty"`
 
+	// Restored, with SkipAhead, holds the dropped changes that the survivors' catalogs still have. It needs cluster version 2.
+	Restored *Delta `json:"restored,omitempty"`
 	// SeenVersion, unless it is 0, is the catalog version that the sender of a Join, SetState or
 	// PutDocument knew. The command is refused if its node or document has a later version, and
 	// otherwise gives it one. So a delayed copy undoes no later command. It needs cluster version 2.
@@ -140,6 +142,12 @@ func (s State) Apply(command Command) (State, error) {
 	case command.SkipAhead != nil:
 		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + skippedVersions
 		s.Opened.Watermark = max(s.Opened.Watermark, command.SkipAhead.Watermark)
+		if command.Restored != nil {
+			s.Catalog = s.Catalog.WithDelta(*command.Restored)
+			for id := range s.Catalog.Nodes {
+				s.LastNode = max(s.LastNode, id)
+			}
+		}
 		s.LastNode += skippedNodeIDs
 		s.Catalog = s.Catalog.withSkippedVersions()
 	}

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+// Node 4 joins while node 3 is down, and nodes 1 and 2 are then lost. The command goes to either survivor.
+func TestForcedRemovalKeepsWhatOnlyAnAddedNodeKnows(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		for _, target := range []topology.NodeID{3, 4} {
+			t.Run(fmt.Sprintf("node 3 is replaced: %t, command to node %d", isReplaced, target), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 3, func(node *testNode) {
+					if isReplaced {
+						node.config.ReplaceAfter = time.Second
+					}
+				})
+				c.writeToAll()
+				c.requireWriteCount(1)
+				outdated, expectedCount := c.getNode(3), 1
+				c.crash(outdated)
+				added := c.addNode(c.getNode(1).address)
+				c.start(added)
+				if isReplaced {
+					c.waitUntil(func(t *assert.CollectT) {
+						for _, group := range added.getCatalog().Groups {
+							assert.Equal(t, []topology.NodeID{1, 2, 4}, group.Replicas)
+						}
+					})
+					c.writeToAll()
+					expectedCount++
+					c.requireWriteCount(expectedCount)
+				}
+				require.NoError(t, added.PutDocument(c.ctx, "rules", []byte("later")))
+				c.crash(c.getNode(1), c.getNode(2))
+				c.start(outdated)
+
+				_, err := c.getNode(target).ForceRemoveNodes(c.ctx, []topology.NodeID{1, 2}, true)
+				require.NoError(t, err)
+				c.waitUntilReady(outdated, added)
+				c.waitUntil(func(t *assert.CollectT) {
+					assert.False(t, slices.ContainsFunc(added.getCatalog().Groups, func(group metadata.Group) bool { return !slices.Equal(group.Replicas, []topology.NodeID{3, 4}) }))
+				})
+				c.requireWriteCount(expectedCount)
+				document, _ := outdated.GetDocument("rules")
+				require.Equal(t, "later", string(document))
+			})
+		}
+	}
+}
