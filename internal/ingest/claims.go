@@ -33,6 +33,7 @@ const (
 type claim struct {
 	partition         topology.PartitionID
 	counts            partition.SeriesCounts
+	indexes           []int // of the samples of those series in the share
 	needsVerification bool
 }
 
@@ -71,47 +72,62 @@ func (q *seriesQuota) listExceededGroups(groups []partition.SeriesGroup, counts 
 	return exceeded
 }
 
-// verifyClaims returns the groups of claimed that would exceed a limit.
-func (s *Service) verifyClaims(ctx context.Context, claimed partition.SeriesCounts) (exceeded []partition.SeriesGroup) {
+// verifyClaims returns the groups of claims that would exceed a limit on this node, and the usage of their followers.
+func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claims []*claim) (exceeded []partition.SeriesGroup, usage followerUsage) {
 	ctx, cancel := context.WithTimeout(ctx, countSeriesTimeout)
 	defer cancel()
-	groups := slices.Collect(maps.Keys(claimed.ByGroup))
+	var claimed partition.SeriesCounts
+	for _, pending := range claims {
+		claimed.Merge(pending.counts, 1)
+	}
+	groups := slices.Sorted(maps.Keys(claimed.ByGroup))
 	request := wire.Encoder{Bytes: []byte{peerVersion}}
 	request.Count(len(groups))
 	for _, group := range groups {
 		request.Uint64(uint64(group))
 	}
 	counts := s.seriesQuota.countClaimedSeries(groups)
-	var leaders []topology.NodeID
-	for id := range counts {
-		if leader := s.config.View.Leader(id); leader != 0 && leader != s.config.View.LocalNode() && !slices.Contains(leaders, leader) {
-			leaders = append(leaders, leader)
+	localIDs, followers := slices.Collect(maps.Keys(counts)), listFollowers(cluster, claims, counts)
+	peers := slices.Clone(followers)
+	for _, id := range localIDs {
+		if leader := s.config.View.Leader(id); leader != 0 && leader != s.config.View.LocalNode() && !slices.Contains(peers, leader) {
+			peers = append(peers, leader)
 		}
 	}
-	responses := make([]*wire.Decoder, len(leaders))
+	responses := make([]*wire.Decoder, len(peers))
 	var calls sync.WaitGroup
-	for index, leader := range leaders {
-		// An unreachable leader must not stop the creation of series.
-		calls.Go(func() { responses[index], _ = s.callPeer(ctx, leader, countSeriesMethod, request.Bytes) })
+	for index, peer := range peers {
+		// An unreachable peer must not stop the creation of series.
+		calls.Go(func() { responses[index], _ = s.callPeer(ctx, peer, countSeriesMethod, request.Bytes) })
 	}
 	calls.Wait()
 	for _, response := range responses {
 		if response != nil {
-			counts.mergeResponse(response, len(groups)+1)
+			counts.mergeResponse(response, len(groups)+1, len(cluster.Partitions))
 		}
 	}
-	return s.seriesQuota.listExceededGroups(groups, counts)
+	usage = sumFollowerUsage(cluster, followers, groups, claims, counts)
+	localCounts := claimedCounts{}
+	for _, id := range localIDs {
+		localCounts[id] = counts[id]
+	}
+	return s.seriesQuota.listExceededGroups(groups, localCounts), usage
 }
 
-// mergeResponse raises the counts of the local partitions to those of a peer.
-func (c claimedCounts) mergeResponse(response *wire.Decoder, rowLength int) {
+// mergeResponse raises the counts to those of a peer.
+func (c claimedCounts) mergeResponse(response *wire.Decoder, rowLength, partitionCount int) {
 	for range response.Count() {
-		row := c[topology.PartitionID(response.Uvarint())]
-		for index := range rowLength {
-			count := int(response.Uvarint())
-			if row != nil {
-				row[index] = max(row[index], count)
-			}
+		id := response.Uvarint()
+		if id >= uint64(partitionCount) {
+			return
+		}
+		row := c[topology.PartitionID(id)]
+		if row == nil {
+			row = make([]int, rowLength)
+			c[topology.PartitionID(id)] = row
+		}
+		for index := range row {
+			row[index] = max(row[index], int(response.Uvarint()))
 		}
 	}
 }

@@ -91,24 +91,29 @@ func (p *proposal) enqueueShares(encoder *partition.WriteEncoder, supplyKeys fun
 	return unverified
 }
 
-// enqueueVerified enqueues those of commands whose claims are within the limits, and defers the others.
+// enqueueVerified enqueues those of commands whose claims are within the limits, and defers or refuses the others.
 func (p *proposal) enqueueVerified(ctx context.Context, commands map[int][]byte) {
 	if len(commands) == 0 {
 		return
 	}
-	var claimed partition.SeriesCounts
+	var claims []*claim
 	for index := range commands {
-		claimed.Merge(p.shares[index].claim.counts, 1)
+		claims = append(claims, p.shares[index].claim)
 	}
-	exceeded := p.service.verifyClaims(ctx, claimed)
+	quota, cluster := p.service.seriesQuota, p.service.config.View.Map()
+	exceeded, usage := p.service.verifyClaims(ctx, cluster, claims)
 	for index, command := range commands {
 		share := p.shares[index]
 		if slices.ContainsFunc(exceeded, func(group partition.SeriesGroup) bool { return share.claim.counts.ByGroup[group] > 0 }) {
-			p.service.seriesQuota.releaseClaim(share.claim)
-			share.claim, share.reply = nil, shareReply{kind: replyDeferred}
+			share.reply = shareReply{kind: replyDeferred}
+		} else if refusal := quota.admitOnFollowers(usage, cluster.Partitions[share.partition].Replicas, share); len(refusal.refusedIndexes) > 0 {
+			share.reply = refusal.describeRefusal()
 		} else {
 			p.enqueueCommand(index, command)
+			continue
 		}
+		quota.releaseClaim(share.claim)
+		share.claim = nil
 	}
 }
 
@@ -158,64 +163,71 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		}
 		return command
 	}
-	newSeriesIndexes, isResolved := resolveSamples(encoder, local, share)
-	if !isResolved {
+	resolved, isResolved := resolveSamples(encoder, local, share)
+	switch {
+	case !isResolved:
 		return nil
+	case len(resolved.countedIndexes) > 0:
+		return s.encodeWithinQuota(encoder, local, share, resolved)
 	}
-	if countedIndexes := selectCountedSamples(local, &share.samples, newSeriesIndexes); len(countedIndexes) > 0 {
-		return s.encodeWithinQuota(encoder, share, newSeriesIndexes, countedIndexes)
-	}
-	return encoder.Encode(&share.samples, newSeriesIndexes)
+	return encoder.Encode(&share.samples, resolved.newSeriesIndexes)
 }
 
-// selectCountedSamples returns those of indexes whose samples would add an active series.
-func selectCountedSamples(local *partition.Replica, samples *partition.Samples, indexes []int) []int {
-	if samples.Flags&(store.Imported|store.BypassSeriesLimits) != 0 {
-		return nil
-	}
-	watermark := local.LastBarrier().Watermark
-	if samples.Flags&store.BypassLateness != 0 || watermark == 0 {
-		return indexes
-	}
-	minTime := watermark - local.GetLateness()
-	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return samples.Timestamps[index] < minTime })
+// resolution lists samples of a share by their ascending indexes.
+type resolution struct {
+	// newSeriesIndexes lack a series. countedIndexes would add an active series that counts toward the limits.
+	newSeriesIndexes, countedIndexes []int
 }
 
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
-func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (newSeriesIndexes []int, isResolved bool) {
-	samples, watermark := &share.samples, local.LastBarrier().Watermark
-	newSeriesIndexes = encoder.FindNewSeries(local, samples)
-	lacksKey := func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }
-	switch {
-	case encoder.AreAllStandby(local, samples):
+func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+	samples := &share.samples
+	resolved.newSeriesIndexes = encoder.FindNewSeries(local, samples)
+	if encoder.AreAllStandby(local, samples) {
 		share.reply = shareReply{kind: replyApplied, result: partition.WriteResult{Deduplicated: len(samples.Hashes)}}
-		return nil, false
-	case slices.ContainsFunc(newSeriesIndexes, lacksKey):
-		share.reply = shareReply{
-			kind: replyNewSeries, indexes: newSeriesIndexes, result: partition.WriteResult{Watermark: watermark, Lateness: local.GetLateness()},
-		}
-		return nil, false
+		return resolved, false
 	}
-	return newSeriesIndexes, true
+	keyedIndexes, countedIndexes := encoder.FindReturningSeries(local, samples)
+	keyedIndexes = append(keyedIndexes, resolved.newSeriesIndexes...)
+	if slices.ContainsFunc(keyedIndexes, func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }) {
+		slices.Sort(keyedIndexes)
+		share.reply = shareReply{
+			kind: replyNewSeries, indexes: keyedIndexes, result: partition.WriteResult{Watermark: local.LastBarrier().Watermark, Lateness: local.GetLateness()},
+		}
+		return resolved, false
+	}
+	if samples.Flags&(store.Imported|store.BypassSeriesLimits) == 0 {
+		oldestTime := local.GetOldestAcceptedTime()
+		for _, index := range resolved.newSeriesIndexes {
+			if samples.Flags&store.BypassLateness != 0 || samples.Timestamps[index] >= oldestTime {
+				countedIndexes = append(countedIndexes, index)
+			}
+		}
+		slices.Sort(countedIndexes)
+		resolved.countedIndexes = countedIndexes
+	}
+	return resolved, true
 }
 
-// encodeWithinQuota returns the command of a share whose samples at countedIndexes count toward
-// the limits, or nil after it has set the reply.
-func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, share *share, newSeriesIndexes, countedIndexes []int) []byte {
-	decision := s.seriesQuota.admitSeries(share.partition, &share.samples, countedIndexes, s.countReplicas(share.partition))
+// encodeWithinQuota returns the command of a share that adds active series, or nil after it has set the reply.
+func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, local *partition.Replica, share *share, resolved resolution) []byte {
+	decision := s.seriesQuota.admitProducers(local, &share.samples, resolved.countedIndexes)
+	if len(decision.refusedIndexes) == 0 {
+		decision = s.seriesQuota.admitSeries(share.partition, &share.samples, resolved.countedIndexes, s.countReplicas(share.partition))
+	}
 	share.claim = decision.claim
 	switch {
 	case len(decision.refusedIndexes) > 0:
-		share.reply = shareReply{kind: replyOverLimit, indexes: decision.refusedIndexes, explanation: decision.explanation}
+		share.reply = decision.describeRefusal()
 		return nil
 	case len(decision.admittedIndexes) == 0:
 		share.reply = shareReply{kind: replyDeferred}
 		return nil
-	case len(decision.admittedIndexes) < len(countedIndexes):
+	case len(decision.admittedIndexes) < len(resolved.countedIndexes):
 		share.isPartial = true
 		return encoder.EncodeNewSeries(new(selectSamples(&share.samples, decision.admittedIndexes)))
 	}
-	return encoder.Encode(&share.samples, newSeriesIndexes)
+	return encoder.Encode(&share.samples, resolved.newSeriesIndexes)
 }
 
 // countReplicas assumes the default until this node has the cluster map.

@@ -24,6 +24,9 @@ const (
 // seriesBytes is the node memory that the default series limit allows for each series.
 const seriesBytes = 640
 
+// seriesPerProducer times seriesBytes is the node memory that the limit on producers allows for each.
+const seriesPerProducer = 4
+
 // Limits bound the write path of one node. A zero field selects its default.
 type Limits struct {
 	// NodeMemoryBytes is --memory-limit, from which the default series limits derive.
@@ -74,6 +77,11 @@ func (l Limits) applyDefaults() Limits {
 		MaxSeriesPerValue:    cmp.Or(l.MaxSeriesPerValue, max(seriesCapacity, l.MaxActiveSeries)/5*4),
 		Timeout:              cmp.Or(l.Timeout, 8*time.Second),
 	}
+}
+
+// getMaxProducers bounds the memory of the producers' progress, which no series limit covers.
+func (l *Limits) getMaxProducers() int {
+	return max(int(l.NodeMemoryBytes/seriesBytes), l.MaxActiveSeries) / seriesPerProducer
 }
 
 func (l *Limits) getLabelLimits() batch.LabelLimits {

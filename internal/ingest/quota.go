@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -24,8 +26,8 @@ const (
 // leads. Each leader keeps its series in flight within a part of the free capacity, so near a
 // limit a write takes several commits. There it also verifies each admission; see claims.go.
 type seriesQuota struct {
-	maxTotal, maxPerGroup int
-	partitions            *partition.Set
+	maxTotal, maxPerGroup, maxProducers int
+	partitions                          *partition.Set
 
 	mutex    sync.Mutex
 	inFlight partition.SeriesCounts // the sum of claims
@@ -33,7 +35,10 @@ type seriesQuota struct {
 }
 
 func newSeriesQuota(limits Limits, partitions *partition.Set) *seriesQuota {
-	return &seriesQuota{maxTotal: limits.MaxActiveSeries, maxPerGroup: limits.MaxSeriesPerValue, partitions: partitions, claims: map[*claim]struct{}{}}
+	return &seriesQuota{
+		maxTotal: limits.MaxActiveSeries, maxPerGroup: limits.MaxSeriesPerValue, maxProducers: limits.getMaxProducers(),
+		partitions: partitions, claims: map[*claim]struct{}{},
+	}
 }
 
 // countFreeSeries returns how many series the group of usage can add under each limit.
@@ -59,12 +64,30 @@ type admission struct {
 	explanation                     string // of the first refusal
 }
 
-// admitSeries decides on the samples at indexes, whose series are new.
+func (a admission) describeRefusal() shareReply {
+	return shareReply{kind: replyOverLimit, indexes: a.refusedIndexes, explanation: a.explanation}
+}
+
+func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
+	return partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
+}
+
+// admitProducers refuses those of the samples at indexes whose producers are new, if the node has no room for more.
+func (q *seriesQuota) admitProducers(local *partition.Replica, samples *partition.Samples, indexes []int) admission {
+	if samples.Flags&store.BypassLateness != 0 || q.partitions.CountProducers() < q.maxProducers {
+		return admission{}
+	}
+	return admission{
+		refusedIndexes: slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return local.HasProducer(samples.Keys[index]) }),
+		explanation:    fmt.Sprintf("--memory-limit allows %d pairs of job and instance", q.maxProducers),
+	}
+}
+
+// admitSeries decides on the samples at indexes, whose series are new or have ended.
 func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Samples, indexes []int, replicaCount int) admission {
-	label := q.partitions.GetSeriesLimitLabel()
 	groups, isAdmitted := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
 	for position, index := range indexes {
-		groups[position] = partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(samples.Keys[index], label)))
+		groups[position] = q.getGroup(samples.Keys[index])
 	}
 	result := admission{admittedIndexes: make([]int, 0, len(indexes))}
 	var refusal admission
@@ -100,7 +123,7 @@ func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Sa
 		return refusal
 	}
 	if added.counts.Total > 0 {
-		result.claim, q.claims[added] = added, struct{}{}
+		result.claim, added.indexes, q.claims[added] = added, result.admittedIndexes, struct{}{}
 		q.inFlight.Merge(added.counts, 1)
 	}
 	return result

@@ -1,11 +1,18 @@
 package ingest
 
 import (
+	"fmt"
+	"math"
+	"net/http"
 	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
 )
 
 func TestAppendCanBypassSeriesLimits(t *testing.T) {
@@ -17,4 +24,82 @@ func TestAppendCanBypassSeriesLimits(t *testing.T) {
 		require.ErrorContains(t, node.service.Append(t.Context(), samples, AppendOptions{Recorded: true}), "too-many-series")
 		require.NoError(t, node.service.Append(t.Context(), samples, AppendOptions{Recorded: true, BypassSeriesLimits: true}))
 	})
+}
+
+func newJobScrape(job string, count int, offset int64, sample float64) []prompb.TimeSeries {
+	list := newJobSeries(job, 0, count)
+	for index := range list {
+		list[index].Samples[0] = prompb.Sample{Timestamp: testNow + offset, Value: sample}
+	}
+	return list
+}
+
+func TestSeriesThatReturnAfterAStaleMarkerCountTowardTheLimit(t *testing.T) {
+	runOnEachRoute(t, Limits{MaxActiveSeries: 10}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		staleMarker := math.Float64frombits(value.StaleNaN)
+		requireReply(t, node.writeSeries(newJobScrape("ended", 8, 0, 1)...), http.StatusNoContent, 8, 0)
+		requireReply(t, node.writeSeries(newJobScrape("ended", 8, 1, staleMarker)...), http.StatusNoContent, 8, 0)
+		requireReply(t, node.writeSeries(newJobScrape("other", 7, 0, 1)...), http.StatusNoContent, 7, 0)
+		cluster.waitUntilApplied()
+
+		resent := append(newJobScrape("ended", 8, 0, 1), newJobScrape("ended", 8, 1, staleMarker)...)
+		requireReply(t, node.writeSeries(resent...), http.StatusNoContent, 16, 0)
+		requireReply(t, node.writeSeries(append(resent, newJobScrape("ended", 8, 2, 1)...)...), http.StatusBadRequest, 19, 0, "too-many-series: 5 refused")
+	})
+}
+
+// waitUntilApplied returns once every replica has applied the acknowledged writes.
+func (c *testCluster) waitUntilApplied() {
+	c.closeEpoch(c.epoch.Watermark)
+	for _, node := range c.nodes {
+		for _, local := range node.partitions.List() {
+			require.NoError(c.t, local.WaitBarrier(c.t.Context(), c.epoch.Number))
+		}
+	}
+}
+
+func TestSeriesOfASlowSenderAreNotRefusedAtTheLimit(t *testing.T) {
+	runOnEachRoute(t, Limits{MaxActiveSeries: 10}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		requireReply(t, node.writeSeries(newJobScrape("slow", 8, 0, 1)...), http.StatusNoContent, 8, 0)
+		for minute := range int64(5) {
+			cluster.closeEpoch(testNow + minute*60_000)
+		}
+		cluster.waitUntilApplied()
+		requireReply(t, node.writeSeries(newJobScrape("other", 10, 300_000, 1)...), http.StatusNoContent, 10, 0)
+		requireReply(t, node.writeSeries(newJobScrape("slow", 8, 300_000, 1)...), http.StatusNoContent, 8, 0)
+	})
+}
+
+func TestSeriesLimitHoldsOnFollowers(t *testing.T) {
+	const limit = 200
+	cluster := startCluster(t, clusterOptions{nodeCount: 6, partitionCount: 12, limits: Limits{MaxActiveSeries: limit, Timeout: waitTimeout}})
+	for host := range 20 {
+		var list []prompb.TimeSeries
+		for id := range 70 {
+			list = append(list, newSeries(0, 1, "__name__", "m", "id", fmt.Sprint(id), "job", fmt.Sprint(host), "instance", fmt.Sprint(host)))
+		}
+		require.Contains(t, []int{http.StatusNoContent, http.StatusBadRequest}, cluster.nodes[0].writeSeries(list...).Code)
+		cluster.waitUntilApplied()
+	}
+	maxCount := 0
+	for _, node := range cluster.nodes {
+		maxCount = max(maxCount, node.partitions.SumStats().ActiveSeries)
+	}
+	require.Equal(t, limit, maxCount)
+}
+
+func TestNewProducersAreRefusedWhenTheirMemoryIsUsed(t *testing.T) {
+	const maxProducers = 50
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{NodeMemoryBytes: maxProducers * seriesPerProducer * seriesBytes}})
+	node := cluster.nodes[0]
+	scrape, _ := newFleetScrape(maxProducers+10, 0, 1)
+	requireReply(t, node.writeSeries(append(newJobSeries("j", 0, 1), scrape[1:maxProducers]...)...), http.StatusNoContent, maxProducers, 0)
+	// The first two are new series of tracked producers.
+	added := append(append(newJobSeries("j", 1, 1), newSeries(0, 1, "__name__", "n", "instance", "1")), scrape[maxProducers:]...)
+	requireReply(t, node.writeSeries(added...), http.StatusBadRequest, 2, 0, "too-many-series: 10 refused", "--memory-limit allows 50 pairs of job and instance")
+
+	for elapsed := int64(0); elapsed <= 2*topology.MaxLateness; elapsed += topology.PaneWidth {
+		cluster.closeEpoch(testNow + elapsed)
+	}
+	require.Zero(t, node.partitions.CountProducers())
 }

@@ -111,13 +111,14 @@ func (w *activeWord) getActiveBits() (active uint64) {
 	return active
 }
 
-// activeSeries is the set of active series of one replica. Only apply uses it. It decides
+// activeSeries is the set of active series of one replica. Only apply changes it. It decides
 // the outcome of no command.
 type activeSeries struct {
 	set   *Set
 	store *store.Store
 
 	pages      []*activePage // by SeriesID / activePageLength; nil if empty
+	pagesMutex sync.RWMutex  // held to write pages, or to read them outside apply
 	generation int64
 	// counts is the replica's part of Set.activeCounts, and changes is not yet added to either.
 	counts, changes SeriesCounts
@@ -169,6 +170,8 @@ func (a *activeSeries) publishChanges() {
 }
 
 func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool) {
+	a.pagesMutex.Lock()
+	defer a.pagesMutex.Unlock()
 	var firstID store.SeriesID
 	var mask uint64
 	for index, id := range write.references {
@@ -219,6 +222,8 @@ func (a *activeSeries) advanceClock(clock int64) {
 	if clock/generationWidth == a.generation {
 		return
 	}
+	a.pagesMutex.Lock()
+	defer a.pagesMutex.Unlock()
 	a.generation = clock / generationWidth
 	areAllKnown := true
 	for pageIndex, page := range a.pages {
@@ -279,6 +284,8 @@ func (a *activeSeries) attach(set *Set, series *store.Store) {
 
 func (a *activeSeries) removeAll() {
 	a.set.activeCounts.merge(a.counts, a.baselines, -1)
+	a.pagesMutex.Lock()
+	defer a.pagesMutex.Unlock()
 	a.countsMutex.Lock()
 	defer a.countsMutex.Unlock()
 	a.pages, a.counts, a.baselines = nil, SeriesCounts{}, SeriesCounts{}

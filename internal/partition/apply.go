@@ -243,6 +243,7 @@ func (r *Replica) observeProgress(scratch *applyScratch, hasStaleMarkers bool) {
 		})
 	}
 	r.producers.Observe(watermark.MonotonicNow(), scratch.progress)
+	r.publishProducerCount(r.producers.CountProducers())
 	currentWatermark := r.LastBarrier().Watermark
 	for _, run := range scratch.progress {
 		if run.Timestamp <= currentWatermark && !run.IsRefused {

@@ -37,6 +37,8 @@ type Replica struct {
 	active    activeSeries
 	alerts    AlertTable
 	lateness  atomic.Int64
+	// producerCount is the replica's part of Set.producerCount.
+	producerCount int
 
 	appliedSamples atomic.Uint64
 	lateSamples    atomic.Uint64
@@ -86,6 +88,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	}
 	r.setLateness(lateness)
 	r.active.attach(set, r.store)
+	r.publishProducerCount(r.producers.CountProducers())
 	r.state.Store(&readState{lastBarrier: r.store.LastBarrier(), replaced: make(chan struct{})})
 	return r, nil
 }
@@ -132,6 +135,7 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 func (r *Replica) Close() error {
 	r.set.removeReplica(r)
 	r.active.removeAll()
+	r.publishProducerCount(0)
 	r.publishState(r.LastBarrier(), r.newClosedError())
 	return r.store.Close()
 }

@@ -52,9 +52,10 @@ type Config struct {
 
 // Set holds the open replicas of one node. It is safe for concurrent use.
 type Set struct {
-	config       Config
-	onCorruption atomic.Pointer[func(replica.GroupID, error)]
-	activeCounts nodeSeriesCounts
+	config        Config
+	onCorruption  atomic.Pointer[func(replica.GroupID, error)]
+	activeCounts  nodeSeriesCounts
+	producerCount atomic.Int64
 
 	mutex    sync.RWMutex
 	replicas map[topology.PartitionID]*Replica

@@ -23,6 +23,9 @@ import (
 // mergeBatchLength is the number of series between two checks for cancellation.
 const mergeBatchLength = 1024
 
+// maxPendingMergeBytes of encoded values are written to the file, even within such a batch.
+const maxPendingMergeBytes = 1 << 20
+
 // blockBuilder streams the values of a block to its file and collects the other sections.
 type blockBuilder struct {
 	blockHeader
@@ -37,6 +40,7 @@ type blockBuilder struct {
 	inputMaxTime int64
 
 	writer  *mapped.Writer
+	sources sources
 	inputs  scanner
 	encoder codec.Encoder
 	// flushedSize is the number of value bytes already passed to writer.
@@ -133,6 +137,7 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	}
 	builder.filter = make([]uint64, min(8+sampleCount/1024, 1<<17))
 	builder.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)
+	builder.sources, builder.inputs.skipsLongHistogramRows = inputs, true
 	if err := builder.addSeries(s.lifetime, inputs.index, ids, len(inputs.heads) > 0); err != nil || builder.rowCount == 0 {
 		return err
 	}
@@ -158,10 +163,7 @@ func (b *blockBuilder) addSeries(ctx context.Context, source *view, ids runs.Lis
 			return err
 		}
 		if !isHeadOrder {
-			for index := 1; index < len(b.pendingRuns); index++ {
-				b.writeRun(uint32(index))
-			}
-			b.clearPendingRuns()
+			b.flushPendingRuns()
 		}
 	}
 	b.writeRunsByMetric()
@@ -169,6 +171,15 @@ func (b *blockBuilder) addSeries(ctx context.Context, source *view, ids runs.Lis
 		return fmt.Errorf("a block section of %d bytes exceeds the format's limit", size)
 	}
 	return nil
+}
+
+// flushPendingRuns writes the pending runs of a merge of blocks, which are in the order of the file.
+func (b *blockBuilder) flushPendingRuns() {
+	b.finishRun()
+	for index := 1; index < len(b.pendingRuns); index++ {
+		b.writeRun(uint32(index))
+	}
+	b.clearPendingRuns()
 }
 
 // clearPendingRuns leaves one empty run, at which the first real one starts.
@@ -228,6 +239,18 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 		lateList = b.internLateList(batch.late)
 	}
 	b.sampleCount += int64(len(keys) * len(batch.Timestamps))
+	if uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
+		for _, key := range keys {
+			b.ended = appendTimedID(b.ended, key.getValue(), timeRange{lastTime, lastTime})
+		}
+	}
+	if b.inputs.hasSkippedValues {
+		b.streamHistogramRow(keys[0], batch.Timestamps, lateList)
+		return
+	}
+	if len(b.sources.heads) == 0 && len(b.pendingValues) >= maxPendingMergeBytes {
+		b.flushPendingRuns()
+	}
 	for position, key := range keys {
 		id, run := key.getValue(), &b.pendingRuns[len(b.pendingRuns)-1]
 		if len(b.rowOffsets) == 0 || id != run.id+run.rowCount || key.getKey() != run.metric || b.lastTimeline != run.timeline || lateList != run.lateList || batch.histograms != nil {
@@ -244,9 +267,6 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 		if run.rowCount == maxRunLength || len(b.pendingValues)-valuesStart >= 1<<rowOffsetWidth || batch.histograms != nil {
 			b.finishRun()
 		}
-		if uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
-			b.ended = appendTimedID(b.ended, id, timeRange{lastTime, lastTime})
-		}
 	}
 }
 
@@ -254,10 +274,7 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 func (b *blockBuilder) encodeValues(row uint32, values []float64, histograms [][]byte) {
 	if histograms != nil {
 		b.hasHistograms = true
-		for start := 0; start < len(values); start += codec.MaxFrameLength {
-			end := min(start+codec.MaxFrameLength, len(values))
-			b.pendingValues = codec.AppendOpaque(b.pendingValues, encodeHistogramFrame(values[start:end], histograms[start:end]))
-		}
+		b.pendingValues = encodeHistogramFrames(b.pendingValues, values, histograms)
 		return
 	}
 	b.pendingValues = b.encoder.AppendFloats(sliceutil.Reserve(b.pendingValues, codec.MaxFrameSize), values)
@@ -311,16 +328,22 @@ func (b *blockBuilder) writeRunsByMetric() {
 func (b *blockBuilder) writeRun(index uint32) {
 	previous, pending := &b.pendingRuns[index-1], &b.pendingRuns[index]
 	values := b.pendingValues[previous.valuesEnd:pending.valuesEnd]
-	b.table.addRun(pending.metric, &rowRun{pending.id, b.rowCount, pending.rowCount, pending.timeline, uint32(b.flushedSize), uint32(b.flushedSize + len(values))})
-	if pending.lateList != noLateList {
-		b.lateRows = appendLateRows(b.lateRows, lateRows{b.rowCount, b.rowCount + pending.rowCount, pending.lateList})
-	}
 	for _, summary := range b.pendingHeaders[previous.headersEnd:pending.headersEnd] {
 		summary.row += b.rowCount
 		b.headers = append(b.headers, summary)
 	}
 	b.writer.Append(values)
-	b.rowCount, b.flushedSize = b.rowCount+pending.rowCount, b.flushedSize+len(values)
+	b.flushedSize += len(values)
+	b.addRun(pending, b.flushedSize-len(values))
+}
+
+// addRun lists a run whose values are the last in the file, from valuesStart on.
+func (b *blockBuilder) addRun(run *pendingRun, valuesStart int) {
+	b.table.addRun(run.metric, &rowRun{run.id, b.rowCount, run.rowCount, run.timeline, uint32(valuesStart), uint32(b.flushedSize)})
+	if run.lateList != noLateList {
+		b.lateRows = appendLateRows(b.lateRows, lateRows{b.rowCount, b.rowCount + run.rowCount, run.lateList})
+	}
+	b.rowCount += run.rowCount
 }
 
 func (b *blockBuilder) internTimeline(timestamps []int64) uint32 {

@@ -7,9 +7,9 @@ import (
 
 // Memory counts what the stores of one node take from its budget, and staggers their seals.
 type Memory struct {
-	budget                    *budget.Budget
-	heads, memtables, writers *budget.Account
-	seals                     sealSchedule
+	budget                           *budget.Budget
+	heads, memtables, writers, reads *budget.Account
+	seals                            sealSchedule
 }
 
 // NewMemory registers the accounts of a node's stores. limit may be nil.
@@ -17,6 +17,7 @@ func NewMemory(limit *budget.Budget) *Memory {
 	return &Memory{
 		budget: limit, heads: limit.NewAccount("store-heads", budget.ClassWrite),
 		memtables: limit.NewAccount("store-memtables", budget.ClassWrite), writers: limit.NewAccount("store-compaction", budget.ClassWrite),
+		reads: limit.NewAccount("store-histograms", budget.ClassRead),
 	}
 }
 

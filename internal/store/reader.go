@@ -160,6 +160,15 @@ type readerScan struct {
 
 var scanPool = sync.Pool{New: func() any { return new(readerScan) }}
 
+// release returns s to its pool, without the histograms of its last series.
+func (s *readerScan) release() {
+	s.histograms, s.batch.histograms, s.batch.Histograms = nil, nil, nil
+	s.deletions.visible.histograms, s.deletions.visible.Histograms = nil, nil
+	s.lateFilter.visible.histograms, s.lateFilter.visible.Histograms = nil, nil
+	s.histogramMemory.release()
+	scanPool.Put(s)
+}
+
 // Scan calls visit, in order, for each ids[index] that has samples in the range.
 // Any IDs are allowed; those of one metric, in the order of GroupByProducer, are
 // fastest. After an error, the caller must discard what was visited.
@@ -180,7 +189,8 @@ func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(
 func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) (err error) {
 	defer r.guardFaults().finish(&err)
 	state := scanPool.Get().(*readerScan)
-	defer scanPool.Put(state)
+	state.histogramMemory.memory = r.store.options.Memory
+	defer state.release()
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	state.reset(inputs, minTime, maxTime, r.epoch.Number)
 	state.skipValues, state.lateFilter.sourceToken = skipValues, 0
@@ -208,6 +218,10 @@ func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime in
 
 // decodeHistograms returns nil if every element of encoded is nil.
 func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.FloatHistogram) {
+	s.setError(s.histogramMemory.addBytes(sumLengths(encoded) + decodedHistogramOverhead*len(encoded)))
+	if s.err != nil {
+		return nil
+	}
 	s.histograms = sliceutil.Resize(s.histograms, len(encoded))
 	clear(s.histograms)
 	for index, data := range encoded {

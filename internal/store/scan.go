@@ -40,10 +40,14 @@ type scanner struct {
 	minTag           uint64
 	// skipValues leaves Values and histograms undefined.
 	skipValues bool
-	blocks     []blockCursor
-	heads      []headCursor
-	deletions  deletionFilter
-	err        error
+	// skipsLongHistogramRows leaves them undefined for a series with histograms in a block and over
+	// maxMergedHistograms samples. hasSkippedValues is set for such a batch.
+	skipsLongHistogramRows, hasSkippedValues bool
+	histogramMemory                          histogramMemory
+	blocks                                   []blockCursor
+	heads                                    []headCursor
+	deletions                                deletionFilter
+	err                                      error
 
 	batch scannedSeries
 	// windows holds the non-empty windows of the current batch, in source order.
@@ -237,9 +241,11 @@ func (s *scanner) readValues(offset int) {
 	batch := &s.batch
 	s.values = sliceutil.Resize(s.values, batch.SeriesCount*len(batch.Timestamps))
 	batch.Values = s.values
-	if s.skipValues {
+	s.hasSkippedValues = s.skipsLongHistogramRows && len(batch.Timestamps) > maxMergedHistograms && s.hasHistogramRow()
+	if s.skipValues || s.hasSkippedValues {
 		return
 	}
+	s.histogramMemory.seriesBytes = 0
 	column := 0
 	for index := range s.blocks {
 		column += s.blocks[index].readValues(s, offset, column)
@@ -254,6 +260,16 @@ func (s *scanner) readValues(offset int) {
 			batch.histograms = permute(nil, batch.histograms, order)
 		}
 	}
+}
+
+// hasHistogramRow reports whether a block has histograms of the selected batch.
+func (s *scanner) hasHistogramRow() bool {
+	for index := range s.blocks {
+		if c := &s.blocks[index]; c.window != nil && c.block.hasHistograms && c.hasHistogramRow(&c.extents[c.current].run) {
+			return true
+		}
+	}
+	return false
 }
 
 // addWindow adds window to the batch and returns it, or returns nil if it is empty.

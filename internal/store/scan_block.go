@@ -207,7 +207,7 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 	var err error
 	mayHaveNaN := true
 	if b.hasHistograms && c.hasHistogramRow(first) {
-		err = c.decodeHistogramFrames(c.getFrames(first), s.values[column:][:length], s.getHistograms()[column:])
+		err = c.decodeHistogramFrames(s, c.getFrames(first), s.values[column:][:length], s.getHistograms()[column:])
 	} else {
 		positions := s.positions[:s.batch.SeriesCount]
 		c.readPositions(positions, uint32(offset))
@@ -269,10 +269,11 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 	window.timestamps, window.skipCount = window.buffer[start:end], window.totalCount-record.count+start
 }
 
-// decodeHistogramFrames fills values and histograms with the current window of a row.
-func (c *blockCursor) decodeHistogramFrames(frames []byte, values []float64, histograms [][]byte) (err error) {
+// decodeHistogramFrames fills values and histograms with the current window of a row. It stops
+// at an error of s, such as a lack of memory.
+func (c *blockCursor) decodeHistogramFrames(s *scanner, frames []byte, values []float64, histograms [][]byte) (err error) {
 	var frame codec.Frame
-	for start := 0; len(values) > 0 && err == nil; start += frame.Count {
+	for start := 0; len(values) > 0 && err == nil && s.err == nil; start += frame.Count {
 		frames, err = frame.Parse(c.block.frameVersion, frames, c.window.totalCount-start)
 		if err != nil || !frame.IsOpaque {
 			return codec.ErrMalformed
@@ -280,6 +281,7 @@ func (c *blockCursor) decodeHistogramFrames(frames []byte, values []float64, his
 		skipCount := max(c.window.skipCount-start, 0)
 		if count := min(frame.Count-skipCount, len(values)); count > 0 {
 			err = decodeHistogramFrame(frame.Payload, skipCount, values[:count], histograms)
+			s.setError(s.histogramMemory.addBytes(sumLengths(histograms[:count])))
 			values, histograms = values[count:], histograms[count:]
 		}
 	}

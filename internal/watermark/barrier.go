@@ -157,4 +157,5 @@ func (t *Tracker) expireProducers(request Request) {
 		}
 		t.removeProducer(index)
 	}
+	t.releaseUnusedMemory()
 }

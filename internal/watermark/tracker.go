@@ -115,6 +115,33 @@ func (t *Tracker) removeProducer(index int) {
 	t.producers = slices.Delete(t.producers, lastIndex, lastIndex+1)
 }
 
+// releaseUnusedMemory follows the removal of producers. Neither a slice nor a map shrinks by itself.
+func (t *Tracker) releaseUnusedMemory() {
+	if cap(t.producers) <= 2*len(t.producers)+64 {
+		return
+	}
+	remaining := t.producers
+	t.producers, t.indexes = make([]producer, 0, len(remaining)), nil
+	for index := range remaining {
+		t.addProducer(remaining[index])
+	}
+}
+
+// CountProducers returns the number of tracked producers, each of which takes about 400 bytes.
+func (t *Tracker) CountProducers() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.producers)
+}
+
+// HasProducer reports whether a producer is tracked.
+func (t *Tracker) HasProducer(id uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, found := t.indexes[id]
+	return found
+}
+
 // Progress reports on all producers at monotonic time now.
 func (t *Tracker) Progress(request Request, now int64) Progress {
 	t.mutex.Lock()

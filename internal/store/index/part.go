@@ -11,6 +11,7 @@ package index
 import (
 	"math"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
@@ -91,6 +92,17 @@ func (r *PairRows) finishRow() { r.Ends = append(r.Ends, int32(len(r.Pairs))) }
 
 // HashMetricName returns the hash that groups the rows of a block. A collision is harmless.
 func HashMetricName(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
+// HashProducer returns the producer of the series with a canonical key.
+func HashProducer(key []byte) uint64 {
+	hashValue := func(name string) uint64 {
+		if value := serieskey.FindValue(key, name); len(value) > 0 {
+			return xxh3.Hash(value)
+		}
+		return 0
+	}
+	return combineProducer(hashValue(model.JobLabel), hashValue(model.InstanceLabel))
+}
 
 // combineProducer takes the hashes of two label values, or 0 for a missing label.
 func combineProducer(jobHash, instanceHash uint64) uint64 {
