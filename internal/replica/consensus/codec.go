@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,7 @@ import (
 //
 //	position    term | index
 //	membership  version | position | count | voter... | count | learner...
+//	            in a joint configuration the learners end with: 0 | leaving | joining
 //	checkpoint  replica | position | membership | known membership
 //	message     kind | from | to | raft or report
 //	raft        type | term | log term | index | commit | reject | reject hint |
@@ -30,7 +32,11 @@ func decodePosition(d *wire.Decoder) Position { return Position{Term: d.Uvarint(
 func encodeMembership(e *wire.Encoder, membership Membership) {
 	e.Uvarint(membership.Version)
 	encodePosition(e, membership.Position)
-	for _, replicas := range [][]ReplicaID{membership.Voters, membership.Learners} {
+	learners := membership.Learners
+	if membership.isJoint() {
+		learners = append(slices.Clone(learners), 0, membership.Swap.Leaving, membership.Swap.Joining)
+	}
+	for _, replicas := range [][]ReplicaID{membership.Voters, learners} {
 		e.Count(len(replicas))
 		for _, id := range replicas {
 			e.Uvarint(uint64(id))
@@ -45,7 +51,12 @@ func decodeMembership(d *wire.Decoder) Membership {
 		}
 		return replicas
 	}
-	return Membership{Version: d.Uvarint(), Position: decodePosition(d), Voters: decodeReplicas(), Learners: decodeReplicas()}
+	m := Membership{Version: d.Uvarint(), Position: decodePosition(d), Voters: decodeReplicas(), Learners: decodeReplicas()}
+	if count := len(m.Learners) - 3; count >= 0 && m.Learners[count] == 0 && m.Learners[count+1] != 0 {
+		m.Swap = Swap{Leaving: m.Learners[count+1], Joining: m.Learners[count+2]}
+		m.Learners = append([]ReplicaID(nil), m.Learners[:count]...)
+	}
+	return m
 }
 
 // Encode appends the checkpoint.

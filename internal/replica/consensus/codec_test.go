@@ -18,10 +18,15 @@ func encodeMessage(message Message) []byte {
 }
 
 func drawMembership(t *rapid.T) Membership {
+	replica := rapid.Make[ReplicaID]().Filter(func(id ReplicaID) bool { return id != 0 })
 	drawReplicas := func(label string) []ReplicaID {
-		return append([]ReplicaID(nil), rapid.SliceOf(rapid.Make[ReplicaID]()).Draw(t, label)...)
+		return append([]ReplicaID(nil), rapid.SliceOf(replica).Draw(t, label)...)
 	}
-	return Membership{rapid.Uint64().Draw(t, "version"), rapid.Make[Position]().Draw(t, "position"), drawReplicas("voters"), drawReplicas("learners")}
+	var swap Swap
+	if rapid.Bool().Draw(t, "is joint") {
+		swap = Swap{replica.Draw(t, "leaving"), replica.Draw(t, "joining")}
+	}
+	return Membership{rapid.Uint64().Draw(t, "version"), rapid.Make[Position]().Draw(t, "position"), drawReplicas("voters"), drawReplicas("learners"), swap}
 }
 
 func TestControlMessageRoundTrip(t *testing.T) {

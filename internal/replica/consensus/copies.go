@@ -33,10 +33,8 @@ func (g *Group) wouldLowerCopies(membership Membership, id ReplicaID) bool {
 
 // hasQuorumWithout reports whether membership can commit entries without lostNodes.
 func (g *Group) hasQuorumWithout(membership Membership, lostNodes []topology.NodeID) bool {
-	countSurvivors := func(replicas []ReplicaID) int {
-		return len(slices.DeleteFunc(slices.Clone(replicas), func(id ReplicaID) bool { return slices.Contains(lostNodes, id.Node()) }))
-	}
-	return countSurvivors(membership.Voters) >= membership.quorumSize() && countSurvivors(membership.Members()) >= g.countRequiredCopies(membership)
+	survivors := slices.DeleteFunc(membership.Members(), func(id ReplicaID) bool { return slices.Contains(lostNodes, id.Node()) })
+	return membership.hasQuorum(func(id ReplicaID) bool { return slices.Contains(survivors, id) }) && len(survivors) >= g.countRequiredCopies(membership)
 }
 
 // findReplicatedIndex returns the newest index that is committed or has the required copies.

@@ -75,7 +75,8 @@ type Group struct {
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
 	// sources lists the members that stay until all of desired are voters.
-	sources []topology.NodeID
+	sources         []topology.NodeID
+	areSwapsEnabled bool
 	// hasForked is Status.HasForked.
 	hasForked bool
 	// followers is empty unless this replica leads.
@@ -136,8 +137,10 @@ func (g *Group) startRaft() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{g.config.Logger},
+		// canChangeMembership orders the changes. Raft cannot tell from newConfChange that one ends a joint configuration.
+		DisableConfChangeValidation: true,
+		StepDownOnRemoval:           true,
+		Logger:                      raftLogger{g.config.Logger},
 	})
 	if err != nil {
 		panic(fmt.Sprintf("start Raft replica %x: %v", g.id(), err))

@@ -286,14 +286,7 @@ func (s *State) compact(index uint64) {
 
 // InitialState implements raft.Storage.
 func (s *State) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	configuration := &pb.ConfState{}
-	for _, id := range s.checkpoint.Membership.Voters {
-		configuration.Voters = append(configuration.Voters, uint64(id))
-	}
-	for _, id := range s.checkpoint.Membership.Learners {
-		configuration.Learners = append(configuration.Learners, uint64(id))
-	}
-	return &pb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, pb.EnsureConfState(configuration), nil
+	return &pb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, newConfState(s.checkpoint.Membership), nil
 }
 
 // Entries implements raft.Storage.

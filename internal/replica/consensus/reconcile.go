@@ -23,7 +23,7 @@ func (g *Group) SetDesired(nodes []topology.NodeID, sources ...topology.NodeID) 
 	}
 	g.desired, g.sources = slices.Compact(slices.Sorted(slices.Values(nodes))), sources
 	membership := g.membership()
-	if g.canChangeMembership() && len(membership.Learners) == 0 && slices.Equal(ListNodes(membership.Voters), g.desired) {
+	if g.canChangeMembership() && !membership.isJoint() && len(membership.Learners) == 0 && slices.Equal(ListNodes(membership.Voters), g.desired) {
 		g.desired = nil
 		return true, nil
 	}
@@ -56,6 +56,10 @@ func (g *Group) reconcile() {
 		return
 	}
 	membership := g.membership()
+	if membership.isJoint() {
+		g.finishSwap(membership)
+		return
+	}
 	if id := g.findDemotableVoter(membership); id != 0 {
 		g.proposeMembership(membership.withLearner(id))
 		return
@@ -66,9 +70,7 @@ func (g *Group) reconcile() {
 	if id := g.findRemovableMember(membership); id != 0 {
 		g.proposeMembership(membership.removeMember(id))
 	} else if id := g.findPromotableLearner(); id != 0 {
-		next := membership.removeMember(id)
-		next.Voters = append(next.Voters, id)
-		g.proposeMembership(next)
+		g.proposeMembership(g.withVoter(membership, id))
 	} else if g.hasAllDesiredVoters(membership) && !g.isDesired(g.config.Node) {
 		g.TransferLeadership(g.isDesired)
 	} else {
@@ -116,8 +118,7 @@ func (g *Group) listCurrentMembers() (replicas []ReplicaID) {
 
 func (g *Group) hasCurrentQuorum(membership Membership) bool {
 	members := g.listCurrentMembers()
-	voters := slices.DeleteFunc(slices.Clone(members), func(id ReplicaID) bool { return !membership.isVoter(id) })
-	return len(voters) >= membership.quorumSize() && len(members) >= g.countRequiredCopies(g.membership())
+	return membership.hasQuorum(func(id ReplicaID) bool { return slices.Contains(members, id) }) && len(members) >= g.countRequiredCopies(g.membership())
 }
 
 // isPrematureAck reports whether a voter acknowledges its own removal or demotion,
@@ -130,13 +131,11 @@ func (g *Group) isPrematureAck(m *pb.Message) bool {
 	if !g.isLeader() || index <= g.applied || m.GetIndex() < index || m.GetReject() || m.GetTerm() != g.state.term || keepsRole {
 		return false
 	}
-	voterCount := 0
+	hasEntry := map[ReplicaID]bool{}
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if pending.isVoter(ReplicaID(id)) && progress.Match >= m.GetIndex() {
-			voterCount++
-		}
+		hasEntry[ReplicaID(id)] = progress.Match >= m.GetIndex()
 	})
-	return voterCount < pending.quorumSize()
+	return !pending.hasQuorum(func(id ReplicaID) bool { return hasEntry[id] })
 }
 
 // hasUnconfirmedLeavingVoter reports whether an undesired voter has not answered
@@ -167,7 +166,7 @@ func (g *Group) findPromotableLearner() ReplicaID {
 
 func (g *Group) handleAccept(message *Message) {
 	membership, node := g.membership(), message.From.Node()
-	if g.isDesired(node) && g.canChangeMembership() && message.Report.Known.Version == membership.Version && membership.FindMember(node) == 0 {
+	if g.isDesired(node) && g.canChangeMembership() && !membership.isJoint() && message.Report.Known.Version == membership.Version && membership.FindMember(node) == 0 {
 		g.proposeMembership(membership.withLearner(message.From))
 	}
 }
@@ -186,8 +185,11 @@ func (g *Group) applyMembership(previous, next Membership) {
 	apply := func(changeType pb.ConfChangeType, id ReplicaID) {
 		g.node.ApplyConfChange(&pb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
 	}
+	if previous.isJoint() || next.isJoint() {
+		g.applySwap(next.Swap)
+	}
 	for _, id := range next.Voters {
-		if !previous.isVoter(id) {
+		if (!previous.isVoter(id) || id == previous.Swap.Leaving) && !next.isJoint() {
 			apply(pb.ConfChangeAddNode, id)
 		}
 	}

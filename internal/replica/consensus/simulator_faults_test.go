@@ -75,6 +75,9 @@ func (s *simulator) checkApply(n *simulatedNode, machine simulatedMachine, entry
 			if slices.ContainsFunc(s.membership.Learners, previous.isVoter) {
 				s.counts["demotions"]++
 			}
+			if s.membership.isJoint() {
+				s.counts["swaps"]++
+			}
 			s.counts["membership changes"]++
 			s.tracef("node %d applies %+v", n.id, s.membership)
 		}

@@ -51,6 +51,8 @@ type Membership struct {
 	Position Position
 	// Voters[0] is the preferred leader after a start.
 	Voters, Learners []ReplicaID
+	// Swap is zero unless the configuration is joint. Both of its replicas are among Voters.
+	Swap Swap
 }
 
 // Members returns the voters followed by the learners.
@@ -72,9 +74,10 @@ func (m Membership) hasMember(id ReplicaID) bool {
 	return m.isVoter(id) || slices.Contains(m.Learners, id)
 }
 
-func (m Membership) quorumSize() int { return len(m.Voters)/2 + 1 }
+// quorumSize returns the size of the smallest quorum.
+func (m Membership) quorumSize() int { return len(m.listVotersWithout(m.Swap.Leaving))/2 + 1 }
 
-// removeMember returns the next version of m, without id.
+// removeMember returns the next version of m, without id. It is not joint.
 func (m Membership) removeMember(id ReplicaID) Membership {
 	isRemoved := func(member ReplicaID) bool { return member == id }
 	return Membership{
