@@ -3,11 +3,13 @@ package rules
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -30,11 +32,15 @@ type pointRequest struct {
 	after, through int64
 	// failedSteps holds the times at which the rule has failed, though its restriction may not.
 	failedSteps []int64
+	// maxBytes, unless it is 0, fails the request with errBatchTooLarge once bytes, the size of its points, exceeds it.
+	maxBytes, bytes int64
 
 	rulePoints
 	// err is set if the points could not be determined.
 	err error
 }
+
+var errBatchTooLarge = budget.ErrExhausted.Errorf("the points of a recording rule exceed the memory of one batch")
 
 // listEvaluatedSteps returns the rule's steps in (after, through].
 func (r *rule) listEvaluatedSteps(after, through int64) matrix.Steps {
@@ -43,7 +49,8 @@ func (r *rule) listEvaluatedSteps(after, through int64) matrix.Steps {
 
 // computePoints answers the requests at one epoch. The result is a function of
 // the epoch's samples, and the same however a time range is split into requests.
-func (s *Service) computePoints(ctx context.Context, published topology.Published, requests []*pointRequest) {
+// memory grows with the points as they are computed.
+func (s *Service) computePoints(ctx context.Context, published topology.Published, requests []*pointRequest, memory *budget.Reservation) {
 	current := getScope(ctx)
 	ctx = withScope(ctx, scope{isStrict: current.isStrict, depth: current.depth + 1})
 	var batched []*pointRequest
@@ -51,12 +58,14 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 	for _, request := range requests {
 		if request.rule.isSequential {
 			request.rulePoints, request.err = s.newSequence(published, request.through).getPoints(ctx, request.rule, request.after, request.through)
+			request.err = cmp.Or(request.err, memory.Grow(estimateBytes(request.series)))
 			continue
 		}
 		// The step before the first decides its stale markers.
 		steps := request.rule.listEvaluatedSteps(request.after-request.rule.interval, request.through)
 		added := request.rule.newTask(request.text, steps)
 		added.isOneOff = request.through <= published.GetSettledTime()
+		added.compact = func(evaluated *part) error { return request.compactPart(evaluated, memory) }
 		batched, tasks = append(batched, request), append(tasks, &added)
 	}
 	runTasks(ctx, s.engine, published, tasks...)
@@ -74,37 +83,99 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 	}
 }
 
+// partPoints is the output of a rule in one part of a task, as if the rule had no earlier step.
+type partPoints struct {
+	rulePoints
+	// successfulTimes has the time of each step that has not failed, and lastRows the series with a point at the last of them.
+	successfulTimes []int64
+	lastRows        []labels.Labels
+}
+
+// compactPart replaces the matrix of a part by its samples, and reserves them. With short-lived
+// rows they are far smaller than the matrix, and that than a matrix of all steps.
+func (r *pointRequest) compactPart(evaluated *part, memory *budget.Reservation) error {
+	evaluated.points, evaluated.Matrix = r.convertPart(evaluated.Matrix), matrix.New(evaluated.steps, nil)
+	bytes := estimateBytes(evaluated.points.series)
+	if r.bytes += bytes; r.maxBytes > 0 && r.bytes > r.maxBytes {
+		return errBatchTooLarge
+	}
+	return memory.Grow(bytes)
+}
+
+func (r *pointRequest) convertPart(result *matrix.Matrix) *partPoints {
+	failures := map[int64]error{}
+	for _, time := range r.failedSteps {
+		if time >= result.Steps.Start && time <= result.Steps.End() {
+			failures[time] = errRuleResult
+		}
+	}
+	recorded := relabelRows(r.rule, result, failures)
+	checkLimit(r.rule.Limit, recorded, failures)
+	return convertRows(recorded, r.after, failures)
+}
+
 // convertTask returns the requested samples, given the results of the rule's steps.
 func (r *pointRequest) convertTask(evaluated *task) (points rulePoints, err error) {
-	definition, steps := r.rule, evaluated.steps
+	steps := evaluated.steps
 	if steps.Count == 0 {
 		return points, nil
 	}
-	points.failures = map[int64]error{}
-	for _, time := range r.failedSteps {
-		if time >= steps.Start && time <= steps.End() {
-			points.failures[time] = errRuleResult
-		}
-	}
-	var results []*matrix.Matrix
+	var parts []*partPoints
 	for _, evaluatedPart := range evaluated.parts {
 		switch {
-		case evaluatedPart.Err == nil:
-			results = append(results, evaluatedPart.Matrix)
 		case isRuleFailure(evaluatedPart.Err):
-			results, points.failures[evaluatedPart.steps.Start] = append(results, matrix.New(evaluatedPart.steps, nil)), evaluatedPart.Err
-		default:
+			parts = append(parts, &partPoints{rulePoints: rulePoints{failures: map[int64]error{evaluatedPart.steps.Start: evaluatedPart.Err}}})
+		case evaluatedPart.Err != nil:
 			return points, evaluatedPart.Err
+		case evaluatedPart.points == nil:
+			parts = append(parts, r.convertPart(evaluatedPart.Matrix))
+		default:
+			parts = append(parts, evaluatedPart.points)
 		}
 	}
-	if definition.Until != 0 && steps.Time(steps.Count) <= r.through { // An ended rule has one more step, with no points.
-		steps.Count++
-		results = append(results, matrix.New(steps.Slice(steps.Count-1, steps.Count), nil))
+	if next := steps.Time(steps.Count); r.rule.Until != 0 && next <= r.through { // An ended rule has one more step, with no points.
+		parts = append(parts, &partPoints{successfulTimes: []int64{next}})
 	}
-	recorded := relabelRows(definition, matrix.Concatenate(steps, results), points.failures)
-	checkLimit(definition.Limit, recorded, points.failures)
-	points.series = convertRows(recorded, r.after, points.failures)
-	return points, nil
+	return joinParts(parts, r.after), nil
+}
+
+// joinParts adds the stale markers, after a time, of the series that end between two parts.
+func joinParts(parts []*partPoints, after int64) rulePoints {
+	if len(parts) == 1 {
+		return parts[0].rulePoints
+	}
+	joined, indexes := rulePoints{failures: map[int64]error{}}, map[labels.Labels]int{}
+	getSeries := func(set labels.Labels) *summary.Series {
+		index, found := indexes[set]
+		if !found {
+			index, joined.series = len(joined.series), append(joined.series, summary.Series{Labels: set})
+			indexes[set] = index
+		}
+		return &joined.series[index]
+	}
+	var lastRows []labels.Labels
+	for _, next := range parts {
+		maps.Copy(joined.failures, next.failures)
+		if len(next.successfulTimes) == 0 {
+			continue
+		}
+		for _, set := range lastRows {
+			time := next.successfulTimes[0]
+			index, found := slices.BinarySearchFunc(next.series, set, func(series summary.Series, set labels.Labels) int { return labels.Compare(series.Labels, set) })
+			if time > after && (!found || next.series[index].Timestamps[0] != time) {
+				appendSample(getSeries(set), time, matrix.Absent, nil)
+			}
+		}
+		for _, series := range next.series {
+			target := getSeries(series.Labels)
+			for i, time := range series.Timestamps {
+				appendSample(target, time, series.Values[i], getHistogram(series, i))
+			}
+		}
+		lastRows = next.lastRows
+	}
+	slices.SortFunc(joined.series, func(a, b summary.Series) int { return labels.Compare(a.Labels, b.Labels) })
+	return joined
 }
 
 // relabelRows returns result under the rule's name and labels, in label order. A step at
@@ -165,18 +236,24 @@ func newSeriesLimitError(limit, count int) error {
 }
 
 // convertRows returns the samples of points after a time. The first missing point
-// after a present one is a sample too: matrix.Absent is the stale marker. A series
-// of consecutive floats shares the memory of points.
-func convertRows(points *matrix.Matrix, after int64, failures map[int64]error) []summary.Series {
+// after a present one is a sample too: matrix.Absent is the stale marker. Unless most
+// points are missing, a series of consecutive floats shares the memory of points.
+func convertRows(points *matrix.Matrix, after int64, failures map[int64]error) *partPoints {
+	converted, floatCount := &partPoints{rulePoints: rulePoints{make([]summary.Series, 0, points.RowCount()), failures}}, 0
+	for _, value := range points.Values {
+		if !matrix.IsAbsent(value) {
+			floatCount++
+		}
+	}
+	sharesMemory := points.Histograms == nil && 2*floatCount >= len(points.Values)
 	timestamps, first := make([]int64, points.Steps.Count), points.Steps.CountThrough(after)
 	var successfulSteps, sampleSteps []int
 	for step := range timestamps {
 		timestamps[step] = points.Steps.Time(step)
 		if failures[timestamps[step]] == nil {
-			successfulSteps = append(successfulSteps, step)
+			successfulSteps, converted.successfulTimes = append(successfulSteps, step), append(converted.successfulTimes, timestamps[step])
 		}
 	}
-	converted := make([]summary.Series, 0, points.RowCount())
 	for row, set := range points.Labels {
 		sampleSteps = sampleSteps[:0]
 		hadPoint := false
@@ -187,18 +264,21 @@ func convertRows(points *matrix.Matrix, after int64, failures map[int64]error) [
 			}
 			hadPoint = hasPoint
 		}
+		if hadPoint {
+			converted.lastRows = append(converted.lastRows, set)
+		}
 		if len(sampleSteps) == 0 {
 			continue
 		}
 		series, from, to := summary.Series{Labels: set}, sampleSteps[0], sampleSteps[len(sampleSteps)-1]+1
-		if points.Histograms == nil && to-from == len(sampleSteps) {
+		if sharesMemory && to-from == len(sampleSteps) {
 			series.Timestamps, series.Values = timestamps[from:to:to], points.Row(row)[from:to:to]
 		} else {
 			for _, step := range sampleSteps {
 				appendSample(&series, timestamps[step], points.Row(row)[step], points.Histogram(row, step))
 			}
 		}
-		converted = append(converted, series)
+		converted.series = append(converted.series, series)
 	}
 	return converted
 }

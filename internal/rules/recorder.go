@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -12,9 +13,11 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/query"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -29,6 +32,8 @@ const (
 	maxStoreRange = 3 * storeInterval
 	// storeMemoryDivisor gives the memory of the points of one batch as a fraction of Config.MemoryLimit.
 	storeMemoryDivisor = 64
+	// A batch is sized by the series of earlier ones. If it turns out maxEstimateError times too large, its range is halved.
+	maxEstimateError = 4
 	// maxWritePoints and maxWriteSeries bound one write. It is spread over all partitions, so a smaller one makes tiny log entries.
 	maxWritePoints = 100_000
 	maxWriteSeries = 10_000
@@ -47,6 +52,8 @@ type ownedRecording struct {
 	boundary int64
 	// retryAt is the watermark before which the recorder skips the name.
 	retryAt int64
+	// maxRange, unless it is 0, shortens a batch after one that did not fit. Only the recorder uses it.
+	maxRange int64
 	// probedAt is the watermark of the last probe. Only the prober uses it.
 	probedAt int64
 	// checkedAt is the time of the last sample of checkedMetric that the recorder has written.
@@ -117,6 +124,8 @@ type storeRequest struct {
 	after, through int64
 	// isOverdue reports that at least maxStoreRange is due.
 	isOverdue bool
+	// isTooLarge reports that the estimate was far too low, and that a shorter range can be tried.
+	isTooLarge bool
 
 	series []summary.Series
 	// markers precede the boundary.
@@ -136,20 +145,22 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 	start := s.getClock()
 	evaluationCtx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.storeWork), evaluationTimeout)
 	defer cancel()
-	requests, bytes := s.listStoreRequests(evaluationCtx, published, s.checkSettledSamples(evaluationCtx, published))
+	requests := s.listStoreRequests(evaluationCtx, published, s.checkSettledSamples(evaluationCtx, published))
 	reservation := s.pointMemory.NewReservation()
 	defer reservation.Close()
-	if err := reservation.Grow(bytes); err != nil {
-		for _, request := range requests {
-			request.err = err
-		}
-	}
 	// Storing changes no answer, so it shares the cores with queries until it is overdue.
 	canWait := !slices.ContainsFunc(requests, func(request *storeRequest) bool { return request.isOverdue })
-	s.computeRecordedSeries(work.WithOrigin(evaluationCtx, work.Origin{IsReserved: !canWait}), published, requests)
+	s.computeRecordedSeries(work.WithOrigin(evaluationCtx, work.Origin{IsReserved: !canWait}), published, requests, reservation)
 	var boundaries, markers []ingest.Sample
 	for _, request := range requests {
-		if canWait && isTransient(request.err) && evaluationCtx.Err() == nil {
+		if errors.Is(request.err, budget.ErrExhausted) || errors.Is(request.err, query.ErrMemoryLimit) {
+			request.maxRange = (request.through - request.after) / 2
+		} else if request.err == nil {
+			request.maxRange = min(2*request.maxRange, maxStoreRange)
+		}
+		if request.isTooLarge {
+			continue
+		} else if canWait && isTransient(request.err) && evaluationCtx.Err() == nil {
 			request.retryAt = published.Watermark + 1
 			continue
 		} else if request.err == nil {
@@ -179,8 +190,8 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 
 // listStoreRequests returns the names that are due, the oldest first, as far as their estimated bytes fit one batch.
 // A name that is not due because of checkErr is returned with that error.
-func (s *Service) listStoreRequests(ctx context.Context, published topology.Published, checkErr error) (requests []*storeRequest, bytes int64) {
-	assigned, maxBytes := s.assignRecordings(), s.config.MemoryLimit/storeMemoryDivisor
+func (s *Service) listStoreRequests(ctx context.Context, published topology.Published, checkErr error) (requests []*storeRequest) {
+	assigned, bytes, maxBytes := s.assignRecordings(), int64(0), s.config.MemoryLimit/storeMemoryDivisor
 	slices.SortStableFunc(assigned, func(a, b assignedRecording) int { return cmp.Compare(a.boundary, b.boundary) })
 	for _, owned := range assigned {
 		if published.Watermark < owned.retryAt {
@@ -201,15 +212,17 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 		}
 		request.isOverdue = owned.getDueTime(published) >= request.after+maxStoreRange
 		request.through = min(request.through, request.after+maxStoreRange)
-		for request.through > request.after+topology.PaneWidth && request.estimateBytes() > maxBytes {
+		for request.canShrink() && (request.estimateBytes() > maxBytes || owned.maxRange > 0 && request.through-request.after > owned.maxRange) {
 			request.through -= (request.through - request.after) / 2
 		}
 		if request.err != nil || request.through > request.after && (bytes == 0 || bytes+request.estimateBytes() <= maxBytes) {
 			requests, bytes = append(requests, request), bytes+request.estimateBytes()
 		}
 	}
-	return requests, bytes
+	return requests
 }
+
+func (r *storeRequest) canShrink() bool { return r.through > r.after+topology.PaneWidth }
 
 func (r *storeRequest) estimateBytes() int64 {
 	r.mutex.Lock()
@@ -319,19 +332,24 @@ func (s *Service) getLastPushedDownStep(member *rule, markers *recordingMarkers,
 }
 
 // computeRecordedSeries answers the requests that have no error yet.
-func (s *Service) computeRecordedSeries(ctx context.Context, published topology.Published, requests []*storeRequest) {
+func (s *Service) computeRecordedSeries(ctx context.Context, published topology.Published, requests []*storeRequest, memory *budget.Reservation) {
 	var ruleRequests []*pointRequest
 	var parents []*storeRequest
 	for _, request := range requests {
 		for i := 0; request.err == nil && request.through > request.after && i < len(request.rules); i++ {
 			member := request.rules[i]
-			ruleRequests, parents = append(ruleRequests, &pointRequest{rule: member, text: member.text, after: request.after, through: request.through}), append(parents, request)
+			added := &pointRequest{rule: member, text: member.text, after: request.after, through: request.through}
+			if request.canShrink() {
+				added.maxBytes = maxEstimateError * s.config.MemoryLimit / storeMemoryDivisor
+			}
+			ruleRequests, parents = append(ruleRequests, added), append(parents, request)
 		}
 	}
-	s.computePoints(ctx, published, ruleRequests)
+	s.computePoints(ctx, published, ruleRequests, memory)
 	for i, computed := range ruleRequests {
 		request := parents[i]
 		request.series, request.err = mergeSeries(request.series, computed.series), cmp.Or(request.err, computed.err)
+		request.isTooLarge = request.isTooLarge || computed.maxBytes > 0 && computed.bytes > computed.maxBytes
 		for time := range computed.failures {
 			request.markers = append(request.markers, newMarker(failedMetric, computed.rule.pointsKey, time, 1))
 		}

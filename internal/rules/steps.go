@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 
 	"panedb/internal/cell"
 	"panedb/internal/errid"
@@ -21,7 +22,10 @@ type task struct {
 	needsSingleSteps bool
 	// isOneOff reports that the text is not evaluated again soon.
 	isOneOff bool
-	// parts cover steps, in order.
+	// compact, unless it is nil, is called for each part that succeeds, before further ones are
+	// evaluated. It replaces the Matrix by a smaller one. Its error is transient.
+	compact func(*part) error
+	// parts cover steps, in order. With compact, an error that is no rule failure is the only part.
 	parts []part
 }
 
@@ -33,6 +37,8 @@ func (r *rule) newTask(text string, steps matrix.Steps) task {
 type part struct {
 	steps matrix.Steps
 	query.BatchResult
+	// points is set by task.compact.
+	points *partPoints
 }
 
 // getError returns the first error of the task's parts.
@@ -109,15 +115,21 @@ func runTasks(ctx context.Context, engine Engine, published topology.Published, 
 			pending.parts = []part{{steps: pending.steps}}
 		}
 	}
+	// isLarge marks the tasks whose results may each be as large as the memory limit of a query.
+	isLarge := map[*task]bool{}
 	for {
 		var queries []query.BatchQuery
 		var targets []*part
+		var owners []*task
 		for _, pending := range tasks {
 			pending.parts = splitParts(pending.parts, pending.needsSingleSteps)
 			for i := range pending.parts {
 				if target := &pending.parts[i]; target.Matrix == nil && target.Err == nil {
 					queries = append(queries, query.BatchQuery{Query: pending.text, Steps: target.steps, IsOneOff: pending.isOneOff})
-					targets = append(targets, target)
+					targets, owners = append(targets, target), append(owners, pending)
+					if isLarge[pending] {
+						break
+					}
 				}
 			}
 		}
@@ -126,7 +138,22 @@ func runTasks(ctx context.Context, engine Engine, published topology.Published, 
 		}
 		for i, result := range runQueries(ctx, engine, published, queries) {
 			targets[i].BatchResult = result
+			if owner := owners[i]; owner.compact != nil {
+				isLarge[owner] = isLarge[owner] || errors.Is(result.Err, query.ErrMemoryLimit)
+				owner.finishPart(targets[i])
+			}
 		}
+	}
+}
+
+// finishPart compacts a part that has succeeded. It ends the task at an error that no smaller part can avoid.
+func (t *task) finishPart(finished *part) {
+	err := finished.Err
+	if err == nil && finished.Matrix != nil {
+		err = t.compact(finished)
+	}
+	if isTransient(err) || err != nil && finished.steps.Count == 1 && !isRuleFailure(err) {
+		t.parts = []part{{steps: t.steps.Slice(0, 1), BatchResult: query.BatchResult{Err: err}}}
 	}
 }
 

@@ -1,12 +1,14 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/errid"
 	"panedb/internal/summary"
@@ -22,7 +24,7 @@ func isInputFailure(err error) bool { return errors.Is(err, errInputFailed) }
 const (
 	// maxDepth bounds the recording rules that one evaluation passes through.
 	maxDepth = 200
-	// maxBatchReads bounds the rules whose points a query computes before it reserves their memory.
+	// maxBatchReads bounds the rules whose points a query computes together.
 	maxBatchReads = 16
 	// minTime is before every sample, and far from overflowing.
 	minTime = -1 << 60
@@ -129,12 +131,9 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 	}
 	defer reservation.Close()
 	for batch := range slices.Chunk(reads, maxBatchReads) {
-		s.answerReads(ctx, published, batch)
+		s.answerReads(ctx, published, batch, reservation)
 		for _, read := range batch {
 			if err := read.checkFailures(getScope(ctx)); err != nil {
-				return nil, err
-			}
-			if err := reservation.Grow(estimateBytes(read.series)); err != nil {
 				return nil, err
 			}
 			result = mergeSeries(result, sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime))
@@ -202,7 +201,8 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 	return true, nil
 }
 
-func (s *Service) answerReads(ctx context.Context, published topology.Published, reads []*viewRead) {
+// answerReads reserves the points of reads in memory.
+func (s *Service) answerReads(ctx context.Context, published topology.Published, reads []*viewRead, memory *budget.Reservation) {
 	current := getScope(ctx)
 	getKey := func(request *pointRequest) viewKey {
 		return viewKey{request.rule, request.text, published.Number, request.after, request.through, current.isStrict}
@@ -215,9 +215,11 @@ func (s *Service) answerReads(ctx context.Context, published topology.Published,
 			read.rulePoints, read.err = current.step.getPoints(ctx, read.rule, read.minTime, read.through)
 		} else {
 			requests = append(requests, &read.pointRequest)
+			continue
 		}
+		read.err = cmp.Or(read.err, memory.Grow(estimateBytes(read.series)))
 	}
-	s.computePoints(ctx, published, requests)
+	s.computePoints(ctx, published, requests, memory)
 	for _, request := range requests {
 		if request.err == nil {
 			s.viewCache.Put(getKey(request), request.rulePoints, estimateBytes(request.series))
