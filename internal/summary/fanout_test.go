@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -182,4 +183,18 @@ func TestHedgeOutcomesTellSlowNodeFromHeavyPartition(t *testing.T) {
 	}
 	require.EqualValues(t, 2, f.chooseReplica(1, []topology.NodeID{2, 3, 4}, &partitionState{}))
 	require.False(t, f.peers.admitHedge(2, false))
+}
+
+func TestRepliesDoNotKeepADeadOwnerAvailable(t *testing.T) {
+	c := newTestCluster(t, nil)
+	layout := *c.layout
+	layout.Nodes = maps.Clone(layout.Nodes)
+	dead := layout.Nodes[2]
+	dead.Alive = false
+	layout.Nodes[2] = dead
+	local := c.nodes[0].peers
+	observer := &peers{view: topology.StaticView{Node: 1, Cluster: &layout}, transport: local.transport, tasks: local.tasks, tree: local.tree, states: map[topology.NodeID]*peerState{}}
+	_, err := observer.call(t.Context(), 2, probeMethod, nil)
+	require.NoError(t, err)
+	require.False(t, observer.isAvailable(2))
 }

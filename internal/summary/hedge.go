@@ -51,12 +51,12 @@ func (p *peers) getHedgeRecord(node topology.NodeID, isRecurring bool) *hedgeRec
 }
 
 // considerHedge hedges an attempt that takes far longer than at least half of its fan-out,
-// or that reads the only partition.
+// or that reads the only partition. The hedge of a relay chooses other nodes, and so another relay.
 func (f *fanOut[Reply]) considerHedge(source *attempt) {
 	elapsed := time.Since(source.startedAt)
 	isRetry := func(partition topology.PartitionID) bool { return len(f.pending[partition].tried) > 1 }
 	isStraggler := f.replyCount >= len(f.attempts) || len(f.partitions) == 1
-	if f.hedgeDelay == 0 || source.relayLevel > 0 || source.hedge != nil || !isStraggler ||
+	if f.hedgeDelay == 0 || source.hedge != nil || !isStraggler ||
 		elapsed < f.hedgeDelay+stragglerFactor*f.slowestReply || slices.ContainsFunc(source.partitions, isRetry) || !f.peers.admitHedge(source.node, f.isRecurring) {
 		return
 	}

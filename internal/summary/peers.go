@@ -49,6 +49,9 @@ type peerState struct {
 	// isSuspect is set from a failed probe or call until a successful probe.
 	isSuspect           bool
 	probedAt, repliedAt time.Time
+	// availableAt is the last reply while the coordinator called the node alive. A node
+	// that cannot dial others still answers probes, but no read.
+	availableAt time.Time
 	// probeDone is not nil while a probe runs.
 	probeDone chan struct{}
 	// Recurring work has its own record, since moving it discards its caches.
@@ -115,7 +118,7 @@ func (p *peers) isAvailable(node topology.NodeID) bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(p.getState(node).repliedAt) < ownerTimeout
+	return time.Since(p.getState(node).availableAt) < ownerTimeout
 }
 
 // startProbe requires p.mutex. It does nothing if a probe runs, or if a probe or another reply is recent.
@@ -179,12 +182,16 @@ func (p *peers) call(ctx context.Context, node topology.NodeID, method string, r
 		return nil, rpc.ErrUnreachable.Errorf("node %d is not a member of the cluster", node)
 	}
 	reply, err := p.transport.Call(ctx, address, method, request)
+	isAlive := p.isAlive(node)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err == nil {
-		p.getState(node).repliedAt = time.Now()
+	if state := p.getState(node); err == nil {
+		state.repliedAt = time.Now()
+		if isAlive {
+			state.availableAt = state.repliedAt
+		}
 	} else if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
-		p.getState(node).isSuspect, p.getState(node).repliedAt = true, time.Time{}
+		state.isSuspect, state.repliedAt, state.availableAt = true, time.Time{}, time.Time{}
 	}
 	return reply, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,4 +134,31 @@ func TestLargeRepliesAreMergedThroughRelays(t *testing.T) {
 	finalized, err := result.Table.Finalize(cell.Output{})
 	requireConstant(t, Result{Matrix: finalized, Err: err}, 0, 132, 144)
 	require.EqualValues(t, 12, c.countOpens())
+}
+
+func TestFanOutHedgesAroundRelayThatAnswersOnlyProbes(t *testing.T) {
+	root := newTreeCluster(t).nodes[0]
+	var slowRelay atomic.Uint64
+	var accepted partitionList
+	missing, err := runFanOut(t.Context(), root.Service, assignment{}, &fanOut[partitionList]{
+		hedgeDelay: time.Millisecond,
+		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (partitionList, failures, error) {
+			if assigned.relayLevel > 0 && !root.peers.isLocal(node) {
+				slowRelay.CompareAndSwap(0, uint64(node))
+			}
+			if slowRelay.Load() == uint64(node) {
+				<-ctx.Done()
+			}
+			return assigned.partitions, nil, ctx.Err()
+		},
+		accept: func(reply partitionList) error {
+			accepted = append(accepted, reply...)
+			return nil
+		},
+	})
+	require.NoError(t, err)
+	require.Empty(t, missing)
+	require.NotZero(t, slowRelay.Load())
+	require.Len(t, accepted, 24)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(accepted))), 24)
 }
