@@ -13,6 +13,17 @@ type Generator struct {
 	// whose ties it breaks at random, and operators that would amplify the
 	// rounding errors of its averages and deviations.
 	IsComparable bool
+	// IsExtreme adds what is valid but unusual: selectors with no metric name, comments, escapes,
+	// parameters that vary, and durations from 1 ms to 290 years.
+	IsExtreme bool
+}
+
+// isUnusual is true for about one in count choices of an extreme Generator.
+func (g Generator) isUnusual(count int) bool { return g.IsExtreme && g.Random.IntN(count) == 0 }
+
+// GenerateDuration returns a duration from 1 ms to 290 years.
+func (g Generator) GenerateDuration() string {
+	return g.pick("1ms", "7ms", "100ms", "1s", "4s", "15s", "1m", "5m", "1h", "17h", "1d", "30d", "45d", "397d", "10y", "50y", "290y")
 }
 
 func (g Generator) pick(choices ...string) string { return pick(g.Random, choices...) }
@@ -25,7 +36,7 @@ func (g Generator) GenerateQuery(depth int) string {
 	case 1:
 		return fmt.Sprintf("%s %s (%s)", g.pick("avg", "avg", "stddev", "stdvar"), g.GenerateGrouping(), g.GenerateVector(depth-1))
 	case 2:
-		return fmt.Sprintf("avg_over_time(%s)", g.generateRangeVector(depth))
+		return fmt.Sprintf("avg_over_time(%s)", g.GenerateRangeVector(depth))
 	}
 	return g.GenerateVector(depth)
 }
@@ -39,6 +50,10 @@ func (g Generator) GenerateVector(depth int) string {
 		return g.generateRangeFunction(0)
 	}
 	input := g.GenerateVector(depth - 1 - g.Random.IntN(2))
+	if g.isUnusual(6) {
+		return fmt.Sprintf(g.pick("hour(%s)", "max(day_of_week(%s))", "sum(year(%s))", "# a comment )\n%s # another\n", "round(%s, time())",
+			`label_replace(%s, "\ufffd", "\ufffd$1", "instance", "(.*)")`, `label_join(%s, "__name__", "", "service", "instance")`), input)
+	}
 	switch g.Random.IntN(14) {
 	case 0, 1, 2:
 		return g.generateAggregation(input)
@@ -98,6 +113,9 @@ func (g Generator) GenerateJoinOperator() string {
 
 // GenerateSelector returns an instant selector with no modifier.
 func (g Generator) GenerateSelector() string {
+	if g.isUnusual(3) {
+		return fmt.Sprintf("{%s%s}", g.pick(`service="api"`, `zone=~".+"`, `code!=""`, `instance="host-1",le="2"`, "code=~ # a comment\n`5.*`", `zone=~"east|\ufffd"`), g.GenerateMatchers())
+	}
 	name := g.pick("requests_total", "requests_total", "requests_total", "errors_total", "errors_total", "load", "load", "load", "memory", "memory", "host_info")
 	if g.Random.IntN(10) == 0 {
 		name = g.pick("orphan", "orphan_total", "unknown", "load|memory", "load|orphan", "requests_total|host_.*")
@@ -119,13 +137,23 @@ func (g Generator) GenerateMatchers() string {
 }
 
 func (g Generator) generateModifiers() string {
+	if g.isUnusual(6) {
+		return g.pick(" offset "+g.GenerateDuration(), " offset -"+g.GenerateDuration(), " @ 0", " @ -9e15", " @ 9e15", " @ end() offset 290y")
+	}
 	if g.Random.IntN(5) > 0 {
 		return ""
 	}
 	return g.pick(" offset 1m", " offset 37s", " offset -45s", " @ start()", " @ end()", fmt.Sprintf(" @ %d", HistoryStart/1000+400))
 }
 
-func (g Generator) generateRangeVector(depth int) string {
+// GenerateRangeVector returns a range selector or a subquery.
+func (g Generator) GenerateRangeVector(depth int) string {
+	if g.isUnusual(2) {
+		if depth > 0 && g.Random.IntN(3) > 0 {
+			return fmt.Sprintf("(%s)[%s:%s]%s", g.GenerateVector(depth-1), g.GenerateDuration(), g.GenerateDuration(), g.generateModifiers())
+		}
+		return fmt.Sprintf("%s[%s]%s", g.GenerateSelector(), g.GenerateDuration(), g.generateModifiers())
+	}
 	if depth > 0 && g.Random.IntN(2) == 0 {
 		return fmt.Sprintf("(%s)[%s]%s", g.GenerateVector(depth-1), g.pick("2m:15s", "3m:", "100s:7s", "10s:30s"), g.generateModifiers())
 	}
@@ -142,7 +170,13 @@ func (g Generator) generateRangeFunction(depth int) string {
 	if !g.IsComparable {
 		functions = append(functions, "sum_over_time(%s)", "sum_over_time(%s)", "avg_over_time(%s)", `quantile_over_time_by(0.9, %s, "service")`)
 	}
-	return fmt.Sprintf(g.pick(functions...), g.generateRangeVector(depth))
+	if g.isUnusual(3) {
+		functions = []string{
+			"predict_linear(%s, 86400 - time() %% 86400)", "quantile_over_time(time() > bool 0, %s)", "quantile_over_time_by(0.5, %s)",
+			"sum(sum_over_time(%s))", "max by (service) (max_over_time(%s))", "sum(count_over_time(%s))",
+		}
+	}
+	return fmt.Sprintf(g.pick(functions...), g.GenerateRangeVector(depth))
 }
 
 func (g Generator) generateScalar(depth int) string {
