@@ -143,6 +143,9 @@ func (c *call) evaluate(requests []Request, results []Result) error {
 			c.addCorrectionJobs(x, &requests[i], &results[i])
 		}
 	}
+	if err := c.failJobsWithDuplicates(); err != nil {
+		return err
+	}
 	if err := c.runPlans(append(plans, c.listPlans(c.families[stepFamilyCount:])...)); err != nil {
 		return err
 	}

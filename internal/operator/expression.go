@@ -67,6 +67,8 @@ type expression struct {
 	shardKey *shardKey
 	// combinesSeries is set if series without the partition label cannot be evaluated.
 	combinesSeries bool
+	// dropsSingleName is set if any node is taken to be one-to-one. See duplicates.go.
+	dropsSingleName bool
 	// selectors are the matchers of the leaves. widest omits those that others include,
 	// and metrics reduces them to the metric name and the partition label.
 	selectors, widest, metrics baseSet
@@ -124,6 +126,7 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 	c.selectors, c.metrics = newBaseSet(selectors), newBaseSet(metrics)
 	c.widest = c.selectors.removeIncluded()
 	c.summedRate = c.findSummedRate(tree)
+	c.root.visitNodes(func(n *node) { c.dropsSingleName = c.dropsSingleName || n.shape.isOneToOne() })
 	return c.expression, nil
 }
 

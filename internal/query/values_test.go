@@ -94,3 +94,30 @@ func TestRepeatedRangeVectorFollowsOldChanges(t *testing.T) {
 		require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), query.Request{Query: text}), result, err, 0))
 	}
 }
+
+func TestSeriesThatDifferOnlyInTypeOrUnitAreDuplicates(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	texts := []string{`sum(max_over_time(typed[1m]))`, `sum(abs(typed))`, `topk(1, rate(typed[2m]))`, `count(typed)`, `sum(abs(typed{instance!="a"}))`, `sum(abs(uniform))`}
+	cluster.SetMaintained(60, querytest.ListSummaries(texts...)...)
+	errorCount := 0
+	for now := int64(watermark); now < 2*watermark; now += 15_000 {
+		for _, instance := range []string{"a", "b"} {
+			cluster.Append(labels.FromStrings("__name__", "uniform", "__type__", "gauge", "instance", instance), now, 1)
+			cluster.Append(labels.FromStrings("__name__", "typed", "__unit__", "bytes", "instance", instance), now, 1)
+		}
+		cluster.Append(labels.FromStrings("__name__", "typed", "instance", "b", "other", "label"), now, 1)
+		if now == watermark+60_000 || now == watermark+75_000 {
+			cluster.Append(labels.FromStrings("__name__", "typed", "instance", "a"), now, 2)
+		}
+		cluster.Publish(now)
+		for _, text := range texts {
+			request := query.Request{Query: "count(" + text + ") * sum(" + text + ")"}
+			result, err := cluster.Engines[0].Instant(t.Context(), request)
+			require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), result, err, 0), "%s at %d", text, now)
+			if err != nil {
+				errorCount++
+			}
+		}
+	}
+	require.Positive(t, errorCount)
+}

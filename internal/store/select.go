@@ -172,3 +172,14 @@ func (r *Reader) showsWholeBlock(b *block, minTime, maxTime int64) bool {
 	return b.minTime >= max(minTime, r.barrier.cutoff) && b.maxTime <= min(maxTime, r.epoch.Watermark) &&
 		b.maxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(b)
 }
+
+// MayHaveLabels is false if no series with a sample in the range has any of names. It reads no postings.
+func (r *Reader) MayHaveLabels(names []string, minTime, maxTime int64) bool {
+	defer r.guardFaults().finish(nil)
+	return slices.ContainsFunc(r.listParts(minTime, maxTime), func(candidates partSeries) bool {
+		return slices.ContainsFunc(names, func(name string) bool {
+			pairCount, _ := candidates.part.ListPairs(name)
+			return pairCount > 0
+		})
+	})
+}

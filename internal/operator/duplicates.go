@@ -1,0 +1,93 @@
+package operator
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/operator/vector"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+)
+
+// Dropping the name of one metric is taken to be one-to-one, but it also drops __type__ and __unit__. Series
+// that differ only in those become duplicates, which is an error at the steps at which both have a point.
+// They are rare, so a job that reads any fails with ErrNeedsRawSamples, and the final operators decide.
+
+var typeAndUnitLabels = []string{model.MetricTypeLabel, model.MetricUnitLabel}
+
+// failJobsWithDuplicates reads no labels in partitions that have neither of the two.
+func (c *call) failJobsWithDuplicates() error {
+	jobs, samples := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return !j.dropsSingleName }), emptyRange
+	for _, j := range jobs {
+		samples = samples.unite(j.getDuplicateRange())
+	}
+	var typed []*Partition
+	for i := 0; len(jobs) > 0 && i < len(c.partitions); i++ {
+		if c.partitions[i].Reader.MayHaveLabels(typeAndUnitLabels, samples.minTime, samples.maxTime) {
+			typed = append(typed, &c.partitions[i])
+		}
+	}
+	return c.task.Run(c.ctx, len(typed), func(index int) { failJobsInPartition(jobs, typed[index]) })
+}
+
+// getDuplicateRange begins earlier than the samples of j, since readers merge the cells of short windows into longer ones.
+func (j *job) getDuplicateRange() timeRange {
+	samples := emptyAges.include(j.leaves).getSampleRange(j.steps)
+	samples.minTime -= topology.LookbackDelta
+	return samples
+}
+
+func failJobsInPartition(jobs []*job, partition *Partition) {
+	type search struct {
+		selector identity
+		samples  timeRange
+	}
+	outcomes := map[search]error{}
+	for _, j := range jobs {
+		for i := 0; i < len(j.leaves) && j.request.readsPartition(partition.ID); i++ {
+			key := search{j.leaves[i].shape.id, j.getDuplicateRange()}
+			err, found := outcomes[key]
+			if !found {
+				err = checkDuplicates(partition.Reader, j.leaves[i].shape, key.samples)
+				outcomes[key] = err
+			}
+			if err != nil {
+				j.fail(err)
+			}
+		}
+	}
+}
+
+func checkDuplicates(reader *store.Reader, selector *shape, samples timeRange) error {
+	if selector.hasMixedNames { // Its name drop has a mapping, which finds them.
+		return nil
+	}
+	ids, isUniform := reader.Select(selector.matchers, samples.minTime, samples.maxTime), true
+	for _, name := range typeAndUnitLabels {
+		var first uint64
+		visitLabelValues(reader, ids, name, xxh3.HashString, func(position int, hash uint64) {
+			if position == 0 {
+				first = hash
+			}
+			isUniform = isUniform && hash == first
+		})
+	}
+	if isUniform {
+		return nil
+	}
+	ids, err := reader.SelectExact(selector.matchers, samples.minTime, samples.maxTime)
+	hashes := make(map[uint64]bool, len(ids))
+	var buffer []labels.Label
+	for _, id := range ids {
+		buffer = vector.DropName(reader.AppendLabels(buffer[:0], id))
+		hash := labels.New(buffer...).Hash()
+		if hashes[hash] {
+			return ErrNeedsRawSamples.Errorf("series of %s differ only in __type__ or __unit__", selector.name)
+		}
+		hashes[hash] = true
+	}
+	return err
+}
