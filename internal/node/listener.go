@@ -69,11 +69,12 @@ func (n *Node) startHTTP(listener net.Listener) {
 	limiter := api.NewConnectionLimiter(listener, n.config.MemoryLimit)
 	n.httpServer = &http.Server{
 		ConnState:         limiter.TrackState,
-		Handler:           http.HandlerFunc(n.serveHTTP),
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serveHTTP(w, r, listener.Addr()) }),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
+	replaceRateLimitStatus(n.httpServer)
 	go func() {
 		err := web.Serve(limiter, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
 		if !errors.Is(err, http.ErrServerClosed) {
@@ -84,25 +85,25 @@ func (n *Node) startHTTP(listener net.Listener) {
 
 // serveHTTP answers the health checks itself, and refuses other requests with a
 // status that clients retry until every endpoint is registered.
-func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request) {
+func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress net.Addr) {
 	defer api.LimitCompletion(w)
 	path := r.URL.Path
-	isWrite := path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath
-	if isWrite {
-		ingest.SetWrittenHeaders(w.Header(), 0, 0)
+	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress)
+	if err == nil && !n.started.Load() {
+		err = errStarting
 	}
 	switch {
 	case path == "/-/healthy":
 		fmt.Fprintln(w, "panedb is healthy.")
-	case n.started.Load():
+	case err == nil:
 		if isWrite || strings.HasPrefix(path, "/api/v1/query") {
 			n.coordinator.CountClientRequest()
 		}
 		n.server.ServeHTTP(w, r)
 	case isWrite:
-		ingest.RefuseWrite(w, r, errStarting)
+		ingest.RefuseWrite(w, r, err)
 	default:
-		n.server.WriteError(w, errStarting)
+		n.server.WriteError(w, err)
 	}
 }
 
