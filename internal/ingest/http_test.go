@@ -170,3 +170,13 @@ func TestUnrepresentableLabelIsRefused(t *testing.T) {
 	body := bytes.Replace(newOTLPGauge(0), []byte(`"b"`), []byte(`"`+strings.Repeat("x", batch.MaxLabelBytes+2)+`"`), 1)
 	requireReply(t, sendRequest(node.service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 0, 0, `"rejectedDataPoints":"1"`, "label-too-long")
 }
+
+func TestEveryDescriptionOfAMetricIsKept(t *testing.T) {
+	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0].service
+	for variant := range 12 {
+		requireReply(t, sendRequest(service.ServeTextImport, fmt.Appendf(nil, "# HELP a Variant %d.\n", variant)), http.StatusNoContent, 0, 0)
+	}
+	families, err := service.ReadMetadata(t.Context(), "a")
+	require.NoError(t, err)
+	require.Len(t, families["a"], 12)
+}

@@ -157,7 +157,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		return share.command
 	}
 	if len(share.metadata) > 0 {
-		command := local.EncodeNewMetadata(share.metadata)
+		command := local.EncodeNewMetadata(s.config.View.Map().ClusterVersion, share.metadata)
 		if command == nil {
 			share.reply = shareReply{kind: replyApplied}
 		}

@@ -96,9 +96,9 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		}
 	case kindAlertState:
 		results[0] = r.alerts.apply(decoder)
-	case kindMetadata:
+	case kindMetadata, kindMetadata2:
 		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
-			r.metadata.addEntries(entries)
+			r.metadata.addEntries(entries, kind)
 		}
 	default:
 		decoder.Failf("unknown command kind %d", kind)

@@ -18,4 +18,5 @@ const (
 	kindAlertState
 	kindSenderWrite
 	kindBarrier2
+	kindMetadata2 // kindMetadata without a limit on the variants of a family
 )

@@ -18,7 +18,7 @@ const MetadataPartition topology.PartitionID = 0
 // decide the result of Apply, so they are equal on all replicas.
 const (
 	maxMetadataBytes     = 8 << 20
-	maxVariantsPerFamily = 8
+	maxVariantsPerFamily = 8 // only in commands of kindMetadata
 	entryOverheadBytes   = 128
 )
 
@@ -58,12 +58,16 @@ func DecodeMetadataList(decoder *wire.Decoder) []MetricMetadata {
 
 // EncodeNewMetadata returns the command that adds the entries that the replica
 // lacks, or nil if it has them all. The result of the command is nil.
-func (r *Replica) EncodeNewMetadata(entries []MetricMetadata) []byte {
+func (r *Replica) EncodeNewMetadata(version topology.ClusterVersion, entries []MetricMetadata) []byte {
 	missing := r.metadata.selectMissing(entries)
 	if len(missing) == 0 {
 		return nil
 	}
-	encoder := appendCommandHeader(nil, kindMetadata)
+	kind := kindMetadata
+	if version >= topology.ClusterVersion2 {
+		kind = kindMetadata2
+	}
+	encoder := appendCommandHeader(nil, kind)
 	EncodeMetadataList(encoder, missing)
 	return encoder.Bytes
 }
@@ -79,11 +83,12 @@ type metadataTable struct {
 	mutex     sync.RWMutex
 	queue     []*MetricMetadata            // oldest first
 	families  map[string][]*MetricMetadata // oldest first
+	members   map[MetricMetadata]bool
 	sizeBytes int
 }
 
 func (t *metadataTable) hasEntry(entry MetricMetadata) bool {
-	return slices.ContainsFunc(t.families[entry.Family], func(variant *MetricMetadata) bool { return *variant == entry })
+	return t.members[entry]
 }
 
 func (t *metadataTable) selectMissing(entries []MetricMetadata) []MetricMetadata {
@@ -92,20 +97,20 @@ func (t *metadataTable) selectMissing(entries []MetricMetadata) []MetricMetadata
 	return slices.DeleteFunc(slices.Clone(entries), t.hasEntry)
 }
 
-func (t *metadataTable) addEntries(entries []MetricMetadata) {
+func (t *metadataTable) addEntries(entries []MetricMetadata, kind byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.families == nil {
-		t.families = map[string][]*MetricMetadata{}
+		t.families, t.members = map[string][]*MetricMetadata{}, map[MetricMetadata]bool{}
 	}
 	for _, entry := range entries {
 		if t.hasEntry(entry) {
 			continue
 		}
-		if len(t.families[entry.Family]) == maxVariantsPerFamily {
+		if kind == kindMetadata && len(t.families[entry.Family]) == maxVariantsPerFamily {
 			t.evictOldestVariant(entry.Family)
 		}
-		t.queue = append(t.queue, &entry)
+		t.queue, t.members[entry] = append(t.queue, &entry), true
 		t.families[entry.Family] = append(t.families[entry.Family], &entry)
 		for t.sizeBytes += entry.getSize(); t.sizeBytes > maxMetadataBytes; {
 			t.evictOldestVariant(t.queue[0].Family)
@@ -116,6 +121,7 @@ func (t *metadataTable) addEntries(entries []MetricMetadata) {
 func (t *metadataTable) evictOldestVariant(family string) {
 	variants := t.families[family]
 	t.sizeBytes -= variants[0].getSize()
+	delete(t.members, *variants[0])
 	if index := slices.Index(t.queue, variants[0]); index == 0 {
 		t.queue[0], t.queue = nil, t.queue[1:]
 	} else {
@@ -124,7 +130,7 @@ func (t *metadataTable) evictOldestVariant(family string) {
 	if len(variants) == 1 {
 		delete(t.families, family)
 	} else {
-		t.families[family] = slices.Delete(variants, 0, 1)
+		variants[0], t.families[family] = nil, variants[1:]
 	}
 }
 

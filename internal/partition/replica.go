@@ -63,7 +63,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 			decoder.Failf("format version %d, this release reads versions 1 to %d", version, manifestVersion)
 		}
 		r.producers.Decode(decoder)
-		r.metadata.addEntries(DecodeMetadataList(decoder))
+		r.metadata.addEntries(DecodeMetadataList(decoder), kindMetadata2)
 		if version > 1 {
 			lateness = decoder.Varint()
 			r.elections.decode(decoder, version)
