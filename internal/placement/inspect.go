@@ -32,17 +32,24 @@ func (s *Service) GetStatus(ctx context.Context, request StatusRequest) (Status,
 	const maxConcurrentCalls = 32
 	cluster := s.config.Cluster.Map()
 	nodes := slices.Sorted(maps.Keys(cluster.Nodes))
-	parts := make([]Status, len(nodes))
+	parts, hasAnswered := make([]Status, len(nodes)), make([]bool, len(nodes))
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentCalls)
 	for i, node := range nodes {
 		if cluster.Nodes[node].Alive || node == s.config.Cluster.LocalNode() {
-			calls.Go(func() error { return s.callNode(ctx, node, statusMethod, request, &parts[i]) })
+			calls.Go(func() error {
+				err := s.callNode(ctx, node, statusMethod, request, &parts[i])
+				hasAnswered[i] = err == nil
+				return err
+			})
 		}
 	}
 	err, total := calls.Wait(), Status{Mode: s.last.Load().mode}
-	for _, part := range parts {
+	for i, part := range parts {
 		total.add(part)
+		if !hasAnswered[i] {
+			total.MissingNodes = append(total.MissingNodes, nodes[i])
+		}
 	}
 	if len(total.Nodes) == 0 {
 		return total, err

@@ -40,6 +40,8 @@ type Status struct {
 	RebuildAll  Totals       `json:"rebuildAll"`
 	MaintainAll Totals       `json:"maintainAll"`
 	Nodes       []NodeStatus `json:"nodes"`
+	// MissingNodes lists the nodes that have not answered.
+	MissingNodes []topology.NodeID `json:"missingNodes,omitempty"`
 	// Summaries lists the maintained summaries, most beneficial first.
 	Summaries []Candidate `json:"summaries"`
 	// Rebuilt lists the demands that no maintained summary serves, most expensive first, without their options.

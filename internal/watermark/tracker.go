@@ -184,11 +184,20 @@ func (s silentProducer) describe() LaggingProducer {
 	return LaggingProducer{Series: s.series, Newest: s.newest, Interval: int64(s.interval), LastHeard: s.lastHeard, IsRefused: s.isRefused}
 }
 
-// TruncateLagging sorts lagging in place, the furthest behind first, and keeps up to limit entries.
+// TruncateLagging keeps up to limit entries of lagging, the furthest behind first. Producers that have
+// stopped are soon the furthest behind, so half are those whose last write was the most delayed.
 func TruncateLagging(lagging []LaggingProducer, limit int) []LaggingProducer {
+	limit = min(max(limit, 0), len(lagging))
+	sortByNewest(lagging)
+	slices.SortStableFunc(lagging, func(a, b LaggingProducer) int { return cmp.Compare(b.LastHeard-b.Newest, a.LastHeard-a.Newest) })
+	sortByNewest(lagging[limit/2:])
+	sortByNewest(lagging[:limit])
+	return lagging[:limit]
+}
+
+func sortByNewest(lagging []LaggingProducer) {
 	slices.SortFunc(lagging, func(a, b LaggingProducer) int {
 		return cmp.Or(cmp.Compare(a.Newest, b.Newest), cmp.Compare(a.Job, b.Job),
 			cmp.Compare(a.Instance, b.Instance), cmp.Compare(a.Series, b.Series))
 	})
-	return lagging[:min(max(limit, 0), len(lagging))]
 }

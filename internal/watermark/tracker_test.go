@@ -266,3 +266,14 @@ func TestSlowPublicationIsNoOutage(t *testing.T) {
 	l.run(second, nil)
 	require.Equal(t, []BehindProducer{{Producer: 1, FirstSeen: startClock + 10*second, CompleteThrough: startClock + 70*second - 1}}, l.listBehind())
 }
+
+func TestDelayedProducerIsListedAmongManyThatHaveStopped(t *testing.T) {
+	delayed := LaggingProducer{Instance: "delayed", Newest: hour - 3*minute, LastHeard: hour}
+	lagging := []LaggingProducer{delayed}
+	for index := range int64(600) {
+		lagging = append(lagging, LaggingProducer{Newest: index, LastHeard: index + second})
+	}
+	listed := TruncateLagging(lagging, 500)
+	require.Len(t, listed, 500)
+	require.Equal(t, []LaggingProducer{{LastHeard: second}, delayed}, []LaggingProducer{listed[0], listed[499]})
+}

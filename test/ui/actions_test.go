@@ -63,6 +63,18 @@ func (b *browser) submitQuery(query, timeRange string) {
 	b.call("Input.dispatchKeyEvent", object{"type": "keyDown", "key": "Enter"}, new(any))
 }
 
+// clickWithMouse clicks the middle of the element that a JavaScript expression gives.
+func (b *browser) clickWithMouse(element string) {
+	b.t.Helper()
+	b.waitForValue(`Boolean(`+element+`)`, "true")
+	var x, y float64
+	_, err := fmt.Sscan(b.evaluate(`{ const box = `+element+`.getClientRects()[0]; (box.left + box.width / 2) + " " + (box.top + box.height / 2) }`), &x, &y)
+	require.NoError(b.t, err)
+	for _, eventType := range []string{"mousePressed", "mouseReleased"} {
+		b.call("Input.dispatchMouseEvent", object{"type": eventType, "x": x, "y": y, "button": "left", "clickCount": 1}, new(any))
+	}
+}
+
 // sendGraphMouseEvent acts at a fraction of the graph's width, near its bottom.
 func (b *browser) sendGraphMouseEvent(eventType string, fraction float64) {
 	getEdge := func(name string) float64 {

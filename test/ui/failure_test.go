@@ -20,6 +20,10 @@ func TestPagesDoNotShowFailedNodesAsHealthy(t *testing.T) {
 	page.requirePage("selected", "Out of date", "text is selected")
 	page.evaluate(`getSelection().empty()`)
 	page.requirePage("dead-node", "degraded", "unreachable")
+	page.clickLink("placement")
+	page.requirePage("missing-plan", "their plans are not counted")
+	page.clickLink("cluster")
+	page.waitForText("degraded")
 
 	nodes[0].Signal(syscall.SIGSTOP)
 	defer nodes[0].Kill()

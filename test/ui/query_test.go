@@ -71,6 +71,9 @@ func TestQueryPageCompletesZoomsAndSharesItsTime(t *testing.T) {
 	page.sendGraphMouseEvent("mouseReleased", 0.7)
 	page.waitForValue(`Math.round(parseInt(document.forms[0]?.range.value) / 60)`, "3")
 
+	page.clickWithMouse(`document.forms[0].step`)
+	page.waitForValue(`document.activeElement.name + Math.round(parseInt(document.forms[0]?.range.value) / 60)`, "step3")
+
 	const endText, endTime = `document.forms[0]?.end.value`, `String(Date.parse(document.forms[0]?.end.value))`
 	expectedTime, utcText := page.evaluate(endTime), page.evaluate(endText)
 	page.call("Emulation.setTimezoneOverride", object{"timezoneId": "Asia/Tokyo"}, new(any))

@@ -15,6 +15,9 @@ function getState(rule) {
   return rule.health === "err" ? "failing" : "unknown";
 }
 
+// The node's own alert is not evaluated from stored series, so its expression has no answer.
+const createExpression = ({ name, query }) => name === "PanedbRuleEvaluationIncomplete" ? createCode(query) : createQueryLink(query);
+
 const describeAlert = (alert) => [alert.state, formatLabels(alert.labels), ...Object.values(alert.annotations ?? {})].join(" ");
 
 function createAlerts(rule) {
@@ -26,7 +29,7 @@ function createAlerts(rule) {
         [createCode(formatLabels(labels)), Object.entries(annotations ?? {}).map(([name, text]) => createMessage("muted", `${name}: ${text}`))],
       "Active since": (alert) => formatTime(alert.activeAt),
       Value: (alert) => formatValue(alert.value),
-    }, describeAlert));
+    }, { getText: describeAlert }));
 }
 
 export async function renderAlerts() {
@@ -46,7 +49,7 @@ export async function renderAlerts() {
     createSection("Rules", createTable("rules", rules, "No rule is loaded. Start the nodes with --rules.", {
       State: (rule) => createState(rule.state),
       Rule: (rule) => [rule.name, createMessage("muted", rule.group, rule.duration > 0 && `, for ${formatDuration(rule.duration * 1000)}`)],
-      "Expression and alerts": (rule) => [createQueryLink(rule.query), rule.lastError && createMessage("bad", rule.lastError), rule.alerts.length > 0 && createAlerts(rule)],
-    }, (rule) => [rule.state, rule.group, rule.name, rule.query, ...rule.alerts.map(describeAlert)].join(" "))),
+      "Expression and alerts": (rule) => [createExpression(rule), rule.lastError && createMessage("bad", rule.lastError), rule.alerts.length > 0 && createAlerts(rule)],
+    }, { getText: (rule) => [rule.state, rule.group, rule.name, rule.query, ...rule.alerts.map(describeAlert)].join(" ") })),
   ];
 }

@@ -3,11 +3,11 @@ import { createCode, createFigures, createQueryLink, createSection } from "./dom
 import { formatCount, formatPercent } from "./format.js";
 import { createTable } from "./table.js";
 
-const maxRowCount = 1000;
+const maxRowCount = 10_000;
 
 export async function renderCardinality(_, signal) {
   const { data } = await callApi(`status/tsdb?limit=${maxRowCount}`, undefined, { signal });
-  const createRanking = (title, rows, columns) => createSection(title, createTable(title, rows, "There are no series.", columns));
+  const createRanking = (title, rows, columns) => createSection(title, createTable(title, rows, "There are no series.", columns, { limit: maxRowCount }));
   const seriesColumns = { Series: (row) => formatCount(row.value), Share: (row) => formatPercent(row.value / data.headStats.numSeries) };
   const linkBreakdown = (label, grouping) => ({ name }) => createQueryLink(`count by (${grouping}) ({${label}=${JSON.stringify(name)}})`, createCode(name));
   return [

@@ -3,6 +3,8 @@ import { createCode, createFigures, createMessage, createSection, createText } f
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
+const maxProducerCount = 500;
+
 const describeAbility = (isAble) => isAble ? "yes" : createText("bad", "no");
 const formatIfKnown = (format, value) => value == null ? createText("warning", "unknown") : format(value);
 
@@ -69,6 +71,6 @@ export async function renderProducers() {
       "Behind the watermark": (producer) => formatDuration(status.watermark - producer.newestTimestamp),
       "Last heard": (producer) => [formatIfKnown(formatTime, producer.lastHeard || null), producer.isRefused && createText("bad", " refused as too late")],
       Interval: (producer) => producer.intervalMilliseconds ? formatDuration(producer.intervalMilliseconds) : "unknown",
-    })),
+    }, { limit: maxProducerCount })),
   ];
 }

@@ -3,6 +3,9 @@ import { createButton, createCode, createMessage, createQueryLink, createSection
 import { formatCount, formatDuration, formatNumber } from "./format.js";
 import { createTable } from "./table.js";
 
+// The server cuts a text at 2,048 bytes, or before the character that crosses them.
+const maxWholeQueryBytes = 2044;
+
 let adminToken;
 
 async function cancelQuery({ node, id }) {
@@ -20,9 +23,9 @@ function describeWork({ work }) {
 }
 
 const commonColumns = {
-  // Series and label calls are listed under their paths.
-  Query: ({ query }) => query.startsWith("/") ? createCode(query) : createQueryLink(query),
-  CPU: (entry) => formatDuration(entry.costSeconds * 1000),
+  // Series and label calls are listed under their paths. A text that may have been cut is no query.
+  Query: ({ query }) => query.startsWith("/") || new Blob([query]).size > maxWholeQueryBytes ? createCode(query) : createQueryLink(query),
+  "Estimated CPU": (entry) => formatDuration(entry.costSeconds * 1000),
   "Counted work": describeWork,
 };
 

@@ -61,7 +61,8 @@ function createPlot(container, lines, { steps, watermark, zoom }) {
     }))],
     hooks: {
       setCursor: [(plot) => updateTooltip(plot, tooltip, lines)],
-      setSelect: [(plot) => zoom(...[0, plot.select.width].map((offset) => plot.posToVal(plot.select.left + offset, "x") * 1000))],
+      // A zoom destroys the plot, which must first finish its mouseup handler and remove it.
+      setSelect: [(plot) => setTimeout(zoom, 0, ...[0, plot.select.width].map((offset) => plot.posToVal(plot.select.left + offset, "x") * 1000))],
     },
   }, alignPoints(lines, steps), container);
   uncovered.style.left = `${100 * Math.max(watermark - steps.start, 0) / (steps.end - steps.start)}%`;

@@ -34,10 +34,13 @@ function showAge() {
   else age.textContent = isStale ? `Out of date: updated ${formatDuration(Math.round(elapsed / 1000) * 1000)} ago.${cause}` : `Updated ${formatClock(updatedAt)}`;
 }
 
-// Keeps the cursor in the field that had it.
+// Keeps the cursor in the field that had it, and how far each table is scrolled.
 function showContent(content) {
   const { name, selectionStart, selectionEnd } = document.activeElement;
+  const listTables = () => [...main.querySelectorAll(".scrolling")];
+  const offsets = new Map(listTables().map((table) => [table.dataset.name, table.scrollLeft]));
   replaceChildren(main, content);
+  for (const table of listTables()) table.scrollLeft = offsets.get(table.dataset.name) ?? 0;
   const field = name && document.getElementsByName(name)[0];
   if (!field) return;
   field.focus({ preventScroll: true });

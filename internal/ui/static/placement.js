@@ -1,7 +1,9 @@
 import { callApi } from "./api.js";
-import { createCode, createElement, createFigures, createMessage, createSection, createText } from "./dom.js";
+import { createCode, createDetails, createElement, createFigures, createMessage, createSection, createText } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatNumber, formatPercent } from "./format.js";
 import { createTable } from "./table.js";
+
+const maxRowCount = 1000;
 
 const formatCores = (cores) => cores < 1 ? `${Number((cores * 1000).toPrecision(3))}\u00a0millicores` : `${cores.toPrecision(3)}\u00a0cores`;
 const formatGrid = (candidate) => `${formatDuration(candidate.paneWidth * candidate.retainedPanes)} at ${formatDuration(candidate.paneWidth)}`;
@@ -15,7 +17,7 @@ function comparePrices(candidate, field, format) {
 
 function describeReaders(candidate) {
   if (!candidate.readerCount) return "none";
-  return createElement("details", {}, createElement("summary", {}, formatCount(candidate.readerCount)),
+  return createDetails(`readers ${candidate.summary} ${candidate.paneWidth}`, formatCount(candidate.readerCount), () =>
     candidate.readers.map((reader) => createElement("div", {}, createCode(reader))));
 }
 
@@ -33,9 +35,10 @@ const candidateColumns = {
 };
 
 export async function renderPlacement() {
-  const { data: status } = await callApi("status/placement");
+  const { data: status } = await callApi(`status/placement?limit=${maxRowCount}`);
   const plans = [["This plan", status.plan], ["maintain-all", status.maintainAll], ["rebuild-all", status.rebuildAll]];
   return [
+    status.missingNodes && createMessage("bad", `These nodes do not answer, so their plans are not counted: ${status.missingNodes.join(", ")}.`),
     createSection(null, createFigures({
       Mode: status.mode,
       "Distinct reads": formatCount(status.demandCount),
@@ -58,22 +61,24 @@ export async function renderPlacement() {
       Budget: (node) => formatBytes(node.budget),
       Load: (node) => formatCores(node.loadCores),
     })),
-    createSection("Maintained summaries that save the most", createTable("summaries", status.summaries, "No summary is maintained.", candidateColumns)),
+    createSection("Maintained summaries that save the most", createTable("summaries", status.summaries, "No summary is maintained.", candidateColumns, { limit: maxRowCount })),
     createSection("Rebuilt summaries that cost the most", createTable("rebuilt summaries", status.rebuilt, "No repeated read is rebuilt.", {
       Summary: (decision) => createCode(decision.summary),
       "Reads per minute": (decision) => formatNumber(decision.requestsPerSecond * 60),
       Steps: (decision) => formatCount(decision.stepCount),
       CPU: (decision) => formatCores(decision.rebuiltCores),
       Reason: (decision) => decision.reason,
-    })),
+    }, { limit: maxRowCount })),
   ];
 }
 
+// A summary has one decision for each range and step at which it is read.
 function describeDecision(decision) {
-  const reads = `${decision.isAssumed ? "Assuming " : ""}${formatNumber(decision.requestsPerSecond * 60)} reads a minute of ${decision.stepCount} steps`;
+  const steps = `${decision.stepCount} ${decision.stepCount === 1 ? "step" : "steps"}${decision.paneWidth ? ` of ${formatDuration(decision.paneWidth)}` : ""}`;
+  const reads = `${decision.isAssumed ? "Assuming " : ""}${formatNumber(decision.requestsPerSecond * 60)} reads a minute`;
   const maintainedPrice = decision.options ? `, ${formatCores(decision.maintainedCores)} maintained` : "";
-  return createElement("li", {},
-    createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "Planned as maintained" : "Planned as rebuilt"), `: ${decision.reason}.`,
+  return createElement("li", {}, `Reads of ${steps} are `,
+    createText(decision.isMaintained ? "good" : "warning", decision.isMaintained ? "planned as maintained" : "planned as rebuilt"), `: ${decision.reason}.`,
     createMessage("muted", `${reads}: ${formatCores(decision.rebuiltCores)} rebuilt${maintainedPrice}.`),
     decision.options && createTable("options", decision.options, "", candidateColumns));
 }

@@ -1,4 +1,5 @@
 import { renderAnswer } from "./answer.js";
+import { callApi } from "./api.js";
 import { createButton, createElement, createMessage, createSection, replaceChildren } from "./dom.js";
 import { createEditor } from "./editor.js";
 import { formatTime, parseDuration } from "./format.js";
@@ -8,16 +9,19 @@ const paneWidth = 15_000;
 const defaultStepCount = 240;
 const suggestedRanges = ["5m", "15m", "1h", "6h", "1d", "7d", "instant"];
 
-// Returns the request that the URL parameters describe. Steps are multiples of their interval, so
-// that maintained summaries can serve them.
-function parseRequest({ query, range, end, step }) {
-  const time = end ? Date.parse(end) : Date.now();
+// Returns the request that the URL parameters describe. One step is at the newest time that the
+// answer can cover, and none is after the end. The browser's clock plays no part.
+async function createRequest({ query, range, end, step }, signal) {
+  const time = end ? Date.parse(end) : undefined;
   if (Number.isNaN(time)) throw new Error(`invalid end "${end}": expected an RFC 3339 time`);
   if (range === "instant") return { query, time };
   const duration = parseDuration("range", range);
   const interval = step ? parseDuration("step", step) : paneWidth * Math.ceil(duration / defaultStepCount / paneWidth);
-  const alignUp = (milliseconds) => Math.ceil(milliseconds / interval) * interval;
-  return { query, steps: { start: alignUp(time) - alignUp(duration), end: alignUp(time), step: interval } };
+  const { data: { watermark, clock } } = await callApi("status/cluster", undefined, { signal });
+  // Steps at the ends of panes can be served by maintained summaries.
+  const anchor = Math.min(Math.floor((time ?? clock) / paneWidth) * paneWidth, watermark || Infinity);
+  const lastStep = anchor + interval * (end ? Math.floor((time - anchor) / interval) : Math.ceil((clock - anchor) / interval));
+  return { query, steps: { start: lastStep - Math.ceil(duration / interval) * interval, end: lastStep, step: interval } };
 }
 
 function openQuery(fields) {
@@ -48,7 +52,7 @@ async function showAnswer(output, fields, pageSignal) {
   const zoom = (start, end) => openQuery({ ...fields, range: `${Math.ceil((end - start) / 1000)}s`, end: new Date(end).toISOString() });
   replaceChildren(output, createSection(null, createMessage("muted", "Running… ", createButton("Cancel", () => cancellation.abort()))));
   try {
-    replaceChildren(output, await renderAnswer(parseRequest(fields), zoom, signal));
+    replaceChildren(output, await renderAnswer(await createRequest(fields, signal), zoom, signal));
   } catch (error) {
     replaceChildren(output, createSection(null, createMessage("bad", error.message)));
     return;

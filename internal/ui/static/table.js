@@ -10,11 +10,16 @@ function createPage(rows, columns) {
   return createElement("table", {}, head, body);
 }
 
+// Returns the text that a row shows.
+function getCellTexts(row, columns) {
+  return Object.values(columns).map((getCell) => createElement("td", {}, getCell(row)).textContent).join(" ");
+}
+
 // name is unique within the page. columns maps a heading to a function of a row. A search keeps the
-// rows whose getText has all of its words.
-export function createTable(name, rows, emptyText, columns, getText = JSON.stringify) {
+// rows whose getText has all of its words. limit is the most rows that the server returns.
+export function createTable(name, rows, emptyText, columns, { getText = (row) => getCellTexts(row, columns), limit = Infinity } = {}) {
   if (!rows?.length) return createMessage("muted", emptyText);
-  const page = createElement("div", { class: "scrolling" }), pager = createElement("span", { class: "controls" });
+  const page = createElement("div", { class: "scrolling", "data-name": name }), pager = createElement("span", { class: "controls" });
   if (rows.length < minSearchedRowCount) return replaceChildren(page, createPage(rows, columns));
 
   let texts;
@@ -36,5 +41,6 @@ export function createTable(name, rows, emptyText, columns, getText = JSON.strin
   showRows(search, offset);
   const input = ({ target }) => showRows(target.value, 0);
   const field = createElement("input", { type: "search", name, value: search, placeholder: "Search", "aria-label": `Search ${name}`, input });
-  return [createElement("div", { class: "controls" }, field, pager), page];
+  const notice = rows.length >= limit && createMessage("warning", `The list is cut at ${formatCount(limit)} rows, and the search sees only those.`);
+  return [notice, createElement("div", { class: "controls" }, field, pager), page];
 }

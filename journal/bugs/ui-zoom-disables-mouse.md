@@ -1,0 +1,13 @@
+# One zoom disabled the mouse
+
+**Found by** a model's independent test, ui/01.
+
+**Symptom.** Every later click zoomed again.
+
+**Cause.** The plot was destroyed inside its own `mouseup` handler, which then stayed registered.
+
+**Fix.** The zoom runs after the handler.
+
+**Test.** `TestQueryPageCompletesZoomsAndSharesItsTime` clicks a field afterwards.
+
+**Cost.** None.
