@@ -131,11 +131,26 @@ func (n *network) flush() {
 
 func (n *network) tick() {
 	for _, p := range n.peers {
-		if p.tick() && !p.isDraining {
+		if isStalled, needsReminder := p.tick(), p.tickDelay(); (isStalled || needsReminder) && !p.isDraining {
 			n.openFrame(&p.appends) // an empty frame asks for a new acknowledgement
 			n.markDirty(p)
 		}
 	}
+}
+
+// isSlow reports whether appends to most of the peers that get any are delayed, although smaller
+// frames pass. With a single delayed peer, the cause may as well be there.
+func (n *network) isSlow() bool {
+	activeCount, delayedCount := 0, 0
+	for _, p := range n.peers {
+		if p.silentTicks <= silenceTicks && p.idleTicks < slowHoldTicks && p.sentOffset > 0 {
+			activeCount++
+		}
+		if p.timedTicks >= delayedTicks {
+			delayedCount++
+		}
+	}
+	return delayedCount > max(activeCount/2, 1)
 }
 
 // drainBacklog sends waiting appends while the window is open. It reads and
@@ -210,6 +225,7 @@ func (n *network) updatePeer(frame *messageFrame) {
 	if p.address != string(frame.address) {
 		p.address = string(frame.address)
 	}
+	p.silentTicks = 0
 	p.acknowledge(frame.ackedOffset)
 	if len(p.turns) > 0 {
 		n.markDirty(p)

@@ -17,6 +17,12 @@ const (
 	ackBytes = windowBytes / 8
 	// backlogTimeoutTicks is how long appends wait for a peer that acknowledges nothing.
 	backlogTimeoutTicks = 50
+	// A peer is delayed if it sends frames, but has not acknowledged an append after delayedTicks.
+	delayedTicks = 20
+	// silenceTicks is how long a running peer may send no frame.
+	silenceTicks = 6
+	// reminderTicks is the interval at which a missing acknowledgement is requested.
+	reminderTicks = 5
 )
 
 // peer is the state of the traffic with another node. Host.mutex guards it.
@@ -32,6 +38,11 @@ type peer struct {
 	sentOffset, ackedOffset      uint64
 	receivedOffset, echoedOffset uint64
 	stalledTicks                 int
+	// timedOffset has been waiting for its acknowledgement for timedTicks.
+	timedOffset uint64
+	timedTicks  int
+	// silentTicks and idleTicks count the ticks since the last received frame, and the last sent payload.
+	silentTicks, idleTicks int
 
 	// backlog holds, by group, the appends that wait for the window or for a read
 	// from the log. Raft's limit on each group's bytes in flight bounds it.
@@ -80,6 +91,23 @@ func (p *peer) acknowledge(offset uint64) {
 	if offset > p.ackedOffset && offset <= p.sentOffset {
 		p.ackedOffset, p.stalledTicks = offset, 0
 	}
+}
+
+// tickDelay times the delivery of appends. It reports whether an acknowledgement is overdue, in
+// which case the last frames may be lost.
+func (p *peer) tickDelay() (needsReminder bool) {
+	p.silentTicks++
+	p.idleTicks++
+	switch {
+	case p.ackedOffset < p.timedOffset && p.silentTicks <= silenceTicks:
+		p.timedTicks++
+		p.idleTicks = 0
+	case p.timedOffset != p.sentOffset:
+		p.timedOffset, p.timedTicks, p.idleTicks = p.sentOffset, 0, 0
+	default:
+		p.timedTicks = 0
+	}
+	return p.timedTicks > 0 && p.timedTicks%reminderTicks == 0
 }
 
 // tick reports whether the window is stalled, in which case its last frames or

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"panedb/internal/replica/consensus"
+	"panedb/internal/topology"
 )
 
 func TestPeerBacklog(t *testing.T) {
@@ -56,4 +57,34 @@ func TestWindowReopensAfterLostFrames(t *testing.T) {
 	c.propose(testGroup, commands...)
 	c.start(follower)
 	c.requireCommands(testGroup, commands, follower)
+}
+
+func TestNetworkIsSlowIfMostPeersAcknowledgeLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		delayedCount, silentCount int
+		expected                  bool
+	}{
+		"healthy":            {},
+		"one delayed peer":   {delayedCount: 1},
+		"two of four":        {delayedCount: 2},
+		"three of four":      {delayedCount: 3, expected: true},
+		"three stopped":      {delayedCount: 3, silentCount: 3},
+		"both running peers": {delayedCount: 4, silentCount: 2, expected: true},
+	} {
+		n := network{peers: map[topology.NodeID]*peer{}}
+		for range 2 * delayedTicks {
+			for i := range 4 {
+				p := n.getPeer(topology.NodeID(i + 1))
+				p.sentOffset += 100
+				p.tickDelay()
+				if i >= test.silentCount {
+					p.silentTicks = 0
+				}
+				if i >= test.delayedCount {
+					p.acknowledge(p.sentOffset)
+				}
+			}
+		}
+		require.Equal(t, test.expected, n.isSlow(), name)
+	}
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A node whose storage fails or is slow is degraded: its groups prefer other leaders. It keeps
+// A node whose storage fails or is slow, or whose entries reach its peers late, is degraded: its groups prefer other leaders. It keeps
 // leading where no better voter exists, so a cluster of degraded nodes still serves.
 
 // ErrStorageSlow marks an error of CheckStorage after which the node can still serve.
@@ -39,6 +39,12 @@ func (h *Host) tickStorage() {
 		h.writer.pendingTicks = 0 // The retries of a failed write are no evidence of a slow disk.
 	} else if h.writer.isWriting {
 		h.writer.pendingTicks++
+	}
+	if h.network.isSlow() {
+		if !h.isDegraded() {
+			h.config.Logger.Warn("Entries reach most peers late or never; the node hands over its leaderships. Check its network")
+		}
+		state.slowUntilTick = holdEnd
 	}
 	if h.writer.pendingTicks >= slowWriteTicks {
 		state.slowUntilTick = holdEnd

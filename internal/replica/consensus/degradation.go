@@ -21,6 +21,8 @@ type degradationState struct {
 	isDegraded bool
 	// nextTransferTick is the earliest tick of the next transfer.
 	nextTransferTick uint64
+	// deadlineTick, unless 0, is when the last transfer has failed.
+	deadlineTick uint64
 	// peers holds, on a leader, whether each follower that has answered is degraded.
 	peers map[topology.NodeID]bool
 }
@@ -52,7 +54,7 @@ func (g *Group) observeDegradation(m *pb.Message) {
 // commit would still wait for a degraded voter, and the election would too.
 func (g *Group) tickDegradation() {
 	state := &g.degradation
-	if !g.isLeader() || !state.isDegraded || g.ticks < state.nextTransferTick {
+	if !g.isLeader() || !state.isDegraded || g.ticks < state.nextTransferTick && g.ticks != state.deadlineTick {
 		return
 	}
 	isHealthy := func(node topology.NodeID) bool {
@@ -65,7 +67,16 @@ func (g *Group) tickDegradation() {
 			healthyCount++
 		}
 	}
-	if healthyCount >= membership.quorumSize() && g.TransferLeadership(isHealthy) {
-		state.nextTransferTick = g.ticks + handoverRetryTicks
+	if healthyCount < membership.quorumSize() {
+		return
+	}
+	if g.ticks != state.deadlineTick {
+		if g.TransferLeadership(isHealthy) {
+			state.nextTransferTick, state.deadlineTick = g.ticks+handoverRetryTicks, g.ticks+leaseTicks
+		}
+	} else if successor := g.findSuccessor(isHealthy); successor != 0 {
+		// The successor has not received the last entries. It campaigns without them, as after a crash.
+		request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(g.id())), To: new(uint64(successor)), Term: new(g.state.term)}
+		g.effects.Messages = append(g.effects.Messages, g.wrapRaftMessage(request))
 	}
 }

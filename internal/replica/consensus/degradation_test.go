@@ -50,6 +50,21 @@ func TestDegradedLeaderHandsOverOnlyToAHealthyQuorum(t *testing.T) {
 	}
 }
 
+func TestDegradedLeaderWhoseAppendsAreLostIsReplaced(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		leader := s.foundThreeVoters()
+		leader.dropsAppends = true
+		s.runFor(2 * time.Second)
+		leader.process.group.SetDegraded(true)
+		appliedCount := len(s.applied)
+		s.runFor(5 * time.Second)
+		if len(s.applied) == appliedCount || s.findLeader() == leader {
+			panic(fmt.Sprintf("node %d still leads, or nothing was applied", leader.id))
+		}
+	}, func(*Group) {})
+	require.Empty(t, failures)
+}
+
 // Each start raises the term. The times are simulated.
 func TestCrashLoopDoesNotBlockElections(t *testing.T) {
 	failures, _ := simulateSeeds(func(s *simulator) {

@@ -68,6 +68,9 @@ func (g *Group) resetElectionTimer(baseTicks int) {
 	if g.role == raft.StatePreCandidate {
 		baseTicks = retryTicks
 	}
+	if g.degradation.isDegraded && g.role != raft.StateCandidate {
+		baseTicks += leaseTicks // A healthy voter campaigns first.
+	}
 	g.election.elapsedTicks = 0
 	g.election.timeoutTicks = baseTicks + 1 + g.config.Random.IntN(electionJitterTicks)
 }
@@ -118,7 +121,7 @@ func (g *Group) handleRestarted(sender ReplicaID, term uint64) {
 		return
 	}
 	successors := slices.DeleteFunc(slices.Clone(g.membership().Voters), func(id ReplicaID) bool { return id == sender })
-	isSuccessor := g.isLeader() || hasLostLeader && slices.Index(successors, g.id()) == 0
+	isSuccessor := g.isLeader() || hasLostLeader && slices.Index(successors, g.id()) == 0 && !g.degradation.isDegraded
 	desired, wasCandidate := g.desired, g.role == raft.StateCandidate
 	g.raiseTerm(term)
 	switch {
@@ -146,7 +149,16 @@ func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
 	if !g.isLeader() {
 		return false
 	}
-	var best ReplicaID
+	best := g.findSuccessor(isTarget)
+	if best != 0 && g.node.BasicStatus().LeadTransferee == raft.None {
+		g.needsEmptyAppends = true
+		g.node.TransferLeader(uint64(best))
+	}
+	return best != 0
+}
+
+// findSuccessor returns the fittest voter on a node that satisfies isTarget, which may be nil, or 0.
+func (g *Group) findSuccessor(isTarget func(topology.NodeID) bool) (best ReplicaID) {
 	var bestMatch uint64
 	isBetter := func(id ReplicaID, match uint64) bool {
 		if best != 0 && g.IsPeerDegraded(id.Node()) != g.IsPeerDegraded(best.Node()) {
@@ -161,11 +173,7 @@ func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
 			best, bestMatch = id, progress.Match
 		}
 	})
-	if best != 0 && g.node.BasicStatus().LeadTransferee == raft.None {
-		g.needsEmptyAppends = true
-		g.node.TransferLeader(uint64(best))
-	}
-	return best != 0
+	return best
 }
 
 func (g *Group) isActive(id ReplicaID) bool {

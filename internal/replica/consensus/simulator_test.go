@@ -102,6 +102,8 @@ type simulatedNode struct {
 	process     *simulatedProcess
 	pausedUntil time.Duration
 	isLost      bool
+	// dropsAppends makes the node's appends, but no other message, fail to arrive.
+	dropsAppends bool
 }
 
 // simulatedProcess is the volatile state of a node.
@@ -259,7 +261,7 @@ func (s *simulator) isDelivered(from, to topology.NodeID) bool {
 }
 
 func (s *simulator) send(n *simulatedNode, message *Message) {
-	if message.Load(n.disk.read) != nil {
+	if message.Load(n.disk.read) != nil || n.dropsAppends && message.IsAppend() {
 		return
 	}
 	var e wire.Encoder
