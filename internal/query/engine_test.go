@@ -72,6 +72,7 @@ func TestWatermarkClampsEverySubexpression(t *testing.T) {
 		}
 	}
 	requireData(t, engine, query.Request{Query: `max(clock)`, Start: 571_000, End: 900_000, Step: 14_500}, `{} => 570 @[571000] 585 @[585500] 600 @[600000]`)
+	requireData(t, engine, query.Request{Query: `max(rate(clock[30s] @ end()))`, Start: 585_000, End: 625_000, Step: 15_000}, `{} => 1 @[585000] 1 @[600000]`)
 	requireData(t, engine, query.Request{Query: `vector(1)`, Start: watermark + 1, End: 900_000, Step: 1000}, ``)
 }
 

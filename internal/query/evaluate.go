@@ -119,9 +119,9 @@ func (v *evaluation) getInputSteps(node *compiler.Node, steps matrix.Steps) (mat
 	return steps, nil
 }
 
-// applyFixedTime returns steps, or the one step of an @ modifier.
+// applyFixedTime returns steps, or the one step of an @ modifier. Like the steps, end() stops at the watermark.
 func (v *evaluation) applyFixedTime(shift compiler.Shift, steps matrix.Steps) matrix.Steps {
-	if fixedTime, isFixed := shift.GetFixedTime(v.request.Start, v.request.End); isFixed {
+	if fixedTime, isFixed := shift.GetFixedTime(v.request.Start, min(v.request.End, v.published.Watermark)); isFixed {
 		steps.Start, steps.Count = min(max(fixedTime, -maxTime), maxTime), 1
 	}
 	return steps
