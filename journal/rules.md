@@ -4,6 +4,8 @@ See also [when a step may run](rule-completeness.md), [cold starts](rules-under-
 
 ## Where alert state comes from after a failover
 
+This is the design of cluster version 1. [A table replaced it](bugs/alert-state-inferred.md).
+
 The first plan was to recompute it from the raw samples alone. I did not build that, for three
 reasons: `for: 24h` needs 5,760 steps of a fleet-wide expression; `activeAt` is lost beyond the
 replayed range; and a late sample inside that range turns a firing alert back to pending, which is

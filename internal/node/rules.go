@@ -61,6 +61,7 @@ func (n *Node) createRules() (err error) {
 		MemoryLimit:      n.config.MemoryLimit,
 		Budget:           n.memory,
 		Producers:        rules.NewClusterProducers(n.coordinator, n.transport, n.partitions),
+		StateTable:       rules.NewClusterStateTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
 		Cluster:          n.coordinator,
 		Transport:        n.transport,
 		Summaries:        n.summaries,

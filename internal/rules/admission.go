@@ -28,22 +28,35 @@ const (
 // getHistoryEnd returns the time through which the steps of an alert rule belong to a history load.
 func (r *rule) getHistoryEnd() int64 { return r.LoadedAt - historyAge.Milliseconds() }
 
-// admission bounds the active alerts of a node. A rule may grow while the node is
-// within budget, and up to its even share of the budget in any case. So a few huge
-// rules do not block the others, and the total stays under twice the budget.
+// admission bounds the active alerts of a node. A rule may grow while the node is within budget, and
+// up to its even share of the budget in any case. Up to twice the budget, it may also grow to a size at
+// which the node would be within budget if no rule were larger. So the largest rules are refused first.
 type admission struct {
 	budget, share int
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// activeCount is the sum of counts.
 	activeCount int
+	counts      map[*alertRule]int
 }
 
 func newAdmission(budget int, states map[string]*alertRule) *admission {
-	created := &admission{budget: budget, share: budget / max(1, len(states))}
+	created := &admission{budget: budget, share: budget / max(1, len(states)), counts: map[*alertRule]int{}}
 	for _, state := range states {
-		created.activeCount += len(state.active)
+		created.addAlerts(state, len(state.active))
 	}
 	return created
+}
+
+// isWithinFairShare reports whether the node would be within budget if state had count alerts, and no rule more.
+func (a *admission) isWithinFairShare(state *alertRule, count int) bool {
+	total := count
+	for other, otherCount := range a.counts {
+		if other != state {
+			total += min(otherCount, count)
+		}
+	}
+	return total <= a.budget
 }
 
 // checkCount fails if a rule may not have count alerts at a step. It requires the
@@ -54,7 +67,7 @@ func (a *admission) checkCount(state *alertRule, count int, stepTime int64) erro
 	case growth <= 0:
 	case count > max(maxHistoryAlerts, 2*len(state.active)) && stepTime <= state.rule.getHistoryEnd():
 		return errAlertLimit.Errorf("the rule has %d alerts at a step over %s before it was loaded, where the limit is %d", count, historyAge, maxHistoryAlerts)
-	case count > a.share && a.activeCount+growth > a.budget:
+	case count > a.share && a.activeCount+growth > a.budget && (a.activeCount+growth > 2*a.budget || !a.isWithinFairShare(state, count)):
 		return errAlertLimit.Errorf("the rule has %d alerts, and its node has memory for %d in all; make the rule more selective, or raise --memory-limit", count, a.budget)
 	}
 	return nil
@@ -67,14 +80,14 @@ func (a *admission) reserveAlerts(state *alertRule, count int, stepTime int64) (
 	if err = a.checkCount(state, count, stepTime); err == nil {
 		growth = max(0, count-len(state.active))
 	}
-	a.activeCount += growth
+	a.activeCount, a.counts[state] = a.activeCount+growth, a.counts[state]+growth
 	return growth, err
 }
 
-func (a *admission) addAlerts(count int) {
+func (a *admission) addAlerts(state *alertRule, count int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.activeCount += count
+	a.activeCount, a.counts[state] = a.activeCount+count, a.counts[state]+count
 }
 
 // backlog is the size of one kind of output of a node's rules that waits to be delivered or written.

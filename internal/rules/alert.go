@@ -79,11 +79,13 @@ type alertRule struct {
 	rule  *rule
 	// isRestored is false until the saved state has been read.
 	isRestored bool
-	// restoredAt is the time of the saved state. The steps through it only supply
-	// the values and keep_firing_for timers of the restored alerts, which are not saved.
+	// table is nil while the state is saved as series, at cluster version 1.
+	table *savedTable
+	// restoredAt is the time of a state that was restored from series. The steps through it only
+	// supply the values and keep_firing_for timers of the restored alerts, which the series lack.
 	restoredAt int64
-	// evaluatedAt is the time of the last step that was applied, which is appliedAt, or has
-	// failed permanently. The rule has no step at or before startedAt.
+	// evaluatedAt is the time of the last step that was applied or has failed permanently. It is below
+	// appliedAt only while steps through restoredAt are repeated. The rule has no step at or before startedAt.
 	evaluatedAt, appliedAt, startedAt int64
 	// heldThrough is the last step that has waited for samples or for another rule.
 	heldThrough int64
@@ -91,16 +93,19 @@ type alertRule struct {
 	lag *lagReport
 	// deferredAfter, if not 0, is the time after which the previous evaluator may have deferred the steps of any producer.
 	deferredAfter int64
-	// deliveredThrough is a step up to which every change has left the senders' queues.
-	deliveredThrough int64
-	// hasUnconfirmedChanges reports changes that the saved state does not know as delivered.
-	hasUnconfirmedChanges bool
-	// refreshedAt is the step that last saved the start time of every alert; 0 if it must be saved.
-	refreshedAt int64
+	// deliveredThrough is a step up to which every change has been delivered, and refreshedAt the step
+	// that last saved the start time of every alert. Only the series of cluster version 1 need them.
+	deliveredThrough, refreshedAt int64
 	// active also holds the alerts that a deferred step has ended, until the next step saves that.
 	active map[serieskey.Hash]*alert
 	// ordered holds the same alerts. Those with isOrdered ascend by their source.
 	ordered []*alert
+	// lastSteps holds the appliedAt of the alerts that have left active, for as long as a deferred step can precede it.
+	lastSteps map[serieskey.Hash]int64
+	// outputs holds, in order, those that may not be written. The writer has been given those before queuedOutputSequence.
+	outputs                                  []ruleOutput
+	nextOutputSequence, queuedOutputSequence uint64
+	markerRepeatedAt                         time.Time
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
 	health   health
@@ -115,6 +120,13 @@ type alertRule struct {
 	// recentEnds holds the ends of the last resolvedResendPeriod, unless their alerts have fired again.
 	recentEnds map[serieskey.Hash]*change
 	resendAt   time.Time
+	// isUnsaved reports changes since the last transaction began. isClaimed reports that one of this evaluator is committed.
+	isUnsaved, isClaimed bool
+	// hasUnconfirmedChanges reports changes that deliveredMetric does not cover.
+	hasUnconfirmedChanges bool
+	// The writer has finished the outputs before writtenOutputSequence, and has queuedPoints of the others.
+	writtenOutputSequence atomic.Uint64
+	queuedPoints          atomic.Int64
 	// isKnownEmpty reports that the node has had the rule since before the first watermark, so it has no saved state.
 	isKnownEmpty atomic.Bool
 	// isRetired is set by the fence.
@@ -122,10 +134,15 @@ type alertRule struct {
 }
 
 func newAlertRule(definition *rule) *alertRule {
-	return &alertRule{
-		rule: definition, rowCount: -1, external: unique.Make(labels.EmptyLabels()), outbox: outbox{cursors: map[string]*laneCursors{}},
-		active: map[serieskey.Hash]*alert{}, recentEnds: map[serieskey.Hash]*change{},
-	}
+	created := &alertRule{rule: definition, rowCount: -1, external: unique.Make(labels.EmptyLabels())}
+	created.resetState()
+	return created
+}
+
+// resetState empties the collections of the rule.
+func (r *alertRule) resetState() {
+	r.active, r.ordered, r.lastSteps, r.outputs = map[serieskey.Hash]*alert{}, nil, map[serieskey.Hash]int64{}, nil
+	r.outbox, r.recentEnds = outbox{cursors: map[string]*laneCursors{}}, map[serieskey.Hash]*change{}
 }
 
 // hashLabels uses *buffer as scratch space.
@@ -180,7 +197,9 @@ func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, t
 		if len(unknown) == 0 || !labels.Equal(expanded, added.Value()) {
 			added, addedBytes = unique.Make(expanded), addedBytes+int64(expanded.ByteSize())
 		}
-		if addedBytes > maxBytes {
+		if expanded.ByteSize() > maxTemplateBytes {
+			return errRuleResult.Errorf("the label templates of the alert for %s expand to over %d bytes", observed.source, maxTemplateBytes)
+		} else if addedBytes > maxBytes {
 			return errAlertLimit.Errorf("the label templates of %d alerts expand to over %d bytes; shorten them, or raise --memory-limit", len(unknown)+1, maxBytes)
 		}
 		key := hashLabels(loadAlertLabels(builder, observed.source, added).Labels(), &buffer)

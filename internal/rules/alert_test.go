@@ -55,7 +55,9 @@ func TestCatchUpOfANewRuleStartsWithOneStep(t *testing.T) {
 }
 
 // In a script, one character is one pane: the load of host a, and the expected state after it.
-func TestTransitions(t *testing.T) {
+func TestTransitions(t *testing.T) { forEachClusterVersion(t, testTransitions) }
+
+func testTransitions(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	for _, test := range []struct{ name, groupFields, ruleFields, loads, states string }{
 		{"immediate", "", "", "0220200", ".FF.F.."},
 		{"for", "", "for: 30s", "022022220", ".PP.PPFF."},
@@ -87,6 +89,10 @@ func TestTransitions(t *testing.T) {
 
 // Skipped publications and failovers must not change the ALERTS series.
 func TestCatchUpAndFailoverGiveTheSameSeries(t *testing.T) {
+	forEachClusterVersion(t, testCatchUpAndFailoverGiveTheSameSeries)
+}
+
+func testCatchUpAndFailoverGiveTheSameSeries(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	for seed := range uint64(5) {
 		run := func(isDisturbed bool, ruleFields string) string {
 			f := newFixture(t, formatAlertRule("", ruleFields))
@@ -112,7 +118,9 @@ func TestCatchUpAndFailoverGiveTheSameSeries(t *testing.T) {
 	}
 }
 
-func TestNotifications(t *testing.T) {
+func TestNotifications(t *testing.T) { forEachClusterVersion(t, testNotifications) }
+
+func testNotifications(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", ""))
 	node := f.startNode()
 	step := func(index int64, load float64) {
@@ -245,6 +253,10 @@ func TestOutageOfHoursLosesNoNotification(t *testing.T) {
 }
 
 func TestRuleRemovedAtARestartResolvesItsAlerts(t *testing.T) {
+	forEachClusterVersion(t, testRuleRemovedAtARestartResolvesItsAlerts)
+}
+
+func testRuleRemovedAtARestartResolvesItsAlerts(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f, directory := newFixture(t, formatAlertRule("", "")), t.TempDir()
 	f.write("load", "a", startTime, 2)
 	node := f.startNodeWith(directory, f.path)
@@ -259,6 +271,10 @@ func TestRuleRemovedAtARestartResolvesItsAlerts(t *testing.T) {
 }
 
 func TestLongKeepFiringTimerSurvivesFailover(t *testing.T) {
+	forEachClusterVersion(t, testLongKeepFiringTimerSurvivesFailover)
+}
+
+func testLongKeepFiringTimerSurvivesFailover(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	const keepFiringPanes = 3 * maxBatchSteps
 	f := newFixture(t, formatAlertRule("", fmt.Sprintf(`keep_firing_for: %ds, annotations: {value: "{{ $value }}"}`, keepFiringPanes*pane/1000)))
 	f.write("load", "a", startTime, 2)
@@ -294,6 +310,10 @@ func TestFailedStepsKeepTheState(t *testing.T) {
 }
 
 func TestRulesOfOneNameKeepTheirOwnState(t *testing.T) {
+	forEachClusterVersion(t, testRulesOfOneNameKeepTheirOwnState)
+}
+
+func testRulesOfOneNameKeepTheirOwnState(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, "groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: High, expr: load > 5}]}]")
 	f.write("load", "a", startTime, 2)
 	f.startNode().advance(startTime)
@@ -319,6 +339,7 @@ func (s *smallReadSummaries) ReadSamples(ctx context.Context, epoch topology.Epo
 
 func TestLargeSavedStateIsRestoredInParts(t *testing.T) {
 	f := newFixture(t, formatAlertRules(slices.Repeat([]string{"load > 1"}, 20)...))
+	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
 	f.write("load", "a", startTime, 2)
 	f.startNode().advance(startTime)
 	node := f.startNode()
@@ -330,6 +351,10 @@ func TestLargeSavedStateIsRestoredInParts(t *testing.T) {
 }
 
 func TestRestoredAlertsHaveTheirValues(t *testing.T) {
+	forEachClusterVersion(t, testRestoredAlertsHaveTheirValues)
+}
+
+func testRestoredAlertsHaveTheirValues(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", `annotations: {value: "{{ $value }}"}`))
 	f.write("load", "a", startTime, 2)
 	f.write("load", "b", startTime, 3)
@@ -411,7 +436,7 @@ func BenchmarkStep(b *testing.B) {
 		result.Steps.Start += pane
 		observations = state.appendObservations(observations[:0], result, 0)
 		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context(), maxOutputBytes: maxTemplateBytes}, 1<<30))
-		state.applyStep(result.Steps.Start, observations, lag)
+		state.applyStep(result.Steps.Start, observations, lag, false)
 		state.finishStep(result.Steps.Start, nil)
 	}
 	for applyPane(); b.Loop(); {

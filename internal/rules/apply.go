@@ -3,6 +3,8 @@ package rules
 import (
 	"slices"
 	"time"
+
+	"panedb/internal/ingest"
 )
 
 // application applies the result of one task to its members.
@@ -14,26 +16,16 @@ type application struct {
 	observations []observation
 }
 
-func (a *application) applyToMembers() (batch stateBatch) {
+func (a *application) applyToMembers() {
 	for _, state := range a.task.members {
-		if !a.task.isDeferred && state.lag != a.lag {
-			continue // Its deferred steps have failed, and must come first.
+		if !a.task.isDeferred && state.lag != a.lag || state.hasPendingTransaction() {
+			continue // Its deferred steps, or their commit, have failed and must come first.
 		}
-		previous := max(state.evaluatedAt, state.restoredAt)
-		if state.isHistorySlow && a.task.steps.Start > previous+state.rule.interval {
+		if state.isHistorySlow && a.task.steps.Start > max(state.evaluatedAt, state.restoredAt)+state.rule.interval {
 			state.restartPendingAlerts(a.task.steps.Start)
 		}
-		output := a.applyToRule(state)
-		if state.evaluatedAt <= previous {
-			output.markers = nil
-		} else if age := a.getDeferredAge(state); age > 0 {
-			output.markers = append(output.markers, newMarker(deferredMetric, state.rule.id, state.evaluatedAt, float64(age)))
-		}
-		if len(output.points)+len(output.markers) > 0 && !state.isRetired.Load() {
-			batch = append(batch, output)
-		}
+		a.applyToRule(state)
 	}
-	return batch
 }
 
 // getDeferredAge returns the value of deferredMetric, or 0 if the rule needs none.
@@ -51,12 +43,14 @@ func (a *application) getDeferredAge(state *alertRule) int64 {
 }
 
 // applyToRule applies the steps in order, up to the first that may succeed later.
-// A step that fails permanently keeps the state and is skipped.
-func (a *application) applyToRule(state *alertRule) ruleOutput {
+// A step that fails permanently keeps the alerts as they are.
+func (a *application) applyToRule(state *alertRule) {
+	state.mutex.Lock()
 	state.updateDeliveredThrough()
+	state.mutex.Unlock()
 	var err error
 	var points []statePoint
-	evaluatedAt, rowCount := state.evaluatedAt, state.rowCount
+	evaluatedAt, rowCount, previous := state.evaluatedAt, state.rowCount, max(state.evaluatedAt, state.restoredAt)
 	for _, evaluated := range a.task.parts {
 		for step := 0; !isTransient(err) && step < evaluated.steps.Count; step++ {
 			rowCount, err = a.task.rowCount, evaluated.Err
@@ -66,9 +60,11 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 			}
 			if isTransient(err) {
 				break
+			} else if err != nil {
+				a.applyFailedStep(state, evaluated.steps.Time(step), &points)
 			}
 			evaluatedAt = evaluated.steps.Time(step)
-			if evaluatedAt > max(state.evaluatedAt, state.restoredAt) {
+			if evaluatedAt > previous {
 				a.observeDelay(state, evaluatedAt)
 			}
 		}
@@ -89,21 +85,40 @@ func (a *application) applyToRule(state *alertRule) ruleOutput {
 		}
 		state.evaluatedAt, state.rowCount = evaluatedAt, rowCount
 	}
-	return state.newOutput(points)
+	var markers []ingest.Sample
+	if state.evaluatedAt > previous {
+		markers = append(markers, state.newEvaluatedMarker())
+		if age := a.getDeferredAge(state); age > 0 {
+			markers = append(markers, newMarker(deferredMetric, state.rule.id, state.evaluatedAt, float64(age)))
+		}
+	}
+	state.addOutput(points, markers...)
+	state.isUnsaved = state.isUnsaved || a.task.isDeferred
+}
+
+// isReplay reports a step that the previous evaluator has applied, at cluster version 1.
+func (a *application) isReplay(state *alertRule, stepTime int64) bool {
+	return stepTime <= state.restoredAt && !a.task.isDeferred
+}
+
+func (a *application) applyFailedStep(state *alertRule, stepTime int64, points *[]statePoint) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if !a.isReplay(state, stepTime) {
+		state.applyFailedStep(stepTime, a.lag)
+		*points = state.finishStep(stepTime, *points)
+	}
 }
 
 func (a *application) applyStep(state *alertRule, observations []observation, stepTime int64, points *[]statePoint) error {
-	if limit := state.rule.Limit; limit > 0 && len(observations) > limit {
-		return errRuleResult.Errorf("exceeded limit of %d with %d alerts", limit, len(observations))
-	}
-	isReplay := stepTime <= state.restoredAt && !a.task.isDeferred
-	if !isReplay {
+	isReplay, isOverLimit := a.isReplay(state, stepTime), state.rule.Limit > 0 && len(observations) > state.rule.Limit
+	if !isReplay && !isOverLimit {
 		growth, err := a.admitted.reserveAlerts(state, len(observations), stepTime)
 		if err != nil {
 			return err
 		}
 		expectedCount := len(state.active) + growth
-		defer func() { a.admitted.addAlerts(len(state.active) - expectedCount) }()
+		defer func() { a.admitted.addAlerts(state, len(state.active)-expectedCount) }()
 	}
 	if err := state.identifyAlerts(observations, stepTime, a.templates, a.config.MemoryLimit/labelMemoryDivisor); err != nil {
 		return err
@@ -112,9 +127,13 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 	defer state.mutex.Unlock()
 	if isReplay {
 		state.restoreValues(stepTime, observations)
-		return nil
+	} else {
+		state.applyStep(stepTime, observations, a.lag, isOverLimit)
 	}
-	state.applyStep(stepTime, observations, a.lag)
-	*points = state.finishStep(stepTime, *points)
+	if isOverLimit { // The caller finishes the step as a failed one.
+		return errRuleResult.Errorf("exceeded limit of %d with %d alerts", state.rule.Limit, len(observations))
+	} else if !isReplay {
+		*points = state.finishStep(stepTime, *points)
+	}
 	return nil
 }

@@ -101,7 +101,11 @@ func TestAdmission(t *testing.T) {
 		for _, active := range listFiringAlerts(test.ownCount) {
 			state.active[active.key] = &active
 		}
-		admitted := &admission{budget: 100_000, share: 1000, activeCount: test.ownCount + test.otherCount}
+		admitted := &admission{budget: 100_000, share: 1000, counts: map[*alertRule]int{}}
+		admitted.addAlerts(state, test.ownCount)
+		for part := range 100 {
+			admitted.addAlerts(&alertRule{}, (test.otherCount+part)/100)
+		}
 		require.Equal(t, test.isAdmitted, admitted.checkCount(state, test.next, test.stepTime) == nil, test.name)
 	}
 }

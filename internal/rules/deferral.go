@@ -98,7 +98,7 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 		return false
 	}
 	var ranges []deferredRange
-	if state.lag != d.gate.lag && len(state.lag.limits) > 0 {
+	if state.lag != d.gate.lag {
 		ranges = d.listRanges(state)
 	}
 	if state.deferredAfter != 0 {

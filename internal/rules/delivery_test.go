@@ -23,6 +23,10 @@ import (
 
 // Slow evaluations, slow dispatches and failovers may repeat a transition, but must lose none.
 func TestEveryTransitionIsDelivered(t *testing.T) {
+	forEachClusterVersion(t, testEveryTransitionIsDelivered)
+}
+
+func testEveryTransitionIsDelivered(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	const stepCount, hostCount = 80, 5
 	listTransitions := func(t *testing.T, seed uint64, ruleFields string, isDisturbed bool) []string {
 		f := newFixture(t, formatAlertRule("", ruleFields))
@@ -74,6 +78,10 @@ func TestCatchUpSendsTheChangesOfAnAlertInOrder(t *testing.T) {
 }
 
 func TestNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T) {
+	forEachClusterVersion(t, testNextEvaluatorSendsWhatAlertmanagerHadNotAccepted)
+}
+
+func testNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", `annotations: {value: "{{ $value }}"}`))
 	working := f.alertmanagerURL
 	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
@@ -95,7 +103,7 @@ func TestNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T) {
 	node.advance(startTime + 8*pane)
 	node = f.startNode()
 	node.advance(startTime + 9*pane)
-	require.Empty(t, node.dispatch(), "delivered changes are not sent again")
+	require.Subset(t, []string{"a from 4 to 5"}, describeSent(node.dispatch()), "delivered changes are not sent again; the last end is resent")
 }
 
 func TestSenderRetriesAndDropsNothing(t *testing.T) {
@@ -290,10 +298,14 @@ func TestNodeThatWasCutOffSendsNothingOld(t *testing.T) {
 	f.advanceClock(resendInterval)
 	require.Empty(t, isolated.dispatch())
 	isolated.advance(startTime + 4*pane)
-	require.Equal(t, []string{"a from 2"}, describeSent(isolated.dispatch()))
+	require.Equal(t, []string{"a from 2", "b from 0 to 2"}, describeSent(isolated.dispatch()))
 }
 
 func TestNextEvaluatorRepeatsNoDeliveredChange(t *testing.T) {
+	forEachClusterVersion(t, testNextEvaluatorRepeatsNoDeliveredChange)
+}
+
+func testNextEvaluatorRepeatsNoDeliveredChange(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", ""))
 	node := f.startNode()
 	for step, load := range []float64{2, 0, 2} {

@@ -97,20 +97,24 @@ func (r *alertRule) setExternalLabels(external labelSet) {
 			r.addChange(*current)
 		}
 	}
-	r.external = external
+	r.external, r.isUnsaved = external, true
 }
 
 // dispatch tells the senders of the rule's changes, and gives them the resends that are due.
 func (r *alertRule) dispatch(round dispatchRound) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isRetired.Load() || !r.isRestored {
+	if r.isRetired.Load() || !r.isRestored || r.table != nil && !r.isClaimed {
 		return
 	} else if r.evaluatedAt < r.restoredAt && round.now.Before(r.resendAt) {
 		return // The restored alerts have no values yet.
 	}
-	r.outbox.releasedSequence = r.outbox.getNextSequence()
-	r.outbox.trim(round.senders, round.backlog.isExceededBy(int64(len(r.outbox.changes))), round.now)
+	if r.table == nil {
+		r.outbox.releasedSequence = r.outbox.getNextSequence()
+	}
+	changeCount := len(r.outbox.changes)
+	r.outbox.trim(round.senders, round.backlog.isExceededBy(int64(changeCount)), round.now)
+	r.isUnsaved = r.isUnsaved || len(r.outbox.changes) < changeCount
 	var resends []serieskey.Hash
 	if r.takeResendTurn(round.now) {
 		r.expireEnds(round)
@@ -171,15 +175,6 @@ func (r *alertRule) listResends(senders map[string]*sender) (keys []serieskey.Ha
 		isChanged[key] = sequence >= finished[getLaneIndex(key)]
 	}
 	return slices.DeleteFunc(keys, func(key serieskey.Hash) bool { return isChanged[key] })
-}
-
-// updateDeliveredThrough notes that nothing is undelivered, if so. The evaluator calls it between steps.
-func (r *alertRule) updateDeliveredThrough() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.outbox.changes) == 0 {
-		r.deliveredThrough = max(r.evaluatedAt, r.restoredAt)
-	}
 }
 
 // drawFirstResendDelay spreads the resends of rules that start together.

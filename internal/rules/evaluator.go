@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"panedb/internal/matrix"
-	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -24,7 +23,7 @@ const (
 	// evaluationTimeout bounds one batch.
 	evaluationTimeout = time.Minute
 	// alertBytes approximates the heap of one active alert.
-	alertBytes = 448
+	alertBytes = 576
 )
 
 // evaluator applies the steps of this node's alert rules.
@@ -36,9 +35,8 @@ type evaluator struct {
 	published  topology.Published
 	savedTimes savedTimes
 	// hasNewState reports that state has been queued since published was opened.
-	hasNewState     bool
-	isDroppingState bool
-	gate            gate
+	hasNewState bool
+	gate        gate
 	// start is when the present epoch was received.
 	start                   time.Time
 	mainGroup, catchUpGroup ruleGroup
@@ -46,8 +44,8 @@ type evaluator struct {
 	backgroundRuns sync.WaitGroup
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
-	// changeBacklog is measured before each batch.
-	changeBacklog backlog
+	// The backlogs are measured before each batch.
+	changeBacklog, outputBacklog backlog
 }
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
@@ -64,6 +62,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 		e.published = published
 	}
 	states := slices.Collect(maps.Values(e.assignAlertRules()))
+	e.tableMemory.Set(e.config.StateTable.CountLocalBytes())
 	if published.Watermark == 0 {
 		for _, state := range states {
 			state.isKnownEmpty.Store(true)
@@ -76,12 +75,22 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	for _, state := range states {
 		state.setExternalLabels(external)
 	}
-	e.resolveEndedRules(states)
-	e.confirmDeliveries(states)
+	e.resolveEndedRules(ctx, states)
+	e.evaluateDueSteps(ctx, slices.Clone(states))
+	states = slices.DeleteFunc(states, (*alertRule).isRunning)
+	for _, state := range states {
+		state.confirmDeliveries()
+	}
+	e.saveRules(ctx, states)
+}
+
+// evaluateDueSteps runs batches until the rules wait, or have run for maxEpochDuration.
+func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 	hasEvaluated := false
 	for e.getClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
-			return !state.isRestored || state.isRunning() || state.isRetired.Load() || state.rule.Until != 0 || state.listDueSteps(e.published.Watermark).Count == 0
+			return !state.isRestored || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() ||
+				state.rule.Until != 0 || state.listDueSteps(e.published.Watermark).Count == 0
 		})
 		if len(states) == 0 {
 			break
@@ -108,7 +117,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	}
 	e.skipToNewestEpoch(ctx)
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
-	e.changeBacklog = e.measureChangeBacklog()
+	e.changeBacklog, e.outputBacklog = e.measureChangeBacklog(), e.measureOutputBacklog()
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {
 		run := e.prepareRun(group, members, admitted)
@@ -160,8 +169,8 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 	steps := state.listDueSteps(e.published.Watermark)
 	through, cause := e.getStepLimit(state)
-	if count := state.countChanges(); e.changeBacklog.isExceededBy(count) {
-		through, cause = max(state.evaluatedAt, state.restoredAt), fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", count)
+	if backlogCause := e.describeBacklog(state); backlogCause != "" {
+		through, cause = max(state.evaluatedAt, state.restoredAt), backlogCause
 	}
 	if through >= steps.End() {
 		cause = ""
@@ -174,6 +183,9 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 		since = since.Add(-minReportedWait) // The wait began before this node took the rule over.
 	}
 	state.health.setWaitCause(cause, since)
+	if cause != "" {
+		state.repeatMarker(e.getClock())
+	}
 	state.mutex.Unlock()
 	if state.restoredAt == 0 && state.rowCount < 0 {
 		limit = 1 // The limit does not reflect this rule's alerts yet.
@@ -183,6 +195,16 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 	}
 	steps.Count = min(steps.CountThrough(through), limit)
 	return steps
+}
+
+// describeBacklog returns "" unless the rule must wait for its earlier steps to be delivered or written.
+func (e *evaluator) describeBacklog(state *alertRule) string {
+	if count := state.countChanges(); e.changeBacklog.isExceededBy(count) {
+		return fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", count)
+	} else if count := state.queuedPoints.Load(); e.outputBacklog.isExceededBy(count) {
+		return fmt.Sprintf("the rule waits, because writes are behind by %d of its ALERTS samples", count)
+	}
+	return ""
 }
 
 // listDueSteps returns the steps that the rule has yet to evaluate at watermark.
@@ -233,13 +255,13 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 }
 
 // resolveEndedRules ends the alerts of the rules that a reload has removed.
-func (e *evaluator) resolveEndedRules(states []*alertRule) {
-	var batch stateBatch
+func (e *evaluator) resolveEndedRules(ctx context.Context, states []*alertRule) {
+	var resolved []*alertRule
 	for _, state := range states {
 		if state.rule.Until != 0 && state.isRestored && (len(state.active) > 0 || state.evaluatedAt < state.restoredAt) {
-			batch = append(batch, state.resolveAll(e.published.Watermark))
-			syncutil.Signal(e.dispatchRequests)
+			state.resolveAll(e.published.Watermark)
+			resolved = append(resolved, state)
 		}
 	}
-	e.enqueueState(batch)
+	e.saveRules(ctx, resolved)
 }

@@ -22,7 +22,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/compiler"
 	"panedb/internal/ingest"
+	"panedb/internal/partition"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/serieskey"
@@ -43,6 +45,7 @@ type fixture struct {
 	t         testing.TB
 	path      string
 	documents sync.Map
+	table     partition.AlertTable
 	// isUnavailable makes every summary read fail.
 	isUnavailable  atomic.Bool
 	memoryLimit    int64
@@ -122,6 +125,30 @@ func newFixture(t testing.TB, ruleFile string) *fixture {
 	return f
 }
 
+// forEachClusterVersion runs a test with the state in series, and in the table.
+func forEachClusterVersion(t *testing.T, test func(t *testing.T, newFixture func(testing.TB, string) *fixture)) {
+	for _, version := range []topology.ClusterVersion{topology.MinClusterVersion, topology.ClusterVersion2} {
+		t.Run(fmt.Sprint("cluster version ", version), func(t *testing.T) {
+			test(t, func(t testing.TB, ruleFile string) *fixture {
+				f := newFixture(t, ruleFile)
+				f.Cluster.Map.ClusterVersion = version
+				return f
+			})
+		})
+	}
+}
+
+// deleteSeries deletes all samples so far of the series that match any of selectors.
+func (f *fixture) deleteSeries(selectors ...string) {
+	matcherSets, err := compiler.Parser().ParseMetricSelectors(selectors)
+	require.NoError(f.t, err)
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	for _, target := range f.Stores {
+		target.DeleteSeries(matcherSets, 0, f.Epoch().Watermark)
+	}
+}
+
 func (f *fixture) writeRules(content string) {
 	require.NoError(f.t, os.WriteFile(f.path, []byte(content), 0o600))
 }
@@ -175,17 +202,31 @@ func (f *fixture) GetDocument(key string) ([]byte, <-chan struct{}) {
 	return value.([]byte), nil
 }
 
+// ApplyCommand implements StateTable.
+func (f *fixture) ApplyCommand(_ context.Context, _ string, command []byte) (isConflict bool, err error) {
+	result, err := f.table.ApplyCommand(command)
+	return result != nil, err
+}
+
+// ReadPage implements StateTable.
+func (f *fixture) ReadPage(_ context.Context, ruleID, afterKey string) (partition.AlertPage, error) {
+	return f.table.ReadPage(ruleID, afterKey), nil
+}
+
+// CountLocalBytes implements StateTable.
+func (f *fixture) CountLocalBytes() int64 { return 0 }
+
 // Append implements Appender.
 func (f *fixture) Append(_ context.Context, samples []ingest.Sample, _ ingest.AppendOptions) error {
 	f.storeMutex.Lock()
 	defer f.storeMutex.Unlock()
 	for _, sample := range samples {
-		partition := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
-		id, outcome := partition.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)
+		target := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
+		id, outcome := target.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)
 		if sample.Histogram != nil {
-			outcome[0] = partition.AppendHistogram(id, sample.Timestamp, sample.Histogram.Copy(), store.BypassLateness)
+			outcome[0] = target.AppendHistogram(id, sample.Timestamp, sample.Histogram.Copy(), store.BypassLateness)
 		} else {
-			partition.Append(sample.Timestamp, []store.SeriesID{id}, []float64{sample.Value}, outcome, store.BypassLateness)
+			target.Append(sample.Timestamp, []store.SeriesID{id}, []float64{sample.Value}, outcome, store.BypassLateness)
 		}
 		f.outcomes[outcome[0]]++
 	}
@@ -231,7 +272,7 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 	service, err := New(Config{
 		Patterns: patterns, AlertmanagerURLs: append([]string{f.alertmanagerURL}, f.otherAlertmanagerURLs...), Budget: f.budget,
 		ExternalURL: "http://panedb.test", Directory: directory, MemoryLimit: f.memoryLimit,
-		ExternalLabels: f.externalLabels, Cluster: f, Producers: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
+		ExternalLabels: f.externalLabels, Cluster: f, Producers: f, StateTable: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, service.Close()) })
@@ -239,7 +280,7 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config)}
 	service.engine, service.appender = node.queries, f
 	service.getClock = func() time.Time { return f.advanceClock(0) }
-	service.tasks.Go(func() { service.runStateWriter(service.ctx) })
+	service.tasks.Go(func() { service.runOutputWriter(service.ctx) })
 	service.publishAtStart(f.t.Context())
 	return node
 }
@@ -252,7 +293,7 @@ func (f *fixture) getPublished() topology.Published {
 
 // advance publishes a watermark, evaluates the rules, and saves their output.
 func (n *testNode) advance(watermark int64) {
-	ctx := n.t.Context()
+	ctx := n.ctx
 	n.Publish(watermark)
 	// Rules that wait for each other's state need several epochs.
 	sumEvaluationTimes := func() (sum int64) {
@@ -261,12 +302,12 @@ func (n *testNode) advance(watermark int64) {
 		}
 		return sum
 	}
-	for previous := int64(-1); previous != sumEvaluationTimes(); n.Publish(watermark) {
+	for previous := int64(-1); previous != sumEvaluationTimes() && ctx.Err() == nil; n.Publish(watermark) {
 		previous = sumEvaluationTimes()
 		n.evaluator.evaluateEpoch(ctx, n.getPublished())
 		n.evaluator.backgroundRuns.Wait()
-		for n.queuedBatches.Load() > 0 {
-			n.evaluator.flushState(ctx)
+		for n.outputQueue.count.Load() > 0 && ctx.Err() == nil {
+			n.evaluator.flushOutputs(ctx)
 		}
 	}
 	n.probeRecordings(ctx, n.getPublished())
@@ -289,7 +330,7 @@ func (n *testNode) getSender(url string) *sender {
 }
 
 func (n *testNode) waitForSender(url string) {
-	for n.getSender(url).countQueued(n.listDispatchedRules()) > 0 {
+	for n.getSender(url).countQueued(n.listDispatchedRules()) > 0 && n.ctx.Err() == nil {
 		time.Sleep(100 * time.Microsecond)
 	}
 }

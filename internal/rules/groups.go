@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/budget"
-	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -56,10 +55,10 @@ type groupRun struct {
 	prefetchedTasks []*task
 }
 
-// runUnlocked lets other groups use the evaluator while run waits for queries.
-func (r *groupRun) runUnlocked(run func()) {
-	r.stateMutex.Unlock()
-	defer r.stateMutex.Lock()
+// runUnlocked lets other groups use the evaluator while run waits for queries or commits.
+func (e *evaluator) runUnlocked(run func()) {
+	e.stateMutex.Unlock()
+	defer e.stateMutex.Lock()
 	run()
 }
 
@@ -172,25 +171,26 @@ func (r *groupRun) runTaskSet(ctx context.Context, set taskSet, beforeApply func
 		var finished, repeated []*sharedTask
 		r.runUnlocked(func() { finished, repeated = r.runBatch(ctx, batch) })
 		beforeApply()
-		output := r.applyTasks(ctx, finished)
-		syncutil.Signal(r.dispatchRequests)
-		r.enqueueState(output)
+		r.applyTasks(ctx, finished)
+		var applied []*alertRule
+		for _, shared := range finished {
+			applied = append(applied, shared.members...)
+		}
+		r.saveRules(ctx, applied)
 		tasks = append(remaining, repeated...)
 	}
 }
 
 // applyTasks applies the results of tasks to their members, in parallel.
-func (r *groupRun) applyTasks(ctx context.Context, tasks []*sharedTask) stateBatch {
-	outputs := make([]stateBatch, len(tasks))
+func (r *groupRun) applyTasks(ctx context.Context, tasks []*sharedTask) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, shared := range tasks {
+	for _, shared := range tasks {
 		group.Go(func() error {
 			applied := application{groupRun: r, task: shared, templates: r.newExpander(ctx)}
-			outputs[i] = applied.applyToMembers()
+			applied.applyToMembers()
 			return nil
 		})
 	}
 	_ = group.Wait() // Errors are in the health of the rules.
-	return slices.Concat(outputs...)
 }

@@ -10,7 +10,7 @@ import (
 type metrics struct {
 	evaluationDelay, heldEvaluationDelay          prometheus.Observer
 	evaluations, evaluationFailures, skippedSteps prometheus.Counter
-	droppedSamples, refusedWrites                 prometheus.Counter
+	refusedWrites                                 prometheus.Counter
 	incomplete, reloadSuccessful                  prometheus.Gauge
 	notifications, inexactExpansions              *prometheus.CounterVec
 	queuedNotifications                           *prometheus.GaugeVec
@@ -45,7 +45,6 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 		evaluations:        newCounter("panedb_rule_evaluations_total", "Evaluations of one rule, over one or more steps."),
 		evaluationFailures: newCounter("panedb_rule_evaluation_failures_total", "Evaluations of one rule that failed."),
 		skippedSteps:       newCounter("panedb_rule_skipped_steps_total", "Steps of alert rules that were too old to catch up."),
-		droppedSamples:     newCounter("panedb_rule_dropped_state_samples_total", "Samples of alert state that were dropped because writes were too far behind."),
 		refusedWrites:      newCounter("panedb_rule_refused_writes_total", "Writes of rule output in which some samples were refused."),
 		incomplete: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "panedb_rule_evaluation_incomplete", Help: "1 while this node raises " + IncompleteAlertName + ".",

@@ -97,7 +97,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 
 // waitForSavedState moves the evaluator to an epoch that has all state that any node has saved so far.
 func (e *evaluator) waitForSavedState(ctx context.Context) error {
-	e.flushState(ctx)
+	e.flushOutputs(ctx)
 	published, err := e.config.Cluster.SyncDocuments(ctx)
 	if err == nil {
 		e.published, e.hasNewState = published, false

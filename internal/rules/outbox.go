@@ -37,7 +37,7 @@ func (c *laneCursors) getMin() uint64 { return slices.Min(c[:]) }
 // outbox is the log of a rule's changes that some Alertmanager has not accepted. The rule's mutex guards it.
 type outbox struct {
 	changes []change
-	// firstSequence is the sequence number of changes[0]. Only the changes before releasedSequence may be sent.
+	// firstSequence is the sequence number of changes[0]. Only those before releasedSequence are committed, and may be sent.
 	firstSequence, releasedSequence uint64
 	// cursors is keyed by sender.name.
 	cursors map[string]*laneCursors
@@ -165,6 +165,7 @@ func (r *alertRule) finishChanges(finished []notification, target *lane) (hasMor
 	for i := range finished {
 		if finished[i].state == r {
 			cursors[target.index] = max(cursors[target.index], finished[i].sequence+1)
+			r.isUnsaved = true
 		}
 	}
 	hasMore = r.outbox.seekChange(target) && !r.isRetired.Load()

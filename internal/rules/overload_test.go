@@ -212,24 +212,6 @@ func TestDelayOfAStepCountsFromItsOwnPublication(t *testing.T) {
 	require.Equal(t, []float64{15}, heldDelays)
 }
 
-func TestFullStateQueueKeepsTheChanges(t *testing.T) {
-	f := newFixture(t, formatAlertRules("load > 0"))
-	node := f.startNode()
-	f.write("load", "a", startTime, 1)
-	node.advance(startTime)
-	node.evaluator.isDroppingState = true
-	node.queuedPoints.Add(node.getMaxQueuedPoints() + 1)
-	for _, state := range *node.alertRules.Load() {
-		state.refreshedAt = startTime
-	}
-	f.write("load", "b", startTime+pane, 1)
-	node.advance(startTime + pane)
-	require.Equal(t, map[string]float64{`{instance="b"}`: 1}, node.queryInstant("sum by (instance) (count_over_time(ALERTS[15s]))"))
-	node = f.startNode()
-	node.advance(startTime + 2*pane)
-	require.Equal(t, []string{"a from 0", "b from 1"}, describeSent(node.dispatch()))
-}
-
 func TestExpiredProducerSetIsListedAgainOnlyIfItCouldHoldAStep(t *testing.T) {
 	f := newFixture(t, formatAlertRules("sum(load) > 0"))
 	node := f.startNode()

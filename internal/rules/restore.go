@@ -41,7 +41,11 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 		return
 	}
 	e.checkFence()
-	var started stateBatch
+	e.outputQueue.removeRetired()
+	hasTable := e.hasStateTable()
+	if hasTable {
+		pending = e.loadRules(ctx, pending)
+	}
 	for size := len(pending); len(pending) > 0; {
 		chunk := pending[:min(size, len(pending))]
 		saved, err := e.readSavedState(ctx, e.published, chunk)
@@ -56,28 +60,36 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 			continue
 		}
 		for _, state := range chunk {
-			if saved[state.rule.id] != nil {
-				state.restore(saved[state.rule.id], e.getClock())
+			if found := saved[state.rule.id]; found != nil && !found.isConverted {
+				state.restore(found, e.getClock())
 				e.gate.recordFault()
 			} else {
-				started = append(started, state.start(firstWatermark))
+				state.start(firstWatermark, found, hasTable)
 			}
 		}
 	}
-	e.enqueueState(started)
 }
 
-// start begins a rule that has no saved state: at its load or, if the cluster had no
-// watermark then, at firstWatermark. The output saves that time for the next evaluator.
-func (r *alertRule) start(firstWatermark int64) ruleOutput {
+// start begins a rule that has no saved state: at its load or, if the cluster had no watermark then,
+// at firstWatermark. If previous is not nil, the rule has lost its table, as in a restored backup,
+// and repeats none of its steps.
+func (r *alertRule) start(firstWatermark int64, previous *savedState, hasTable bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.startedAt = max(cmp.Or(r.rule.Since, firstWatermark-r.rule.QueryOffset.Milliseconds()-1), firstWatermark-r.rule.QueryOffset.Milliseconds()-maxBacklog)
-	r.isRestored, r.evaluatedAt, r.deliveredThrough = true, r.startedAt, r.startedAt
-	return r.newOutput(nil)
+	if previous != nil {
+		r.startedAt = max(r.rule.Since, previous.evaluatedAt)
+	}
+	if hasTable {
+		r.table = &savedTable{}
+	}
+	r.isRestored, r.isUnsaved, r.evaluatedAt, r.deliveredThrough = true, true, r.startedAt, r.startedAt
+	if previous == nil && (r.rule.Until == 0 || !hasTable) {
+		r.addOutput(nil, r.newEvaluatedMarker())
+	}
 }
 
-// restore continues from the state that the previous evaluator has saved.
+// restore continues from the series that an evaluator has saved at cluster version 1.
 func (r *alertRule) restore(saved *savedState, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -97,7 +109,11 @@ func (r *alertRule) restore(saved *savedState, now time.Time) {
 }
 
 func newAlertOfSeries(series summary.Series) *alert {
-	return newAlertWithLabels(labels.NewBuilder(series.Labels).Del(model.MetricNameLabel, alertStateLabel, ruleLabel).Labels())
+	builder := labels.NewBuilder(series.Labels).Del(model.MetricNameLabel, ruleLabel)
+	if series.Labels.Get(model.MetricNameLabel) == alertsMetric {
+		builder.Del(alertStateLabel)
+	}
+	return newAlertWithLabels(builder.Labels())
 }
 
 // restoreEndTimes moves the undelivered ends of deferred steps from the time of their saving to that of their step.

@@ -8,15 +8,83 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
+	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
+// At cluster version 1, which nodes of release f86673b can share, the state of an alert rule is in series,
+// and a restore infers the rest. Each rule is converted to the StateTable once, from that state.
+const (
+	// stateMetric is forStateMetric with ruleLabel, which tells rules of one name apart. It is in
+	// event time, and negative while the alert is pending only because its steps are deferred or have failed.
+	stateMetric = "panedb_alert_active_since_seconds"
+	// deliveredMetric has a sample at a rule's evaluation once Alertmanager has its changes.
+	deliveredMetric = "panedb_rule_delivered"
+	// stateRefreshInterval is the longest time, in milliseconds, between an
+	// evaluation and the last sample of stateMetric of each active alert.
+	stateRefreshInterval = 120_000
+)
+
+// takeRefresh reports whether stepTime must save the start time of every alert. Rules
+// that start together refresh at different steps.
+func (r *alertRule) takeRefresh(stepTime int64) bool {
+	switch {
+	case r.refreshedAt == 0:
+		r.refreshedAt = stepTime - int64(xxh3.HashString(r.rule.id)%stateRefreshInterval)
+	case stepTime-r.refreshedAt >= stateRefreshInterval:
+		r.refreshedAt = stepTime
+	default:
+		return false
+	}
+	return true
+}
+
+// setStateValue gives the point of a new step a sample of stateMetric if that has changed, or isRefresh.
+func (r *alertRule) setStateValue(point *statePoint, current *alert, isRefresh bool) {
+	point.value = float64(current.activeAt) / 1000
+	if current.state == stateInactive {
+		point.value = matrix.Absent
+	} else if current.state < r.rule.getActiveState(current.activeAt, point.time) {
+		point.value = -point.value
+	}
+	point.savesValue, current.savedValue = isRefresh || point.value != current.savedValue, point.value
+}
+
+// countUndeliveredSteps returns the value of evaluatedMetric. It requires the mutex.
+func (r *alertRule) countUndeliveredSteps() int64 {
+	if r.table != nil {
+		return 0
+	}
+	return max(min(r.evaluatedAt-r.deliveredThrough, alertValidity.Milliseconds())-1, 0)/r.rule.interval + 1
+}
+
+// updateDeliveredThrough notes that nothing is undelivered, if so. It requires the mutex, and runs between steps.
+func (r *alertRule) updateDeliveredThrough() {
+	if len(r.outbox.changes) == 0 {
+		r.deliveredThrough = max(r.evaluatedAt, r.restoredAt)
+	}
+}
+
+// confirmDeliveries saves that the changes have been delivered, so that the next evaluator does not repeat them.
+func (r *alertRule) confirmDeliveries() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.updateDeliveredThrough()
+	if r.table == nil && r.hasUnconfirmedChanges && len(r.outbox.changes) == 0 && r.deliveredThrough == r.evaluatedAt {
+		r.hasUnconfirmedChanges = false
+		r.addOutput(nil, newMarker(deliveredMetric, r.rule.id, r.evaluatedAt, 1))
+	}
+}
+
 // savedState is what a rule's previous evaluator left in the store.
 type savedState struct {
 	evaluatedAt, deliveredThrough int64
+	// isConverted reports that the series do not hold the rule's state.
+	isConverted bool
 	// completeThrough is the time through which no step is deferred.
 	completeThrough int64
 	// deferrals is the series of deferredMetric.
@@ -58,7 +126,7 @@ func (s *Service) readEvaluationMarkers(ctx context.Context, published topology.
 		switch name, time, value := marker.Labels.Get(model.MetricNameLabel), marker.Timestamps[last], int64(marker.Values[last]); {
 		case name == evaluatedMetric:
 			stepCount := min(max(value, 1), alertValidity.Milliseconds()/intervals[id]+1)
-			saved[id] = &savedState{evaluatedAt: time, completeThrough: time, deliveredThrough: time - stepCount*intervals[id]}
+			saved[id] = &savedState{evaluatedAt: time, completeThrough: time, deliveredThrough: time - stepCount*intervals[id], isConverted: value == 0}
 		case saved[id] == nil:
 		case name == deferredMetric:
 			saved[id].deferrals = marker

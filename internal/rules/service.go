@@ -4,14 +4,14 @@
 //
 // The cluster has one rule set, a replicated document. Each rule is assigned to
 // one live node, by the metric that it reads. A node that may have lost a rule stops
-// sending its alerts. Two nodes can still evaluate one step; that repeats writes and
-// notifications, which are idempotent.
+// sending its alerts. Two nodes can still evaluate one step, but only one can commit it.
 //
 // A node evaluates its alert rules together after each pane close, in event time,
-// and applies each step once, in order, when its samples are complete enough. It saves
-// their state as series, from which the next evaluator continues. An evaluation that
-// fails changes no state. Each start and end of firing reaches Alertmanager at least
-// once, in order for one alert.
+// and applies each step once, in order, when its samples are complete enough. It commits
+// the whole state of a rule to a replicated table, conditional on the previous commit, and
+// only then sends notifications and writes ALERTS. The next evaluator continues from exactly
+// that state. An evaluation that fails changes no alert. Each start and end of firing
+// reaches Alertmanager at least once, in order for one alert.
 //
 // A recorded point is computed on demand while late samples can change it, and
 // stored when they no longer can. Both give the same value.
@@ -87,6 +87,7 @@ type Config struct {
 
 	Cluster    Cluster
 	Producers  Producers
+	StateTable StateTable
 	Transport  *rpc.Transport
 	Summaries  query.Summaries
 	Logger     *slog.Logger
@@ -125,10 +126,7 @@ type Service struct {
 	publications     publicationLog
 	incomplete       *alertRule
 	dispatchRequests chan struct{}
-	stateBatches     chan stateBatch
-	stateSaved       chan struct{}
-	queuedPoints     atomic.Int64
-	queuedBatches    atomic.Int64
+	outputQueue      outputQueue
 
 	recorder     recorder
 	sharedChecks sharedChecks
@@ -143,7 +141,7 @@ type Service struct {
 	checkCache                           *budget.Cache[check, []int64]
 	startCache                           *budget.Cache[startKey, int64]
 	alertMemory, pointMemory, viewMemory *budget.Account
-	statusMemory                         *budget.Account
+	statusMemory, tableMemory            *budget.Account
 
 	// mutex guards the fields below. Each map is immutable.
 	mutex           sync.Mutex
@@ -177,8 +175,8 @@ func New(config Config) (*Service, error) {
 		httpClient:  &http.Client{Transport: transport},
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
-		stateSaved: make(chan struct{}, 1), stateBatches: make(chan stateBatch, maxQueuedBatches),
-		getClock: time.Now, markerReads: semaphore.NewWeighted(1),
+		outputQueue: outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
+		getClock:    time.Now, markerReads: semaphore.NewWeighted(1),
 		viewCache:      budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
@@ -186,7 +184,8 @@ func New(config Config) (*Service, error) {
 		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
 		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		alertMemory:    config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
-		viewMemory: config.Budget.NewAccount("rule-view-reads", budget.ClassRead), statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead),
+		tableMemory: config.Budget.NewAccount("alert-tables", budget.ClassWrite),
+		viewMemory:  config.Budget.NewAccount("rule-view-reads", budget.ClassRead), statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead),
 	}
 	s.evaluator = evaluator{
 		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
@@ -211,7 +210,7 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
 	for _, run := range []func(context.Context){
-		s.publishAtStart, s.runAlertEvaluator, s.runPublicationLog, s.runStateWriter, s.runDispatcher, s.runFence,
+		s.publishAtStart, s.runAlertEvaluator, s.runPublicationLog, s.runOutputWriter, s.runDispatcher, s.runFence,
 		s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runSplitter,
 	} {
 		s.tasks.Go(func() { run(s.ctx) })

@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -13,43 +15,38 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/matrix"
 	"panedb/internal/retry"
+	"panedb/internal/serieskey"
 	"panedb/internal/syncutil"
 )
 
-// The series that hold the state of alerts.
+// The series that alert rules write.
 const (
 	alertsMetric    = "ALERTS"
 	forStateMetric  = "ALERTS_FOR_STATE"
 	alertStateLabel = "alertstate"
-	// stateMetric is forStateMetric with ruleLabel, which tells rules of one name apart. It is in
-	// event time, and negative while the alert is pending only because its steps are deferred.
-	stateMetric = "panedb_alert_active_since_seconds"
-	// evaluatedMetric has a sample at a rule's last evaluation whose state is saved. Its value
-	// is the number of steps, through that one, whose changes Alertmanager may not have.
+	// evaluatedMetric has a sample at each evaluation of a rule whose samples of alertsMetric are saved. Its value
+	// is 0 if the rule's state is in the StateTable. At cluster version 1 it is the number of steps,
+	// through that one, whose changes Alertmanager may not have.
 	evaluatedMetric = "panedb_rule_evaluated"
-	// deliveredMetric has a sample at such an evaluation once Alertmanager has its changes.
-	deliveredMetric = "panedb_rule_delivered"
 	// deferredMetric accompanies a sample of evaluatedMetric if some steps of the rule are
 	// deferred. Its value is the age, in milliseconds, of the last time that is complete for all sending producers.
 	deferredMetric = "panedb_rule_deferred"
 	ruleLabel      = "panedb_rule"
-	// stateRefreshInterval is the longest time, in milliseconds, between an
-	// evaluation and the last sample of stateMetric of each active alert.
-	stateRefreshInterval = 120_000
 )
 
 const (
-	// maxQueuedBatches bounds the state that waits to be saved, as Service.getMaxQueuedPoints does.
-	maxQueuedBatches = 64
-	maxQueueWait     = 15 * time.Second
-	// appendBatchSize is the number of samples in one write. A write of state points is larger if a node
-	// at its alert budget would otherwise need more than writeRoundsPerPane write latencies.
+	// appendBatchSize is the number of samples in one write of markers.
 	appendBatchSize     = 20_000
 	maxConcurrentWrites = 4
-	writeRoundsPerPane  = 4
-	// maxFlushWait is how long the evaluator waits for its queued state before it reads saved state.
+	// A write of points has 1/writeMemoryDivisor of Config.MemoryLimit in labels, and a saved output maxOutputBytes.
+	writeMemoryDivisor = 1024
+	maxOutputBytes     = 1 << 20
+	// pointBytes approximates the size of a point besides its labels.
+	pointBytes = 64
+	// maxFlushWait is how long the evaluator waits for its queued outputs before it reads saved ones.
 	maxFlushWait = 5 * time.Second
 )
 
@@ -65,29 +62,29 @@ func releaseSampleBuffer(buffer *[]ingest.Sample) {
 }
 
 // statePoint is the state of one alert at one step. It becomes up to two samples
-// of alertsMetric, from previous and state, and two of its start time if savesValue.
+// of alertsMetric, from previous and state, and one of forStateMetric.
 type statePoint struct {
+	key serieskey.Hash
 	alertLabels
-	// series labels the sample of alertsMetric for state.
+	// series, unless it is empty, labels the sample of alertsMetric for state.
 	series labels.Labels
 	time   int64
-	// value is that of stateMetric.
-	value           float64
+	// activeSince is the value of forStateMetric.
+	activeSince     float64
 	previous, state alertState
-	savesValue      bool
+	// value is that of stateMetric, which has a sample only if savesValue.
+	value      float64
+	savesValue bool
 }
 
-func (r *alertRule) newStatePoint(current *alert, stepTime int64, isNew, isRefresh bool) statePoint {
-	point := statePoint{alertLabels: current.alertLabels, time: stepTime, value: float64(current.activeAt) / 1000}
+func (r *alertRule) newStatePoint(current *alert, stepTime int64) statePoint {
+	point := statePoint{key: current.key, alertLabels: current.alertLabels, time: stepTime, activeSince: matrix.Absent}
 	if current.appliedAt == stepTime {
 		point.previous, point.state = current.savedState, current.state
 	}
-	if current.state == stateInactive {
-		point.value = matrix.Absent
-	} else if current.state < r.rule.getActiveState(current.activeAt, stepTime) {
-		point.value = -point.value
+	if point.state != stateInactive {
+		point.activeSince = float64(r.rule.getReportedTime(current.activeAt).Unix())
 	}
-	point.savesValue = isNew && (isRefresh || point.value != current.savedValue)
 	return point
 }
 
@@ -103,147 +100,157 @@ func (p *statePoint) buildSeries(builder *labels.Builder, state alertState) labe
 	return p.load(builder).Set(model.MetricNameLabel, alertsMetric).Set(alertStateLabel, state.String()).Labels()
 }
 
-// appendChanges appends the samples of the point besides that of its series.
-func (p *statePoint) appendChanges(samples []ingest.Sample, builder *labels.Builder, definition *rule) []ingest.Sample {
+// appendOtherSamples appends the samples of the point besides that of its series.
+func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels.Builder, definition *rule) []ingest.Sample {
 	if p.previous != p.state && p.previous != stateInactive {
 		samples = append(samples, ingest.Sample{Labels: p.buildSeries(builder, p.previous), Timestamp: p.time, Value: matrix.Absent})
 	}
-	if !p.savesValue {
-		return samples
+	if p.previous != stateInactive || p.state != stateInactive {
+		samples = append(samples, ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, forStateMetric).Labels(), Timestamp: p.time, Value: p.activeSince})
 	}
-	activeSince := matrix.Absent
-	if !matrix.IsAbsent(p.value) {
-		activeSince = math.Floor(math.Abs(p.value) + definition.QueryOffset.Seconds())
+	if p.savesValue {
+		samples = append(samples, ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, stateMetric).Set(ruleLabel, definition.id).Labels(), Timestamp: p.time, Value: p.value})
 	}
-	return append(samples,
-		ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, forStateMetric).Labels(), Timestamp: p.time, Value: activeSince},
-		ingest.Sample{Labels: builder.Set(model.MetricNameLabel, stateMetric).Set(ruleLabel, definition.id).Labels(), Timestamp: p.time, Value: p.value})
+	return samples
 }
 
-// ruleOutput is the state of one rule at the steps of one evaluation.
+// ruleOutput is samples of one rule. Its markers are written after all earlier points of
+// the rule, so a marker proves that the rule's series are complete through its time.
 type ruleOutput struct {
+	state   *alertRule
 	rule    *rule
 	points  []statePoint
 	markers []ingest.Sample
+	// sequence numbers the outputs of state. isCommitted reports that the StateTable has the output.
+	sequence    uint64
+	isCommitted bool
 }
 
-// newOutput requires the mutex.
-func (r *alertRule) newOutput(points []statePoint) ruleOutput {
-	undelivered := min(r.evaluatedAt-r.deliveredThrough, alertValidity.Milliseconds())
-	marker := newMarker(evaluatedMetric, r.rule.id, r.evaluatedAt, float64(max(undelivered-1, 0)/r.rule.interval+1))
-	return ruleOutput{r.rule, points, []ingest.Sample{marker}}
+// getSize returns what the output counts toward the backlog.
+func (o *ruleOutput) getSize() int64 { return int64(len(o.points) + 1) }
+
+// newEvaluatedMarker requires the mutex.
+func (r *alertRule) newEvaluatedMarker() ingest.Sample {
+	return newMarker(evaluatedMetric, r.rule.id, r.evaluatedAt, float64(r.countUndeliveredSteps()))
 }
 
-// confirmDeliveries saves that changes have been delivered, so that the next evaluator does not repeat them.
-func (e *evaluator) confirmDeliveries(states []*alertRule) {
-	var batch stateBatch
-	for _, state := range states {
-		state.updateDeliveredThrough()
-		// The queues drop the changes of a retired state, so the fence is checked after them.
-		if state.hasUnconfirmedChanges && state.deliveredThrough == state.evaluatedAt && !state.isRetired.Load() && e.ctx.Err() == nil {
-			state.hasUnconfirmedChanges = false
-			batch = append(batch, ruleOutput{rule: state.rule, markers: []ingest.Sample{newMarker(deliveredMetric, state.rule.id, state.evaluatedAt, 1)}})
-		}
+// repeatMarker writes the marker of a waiting rule again, once in each resendInterval. Rules that wait for each
+// other's markers would never continue after a deletion of those. It requires the mutex.
+func (r *alertRule) repeatMarker(now time.Time) {
+	if r.table != nil && len(r.rule.prerequisites) > 0 && r.queuedPoints.Load() == 0 && min(now.Sub(r.health.waitingSince), now.Sub(r.markerRepeatedAt)) >= resendInterval {
+		r.markerRepeatedAt = now
+		r.addOutput(nil, r.newEvaluatedMarker())
 	}
-	e.enqueueState(batch)
 }
 
-// stateBatch is the output of one evaluation. Its markers are saved after all
-// its points, so a marker proves that the state at its time is complete.
-type stateBatch []ruleOutput
-
-func (b stateBatch) countPoints() (count int64) {
-	for _, output := range b {
-		count += int64(len(output.points))
-	}
-	return count
-}
-
-// getMaxQueuedPoints allows a few panes of a node that is at its alert budget.
-func (s *Service) getMaxQueuedPoints() int64 { return 4 * int64(s.alertBudget) }
-
-// enqueueState waits for room, which slows a catch-up to the speed of writes. If writes stay
-// behind, it stops waiting, so that alerts stay on time, and drops first the unchanged points, then whole batches.
-func (e *evaluator) enqueueState(batch stateBatch) {
-	if len(batch) == 0 {
+// addOutput keeps points and markers until they are written. It requires the mutex.
+func (r *alertRule) addOutput(points []statePoint, markers ...ingest.Sample) {
+	if len(points)+len(markers) == 0 {
 		return
 	}
-	e.hasNewState = true
-	count, timeout := batch.countPoints(), time.After(maxQueueWait)
-	for !e.isDroppingState && !e.canQueue(count, e.getMaxQueuedPoints()) {
-		select {
-		case <-e.stateSaved:
-		case <-e.ctx.Done():
-			return
-		case <-timeout:
-			e.isDroppingState = true
+	var parts stateBatch
+	for _, chunk := range (stateBatch{{points: points}}).splitPoints(maxOutputBytes) {
+		parts = append(parts, chunk...)
+	}
+	if len(parts) == 0 {
+		parts = stateBatch{{}}
+	}
+	parts[len(parts)-1].markers = markers
+	for _, part := range parts {
+		part.state, part.rule, part.sequence = r, r.rule, r.nextOutputSequence
+		r.outputs, r.nextOutputSequence = append(r.outputs, part), r.nextOutputSequence+1
+	}
+	r.isUnsaved = true
+}
+
+// stateBatch is outputs that are written together.
+type stateBatch []ruleOutput
+
+// outputQueue holds the outputs that wait for the writer. It drops none that a successor
+// would not write: evaluator.outputBacklog holds the rules with too many instead.
+type outputQueue struct {
+	// count includes the outputs that are being written.
+	count                atomic.Int64
+	isFilled, hasWritten chan struct{}
+
+	mutex   sync.Mutex
+	outputs stateBatch
+}
+
+// releaseOutputs queues the rule's outputs before endSequence. It requires the rule's mutex.
+func (s *Service) releaseOutputs(state *alertRule, endSequence uint64) {
+	queue := &s.outputQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, output := range state.outputs {
+		if output.sequence >= state.queuedOutputSequence && output.sequence < endSequence {
+			output.isCommitted = state.table != nil
+			queue.outputs = append(queue.outputs, output)
+			queue.count.Add(1)
+			state.queuedPoints.Add(output.getSize())
+			syncutil.Signal(queue.isFilled)
 		}
 	}
-	e.isDroppingState = !e.canQueue(count, e.getMaxQueuedPoints())
-	if e.isDroppingState {
-		batch = e.dropPoints(batch)
-	}
-	if batch != nil {
-		e.queuedPoints.Add(batch.countPoints())
-		e.queuedBatches.Add(1)
-		e.stateBatches <- batch // The evaluator is the only sender, so there is room.
-	}
+	state.queuedOutputSequence = endSequence
 }
 
-func (s *Service) canQueue(pointCount, maxQueuedPoints int64) bool {
-	queued := s.queuedPoints.Load()
-	return len(s.stateBatches) < maxQueuedBatches && (queued == 0 || queued+pointCount <= maxQueuedPoints)
+// removeRetired removes the outputs that the next evaluator of their rule writes.
+func (q *outputQueue) removeRetired() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	previousCount := len(q.outputs)
+	q.outputs = slices.DeleteFunc(q.outputs, func(output ruleOutput) bool { return output.isCommitted && output.state.isRetired.Load() })
+	q.count.Add(int64(len(q.outputs) - previousCount))
 }
 
-// flushState waits for the queued state to be saved, at most maxFlushWait.
-func (e *evaluator) flushState(ctx context.Context) {
+func (q *outputQueue) takeOutputs() (batch stateBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch, q.outputs = q.outputs, nil
+	return batch
+}
+
+// measureOutputBacklog allows a few panes of a node that is at its alert budget.
+func (s *Service) measureOutputBacklog() backlog {
+	return measureBacklog(4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
+}
+
+// flushOutputs waits for the queued outputs to be written, at most maxFlushWait.
+func (e *evaluator) flushOutputs(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxFlushWait)
 	defer cancel()
-	for e.queuedBatches.Load() > 0 && ctx.Err() == nil {
+	for e.outputQueue.count.Load() > 0 && ctx.Err() == nil {
 		select {
-		case <-e.stateSaved:
+		case <-e.outputQueue.hasWritten:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// dropPoints returns the points that a restore needs, or nil if those do not fit twice the queue either.
-// The next step of each rule then saves all its alerts, since its marker covers them.
-func (e *evaluator) dropPoints(batch stateBatch) stateBatch {
-	count := batch.countPoints()
-	isUnchanged := func(point statePoint) bool { return !point.savesValue && point.state == point.previous }
-	for i, output := range batch {
-		batch[i].points = slices.Clone(slices.DeleteFunc(output.points, isUnchanged))
-	}
-	if !e.canQueue(batch.countPoints(), 2*e.getMaxQueuedPoints()) {
-		for _, output := range batch {
-			if state := (*e.alertRules.Load())[output.rule.id]; state != nil {
-				state.refreshedAt = 0
-			}
-		}
-		batch = nil
-	}
-	count -= batch.countPoints()
-	e.metrics.droppedSamples.Add(float64(count))
-	e.config.Logger.Error("Writes are too far behind, so the ALERTS series misses an evaluation; notifications are not affected", "samples", count)
-	return batch
-}
-
-func (s *Service) runStateWriter(ctx context.Context) {
+func (s *Service) runOutputWriter(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case batch := <-s.stateBatches:
-			s.saveState(ctx, batch)
+		case <-s.outputQueue.isFilled:
 		}
+		batch := s.outputQueue.takeOutputs()
+		if s.writeOutputs(ctx, batch) != nil {
+			return // It fails only when ctx ends.
+		}
+		for _, output := range batch {
+			output.state.queuedPoints.Add(-output.getSize())
+			output.state.writtenOutputSequence.Store(output.sequence + 1)
+		}
+		s.outputQueue.count.Add(-int64(len(batch)))
+		syncutil.Signal(s.outputQueue.hasWritten)
 	}
 }
 
-func (s *Service) saveState(ctx context.Context, batch stateBatch) {
+func (s *Service) writeOutputs(ctx context.Context, batch stateBatch) error {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
-	for _, chunk := range batch.splitPoints(min(max(appendBatchSize, s.alertBudget/(writeRoundsPerPane*maxConcurrentWrites)), maxWritePoints)) {
+	for _, chunk := range batch.splitPoints(int(min(s.config.MemoryLimit/writeMemoryDivisor, maxWritePoints*pointBytes))) {
 		writes.Go(func() error {
 			buffer := sampleBuffers.Get().(*[]ingest.Sample)
 			defer releaseSampleBuffer(buffer)
@@ -251,43 +258,46 @@ func (s *Service) saveState(ctx context.Context, batch stateBatch) {
 			return s.saveChunk(ctx, *buffer)
 		})
 	}
-	if writes.Wait() == nil {
-		_ = s.saveSamples(ctx, batch.buildMarkers()) // It fails only when ctx ends.
+	if err := writes.Wait(); err != nil {
+		return err
 	}
-	s.queuedPoints.Add(-batch.countPoints())
-	s.queuedBatches.Add(-1)
-	syncutil.Signal(s.stateSaved)
+	return s.saveSamples(ctx, batch.buildMarkers())
 }
 
-// splitPoints returns the points in batches of at most size.
-func (b stateBatch) splitPoints(size int) (chunks []stateBatch) {
+// splitPoints returns the points in batches that end once they have maxBytes.
+func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 	room := 0
 	for _, output := range b {
 		for points := output.points; len(points) > 0; {
-			if room == 0 {
-				chunks, room = append(chunks, nil), size
+			if room <= 0 {
+				chunks, room = append(chunks, nil), max(1, maxBytes)
 			}
-			count, last := min(room, len(points)), &chunks[len(chunks)-1]
-			*last = append(*last, ruleOutput{rule: output.rule, points: points[:count]})
-			points, room = points[count:], room-count
+			count, last := 0, &chunks[len(chunks)-1]
+			for ; count < len(points) && room > 0; count++ {
+				room -= pointBytes + int(points[count].source.Value().ByteSize()+points[count].added.Value().ByteSize())
+			}
+			*last, points = append(*last, ruleOutput{rule: output.rule, points: points[:count]}), points[count:]
 		}
 	}
 	return chunks
 }
 
-// appendSamples puts the series that every step writes first, so that they get consecutive IDs in the store.
+// appendSamples puts the series of alertsMetric first, so that they get consecutive IDs in the store.
 func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
+	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, output := range b {
-		for i := range output.points {
-			if point := &output.points[i]; point.state != stateInactive {
+		for _, point := range output.points {
+			if point.state != stateInactive && point.series.IsEmpty() {
+				point.series = point.buildSeries(builder, point.state)
+			}
+			if point.state != stateInactive {
 				samples = append(samples, ingest.Sample{Labels: point.series, Timestamp: point.time, Value: 1})
 			}
 		}
 	}
-	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, output := range b {
 		for i := range output.points {
-			samples = output.points[i].appendChanges(samples, builder, output.rule)
+			samples = output.points[i].appendOtherSamples(samples, builder, output.rule)
 		}
 	}
 	return samples
@@ -310,21 +320,33 @@ func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample) erro
 	return writes.Wait()
 }
 
+// saveChunk is for markers and the series of alerts, which the number of rules and the alert budget bound.
 func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error {
-	_, err := s.appendChunk(ctx, samples)
+	_, err := s.appendWithOptions(ctx, samples, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: true})
 	return err
 }
 
 // appendChunk returns the refusal of some samples, or an error if ctx ends first.
 func (s *Service) appendChunk(ctx context.Context, samples []ingest.Sample) (refusal, err error) {
+	return s.appendWithOptions(ctx, samples, ingest.AppendOptions{Recorded: true})
+}
+
+// appendWithOptions halves a write that is too large.
+func (s *Service) appendWithOptions(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) (refusal, err error) {
 	err = retryPolicy.Run(ctx, func() error {
-		err := s.appender.Append(ctx, samples, ingest.AppendOptions{Recorded: true})
+		err := s.appender.Append(ctx, samples, options)
 		if _, kind := errid.From(err); kind == errid.Invalid {
-			s.metrics.refusedWrites.Inc()
-			s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", err) })
 			refusal, err = err, nil
 		}
 		return err
 	})
+	if errors.Is(refusal, batch.ErrRequestTooLarge) && len(samples) > 1 {
+		firstRefusal, firstErr := s.appendWithOptions(ctx, samples[:len(samples)/2], options)
+		refusal, err = s.appendWithOptions(ctx, samples[len(samples)/2:], options)
+		return errors.Join(firstRefusal, refusal), cmp.Or(firstErr, err)
+	} else if refusal != nil {
+		s.metrics.refusedWrites.Inc()
+		s.logLimiter.Do(func() { s.config.Logger.Warn("Some samples of rules were refused", "err", refusal) })
+	}
 	return refusal, err
 }

@@ -166,7 +166,7 @@ func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.Node
 
 func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids map[topology.NodeID][]string, excludeAlerts bool) map[topology.NodeID]statusReply {
 	memory := s.statusMemory.NewReservation()
-	defer context.AfterFunc(ctx, memory.Close)
+	defer func(ctx context.Context) { context.AfterFunc(ctx, memory.Close) }(ctx)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	replies := map[topology.NodeID]statusReply{}

@@ -2,67 +2,96 @@ package rules
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"panedb/internal/cell"
+	"panedb/internal/serieskey"
 )
 
-// applyStep advances the alerts to stepTime, with Prometheus's transitions, as far as lag
-// allows for their producers. A step through r.appliedAt affects only the alerts for
-// which it was deferred. It requires the mutex.
-func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport) {
+// minLastStepAge is how long, in milliseconds, alertRule.lastSteps keeps an alert although no producer is
+// that far behind. Another node can report a producer as further behind than this one does.
+const minLastStepAge = 900_000
+
+// applyStep advances the alerts to stepTime, with Prometheus's transitions, as far as lag allows for their
+// producers. A step through r.appliedAt affects only the alerts for which it was deferred. If isOverLimit,
+// alerts only end. It requires the mutex.
+func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport, isOverLimit bool) {
 	for _, observed := range observations {
 		current, appliedAt, producer := observed.alert, observed.alert.appliedAt, observed.getProducer()
 		if appliedAt == 0 && stepTime <= r.appliedAt {
-			appliedAt = min(r.lag.getLimits(producer).decidedThrough, cmp.Or(r.deferredAfter, r.appliedAt))
+			appliedAt = max(r.lastSteps[current.key], min(r.lag.getLimits(producer).decidedThrough, cmp.Or(r.deferredAfter, r.appliedAt)))
 		}
-		if stepTime <= appliedAt || stepTime > lag.getLimits(producer).decidedThrough {
+		if stepTime <= appliedAt || stepTime > lag.getLimits(producer).decidedThrough || isOverLimit && current.state == stateInactive {
 			continue
 		}
 		if current.state == stateInactive {
 			current.activeAt = stepTime
 			r.addAlert(current)
+		} else if current.state == statePending && r.hasUnappliedStep(current, stepTime) {
+			current.activeAt = stepTime
 		}
 		current.setObservation(observed, stepTime)
 	}
 	for _, current := range r.ordered {
 		if current.appliedAt < stepTime && (current.seenAt == stepTime || stepTime <= lag.getLimits(current.producer).completeThrough) {
+			next := r.getNextState(current, stepTime)
+			if isOverLimit && next != stateInactive {
+				next = current.state
+			}
 			current.appliedAt = stepTime
-			r.changeState(current, r.getNextState(current, stepTime), stepTime)
+			r.changeState(current, next, stepTime)
+		}
+	}
+}
+
+// hasUnappliedStep reports that the rule had a step before stepTime that was not applied to an alert,
+// because its row was missing while its producer was silent. Its condition may not have held then.
+func (r *alertRule) hasUnappliedStep(current *alert, stepTime int64) bool {
+	return current.appliedAt < r.appliedAt && listSteps(current.appliedAt, min(r.appliedAt, stepTime-1), r.rule.interval).Count > 0
+}
+
+// applyFailedStep advances the alerts to stepTime in their present states, so
+// that ALERTS has them at that step. It requires the mutex.
+func (r *alertRule) applyFailedStep(stepTime int64, lag *lagReport) {
+	for _, current := range r.ordered {
+		limits := lag.getLimits(current.producer)
+		if current.appliedAt < stepTime && (stepTime <= limits.completeThrough || stepTime <= limits.decidedThrough && !r.hasUnappliedStep(current, stepTime)) {
+			current.appliedAt = stepTime
 		}
 	}
 }
 
 // finishStep appends the points of a step. ALERTS has each alert at the steps that were
-// applied to it. The start times, from which the next evaluator continues, are saved at
-// new steps only, which also forget the inactive alerts. It requires the mutex.
+// applied to it. New steps also forget the inactive alerts. It requires the mutex.
 func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint {
 	isNew := stepTime > r.appliedAt
 	r.appliedAt = max(r.appliedAt, stepTime)
-	// A step of history repeats the ALERTS sample of an unchanged alert only as often as the lookback needs.
-	isRefresh := isNew && r.takeRefresh(stepTime)
-	savesUnchanged := isRefresh || stepTime > r.rule.getHistoryEnd()
-	if savesUnchanged && isNew {
+	savesValues := isNew && r.table == nil
+	isRefresh := savesValues && r.takeRefresh(stepTime)
+	if isNew {
 		points = slices.Grow(points, len(r.active))
+		r.expireLastSteps()
 	}
 	hasEnded, isSorted := false, true
 	for _, current := range r.ordered {
-		point := r.newStatePoint(current, stepTime, isNew, isRefresh)
-		if point.savesValue || point.state != point.previous || point.state != stateInactive && savesUnchanged {
+		point := r.newStatePoint(current, stepTime)
+		if savesValues {
+			r.setStateValue(&point, current, isRefresh)
+		}
+		if point.savesValue || point.state != stateInactive || point.previous != stateInactive {
 			point.setSeries(current)
 			points = append(points, point)
 		}
 		if current.appliedAt == stepTime {
 			current.savedState = current.state
 		}
-		if point.savesValue {
-			current.savedValue = point.value
-		}
 		if isNew && current.state == stateInactive {
 			delete(r.active, current.key)
 			hasEnded = true
+			if r.rule.hasProducerLabels {
+				r.lastSteps[current.key] = current.appliedAt
+			}
 		}
 		isSorted = isSorted && current.isOrdered
 	}
@@ -75,6 +104,14 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 	return points
 }
 
+func (r *alertRule) expireLastSteps() {
+	oldest := r.appliedAt - minLastStepAge
+	if r.lag != nil && len(r.lag.sending) > 0 {
+		oldest = min(oldest, r.lag.sending[0].CompleteThrough)
+	}
+	maps.DeleteFunc(r.lastSteps, func(_ serieskey.Hash, appliedAt int64) bool { return appliedAt < oldest })
+}
+
 // restartPendingAlerts follows skipped steps, at which their condition may not have held.
 func (r *alertRule) restartPendingAlerts(stepTime int64) {
 	r.mutex.Lock()
@@ -84,20 +121,6 @@ func (r *alertRule) restartPendingAlerts(stepTime int64) {
 			current.activeAt = stepTime
 		}
 	}
-}
-
-// takeRefresh reports whether stepTime must save the start time of every alert. Rules
-// that start together refresh at different steps.
-func (r *alertRule) takeRefresh(stepTime int64) bool {
-	switch {
-	case r.refreshedAt == 0:
-		r.refreshedAt = stepTime - int64(xxh3.HashString(r.rule.id)%stateRefreshInterval)
-	case stepTime-r.refreshedAt >= stateRefreshInterval:
-		r.refreshedAt = stepTime
-	default:
-		return false
-	}
-	return true
 }
 
 func (r *alertRule) getNextState(current *alert, stepTime int64) alertState {
@@ -142,7 +165,7 @@ func (a alert) endAt(stepTime int64) alert {
 }
 
 // resolveAll ends the alerts of a rule that a reload removed.
-func (r *alertRule) resolveAll(watermark int64) ruleOutput {
+func (r *alertRule) resolveAll(watermark int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.evaluatedAt = max(watermark-r.rule.QueryOffset.Milliseconds(), r.evaluatedAt+1, r.restoredAt+1)
@@ -150,5 +173,5 @@ func (r *alertRule) resolveAll(watermark int64) ruleOutput {
 		current.appliedAt = r.evaluatedAt
 		r.changeState(current, stateInactive, r.evaluatedAt)
 	}
-	return r.newOutput(r.finishStep(r.evaluatedAt, nil))
+	r.addOutput(r.finishStep(r.evaluatedAt, nil), r.newEvaluatedMarker())
 }

@@ -227,10 +227,6 @@ func compareTransitions(t *testing.T, expected map[transition]bool, notification
 	for _, sent := range notifications {
 		actual := transition{sent.Name(), sent.Fingerprint(), sent.StartsAt.UnixMilli(), sent.isResolved()}
 		if actual.isResolved {
-			// After a stall, the end of an alert replaces its start in the queue.
-			if actual.time >= start && actual.time <= end {
-				received[transition{actual.name, actual.alert, actual.time, false}] = true
-			}
 			actual.time = sent.EndsAt.UnixMilli()
 		}
 		if actual.time >= start && actual.time <= end && !received[actual] && actual.name != rules.IncompleteAlertName {

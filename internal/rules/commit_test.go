@@ -1,0 +1,387 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/partition"
+	"panedb/internal/query"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// failingEngine makes the queries of alert rules fail permanently at some steps.
+type failingEngine struct {
+	Engine
+	failsAt func(time int64) bool
+}
+
+func (e failingEngine) RangeBatch(ctx context.Context, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
+	results := e.Engine.RangeBatch(ctx, published, queries)
+	for i, batched := range queries {
+		for step := range batched.Steps.Count {
+			if e.failsAt(batched.Steps.Time(step)) && !strings.HasPrefix(batched.Query, "count by (job, instance)") {
+				results[i] = query.BatchResult{Err: errRuleResult.Errorf("duplicate series")}
+			}
+		}
+	}
+	return results
+}
+
+// runLoads writes one load of host a at each step from first on, and evaluates that step.
+func (n *testNode) runLoads(first int64, loads ...float64) {
+	for i, load := range loads {
+		n.write("load", "a", startTime+(first+int64(i))*pane, load)
+		n.advance(startTime + (first+int64(i))*pane)
+	}
+}
+
+// restoreNode returns a new node that has taken the rules over at the present watermark.
+func (f *fixture) restoreNode() *testNode {
+	node := f.startNode()
+	node.advance(f.Epoch().Watermark)
+	return node
+}
+
+func TestFailingRuleKeepsItsAlertsAndTheirSeries(t *testing.T) {
+	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1, for: 30s}, {alert: Count, expr: 'count(ALERTS{alertname="High"}) == 2'}]}]`)
+		f.write("load", "b", startTime+2*pane, 2)
+		node := f.startNode()
+		node.runLoads(0, 2, 2, 2)
+		require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
+		node.engine = interceptedEngine{node.queries, func(_ context.Context, queries []query.BatchQuery) error {
+			if strings.Contains(queries[0].Query, "load") {
+				return errRuleResult.Errorf("duplicate series")
+			}
+			return nil
+		}}
+		node.runLoads(3, slices.Repeat([]float64{2}, 30)...)
+		require.Empty(t, node.dispatchChanges())
+		require.Equal(t, map[string]float64{`{alertstate="firing", instance="a"}`: 1, `{alertstate="pending", instance="b"}`: 1},
+			node.queryInstant(`count by (alertstate, instance) (last_over_time(ALERTS{alertname="High"}[1s]))`))
+		node = f.restoreNode()
+		require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
+		node.runLoads(33, 0)
+		require.Equal(t, []string{" from 2 to 33", "a from 2 to 33"}, node.dispatchChanges())
+	})
+}
+
+func TestRestoreKeepsAnAlertstateLabel(t *testing.T) {
+	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: Escalated, expr: 'ALERTS{alertname="High"}'}]}]`)
+		node := f.startNode()
+		node.runLoads(0, 2, 2)
+		expected := node.dispatch()
+		node.advance(startTime + pane)
+		node = f.startNode()
+		node.runLoads(2, 2)
+		actual := node.dispatch()
+		require.Equal(t, describeSent(expected), describeSent(actual))
+		require.Equal(t, "firing", actual[0].Labels.Get(alertStateLabel))
+	})
+}
+
+func TestChangedForRevisesNoSavedAlert(t *testing.T) {
+	f, directory := newFixture(t, formatAlertRule("", "for: 30s")), t.TempDir()
+	failing := newReceiver(t)
+	failing.setStatus(http.StatusServiceUnavailable)
+	f.otherAlertmanagerURLs = []string{failing.alertmanagerURL}
+	f.write("load", "b", startTime, 2)
+	node := f.startNodeWith(directory, f.path)
+	node.runLoads(0, 2, 2, 0)
+	require.Equal(t, []string{"b from 2"}, describeSent(node.dispatch()))
+	for _, test := range []struct {
+		duration string
+		expected []string
+	}{{"15s", []string{"b from 2"}}, {"1h", []string{"b from 2 to 4"}}} {
+		f.writeRules(formatAlertRule("", "for: "+test.duration))
+		node.advance(f.Epoch().Watermark)
+		node = f.startNodeWith(directory, f.path)
+		node.advance(f.Epoch().Watermark + pane)
+		require.Equal(t, test.expected, describeSent(node.dispatch()))
+	}
+}
+
+func TestEndIsResentAfterARestore(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	node.runLoads(0, 2, 0)
+	node.dispatch()
+	node.runLoads(2, 0)
+	require.Equal(t, []string{"a from 0 to 1"}, describeSent(f.restoreNode().dispatch()))
+}
+
+func TestChangedExternalLabelEndsTheOldLabelSet(t *testing.T) {
+	f, directory := newFixture(t, formatAlertRule("", "")), t.TempDir()
+	f.externalLabels = map[string]string{"region": "eu"}
+	node := f.startNodeWith(directory, f.path)
+	node.runLoads(0, 2)
+	node.dispatch()
+	node.runLoads(1, 2)
+	f.externalLabels = map[string]string{"region": "us"}
+	node = f.startNodeWith(directory, f.path)
+	node.runLoads(2, 2)
+	sent := node.dispatch()
+	require.Equal(t, []string{"a from 0 to 1", "a from 0"}, describeSent(sent))
+	require.Equal(t, []string{"eu", "us"}, []string{sent[0].Labels.Get("region"), sent[1].Labels.Get("region")})
+}
+
+// unreliableTable fails while isFailing, after it has applied the command if isApplied.
+type unreliableTable struct {
+	StateTable
+	isFailing, isApplied bool
+}
+
+func (u *unreliableTable) ApplyCommand(ctx context.Context, ruleID string, command []byte) (isConflict bool, err error) {
+	if !u.isFailing || u.isApplied {
+		isConflict, err = u.StateTable.ApplyCommand(ctx, ruleID, command)
+	}
+	if u.isFailing {
+		return false, ErrStateUnavailable.Errorf("no quorum")
+	}
+	return isConflict, err
+}
+
+func TestNothingIsSentOrWrittenBeforeItsCommit(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		f := newFixture(t, formatAlertRule("", ""))
+		node, table := f.startNode(), &unreliableTable{StateTable: f, isApplied: isApplied}
+		node.config.StateTable = table
+		node.runLoads(0, 0)
+		table.isFailing = true
+		node.runLoads(1, 2, 0)
+		f.advanceClock(resendInterval)
+		require.Empty(t, node.dispatch())
+		require.Empty(t, node.queryRange("ALERTS"))
+		require.Contains(t, node.getEvaluation("High").LastError, "no quorum")
+		table.isFailing = false
+		node.advance(startTime + 2*pane)
+		node.advance(startTime + 2*pane)
+		require.Equal(t, []string{"a from 1", "a from 1 to 2"}, node.dispatchChanges())
+		require.NotContains(t, node.getEvaluation("High").LastError, "no quorum")
+	}
+}
+
+func TestOnlyOneOfTwoEvaluatorsCommitsAStep(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	first := f.startNode()
+	first.runLoads(0, 0)
+	second := f.restoreNode()
+	second.advance(startTime + pane)
+	f.write("load", "a", startTime+pane, 2)
+	f.write("load", "a", startTime+2*pane, 0)
+	first.advance(startTime + 2*pane)
+	require.Empty(t, first.dispatch(), "the second evaluator has decided step 1 before its sample arrived")
+}
+
+// overloadedAppender refuses writes of over maxSamples as too large, and all writes while isOverloaded.
+type overloadedAppender struct {
+	Appender
+	maxSamples   int
+	isOverloaded atomic.Bool
+}
+
+func (a *overloadedAppender) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
+	switch {
+	case a.isOverloaded.Load():
+		return ingest.ErrOverloaded.Errorf("the write memory is full")
+	case len(samples) > a.maxSamples:
+		return batch.ErrRequestTooLarge.Errorf("%d samples", len(samples))
+	case !options.BypassSeriesLimits:
+		return batch.ErrRequestTooLarge.Errorf("a series limit")
+	}
+	return a.Appender.Append(ctx, samples, options)
+}
+
+func TestSlowAndLimitedWritesDropNoSample(t *testing.T) {
+	const stepCount = 12
+	f := newFixture(t, formatAlertRules("load > 0", "errors > 0"))
+	f.memoryLimit = 10 * memoryPerAlert
+	node, appender := f.startNode(), &overloadedAppender{Appender: f, maxSamples: 3}
+	node.appender = appender
+	f.writeHosts("load", 8, startTime, 1)
+	f.write("errors", "a", startTime+(stepCount-1)*pane, 1)
+	node.advance(startTime)
+	node.dispatch()
+	appender.isOverloaded.Store(true)
+	for step := int64(1); step < stepCount; step++ {
+		f.Publish(startTime + step*pane)
+		node.evaluator.evaluateEpoch(t.Context(), f.getPublished())
+		node.evaluator.backgroundRuns.Wait()
+	}
+	require.Contains(t, node.getEvaluation("R0").LastError, "writes are behind")
+	require.Equal(t, []string{fmt.Sprint("a from ", stepCount-1)}, node.dispatchChanges(), "a small rule does not wait")
+	appender.isOverloaded.Store(false)
+	node.advance(startTime + (stepCount-1)*pane)
+	node.advance(startTime + (stepCount-1)*pane)
+	for _, name := range []string{alertsMetric, forStateMetric} {
+		require.Equal(t, map[string]float64{"{}": 8 * stepCount}, node.queryInstant(`sum(count_over_time(`+name+`{alertname="R0"}[1h]))`))
+	}
+}
+
+func TestRestoreAppliesOldDeferredSteps(t *testing.T) {
+	// With the second count, the lagging producers are more than a rule saves.
+	for _, laggingCount := range []int{1, maxSavedLimits + 1} {
+		const lastStep = 80
+		f := newFixture(t, formatAlertRule("", ""))
+		node := f.startNode()
+		for step := int64(0); step <= lastStep; step++ {
+			f.write("load", "a", startTime+step*pane, map[bool]float64{true: 2}[step >= 1 && step < 5])
+			f.write("load", "b", startTime+step*pane, 0)
+			f.behind = nil
+			for host := 0; step > 2 && host < laggingCount; host++ {
+				f.behind = append(f.behind, BehindProducer{watermark.BehindProducer{CompleteThrough: startTime + 2*pane, FirstSeen: startTime + step*pane}, "", strconv.Itoa(host)})
+			}
+			if step == 0 {
+				f.write("load", "0", startTime, 2)
+			}
+			if step < 7 || step%20 == 0 {
+				node.advance(startTime + step*pane)
+			}
+		}
+		require.Equal(t, []string{"0 from 0", "a from 1", "a from 1 to 5"}, node.dispatchChanges())
+		node.advance(startTime + lastStep*pane)
+		for step, load := range map[int64]float64{4: 0, 6: 2, 8: 0} {
+			require.NoError(t, f.Append(t.Context(), []ingest.Sample{{Labels: labels.FromStrings("__name__", "load", "instance", "0"), Timestamp: startTime + step*pane, Value: load}}, ingest.AppendOptions{}))
+		}
+		f.behind = nil
+		node = f.startNode()
+		node.advance(startTime + (lastStep+1)*pane)
+		require.Equal(t, []string{"0 from 0 to 4", "0 from 6", "0 from 6 to 8"}, describeSent(node.dispatch()))
+	}
+}
+
+func TestSilentJobOfAnInstanceDoesNotBridgeFor(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: sum by (instance) (load) > 1, for: 1m}]}]`)
+	node := f.startNode()
+	node.runLoads(0, 0)
+	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime, IsSilent: true}, "other", "a"}}
+	node.runLoads(1, 2, 0, 0, 0, 2, 0, 0, 0, 2)
+	require.Empty(t, node.dispatch())
+	node.runLoads(10, 2, 2, 2, 2)
+	require.Equal(t, []string{"a from 13"}, node.dispatchChanges())
+}
+
+func TestRuleOverItsLimitOnlyEndsAlerts(t *testing.T) {
+	f := newFixture(t, formatAlertRule("limit: 2,", ""))
+	f.write("load", "b", startTime, 2)
+	f.writeHosts("load", 2, startTime+pane, 2)
+	node := f.startNode()
+	node.runLoads(0, 2, 0, 0)
+	require.Equal(t, []string{"a from 0", "a from 0 to 1", "b from 0"}, describeSent(node.dispatch()))
+	require.Contains(t, node.getEvaluation("High").LastError, "exceeded limit of 2 with 3 alerts")
+}
+
+func TestLargeRuleDoesNotFailASmallOne(t *testing.T) {
+	f := newFixture(t, formatAlertRules(append([]string{"load > 0", "errors > 0"}, slices.Repeat([]string{"unused > 0"}, 48)...)...))
+	f.memoryLimit = 100 * memoryPerAlert
+	f.writeHosts("load", 98, startTime, 1)
+	f.writeHosts("errors", 10, startTime+pane, 1)
+	node := f.startNode()
+	node.advance(startTime)
+	node.advance(startTime + pane)
+	require.Len(t, node.listAlerts(), 108)
+}
+
+func TestUpgradeConvertsTheSavedSeries(t *testing.T) {
+	for _, restartsNode := range []bool{false, true} {
+		f := newFixture(t, formatAlertRule("", `for: 30s, annotations: {value: "{{ $value }}"}`))
+		f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
+		f.write("load", "b", startTime+3*pane, 3)
+		f.setStatus(http.StatusServiceUnavailable)
+		node := f.startNode()
+		node.runLoads(0, 2, 2, 2, 2)
+		require.Zero(t, f.table.ReadPage(node.getRuleSet().rules[0].id, "").Version)
+		f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
+		if restartsNode {
+			node = f.startNode()
+		}
+		node.runLoads(4, 2)
+		f.deleteSeries(`{__name__=~"panedb_.*|ALERTS.*"}`)
+		f.setStatus(http.StatusOK)
+		node = f.startNode()
+		node.runLoads(5, 0)
+		sent := node.dispatch()
+		require.Equal(t, []string{"a from 2", "a from 2 to 5", "b from 5"}, describeSent(sent))
+		require.Equal(t, "2", sent[0].Annotations.Get("value"))
+	}
+}
+
+func TestRuleThatLostItsTableRepeatsNoStep(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	f.startNode().runLoads(0, 2, 0, 2)
+	f.table = partition.AlertTable{}
+	node := f.startNode()
+	node.runLoads(3, 2)
+	require.Equal(t, []string{"a from 3"}, describeSent(node.dispatch()))
+}
+
+func TestRemovedRuleLeavesTheTable(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	node.runLoads(0, 2)
+	id := node.getRuleSet().rules[0].id
+	f.writeRules("groups: []")
+	require.NoError(t, node.Reload(t.Context()))
+	for _, watermark := range []int64{startTime + pane, startTime + 2*pane + resolvedResendPeriod} {
+		node.advance(watermark)
+		require.NotZero(t, f.table.ReadPage(id, "").Version)
+		node.dispatch()
+	}
+	node.advance(f.Epoch().Watermark)
+	require.Zero(t, f.table.ReadPage(id, "").Version)
+	require.Empty(t, f.restoreNode().dispatch())
+}
+
+func TestStateOfSeveralCommandsIsRestored(t *testing.T) {
+	const hostCount = 3000
+	f := newFixture(t, formatAlertRule("", "labels: {text: "+strings.Repeat("x", 1000)+"}"))
+	f.writeHosts("load", hostCount, startTime, 2)
+	f.startNode().advance(startTime)
+	require.Len(t, f.restoreNode().dispatch(), hostCount)
+}
+
+func FuzzLoadRecords(f *testing.F) {
+	state := newAlertRule(&rule{hasProducerLabels: true, interval: pane})
+	firing := &listFiringAlerts(1)[0]
+	firing.histogram, firing.appliedAt = &histogram.FloatHistogram{Count: 1}, startTime
+	state.addAlert(firing)
+	state.addChange(firing.endAt(startTime))
+	state.addOutput(state.finishStep(startTime, nil), state.newEvaluatedMarker())
+	var diff recordDiff
+	state.putRecords(&diff, &lagEncoder{})
+	records := diff.finishPass()
+	for index, record := range records {
+		f.Add(uint(index), record.Value)
+	}
+	f.Fuzz(func(t *testing.T, index uint, value []byte) {
+		changed := slices.Clone(records)
+		changed[index%uint(len(changed))].Value = value
+		err := newAlertRule(state.rule).loadRecords(changed)
+		if slices.Equal(value, records[index%uint(len(records))].Value) {
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestDeletionOfMarkersStopsNoRule(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: Count, expr: 'count(ALERTS{alertname="High"})'}, {alert: High, expr: load > 1}]}]`)
+	node := f.startNode()
+	node.runLoads(0, 0, 0)
+	f.deleteSeries(`{__name__=~".+"}`)
+	node.runLoads(2, 2, 2, 2, 2, 2, 2, 2)
+	require.Equal(t, []string{" from 3", "a from 2"}, node.dispatchChanges())
+}

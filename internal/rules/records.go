@@ -1,0 +1,402 @@
+package rules
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+	"unique"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/ingest"
+	"panedb/internal/partition"
+	"panedb/internal/serieskey"
+	"panedb/internal/wire"
+)
+
+// The state of an alert rule is these records of a StateTable. A key is the kind, and an alert's key
+// or a sequence number in 16 big-endian bytes. Times are varints, and other integers uvarints.
+//
+//	header   = version:byte evaluatedAt appliedAt startedAt external:labels isHistorySlow health firstSequence cursors
+//	health   = finishedAt duration error:text
+//	cursors  = count (sender:text sequence*4)*
+//	lag      = deferredAfter count (producerID:8 completeThrough decidedThrough firstSeen instance:text)*
+//	labels   = source:labels added:labels
+//	alert    = state:byte savedState:byte activeAt firedAt keepFiringSince seenAt appliedAt resolvedAt value:8 histograms
+//	change   = key:16 labels alert external:labels              also the value of a recent end
+//	lastStep = appliedAt
+//	output   = count (key:16 time activeSince:8 previous:byte state:byte hasLabels:byte [labels])* count (labels time value:8)*
+const recordsVersion = 1
+
+// recordKind values are in the table, and never change. A restore needs the records in this order.
+type recordKind byte
+
+const (
+	recordHeader recordKind = iota + 1
+	recordLag
+	recordLabels
+	recordAlert
+	recordChange
+	recordRecentEnd
+	recordLastStep
+	recordOutput
+)
+
+// maxSavedLimits bounds the producerLimits that are saved with each step of a rule.
+const maxSavedLimits = 512
+
+type recordKey struct {
+	kind recordKind
+	id   serieskey.Hash
+}
+
+func newSequenceKey(kind recordKind, sequence uint64) recordKey {
+	return recordKey{kind, serieskey.Hash{Lo: sequence}}
+}
+
+func (k recordKey) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(k.kind)}, k.id.Hi), k.id.Lo)
+}
+
+func decodeRecordKey(encoded []byte) (key recordKey, err error) {
+	if len(encoded) != 17 {
+		return key, fmt.Errorf("a key has %d bytes", len(encoded))
+	}
+	return recordKey{recordKind(encoded[0]), serieskey.Hash{Hi: binary.BigEndian.Uint64(encoded[1:]), Lo: binary.BigEndian.Uint64(encoded[9:])}}, nil
+}
+
+// recordDiff finds the records that differ from those in the table.
+type recordDiff struct {
+	// fingerprints describes the records in the table. It is kept from one transaction to the next.
+	fingerprints map[recordKey]recordFingerprint
+	generation   uint32
+	changed      []partition.AlertRecord
+	scratch      wire.Encoder
+}
+
+type recordFingerprint struct {
+	hash uint64
+	// generation is that of the last pass that had the record.
+	generation uint32
+}
+
+// markRecord reports whether the table lacks the record with that hash.
+func (d *recordDiff) markRecord(key recordKey, hash uint64) (isChanged bool) {
+	if d.fingerprints == nil {
+		d.fingerprints = map[recordKey]recordFingerprint{}
+	}
+	previous, found := d.fingerprints[key]
+	d.fingerprints[key] = recordFingerprint{hash, d.generation}
+	return !found || previous.hash != hash
+}
+
+// putRecord adds a record whose value can change in any way.
+func (d *recordDiff) putRecord(key recordKey, encode func(*wire.Encoder)) {
+	d.scratch.Bytes = d.scratch.Bytes[:0]
+	if encode(&d.scratch); d.markRecord(key, xxh3.Hash(d.scratch.Bytes)) {
+		d.changed = append(d.changed, partition.AlertRecord{Key: key.encode(), Value: slices.Clone(d.scratch.Bytes)})
+	}
+}
+
+// putLazyRecord adds a record whose value changes only together with hash, and encodes it only then.
+func (d *recordDiff) putLazyRecord(key recordKey, hash uint64, encode func(*wire.Encoder)) {
+	if d.markRecord(key, hash) {
+		d.scratch.Bytes = d.scratch.Bytes[:0]
+		encode(&d.scratch)
+		d.changed = append(d.changed, partition.AlertRecord{Key: key.encode(), Value: slices.Clone(d.scratch.Bytes)})
+	}
+}
+
+// finishPass returns the changed records, and the deletions of those that the pass has not put.
+func (d *recordDiff) finishPass() (changed []partition.AlertRecord) {
+	for key, fingerprint := range d.fingerprints {
+		if fingerprint.generation != d.generation {
+			d.changed = append(d.changed, partition.AlertRecord{Key: key.encode()})
+			delete(d.fingerprints, key)
+		}
+	}
+	changed, d.changed, d.scratch.Bytes, d.generation = d.changed, nil, nil, d.generation+1
+	return changed
+}
+
+// putRecords puts the whole state of the rule. It requires the mutex.
+func (r *alertRule) putRecords(diff *recordDiff, lags *lagEncoder) {
+	diff.putRecord(recordKey{kind: recordHeader}, r.encodeHeader)
+	if r.rule.hasProducerLabels {
+		diff.putRecord(recordKey{kind: recordLag}, func(encoder *wire.Encoder) { lags.encodeLag(encoder, r) })
+	}
+	for _, current := range r.ordered {
+		diff.putLazyRecord(recordKey{recordLabels, current.key}, 31*current.source.Value().Hash()+current.added.Value().Hash(), current.encodeLabels)
+		diff.putRecord(recordKey{recordAlert, current.key}, current.encodeState)
+	}
+	for i := range r.outbox.changes {
+		diff.putLazyRecord(newSequenceKey(recordChange, r.outbox.firstSequence+uint64(i)), 0, r.outbox.changes[i].encode)
+	}
+	for key, ended := range r.recentEnds {
+		diff.putLazyRecord(recordKey{recordRecentEnd, key}, uint64(ended.resolvedAt)+ended.external.Value().Hash(), ended.encode)
+	}
+	for key, appliedAt := range r.lastSteps {
+		diff.putLazyRecord(recordKey{recordLastStep, key}, uint64(appliedAt), func(encoder *wire.Encoder) { encoder.Varint(appliedAt) })
+	}
+	for i := range r.outputs {
+		diff.putLazyRecord(newSequenceKey(recordOutput, r.outputs[i].sequence), 0, r.outputs[i].encode)
+	}
+}
+
+// loadRecords restores the state that putRecords has put. It requires the mutex, and a rule with no state.
+func (r *alertRule) loadRecords(records []partition.AlertRecord) error {
+	r.lag = &lagReport{limits: map[producerID]producerLimits{}}
+	for _, record := range records {
+		key, err := decodeRecordKey(record.Key)
+		if err != nil {
+			return err
+		}
+		decoder := wire.NewDecoder(record.Value)
+		if r.loadRecord(key, decoder); decoder.Finish() != nil {
+			return fmt.Errorf("a record of kind %d: %w", key.kind, decoder.Err())
+		}
+	}
+	r.sortAlerts()
+	r.loadPointLabels()
+	return nil
+}
+
+func (r *alertRule) loadRecord(key recordKey, decoder *wire.Decoder) {
+	switch key.kind {
+	case recordHeader:
+		r.decodeHeader(decoder)
+	case recordLag:
+		r.decodeLag(decoder)
+	case recordLabels:
+		restored := &alert{key: key.id, alertLabels: decodeAlertLabels(decoder)}
+		restored.producer = getProducerKey(restored.source.Value()).getID()
+		r.addAlert(restored)
+	case recordAlert:
+		if restored := r.active[key.id]; restored != nil {
+			restored.decodeState(decoder)
+		} else {
+			decoder.Failf("the alert has no labels")
+		}
+	case recordChange:
+		r.outbox.changes = append(r.outbox.changes, decodeChange(decoder))
+	case recordRecentEnd:
+		r.recentEnds[key.id] = new(decodeChange(decoder))
+	case recordLastStep:
+		r.lastSteps[key.id] = decoder.Varint()
+	case recordOutput:
+		r.outputs, r.nextOutputSequence = append(r.outputs, r.decodeOutput(decoder, key.id.Lo)), key.id.Lo+1
+	default:
+		decoder.Failf("unknown kind")
+	}
+}
+
+func (r *alertRule) encodeHeader(encoder *wire.Encoder) {
+	encoder.Byte(recordsVersion)
+	encodeTimes(encoder, r.evaluatedAt, r.appliedAt, r.startedAt)
+	encoder.Labels(r.external.Value())
+	encoder.Bool(r.isHistorySlow)
+	encodeTimes(encoder, r.health.finishedAt.UnixMilli(), int64(r.health.duration))
+	if r.health.err != nil && !isTransient(r.health.err) {
+		encoder.Text(r.health.err.Error())
+	} else {
+		encoder.Text("")
+	}
+	encoder.Uvarint(r.outbox.firstSequence)
+	encoder.Count(len(r.outbox.cursors))
+	for _, name := range slices.Sorted(maps.Keys(r.outbox.cursors)) {
+		encoder.Text(name)
+		for _, cursor := range r.outbox.cursors[name] {
+			encoder.Uvarint(cursor)
+		}
+	}
+}
+
+func (r *alertRule) decodeHeader(decoder *wire.Decoder) {
+	decoder.Version("the saved state", recordsVersion)
+	decodeTimes(decoder, &r.evaluatedAt, &r.appliedAt, &r.startedAt)
+	r.external, r.isHistorySlow = unique.Make(decoder.Labels()), decoder.Bool()
+	r.health = health{finishedAt: time.UnixMilli(decoder.Varint()).UTC(), duration: time.Duration(decoder.Varint())}
+	if text := decoder.Text(); text != "" {
+		r.health.err, r.health.failingSince = errors.New(text), r.health.finishedAt
+	}
+	r.outbox.firstSequence = decoder.Uvarint()
+	for range decoder.Count() {
+		name, cursors := decoder.Text(), &laneCursors{}
+		for i := range cursors {
+			cursors[i] = decoder.Uvarint()
+		}
+		r.outbox.cursors[name] = cursors
+	}
+}
+
+// lagEncoder sorts the limits of each lagReport once. It must know the report of a rule before it encodes that.
+type lagEncoder struct{ sorted map[*lagReport][]producerID }
+
+func (e *lagEncoder) addReport(report *lagReport) {
+	if _, found := e.sorted[report]; !found && report != nil {
+		e.sorted[report] = slices.SortedFunc(maps.Keys(report.limits), func(a, b producerID) int {
+			return cmp.Or(cmp.Compare(report.limits[a].decidedThrough, report.limits[b].decidedThrough), cmp.Compare(a, b))
+		})
+	}
+}
+
+// encodeLag appends the limits of the producers with a deferred step of the rule. Beyond the
+// maxSavedLimits that are furthest behind, the next evaluator repeats those steps for all producers.
+func (e *lagEncoder) encodeLag(encoder *wire.Encoder, state *alertRule) {
+	deferred, deferredAfter := e.sorted[state.lag], state.deferredAfter
+	count, _ := slices.BinarySearchFunc(deferred, state.appliedAt, func(id producerID, appliedAt int64) int {
+		return cmp.Compare(state.lag.limits[id].decidedThrough, appliedAt)
+	})
+	if count > maxSavedLimits && !state.rule.waitsForAllProducers() {
+		omittedAfter := max(state.lag.limits[deferred[maxSavedLimits]].decidedThrough, state.startedAt)
+		deferredAfter = min(cmp.Or(deferredAfter, omittedAfter), omittedAfter)
+	}
+	encoder.Varint(deferredAfter)
+	encoder.Count(min(count, maxSavedLimits))
+	for _, id := range deferred[:min(count, maxSavedLimits)] {
+		limits := state.lag.limits[id]
+		encoder.Uint64(uint64(id))
+		encodeTimes(encoder, limits.completeThrough, limits.decidedThrough, limits.firstSeen)
+		encoder.Text(limits.instance)
+	}
+}
+
+func (r *alertRule) decodeLag(decoder *wire.Decoder) {
+	r.deferredAfter = decoder.Varint()
+	for range decoder.Count() {
+		id, limits := producerID(decoder.Uint64()), producerLimits{}
+		decodeTimes(decoder, &limits.completeThrough, &limits.decidedThrough, &limits.firstSeen)
+		limits.instance = decoder.Text()
+		r.lag.limits[id] = limits
+	}
+}
+
+func encodeTimes(encoder *wire.Encoder, times ...int64) {
+	for _, value := range times {
+		encoder.Varint(value)
+	}
+}
+
+func decodeTimes(decoder *wire.Decoder, times ...*int64) {
+	for _, target := range times {
+		*target = decoder.Varint()
+	}
+}
+
+func encodeAlertKey(encoder *wire.Encoder, key serieskey.Hash) {
+	encoder.Uint64(key.Hi)
+	encoder.Uint64(key.Lo)
+}
+
+func decodeAlertKey(decoder *wire.Decoder) serieskey.Hash {
+	return serieskey.Hash{Hi: decoder.Uint64(), Lo: decoder.Uint64()}
+}
+
+func decodeAlertState(decoder *wire.Decoder) alertState {
+	state := alertState(decoder.Byte())
+	if state > stateFiring {
+		decoder.Failf("alert state %d", state)
+	}
+	return state
+}
+
+func (l alertLabels) encodeLabels(encoder *wire.Encoder) {
+	encoder.Labels(l.source.Value())
+	encoder.Labels(l.added.Value())
+}
+
+func decodeAlertLabels(decoder *wire.Decoder) alertLabels {
+	return alertLabels{unique.Make(decoder.Labels()), unique.Make(decoder.Labels())}
+}
+
+func (a *alert) encodeState(encoder *wire.Encoder) {
+	encoder.Byte(byte(a.state))
+	encoder.Byte(byte(a.savedState))
+	encodeTimes(encoder, a.activeAt, a.firedAt, a.keepFiringSince, a.seenAt, a.appliedAt, a.resolvedAt)
+	encoder.Float64(a.value)
+	partition.EncodeHistograms(encoder, []*histogram.FloatHistogram{a.histogram})
+}
+
+func (a *alert) decodeState(decoder *wire.Decoder) {
+	a.state, a.savedState = decodeAlertState(decoder), decodeAlertState(decoder)
+	decodeTimes(decoder, &a.activeAt, &a.firedAt, &a.keepFiringSince, &a.seenAt, &a.appliedAt, &a.resolvedAt)
+	a.value = decoder.Float64()
+	if histograms := partition.DecodeHistograms(decoder, 1); histograms != nil {
+		a.histogram = histograms[0]
+	}
+}
+
+func (c *change) encode(encoder *wire.Encoder) {
+	encodeAlertKey(encoder, c.key)
+	c.encodeLabels(encoder)
+	c.encodeState(encoder)
+	encoder.Labels(c.external.Value())
+}
+
+func decodeChange(decoder *wire.Decoder) (decoded change) {
+	decoded.key, decoded.alertLabels = decodeAlertKey(decoder), decodeAlertLabels(decoder)
+	decoded.decodeState(decoder)
+	decoded.external = unique.Make(decoder.Labels())
+	return decoded
+}
+
+// encode gives labels only to the point that ends an alert. Outputs are written in order, so
+// the alert of any other point is either active or ends in an output that is still saved.
+func (o *ruleOutput) encode(encoder *wire.Encoder) {
+	encoder.Count(len(o.points))
+	for i := range o.points {
+		point := &o.points[i]
+		encodeAlertKey(encoder, point.key)
+		encoder.Varint(point.time)
+		encoder.Float64(point.activeSince)
+		encoder.Byte(byte(point.previous))
+		encoder.Byte(byte(point.state))
+		if encoder.Bool(point.state == stateInactive); point.state == stateInactive {
+			point.encodeLabels(encoder)
+		}
+	}
+	encoder.Count(len(o.markers))
+	for _, marker := range o.markers {
+		encoder.Labels(marker.Labels)
+		encoder.Varint(marker.Timestamp)
+		encoder.Float64(marker.Value)
+	}
+}
+
+func (r *alertRule) decodeOutput(decoder *wire.Decoder, sequence uint64) ruleOutput {
+	output := ruleOutput{state: r, rule: r.rule, sequence: sequence}
+	for range decoder.Count() {
+		point := statePoint{key: decodeAlertKey(decoder), time: decoder.Varint(), activeSince: decoder.Float64()}
+		point.previous, point.state = decodeAlertState(decoder), decodeAlertState(decoder)
+		if decoder.Bool() {
+			point.alertLabels = decodeAlertLabels(decoder)
+		}
+		output.points = append(output.points, point)
+	}
+	for range decoder.Count() {
+		output.markers = append(output.markers, ingest.Sample{Labels: decoder.Labels(), Timestamp: decoder.Varint(), Value: decoder.Float64()})
+	}
+	return output
+}
+
+// loadPointLabels gives each decoded point the labels of its alert.
+func (r *alertRule) loadPointLabels() {
+	ended := map[serieskey.Hash]alertLabels{}
+	for _, output := range slices.Backward(r.outputs) {
+		for i := range slices.Backward(output.points) {
+			point := &output.points[i]
+			if point.alertLabels != (alertLabels{}) {
+				ended[point.key] = point.alertLabels
+			} else if current := r.active[point.key]; current != nil {
+				point.alertLabels = current.alertLabels
+			} else {
+				point.alertLabels = ended[point.key]
+			}
+		}
+	}
+}
