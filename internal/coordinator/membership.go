@@ -138,12 +138,13 @@ func hasSamePeers(first, second *metadata.Catalog) bool {
 	return maps.EqualFunc(first.Nodes, second.Nodes, func(a, b metadata.Node) bool { return a.Registration == b.Registration && a.State == b.State })
 }
 
-// runIdentityWriter saves the catalog whenever a restart would need it to find the peers.
+// runIdentityWriter saves the catalog whenever a restart would need it to find the peers or to identify series.
 func (s *Service) runIdentityWriter() {
 	identity := s.identity
 	hasNewPeers := func(current view) bool {
 		saved, catalog := identity.Catalog, current.catalog
-		return saved.ClusterVersion != catalog.ClusterVersion || !slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
+		return saved.ClusterVersion != catalog.ClusterVersion || saved.Documents[replicaLabelsKey].Version != catalog.Documents[replicaLabelsKey].Version ||
+			!slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
 	}
 	saveIdentity := func() error {
 		identity.Catalog = s.getCatalog()

@@ -20,18 +20,19 @@ import (
 // The rpc methods. Rounds and epoch reads use the control lane, which is the only lasting connection
 // between a metadata voter and most nodes. Catalogs and documents, which can be large, use the admin lane.
 const (
-	directiveMethod = "control.directive"
-	reportMethod    = "control.report"
-	readEpochMethod = "control.read-epoch"
-	waitEpochMethod = "control.wait-epoch"
-	servingMethod   = "control.serving"
-	inspectMethod   = "admin.inspect"
-	proposeMethod   = "admin.propose"
-	statusMethod    = "admin.status"
-	laggingMethod   = "admin.lagging"
-	demoteMethod    = "admin.demote"
-	recoverMethod   = "admin.recover"
-	announceMethod  = "admin.announce"
+	directiveMethod     = "control.directive"
+	reportMethod        = "control.report"
+	readEpochMethod     = "control.read-epoch"
+	waitEpochMethod     = "control.wait-epoch"
+	servingMethod       = "control.serving"
+	inspectMethod       = "admin.inspect"
+	proposeMethod       = "admin.propose"
+	statusMethod        = "admin.status"
+	laggingMethod       = "admin.lagging"
+	demoteMethod        = "admin.demote"
+	recoverMethod       = "admin.recover"
+	replicaLabelsMethod = "admin.replica-labels"
+	announceMethod      = "admin.announce"
 )
 
 const (
@@ -120,6 +121,7 @@ func (s *Service) registerHandlers() {
 	handle(s, demoteMethod, s.handleDemotion)
 	handle(s, recoverMethod, s.handleRecovery)
 	handle(s, announceMethod, s.handleAnnouncement)
+	handle(s, replicaLabelsMethod, s.handleReplicaLabels)
 	handle(s, servingMethod, s.handleServing)
 	handle(s, bootstrap.JoinMethod, s.handleJoin)
 }

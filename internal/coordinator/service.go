@@ -48,8 +48,9 @@ type Published = metadata.Published
 
 // view is one catalog with its routing map.
 type view struct {
-	catalog *metadata.Catalog
-	routing *topology.Map
+	catalog       *metadata.Catalog
+	routing       *topology.Map
+	replicaLabels []string
 }
 
 // Service runs on every node. It implements topology.View, and is safe for concurrent use.
@@ -82,6 +83,8 @@ type Service struct {
 	// because answers depend on the recording rules among them.
 	hasCurrentDocuments atomic.Bool
 	deltas              deltaCache
+	// hasComparedReplicaLabels is set once this node, as the coordinator, has tried to store the members' setting.
+	hasComparedReplicaLabels atomic.Bool
 
 	coordinator  variable[*coordinatorLink]
 	agent        agentHost
@@ -143,7 +146,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.registerHandlers()
 	for _, loop := range []func(){
 		s.runAgent, s.runLeadership, s.runRegistration, s.runAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
-		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter,
+		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runReplicaLabels,
 	} {
 		s.spawn(loop)
 	}
@@ -162,6 +165,7 @@ func (c Config) withDefaults() Config {
 	c.MaxLateness = cmp.Or(c.MaxLateness, time.Duration(topology.MaxLateness)*time.Millisecond)
 	c.ReplicaCount = cmp.Or(c.ReplicaCount, topology.DefaultReplicaCount)
 	c.PartitionLabel = cmp.Or(c.PartitionLabel, topology.DefaultPartitionLabel)
+	c.ReplicaLabels = normalizeLabels(c.ReplicaLabels)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, DefaultReplaceAfter)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
@@ -274,7 +278,7 @@ func (s *Service) installCatalog(derive func(*metadata.Catalog) *metadata.Catalo
 		}
 		s.installDocuments(catalog.Documents)
 		s.logCatalogChange(current.catalog, catalog)
-		return view{catalog: catalog, routing: routing}, true
+		return view{catalog: catalog, routing: routing, replicaLabels: s.readReplicaLabels(catalog)}, true
 	})
 }
 

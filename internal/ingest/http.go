@@ -166,7 +166,7 @@ func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Re
 	if err != nil {
 		return err
 	}
-	r.batch.SetReplicaLabels(r.service.config.Limits.ReplicaLabels)
+	r.batch.SetReplicaLabels(r.service.config.GetReplicaLabels())
 	if err := r.readBody(writer, httpRequest, selected.defaultEncoding); err != nil {
 		return err
 	}

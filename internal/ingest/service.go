@@ -63,6 +63,8 @@ type Config struct {
 	Host       Host
 	Partitions *partition.Set
 	Limits     Limits
+	// GetReplicaLabels, optional, returns the cluster's replica labels, which replace those of Limits.
+	GetReplicaLabels func() []string
 	// Budget, optional, is the memory of the node.
 	Budget *budget.Budget
 
@@ -94,6 +96,9 @@ type Service struct {
 func New(config Config) *Service {
 	config.Limits = config.Limits.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetReplicaLabels == nil {
+		config.GetReplicaLabels = func() []string { return config.Limits.ReplicaLabels }
+	}
 	if config.Now == nil {
 		config.Now = time.Now
 	}

@@ -146,6 +146,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	})
 	config := n.config.Cluster
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
+	config.ReplicaLabels = n.config.WriteLimits.ReplicaLabels
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
 	config.Budget, config.Logger, config.Registerer = n.memory, n.config.Logger, n.registry
 	if n.coordinator, err = coordinator.Start(ctx, config); err != nil {

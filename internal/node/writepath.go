@@ -17,6 +17,8 @@ func (n *Node) startWritePath() {
 		Budget:     n.memory,
 		Logger:     n.config.Logger,
 		Registerer: n.registry,
+
+		GetReplicaLabels: n.coordinator.GetReplicaLabels,
 	})
 	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, http.HandlerFunc(n.ingest.ServeRemoteWrite))
 	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, http.HandlerFunc(n.ingest.ServeOTLP))

@@ -1,0 +1,13 @@
+# A sample counted twice if nodes had different replica labels
+
+**Found by** a model's independent test, operations/04.
+
+**Symptom.** A node that joined without the cluster's `--replica-label` saved a resent sample as a second series.
+
+**Cause.** The flag decides a series' identity, but each node used its own.
+
+**Fix.** The cluster has one list, in a document. The coordinator replaces it once all members run with the same other value. Refusing such nodes was rejected: the flag could then not be changed one node at a time.
+
+**Test.** `TestReplicaLabelsChangeOnlyWhenAllMembersAgree`.
+
+**Cost.** A change waits for every member, including an unreachable one.
