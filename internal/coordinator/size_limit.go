@@ -13,8 +13,9 @@ const (
 	// surplusReplicaTimeout is how long replicas that a node has gained do not count toward
 	// Config.RetentionBytes. It allows for a node to be replaced, and for replicas to move back.
 	surplusReplicaTimeout = time.Hour
-	// nearSizeLimitPercent of the limit leaves a node no room for older samples.
-	nearSizeLimitPercent = 90
+	// nearSizeLimitPercent of the limit leaves a node no room for older samples. The expiry of whole
+	// blocks alone frees up to a quarter of the limit.
+	nearSizeLimitPercent = 70
 )
 
 // sizeLimiter derives a node's epoch.Report.SizeCutoff. Expiry cannot be undone, so the limit is

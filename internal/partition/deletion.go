@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/replica"
 	"panedb/internal/wire"
 )
 
@@ -27,4 +28,13 @@ func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
 	}
 	minTime, maxTime := decoder.Varint(), decoder.Varint()
 	return decoder.Finish() == nil && r.store.DeleteSeries(matcherSets, minTime, maxTime)
+}
+
+// CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.
+func (r *Replica) CheckDeletionCapacity(command []byte) error {
+	if len(command) < commandHeaderLength || command[1] != kindDeletion || !r.store.HasTooManyDeletions() {
+		return nil
+	}
+	return replica.ErrOverloaded.Errorf("partition %d has had too many deletions of series that are still written within --epoch-retention; "+
+		"retry later, or put several match[] in one call", r.id)
 }

@@ -49,6 +49,7 @@ func (s *Store) AppendBatch(timestamps []int64, ids []SeriesID, values []float64
 // AppendHistogram stores one native histogram sample.
 func (s *Store) AppendHistogram(id SeriesID, timestamp int64, value *histogram.FloatHistogram, flags Flags) (outcome Outcome) {
 	s.refreshWriterView()
+	s.freezeHeadIfDeleted([]int64{timestamp}, 0, []SeriesID{id})
 	outcome, s.writer.hasResetPages = Retry, false
 	defer s.guardFaults(s.writer.view).finish(nil)
 	defer s.publishLoad()
@@ -63,6 +64,7 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 		return
 	}
 	s.refreshWriterView()
+	s.freezeHeadIfDeleted(timestamps, stride, ids)
 	fill(outcomes[:len(ids)], Retry)
 	defer s.guardFaults(s.writer.view).finish(nil)
 	head := s.writer.head

@@ -183,7 +183,7 @@ func (s *Store) freezeHead() {
 	w := &s.writer
 	frozen := w.head
 	s.sealedActiveSeries.Store(int64(s.getActiveSeries()))
-	frozen.branches = nil
+	frozen.branches, w.deletedIDs = nil, nil
 	started := s.newHead(w.checkpointSequence, w.deletionCount)
 	if s.options.Memory.allowsHugePages() {
 		started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold

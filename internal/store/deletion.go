@@ -10,7 +10,8 @@ import (
 )
 
 // deletion is a tombstone. It hides samples in the blocks and heads that are older than
-// it, so a sample that is appended afterwards stays, whatever its timestamp.
+// it, so a sample that is appended afterwards stays, whatever its timestamp. The last head is
+// frozen only before such a sample, because blocks on both sides of a deletion cannot merge until no epoch needs them.
 type deletion struct {
 	// sequence counts the deletions of a Store from 1. A deletion applies to the blocks
 	// and heads whose deletionCount is below it.
@@ -68,10 +69,48 @@ func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64) (isAdded bool
 	}
 	w.deletionCount++
 	w.pendingChange.extend(minTime, maxTime)
+	// A tombstone that ends at the newest sample does not cover the next scrape.
+	maxTime = min(maxTime, max(minTime, w.view.sealedMaxTime, w.head.maxTime.Load()))
 	added := &deletion{w.deletionCount, s.epochs.getLast().number, ids, minTime, maxTime}
-	s.updateView(func(next *view) { next.deletions = append(slices.Clone(next.deletions), added) })
-	s.freezeHead()
+	w.deletedIDs = runs.Unite([]runs.List{w.deletedIDs, ids})
+	s.updateView(func(next *view) {
+		next.deletions, next.deletionCount = append(slices.Clone(next.deletions), added), w.deletionCount
+	})
+	s.refreshWriterView()
 	return true
+}
+
+// freezeHeadIfDeleted starts a new head if a deletion would hide ids[i] at timestamps[i*stride] in the last one.
+func (s *Store) freezeHeadIfDeleted(timestamps []int64, stride int, ids []SeriesID) {
+	w := &s.writer
+	for index := 0; index < len(ids) && len(w.deletedIDs) > 0; index++ {
+		id, timestamp := ids[index], timestamps[index*stride]
+		if w.deletedIDs.Contains(id) && slices.ContainsFunc(w.view.deletions, func(d *deletion) bool {
+			return d.sequence > w.head.deletionCount && timestamp >= d.minTime && timestamp <= d.maxTime && d.ids.Contains(id)
+		}) {
+			s.freezeHead()
+		}
+	}
+}
+
+// maxDeletionBlocks bounds the blocks that recent deletions keep apart. Each is a memory mapping,
+// of which a process has 65,530 by default.
+const maxDeletionBlocks = 128
+
+// HasTooManyDeletions reports that the caller should refuse deletions before they enter the log,
+// until the epochs before earlier ones have expired.
+func (s *Store) HasTooManyDeletions() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.current.Load()
+	_, later := current.deletions.split(s.epochs.expiredNumber + 1)
+	classes := map[uint64]bool{}
+	for _, b := range current.blocks {
+		if len(later) > 0 && b.deletionCount >= later[0].sequence {
+			classes[b.deletionCount] = true
+		}
+	}
+	return len(classes) >= maxDeletionBlocks
 }
 
 func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher) runs.List {

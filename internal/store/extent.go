@@ -18,9 +18,9 @@ func (r *Reader) GetExtent() Extent {
 	extent := Extent{OldestTime: r.GetOldestTime(), NewestTime: math.MinInt64}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	extent.NewestTime = r.view.sealedMaxTime
+	extent.NewestTime, extent.DeletionCount = r.view.sealedMaxTime, r.view.deletionCount
 	for _, head := range r.view.heads {
-		extent.NewestTime, extent.DeletionCount = max(extent.NewestTime, head.maxTime.Load()), max(extent.DeletionCount, head.deletionCount)
+		extent.NewestTime = max(extent.NewestTime, head.maxTime.Load())
 	}
 	return extent
 }

@@ -36,7 +36,7 @@ type head struct {
 	resource
 	// sequence orders the head among checkpoints: checkpoint n writes the heads below n.
 	sequence uint64
-	// deletionCount is the number of deletions before the first sample.
+	// deletionCount is the number of deletions before the head was started.
 	deletionCount uint64
 
 	// groups starts as firstGroups, for the reason that arena.Arena gives.

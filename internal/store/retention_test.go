@@ -132,3 +132,25 @@ func TestLowerCutoffAdmitsSamplesAndRestoresNone(t *testing.T) {
 	s.reopen()
 	s.requireSampleCount(4 * 190)
 }
+
+func TestSizeLimitCountsTheIndexOfExpiringSeries(t *testing.T) {
+	const hourCount, seriesCount, hour = 24, 500, 60 * minute
+	s := openTestStore(t, Options{EpochRetention: time.Nanosecond})
+	for index := range int64(hourCount) {
+		s.appendScrape(testStartTime+index*hour, s.createHost(fmt.Sprint("pod-", index), seriesCount), Saved)
+		s.advance(testStartTime + index*hour)
+		s.checkpoint()
+		s.background.Wait()
+	}
+	stats := s.Stats()
+	require.Greater(t, stats.IndexBytes, stats.BlockBytes)
+	for range 6 {
+		s.SetRetentionCutoff(CutoffForSize([]*Store{s.Store}, (stats.IndexBytes+stats.BlockBytes)*7/10))
+		s.advance(s.epoch.Watermark)
+		s.checkpoint()
+		s.background.Wait()
+	}
+	remaining, err := countSamples(s.Store, s.epoch)
+	require.NoError(t, err)
+	require.InDelta(t, 60, 100*remaining/(hourCount*seriesCount), 15)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
 )
 
 // ageSampleCount is the number of timestamps that describe how the bytes of a block are distributed in time.
@@ -19,6 +20,8 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 		*block
 		store *Store
 		view  *view
+		// size includes the index of the series that end in the block.
+		size int64
 	}
 	var blocks []storedBlock
 	excessBytes, maxCutoff := -maxBytes, int64(math.MinInt64)
@@ -29,8 +32,10 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 		for _, file := range current.listFiles() {
 			excessBytes += file.file.Size()
 		}
-		for _, b := range current.blocks {
-			blocks = append(blocks, storedBlock{b, s, current})
+		indexBytes, expiredIndexBytes := s.divideIndexBytes(current)
+		excessBytes -= expiredIndexBytes
+		for position, b := range current.blocks {
+			blocks = append(blocks, storedBlock{b, s, current, b.file.Size() + indexBytes[position]})
 		}
 		if len(current.blocks) > 0 {
 			// An import into a new cluster precedes the first watermark.
@@ -39,14 +44,14 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 	}
 	parts := make([]timedBytes, len(blocks))
 	for index, b := range blocks {
-		parts[index] = timedBytes{b.maxTime, float64(b.file.Size())}
+		parts[index] = timedBytes{b.maxTime, float64(b.size)}
 	}
 	// Whole blocks expire without a rewrite, which is preferred if that costs at most a quarter of maxBytes more.
 	maxCutoff = min(maxCutoff, findCutoff(parts, excessBytes))
 	blocks = slices.DeleteFunc(blocks, func(b storedBlock) bool { return b.minTime >= maxCutoff })
 	var affectedBytes int64
 	for _, b := range blocks {
-		affectedBytes += b.file.Size()
+		affectedBytes += b.size
 	}
 	if affectedBytes <= max(excessBytes, 0)+maxBytes/4 {
 		return maxCutoff
@@ -55,10 +60,32 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 	for _, b := range blocks {
 		samples := b.store.getAgeSamples(b.view, b.block)
 		for _, timestamp := range samples {
-			parts = append(parts, timedBytes{max(timestamp, getTrimTime(samples)), float64(b.file.Size()) / ageSampleCount})
+			parts = append(parts, timedBytes{max(timestamp, getTrimTime(samples)), float64(b.size) / ageSampleCount})
 		}
 	}
 	return min(maxCutoff, findCutoff(parts, excessBytes))
+}
+
+// divideIndexBytes returns, for each block, the index bytes of the series that end in it, and those
+// of the series that no longer have samples. Retirement and compaction free both some time after the blocks.
+func (s *Store) divideIndexBytes(current *view) (byBlock []int64, expiredBytes int64) {
+	byBlock = make([]int64, len(current.blocks))
+	defer s.guardFaults(current).finish(nil)
+	var lists []runs.List
+	var size int64
+	for _, member := range slices.Concat(current.segments, current.archives) {
+		lists, size = append(lists, member.FilterSeries(allSeries)), size+member.file.Size()
+	}
+	remaining := runs.Unite(lists)
+	seriesBytes := float64(size) / float64(max(remaining.Count(), 1))
+	for _, h := range current.heads {
+		remaining = runs.Subtract(remaining, h.listSeries(minTimestamp))
+	}
+	for position, b := range slices.Backward(current.blocks) {
+		ended := b.filterSeries(remaining, minTimestamp, presentSeries)
+		byBlock[position], remaining = int64(seriesBytes*float64(ended.Count())), runs.Subtract(remaining, ended)
+	}
+	return byBlock, int64(seriesBytes * float64(remaining.Count()))
 }
 
 // timedBytes is disk space that a cutoff after timestamp frees.

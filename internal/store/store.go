@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"panedb/internal/store/mapped"
+	"panedb/internal/store/runs"
 	"panedb/internal/topology"
 )
 
@@ -81,6 +82,8 @@ type writerState struct {
 	// retirementCutoff is the cutoff at which expired series were last retired.
 	retirementCutoff int64
 	deletionCount    uint64
+	// deletedIDs holds the series of the deletions since head was started.
+	deletedIDs runs.List
 	// isTrimDue is the result of hasBlockToTrim at the last barrier, unless a checkpoint has followed.
 	isTrimDue bool
 	// pendingChange covers the imports and deletions since the last barrier.

@@ -41,6 +41,8 @@ type view struct {
 	version, tierVersion, activationVersion uint64
 	retired                                 *retiredSet
 	deletions                               deletionList
+	// deletionCount includes the deletions that have been dropped.
+	deletionCount uint64
 
 	// The remaining fields are derived by activate.
 	// hasRetiredSeries is true if the active tier may still hold a retired series.
@@ -62,7 +64,7 @@ func (s *Store) resetView(v *view, state checkpointState) {
 	version := lastViewVersion.Add(1)
 	*v = view{
 		heads: []*head{s.newHead(0, state.deletionCount)}, memtables: []*memtable{s.newMemtable(state.nextID)},
-		retired: state.retired, deletions: state.deletions, version: version, tierVersion: version, activationVersion: version,
+		retired: state.retired, deletions: state.deletions, deletionCount: state.deletionCount, version: version, tierVersion: version, activationVersion: version,
 	}
 }
 
@@ -78,7 +80,7 @@ func (v *view) addSegment(added *segment) {
 func (v *view) clone() *view {
 	return &view{
 		blocks: slices.Clone(v.blocks), heads: slices.Clone(v.heads),
-		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions,
+		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions, deletionCount: v.deletionCount,
 		archives: slices.Clone(v.archives), version: lastViewVersion.Add(1), tierVersion: v.tierVersion, activationVersion: v.activationVersion,
 	}
 }

@@ -24,7 +24,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 			Advance: rapid.Make[topology.Epoch]().Draw(t, "advance"), Published: rapid.Make[metadata.Published]().Draw(t, "published"),
 			CatalogVersion: unsigned(), Delta: rapid.SliceOfN(rapid.Byte(), 1, 9).Draw(t, "delta"), Transfers: []Transfer{{Group: int(node()), Successor: node()}},
 		}
-		directive.Opened.RetentionLag, directive.Opened.Retention = 0, 0 // not part of a directive
+		directive.Opened.RetentionLag, directive.Opened.Retention, directive.Opened.IsSizeLimited = 0, 0, false // not part of a directive
 		report := Report{
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),
 			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), CPUPercent: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),

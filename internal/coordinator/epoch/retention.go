@@ -23,6 +23,7 @@ const NearSizeLimit = 1
 // setRetention sets the retention fields of the next epoch, whose other fields are set.
 func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 	next.RetentionCutoff, next.RetentionLag = d.opened.RetentionCutoff, d.getRetentionLag(next.Watermark, now)
+	next.IsSizeLimited = d.opened.IsSizeLimited
 	retention, isKnown := d.getLongestRetention()
 	hasVersion2 := d.catalog.GetClusterVersion() >= topology.ClusterVersion2
 	if isKnown && hasVersion2 {
@@ -40,20 +41,22 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 			cutoff = max(min(newest-next.RetentionLag, d.getClock(now))-max(retention, minSpan), 0)
 		}
 	}
+	timeCutoff := cutoff
 	if d.sizeCutoff > NearSizeLimit {
 		cutoff = max(cutoff, min(d.sizeCutoff, newest-max(minRetention, minSpan)))
 	}
 	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && hasVersion2 && d.canLowerCutoff(now)) {
-		next.RetentionCutoff = cutoff
+		next.RetentionCutoff, next.IsSizeLimited = cutoff, hasVersion2 && cutoff > timeCutoff
 	}
 }
 
 // canLowerCutoff reports whether the cluster may accept samples before the current cutoff again.
-// Each partition deletes what its own last cutoff has hidden, so all must have the same one.
+// Each partition deletes what its own last cutoff has hidden, so all must have the same one. A
+// cutoff that a size limit has set stays until every node has room.
 func (d *Driver) canLowerCutoff(now int64) bool {
 	lacksBarrier := func(group groupState) bool { return group.barrier < d.opened.Number }
 	mayBeFull := func(m *member) bool { return m.report.SizeCutoff != 0 || (m.report.Round == 0 && !m.isDead(now)) }
-	return !slices.ContainsFunc(d.groups[1:], lacksBarrier) && !slices.ContainsFunc(d.memberList, mayBeFull)
+	return !slices.ContainsFunc(d.groups[1:], lacksBarrier) && (!d.opened.IsSizeLimited || !slices.ContainsFunc(d.memberList, mayBeFull))
 }
 
 // getRetentionLag returns the RetentionLag of the next epoch. A long downtime and a wrong clock look

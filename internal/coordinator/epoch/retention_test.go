@@ -61,7 +61,11 @@ func TestRaisedRetentionLowersTheCutoff(t *testing.T) {
 		"healthy":                     {topology.ClusterVersion2, func(*scenario) {}, 5 * hour},
 		"during an upgrade":           {1, func(*scenario) {}, hour},
 		"a partition lacks a barrier": {topology.ClusterVersion2, func(s *scenario) { s.failsBarriers[2] = true }, hour},
-		"a node is nearly full":       {topology.ClusterVersion2, func(s *scenario) { s.sizeCutoffs[2] = NearSizeLimit }, hour},
+		"a node is nearly full":       {topology.ClusterVersion2, func(s *scenario) { s.sizeCutoffs[2] = NearSizeLimit }, 5 * hour},
+		"a size limit has set the cutoff": {topology.ClusterVersion2, func(s *scenario) {
+			s.sizeCutoffs[2], s.driver.opened.IsSizeLimited = NearSizeLimit, true
+			s.driver.opened.RetentionCutoff += topology.PaneWidth
+		}, hour},
 	} {
 		s := newRetentionScenario(t, test.version)
 		s.startTerm()

@@ -39,6 +39,8 @@ type Opened struct {
 	// Retention is the longest setting of any member, in milliseconds, or 0 if that is unknown. It is
 	// set from topology.ClusterVersion2 on. Directives omit it.
 	Retention int64 `json:",omitempty"`
+	// IsSizeLimited is set, in the same way, if RetentionCutoff comes from a size limit.
+	IsSizeLimited bool `json:",omitempty"`
 }
 
 // Published is an epoch that queries may read.
