@@ -33,10 +33,12 @@ func Compile(text string, options Options) (*Plan, error) {
 	if _, err := calls.boundLabelLengths(root); err != nil {
 		return nil, err
 	}
+	counterInputs := listCounterInputs(root)
 	propagateMatchers(root)
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, relabelings: calls, locality: map[parser.Expr]bool{}}
 	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps}
+	plan.CounterInputs = counterInputs
 	if c.err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", c.err)
 	}

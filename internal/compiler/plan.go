@@ -52,6 +52,7 @@ type Plan struct {
 	ReadsSamples bool
 	// IsApproximate reports that the query reads a sketch.
 	IsApproximate bool
+	CounterInputs []CounterInput
 }
 
 // Kind is the kind of a Node.

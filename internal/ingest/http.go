@@ -189,17 +189,17 @@ func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extra
 	if selected.protocol == protocolRemoteWrite1 && len(extraLabels) == 0 {
 		r.allowEviction(bodySize)
 	}
-	return r.labelAndSave(ctx, extraLabels)
-}
-
-func (r *request) labelAndSave(ctx context.Context, extraLabels map[string]string) error {
-	if len(extraLabels) > 0 {
-		r.batch.SetLabels(extraLabels)
-	}
-	if err := r.batch.Err(); err != nil {
+	if err := r.setExtraLabels(extraLabels); err != nil {
 		return err
 	}
 	return r.saveSamples(ctx)
+}
+
+func (r *request) setExtraLabels(extraLabels map[string]string) error {
+	if len(extraLabels) > 0 {
+		r.batch.SetLabels(extraLabels)
+	}
+	return r.batch.Err()
 }
 
 // parseExtraLabels returns the labels of the extra_label=name=value parameters of a URL.

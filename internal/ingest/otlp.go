@@ -29,12 +29,18 @@ func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLab
 	if err != nil {
 		return 0, err
 	}
-	err = parsed.Translate(ctx, func(pointRows []int) error {
+	err = parsed.Translate(ctx, func(part otlp.Part) error {
+		if err := r.setExtraLabels(extraLabels); err != nil {
+			return err
+		}
+		if err := r.saveDeltaMarkers(ctx, part.DeltaRows); err != nil {
+			return err
+		}
 		previousCount := r.batch.Refusals.GetTotal()
-		err := r.labelAndSave(ctx, extraLabels)
+		err := r.saveSamples(ctx)
 		refusedCount := r.batch.Refusals.GetTotal() - previousCount
-		if err == nil && refusedCount > 0 && len(pointRows) < len(r.batch.Rows) {
-			refusedCount, err = r.countRefusedPoints(ctx, pointRows)
+		if err == nil && refusedCount > 0 && len(part.PointRows) < len(r.batch.Rows) {
+			refusedCount, err = r.countRefusedPoints(ctx, part.PointRows)
 		}
 		rejectedPointCount += refusedCount
 		return err

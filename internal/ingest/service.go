@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -68,6 +69,9 @@ type Config struct {
 	// Budget, optional, is the memory of the node.
 	Budget *budget.Budget
 
+	// AnnounceDeltas, optional, tells all nodes that the cluster holds markers of OTLP deltas.
+	AnnounceDeltas func(context.Context) error
+
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
 
@@ -89,6 +93,7 @@ type Service struct {
 	deletionCounts knownDeletionCounts
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
+	deltaMarkers   *lru.Cache[uint64, struct{}]
 	telemetry      *telemetry
 }
 
@@ -103,6 +108,7 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
+	s.deltaMarkers, _ = lru.New[uint64, struct{}](maxCachedDeltaMarkers) // The size is valid.
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.memory = writeMemory{limit: config.Limits.MaxInFlightBytes, account: config.Budget.NewAccount("writes", budget.ClassWrite)}
@@ -137,6 +143,9 @@ type AppendOptions struct {
 // errid.Invalid the samples that it does not count are saved, and a retry is
 // useless. After any other error a retry is safe.
 func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOptions) error {
+	if err := s.announceDeltas(ctx, samples); err != nil {
+		return err
+	}
 	request, err := s.startRequest()
 	if err != nil {
 		return err

@@ -43,6 +43,7 @@ func (n *Node) startReadPath() error {
 	n.engine = query.NewEngine(query.Config{
 		Epochs:         n.coordinator,
 		Summaries:      n.rules.GetCatalog(),
+		HasDeltas:      n.hasDeltas,
 		Forwarder:      n.summaries,
 		Views:          n.rules.GetViews(),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,

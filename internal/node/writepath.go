@@ -9,14 +9,15 @@ import (
 
 func (n *Node) startWritePath() {
 	n.ingest = ingest.New(ingest.Config{
-		View:       n.coordinator,
-		Transport:  n.transport,
-		Host:       n.coordinator.Host(),
-		Partitions: n.partitions,
-		Limits:     n.config.WriteLimits,
-		Budget:     n.memory,
-		Logger:     n.config.Logger,
-		Registerer: n.registry,
+		View:           n.coordinator,
+		Transport:      n.transport,
+		Host:           n.coordinator.Host(),
+		Partitions:     n.partitions,
+		Limits:         n.config.WriteLimits,
+		AnnounceDeltas: n.announceDeltas,
+		Budget:         n.memory,
+		Logger:         n.config.Logger,
+		Registerer:     n.registry,
 
 		GetReplicaLabels: n.coordinator.GetReplicaLabels,
 	})

@@ -41,7 +41,7 @@ func decodeWhole(t *testing.T, encoding Encoding, output *batch.Batch) (rejected
 	if err != nil {
 		return 0, err
 	}
-	err = request.Translate(t.Context(), func([]int) error { return nil })
+	err = request.Translate(t.Context(), func(Part) error { return nil })
 	return request.RejectedPointCount, err
 }
 

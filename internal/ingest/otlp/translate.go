@@ -51,25 +51,33 @@ func getInputMetric(input pmetric.Metrics) pmetric.Metric {
 	return input.ResourceMetrics().At(0).ScopeMetrics().At(0).Metrics().At(0)
 }
 
+// Part has indexes of the rows that a batch holds during one call of save.
+type Part struct {
+	// PointRows has one row of each data point, and DeltaRows all rows of deltas.
+	PointRows, DeltaRows []int
+}
+
 // Translate adds the samples to the batch in parts that fit its memory, and calls save for each.
-// pointRows has the index of one row of each data point of the part. The rows of the last part
-// stay in the batch.
-func (r *Request) Translate(ctx context.Context, save func(pointRows []int) error) error {
+// The rows of the last part stay in the batch.
+func (r *Request) Translate(ctx context.Context, save func(Part) error) error {
 	t := &translation{Request: r}
 	t.converter = prometheusremotewrite.NewPrometheusConverter(t)
-	var pointRows []int
+	var part Part
 	empty, partBytes := r.output.MarkRows(), 0
 	for index := range r.points {
 		p := &r.points[index]
 		if partBytes += p.sizeBytes; partBytes > r.partBytes {
-			if err := save(pointRows); err != nil {
+			if err := save(part); err != nil {
 				return err
 			}
 			r.output.DiscardRows(empty)
-			pointRows, partBytes = pointRows[:0], p.sizeBytes
+			part, partBytes = Part{}, p.sizeBytes
 		}
 		if rowIndex := len(r.output.Rows); t.addSamples(ctx, p) {
-			pointRows = append(pointRows, rowIndex)
+			part.PointRows = append(part.PointRows, rowIndex)
+			for ; p.isDelta && rowIndex < len(r.output.Rows); rowIndex++ {
+				part.DeltaRows = append(part.DeltaRows, rowIndex)
+			}
 		}
 		if p.hasTargetInfo {
 			partBytes += t.addTargetInfo(ctx, p)
@@ -78,7 +86,7 @@ func (r *Request) Translate(ctx context.Context, save func(pointRows []int) erro
 			return err
 		}
 	}
-	return save(pointRows)
+	return save(part)
 }
 
 // translation receives the translator's output.

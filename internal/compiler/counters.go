@@ -1,0 +1,51 @@
+package compiler
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// counterFunctions take a decrease for a reset.
+var counterFunctions = []string{"rate", "irate", "increase", "resets"}
+
+// CounterInput is a selector whose samples a function reads as those of a counter.
+type CounterInput struct {
+	Function string
+	Matchers []*labels.Matcher
+	// The function reads samples from Lookback before FixedTime on or, if that is nil, before the first step.
+	Lookback  int64
+	FixedTime *int64
+}
+
+// listCounterInputs omits selectors that another window function reads first.
+func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
+	parser.Inspect(root, func(node parser.Node, path []parser.Node) error {
+		selector, isSelector := node.(*parser.VectorSelector)
+		if !isSelector {
+			return nil
+		}
+		input := CounterInput{Matchers: selector.LabelMatchers, Lookback: selector.OriginalOffset.Milliseconds(), FixedTime: selector.Timestamp}
+		hasWindow := false
+		for _, parent := range slices.Backward(path) {
+			switch parent := parent.(type) {
+			case *parser.MatrixSelector:
+				hasWindow, input.Lookback = true, input.Lookback+parent.Range.Milliseconds()
+			case *parser.SubqueryExpr:
+				if hasWindow = true; input.FixedTime == nil {
+					input.Lookback, input.FixedTime = input.Lookback+parent.Range.Milliseconds()+parent.OriginalOffset.Milliseconds(), parent.Timestamp
+				}
+			case *parser.Call:
+				if hasWindow && input.Function == "" {
+					input.Function = parent.Func.Name
+				}
+			}
+		}
+		if slices.Contains(counterFunctions, input.Function) {
+			inputs = append(inputs, input)
+		}
+		return nil
+	})
+	return inputs
+}
