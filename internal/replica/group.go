@@ -111,7 +111,7 @@ func (g *group) tick() {
 		g.repair(*cause, false)
 	}
 	g.protocol.SetReplicaCount(g.host.config.GetReplicaCount(g.id))
-	g.protocol.SetDegraded(g.host.isDegraded())
+	g.protocol.SetDelay(g.host.storage.delay)
 	g.touch().Tick()
 	status := g.status.Load()
 	if status != nil && status.Leader == 0 {

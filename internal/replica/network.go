@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"panedb/internal/replica/consensus"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -138,19 +140,20 @@ func (n *network) tick() {
 	}
 }
 
-// isSlow reports whether appends to most of the peers that get any are delayed, although smaller
-// frames pass. With a single delayed peer, the cause may as well be there.
-func (n *network) isSlow() bool {
-	activeCount, delayedCount := 0, 0
+// measureDelay returns the ticks for which appends have been on their way to most of the running
+// peers that get any, and to at least two. With a single delayed peer, the cause may as well be there.
+func (n *network) measureDelay() uint64 {
+	delays := make([]int, 0, 16)
 	for _, p := range n.peers {
 		if p.silentTicks <= silenceTicks && p.idleTicks < slowHoldTicks && p.sentOffset > 0 {
-			activeCount++
-		}
-		if p.timedTicks >= delayedTicks {
-			delayedCount++
+			delays = append(delays, p.timedTicks)
 		}
 	}
-	return delayedCount > max(activeCount/2, 1)
+	if len(delays) < 2 {
+		return 0
+	}
+	slices.Sort(delays)
+	return uint64(delays[(len(delays)-1)/2])
 }
 
 // drainBacklog sends waiting appends while the window is open. It reads and

@@ -17,8 +17,6 @@ const (
 	ackBytes = windowBytes / 8
 	// backlogTimeoutTicks is how long appends wait for a peer that acknowledges nothing.
 	backlogTimeoutTicks = 50
-	// A peer is delayed if it sends frames, but has not acknowledged an append after delayedTicks.
-	delayedTicks = 20
 	// silenceTicks is how long a running peer may send no frame.
 	silenceTicks = 6
 	// reminderTicks is the interval at which a missing acknowledgement is requested.
@@ -99,7 +97,9 @@ func (p *peer) tickDelay() (needsReminder bool) {
 	p.silentTicks++
 	p.idleTicks++
 	switch {
-	case p.ackedOffset < p.timedOffset && p.silentTicks <= silenceTicks:
+	case p.silentTicks > silenceTicks:
+		return false
+	case p.ackedOffset < p.timedOffset:
 		p.timedTicks++
 		p.idleTicks = 0
 	case p.timedOffset != p.sentOffset:

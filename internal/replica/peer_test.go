@@ -72,7 +72,7 @@ func TestNetworkIsSlowIfMostPeersAcknowledgeLate(t *testing.T) {
 		"both running peers": {delayedCount: 4, silentCount: 2, expected: true},
 	} {
 		n := network{peers: map[topology.NodeID]*peer{}}
-		for range 2 * delayedTicks {
+		for range 2 * consensus.DegradedDelay {
 			for i := range 4 {
 				p := n.getPeer(topology.NodeID(i + 1))
 				p.sentOffset += 100
@@ -85,6 +85,6 @@ func TestNetworkIsSlowIfMostPeersAcknowledgeLate(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, test.expected, n.isSlow(), name)
+		require.Equal(t, test.expected, n.measureDelay() >= consensus.DegradedDelay, name)
 	}
 }

@@ -3,6 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
+
+	"panedb/internal/replica/consensus"
 )
 
 // A node whose storage fails or is slow, or whose entries reach its peers late, is degraded: its groups prefer other leaders. It keeps
@@ -13,63 +17,75 @@ var ErrStorageSlow = errors.New("the disk is slow")
 
 // Durations in ticks.
 const (
-	// A write of the log that lasts for slowWriteTicks degrades the node.
-	slowWriteTicks = 20
-	// CheckStorage reports a write that lasts for stalledWriteTicks.
+	// CheckStorage reports a write of the log that lasts for stalledWriteTicks.
 	stalledWriteTicks = 50
 	// A state machine that is overloaded for overloadTimeoutTicks degrades the node.
 	overloadTimeoutTicks = 150
-	// slowHoldTicks is how long each of those states outlasts its cause.
+	// slowHoldTicks is how long a delay outlasts its cause, at least.
 	slowHoldTicks = 300
+	// peakBucketTicks is the resolution of a recentPeak.
+	peakBucketTicks = 100
 )
 
-// storageState is the recent behavior of the disk. Host.mutex guards it.
-type storageState struct {
-	slowUntilTick, stalledUntilTick uint64
+// recentPeak is the maximum of a value over the last slowHoldTicks.
+type recentPeak [slowHoldTicks/peakBucketTicks + 1]uint64
+
+// observe must be called at every tick. It returns the maximum.
+func (p *recentPeak) observe(tick, value uint64) uint64 {
+	bucket := &p[tick/peakBucketTicks%uint64(len(p))]
+	if tick%peakBucketTicks == 0 {
+		*bucket = 0
+	}
+	*bucket = max(*bucket, value)
+	return slices.Max(p[:])
 }
 
-func (h *Host) isDegraded() bool {
-	return h.tickCount < h.storage.slowUntilTick || h.isLogFull.Load() || h.storageFault.Load() != nil
+// storageState is the recent behavior of the disk and the network. Host.mutex guards it.
+type storageState struct {
+	writeDelay, otherDelay recentPeak
+	// delay is the argument of consensus.Group.SetDelay.
+	delay uint64
 }
 
 // tickStorage updates h.storage and h.storageFault. Ticks do not count a pause of the process.
 func (h *Host) tickStorage() {
-	state, holdEnd := &h.storage, h.tickCount+slowHoldTicks
 	if h.getStorageError() != nil {
 		h.writer.pendingTicks = 0 // The retries of a failed write are no evidence of a slow disk.
 	} else if h.writer.isWriting {
 		h.writer.pendingTicks++
 	}
-	if h.network.isSlow() {
-		if !h.isDegraded() {
-			h.config.Logger.Warn("Entries reach most peers late or never; the node hands over its leaderships. Check its network")
-		}
-		state.slowUntilTick = holdEnd
-	}
-	if h.writer.pendingTicks >= slowWriteTicks {
-		state.slowUntilTick = holdEnd
-	}
-	if h.writer.pendingTicks >= stalledWriteTicks {
-		state.stalledUntilTick = holdEnd
-	}
 	var fault error
+	networkDelay, overloadDelay := h.network.measureDelay(), uint64(0)
 	for _, g := range *h.groups.Load() {
-		if g.overloadedTicks++; !g.isOverloaded {
+		if g.overloadedTicks++; !g.isOverloaded || g.checkpoint.err != nil {
 			g.overloadedTicks = 0
+		}
+		if g.overloadedTicks >= overloadTimeoutTicks {
+			overloadDelay = overloadTimeoutTicks
 		}
 		if g.checkpoint.err != nil && fault == nil {
 			fault = ErrStorageFailed.Errorf("node %d cannot write its checkpoints: %w", h.config.Node, g.checkpoint.err)
-		} else if g.overloadedTicks >= overloadTimeoutTicks && g.checkpoint.err == nil {
-			state.slowUntilTick = holdEnd
 		}
 	}
-	if fault == nil && h.tickCount < state.stalledUntilTick {
+	state := &h.storage
+	writeDelay := state.writeDelay.observe(h.tickCount, h.writer.pendingTicks)
+	delay := max(writeDelay, state.otherDelay.observe(h.tickCount, max(networkDelay, overloadDelay)))
+	if fault != nil || h.isLogFull.Load() {
+		delay = max(delay, consensus.FailedDelay)
+	}
+	if delay >= consensus.DegradedDelay && state.delay < consensus.DegradedDelay {
+		h.config.Logger.Warn("The disk or the network is slow or faulty; the node hands its leaderships to healthier nodes",
+			"log_delay", time.Duration(writeDelay)*h.config.TickInterval, "network_delay", time.Duration(networkDelay)*h.config.TickInterval,
+			"checkpoints_behind", overloadDelay > 0, "err", fault)
+	}
+	state.delay = delay
+	if fault == nil && writeDelay >= stalledWriteTicks {
 		fault = fmt.Errorf("%w: a recent write of the log of node %d took over %s", ErrStorageSlow, h.config.Node, stalledWriteTicks*h.config.TickInterval)
 	}
 	if fault == nil {
 		h.storageFault.Store(nil)
-	} else if h.storageFault.Swap(&fault) == nil {
-		h.config.Logger.Warn("The storage is faulty; the node hands over its leaderships", "err", fault)
+	} else {
+		h.storageFault.Store(&fault)
 	}
 }
 

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"math"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"panedb/internal/topology"
@@ -8,45 +10,63 @@ import (
 
 // Heartbeats do not wait for the disk, so a leader that cannot store or apply commands is never
 // deposed. A degraded leader therefore transfers its leadership, but only if the other voters are
-// better off. Followers announce their own degradation in the reject hint of their heartbeat
+// much better off. Followers announce their own delay in the reject hint of their heartbeat
 // responses, which Raft does not use.
 
+// Delays, in ticks.
 const (
-	degradedHint = 1
+	// DegradedDelay is the delay from which a replica is degraded.
+	DegradedDelay = 20
+	// FailedDelay stands for a fault that is no mere delay, such as failing checkpoints.
+	FailedDelay = 300
+)
+
+const (
+	// A successor has at most 1/delayRatio of the leader's delay.
+	delayRatio = 3
 	// handoverRetryTicks is the interval of transfers. Each blocks proposals for up to leaseTicks.
 	handoverRetryTicks = 40
 )
 
 type degradationState struct {
-	isDegraded bool
+	delay uint64
 	// nextTransferTick is the earliest tick of the next transfer.
 	nextTransferTick uint64
 	// deadlineTick, unless 0, is when the last transfer has failed.
 	deadlineTick uint64
-	// peers holds, on a leader, whether each follower that has answered is degraded.
-	peers map[topology.NodeID]bool
+	// peers holds, on a leader, the delay of each follower that has answered.
+	peers map[topology.NodeID]uint64
 }
 
-// SetDegraded sets whether the replica should lead only if no other voter is fit to.
-func (g *Group) SetDegraded(isDegraded bool) {
-	if state := &g.degradation; isDegraded != state.isDegraded {
-		// If the followers share the cause, they announce it within activeTicks.
-		state.isDegraded, state.nextTransferTick = isDegraded, g.ticks+activeTicks
+func (g *Group) isDegraded() bool { return g.degradation.delay >= DegradedDelay }
+
+// SetDelay sets how many ticks the node has recently needed, at worst, to store or send an entry.
+func (g *Group) SetDelay(delay uint64) {
+	if state := &g.degradation; !g.isDegraded() {
+		state.nextTransferTick = g.ticks + activeTicks // Followers that share the cause announce it by then.
 	}
+	g.degradation.delay = delay
 }
 
 // IsPeerDegraded reports whether the follower on node has told this leader that it should not lead.
-func (g *Group) IsPeerDegraded(node topology.NodeID) bool { return g.degradation.peers[node] }
+func (g *Group) IsPeerDegraded(node topology.NodeID) bool {
+	return g.degradation.peers[node] >= DegradedDelay
+}
 
 func (g *Group) announceDegradation(m *pb.Message) {
-	if m.GetType() == pb.MsgHeartbeatResp && (g.degradation.isDegraded || g.election.isIneligible) {
-		m.RejectHint = new(uint64(degradedHint))
+	if m.GetType() != pb.MsgHeartbeatResp {
+		return
+	}
+	if g.election.isIneligible {
+		m.RejectHint = new(uint64(math.MaxUint32))
+	} else if g.degradation.delay > 0 {
+		m.RejectHint = new(g.degradation.delay)
 	}
 }
 
 func (g *Group) observeDegradation(m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeatResp && g.isLeader() {
-		g.degradation.peers[ReplicaID(m.GetFrom()).Node()] = m.GetRejectHint() == degradedHint
+		g.degradation.peers[ReplicaID(m.GetFrom()).Node()] = m.GetRejectHint()
 	}
 }
 
@@ -54,12 +74,12 @@ func (g *Group) observeDegradation(m *pb.Message) {
 // commit would still wait for a degraded voter, and the election would too.
 func (g *Group) tickDegradation() {
 	state := &g.degradation
-	if !g.isLeader() || !state.isDegraded || g.ticks < state.nextTransferTick && g.ticks != state.deadlineTick {
+	if !g.isLeader() || !g.isDegraded() || g.ticks < state.nextTransferTick && g.ticks != state.deadlineTick {
 		return
 	}
 	isHealthy := func(node topology.NodeID) bool {
-		isDegraded, hasAnswered := state.peers[node]
-		return hasAnswered && !isDegraded
+		delay, hasAnswered := state.peers[node]
+		return hasAnswered && delay <= state.delay/delayRatio
 	}
 	membership, healthyCount := g.membership(), 0
 	for _, id := range membership.Voters {

@@ -33,7 +33,7 @@ func TestDegradedLeaderHandsOverOnlyToAHealthyQuorum(t *testing.T) {
 		failures, _ := simulateSeeds(func(s *simulator) {
 			leader := s.foundThreeVoters()
 			for i := range degradedCount {
-				s.nodes[(int(leader.id)-1+i)%3].process.group.SetDegraded(true)
+				s.nodes[(int(leader.id)-1+i)%3].process.group.SetDelay(DegradedDelay)
 			}
 			electionCount := s.counts["elections"]
 			s.runFor(20 * time.Second)
@@ -50,12 +50,27 @@ func TestDegradedLeaderHandsOverOnlyToAHealthyQuorum(t *testing.T) {
 	}
 }
 
+func TestStalledLeaderHandsOverToSlowVoters(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		leader := s.foundThreeVoters()
+		for _, n := range s.nodes {
+			n.process.group.SetDelay(DegradedDelay)
+		}
+		leader.process.group.SetDelay(delayRatio * DegradedDelay)
+		s.runFor(3 * time.Second)
+		if successor := s.findLeader(); successor == nil || successor == leader {
+			panic(fmt.Sprintf("node %d has not handed over", leader.id))
+		}
+	}, func(*Group) {})
+	require.Empty(t, failures)
+}
+
 func TestDegradedLeaderWhoseAppendsAreLostIsReplaced(t *testing.T) {
 	failures, _ := simulateSeeds(func(s *simulator) {
 		leader := s.foundThreeVoters()
 		leader.dropsAppends = true
 		s.runFor(2 * time.Second)
-		leader.process.group.SetDegraded(true)
+		leader.process.group.SetDelay(DegradedDelay)
 		appliedCount := len(s.applied)
 		s.runFor(5 * time.Second)
 		if len(s.applied) == appliedCount || s.findLeader() == leader {
@@ -63,6 +78,53 @@ func TestDegradedLeaderWhoseAppendsAreLostIsReplaced(t *testing.T) {
 		}
 	}, func(*Group) {})
 	require.Empty(t, failures)
+}
+
+func TestSimulationWithDegradedNodes(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		s.replicaCount = []int{3, 5}[s.random.IntN(2)]
+		var degradeNode func()
+		degradeNode = func() {
+			n := s.pickNode()
+			delay := []uint64{0, 0, DegradedDelay, FailedDelay}[s.random.IntN(4)]
+			n.dropsAppends = delay > 0 && s.random.IntN(2) == 0
+			s.scheduleOn(n, 0, func(p *simulatedProcess) { p.group.SetDelay(delay) })
+			if s.now < faultDuration {
+				s.schedule(time.Second, degradeNode)
+				return
+			}
+			for _, n := range s.nodes {
+				n.dropsAppends = false // The nodes may stay degraded.
+			}
+		}
+		s.schedule(time.Second, degradeNode)
+		s.runHistory()
+	}, func(*Group) {})
+	for seed, failure := range failures {
+		t.Errorf("-first-seed=%d -seeds=1: %s", seed, failure)
+	}
+}
+
+// A vote then takes longer than the usual election timeout.
+func TestSlowDisksElectALeader(t *testing.T) {
+	for slowCount := 1; slowCount <= 2; slowCount++ {
+		failures, _ := simulateSeeds(func(s *simulator) {
+			leader := s.foundThreeVoters()
+			for i := range slowCount {
+				n := s.nodes[(int(leader.id)+i)%3]
+				n.maxSyncDelay = 6 * time.Second
+				n.process.group.SetDelay(30)
+			}
+			s.runFor(3 * time.Second)
+			leader.process = nil
+			for deadline := s.now + 45*time.Second; s.findLeader() == nil; s.runFor(100 * time.Millisecond) {
+				if s.now > deadline {
+					panic(fmt.Sprintf("no leader after 45 s with %d slow disks", slowCount))
+				}
+			}
+		}, func(*Group) {})
+		require.Empty(t, failures)
+	}
 }
 
 // Each start raises the term. The times are simulated.

@@ -21,6 +21,8 @@ const (
 	// A pre-vote disturbs nobody, so one that failed, or that follows a split
 	// vote, starts after only retryTicks plus jitter.
 	retryTicks = 1
+	// Each further election without a winner doubles the timeout, up to maxElectionBackoff times.
+	maxElectionBackoff = 3
 	// activeTicks is how recently a peer must have been heard to count as active.
 	activeTicks = 3 * heartbeatTicks
 	// snapshotTimeoutTicks is how long the receiver of a snapshot may be silent.
@@ -38,6 +40,8 @@ type electionState struct {
 	// without waiting for a timeout.
 	eagerTicks   int
 	isIneligible bool
+	// voteCount counts the terms in which the replica has voted since it last knew a leader.
+	voteCount int
 }
 
 func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
@@ -54,7 +58,7 @@ func (g *Group) setRole(role raft.StateType, leader ReplicaID) {
 	clear(g.followers)
 	clear(g.ackedIndexes)
 	if leader != 0 {
-		g.election.eagerTicks = 0
+		g.election.eagerTicks, g.election.voteCount = 0, 0
 		g.recovery.lostNodes, g.recovery.survivingNodes, g.recovery.isForced = nil, nil, false
 	}
 	if g.isLeader() {
@@ -68,17 +72,21 @@ func (g *Group) resetElectionTimer(baseTicks int) {
 	if g.role == raft.StatePreCandidate {
 		baseTicks = retryTicks
 	}
-	if g.degradation.isDegraded && g.role != raft.StateCandidate {
+	if g.isDegraded() && g.role != raft.StateCandidate {
 		baseTicks += leaseTicks // A healthy voter campaigns first.
 	}
-	g.election.elapsedTicks = 0
-	g.election.timeoutTicks = baseTicks + 1 + g.config.Random.IntN(electionJitterTicks)
+	ticks := baseTicks + 1 + g.config.Random.IntN(electionJitterTicks)
+	if g.role != raft.StatePreCandidate && g.leader == 0 {
+		// A vote waits for the voter's disk, which may be slower than any fixed timeout.
+		ticks <<= min(max(g.election.voteCount-1, 0), maxElectionBackoff)
+	}
+	g.election.elapsedTicks, g.election.timeoutTicks = 0, ticks
 }
 
 func (g *Group) tickElection() {
 	g.node.TickQuiesced() //nolint:staticcheck // See electionState.
 	election := &g.election
-	if g.role == raft.StateCandidate && len(g.records) > 0 {
+	if election.voteCount > 0 && len(g.records) > 0 {
 		return // a slow disk must not turn one election into many
 	}
 	election.elapsedTicks++
@@ -121,7 +129,7 @@ func (g *Group) handleRestarted(sender ReplicaID, term uint64) {
 		return
 	}
 	successors := slices.DeleteFunc(slices.Clone(g.membership().Voters), func(id ReplicaID) bool { return id == sender })
-	isSuccessor := g.isLeader() || hasLostLeader && slices.Index(successors, g.id()) == 0 && !g.degradation.isDegraded
+	isSuccessor := g.isLeader() || hasLostLeader && slices.Index(successors, g.id()) == 0 && !g.isDegraded()
 	desired, wasCandidate := g.desired, g.role == raft.StateCandidate
 	g.raiseTerm(term)
 	switch {

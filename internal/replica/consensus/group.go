@@ -99,7 +99,7 @@ type Group struct {
 func NewGroup(config Config, state *State) *Group {
 	state.finishReplay()
 	g := &Group{config: config, state: state, known: state.checkpoint.Known, lastHeard: map[topology.NodeID]uint64{}, followers: map[ReplicaID]followerProgress{}}
-	g.ackedIndexes, g.degradation.peers = map[ReplicaID]uint64{}, map[topology.NodeID]bool{}
+	g.ackedIndexes, g.degradation.peers = map[ReplicaID]uint64{}, map[topology.NodeID]uint64{}
 	g.config.BufferBytes = cmp.Or(config.BufferBytes, MaxBufferBytes)
 	g.reads.nonce = config.Random.Uint64()
 	g.recovery.sequence = config.Random.Uint64() >> 1

@@ -45,6 +45,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		if hard.GetTerm() != g.state.term || ReplicaID(hard.GetVote()) != g.state.vote {
 			needsWrite, g.effects.StatusChanged = true, true
 			if hard.GetVote() != raft.None {
+				g.election.voteCount++
 				g.resetElectionTimer(leaseTicks)
 			}
 		}

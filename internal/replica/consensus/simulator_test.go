@@ -104,6 +104,8 @@ type simulatedNode struct {
 	isLost      bool
 	// dropsAppends makes the node's appends, but no other message, fail to arrive.
 	dropsAppends bool
+	// maxSyncDelay bounds a random extra delay of each record.
+	maxSyncDelay time.Duration
 }
 
 // simulatedProcess is the volatile state of a node.
@@ -234,6 +236,9 @@ func (s *simulator) executeEffects(n *simulatedNode) {
 		s.send(n, &effects.Messages[i])
 	}
 	for _, record := range effects.Records {
+		if n.maxSyncDelay > 0 {
+			p.logBusyUntil = max(p.logBusyUntil, s.now+time.Duration(s.random.Int64N(int64(n.maxSyncDelay))))
+		}
 		s.scheduleInOrder(n, &p.logBusyUntil, func(p *simulatedProcess) {
 			n.disk.write(&record)
 			p.group.FinishRecord(record.Entries)
