@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"time"
+	"unsafe"
 
 	"panedb/internal/budget"
 	"panedb/internal/query"
@@ -81,7 +82,8 @@ const rowOverheadBytes = 16
 
 func measureResult(result *query.Result) (bytes int64) {
 	if m := result.Matrix; m != nil {
-		bytes += m.MeasureBytes()
+		// The writer holds the text of each step, and that of one whole row.
+		bytes += m.MeasureBytes() + int64(min(m.RowCount(), 1)*m.Steps.Count)*(int64(unsafe.Sizeof(stepText{}))+pointBufferBytes)
 		for _, point := range m.Histograms {
 			if point != nil {
 				bytes += int64(point.Size())

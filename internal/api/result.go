@@ -149,7 +149,9 @@ func writeResult(ctx context.Context, response http.ResponseWriter, result *quer
 		w.writeArray(m.RowCount(), func(row int) { w.writeVectorRow(m, row) })
 	default:
 		w.usesPointzip = acceptsCompression(response) && suitsPointzip(m)
-		w.formatSteps(m.Steps)
+		if m.RowCount() > 0 {
+			w.formatSteps(m.Steps)
+		}
 		w.writeArray(m.RowCount(), func(row int) { w.writeMatrixRow(m, row) })
 	}
 	w.writeRaw("}")

@@ -88,6 +88,6 @@ func (s Shape) EstimateHistory(paneCount int) Size {
 	}
 	return Size{
 		Groups: int(s.GroupCount * (groupBytes + s.LabelBytes)),
-		Cells:  int(s.GroupCount*(rowBytes+tileCount*float64(tileRowBytes)) + tileCount*tilePanes*float64(tilePaneBytes)),
+		Cells:  int(s.GroupCount*(rowBytes+tileCount*float64(tileRowBytes)) + tileCount*(float64(emptyTileBytes)+tilePanes*float64(tilePaneBytes))),
 	}
 }

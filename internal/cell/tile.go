@@ -72,10 +72,16 @@ func newTile(spec Spec, start int64, paneCount int) *tile {
 
 func (t *tile) isEmpty() bool { return slices.Max(t.heldSince) == 0 }
 
+// emptyTileBytes is a tile, its pointer and its empty storage.
+const emptyTileBytes = int(unsafe.Sizeof(tile{})) + 128
+
+// EmptyPaneBytes is about what a long History takes for each pane, even without groups.
+const EmptyPaneBytes = int64(tilePaneBytes+emptyTileBytes/maxTilePanes) * 9 / 8
+
 const tileRowBytes, tilePaneBytes = int(unsafe.Sizeof(tileRow{})), int(unsafe.Sizeof(tileColumn{})) + 8
 
 func (t *tile) getBytes() int {
-	total := t.generalCells.getBytes() + tileRowBytes*cap(t.rows) + tilePaneBytes*len(t.columns)
+	total := emptyTileBytes + t.generalCells.getBytes() + tileRowBytes*cap(t.rows) + tilePaneBytes*len(t.columns)
 	for _, column := range t.columns {
 		total += 8*cap(column.valueBits) + 4*cap(column.residualBits)
 	}

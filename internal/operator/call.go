@@ -72,7 +72,9 @@ type family struct {
 	// allSteps includes the steps of every job.
 	allSteps matrix.Steps
 	ages     ageRange
-	state    *familyState // nil unless mode is recurringMode and the cache has room
+	// passPointCount bounds series times steps of one pass.
+	passPointCount int
+	state          *familyState // nil unless mode is recurringMode and the cache has room
 	// sharedWork, that of selections, is divided equally among the jobs.
 	sharedWork sharedCounter
 	// isRecurring is false if all jobs only use the state that other requests have left.

@@ -67,6 +67,8 @@ type expression struct {
 	shardKey *shardKey
 	// combinesSeries is set if series without the partition label cannot be evaluated.
 	combinesSeries bool
+	// nodeCount counts the nodes that allocate points.
+	nodeCount int
 	// dropsSingleName is set if any node is taken to be one-to-one. See duplicates.go.
 	dropsSingleName bool
 	// selectors are the matchers of the leaves. widest omits those that others include,
@@ -126,7 +128,18 @@ func compileExpression(summary compiler.Summary, config *Config) (*expression, e
 	c.selectors, c.metrics = newBaseSet(selectors), newBaseSet(metrics)
 	c.widest = c.selectors.removeIncluded()
 	c.summedRate = c.findSummedRate(tree)
-	c.root.visitNodes(func(n *node) { c.dropsSingleName = c.dropsSingleName || n.shape.isOneToOne() })
+	c.root.visitNodes(func(n *node) {
+		if n.kind == relabelNode && n.shape.isOneToOne() {
+			c.dropsSingleName = true
+		} else {
+			c.nodeCount++
+		}
+	})
+	// One step of a cached shard takes 16 KiB for each node. Without joins, the depth of a query bounds them.
+	const maxNodeCount = 1024
+	if c.nodeCount > maxNodeCount && c.combinesSeries {
+		return nil, ErrNeedsGather.Errorf("the expression has %d operators, and a partition combines at most %d", c.nodeCount, maxNodeCount)
+	}
 	return c.expression, nil
 }
 

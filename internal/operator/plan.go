@@ -26,6 +26,7 @@ type partitionPlan struct {
 func (c *call) listPlans(families []*family) (plans []partitionPlan) {
 	for _, f := range families {
 		f.sortJobs()
+		f.passPointCount = c.getPassPointCount(f)
 		if f.mode == recurringMode {
 			f.state = c.cache.acquireState(f.stateKey, f.program)
 		}

@@ -70,6 +70,9 @@ func (f *family) newSharder(stepCount int) sharder {
 		pointCount = max(2*shardPointCount/(1+max(len(f.program.columns), 1)), shardPointCount/4)
 	}
 	s := sharder{key: f.jobs[0].shardKey, targetSize: min(max(pointCount/stepCount, minShardSeries), maxShardSeries)}
+	if f.state == nil { // A pass has at least one step.
+		s.targetSize = min(s.targetSize, max(f.passPointCount, minShardSeries))
+	}
 	if s.key != nil && f.state == nil {
 		s.targetSize = min(s.targetSize, maxKeyedShardSeries)
 	}

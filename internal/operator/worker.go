@@ -17,6 +17,8 @@ const (
 	// maxPassPointCount bounds series times steps of one pass. Only a shard with
 	// one very large key reaches it, and is then evaluated in several passes.
 	maxPassPointCount = 2 << 20
+	// The points of the passes of all workers take at most 1/passMemoryDivisor of the budget. An arena can double that.
+	passMemoryDivisor = 8
 	// maxRetainedBytes bounds the arenas that an idle worker keeps.
 	maxRetainedBytes = 32 << 20
 )
@@ -116,7 +118,9 @@ func (w *worker) evaluateShard(c *call, u *unit) {
 		u.family.sharedWork.add(w.binder.work)
 		return
 	}
-	passStepCount := max(maxPassPointCount/len(u.shard.ids), 1)
+	// A kernel takes about as much for each step as this many series.
+	const kernelSeriesCount = 8
+	passStepCount := max(u.family.passPointCount/(len(u.shard.ids)+kernelSeriesCount), 1)
 	for from := 0; from < u.steps.Count && c.ctx.Err() == nil; from += passStepCount {
 		w.evaluateJobs(u, u.steps.Slice(from, min(from+passStepCount, u.steps.Count)))
 	}
@@ -128,6 +132,18 @@ func (w *worker) evaluateShard(c *call, u *unit) {
 		j.seriesCount += active.seriesCount
 		j.countMutex.Unlock()
 	}
+}
+
+// getPassPointCount returns the series times steps of one pass of f. The pass holds that many points
+// for each column and shared node, and for each node of one job.
+func (c *call) getPassPointCount(f *family) int {
+	arrayCount := len(f.program.columns) + slices.MaxFunc(f.jobs, func(a, b *job) int { return a.nodeCount - b.nodeCount }).nodeCount
+	for _, n := range f.program.nodes {
+		if n.isShared {
+			arrayCount++
+		}
+	}
+	return int(min(c.config.Budget.GetLimit()/passMemoryDivisor/int64(8*c.config.Workers*arrayCount), maxPassPointCount))
 }
 
 func (w *worker) startPasses(u *unit, steps matrix.Steps) {

@@ -90,7 +90,7 @@ type fill struct {
 func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillRequest) error {
 	usage := &request.usage
 	// Reserved reads are rebuilt, so that they never wait for the scans of panels.
-	if usage.PaneWidth == 0 || request.origin.IsReserved {
+	if usage.PaneWidth == 0 || request.origin.IsReserved || !o.canFillPanes(usage.Steps, 0, usage.PaneWidth) {
 		return nil
 	}
 	request.maxBytes = getTableLimit(r.options.MaxBytes)
@@ -145,6 +145,11 @@ func (o *owner) findSet(request *fillRequest) bool {
 
 // getFillBytes returns the size of the tables of one scan.
 func (o *owner) getFillBytes() int64 { return min(maxFillBytes, o.service.config.Budget.GetLimit()/32) }
+
+// canFillPanes is fitsPanes for tiles, which are not reserved. Even without groups, they must be within the size of one scan.
+func (o *owner) canFillPanes(steps matrix.Steps, reach, paneWidth int64) bool {
+	return fitsPanes(steps, reach, paneWidth) && int64(cell.GetPanes(steps.Start-reach, steps.End(), paneWidth).Count)*cell.EmptyPaneBytes <= o.getFillBytes()
+}
 
 // runFills computes the tiles of requests in one scan, at the epoch of chooseFillEpoch.
 func (o *owner) runFills(ctx context.Context, requests []*fillRequest, allowNext func()) {
@@ -211,7 +216,7 @@ func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillReques
 		source = *form
 	}
 	derivation, isDerivable := r.deriveFrom(source)
-	if !isDerivable || !fitsPanes(r.usage.Steps, getReach(derivation), source.PaneWidth) {
+	if !isDerivable || !o.canFillPanes(r.usage.Steps, getReach(derivation), source.PaneWidth) {
 		source, derivation = r.usage.Source, compiler.Derivation{}
 	}
 	// Only a set that holds the newest pane gets later ones.
@@ -233,7 +238,7 @@ func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillReques
 
 func (o *owner) estimateFill(ctx context.Context, epoch topology.Epoch, f *fill) (cost time.Duration) {
 	cost, f.bytes = o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: Source{f.source.summary, f.panes.Interval}, Steps: f.panes})
-	f.tier = getCostTier(cost)
+	f.tier, f.bytes = getCostTier(cost), f.bytes+int64(f.panes.Count)*cell.EmptyPaneBytes
 	return cost
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -198,4 +199,14 @@ func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, time.Until(admitted.order.dueAt), 2*time.Second)
 	})
+}
+
+func TestReadOfManyEmptyPanesKeepsNoTiles(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.Budget = budget.New(64 << 20) })
+	c.setOwners(1)
+	for range 2 {
+		result := c.nodes[0].readLast(compileSummary(t, `sum(unknown)`), 100_000)
+		require.NoError(t, result.Err)
+		require.Equal(t, 100_000, result.RebuiltSteps)
+	}
 }

@@ -93,9 +93,7 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 	r.setValidity(rebuilt.bounds.getValidity(r.descriptor))
 	memory := s.newReservation(ctx)
 	defer memory.Close()
-	// paneBytes is the share of a tile without groups.
-	const paneBytes = 96
-	r.result.Err = memory.Grow(int64(table.Bytes()) + paneBytes*int64(table.Steps().Count) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
+	r.result.Err = memory.Grow(int64(table.Bytes()) + cell.EmptyPaneBytes*int64(table.Steps().Count) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
 	if r.result.Err != nil {
 		return
 	}
