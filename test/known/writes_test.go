@@ -1,0 +1,67 @@
+package known
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/test/harness"
+)
+
+func startNode(t *testing.T) (nodeURL string) {
+	return harness.StartCluster(t, 1, map[string]any{"partitions": 2}).URLs()[0]
+}
+
+// sendDelta sends a delta of 1 of orders_total. Times are nanoseconds.
+func sendDelta(t *testing.T, nodeURL, scope string, start, end int64) {
+	body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"name": %q}, "metrics": [{"name": "orders", "sum": {
+		"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scope, start, end)
+	var reply harness.Reply
+	harness.WaitUntil(t, func() (err error) {
+		if reply, err = harness.Send(http.MethodPost, nodeURL+ingest.OTLPPath, body, "Content-Type", "application/json"); reply.Status == http.StatusServiceUnavailable {
+			return fmt.Errorf("the write got 503: %s", reply.Body)
+		}
+		return err
+	})
+	require.Equal(t, "{}", reply.Body)
+}
+
+func sumOrders(t *testing.T, nodeURL string, end time.Time) float64 {
+	return harness.Query(t, nodeURL, "sum(sum_over_time(orders_total[1h]))", end.UnixMilli())["{}"]
+}
+
+// The rest of clients/06.
+func TestOTLPScopesOfDifferentRequestsMerge(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
+	for _, scope := range []string{"library", "framework"} {
+		sendDelta(t, nodeURL, scope, end.Add(-time.Second).UnixNano(), end.UnixNano())
+	}
+	expectBug(t, 2, 1, sumOrders(t, nodeURL, end))
+}
+
+// The rest of clients/20.
+func TestThreeDeltasOfOneMillisecondCountAsTwo(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).Truncate(time.Second)
+	boundaries := []int64{end.Add(-time.Second).UnixNano(), end.UnixNano(), end.UnixNano() + 100_000, end.UnixNano() + 200_000}
+	for index := range 3 {
+		sendDelta(t, nodeURL, "library", boundaries[index], boundaries[index+1])
+	}
+	expectBug(t, 3, 2, sumOrders(t, nodeURL, end.Add(time.Second)))
+}
+
+// KB41.
+func TestResentTextWithoutATimestampCountsTwice(t *testing.T) {
+	t.Parallel()
+	nodeURL := startNode(t)
+	for range 2 {
+		harness.Import(t, nodeURL, "orders_total 1\n")
+		time.Sleep(2 * time.Millisecond) // Timestamps have a resolution of 1 ms.
+	}
+	expectBug(t, 1, 2, sumOrders(t, nodeURL, time.Now()))
+}
