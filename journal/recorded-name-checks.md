@@ -33,7 +33,7 @@ the advances of their summaries.
 
 - **Starting the checks at the publication hides them.** They then compete with that pane's rules: the first query of an
   epoch waited 5 to 40 ms, and up to 160 ms. They now run before the publication, for at most 200 ms.
-- **`timestamp()` at steps of 5 minutes finds every sample.** It misses a series that went stale in between. The search now uses
-  `present_over_time`. A client's stale marker with no sample in the 5 minutes before it is still not found.
+- **`timestamp()` at steps of 5 minutes finds every sample.** It misses a series that went stale in between. `present_over_time`
+  misses stale markers, so the search now [lists names](bugs/recorded-name-hides-stored-samples.md).
 - **Reserved reads are fast.** The read of the history generation was a reserved fan-out. In one goroutine profile at full size, 86
   queries waited for it. It is now an ordinary read.

@@ -174,7 +174,7 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 			series = request.batch.BindLabels(sample.Labels)
 		}
 		if sample.Histogram != nil {
-			request.batch.AddHistogram(&series, sample.Timestamp, sample.Histogram.Copy())
+			request.batch.AddComputedHistogram(&series, sample.Timestamp, sample.Histogram.Copy())
 		} else {
 			request.batch.AddFloat(&series, sample.Timestamp, sample.Value)
 		}

@@ -143,6 +143,9 @@ func (r *request) attachKeys(share *share) {
 	defer r.keyMutex.Unlock()
 	samples, refusals := &share.samples, &r.batch.Refusals
 	labelLimits := r.service.config.Limits.getLabelLimits()
+	if r.flags&(store.BypassLateness|store.Imported) == store.BypassLateness { // Queries have already returned the output of rules.
+		labelLimits = batch.FormatLabelLimits
+	}
 	if len(samples.Keys) == 0 {
 		samples.Keys = make([][]byte, len(samples.Hashes))
 	}

@@ -30,13 +30,17 @@ func (e *Engine) describeOldWatermark(published topology.Published, requested in
 func (c Coverage) listInfos() []string {
 	var infos []string
 	if c.QuantileError > 0 {
-		infos = append(infos, fmt.Sprintf("the answer is approximate: quantile_over_time_by has a relative error of up to %g%%", 100*c.QuantileError))
+		infos = append(infos, c.describeQuantileError())
 	}
 	if 100*c.LaggingProducers > c.Producers {
 		infos = append(infos, fmt.Sprintf("%d of %d producers are lagging behind the watermark %s; their late samples will correct this answer",
 			c.LaggingProducers, c.Producers, formatTime(c.Watermark)))
 	}
 	return infos
+}
+
+func (c Coverage) describeQuantileError() string {
+	return fmt.Sprintf("the answer is approximate: quantile_over_time_by has a relative error of up to %g%%", 100*c.QuantileError)
 }
 
 func formatTime(milliseconds int64) string {

@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/graph"
 	"panedb/internal/matrix"
+	"panedb/internal/sketch"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -66,6 +68,12 @@ type Views interface {
 	// ReadSamples returns all samples of the selection, stored ones included, in
 	// label order. It may evaluate queries with Consistency.At set to published.
 	ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) ([]summary.Series, error)
+}
+
+// Approximator is an optional interface of Views.
+type Approximator interface {
+	// IsApproximate reports whether a query can select samples that were computed from a sketch.
+	IsApproximate(text string) bool
 }
 
 // Config holds the dependencies and settings of an Engine.
@@ -244,6 +252,10 @@ func (e *Engine) executeAndTruncate(ctx context.Context, request Request, publis
 	result, err := e.executeWithPrefix(ctx, request, published, steps)
 	if err != nil {
 		return nil, err
+	}
+	if views, canApproximate := e.config.Views.(Approximator); canApproximate && result.Coverage.QuantileError == 0 && views.IsApproximate(request.Query) {
+		result.Coverage.QuantileError = sketch.RelativeError
+		result.Infos = append(slices.Clone(result.Infos), result.Coverage.describeQuantileError())
 	}
 	result.Samples = truncate(result.Samples, request.Limit, &result.Warnings)
 	if result.Matrix != nil && request.Limit > 0 {

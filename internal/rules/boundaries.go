@@ -45,9 +45,9 @@ func newMarker(metric, key string, time int64, value float64) ingest.Sample {
 type recordingMarkers struct {
 	epoch             topology.Epoch
 	boundaries, sizes map[string]summary.Series
-	// checkedTimes and irregularTimes hold the last time and the greatest value of checkedMetric, by name.
-	checkedTimes, irregularTimes map[string]int64
-	failedSteps                  map[string][]int64
+	// firstCheckedTimes, checkedTimes and irregularTimes hold the first time, the last time and the greatest value of checkedMetric, by name.
+	firstCheckedTimes, checkedTimes, irregularTimes map[string]int64
+	failedSteps                                     map[string][]int64
 }
 
 // getStoredTime returns the time through which an epoch holds the points of a name, or 0.
@@ -69,6 +69,17 @@ func (m *recordingMarkers) getCheckedTime(recorded *recording, published topolog
 		return max(checkedAt, storedAt)
 	}
 	return checkedAt
+}
+
+// getIrregularTime returns the last checked time at which a name may have a sample of a client.
+// A range that was stored before the first search, as by release 0.1.0, may have any.
+func (m *recordingMarkers) getIrregularTime(recorded *recording) int64 {
+	storedTimes := m.boundaries[recorded.name].Timestamps
+	count, _ := slices.BinarySearch(storedTimes, cmp.Or(m.firstCheckedTimes[recorded.name], math.MaxInt64))
+	if uncheckedAt := getLastTime(storedTimes[:count]); uncheckedAt > recorded.since {
+		return max(m.irregularTimes[recorded.name], uncheckedAt)
+	}
+	return m.irregularTimes[recorded.name]
 }
 
 // isCurrent reports whether queries at an epoch may use m, which may be nil.
@@ -105,7 +116,7 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 	if err != nil {
 		return nil, err
 	}
-	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
+	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) {
 		case BoundaryMetric:
@@ -115,7 +126,7 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 		case failedMetric:
 			markers.failedSteps[key] = series.Timestamps
 		case checkedMetric:
-			markers.checkedTimes[key] = getLastTime(series.Timestamps)
+			markers.firstCheckedTimes[key], markers.checkedTimes[key] = series.Timestamps[0], getLastTime(series.Timestamps)
 			for _, value := range series.Values {
 				markers.irregularTimes[key] = max(markers.irregularTimes[key], int64(value))
 			}

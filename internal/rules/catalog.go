@@ -29,7 +29,7 @@ func (c Catalog) ListSeries(ctx context.Context, epoch topology.Epoch, selection
 	if err != nil {
 		return nil, err
 	}
-	unstored, err := c.listUnstoredSeries(ctx, epoch, selection)
+	unstored, err := c.listUnstoredSeries(ctx, epoch, selection, func(string) bool { return true })
 	if len(unstored) == 0 {
 		return stored, err
 	}
@@ -42,7 +42,8 @@ func (c Catalog) ListLabelNames(ctx context.Context, epoch topology.Epoch, selec
 	if err != nil {
 		return nil, err
 	}
-	return c.addUnstoredTexts(ctx, epoch, selection, stored, func(label labels.Label) string { return label.Name })
+	unstored, err := c.listUnstoredSeries(ctx, epoch, selection, func(name string) bool { return !slices.Contains(stored, name) })
+	return addTexts(stored, unstored, func(label labels.Label) string { return label.Name }), err
 }
 
 // ListLabelValues implements query.Summaries.
@@ -51,44 +52,61 @@ func (c Catalog) ListLabelValues(ctx context.Context, epoch topology.Epoch, name
 	if err != nil {
 		return nil, err
 	}
-	return c.addUnstoredTexts(ctx, epoch, selection, stored, func(label labels.Label) string {
+	unstored, err := c.listUnstoredSeries(ctx, epoch, selection, func(written string) bool { return written == name })
+	return addTexts(stored, unstored, func(label labels.Label) string {
 		if label.Name == name {
 			return label.Value
 		}
 		return ""
-	})
+	}), err
 }
 
-// addUnstoredTexts adds to stored the non-empty results of getText for the labels of unstored series.
-func (c Catalog) addUnstoredTexts(ctx context.Context, epoch topology.Epoch, selection summary.Selection, stored []string, getText func(labels.Label) string) ([]string, error) {
-	unstored, err := c.listUnstoredSeries(ctx, epoch, selection)
+// addTexts adds to stored the non-empty results of getText for the labels of unstored series.
+func addTexts(stored []string, unstored []labels.Labels, getText func(labels.Label) string) []string {
 	if len(unstored) == 0 {
-		return stored, err
+		return stored
 	}
 	texts := map[string]bool{}
 	for _, set := range unstored {
 		set.Range(func(label labels.Label) { texts[getText(label)] = true })
 	}
 	delete(texts, "")
-	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(stored), maps.Keys(texts))))), nil
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(stored), maps.Keys(texts)))))
 }
 
-// listUnstoredSeries evaluates the rules that the selection can match. With no
-// selector it evaluates none, and returns the name and labels of each rule.
-func (c Catalog) listUnstoredSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) (sets []labels.Labels, err error) {
+// widenSelection gives a selection without a selector those of the rules whose expressions write a
+// label that isListed accepts. Their other labels are those of stored series, or static ones.
+func (c Catalog) widenSelection(selection summary.Selection, isListed func(name string) bool) (widened summary.Selection, static []labels.Labels) {
+	if len(selection.MatcherSets) > 0 {
+		return selection, nil
+	}
 	set := c.service.getRuleSet()
-	if len(selection.MatcherSets) == 0 {
-		for _, member := range set.rules {
-			if member.IsRecording && member.Since < selection.MaxTime {
-				sets = append(sets, labels.NewBuilder(labels.FromMap(member.Labels)).Set(model.MetricNameLabel, member.Name).Labels())
+	for _, name := range set.recordedNames {
+		writesLabel := false
+		for _, member := range set.recordings[name].rules {
+			writesLabel = writesLabel || slices.ContainsFunc(member.writtenLabels, isListed)
+			if member.Since < selection.MaxTime && (member.Until == 0 || member.Until >= selection.MinTime) {
+				static = append(static, labels.NewBuilder(member.recorded.Labels).Set(model.MetricNameLabel, name).Labels())
 			}
 		}
-		return sets, nil
+		if writesLabel {
+			selection.MatcherSets = append(selection.MatcherSets, []*labels.Matcher{newNameMatcher(name)})
+		}
 	}
+	return selection, static
+}
+
+// listUnstoredSeries evaluates the rules that the selection can match. With no selector it
+// returns the name and labels of each rule, and evaluates those that widenSelection adds.
+func (c Catalog) listUnstoredSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection, isListed func(name string) bool) ([]labels.Labels, error) {
+	selection, sets := c.widenSelection(selection, isListed)
 	published := topology.Published{Epoch: epoch, Lateness: c.service.config.Cluster.GuessEpoch().Lateness}
-	series, err := c.service.readUnstoredPoints(ctx, published, set, selection)
+	series, err := c.service.readUnstoredPoints(ctx, published, c.service.getRuleSet(), selection)
+	if err != nil {
+		return nil, err
+	}
 	for _, member := range series {
 		sets = append(sets, member.Labels)
 	}
-	return sets, err
+	return sets, nil
 }

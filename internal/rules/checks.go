@@ -3,12 +3,17 @@ package rules
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // A selector of a recorded name differs from the restricted expression of its rule at the steps
@@ -18,7 +23,7 @@ import (
 // checkBytes approximates the memory of a cached check.
 const checkBytes = 256
 
-// check asks for the failed steps of rule or, if that is nil, for the steps whose preceding interval has a stored sample of name.
+// check asks for the failed steps of rule or, if that is nil, for its one step if the preceding interval has a stored sample of name.
 type check struct {
 	rule        *rule
 	name        string
@@ -49,11 +54,10 @@ func newFailureCheck(member *rule, markers *recordingMarkers, published topology
 	return created
 }
 
-// newSampleCheck covers the times of read with one step, or with one per pane unless isBatch.
-func newSampleCheck(name string, published topology.Published, read timeRange, isBatch bool) check {
-	through := min(read.through, published.Watermark)
-	created := check{name: name, steps: listSteps(read.after, through, topology.PaneWidth), epochNumber: published.Number}
-	if isBatch && read.after < through {
+// newSampleCheck covers the times of read with one step.
+func newSampleCheck(name string, published topology.Published, read timeRange) check {
+	created := check{name: name, epochNumber: published.Number}
+	if through := min(read.through, published.Watermark); read.after < through {
 		created.steps = matrix.Steps{Start: through, Interval: through - read.after, Count: 1}
 	}
 	return created
@@ -75,7 +79,7 @@ func listChecks(set *ruleSet, markers *recordingMarkers, published topology.Publ
 			checks[checksPerUse*i+failureCheckIndex] = newFailureCheck(set.allRules[use.Rule.Index], markers, published, read)
 		}
 		read.after = max(read.after-topology.LookbackDelta+1, markers.getCheckedTime(set.recordings[use.Rule.Name], published))
-		checks[checksPerUse*i+sampleCheckIndex] = newSampleCheck(use.Rule.Name, published, read, current.isBatch)
+		checks[checksPerUse*i+sampleCheckIndex] = newSampleCheck(use.Rule.Name, published, read)
 	}
 	return checks
 }
@@ -120,15 +124,14 @@ func (s *Service) runChecks(ctx context.Context, published topology.Published, c
 func (s *Service) evaluateChecks(ctx context.Context, engine Engine, published topology.Published, checks []check) ([][]int64, error) {
 	ctx = withScope(ctx, scope{depth: getScope(ctx).depth + 1})
 	runs := make([]checkRun, len(checks))
-	var samples, risks, proofs, counts []*task
+	var risks, proofs, counts []*task
 	for i, requested := range checks {
 		runs[i] = newCheckRun(requested, published)
-		if requested.rule == nil {
-			samples = append(samples, &runs[i].result)
-		}
 		risks = append(risks, runs[i].risks...)
 	}
-	runTasks(withScope(ctx, scope{ignoresRules: true}), engine, published, samples...)
+	if err := s.searchSamples(ctx, published, runs); err != nil {
+		return nil, err
+	}
 	runTasks(ctx, engine, published, risks...)
 	for i := range runs {
 		proofs = append(proofs, runs[i].prepareProofs()...)
@@ -152,12 +155,41 @@ func (s *Service) evaluateChecks(ctx context.Context, engine Engine, published t
 	return times, nil
 }
 
+// searchSamples answers the runs that have no rule, with one read per range. It asks the
+// partitions for names, since no PromQL function shows a stale marker.
+func (s *Service) searchSamples(ctx context.Context, published topology.Published, runs []checkRun) error {
+	runsByRange := map[matrix.Steps][]*checkRun{}
+	for i := range runs {
+		if runs[i].rule == nil {
+			runsByRange[runs[i].steps] = append(runsByRange[runs[i].steps], &runs[i])
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentChecks)
+	for steps, members := range runsByRange {
+		selection := summary.Selection{MinTime: steps.Start - steps.Interval + 1, MaxTime: steps.Start, IsForRules: work.GetOrigin(ctx).IsReserved}
+		for _, member := range members {
+			selection.MatcherSets = append(selection.MatcherSets, []*labels.Matcher{newNameMatcher(member.name)})
+		}
+		group.Go(func() error {
+			names, err := s.config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
+			for _, member := range members {
+				if slices.Contains(names, member.name) {
+					member.times = []int64{steps.Start}
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
 // checkRun is the evaluation of one check.
 type checkRun struct {
 	check
 	// risks and proofs are parallel to rule.getRisks.
 	risks, proofs []*task
-	// result gives the times of the samples, or evaluates the whole rule where the risks leave the outcome open.
+	// result evaluates the whole rule where the risks leave the outcome open.
 	result task
 	times  []int64
 	err    error
@@ -166,7 +198,6 @@ type checkRun struct {
 func newCheckRun(requested check, published topology.Published) checkRun {
 	run := checkRun{check: requested, result: task{steps: requested.steps, isOneOff: requested.steps.End() <= published.GetSettledTime()}}
 	if requested.rule == nil {
-		run.result.text = fmt.Sprintf("group(present_over_time({__name__=%q}[%dms]))", requested.name, requested.steps.Interval)
 		return run
 	}
 	run.result.text, run.result.needsSingleSteps = requested.rule.recorded.FormatCount(), requested.rule.dependsOnRange
@@ -229,9 +260,6 @@ func (r *checkRun) addFailedSteps(evaluated *task) {
 
 func (r *checkRun) applyResult() error {
 	r.addFailedSteps(&r.result)
-	if r.rule == nil {
-		r.times = append(r.times, r.result.listPointTimes()...)
-	}
 	slices.Sort(r.times)
 	r.times = slices.Compact(r.times)
 	return r.err

@@ -12,6 +12,8 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/query"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // The duplicate is on an instance that the query does not select, and no rule runs between the epochs.
@@ -81,30 +83,30 @@ func TestSamplesOfAClientCountInTheirFirstEpoch(t *testing.T) {
 	require.Equal(t, "sum(label_replace(load, \"__name__\", \"r\", \"\", \"\"))", segments[0].Text, "stored points are not taken for samples of a client")
 }
 
-// rangeCountingEngine counts the queries of shared checks.
-type rangeCountingEngine struct {
-	Engine
+// searchCountingSummaries counts the searches for samples of clients.
+type searchCountingSummaries struct {
+	query.Summaries
 	count atomic.Int64
 }
 
-func (e *rangeCountingEngine) Range(ctx context.Context, request query.Request) (*query.Result, error) {
-	e.count.Add(1)
-	return e.Engine.Range(ctx, request)
+func (s *searchCountingSummaries) ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection summary.Selection) ([]string, error) {
+	s.count.Add(1)
+	return s.Summaries.ListLabelValues(ctx, epoch, name, selection)
 }
 
 func TestChecksOfRecentQueriesArePrefetched(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: unread, expr: load}]}]`)
 	f.Publish(startTime - pane)
 	node := f.startNode()
-	engine := &rangeCountingEngine{Engine: node.queries}
-	node.engine = engine
+	searches := &searchCountingSummaries{Summaries: node.config.Summaries}
+	node.config.Summaries = searches
 	node.queryInstant("sum(r)")
 	f.write("r", "client", startTime, 3)
 	f.Publish(startTime)
 	node.prefetchSharedChecks(t.Context(), f.getPublished())
-	require.EqualValues(t, 2, engine.count.Load())
+	require.EqualValues(t, 2, searches.count.Load())
 	require.Equal(t, map[string]float64{"{}": 3}, node.queryInstant("sum(r)"))
 	f.Publish(startTime + prefetchPeriod + pane)
 	node.prefetchSharedChecks(t.Context(), f.getPublished())
-	require.EqualValues(t, 2, engine.count.Load())
+	require.EqualValues(t, 2, searches.count.Load())
 }

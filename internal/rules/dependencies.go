@@ -27,8 +27,10 @@ type dependencies struct {
 	isSequential bool
 	// sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
 	sources map[string][]*labels.Matcher
-	// lookahead is how far after a step, in milliseconds, negative offsets read samples.
+	// lookahead is how far after a step, in milliseconds, negative offsets read samples, plus the part of query offsets that exceeds the lateness window.
 	lookahead int64
+	// isApproximate reports that the rule, or a recording rule below it, reads a sketch.
+	isApproximate bool
 	// prerequisites holds the alert rules whose state must be saved before a step is evaluated.
 	prerequisites []prerequisite
 }
@@ -58,7 +60,7 @@ func (s *ruleSet) resolveDependencies() {
 			kind := reader.tree.Type()
 			// The value at a fixed time can change after the points that hold it are stored.
 			hasFixedTime := reader.dependsOnRange || strings.Contains(reader.query, " @ ")
-			reader.recorded.IsExpandable = !reader.isSequential && !hasFixedTime && reader.Limit == 0 &&
+			reader.recorded.IsExpandable = !reader.isSequential && !hasFixedTime && reader.Limit == 0 && reader.QueryOffset <= 0 &&
 				(kind == parser.ValueTypeVector || kind == parser.ValueTypeScalar)
 		} else if reader.isSequential {
 			reader.sharingKey, reader.bound = reader.id, nil
@@ -92,6 +94,10 @@ func (r *rule) collectInputs(order *precedence) {
 	var visit func(current *rule)
 	visit = func(current *rule) {
 		r.lookahead += sumNegativeOffsets(current.tree)
+		if current.IsRecording {
+			r.lookahead += max(0, current.QueryOffset.Milliseconds()-topology.MaxLateness)
+			r.isApproximate = r.isApproximate || hasPooledQuantile(current.tree)
+		}
 		for _, matchers := range current.selectors {
 			if !current.selectsOnlyOutput(matchers) {
 				r.sources[(&parser.VectorSelector{LabelMatchers: matchers}).String()] = matchers
@@ -126,6 +132,11 @@ func (r *rule) addAlertInput(input *rule, order *precedence) {
 	if !isEarlier && input != r && r.Until == 0 {
 		input.prerequisites = append(input.prerequisites, prerequisite{r, true})
 	}
+}
+
+func hasPooledQuantile(node parser.Node) bool {
+	call, isCall := node.(*parser.Call)
+	return isCall && call.Func.Name == compiler.PooledQuantileFunction || slices.ContainsFunc(parser.Children(node), hasPooledQuantile)
 }
 
 func sumNegativeOffsets(node parser.Node) (deepest int64) {

@@ -72,7 +72,8 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 	var extended []*task
 	for i, evaluated := range tasks {
 		// If that step has failed, the last successful one within the lookback decides.
-		if request := batched[i]; len(evaluated.parts) > 0 && (isRuleFailure(evaluated.parts[0].Err) || slices.Contains(request.failedSteps, evaluated.steps.Start)) {
+		if request := batched[i]; len(evaluated.parts) > 0 && evaluated.parts[0].hasFailedFirstStep() {
+			request.bytes = 0
 			evaluated.steps = request.rule.listEvaluatedSteps(request.after-max(topology.LookbackDelta, request.rule.interval), request.through)
 			extended = append(extended, evaluated)
 		}
@@ -89,6 +90,10 @@ type partPoints struct {
 	// successfulTimes has the time of each step that has not failed, and lastRows the series with a point at the last of them.
 	successfulTimes []int64
 	lastRows        []labels.Labels
+}
+
+func (p part) hasFailedFirstStep() bool {
+	return isRuleFailure(p.Err) || p.points != nil && p.points.failures[p.steps.Start] != nil
 }
 
 // compactPart replaces the matrix of a part by its samples, and reserves them. With short-lived

@@ -37,6 +37,8 @@ const (
 	// maxWritePoints and maxWriteSeries bound one write. It is spread over all partitions, so a smaller one makes tiny log entries.
 	maxWritePoints = 100_000
 	maxWriteSeries = 10_000
+	// maxRefusalAge is the age from which refused points are stored beyond the series limits, since they would vanish at maxBacklog.
+	maxRefusalAge = maxBacklog / 2
 )
 
 // recorder is the state of the goroutine that stores points.
@@ -164,9 +166,9 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 			request.retryAt = published.Watermark + 1
 			continue
 		} else if request.err == nil {
-			request.err = s.savePoints(ctx, request.series)
+			request.err = s.savePoints(ctx, request.series, request.after <= published.GetSettledTime()-maxRefusalAge)
 		}
-		if isOverSeriesLimit(request.err) {
+		if losesPoints(request.err) {
 			request.retryAt = published.Watermark + storeInterval
 		}
 		request.mutex.Lock()
@@ -277,7 +279,7 @@ func (s *Service) checkSettledSamples(ctx context.Context, published topology.Pu
 	for _, owned := range s.assignRecordings() {
 		searched := timeRange{max(owned.checkedAt, markers.getCheckedTime(owned.recording, published)), owned.getDueTime(published)}
 		if searched.after < searched.through {
-			due, checks = append(due, owned), append(checks, newSampleCheck(owned.name, published, searched, true))
+			due, checks = append(due, owned), append(checks, newSampleCheck(owned.name, published, searched))
 		}
 	}
 	times, err := s.evaluateChecks(withReservedCapacity(ctx), s.engine, published, checks)
@@ -288,7 +290,7 @@ func (s *Service) checkSettledSamples(ctx context.Context, published topology.Pu
 	for i, owned := range due {
 		samples[i] = newMarker(checkedMetric, owned.name, checks[i].steps.End(), float64(getLastTime(times[i])))
 	}
-	refusal, err := s.appendChunk(ctx, samples)
+	refusal, err := s.appendWithOptions(ctx, samples, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: true})
 	for i := 0; err == nil && refusal == nil && i < len(due); i++ {
 		due[i].checkedAt = samples[i].Timestamp
 	}
@@ -357,9 +359,9 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 }
 
 // savePoints may repeat the writes of an earlier evaluator. Final points are
-// deterministic, so the store discards those as duplicates. It fails at a series limit,
-// so that the points stay computed and are stored later.
-func (s *Service) savePoints(ctx context.Context, points []summary.Series) error {
+// deterministic, so the store discards those as duplicates. It fails if it loses points, so that
+// they stay computed and are stored later. With isExpiring it saves what it can, so that the name's later points follow.
+func (s *Service) savePoints(ctx context.Context, points []summary.Series, isExpiring bool) error {
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
 	for len(points) > 0 {
@@ -368,13 +370,13 @@ func (s *Service) savePoints(ctx context.Context, points []summary.Series) error
 			pointCount += len(points[seriesCount].Timestamps)
 		}
 		chunk := points[:seriesCount]
-		writes.Go(func() error { return s.savePointChunk(ctx, chunk) })
+		writes.Go(func() error { return s.savePointChunk(ctx, chunk, isExpiring) })
 		points = points[seriesCount:]
 	}
 	return writes.Wait()
 }
 
-func (s *Service) savePointChunk(ctx context.Context, points []summary.Series) error {
+func (s *Service) savePointChunk(ctx context.Context, points []summary.Series, isExpiring bool) error {
 	buffer := sampleBuffers.Get().(*[]ingest.Sample)
 	defer releaseSampleBuffer(buffer)
 	for _, series := range points {
@@ -382,16 +384,22 @@ func (s *Service) savePointChunk(ctx context.Context, points []summary.Series) e
 			*buffer = append(*buffer, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
 		}
 	}
-	refusal, err := s.appendChunk(ctx, *buffer)
-	if isOverSeriesLimit(refusal) {
+	refusal, err := s.appendWithOptions(ctx, *buffer, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: isExpiring})
+	if losesPoints(refusal) && !isExpiring {
 		return refusal
 	}
 	return err
 }
 
-// isOverSeriesLimit reads the text, since a refusal for several reasons has the ID of the first.
-func isOverSeriesLimit(err error) bool {
-	return err != nil && strings.Contains("\n"+err.Error(), "\n"+string(batch.TooManySeries.ID())+":")
+// losesPoints reports a refusal other than a conflict with a stored sample, or expiry. It
+// reads the text, since a refusal for several reasons has the ID of the first.
+func losesPoints(err error) bool {
+	for reason := batch.Reason(0); err != nil && reason < batch.ReasonCount; reason++ {
+		if reason != batch.Conflict && reason != batch.TooLate && strings.Contains("\n"+err.Error(), "\n"+string(reason.ID())+":") {
+			return true
+		}
+	}
+	return errors.Is(err, batch.ErrRequestTooLarge)
 }
 
 // saveBoundaries may fail without harm: views compute more until the next markers.

@@ -46,6 +46,8 @@ type rule struct {
 	recorded *rewrite.Rule
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
+	// writtenLabels is the result of recorded.ListWrittenLabels.
+	writtenLabels []string
 	// getRisks returns the result of recorded.ListRisks.
 	getRisks func() []rewrite.Risk
 
@@ -75,7 +77,8 @@ type ruleSet struct {
 	recordings    map[string]*recording
 	recordedNames []string
 	// shardCosts holds the estimated cost of each shard key.
-	shardCosts map[string]int
+	shardCosts          map[string]int
+	hasApproximateRules bool
 }
 
 // recording is the rules that record one metric name.
@@ -98,6 +101,7 @@ func newRuleSet(source document) (*ruleSet, error) {
 	}
 	set.recordedNames = slices.Sorted(maps.Keys(set.recordings))
 	set.resolveDependencies()
+	set.hasApproximateRules = slices.ContainsFunc(set.allRules, func(member *rule) bool { return member.isApproximate })
 	set.shardCosts = set.estimateShardCosts()
 	return set, nil
 }
@@ -144,6 +148,9 @@ func newRule(definition Definition, id string, index int) (*rule, error) {
 		compiled.hasProducerLabels = tree.Type() == parser.ValueTypeVector && (rewrite.CanHaveLabel(tree, model.JobLabel) || rewrite.CanHaveLabel(tree, model.InstanceLabel))
 	}
 	compiled.setTree(tree)
+	if definition.IsRecording {
+		compiled.writtenLabels = compiled.recorded.ListWrittenLabels()
+	}
 	return compiled, nil
 }
 

@@ -126,17 +126,17 @@ func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published 
 	return last
 }
 
-// recomputesStoredPoints reports whether a step with these expanded uses covers points that are stored.
-func recomputesStoredPoints(uses []rewrite.Use, markers *recordingMarkers, published topology.Published, stepTime int64) bool {
+// readsCheckedRange reports whether a step with these expanded uses covers times that are no longer searched for samples of clients.
+func readsCheckedRange(set *ruleSet, uses []rewrite.Use, markers *recordingMarkers, published topology.Published, stepTime int64) bool {
 	return slices.ContainsFunc(uses, func(use rewrite.Use) bool {
-		return stepTime-use.MaxAge <= cell.AlignDown(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Interval)
+		return stepTime-use.MaxAge-topology.LookbackDelta <= markers.getCheckedTime(set.recordings[use.Rule.Name], published)
 	})
 }
 
 // findFirstExactStep returns the time from which the expansion of uses equals a query at steps.
 func (s *Service) findFirstExactStep(ctx context.Context, published topology.Published, set *ruleSet, markers *recordingMarkers, uses []rewrite.Use, steps matrix.Steps) (first int64, err error) {
 	current, history := getScope(ctx), s.history.newest.Load()
-	needsHistory := recomputesStoredPoints(uses, markers, published, steps.Start)
+	needsHistory := readsCheckedRange(set, uses, markers, published, steps.Start)
 	if !current.isBatch && current.depth == 0 {
 		s.sharedChecks.recordUses(uses, needsHistory, published.Watermark)
 	}
@@ -160,8 +160,9 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 			}
 		}
 		excludeThrough(max(member.Since, member.Until+member.interval), "reload")
-		excludeThrough(max(markers.irregularTimes[member.Name], getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
-		excludeThrough(min(history.changedThrough, markers.getCheckedTime(set.recordings[member.Name], published)), "import-or-deletion")
+		recorded := set.recordings[member.Name]
+		excludeThrough(max(markers.getIrregularTime(recorded), getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
+		excludeThrough(min(history.changedThrough, markers.getCheckedTime(recorded, published))+topology.LookbackDelta, "import-or-deletion")
 		if !current.isStrict {
 			excludeThrough(max(getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(found[failureCheckIndex])), "failure")
 		}

@@ -32,7 +32,12 @@ func getHistogram(series summary.Series, index int) *histogram.FloatHistogram {
 
 // mergeSeries merges two lists in label order, and modifies neither.
 func mergeSeries(first, second []summary.Series) []summary.Series {
-	return combineSeries(first, second, mergeSamples)
+	return combineSeries(first, second, func(first, second summary.Series) summary.Series { return mergeSamples(first, second, false) })
+}
+
+// mergeStoredSeries is mergeSeries with the result that storing computed will have: every stored sample stays.
+func mergeStoredSeries(stored, computed []summary.Series) []summary.Series {
+	return combineSeries(stored, computed, func(first, second summary.Series) summary.Series { return mergeSamples(first, second, true) })
 }
 
 // combineSeries merges two lists in label order, with combine for the series that are in both.
@@ -54,15 +59,15 @@ func combineSeries(first, second []summary.Series, combine func(first, second su
 	return append(append(merged, first...), second...)
 }
 
-// mergeSamples keeps, at a timestamp that both have, the sample of first unless that is a stale marker.
-func mergeSamples(first, second summary.Series) summary.Series {
+// mergeSamples keeps, at a timestamp that both have, the sample of first; a stale marker only with keepsStaleMarkers.
+func mergeSamples(first, second summary.Series, keepsStaleMarkers bool) summary.Series {
 	capacity := len(first.Timestamps) + len(second.Timestamps)
 	merged := summary.Series{Labels: first.Labels, Timestamps: make([]int64, 0, capacity), Values: make([]float64, 0, capacity)}
 	for i, j := 0, 0; i < len(first.Timestamps) || j < len(second.Timestamps); {
 		hasFirst := i < len(first.Timestamps) && (j == len(second.Timestamps) || first.Timestamps[i] <= second.Timestamps[j])
 		hasSecond := j < len(second.Timestamps) && (!hasFirst || first.Timestamps[i] == second.Timestamps[j])
 		source, index := first, i
-		if !hasFirst || hasSecond && isStaleMarker(first, i) {
+		if !hasFirst || hasSecond && !keepsStaleMarkers && isStaleMarker(first, i) {
 			source, index = second, j
 		}
 		appendSample(&merged, source.Timestamps[index], source.Values[index], getHistogram(source, index))

@@ -19,7 +19,7 @@ import (
 	"panedb/internal/work"
 )
 
-// The checks of clients' queries run once per node and epoch, as range queries that are maintained like panels.
+// The checks of clients' queries run once per node and epoch, those for failures as range queries that are maintained like panels.
 
 const (
 	maxConcurrentChecks = 16

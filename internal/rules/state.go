@@ -326,12 +326,7 @@ func (s *Service) saveChunk(ctx context.Context, samples []ingest.Sample) error 
 	return err
 }
 
-// appendChunk returns the refusal of some samples, or an error if ctx ends first.
-func (s *Service) appendChunk(ctx context.Context, samples []ingest.Sample) (refusal, err error) {
-	return s.appendWithOptions(ctx, samples, ingest.AppendOptions{Recorded: true})
-}
-
-// appendWithOptions halves a write that is too large.
+// appendWithOptions returns the refusal of some samples, or an error if ctx ends first. It halves a write that is too large.
 func (s *Service) appendWithOptions(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) (refusal, err error) {
 	err = retryPolicy.Run(ctx, func() error {
 		err := s.appender.Append(ctx, samples, options)

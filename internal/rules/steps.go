@@ -97,13 +97,13 @@ func isTransient(err error) bool {
 	return kind == errid.Unavailable || kind == errid.Timeout || kind == errid.Canceled
 }
 
-// isRuleFailure reports whether err follows from the expression and the samples alone.
+// isRuleFailure reports whether err, of a single step, follows from the expression and the samples alone.
 func isRuleFailure(err error) bool {
 	if err == nil {
 		return false
 	}
 	_, kind := errid.From(err)
-	return kind == errid.Execution || kind == errid.Invalid
+	return kind == errid.Execution || kind == errid.Invalid || errors.Is(err, query.ErrStepLimit)
 }
 
 // runTasks evaluates all tasks as one batch. A range that fails permanently is

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/errid"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -94,7 +95,19 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 		stored = step.hideStoredPoints(stored, set.findRecordingRules(selection.MatcherSets[0]))
 	}
 	computed, err := v.service.readUnstoredPoints(ctx, published, set, selection)
-	return mergeSeries(stored, computed), err
+	return mergeStoredSeries(stored, computed), err
+}
+
+// IsApproximate implements query.Approximator.
+func (v Views) IsApproximate(text string) bool {
+	set := v.service.getRuleSet()
+	isApproximate := func(use rewrite.Use) bool { return set.allRules[use.Rule.Index].isApproximate }
+	return set.hasApproximateRules && slices.ContainsFunc(v.service.parseQuery(set, text).uses, isApproximate)
+}
+
+// getLastVisibleTime returns the time through which a recording rule has been evaluated at an epoch.
+func (r *rule) getLastVisibleTime(published topology.Published) int64 {
+	return published.Watermark - max(0, r.QueryOffset.Milliseconds())
 }
 
 // viewRead is the part of a selection that one rule answers.
@@ -113,7 +126,7 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 	var reads []*viewRead
 	for _, matchers := range selection.MatcherSets {
 		for _, selected := range set.findRecordingRules(matchers) {
-			read := &viewRead{matchers: matchers, minTime: max(selection.MinTime, minTime) - 1, maxTime: min(selection.MaxTime, published.Watermark)}
+			read := &viewRead{matchers: matchers, minTime: max(selection.MinTime, minTime) - 1, maxTime: min(selection.MaxTime, selected.getLastVisibleTime(published))}
 			read.rule = selected
 			if hasSteps, err := s.prepareRead(ctx, published, read); err != nil {
 				return nil, err

@@ -20,7 +20,24 @@ func EstimateHistogramBytes(elementCount int) int { return histogramBytes + buck
 // AddHistogram adds a native histogram sample, or counts it as refused. The
 // batch takes ownership of sample, whose memory the caller has charged.
 func (b *Batch) AddHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram) {
-	if err := normalizeHistogram(sample); err != nil {
+	b.addHistogram(series, timestamp, sample, (*histogram.FloatHistogram).Validate)
+}
+
+// AddComputedHistogram is AddHistogram for the result of an expression, whose counts may be negative.
+func (b *Batch) AddComputedHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram) {
+	b.addHistogram(series, timestamp, sample, validateLayout)
+}
+
+// validateLayout validates everything but the counts of sample.
+func validateLayout(sample *histogram.FloatHistogram) error {
+	checked := *sample
+	checked.Count, checked.ZeroCount = 0, math.Abs(sample.ZeroCount)
+	checked.PositiveBuckets, checked.NegativeBuckets = make([]float64, len(sample.PositiveBuckets)), make([]float64, len(sample.NegativeBuckets))
+	return checked.Validate()
+}
+
+func (b *Batch) addHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram, validate func(*histogram.FloatHistogram) error) {
+	if err := normalizeHistogram(sample, validate); err != nil {
 		b.refuseHistogram(series, timestamp, err)
 		return
 	}
@@ -56,7 +73,7 @@ func isResolutionTooHigh(schema int32) bool {
 
 // normalizeHistogram validates sample and, as Prometheus does, reduces a
 // resolution above the supported maximum.
-func normalizeHistogram(sample *histogram.FloatHistogram) error {
+func normalizeHistogram(sample *histogram.FloatHistogram, validate func(*histogram.FloatHistogram) error) error {
 	if value.IsStaleNaN(sample.Sum) {
 		*sample = histogram.FloatHistogram{Sum: sample.Sum}
 	}
@@ -71,5 +88,5 @@ func normalizeHistogram(sample *histogram.FloatHistogram) error {
 			return err
 		}
 	}
-	return sample.Validate()
+	return validate(sample)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
@@ -28,6 +29,9 @@ type LabelLimits struct {
 	MaxLabelNameBytes  int
 	MaxLabelValueBytes int
 }
+
+// FormatLabelLimits admits every label set that can be stored.
+var FormatLabelLimits = LabelLimits{MaxLabels: math.MaxInt, MaxLabelNameBytes: MaxLabelBytes, MaxLabelValueBytes: MaxLabelBytes}
 
 var errNoMetricName = errors.New("the series has no __name__ label")
 

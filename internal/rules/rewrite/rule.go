@@ -1,6 +1,8 @@
 package rewrite
 
 import (
+	"slices"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -49,8 +51,31 @@ func (r *Rule) addLabels(vector parser.Expr) parser.Expr {
 // FormatCount returns a query for the number of the rule's series. It fails where the rule does.
 func (r *Rule) FormatCount() string {
 	series := r.addLabels(r.Restrict(nil))
-	if hasWildcard(r.Tree) {
+	if hasWildcard(r.Tree) || !dropsName(r.Tree) { // Rows of several metrics can become one series.
 		series = setLabel(series, model.MetricNameLabel, r.Name)
 	}
 	return formatCount(series)
+}
+
+// ListWrittenLabels returns the labels of the rule's series whose values Tree need not take from a selected series.
+func (r *Rule) ListWrittenLabels() (names []string) {
+	parser.Inspect(r.Tree, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.AggregateExpr:
+			if node.Op == parser.COUNT_VALUES {
+				names = append(names, getString(node.Param))
+			}
+		case *parser.Call:
+			switch node.Func.Name {
+			case "label_replace", "label_join":
+				names = append(names, getString(node.Args[1]))
+			case "absent", "absent_over_time":
+				for _, matcher := range slices.Concat(parser.ExtractSelectors(node)...) {
+					names = append(names, matcher.Name)
+				}
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == model.MetricNameLabel || r.Labels.Has(name) })
 }

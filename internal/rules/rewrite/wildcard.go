@@ -36,7 +36,7 @@ func newNameMatcher(matchType labels.MatchType, rules []*Rule) *labels.Matcher {
 //	after:  sum(count({job="a", __name__!~"r"}) or label_replace(count(r{job="a"}), "__part__", "1", "", ""))
 func (e *expander) splitWildcardAggregation(aggregation *parser.AggregateExpr, at position) parser.Expr {
 	merge, isExact := getMergeOperator(aggregation)
-	selector := findPerSeriesSelector(aggregation.Expr)
+	selector := findFilteredSelector(aggregation.Expr)
 	if !isExact || at.isOpaque || selector == nil || !IsWildcard(selector.LabelMatchers) {
 		return nil
 	}
@@ -66,33 +66,33 @@ func getMergeOperator(aggregation *parser.AggregateExpr) (merge parser.ItemType,
 	case parser.MIN, parser.MAX, parser.GROUP:
 		return aggregation.Op, true
 	}
-	call, isCall := compiler.UnwrapParentheses(aggregation.Expr).(*parser.Call)
-	return parser.SUM, aggregation.Op == parser.SUM && isCall && call.Func.Name == "count_over_time"
+	return 0, false
 }
 
-// findPerSeriesSelector returns the only selector of an expression that maps each series by itself, or nil.
-func findPerSeriesSelector(expression parser.Expr) (found *parser.VectorSelector) {
-	isPerSeries := true
-	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
-		switch node := node.(type) {
-		case *parser.VectorSelector:
-			isPerSeries, found = isPerSeries && found == nil, node
-		case *parser.AggregateExpr:
-			isPerSeries = false
-		case *parser.BinaryExpr:
-			isPerSeries = isPerSeries && (!hasSeries(node.LHS) || !hasSeries(node.RHS))
-		case *parser.Call:
-			isPerSeries = isPerSeries && !slices.Contains(seriesCombiningFunctions, node.Func.Name)
+// findFilteredSelector returns the only selector of an expression that keeps the labels of each
+// series, or nil. Without their names, a recorded and another series can be duplicates, which is an error.
+func findFilteredSelector(expression parser.Expr) *parser.VectorSelector {
+	switch node := compiler.UnwrapParentheses(expression).(type) {
+	case *parser.VectorSelector:
+		return node
+	case *parser.MatrixSelector:
+		return findFilteredSelector(node.VectorSelector)
+	case *parser.SubqueryExpr:
+		return findFilteredSelector(node.Expr)
+	case *parser.Call:
+		if node.Func.Name == "last_over_time" || node.Func.Name == "first_over_time" {
+			return findFilteredSelector(node.Args[0])
 		}
-		return nil
-	})
-	if !isPerSeries {
-		return nil
+	case *parser.BinaryExpr:
+		if node.Op.IsComparisonOperator() && !node.ReturnBool && len(parser.ExtractSelectors(node)) == 1 && hasSeries(node.LHS) != hasSeries(node.RHS) {
+			if hasSeries(node.LHS) {
+				return findFilteredSelector(node.LHS)
+			}
+			return findFilteredSelector(node.RHS)
+		}
 	}
-	return found
+	return nil
 }
-
-var seriesCombiningFunctions = []string{"absent", "absent_over_time", "scalar", "histogram_quantile", "histogram_fraction", compiler.PooledQuantileFunction}
 
 // replaceSelector replaces the only selector of expression.
 func replaceSelector(expression parser.Expr, replacement *parser.VectorSelector) parser.Expr {

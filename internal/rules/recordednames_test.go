@@ -1,0 +1,199 @@
+package rules
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/matrix"
+	"panedb/internal/query"
+	"panedb/internal/sketch"
+	"panedb/internal/store"
+)
+
+// writeSteps writes load for instance a at the steps from first to last, and advances the node to each.
+func (n *testNode) writeSteps(first, last int64) {
+	for step := first; step <= last; step++ {
+		n.write("load", "a", startTime+step*pane, 1)
+		n.advance(startTime + step*pane)
+	}
+}
+
+// queryAt returns the values at a time.
+func (n *testNode) queryAt(text string, time int64) []float64 {
+	result, err := n.queries.Instant(n.t.Context(), query.Request{Query: text, Time: &time})
+	require.NoError(n.t, err)
+	return append([]float64{}, result.Matrix.Values...)
+}
+
+func (n *testNode) getStoredTime(name string) int64 {
+	markers, err := n.readMarkers(n.t.Context(), n.getPublished())
+	require.NoError(n.t, err)
+	return markers.getStoredTime(name, math.MaxUint64)
+}
+
+func TestStaleMarkerOfAClientEndsARecordedSeries(t *testing.T) {
+	for _, markerTime := range []int64{startTime + 8*pane, startTime + 8*pane + 10_000} {
+		node := newFixture(t, `groups: [{name: a, interval: 1m, rules: [{record: r, expr: load}]}]`).startNode()
+		node.writeSteps(0, 12)
+		node.write("r", "a", markerTime, matrix.Absent)
+		for step := int64(13); step < 80; step++ {
+			node.writeSteps(step, step)
+			require.Empty(t, node.queryAt("r", startTime+10*pane), "step %d", step)
+			require.Equal(t, []float64{1}, node.queryAt("r", startTime+12*pane), "step %d", step)
+		}
+	}
+}
+
+func TestSamplesOfAClientInARangeThatWasStoredUnchecked(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	f.Publish(startTime - pane)
+	node := f.startNode()
+	for step := range int64(100) {
+		f.write("load", "a", startTime+step*pane, 1)
+		if step <= 50 {
+			f.write("r", "a", startTime+step*pane, 1)
+		}
+	}
+	f.write("r", "client", startTime+30*pane, 1000)
+	f.Cluster.Append(newMarker(BoundaryMetric, "r", 0, 0).Labels, startTime+50*pane, 1)
+	f.Publish(startTime + 99*pane)
+	for step := int64(100); step < 140; step++ {
+		require.Equal(t, []float64{1080}, node.queryAt("sum(sum_over_time(r[20m]))", startTime+99*pane), "step %d", step)
+		node.writeSteps(step, step)
+	}
+}
+
+func TestImportedSampleIsSeenThroughItsLookback(t *testing.T) {
+	for _, age := range []int64{1, 5 * pane, 18 * pane} {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`).startNode()
+		node.writeSteps(0, 100)
+		time := node.getStoredTime("r") - age
+		node.AppendWithFlags(labels.FromStrings("__name__", "r", "instance", "imported"), time, 1000, store.BypassLateness|store.Imported)
+		node.Publish(node.Epoch().Watermark)
+		require.Equal(t, []float64{1001}, node.queryAt("sum(r)", time+299_999), "age %d", age)
+	}
+}
+
+// The failure covers a stored boundary, whatever the phase of the name.
+func TestStoringKeepsTheStaleMarkersAfterFailedSteps(t *testing.T) {
+	for first := int64(10); first < 30; first += 5 {
+		node := newFixture(t, `groups: [{name: a, limit: 2, rules: [{record: r, expr: load}]}]`).startNode()
+		for step := range int64(110) {
+			switch step {
+			case first - 1:
+				node.write("load", "b", startTime+step*pane, 1)
+			case first:
+				node.write("load", "c", startTime+step*pane, 1)
+			case first + 8:
+				node.write("load", "b", startTime+step*pane, matrix.Absent)
+				node.write("load", "c", startTime+step*pane, matrix.Absent)
+			}
+			node.writeSteps(step, step)
+		}
+		require.Greater(t, node.getStoredTime("r"), startTime+40*pane)
+		require.Equal(t, []float64{1}, node.queryAt("count(r)", startTime+(first+9)*pane), "first failure at step %d", first)
+	}
+}
+
+func TestUnionWithEqualRecordedLabelsFails(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load or other, labels: {zone: east}}]}]`).startNode()
+	node.Cluster.Append(labels.FromStrings("__name__", "other", "instance", "a", "zone", "west"), startTime, 1)
+	node.write("other", "b", startTime, 1)
+	node.writeSteps(0, 1)
+	require.Empty(t, node.queryInstant(`r{instance="b"}`))
+	require.Contains(t, node.getEvaluation("r").LastError, "same labelset")
+}
+
+func TestWildcardOverRecordedAndRawNamesFindsDuplicates(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: load_recorded, expr: load}]}]`).startNode()
+	node.writeSteps(0, 8)
+	for _, text := range []string{`count(max_over_time({__name__=~"load.*"}[1m]))`, `max(-{instance="a"})`, `count({instance="a"} > bool 0)`, `sum(count_over_time({instance="a"}[1m]))`} {
+		_, err := node.queries.Instant(t.Context(), query.Request{Query: text})
+		require.ErrorContains(t, err, "same labelset", text)
+	}
+}
+
+func TestRecordingRuleFollowsItsQueryOffset(t *testing.T) {
+	node := newFixture(t, `groups:
+- {name: a, query_offset: 2m, rules: [{record: r, expr: time()}]}
+- {name: b, query_offset: 20m, rules: [{record: slow, expr: time()}]}
+- {name: c, rules: [{record: reader, expr: r}]}`).startNode()
+	for step := range int64(130) {
+		node.writeSteps(step, step)
+		watermark := float64(node.Epoch().Watermark / 1000)
+		require.Equal(t, map[string]float64{"{}": watermark - 120}, node.queryInstant("sum(r)"))
+		require.Equal(t, map[string]float64{"{}": watermark - 120}, node.queryInstant("sum(reader)"))
+		if step > 80 {
+			require.Equal(t, map[string]float64{"{}": watermark - 1200}, node.queryInstant("max_over_time(slow[1h])"))
+		}
+	}
+}
+
+func TestRecordedSketchDeclaresItsError(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'quantile_over_time_by(0.5, load[1m], "instance")'}, {record: above, expr: r * 2}, {record: exact, expr: load}]}]`).startNode()
+	node.writeSteps(0, 90)
+	for text, expected := range map[string]float64{"r": sketch.RelativeError, "above[1m]": sketch.RelativeError, "timestamp(exact)": 0} {
+		for _, step := range []int64{10, 90} {
+			result, err := node.queries.Instant(t.Context(), query.Request{Query: text, Time: new(startTime + step*pane)})
+			require.NoError(t, err)
+			require.Equal(t, expected, result.Coverage.QuantileError, "%s at step %d", text, step)
+			require.Len(t, result.Infos, int(math.Ceil(expected)))
+		}
+	}
+}
+
+func TestLabelAPIsListTheLabelsThatAnExpressionWrites(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [
+  {record: r, expr: 'label_replace(load, "team", "storage", "", "")'}, {record: counts, expr: 'count_values("level", load)'}, {record: missing, expr: 'absent(up{team="web"})'}]}]`).startNode()
+	node.writeSteps(0, 1)
+	request := query.MetadataRequest{Start: math.MinInt64, End: math.MaxInt64}
+	names, err := node.queries.LabelNames(t.Context(), request)
+	require.NoError(t, err)
+	require.Subset(t, names.Values, []string{"level", "team"})
+	teams, err := node.queries.LabelValues(t.Context(), "team", request)
+	require.NoError(t, err)
+	require.Equal(t, []string{"storage", "web"}, teams.Values)
+}
+
+// refusingAppender refuses the samples of r for a reason, unless they bypass the series limits.
+type refusingAppender struct {
+	Appender
+	reason batch.Reason
+}
+
+func (a refusingAppender) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
+	if options.BypassSeriesLimits || !slices.ContainsFunc(samples, func(sample ingest.Sample) bool { return sample.Labels.Get("__name__") == "r" }) {
+		return a.Appender.Append(ctx, samples, options)
+	}
+	var refusals batch.Refusals
+	refusals.Add(batch.Conflict, 1)
+	refusals.Add(a.reason, 1)
+	return refusals.Err()
+}
+
+func TestRefusedPointsStay(t *testing.T) {
+	for _, reason := range []batch.Reason{batch.TooManySeries, batch.InvalidHistogram} {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`).startNode()
+		node.appender = refusingAppender{node.appender, reason}
+		node.writeSteps(0, 90)
+		require.Contains(t, node.getEvaluation("r").LastError, string(reason.ID()))
+		for time := startTime + 100*pane; time < startTime+maxBacklog+3600_000; time += storeInterval {
+			node.advance(time)
+		}
+		require.Equal(t, []float64{80}, node.queryAt("count_over_time(r[20m])", startTime+90*pane))
+	}
+}
+
+func TestRuleOverTheStepLimitFailsNoWildcardQuery(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'avg_over_time(load[30d:1s])'}]}]`).startNode()
+	node.writeSteps(0, 1)
+	require.Len(t, node.queryInstant(`{instance="a"}`), 1)
+	require.Contains(t, node.getEvaluation("r").LastError, "query-step-limit")
+}
