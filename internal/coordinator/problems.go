@@ -47,7 +47,7 @@ func describeNodeProblem(node NodeStatus, soft epoch.NodeHealth) string {
 	case len(soft.UnreadyGroups) > 0:
 		return fmt.Sprintf("%s has %d replicas that are catching up or being repaired; its /-/ready names the cause", name, len(soft.UnreadyGroups))
 	case len(soft.RelayedPeers) > 0:
-		return fmt.Sprintf("%s reaches node %s only through a third node; repair the network link", name, formatNodes(soft.RelayedPeers, " and node "))
+		return fmt.Sprintf("%s reaches node %s only through a third node or on incoming connections; repair the network link", name, formatNodes(soft.RelayedPeers, " and node "))
 	case soft.Slow:
 		return name + " answers slowly, so it leads no partitions; check its CPU, disk and network"
 	case skew.Abs() > maxClockSkew:

@@ -86,9 +86,11 @@ func (d peerDirectory) IsMember(address string) bool {
 }
 
 // ChooseRelay prefers a live node. A node that the coordinator cannot reach has an old list of
-// those, so it sometimes takes any.
+// those, so it sometimes takes any. Across zones it prefers a third zone, since the cut may be between the two.
 func (d peerDirectory) ChooseRelay(target string) string {
-	var live, all []string
+	var live, inThirdZone, all []string
+	catalog := d.service.getCatalog()
+	ownZone, targetZone := d.service.config.Zone, catalog.Nodes[catalog.FindAddress(target)].Zone
 	for id, node := range d.service.Map().Nodes {
 		if id == d.service.identity.Node || node.PeerAddress == target {
 			continue
@@ -96,10 +98,16 @@ func (d peerDirectory) ChooseRelay(target string) string {
 		all = append(all, node.PeerAddress)
 		if node.Alive {
 			live = append(live, node.PeerAddress)
+			if ownZone != targetZone && node.Zone != ownZone && node.Zone != targetZone {
+				inThirdZone = append(inThirdZone, node.PeerAddress)
+			}
 		}
 	}
 	if len(all) == 0 {
 		return ""
+	}
+	if len(inThirdZone) > 0 && rand.IntN(4) > 0 {
+		return inThirdZone[rand.IntN(len(inThirdZone))]
 	}
 	candidates := append(live, all[rand.IntN(len(all))])
 	return candidates[rand.IntN(len(candidates))]

@@ -96,7 +96,11 @@ func (s *Service) checkOutboundConnection(peer topology.NodeID) (topology.NodeID
 		}
 		peer = live[rand.IntN(len(live))]
 	}
-	if _, err := inspectNode[inspection](s.ctx, s, peer, inspectMethod, struct{}{}); err != nil {
+	_, err := inspectNode[inspection](s.ctx, s, peer, inspectMethod, struct{}{})
+	if err == nil && s.config.Transport.IsReversed(s.resolveAddress(peer)) {
+		err = errors.New("it answers only on connections that it has dialed, which not every node has")
+	}
+	if err != nil {
 		return 0, fmt.Errorf("this node cannot connect to its peers, such as node %d: %w", peer, err)
 	}
 	return peer, nil

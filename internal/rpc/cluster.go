@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 )
 
@@ -35,16 +36,10 @@ func (t *Transport) SetClusterID(clusterID string) error {
 }
 
 // ListCallers returns the sorted addresses of the peers that have dialed this node on a shared lane.
-func (t *Transport) ListCallers() (addresses []string) {
+func (t *Transport) ListCallers() []string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for key, c := range t.connections {
-		if !c.isDialed {
-			addresses = append(addresses, key.address)
-		}
-	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
+	return slices.Sorted(maps.Keys(t.accepted))
 }
 
 // HasFixedAddress reports whether an earlier process with the same Config had the same Address.

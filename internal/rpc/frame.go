@@ -83,10 +83,14 @@ type frameReader struct {
 	largeReplies map[uint64][]byte
 }
 
+func newFrameReader(stream io.Reader) *frameReader {
+	return &frameReader{input: bufio.NewReaderSize(stream, 1024), largeReplies: map[uint64][]byte{}}
+}
+
 // readFrames passes each frame to receive, which owns the payload, until the stream fails.
 // The last fragment of a large reply has the whole payload, and the others nil.
 func readFrames(stream io.Reader, receive func(frame)) error {
-	reader := &frameReader{input: bufio.NewReaderSize(stream, 1024), largeReplies: map[uint64][]byte{}}
+	reader := newFrameReader(stream)
 	for {
 		f, err := reader.readFrame()
 		if err != nil {

@@ -1,17 +1,13 @@
 package rpc
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"time"
 )
 
 const (
-	relayedCheckTimeout   = 2 * time.Second
-	minDirectCheckTimeout = time.Second
 	// A route is checked again after minCheckTicks, doubling up to maxCheckTicks while the peer
-	// cannot be reached at all.
+	// cannot be reached at all, or only indirectly.
 	minCheckTicks = 2
 	maxCheckTicks = 8
 	// maxChecksPerSecond bounds the handshakes of a node that has lost many peers.
@@ -30,10 +26,14 @@ type Directory interface {
 
 // route is the path to a peer that has recently failed. Transport.mutex guards it.
 type route struct {
-	relay      string // "" for the direct path
+	path
 	isChecking bool
+	// hasFailed is set if a dial has failed since the last check.
+	hasFailed bool
 	// The next check can start at checkedTick plus delayTicks.
 	checkedTick, delayTicks uint64
+	// healingTicks replaces delayTicks for a check of the direct path while the present one works.
+	healingTicks uint64
 }
 
 // SetDirectory enables relays, for this node's connections and for those of its peers.
@@ -43,16 +43,23 @@ func (t *Transport) SetDirectory(directory Directory) {
 	t.directory = directory
 }
 
-// ListRelayedPeers returns the addresses that this node reaches only through a relay.
+// ListRelayedPeers returns the addresses that this node reaches only through a relay or in reverse.
 func (t *Transport) ListRelayedPeers() (addresses []string) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for address, r := range t.routes {
-		if r.relay != "" {
+		if r.path != (path{}) {
 			addresses = append(addresses, address)
 		}
 	}
 	return addresses
+}
+
+// IsReversed reports whether this node reaches a peer only on the connections that the peer has dialed.
+func (t *Transport) IsReversed(address string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.routes[address].isReversed
 }
 
 func (t *Transport) reportDialFailure(address string, cause error) {
@@ -62,14 +69,18 @@ func (t *Transport) reportDialFailure(address string, cause error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if r, found := t.routes[address]; found {
+		r.hasFailed = true // The next check may be due only at a tick.
+		t.routes[address] = r
+	}
 	t.startRouteCheck(address, true)
 }
 
-// tickRoutes tries the direct path of relayed routes, and forgets old direct ones. It requires t.mutex.
+// tickRoutes tries the direct path of indirect routes, and forgets old direct ones. It requires t.mutex.
 func (t *Transport) tickRoutes() {
 	for address, r := range t.routes {
-		if r.relay != "" && t.directory.IsMember(address) {
-			t.startRouteCheck(address, false)
+		if r.path != (path{}) && t.directory.IsMember(address) {
+			t.startRouteCheck(address, r.hasFailed)
 		} else if !r.isChecking && t.tickCount > r.checkedTick+2*maxCheckTicks {
 			delete(t.routes, address)
 		}
@@ -80,7 +91,7 @@ func (t *Transport) tickRoutes() {
 // hasFailed is set if the present path does not work. It requires t.mutex.
 func (t *Transport) startRouteCheck(address string, hasFailed bool) {
 	r, directory := t.routes[address], t.directory
-	isDue := !r.isChecking && t.tickCount >= r.checkedTick+r.delayTicks
+	isDue := !r.isChecking && t.tickCount >= r.checkedTick+r.delayTicks && (hasFailed || t.tickCount >= r.checkedTick+r.healingTicks)
 	if directory == nil || !isDue || t.ctx.Err() != nil || !t.checkLimiter.Allow() {
 		return
 	}
@@ -90,21 +101,12 @@ func (t *Transport) startRouteCheck(address string, hasFailed bool) {
 	for _, c := range connections {
 		c.ackedCountAtCheck = c.queue.ackedCount.Load()
 	}
+	hasRecovered := func() bool {
+		return slices.ContainsFunc(connections, func(c *connection) bool { return c.isDialed && c.queue.ackedCount.Load() != c.ackedCountAtCheck })
+	}
 	t.goroutines.Go(func() {
-		relay, startedAt := r.relay, time.Now()
-		if hasFailed {
-			relay = directory.ChooseRelay(address)
-			if relay == "" || !t.canReach(address, relay, relayedCheckTimeout) {
-				t.finishRouteCheck(address, "", false)
-				return
-			}
-		}
-		// The direct path is tried last, so a peer that has just started or resumed is not relayed.
-		hasRecovered := func(c *connection) bool { return c.isDialed && c.queue.ackedCount.Load() != c.ackedCountAtCheck }
-		if t.canReach(address, "", max(minDirectCheckTimeout, 2*time.Since(startedAt))) || (r.relay == "" && slices.ContainsFunc(connections, hasRecovered)) {
-			relay = ""
-		}
-		t.finishRouteCheck(address, relay, true)
+		chosen, isReachable := t.choosePath(address, directory, r.path, hasFailed, hasRecovered)
+		t.finishRouteCheck(address, chosen, isReachable)
 	})
 }
 
@@ -118,39 +120,40 @@ func (t *Transport) listConnections(address string) (connections []*connection) 
 	return connections
 }
 
-// canReach reports whether a handshake, which needs both directions, completes over a path.
-func (t *Transport) canReach(address, relay string, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(t.ctx, timeout)
-	defer cancel()
-	stream, err := t.dialPeer(ctx, address, relay)
-	if err == nil {
-		closeSocket(stream)
-	}
-	return err == nil
-}
-
-func (t *Transport) finishRouteCheck(address, relay string, isReachable bool) {
+func (t *Transport) finishRouteCheck(address string, chosen path, isReachable bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous, next := t.routes[address], route{relay: relay, checkedTick: t.tickCount, delayTicks: minCheckTicks}
+	previous, next := t.routes[address], route{path: chosen, checkedTick: t.tickCount, delayTicks: minCheckTicks}
 	if !isReachable {
 		next.delayTicks = min(max(2*previous.delayTicks, minCheckTicks), maxCheckTicks)
 	}
+	hasChanged := chosen != previous.path
+	if !hasChanged {
+		next.healingTicks = min(max(2*previous.healingTicks, minCheckTicks), maxCheckTicks)
+	}
 	t.routes[address] = next
-	isHealed := isReachable && relay == "" && previous.relay != ""
-	if isHealed {
+	isHealed := hasChanged && isReachable && chosen == path{}
+	switch {
+	case !hasChanged || t.ctx.Err() != nil:
+	case isHealed:
 		t.logger.Info("The direct link to a peer works again", "peer", address)
-	} else if relay != "" && relay != previous.relay && t.ctx.Err() == nil {
-		t.logger.Warn("The direct link to a peer has failed; using a relay", "peer", address, "relay", relay)
+	case chosen.isReversed:
+		t.logger.Warn("A peer cannot be dialed; using the connections that it has dialed", "peer", address)
+	case isReachable:
+		t.logger.Warn("The direct link to a peer has failed; using a relay", "peer", address, "relay", chosen.relay)
 	}
 	for _, c := range t.listConnections(address) {
 		// A shared lane has only small frames, so its stall is no congestion.
 		isBroken := isReachable && c.stalledTicks > stallTicks && t.lanes[c.key.lane].IsShared
+		if chosen.isReversed {
+			isBroken = c.isDialed && c.stalledTicks > 0
+		}
+		isWorking := c.stalledTicks == 0 && c.queue.ackedCount.Load() != c.ackedCountAtCheck
 		switch {
 		case isHealed && c.isDialed:
 			delete(t.connections, c.key)
 			t.drainingConnections = append(t.drainingConnections, c)
-		case isBroken || (relay != previous.relay && !isHealed):
+		case isBroken || (chosen.relay != previous.relay && !isHealed && !chosen.isReversed && !isWorking):
 			delete(t.connections, c.key)
 			c.cancel(errRouteChanged)
 		}

@@ -9,7 +9,8 @@
 //
 // Every frame acknowledges those of the other direction. If they stall and a third
 // node reaches the peer, connections use that node as a relay until the direct
-// link works again. So no caller has to handle a single cut link.
+// link works again. A peer that cannot be dialed at all, but dials this node, is
+// reached over its own connections. So no caller has to handle a single cut link.
 package rpc
 
 import (
@@ -19,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,6 +99,8 @@ type Transport struct {
 	endpoints   map[string]*endpoint
 	lanes       map[string]Lane
 	connections map[connectionKey]*connection
+	// accepted has the open connections of shared lanes that each peer has dialed, the oldest first.
+	accepted map[string][]*connection
 	// drainingConnections have been replaced, and are closed when their calls have ended.
 	drainingConnections []*connection
 	directory           Directory
@@ -127,6 +131,7 @@ func Listen(config Config) (*Transport, error) {
 		endpoints:    map[string]*endpoint{},
 		lanes:        map[string]Lane{},
 		connections:  map[connectionKey]*connection{},
+		accepted:     map[string][]*connection{},
 		routes:       map[string]route{},
 		checkLimiter: rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
 	}
@@ -148,6 +153,7 @@ func Listen(config Config) (*Transport, error) {
 	if err := t.SetClusterID(""); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
+	t.Handle(echoMethod, echoRequest)
 	t.handlers = workerPool{goroutines: &t.goroutines, tasks: make(chan func())}
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.runMonitor)
@@ -256,6 +262,9 @@ func (t *Transport) getConnection(address, method string) (*connection, error) {
 		return nil, ErrUnreachable.Errorf("cannot reach %s: this node is shutting down", address)
 	}
 	c := t.connections[key]
+	if c == nil && t.routes[address].isReversed {
+		c = t.findAccepted(address, lane)
+	}
 	if c == nil {
 		c = t.newConnection(t.binding.Load())
 		c.key, c.isDialed, t.connections[key] = key, true, c
@@ -274,7 +283,7 @@ func (t *Transport) getConnection(address, method string) (*connection, error) {
 func (t *Transport) registerAccepted(c *connection, key connectionKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	c.key = key
+	c.key, t.accepted[key.address] = key, append(t.accepted[key.address], c)
 	if current := t.connections[key]; current == nil || !current.isDialed || current.ctx.Err() != nil {
 		t.connections[key] = c
 	}
@@ -285,5 +294,8 @@ func (t *Transport) unregisterConnection(c *connection) {
 	defer t.mutex.Unlock()
 	if t.connections[c.key] == c {
 		delete(t.connections, c.key)
+	}
+	if t.accepted[c.key.address] = slices.DeleteFunc(t.accepted[c.key.address], func(other *connection) bool { return other == c }); len(t.accepted[c.key.address]) == 0 {
+		delete(t.accepted, c.key.address)
 	}
 }

@@ -1,0 +1,146 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// echoMethod returns its request. A path check sends echoBytes, more than any MTU, because a
+	// link that drops only large packets still completes handshakes.
+	echoMethod = "route.echo"
+	echoBytes  = 16 << 10
+
+	relayedCheckTimeout   = 2 * time.Second
+	minDirectCheckTimeout = time.Second
+	// A cut between zones also affects many relays. So a check tries up to maxRelayCandidates, each
+	// once the previous one has failed or has taken relayAttemptDelay.
+	maxRelayCandidates = 3
+	relayAttemptDelay  = 700 * time.Millisecond
+)
+
+// path is the way to a peer. The zero value is the direct one.
+type path struct {
+	relay string
+	// isReversed is set if the peer cannot be dialed, so the connections that it has dialed carry all lanes.
+	isReversed bool
+}
+
+// checkResult is how far the check of a path got.
+type checkResult uint8
+
+const (
+	checkFailed checkResult = iota
+	checkShookHands
+	checkPassed
+)
+
+func echoRequest(_ context.Context, request []byte) ([]byte, error) { return bytes.Clone(request), nil }
+
+// choosePath returns the path to a peer, and false if there is none. Unless hasFailed is set, it
+// only tries to replace current by the direct path. hasRecovered reports progress on that path.
+func (t *Transport) choosePath(address string, directory Directory, current path, hasFailed bool, hasRecovered func() bool) (path, bool) {
+	fallback, timeout := current, minDirectCheckTimeout
+	if hasFailed {
+		startedAt := time.Now()
+		if relay := t.findRelay(address, directory); relay != "" {
+			fallback, timeout = path{relay: relay}, min(max(timeout, 2*time.Since(startedAt)), relayedCheckTimeout)
+		} else if current.relay != "" && hasRecovered() {
+			return current, true // Only new connections are slow.
+		} else if t.canReachInReverse(address) {
+			fallback, timeout = path{isReversed: true}, relayedCheckTimeout
+		} else {
+			return path{}, false
+		}
+	}
+	// The direct path is tried last, so a peer that has just started or resumed is not relayed.
+	switch result := t.checkPath(t.ctx, address, "", timeout); {
+	case result == checkPassed, result == checkShookHands && fallback.isReversed:
+		return path{}, true
+	case result == checkFailed && fallback.relay != "" && current == path{} && hasRecovered():
+		return path{}, true
+	}
+	return fallback, true
+}
+
+// findRelay returns the first of a few random relays whose path passes its check, or "".
+func (t *Transport) findRelay(address string, directory Directory) string {
+	var candidates []string
+	for draw := 0; draw < 4*maxRelayCandidates && len(candidates) < maxRelayCandidates; draw++ {
+		if relay := directory.ChooseRelay(address); relay != "" && !slices.Contains(candidates, relay) {
+			candidates = append(candidates, relay)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	results := make(chan string, len(candidates))
+	for pendingCount := 0; pendingCount+len(candidates) > 0; {
+		var nextAttempt <-chan time.Time
+		if len(candidates) > 0 {
+			relay, timeout := candidates[0], max(relayedCheckTimeout-time.Duration(pendingCount)*relayAttemptDelay, minDirectCheckTimeout)
+			candidates, nextAttempt = candidates[1:], time.After(relayAttemptDelay)
+			pendingCount++
+			t.goroutines.Go(func() {
+				if t.checkPath(ctx, address, relay, timeout) != checkPassed {
+					relay = ""
+				}
+				results <- relay
+			})
+		}
+		select {
+		case relay := <-results:
+			if pendingCount--; relay != "" {
+				return relay
+			}
+		case <-nextAttempt:
+		}
+	}
+	return ""
+}
+
+// checkPath dials a peer, which needs both directions, within timeout, and then has a large frame echoed within twice that.
+func (t *Transport) checkPath(ctx context.Context, address, relay string, timeout time.Duration) checkResult {
+	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
+	defer cancelDial()
+	stream, err := t.dialPeer(dialContext, address, relay)
+	if err != nil {
+		return checkFailed
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { closeSocket(stream) })
+	// A peer of an older release replies with an error, which also shows that the request has arrived.
+	_, writeError := stream.Write(frame{kind: kindRequest, name: echoMethod, payload: make([]byte, echoBytes)}.appendTo(nil))
+	if _, readError := newFrameReader(stream).readFrame(); errors.Join(writeError, readError) != nil {
+		return checkShookHands
+	}
+	return checkPassed
+}
+
+// canReachInReverse reports whether a peer answers on a connection that it has dialed.
+func (t *Transport) canReachInReverse(address string) bool {
+	t.mutex.RLock()
+	c := t.findAccepted(address, "")
+	t.mutex.RUnlock()
+	if c == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, minDirectCheckTimeout)
+	defer cancel()
+	_, err := c.call(ctx, echoMethod, nil)
+	return err == nil
+}
+
+// findAccepted returns the newest connection that a peer has dialed for a lane, else for any shared
+// lane, else nil. It requires t.mutex.
+func (t *Transport) findAccepted(address, lane string) (found *connection) {
+	for _, c := range t.accepted[address] {
+		if found == nil || found.key.lane != lane || c.key.lane == lane {
+			found = c
+		}
+	}
+	return found
+}
