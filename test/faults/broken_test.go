@@ -110,7 +110,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newWitnessScenario("partition", "kill-all"), history.RuleLost,
 	},
 	"no-deduplication": {
-		sourceEdit{"internal/store/append.go", []string{"if step.existing != nil {", "if false {", "if step.mayBeSealed {", "if false {"}, ""},
+		sourceEdit{"internal/store/append.go", []string{"value, encoded); outcome != Saved {", "value, encoded); false && outcome != Saved {", "; found {", "; false && found {"}, ""},
 		newWitnessScenario("kill"), history.RuleCountedOnce,
 	},
 	"cached-epoch": {
