@@ -88,8 +88,14 @@ func FormatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 // configuration files, and waits until they are ready.
 func StartCluster(t testing.TB, nodeCount int, options map[string]any) *localcluster.Cluster {
 	t.Helper()
+	return StartClusterOf(t, Executable, nodeCount, options)
+}
+
+// StartClusterOf is StartCluster for another binary.
+func StartClusterOf(t testing.TB, executable string, nodeCount int, options map[string]any) *localcluster.Cluster {
+	t.Helper()
 	cluster, err := localcluster.Configure(localcluster.Config{
-		Executable: Executable, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: ReservePorts(t), Options: options,
+		Executable: executable, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: ReservePorts(t), Options: options,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

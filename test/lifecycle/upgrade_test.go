@@ -23,13 +23,28 @@ const (
 
 func getFixtureScrapeTime(scrape int) int64 { return 1_704_067_200_000 + 30_000*int64(scrape) }
 
-// startOnArchive starts a node on an archived data directory and returns its URL.
-func startOnArchive(t *testing.T, archivePath string) string {
-	dataDirectory := t.TempDir()
-	output, err := exec.CommandContext(t.Context(), "tar", "-xzf", archivePath, "-C", dataDirectory).CombinedOutput()
+// runForEachRelease runs test with the name of each release in the archives of testdata.
+func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	for _, release := range []string{"0.1.0", "b936e8a", "f86673b"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
+func extractArchive(t *testing.T, name string) (directory string) {
+	directory = t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "tar", "-xzf", "testdata/"+name+".tar.gz", "-C", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	return directory
+}
+
+// startOnArchive starts a node on the archived data directory of a release and returns its URL.
+func startOnArchive(t *testing.T, release string) string {
 	address := harness.FormatAddress(harness.ReservePorts(t))
-	harness.StartProgram(t, harness.Executable, "serve", "--data-dir", dataDirectory, "--listen", address, "--partitions", "4", "--retention", "100y")
+	harness.StartProgram(t, harness.Executable, "serve", "--data-dir", extractArchive(t, "data-"+release), "--listen", address, "--partitions", "4", "--retention", "100y")
 	return "http://" + address
 }
 
@@ -60,11 +75,7 @@ func verifyFixtureFloats(t *testing.T, nodeURL string) {
 	}
 }
 
-func TestDataDirectoryOfFirstReleaseGivesExactAnswers(t *testing.T) {
-	t.Parallel()
-	nodeURL := startOnArchive(t, "testdata/data-0.1.0.tar.gz")
-	verifyFixtureFloats(t, nodeURL)
-
+func verifyFixtureHistograms(t *testing.T, nodeURL string) {
 	// The first histogram is in a block, and the second in the write-ahead log.
 	for scrape, lowerBucketCount := range map[int]float64{0: 1, fixtureLastScrape: 2} {
 		for expression, expected := range map[string]float64{
@@ -75,6 +86,28 @@ func TestDataDirectoryOfFirstReleaseGivesExactAnswers(t *testing.T) {
 			require.Equal(t, map[string]float64{"{}": expected}, harness.Query(t, nodeURL, expression, getFixtureScrapeTime(scrape)), expression)
 		}
 	}
+}
+
+func TestBackupOfEachReleaseRestores(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, release string) {
+		cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "retention": "100y"})
+		nodeURL := cluster.URLs()[0]
+		output, err := exec.CommandContext(t.Context(), harness.Executable, "restore", extractArchive(t, "backup-"+release),
+			"--url", nodeURL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		verifyFixtureFloats(t, nodeURL)
+		verifyFixtureHistograms(t, nodeURL)
+	})
+}
+
+func TestDataDirectoryOfEachReleaseGivesExactAnswers(t *testing.T) {
+	runForEachRelease(t, verifyDataDirectory)
+}
+
+func verifyDataDirectory(t *testing.T, release string) {
+	nodeURL := startOnArchive(t, release)
+	verifyFixtureFloats(t, nodeURL)
+	verifyFixtureHistograms(t, nodeURL)
 
 	var metadata map[string][]struct{ Type, Help string }
 	harness.GetData(t, nodeURL, "/api/v1/metadata", nil, &metadata)
@@ -92,9 +125,10 @@ func TestDataDirectoryOfFirstReleaseGivesExactAnswers(t *testing.T) {
 		harness.Query(t, nodeURL, `count_over_time(requests_total{instance="h1"}[1d])`, nextTime))
 }
 
-func TestRulesOfFirstReleaseKeepTheirPointsAndAlerts(t *testing.T) {
-	t.Parallel()
-	nodeURL := startOnArchive(t, "testdata/data-0.1.0.tar.gz")
+func TestRulesOfEachReleaseKeepTheirPointsAndAlerts(t *testing.T) { runForEachRelease(t, verifyRules) }
+
+func verifyRules(t *testing.T, release string) {
+	nodeURL := startOnArchive(t, release)
 	// The first point is stored, and the second is computed from the replicated rule.
 	for _, scrape := range []int{500, fixtureLastScrape} {
 		expected := map[string]float64{"{}": float64(scrape * (1 + 2 + 3 + 4 + 5 + 6))}

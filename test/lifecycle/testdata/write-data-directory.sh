@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Writes a data directory with a given binary and archives it, for upgrade_test.go.
-# data-0.1.0.tar.gz is the output of the binary built from commit da79500. Never regenerate
-# the archive of a release with a later binary.
+# Writes a data directory and its backup with a given binary, and archives them for upgrade_test.go.
+# The archives of 0.1.0 are the output of the binary built from commit da79500, and the others that
+# of the commit in their name. Never regenerate the archives of a release with a later binary.
 # The admin token and the cluster key are left out; a node creates them when it starts.
 #
-# Usage: write-data-directory.sh BINARY PORT ARCHIVE
+# Usage: write-data-directory.sh BINARY PORT DATA-ARCHIVE BACKUP-ARCHIVE
 set -euo pipefail
-binary=$(realpath "$1") url=http://127.0.0.1:$2 archive=$(realpath "$3")
+binary=$(realpath "$1") url=http://127.0.0.1:$2 archive=$(realpath "$3") backup_archive=$(realpath "$4")
 start=1704067200 # 2024-01-01T00:00:00Z
 cd "$(mktemp -d)"
 cat > rules.yaml << 'END'
@@ -58,7 +58,9 @@ echo "temperature{instance=\"h0\"} 1000 $((start + 30 * 965))000" | import_text
 wait_for_watermark $((start + 30 * 970))
 until curl --silent "$url/api/v1/alerts" | grep --quiet '"firing"'; do sleep 1; done
 sleep 5 # The alert state is saved after its evaluation.
+"$binary" backup backup --url "$url" --token-file data/admin-token
 kill -9 $pid
 wait $pid || true
 trap 'rm -r "$PWD"' EXIT
 tar --create --gzip --file "$archive" --owner 0 --group 0 --numeric-owner --exclude admin-token --exclude cluster-key --directory data .
+tar --create --gzip --file "$backup_archive" --owner 0 --group 0 --numeric-owner --directory backup .
