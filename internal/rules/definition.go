@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/topology"
@@ -23,7 +20,8 @@ const (
 	maxBacklog        = 24 * 3600_000
 	endedRuleLifetime = maxBacklog + topology.MaxLatenessLimit
 	// initialHistory is how far before its load, in milliseconds, a new recorded name has points.
-	initialHistory = 600_000
+	initialHistory   = 600_000
+	laterAlertPrefix = "alert:"
 )
 
 // Definition is one rule of a rule file, with the settings of its group.
@@ -43,6 +41,8 @@ type Definition struct {
 	Labels        map[string]string `json:"labels,omitempty"`
 	Annotations   map[string]string `json:"annotations,omitempty"`
 
+	// ID is empty in a rule set that was loaded before topology.ClusterVersion2. listIDs then derives it.
+	ID string `json:"id,omitempty"`
 	// A rule has steps at the times in (Since, Until]. Since is 0 if the rule was loaded
 	// before the first watermark. Until is 0 for a current rule, and set for one that a
 	// reload removed, or whose recorded points it changed.
@@ -52,7 +52,8 @@ type Definition struct {
 	LoadedAt int64 `json:"loadedAt,omitempty"`
 	// LaterRules holds the points keys of the recording rules that the rule reads, and that
 	// do not precede it. A reload that changes them ends a recording rule, so that its
-	// earlier points stay the same.
+	// earlier points stay the same. From topology.ClusterVersion2 on, a recording rule's
+	// also holds the names of such alert rules, after laterAlertPrefix.
 	LaterRules []string `json:"laterRules,omitempty"`
 }
 
@@ -60,20 +61,17 @@ type Definition struct {
 type document struct {
 	Version int `json:"version"`
 	// Digest identifies the loaded rules and the other fields, whatever the file paths.
-	Digest           string            `json:"digest"`
-	AlertmanagerURLs []string          `json:"alertmanagerUrls,omitempty"`
-	ExternalLabels   map[string]string `json:"externalLabels,omitempty"`
-	Rules            []Definition      `json:"rules"`
+	Digest           string   `json:"digest"`
+	AlertmanagerURLs []string `json:"alertmanagerUrls,omitempty"`
+	// AlertmanagerSource is the node that has AlertmanagerURLs in its flags, or 0 if that is not known.
+	AlertmanagerSource topology.NodeID   `json:"alertmanagerSource,omitempty"`
+	ExternalLabels     map[string]string `json:"externalLabels,omitempty"`
+	Rules              []Definition      `json:"rules"`
 }
 
 func newDocument(definitions []Definition, config Config) document {
-	located := make([]Definition, len(definitions))
-	for i, definition := range definitions {
-		definition.File, definition.Line = "", 0
-		located[i] = definition
-	}
 	// Without external labels the digest is that of version 1, so an upgrade is no reload.
-	digested := []any{located, config.AlertmanagerURLs}
+	digested := []any{stripDefinitions(definitions), config.AlertmanagerURLs}
 	if len(config.ExternalLabels) > 0 {
 		digested = append(digested, config.ExternalLabels)
 	}
@@ -81,6 +79,19 @@ func newDocument(definitions []Definition, config Config) document {
 		Version: documentVersion, Digest: computeDigest(digested...), Rules: definitions,
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalLabels: config.ExternalLabels,
 	}
+}
+
+func (d *document) getFilesDigest() string { return computeDigest(stripDefinitions(d.Rules)) }
+
+// stripDefinitions returns definitions without their locations, and without what a load adds.
+func stripDefinitions(definitions []Definition) []Definition {
+	stripped := make([]Definition, len(definitions))
+	for i, definition := range definitions {
+		definition.File, definition.Line, definition.ID = "", 0, ""
+		definition.Since, definition.LoadedAt, definition.LaterRules = 0, 0, nil
+		stripped[i] = definition
+	}
+	return stripped
 }
 
 // decodeDocument returns an empty document if encoded is empty.
@@ -91,19 +102,19 @@ func decodeDocument(encoded []byte) (decoded document, err error) {
 	switch err = json.Unmarshal(encoded, &decoded); {
 	case err != nil || decoded.Version == documentVersion:
 	case decoded.Version == 1:
-		err = decoded.setLaterRules()
+		err = decoded.setLaterRules(false)
 	default:
 		err = fmt.Errorf("the rule set has format version %d, and this node reads up to version %d", decoded.Version, documentVersion)
 	}
 	return decoded, err
 }
 
-func (d *document) setLaterRules() error {
+func (d *document) setLaterRules(includesAlerts bool) error {
 	set, err := newRuleSet(*d)
 	if err != nil {
 		return err
 	}
-	for i, keys := range set.listLaterRules() {
+	for i, keys := range set.listLaterRules(includesAlerts) {
 		d.Rules[i].LaterRules = keys
 	}
 	return nil
@@ -123,59 +134,4 @@ func (d *Definition) getStepInterval() int64 {
 // getPointsKey identifies, with LaterRules, everything that determines the points of a recording rule.
 func (d *Definition) getPointsKey() string {
 	return computeDigest(d.Name, d.Expression, d.Labels, d.getStepInterval(), d.Limit)
-}
-
-// getContinuityKey is equal for a rule and its unchanged successor.
-func (d *Definition) getContinuityKey(id string) string {
-	if d.IsRecording {
-		return computeDigest(d.getPointsKey(), d.LaterRules)
-	}
-	return id
-}
-
-// prepareToReplace sets the times of the rules of d. An unchanged rule of previous keeps
-// its own. Any other ends at the watermark, and stays in the document for as long as its
-// points may have to be stored, or its alerts resolved.
-func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time) error {
-	if err := d.setLaterRules(); err != nil {
-		return err
-	}
-	current, isKept := map[string]*rule{}, map[string]bool{}
-	for _, member := range previous.rules {
-		current[member.getContinuityKey(member.id)] = member
-	}
-	for i, id := range listIDs(d.Rules) {
-		definition := &d.Rules[i]
-		key := definition.getContinuityKey(id)
-		isKept[key], definition.LoadedAt = true, now.UnixMilli()
-		switch unchanged := current[key]; {
-		case unchanged != nil:
-			definition.Since, definition.LoadedAt = unchanged.Since, unchanged.LoadedAt
-		case !definition.IsRecording:
-			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
-		case previous.recordings[definition.Name] != nil || previous.isReadByRecording(definition.Name):
-			definition.Since = watermark // Earlier points would change those of other rules.
-		default:
-			definition.Since = max(0, watermark-initialHistory)
-		}
-	}
-	for _, member := range previous.allRules {
-		if isKept[member.getContinuityKey(member.id)] && (member.Until == 0 || !member.IsRecording) {
-			continue
-		}
-		ended := member.Definition
-		ended.Until = cmp.Or(ended.Until, watermark)
-		if ended.Until > max(ended.Since, watermark-endedRuleLifetime) {
-			d.Rules = append(d.Rules, ended)
-		}
-	}
-	return nil
-}
-
-// isReadByRecording reports whether a current or ended recording rule can select a metric name.
-func (s *ruleSet) isReadByRecording(name string) bool {
-	selectsName := func(matchers []*labels.Matcher) bool { return canSelectLabel(matchers, model.MetricNameLabel, name) }
-	return slices.ContainsFunc(s.allRules, func(reader *rule) bool {
-		return reader.IsRecording && slices.ContainsFunc(reader.selectors, selectsName)
-	})
 }

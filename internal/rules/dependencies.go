@@ -56,6 +56,7 @@ func (s *ruleSet) resolveDependencies() {
 	for _, reader := range s.allRules {
 		reader.collectInputs(order)
 		s.hideLaterRules(reader)
+		reader.hideLaterAlerts()
 		if reader.IsRecording {
 			kind := reader.tree.Type()
 			// The value at a fixed time can change after the points that hold it are stored.
@@ -152,8 +153,26 @@ func sumNegativeOffsets(node parser.Node) (deepest int64) {
 	return max(deepest, 0)
 }
 
+// isBefore reports that r does not see the samples of a recording rule at its own step. The
+// stale markers of a rule that ended before r's steps are as visible as the points that replace them.
 func (r *rule) isBefore(recordingRule *rule) bool {
+	if next := recordingRule.successor; next != nil && (!r.IsRecording || r.Since >= recordingRule.Until) {
+		return r.isBefore(next)
+	}
 	return slices.Contains(r.LaterRules, recordingRule.pointsKey)
+}
+
+// hideLaterAlerts rewrites a recording rule so that it misses the same-step series of the alert rules among its LaterRules.
+func (r *rule) hideLaterAlerts() {
+	var names []string
+	for _, key := range r.LaterRules {
+		if name, isAlert := strings.CutPrefix(key, laterAlertPrefix); isAlert {
+			names = append(names, name)
+		}
+	}
+	if len(names) > 0 {
+		r.setTree(rewrite.ExcludeCurrentValues(r.tree, []string{alertsMetric, forStateMetric}, model.AlertNameLabel, names))
+	}
 }
 
 // hideLaterRules rewrites the rule so that a range query of it misses the same-step points of its LaterRules.
@@ -181,13 +200,15 @@ func (s *ruleSet) hideLaterRules(reader *rule) {
 }
 
 // listLaterRules returns the Definition.LaterRules of each of allRules.
-func (s *ruleSet) listLaterRules() [][]string {
+func (s *ruleSet) listLaterRules(includesAlerts bool) [][]string {
 	order, keys := newPrecedence(s.allRules), make([][]string, len(s.allRules))
 	for i, reader := range s.allRules {
 		isLater := map[string]bool{}
 		for _, input := range reader.inputs {
 			if input.IsRecording && !order.precedes(input, reader) {
 				isLater[input.pointsKey] = true
+			} else if includesAlerts && reader.IsRecording && !input.IsRecording && !order.precedes(input, reader) {
+				isLater[laterAlertPrefix+input.Name] = true
 			}
 		}
 		keys[i] = slices.Sorted(maps.Keys(isLater))

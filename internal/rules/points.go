@@ -47,6 +47,14 @@ func (r *rule) listEvaluatedSteps(after, through int64) matrix.Steps {
 	return listSteps(max(after, r.Since), min(through, cmp.Or(r.Until, through)), r.interval)
 }
 
+// clampToLastStep limits a time to Until, unless the rule has no sample after it.
+func (r *rule) clampToLastStep(time int64) int64 {
+	if r.Until != 0 && time < r.recorded.EndTime {
+		return min(time, r.Until)
+	}
+	return time
+}
+
 // computePoints answers the requests at one epoch. The result is a function of
 // the epoch's samples, and the same however a time range is split into requests.
 // memory grows with the points as they are computed.
@@ -62,7 +70,7 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 			continue
 		}
 		// The step before the first decides its stale markers.
-		steps := request.rule.listEvaluatedSteps(request.after-request.rule.interval, request.through)
+		steps := request.rule.listEvaluatedSteps(request.rule.clampToLastStep(request.after)-request.rule.interval, request.through)
 		added := request.rule.newTask(request.text, steps)
 		added.isOneOff = request.through <= published.GetSettledTime()
 		added.compact = func(evaluated *part) error { return request.compactPart(evaluated, memory) }
@@ -74,7 +82,7 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 		// If that step has failed, the last successful one within the lookback decides.
 		if request := batched[i]; len(evaluated.parts) > 0 && evaluated.parts[0].hasFailedFirstStep() {
 			request.bytes = 0
-			evaluated.steps = request.rule.listEvaluatedSteps(request.after-max(topology.LookbackDelta, request.rule.interval), request.through)
+			evaluated.steps = request.rule.listEvaluatedSteps(request.rule.clampToLastStep(request.after)-max(topology.LookbackDelta, request.rule.interval), request.through)
 			extended = append(extended, evaluated)
 		}
 	}
@@ -138,8 +146,8 @@ func (r *pointRequest) convertTask(evaluated *task) (points rulePoints, err erro
 			parts = append(parts, evaluatedPart.points)
 		}
 	}
-	if next := steps.Time(steps.Count); r.rule.Until != 0 && next <= r.through { // An ended rule has one more step, with no points.
-		parts = append(parts, &partPoints{successfulTimes: []int64{next}})
+	if endTime := r.rule.recorded.EndTime; r.rule.Until != 0 && endTime <= r.through { // An ended rule has one more step, with no points.
+		parts = append(parts, &partPoints{successfulTimes: []int64{endTime}})
 	}
 	return joinParts(parts, r.after), nil
 }

@@ -12,11 +12,14 @@ import (
 	"time"
 
 	"panedb/internal/retry"
+	"panedb/internal/topology"
 )
 
 const (
 	digestFileName = "rules-digest"
-	publishTimeout = 30 * time.Second
+	// filesDigestFileName holds the digest of the rule files alone.
+	filesDigestFileName = "rule-files-digest"
+	publishTimeout      = 30 * time.Second
 	// epochsPerTurn is the number of epochs after which twice as many nodes try to publish their rules.
 	epochsPerTurn = 2
 )
@@ -71,7 +74,8 @@ func (s *Service) Reload(ctx context.Context) error {
 	case s.lacksFiles(s.getRuleSet()) && len(s.getRuleSet().rules) > 0:
 		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove their rules, load a file there that holds \"groups: []\"", listUnmatchedPatterns(s.config.Patterns))
 	default:
-		err = s.publish(ctx, newDocument(definitions, s.config), func(*ruleSet) bool { return true })
+		loaded := newDocument(definitions, s.config)
+		err = s.publish(ctx, loaded, func(*ruleSet) *document { return &loaded })
 	}
 	if err != nil {
 		s.metrics.reloadSuccessful.Set(0)
@@ -131,18 +135,28 @@ func (s *Service) publishAtStart(ctx context.Context) {
 	}
 	loaded := newDocument(s.startDefinitions, s.config)
 	lastDigest, readErr := os.ReadFile(s.getDigestPath())
-	shouldReplace := func(current *ruleSet) bool {
-		return current.Digest != loaded.Digest && (current.Version == 0 || readErr == nil && string(lastDigest) != loaded.Digest)
+	lastFilesDigest, _ := os.ReadFile(s.getFilesDigestPath())
+	getReplacement := func(current *ruleSet) *document {
+		replacement := loaded
+		if current.Version != 0 && (readErr != nil || string(lastDigest) == loaded.Digest) {
+			return nil
+		} else if current.Version != 0 && string(lastFilesDigest) == loaded.getFilesDigest() { // Only the flags have changed.
+			replacement = newDocument(current.Rules[:len(current.rules)], s.config)
+		}
+		if replacement.Digest == current.Digest {
+			return nil
+		}
+		return &replacement
 	}
 	// Turns are counted in epochs, so that no further node calls a coordinator that is in trouble.
-	for delay := epochsPerTurn * bits.Len(s.countPrecedingNodes()); delay > 0 && err == nil && shouldReplace(s.getRuleSet()); delay-- {
+	for delay := epochsPerTurn * bits.Len(s.countPrecedingNodes()); delay > 0 && err == nil && getReplacement(s.getRuleSet()) != nil; delay-- {
 		published, err = s.config.Cluster.WaitPublished(ctx, published.Number)
 	}
 	_ = publishRetryPolicy.Run(ctx, func() (err error) { // It fails only when ctx ends.
 		s.reloadMutex.Lock()
 		defer s.reloadMutex.Unlock()
 		if !s.hasLoaded {
-			err = s.publish(ctx, loaded, shouldReplace)
+			err = s.publish(ctx, loaded, getReplacement)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("Publishing the rules failed; retrying", "err", err)
@@ -161,30 +175,38 @@ func (s *Service) countPrecedingNodes() (count uint) {
 	return count
 }
 
-// publish requires reloadMutex. It makes loaded the rule set if shouldReplace accepts
-// the current one, and calls the coordinator only if it accepts this node's copy.
-func (s *Service) publish(ctx context.Context, loaded document, shouldReplace func(current *ruleSet) bool) error {
-	if current := s.getRuleSet(); shouldReplace(current) {
-		if err := s.replaceRuleSet(ctx, loaded, shouldReplace); err != nil {
+// publish requires reloadMutex. It replaces the rule set unless getReplacement returns nil, calls the
+// coordinator only if that is not so for this node's copy, and records that this node has loaded a document.
+func (s *Service) publish(ctx context.Context, loaded document, getReplacement func(current *ruleSet) *document) error {
+	if current := s.getRuleSet(); getReplacement(current) != nil {
+		if err := s.replaceRuleSet(ctx, getReplacement); err != nil {
 			return err
 		}
 	} else if current.Digest != loaded.Digest {
 		s.config.Logger.Warn("This node's rule files differ from the cluster's rule set, which stays; reload this node to replace it")
 	}
 	s.hasLoaded = true
+	if err := os.WriteFile(s.getFilesDigestPath(), []byte(loaded.getFilesDigest()), 0o600); err != nil {
+		return err
+	}
 	return os.WriteFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)
 }
 
-func (s *Service) replaceRuleSet(ctx context.Context, loaded document, shouldReplace func(current *ruleSet) bool) error {
+func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(current *ruleSet) *document) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	published, err := s.config.Cluster.SyncDocuments(ctx)
-	current, ruleCount := s.getRuleSet(), len(loaded.Rules)
-	if err != nil || current.Digest == loaded.Digest || !shouldReplace(current) {
+	current := s.getRuleSet()
+	replacement := getReplacement(current)
+	if err != nil || replacement == nil {
 		return err
 	}
+	loaded, ruleCount := s.inheritAlertmanagers(*replacement, current), len(replacement.Rules)
+	if loaded.Digest == current.Digest {
+		return nil
+	}
 	loaded.Rules = slices.Clone(loaded.Rules)
-	if err := loaded.prepareToReplace(current, published.Watermark, s.getClock()); err != nil {
+	if err := loaded.prepareToReplace(current, published.Watermark, s.getClock(), s.config.Cluster.Map().ClusterVersion >= topology.ClusterVersion2); err != nil {
 		return err
 	}
 	encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
@@ -195,4 +217,18 @@ func (s *Service) replaceRuleSet(ctx context.Context, loaded document, shouldRep
 	return nil
 }
 
+// inheritAlertmanagers keeps those of another node if this one has none, since the nodes without any use them.
+func (s *Service) inheritAlertmanagers(loaded document, current *ruleSet) document {
+	source := s.config.Cluster.LocalNode()
+	if len(loaded.AlertmanagerURLs) == 0 && current.AlertmanagerSource != 0 && current.AlertmanagerSource != source {
+		source, loaded = current.AlertmanagerSource, newDocument(loaded.Rules, Config{AlertmanagerURLs: current.AlertmanagerURLs, ExternalLabels: loaded.ExternalLabels})
+	}
+	loaded.AlertmanagerSource = source
+	return loaded
+}
+
 func (s *Service) getDigestPath() string { return filepath.Join(s.config.Directory, digestFileName) }
+
+func (s *Service) getFilesDigestPath() string {
+	return filepath.Join(s.config.Directory, filesDigestFileName)
+}

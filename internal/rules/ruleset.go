@@ -6,7 +6,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/prometheus/common/model"
@@ -24,7 +23,7 @@ var rangeDependencePattern = regexp.MustCompile(`\b(start|end|range|step)\(\)`)
 type rule struct {
 	Definition
 	dependencies
-	// id stays the same across reloads while the group, name and labels do.
+	// id of an alert rule stays the same across reloads while matchAlertRules finds its successor.
 	id string
 	// index is the rule's position in the document.
 	index int
@@ -44,6 +43,8 @@ type rule struct {
 
 	// recorded is nil for an alert rule.
 	recorded *rewrite.Rule
+	// successor is the rule of the same name that has replaced an ended recording rule, or nil.
+	successor *rule
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
 	// writtenLabels is the result of recorded.ListWrittenLabels.
@@ -100,24 +101,13 @@ func newRuleSet(source document) (*ruleSet, error) {
 		set.addRule(compiled)
 	}
 	set.recordedNames = slices.Sorted(maps.Keys(set.recordings))
+	for _, recorded := range set.recordings {
+		recorded.linkSuccessors()
+	}
 	set.resolveDependencies()
 	set.hasApproximateRules = slices.ContainsFunc(set.allRules, func(member *rule) bool { return member.isApproximate })
 	set.shardCosts = set.estimateShardCosts()
 	return set, nil
-}
-
-// listIDs numbers the definitions that have the same group, name and labels.
-func listIDs(definitions []Definition) []string {
-	ids, occurrences := make([]string, len(definitions)), map[string]int{}
-	for i, definition := range definitions {
-		identity := computeDigest(definition.IsRecording, definition.Group, definition.Name, definition.Labels)
-		ids[i] = identity
-		if occurrences[identity] > 0 {
-			ids[i] += "-" + strconv.Itoa(occurrences[identity])
-		}
-		occurrences[identity]++
-	}
-	return ids
 }
 
 func newRule(definition Definition, id string, index int) (*rule, error) {

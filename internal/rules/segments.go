@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
@@ -119,8 +118,8 @@ func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published 
 	last := int64(math.MaxInt64)
 	for _, use := range uses {
 		boundary := max(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Since, published.GetSettledTime()-maxBacklog)
-		if use.Rule.Until == 0 || boundary < use.Rule.Until+use.Rule.Interval {
-			last = min(last, cell.AlignDown(boundary, use.Rule.Interval)+use.Rule.Interval-1+use.MinAge)
+		if next := use.Rule.GetNextSampleTime(boundary); next != math.MaxInt64 {
+			last = min(last, next-1+use.MinAge)
 		}
 	}
 	return last
@@ -159,7 +158,7 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 				s.metrics.inexactExpansions.WithLabelValues(member.Name, cause).Inc()
 			}
 		}
-		excludeThrough(max(member.Since, member.Until+member.interval), "reload")
+		excludeThrough(max(member.Since, member.recorded.EndTime), "reload")
 		recorded := set.recordings[member.Name]
 		excludeThrough(max(markers.getIrregularTime(recorded), getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
 		excludeThrough(min(history.changedThrough, markers.getCheckedTime(recorded, published))+topology.LookbackDelta, "import-or-deletion")

@@ -63,10 +63,10 @@ func (q *sequence) getPoints(ctx context.Context, definition *rule, after, throu
 		if err != nil {
 			return rulePoints{}, err
 		}
-		progress = &sequenceProgress{boundary: boundary, nextStep: cell.AlignDown(boundary, definition.interval) + definition.interval}
+		progress = &sequenceProgress{boundary: boundary, nextStep: definition.recorded.GetNextSampleTime(boundary)}
 		progress.failures, q.progress[definition] = map[int64]error{}, progress
 		// The last successful step decides the first stale markers.
-		for time := progress.nextStep - definition.interval; time > definition.Since; time -= definition.interval {
+		for time := cell.AlignDown(definition.clampToLastStep(boundary), definition.interval); time > definition.Since; time -= definition.interval {
 			if err := q.addStep(ctx, definition, progress, time); err != nil {
 				return rulePoints{}, err
 			}
@@ -75,10 +75,7 @@ func (q *sequence) getPoints(ctx context.Context, definition *rule, after, throu
 			}
 		}
 	}
-	if definition.Until != 0 {
-		through = min(through, definition.Until+definition.interval)
-	}
-	for ; progress.nextStep <= through; progress.nextStep += definition.interval {
+	for ; progress.nextStep <= through; progress.nextStep = definition.recorded.GetNextSampleTime(progress.nextStep) {
 		if err := q.addStep(ctx, definition, progress, progress.nextStep); err != nil {
 			return rulePoints{}, err
 		}

@@ -190,7 +190,7 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 		read.maxTime = min(read.maxTime, step.getLastVisibleTime(selected))
 	}
 	read.after, read.through = max(read.minTime, boundary), read.maxTime
-	if err != nil || listSteps(read.after, read.through, selected.interval).Count == 0 || selected.Until != 0 && read.after >= selected.Until+selected.interval {
+	if err != nil || selected.recorded.GetNextSampleTime(read.after) > read.through {
 		return false, err
 	}
 	if selected.isSequential {
@@ -198,14 +198,19 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 	} else if step != nil { // All steps of the reader share one request.
 		read.after, read.through = max(read.minTime-(step.time-step.firstTime), boundary), step.through
 	}
-	read.after, read.through, read.text = cell.AlignDown(read.after, selected.interval), cell.AlignDown(read.through, selected.interval), selected.text
+	read.after, read.text = cell.AlignDown(read.after, selected.interval), selected.text
+	if selected.Until != 0 && read.through >= selected.recorded.EndTime {
+		read.through = selected.recorded.EndTime
+	} else {
+		read.through = cell.AlignDown(read.through, selected.interval)
+	}
 	if !selected.isSequential && selected.Limit == 0 {
 		read.text = selected.recorded.Restrict(read.matchers).String()
 	}
 	if read.text == selected.text || getScope(ctx).isStrict {
 		return true, nil
 	}
-	checked := getScope(ctx).getCheckedRange(timeRange{read.after - max(topology.LookbackDelta, selected.interval), read.through})
+	checked := getScope(ctx).getCheckedRange(timeRange{selected.clampToLastStep(read.after) - max(topology.LookbackDelta, selected.interval), read.through})
 	failed, err := s.runChecks(ctx, published, newFailureCheck(selected, markers, published, checked))
 	if err != nil {
 		return false, err

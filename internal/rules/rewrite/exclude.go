@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
 )
 
 // Visibility says whether a selector of a rule sees the points at the rule's own step.
@@ -63,4 +65,44 @@ func ExcludeCurrentStep(expression parser.Expr, getVisibility func([]*labels.Mat
 		return rewritten
 	}
 	return nil
+}
+
+// ExcludeCurrentValues is ExcludeCurrentStep for the series of metricNames whose label has one of values.
+// It returns expression if that cannot be rewritten, and skips a window that also selects other values.
+//
+//	before: count(ALERTS)
+//	after:  count(ALERTS{alertname!~"A"} or ALERTS{alertname=~"A"} offset 1ms)
+func ExcludeCurrentValues(expression parser.Expr, metricNames []string, label string, values []string) parser.Expr {
+	hidden := NewSetMatcher(labels.MatchRegexp, label, values)
+	isHidden := func(matchers []*labels.Matcher) bool {
+		return slices.Contains(metricNames, compiler.FindMetricName(matchers)) && slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+			return m == hidden || m.Name == label && m.Type == labels.MatchEqual && hidden.Matches(m.Value)
+		})
+	}
+	var split func(parser.Expr) parser.Expr
+	split = func(expression parser.Expr) parser.Expr {
+		switch node := expression.(type) {
+		case *parser.VectorSelector:
+			if slices.Contains(metricNames, compiler.FindMetricName(node.LabelMatchers)) && !slices.ContainsFunc(node.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == label && m.Type == labels.MatchEqual }) {
+				return newSetOperation(addMatcher(node, NewSetMatcher(labels.MatchNotRegexp, label, values)), parser.LOR, addMatcher(node, hidden))
+			}
+		case *parser.Call:
+			if selectsDirectly := len(node.Args) == 1 && getSelector(node.Args[0]) != nil; selectsDirectly && node.Func.Name == "absent" {
+				return split(newAbsenceTest(node, getSelector(node.Args[0])))
+			} else if selectsDirectly && node.Func.Name == "timestamp" {
+				return node
+			}
+		}
+		return replaceOperands(expression, split)
+	}
+	rewritten := ExcludeCurrentStep(split(expression), func(matchers []*labels.Matcher) Visibility {
+		if isHidden(matchers) {
+			return Hidden
+		}
+		return Visible
+	})
+	if rewritten == nil {
+		return expression
+	}
+	return rewritten
 }

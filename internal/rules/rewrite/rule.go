@@ -1,11 +1,14 @@
 package rewrite
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/cell"
 )
 
 // Rule is one definition of a recording rule. Times are Unix milliseconds.
@@ -17,8 +20,21 @@ type Rule struct {
 	Tree   parser.Expr
 	// The rule has points at the multiples of Interval in (Since, Until]. Until is 0 for a current rule.
 	Interval, Since, Until int64
+	// EndTime is the time after Until at which the series of an ended rule have their stale markers.
+	EndTime int64
 	// IsExpandable reports that each point is the value of Tree at its time.
 	IsExpandable bool
+}
+
+// GetNextSampleTime returns the first time after a time at which the rule can have a point or a stale marker, or math.MaxInt64.
+func (r *Rule) GetNextSampleTime(after int64) int64 {
+	switch next := cell.AlignDown(after, r.Interval) + r.Interval; {
+	case r.Until == 0 || next <= r.Until:
+		return next
+	case after < r.EndTime:
+		return r.EndTime
+	}
+	return math.MaxInt64
 }
 
 // Restrict returns an expression for the rows of Tree whose recorded series pass

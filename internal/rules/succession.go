@@ -1,0 +1,215 @@
+package rules
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+)
+
+// A reload changes no step through its watermark, and interrupts no series or alert that continues.
+
+// prepareToReplace sets the IDs and times of the rules of d. A rule that continues one of previous
+// keeps its own. Any other of previous ends at the watermark, and stays in the document for as long as its
+// points may have to be stored, or its alerts resolved. hasVersion2 reports topology.ClusterVersion2.
+func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time, hasVersion2 bool) error {
+	for i := range d.Rules {
+		d.Rules[i].ID, d.Rules[i].LaterRules = "", nil
+	}
+	if err := d.setLaterRules(hasVersion2); err != nil {
+		return err
+	}
+	ids, continued := listIDs(d.Rules), make([]*rule, len(d.Rules))
+	matchRecordingRules(previous, d.Rules, continued)
+	if hasVersion2 {
+		matchAlertRules(previous, d.Rules, continued)
+		ids = assignIDs(previous, d.Rules, continued)
+	}
+	isKept := map[*rule]bool{}
+	for i, id := range ids {
+		definition := &d.Rules[i]
+		if hasVersion2 {
+			definition.ID = id
+		}
+		if replaced := previous.alertsByID[id]; replaced != nil && replaced.Until == 0 {
+			continued[i] = replaced
+		} else if replaced != nil {
+			isKept[replaced] = true // The new rule takes over its undelivered ends.
+		}
+		definition.LoadedAt = now.UnixMilli()
+		switch unchanged := continued[i]; {
+		case unchanged != nil:
+			definition.Since, definition.LoadedAt, isKept[unchanged] = unchanged.Since, unchanged.LoadedAt, true
+		case !definition.IsRecording:
+			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
+		case previous.recordings[definition.Name] != nil || previous.isReadByRecording(definition.Name):
+			definition.Since = watermark // Earlier points would change those of other rules.
+		default:
+			definition.Since = max(0, watermark-initialHistory)
+		}
+	}
+	for _, member := range previous.allRules {
+		ended := member.Definition
+		ended.Until = cmp.Or(ended.Until, watermark)
+		if hasVersion2 && !ended.IsRecording {
+			ended.ID = member.id
+		} else {
+			ended.ID = ""
+		}
+		if !isKept[member] && ended.Until > max(ended.Since, watermark-endedRuleLifetime) {
+			d.Rules = append(d.Rules, ended)
+		}
+	}
+	return nil
+}
+
+// matchRecordingRules sets continued for the definitions of each name whose current rules all stay,
+// in their order. Otherwise they all end together, since their order decides between equal series.
+func matchRecordingRules(previous *ruleSet, definitions []Definition, continued []*rule) {
+	remaining := map[string][]*rule{}
+	for _, member := range previous.rules {
+		if member.IsRecording {
+			remaining[member.Name] = append(remaining[member.Name], member)
+		}
+	}
+	for i, definition := range definitions {
+		next := remaining[definition.Name]
+		if definition.IsRecording && len(next) > 0 && next[0].pointsKey == definition.getPointsKey() && slices.Equal(next[0].LaterRules, definition.LaterRules) {
+			continued[i], remaining[definition.Name] = next[0], next[1:]
+		}
+	}
+	for i, definition := range definitions {
+		if definition.IsRecording && len(remaining[definition.Name]) > 0 {
+			continued[i] = nil
+		}
+	}
+}
+
+// similarities select what two alert rules of equal name and labels must also share to be one, the closest match first.
+var similarities = []func(Definition) []any{
+	func(d Definition) []any { return []any{d.Group, d.Expression, filepath.Base(d.File)} },
+	func(d Definition) []any { return []any{d.Group, d.Expression} },
+	func(d Definition) []any { return []any{d.Group, filepath.Base(d.File)} },
+	func(d Definition) []any { return []any{d.Group} },
+	func(d Definition) []any { return []any{d.Expression} },
+}
+
+// matchAlertRules sets continued for the alert rules among definitions.
+func matchAlertRules(previous *ruleSet, definitions []Definition, continued []*rule) {
+	isMatched := map[*rule]bool{}
+	for _, listShared := range similarities {
+		getKey := func(d Definition) string { return computeDigest(d.Name, d.Labels, listShared(d)) }
+		candidates := map[string][]*rule{}
+		for _, member := range previous.rules {
+			if !member.IsRecording && !isMatched[member] {
+				key := getKey(member.Definition)
+				candidates[key] = append(candidates[key], member)
+			}
+		}
+		for i, definition := range definitions {
+			if definition.IsRecording || continued[i] != nil {
+				continue
+			}
+			if key := getKey(definition); len(candidates[key]) > 0 {
+				continued[i], candidates[key] = candidates[key][0], candidates[key][1:]
+				isMatched[continued[i]] = true
+			}
+		}
+	}
+}
+
+// assignIDs gives an alert rule the ID of the rule that it continues, or one that no current rule of previous has.
+func assignIDs(previous *ruleSet, definitions []Definition, continued []*rule) []string {
+	ids, isTaken := make([]string, len(definitions)), map[string]bool{}
+	for _, member := range previous.rules {
+		isTaken[member.id] = !member.IsRecording
+	}
+	for i := range definitions {
+		if continued[i] != nil && !continued[i].IsRecording {
+			ids[i] = continued[i].id
+		} else {
+			ids[i] = takeID(&definitions[i], isTaken)
+		}
+	}
+	return ids
+}
+
+// listIDs returns the IDs of definitions. It numbers those that have none, and the same group, name and labels.
+func listIDs(definitions []Definition) []string {
+	ids, isTaken := make([]string, len(definitions)), map[string]bool{}
+	for i, definition := range definitions {
+		ids[i], isTaken[definition.ID] = definition.ID, true
+	}
+	for i := range definitions {
+		if ids[i] == "" {
+			ids[i] = takeID(&definitions[i], isTaken)
+		}
+	}
+	return ids
+}
+
+// takeID adds the first free ID of a definition to isTaken.
+func takeID(definition *Definition, isTaken map[string]bool) string {
+	identity := computeDigest(definition.IsRecording, definition.Group, definition.Name, definition.Labels)
+	id := identity
+	for occurrence := 1; isTaken[id]; occurrence++ {
+		id = identity + "-" + strconv.Itoa(occurrence)
+	}
+	isTaken[id] = true
+	return id
+}
+
+// isReadByRecording reports whether a current or ended recording rule can select a metric name.
+func (s *ruleSet) isReadByRecording(name string) bool {
+	selectsName := func(matchers []*labels.Matcher) bool { return canSelectLabel(matchers, model.MetricNameLabel, name) }
+	return slices.ContainsFunc(s.allRules, func(reader *rule) bool {
+		return reader.IsRecording && slices.ContainsFunc(reader.selectors, selectsName)
+	})
+}
+
+// linkSuccessors sets the successor and the end time of each ended rule of the name.
+func (r *recording) linkSuccessors() {
+	for _, ended := range r.rules {
+		bestScore := -1
+		for _, candidate := range r.rules {
+			if ended.Until == 0 || candidate.Since != ended.Until || candidate == ended {
+				continue
+			}
+			if score := ended.scoreSuccessor(candidate); score > bestScore {
+				ended.successor, bestScore = candidate, score
+			}
+		}
+	}
+	for _, ended := range r.rules {
+		if ended.Until != 0 {
+			ended.recorded.EndTime = ended.findEndTime()
+		}
+	}
+}
+
+// scoreSuccessor is higher for a candidate that is likelier to continue the series of r.
+func (r *rule) scoreSuccessor(candidate *rule) (score int) {
+	for _, isEqual := range []bool{labels.Equal(r.recorded.Labels, candidate.recorded.Labels), r.query == candidate.query, r.Group == candidate.Group} {
+		if score *= 2; isEqual {
+			score++
+		}
+	}
+	return score
+}
+
+// findEndTime returns the time of the stale markers of an ended rule: the first step of its
+// successor, whose points replace those of the series that continue, or else its own next step.
+func (r *rule) findEndTime() int64 {
+	next := cmp.Or(r.successor, r)
+	time := cell.AlignDown(r.Until, next.interval) + next.interval
+	if next != r && next.Until > r.Until && time > next.Until {
+		return next.findEndTime()
+	}
+	return time
+}
