@@ -91,3 +91,17 @@ func (s Shape) EstimateHistory(paneCount int) Size {
 		Cells:  int(s.GroupCount*(rowBytes+tileCount*float64(tileRowBytes)) + tileCount*(float64(emptyTileBytes)+tilePanes*float64(tilePaneBytes))),
 	}
 }
+
+// GrowthCounter says when to measure a Table of sketches or histograms again. Their cells
+// grow with their buckets, and a measurement visits all pages.
+type GrowthCounter struct{ bucketCount int }
+
+// AddBuckets reports true for about every MiB that the cells may have gained.
+func (c *GrowthCounter) AddBuckets(count int) (isDue bool) {
+	const maxBucketCount = 1 << 16
+	if c.bucketCount += count; c.bucketCount < maxBucketCount {
+		return false
+	}
+	c.bucketCount = 0
+	return true
+}

@@ -232,10 +232,11 @@ func quoteLabelName(name string) string {
 	return quoteString(name)
 }
 
-// quoteString escapes U+FFFD too, which Prometheus's lexer takes for invalid UTF-8.
-func quoteString(text string) string {
-	return strings.ReplaceAll(strconv.Quote(text), "\ufffd", `\ufffd`)
-}
+func quoteString(text string) string { return EscapePrinted(strconv.Quote(text)) }
+
+// EscapePrinted makes a printed expression parse again. strconv.Quote, which Prometheus's printer
+// also uses, leaves U+FFFD as it is, and the lexer takes that for invalid UTF-8.
+func EscapePrinted(text string) string { return strings.ReplaceAll(text, "\ufffd", `\ufffd`) }
 
 func isVector(expression parser.Expr) bool { return expression.Type() == parser.ValueTypeVector }
 

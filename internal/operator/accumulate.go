@@ -252,8 +252,9 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 		}
 		w.series.Reset(samples.Timestamps, samples.Values, samples.Token, samples.MayHaveNaN)
 		w.kernel.VisitWindows(&w.series, func(step int, values []float64) {
-			if time := steps.Time(step); time >= affected.minTime && time <= affected.maxTime {
+			if time := steps.Time(step); err == nil && time >= affected.minTime && time <= affected.maxTime {
 				a.table.AddSamples(int(group), firstStep+step, values)
+				err = j.checkGrowth(a, len(values))
 			}
 		})
 	})

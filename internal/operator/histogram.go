@@ -61,8 +61,9 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 			w.kernel.Evaluate(&w.series, points)
 			a.table.AddRange(int(group), firstStep, points)
 		default:
-			err = visitHistogramRates(j.call.ctx, call, spec, samples, steps, func(step int, point promql.Sample) {
+			err = visitHistogramRates(j.call.ctx, call, spec, samples, steps, func(step int, point promql.Sample) error {
 				a.table.AddHistogram(int(group), firstStep+step, point.H)
+				return j.checkGrowth(a, len(point.H.PositiveBuckets)+len(point.H.NegativeBuckets))
 			})
 		}
 	})
@@ -70,7 +71,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 }
 
 // visitHistogramRates calls visit with each point of call over one series.
-func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spec, samples *store.Samples, steps matrix.Steps, visit func(step int, point promql.Sample)) error {
+func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spec, samples *store.Samples, steps matrix.Steps, visit func(step int, point promql.Sample) error) error {
 	var all []promql.HPoint
 	var previous *histogram.FloatHistogram
 	for i, sample := range samples.Histograms {
@@ -105,8 +106,11 @@ func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spe
 			return newHistogramError()
 		}
 		helper.Out = result
-		if len(result) > 0 {
-			visit(step, result[0])
+		if len(result) == 0 {
+			continue
+		}
+		if err := visit(step, result[0]); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -87,6 +87,7 @@ type accumulator struct {
 	lastWorker *worker
 	// measuredBytes is the part of job.memory that belongs to this accumulator.
 	measuredBytes int64
+	growth        cell.GrowthCounter
 }
 
 // hasShortRows reports whether appending a row takes less time than merging it would.
@@ -188,6 +189,14 @@ func (j *job) checkMemory(a *accumulator) error {
 		return ErrMemoryLimit.Errorf("the result of %s does not fit the node's memory budget of %d bytes (--memory-limit); select fewer series or steps, or aggregate them", j.summary, limit)
 	}
 	return err
+}
+
+// checkGrowth is checkMemory after a cell may have gained bucketCount buckets.
+func (j *job) checkGrowth(a *accumulator, bucketCount int) error {
+	if !a.growth.AddBuckets(bucketCount) {
+		return nil
+	}
+	return j.checkMemory(a)
 }
 
 // mergeAccumulators leaves one accumulator, which it creates if necessary.

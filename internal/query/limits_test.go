@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
+	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/work"
@@ -205,5 +207,27 @@ func TestLongWindowsOfTheFallbackAgreeWithPrometheus(t *testing.T) {
 		request := query.Request{Query: text, Start: watermark - 5000, End: watermark, Step: 10}
 		result, err := cluster.Engines[0].Range(t.Context(), request)
 		require.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), result, err, 1e-12), text)
+	}
+}
+
+func TestCellsThatGrowAreChecked(t *testing.T) {
+	const sampleCount, stepCount = 2000, 20_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
+	for i := range int64(sampleCount) {
+		cluster.Append(newLabels("spread", "a"), watermark-stepCount-i, math.Pow(1.1, float64(i)))
+	}
+	for i := range int64(2) {
+		sample := newCountedHistogram(float64(1+i), histogram.UnknownCounterReset, 0)
+		sample.PositiveSpans[0].Length, sample.PositiveBuckets = sampleCount, slices.Repeat(sample.PositiveBuckets, sampleCount)
+		cluster.AppendHistogram(newLabels("native", "a"), watermark-stepCount-2+i, sample)
+	}
+	cluster.Publish(watermark)
+	for _, text := range []string{`quantile_over_time_by(0.5, spread[1m])`, `quantile_over_time_by(0.5, spread[1m:1ms])`, `sum(rate(native[1m]))`} {
+		engine := newEngine(cluster, func(config *query.Config) { config.Limits.MaxMemoryBytes = 16 << 20 })
+		bytes := measureAllocation(func() { // A batch is not repeated in slices.
+			results := engine.RangeBatch(t.Context(), cluster.GuessEpoch(), []query.BatchQuery{{Query: text, Steps: matrix.Steps{Start: watermark - stepCount, Interval: 1, Count: stepCount}}})
+			require.ErrorIs(t, results[0].Err, query.ErrMemoryLimit, text)
+		})
+		require.Less(t, bytes, uint64(128<<20), text)
 	}
 }

@@ -146,6 +146,9 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 	if e.config.Views != nil && !request.ignoresViews {
 		options.IsView = e.config.Views.IsView
 	}
+	if request.At != nil || request.ignoresViews { // Rules have printed the text.
+		request.Query = compiler.EscapePrinted(request.Query)
+	}
 	err = e.guardParser(limits, request.Query, func(size compiler.TextSize) error {
 		e.metrics.compilations.Inc()
 		compiled, err := compiler.Compile(request.Query, options)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -170,6 +171,9 @@ func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup 
 		}
 	}
 	spec, _ := v.getWindowSpec(rangeNode, window.Sum) // The compiler has hoisted any shift.
+	var growth cell.GrowthCounter
+	var memoryErr error
+	var reservedBytes int64
 	err := v.visitSeries(spec, samples, steps, func(row int, kernel *window.Kernel, series *window.Series) {
 		// Unlike a sketch, sum_over_time has no float result for a window with a histogram.
 		hasHistogram := func(int) bool { return false }
@@ -177,12 +181,17 @@ func (v *evaluation) poolWindows(merge cell.Merge, output cell.Output, getGroup 
 			hasHistogram = newHistogramFinder(spec, samples[row], steps)
 		}
 		kernel.VisitWindows(series, func(step int, values []float64) {
-			if !hasHistogram(step) {
-				table.AddSamples(groups[row], step, values)
+			if memoryErr != nil || hasHistogram(step) {
+				return
+			}
+			table.AddSamples(groups[row], step, values)
+			if growth.AddBuckets(len(values)) {
+				bytes := max(int64(table.Bytes()), reservedBytes)
+				memoryErr, reservedBytes = v.reserveMemory(bytes-reservedBytes), bytes
 			}
 		})
 	})
-	if err != nil {
+	if err := cmp.Or(err, memoryErr); err != nil {
 		return nil, err
 	}
 	return table.Finalize(output)

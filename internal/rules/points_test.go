@@ -97,3 +97,16 @@ func TestBatchOfShortLivedRowsShrinksUntilItIsStored(t *testing.T) {
 	require.Zero(t, f.outcomes[store.Conflict])
 	require.Equal(t, node.queryRange(`sum(count_values("offset", consumer_offset))`), node.queryRange(`sum(offset:count)`))
 }
+
+// Rules and their restrictions are printed and parsed again.
+func TestRuleSelectsTheReplacementCharacter(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (instance) (load{instance!="a\ufffd"})'}]}]`)
+	f.Publish(startTime)
+	node := f.startNode()
+	f.write("load", "a\ufffd", startTime+pane, 1)
+	f.write("load", "b\ufffd", startTime+pane, 2)
+	node.advance(startTime + pane)
+	for _, text := range []string{`sum(r)`, `sum(r{instance="b\ufffd"})`, `sum(sum_over_time(r{instance=~".\ufffd"}[1m]))`} {
+		require.Equal(t, map[string]float64{"{}": 2}, node.queryInstant(text), text)
+	}
+}
