@@ -40,7 +40,7 @@ func postRequest(connection net.Conn, path string, headerBytes, bodyBytes int) e
 	if err := request.Write(connection); err != nil {
 		return err
 	}
-	_, err := http.ReadResponse(bufio.NewReader(connection), request)
+	_, err := http.ReadResponse(bufio.NewReader(connection), request) //nolint:bodyclose // Closing it would wait for /hold to end.
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/schema"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +63,7 @@ func formatWrites(writes []querytest.Write, now, shift int64) (text string, rema
 	var lines strings.Builder
 	for ; len(writes) > 0 && writes[0].Arrival+shift <= now; writes = writes[1:] {
 		if write := writes[0]; write.Arrival-write.Timestamp < 60_000 {
-			fmt.Fprintf(&lines, "%s%s %g %d\n", write.Labels.Get(model.MetricNameLabel), write.Labels.DropMetricName(), write.Value, write.Timestamp+shift)
+			fmt.Fprintf(&lines, "%s%s %g %d\n", write.Labels.Get(model.MetricNameLabel), write.Labels.DropReserved(schema.IsMetadataLabel), write.Value, write.Timestamp+shift)
 		}
 	}
 	return lines.String(), writes
